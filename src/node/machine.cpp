@@ -104,15 +104,12 @@ bool Machine::deliver_fetched(Instant now, replication::Peer& peer) {
   const auto ending = fetcher_->take_ending();
   if (!ending) return false;
   is_fetching_ = false;
-  using Result = replication::FetchEnd::Result;
-  Result result = ending->result == transfer::Fetcher::Result::loaded ? Result::loaded : Result::log_gone;
-  if (ending->result == transfer::Fetcher::Result::failed) {
-    result = Result::failed;
+  if (ending->result == stream::FetchEnd::Result::failed) {
     if (ending->cause != last_fetch_failure_)
       spdlog::warn("catch-up will try another donor: {}", ending->cause);
     last_fetch_failure_ = ending->cause;
   }
-  peer.on_fetch_ended(now, {result, ending->point});
+  peer.on_fetch_ended(now, *ending);
   return true;
 }
 

@@ -74,10 +74,10 @@ void CatchUp::reload(Instant now, const stream::History& history, Position least
   }
 }
 
-bool CatchUp::on_fetch_ended(Instant now, const FetchEnd& end) {
+bool CatchUp::on_fetch_ended(Instant now, const stream::FetchEnd& end) {
   const Transfer ended = std::exchange(transfer_, Transfer::none);
   // A donor that has not yet heard of a power cut may give a history that was lost in it.
-  if (end.result == FetchEnd::Result::loaded &&
+  if (end.result == stream::FetchEnd::Result::loaded &&
       (end.point.epoch > wanted_.entries().back().epoch ||
        stream::shared_prefix(end.point, wanted_) == end.point.position)) {
     context_.note(Host::Level::info, "loaded a snapshot at write {}", end.point.sequence.value);
@@ -89,8 +89,8 @@ bool CatchUp::on_fetch_ended(Instant now, const FetchEnd& end) {
   }
   log_donor_ = snapshot_donor_ = {};
   log_failures_ += ended == Transfer::log;
-  logs_gone_ += end.result == FetchEnd::Result::log_gone;
-  if (end.result != FetchEnd::Result::log_gone) retry_at_ = now + context_.timers().probe / 10;
+  logs_gone_ += end.result == stream::FetchEnd::Result::log_gone;
+  if (end.result != stream::FetchEnd::Result::log_gone) retry_at_ = now + context_.timers().probe / 10;
   return false;
 }
 

@@ -15,7 +15,7 @@ class CatchUp {
   void on_new_epoch() { cancel_log(); }
   void on_log_progress(Instant now) { give_up_ = now + context_.timers().transfer_idle / 4; }
   // True if the table and the log now stand at a snapshot's end.
-  bool on_fetch_ended(Instant now, const FetchEnd& end);
+  bool on_fetch_ended(Instant now, const stream::FetchEnd& end);
 
   // For a log that matches the primary's, whose retransmit buffer starts at `oldest`. True if the gaps are
   // left to repair requests.

@@ -5,6 +5,7 @@
 #include "frame/header.hpp"
 #include "replication/messages.hpp"
 #include "stream/durable.hpp"
+#include "stream/fetch_end.hpp"
 
 namespace tidecast::replication {
 
@@ -39,13 +40,6 @@ class Host {
   virtual void note(Level level, std::string_view text) = 0;
   // Asks to be started again from disk, as a new life.
   virtual void restart() = 0;
-};
-
-// How a transfer ended.
-struct FetchEnd {
-  enum class Result { loaded, log_gone, failed };
-  Result result{};
-  stream::Point point;  // When loaded.
 };
 
 }  // namespace tidecast::replication

@@ -31,7 +31,7 @@ std::size_t Peer::on_log_fetched(Instant now, Position position, Bytes bytes) {
                                                   : bytes.size();
 }
 
-void Peer::on_fetch_ended(Instant now, const FetchEnd& end) {
+void Peer::on_fetch_ended(Instant now, const stream::FetchEnd& end) {
   if (!catch_up_.on_fetch_ended(now, end)) return;
   observe(end.point.epoch);
   if (follower_) follower_->on_snapshot_loaded();

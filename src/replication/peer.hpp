@@ -22,7 +22,7 @@ class Peer {
   void on_disk(const stream::DiskProgress& progress) { context_.log.on_disk(progress); }
   // Returns how many of the bytes it is done with. Offer the rest again after a poll().
   std::size_t on_log_fetched(Instant now, Position position, Bytes bytes);
-  void on_fetch_ended(Instant now, const FetchEnd& end);
+  void on_fetch_ended(Instant now, const stream::FetchEnd& end);
 
   // `now` must have been read after every message given so far was received. True if it did any work, and
   // should be called again at once.

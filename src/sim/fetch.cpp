@@ -4,7 +4,7 @@
 
 namespace tidecast::sim {
 
-using Result = replication::FetchEnd::Result;
+using Result = stream::FetchEnd::Result;
 
 Fetch::Fetch(Cluster& cluster, Process& taker, const Address& donor, std::optional<Epoch> epoch,
              Position position)
@@ -25,9 +25,7 @@ void Fetch::consume(std::size_t size) {
   position_ = position_ + size;
 }
 
-std::optional<replication::FetchEnd> Fetch::ending() const {
-  return arrived().empty() ? ending_ : std::nullopt;
-}
+std::optional<stream::FetchEnd> Fetch::ending() const { return arrived().empty() ? ending_ : std::nullopt; }
 
 void Fetch::break_off(std::string_view why) {
   if (ending_) return;

@@ -30,7 +30,7 @@ class Fetch {
   Position position() const { return position_; }
   void consume(std::size_t size);
   // Only after all that arrived is consumed.
-  std::optional<replication::FetchEnd> ending() const;
+  std::optional<stream::FetchEnd> ending() const;
   Buffer take_snapshot() { return pipe_.take(); }
 
   void stall_until(Instant time) { stalled_until_ = time; }
@@ -52,7 +52,7 @@ class Fetch {
   std::unique_ptr<snapshot::Writer> writer_;
   std::optional<snapshot::Loader> loader_;
   bool is_written_ = false;
-  std::optional<replication::FetchEnd> ending_;
+  std::optional<stream::FetchEnd> ending_;
   Instant due_, heard_, stalled_until_{};
 };
 

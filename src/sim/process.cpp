@@ -168,7 +168,7 @@ bool Process::deliver_fetched(Instant now) {
   }
   const auto ending = fetch_->ending();
   if (!ending) return false;
-  if (ending->result == replication::FetchEnd::Result::loaded) {
+  if (ending->result == stream::FetchEnd::Result::loaded) {
     received_ = fetch_->take_snapshot();
     has_flipped_bit_ = false;
     watcher_.on_loaded(ending->point);

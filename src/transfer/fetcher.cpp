@@ -6,6 +6,8 @@
 namespace tidecast::transfer {
 namespace {
 
+using Result = stream::FetchEnd::Result;
+
 constexpr std::size_t kBufferBytes = 4 << 20;
 
 }  // namespace
@@ -22,8 +24,8 @@ struct Fetcher::Transfer {
   const MessageKind want;
   const Request request;
   std::stop_source stop;
-  Intake log;     // Stays empty for a snapshot.
-  Ending ending;  // Once `log` is closed.
+  Intake log;               // Stays empty for a snapshot.
+  stream::FetchEnd ending;  // Once `log` is closed.
 };
 
 Fetcher::Fetcher(const Options& options, table::Table& table, storage::Disk* disk, Doorbell& progressed)
@@ -69,7 +71,7 @@ void Fetcher::consume(std::size_t bytes) {
   if (bytes > 0 && current_) current_->log.consume(bytes);
 }
 
-std::optional<Fetcher::Ending> Fetcher::take_ending() {
+std::optional<stream::FetchEnd> Fetcher::take_ending() {
   if (!current_ || !current_->log.is_exhausted()) return std::nullopt;
   return std::move(std::exchange(current_, {})->ending);
 }
@@ -86,7 +88,7 @@ void Fetcher::run(const std::stop_token& stop) {
   }
 }
 
-Fetcher::Ending Fetcher::carry_out(Transfer& transfer) {
+stream::FetchEnd Fetcher::carry_out(Transfer& transfer) {
   const bool is_log = transfer.want == MessageKind::want_log;
   bytes_received_ = 0;
   try {

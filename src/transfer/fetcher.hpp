@@ -8,6 +8,7 @@
 
 #include "base/doorbell.hpp"
 #include "storage/disk.hpp"
+#include "stream/fetch_end.hpp"
 #include "transfer/intake.hpp"
 
 namespace tidecast::transfer {
@@ -23,10 +24,10 @@ class Fetcher {
   // Streams the committed log of `epoch`'s primary from a record boundary on, until cancelled. It replaces a
   // log transfer under way.
   void fetch_log(const Address& donor, Epoch epoch, Position from);
-  // Ends a log transfer. Nothing more of it is shown, not even an Ending.
+  // Ends a log transfer. Nothing more of it is shown, not even its ending.
   void cancel_log();
 
-  // Loads a snapshot into the table, which the caller leaves alone until the Ending. On a voter it is also
+  // Loads a snapshot into the table, which the caller leaves alone until its ending. On a voter it is also
   // saved, ready for Disk::install().
   void fetch_snapshot(const Address& donor, Position least_end);
 
@@ -38,14 +39,8 @@ class Fetcher {
   Chunk peek();
   void consume(std::size_t bytes);
 
-  enum class Result { loaded, log_gone, failed };
-  struct Ending {
-    Result result{};
-    stream::Point point;  // When loaded.
-    std::string cause;    // When failed.
-  };
   // Given once, after the last chunk.
-  std::optional<Ending> take_ending();
+  std::optional<stream::FetchEnd> take_ending();
 
   // Of the transfer under way, or the last. Any thread.
   std::uint64_t bytes_received() const { return bytes_received_.load(std::memory_order_relaxed); }
@@ -55,7 +50,7 @@ class Fetcher {
 
   void begin(const Address& donor, MessageKind want, const Request& request);
   void run(const std::stop_token& stop);
-  Ending carry_out(Transfer& transfer);
+  stream::FetchEnd carry_out(Transfer& transfer);
   stream::Point receive_snapshot(Inlet& inlet, std::stop_source& stop);
   stream::Point load_snapshot(const Source& source);
 

@@ -4,7 +4,7 @@
 namespace tidecast::transfer {
 namespace {
 
-using Result = Fetcher::Result;
+using Result = stream::FetchEnd::Result;
 
 constexpr Epoch kEpoch{1};
 
@@ -156,7 +156,7 @@ TEST_F(LogTransfer, VoterInstallsASnapshotAndThenLacksTheLogBeforeIt) {
     storage::Disk its_disk({.folder = other / "data"}, voter.table, its_ring, voter.feed, progressed);
     Fetcher fetcher(test_options(), voter.table, &its_disk, progressed);
     fetcher.fetch_snapshot(listener.address, end);
-    std::optional<Fetcher::Ending> ending;
+    std::optional<stream::FetchEnd> ending;
     wait_until([&] { return (ending = fetcher.take_ending()).has_value(); });
     ASSERT_EQ(ending->result, Result::loaded) << ending->cause;
     its_disk.install(ending->point);

@@ -5,7 +5,7 @@
 namespace tidecast::transfer {
 namespace {
 
-using Result = Fetcher::Result;
+using Result = stream::FetchEnd::Result;
 
 constexpr Position kNever{UINT64_MAX - 1};
 
@@ -21,7 +21,7 @@ class SnapshotTransfer : public testing::Test {
   }
 
   void expect_loaded(TestFetcher& replica) {
-    const Fetcher::Ending ending = replica.fetch_snapshot(listener.address);
+    const stream::FetchEnd ending = replica.fetch_snapshot(listener.address);
     ASSERT_EQ(ending.result, Result::loaded) << ending.cause;
     EXPECT_EQ(replica.table.hash(), book.table.hash());
   }
@@ -43,7 +43,7 @@ TEST_F(SnapshotTransfer, ChangingTableArrivesExactly) {
   const Position least_end = book.applied.position + 2'000'000;
   start();
   TestFetcher replica;
-  Fetcher::Ending ending;
+  stream::FetchEnd ending;
   {
     const auto node = book.run([&] {
       book.churn(2000, 32);

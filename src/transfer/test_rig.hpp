@@ -34,13 +34,13 @@ struct TestFetcher {
   explicit TestFetcher(const Options& options = test_options(), std::uint64_t capacity = kTestCapacity)
       : table(capacity), fetcher(options, table, nullptr, progressed) {}
 
-  Fetcher::Ending await_ending() {
-    std::optional<Fetcher::Ending> ending;
+  stream::FetchEnd await_ending() {
+    std::optional<stream::FetchEnd> ending;
     wait_until([&] { return take_log(), (ending = fetcher.take_ending()).has_value(); });
     return *ending;
   }
 
-  Fetcher::Ending fetch_snapshot(const Address& donor, Position least_end = {}) {
+  stream::FetchEnd fetch_snapshot(const Address& donor, Position least_end = {}) {
     fetcher.fetch_snapshot(donor, least_end);
     return await_ending();
   }
@@ -57,8 +57,8 @@ struct TestFetcher {
   Fetcher fetcher;
 };
 
-inline void expect_failure(const Fetcher::Ending& ending, const std::string& cause) {
-  EXPECT_EQ(ending.result, Fetcher::Result::failed);
+inline void expect_failure(const stream::FetchEnd& ending, const std::string& cause) {
+  EXPECT_EQ(ending.result, stream::FetchEnd::Result::failed);
   EXPECT_THAT(ending.cause, testing::HasSubstr(cause));
 }
 

@@ -48,7 +48,7 @@ TEST(DISABLED_Throughput, SnapshotUnderLoad) {
         Load{store::Verb::put, kValueBytes, 1.5e6}}) {
     const Instant start = Clock::now();
     double writes = 0;
-    std::optional<Fetcher::Ending> ending;
+    std::optional<stream::FetchEnd> ending;
     replica.fetcher.fetch_snapshot(listener.address, {});
     while (!(ending = replica.fetcher.take_ending())) {
       book.feed.poll(book.applied);
@@ -60,7 +60,7 @@ TEST(DISABLED_Throughput, SnapshotUnderLoad) {
     fmt::print("{:.2f} M writes/s of {} bytes: {:.2f} s, {:.2f} GB/s of values, {:.2f} GB/s of stream\n",
                writes / seconds / 1e6, load.bytes, seconds, kKeys * kValueBytes / seconds / 1e9,
                replica.fetcher.bytes_received() / seconds / 1e9);
-    EXPECT_EQ(ending->result, Fetcher::Result::loaded) << ending->cause;
+    EXPECT_EQ(ending->result, stream::FetchEnd::Result::loaded) << ending->cause;
   }
 }
 
