@@ -64,6 +64,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps overflowing its ring. Give it a core, or raise ring_frames."
 
+      - alert: TidecastSendsFailing
+        expr: rate(tidecast_send_drops_total[5m]) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot send all of its frames. Check its interface and its send queue."
+
       - alert: TidecastForeignFrames
         expr: rate(tidecast_unauthentic_frames_total[5m]) + rate(tidecast_other_version_frames_total[5m]) > 0
         for: 15m

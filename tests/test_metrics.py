@@ -4,7 +4,7 @@ import re
 from contextlib import closing
 from pathlib import Path
 
-from harness import eventually
+from harness import NEEDS_ROOT, eventually, run
 
 
 def fetch(lab, node, path):
@@ -41,6 +41,13 @@ def test_ready_fails_while_a_replica_is_cut_off(lab):
     assert scrape(lab, 5)["tidecast_serving"] == 0
     lab.run("heal")
     eventually(lambda: fetch(lab, 5, "/ready")[0] == 200)
+
+
+@NEEDS_ROOT
+def test_frames_that_the_interface_refuses_are_counted(lab):
+    assert lab.info(5)["send_drops"] == 0
+    run("nsenter", "--target", lab.node(5)["pid"], "--net", "ip", "link", "set", "frames0", "down")
+    eventually(lambda: scrape(lab, 5)["tidecast_send_drops_total"] > 0)
 
 
 def test_alert_rules_name_only_metrics_that_exist(lab):

@@ -25,6 +25,11 @@ def test_any_node_shows_the_whole_cluster(lab):
         assert [node["address"] for node in report["nodes"]] == [lab.address(node) for node in range(7)]
 
 
+def test_a_refusal_that_is_over_is_not_shown(start_lab):
+    lab = start_lab(6, settings={**STEADY, "timers.probe": "1s", "timers.staleness": "2s"})
+    assert states(lab) == dict.fromkeys(range(7), "serving")
+
+
 def test_65_nodes_fit_one_screen(start_lab):
     lab = start_lab(64, memory="1MiB", settings={"retransmit_buffer": "4MiB", **STEADY, **BRISK})
     lab.run("kill", "3,20-39")

@@ -11,8 +11,8 @@ namespace {
 // The fields that only rise while a node runs. Every other number is a gauge.
 constexpr std::string_view kCounters =
     " reads_served reads_refused connections_rejected connections_evicted auth_failures"
-    " gaps ring_drops repair_requests_sent repair_requests_received frames_sent bytes_sent "
-    "frames_retransmitted"
+    " gaps ring_drops repair_requests_sent repair_requests_received frames_sent bytes_sent"
+    " frames_retransmitted send_drops"
     " probes_answered hash_mismatches old_epoch_frames malformed_frames unauthentic_frames replayed_frames"
     " other_version_frames log_catchups snapshot_catchups logs_given snapshots_given syncs checkpoints ";
 

@@ -44,13 +44,14 @@ void add(resp::Fields& fields, const resp::Fields& more) {
 
 resp::Fields Front::info() {
   // Only plain copies are made on the node's thread.
-  const auto [report, primary, primary_clients, counters, rejections, unacknowledged] = mailbox_.ask([&] {
+  const auto [report, primary, primary_clients, counters, rejections, send_drops,
+              unacknowledged] = mailbox_.ask([&] {
     const Instant now = Clock::now();
     const replication::Log& log = peer_.log();
     const std::uint64_t waiting =
         peer_.is_primary() && log.acknowledged() > Position{} ? log.end().position - log.acknowledged() : 0;
     return std::tuple(peer_.report(now), peer_.primary(now), peer_.primary_clients(now), peer_.counters(),
-                      machine_.rejections(), waiting);
+                      machine_.rejections(), machine_.send_drops(), waiting);
   });
   resp::Fields fields = describe(config_.node, report, primary);
   add(fields, {{"primary", to_text(primary_clients)},
@@ -59,6 +60,7 @@ resp::Fields Front::info() {
                {"unacknowledged_bytes", unacknowledged},
                {"frames_sent", counters.frames_sent},
                {"bytes_sent", counters.bytes_sent},
+               {"send_drops", send_drops},
                {"frames_retransmitted", counters.frames_retransmitted},
                {"repair_requests_received", counters.repair_requests_received},
                {"probes_answered", counters.probes_answered},

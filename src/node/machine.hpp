@@ -29,6 +29,7 @@ class Machine final : public replication::Host {
   bool wants_restart() const { return wants_restart_; }
 
   int link_fd() const { return link_->fd(); }
+  std::uint64_t send_drops() const { return link_->send_drops(); }
   const table::Table& table() const { return table_; }
   const frame::Rejections& rejections() const { return envelope_.rejections(); }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <thread>
 
 namespace tidecast::operate {
 namespace {
@@ -12,6 +13,7 @@ constexpr Duration kTimeout = 2s;
 // Without a primary, nodes broadcast their reports at a tenth of the usual rate.
 constexpr int kSlowdownWithoutPrimary = 10;
 constexpr int kReportsMissedWhenUnheard = 3;
+constexpr int kLooksPerReport = 10;
 
 NodeStatus read_node(const client::Fields& fields, Duration unheard_after) {
   const std::uint64_t heard_ms_ago = fields.number("heard_ms_ago");
@@ -40,6 +42,28 @@ Survey ask(const std::string& server, const client::Access& access) {
   client::Connection connection(server, access, kTimeout);
   const client::Fields info = connection.info();
   return make_survey(info, connection.nodes());
+}
+
+Survey ask_primary(const std::string& server, const client::Access& access) {
+  Survey own = ask(server, access);
+  if (!own.is_partial) return own;
+  try {
+    // A loopback address, as another host's primary may advertise, leads to some other node.
+    Survey primarys = ask(own.primary_address, access);
+    if (primarys.primary) return primarys;
+  } catch (const client::ConnectionLost&) {
+    // The primary may have just failed, and this node may know of the next by now.
+    return ask(server, access);
+  }
+  return own;
+}
+
+// Without a primary nobody serves, so a refusal of any age still holds.
+bool has_refusal_older_than(const Survey& survey, Duration age) {
+  return survey.primary && std::ranges::any_of(survey.nodes, [&](const NodeStatus& node) {
+           return node.node != survey.asked && node.state == State::refusing &&
+                  std::chrono::milliseconds(*node.heard_ms_ago + 1) > age;
+         });
 }
 
 }  // namespace
@@ -83,17 +107,13 @@ Survey make_survey(const client::Fields& info, const std::vector<client::Fields>
 }
 
 Survey take_survey(const std::string& server, const client::Access& access) {
-  Survey own = ask(server, access);
-  if (!own.is_partial) return own;
-  try {
-    // A loopback address, as another host's primary may advertise, leads to some other node.
-    Survey primarys = ask(own.primary_address, access);
-    if (primarys.primary) return primarys;
-  } catch (const client::ConnectionLost&) {
-    // The primary may have just failed, and this node may know of the next by now.
-    return ask(server, access);
+  const Instant began = Clock::now();
+  for (;;) {
+    const Duration waited = Clock::now() - began;
+    Survey survey = ask_primary(server, access);
+    if (!has_refusal_older_than(survey, waited)) return survey;
+    std::this_thread::sleep_for(survey.report_interval / kLooksPerReport);
   }
-  return own;
 }
 
 }  // namespace tidecast::operate

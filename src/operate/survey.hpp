@@ -53,6 +53,8 @@ struct Survey {
 Survey make_survey(const client::Fields& info, const std::vector<client::Fields>& nodes);
 
 // Asks the node at `server`, and then the primary if that is another node and can be reached.
+// A node's first report to a primary is always a refusal, so this waits, for up to three report intervals,
+// until every refusal in it was reported after the call began.
 Survey take_survey(const std::string& server, const client::Access& access);
 
 }  // namespace tidecast::operate
