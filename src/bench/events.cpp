@@ -3,6 +3,7 @@
 #include <tidecast/reader.hpp>
 
 #include "bench/info.hpp"
+#include "lab/process.hpp"
 
 namespace tidecast::bench {
 namespace {
@@ -19,6 +20,11 @@ constexpr const char* kCounters[] = {"repair_requests_sent", "frames_retransmitt
 Events::Events(const Options& options, const Target& target)
     : options_(options), target_(target), lab_(options.dir) {
   if (const std::optional<std::size_t> node = victim(options, target)) victim_.set(*node);
+}
+
+Events::~Events() {
+  std::error_code ignored;
+  for (const std::filesystem::path& file : saved_) std::filesystem::remove(file, ignored);
 }
 
 std::optional<std::size_t> Events::victim(const Options& options, const Target& target) {
@@ -57,6 +63,8 @@ Trial Events::stage(Auditor& auditor) {
     case Event::rejoin: trial.window = rejoin(); break;
     case Event::kill: trial.window = kill(primary); break;
     case Event::handover: trial.window = hand_over(); break;
+    case Event::backup: trial.window = save("backup", trial); break;
+    case Event::export_rows: trial.window = save("export", trial); break;
     case Event::none: break;
   }
   // Until its last deadline has passed, a node that is cut off still serves.
@@ -72,7 +80,11 @@ Trial Events::stage(Auditor& auditor) {
   const std::vector<Counts> after = counts();
   for (const std::size_t node : target_.with_tables()) {
     for (const auto& [name, count] : after[node]) trial.counts[name] += count - before[node][name];
-    if (victim_[node]) trial.victim_bytes = Info::of(target_.nodes[node].server).number("memory_used");
+    if (!victim_[node] || options_.event != Event::rejoin) continue;
+    const Info info = Info::of(target_.nodes[node].server);
+    trial.victim_bytes = info.number("memory_used");
+    trial.snapshot_bytes = info.number("snapshot_catchup_bytes");
+    trial.snapshot_time = info.number("snapshot_catchup_us") * 1us;
   }
   return trial;
 }
@@ -129,6 +141,17 @@ Window Events::hand_over() const {
   const Instant asked = Clock::now();
   primary.call({"HANDOVER"});
   return {asked, Clock::now()};
+}
+
+// In a process of its own, as a user would run it. It inherits this thread's cores.
+Window Events::save(const std::string& command, Trial& trial) {
+  const Address server = target_.nodes[target_.replicas(Via::resp).back()].server;
+  const auto file = options_.dir / fmt::format("bench-{}-{}", getpid(), saved_.size());
+  const Instant started = Clock::now();
+  lab::run({lab::own_program(), command, "--server", server.to_string(), file});
+  saved_.push_back(file);
+  trial.saved_bytes = std::filesystem::file_size(file);
+  return {started, Clock::now()};
 }
 
 void Events::await_serving(std::optional<std::size_t> but) const {

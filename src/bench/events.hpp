@@ -1,4 +1,4 @@
-// Failures staged in a lab while the load runs.
+// Failures and tasks staged in a lab while the load runs.
 #pragma once
 
 #include <map>
@@ -14,11 +14,18 @@ struct Trial {
   std::optional<std::size_t> killed;           // Its own outage does not count.
   std::map<std::string, std::int64_t> counts;  // What the nodes' counters rose by, in all.
   std::int64_t victim_bytes = 0;               // The size of the victim's table.
+  std::int64_t snapshot_bytes = 0;             // What a victim that rejoined loaded, and how long that took.
+  Duration snapshot_time{};
+  std::uint64_t saved_bytes = 0;  // The size of a backup or an export.
 };
 
 class Events {
  public:
   Events(const Options& options, const Target& target);
+  Events(const Events&) = delete;
+  Events& operator=(const Events&) = delete;
+  // Removes the files that it saved. That can hold up the disk, so it belongs after the load.
+  ~Events();
 
   // The one replica that the event is aimed at.
   static std::optional<std::size_t> victim(const Options& options, const Target& target);
@@ -36,12 +43,14 @@ class Events {
   Window rejoin() const;
   Window kill(const fault::NodeSet& primary) const;
   Window hand_over() const;
+  Window save(const std::string& command, Trial& trial);
   void await_serving(std::optional<std::size_t> but) const;
 
   const Options& options_;
   const Target& target_;
   lab::Lab lab_;
   fault::NodeSet victim_;
+  std::vector<std::filesystem::path> saved_;
 };
 
 }  // namespace tidecast::bench

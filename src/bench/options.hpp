@@ -13,7 +13,18 @@ namespace tidecast::bench {
 
 enum class Via : std::uint8_t { local, resp };
 enum class Load : std::uint8_t { all, written, none };
-enum class Event : std::uint8_t { none, burst, burst_replicas, lossy, pause, rejoin, kill, handover };
+enum class Event : std::uint8_t {
+  none,
+  burst,
+  burst_replicas,
+  lossy,
+  pause,
+  rejoin,
+  kill,
+  handover,
+  backup,
+  export_rows
+};
 enum class Valkey : std::uint8_t { no, unconfirmed, confirmed };
 
 struct Options {

@@ -42,6 +42,20 @@ Report describe(const Period& period, Duration length, const LagHistograms& slow
 
 bool touch(Window one, Window other) { return one.from <= other.to && other.from <= one.to; }
 
+Report describe_rejoin(const Trial& trial, Duration recovery) {
+  const auto gb_per_s = [](std::int64_t bytes, Duration time) {
+    return time > 0s ? rounded(static_cast<double>(bytes) / 1e9 / to_seconds(time)) : 0;
+  };
+  // The node is seen to answer a little late, when its snapshot may have begun.
+  const Duration catching_up = std::max(recovery - trial.window.length(), trial.snapshot_time);
+  return {{"start_up_ms", to_milliseconds(trial.window.length())},
+          {"snapshot_bytes", trial.snapshot_bytes},
+          {"snapshot_ms", to_milliseconds(trial.snapshot_time)},
+          {"snapshot_gb_per_s", gb_per_s(trial.snapshot_bytes, trial.snapshot_time)},
+          {"catch_up_gb_per_s", gb_per_s(trial.victim_bytes, catching_up)},
+          {"rejoin_gb_per_s", gb_per_s(trial.victim_bytes, recovery)}};
+}
+
 Report describe(const Options& options, const Results& results, const Trial& trial, Window disturbance) {
   Instant serving = trial.window.from;
   for (const Observer::Outage& outage : results.outages)
@@ -63,9 +77,11 @@ Report describe(const Options& options, const Results& results, const Trial& tri
                     {"longest_ack_pause_ms", to_milliseconds(longest_pause)}};
   if (options.event == Event::kill || options.event == Event::handover)
     figures["acknowledging_ms"] = to_milliseconds(acknowledging - trial.window.from);
-  if (options.event == Event::rejoin)
-    figures["rejoin_gb_per_s"] =
-        rounded(static_cast<double>(trial.victim_bytes) / 1e9 / to_seconds(recovery));
+  if (options.event == Event::rejoin) figures.update(describe_rejoin(trial, recovery));
+  if (trial.saved_bytes > 0) {
+    figures["saving_ms"] = to_milliseconds(trial.window.length());
+    figures["saved_bytes"] = trial.saved_bytes;
+  }
   for (const auto& [name, count] : trial.counts) figures[name] = count;
   return figures;
 }

@@ -62,15 +62,15 @@ void Traffic::run() {
   const bool count_frames =
       options_.event == Event::none && options_.valkey == Valkey::no && !writers_.empty();
   const std::int64_t frames_before = count_frames ? frames_sent() : 0;
-  if (options_.event != Event::none) stage_events(seconds);
+  std::optional<Events> events;
+  if (options_.event != Event::none) stage(events.emplace(options_, target_), seconds);
   wait_until(schedule_.measured().to);
   if (count_frames) primary_frames_ = frames_sent() - frames_before;
   loading_.join();
   for (const std::unique_ptr<Writer>& writer : writers_) writer->finish(target_.electable);
 }
 
-void Traffic::stage_events(Duration gap) {
-  Events events(options_, target_);
+void Traffic::stage(Events& events, Duration gap) {
   while (trials_.size() < options_.repeat) {
     wait_until(Clock::now() + gap);
     trials_.push_back(events.stage(auditor_));

@@ -30,7 +30,7 @@ class Traffic {
   void write(std::span<Writer* const> writers, const Seat& seat, const std::stop_token& stop) const;
   std::uint64_t due(const Writer& writer, Instant now) const;
   void wait_until(Instant time) const;
-  void stage_events(Duration gap);
+  void stage(Events& events, Duration gap);
   // By the primary's own count, so far.
   std::int64_t frames_sent() const;
 

@@ -70,8 +70,10 @@ void add_events(CLI::App& app, Options& options) {
                      {"pause", Event::pause},
                      {"rejoin", Event::rejoin},
                      {"kill", Event::kill},
-                     {"handover", Event::handover}},
-                    "A failure to stage under the load");
+                     {"handover", Event::handover},
+                     {"backup", Event::backup},
+                     {"export", Event::export_rows}},
+                    "A failure or a task to stage under the load");
   app.add_option("--repeat", options.repeat, "How many times")->check(CLI::Range(1, 10'000));
   add_time(app, "--event-for", options.event_for, "How long a pause (300ms) or the loss (60s) lasts");
 }

@@ -14,7 +14,8 @@ constexpr std::string_view kCounters =
     " gaps ring_drops repair_requests_sent repair_requests_received frames_sent bytes_sent"
     " frames_retransmitted send_drops"
     " probes_answered hash_mismatches old_epoch_frames malformed_frames unauthentic_frames replayed_frames"
-    " other_version_frames log_catchups snapshot_catchups logs_given snapshots_given syncs checkpoints ";
+    " other_version_frames log_catchups snapshot_catchups logs_given snapshots_given syncs checkpoints"
+    " snapshot_catchup_bytes snapshot_catchup_us ";
 
 std::string escape_label(std::string_view text) {
   std::string escaped;

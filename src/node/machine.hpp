@@ -37,6 +37,7 @@ class Machine final : public replication::Host {
   snapshot::Feed& feed() { return feed_; }
   storage::Disk* disk() { return disk_ ? &*disk_ : nullptr; }
   const transfer::Donor& donor() const { return *donor_; }
+  const transfer::Fetcher& fetcher() const { return *fetcher_; }
   // How far the log is known to be both acknowledged and the primary's.
   Position acknowledged() const { return {acknowledged_.load(std::memory_order_acquire)}; }
 

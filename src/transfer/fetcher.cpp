@@ -91,11 +91,17 @@ void Fetcher::run(const std::stop_token& stop) {
 stream::FetchEnd Fetcher::carry_out(Transfer& transfer) {
   const bool is_log = transfer.want == MessageKind::want_log;
   bytes_received_ = 0;
+  const Instant asked = Clock::now();
   try {
     Inlet inlet(options_, transfer.donor, transfer.want, transfer.request, transfer.stop.get_token());
-    if (!is_log) return {Result::loaded, receive_snapshot(inlet, transfer.stop)};
-    transfer.log.fill(inlet, transfer.stop.get_token(), bytes_received_);
-    return {Result::log_gone};
+    if (is_log) {
+      transfer.log.fill(inlet, transfer.stop.get_token(), bytes_received_);
+      return {Result::log_gone};
+    }
+    const stream::Point end = receive_snapshot(inlet, transfer.stop);
+    snapshot_bytes_ += bytes_received();
+    snapshot_time_ = snapshot_time() + (Clock::now() - asked);
+    return {Result::loaded, end};
   } catch (const std::exception& error) {
     return {.result = Result::failed,
             .cause = fmt::format("cannot fetch {} from {}: {}", is_log ? "the log" : "a snapshot",

@@ -44,6 +44,9 @@ class Fetcher {
 
   // Of the transfer under way, or the last. Any thread.
   std::uint64_t bytes_received() const { return bytes_received_.load(std::memory_order_relaxed); }
+  // Sums over the snapshots that loaded: their streams, and the time from asking to the end. Any thread.
+  std::uint64_t snapshot_bytes() const { return snapshot_bytes_; }
+  Duration snapshot_time() const { return snapshot_time_; }
 
  private:
   struct Transfer;
@@ -61,6 +64,8 @@ class Fetcher {
   stream::Ring buffer_;  // Lent to one transfer at a time.
   Doorbell consumed_;
   std::atomic<std::uint64_t> bytes_received_{0};
+  std::atomic<std::uint64_t> snapshot_bytes_{0};
+  std::atomic<Duration> snapshot_time_{};
 
   std::shared_ptr<Transfer> current_;  // The node's thread only.
 
