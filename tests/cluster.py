@@ -55,11 +55,11 @@ class RespReader(Client):
 class LocalReader(Client):
     """The same through one tidecast::Reader, which lasts as long as this does."""
 
-    def __init__(self, table):
+    def __init__(self, table, beside=TIDECAST):
         self.socket, theirs = socket.socketpair()
         self._replies = self.socket.makefile("rb")
         with theirs:
-            self._process = subprocess.Popen([TIDECAST.with_name("test_reader"), table], stdin=theirs,
+            self._process = subprocess.Popen([beside.with_name("test_reader"), table], stdin=theirs,
                                              stdout=theirs)
 
     def read(self, *keys):

@@ -1,5 +1,7 @@
 """The Python package's calls, and stock redis-py, on a running cluster."""
+import socket
 import sys
+import threading
 from array import array
 from pathlib import Path
 
@@ -124,3 +126,15 @@ def test_a_failed_guard_fails_a_whole_stock_transaction(lab):
     with pytest.raises(redis.ResponseError, match="GUARD 1 exists"):
         stock.pipeline().execute_command("PUT", "a", 3).execute_command("WRITE", "ABSENT", "b").execute()
     assert stock.execute_command("READ", "a", "b", "c") == [number, b"1", b"2", None] and same == number
+
+
+def test_a_node_that_is_stopping_is_passed_over(lab):
+    def say_farewell(listener):
+        with listener.accept()[0] as connection:
+            connection.recv(4096)
+            connection.sendall(b"-ERR this node is stopping\r\n")
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        threading.Thread(target=say_farewell, args=[listener], daemon=True).start()
+        client = Client([f"127.0.0.1:{listener.getsockname()[1]}", lab.address(5)], name="desk")
+        assert client.write(Write().put("k", "v")) == 1

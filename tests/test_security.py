@@ -1,9 +1,9 @@
 """Passwords, roles and TLS on one node of a running cluster."""
 import hashlib
+import re
 import socket
 import ssl
 import subprocess
-from contextlib import suppress
 
 import pytest
 import redis
@@ -90,8 +90,7 @@ def test_redis_cli_logs_in_over_tls(port, files):
 def test_plain_text_and_silent_clients_are_dropped(port, files, connect):
     with socket.create_connection(("127.0.0.1", port), 30) as plain:
         plain.sendall(encode("AUTH", SECRETS["default"]))
-        with suppress(ConnectionResetError):
-            assert b"OK" not in plain.makefile("rb").read()
+        assert re.fullmatch(rb"-ERR this port speaks only TLS.*\r\n", plain.makefile("rb").read())
 
     context = ssl.create_default_context(cafile=files["tls_certificate"])
     with socket.create_connection(("127.0.0.1", port), 30) as no_handshake, context.wrap_socket(
@@ -115,6 +114,21 @@ def test_unusable_secrets_stop_the_node_with_the_cause(lab, files):
     refuses("as the TLS certificate: No such file", tls_certificate=lab.dir / "missing.pem")
     files["tls_key"].chmod(0o644)
     refuses("chmod 600")
+
+
+def test_check_finds_each_unusable_secret_and_starts_nothing(tmp_path, files):
+    config = tmp_path / "node.toml"
+    config.write_text('node = 5\ninterface = "none"\nkey_file = "cluster.key"\ntable = "table"\n[clients]\n'
+                      + "".join(f'{name} = "{path}"\n' for name, path in files.items()))
+    tidecast("keygen", tmp_path / "cluster.key")
+    assert "valid for node 5" in tidecast("serve", "--check", "--config", config).stdout
+    assert not list(tmp_path.glob("table*"))
+    for path in [*files.values(), tmp_path / "cluster.key", config]:
+        sound = path.read_text()
+        path.write_text("nonsense")
+        result = tidecast("serve", "--check", "--config", config, check=False)
+        assert result.returncode == 1 and str(path) in result.stderr
+        path.write_text(sound)
 
 
 @pytest.mark.parametrize("given", [[], ["passwords_file"], ["tls_certificate", "tls_key"]])

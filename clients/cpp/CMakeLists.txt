@@ -31,7 +31,7 @@ target_link_libraries(tidecast_library
   PRIVATE OpenSSL::SSL Threads::Threads $<BUILD_INTERFACE:fmt::fmt-header-only>)
 
 set(package_dir ${CMAKE_INSTALL_LIBDIR}/cmake/tidecast)
-write_basic_package_version_file(tidecast-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(tidecast-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(TARGETS tidecast_library EXPORT tidecast-targets
   ARCHIVE COMPONENT client INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 install(DIRECTORY ${root}/include/tidecast TYPE INCLUDE COMPONENT client)

@@ -18,6 +18,8 @@ struct Candidate {
       pipe->receive();
       const Reply* reply = pipe->next();
       if (!reply) return std::nullopt;
+      if (reply->is_error() && !reply->is_farewell())
+        fail("{} answered {:?}. bench uses no password and no TLS", address.to_string(), reply->text);
       Info info(reply->text);
       if (!is_primary(info)) pipe->command({"INFO"});
       return info;

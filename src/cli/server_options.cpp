@@ -23,6 +23,10 @@ ServerOptions::ServerOptions(CLI::App& app)
       password_file_(app.add_option("--password-file", "A file that holds the password")->type_name("FILE")),
       tls_ca_(app.add_option("--tls-ca", "Use TLS, and trust these certificates")->type_name("FILE")) {
   user_->needs(password_file_);
+  server_->envname("TIDECAST_SERVER");
+  user_->envname("TIDECAST_USER");
+  password_file_->envname("TIDECAST_PASSWORD_FILE");
+  tls_ca_->envname("TIDECAST_TLS_CA");
 }
 
 client::Access ServerOptions::access() const {

@@ -175,7 +175,7 @@ TEST(Client, ReportsRefusalsAndDropsADiscardedNumber) {
 
 TEST(BulkStream, JoinsPiecesAndThrowsTheErrorThatEndsIt) {
   ScriptedNode node({"$3\r\nabc\r\n$0\r\n\r\n$2\r\nde\r\n+OK", "$1\r\nx\r\n-ERR gone",
-                     "-ERR max number of clients reached"});
+                     "-ERR max number of clients reached", "-ERR this node is stopping"});
   Connection connection(node.server(), {});
   std::array<std::byte, 4> bytes{};
   BulkStream whole(connection, {"SNAPSHOT"});
@@ -186,6 +186,7 @@ TEST(BulkStream, JoinsPiecesAndThrowsTheErrorThatEndsIt) {
   EXPECT_THROW(whole.read(bytes), Error);
   EXPECT_THROW(BulkStream(connection, {"LOG", "1"}).read(bytes), Rejected);
   EXPECT_THROW(BulkStream(connection, {"SNAPSHOT"}).read(bytes), ConnectionLost);
+  EXPECT_THROW(connection.call({"STATEHASH"}), ConnectionLost);
 }
 
 }  // namespace

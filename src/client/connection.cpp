@@ -7,8 +7,7 @@ constexpr std::size_t kLeastRoom = 32 * 1024;
 
 void reject_error(const Reply& reply) {
   if (!reply.is_error()) return;
-  // The node closes the connection after this one, and another node may have room.
-  if (reply.text == "ERR max number of clients reached") throw ConnectionLost(std::string(reply.text));
+  if (reply.is_farewell()) throw ConnectionLost(std::string(reply.text));
   throw Rejected(std::string(reply.text));
 }
 

@@ -24,6 +24,10 @@ struct Reply {
 
   bool is_error() const { return type == Type::error; }
   bool is_error(std::string_view code) const { return is_error() && word(0) == code; }
+  // The node closes the connection after this error, and another node may answer.
+  bool is_farewell() const {
+    return is_error() && (text == "ERR max number of clients reached" || text == "ERR this node is stopping");
+  }
   // Of the text. Empty past its end.
   std::string_view word(std::size_t index) const;
   std::uint64_t number() const;

@@ -21,8 +21,11 @@ bool is_sound_voter(const NodeStatus& node) {
 }
 
 std::string unreachable_primary(const Survey& survey) {
-  return fmt::format("Only the primary hears every node, and it cannot be reached at {} from here.",
-                     survey.primary_address);
+  return fmt::format("Only the primary hears every node, and it cannot be reached at {} from here.{}",
+                     survey.primary_address,
+                     Address::parse(survey.primary_address).is_loopback()
+                         ? " Run this on its host, or set clients.listen on the voters."
+                         : "");
 }
 
 std::string no_primary(const Survey& survey) {

@@ -10,6 +10,11 @@
 namespace tidecast::resp {
 namespace {
 
+// Sent in the clear to a client whose first bytes are not TLS, which would otherwise see only a closed
+// socket.
+constexpr std::string_view kOnlyTls =
+    "-ERR this port speaks only TLS: give the client the certificate authority, as with --tls-ca\r\n";
+
 [[noreturn]] void fail_tls(std::string_view what, const std::filesystem::path& file) {
   const unsigned long code = ERR_get_error();
   const char* reason = ERR_reason_error_string(code);
@@ -81,6 +86,8 @@ std::size_t Socket::receive_tls(std::span<char> room) {
   while (total < room.size()) {
     if (SSL_read_ex(tls_.get(), &room[total], room.size() - total, &got) != 1) {
       const int error = SSL_get_error(tls_.get(), 0);
+      if (ERR_GET_REASON(ERR_peek_error()) == SSL_R_WRONG_VERSION_NUMBER && SSL_in_init(tls_.get()))
+        ::send(fd_.get(), kOnlyTls.data(), kOnlyTls.size(), MSG_NOSIGNAL);
       ERR_clear_error();
       readable_ = false;
       at_end_ = error == SSL_ERROR_ZERO_RETURN;

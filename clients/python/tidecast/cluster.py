@@ -14,6 +14,7 @@ from .errors import Error
 
 _VOTERS = 5
 _PAUSE_BETWEEN_TRIES = 0.002
+_STOPPING = "this node is stopping"
 
 
 class ConnectionLost(Exception):
@@ -76,7 +77,7 @@ class Connection:
     def _translate(self, error: Exception) -> Exception:
         lasting = (isinstance(error, (redis.AuthenticationError, redis.ResponseError, redis.InvalidResponse))
                    or isinstance(error.__context__, ssl.SSLCertVerificationError))
-        if lasting and not is_deposed(error):
+        if lasting and not is_deposed(error) and str(error) != _STOPPING:
             return Error(f"{self.server}: {error}")
         return ConnectionLost(f"{self.server}: {error}")
 

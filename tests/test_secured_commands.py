@@ -1,0 +1,98 @@
+"""Every command that talks to a cluster, on one whose nodes all need passwords and TLS."""
+import json
+import subprocess
+
+import pytest
+
+from cluster import STEADY, VOTERS
+from harness import TIDECAST, eventually, run, tidecast
+from operating import BRISK
+from test_security import SECRETS, files  # noqa: F401 (fixtures)
+
+ROWS = {f"key{number}": "v" * (number % 900) for number in range(20_000)}
+
+
+@pytest.fixture
+def lab(start_lab, files):  # noqa: F811
+    return start_lab(5, settings={**STEADY, **BRISK, **{f"clients.{name}": files[name] for name in files}})
+
+
+@pytest.fixture
+def login(lab, files, tmp_path):  # noqa: F811
+    """The options with which a user reaches the cluster. They name a replica, so the primary is a hop away."""
+    def options(user, nodes=(5,)):
+        (tmp_path / user).write_text(SECRETS[user] + "\n")
+        return [*(f"--server={lab.address(node)}" for node in nodes), "--tls-ca", files["tls_certificate"],
+                "--user", user, "--password-file", tmp_path / user]
+
+    return options
+
+
+@pytest.fixture
+def book(tmp_path):
+    path = tmp_path / "book.jsonl"
+    path.write_text("".join(json.dumps({"key": key, "value": value}) + "\n" for key, value in ROWS.items()))
+    return path
+
+
+def test_data_goes_in_and_comes_out(login, book, tmp_path):
+    assert f"Imported {len(ROWS)} rows" in tidecast("import", book, *login("desk")).stdout
+    eventually(lambda: {node["lag_writes"] for node in status(login)["nodes"]} == {0})
+    rows = map(json.loads, tidecast("export", "-", *login("ops")).stdout.splitlines())
+    assert {row["key"]: row["value"] for row in rows} == ROWS
+    tidecast("backup", tmp_path / "backup", *login("ops"))
+    assert "no damage found" in tidecast("inspect", tmp_path / "backup").stdout
+    writes = map(json.loads, tidecast("changes", "--from", 1, "--json", *login("ops")).stdout.splitlines())
+    assert {change.get("key") for write in writes for change in write["changes"]} >= set(ROWS)
+
+
+def status(login):
+    return json.loads(tidecast("status", "--json", *login("default")).stdout)
+
+
+def test_status_and_changes_follow_a_handover(login):
+    command = [TIDECAST, "changes", "--from", "1", "--follow", *login("ops")]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as changes:
+        try:
+            tidecast("handover", 3, *login("ops"))
+            eventually(lambda: status(login)["primary"] == 3)
+            eventually(lambda: tidecast("status", "--can-stop", 3, *login("default"), check=False).returncode == 0)
+            tidecast("import", "-", *login("desk"), input="key,value\nlate,row\n")
+            assert any('put "late" "row"' in line for line in changes.stdout)
+        finally:
+            changes.kill()
+
+
+def test_the_environment_stands_in_for_the_options(lab, login):
+    _, _, authority, _, user, _, password = login("ops")
+    names = {"SERVER": lab.address(5), "TLS_CA": authority, "USER": user, "PASSWORD_FILE": password}
+    environment = {f"TIDECAST_{name}": value for name, value in names.items()}
+    assert tidecast("handover", 0, env=environment).stdout == "Node 0 is primary already.\n"
+    assert "NOPERM" in tidecast("handover", *login("desk"), env=environment, check=False).stderr
+
+
+def test_a_history_is_recorded(login, tmp_path):
+    tidecast("torture", "record", "--seconds", 1, "--writes", 1000, "--out", tmp_path / "history",
+             *login("desk", VOTERS))
+
+
+def test_a_wrong_login_fails_at_once_with_its_cause(lab, login, book, tmp_path):
+    stranger = tmp_path / "stranger.pem"
+    run("openssl", "req", "-x509", "-key", tmp_path / "key.pem", "-subj", "/CN=stranger", "-out", stranger)
+    server, _, authority, *_ = reader = login("default")
+    wrong = tmp_path / "wrong"
+    wrong.write_text("not-the-password")
+    logins = {"speaks only TLS": [server],
+              "is not trusted": [server, "--tls-ca", stranger],
+              "NOAUTH": [server, "--tls-ca", authority],
+              "WRONGPASS": [server, "--tls-ca", authority, "--password-file", wrong],
+              "NOPERM": reader}
+    for command in (["status"], ["handover"], ["import", book], ["export", tmp_path / "out"],
+                    ["backup", tmp_path / "out"], ["changes", "--from", 1]):
+        for cause, options in logins.items():
+            if (command, cause) != (["status"], "NOPERM"):
+                result = tidecast(*command, *options, check=False)
+                assert result.returncode == 1 and cause in result.stderr, result
+                assert "not-the-password" not in result.stderr and "no primary" not in result.stderr
+    assert not list(tmp_path.glob("out*"))
+    assert "speaks only TLS" in tidecast("bench", "--dir", lab.dir, "--keys", 10, check=False).stderr
