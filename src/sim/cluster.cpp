@@ -6,7 +6,7 @@ Cluster::Cluster(World& the_world, const Scenario& the_scenario)
     : world(the_world),
       scenario(the_scenario),
       oracle(world, scenario.timers.staleness),
-      network(world, scenario.latency) {
+      network(world, scenario) {
   for (NodeId node = 0; node < scenario.nodes; node++)
     start(add_machine(node, {.promise = {.founded = true}}));
 }
@@ -51,6 +51,14 @@ void Cluster::start(Machine& machine) {
   }
   machine.is_corrupt = false;
   machine.process = processes_.back().get();
+}
+
+std::uint64_t Cluster::sum_over_voters(std::uint64_t replication::Counters::* counter) const {
+  std::uint64_t sum = 0;
+  for (NodeId voter = 0; voter < kVoters; voter++) {
+    if (const Process* process = machines[voter].process) sum += process->peer().counters().*counter;
+  }
+  return sum;
 }
 
 Process* Cluster::primary() {

@@ -33,6 +33,8 @@ class Cluster {
 
   // The live primary of the newest epoch that has had one.
   Process* primary();
+  // For the counters that only a primary raises.
+  std::uint64_t sum_over_voters(std::uint64_t replication::Counters::* counter) const;
 
   World& world;
   const Scenario& scenario;

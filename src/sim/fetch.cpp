@@ -6,6 +6,8 @@ namespace tidecast::sim {
 
 using Result = stream::FetchEnd::Result;
 
+constexpr std::uint64_t kMostRead = stream::kMaxRecordBytes;  // Of a log, at once.
+
 Fetch::Fetch(Cluster& cluster, Process& taker, const Address& donor, std::optional<Epoch> epoch,
              Position position)
     : cluster_(cluster),
@@ -14,7 +16,9 @@ Fetch::Fetch(Cluster& cluster, Process& taker, const Address& donor, std::option
       epoch_(epoch),
       position_(position),
       due_(cluster.world.now() + 4 * cluster.scenario.latency),
-      heard_(cluster.world.now()) {}
+      heard_(cluster.world.now()) {
+  if (Tree* tree = cluster.network.tree()) flow_.emplace(*tree, cluster.at(donor).node, cluster.scenario.mtu);
+}
 
 Bytes Fetch::arrived() const {
   return is_snapshot() ? Bytes{} : pipe_.unread().first(pipe_.unread().size() - in_flight_);
@@ -23,6 +27,7 @@ Bytes Fetch::arrived() const {
 void Fetch::consume(std::size_t size) {
   pipe_.skip(size);
   position_ = position_ + size;
+  if (pipe_.unread().empty()) pipe_ = Pipe();
 }
 
 std::optional<stream::FetchEnd> Fetch::ending() const { return arrived().empty() ? ending_ : std::nullopt; }
@@ -66,11 +71,11 @@ bool Fetch::give_log() {
       return true;
     }
     if (limit <= from) return false;
-    const Bytes records = whole_records(folder.log_from(from), limit - from);
+    const Bytes records = whole_records(folder.log_from(from), std::min(limit - from, kMostRead));
     pipe_.sink()(records);
     in_flight_ = records.size();
   }
-  in_flight_ -= std::min(in_flight_, cluster_.world.dice.spread(256, 65536));
+  in_flight_ -= flow_ ? flow_->carry(in_flight_) : std::min(in_flight_, cluster_.world.dice.spread(256, 65536));
   return true;
 }
 

@@ -4,7 +4,7 @@
 
 #include "replication/host.hpp"
 #include "sim/pipe.hpp"
-#include "sim/world.hpp"
+#include "sim/tree.hpp"
 #include "snapshot/loader.hpp"
 #include "snapshot/writer.hpp"
 
@@ -47,6 +47,7 @@ class Fetch {
   Process* donor_;
   std::optional<Epoch> epoch_;
   Position position_;
+  std::optional<Tree::Flow> flow_;  // Limits a log's rate, in a tree.
   Pipe pipe_;
   std::size_t in_flight_ = 0;  // Of the log's bytes in the pipe.
   std::unique_ptr<snapshot::Writer> writer_;

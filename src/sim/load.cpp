@@ -9,22 +9,13 @@ constexpr Duration kPhase = 100ms;
 constexpr Duration kBurstGap = 10ms;
 constexpr std::uint64_t kBurstFrames = 20;
 
-// Only a primary raises the counters that are read here.
-std::uint64_t sum_over_voters(const Cluster& cluster, std::uint64_t replication::Counters::* counter) {
-  std::uint64_t sum = 0;
-  for (NodeId voter = 0; voter < kVoters; voter++) {
-    if (const Process* process = cluster.machines[voter].process) sum += process->peer().counters().*counter;
-  }
-  return sum;
-}
-
 Load measure_phase(Trial& trial, std::string_view name) {
   using replication::Counters;
   const auto totals = [&] {
-    return std::array{sum_over_voters(trial.cluster, &Counters::frames_sent),
-                      sum_over_voters(trial.cluster, &Counters::repair_requests_received),
-                      sum_over_voters(trial.cluster, &Counters::frames_retransmitted),
-                      sum_over_voters(trial.cluster, &Counters::probes_answered)};
+    return std::array{trial.cluster.sum_over_voters(&Counters::frames_sent),
+                      trial.cluster.sum_over_voters(&Counters::repair_requests_received),
+                      trial.cluster.sum_over_voters(&Counters::frames_retransmitted),
+                      trial.cluster.sum_over_voters(&Counters::probes_answered)};
   };
   const Coverage& coverage = trial.cluster.world.coverage;
   const Coverage events_before = coverage;

@@ -4,6 +4,11 @@
 
 namespace tidecast::sim {
 
+Network::Network(World& world, const Scenario& scenario)
+    : world_(world), latency_(scenario.latency), injector_(world.dice.next()) {
+  if (scenario.tree) tree_.emplace(world, *scenario.tree);
+}
+
 void Network::attach(Port& port) {
   ports_.insert(std::ranges::upper_bound(ports_, port.node, {}, &Port::node), &port);
 }
@@ -28,6 +33,7 @@ void Network::send(const Port& from, NodeId to, frame::Kind kind, Bytes head, By
 
 void Network::carry(const Frame& frame) {
   const auto header = load<frame::Header>(frame->data());
+  if (tree_) return carry_through_tree(header, frame);
   const bool is_quiet = injector_.is_quiet();
   if (!is_quiet) injector_.arrive(*frame, header.sender, world_.now());
   std::span<Port* const> receivers = ports_;
@@ -39,6 +45,13 @@ void Network::carry(const Frame& frame) {
     for (int copy = fate.flipped_bit ? 1 : 0; copy < fate.copies; copy++)
       port->receive(world_.now() + latency_ + fate.delays[copy], frame);
   }
+}
+
+void Network::carry_through_tree(const frame::Header& header, const Frame& frame) {
+  tree_->carry(header.sender, header.receiver, frame->size(), [this, from = header.sender, frame](NodeId to) {
+    if (injector_.is_cut(from, to)) return;
+    for (Port* port : std::ranges::equal_range(ports_, to, {}, &Port::node)) port->receive(world_.now(), frame);
+  });
 }
 
 void Network::replay() {

@@ -5,7 +5,7 @@
 
 #include "fault/injector.hpp"
 #include "frame/header.hpp"
-#include "sim/world.hpp"
+#include "sim/scenario.hpp"
 
 namespace tidecast::sim {
 
@@ -24,11 +24,12 @@ class Port {
   const Life life;
 };
 
-// The segment, behind the lab's fault layer.
+// The segment, behind the lab's fault layer. Of its faults, only partitions act on a tree.
 class Network {
  public:
-  Network(World& world, Duration latency) : world_(world), latency_(latency), injector_(world.dice.next()) {}
+  Network(World& world, const Scenario& scenario);
 
+  Tree* tree() { return tree_ ? &*tree_ : nullptr; }
   void attach(Port& port);
   void detach(const Port& port);
   void send(const Port& from, NodeId to, frame::Kind kind, Bytes head, Bytes tail);
@@ -53,10 +54,12 @@ class Network {
   };
 
   void carry(const Frame& frame);
+  void carry_through_tree(const frame::Header& header, const Frame& frame);
   void lift_expired();
 
   World& world_;
   Duration latency_;
+  std::optional<Tree> tree_;
   fault::Injector injector_;
   std::list<Imposed> imposed_;
   std::vector<Port*> ports_;  // In order of node number.

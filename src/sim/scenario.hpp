@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "replication/timers.hpp"
-#include "sim/world.hpp"
+#include "sim/tree.hpp"
 
 namespace tidecast::sim {
 
@@ -16,6 +16,7 @@ struct Scenario {
   std::size_t ring_bytes = 0;
   std::size_t receive_frames = 4096;  // What a node's receive ring holds.
 
+  std::optional<Tree::Shape> tree;  // Otherwise one switch, with no limit on rates.
   Duration latency = 10us;        // Of a frame, one way.
   Duration sync = 200us;          // Of a disk.
   Duration transfer_step = 50us;  // Between the pieces of a catch-up.
