@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include "command.hpp"
 #include "frame/keys.hpp"
 #include "node/node.hpp"
