@@ -1,23 +1,12 @@
 #include "store/applier.hpp"
 
-#include "store/prefetch.hpp"
-
 namespace tidecast::store {
 namespace {
 
 // What a larger record touches would leave the cache before it is used.
 constexpr std::size_t kMostPreparedBytes = 64 * 1024;
 
-// Readies the burst of steps from `first`, and starts on the next.
-[[gnu::always_inline]] inline void warm(const table::Table& table, std::span<const Plan::Step> steps,
-                                        std::size_t first) {
-  const std::size_t end = std::min(first + kPrefetchBurst, steps.size());
-  const std::size_t next_end = std::min(end + kPrefetchBurst, steps.size());
-  for (std::size_t i = first == 0 ? 0 : end; i < next_end; ++i) table.prefetch_slot(steps[i].hash);
-  for (const Plan::Step& step : steps.subspan(first, end - first)) {
-    prefetch_value(table, step.hash, step.key_size, step.offset, step.size);
-  }
-}
+constexpr std::size_t kStepsAhead = 4;
 
 }  // namespace
 
@@ -36,7 +25,7 @@ void Applier::prepare(const stream::Record& record) {
   Plan& plan = prepared_[next_ % kMostPrepared];
   if (!plan.make(record)) return;
   ++next_;
-  for (std::size_t i = 0; i < plan.steps().size(); i += kPrefetchBurst) warm(table_, plan.steps(), i);
+  for (std::size_t i = 0; i < plan.steps().size(); i += Plan::kWarmSteps) plan.warm(table_, i);
 }
 
 bool Applier::apply(const stream::Record& record) { return run(record, false); }
@@ -46,7 +35,7 @@ bool Applier::replay(const stream::Record& record) { return run(record, true); }
 bool Applier::run(const stream::Record& record, bool skip_misfits) {
   const stream::RecordHeader& header = record.header;
   if (header.kind == stream::RecordKind::writes) {
-    const Plan* prepared = take_prepared(record);
+    Plan* prepared = take_prepared(record);
     if (!prepared && !unprepared_.make(record)) return false;
     if (!follow(prepared ? *prepared : unprepared_, prepared != nullptr, skip_misfits)) return false;
   } else if (header.kind == stream::RecordKind::opening && header.count > 1) {
@@ -57,9 +46,9 @@ bool Applier::run(const stream::Record& record, bool skip_misfits) {
   return true;
 }
 
-const Plan* Applier::take_prepared(const stream::Record& record) {
+Plan* Applier::take_prepared(const stream::Record& record) {
   while (oldest_ != next_) {
-    const Plan& plan = prepared_[oldest_ % kMostPrepared];
+    Plan& plan = prepared_[oldest_ % kMostPrepared];
     if (plan.header().previous > record.header.previous) break;
     ++oldest_;
     if (plan.is_for(record)) return &plan;
@@ -73,7 +62,7 @@ const Plan* Applier::take_prepared(const stream::Record& record) {
   const table::Key key(table::Space::user, step.key_text(), step.hash);
   switch (step.action) {
     [[likely]] case Plan::Action::patch:
-      return table_.patch(key, step.offset, {step.bytes, step.size}, by) || skip_misfits;
+      return table_.patch(key, step.offset, {step.bytes, step.size}, by, plan.guess(step)) || skip_misfits;
     case Plan::Action::put: return table_.put(key, {step.bytes, step.size}, by);
     case Plan::Action::remove: table_.remove(key, by); return !table_.is_damaged();
     case Plan::Action::forget:
@@ -88,12 +77,17 @@ const Plan* Applier::take_prepared(const stream::Record& record) {
   return added == OnceRecord::Added::yes || (added == OnceRecord::Added::entry_missing && skip_misfits);
 }
 
-bool Applier::follow(const Plan& plan, bool is_warm, bool skip_misfits) {
+bool Applier::follow(Plan& plan, bool is_warm, bool skip_misfits) {
   const std::span<const Plan::Step> steps = plan.steps();
-  for (std::size_t i = 0; i < steps.size(); ++i) {
-    if (!is_warm && i % kPrefetchBurst == 0) warm(table_, steps, i);
-    if (!perform(plan, steps[i], skip_misfits)) return false;
-    if (steps[i].then_publish) table_.publish(plan.header().previous + steps[i].write);
+  for (std::size_t first = 0; first < steps.size(); first += Plan::kWarmSteps) {
+    if (!is_warm) plan.warm(table_, first);
+    for (const Plan::Step& step : steps.subspan(first, std::min(Plan::kWarmSteps, steps.size() - first))) {
+      // Other work has pushed the entries out of the nearest cache since they were fetched.
+      const Plan::Step& soon = *std::min(&step + kStepsAhead, &steps.back());
+      table_.prefetch_entry(soon.guess, 0, soon.offset + 16, 1);
+      if (!perform(plan, step, skip_misfits)) return false;
+      if (step.then_publish) table_.publish(plan.header().previous + step.write);
+    }
   }
   return true;
 }

@@ -29,8 +29,8 @@ class Applier {
   static constexpr std::size_t kMostPrepared = 16;
 
   bool run(const stream::Record& record, bool skip_misfits);
-  const Plan* take_prepared(const stream::Record& record);
-  bool follow(const Plan& plan, bool is_warm, bool skip_misfits);
+  Plan* take_prepared(const stream::Record& record);
+  bool follow(Plan& plan, bool is_warm, bool skip_misfits);
   bool perform(const Plan& plan, const Plan::Step& step, bool skip_misfits);
 
   table::Table& table_;

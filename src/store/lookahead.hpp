@@ -58,7 +58,7 @@ class Lookahead {
     const EncodedClause clause(entry_at_);
     entry_at_ = clause.end();
     if (clause.names_client()) return;
-    prefetch_value(table_, clause.hash(), clause.key().size(), clause.offset(), bytes_read(clause));
+    table_.prefetch_entry(table_.guess(clause.hash()), clause.key().size(), clause.offset(), bytes_read(clause));
     overlay_.prefetch_entry(clause.hash());
   }
 

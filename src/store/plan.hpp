@@ -20,6 +20,7 @@ class Plan {
       const std::byte* bytes;
       std::size_t run;  // add_receipts.
     };
+    std::uint64_t guess;  // Set by warm().
     std::uint32_t size;
     std::uint32_t offset;  // forget: the pages.
     std::uint32_t write;   // Counted from the record's `previous`.
@@ -42,6 +43,11 @@ class Plan {
   // False if the body is malformed.
   [[nodiscard]] bool make(const stream::Record& record);
 
+  // Finds and prefetches the entries of up to kWarmSteps steps from `first`. Goes through them in order.
+  static constexpr std::size_t kWarmSteps = 128;
+  void warm(const table::Table& table, std::size_t first);
+  table::Table::Guess guess(const Step& step) const { return {step.guess, cells_freed_}; }
+
   const stream::RecordHeader& header() const { return record_.header; }
   bool is_for(const stream::Record& record) const;
   std::span<const Step> steps() const { return steps_; }
@@ -55,6 +61,7 @@ class Plan {
 
   stream::Record record_;
   std::vector<Step> steps_;
+  std::uint64_t cells_freed_ = 0;  // The table's, at the first warm().
   std::vector<ReceiptRun> runs_;
   std::vector<Receipt> receipts_;
 };

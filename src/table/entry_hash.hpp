@@ -17,11 +17,11 @@ inline std::uint64_t hash_written(std::uint64_t key_hash, std::uint64_t written)
   return fold_product(key_hash ^ 0xc2b2ae3d27d4eb4f, written ^ 0x165667b19e3779f9);
 }
 
-// The term of the block that starts at byte `at` of `value`.
-inline std::uint64_t hash_block(std::uint64_t key_hash, const std::byte* value, std::size_t at) {
-  const std::uint64_t salt = key_hash + at * 0x9e3779b97f4a7c15;
-  return fold_product(load<std::uint64_t>(value + at) ^ salt,
-                      load<std::uint64_t>(value + at + 8) ^ std::rotl(salt, 29));
+constexpr std::uint64_t kSaltPerByte = 0x9e3779b97f4a7c15;
+
+// The term of a block. Its salt is the key's hash, plus kSaltPerByte for each byte of the value before it.
+inline std::uint64_t hash_block(const std::byte* block, std::uint64_t salt) {
+  return fold_product(load<std::uint64_t>(block) ^ salt, load<std::uint64_t>(block + 8) ^ std::rotl(salt, 29));
 }
 
 // The terms of the blocks that hold bytes [begin, end) of `value`.
@@ -29,19 +29,8 @@ inline std::uint64_t hash_blocks(std::uint64_t key_hash, const std::byte* value,
                                  std::size_t end) {
   std::uint64_t sum = 0;
   for (std::size_t at = begin / kBlock * kBlock; at < end; at += kBlock)
-    sum += hash_block(key_hash, value, at);
+    sum += hash_block(value + at, key_hash + at * kSaltPerByte);
   return sum;
-}
-
-// The same for 1 to 32 bytes, with no branch on their number, which the processor could not predict.
-[[gnu::always_inline]] inline std::uint64_t hash_few_blocks(std::uint64_t key_hash, const std::byte* value,
-                                                            std::size_t begin, std::size_t end) {
-  const std::size_t first = begin / kBlock * kBlock;
-  const std::size_t last = (end - 1) / kBlock * kBlock;
-  const std::size_t second = std::min(first + kBlock, last);
-  const auto mask = [](bool keep) { return -static_cast<std::uint64_t>(keep); };
-  return hash_block(key_hash, value, first) + (hash_block(key_hash, value, second) & mask(second != first)) +
-         (hash_block(key_hash, value, last) & mask(last != second));
 }
 
 // Copies `bytes` into `value` at `offset`, and returns what that adds to the entry's hash.
@@ -53,7 +42,18 @@ inline std::uint64_t hash_blocks(std::uint64_t key_hash, const std::byte* value,
     if (!bytes.empty()) std::memcpy(value + offset, bytes.data(), bytes.size());
     return hash_blocks(key_hash, value, offset, end) - before;
   }
-  const std::uint64_t before = hash_few_blocks(key_hash, value, offset, end);
+  // Three terms with no branch, which the processor could not predict. For a block that the patch does not
+  // reach, the one before the value stands in: it is in the cache, and its terms before and after cancel.
+  const std::size_t first = offset / kBlock * kBlock;
+  const std::uint64_t salt = key_hash + first * kSaltPerByte;
+  const auto block = [&](std::size_t at) { return value - kBlock + ((at + kBlock) & -std::size_t{at < end}); };
+  const std::byte* const second = block(first + kBlock);
+  const std::byte* const third = block(first + 2 * kBlock);
+  const auto terms = [&]() __attribute__((always_inline)) {
+    return hash_block(value + first, salt) + hash_block(second, salt + kBlock * kSaltPerByte) +
+           hash_block(third, salt + 2 * kBlock * kSaltPerByte);
+  };
+  const std::uint64_t before = terms();
   const auto copy_word = [&](std::size_t at) {
     store_at(value + offset + at, load<std::uint64_t>(&bytes[at]));
   };
@@ -62,7 +62,7 @@ inline std::uint64_t hash_blocks(std::uint64_t key_hash, const std::byte* value,
   copy_word(std::min<std::size_t>(8, last));
   copy_word(std::min<std::size_t>(16, last));
   copy_word(last);
-  return hash_few_blocks(key_hash, value, offset, end) - before;
+  return terms() - before;
 }
 
 // Covers all but the check in `shape`.

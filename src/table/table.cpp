@@ -129,6 +129,7 @@ void Table::free_cell(std::uint64_t offset, Heap::SizeClass size_class, Sequence
     set_slot(place.index, Slot::of(key.hash, offset));
   }
   heap_.pop(size_class);
+  ++cells_freed_;
 }
 
 // Slots only ever move backwards, and are copied before they are overwritten: scan() relies on both.
@@ -198,6 +199,7 @@ void Table::clear() {
   memory_.header().last_discarded.store(0, std::memory_order_relaxed);
   publish({});
   heap_.clear();
+  ++cells_freed_;
   hash_ = used_ = keys_ = 0;
   blank_ = true;
   damaged_ = false;

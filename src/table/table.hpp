@@ -39,17 +39,26 @@ class Table {
 
   // Valid until the next change.
   std::optional<Entry> find(const Key& key) const;
-  // Two steps that hide find()'s two cache misses, when run over a batch of keys in turn.
-  // The second fetches `size` bytes of the value, for writing.
+
+  // Where a key's entry probably lies. One that is wrong or outdated costs a search, and nothing else.
+  struct Guess {
+    std::uint64_t offset;
+    std::uint64_t cells_freed;
+  };
+  // Three steps that hide find()'s two cache misses, when each is run over a batch of keys in turn.
+  // The last fetches the entry's key and `size` bytes of its value, for writing.
   [[gnu::always_inline]] void prefetch_slot(std::uint64_t key_hash) const { view_.prefetch_slot(key_hash); }
-  void prefetch_entry(std::uint64_t key_hash, std::size_t value_offset, std::size_t size = 32,
-                      std::size_t key_size = 16) const;
+  [[gnu::always_inline]] std::uint64_t guess(std::uint64_t key_hash) const { return view_.guess(key_hash); }
+  void prefetch_entry(std::uint64_t guess, std::size_t key_size, std::size_t value_offset,
+                      std::size_t size) const;
+  // A freed cell keeps its old bytes, so guesses made before this number rose are not to be trusted.
+  std::uint64_t cells_freed() const { return cells_freed_; }
 
   // Changes by write `by`, which is above applied() unless the table is withdrawn. Readers see none of them
   // before publish(by). False if it does not fit (in memory, or in the value) or meets damage, and then
   // nothing has changed. The bytes passed must not lie in the table.
   [[nodiscard]] bool put(const Key& key, Bytes value, Sequence by);
-  [[nodiscard]] bool patch(const Key& key, std::size_t offset, Bytes bytes, Sequence by);
+  [[nodiscard]] bool patch(const Key& key, std::size_t offset, Bytes bytes, Sequence by, Guess guess = {});
   // This and discard() do nothing once is_damaged(): check that before publishing them.
   void remove(const Key& key, Sequence by);
   // Marks [first, last] as numbers that READAFTER and UNCHANGED refuse. Harmless to repeat.
@@ -125,6 +134,7 @@ class Table {
   Sequence applied_;  // The header's copy is on a line that readers keep taking away.
   std::uint64_t used_ = 0;
   std::uint64_t keys_ = 0;
+  std::uint64_t cells_freed_ = 0;
   bool blank_ = true;
   bool damaged_ = false;
   Heap heap_;
@@ -138,18 +148,21 @@ class Table {
   return Entry{{entry + place.shape.value_offset(), place.shape.value_size()}, load<Sequence>(entry)};
 }
 
-[[gnu::always_inline]] inline void Table::prefetch_entry(std::uint64_t key_hash, std::size_t value_offset,
-                                                         std::size_t size, std::size_t key_size) const {
-  const std::uint64_t offset = view_.guess(key_hash);
-  if (offset == 0) return;
-  const std::size_t head = kKeyOffset + round_up(key_size, kBlock);
-  view_.prefetch<true>(offset, head);
-  if (size != 0) view_.prefetch<true>(offset + head + value_offset, size);
+// A usual patch takes no branch here, since one that is mispredicted keeps the next key's miss from starting.
+[[gnu::always_inline]] inline void Table::prefetch_entry(std::uint64_t guess, std::size_t key_size,
+                                                         std::size_t value_offset, std::size_t size) const {
+  // The processor's own prefetcher takes over in a longer run.
+  constexpr std::size_t kMostBytes = 512;
+  const std::uint64_t value = guess + kKeyOffset + round_up(key_size, kBlock);
+  view_.prefetch<true>(guess, value - guess);
+  if (size != 0) view_.prefetch<true>(value + value_offset, std::min(size, kMostBytes));
 }
 
-[[gnu::always_inline]] inline bool Table::patch(const Key& key, std::size_t offset, Bytes bytes,
-                                                Sequence by) {
-  const View::Place place = view_.locate(key);
+[[gnu::always_inline]] inline bool Table::patch(const Key& key, std::size_t offset, Bytes bytes, Sequence by,
+                                                Guess guess) {
+  View::Place place{.offset = guess.offset};
+  if (!place || guess.cells_freed != cells_freed_ || !view_.holds(place.offset, key, place.shape)) [[unlikely]]
+    place = view_.locate(key);
   const std::size_t value_size = place.shape.value_size();
   if (!place || offset > value_size || bytes.size() > value_size - offset) [[unlikely]]
     return false;

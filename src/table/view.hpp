@@ -39,6 +39,11 @@ class View {
     return shape.value_size() <= kMaxValueBytes;
   }
 
+  [[gnu::always_inline]] bool holds(std::uint64_t offset, const Key& key, Shape& shape) const {
+    return load_shape(offset, shape) && shape.key_size() == key.bytes.size() && shape.space() == key.space &&
+           racy_equal(at(offset + kKeyOffset), key.bytes);
+  }
+
   [[gnu::always_inline]] Place locate(const Key& key) const {
     const std::uint64_t first = home(key.hash);
     std::uint64_t index = first;
@@ -46,9 +51,7 @@ class View {
       const Slot candidate = slot(index);
       if (candidate.empty()) break;
       const std::uint64_t offset = candidate.offset();
-      if (Shape shape; candidate.matches(key.hash) && load_shape(offset, shape) &&
-                       shape.key_size() == key.bytes.size() && shape.space() == key.space &&
-                       racy_equal(at(offset + kKeyOffset), key.bytes)) [[likely]]
+      if (Shape shape; candidate.matches(key.hash) && holds(offset, key, shape)) [[likely]]
         return {index, offset, shape};
       index = after(index);
     } while (index != first);
@@ -75,7 +78,8 @@ class View {
   // `size` is at least 1.
   template <bool kForWriting = false>
   [[gnu::always_inline]] void prefetch(std::uint64_t offset, std::size_t size) const {
-    for (std::size_t ahead = 0; ahead < size - 1; ahead += kCacheLine)
+    __builtin_prefetch(at(offset), kForWriting);
+    for (std::size_t ahead = kCacheLine; ahead < size - 1; ahead += kCacheLine)
       __builtin_prefetch(at(offset + ahead), kForWriting);
     __builtin_prefetch(at(offset + size - 1), kForWriting);
   }
