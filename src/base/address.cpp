@@ -1,8 +1,10 @@
 #include "base/address.hpp"
 
 #include <arpa/inet.h>
+#include <fcntl.h>
 #include <netdb.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -113,14 +115,13 @@ Fd listen_on(const Address& address) {
 }
 
 Fd connect_to(const Address& address, Duration timeout) {
-  Fd fd = open_socket(address);
-  const SocketAddress socket = to_socket(address);
-  set_timeout(fd.get(), timeout);
-  if (connect(fd.get(), &socket.any, sizeof socket) != 0) {
-    if (errno == EINPROGRESS) errno = ETIMEDOUT;
-    fail_errno("cannot connect to {}", address.to_string());
-  }
-  set_timeout(fd.get(), {});
+  Fd fd = start_connecting(address);
+  int error = ETIMEDOUT;
+  socklen_t size = sizeof error;
+  if (await_events(fd.get(), POLLOUT, timeout) != 0)
+    getsockopt(fd.get(), SOL_SOCKET, SO_ERROR, &error, &size);
+  errno = error;
+  if (error != 0 || fcntl(fd.get(), F_SETFL, 0) != 0) fail_errno("cannot connect to {}", address.to_string());
   return fd;
 }
 
@@ -138,6 +139,16 @@ Address local_address(int socket) {
   socklen_t size = sizeof found;
   if (getsockname(socket, &found.any, &size) != 0) fail_errno("descriptor {} is not a socket", socket);
   return from_socket(found);
+}
+
+short await_events(int socket, short events, Duration most) {
+  pollfd watched{socket, events, 0};
+  for (const Instant start = Clock::now();;) {
+    const Duration left = std::max(most - (Clock::now() - start), Duration::zero());
+    const timespec limit{left / 1s, (left % 1s).count()};
+    if (ppoll(&watched, 1, &limit, nullptr) >= 0) return watched.revents;
+    if (errno != EINTR) fail_errno("cannot wait for a connection");
+  }
 }
 
 void set_timeout(int socket, Duration timeout) {

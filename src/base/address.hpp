@@ -32,6 +32,8 @@ Fd connect_to(const Address& address, Duration timeout);
 Fd start_connecting(const Address& address);
 
 Address local_address(int socket);
+// poll(2) for one socket: the events that came, or 0 after `most`. Signals neither shorten nor prolong it.
+short await_events(int socket, short events, Duration most);
 // Makes blocking reads and writes on `socket` give up after `timeout`. Zero waits for ever.
 void set_timeout(int socket, Duration timeout);
 

@@ -118,10 +118,7 @@ std::size_t Channel::receive(std::span<char> room) {
 }
 
 bool Channel::wait(bool to_send, Duration most) const {
-  pollfd watched{fd(), static_cast<short>(to_send ? POLLIN | POLLOUT : POLLIN)};
-  most = std::max(most, Duration::zero());
-  const timespec limit{most / 1s, (most % 1s).count()};
-  return ppoll(&watched, 1, &limit, nullptr) != 0;
+  return await_events(fd(), to_send ? POLLIN | POLLOUT : POLLIN, most) != 0;
 }
 
 void Channel::lost(std::string_view why) const {

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <sys/socket.h>
 
+#include <csignal>
 #include <deque>
 #include <mutex>
 #include <thread>
@@ -28,6 +29,8 @@ class ScriptedNode {
         }) {}
   ~ScriptedNode() { shutdown(listener_.get(), SHUT_RDWR); }
 
+  // From now on it answers as a node does between its last turn and its exit.
+  void begin_to_stop() { is_stopping_ = true; }
   std::string server() const { return local_address(listener_.get()).to_string(); }
   std::vector<std::string> heard() {
     const std::lock_guard lock(mutex_);
@@ -51,6 +54,7 @@ class ScriptedNode {
   }
 
   std::string answer(const Reply& command) {
+    if (is_stopping_) return "-ERR this node is stopping";
     if (command.items[0] == "NODES") return "*0";
     if (command.items[0] == "INFO") return "$12\r\nrole:primary";
     const std::lock_guard lock(mutex_);
@@ -63,6 +67,7 @@ class ScriptedNode {
   }
 
   Fd listener_ = listen_on(Address::parse("127.0.0.1:0"));
+  std::atomic<bool> is_stopping_ = false;
   std::mutex mutex_;
   std::deque<std::string> answers_;
   std::vector<std::string> heard_;
@@ -171,6 +176,34 @@ TEST(Client, ReportsRefusalsAndDropsADiscardedNumber) {
   EXPECT_EQ(client.sequence(), 12);
   EXPECT_EQ(client.read({"a"}).refusal, Refusal::discarded);
   EXPECT_EQ(client.sequence(), 0);
+}
+
+TEST(Client, PassesOverANodeThatIsStopping) {
+  ScriptedNode stopping({});
+  stopping.begin_to_stop();
+  ScriptedNode primary({":0", ":5"});
+  EXPECT_EQ(Client(options({stopping.server(), primary.server()})).write(Write()).sequence, 5);
+  ScriptedNode replica({"*2\r\n:5\r\n$-1"});
+  EXPECT_EQ(Client(options({stopping.server(), replica.server()})).read({"a"}).sequence, 5);
+}
+
+TEST(Client, LeavesASilentPrimaryThoughSignalsKeepComing) {
+  ScriptedNode frozen({":0", ScriptedNode::kSilence});
+  ScriptedNode successor({":9"});
+  const auto earlier = std::signal(SIGURG, [](int) {});
+  {
+    std::atomic<bool> gave_up = false;
+    const std::jthread profiler([&gave_up, writer = pthread_self()](const std::stop_token& stop) {
+      for (const Instant end = Clock::now() + 20s; !stop.stop_requested(); std::this_thread::sleep_for(1ms)) {
+        if (Clock::now() > end) return void(gave_up = true);
+        pthread_kill(writer, SIGURG);
+      }
+    });
+    Client client({.servers = {frozen.server(), successor.server()}, .name = "c", .timeout = 60s});
+    EXPECT_EQ(client.write(Write()).sequence, 9);
+    EXPECT_FALSE(gave_up);
+  }
+  std::signal(SIGURG, earlier);
 }
 
 TEST(BulkStream, JoinsPiecesAndThrowsTheErrorThatEndsIt) {

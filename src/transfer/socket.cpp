@@ -59,13 +59,9 @@ void Socket::await(short event) const {
 }
 
 short Socket::wait_for(short events, Duration most) const {
-  pollfd waited{fd_.get(), static_cast<short>(events | POLLRDHUP), 0};
-  const timespec limit{most / 1s, (most % 1s).count()};
-  while (ppoll(&waited, 1, &limit, nullptr) < 0) {
-    if (errno != EINTR) fail_errno("cannot wait for a connection");
-  }
+  const short happened = await_events(fd_.get(), static_cast<short>(events | POLLRDHUP), most);
   check_stop();
-  return waited.revents;
+  return happened;
 }
 
 void Socket::check_stop() const {
