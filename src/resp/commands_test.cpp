@@ -125,6 +125,19 @@ TEST_F(Commands, RefusalsAreNamedAndCounted) {
   EXPECT_THAT(client.receive(std::stoi(client.ask("INFO\n").substr(1))), HasSubstr("\nreads_refused:1\r\n"));
 }
 
+TEST_F(Commands, AHigherNumberInMultiDoesNotHideADiscardedOne) {
+  const TestClient client = connect();
+  node->change([](table::Table& table) {
+    table.discard({2}, {10});
+    table.publish({11});
+  });
+  const std::string queued = "+OK\r\n+QUEUED\r\n+QUEUED\r\n";
+  client.expect("MULTI\nREADAFTER 1 a\nREADAFTER 11 b\nEXEC\n",
+                queued + "*2\r\n*2\r\n:11\r\n$-1\r\n*2\r\n:11\r\n$-1\r\n");
+  client.expect("MULTI\nREADAFTER 5 a\nREADAFTER 11 b\nEXEC\n", queued);
+  EXPECT_THAT(client.line(), StartsWith("-ERR that sequence number was discarded"));
+}
+
 TEST_F(Commands, AReadNeverSeesLessThanTheConnectionWrote) {
   const TestClient client = connect();
   client.expect("PUT k v\n", ":1\r\n");

@@ -92,6 +92,18 @@ Wait Session::serve_read(std::uint64_t after, Words keys, std::span<const std::u
   return Wait::nothing;
 }
 
+// Each number is asked about, since a lower one may have been discarded though the highest was not.
+Wait Session::serve_queued_reads(Words keys) {
+  if (replies_.awaited() > 0) return Wait::answers;
+  std::uint64_t highest = 0;
+  for (const std::uint64_t after : transaction_->afters()) {
+    if (const Reading reading = context_.reader.read_after(after, Words{}); !reading)
+      return refuse_read(reading, after);
+    highest = std::max(highest, after);
+  }
+  return serve_read(highest, keys, transaction_->reads());
+}
+
 // Reads that arrived together share one wait, or a pipeline would be refused one patience at a time.
 Wait Session::refuse_read(const Reading& reading, std::uint64_t wanted) {
   if (reading.refusal == Refusal::discarded) {
@@ -130,7 +142,7 @@ Wait Session::exec(Words /*words*/) {
     wait = room_to_write();
     if (wait == Wait::nothing) submit_write(queued, {static_cast<std::uint32_t>(transaction_->writes())});
   } else if (!transaction_->reads().empty()) {
-    wait = serve_read(transaction_->after(), queued, transaction_->reads());
+    wait = serve_queued_reads(queued);
   } else {
     replies_.next().array(0);
   }

@@ -72,7 +72,11 @@ Wait Session::start_errand(Errand::Job job) {
     context.errand_news = true;
     context.bell.ring();
   };
-  errand_ = std::make_unique<Errand>(std::move(job), context_.services.config.background_cores, notify);
+  try {
+    errand_ = std::make_unique<Errand>(std::move(job), context_.services.config.background_cores, notify);
+  } catch (const std::system_error& error) {
+    fail("ERR busy: cannot start a thread: {}", error.what());
+  }
   ++context_.errands;
   return Wait::turn;
 }

@@ -31,6 +31,20 @@ TEST_F(RudeClients, BrokenFramingIsAnsweredAfterEarlierRepliesAndCloses) {
   EXPECT_EQ(client.line(), "<closed>");
 }
 
+TEST_F(RudeClients, AnErrandThatGetsNoThreadIsRefused) {
+  const TestClient client = connect();
+  pthread_attr_t usual;
+  pthread_attr_t impossible;
+  pthread_getattr_default_np(&usual);
+  pthread_attr_init(&impossible);
+  pthread_attr_setstacksize(&impossible, std::size_t{1} << 60);
+  pthread_setattr_default_np(&impossible);
+  const std::string reply = client.ask("SNAPSHOT\n");
+  pthread_setattr_default_np(&usual);
+  EXPECT_THAT(reply, StartsWith("-ERR busy"));
+  client.expect("HANDOVER 1\n", ":1\r\n");
+}
+
 TEST_F(RudeClients, AnHttpPostWritesNothing) {
   const TestClient browser = connect();
   EXPECT_THAT(browser.ask("POST / HTTP/1.1\r\n\r\nPUT k v\r\n"), StartsWith("-ERR"));

@@ -72,6 +72,7 @@ class Session {
   void submit_write(Words clauses, Replies::Form form);
   Wait read_or_queue(std::uint64_t after, Words keys);
   Wait serve_read(std::uint64_t after, Words keys, std::span<const std::uint16_t> parts);
+  Wait serve_queued_reads(Words keys);
   Wait refuse_read(const Reading& reading, std::uint64_t wanted);
   void log_in(std::string_view user, std::string_view password);
   void set_name(std::string_view name);

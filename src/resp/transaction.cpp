@@ -26,7 +26,7 @@ void Transaction::queue_read(std::uint64_t after, Words keys) {
   keep(keys);
   keys_ += keys.size();
   reads_.push_back(keys.size());
-  after_ = std::max(after_, after);
+  if (after != 0) afters_.push_back(after);
 }
 
 void Transaction::keep(Words words) {

@@ -21,7 +21,8 @@ class Transaction {
   std::size_t writes() const { return writes_; }
   // How many keys each queued read has.
   std::span<const std::uint16_t> reads() const { return reads_; }
-  std::uint64_t after() const { return after_; }
+  // The numbers that they name, but for 0.
+  std::span<const std::uint64_t> afters() const { return afters_; }
 
   std::size_t size() const { return words_.size(); }
   std::size_t capacity() const { return words_.capacity(); }
@@ -36,7 +37,7 @@ class Transaction {
   std::size_t writes_ = 0;
   std::vector<std::uint16_t> reads_;
   std::size_t keys_ = 0;
-  std::uint64_t after_ = 0;
+  std::vector<std::uint64_t> afters_;
 };
 
 }  // namespace tidecast::resp
