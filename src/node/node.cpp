@@ -24,17 +24,11 @@ std::atomic<bool> stop_signalled{false};
 // NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding)
 class Node {
  public:
+  // It delegates, so that ~Node() runs if a port fails to open: the other's threads may be asking already.
   Node(const config::Config& config, Fd listener)
-      : config_(config),
-        machine_(config, unpredictable<Life>(), bell_),
-        peer_(machine_.make_peer(config.clients.advertise ? config.clients.advertise
-                                                          : local_address(listener.get()))),
-        desk_(config.clients.threads,
-              config.node < kVoters ? std::optional(trace::path_beside(config.table)) : std::nullopt),
-        mailbox_(bell_),
-        front_(config, machine_, peer_, desk_, mailbox_, bell_),
-        server_(config, std::move(listener), front_),
-        metrics_(config, front_) {
+      : Node(config, config.clients.advertise ? config.clients.advertise : local_address(listener.get())) {
+    server_.emplace(config, std::move(listener), front_);
+    metrics_.emplace(config, front_);
     spdlog::info("node {} starts at write {} of epoch {}", config.node, peer_.log().applied().sequence.value,
                  peer_.epoch().value);
   }
@@ -63,6 +57,15 @@ class Node {
   }
 
  private:
+  Node(const config::Config& config, const Address& clients)
+      : config_(config),
+        machine_(config, unpredictable<Life>(), bell_),
+        peer_(machine_.make_peer(clients)),
+        desk_(config.clients.threads,
+              config.node < kVoters ? std::optional(trace::path_beside(config.table)) : std::nullopt),
+        mailbox_(bell_),
+        front_(config, machine_, peer_, desk_, mailbox_, bell_) {}
+
   bool turn() {
     bool worked = machine_.deliver(now_, peer_);
     worked |= desk_.submit(now_, peer_);
@@ -99,8 +102,8 @@ class Node {
   WriteDesk desk_;
   Mailbox mailbox_;
   Front front_;
-  resp::Server server_;
-  metrics::Endpoint metrics_;
+  std::optional<resp::Server> server_;
+  std::optional<metrics::Endpoint> metrics_;
   Instant now_ = Clock::now();
 };
 
