@@ -58,6 +58,13 @@ def test_a_node_that_ends_by_itself_fails_the_run(lab):
         assert torture.wait() == 1
 
 
+def test_a_replica_that_cannot_serve_fails_the_recovery(lab):
+    lab.run("stop", 6)
+    lab.run("start", 6, "--set=timers.staleness=10us", "--set=timers.heartbeat=5us")
+    torture = lab.run("torture", "--writes", 15000, "--recovery", "3s", check=False)
+    assert torture.returncode == 1 and re.search(r"these did not serve: .*6", torture.stdout)
+
+
 def test_the_recorder_follows_a_fail_over(lab, tmp_path):
     history = tmp_path / "history"
     with running(*record(lab, history, 5)) as (recorder, _):

@@ -167,14 +167,17 @@ void Faults::await_recovery() {
   Nodes silent;
   for (std::size_t node = 0; node < nodes_.size(); ++node) silent.insert(static_cast<int>(node));
   int slowest = 0;
+  Nodes seen_serving;
   const bool recovered = wait_for(run_, run_.options.recovery, [&] {
-    checked_status();
-    return wait_for(run_, 500ms, [&] {
-      if (!silent.empty()) slowest = *silent.begin();
-      std::erase_if(silent, [&](int node) { return run_.served_was_sent[node].load() > since; });
-      if (silent.empty()) run_.quiet = false;  // Nodes must not need new writes in order to recover.
-      return silent.empty() && run_.acknowledged_was_sent.load() > since;
+    // Thousands of reads catch a node that serves for a moment now and then. A look at its status does not.
+    const std::vector<LabNode> nodes = checked_status();
+    seen_serving.merge(those(silent, [&](int node) { return nodes[node].serving; }));
+    if (!silent.empty()) slowest = *silent.begin();
+    std::erase_if(silent, [&](int node) {
+      return seen_serving.contains(node) && run_.served_was_sent[node].load() > since;
     });
+    if (silent.empty()) run_.quiet = false;  // Nodes must not need new writes in order to recover.
+    return (silent.empty() && run_.acknowledged_was_sent.load() > since) || wait_for(run_, 20ms);
   });
   if (!recovered)
     complain(Promise::recovers, fmt::format("{} s after the faults ended, {}", run_.options.recovery / 1s,

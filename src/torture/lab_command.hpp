@@ -13,6 +13,7 @@ struct LabNode {
   std::filesystem::path table;
   std::filesystem::path log;
   bool up = false;
+  bool serving = false;
   std::string ended;  // Like "signal 9".
 };
 
