@@ -144,8 +144,7 @@ Address local_address(int socket) {
 short await_events(int socket, short events, Duration most) {
   pollfd watched{socket, events, 0};
   for (const Instant start = Clock::now();;) {
-    const Duration left = std::max(most - (Clock::now() - start), Duration::zero());
-    const timespec limit{left / 1s, (left % 1s).count()};
+    const timespec limit = to_timespec(std::max(most - (Clock::now() - start), Duration::zero()));
     if (ppoll(&watched, 1, &limit, nullptr) >= 0) return watched.revents;
     if (errno != EINTR) fail_errno("cannot wait for a connection");
   }

@@ -22,6 +22,7 @@ struct Clock {
 
 using Instant = Clock::time_point;
 
+inline timespec to_timespec(Duration time) { return {time / 1s, (time % 1s).count()}; }
 inline double to_seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
 inline double to_microseconds(Duration time) { return static_cast<double>(time.count()) / 1e3; }
 

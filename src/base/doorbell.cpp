@@ -26,7 +26,7 @@ void Doorbell::disarm() {
 
 void Doorbell::wait(Duration most, int other_fd) const {
   std::array<pollfd, 2> fds{{{event_.get(), POLLIN, 0}, {other_fd, POLLIN, 0}}};
-  const timespec limit{most / 1s, (most % 1s).count()};
+  const timespec limit = to_timespec(most);
   ppoll(fds.data(), fds.size(), &limit, nullptr);
 }
 

@@ -9,6 +9,8 @@
 
 namespace tidecast {
 
+constexpr std::size_t kPageBytes = 4096;
+
 // Owns a range of mapped memory.
 class Mapping {
  public:

@@ -3,7 +3,7 @@
 #include <limits>
 
 #include "base/error.hpp"
-#include "frame/peer.hpp"
+#include "frame/contact.hpp"
 
 namespace tidecast::frame {
 namespace {
@@ -52,8 +52,9 @@ struct Envelope::State {
   }
 
   // Decrypts into `body`, and returns the sender's session. Null, with nothing remembered, if not authentic.
-  Peer::Session* authenticate(const Header& header, Bytes sealed) {
-    Peer::Session* known = header.sender < peers.size() ? peers[header.sender].find(header.life) : nullptr;
+  Contact::Session* authenticate(const Header& header, Bytes sealed) {
+    Contact::Session* known =
+        header.sender < contacts.size() ? contacts[header.sender].find(header.life) : nullptr;
     if (known != nullptr) [[likely]]
       return known->cipher.open(header.counter, bytes_of(header), sealed, body.data()) ? known : nullptr;
 
@@ -61,8 +62,8 @@ struct Envelope::State {
     if (key == keys.end()) return nullptr;
     Cipher theirs = cipher_of(key->secret, header.life);
     if (!theirs.open(header.counter, bytes_of(header), sealed, body.data())) return nullptr;
-    if (header.sender >= peers.size()) peers.resize(header.sender + 1);
-    return peers[header.sender].add(header.life, std::move(theirs));
+    if (header.sender >= contacts.size()) contacts.resize(header.sender + 1);
+    return contacts[header.sender].add(header.life, std::move(theirs));
   }
 
   // Whether the frame is authentic once its version byte is put right: damaged, then, and not foreign.
@@ -76,7 +77,7 @@ struct Envelope::State {
   Header next;  // Of the next frame to seal.
   Cipher cipher;
   std::vector<ClusterKey> keys;
-  std::vector<Peer> peers;  // By node number.
+  std::vector<Contact> contacts;  // By node number.
   Rejections rejections;
   alignas(kCacheLine) std::array<std::byte, kMaxBodyBytes> body;
 };
@@ -93,7 +94,7 @@ std::size_t Envelope::seal(NodeId to, Kind kind, Bytes head, Bytes tail, Mutable
 
   Header header = state_->next;
   ++state_->next.counter;
-  header.destination = to < state_->peers.size() ? state_->peers[to].destination() : kBroadcast;
+  header.destination = to < state_->contacts.size() ? state_->contacts[to].destination() : kBroadcast;
   header.kind = kind;
   header.receiver = to;
   header.body_size = body_size;
@@ -113,10 +114,10 @@ std::optional<Message> Envelope::open(Bytes frame) {
   if (header->receiver != kEveryone && header->receiver != state.next.sender) return std::nullopt;
   if (header->life == state.next.life) return std::nullopt;
 
-  Peer::Session* session = state.authenticate(*header, frame.first(header->body_size + kTagBytes));
+  Contact::Session* session = state.authenticate(*header, frame.first(header->body_size + kTagBytes));
   if (session == nullptr) return reject(state.rejections.unauthentic);
   if (!session->window.admit(header->counter)) return reject(state.rejections.replayed);
-  state.peers[header->sender].heard(session, header->source);
+  state.contacts[header->sender].heard(session, header->source);
   return Message{header->kind, header->sender, header->life, Bytes(state.body).first(header->body_size)};
 }
 

@@ -5,7 +5,7 @@
 #include <deque>
 
 #include "base/random.hpp"
-#include "frame/peer.hpp"
+#include "frame/contact.hpp"
 
 namespace tidecast::frame {
 namespace {
@@ -155,13 +155,13 @@ TEST_F(EnvelopeTest, BroadcastsToANodeUntilItIsHeard) {
 TEST_F(EnvelopeTest, LateFramesOfDeadLivesNeitherEvictNorHideTheLiveOne) {
   const Buffer first = sender.frame();
   ASSERT_TRUE(receiver.open(first));
-  for (std::uint8_t dead = 0; dead < 5 * Peer::kLives; ++dead) {
+  for (std::uint8_t dead = 0; dead < 5 * Contact::kLives; ++dead) {
     ASSERT_TRUE(receiver.open(Node(0, dead).frame()));
     EXPECT_EQ(receiver.route_to(0), kBroadcast);
     EXPECT_FALSE(receiver.open(first));
     ASSERT_TRUE(receiver.open(sender.frame()));
   }
-  for (int i = 0; i < Peer::kFramesToSettle; ++i) ASSERT_TRUE(receiver.open(sender.frame()));
+  for (int i = 0; i < Contact::kFramesToSettle; ++i) ASSERT_TRUE(receiver.open(sender.frame()));
   EXPECT_EQ(receiver.route_to(0), mac_of(100));
 }
 

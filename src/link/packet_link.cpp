@@ -13,7 +13,6 @@
 namespace tidecast::link {
 namespace {
 
-constexpr std::size_t kPageBytes = 4096;
 // Holds a frame of any MTU, and wastes little at its end.
 constexpr std::size_t kMaxBlockBytes = 128 << 10;
 // The kernel puts a frame's payload this far into its slot.

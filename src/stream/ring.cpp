@@ -1,12 +1,12 @@
 #include "stream/ring.hpp"
 
 #include "base/fd.hpp"
+#include "base/numbers.hpp"
 
 namespace tidecast::stream {
 
 Ring::Ring(std::size_t size) {
-  constexpr std::size_t kPage = 4096;
-  size = (size + kPage - 1) / kPage * kPage;
+  size = round_up(size, kPageBytes);
   const Fd file(memfd_create("tidecast-ring", MFD_CLOEXEC));
   if (!file || ftruncate(file.get(), size) != 0) fail_errno("cannot create a buffer of {} bytes", size);
   memory_ = Mapping(2 * size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS);

@@ -13,7 +13,7 @@ namespace tidecast::frame {
 // What authentic frames have shown about one node number: its recent lives, and where to reach it.
 //
 // Lives have no order, so a late frame of a dead one looks like a restart, and two may be running at once.
-class Peer {
+class Contact {
  public:
   static constexpr std::size_t kLives = 4;
   // Frames in a row from one MAC address that end the doubt raised by a frame from another.
