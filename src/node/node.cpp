@@ -61,7 +61,7 @@ class Node {
       : config_(config),
         machine_(config, unpredictable<Life>(), bell_),
         peer_(machine_.make_peer(clients)),
-        desk_(config.clients.threads,
+        desk_(config.clients.threads, config.timers,
               config.node < kVoters ? std::optional(trace::path_beside(config.table)) : std::nullopt),
         mailbox_(bell_),
         front_(config, machine_, peer_, desk_, mailbox_, bell_) {}

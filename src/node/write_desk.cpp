@@ -17,8 +17,9 @@ void sever(resp::WriteBatch& batch, store::Status status) {
 
 }  // namespace
 
-WriteDesk::WriteDesk(std::size_t channels, const std::optional<std::filesystem::path>& trace)
-    : lanes_(channels) {
+WriteDesk::WriteDesk(std::size_t channels, const replication::Timers& timers,
+                     const std::optional<std::filesystem::path>& trace)
+    : lanes_(channels), timers_(timers) {
   if (trace) trace_.emplace(*trace);
 }
 
@@ -34,9 +35,11 @@ bool WriteDesk::submit(Instant now, replication::Peer& peer) {
         batch.primary = peer.primary_clients(now);
       } else {
         const Instant started = Clock::now();
+        if (started < paced_until_) return moved;
         held.ticket = peer.submit(batch.requests, batch.count, batch.outcomes);
         // This lane goes first next time, so that smaller batches cannot keep taking the room it waits for.
         if (!held.ticket) return moved;
+        paced_until_ = std::max(paced_until_, started - timers_.heartbeat) + batch.count * timers_.write_gap;
         trace_->note(held.ticket->last, started);
       }
       bytes += batch.requests.size();
