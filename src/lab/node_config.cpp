@@ -84,8 +84,8 @@ NodeConfig::NodeConfig(const NodeState& node, const Seat& seat, const Options& o
 
 void NodeConfig::pace_for(const Placement& placement) {
   // What a frame and a write cost one polling replica, with the switch's share.
-  constexpr Duration kFrameCost = 9us;
-  constexpr Duration kWriteCost = 100ns;
+  constexpr Duration kFrameCost = 6us;
+  constexpr Duration kWriteCost = 150ns;
   std::map<std::optional<int>, int> sharing;
   int most = 0;
   for (const Seat& seat : placement.nodes) most = std::max(most, seat.core ? ++sharing[seat.core] : 0);

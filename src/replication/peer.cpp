@@ -41,6 +41,7 @@ bool Peer::poll(Instant now) {
   const Timers& timers = context_.timers();
   if (now - last_poll_ > timers.election / 2) {
     // This node was the one that stalled.
+    context_.note(Level::warning, "stalled for {} ms", (now - last_poll_) / 1ms);
     elector_.postpone(now);
     if (primary_) primary_->excuse_silence(now);
   }
