@@ -60,6 +60,7 @@ resp::Fields Front::info() {
                {"unacknowledged_bytes", unacknowledged},
                {"frames_sent", counters.frames_sent},
                {"bytes_sent", counters.bytes_sent},
+               {"stalls", counters.stalls},
                {"send_drops", send_drops},
                {"frames_retransmitted", counters.frames_retransmitted},
                {"repair_requests_received", counters.repair_requests_received},

@@ -39,9 +39,12 @@ void Peer::on_fetch_ended(Instant now, const stream::FetchEnd& end) {
 
 bool Peer::poll(Instant now) {
   const Timers& timers = context_.timers();
-  if (now - last_poll_ > timers.election / 2) {
+  if (const Duration stall = now - last_poll_; stall > timers.election / 2) {
     // This node was the one that stalled.
-    context_.note(Level::warning, "stalled for {} ms", (now - last_poll_) / 1ms);
+    if (primary_ || follower_) {
+      context_.counters.stalls++;
+      context_.note(Level::warning, "this node did not run for {} ms", stall / 1ms);
+    }
     elector_.postpone(now);
     if (primary_) primary_->excuse_silence(now);
   }
