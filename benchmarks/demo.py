@@ -26,16 +26,18 @@ class Size(NamedTuple):
     workload: str
     writes: int
     reads: int
+    bound_ms: int = 1
 
 
 # Slow writers replace whole records, so that a pause still misses more than the primary will resend.
+# Nodes that share few cores wait milliseconds for one, and would refuse most reads at the usual bound.
 SIZES = [
     Size(32, 64, "fields", 500_000, 500_000),
     Size(24, 32, "fields", 500_000, 500_000),
     Size(16, 16, "fields", 500_000, 1_000_000),
     Size(8, 8, "records", 50_000, 200_000),
-    Size(4, 6, "records", 30_000, 100_000),
-    Size(1, 5, "records", 25_000, 25_000),
+    Size(4, 6, "records", 30_000, 100_000, bound_ms=10),
+    Size(1, 5, "records", 25_000, 25_000, bound_ms=10),
 ]
 
 
@@ -106,8 +108,14 @@ class Demo:
                 "joined by raw frames over virtual links")
         if busy:
             say("Other programs are using these cores, so the lab is small, and sleeps instead of polling.")
-        idle = ["--idle", "sleep"] if busy else []
-        self.lab("up", "--replicas", self.size.replicas, "--memory", "64MiB", "--owner", os.getpid(), *idle)
+        options = ["--idle", "sleep"] if busy else []
+        if (bound := self.size.bound_ms) > 1:
+            say(f"Nodes take turns on these cores, so the staleness bound is {bound} ms here, and not 1 ms.")
+            # Longer timers make so few frames that the usual ring would hold all of a pause.
+            options += ["--set", f"timers.staleness={bound}ms", "--set", f"timers.scale={bound}",
+                        "--set", f"{self.size.replicas}:ring_frames=64"]
+        self.lab("up", "--replicas", self.size.replicas, "--memory", "64MiB", "--owner", os.getpid(),
+                 *options)
         say(f"{KEYS:,} records of 400 bytes. Each failure is staged {TRIALS} times; its figures are medians.")
 
     def calm(self) -> None:
@@ -125,7 +133,8 @@ class Demo:
 
     def burst(self) -> None:
         heading(f"1. All {self.size.replicas} replicas lose the same 200 frames")
-        event = self.stage("burst")
+        # Longer timers fill the frames, and one connection's unanswered writes would then make under 200.
+        event = self.stage("burst", *(["--connections", 4] if self.size.bound_ms > 1 else []))
         say(f"Repair requests: {median(event, 'repair_requests_sent')}, where one for each lost frame would "
             f"be {200 * self.size.replicas:,}. Frames resent: {median(event, 'frames_retransmitted')}.")
         say(f"All served again {median(event, 'all_serving_ms')} after the last frame was lost.")

@@ -34,7 +34,9 @@ class Rollout(Cluster):
         shutil.copy(program, self._installed)
         self.run("start", node)
         self.await_serving([node])
-        assert self.info(node)["version"] == tidecast("--version", program=[program]).stdout.strip()
+        info = self.info(node)
+        assert info["version"] == tidecast("--version", program=[program]).stdout.strip()
+        assert not load or info["log_catchups"] + info["snapshot_catchups"] > 0
 
     def hand_over(self, node):
         eventually(lambda: self.call(self.await_primary(), "HANDOVER", node) == node)
