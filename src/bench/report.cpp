@@ -57,14 +57,18 @@ Report describe_rejoin(const Trial& trial, Duration recovery) {
 }
 
 Report describe(const Options& options, const Results& results, const Trial& trial, Window disturbance) {
+  // A kill's window lasts until the process is gone, and may hold unrelated short outages and pauses.
+  std::map<std::size_t, Window> outages;
+  for (const Observer::Outage& outage : results.outages) {
+    if (outage.node == trial.killed || !touch(outage.window, trial.window)) continue;
+    Window& longest = outages[outage.node];
+    if (outage.window.length() > longest.length()) longest = outage.window;
+  }
   Instant serving = trial.window.from;
-  for (const Observer::Outage& outage : results.outages)
-    if (outage.node != trial.killed && touch(outage.window, trial.window))
-      serving = std::max(serving, outage.window.to);
+  for (const auto& [node, outage] : outages) serving = std::max(serving, outage.to);
   Instant acknowledging = trial.window.from;
   Duration longest_pause{}, outage{};
   for (const Window pause : results.tally.ack_pauses) {
-    // Each sync is a short pause, and a kill's window lasts until the process is gone, so take the longest.
     if (touch(pause, trial.window) && pause.length() > outage) {
       outage = pause.length();
       acknowledging = pause.to;

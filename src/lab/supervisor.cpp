@@ -7,6 +7,7 @@
 #include <sys/syscall.h>
 
 #include <csignal>
+#include <fstream>
 
 #include "base/io.hpp"
 #include "base/threads.hpp"
@@ -94,6 +95,9 @@ Supervisor::Supervisor(Options options, int lock, Fd owner)
     nodes_.emplace_back(index, options_, placement_, network_, lock);
   }
   for (NodeProcess& node : nodes_) node.start();
+  // The kernel shares one process's weight among a whole session, so any stray program would otherwise keep a
+  // poller off its core for 100 ms. Only root may, and the lab runs without it.
+  if (placement_.idle != Idle::sleep) std::ofstream("/proc/self/autogroup") << -20;
   // Nodes inherit this. Now they may fill their tables on every core, but a restart must disturb nobody.
   place_thread("tidecast-lab", placement_.background_cores);
 }

@@ -9,6 +9,8 @@ using Fate = replication::Peer::Fate;
 
 // Of each lane's requests in one turn, so that frames keep leaving under overload.
 constexpr std::size_t kBytesPerTurn = 8 * 1024;
+// So many bytes of requests cost a replica about as much as one small write.
+constexpr std::size_t kBytesPerGap = 128;
 
 void sever(resp::WriteBatch& batch, store::Status status) {
   batch.outcomes.assign(batch.count, {.status = status});
@@ -39,7 +41,8 @@ bool WriteDesk::submit(Instant now, replication::Peer& peer) {
         held.ticket = peer.submit(batch.requests, batch.count, batch.outcomes);
         // This lane goes first next time, so that smaller batches cannot keep taking the room it waits for.
         if (!held.ticket) return moved;
-        paced_until_ = std::max(paced_until_, started - timers_.heartbeat) + batch.count * timers_.write_gap;
+        const std::int64_t weight = std::max<std::size_t>(batch.count, batch.requests.size() / kBytesPerGap);
+        paced_until_ = std::max(paced_until_, started - timers_.heartbeat) + weight * timers_.write_gap;
         trace_->note(held.ticket->last, started);
       }
       bytes += batch.requests.size();
