@@ -84,7 +84,7 @@ bool Applier::follow(Plan& plan, bool is_warm, bool skip_misfits) {
     for (const Plan::Step& step : steps.subspan(first, std::min(Plan::kWarmSteps, steps.size() - first))) {
       // Other work has pushed the entries out of the nearest cache since they were fetched.
       const Plan::Step& soon = *std::min(&step + kStepsAhead, &steps.back());
-      table_.prefetch_entry(soon.guess, 0, soon.offset + 16, 1);
+      table_.prefetch_entry(soon.guess, soon.key_size, soon.offset, 1);
       if (!perform(plan, step, skip_misfits)) return false;
       if (step.then_publish) table_.publish(plan.header().previous + step.write);
     }

@@ -21,16 +21,16 @@ class ChangeEncoder {
 
   [[gnu::always_inline]] Change patch(std::string_view key, std::uint32_t offset, Bytes bytes) {
     using namespace format;
-    const bool same_key = key_ == key;
-    const bool is_short = (same_key || key.size() < kShortKeySize.most()) && offset <= kShortOffset.most() &&
+    const bool repeats_key = key_ && same_key(*key_, key);
+    const bool is_short = (repeats_key || key.size() < kShortKeySize.most()) && offset <= kShortOffset.most() &&
                           bytes.size() <= kShortLength.most();
     if (is_short) {
-      start(Item::short_patch, kShortKeySize.with(same_key ? kShortKeySize.most() : key.size()) |
+      start(Item::short_patch, kShortKeySize.with(repeats_key ? kShortKeySize.most() : key.size()) |
                                    kShortLength.with(bytes.size()) | kShortOffset.with(offset));
     } else {
-      start(Item::patch, kKeySize.with(same_key ? kKeySize.most() : key.size()));
+      start(Item::patch, kKeySize.with(repeats_key ? kKeySize.most() : key.size()));
     }
-    if (!same_key) key_ = to_text(copy(to_bytes(key)));
+    if (!repeats_key) key_ = to_text(copy(to_bytes(key)));
     if (!is_short) {
       number<std::uint32_t>(offset);
       number<std::uint32_t>(bytes.size());

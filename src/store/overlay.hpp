@@ -27,7 +27,7 @@ class Overlay {
 
   [[gnu::always_inline]] Value find(const table::Key& key) const {
     const PendingId id =
-        log_.find(key.hash, [&](const Pending& pending) { return pending.key() == key.bytes; });
+        log_.find(key.hash, [&](const Pending& pending) { return same_key(pending.key(), key.bytes); });
     if (id != kNothingPending) return {log_[id].size != kRemoved, log_[id].size, log_.written(id), id};
     const auto entry = table_.find(key);
     if (!entry) return {};

@@ -96,14 +96,9 @@ bool Plan::make(const stream::Record& record) {
   return decode_changes(record.body, record.header.count, builder);
 }
 
-// Three short loops, not one: a prefetch holds up the processor until its address is translated, and only
-// those issued close together overlap that wait.
 void Plan::warm(const table::Table& table, std::size_t first) {
   if (first == 0) cells_freed_ = table.cells_freed();
-  const std::span<Step> burst = std::span(steps_).subspan(first, std::min(kWarmSteps, steps_.size() - first));
-  for (const Step& step : burst) table.prefetch_slot(step.hash);
-  for (Step& step : burst) step.guess = table.guess(step.hash);
-  for (const Step& step : burst) table.prefetch_entry(step.guess, step.key_size, step.offset, step.size);
+  prefetch(table, std::span(steps_).subspan(first, std::min(kWarmSteps, steps_.size() - first)));
 }
 
 bool Plan::is_for(const stream::Record& record) const {

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "store/once_record.hpp"
+#include "store/prefetch.hpp"
 #include "stream/record.hpp"
 
 namespace tidecast::store {
@@ -13,20 +14,16 @@ class Plan {
  public:
   enum class Action : std::uint8_t { put, patch, remove, forget, add_receipts };
 
-  struct Step {
-    std::uint64_t hash;  // With `offset` and `size`, where the step will touch the table.
-    const char* key;     // The client's name, for forget and add_receipts.
+  // For forget, `offset` is the pages.
+  struct Step : Touch {
+    Action action;
+    bool then_publish;
+    std::uint32_t write;  // Counted from the record's `previous`.
+    const char* key;      // The client's name, for forget and add_receipts.
     union {
       const std::byte* bytes;
       std::size_t run;  // add_receipts.
     };
-    std::uint64_t guess;  // Set by warm().
-    std::uint32_t size;
-    std::uint32_t offset;  // forget: the pages.
-    std::uint32_t write;   // Counted from the record's `previous`.
-    std::uint16_t key_size;
-    Action action;
-    bool then_publish;
 
     std::string_view key_text() const { return {key, key_size}; }
   };

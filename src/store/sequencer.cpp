@@ -58,7 +58,7 @@ Sequencer::Result Sequencer::run(Bytes requests, MutableBytes out, std::vector<O
   Lookahead lookahead(table_, overlay_, requests);
   Draft draft;
   for (const std::byte* at = requests.data(); at != requests.data() + requests.size();) {
-    lookahead.advance();
+    lookahead.advance_to(at);
     const EncodedClause clause(at);
     at = clause.end();
     // After a refusal, the rest of the request is passed over.

@@ -101,7 +101,10 @@ Reading Reader::read_after(std::uint64_t sequence, Keys keys) {
 void Reader::prefetch(Keys keys) {
   const table::View& view = state_->table->view();
   __builtin_prefetch(&view.header().deadline_ns);
-  for (const std::uint64_t hash : state_->announced) view.prefetch_entry(view.guess(hash));
+  // Each hash becomes an offset. Loops this short let the processor translate many addresses at once.
+  for (std::uint64_t& each : state_->announced) each = view.guess(each);
+  for (const std::uint64_t offset : state_->announced) __builtin_prefetch(view.at(offset));
+  for (const std::uint64_t offset : state_->announced) view.prefetch_entry(offset);
   state_->announced.clear();
   for (const std::string_view key : keys)
     view.prefetch_slot(state_->announced.emplace_back(table::Key(table::Space::user, key).hash));

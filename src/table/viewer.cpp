@@ -15,7 +15,9 @@ Reading Viewer::read(Instant now, std::uint64_t after, Reader::Keys keys) {
   wanted_.clear();
   for (const std::string_view key : keys) {
     if (key.size() > kMaxKeyBytes) return {.refusal = Refusal::invalid, .reason = "key_too_long"};
-    view_.prefetch_slot(wanted_.emplace_back(Key(Space::user, key)).key.hash);
+    const std::uint64_t hash = hash_key(Space::user, key);
+    view_.prefetch_slot(hash);
+    wanted_.emplace_back(Space::user, key, hash);
   }
   return retry(now);
 }
@@ -32,7 +34,7 @@ Reading Viewer::retry(Instant now) {
     for (Wanted& wanted : wanted_) wanted.held = false;
   if (after_ != 0 && after_ <= header.last_discarded.load(std::memory_order_relaxed) &&
       wanted_.size() == key_count_)
-    wanted_.push_back({Key(Space::system, kSpansKey)});
+    wanted_.emplace_back(Space::system, kSpansKey, hash_key(Space::system, kSpansKey));
   if (!gather(sequence) || header.generation.load(std::memory_order_acquire) != generation)
     return stale(now, kBusy);
 

@@ -25,6 +25,9 @@ class Viewer {
 
  private:
   struct Wanted {
+    // Built in place: a copy would wait for the narrow stores that have just made it.
+    Wanted(Space space, std::string_view bytes, std::uint64_t hash) : key(space, bytes, hash) {}
+
     Key key;
     View::Place place;
     bool held = false;  // Whether its copy is the state at `sequence_`.
