@@ -103,7 +103,6 @@ void Reader::prefetch(Keys keys) {
   __builtin_prefetch(&view.header().deadline_ns);
   // Each hash becomes an offset. Loops this short let the processor translate many addresses at once.
   for (std::uint64_t& each : state_->announced) each = view.guess(each);
-  for (const std::uint64_t offset : state_->announced) __builtin_prefetch(view.at(offset));
   for (const std::uint64_t offset : state_->announced) view.prefetch_entry(offset);
   state_->announced.clear();
   for (const std::string_view key : keys)
