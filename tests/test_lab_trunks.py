@@ -1,14 +1,15 @@
 """Three labs, each in a namespace that stands for a machine, joined in a chain by VXLAN links."""
 import json
+import signal
 import subprocess
+import time
 
 import pytest
 
+from cluster import SMALL_BUFFER, STEADY
 from harness import NEEDS_ROOT, TIDECAST, eventually, run, tidecast
 
 pytestmark = NEEDS_ROOT
-
-NODES = ["0-1", "2-3,5", "4,6"]
 
 
 class Machine:
@@ -38,6 +39,21 @@ class Machine:
     def bytes_sent(self, interface):
         return json.loads(self.ip(f"-json -stats link show {interface}"))[0]["stats64"]["tx"]["bytes"]
 
+    def limit(self, bytes_per_second):
+        """Frames and catch-up connections then reach it through one queue, which drops what does not fit."""
+        self.network.run("tc", "qdisc", "add", "dev", self.port, "root", "tbf",
+                         "rate", f"{bytes_per_second}bps", "burst", "64kb", "latency", "40ms")
+
+    def drops(self):
+        queue, = json.loads(self.network.run("tc", "-json", "-stats", "qdisc", "show", "dev", self.port))
+        return queue["drops"]
+
+    def applied(self, node):
+        return int(self.call(node, "STATEHASH")[0])
+
+    def is_serving(self):
+        return all(node["serving"] for node in self.lab.status()["nodes"])
+
     def call(self, node, *words):
         return self.run("redis-cli", "-p", self.lab.node(node)["port"], *words).split()
 
@@ -47,8 +63,9 @@ def machines():
     network, *machines = everything = [Machine(number) for number in range(-1, 3)]
     network.ip("link add network up type bridge")
     for number, machine in enumerate(machines):
-        network.ip(f"link add wire{number} type veth peer name wire netns {machine.holder.pid}")
-        network.ip(f"link set wire{number} up master network")
+        machine.network, machine.port = network, f"wire{number}"
+        network.ip(f"link add {machine.port} type veth peer name wire netns {machine.holder.pid}")
+        network.ip(f"link set {machine.port} up master network")
         machine.ip("link set lo up")
         machine.ip("link set wire up")
         machine.ip(f"address add {machine.host}/24 dev wire")
@@ -60,16 +77,24 @@ def machines():
         machine.holder.communicate()
 
 
-def test_labs_on_three_machines_form_one_cluster(machines, new_lab, tmp_path):
-    key = tmp_path / "cluster.key"
-    tidecast("keygen", key)
-    for machine, nodes in zip(machines, NODES):
-        machine.lab = new_lab(program=(*machine.enter, TIDECAST))
-        machine.lab.up(None, *machine.trunks, "--nodes", nodes, "--key-file", key,
-                       "--catchup-host", machine.host, "--no-wait")
-    for machine in machines:
-        machine.lab.run("wait", "all")
-    first, middle, last = machines
+@pytest.fixture
+def start_labs(machines, new_lab, tmp_path):
+    def start(*placement, settings=None):
+        key = tmp_path / "cluster.key"
+        tidecast("keygen", key)
+        for machine, nodes in zip(machines, placement):
+            machine.lab = new_lab(program=(*machine.enter, TIDECAST))
+            machine.lab.up(None, *machine.trunks, "--nodes", nodes, "--key-file", key,
+                           "--catchup-host", machine.host, "--no-wait", settings=settings)
+        for machine in machines:
+            machine.lab.run("wait", "all")
+        return machines
+
+    return start
+
+
+def test_labs_on_three_machines_form_one_cluster(start_labs):
+    first, middle, last = start_labs("0-1", "2-3,5", "4,6")
     assert first.lab.primary() == 0
 
     before = first.bytes_sent("trunk1"), middle.bytes_sent("trunk2")
@@ -93,3 +118,46 @@ def test_labs_on_three_machines_form_one_cluster(machines, new_lab, tmp_path):
     last.lab.down()
     eventually(lambda: sorted(link["ifname"] for link in json.loads(last.ip("-json link"))) ==
                ["lo", "trunk2", "wire"])
+
+
+# About 2 MB/s, so that an outage spans twice the retransmit buffer.
+WRITES, OUTAGE = 4000, 4
+
+
+@pytest.fixture
+def writer(machines, start_labs):
+    """Writes to 12 plain replicas behind a link of twice that rate. After a stall, it makes up the time."""
+    first, middle, last = start_labs("0", "1-4", "5-16", settings={**SMALL_BUFFER, **STEADY})
+    middle.limit(10_000_000)
+    last.limit(4_000_000)
+    command = [*first.enter, TIDECAST, "bench", "--server", first.lab.address(0), "--workload", "records",
+               "--keys", 1000, "--writes", WRITES, "--reads", 0, "--seconds", 600]
+    with subprocess.Popen([str(word) for word in command], stdout=subprocess.DEVNULL) as process:
+        try:
+            eventually(lambda: first.applied(0) > 2 * WRITES)
+            yield process
+            assert process.poll() is None
+        finally:
+            process.kill()
+
+
+def test_replicas_behind_a_slow_link_recover_from_a_backlog_while_writes_go_on(machines, writer):
+    first, _, last = machines
+    drops = last.drops()
+    writer.send_signal(signal.SIGSTOP)
+    stalled, before = time.monotonic(), first.applied(0)
+    time.sleep(OUTAGE)
+    writer.send_signal(signal.SIGCONT)
+    eventually(lambda: first.applied(0) - before > WRITES * (time.monotonic() - stalled - 0.5), timeout=30)
+    eventually(last.is_serving, timeout=30)
+    assert last.drops() > drops
+    assert all("snapshot_catchups:0" in last.call(node, "INFO") for node in range(5, 17))
+
+
+def test_replicas_that_share_a_slow_link_catch_up_by_turns(machines, writer):
+    first, _, last = machines
+    last.lab.run("pause", "all")
+    time.sleep(OUTAGE)
+    missed = first.applied(0)
+    last.lab.run("resume", "all")
+    eventually(lambda: last.is_serving() and last.applied(5) > missed, timeout=180)

@@ -1,10 +1,22 @@
 #include "repair/gaps.hpp"
 
+#include <bit>
 #include <cmath>
 
 namespace tidecast::repair {
+namespace {
 
-Gaps::Gaps(const Timing& timing, std::uint64_t seed) : timing_(timing), random_(seed) {
+constexpr std::uint64_t kLargeGap = 64 * 1024;
+// Later gaps wait their turn, or they would crowd the first out of the primary's queue.
+constexpr std::size_t kMostAskedFor = 4 * kMostRanges;
+constexpr std::size_t kOverrunGaps = 8;
+constexpr std::size_t kOverrunFrames = 32;
+
+}  // namespace
+
+// The scouts are nodes 5, 7, 11, 19, 35 and so on: a few, in a cluster of any size.
+Gaps::Gaps(const Timing& timing, NodeId node, std::uint64_t seed)
+    : timing_(timing), is_scout_(std::has_single_bit(node + 2U - kVoters)), random_(seed) {
   gaps_.reserve(kMostGaps + 1);
   asking_.reserve(kMostRanges);
 }
@@ -31,10 +43,10 @@ void Gaps::fill(Instant now, const Range& range, bool is_repair) {
   auto gap = std::ranges::upper_bound(gaps_, range.from, {}, [](const Gap& each) { return each.range.to; });
   while (gap != gaps_.end() && gap->range.from < range.to) {
     if (is_repair) asked_alone_ = gap->requests > 0 ? now : Instant::min();
-    Gap below{{gap->range.from, range.from}, gap->due, gap->requests};
-    Gap above{{range.to, gap->range.to}, gap->due, gap->requests};
+    Gap below{{gap->range.from, range.from}, gap->due, gap->requests, gap->is_large};
+    Gap above{{range.to, gap->range.to}, gap->due, gap->requests, gap->is_large};
     // A repair under way will reach the rest: seeing it is what suppresses everyone else's request.
-    if (is_repair) above.due = now + timing_.retry + draw_holdoff(now, false);
+    if (is_repair) above.due = now + timing_.retry + draw_holdoff(now, above, false);
     if (below.range.empty() && above.range.empty()) {
       gap = gaps_.erase(gap);
     } else if (below.range.empty() || above.range.empty()) {
@@ -48,30 +60,45 @@ void Gaps::fill(Instant now, const Range& range, bool is_repair) {
   }
 }
 
+void Gaps::on_repair_delay(Duration delay) { overtaken_by_ = std::min(2 * delay, 8 * timing_.retry); }
+
 std::uint64_t Gaps::missing_under(Position limit) const {
   std::uint64_t missing = 0;
   for (const Gap& gap : gaps_) missing += gap.range.within({{}, limit}).size();
   return missing;
 }
 
-Duration Gaps::draw_holdoff(Instant now, bool eager) {
+bool Gaps::is_overrun(std::size_t frame_bytes) const {
+  return gaps_.size() >= kOverrunGaps && missing_under(known_) >= kOverrunFrames * frame_bytes;
+}
+
+Duration Gaps::draw_holdoff(Instant now, const Gap& gap, bool eager) {
   // Loss that nobody else repaired is probably private again, and waiting would gain nothing.
-  if (eager || asked_alone_ > now - 50 * timing_.holdoff) return timing_.holdoff / 32;
+  if (eager || (gap.is_large && is_scout_) || asked_alone_ > now - 50 * timing_.holdoff)
+    return timing_.holdoff / 32;
   // Exponentially more receivers wait longer, so that few of any number go first (RFC 5401).
   constexpr double kSteepness = 5;
   const double share = std::log1p(random_.fraction() * std::expm1(kSteepness)) / kSteepness;
-  return std::chrono::duration_cast<Duration>(timing_.holdoff * share);
+  // After a large loss receivers are busy, so the scouts' repair needs time to be seen.
+  return std::chrono::duration_cast<Duration>(timing_.holdoff * (gap.is_large ? 2 + share : share));
 }
 
 std::span<const Range> Gaps::due(Instant now, Instant heard, Position limit, bool eager) {
   asking_.clear();
-  for (Gap& gap : gaps_) {
+  // Many gaps would each draw a request of their own.
+  if (!eager && gaps_.size() >= kOverrunGaps && now < last_asked_ + timing_.holdoff / 2) return asking_;
+  for (Gap& gap : std::span(gaps_).first(std::min(gaps_.size(), kMostAskedFor))) {
     if (gap.range.from >= limit || asking_.size() == kMostRanges) break;
-    if (gap.due == Instant::max()) gap.due = now + draw_holdoff(now, eager);
-    if (gap.due > (gap.requests > 0 ? heard : now)) continue;
+    if (gap.due == Instant::max()) {
+      gap.is_large = !eager && gap.range.size() >= kLargeGap;
+      gap.due = now + draw_holdoff(now, gap, eager);
+    }
+    const Instant first_by = gap.is_large && !is_scout_ ? heard : now;
+    if (gap.due > (gap.requests > 0 ? std::min(heard, now - overtaken_by_) : first_by)) continue;
     asking_.push_back(gap.range.within({{}, limit}));
     gap.due = now + timing_.retry * (1 + std::min(gap.requests++ / 2, 8));
   }
+  if (!asking_.empty()) last_asked_ = now;
   return asking_;
 }
 

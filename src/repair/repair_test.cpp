@@ -27,7 +27,7 @@ std::map<NodeId, std::uint64_t> drain(Scheduler& scheduler, Instant from) {
 TEST(Gaps, AgreesWithABitmapUnderAnyOrderOfArrival) {
   for (std::uint64_t seed = 0; seed < 100; seed++) {
     Random random(seed);
-    Gaps gaps(kAsking, seed);
+    Gaps gaps(kAsking, 6, seed);
     std::vector<bool> arrived(2100);
     for (int step = 0; step < 400; step++) {
       const std::uint64_t from = random.below(2000);
@@ -43,7 +43,7 @@ TEST(Gaps, AgreesWithABitmapUnderAnyOrderOfArrival) {
 }
 
 TEST(Gaps, AsksOnlyUnderTheLimitAndAgainIfNothingComes) {
-  Gaps gaps(kAsking, 1);
+  Gaps gaps(kAsking, 6, 1);
   gaps.expect({500});
   EXPECT_TRUE(gaps.due(kStart, kStart, {0}, false).empty());
   EXPECT_TRUE(gaps.due(kStart + 1s, kStart + 1s, {200}, false).empty());
@@ -53,7 +53,7 @@ TEST(Gaps, AsksOnlyUnderTheLimitAndAgainIfNothingComes) {
 }
 
 TEST(Gaps, SeeingARepairSuppressesTheRequest) {
-  Gaps gaps(kAsking, 1);
+  Gaps gaps(kAsking, 6, 1);
   gaps.expect({500});
   EXPECT_TRUE(gaps.due(kStart, kStart, kFar, false).empty());
   gaps.fill(kStart + 1us, range(0, 100), true);
@@ -61,7 +61,7 @@ TEST(Gaps, SeeingARepairSuppressesTheRequest) {
 }
 
 TEST(Gaps, DoesNotAskAgainWhileTheRepairMayBeQueued) {
-  Gaps gaps(kAsking, 1);
+  Gaps gaps(kAsking, 6, 1);
   gaps.expect({500});
   gaps.due(kStart, kStart, kFar, false);
   const Instant asked = gaps.next_wakeup(kStart);
@@ -70,6 +70,40 @@ TEST(Gaps, DoesNotAskAgainWhileTheRepairMayBeQueued) {
   EXPECT_EQ(gaps.next_wakeup(asked), Instant::max());
   EXPECT_TRUE(gaps.due(asked + 1s, asked + 599us, kFar, false).empty());
   EXPECT_FALSE(gaps.due(asked + 1s, asked + 600us, kFar, false).empty());
+}
+
+TEST(Gaps, OnlyScoutsAskForALargeGapBeforeLaterFramesHaveCome) {
+  std::vector<NodeId> early;
+  for (NodeId node = kVoters; node < 65; node++) {
+    Gaps gaps(kAsking, node, node);
+    gaps.expect({200'000});
+    gaps.due(kStart, kStart, kFar, false);
+    if (!gaps.due(kStart + 1s, kStart + 2 * kAsking.holdoff, kFar, false).empty()) {
+      early.push_back(node);
+    } else {
+      EXPECT_FALSE(gaps.due(kStart + 1s, kStart + 3 * kAsking.holdoff, kFar, false).empty());
+    }
+  }
+  EXPECT_EQ(early, (std::vector<NodeId>{5, 7, 11, 19, 35}));
+}
+
+TEST(Scheduler, IgnoresARequestThatWasMadeBeforeItsRepairCouldArrive) {
+  Scheduler scheduler(kSending, 1000);
+  scheduler.on_request(kStart, 7, range(0, 1000), false);
+  ASSERT_TRUE(scheduler.next(kStart, {}));
+  scheduler.on_request(kStart + 1s, 7, range(0, 1000), false, kStart - 1us);
+  EXPECT_TRUE(scheduler.idle());
+  scheduler.on_request(kStart + 1s, 7, range(0, 1000), false, kStart + 1us);
+  EXPECT_FALSE(scheduler.idle());
+}
+
+TEST(Scheduler, BroadcastsAllThatACrowdSharesWithinHalfOfTheLimit) {
+  Scheduler scheduler(kSending, 1000);
+  scheduler.set_conditions(true, 20e6);
+  for (const NodeId node : {7, 8}) scheduler.on_request(kStart, node, range(0, 10'000'000), false);
+  const auto sent = drain(scheduler, kStart);
+  EXPECT_EQ(sent.size(), 1U);
+  EXPECT_NEAR(sent.at(kEveryone), 200'000, 3000);
 }
 
 TEST(Scheduler, BroadcastsOneFrameOnlyIfManyLostIt) {

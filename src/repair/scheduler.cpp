@@ -2,11 +2,14 @@
 
 #include <tuple>
 
+#include "repair/pacer.hpp"
+
 namespace tidecast::repair {
 namespace {
 
 constexpr int kBurstSlots = 8;            // How much unused budget can be saved up.
 constexpr int kNodeShare = 3;             // One node gets at most a third of the budget.
+constexpr int kNodeShareOfLimit = 16;     // Less under a limit, when it would come out of the writes.
 constexpr std::size_t kSlotBytes = 4000;  // A larger frame takes more than one slot.
 constexpr std::size_t kSmallFrames = 2;   // Up to this, gathering would cost more than sending twice.
 // Among many receivers, a few lose the same frame by chance. A broadcast would wake all the rest for them.
@@ -23,7 +26,11 @@ constexpr std::uint64_t kSharedBytesPerSlot = 100;
 }  // namespace
 
 Scheduler::Scheduler(const Timing& timing, std::size_t frame_bytes)
-    : timing_(timing), frame_bytes_(frame_bytes), linger_(timing.linger), spent_by_node_(kMaxNodes) {
+    : timing_(timing),
+      frame_bytes_(frame_bytes),
+      linger_(timing.linger),
+      askers_(kManyNodes, kMostLingers * timing.linger),
+      spent_by_node_(kMaxNodes) {
   for (auto* jobs : {&jobs_, &sent_, &wanted_}) jobs->reserve(2 * kMostJobs);
 }
 
@@ -43,24 +50,24 @@ void Scheduler::on_round_trip(Duration round_trip) {
   linger_ = std::clamp(round_trip, timing_.linger, kMostLingers * timing_.linger);
 }
 
-void Scheduler::count_asker(Instant now, NodeId node) {
-  const Instant horizon = now + kMostLingers * timing_.linger;
-  if (now >= askers_expire_) {
-    askers_.reset();
-    askers_expire_ = horizon;
-  }
-  if (askers_.set(node).count() >= kManyNodes) widespread_until_ = horizon;
+void Scheduler::set_conditions(bool is_crowd_behind, std::optional<double> limit) {
+  is_crowd_behind_ = is_crowd_behind;
+  limit_ = limit;
 }
 
-void Scheduler::on_request(Instant now, NodeId node, const Range& range, bool urgent) {
-  count_asker(now, node);
-  std::erase_if(sent_, [&](const Job& job) { return job.time < now - timing_.gather - linger_; });
+void Scheduler::on_request(Instant now, NodeId node, const Range& range, bool urgent, Instant heard) {
+  askers_.add(now, node);
+  // Requests cross repairs for longer in a crowd's full queues.
+  const Instant recent = now - timing_.gather - linger_;
+  if (!is_crowd_behind_)
+    std::erase_if(sent_, [&](const Job& job) { return job.time < std::min(recent, heard); });
   const auto reaches_node = [&](const Job& job) { return job.to == node || job.to == kEveryone; };
   const auto all = [](const Job&) { return true; };
 
   // A strained network makes standbys late, so that more is urgent. Broadcasts would strain it further.
   const bool is_strained = is_loss_widespread(now) || linger_ > timing_.linger;
-  const bool is_private = is_strained && range.size() <= kSmallFramesInStrain * frame_bytes_;
+  const bool is_private =
+      is_strained && !is_crowd_behind_ && range.size() <= kSmallFramesInStrain * frame_bytes_;
 
   wanted_.assign(1, {node, range, now, urgent});
   for (Job& job : jobs_) {
@@ -69,17 +76,18 @@ void Scheduler::on_request(Instant now, NodeId node, const Range& range, bool ur
     if (reaches_node(job)) cut(wanted_, job.range, all);
   }
   for (const Job& job : sent_) {
-    if (reaches_node(job) && job.time > now - linger_) cut(wanted_, job.range, all);
+    if (reaches_node(job) && job.time > std::min(now - linger_, heard)) cut(wanted_, job.range, all);
   }
 
   for (Job& job : wanted_) {
     const auto shares = [&](const Job& other) {
       return !reaches_node(other) && other.range.overlaps(job.range);
     };
-    const bool is_small = is_private || job.range.size() <= kSmallFrames * frame_bytes_;
+    const bool is_small =
+        is_private || (!is_crowd_behind_ && job.range.size() <= kSmallFrames * frame_bytes_);
     const auto others = std::ranges::count_if(jobs_, shares) + std::ranges::count_if(sent_, shares);
     const bool is_shared = others >= (is_small ? kUnicastsOfSmall : 1);
-    if (!is_private && (urgent || (is_shared && afford_broadcast(now, job.range)))) {
+    if ((urgent && !is_private) || (is_shared && (is_crowd_behind_ || afford_broadcast(now, job.range)))) {
       job.to = kEveryone;
       cut(jobs_, job.range, [](const Job& other) { return other.to != kEveryone; });
     } else if (!is_small) {
@@ -107,6 +115,11 @@ void Scheduler::enqueue(const Job& job) {
   if (has_room) jobs_.push_back(job);
 }
 
+void Scheduler::remember(const Job& sent) {
+  if (sent_.size() == kMostJobs) sent_.erase(sent_.begin());
+  sent_.push_back(sent);
+}
+
 std::optional<Scheduler::Piece> Scheduler::next(Instant now, Position oldest) {
   if (jobs_.empty() || spent_ > now) return std::nullopt;
   cut(jobs_, {{}, oldest}, [](const Job&) { return true; });
@@ -124,15 +137,15 @@ std::optional<Scheduler::Piece> Scheduler::next(Instant now, Position oldest) {
   const Piece piece{best->to, best->range.within({{}, best->range.from + frame_bytes_})};
   best->range.from = piece.range.to;
   if (best->range.empty()) jobs_.erase(jobs_.begin() + (best - jobs_.data()));
-  if (sent_.size() == kMostJobs) sent_.erase(sent_.begin());
-  sent_.push_back({piece.to, piece.range, now});
+  remember({piece.to, piece.range, now});
 
-  const Duration cost = timing_.slot * std::max(piece.range.size(), kSlotBytes) / kSlotBytes;
+  Duration cost = timing_.slot * std::max(piece.range.size(), kSlotBytes) / kSlotBytes;
+  if (limit_) cost = std::max(cost, time_for(piece.range.size(), *limit_ / 2));
   const auto spend = [&](Instant& spent, int share) {
     spent = std::max(spent, now - share * kBurstSlots * timing_.slot) + share * cost;
   };
   spend(spent_, 1);
-  if (piece.to != kEveryone) spend(spent_by_node_[piece.to], kNodeShare);
+  if (piece.to != kEveryone) spend(spent_by_node_[piece.to], limit_ ? kNodeShareOfLimit : kNodeShare);
   return piece;
 }
 

@@ -1,10 +1,10 @@
 #pragma once
 
-#include <bitset>
 #include <optional>
 #include <vector>
 
 #include "base/clock.hpp"
+#include "repair/headcount.hpp"
 #include "repair/range.hpp"
 
 namespace tidecast::repair {
@@ -25,10 +25,12 @@ class Scheduler {
   // Requests cross repairs for as long as a round trip takes, so a slow one widens the linger.
   void on_round_trip(Duration round_trip);
   // Whether many nodes have asked lately, as they do on a bad or overloaded network.
-  bool is_loss_widespread(Instant now) const { return now < widespread_until_; }
+  bool is_loss_widespread(Instant now) const { return askers_.is_reached(now); }
+  // While a crowd is behind, all shared loss is broadcast. Repairs take at most half of a Pacer's limit.
+  void set_conditions(bool is_crowd_behind, std::optional<double> limit);
 
-  // `urgent` means that a commit is waiting for it.
-  void on_request(Instant now, NodeId node, const Range& range, bool urgent);
+  // `urgent` means that a commit is waiting for it. What was sent after `heard` may still be on its way.
+  void on_request(Instant now, NodeId node, const Range& range, bool urgent, Instant heard = Instant::max());
 
   struct Piece {
     NodeId to;  // Or kEveryone.
@@ -51,15 +53,16 @@ class Scheduler {
   // Removes `range` from `jobs` that pass the filter.
   template <class Filter>
   static void cut(std::vector<Job>& jobs, const Range& range, Filter filter);
-  void count_asker(Instant now, NodeId node);
   bool afford_broadcast(Instant now, const Range& range);
   void enqueue(const Job& job);
+  void remember(const Job& sent);
 
   Timing timing_;
   std::size_t frame_bytes_;
   Duration linger_;
-  std::bitset<kMaxNodes> askers_;  // Until askers_expire_.
-  Instant askers_expire_{}, widespread_until_{};
+  Headcount askers_;
+  bool is_crowd_behind_ = false;
+  std::optional<double> limit_;
   std::vector<Job> jobs_, sent_, wanted_;
   // Each budget is the time up to which it is spent.
   Instant spent_;

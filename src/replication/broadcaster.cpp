@@ -6,6 +6,7 @@ namespace {
 // Bounds one turn, so that confirmations are read and repairs alternate with new frames.
 constexpr int kDataFramesPerTurn = 8;
 constexpr int kRepairFramesPerTurn = 4;
+constexpr std::size_t kPacedFramesWaiting = 64;
 
 }  // namespace
 
@@ -17,6 +18,8 @@ Broadcaster::Broadcaster(Context& context, Epoch epoch, const freshness::Stamper
                 .gather = context.timers().repair_holdoff,
                 .linger = context.timers().repair_retry * 3 / 4},
                frame_bytes_),
+      behind_(repair::kCrowd, 4 * context.timers().behind_notice()),
+      pacer_(context.timers().gauge_window()),
       marks_{.epoch = epoch},
       sent_(context.log.end().position),
       last_sequence_(context.log.end().sequence) {}
@@ -41,8 +44,12 @@ Instant Broadcaster::next_frame(Position end) const {
   return last_frame_ + std::max({usual, gap_, std::min(round_trip_ / 2, longest)});
 }
 
+bool Broadcaster::is_backed_up(Position end) const {
+  return pacer_.limit() && end - sent_ > kPacedFramesWaiting * frame_bytes_;
+}
+
 bool Broadcaster::wants(Instant now, Position end) const {
-  return end > sent_ && (end - sent_ >= frame_bytes_ || now >= next_frame(end));
+  return end > sent_ && now >= pacer_.free_at() && (end - sent_ >= frame_bytes_ || now >= next_frame(end));
 }
 
 bool Broadcaster::send(Instant now, Position last_record, Position tail) {
@@ -58,7 +65,7 @@ bool Broadcaster::send(Instant now, Position last_record, Position tail) {
     context_.counters.bytes_sent += range.size();
   }
 
-  if (frames == 0 && now >= next_frame(tail)) {
+  if (frames == 0 && now >= next_frame(now < pacer_.free_at() ? sent_ : tail)) {
     transmit(now, kEveryone, frame::Kind::heartbeat, {sent_, sent_});
     frames++;
   }
@@ -85,6 +92,7 @@ void Broadcaster::transmit(Instant now, NodeId to, frame::Kind kind, const repai
   marks_.hashed = log.applied().position;
   marks_.hash = context_.table.hash();
   context_.send(to, kind, marks_, log.bytes(range));
+  pacer_.on_sent(now, sizeof marks_ + range.size(), kind == frame::Kind::repair);
   if (kind == frame::Kind::repair) return;
   last_frame_ = now;
   if (kind == frame::Kind::data) {
@@ -99,19 +107,42 @@ void Broadcaster::transmit(Instant now, NodeId to, frame::Kind kind, const repai
 }
 
 void Broadcaster::on_request(Instant now, NodeId node, Bytes ranges) {
-  context_.counters.repair_requests_received++;
-  context_.directory[node].repair_requests++;
+  if (ranges.size() >= sizeof(repair::Range)) {
+    context_.counters.repair_requests_received++;
+    context_.directory[node].repair_requests++;
+  }
+  Bytes last = ranges.last(ranges.size() % sizeof(repair::Range));
+  const auto reception = take<Reception>(last);
+  const Instant heard = reception ? on_reception(now, node, *reception) : now;
+  repairs_.set_conditions(is_crowd_behind(now), pacer_.limit());
   for (std::size_t count = 0; count < repair::kMostRanges; count++) {
     const auto asked = take<repair::Range>(ranges);
     if (!asked) break;
     const repair::Range range = asked->within({context_.log.oldest(), sent_});
     if (!range.empty())
-      repairs_.on_request(now, node, range, node < kVoters && range.to > context_.log.committed());
+      repairs_.on_request(now, node, range, node < kVoters && range.to > context_.log.committed(), heard);
   }
 }
 
+Instant Broadcaster::on_reception(Instant now, NodeId node, const Reception& reception) {
+  const std::uint32_t ticks = Reception::shorten(stamper_.at(now)) - reception.heard;
+  const Instant heard = now - Duration(ticks * Reception::kTickNs);
+  if (node < kVoters) return heard;
+  if (reception.is_behind) behind_.add(now, node);
+  if (reception.overrun_kb_s == 0) return heard;
+  const bool was_paced = pacer_.limit().has_value();
+  pacer_.on_overrun(now, node, heard, 1e3 * reception.overrun_kb_s);
+  if (const auto limit = pacer_.limit(); limit && !was_paced) {
+    context_.note(Host::Level::warning, "{} or more replicas are overrun: pacing frames, from {:.1f} MB/s",
+                  repair::kCrowd, *limit / 1e6);
+  }
+  return heard;
+}
+
 Instant Broadcaster::next_wakeup(Instant now, Position end) const {
-  return std::min(next_frame(end), repairs_.idle() ? Instant::max() : now + context_.timers().repair_slot);
+  const bool is_held = end > sent_ && now < pacer_.free_at();
+  return std::min(is_held ? std::min(next_frame(sent_), pacer_.free_at()) : next_frame(end),
+                  repairs_.idle() ? Instant::max() : now + context_.timers().repair_slot);
 }
 
 }  // namespace tidecast::replication

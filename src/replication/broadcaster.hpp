@@ -1,5 +1,6 @@
 #pragma once
 
+#include "repair/pacer.hpp"
 #include "repair/scheduler.hpp"
 #include "replication/context.hpp"
 
@@ -19,6 +20,8 @@ class Broadcaster {
   // Someone is waiting for a stamp to be confirmed.
   void hurry() { hurried_ = true; }
 
+  // Frames are paced, and more log than to `end` would only push what replicas need out of the buffer.
+  bool is_backed_up(Position end) const;
   // Whether send() would take bytes that reach to `end`.
   bool wants(Instant now, Position end) const;
   // Sends whatever is due. `last_record` is where the log's last record starts, and `tail` the end of the
@@ -26,17 +29,23 @@ class Broadcaster {
   bool send(Instant now, Position last_record, Position tail);
 
   void on_request(Instant now, NodeId node, Bytes ranges);
+  // Too many replicas are behind for the standbys to give each a log, or the frames are still paced for them.
+  bool is_crowd_behind(Instant now) const { return behind_.is_reached(now) || pacer_.limit(); }
   Instant next_wakeup(Instant now, Position end) const;
 
  private:
   // When a frame that is not full may go, with the log filled to `end`.
   Instant next_frame(Position end) const;
+  // Returns when the newest frame that the node has was sent.
+  Instant on_reception(Instant now, NodeId node, const Reception& reception);
   void transmit(Instant now, NodeId to, frame::Kind kind, const repair::Range& range);
 
   Context& context_;
   const freshness::Stamper& stamper_;
   const std::size_t frame_bytes_;
   repair::Scheduler repairs_;
+  repair::Headcount behind_;
+  repair::Pacer pacer_;
   Marks marks_;  // As last sent.
   Position sent_;
   Position sent_whole_;     // The end of the last record that has been sent whole.

@@ -18,6 +18,11 @@ void CatchUp::on_welcome(const Welcome& welcome) {
   snapshot_donor_ = welcome.snapshot_donor;
 }
 
+// On a full link every donor seems stalled, and each new start wastes what was on its way.
+void CatchUp::on_log_progress(Instant now) {
+  give_up_ = now + context_.timers().transfer_idle / 4 * (1 + std::min(log_failures_, 7));
+}
+
 Address CatchUp::take_donor(Instant now, Address& donor) {
   if (now < retry_at_) return {};
   wants_donor_ = !donor;
@@ -34,16 +39,26 @@ bool CatchUp::mend_log(Instant now, Epoch epoch, const repair::Gaps& gaps, Posit
   const Log& log = context_.log;
   const std::uint64_t most = std::min(kMostRepaired, log.ring_size() / 4) / (is_fetching_log() ? 16 : 1);
   const bool is_held = gaps.contiguous() >= oldest;
-  if (is_held && gaps.missing_under(log.committed()) <= most) {
-    if (is_fetching_log()) context_.counters.log_catchups++;
+  const bool is_near = is_held && gaps.missing_under(log.committed()) <= most;
+  far_since_ = is_near ? std::nullopt : std::optional(far_since_.value_or(now));
+  // One broadcast serves a whole crowd, whose transfers would only take the network from each other.
+  if (is_near || (is_held && is_crowd_behind(now) && (was_held_ || !is_fetching_log()))) {
+    if (is_near && is_fetching_log()) context_.counters.log_catchups++;
     cancel_log();
     wants_donor_ = false;
     log_failures_ = logs_gone_ = 0;
+    was_outrun_ = false;
     return true;
   }
 
   if (is_fetching_log()) {
-    if (now < give_up_) return false;
+    if (is_outrun(now) && !is_held) {
+      logs_gone_ = kLogDonorsTried;
+      was_outrun_ = true;
+      snapshot_donor_ = {};
+    } else if (now < give_up_) {
+      return false;
+    }
     cancel_log();
     log_failures_++;
   }
@@ -53,14 +68,41 @@ bool CatchUp::mend_log(Instant now, Epoch epoch, const repair::Gaps& gaps, Posit
     context_.needs_snapshot = true;
     return false;
   }
+  // The primary may be about to say that this node is one of a crowd.
+  if (is_held && !context_.settings.is_voter() && now < *far_since_ + context_.timers().behind_notice())
+    return false;
   if (const Address donor = take_donor(now, log_donor_)) {
     context_.note(Host::Level::info, "fetching the log after write {} from {}", log.end().sequence.value,
                   donor.to_string());
     context_.host.fetch_log(donor, epoch, log.end().position);
     transfer_ = Transfer::log;
     on_log_progress(now);
+    begin_lap(now);
+    was_held_ = is_held;
   }
   return is_held && log_failures_ > 0;
+}
+
+void CatchUp::begin_lap(Instant now) {
+  const Log& log = context_.log;
+  lap_ends_ = now + context_.timers().transfer_idle;
+  lag_at_lap_ = std::max(log.committed(), log.end().position) - log.end().position;
+}
+
+bool CatchUp::is_outrun(Instant now) {
+  if (now < lap_ends_) return false;
+  const Log& log = context_.log;
+  const std::uint64_t before = lag_at_lap_;
+  begin_lap(now);
+  // If it is this node that cannot apply as fast, a snapshot would not help.
+  if (lag_at_lap_ < before || log.window().size() < log.ring_size() / 2) return false;
+  // Any replica gives snapshots, so each that finishes adds a donor. Those that stay get more of a standby.
+  return lag_at_lap_ > context_.table.used() || (is_crowd_behind(now) && context_.random.chance(0.5));
+}
+
+SnapshotWish CatchUp::snapshot_wish() const {
+  if (!context_.needs_snapshot || is_loading()) return SnapshotWish::none;
+  return was_outrun_ && !context_.settings.is_voter() ? SnapshotWish::in_turn : SnapshotWish::at_once;
 }
 
 void CatchUp::reload(Instant now, const stream::History& history, Position least_end) {

@@ -21,11 +21,13 @@ class Directory {
   Entry& operator[](NodeId node) { return entries_[node]; }
   const std::map<NodeId, Entry>& entries() const { return entries_; }
 
-  // The next node in turn that has offered a snapshot since `since`: a plain replica if there is one.
-  Address pick_snapshot_donor(NodeId asker, Instant since);
+  // The next node in turn that has offered a snapshot within `lately`: a plain replica if there is one.
+  // An asker that waits its turn gets a voter only while no other transfer is under way.
+  Address pick_snapshot_donor(Instant now, NodeId asker, SnapshotWish wish, Duration lately);
 
  private:
   std::map<NodeId, Entry> entries_;
+  Instant last_turn_ = Instant::min();  // Given to an asker that waited for it.
 };
 
 }  // namespace tidecast::replication

@@ -15,7 +15,9 @@ Follower::Follower(Context& context, CatchUp& catch_up, Epoch epoch, NodeId prim
       epoch_(epoch),
       primary_(primary),
       primary_life_(life),
-      gaps_({context.timers().repair_holdoff, context.timers().repair_retry}, context.random.next()),
+      gaps_({context.timers().repair_holdoff, context.timers().repair_retry}, context.settings.node,
+            context.random.next()),
+      gauge_(context.timers().gauge_window()),
       suspect_(suspect) {}
 
 bool Follower::wants_welcome() const {
@@ -29,6 +31,7 @@ void Follower::on_welcome(Instant now, const Welcome& welcome, const stream::His
          welcome.retransmit_buffer);
   }
   primary_clients_ = welcome.clients;
+  if (welcome.is_crowd_behind) catch_up_.on_crowd_behind(now);
   const Instant asked{Duration(welcome.nonce.asked_ns)};
   if (welcome.nonce.life == context_.settings.life && asked > Instant{} && asked <= now) {
     proof_.bound_clock(asked, welcome.stamp);
@@ -75,10 +78,12 @@ void Follower::on_frame(Instant now, const Marks& marks, Bytes bytes, bool is_re
   if (!hash_check_ && marks.hashed >= log.applied().position)
     hash_check_ = HashCheck{marks.hashed, marks.hash};
 
-  if (is_repair && proof_.has_bound()) repair_delay_ = now - proof_.earliest(marks.stamp);
+  if (is_repair && proof_.has_bound()) gaps_.on_repair_delay(now - proof_.earliest(marks.stamp));
+  const Position known = gaps_.known();
   context_.counters.gaps += gaps_.expect(marks.position);
   store(now, marks.position, bytes, is_repair);
   context_.counters.gaps += gaps_.expect(marks.sent);
+  gauge_.on_frame(sizeof marks + bytes.size(), gaps_.known() > known + (is_repair ? 0 : bytes.size()));
 }
 
 std::size_t Follower::on_log_fetched(Instant now, Position position, Bytes bytes) {
@@ -173,13 +178,6 @@ void Follower::check_hash(Instant now) {
   }
 }
 
-Instant Follower::heard(Instant now) const {
-  if (!proof_.has_bound()) return now;
-  // A switch may queue unicasts apart from broadcasts, which then overtake the repairs.
-  const Duration queued = std::min(2 * repair_delay_, 8 * context_.timers().repair_retry);
-  return std::min(proof_.earliest(newest_stamp_), now - queued);
-}
-
 void Follower::mend(Instant now) {
   const Log& log = context_.log;
   const bool is_voter = context_.settings.is_voter();
@@ -194,15 +192,39 @@ void Follower::mend(Instant now) {
     return;
   }
   if (!matched_) return;
+  const Instant heard = proof_.has_bound() ? proof_.earliest(newest_stamp_) : now;
+  if (proof_.has_bound()) gauge_.on_turn(now, heard);
   const bool is_for_requests =
       context_.needs_snapshot || catch_up_.mend_log(now, epoch_, gaps_, primary_oldest_);
-  if (!is_for_requests || gaps_.empty()) return;
-  // A plain replica asks only for what is committed: the standbys ask for the rest, and everyone gets it.
-  const Position limit = std::min(log.window().to, is_voter ? gaps_.known() : log.committed());
-  const auto ranges = gaps_.due(now, heard(now), limit, is_voter);
-  if (ranges.empty()) return;
-  context_.send(primary_, frame::Kind::request, Request{epoch_}, std::as_bytes(ranges));
-  context_.counters.repair_requests_sent++;
+  if (is_for_requests && !gaps_.empty()) {
+    // A plain replica asks only for what is committed: the standbys ask for the rest, and everyone gets it.
+    const Position limit = std::min(log.window().to, is_voter ? gaps_.known() : log.committed());
+    if (const auto ranges = gaps_.due(now, heard, limit, is_voter); !ranges.empty()) ask(now, ranges);
+  }
+  const bool has_news = catch_up_.is_far_behind() || is_queued_in_crowd(now);
+  if (has_news && !is_voter && now >= last_asked_ + context_.timers().behind_notice()) ask(now, {});
+}
+
+// A queue alone starts no pacing, but then shows the right rate without any loss.
+bool Follower::is_queued_in_crowd(Instant now) const {
+  return catch_up_.is_crowd_behind(now) && gauge_.reading().has_queue;
+}
+
+void Follower::ask(Instant now, std::span<const repair::Range> ranges) {
+  const bool is_overrun = gaps_.is_overrun(context_.settings.max_body);
+  const bool is_full = (is_overrun && gauge_.reading().has_loss) || is_queued_in_crowd(now);
+  // One that has fallen out of the buffer gains nothing by a slower primary.
+  const double rate =
+      is_full && gaps_.contiguous() >= primary_oldest_ ? gauge_.reading().bytes_per_second : 0;
+  const Reception reception{Reception::shorten(newest_stamp_), static_cast<std::uint32_t>(rate / 1e3),
+                            is_overrun || catch_up_.is_far_behind()};
+  std::array<std::byte, repair::kMostRanges * sizeof(repair::Range) + sizeof reception> tail;
+  std::ranges::copy(std::as_bytes(ranges), tail.begin());
+  store_at(&tail[ranges.size_bytes()], reception);
+  context_.send(primary_, frame::Kind::request, Request{epoch_},
+                Bytes(tail).first(ranges.size_bytes() + sizeof reception));
+  context_.counters.repair_requests_sent += !ranges.empty();
+  last_asked_ = now;
 }
 
 }  // namespace tidecast::replication

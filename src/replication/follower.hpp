@@ -1,6 +1,7 @@
 #pragma once
 
 #include "freshness/proof.hpp"
+#include "repair/gauge.hpp"
 #include "replication/catch_up.hpp"
 
 namespace tidecast::replication {
@@ -52,8 +53,8 @@ class Follower {
   bool apply(Instant now);
   void check_hash(Instant now);
   void mend(Instant now);
-  // Repairs that the primary sent before this time have probably arrived, or are lost.
-  Instant heard(Instant now) const;
+  bool is_queued_in_crowd(Instant now) const;
+  void ask(Instant now, std::span<const repair::Range> ranges);
 
   Context& context_;
   CatchUp& catch_up_;
@@ -67,9 +68,10 @@ class Follower {
   std::optional<Position> shared_;  // With the primary's log, when they were last compared.
 
   repair::Gaps gaps_;
+  repair::Gauge gauge_;
+  Instant last_asked_{};
   Position primary_oldest_, primary_applied_;
   freshness::Proof proof_;
-  Duration repair_delay_{};       // How long the last repair was on its way.
   int loose_bounds_allowed_ = 4;  // Slow round trips to try again before settling for the best of them.
 
   Confirm confirmed_;

@@ -29,9 +29,19 @@ struct Confirm {
   std::uint32_t disagrees = 0;  // Its table's hash is not the primary's.
 };
 
-// Up to repair::kMostRanges ranges follow.
+// Up to repair::kMostRanges ranges follow, and then a Reception.
 struct Request {
   Epoch epoch;
+};
+
+// How the asker fares. It is shorter than a range, so release 0.1.0, which sends none, also ignores it.
+struct Reception {
+  std::uint32_t heard = 0;         // shorten() of the newest stamp that it has.
+  std::uint32_t overrun_kb_s = 0;  // What it receives, if its path is full. Otherwise zero.
+  std::uint32_t is_behind = 0;     // It has many gaps, or misses more than requests usually bring.
+
+  static constexpr std::uint64_t kTickNs = 1024;
+  static std::uint32_t shorten(freshness::Stamp stamp) { return stamp.value / kTickNs; }
 };
 
 // A node's account of itself, for `status` and for choosing donors.
@@ -60,10 +70,16 @@ struct Nonce {
   std::int64_t asked_ns = 0;
 };
 
+enum class SnapshotWish : std::uint64_t {
+  none,
+  at_once,
+  in_turn,  // Its last transfer was slower than the writes, perhaps for sharing a link with others.
+};
+
 struct Probe {
   Report report;
   Nonce nonce;
-  std::uint64_t wants_snapshot = 0;
+  SnapshotWish wants_snapshot{};
   Position applied_in_common;  // From a table that holds a lost history: where that parts from the primary's.
 };
 
@@ -77,7 +93,7 @@ struct Welcome {
   Address clients;
   Address log_donor;
   Address snapshot_donor;
-  std::uint16_t unused = 0;
+  std::uint16_t is_crowd_behind = 0;
 };
 
 struct TakeOver {

@@ -164,7 +164,7 @@ void Peer::probe(Instant now) {
   if (!is_alone && !follower_) return;
   const Probe probe{report(now),
                     {context_.settings.life, now.time_since_epoch().count()},
-                    context_.needs_snapshot && !catch_up_.is_loading(),
+                    catch_up_.snapshot_wish(),
                     follower_ ? follower_->applied_in_common() : Position{}};
   context_.send(is_alone ? kEveryone : follower_->primary(), frame::Kind::probe, probe);
 }
@@ -236,7 +236,7 @@ Report Peer::report(Instant now) {
                 .joined = context_.log.joined(),
                 // Even one that refuses reads, for a slow link's sake, has a table worth copying.
                 .can_donate = is_whole && follower_ && follower_->is_matched() && !follower_->is_suspect() &&
-                              !catch_up_.is_fetching_log() && context_.log.applied().position > Position{}};
+                              !catch_up_.is_far_behind() && context_.log.applied().position > Position{}};
   context_.host.complete(report);
   return report;
 }

@@ -49,7 +49,7 @@ std::optional<Ticket> Primary::submit(Bytes requests, std::size_t count,
   const Position start = batch_bytes_ ? tail() : tail() + sizeof(RecordHeader);
   const Position limit = std::min({log.acknowledged() + std::min(log.ring_size() / 2, kMostUnacknowledged),
                                    log.committed() + kMostUncommitted, log.window().to});
-  if (start + most > limit) return std::nullopt;
+  if (start + most > limit || broadcaster_.is_backed_up(tail())) return std::nullopt;
 
   if (!last_ticket_) sequencer_.reset();
   const auto result = sequencer_.run(requests, log.claim({start, start + most}), outcomes);
@@ -162,6 +162,10 @@ bool Primary::poll(Instant now) {
     askers_.erase(askers_.begin());
     worked = true;
   }
+  if (broadcaster_.is_crowd_behind(now) && now >= next_crowd_notice_) {
+    next_crowd_notice_ = now + context_.timers().behind_notice();
+    welcome(now, {kEveryone});
+  }
   if (now >= next_roll_call_) {
     call_silent_standbys(now);
     failing_ = diagnose(now);
@@ -186,7 +190,7 @@ void Primary::on_probe(NodeId node, const Probe& probe) {
   if (node < kVoters && probe.report.epoch == epoch_ && probe.applied_in_common <= log.end().position)
     log.raise_marks(probe.applied_in_common, {});
 
-  const Asker asker{node, probe.nonce, probe.wants_snapshot != 0};
+  const Asker asker{node, probe.nonce, probe.wants_snapshot};
   const auto waiting = std::ranges::find(askers_, node, &Asker::node);
   if (waiting != askers_.end()) {
     *waiting = asker;
@@ -200,13 +204,14 @@ void Primary::welcome(Instant now, const Asker& asker) {
   Welcome welcome{
       epoch_,          asker.nonce, stamper_.at(now), context_.table.capacity(), context_.log.ring_size(),
       settings.clients};
+  welcome.is_crowd_behind = broadcaster_.is_crowd_behind(now);
   if (asker.nonce.life != Life{}) {
     welcome.log_donor = pick_log_donor(now, asker.node);
     context_.counters.probes_answered++;
   }
-  if (asker.wants_snapshot) {
-    welcome.snapshot_donor =
-        context_.directory.pick_snapshot_donor(asker.node, now - 2 * settings.timers.probe);
+  if (asker.wants_snapshot != SnapshotWish::none) {
+    welcome.snapshot_donor = context_.directory.pick_snapshot_donor(now, asker.node, asker.wants_snapshot,
+                                                                    2 * settings.timers.probe);
     // Perhaps no other node has a table, and commits may be waiting for this voter.
     if (!welcome.snapshot_donor && asker.node < kVoters) welcome.snapshot_donor = settings.catchup;
   }

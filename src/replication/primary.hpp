@@ -56,7 +56,7 @@ class Primary {
   struct Asker {
     NodeId node;
     Nonce nonce;
-    bool wants_snapshot;
+    SnapshotWish wants_snapshot;
   };
   struct Handover {
     NodeId to;
@@ -97,7 +97,7 @@ class Primary {
   std::uint64_t batch_numbers_ = 0;
 
   std::vector<Asker> askers_;
-  Instant next_roll_call_{};
+  Instant next_roll_call_{}, next_crowd_notice_{};
   const char* failing_ = nullptr;
   NodeId last_log_donor_ = 0;
   std::optional<Handover> handover_;

@@ -18,6 +18,11 @@ struct Timers {
   Duration election = 25ms;         // The silence after which a standby may stand.
   Duration sync_overdue = 2s;       // A sync slower than this takes a voter out.
   Duration transfer_idle = 1s;      // A catch-up that moves nothing for this long is given up.
+
+  // Over which a replica measures how fast frames reach it.
+  Duration gauge_window() const { return 2 * repair_retry; }
+  // Between the notices that a replica is behind, and those that a crowd is.
+  Duration behind_notice() const { return 4 * repair_retry; }
 };
 
 }  // namespace tidecast::replication

@@ -75,12 +75,19 @@ bool Fetch::give_log() {
     pipe_.sink()(records);
     in_flight_ = records.size();
   }
-  in_flight_ -= flow_ ? flow_->carry(in_flight_) : std::min(in_flight_, cluster_.world.dice.spread(256, 65536));
+  in_flight_ -=
+      flow_ ? flow_->carry(in_flight_) : std::min(in_flight_, cluster_.world.dice.spread(256, 65536));
   return true;
 }
 
 bool Fetch::give_snapshot() {
   using Step = snapshot::Writer::Step;
+  if (flow_ && !writer_ && !is_written_) {
+    const Position applied = std::max(donor_->peer().log().applied().position, position_);
+    const std::uint64_t weight = cluster_.network.tree()->shape().table_bytes + (applied - position_);
+    carried_ += flow_->carry(weight - carried_);
+    if (carried_ < weight) return true;
+  }
   if (!is_written_) {
     // A real scan would fail on the damaged entry too, but only after a second of retries.
     if (donor_->has_flipped_bit()) fail("the donor's table is damaged");

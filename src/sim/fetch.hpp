@@ -21,6 +21,7 @@ class Fetch {
         Position position);
 
   bool is_snapshot() const { return !epoch_; }
+  bool is_snapshot_from(const Process& donor) const { return is_snapshot() && donor_ == &donor; }
   // Moves a piece, if one is due.
   void step();
   Instant due() const { return due_; }
@@ -47,7 +48,8 @@ class Fetch {
   Process* donor_;
   std::optional<Epoch> epoch_;
   Position position_;
-  std::optional<Tree::Flow> flow_;  // Limits a log's rate, in a tree.
+  std::optional<Tree::Flow> flow_;  // In a tree.
+  std::uint64_t carried_ = 0;       // By it, for a snapshot.
   Pipe pipe_;
   std::size_t in_flight_ = 0;  // Of the log's bytes in the pipe.
   std::unique_ptr<snapshot::Writer> writer_;

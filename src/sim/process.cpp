@@ -7,6 +7,7 @@ namespace tidecast::sim {
 namespace {
 
 constexpr int kFramesPerTurn = 32;
+constexpr int kMostSnapshotsGiven = 2;
 constexpr std::int64_t kMillion = 1'000'000;
 // So that any two clocks are within the allowance of each other.
 constexpr std::int64_t kMostDrift = kMillion / freshness::kDriftDivisor / 2 - 1;
@@ -243,6 +244,14 @@ void Process::fetch_snapshot(const Address& donor, Position least_end) {
 void Process::on_applied(Bytes records) {
   feed_.on_applied(records);
   watcher_.on_applied(records);
+}
+
+void Process::complete(replication::Report& report) {
+  const auto is_taking = [&](const Machine& each) {
+    return each.process && each.process->fetch_ && each.process->fetch_->is_snapshot_from(*this);
+  };
+  if (std::ranges::count_if(cluster_.machines, is_taking) >= kMostSnapshotsGiven) report.can_donate = 0;
+  report.catchup_bytes = fetch_.has_value();
 }
 
 void Process::note(Level /*level*/, std::string_view text) { world_.note("node {}: {}", node, text); }

@@ -61,7 +61,7 @@ class Process final : public Port, public replication::Host {
   void cancel_log_fetch() override;
   void fetch_snapshot(const Address& donor, Position least_end) override;
   void on_applied(Bytes records) override;
-  void complete(replication::Report& /*report*/) override {}
+  void complete(replication::Report& report) override;
   std::int64_t unix_ns() override { return 0; }
   void note(Level level, std::string_view text) override;
   void restart() override { wants_restart_ = true; }

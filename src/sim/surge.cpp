@@ -11,7 +11,7 @@ constexpr std::size_t kWritesInFlight = 600;
 
 Scenario make_scenario(Dice& dice, const Surge& surge) {
   const replication::Timers usual;
-  Tree::Shape tree{std::vector(kVoters, surge.voters_link), 1ms, surge.queue};
+  Tree::Shape tree{std::vector(kVoters, surge.voters_link), 1ms, surge.queue, surge.table_bytes};
   while (tree.bytes_per_second.size() < surge.nodes)
     tree.bytes_per_second.push_back(std::lerp(surge.slowest_link, surge.fastest_link, dice.fraction()));
   return {.nodes = surge.nodes,

@@ -10,6 +10,7 @@ struct Surge {
   NodeId nodes = 65;
   std::size_t mtu = 9000;
   std::size_t ring_bytes = 32 << 20;
+  std::uint64_t table_bytes = 100'000'000;  // Far less than theirs, so that runs with snapshots end.
   Duration repair_slot = 100us;
 
   double voters_link = 110e6;

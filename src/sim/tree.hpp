@@ -11,9 +11,12 @@ class Tree {
   struct Shape {
     std::vector<double> bytes_per_second;  // That each machine can send.
     Duration hop{};
-    Duration queue{};  // The longest wait in one.
+    Duration queue{};               // The longest wait in one.
+    std::uint64_t table_bytes = 0;  // What a snapshot weighs, besides the writes that are made meanwhile.
   };
   Tree(World& world, Shape shape);
+
+  const Shape& shape() const { return shape_; }
 
   // Calls `arrive` at each receiver that the frame reaches, when it does. `to` may be kEveryone.
   using Arrive = std::function<void(NodeId)>;

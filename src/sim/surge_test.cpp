@@ -1,0 +1,39 @@
+#include "sim/surge.hpp"
+
+#include <gtest/gtest.h>
+
+namespace tidecast::sim {
+namespace {
+
+// A small tree, with links and frames at about a sixteenth of the full size's rates.
+constexpr Surge kSmall{.nodes = 20,
+                       .mtu = 1400,
+                       .ring_bytes = 2 << 20,
+                       .repair_slot = 600us,
+                       .voters_link = 7e6,
+                       .slowest_link = 3.5e6,
+                       .fastest_link = 3.5e6,
+                       .writes = 0.8e6,
+                       .calm = 1s,
+                       .stall = 3s,
+                       .after = 7s};
+
+void expect_recovery(const Surge& surge) {
+  const std::vector<SurgeSecond> seconds = measure_surge(1, surge);
+  EXPECT_GT(seconds.front().refusing, 0);
+  EXPECT_EQ(seconds.back().refusing, 0);
+  EXPECT_EQ(seconds.back().repair_frames, 0U);
+  EXPECT_LT(seconds.back().owed, surge.writes / 10);
+}
+
+TEST(Surge, ATreeRecoversFromAWritersBacklog) { expect_recovery(kSmall); }
+
+TEST(Surge, ACrowdThatWasCutOffIsRepairedByBroadcast) {
+  Surge surge = kSmall;
+  surge.cut_off = 12;
+  surge.stall = 1s;
+  expect_recovery(surge);
+}
+
+}  // namespace
+}  // namespace tidecast::sim
