@@ -28,6 +28,7 @@ class Node {
   // It delegates, so that ~Node() runs if a port fails to open: the other's threads may be asking already.
   Node(const config::Config& config, Fd listener)
       : Node(config, config.clients.advertise ? config.clients.advertise : local_address(listener.get())) {
+    if (config.node < kVoters) peer_.reserve();
     server_.emplace(config, std::move(listener), front_);
     metrics_.emplace(config, front_);
     spdlog::info("node {} starts at write {} of epoch {}", config.node, peer_.log().applied().sequence.value,

@@ -30,6 +30,8 @@ class Peer {
   // When to call poll() if nothing arrives.
   Instant next_wakeup(Instant now) const;
 
+  // Optional, on a voter: takes the memory for the largest backlog of writes now.
+  void reserve() { sequencer_.reserve(); }
   // Whether writes are worth submitting, or holding: this node is primary, or is about to know if it will be.
   bool takes_writes() const { return primary_ || elector_.is_candidate(); }
   // Decides the writes, unless they must wait. Their outcomes stay secret until the ticket is settled.

@@ -52,6 +52,8 @@ std::optional<Ticket> Primary::submit(Bytes requests, std::size_t count,
   if (start + most > limit || broadcaster_.is_backed_up(tail())) return std::nullopt;
 
   if (!last_ticket_) sequencer_.reset();
+  // Applying comes first, or many clients could keep the primary's own table behind for good.
+  if (log.applied().position + kApplyBudget < log.committed() || sequencer_.is_backed_up()) return std::nullopt;
   const auto result = sequencer_.run(requests, log.claim({start, start + most}), outcomes);
   require(result.numbers <= result.written, "a write takes at least one byte");
   if (result.numbers > 0) {

@@ -43,6 +43,8 @@ class OnceOverlay {
     heads_.push(client.low, find_head(client), by) = {client, 0};
   }
 
+  std::size_t size() const { return receipts_.size(); }
+  void reserve(std::size_t receipts) { receipts_.reserve(receipts); }
   void keep() { heads_.keep(); }
   void undo() { heads_.undo(); }
   void retire(Sequence applied) {

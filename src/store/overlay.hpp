@@ -65,6 +65,8 @@ class Overlay {
     if (log_.is_large()) log_.prefetch_node(key_hash);
   }
 
+  std::size_t size() const { return log_.size(); }
+  void reserve(std::size_t changes) { log_.reserve(changes); }
   void keep() { log_.keep(); }
   void undo() { log_.undo(); }
   void retire(Sequence applied) { log_.retire(applied); }

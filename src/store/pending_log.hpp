@@ -21,6 +21,13 @@ class PendingLog {
  public:
   PendingLog() { resize(kLeastCapacity); }
 
+  // Touches the memory for `capacity` items now. Fresh pages can cost tens of milliseconds in a backlog.
+  void reserve(std::size_t capacity) {
+    nodes_.resize(std::max(nodes_.size(), capacity));
+    buckets_.resize(kBucketsPerNode * nodes_.size());
+  }
+  std::size_t size() const { return next_ - oldest_; }
+
   bool is_live(PendingId id) const { return id >= oldest_; }
   // Whether it belongs to a write before the current one.
   bool is_kept(PendingId id) const { return id < kept_; }

@@ -39,6 +39,11 @@ void Sequencer::reset() {
   used_ = table_.used();
 }
 
+void Sequencer::reserve() {
+  overlay_.reserve(std::bit_ceil(kMostPending));
+  once_overlay_.reserve(std::bit_ceil(kMostPending));
+}
+
 void Sequencer::retire() {
   overlay_.retire(table_.applied());
   once_overlay_.retire(table_.applied());

@@ -124,6 +124,20 @@ TEST(Sequencer, CountersInTheLargestValueStayRightThroughABacklog) {
   EXPECT_EQ(primary.value("k"), to_text(std::as_bytes(std::span(counters))));
 }
 
+TEST(Sequencer, IsBackedUpFromAHundredThousandPendingChangesUntilTheyAreApplied) {
+  Primary primary;
+  primary.sequencer.reserve();
+  primary.write({put("k", kZeros)});
+  const Clauses thousand(1000, add("k", 0, 1));
+  int writes = 0;
+  for (; writes < 200 && !primary.sequencer.is_backed_up(); ++writes) primary.write(thousand);
+  EXPECT_EQ(writes, 100);
+  primary.apply_all();
+  primary.sequencer.retire();
+  EXPECT_FALSE(primary.sequencer.is_backed_up());
+  EXPECT_EQ(load<std::int64_t>(to_bytes(primary.value("k").value()).data()), 100'000);
+}
+
 TEST(Overlay, ReadsStayRightWhenImagesPassTheirLimit) {
   table::Table table(1 << 20);
   Overlay overlay(table, 3 * kZeros.size());
