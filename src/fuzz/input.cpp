@@ -44,7 +44,7 @@ Buffer sample_record() {
   const table::Table table(kCapacity);
   const Buffer requests = sample_requests();
   constexpr std::size_t kHeader = sizeof(stream::RecordHeader);
-  Buffer record(kHeader + store::Sequencer::most_written(requests, 0));
+  Buffer record(kHeader + store::Sequencer::most_written(requests));
   std::vector<store::Outcome> outcomes;
   const auto result = store::Sequencer(table).run(requests, std::span(record).subspan(kHeader), outcomes);
   record.resize(kHeader + result.written);

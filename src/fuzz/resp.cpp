@@ -15,7 +15,7 @@ class Store {
     Buffer requests;
     if (words.empty() || !accepts([&] { store::encode_write(builder_.parse(words, tally), requests); }))
       return;
-    Buffer body(store::Sequencer::most_written(requests, 1));
+    Buffer body(store::Sequencer::most_written(requests));
     std::vector<store::Outcome> outcomes;
     const auto result = sequencer_.run(requests, body, outcomes);
     require(outcomes.size() == 1, "a write has one outcome");

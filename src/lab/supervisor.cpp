@@ -115,7 +115,7 @@ Supervisor::~Supervisor() {
 void Supervisor::serve() {
   while (!is_ending_) {
     const Duration most = wake_paused_nodes();
-    const timespec limit{most / 1s, (most % 1s).count()};
+    const timespec limit = to_timespec(most);
     std::array<pollfd, 3> fds{{{signals_.get(), POLLIN}, {control_.fd(), POLLIN}, {owner_.get(), POLLIN}}};
     ppoll(fds.data(), fds.size(), &limit, nullptr);
     const auto& [signalled, asked, orphaned] = fds;

@@ -131,7 +131,8 @@ void serve(const config::Config& config, char** argv) {
   // Code that only a failure runs would otherwise be paged out, and read back from a busy disk just then.
   const std::error_code unlocked(mlockall(MCL_CURRENT) == 0 ? 0 : errno, std::system_category());
   const Logging logging;
-  if (unlocked) spdlog::warn("cannot lock the program in memory, so raise `ulimit -l`: {}", unlocked.message());
+  if (unlocked)
+    spdlog::warn("cannot lock the program in memory, so raise `ulimit -l`: {}", unlocked.message());
   // Filling the table and recovering may use every core. The node's other threads place themselves.
   sched_setaffinity(0, sizeof cores, &cores);
   const std::optional<int> inherited = config.clients.listen_fd;

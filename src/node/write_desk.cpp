@@ -38,7 +38,7 @@ bool WriteDesk::submit(Instant now, replication::Peer& peer) {
       } else {
         const Instant started = Clock::now();
         if (started < paced_until_) return moved;
-        held.ticket = peer.submit(batch.requests, batch.count, batch.outcomes);
+        held.ticket = peer.submit(batch.requests, batch.outcomes);
         // This lane goes first next time, so that smaller batches cannot keep taking the room it waits for.
         if (!held.ticket) return moved;
         const std::int64_t weight = std::max<std::size_t>(batch.count, batch.requests.size() / kBytesPerGap);

@@ -39,11 +39,10 @@ Primary::Primary(Context& context, store::Sequencer& sequencer, Epoch epoch, con
   welcome(now, {kEveryone});
 }
 
-std::optional<Ticket> Primary::submit(Bytes requests, std::size_t count,
-                                      std::vector<store::Outcome>& outcomes) {
+std::optional<Ticket> Primary::submit(Bytes requests, std::vector<store::Outcome>& outcomes) {
   Log& log = context_.log;
   if (!open_ || handover_ || log.applied().position < opening_end_) return std::nullopt;
-  const std::size_t most = store::Sequencer::most_written(requests, count);
+  const std::size_t most = store::Sequencer::most_written(requests);
   if (batch_bytes_ >= kFullBatch || batch_bytes_ + most > stream::kMaxRecordBytes) close_batch();
 
   const Position start = batch_bytes_ ? tail() : tail() + sizeof(RecordHeader);
@@ -53,7 +52,8 @@ std::optional<Ticket> Primary::submit(Bytes requests, std::size_t count,
 
   if (!last_ticket_) sequencer_.reset();
   // Applying comes first, or many clients could keep the primary's own table behind for good.
-  if (log.applied().position + kApplyBudget < log.committed() || sequencer_.is_backed_up()) return std::nullopt;
+  if (log.applied().position + kApplyBudget < log.committed() || sequencer_.is_backed_up())
+    return std::nullopt;
   const auto result = sequencer_.run(requests, log.claim({start, start + most}), outcomes);
   require(result.numbers <= result.written, "a write takes at least one byte");
   if (result.numbers > 0) {

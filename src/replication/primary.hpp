@@ -28,7 +28,7 @@ class Primary {
           Instant now);
 
   // Empty if the writes must wait: for the epoch to open, for room, or for a handover.
-  std::optional<Ticket> submit(Bytes requests, std::size_t count, std::vector<store::Outcome>& outcomes);
+  std::optional<Ticket> submit(Bytes requests, std::vector<store::Outcome>& outcomes);
   // All under the ticket is acknowledged, and this node was still primary after its writes arrived.
   bool is_settled(const Ticket& ticket) const;
 

@@ -18,7 +18,7 @@ void Desk::submit(replication::Peer& peer) {
       continue;
     }
     outcomes_.clear();
-    const auto ticket = peer.submit(batch.requests, batch.writes.size(), outcomes_);
+    const auto ticket = peer.submit(batch.requests, outcomes_);
     if (!ticket) return;
     batch.ticket = *ticket;
     Held& held = held_.emplace_back(Held{waiting_.front()});

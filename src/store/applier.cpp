@@ -62,7 +62,7 @@ Plan* Applier::take_prepared(const stream::Record& record) {
   const table::Key key(table::Space::user, step.key_text(), step.hash);
   switch (step.action) {
     [[likely]] case Plan::Action::patch:
-      return table_.patch(key, step.offset, {step.bytes, step.size}, by, plan.guess(step)) || skip_misfits;
+      return table_.patch(key, step.offset, {step.bytes, step.size}, by, plan.hint(step)) || skip_misfits;
     case Plan::Action::put: return table_.put(key, {step.bytes, step.size}, by);
     case Plan::Action::remove: table_.remove(key, by); return !table_.is_damaged();
     case Plan::Action::forget:

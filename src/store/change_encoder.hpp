@@ -22,8 +22,8 @@ class ChangeEncoder {
   [[gnu::always_inline]] Change patch(std::string_view key, std::uint32_t offset, Bytes bytes) {
     using namespace format;
     const bool repeats_key = key_ && same_key(*key_, key);
-    const bool is_short = (repeats_key || key.size() < kShortKeySize.most()) && offset <= kShortOffset.most() &&
-                          bytes.size() <= kShortLength.most();
+    const bool is_short = (repeats_key || key.size() < kShortKeySize.most()) &&
+                          offset <= kShortOffset.most() && bytes.size() <= kShortLength.most();
     if (is_short) {
       start(Item::short_patch, kShortKeySize.with(repeats_key ? kShortKeySize.most() : key.size()) |
                                    kShortLength.with(bytes.size()) | kShortOffset.with(offset));

@@ -43,7 +43,7 @@ class Plan {
   // Finds and prefetches the entries of up to kWarmSteps steps from `first`. Goes through them in order.
   static constexpr std::size_t kWarmSteps = 128;
   void warm(const table::Table& table, std::size_t first);
-  table::Table::Guess guess(const Step& step) const { return {step.guess, cells_freed_}; }
+  table::Table::Hint hint(const Step& step) const { return {step.guess, cells_freed_}; }
 
   const stream::RecordHeader& header() const { return record_.header; }
   bool is_for(const stream::Record& record) const;

@@ -21,7 +21,8 @@ template <std::derived_from<Touch> T>
 void prefetch(const table::Table& table, std::span<T> touches) {
   for (const Touch& touch : touches) table.prefetch_slot(touch.hash);
   for (Touch& touch : touches) touch.guess = table.guess(touch.hash);
-  for (const Touch& touch : touches) table.prefetch_entry(touch.guess, touch.key_size, touch.offset, touch.size);
+  for (const Touch& touch : touches)
+    table.prefetch_entry(touch.guess, touch.key_size, touch.offset, touch.size);
 }
 
 }  // namespace tidecast::store

@@ -50,7 +50,7 @@ void Sequencer::retire() {
 }
 
 // No clause's result is longer than the clause.
-std::size_t Sequencer::most_written(Bytes requests, std::size_t /*count*/) { return requests.size(); }
+std::size_t Sequencer::most_written(Bytes requests) { return requests.size(); }
 
 Sequencer::Result Sequencer::run(Bytes requests, MutableBytes out, std::vector<Outcome>& outcomes) {
   require(out.size() >= requests.size(), "the sequencer is given room for most_written()");

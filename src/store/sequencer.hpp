@@ -20,14 +20,15 @@ class Sequencer {
   // Forgets pending writes. The next number follows the table's applied().
   void reset();
 
-  // Whether so much is pending that run() should wait for the table. Growing past this would stall the thread.
+  // Whether so much is pending that run() should wait for the table. Growing past this would stall the
+  // thread.
   bool is_backed_up() const { return std::max(overlay_.size(), once_overlay_.size()) >= kMostPending; }
   // Optional: takes the memory for that much now.
   void reserve();
 
   // The most that run() can write for these requests. For one write at the limits, or for 64 KiB of requests,
   // it leaves room for a header within stream::kMaxRecordBytes.
-  static std::size_t most_written(Bytes requests, std::size_t count);
+  static std::size_t most_written(Bytes requests);
 
   struct Result {
     std::size_t written = 0;    // Bytes of `out`: all or part of the body of a `writes` record.

@@ -93,7 +93,7 @@ TEST(Sequencer, AWriteAtTheLimitsFitsInARecord) {
   }
   Buffer requests;
   encode_write(clauses, requests);
-  EXPECT_LE(sizeof(stream::RecordHeader) + Sequencer::most_written(requests, 1), stream::kMaxRecordBytes);
+  EXPECT_LE(sizeof(stream::RecordHeader) + Sequencer::most_written(requests), stream::kMaxRecordBytes);
   EXPECT_EQ(primary.write(clauses), done(1));
   clauses.front().number = 2;
   clauses.back() = absent(texts.front());

@@ -76,13 +76,13 @@ class Primary {
   // One record, from one run() for each of `batches`.
   std::vector<Outcome> sequence(const std::vector<Buffer>& batches) {
     std::size_t room = 0;
-    for (const Buffer& requests : batches) room += Sequencer::most_written(requests, 0);
+    for (const Buffer& requests : batches) room += Sequencer::most_written(requests);
     Buffer body(room);
     std::vector<Outcome> outcomes;
     Sequencer::Result total;
     for (const Buffer& requests : batches) {
       const auto result = sequencer.run(requests, std::span(body).subspan(total.written), outcomes);
-      EXPECT_LE(result.written, Sequencer::most_written(requests, 0));
+      EXPECT_LE(result.written, Sequencer::most_written(requests));
       total = {total.written + result.written, total.numbers + result.numbers};
     }
     body.resize(total.written);

@@ -21,7 +21,8 @@ constexpr std::uint64_t kSaltPerByte = 0x9e3779b97f4a7c15;
 
 // The term of a block. Its salt is the key's hash, plus kSaltPerByte for each byte of the value before it.
 inline std::uint64_t hash_block(const std::byte* block, std::uint64_t salt) {
-  return fold_product(load<std::uint64_t>(block) ^ salt, load<std::uint64_t>(block + 8) ^ std::rotl(salt, 29));
+  return fold_product(load<std::uint64_t>(block) ^ salt,
+                      load<std::uint64_t>(block + 8) ^ std::rotl(salt, 29));
 }
 
 // The terms of the blocks that hold bytes [begin, end) of `value`.
@@ -46,7 +47,9 @@ inline std::uint64_t hash_blocks(std::uint64_t key_hash, const std::byte* value,
   // reach, the one before the value stands in: it is in the cache, and its terms before and after cancel.
   const std::size_t first = offset / kBlock * kBlock;
   const std::uint64_t salt = key_hash + first * kSaltPerByte;
-  const auto block = [&](std::size_t at) { return value - kBlock + ((at + kBlock) & -std::size_t{at < end}); };
+  const auto block = [&](std::size_t at) {
+    return value - kBlock + ((at + kBlock) & -std::size_t{at < end});
+  };
   const std::byte* const second = block(first + kBlock);
   const std::byte* const third = block(first + 2 * kBlock);
   const auto terms = [&]() __attribute__((always_inline)) {

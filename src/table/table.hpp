@@ -40,8 +40,9 @@ class Table {
   // Valid until the next change.
   std::optional<Entry> find(const Key& key) const;
 
-  // Where a key's entry probably lies. One that is wrong or outdated costs a search, and nothing else.
-  struct Guess {
+  // A guess(), and cells_freed() when it was made. One that is wrong or outdated costs a search, and nothing
+  // else.
+  struct Hint {
     std::uint64_t offset;
     std::uint64_t cells_freed;
   };
@@ -58,7 +59,7 @@ class Table {
   // before publish(by). False if it does not fit (in memory, or in the value) or meets damage, and then
   // nothing has changed. The bytes passed must not lie in the table.
   [[nodiscard]] bool put(const Key& key, Bytes value, Sequence by);
-  [[nodiscard]] bool patch(const Key& key, std::size_t offset, Bytes bytes, Sequence by, Guess guess = {});
+  [[nodiscard]] bool patch(const Key& key, std::size_t offset, Bytes bytes, Sequence by, Hint hint = {});
   // This and discard() do nothing once is_damaged(): check that before publishing them.
   void remove(const Key& key, Sequence by);
   // Marks [first, last] as numbers that READAFTER and UNCHANGED refuse. Harmless to repeat.
@@ -159,9 +160,9 @@ class Table {
 }
 
 [[gnu::always_inline]] inline bool Table::patch(const Key& key, std::size_t offset, Bytes bytes, Sequence by,
-                                                Guess guess) {
-  View::Place place{.offset = guess.offset};
-  if (!place || guess.cells_freed != cells_freed_ || !view_.holds(place.offset, key, place.shape)) [[unlikely]]
+                                                Hint hint) {
+  View::Place place{.offset = hint.offset};
+  if (!place || hint.cells_freed != cells_freed_ || !view_.holds(place.offset, key, place.shape)) [[unlikely]]
     place = view_.locate(key);
   const std::size_t value_size = place.shape.value_size();
   if (!place || offset > value_size || bytes.size() > value_size - offset) [[unlikely]]

@@ -136,22 +136,22 @@ TEST(Table, HoldsItsLimitWithEveryClassPartlyUsed) {
 TEST(Table, APatchIsNotMisledByAGuess) {
   Table table(1 << 20);
   const auto guess = [&](std::string_view key) {
-    return Table::Guess{table.guess(user(key).hash), table.cells_freed()};
+    return Table::Hint{table.guess(user(key).hash), table.cells_freed()};
   };
   for (const char* key : {"gone", "other", "moved"}) ASSERT_TRUE(table.put(user(key), to_bytes("old"), {1}));
   ASSERT_TRUE(table.patch(user("gone"), 0, to_bytes("new"), {2}, guess("other")));
   EXPECT_EQ(to_text(table.find(user("other")).value().value), "old");
 
   // The last entry moves into the freed cell, and leaves its bytes behind.
-  const Table::Guess gone = guess("gone");
-  const Table::Guess moved = guess("moved");
+  const Table::Hint gone = guess("gone");
+  const Table::Hint moved = guess("moved");
   table.remove(user("gone"), {3});
   EXPECT_FALSE(table.patch(user("gone"), 0, to_bytes("new"), {4}, gone));
   ASSERT_TRUE(table.patch(user("moved"), 0, to_bytes("new"), {4}, moved));
   EXPECT_EQ(to_text(table.find(user("moved")).value().value), "new");
   EXPECT_TRUE(scrub_round(table));
 
-  const Table::Guess cleared = guess("other");
+  const Table::Hint cleared = guess("other");
   table.clear();
   EXPECT_FALSE(table.patch(user("other"), 0, to_bytes("new"), {5}, cleared));
 }
