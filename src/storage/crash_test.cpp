@@ -278,6 +278,32 @@ INSTANTIATE_TEST_SUITE_P(Files, FaultTest,
                                          Fault{"checkpoint", Call::Kind::sync, EIO}),
                          [](const auto& run) { return std::to_string(run.index); });
 
+// Each write to blocks that are only reserved adds the file's metadata to its sync.
+TEST(NewSegments, AreZeroedAheadOfSmallBatchesOnly) {
+  const auto first_writes = [](std::size_t value_bytes) {
+    const Scratch scratch;
+    Log log(1);
+    log.open(Epoch{1});
+    Voter voter({.folder = scratch / "voter", .checkpoint_after = kNever});
+    int count = 0;
+    std::uint64_t written = 0;
+    set_hook([&](const Call& call) {
+      if (call.kind != Call::Kind::write || !wal::segment_number(path_of(call.fd))) return 0;
+      count += call.offset + call.size > written;
+      written = std::max(written, call.offset + call.size);
+      return 0;
+    });
+    for (int batch = 0; batch < 8; ++batch) {
+      log.write(1, value_bytes);
+      voter.acknowledge(log);
+    }
+    set_hook({});
+    return count;
+  };
+  EXPECT_EQ(first_writes(10'000), 1);
+  EXPECT_EQ(first_writes(200'000), 8);
+}
+
 TEST(SlowCheckpoints, HoldBackALogThatWouldOutgrowItsBound) {
   constexpr std::uint64_t kLead = 2 << 20;
   constexpr std::uint64_t kTable = 2 << 20;

@@ -15,7 +15,8 @@ constexpr std::size_t kBlock = 4096;
 
 constexpr std::uint64_t whole_blocks(std::uint64_t bytes) { return round_up(bytes, kBlock); }
 
-// Zeroed memory that direct I/O accepts.
+// At least this much zeroed memory that direct I/O accepts. It is on huge pages where the system allows,
+// because a disk takes a request as a list of contiguous pieces, and pays for each.
 Mapping aligned_memory(std::size_t bytes);
 
 class File {

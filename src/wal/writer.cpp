@@ -7,12 +7,16 @@ namespace {
 
 constexpr std::string_view kUnfinished = "spare.tmp";
 
-Spare publish(File file, std::uint64_t number, std::uint64_t size) {
+constexpr std::uint64_t kZeroedAhead = 1 << 20;
+constexpr std::uint64_t kMostZeroingBatch = 128 * 1024;
+static_assert(kMostZeroingBatch + kZeroedAhead <= kMaxBatchBytes);
+
+Spare publish(File file, std::uint64_t number, std::uint64_t size, std::uint64_t written) {
   const SegmentLabel label{.number = number, .size = size, .salt = unpredictable<std::uint64_t>()};
   write_label(file, 0, kSegmentMagic, bytes_of(label));
   file.sync();
   file.rename(segment_path(file.path().parent_path(), number));
-  return {label, std::move(file)};
+  return {label, std::move(file), written};
 }
 
 }  // namespace
@@ -20,21 +24,23 @@ Spare publish(File file, std::uint64_t number, std::uint64_t size) {
 Spare create_spare(const std::filesystem::path& folder, std::uint64_t number, std::uint64_t size) {
   File file(folder / kUnfinished, File::Mode::create);
   file.allocate(size);
-  return publish(std::move(file), number, size);
+  return publish(std::move(file), number, size, kBlock);
 }
 
 Spare recycle_spare(const std::filesystem::path& folder, std::uint64_t number, const Segment& trimmed) {
   File file(segment_path(folder, trimmed.number), File::Mode::update);
   file.rename(folder / kUnfinished);  // Or a crash could leave the new label under the old name.
   file.evict();
-  return publish(std::move(file), number, trimmed.size);
+  return publish(std::move(file), number, trimmed.size, trimmed.used);
 }
 
 Writer::Writer(Catalog& catalog, std::function<Spare()> take_spare)
     : catalog_(catalog),
       take_spare_(std::move(take_spare)),
       memory_(aligned_memory(kMaxBatchBytes)),
-      end_(catalog.summary().end) {}
+      end_(catalog.summary().end) {
+  *memory_.data() = {};  // Finding a huge page can take milliseconds, so it is not left to the first batch.
+}
 
 void Writer::append(Bytes records) {
   if (fitting(records) == 0) roll();
@@ -72,9 +78,21 @@ void Writer::roll() {
   offset_ = kBlock;
 }
 
+// The first write to a reserved block changes the file's metadata, which doubles the requests that its sync
+// makes of the disk. So a small batch pays that once for the next few. Large ones would only lose bandwidth.
+std::size_t Writer::zeros_after(const BatchHeader& batch) const {
+  const std::uint64_t end = batch.next_offset();
+  if (end <= segment_->written || end - batch.offset > kMostZeroingBatch) return 0;
+  return std::min(kZeroedAhead, segment_->label.size - end);
+}
+
 void Writer::write_batch(Bytes records) {
   const BatchHeader batch = encode_batch(segment_->label.salt, offset_, end_, records, memory_.data());
-  segment_->file.write(offset_, {memory_.data(), batch.next_offset() - offset_});
+  const std::size_t size = batch.next_offset() - offset_;
+  const std::size_t zeros = zeros_after(batch);
+  std::memset(memory_.data() + size, 0, zeros);
+  segment_->file.write(offset_, {memory_.data(), size + zeros});
+  segment_->written = std::max(segment_->written, batch.next_offset() + zeros);
   segment_->file.sync();
   catalog_.note_batch(segment_->label, batch);
   offset_ = batch.next_offset();

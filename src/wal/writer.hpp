@@ -10,6 +10,7 @@ namespace tidecast::wal {
 struct Spare {
   SegmentLabel label;
   File file;
+  std::uint64_t written = 0;  // Blocks from this offset on are only reserved.
 };
 
 Spare create_spare(const std::filesystem::path& folder, std::uint64_t number, std::uint64_t size);
@@ -38,6 +39,8 @@ class Writer {
   std::size_t fitting(Bytes records) const;
   void roll();
   void write_batch(Bytes records);
+  // How many zeros to write behind a batch.
+  std::size_t zeros_after(const BatchHeader& batch) const;
 
   Catalog& catalog_;
   std::function<Spare()> take_spare_;
