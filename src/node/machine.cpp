@@ -117,6 +117,7 @@ void Machine::publish(const replication::Peer& peer) {
   const replication::Log& log = peer.log();
   if (peer.table_is_whole()) feed_.poll(log.applied());
   if (!disk_) return;
+  if (peer.table_is_whole()) disk_->set_table_bytes(table_.used());
   const Epoch epoch = peer.donor_epoch();
   donor_->offer(epoch, log.applied().position);
   if (epoch == Epoch{} || log.acknowledged() == Position{}) return;

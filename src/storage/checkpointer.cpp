@@ -98,12 +98,19 @@ bool Checkpointer::free_some() {
   return true;
 }
 
+// The new checkpoint must halve what a start reads. So none is taken while the log only fills the table, as
+// in an import: it would write the same bytes again.
+std::uint64_t Checkpointer::worthwhile_bytes() const {
+  const std::uint64_t last = stream_bytes_;
+  return 2 * std::max(last, table_bytes_.load()) - last;
+}
+
 std::optional<std::stop_source> Checkpointer::begin_attempt() {
   const std::lock_guard lock(mutex_);
   const auto log = catalog_.summary();
   const std::uint64_t replay_cost =
       std::max(log.since_checkpoint, log.writes_since_checkpoint * kLeastWriteCost);
-  const bool is_due = log.since_checkpoint >= options_.checkpoint_after && replay_cost >= stream_bytes_;
+  const bool is_due = log.since_checkpoint >= options_.checkpoint_after && replay_cost >= worthwhile_bytes();
   if (!is_due || foreign_ > 0 || acknowledged_ <= log.checkpoint.value) return std::nullopt;
   attempt_ = {};
   return attempt_;

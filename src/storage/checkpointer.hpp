@@ -20,9 +20,12 @@ class Checkpointer {
 
   // Any thread; these never block.
   void set_acknowledged(Position position) { acknowledged_.store(position.value, std::memory_order_relaxed); }
+  void set_table_bytes(std::uint64_t used) { table_bytes_.store(used, std::memory_order_relaxed); }
   std::uint64_t taken() const { return taken_; }
-  // The most that the log grows before a checkpoint starts.
-  std::uint64_t interval_bytes() const { return std::max(options_.checkpoint_after, stream_bytes_.load()); }
+  // About how far the log grows between checkpoints, while the table keeps its size.
+  std::uint64_t interval_bytes() const {
+    return std::max({options_.checkpoint_after, stream_bytes_.load(), table_bytes_.load()});
+  }
 
   // As Disk::receive_snapshot().
   void receive(const std::function<void(const Sink&)>& receive);
@@ -39,6 +42,8 @@ class Checkpointer {
   void run(const std::stop_token& stop);
   // One step of freeing replaced checkpoints. False if there is nothing to free.
   bool free_some();
+  // How much log makes a start slow enough to be worth a checkpoint.
+  std::uint64_t worthwhile_bytes() const;
   // Empty unless a checkpoint is due.
   std::optional<std::stop_source> begin_attempt();
   void attempt(const std::stop_token& stop);
@@ -53,6 +58,7 @@ class Checkpointer {
   snapshot::Feed& feed_;
   Failure& failure_;
   alignas(kCacheLine) std::atomic<std::uint64_t> acknowledged_{0};
+  std::atomic<std::uint64_t> table_bytes_{0};
   alignas(kCacheLine) std::atomic<std::uint64_t> stream_bytes_;
   std::atomic<std::uint64_t> taken_{0};
   std::atomic<std::uint64_t> receipts_{0};

@@ -78,6 +78,7 @@ void Disk::write_to(Position end) { parts_->log.write_to(end); }
 void Disk::save(const stream::Promise& promise) { parts_->log.save(promise); }
 void Disk::truncate(Position end) { parts_->log.truncate(end); }
 void Disk::set_acknowledged(Position acknowledged) { parts_->checkpointer.set_acknowledged(acknowledged); }
+void Disk::set_table_bytes(std::uint64_t used) { parts_->checkpointer.set_table_bytes(used); }
 stream::DiskProgress Disk::progress() { return parts_->log.progress(); }
 
 void Disk::install(const stream::Point& end) {

@@ -36,6 +36,8 @@ class Disk {
   void install(const stream::Point& end);
   // A checkpoint counts only once its end is acknowledged.
   void set_acknowledged(Position acknowledged);
+  // Table::used(), by which it tells whether a checkpoint would be much smaller than the log.
+  void set_table_bytes(std::uint64_t used);
   // Throws once any write or sync has failed.
   stream::DiskProgress progress();
 

@@ -173,6 +173,19 @@ TEST_F(DiskTest, ACheckpointWaitsUntilItsEndIsAcknowledged) {
   voter.until([&] { return voter.disk.statistics().checkpoints == 1; });
 }
 
+TEST_F(DiskTest, ACheckpointWaitsUntilItWouldHalveWhatAStartReads) {
+  constexpr std::uint64_t kTableBytes = 1 << 20;
+  options.checkpoint_after = 1;
+  Voter voter(options);
+  voter.disk.set_table_bytes(kTableBytes);
+  while (voter.end.value < kTableBytes * 3 / 2) fill(voter, 1, 100'000);
+  const Instant enough = Clock::now() + 100ms;
+  voter.until([&] { return Clock::now() > enough; });
+  EXPECT_EQ(voter.disk.statistics().checkpoints, 0);
+  while (voter.end.value < kTableBytes * 2) fill(voter, 1, 100'000);
+  voter.until([&] { return voter.disk.statistics().checkpoints == 1; });
+}
+
 TEST_F(DiskTest, AnAbortedCheckpointIsReportedAndTriedAgain) {
   options.checkpoint_after = 1;
   testing::MockFunction<void(std::string_view)> warn;

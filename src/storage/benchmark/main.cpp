@@ -47,6 +47,7 @@ class Load {
       for (; !unsynced.empty() && unsynced.front().first <= synced; unsynced.pop_front())
         waits.record(now - unsynced.front().second);
       voter_.disk.set_acknowledged(synced);
+      voter_.disk.set_table_bytes(voter_.table.used());
       voter_.feed.poll(end_);
       const double due_ns =
           bytes_per_second > 0 ? 1e9 * static_cast<double>(end_.position - first) / bytes_per_second : 0;
