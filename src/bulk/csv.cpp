@@ -13,6 +13,8 @@ namespace {
 
 constexpr std::string_view kBase64Prefix = "base64:";
 constexpr std::string_view kFormulaStarts = "=+-@ ";  // A spreadsheet may trim the space.
+constexpr std::string_view kHeaderFirst =
+    "the first line must be a header like key,value or a JSON object, with no title or comment above it";
 constexpr auto kNowhere = std::string_view::npos;
 
 // Cuts records into cells.
@@ -113,7 +115,7 @@ char separator_of(std::string_view header) {
 
 class CsvParser : public RowParser {
  public:
-  CsvParser(std::string_view header, Lines& lines) : splitter_(separator_of(header)) {
+  CsvParser(std::string_view header, char separator, Lines& lines) : splitter_(separator) {
     splitter_.split(header, lines);
     for (const auto& cell : splitter_.cells()) {
       const std::size_t at = width_++;
@@ -121,9 +123,10 @@ class CsvParser : public RowParser {
         continue;
       if (is_padded(cell))
         fail("the header has spaces around {}: remove them, in the rows too", excerpt(cell.text));
-      fail("unexpected column {}: the first line must be a header like key,value", excerpt(cell.text));
+      fail("unexpected column {}: {}", excerpt(cell.text),
+           key_.index && value_.index ? "remove it, since a row is only a key and a value" : kHeaderFirst);
     }
-    if (!key_.index || !value_.index) fail("the first line must be a header like key,value");
+    if (!key_.index || !value_.index) fail("a column is missing: {}", kHeaderFirst);
   }
 
   std::optional<Row> parse(std::string_view line, Lines& lines) override {
@@ -184,7 +187,13 @@ void append_cell(std::string& to, std::string_view bytes) {
 }  // namespace
 
 std::unique_ptr<RowParser> csv_parser(std::string_view header, Lines& lines) {
-  return std::make_unique<CsvParser>(header, lines);
+  // Files that are made for Excel name their separator on a line above the header.
+  constexpr std::string_view kHint = "sep=";
+  if (header.ends_with('\r') && header.starts_with(kHint)) header.remove_suffix(1);
+  if (!header.starts_with(kHint) || header.size() != kHint.size() + 1)
+    return std::make_unique<CsvParser>(header, separator_of(header), lines);
+  const char separator = header.back();
+  return std::make_unique<CsvParser>(lines.next().value_or(""), separator, lines);
 }
 
 void append_csv_row(std::string& to, const Row& row) {

@@ -14,7 +14,8 @@ namespace {
 // Every node applies a write in one go, so a batch stays far below the staleness bound.
 constexpr std::size_t kBatchRows = 128;
 constexpr std::size_t kBatchBytes = 32 * 1024;
-constexpr std::size_t kMostPendingBatches = 128;
+// Enough for the voters to fill one sync while another is under way.
+constexpr std::size_t kMostPendingBatches = 256;
 constexpr auto kTimeout = 30s;
 
 Client client_for(const ImportOptions& options, std::uint32_t run) {

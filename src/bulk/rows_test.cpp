@@ -4,23 +4,29 @@
 #include <sys/mman.h>
 
 #include "base/random.hpp"
+#include "base/test_scratch.hpp"
 #include "base/types.hpp"
 #include "bulk/csv.hpp"
 #include "bulk/json_lines.hpp"
 #include "bulk/marker.hpp"
+#include "bulk/row_writer.hpp"
 
 namespace tidecast::bulk {
 namespace {
 
 using Pairs = std::vector<std::pair<std::string, std::string>>;
 
-Pairs read(std::string_view text) {
-  const Fd file(::memfd_create("rows", 0));
-  EXPECT_EQ(::write(file.get(), text.data(), text.size()), std::ssize(text));
-  RowReader reader(fmt::format("/proc/self/fd/{}", file.get()));
+Pairs read_file(const std::filesystem::path& file) {
+  RowReader reader(file);
   Pairs pairs;
   while (const auto row = reader.next()) pairs.emplace_back(row->key, row->value);
   return pairs;
+}
+
+Pairs read(std::string_view text) {
+  const Fd file(::memfd_create("rows", 0));
+  EXPECT_EQ(::write(file.get(), text.data(), text.size()), std::ssize(text));
+  return read_file(fmt::format("/proc/self/fd/{}", file.get()));
 }
 
 // Strung together from pieces that mean something to one of the formats.
@@ -61,6 +67,7 @@ TEST(Rows, UntidyFilesReadLikeCleanOnes) {
            "key,value\na,1\nb,2\n",
            "\xef\xbb\xbfKey,Value\r\na,1\r\nb,2",
            "\n\nkey;value\n\na;1\n;\n  \nb;2\n\n",
+           "sep=:\r\nkey:value\r\na:1\r\nb:2\r\n",
            "value\tkey\n1\ta\n2\tb\n",
            "\"key\",\"value\",\n\"a\",\"1\",\n\"b\",\"2\",\r\n",
            "key,value_base64\na,MQ==\nb,Mg\n",
@@ -79,6 +86,9 @@ TEST(Rows, ErrorsNameTheLineAndTheCause) {
   for (const auto& [text, message] : Pairs{
            {"\n", "is empty"},
            {"a,1\n", ":1: unexpected column \"a\""},
+           {"Report\nkey,value\n", "no title or comment above it"},
+           {"key,value,note\n", ":1: unexpected column \"note\": remove it"},
+           {"sep=;\n", ":1: a column is missing"},
            {"key, value\n", ":1: the header has spaces"},
            {"key,value\ra,1\r", ":1: its lines end with CR"},
            {"\xff\xfek", ":1: this is UTF-16"},
@@ -102,6 +112,27 @@ TEST(Rows, ErrorsNameTheLineAndTheCause) {
        }) {
     EXPECT_THAT([&text = text] { read(text); }, testing::ThrowsMessage<Error>(testing::HasSubstr(message)));
   }
+}
+
+TEST(RowWriter, KeepsTheOrderOfManyChunks) {
+  Pairs pairs;
+  for (int i = 0; i < 1000; ++i) pairs.emplace_back(std::to_string(i), std::string(i * 20, 'v'));
+  const Scratch scratch;
+  OutputFile output(scratch / "rows", false);
+  RowWriter writer(append_json_row, output);
+  for (const auto& [key, value] : pairs) writer.add({key, value});
+  writer.finish();
+  output.commit();
+  EXPECT_TRUE(read_file(scratch / "rows") == pairs);
+}
+
+TEST(RowWriter, ReportsTheFailureOfAnEarlierChunk) {
+  const Scratch scratch;
+  OutputFile output(scratch / "rows", false);
+  RowWriter writer([](std::string&, const Row& row) { row.key == "bad" ? fail("no room") : void(); }, output);
+  const std::string value(2 << 20, 'v');
+  for (const char* key : {"bad", "good"}) writer.add({key, value});
+  EXPECT_THROW(writer.finish(), Error);
 }
 
 TEST(Marker, ItsDigestTellsRowsAndTheirOrderApart) {

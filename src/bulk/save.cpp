@@ -6,6 +6,7 @@
 #include "bulk/json_lines.hpp"
 #include "bulk/marker.hpp"
 #include "bulk/progress.hpp"
+#include "bulk/row_writer.hpp"
 #include "client/cluster.hpp"
 #include "snapshot/snapshot.hpp"
 
@@ -71,22 +72,19 @@ void require_whole(const table::Table& table) {
 
 std::uint64_t write_rows(const table::Table& table, bool as_json, OutputFile& output) {
   Progress progress("Writing", table.used());
-  std::string text(as_json ? "" : kCsvHeader);
+  if (!as_json) output.write(kCsvHeader);
+  RowWriter writer(as_json ? append_json_row : append_csv_row, output);
   std::uint64_t rows = 0;
   std::uint64_t covered = 0;
-  const table::Table::Visitor append_row = [&](const table::Key& key, const table::Entry& entry) {
+  const table::Table::Visitor add_row = [&](const table::Key& key, const table::Entry& entry) {
     if (key.space != table::Space::user || key.bytes == Marker::kKey) return;
-    (as_json ? append_json_row : append_csv_row)(text, {key.bytes, to_text(entry.value)});
+    writer.add({key.bytes, to_text(entry.value)});
     ++rows;
     covered += table::Table::cost(key.bytes.size(), entry.value.size());
   };
-  for (std::optional<std::uint64_t> cursor = 0; cursor;) {
-    cursor = table.scan(*cursor, kChunkBytes, append_row);
-    if (cursor && text.size() < kChunkBytes) continue;
-    output.write(text);
-    text.clear();
-    progress.show(covered);
-  }
+  for (std::optional<std::uint64_t> cursor = 0; cursor; progress.show(covered))
+    cursor = table.scan(*cursor, kChunkBytes, add_row);
+  writer.finish();
   return rows;
 }
 
