@@ -4,6 +4,7 @@ install(FILES tidecast.service run-tidecast.mount DESTINATION lib/systemd/system
 install(FILES node.toml xdp.conf alerts.yml ${PROJECT_SOURCE_DIR}/tools/wireshark/tidecast.lua
   DESTINATION share/tidecast)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/tidecast)
+install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/tidecast)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "The Tidecast project")
@@ -17,7 +18,7 @@ set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION database)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, iproute2")
-set(CPACK_DEBIAN_PACKAGE_SUGGESTS "libssl-dev, redis-tools")
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "libssl-dev, openssl, redis-tools")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/postinst ${CMAKE_CURRENT_SOURCE_DIR}/prerm)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 include(CPack)

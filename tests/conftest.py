@@ -9,6 +9,11 @@ from harness import Lab
 ORDINARY_ENDS = (None, "exit 0", "signal 9", "signal 15")
 
 
+def pytest_collection_modifyitems(items):
+    """The longest tests start first, so that no worker is left alone with them at the end."""
+    items.sort(key=lambda item: item.path.name != "test_torture.py")
+
+
 def finish(lab):
     """Takes the lab down and shows its logs. Returns what went wrong in it that the test did not expect."""
     status = lab.run("status", "--json", check=False)

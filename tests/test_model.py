@@ -2,13 +2,11 @@
 
 `python3 tests/test_model.py BOUND...` checks other bounds, as model/README.md describes.
 """
-import os
 import re
 import shutil
 import subprocess
 import sys
 import tempfile
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -76,24 +74,16 @@ def without(rule):
     return f"WITHOUT={rule} {RULES[rule][0]}"
 
 
-@pytest.fixture(scope="module")
-def reports():
-    """Starts every search, a few at a time."""
-    with ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), 4)) as pool:
-        yield {bounds: pool.submit(search, bounds) for bounds in [*BOUNDS, *map(without, RULES)]}
-        pool.shutdown(cancel_futures=True)
-
-
 @pytest.mark.parametrize("bounds", BOUNDS)
-def test_invariants_hold_in_every_state(reports, bounds):
-    report = reports[bounds].result()
+def test_invariants_hold_in_every_state(bounds):
+    report = search(bounds)
     assert "errors: 0" in report, report
     assert not re.search("Search not completed|depth too small", report), report
 
 
 @pytest.mark.parametrize("rule", RULES)
-def test_model_breaks_without(reports, rule):
-    report = reports[without(rule)].result()
+def test_model_breaks_without(rule):
+    report = search(without(rule))
     assert f"assertion violated {RULES[rule][1]} " in report, report
 
 

@@ -43,6 +43,15 @@ def test_65_nodes_fit_one_screen(start_lab):
     assert any("NOT HEARD" in line and line.endswith("20-39") for line in lines)
 
 
+def test_a_frozen_primary_s_successor_is_found(start_lab):
+    lab = start_lab(6, settings={**BRISK, "timers.election": "200ms"})
+    frozen = lab.primary()
+    lab.run("pause", frozen)
+    reports = []
+    eventually(lambda: reports.append(status(lab)) or reports[-1]["primary"] not in (None, frozen))
+    assert all(report["primary_address"] == lab.address(frozen) for report in reports if report["partial"])
+
+
 def test_a_lossy_replica_is_named(start_lab):
     lab = start_lab(6, settings={**STEADY, **BRISK})
     with Load(Cluster(lab)):
@@ -87,6 +96,12 @@ def test_handover_through_a_replica(start_lab):
         tidecast("handover", *server)
         assert lab.primary() != 3
         load.await_writes()
+
+
+@pytest.mark.parametrize("words, listed", [(["statsu"], "handover"), (["lab", "statsu"], "partition")])
+def test_an_unknown_command_is_named_and_the_known_are_listed(words, listed):
+    result = tidecast(*words, check=False)
+    assert result.returncode >= 100 and '"statsu" is not a command' in result.stderr and listed in result.stderr
 
 
 @pytest.mark.parametrize("arguments, complaint", [

@@ -71,7 +71,7 @@ Report run(const Options& options) {
   traffic.run();
   if (options.writes > 0) await_agreement(options, nodes_to_compare(target), findings);
   Results results = traffic.finish();
-  if (first_epoch) results.epochs_risen = *epoch(options, target) - *first_epoch;
+  if (first_epoch) results.epochs_risen = epoch(options, target).value() - *first_epoch;
   if (options.writes > 0)
     compare_state(options, target.servers().back(), keys, replay(plan, traffic.written()), findings);
   return make_report(options, seating, results, findings);

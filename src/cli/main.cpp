@@ -17,6 +17,13 @@ int main(int argc, char** argv) {
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
+    const CLI::App& group = app.get_subcommands().empty() ? app : *app.get_subcommands().front();
+    if (group.get_require_subcommand_min() > group.get_subcommands().size() && error.get_exit_code() != 0) {
+      if (!group.remaining().empty())
+        fmt::print(stderr, "tidecast: {:?} is not a command\n", group.remaining()[0]);
+      fmt::print(stderr, "{}", app.help());
+      return error.get_exit_code();
+    }
     return app.exit(error);
   } catch (const std::exception& error) {
     fmt::print(stderr, "tidecast: {}\n", error.what());

@@ -66,7 +66,9 @@ std::vector<std::string> warnings(const Survey& survey) {
     found.push_back(unreachable_primary(survey));
   } else if (!survey.primary) {
     found.push_back(no_primary(survey));
-  } else if (sound_voters(survey).size() <= kMajority) {
+  } else if (sound_voters(survey).size() < kMajority) {
+    found.emplace_back("Fewer than 3 voters are joined and keeping up, and writes and reads need 3.");
+  } else if (sound_voters(survey).size() == kMajority) {
     found.emplace_back("If one more voter stops, so do all writes and reads.");
   }
   if (survey.memory_used * 100 >= survey.memory_capacity * kNearlyFullPercent)

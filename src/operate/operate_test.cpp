@@ -63,6 +63,18 @@ TEST(Survey, NamesTheVotersThatAnElectionWaitsFor) {
   EXPECT_THAT(to_screen(survey_of(kAlone, 3, {{1, kJoining}})), HasSubstr("Start or reconnect: 3, 4."));
 }
 
+TEST(Survey, TellsNoVoterToSpareFromTooFew) {
+  EXPECT_THAT(to_screen(survey_of(kLeading, 3)), HasSubstr("If one more voter stops"));
+  EXPECT_THAT(to_screen(survey_of(kLeading, 2)), HasSubstr("Fewer than 3 voters"));
+}
+
+TEST(Repairs, AfterOneGapAreNotBlamedOnTheLink) {
+  EXPECT_THAT(to_screen(survey_of(kLeading, 7, {{5, "frames_retransmitted:80\r\ngaps:1\r\n"}})),
+              HasSubstr("node 5, which restarted or was cut off"));
+  EXPECT_THAT(to_screen(survey_of(kLeading, 7, {{5, "frames_retransmitted:80\r\ngaps:60\r\n"}})),
+              HasSubstr("node 5, whose link lost them"));
+}
+
 TEST(Repairs, AreBlamedOnlyOnANodeThatDrewMost) {
   EXPECT_EQ(repair_culprit(survey_of(kLeading, 7, {{5, "frames_retransmitted:50\r\n"}})), nullptr);
   EXPECT_THAT(to_screen(survey_of(kLeading, 65, {{50, "frames_retransmitted:80\r\nring_drops:3\r\n"}})),

@@ -14,6 +14,7 @@ using Group = std::vector<const NodeStatus*>;
 constexpr std::size_t kMostNodesInFull = 14;
 constexpr std::size_t kMostReplicasSingledOut = 5;
 constexpr std::size_t kLongestList = 20;
+constexpr std::uint64_t kLeastGapsOfABadLink = 5;
 constexpr const char* kRow = "{:>4} {:<7} {:<22} {:>5} {:>5} {:>5} {:>6} {}\n";
 
 std::string size_of(std::uint64_t bytes) {
@@ -119,9 +120,11 @@ std::string nodes_line(const Survey& survey) {
 std::string repairs_line(const Survey& survey) {
   std::string blame;
   if (const NodeStatus* culprit = repair_culprit(survey)) {
-    blame = fmt::format(", {}% for node {}, whose {}",
+    blame = fmt::format(", {}% for node {}, {}",
                         100 * culprit->frames_retransmitted / survey.frames_retransmitted, culprit->node,
-                        culprit->ring_drops > 0 ? "ring overflowed" : "link lost them");
+                        culprit->ring_drops > 0                 ? "whose ring overflowed"
+                        : culprit->gaps >= kLeastGapsOfABadLink ? "whose link lost them"
+                                                                : "which restarted or was cut off");
   }
   return fmt::format("Repairs  {} frames resent{}\n", brief(survey.frames_retransmitted), blame);
 }

@@ -38,22 +38,25 @@ NodeStatus read_node(const client::Fields& fields, Duration unheard_after) {
           .catchup_bytes = fields.number("catchup_bytes")};
 }
 
-Survey ask(const std::string& server, const client::Access& access) {
-  client::Connection connection(server, access, kTimeout);
+Survey ask(const std::string& server, const client::Access& access, Duration timeout) {
+  client::Connection connection(server, access, timeout);
   const client::Fields info = connection.info();
   return make_survey(info, connection.nodes());
 }
 
 Survey ask_primary(const std::string& server, const client::Access& access) {
-  Survey own = ask(server, access);
-  if (!own.is_partial) return own;
-  try {
-    // A loopback address, as another host's primary may advertise, leads to some other node.
-    Survey primarys = ask(own.primary_address, access);
-    if (primarys.primary) return primarys;
-  } catch (const client::ConnectionLost&) {
-    // The primary may have just failed, and this node may know of the next by now.
-    return ask(server, access);
+  Survey own = ask(server, access, kTimeout);
+  // A primary that has just failed is soon replaced, so the first wait is short and the node is asked again.
+  for (const Duration timeout : {kTimeout / 8, kTimeout}) {
+    if (!own.is_partial) break;
+    try {
+      // A loopback address, as another host's primary may advertise, leads to some other node.
+      Survey primarys = ask(own.primary_address, access, timeout);
+      if (primarys.primary) return primarys;
+    } catch (const client::ConnectionLost&) {
+      std::this_thread::sleep_for(own.report_interval / 2);
+    }
+    own = ask(server, access, kTimeout);
   }
   return own;
 }
