@@ -19,7 +19,7 @@ def lab(start_lab, files):  # noqa: F811
 
 @pytest.fixture
 def login(lab, files, tmp_path):  # noqa: F811
-    """The options with which a user reaches the cluster. They name a replica, so the primary is a hop away."""
+    """A user's options. They name a replica, so that the command must find the primary."""
     def options(user, nodes=(5,)):
         (tmp_path / user).write_text(SECRETS[user] + "\n")
         return [*(f"--server={lab.address(node)}" for node in nodes), "--tls-ca", files["tls_certificate"],
@@ -56,7 +56,7 @@ def test_status_and_changes_follow_a_handover(login):
         try:
             tidecast("handover", 3, *login("ops"))
             eventually(lambda: status(login)["primary"] == 3)
-            eventually(lambda: tidecast("status", "--can-stop", 3, *login("default"), check=False).returncode == 0)
+            eventually(lambda: "Yes" in tidecast("status", "--can-stop=3", *login("ops"), check=False).stdout)
             tidecast("import", "-", *login("desk"), input="key,value\nlate,row\n")
             assert any('put "late" "row"' in line for line in changes.stdout)
         finally:

@@ -101,7 +101,8 @@ def test_handover_through_a_replica(start_lab):
 @pytest.mark.parametrize("words, listed", [(["statsu"], "handover"), (["lab", "statsu"], "partition")])
 def test_an_unknown_command_is_named_and_the_known_are_listed(words, listed):
     result = tidecast(*words, check=False)
-    assert result.returncode >= 100 and '"statsu" is not a command' in result.stderr and listed in result.stderr
+    assert result.returncode >= 100 and '"statsu" is not a command' in result.stderr
+    assert listed in result.stderr
 
 
 @pytest.mark.parametrize("arguments, complaint", [

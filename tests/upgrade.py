@@ -80,7 +80,8 @@ def test_each_release_s_commands_work_on_the_other_s_nodes(cluster, tmp_path):
     cluster.restart(6, TIDECAST)
     for program, node in [(OLDER, 6), (TIDECAST, 5)]:
         def command(*words, **options):
-            return tidecast(*words, "--server", cluster.lab.address(node), program=[program], **options).stdout
+            server = cluster.lab.address(node)
+            return tidecast(*words, "--server", server, program=[program], **options).stdout
 
         command("import", "-", input=f"key,value\nk,{node}\n")
         eventually(lambda: f"k,{node}" in command("export", "-", "--format", "csv", check=False))
@@ -105,4 +106,5 @@ def test_an_older_local_reader_follows_its_node_or_refuses(cluster):
             assert "this reader knows only format" in opening.stderr
             refusal = reader.read("k")
             assert isinstance(refusal, ReplyError) and refusal.code == "STALE"
-            print(f"The table's format has changed. An open reader gets '{refusal}', a new one:", opening.stderr)
+            print(f"The table's format changed. An open reader gets '{refusal}', and open():",
+                  opening.stderr)

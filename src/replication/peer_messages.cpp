@@ -76,7 +76,8 @@ bool Peer::dispatch(Instant now, const frame::Message& message) {
       return true;
     }
     case Kind::request:
-      if (take<Request>(body)->epoch == epoch() && primary_) primary_->on_request(now, message.sender, body);
+      if (take<Request>(body).value().epoch == epoch() && primary_)
+        primary_->on_request(now, message.sender, body);
       return true;
     case Kind::probe: {
       const auto probe = take<Probe>(body);

@@ -80,7 +80,7 @@ void Worker::rest(const std::stop_token& stop) {
 
 void Worker::poll(Duration most) {
   std::array<epoll_event, 256> events;
-  const timespec limit{most / 1s, (most % 1s).count()};
+  const timespec limit = to_timespec(most);
   const int count = epoll_pwait2(epoll_.get(), events.data(), events.size(), &limit, nullptr);
   if (count < 0 && errno != EINTR) fail_errno("cannot wait for clients");
   for (int i = 0; i < count; ++i) {
