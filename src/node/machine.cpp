@@ -56,6 +56,7 @@ Machine::Machine(const config::Config& config, Life life, Doorbell& bell)
                                    [](std::string_view text) { spdlog::warn("{}", text); }},
                   table_, ring_, feed_, bell);
   }
+  table_.reserve_all();  // Only now, so that recovery and the page faults overlap.
   donor_.emplace(transfer_options_, std::move(listener), feed_, disk());
   fetcher_.emplace(transfer_options_, table_, disk(), bell);
 }

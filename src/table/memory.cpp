@@ -6,8 +6,7 @@
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 
-#include <algorithm>
-#include <future>
+#include <vector>
 
 #include "table/clock_identity.hpp"
 
@@ -58,28 +57,19 @@ void share_with(int fd, const std::string& group_name) {
     fail_errno("cannot give the table to group {:?}, of which the node's user must be a member", group_name);
 }
 
-// Reserves every page, so that no later store meets a SIGBUS. Not fallocate(), which zeroes on one thread.
-bool populate(const Mapping& mapping) {
-  constexpr std::uint64_t kBytesPerThread = 128 << 20;
-  constexpr std::uint64_t kMostThreads = 16;
-  const std::uint64_t share = std::max(kBytesPerThread, round_up(mapping.size() / kMostThreads, kHugePage));
-  std::vector<std::future<int>> parts;
-  for (std::uint64_t at = 0; at < mapping.size(); at += share)
-    parts.push_back(std::async(std::launch::async, ::madvise, mapping.data() + at,
-                               std::min(share, mapping.size() - at), MADV_POPULATE_WRITE));
-  return std::ranges::all_of(parts, [](std::future<int>& part) { return part.get() == 0; });
+[[noreturn]] void fail_for_room(std::uint64_t size, const std::string& file) {
+  if (file.empty()) fail("no room in memory for a table of {} bytes", size);
+  fail("no room for the {} bytes of the table {}: make room there, or lower `memory`", size, file);
 }
 
-Mapping reserve(int fd, std::uint64_t size, const std::string& file) {
+Mapping map_file(int fd, std::uint64_t size, const std::string& file) {
   struct statvfs room{};
   if (::fstatvfs(fd, &room) != 0 || ::ftruncate(fd, size) != 0)
     fail_errno("cannot reserve {} bytes for the table {}", size, file);
+  // A tmpfs without a limit reports no blocks.
+  if (room.f_blocks != 0 && room.f_bavail * room.f_frsize < size) fail_for_room(size, file);
   Mapping mapping(size, kReadWrite, MAP_SHARED, fd);
   ::madvise(mapping.data(), size, MADV_HUGEPAGE);
-  // A tmpfs without a limit reports no blocks.
-  const bool too_small = room.f_blocks != 0 && room.f_bavail * room.f_frsize < size;
-  if (too_small || !populate(mapping))
-    fail("no room for the {} bytes of the table {}: make room there, or lower `memory`", size, file);
   return mapping;
 }
 
@@ -88,6 +78,10 @@ Mapping reserve(int fd, std::uint64_t size, const std::string& file) {
 Memory::Memory(const Identity& identity)
     : mapping_(identity.size, kReadWrite, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE) {
   constexpr std::uint64_t kWorthHugePages = 64 << 20;
+  // A table that holds little starts no thread, and touches little of a large index.
+  constexpr std::uint64_t kWorthThreads = 64 << 20;
+  prefaulter_.emplace(MutableBytes(data(), identity.size),
+                      round_up(heap_offset(identity.slots), kHugePage) + kWorthThreads);
   ::madvise(data(), identity.size, identity.size < kWorthHugePages ? MADV_NOHUGEPAGE : MADV_HUGEPAGE);
   // Fresh pages are zeros already: constructing a Header would touch them all.
   header().identity = identity;
@@ -95,7 +89,7 @@ Memory::Memory(const Identity& identity)
 }
 
 Memory::Memory(const Identity& identity, const std::filesystem::path& file, const std::string& group)
-    : lock_(lock(file)) {
+    : path_(file), lock_(lock(file)) {
   retire_earlier_table(file);
   const std::string draft = file.string() + ".new";
   ::unlink(draft.c_str());
@@ -103,7 +97,9 @@ Memory::Memory(const Identity& identity, const std::filesystem::path& file, cons
   if (!file_) fail_errno("cannot create {}", draft);
   try {
     if (!group.empty()) share_with(file_.get(), group);
-    mapping_ = reserve(file_.get(), identity.size, file);
+    mapping_ = map_file(file_.get(), identity.size, file);
+    prefaulter_.emplace(MutableBytes(data(), identity.size), 0);
+    reserve(heap_offset(identity.slots));
     new (data()) Header{.identity = identity};
     header().identity.clock = clock_identity();
     // On a disk, the next start must recognise the file even after a power cut.
@@ -115,7 +111,10 @@ Memory::Memory(const Identity& identity, const std::filesystem::path& file, cons
   }
 }
 
+void Memory::fail_to_reserve() const { fail_for_room(mapping_.size(), path_); }
+
 Memory::~Memory() {
+  prefaulter_.reset();
   if (file_) retire(file_.get(), header(), mapping_.size());
 }
 

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 
 #include "base/fd.hpp"
 #include "base/mapping.hpp"
 #include "table/layout.hpp"
+#include "table/prefaulter.hpp"
 
 namespace tidecast::table {
 
@@ -14,7 +16,7 @@ class Memory {
  public:
   // Private, and touched only as it fills.
   explicit Memory(const Identity& identity);
-  // Replaces the table at `file`, and holds `file`.lock against other nodes. Every page is reserved.
+  // Replaces the table at `file`, and holds `file`.lock against other nodes. The heap is not reserved yet.
   Memory(const Identity& identity, const std::filesystem::path& file, const std::string& group);
   Memory(Memory&&) = default;
   // A file stays, as a header that says `stopped`.
@@ -23,10 +25,20 @@ class Memory {
   std::byte* data() const { return mapping_.data(); }
   Header& header() const { return *reinterpret_cast<Header*>(data()); }
 
+  // Throws if there is no room for the bytes before `end`, where a store to them would be a SIGBUS.
+  void reserve(std::uint64_t end) {
+    if (!prefaulter_->reach(end)) [[unlikely]]
+      fail_to_reserve();
+  }
+
  private:
+  [[noreturn]] void fail_to_reserve() const;
+
+  std::string path_;  // Empty if private.
   Fd lock_;
   Fd file_;
   Mapping mapping_;
+  std::optional<Prefaulter> prefaulter_;
 };
 
 }  // namespace tidecast::table

@@ -73,6 +73,7 @@ bool Table::put(const Key& key, Bytes value, Sequence by) {
     return true;
   }
   const std::uint64_t offset = heap_.push(class_of(shape));
+  memory_.reserve(offset + shape.entry_size());
   mark_stripe(key.hash, by);
   write_padded(at(offset + kKeyOffset), to_bytes(key.bytes));
   write_value(at(offset), key, value, by);

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <deque>
+#include <future>
+
+#include "base/bytes.hpp"
+
+namespace tidecast::table {
+
+// Takes the page faults of fresh memory on other threads, a little ahead of the one that fills it.
+// It keeps no thread while nobody asks for more.
+class Prefaulter {
+ public:
+  // Leaves alone what lies before `start`, a multiple of the page size.
+  Prefaulter(MutableBytes memory, std::uint64_t start) : memory_(memory), ready_(start) {}
+
+  // Waits until the memory before `end` is there. False if the system has no room for it.
+  [[nodiscard]] bool reach(std::uint64_t end) { return end <= ready_ || advance(end); }
+
+ private:
+  bool advance(std::uint64_t end);
+
+  MutableBytes memory_;
+  std::uint64_t ready_;
+  std::deque<std::future<int>> pieces_;  // Under way, from `ready_` on.
+};
+
+}  // namespace tidecast::table
