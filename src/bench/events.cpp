@@ -146,7 +146,8 @@ Window Events::hand_over() const {
 // In a process of its own, as a user would run it. It inherits this thread's cores.
 Window Events::save(const std::string& command, Trial& trial) {
   const Address server = target_.nodes[target_.replicas(Via::resp).back()].server;
-  const auto file = options_.dir / fmt::format("bench-{}-{}", getpid(), saved_.size());
+  const auto file =
+      options_.save_in.value_or(options_.dir) / fmt::format("bench-{}-{}", getpid(), saved_.size());
   const Instant started = Clock::now();
   lab::run({lab::own_program(), command, "--server", server.to_string(), file});
   saved_.push_back(file);

@@ -48,6 +48,7 @@ struct Options {
   Event event = Event::none;
   std::size_t repeat = 1;
   std::optional<Duration> event_for;
+  std::optional<std::filesystem::path> save_in;
 
   std::vector<int> cores;
   std::vector<int> reader_cores;

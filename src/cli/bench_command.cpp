@@ -76,6 +76,8 @@ void add_events(CLI::App& app, Options& options) {
                     "A failure or a task to stage under the load");
   app.add_option("--repeat", options.repeat, "How many times")->check(CLI::Range(1, 10'000));
   add_time(app, "--event-for", options.event_for, "How long a pause (300ms) or the loss (60s) lasts");
+  app.add_option("--save-in", options.save_in, "The folder for a backup or an export (the lab's)")
+      ->check(CLI::ExistingDirectory);
 }
 
 void add_threads(CLI::App& app, Options& options) {

@@ -4,6 +4,7 @@
 
 #include "base/start_thread.hpp"
 #include "snapshot/writer.hpp"
+#include "transfer/relay.hpp"
 
 namespace tidecast::transfer {
 namespace {
@@ -106,20 +107,27 @@ void Donor::keep_alive(Outlet& outlet) const {
   if (outlet.silence() > options_.idle_limit / 4) outlet.tell(MessageKind::keep_alive);
 }
 
+// The scan waits on memory for about as long as sealing and sending take, so those get a thread of their own.
+// This one uses the outlet only while the relay is drained.
 void Donor::give_snapshot(Outlet& outlet, Position least_end) {
   using Step = snapshot::Writer::Step;
   snapshot::Writer writer(feed_, least_end);
-  const Sink sink = [&](Bytes bytes) { outlet.send_bytes(bytes); };
+  Relay relay([&](Bytes bytes) {
+    outlet.send_bytes(bytes);
+    outlet.flush();
+  });
+  const Sink sink = [&](Bytes bytes) { relay.write(bytes); };
   for (Step step = writer.step(sink); step != Step::done; step = writer.step(sink)) {
+    if (step == Step::worked && relay.batch_age() < options_.idle_limit / 8) continue;
+    relay.drain();
     if (step == Step::worked) {
       keep_alive(outlet);  // The scan may be crossing an empty part of the table.
       continue;
     }
-    outlet.flush();
     if (outlet.silence() > options_.idle_limit) fail("the donor's table is not current");
     outlet.pause(nap_after(outlet.silence()));
   }
-  outlet.flush();
+  relay.drain();
   ++snapshots_given_;
 }
 

@@ -13,7 +13,8 @@ class Inlet {
   Inlet(const Options& options, const Address& donor, MessageKind want, const Request& request,
         const std::stop_token& stop);
 
-  // Waits for the next message, and decrypts its body into `out`, which has room for kMaxMessageBytes.
+  static constexpr std::size_t kRoomBytes = kMaxMessageBytes + frame::kTagBytes;
+  // Waits for the next message, and decrypts its body in place at `out`, which has kRoomBytes.
   MessageHeader receive(std::byte* out);
 
  private:
@@ -21,7 +22,6 @@ class Inlet {
 
   Socket socket_;
   Messages replies_;
-  Buffer sealed_;
 };
 
 }  // namespace tidecast::transfer

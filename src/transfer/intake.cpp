@@ -1,10 +1,13 @@
 #include "transfer/intake.hpp"
 
+#include "transfer/nap.hpp"
+
 namespace tidecast::transfer {
 namespace {
 
 template <class Condition>
 void sleep_until(Doorbell& doorbell, const Condition& holds) {
+  for (int naps = 0; naps < kMostNaps && !holds(); ++naps) nap();
   while (!holds()) {
     doorbell.arm();
     if (!holds()) doorbell.wait(1s);
@@ -18,7 +21,7 @@ void Intake::fill(Inlet& inlet, const std::stop_token& stop, std::atomic<std::ui
   const std::stop_callback wake_on_stop(stop, [&] { consumed_.ring(); });
   for (;;) {
     const Position back = back_;
-    const Position reach = back + kMaxMessageBytes;
+    const Position reach = back + Inlet::kRoomBytes;
     sleep_until(consumed_, [&] { return reach - front_.load() <= ring_.size() || stop.stop_requested(); });
     if (stop.stop_requested()) fail("the transfer was stopped");
     const MessageHeader header = inlet.receive(ring_.range(back, reach).data());

@@ -22,7 +22,9 @@ Outlet::Outlet(Guest& guest, const Options& options, Throttle& throttle, const s
     : socket_(std::move(guest.socket), options.idle_limit, stop),
       messages_(guest.replies),
       throttle_(throttle),
-      most_per_message_(message_size_for(options)) {}
+      most_per_message_(message_size_for(options)) {
+  if (guest.want == MessageKind::want_snapshot) socket_.prefer_naps();
+}
 
 void Outlet::send_bytes(Bytes bytes) {
   while (!bytes.empty()) {

@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include "base/error.hpp"
+#include "transfer/nap.hpp"
 
 namespace tidecast::transfer {
 
@@ -24,6 +25,7 @@ void Socket::send(Bytes bytes) {
     const ssize_t sent = ::send(fd_.get(), bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
     if (sent >= 0) {
       bytes = bytes.subspan(sent);
+      naps_ = 0;
     } else if (errno == EAGAIN) {
       await(POLLOUT);
     } else {
@@ -38,6 +40,7 @@ void Socket::receive(MutableBytes bytes) {
     check_stop();
     if (received > 0) {
       bytes = bytes.subspan(received);
+      naps_ = 0;
     } else if (received == 0) {
       fail("the peer closed the connection");
     } else if (errno == EAGAIN) {
@@ -52,7 +55,8 @@ void Socket::pause(Duration time) {
   if (wait_for(0, time) != 0) fail("the peer closed the connection");
 }
 
-void Socket::await(short event) const {
+void Socket::await(short event) {
+  if (prefers_naps_ && naps_++ < kMostNaps) return nap();
   const short happened = wait_for(event, idle_limit_);
   if (happened == 0) fail("nothing moved for {} ms", idle_limit_ / 1ms);
   if (happened == POLLRDHUP) fail("the peer closed the connection");

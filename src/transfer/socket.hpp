@@ -20,14 +20,18 @@ class Socket {
   void receive(MutableBytes bytes);
   // Sleeps. For the end that only sends.
   void pause(Duration time);
+  // For a stream whose rate matters more than its delay.
+  void prefer_naps() { prefers_naps_ = true; }
 
  private:
   short wait_for(short events, Duration most) const;
-  void await(short event) const;
+  void await(short event);
   void check_stop() const;
 
   Fd fd_;
   Duration idle_limit_;
+  bool prefers_naps_ = false;
+  int naps_ = 0;  // Since bytes last moved.
   std::stop_token stop_;
   std::stop_callback<std::function<void()>> wake_on_stop_;
 };
