@@ -74,6 +74,8 @@ bool Table::put(const Key& key, Bytes value, Sequence by) {
   }
   const std::uint64_t offset = heap_.push(class_of(shape));
   memory_.reserve(offset + shape.entry_size());
+  // New entries come in runs, and the processor does not fetch ahead across pages.
+  view_.prefetch<true>(offset + 2048, std::min<std::size_t>(shape.entry_size(), 512));
   mark_stripe(key.hash, by);
   write_padded(at(offset + kKeyOffset), to_bytes(key.bytes));
   write_value(at(offset), key, value, by);
