@@ -87,7 +87,7 @@ class Plan::Builder {
   const char* run_client_ = nullptr;
 };
 
-bool Plan::make(const stream::Record& record) {
+[[gnu::flatten]] bool Plan::make(const stream::Record& record) {
   record_ = record;
   steps_.clear();
   runs_.clear();
