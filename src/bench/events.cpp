@@ -11,6 +11,9 @@ namespace {
 constexpr std::uint64_t kBurstFrames = 200;
 constexpr double kLoss = 0.3;
 constexpr Duration kLongestBurst = 5s;
+// Until the standbys are repaired nothing commits, so replicas serve. They refuse again while they apply it
+// all.
+constexpr Duration kBurstAftermath = 4ms;
 constexpr Duration kLongestRecovery = 120s;
 constexpr const char* kCounters[] = {"repair_requests_sent", "frames_retransmitted", "gaps",
                                      "ring_drops",           "log_catchups",         "snapshot_catchups"};
@@ -69,7 +72,7 @@ Trial Events::stage(Auditor& auditor) {
   }
   // Until its last deadline has passed, a node that is cut off still serves.
   trial.window.to += target_.staleness;
-  std::this_thread::sleep_for(target_.staleness);
+  std::this_thread::sleep_for(std::max(trial.window.to - Clock::now(), target_.staleness));
   await_serving(trial.killed);
   if (trial.killed) {
     lab_.start(primary);
@@ -98,7 +101,7 @@ Window Events::burst(std::string_view nodes) const {
     std::this_thread::sleep_for(2ms);
     const lab::SwitchCounts frames = lab_.state().frames;
     const Instant ended{Duration(frames.burst_ended_ns)};
-    if (frames.burst_frames_left == 0 && ended > asked) return {ended, ended};
+    if (frames.burst_frames_left == 0 && ended > asked) return {ended, ended + kBurstAftermath};
   }
   const std::uint64_t left = lab_.state().frames.burst_frames_left;
   lab_.inject(fault::Heal{});

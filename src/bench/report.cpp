@@ -58,11 +58,14 @@ Report describe_rejoin(const Trial& trial, Duration recovery) {
 
 Report describe(const Options& options, const Results& results, const Trial& trial, Window disturbance) {
   // A kill's window lasts until the process is gone, and may hold unrelated short outages and pauses.
+  // After a burst it is the other way round: a short second outage is part of the recovery.
+  const bool counts_last = options.event == Event::burst || options.event == Event::burst_replicas;
   std::map<std::size_t, Window> outages;
   for (const Observer::Outage& outage : results.outages) {
     if (outage.node == trial.killed || !touch(outage.window, trial.window)) continue;
-    Window& longest = outages[outage.node];
-    if (outage.window.length() > longest.length()) longest = outage.window;
+    Window& counted = outages[outage.node];
+    if (counts_last ? outage.window.to > counted.to : outage.window.length() > counted.length())
+      counted = outage.window;
   }
   Instant serving = trial.window.from;
   for (const auto& [node, outage] : outages) serving = std::max(serving, outage.to);
