@@ -86,6 +86,7 @@ Report describe(const Options& options, const Results& results, const Trial& tri
     figures["acknowledging_ms"] = to_milliseconds(acknowledging - trial.window.from);
   if (options.event == Event::rejoin) figures.update(describe_rejoin(trial, recovery));
   if (trial.saved_bytes > 0) {
+    figures.erase("all_serving_ms");  // No node has to recover.
     figures["saving_ms"] = to_milliseconds(trial.window.length());
     figures["saved_bytes"] = trial.saved_bytes;
   }

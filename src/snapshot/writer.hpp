@@ -21,7 +21,7 @@ class Writer {
   // records overflowed their queue.
   Step step(const Sink& sink);
 
-  // Only records and the end remain to be written.
+  // Only records and the end remain to be written. For tests, which act at that moment.
   bool has_scanned() const { return scanner_.is_done(); }
   // Once done.
   const stream::Point& start() const { return tap_.start(); }

@@ -1,7 +1,5 @@
 #include "transfer/protocol.hpp"
 
-#include <algorithm>
-
 #include "base/error.hpp"
 #include "base/random.hpp"
 
@@ -18,8 +16,8 @@ frame::Secret key_of(const frame::Keyring& keys, const Hellos& hellos, Side send
   if (hello.version != kVersion) {
     fail("the peer speaks catch-up version {}, and this node version {}", hello.version, kVersion);
   }
-  const auto key = std::ranges::find(keys.keys, hello.key_id, frame::key_id);
-  if (key == keys.keys.end()) fail("the peer uses a cluster key that is not in this node's key file");
+  const frame::Secret* key = keys.find(hello.key_id);
+  if (!key) fail("the peer uses a cluster key that is not in this node's key file");
   return frame::derive(*key, sender == Side::donor ? "transfer donor" : "transfer fetcher", bytes_of(hellos));
 }
 
