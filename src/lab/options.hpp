@@ -26,6 +26,7 @@ struct CoreOptions {
   std::optional<std::size_t> client_threads;  // The primary's, a core each.
   std::optional<std::size_t> log_cores;
   std::optional<std::size_t> voter_workers;  // Switch threads, a core each, that feed only the voters.
+  int nice = -20;  // Of a polling lab's session, against other programs on its cores.
 };
 
 struct NetworkOptions {

@@ -97,7 +97,7 @@ Supervisor::Supervisor(Options options, int lock, Fd owner)
   for (NodeProcess& node : nodes_) node.start();
   // The kernel shares one process's weight among a whole session, so any stray program would otherwise keep a
   // poller off its core for 100 ms. Only root may, and the lab runs without it.
-  if (placement_.idle != Idle::sleep) std::ofstream("/proc/self/autogroup") << -20;
+  if (placement_.idle != Idle::sleep) std::ofstream("/proc/self/autogroup") << options_.cores.nice;
   // Nodes inherit this. Now they may fill their tables on every core, but a restart must disturb nobody.
   place_thread("tidecast-lab", placement_.background_cores);
 }
