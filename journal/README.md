@@ -32,3 +32,4 @@ commit and the machine of its day. [docs/performance.md](../docs/performance.md)
 | [fuzzing.md](fuzzing.md) | Do the parsers, the log and the clock hold up to bad input and to the kernel's rules? |
 | [planted-bugs.md](planted-bugs.md) | Which check catches which bug? |
 | [separate-machines.md](separate-machines.md) | What did power cuts and the full size show on separate machines? |
+| [operating.md](operating.md) | What did systemd, an upgrade and two cores show, and where did the tests spend their time? |
