@@ -50,8 +50,77 @@ with the deeper prefetch), and lost a later single pair under `perf`, 0.24 to 0.
 which a snapshot might never end, so the fetcher has two threads. The other is
 `experiments/snapshot-one-thread.patch`.
 
-Loading into memory that has never been touched ran at 0.26 to 0.45 GB/s in most runs, all of it page faults. A
-node faults its table in when it starts.
+## The rate on a lab
 
-Not tried: scanning the heap in address order, which would remove the donor's misses. Deletes move entries
-between pages, so it needs its own proof that none is missed.
+The target is 1 GB/s with 16 replicas and 1.5 million writes a second (`benchmarks/targets rejoin`). Timed apart from
+the process's start, the stream moved 0.50 to 0.69 GB/s. I expected the donor's scan to be the limit.
+
+- **Prefetching did nothing.** Alone, the scan takes 200 to 270 ns for a 432-byte entry. Seven other distances and hints
+  gave 170 to 300, in an order that changed from run to run.
+- **A second donor thread did nothing either**, at first: 0.50 to 0.81 GB/s. `perf record --switch-events` showed why.
+  Of the four threads, none ran for more than two thirds of the time, and two of them often took turns on one core
+  while another core was idle. Each was woken by the one before it, and I take it that Linux stops looking for an idle
+  core when 27 of 32 are polling. The wake-ups also cost each waker about a sixth of its time.
+- **So the stages now wait by sleeping 200 µs**, with 4 MiB between each pair. That gave 0.78 to 0.97.
+- **Decrypting in place, and prefetching the cells that the loader is about to fill,** made the fetcher cheaper. The second
+  took loading from 180–210 to 110–155 ns an entry. The stream stayed at 0.84 to 0.96, since the donor was the limit.
+- **Sealing on the scan's thread** saves a copy, and gave 0.62 to 0.76: that thread then does two thirds of the donor's
+  work. It is `experiments/snapshot-seal-with-scan.patch`.
+
+Those are three to six rejoins each, on the shared VM. Then old and new ran in turn on a quiet VM of the same kind: three
+labs of each size, with two rejoins in each. Figures are GB/s: the worst, the median and the best.
+
+| Table | Code | `snapshot_gb_per_s` | `catch_up_gb_per_s` |
+|---|---|---|---|
+| 1 million keys, 0.43 GB | Before | 0.50, 0.58, 0.68 | 0.44, 0.51, 0.62 |
+| | After | 0.63, 0.76, 0.99 | 0.57, 0.70, 0.92 |
+| 5 million keys, 2.2 GB | Before | 0.54, 0.61, 0.69 | 0.51, 0.57, 0.67 |
+| | After | 0.75, 0.89, 1.14 | 0.69, 0.85, 1.11 |
+| 1 million, with 9 spare cores for 5 (shared VM, three rejoins) | After | 0.99, 1.04, 1.39 | 0.92, 0.94, 1.31 |
+
+**The target is missed on the usual lab.** The four threads need about 2.7 core-seconds for each GB, and the donor and
+the fetcher share three cores with the benchmark's auditor, and two more with five logs. With 5 million keys only one lab of
+the six held 1.5 million writes a second. The rest held 0.6 to 1.2 million, between the rejoins too, so those rows had a
+lighter load than was offered.
+
+Every join took one snapshot. The others' `apply_to_serve` p50 stayed within 1 µs of the calm between rejoins in all six new
+labs. Its p99 was 30 to 108 µs, against 31 to 135. `ack_us` p99 rose by up to five times in the small labs, to between 4 and 13 ms, since a
+new process and its transfer run on the logs' cores. With the large table the donor's private memory went from 6 to at most
+18 MiB, and the primary's from 24–26 to at most 39.
+
+Not built: scanning the heap in address order, which would remove the donor's misses, about a sixth of all the work. A freed
+cell keeps a valid old entry, and a resized key moves to a class that may be behind the scan. Both need the table's writer to help.
+
+## Page faults while loading
+
+On this VM, memory that the guest has not touched lately faults in at about 0.3 GB/s on one thread. A node reserved its whole
+table before it read its checkpoint, and a private table took the faults on the loading thread. Now `put` keeps up to 32
+threads populating the memory just ahead of it, and a node reserves the rest after recovery. It still waits for each piece
+before storing to it, so a full tmpfs is an error and not a SIGBUS.
+
+A checkpoint of 30 million keys (13.0 GB), with no log after it, one run each:
+
+| Table | Warm memory | Cold memory |
+|---|---|---|
+| On a tmpfs with huge pages, reserved first | 5.9 s | 11.6 s |
+| The same, reserved while it loads | 5.8 s, 6.6 s | 8.3 s |
+| Private | 6.2 s | |
+
+"Cold" is after another process took memory until faults were slow. The warm runs read 2.0 to 2.2 GB/s, near the disk's limit.
+
+## Backups and the others' lag
+
+`benchmarks/targets saving`: 16 replicas, 1.5 million writes and 1 million reads a second, a 0.43 GB table, and the file on a tmpfs.
+The lags include the node that is asked. Cells hold p50 / p99 in µs, as the range of three runs.
+
+| While | `apply_to_serve` | `sequence_to_serve` | `ack_us` p50 |
+|---|---|---|---|
+| Nothing else runs | 9–11 / 35–65 | 43–47 / 127–335 | 819–1,261 |
+| `backup` runs | 10–11 / 57–65 | 44–54 / 135–294 | 1,032–2,162 |
+| `export` runs | 9–10 / 43–65 | 48–50 / 165–319 | 745–1,359 |
+
+Six more runs of each on the quiet VM agreed on `apply_to_serve` p50, within 2 µs of the calm before. Its p99 was within 15 µs in ten of
+the twelve, rose by 27 in one export, and went from 77 to 364 in one backup. So nothing was changed.
+
+Writing the file to the voters' own disk does move things. In one run of three backups `ack_us` p50 went from 0.9 to 4.5 ms, and
+`sequence_to_serve` from 43 / 113 to 57 / 229. An earlier run, before the disk was written through huge pages, had 95 ms and lost a fifth of the writes.
