@@ -63,12 +63,14 @@ def test_status_and_changes_follow_a_handover(login):
             changes.kill()
 
 
-def test_the_environment_stands_in_for_the_options(lab, login):
+def test_the_environment_stands_in_for_the_options(lab, login, tmp_path):
     _, _, authority, _, user, _, password = login("ops")
     names = {"SERVER": lab.address(5), "TLS_CA": authority, "USER": user, "PASSWORD_FILE": password}
     environment = {f"TIDECAST_{name}": value for name, value in names.items()}
     assert tidecast("handover", 0, env=environment).stdout == "Node 0 is primary already.\n"
     assert "NOPERM" in tidecast("handover", *login("desk"), env=environment, check=False).stderr
+    tidecast("torture", "record", "--seconds", 1, "--writes", 1000, "--out", tmp_path / "history",
+             *(f"--server={lab.address(node)}" for node in VOTERS), env=environment)
 
 
 def test_a_history_is_recorded(login, tmp_path):

@@ -53,13 +53,17 @@ void set_up_record(CLI::App& app) {
          "HOST:PORT of each node to use, all five voters among them")
       ->required();
   app.add_option("--out", arguments->path, "A new file for the history")->required();
-  app.add_option("--user", options.access.user, "One that may write")->capture_default_str();
+  app.add_option("--user", options.access.user, "One that may write")
+      ->capture_default_str()
+      ->envname("TIDECAST_USER");
   app.add_option_function<std::string>(
-      "--password-file", [&options](const std::string& file) { options.access.read_password(file); },
-      "Its first line is the password");
+         "--password-file", [&options](const std::string& file) { options.access.read_password(file); },
+         "Its first line is the password")
+      ->envname("TIDECAST_PASSWORD_FILE");
   app.add_option_function<std::string>(
-      "--tls-ca", [&options](const std::string& file) { options.access.trust(file); },
-      "Use TLS, and trust the certificates in this file");
+         "--tls-ca", [&options](const std::string& file) { options.access.trust(file); },
+         "Use TLS, and trust the certificates in this file")
+      ->envname("TIDECAST_TLS_CA");
   app.callback([=] { exit_unless(torture::record_to_file(arguments->path, arguments->options)); });
 }
 
