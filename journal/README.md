@@ -14,6 +14,7 @@ commit and the machine of its day. [docs/performance.md](../docs/performance.md)
 | [pacing-and-shared-cores.md](pacing-and-shared-cores.md) | Why did 64 replicas on one machine collapse? |
 | [applying-faster.md](applying-faster.md) | What made 64 replicas hold 1.5 million writes a second, and what limits them now? |
 | [stalls-and-elections.md](stalls-and-elections.md) | Why were healthy primaries replaced? |
+| [overrun-links.md](overrun-links.md) | Why did a backlog on slow links never clear, and what ends it? |
 | [table-layout.md](table-layout.md) | How do 30 million records fit, with patches in tens of nanoseconds? |
 | [overlay.md](overlay.md) | How does the primary decide a write while earlier ones are uncommitted? |
 | [changed-bytes.md](changed-bytes.md) | Should a `PUT` be sent whole, or as the bytes that differ? |

@@ -51,4 +51,5 @@ broadcast.
   no new frame for the last 3 s before the heal. My guess is that labs which began counting later still waited for frames when
   the writer's window was full. The backlog then overran the trunks, and 92,000 repair frames in 23 s helped to keep
   them full. `repair_slot` allowed 40 MB/s of repairs, twice the writes, which was too much for these links. I did not try
-  a larger one. Repairs do not back off when they are themselves lost, and that is not fixed.
+  a larger one. Repairs do not back off when they are themselves lost, and that was not fixed then: see
+  [overrun-links.md](overrun-links.md).

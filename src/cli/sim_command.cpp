@@ -14,7 +14,7 @@ constexpr std::size_t kRecentNotes = 40;
 constexpr std::uint64_t kFailuresInFull = 3;
 
 struct Options {
-  sim::Sweep sweep{.threads = std::max(std::thread::hardware_concurrency(), 1U)};
+  sim::Sweep sweep{.workers = std::max(std::thread::hardware_concurrency(), 1U)};
   NodeId replicas = 0;
   bool verbose = false;
   bool load = false;
@@ -40,6 +40,7 @@ void print_load(std::uint64_t seed, NodeId replicas) {
 void run(Options& options) {
   if (options.load) return print_load(options.sweep.first_seed, options.replicas);
   if (options.replicas) options.sweep.replicas = options.replicas;
+  options.sweep.keeps_diaries = options.verbose;
   sim::Coverage totals{}, runs_with{};
   std::uint64_t failures = 0;
   sim::sweep(options.sweep, [&](const sim::Result& result) {
@@ -76,7 +77,7 @@ const Command kSim("sim", "Run the protocol on simulated machines, under seeded 
   app.add_option("--replicas", options->replicas,
                  "Nodes besides the primary (default: each run draws 4 to 7)")
       ->check(CLI::Range(kVoters - 1, kMaxNodes - 1));
-  app.add_option("--threads", options->sweep.threads, "Runs at a time (default: one for each core)")
+  app.add_option("--threads", options->sweep.workers, "Runs at a time (default: one for each core)")
       ->check(CLI::Range(1, 1024));
   app.add_flag("--verbose", options->verbose, "Print all of each run's events");
   app.add_flag("--load", options->load,

@@ -1,12 +1,33 @@
 #include "sim/sim.hpp"
 
-#include <atomic>
-#include <mutex>
-#include <thread>
+#include <sys/wait.h>
 
+#include <climits>
+
+#include "base/fd.hpp"
 #include "sim/trial.hpp"
 
 namespace tidecast::sim {
+namespace {
+
+// All that a worker tells of a run, since the rest can be replayed.
+struct Summary {
+  std::uint64_t seed = 0;
+  std::uint64_t has_failed = 0;
+  Coverage coverage{};
+};
+static_assert(sizeof(Summary) <= PIPE_BUF, "workers' writes to one pipe must not interleave");
+
+[[noreturn]] void work(const Sweep& seeds, std::uint64_t worker, int pipe) {
+  for (std::uint64_t run = worker; run < seeds.runs; run += seeds.workers) {
+    const Result result = simulate(seeds.first_seed + run, seeds.replicas);
+    const Summary summary{result.seed, !result.failure.empty(), result.coverage};
+    if (write(pipe, &summary, sizeof summary) < 0) break;
+  }
+  _exit(0);
+}
+
+}  // namespace
 
 Result simulate(std::uint64_t seed, std::optional<NodeId> replicas) {
   World world(seed);
@@ -26,18 +47,33 @@ Result simulate(std::uint64_t seed, std::optional<NodeId> replicas) {
 }
 
 void sweep(const Sweep& seeds, const std::function<void(const Result&)>& report) {
-  std::atomic<std::uint64_t> taken{0};
-  std::mutex reporting;
-  std::vector<std::jthread> workers;
-  while (workers.size() < std::min<std::uint64_t>(seeds.threads, seeds.runs)) {
-    workers.emplace_back([&] {
-      for (std::uint64_t run = taken++; run < seeds.runs; run = taken++) {
-        const Result result = simulate(seeds.first_seed + run, seeds.replicas);
-        const std::scoped_lock lock(reporting);
-        report(result);
-      }
-    });
+  std::array<int, 2> ends{};
+  if (pipe(ends.data()) != 0) fail_errno("cannot make a pipe");
+  const Fd reader(ends[0]);
+  Fd writer(ends[1]);
+  std::vector<pid_t> workers;
+  for (std::uint64_t worker = 0; worker < std::min<std::uint64_t>(seeds.workers, seeds.runs); worker++) {
+    const pid_t pid = fork();
+    if (pid < 0) fail_errno("cannot start a process");
+    if (pid == 0) {
+      close(reader.get());  // So that it ends with its parent.
+      work(seeds, worker, writer.get());
+    }
+    workers.push_back(pid);
   }
+  writer = Fd();
+
+  std::uint64_t reported = 0;
+  for (Summary summary; read(reader.get(), &summary, sizeof summary) == sizeof summary; reported++) {
+    const bool is_run_again = summary.has_failed || seeds.keeps_diaries;
+    const Result result =
+        is_run_again ? simulate(summary.seed, seeds.replicas) : Result{summary.seed, "", summary.coverage};
+    if (summary.has_failed && result.failure.empty())
+      fail("seed {} failed, but not when replayed", result.seed);
+    report(result);
+  }
+  for (const pid_t pid : workers) waitpid(pid, nullptr, 0);
+  if (reported < seeds.runs) fail("a worker crashed: only {} of {} runs ended", reported, seeds.runs);
 }
 
 }  // namespace tidecast::sim

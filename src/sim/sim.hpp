@@ -21,9 +21,11 @@ struct Sweep {
   std::uint64_t first_seed = 1;
   std::uint64_t runs = 1;
   std::optional<NodeId> replicas;
-  unsigned threads = 1;
+  unsigned workers = 1;
+  bool keeps_diaries = false;  // Of runs that pass, too.
 };
-// Shows `report` every result, one at a time.
+// Shows `report` every result, one at a time. The workers are forked processes: runs map and unmap memory all
+// the time, which threads would do by turns.
 void sweep(const Sweep& seeds, const std::function<void(const Result&)>& report);
 
 }  // namespace tidecast::sim

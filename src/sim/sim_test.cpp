@@ -13,7 +13,7 @@ constexpr std::uint64_t kRuns = 400;
 
 TEST(Simulator, FixedSeedsPassAndExerciseTheProtocol) {
   Coverage totals{};
-  sweep({.first_seed = 1, .runs = kRuns, .threads = 2}, [&](const Result& result) {
+  sweep({.first_seed = 1, .runs = kRuns, .workers = 2}, [&](const Result& result) {
     EXPECT_EQ(result.failure, "") << "replay it with: tidecast sim --verbose --seed " << result.seed;
     EXPECT_GT(result.coverage[index_of(Event::acknowledged_write)], 0U);
     for (std::size_t event = 0; event < totals.size(); event++) totals[event] += result.coverage[event];
