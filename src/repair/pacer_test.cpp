@@ -69,7 +69,7 @@ TEST(Gauge, OnlyADelayThatLastsAWindowIsAQueue) {
   const auto receive = [&](Duration delay, Duration length) {
     for (const Instant end = now + length; now < end; now += 100us) {
       gauge.on_frame(kFrame, false);
-      gauge.on_turn(now, now - delay);
+      gauge.on_turn(now, now - delay, true);
     }
     return gauge.reading().has_queue;
   };
@@ -78,6 +78,25 @@ TEST(Gauge, OnlyADelayThatLastsAWindowIsAQueue) {
   EXPECT_TRUE(receive(6ms, 2 * kWindow));
   EXPECT_DOUBLE_EQ(gauge.reading().bytes_per_second, 10e6);
   EXPECT_FALSE(receive(5ms, 2 * kWindow));
+}
+
+TEST(Gauge, LossIsChronicOnlyWhileItIsHeavyAndReadsAreRefused) {
+  Gauge gauge(kWindow);
+  Instant now{1000s};
+  const auto lose = [&](int each_window, bool is_serving, int windows) {
+    for (; windows > 0; windows--) {
+      for (int frame = 0; frame < 20; frame++) gauge.on_frame(kFrame, frame < each_window);
+      now += kWindow;
+      gauge.on_turn(now, now, is_serving);
+    }
+    return gauge.is_chronic();
+  };
+  EXPECT_FALSE(lose(1, false, 100));
+  EXPECT_FALSE(lose(6, true, 100));
+  EXPECT_FALSE(lose(6, false, 10));
+  EXPECT_TRUE(lose(6, false, 20));
+  EXPECT_TRUE(lose(0, false, 1));
+  EXPECT_FALSE(lose(0, false, 3));
 }
 
 }  // namespace

@@ -35,11 +35,11 @@ void CatchUp::cancel_log() {
   transfer_ = Transfer::none;
 }
 
-bool CatchUp::mend_log(Instant now, Epoch epoch, const repair::Gaps& gaps, Position oldest) {
+bool CatchUp::mend_log(Instant now, Epoch epoch, const repair::Gaps& gaps, Position oldest, bool is_lossy) {
   const Log& log = context_.log;
   const std::uint64_t most = std::min(kMostRepaired, log.ring_size() / 4) / (is_fetching_log() ? 16 : 1);
   const bool is_held = gaps.contiguous() >= oldest;
-  const bool is_near = is_held && gaps.missing_under(log.committed()) <= most;
+  const bool is_near = is_held && !is_lossy && gaps.missing_under(log.committed()) <= most;
   far_since_ = is_near ? std::nullopt : std::optional(far_since_.value_or(now));
   // One broadcast serves a whole crowd, whose transfers would only take the network from each other.
   if (is_near || (is_held && is_crowd_behind(now) && (was_held_ || !is_fetching_log()))) {

@@ -19,8 +19,8 @@ class CatchUp {
   bool on_fetch_ended(Instant now, const stream::FetchEnd& end);
 
   // For a log that matches the primary's, whose retransmit buffer starts at `oldest`. True if the gaps are
-  // left to repair requests.
-  bool mend_log(Instant now, Epoch epoch, const repair::Gaps& gaps, Position oldest);
+  // left to repair requests. A node that `is_lossy` takes a standby's log even for small ones.
+  bool mend_log(Instant now, Epoch epoch, const repair::Gaps& gaps, Position oldest, bool is_lossy);
   // For a table that needs a snapshot, which must hold the log of `history` up to `least_end`.
   void reload(Instant now, const stream::History& history, Position least_end);
 

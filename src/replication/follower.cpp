@@ -193,9 +193,10 @@ void Follower::mend(Instant now) {
   }
   if (!matched_) return;
   const Instant heard = proof_.has_bound() ? proof_.earliest(newest_stamp_) : now;
-  if (proof_.has_bound()) gauge_.on_turn(now, heard);
+  if (proof_.has_bound()) gauge_.on_turn(now, heard, now < context_.serves_until);
   const bool is_for_requests =
-      context_.needs_snapshot || catch_up_.mend_log(now, epoch_, gaps_, primary_oldest_);
+      context_.needs_snapshot ||
+      catch_up_.mend_log(now, epoch_, gaps_, primary_oldest_, !is_voter && gauge_.is_chronic());
   if (is_for_requests && !gaps_.empty()) {
     // A plain replica asks only for what is committed: the standbys ask for the rest, and everyone gets it.
     const Position limit = std::min(log.window().to, is_voter ? gaps_.known() : log.committed());
@@ -205,7 +206,7 @@ void Follower::mend(Instant now) {
   if (has_news && !is_voter && now >= last_asked_ + context_.timers().behind_notice()) ask(now, {});
 }
 
-// A queue alone starts no pacing, but then shows the right rate without any loss.
+// A queue matters only in a crowd, where it shows the right rate before anything is lost.
 bool Follower::is_queued_in_crowd(Instant now) const {
   return catch_up_.is_crowd_behind(now) && gauge_.reading().has_queue;
 }

@@ -96,6 +96,23 @@ TEST_F(Directed, ACutOffPrimaryReturnsWithoutItsTailAndWithoutReloading) {
   EXPECT_EQ(count(Event::reload), 0U);
 }
 
+TEST_F(Directed, AReplicaThatKeepsLosingFramesFollowsAStandbysLogUntilThatEnds) {
+  scenario.nodes = kVoters + 1;
+  scenario.write_gap = 30us;
+  scenario.timers.staleness = 250us;
+  start();
+  impose(fault::Rule{.to = nodes({5}), .drop = 0.4});
+  run_until([&] { return process(5).fetch() != nullptr; });
+  run(1);
+  const std::uint64_t repairs = count(Event::repair_frame);
+  const Position applied = log(5).applied().position;
+  run(10);
+  EXPECT_EQ(count(Event::repair_frame), repairs);
+  EXPECT_GT(log(5).applied().position, applied);
+  cluster().network.heal();
+  run_until([&] { return !process(5).fetch() && process(5).is_serving(); });
+}
+
 TEST_F(Directed, AFlappingVoterAndATwinDoNotUnseatThePrimary) {
   start();
   trial->nemesis.strike(Event::twin, machine(0), 20 * kTimeout);
