@@ -133,8 +133,8 @@ class Demo:
 
     def burst(self) -> None:
         heading(f"1. All {self.size.replicas} replicas lose the same 200 frames")
-        # Longer timers fill the frames, and one connection's unanswered writes would then make under 200.
-        event = self.stage("burst", *(["--connections", 4] if self.size.bound_ms > 1 else []))
+        # One connection may fill its window before the 200 frames have left.
+        event = self.stage("burst", "--connections", 4)
         say(f"Repair requests: {median(event, 'repair_requests_sent')}, where one for each lost frame would "
             f"be {200 * self.size.replicas:,}. Frames resent: {median(event, 'frames_retransmitted')}.")
         say(f"All served again {median(event, 'all_serving_ms')} after the last frame was lost.")
