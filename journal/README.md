@@ -21,7 +21,7 @@ commit and the machine of its day. [docs/performance.md](../docs/performance.md)
 | [log-on-disk.md](log-on-disk.md) | What do syncs, truncations and restarts cost? |
 | [acknowledgement-latency.md](acknowledgement-latency.md) | Why does an acknowledgement take over 500 µs, and what was tried? |
 | [checkpoints.md](checkpoints.md) | How does a checkpoint finish at any write rate? |
-| [snapshots.md](snapshots.md) | How is a changing table copied with no fork or pause? |
+| [snapshots.md](snapshots.md) | How is a changing table copied with no fork or pause, and how fast? |
 | [resp-server.md](resp-server.md) | How does one thread serve many clients, in order? |
 | [client-libraries.md](client-libraries.md) | What happens to a pipeline behind a refused write? |
 | [bulk-load.md](bulk-load.md) | Where does an import keep its progress? |
