@@ -52,7 +52,7 @@ which a snapshot might never end, so the fetcher has two threads. The other is
 
 ## The rate on a lab
 
-The target is 1 GB/s with 16 replicas and 1.5 million writes a second (`benchmarks/targets rejoin`). Timed apart from
+The target is 1 GB/s with 16 replicas and 1.5 million writes a second (`tidecast bench --event rejoin`). Timed apart from
 the process's start, the stream moved 0.50 to 0.69 GB/s. I expected the donor's scan to be the limit.
 
 - **Prefetching did nothing.** Alone, the scan takes 200 to 270 ns for a 432-byte entry. Seven other distances and hints
