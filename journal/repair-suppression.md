@@ -90,3 +90,42 @@ the writes stall.
 The bursts did not suffer. The first table is from step 5; the code before step 1 drew 2 to 4 requests and the same frames.
 With default timers, 7 replicas and 100,000 writes/s, the median `all_serving_ms` of nine bursts was 0.40 before and 0.45
 after step 7 for `burst`, and 0.86 and 0.88 for `burst-replicas`.
+
+## Scouts for a large gap
+
+With 64 replicas three to a core at 500,000 writes/s, a burst at the plain replicas drew up to 28 requests. A hold-off of
+400 µs is no longer than a busy replica takes to see someone else's repair. Now five fixed nodes ask at once for a gap of
+64 KiB or more, and the rest wait two to three hold-offs by the primary's stamps, so a stall does not run their time down.
+In 40 bursts, each drew 4 or 5 requests. A replica that loses that much alone waits about 0.8 ms longer.
+
+## Serving again after a burst at every node
+
+Logging on each node, in 18 bursts at that load, gave these times after the last lost frame:
+
+| | ms |
+|---|---|
+| The gap is seen | 0.1 |
+| The first node has every byte | 0.9-1.2 |
+| The median node serves | 2.4-3.7 |
+| The last node serves | 5.1-8.8 |
+
+Replicas serve as soon as the burst ends, since nothing has been committed. They refuse again when its 6,000 writes
+commit at once, and three replicas on a core apply them in turn. Timing only each node's longest refusal showed 0.6 ms,
+which was false; the benchmark now counts the second one.
+
+Slower repairs spread the commit, but new writes pile up behind them. The median and worst of ten were 6.9 and 15.3 ms
+with `repair_slot` at 10 µs, 6.6 and 7.2 at 60, and 5.5 and 6.1 at 90. None meets 5 ms, so the default stayed.
+
+## One replica that keeps losing
+
+16 replicas at 1.5 million writes/s, one losing 30%. Each run alternates 0.6 s of calm and of loss, seven times. Cells are
+the change in the others' lag, for each run.
+
+| Design | Repair frames in 0.6 s | `apply_to_serve` p50 | p99 | `sequence_to_serve` p50 |
+|---|---|---|---|---|
+| Repairs from the primary | 6,000-6,900 | -3, -4, -1% | +9, -1, +8% | +5, +10, +10% |
+| **A standby's log, once the loss is chronic** | 530-780 | +3, +1, +1% | +1, -4, -3% | 0, +1, +4% |
+
+The replica refused about 80% of the time under repairs, so little is lost by following a log. p99 differs by more than 10%
+between calm runs, so only the alternation makes the cells comparable. At first a replica left the log whenever a few
+windows had under four gaps. It flapped, and p99 moved by +2 and +20%; it now stays until they have under two.

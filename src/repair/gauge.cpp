@@ -24,7 +24,9 @@ void Gauge::on_turn(Instant now, Instant heard, bool is_serving) {
   reading_ = {static_cast<double>(bytes_) / to_seconds(now - began_), losses_ > 0,
               least_ > least_ever_ + window_ / 8};
 
-  const int change = losses_ < kHeavyLosses ? -kPardon : is_serving ? -1 : 1;
+  const int change = losses_ < (is_chronic_ ? kHeavyLosses / 2 : kHeavyLosses) ? -kPardon
+                     : is_serving                                              ? -1
+                                                                               : 1;
   strikes_ = std::clamp(strikes_ + change, 0, kStrikes);
   is_chronic_ = is_chronic_ ? strikes_ > 0 : strikes_ == kStrikes;
 

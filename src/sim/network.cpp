@@ -50,7 +50,8 @@ void Network::carry(const Frame& frame) {
 void Network::carry_through_tree(const frame::Header& header, const Frame& frame) {
   tree_->carry(header.sender, header.receiver, frame->size(), [this, from = header.sender, frame](NodeId to) {
     if (injector_.is_cut(from, to)) return;
-    for (Port* port : std::ranges::equal_range(ports_, to, {}, &Port::node)) port->receive(world_.now(), frame);
+    for (Port* port : std::ranges::equal_range(ports_, to, {}, &Port::node))
+      port->receive(world_.now(), frame);
   });
 }
 

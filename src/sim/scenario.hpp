@@ -17,9 +17,9 @@ struct Scenario {
   std::size_t receive_frames = 4096;  // What a node's receive ring holds.
 
   std::optional<Tree::Shape> tree;  // Otherwise one switch, with no limit on rates.
-  Duration latency = 10us;        // Of a frame, one way.
-  Duration sync = 200us;          // Of a disk.
-  Duration transfer_step = 50us;  // Between the pieces of a catch-up.
+  Duration latency = 10us;          // Of a frame, one way.
+  Duration sync = 200us;            // Of a disk.
+  Duration transfer_step = 50us;    // Between the pieces of a catch-up.
   std::size_t checkpoint_after = 0;
   std::size_t retain_log = 0;
 
