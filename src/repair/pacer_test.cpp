@@ -13,7 +13,7 @@ constexpr std::size_t kFrame = 1000;
 class Paced : public testing::Test {
  protected:
   void overrun(std::size_t nodes, double rate) {
-    for (NodeId node = kVoters; node < kVoters + nodes; node++) pacer.on_overrun(now, node, now, rate);
+    for (std::size_t i = 0; i < nodes; i++) pacer.on_overrun(now, kVoters + i, now, rate);
   }
   // Offers 100 MB/s, and returns the rate that went.
   double offer(Duration length) {
