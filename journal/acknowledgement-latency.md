@@ -1,7 +1,7 @@
 # Acknowledgement latency
 
-The target for `ack_us` p50 is 500 µs, at 16 replicas and 1.5 million writes a second. The lab gives about 1,300 on new log
-segments and 750 on reused ones. **The target is missed, and no change was taken.**
+The target for `ack_us` p50 is 500 µs, at 16 replicas and 1.5 million writes a second. The lab gave about 1,300 on new log
+segments and 750 on reused ones. **The target is missed.** A [second round](#second-round-zeroing-ahead) brought new segments close to reused ones.
 
 The machine and commands are those of [xdp-or-packet.md](xdp-or-packet.md#method), with `fields`. The disk is ext4 on
 virtio, with one queue, a write-back cache and no FUA. Times are in µs, one for each run.
@@ -70,6 +70,41 @@ A first attempt to reach reuse quickly, with 12 s of `records` at 600,000 a seco
 
 ## Choice
 
-Nothing changes. The best design still misses, at about 670, and gains a tenth. It gains that only where voters share a
+Nothing changed in this round. The best design still misses, at about 670, and gains a tenth. It gains that only where voters share a
 disk, which no real cluster should. With a disk each it would give up the choice of the fastest two standbys in four, and
 add 3 ms whenever a favoured one stalls.
+
+## Second round: zeroing ahead
+
+The disk serves one request at a time, in about 40 µs. A write and its sync are two requests on blocks written before,
+and four on reserved ones, by the disk's own counters. There is no ext4 journal to blame, and no FUA or write-zeroes command to use.
+
+A probe wrote 60 MB/s from each of five threads on an otherwise idle machine, and worked out the wait for the first and any two others.
+One run of 0.5 s each; neighbouring runs of one design differ by up to 200 µs:
+
+| Probe | p50 | p99 |
+|---|---|---|
+| Written blocks | 466 to 569 | 925 to 1,836 |
+| The same, two syncs in flight for each writer | 651, 674 | 1,265, 1,320 |
+| The same, all five starting together | 398 to 596 | 814 to 1,349 |
+| Three writers | 284 to 488 | 516 to 3,784 |
+| One writer, so a disk for each voter | 147, 179 | 365, 524 |
+
+With the 110 µs that the cluster takes on tmpfs, five voters on this disk cannot reach 500. Overlapping syncs only lengthens its queue.
+
+What can be removed is the cost of new segments. A small batch that reaches reserved blocks now carries zeros behind it in the same
+request. A large one does not, so the burst is kept, which filling whole segments had lost. On a second 32-core VM with a busy host, 16 replicas,
+100,000 keys, 1.5 s in a fresh lab, three rounds:
+
+| | p50 at 1.5 million writes/s | p99 | p50 at 10,000 |
+|---|---|---|---|
+| 0.1.0 | 1,409, 1,654, 2,785 | 2,916, 6,029, 15,597 | 974, 1,294, 991 |
+| Huge pages only | 1,474, 2,326, 1,327 | 4,653, 10,747, 3,440 | 1,163, 1,179, 999 |
+| 256 KiB of zeros behind batches up to 64 KiB | 1,228, 1,081, 1,769 | 7,143, 4,063, 7,798 | 638, 614, 999 |
+| The same, log threads on one core | 1,081, 1,179, 1,114 | 2,588, 3,768, 4,915 | 753, 737, 679 |
+| The same, with that core kept from halting | 1,048, 999, 1,409 | 4,030, 3,964, 7,471 | 614, 663, 1,146 |
+| **1 MiB behind batches up to 128 KiB (taken)** | 835, 999, 1,458 | 6,356, 4,030, 6,684 | 565, 663, 729 |
+| Reused segments, for comparison | 901, 753, 1,310 | 3,899, 2,850, 8,388 | |
+
+The runs at 10,000 followed the others without reloading the keys, so their answers could not be checked. The price of zeroing is
+about 70% more bytes written until segments are reused, and perhaps some p99, which these runs are too noisy to show.

@@ -64,8 +64,33 @@ In the 100 s run no checkpoint finished, and the lab's folder grew to 69 GB for 
 swallowed error printed showed why: on every voter, the attempt fell 256 MiB behind the writes after 0.5 to 1.6 GB, and
 began again. Nothing slows writes for a checkpoint, so the log grows until the import ends. [Since fixed](checkpoints.md).
 
+## Second round
+
+`benchmarks/bulk ROWS` on a 32-core VM that ran nothing else: five polling voters on one disk, default timers. Times are in seconds.
+
+| | 3 million rows, 0.1.0 | 3 million, now | 30 million, one run |
+|---|---|---|---|
+| `import` | 4.9, 4.1, 3.7 | 3.0, 3.5, 3.0 | **57.6** |
+| A voter's restart | 2.0, 2.0, 2.0 | 1.0, 0.7, 0.7 | 6.1 |
+| `export` as CSV | 4.1, 4.1, 4.6 | 3.0, 3.2, 2.7 | 81.9, of which 55.5 in the kernel |
+| `export` as JSON Lines | 3.9, 3.8, 3.0 | 2.2, 2.5, 2.7 | 33.9 |
+| `backup` | 1.4, 1.5, 1.3 | 1.6, 1.5, 1.3 | 11.1 |
+| `restore` | 1.8, 2.0, 1.5 | 1.6, 1.7, 1.3 | 14.4 |
+
+The large run had the logs on the disk, and the input and outputs on a tmpfs, since the disk could not hold both. Its first export was
+also the first to touch that memory, which probably explains the kernel's share. It came before the last two changes below:
+
+- [Huge pages](log-on-disk.md#bandwidth) for the log's writes, and [no checkpoints](checkpoints.md#none-while-the-table-only-grows).
+- 8 MiB in flight. For 4 million rows, 4, 8 and 15 MiB took 5.1, 4.6 and 4.8 s, once each. The importer's one thread is busy for most of that.
+- Exports were the slowest, so their rows are now formatted and written on other threads.
+
+The restart also gained from faulting the table in on all cores. So the minute is met once, narrowly.
+
 ## Untidy files
 
 Of 77 generated variants of two samples, none was misread. Byte-order marks, CRLF, other separators and blank lines
 read like the originals. Title rows, extra columns, padded cells and CR line ends are refused with their line and cause.
 Padding is not trimmed, because keys and values are bytes and a space may be meant.
+
+A second pass had 115 variants of three samples. It added Excel's `sep=` line, and better messages for titles and extra columns. Decomposed
+accents are stored as they come, which is right for bytes, and is now documented.

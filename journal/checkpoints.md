@@ -53,3 +53,10 @@ through the page cache, and read under 8 MB. The effect on acknowledgements with
 
 Writes stay direct. The kernel's read-ahead is off for these readers, so only blocks that are already synced get
 cached, and a segment's pages are dropped when it is reused. A stale page would fail the salt or the checksum.
+
+## None while the table only grows
+
+A checkpoint was due once the log was as large as the last one. During an import that meant one after another, each as
+large as the log that it replaced, and together about as many bytes as the log itself. Now one is due when the last checkpoint
+and the log together are twice the table. For a table of steady size that is nearly the old rule. An import of 30 million rows takes
+none, and leaves 61 GB on five voters. The bound on disk space is the same, since the longer log stands where the old checkpoint did.

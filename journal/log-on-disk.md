@@ -35,7 +35,7 @@ alternating runs each, 10,000 keys, at a load average of about 50, which inflate
 
 Zero-filling wins a quarter of the median at a moderate rate, and loses the burst. The burst is the requirement,
 and the gain ends once segments are reused, so new segments are only reserved. Filling only while the log is slow
-would get some of both, and was not tried.
+gets some of both, and was [taken later](acknowledgement-latency.md#second-round-zeroing-ahead).
 
 ## Truncation and installs overwrite nothing
 
@@ -83,3 +83,53 @@ is that 1.5 million small writes a second keep a 12 GB checkpoint running about 
 was not timed again after this change. Only a replay on several threads would remove the trade-off.
 
 Checkpoints have since [stopped carrying records](checkpoints.md).
+
+## Bandwidth
+
+Five writers, each with a direct write of 2 MiB and a sync in a loop, in GB/s for all five:
+
+| Buffers on | Reserved blocks | Written blocks | On a second VM |
+|---|---|---|---|
+| Small pages | 1.5 | 1.7 | 1.8 and 2.2 |
+| Huge pages (taken) | 2.0 | 3.0 | 3.9 and 4.6 |
+
+A request from small pages is a list of up to 254 pieces, and the virtual disk pays for each. Reads went from 2.0 to 3.3 GB/s. The
+limit on reserved blocks moved between 1.35 and 2.5 GB/s within an hour, with the host's other load.
+
+One `records` write is about 410 bytes in each of five logs, so 1.5 million a second are 3.1 GB/s, and checkpoints of a million keys add 40%.
+At 16 replicas, offered more than they hold:
+
+| | Million writes/s | The limit |
+|---|---|---|
+| Second VM, 5 s, 0.1.0 | 0.55, 0.52, 0.70 | |
+| Second VM, 5 s, now | 0.67, 0.72, 0.77 | Not the disk's bandwidth: its probe gave 3.6 to 3.9 GB/s |
+| First VM, logs on tmpfs | 0.80 | Not the disk. A profile put the primary's thread at about 1.1 µs a write |
+| First VM, 2 s, no checkpoint | 0.62 | The disk: 1.28 GB/s with four requests queued, when its probe gave 1.35 to 1.74 |
+| First VM, 18 s | 0.43, and 0.25 to 0.62 by the second | The disk. It fell to 0.7 GB/s while old checkpoints were discarded |
+
+Writing each checkpoint over the one before the last would avoid those discards. It was not built: it keeps two checkpoints on
+disk for good, and a start would have to free one.
+
+## Restarting, second round
+
+With 30 million keys, on the second VM, one run each:
+
+| From | Time |
+|---|---|
+| 13 GB of log alone, in a lab, until the voter serves | 6.1 s |
+| A 13 GB checkpoint, the 354 million patches that it omits, and those after it (`storage_benchmark FOLDER 30000000 16 0 65s`) | 40 s |
+
+The second is near the worst case, and **misses the target**. At 1.5 million patches a second a scan takes about 150 s, so a start
+has 225 to 450 million to replay. I had put that at 60 million above, forgetting the scan. They cost up to 130 ns each on uniform
+keys, most of it waiting for address translation. Bounding them by a faster scan would write about 300 MB/s for ever, and was dropped on paper.
+
+Replaying patches on eight threads (`experiments/threaded-replay.patch`) gave the right state and no gain at the sizes tried. The
+thread that decodes the log must hand each patch to another core. Costs are from profiles, since faulting in the table swamped the wall times:
+
+| Hand-over | Keys | For each patch, on the decoding thread | Patching at once |
+|---|---|---|---|
+| 8,192 lists by key | 8 million | 85 ns or more | 100 ns |
+| One list that every thread sifts | 8 million | 77 ns, and 22 of waiting | 100 ns |
+| The same, claiming its lines ahead | 3 million | About 50 ns | About 45 ns |
+
+It might gain at 30 million keys, where it was not run. Having each thread decode the log for itself would need no hand-over, and was not tried.

@@ -170,10 +170,10 @@ struct Voter {
     until([&] { return progress.commands_done == commands; });
   }
 
+  Doorbell doorbell;
   table::Table table{kCapacity};
   stream::Ring ring;
   snapshot::Feed feed{table};
-  Doorbell doorbell;
   Disk disk;
   store::Applier applier{table};
   stream::Point applied = disk.recovered().applied;
