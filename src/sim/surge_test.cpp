@@ -19,6 +19,9 @@ constexpr Surge kSmall{.nodes = 20,
                        .after = 7s};
 
 void expect_recovery(const Surge& surge) {
+#ifdef __SANITIZE_THREAD__
+  GTEST_SKIP() << "it has one thread, and would take 20 s";
+#endif
   const std::vector<SurgeSecond> seconds = measure_surge(1, surge);
   EXPECT_GT(seconds.front().refusing, 0);
   EXPECT_EQ(seconds.back().refusing, 0);
