@@ -67,6 +67,16 @@ TEST_F(Damage, LaterWritesDoNotHideIt) {
   }
 }
 
+TEST_F(Damage, AnOldHintDoesNotLeadToACellThatCouldNotBeFreed) {
+  fill();
+  const std::string name = name_of(0);
+  const Table::Hint hint{table.guess(user(name).hash), table.cells_freed()};
+  flip(place_of(kKeys - 1).offset + 32, 0);
+  ASSERT_TRUE(table.put(user(name), to_bytes(std::string(300, 'o')), {2}));
+  ASSERT_TRUE(table.patch(user(name), 0, to_bytes("new"), {3}, hint));
+  EXPECT_EQ(to_text(table.find(user(name)).value().value.first(4)), "newo");
+}
+
 TEST_F(Damage, ScanHandsNoDamagedEntryOn) {
   fill();
   flip(place_of(7).offset + 32, 0);

@@ -120,6 +120,7 @@ bool Table::subtract_hash(const Key& key, const View::Place& place) {
 
 // What moves is checked on the way, since it may move out of scrub()'s path.
 void Table::free_cell(std::uint64_t offset, Heap::SizeClass size_class, Sequence by) {
+  ++cells_freed_;  // Even if it meets damage: the index has left this cell.
   if (const std::uint64_t last = heap_.last(size_class); last != offset) {
     const auto moving = verify_entry(last);
     if (!moving) {
@@ -132,7 +133,6 @@ void Table::free_cell(std::uint64_t offset, Heap::SizeClass size_class, Sequence
     set_slot(place.index, Slot::of(key.hash, offset));
   }
   heap_.pop(size_class);
-  ++cells_freed_;
 }
 
 // Slots only ever move backwards, and are copied before they are overwritten: scan() relies on both.
