@@ -57,9 +57,10 @@ void share_with(int fd, const std::string& group_name) {
     fail_errno("cannot give the table to group {:?}, of which the node's user must be a member", group_name);
 }
 
-[[noreturn]] void fail_for_room(std::uint64_t size, const std::string& file) {
-  if (file.empty()) fail("no room in memory for a table of {} bytes", size);
-  fail("no room for the {} bytes of the table {}: make room there, or lower `memory`", size, file);
+std::string no_room(std::uint64_t size, const std::string& file) {
+  if (file.empty()) return fmt::format("no room in memory for a table of {} bytes", size);
+  return fmt::format("no room for the {} bytes of the table {}: make room there, or lower `memory`", size,
+                     file);
 }
 
 Mapping map_file(int fd, std::uint64_t size, const std::string& file) {
@@ -67,7 +68,7 @@ Mapping map_file(int fd, std::uint64_t size, const std::string& file) {
   if (::fstatvfs(fd, &room) != 0 || ::ftruncate(fd, size) != 0)
     fail_errno("cannot reserve {} bytes for the table {}", size, file);
   // A tmpfs without a limit reports no blocks.
-  if (room.f_blocks != 0 && room.f_bavail * room.f_frsize < size) fail_for_room(size, file);
+  if (room.f_blocks != 0 && room.f_bavail * room.f_frsize < size) fail("{}", no_room(size, file));
   Mapping mapping(size, kReadWrite, MAP_SHARED, fd);
   ::madvise(mapping.data(), size, MADV_HUGEPAGE);
   return mapping;
@@ -111,7 +112,8 @@ Memory::Memory(const Identity& identity, const std::filesystem::path& file, cons
   }
 }
 
-void Memory::fail_to_reserve() const { fail_for_room(mapping_.size(), path_); }
+// Not an Error, which whoever is filling the table would blame on the file that it reads.
+void Memory::fail_to_reserve() const { throw std::runtime_error(no_room(mapping_.size(), path_)); }
 
 Memory::~Memory() {
   prefaulter_.reset();
