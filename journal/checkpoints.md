@@ -57,6 +57,7 @@ cached, and a segment's pages are dropped when it is reused. A stale page would 
 ## None while the table only grows
 
 A checkpoint was due once the log was as large as the last one. During an import that meant one after another, each as
-large as the log that it replaced, and together about as many bytes as the log itself. Now one is due when the last checkpoint
-and the log together are twice the table. For a table of steady size that is nearly the old rule. An import of 30 million rows takes
+large as the log that it replaced, and together about as many bytes as the log itself. Now the last checkpoint
+and the log together must also exceed the table by an eighth. My first rule asked for twice the table, and a fault test, which rewrites half
+of a small table, then waited for ever for its checkpoint. The timings were taken with that first rule; for an import the two are the same. An import of 30 million rows takes
 none, and leaves 61 GB on five voters. The bound on disk space is the same, since the longer log stands where the old checkpoint did.

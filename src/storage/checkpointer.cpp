@@ -98,11 +98,11 @@ bool Checkpointer::free_some() {
   return true;
 }
 
-// The new checkpoint must halve what a start reads. So none is taken while the log only fills the table, as
-// in an import: it would write the same bytes again.
+// As much as the last checkpoint, and enough that the new one saves a ninth of what a start reads. So none is
+// taken while the log only fills the table, as in an import: it would write the same bytes again.
 std::uint64_t Checkpointer::worthwhile_bytes() const {
   const std::uint64_t last = stream_bytes_;
-  return 2 * std::max(last, table_bytes_.load()) - last;
+  return std::max(2 * last, table_bytes_ * 9 / 8) - last;
 }
 
 std::optional<std::stop_source> Checkpointer::begin_attempt() {

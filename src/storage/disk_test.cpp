@@ -173,16 +173,16 @@ TEST_F(DiskTest, ACheckpointWaitsUntilItsEndIsAcknowledged) {
   voter.until([&] { return voter.disk.statistics().checkpoints == 1; });
 }
 
-TEST_F(DiskTest, ACheckpointWaitsUntilItWouldHalveWhatAStartReads) {
+TEST_F(DiskTest, ACheckpointWaitsUntilTheLogHasOutgrownTheTable) {
   constexpr std::uint64_t kTableBytes = 1 << 20;
   options.checkpoint_after = 1;
   Voter voter(options);
   voter.disk.set_table_bytes(kTableBytes);
-  while (voter.end.value < kTableBytes * 3 / 2) fill(voter, 1, 100'000);
+  while (voter.end.value < kTableBytes * 3 / 4) fill(voter, 1, 100'000);
   const Instant enough = Clock::now() + 100ms;
   voter.until([&] { return Clock::now() > enough; });
   EXPECT_EQ(voter.disk.statistics().checkpoints, 0);
-  while (voter.end.value < kTableBytes * 2) fill(voter, 1, 100'000);
+  while (voter.end.value < kTableBytes * 5 / 4) fill(voter, 1, 100'000);
   voter.until([&] { return voter.disk.statistics().checkpoints == 1; });
 }
 
