@@ -7,7 +7,7 @@ namespace {
 
 using Fate = replication::Peer::Fate;
 
-// Of each lane's requests in one turn, so that frames keep leaving under overload.
+// Of requests in one turn. Under overload, long turns would age every proof of freshness past the bound.
 constexpr std::size_t kBytesPerTurn = 8 * 1024;
 // So many bytes of requests cost a replica about as much as one small write.
 constexpr std::size_t kBytesPerGap = 128;
@@ -27,9 +27,10 @@ WriteDesk::WriteDesk(std::size_t channels, const replication::Timers& timers,
 
 bool WriteDesk::submit(Instant now, replication::Peer& peer) {
   bool moved = false;
-  for (std::size_t visited = 0; visited < lanes_.size(); visited++) {
+  std::size_t bytes = 0;
+  for (std::size_t visited = 0; visited < lanes_.size() && bytes < kBytesPerTurn; visited++) {
     Lane& lane = lanes_[first_lane_];
-    for (std::size_t bytes = 0; bytes < kBytesPerTurn && lane.channel.submitted.front();) {
+    while (bytes < kBytesPerTurn && lane.channel.submitted.front()) {
       resp::WriteBatch& batch = **lane.channel.submitted.front();
       Held held{&batch};
       if (*batch.severed || !peer.takes_writes()) {
