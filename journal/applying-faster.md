@@ -71,3 +71,17 @@ its own core was no better (55 / 463, and 122 from numbering, at 5 µs and 400 n
 At 3 million writes/s a fifth of the sequencer's time was stores to the outcomes and the log, whose lines other cores had last used.
 With those prefetched, `Sequencer::run` fell from 36% of the core at 2.77 million writes/s to 16% at 3.27 million. The short
 prefetch loops and an inline key comparison took a fill from 447 to 356 ns in `store_benchmark`.
+
+## Against release 0.1.0
+
+Commits a35f6f0 and d0c6b4d in turn, on an older 32-core EPYC without AVX-512 that ran nothing else. Three 3 s runs each, with 1 million reads/s.
+
+| Replicas, writes/s | 0.1.0: `apply_to_serve` p50 | p99 | Refused | Later: p50 | p99 | Refused |
+|---|---|---|---|---|---|---|
+| 16, 1.5 million | 11, 10, 11 | 53, 38, 51 | 0–0.02% | 9, 10, 9 | 33, 35, 37 | 0 |
+| 64, 500,000 | 51, 46, 50 | 459, 860, 3,998 | 0.2, 0.5, 0.8% | 34, 34, 33 | 266, 126, 172 | 0.06, 0.01, 0.2% |
+| 64, 1.5 million | 240, 184, 100 | 74, 195, 58 ms | 17, 7.9, 4.0% | 123, 101, 139 | 565, 422, 1,491 | 0.8, 0.4, 1.7% |
+
+At 64 replicas and 1.5 million the median is no clear gain, and the tail and the refusals are. At 500,000, `sequence_to_serve` did not
+improve (77–94 against 84–88), since the voters lost a switch thread. Four connections of `fills` went from 0.72–0.86 million a second,
+with 9 to 13 elections a run, to 1.46–1.50 million with none.

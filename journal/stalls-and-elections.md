@@ -14,6 +14,10 @@ The primary now applies before it numbers more, stops at 100,000 pending changes
 load then had no election, and held 1.5 million fills a second. The three were not tried apart. The last two are also for
 standbys that stop confirming.
 
+Overload showed a second fault once the elections were gone. A turn took a batch from each of four client threads, about half a millisecond, so
+proofs of freshness were too old on arrival: at 2.2 million fills offered, 61% of reads were refused. With one budget for the whole
+turn it was 0.5%. The price is the peak: 4.4 million `fields` a second against 5.0 (one run each).
+
 **2. The lab had one process's weight for 90 threads.** Standbys stalled for 40 to 136 ms, in multiples of the 4 ms tick, when
 another program started. The kernel's `autogroup` gives each session one share, spread over the cores that it uses, so a
 poller had about 3% of a stray program's weight. A polling lab now sets its session to `nice` -20. This cause is inferred from the figures and

@@ -21,6 +21,7 @@ TEST(Units, ReadWhatPeopleWrite) {
 
 TEST(Address, SurvivesTextAndKnowsLoopback) {
   for (const char* text : {"127.0.0.1:7400", "[::1]:1"}) {
+    EXPECT_EQ(Address::parse(text).to_string(), text);
     EXPECT_TRUE(Address::parse(text).is_loopback());
   }
   EXPECT_TRUE(Address::parse("0.0.0.0:1").is_wildcard());
