@@ -27,6 +27,7 @@ using Epoch = Ordinal<struct EpochTag>;
 
 using NodeId = std::uint16_t;
 constexpr NodeId kVoters = 5;  // Nodes 0 to 4.
+constexpr std::size_t kMajority = kVoters / 2 + 1;
 constexpr NodeId kMaxNodes = 4096;
 constexpr NodeId kEveryone = 0xffff;
 

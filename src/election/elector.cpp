@@ -3,11 +3,6 @@
 #include <algorithm>
 
 namespace tidecast::election {
-namespace {
-
-constexpr std::size_t kMajority = 3;
-
-}  // namespace
 
 Elector::Elector(NodeId node, Life life, const stream::Promise& promise, Duration timeout, std::uint64_t seed,
                  Instant now)

@@ -10,7 +10,6 @@ namespace {
 
 using State = NodeStatus::State;
 
-constexpr std::size_t kMajority = kVoters / 2 + 1;
 constexpr std::uint64_t kLeastRepairsToBlame = 20;
 constexpr std::uint64_t kNearlyFullPercent = 90;
 

@@ -5,7 +5,7 @@
 namespace tidecast::sim {
 namespace {
 
-constexpr std::size_t kMajority = 3;
+constexpr std::size_t kMajority = 3;  // Its own, so that it does not share a mistake with the code.
 
 std::string describe(const Version& version) {
   return fmt::format("write {} of epoch {}", version.sequence.value, version.epoch.value);

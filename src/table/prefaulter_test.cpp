@@ -14,7 +14,7 @@ constexpr std::uint64_t kMiB = 1 << 20;
 
 // The share of these mebibytes that is in memory.
 double resident(const Mapping& mapping, std::uint64_t from, std::uint64_t to) {
-  std::vector<unsigned char> pages((to - from) * kMiB / 4096);
+  std::vector<unsigned char> pages((to - from) * kMiB / kPageBytes);
   EXPECT_EQ(::mincore(mapping.data() + from * kMiB, (to - from) * kMiB, pages.data()), 0);
   const auto count = std::ranges::count_if(pages, [](unsigned char page) { return page & 1; });
   return static_cast<double>(count) / static_cast<double>(pages.size());
