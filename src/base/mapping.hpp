@@ -10,6 +10,7 @@
 namespace tidecast {
 
 constexpr std::size_t kPageBytes = 4096;
+constexpr std::size_t kHugePageBytes = 2 << 20;
 
 // Owns a range of mapped memory.
 class Mapping {

@@ -13,7 +13,6 @@
 namespace tidecast::table {
 namespace {
 
-constexpr std::uint64_t kHugePage = 2 << 20;
 constexpr int kReadWrite = PROT_READ | PROT_WRITE;
 
 Fd lock(const std::string& file) {
@@ -82,7 +81,7 @@ Memory::Memory(const Identity& identity)
   // A table that holds little starts no thread, and touches little of a large index.
   constexpr std::uint64_t kWorthThreads = 64 << 20;
   prefaulter_.emplace(MutableBytes(data(), identity.size),
-                      round_up(heap_offset(identity.slots), kHugePage) + kWorthThreads);
+                      round_up(heap_offset(identity.slots), kHugePageBytes) + kWorthThreads);
   ::madvise(data(), identity.size, identity.size < kWorthHugePages ? MADV_NOHUGEPAGE : MADV_HUGEPAGE);
   // Fresh pages are zeros already: constructing a Header would touch them all.
   header().identity = identity;

@@ -56,7 +56,7 @@ std::uint64_t Table::limit(std::uint64_t capacity) {
 
 std::uint64_t Table::footprint(std::uint64_t capacity) {
   return round_up(heap_offset(slots_for(capacity)) + pages_for(capacity) * Heap::kPageBytes + kTailBytes,
-                  2 << 20);
+                  kHugePageBytes);
 }
 
 bool Table::put(const Key& key, Bytes value, Sequence by) {

@@ -17,8 +17,7 @@ struct stat status_of(const Fd& fd, const std::filesystem::path& path) {
 }  // namespace
 
 Mapping aligned_memory(std::size_t bytes) {
-  constexpr std::size_t kHugePage = 2 << 20;
-  Mapping memory(round_up(bytes, kHugePage), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS);
+  Mapping memory(round_up(bytes, kHugePageBytes), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS);
   ::madvise(memory.data(), memory.size(), MADV_HUGEPAGE);
   return memory;
 }
