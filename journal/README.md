@@ -18,13 +18,13 @@ commit and the machine of its day. [docs/performance.md](../docs/performance.md)
 | [table-layout.md](table-layout.md) | How do 30 million records fit, with patches in tens of nanoseconds? |
 | [overlay.md](overlay.md) | How does the primary decide a write while earlier ones are uncommitted? |
 | [changed-bytes.md](changed-bytes.md) | Should a `PUT` be sent whole, or as the bytes that differ? |
-| [log-on-disk.md](log-on-disk.md) | What do syncs, truncations and restarts cost? |
+| [log-on-disk.md](log-on-disk.md) | What do syncs, truncations and restarts cost, and what limits the bandwidth? |
 | [acknowledgement-latency.md](acknowledgement-latency.md) | Why does an acknowledgement take over 500 µs, and what was tried? |
-| [checkpoints.md](checkpoints.md) | How does a checkpoint finish at any write rate? |
+| [checkpoints.md](checkpoints.md) | When is a checkpoint due, and how does it finish at any write rate? |
 | [snapshots.md](snapshots.md) | How is a changing table copied with no fork or pause, and how fast? |
 | [resp-server.md](resp-server.md) | How does one thread serve many clients, in order? |
 | [client-libraries.md](client-libraries.md) | What happens to a pipeline behind a refused write? |
-| [bulk-load.md](bulk-load.md) | Where does an import keep its progress? |
+| [bulk-load.md](bulk-load.md) | Where does an import keep its progress, and how fast is it? |
 | [switch.md](switch.md) | How does the lab deliver a broadcast to 64 nodes in time? |
 | [benchmark-method.md](benchmark-method.md) | How is every answer checked at full speed, and lag taken fairly? |
 | [election-model.md](election-model.md) | What did Spin find in the election rules? |

@@ -1,7 +1,7 @@
 # Acknowledgement latency
 
 The target for `ack_us` p50 is 500 µs, at 16 replicas and 1.5 million writes a second. The lab gave about 1,300 on new log
-segments and 750 on reused ones. **The target is missed.** A [second round](#second-round-zeroing-ahead) brought new segments close to reused ones.
+segments and 750 on reused ones. **The target is missed.** [Zeroing ahead](#zeroing-ahead) later brought new segments close to reused ones.
 
 The machine and commands are those of [xdp-or-packet.md](xdp-or-packet.md#method), with `fields`. The disk is ext4 on
 virtio, with one queue, a write-back cache and no FUA. Times are in µs, one for each run.
@@ -70,11 +70,11 @@ A first attempt to reach reuse quickly, with 12 s of `records` at 600,000 a seco
 
 ## Choice
 
-Nothing changed in this round. The best design still misses, at about 670, and gains a tenth. It gains that only where voters share a
+None of these designs was taken. The best still misses, at about 670, and gains a tenth. It gains that only where voters share a
 disk, which no real cluster should. With a disk each it would give up the choice of the fastest two standbys in four, and
 add 3 ms whenever a favoured one stalls.
 
-## Second round: zeroing ahead
+## Zeroing ahead
 
 The disk serves one request at a time, in about 40 µs. A write and its sync are two requests on blocks written before,
 and four on reserved ones, by the disk's own counters. There is no ext4 journal to blame, and no FUA or write-zeroes command to use.

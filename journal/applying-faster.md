@@ -34,7 +34,8 @@ What did not help:
 - Clang 19 in place of GCC 12: no clear change.
 
 A kept offset is safe only while no cell has been freed, since a freed cell keeps its key. The table counts them, and a patch
-with an older hint searches again. Heavy deleting therefore runs at the old speed.
+with an older hint searches again. Heavy deleting therefore runs at the old speed. The first version missed a cell that could not be
+freed because of damage elsewhere, so the next patch went to the abandoned copy.
 
 ## Backlogs
 

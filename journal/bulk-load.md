@@ -64,11 +64,11 @@ In the 100 s run no checkpoint finished, and the lab's folder grew to 69 GB for 
 swallowed error printed showed why: on every voter, the attempt fell 256 MiB behind the writes after 0.5 to 1.6 GB, and
 began again. Nothing slows writes for a checkpoint, so the log grows until the import ends. [Since fixed](checkpoints.md).
 
-## Second round
+## Thirty million rows in a minute
 
 `benchmarks/bulk ROWS` on a 32-core VM that ran nothing else: five polling voters on one disk, default timers. Times are in seconds.
 
-| | 3 million rows, 0.1.0 | 3 million, now | 30 million, one run |
+| | 3 million rows, 0.1.0 | 3 million, 0.2.0 | 30 million, one run |
 |---|---|---|---|
 | `import` | 4.9, 4.1, 3.7 | 3.0, 3.5, 3.0 | **57.6** |
 | A voter's restart | 2.0, 2.0, 2.0 | 1.0, 0.7, 0.7 | 6.1 |

@@ -34,8 +34,8 @@ alternating runs each, 10,000 keys, at a load average of about 50, which inflate
 | MB/s held of 600 offered | 599, 563, 574 | 482, 466, 387 |
 
 Zero-filling wins a quarter of the median at a moderate rate, and loses the burst. The burst is the requirement,
-and the gain ends once segments are reused, so new segments are only reserved. Filling only while the log is slow
-gets some of both, and was [taken later](acknowledgement-latency.md#second-round-zeroing-ahead).
+and the gain ends once segments are reused, so new segments were only reserved. Filling only while the log is slow
+gets some of both, and was [taken later](acknowledgement-latency.md#zeroing-ahead).
 
 ## Truncation and installs overwrite nothing
 
@@ -102,7 +102,7 @@ At 16 replicas, offered more than they hold:
 | | Million writes/s | The limit |
 |---|---|---|
 | Second VM, 5 s, 0.1.0 | 0.55, 0.52, 0.70 | |
-| Second VM, 5 s, now | 0.67, 0.72, 0.77 | Not the disk's bandwidth: its probe gave 3.6 to 3.9 GB/s |
+| Second VM, 5 s, 0.2.0 | 0.67, 0.72, 0.77 | Not the disk's bandwidth: its probe gave 3.6 to 3.9 GB/s |
 | First VM, logs on tmpfs | 0.80 | Not the disk. A profile put the primary's thread at about 1.1 µs a write |
 | First VM, 2 s, no checkpoint | 0.62 | The disk: 1.28 GB/s with four requests queued, when its probe gave 1.35 to 1.74 |
 | First VM, 18 s | 0.43, and 0.25 to 0.62 by the second | The disk. It fell to 0.7 GB/s while old checkpoints were discarded |
@@ -110,7 +110,7 @@ At 16 replicas, offered more than they hold:
 Writing each checkpoint over the one before the last would avoid those discards. It was not built: it keeps two checkpoints on
 disk for good, and a start would have to free one.
 
-## Restarting, second round
+## Restarting with 30 million keys
 
 With 30 million keys, on the second VM, one run each:
 

@@ -96,7 +96,8 @@ cell keeps a valid old entry, and a resized key moves to a class that may be beh
 On this VM, memory that the guest has not touched lately faults in at about 0.3 GB/s on one thread. A node reserved its whole
 table before it read its checkpoint, and a private table took the faults on the loading thread. Now `put` keeps up to 32
 threads populating the memory just ahead of it, and a node reserves the rest after recovery. It still waits for each piece
-before storing to it, so a full tmpfs is an error and not a SIGBUS.
+before storing to it, so a full tmpfs is an error and not a SIGBUS. At first that error was blamed on the checkpoint being read, with
+the advice to move the folder away.
 
 A checkpoint of 30 million keys (13.0 GB), with no log after it, one run each:
 

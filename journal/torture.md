@@ -40,7 +40,7 @@ The two failures:
 
 - **Seed 100, `recovers`.** At the 1 ms bound, before any fault, with the load average on its way to 160. All nodes were
   at the same number and refused as `silent`. Node 6 served 183 reads of 57,504, but its status flag was never sampled as
-  set. Recovery was then judged by reads that were served. A later review found that weaker: thousands of patient reads
+  set. Recovery was then judged by reads that were served. That proved weaker: thousands of patient reads
   catch a node that serves for a moment, so the change would have passed this very run. A replica whose bound was set
   just too tight (700 µs at `timers.scale` 20) recovered in 94 ms by reads, and was not seen serving in 2 s, in one run
   of each. The change also let the limit run 500 ms over. Recovery now needs both the read and the flag. Neither shows
