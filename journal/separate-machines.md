@@ -53,3 +53,26 @@ broadcast.
   them full. `repair_slot` allowed 40 MB/s of repairs, twice the writes, which was too much for these links. I did not try
   a larger one. Repairs do not back off when they are themselves lost, and that was not fixed then: see
   [overrun-links.md](overrun-links.md).
+
+## The repeat for 0.2.0
+
+The plan was to repeat both runs after the changes to the log, snapshots and repair. No machines could be had, so the
+faults ran in namespaces and the full size did not run.
+
+- **One control stopped working.** With the log's sync skipped and `O_DIRECT` kept, the cut lost nothing, where the
+  earlier build had lost writes on separate machines. My explanation is that new segments are now zeroed ahead of the
+  batches, and that a checkpoint's sync had committed those blocks. `tests/test_power_cut.py` still fails both cases
+  without the sync, and still passes without `O_DIRECT`.
+- **My first two runs of cuts during checkpoints proved little.** They held, but I looked for `checkpoint.tmp` after the
+  cut, which had mostly dropped it. I ran both again and looked before the cut. The docs give those.
+- **The burst that never ended has a likelier cause than late labs.** I armed it on nine labs in silence, so that none
+  could be late, and it still stuck. The primary sent 144 frames, holding 36,682 writes, and took no more, though eight
+  connections allow 65,536. I think that the limit was a client thread's 4,096 batches. No election followed in 10 s,
+  probably because `probe` was shorter than `election` and the standbys still heard its answers. With two client threads
+  and 500,000 writes a second in place of 300,000, it ended: 4 requests, 200 repairs, and 91 ms for the slowest
+  acknowledgement. I did not try the two changes apart.
+- **A writer with `--once` outlived its primary** on nine labs with 100,000 keys, through TCP forwarders. Its slowest
+  acknowledgement took 1.3 s, and the final comparison passed. Keys repeat within 4,194,304 writes, so a run must end
+  sooner than that after the kill, or later writes cover the ones at risk. `primary_frames_per_s` came out negative: it
+  subtracts two readings of a counter that had restarted.
+- `torture record` ignored `TIDECAST_TLS_CA` and the other variables for a login. It reads them now.
