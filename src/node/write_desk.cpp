@@ -30,6 +30,7 @@ bool WriteDesk::submit(Instant now, replication::Peer& peer) {
   std::size_t bytes = 0;
   for (std::size_t visited = 0; visited < lanes_.size() && bytes < kBytesPerTurn; visited++) {
     Lane& lane = lanes_[first_lane_];
+    const std::size_t held_before = held_count_;
     while (bytes < kBytesPerTurn && lane.channel.submitted.front()) {
       resp::WriteBatch& batch = **lane.channel.submitted.front();
       Held held{&batch};
@@ -38,10 +39,11 @@ bool WriteDesk::submit(Instant now, replication::Peer& peer) {
         batch.primary = peer.primary_clients(now);
       } else {
         const Instant started = Clock::now();
-        if (started < paced_until_) return moved;
-        held.ticket = peer.submit(batch.requests, batch.outcomes);
-        // This lane goes first next time, so that smaller batches cannot keep taking the room it waits for.
-        if (!held.ticket) return moved;
+        if (started >= paced_until_) held.ticket = peer.submit(batch.requests, batch.outcomes);
+        // A lane that got nothing goes first next time, so that smaller batches cannot keep taking the room
+        // it waits for. One that got something makes way.
+        if (!held.ticket && held_count_ == held_before) return moved;
+        if (!held.ticket) break;
         const std::int64_t weight = std::max<std::size_t>(batch.count, batch.requests.size() / kBytesPerGap);
         paced_until_ = std::max(paced_until_, started - timers_.heartbeat) + weight * timers_.write_gap;
         trace_->note(held.ticket->last, started);
