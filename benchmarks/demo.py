@@ -186,6 +186,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=2, help="calm before each failure (default: 2)")
     parser.add_argument("--in", dest="parent", default="/var/tmp", metavar="DIR",
                         help="where the lab's folder goes; it needs direct I/O (default: /var/tmp)")
+    parser.add_argument("--strict", action="store_true", help="keep the 1 ms bound, even on few cores")
     options = parser.parse_args()
     if not 0 < options.seconds <= 60:
         parser.error("--seconds must be above 0, and at most 60")
@@ -200,6 +201,8 @@ def main() -> None:
     # Waking a node for each frame costs more than the frame, so a sleeping lab carries much less.
     effective_cores = min(len(cores), 4) if busy else len(cores)
     size = next(size for size in SIZES if effective_cores >= size.least_cores)
+    if options.strict:
+        size = size._replace(bound_ms=1)
     with tempfile.TemporaryDirectory(prefix="tidecast-demo-", dir=options.parent) as folder:
         demo = Demo(folder, size, options.seconds)
         try:

@@ -5,15 +5,17 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 from harness import TIDECAST
 
 DEMO = Path(__file__).parent.parent / "benchmarks" / "demo.py"
 
 
-def start(folder):
+def start(folder, *options):
     two_cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[:2]))
     command = ["env", "--default-signal", f"TIDECAST={TIDECAST}", "taskset", "-c", two_cores,
-               sys.executable, "-B", DEMO, "--seconds", "0.2", "--in", folder]
+               sys.executable, "-B", DEMO, "--seconds", "0.2", "--in", folder, *options]
     return subprocess.Popen(command, stdout=subprocess.PIPE, text=True, start_new_session=True)
 
 
@@ -22,8 +24,9 @@ def assert_nothing_is_left(folder):
     assert subprocess.run(["pgrep", "-f", f"{folder}/tidecast-demo"]).returncode == 1
 
 
-def test_it_tells_the_story_on_one_screen(tmp_path):
-    with start(tmp_path) as demo:
+@pytest.mark.parametrize("options", [[], ["--strict"]], ids=["relaxed", "strict"])
+def test_it_tells_the_story_on_one_screen(tmp_path, options):
+    with start(tmp_path, *options) as demo:
         lines = demo.stdout.read().splitlines()
     assert demo.returncode == 0
     assert [line[:2] for line in lines if line[0].isdigit()] == ["1.", "2.", "3.", "4."]

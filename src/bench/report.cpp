@@ -169,7 +169,8 @@ Report make_report(const Options& options, const Seating& seating, const Results
   report["read_us"] = quantiles(results.read_from_schedule);
   report["read_call_ns"] = quantiles(results.read_alone, 1ns);
   report["observer_sweep_us"] = quantiles(results.sweep);
-  if (results.primary_frames)
+  // Another primary's frames are not counted, and a restarted one counts from zero.
+  if (results.primary_frames && results.epochs_risen.value_or(0) == 0)
     report["primary_frames_per_s"] =
         std::llround(static_cast<double>(*results.primary_frames) / to_seconds(results.measured.length()));
   report["outages"] = describe_outages(results);
