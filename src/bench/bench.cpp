@@ -7,6 +7,7 @@
 #include "bench/info.hpp"
 #include "bench/traffic.hpp"
 #include "bench/writes.hpp"
+#include "lab/process.hpp"
 
 namespace tidecast::bench {
 namespace {
@@ -55,6 +56,8 @@ Report run(const Options& options) {
   refuse_contradictions(options);
   const Target target = Target::find(options);
   refuse_unreadable(options, target);
+  // Otherwise the lab's checkpoints would starve the threads that share their cores.
+  if (target.nice < 0) lab::continue_in_session(target.nice);
   const Seating seating(options, target, !Traffic::watched(options, target).empty());
   place_thread("tidecast", seating.auditor.cores);
   const Plan plan(options.shape);

@@ -21,6 +21,7 @@ Target from_lab(const std::filesystem::path& dir) {
     target.idle = Idle::yield;
   }
   target.shared_cores = state.spare_cores;
+  target.nice = state.nice;
   return target;
 }
 

@@ -8,6 +8,7 @@
 
 #include <csignal>
 #include <filesystem>
+#include <fstream>
 
 #include "base/error.hpp"
 #include "base/fd.hpp"
@@ -72,6 +73,23 @@ void run(std::vector<std::string> arguments, std::string_view input, int network
   output.resize(std::max<ssize_t>(0, pread(to.get(), output.data(), output.size(), 0)));
   output.erase(output.find_last_not_of('\n') + 1);
   fail("{} failed: {}", fmt::join(launch.arguments, " "), output);
+}
+
+bool set_session_nice(int nice) { return bool(std::ofstream("/proc/self/autogroup") << nice << std::flush); }
+
+void continue_in_session(int nice) {
+  const int parent = getpid();
+  const int child = fork();
+  if (child < 0) fail_errno("cannot start a session");
+  if (child > 0) {
+    int status = 0;
+    waitpid(child, &status, 0);
+    _exit(WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status));
+  }
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (getppid() != parent) _exit(1);
+  setsid();
+  set_session_nice(nice);
 }
 
 std::string own_program() {

@@ -19,6 +19,12 @@ int spawn(const Launch& launch);
 // Runs a program to its end with `input` as its standard input. Throws its output if it fails.
 void run(std::vector<std::string> arguments, std::string_view input = {}, int network = -1);
 
+// Sets the priority of the caller's session against other sessions. False if it may not.
+bool set_session_nice(int nice);
+// Returns in a child that has a session of its own at that priority. The caller, which has no other threads,
+// waits and exits as the child does.
+void continue_in_session(int nice);
+
 // The path of the running executable.
 std::string own_program();
 

@@ -46,6 +46,7 @@ struct State {
   std::vector<std::string> trunks;
   std::filesystem::path key_file;
   std::vector<std::string> relaxed;  // Timers that the lab lengthened for want of cores, as "key=value".
+  int nice = 0;                      // Of the lab's session.
   std::vector<int> cores;            // All that the lab was given.
   std::vector<int> spare_cores;      // Those left for load generators.
   SwitchCounts frames;

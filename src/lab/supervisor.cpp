@@ -7,7 +7,6 @@
 #include <sys/syscall.h>
 
 #include <csignal>
-#include <fstream>
 
 #include "base/io.hpp"
 #include "base/threads.hpp"
@@ -66,6 +65,7 @@ class Supervisor {
   std::vector<NodeProcess> nodes_;
   std::map<NodeProcess*, Instant> wake_times_;
   ControlServer control_;
+  int nice_ = 0;
   bool is_ending_ = false;
 };
 
@@ -97,7 +97,7 @@ Supervisor::Supervisor(Options options, int lock, Fd owner)
   for (NodeProcess& node : nodes_) node.start();
   // The kernel shares one process's weight among a whole session, so any stray program would otherwise keep a
   // poller off its core for 100 ms. Only root may, and the lab runs without it.
-  if (placement_.idle != Idle::sleep) std::ofstream("/proc/self/autogroup") << options_.cores.nice;
+  if (placement_.idle != Idle::sleep && set_session_nice(options_.cores.nice)) nice_ = options_.cores.nice;
   // Nodes inherit this. Now they may fill their tables on every core, but a restart must disturb nobody.
   place_thread("tidecast-lab", placement_.background_cores);
 }
@@ -192,6 +192,7 @@ State Supervisor::state() {
               .trunks = options_.network.trunks,
               .key_file = options_.key_file,
               .relaxed = relaxed_,
+              .nice = nice_,
               .cores = placement_.cores,
               .spare_cores = placement_.spare_cores,
               .frames = switch_ ? switch_->counts() : SwitchCounts()};
