@@ -47,7 +47,7 @@ void write_log(const std::filesystem::path& folder, Bytes input) {
     wal::File file(wal::segment_path(folder, ++number), wal::File::Mode::create);
     const Mapping blocks = wal::aligned_memory(segment.size());
     std::ranges::copy(segment, blocks.data());
-    file.write(0, {blocks.data(), blocks.size()});
+    file.write(0, {blocks.data(), segment.size()});
     wal::write_label(file, 0, wal::kSegmentMagic, bytes_of(wal::SegmentLabel{number, segment.size()}));
   }
 }
