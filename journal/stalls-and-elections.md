@@ -34,3 +34,10 @@ precaution: no stall showed a major fault.
 35 ms. The benchmark counted every refusal that began before the killed process was gone, which takes about 100 ms, so
 it usually timed an unrelated millisecond's refusal during the backlog. It now takes each node's longest refusal, as it
 already did for acknowledgements. This is a change in the measure, and no gain.
+
+## What the lab's priority broke
+
+The first ten-minute run after cause 2 held only 1.16 million writes a second, with replicas silent for minutes and the observer blocked for
+up to 10 s. The benchmark's auditor shares a core with the lab's checkpoints, which now outweighed it, and it holds up the load when it is behind.
+Readers on shared cores had fallen from 32 to 23 million a second too. The benchmark now takes the lab's priority. Short runs had not shown
+it, since they end before checkpoints run all the time.
