@@ -41,7 +41,7 @@ bool Peer::poll(Instant now) {
   const Timers& timers = context_.timers();
   if (const Duration stall = now - last_poll_; stall > timers.election / 2) {
     // This node was the one that stalled.
-    if (primary_ || follower_) {
+    if (has_polled_ && (primary_ || follower_)) {
       context_.counters.stalls++;
       context_.note(Level::warning, "this node did not run for {} ms", stall / 1ms);
     }
@@ -49,6 +49,7 @@ bool Peer::poll(Instant now) {
     if (primary_) primary_->excuse_silence(now);
   }
   last_poll_ = now;
+  has_polled_ = true;
   disk_overdue_ = context_.log.is_overdue(now, timers.sync_overdue);
 
   bool worked = false;

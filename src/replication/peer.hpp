@@ -90,6 +90,7 @@ class Peer {
 
   stream::Promise saved_;
   std::optional<HeldVote> held_vote_;  // Until its promise is durable.
+  bool has_polled_ = false;            // Until then the node is starting, not stalled.
   bool disk_overdue_ = false;
   bool suspect_ = false;  // Follower::is_suspect(), between followers.
   Address successor_;     // Where clients should go while a handover completes.
