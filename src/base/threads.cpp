@@ -18,4 +18,14 @@ void place_thread(const char* name, std::span<const int> cores) {
     fail_errno("cannot run on cores {}", fmt::join(cores, ","));
 }
 
+std::vector<int> allowed_cores() {
+  cpu_set_t allowed;
+  if (sched_getaffinity(0, sizeof allowed, &allowed) != 0) fail_errno("cannot list this process's cores");
+  std::vector<int> cores;
+  for (int core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &allowed)) cores.push_back(core);
+  }
+  return cores;
+}
+
 }  // namespace tidecast

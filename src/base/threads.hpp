@@ -1,10 +1,14 @@
 #pragma once
 
 #include <span>
+#include <vector>
 
 namespace tidecast {
 
 // Names the calling thread (15 characters at most) and, unless `cores` is empty, confines it to them.
 void place_thread(const char* name, std::span<const int> cores);
+
+// Those that the calling thread may run on, in order.
+std::vector<int> allowed_cores();
 
 }  // namespace tidecast

@@ -1,31 +1,28 @@
 #include "table/prefaulter.hpp"
 
-#include <sched.h>
 #include <sys/mman.h>
 
 #include <algorithm>
+
+#include "base/threads.hpp"
 
 namespace tidecast::table {
 namespace {
 
 constexpr std::uint64_t kPieceBytes = 16 << 20;
-constexpr int kMostThreads = 32;
-
-std::size_t threads_allowed() {
-  cpu_set_t cores{};
-  ::sched_getaffinity(0, sizeof cores, &cores);
-  return std::clamp(CPU_COUNT(&cores), 1, kMostThreads);
-}
+constexpr std::size_t kMostThreads = 32;
 
 }  // namespace
 
+Prefaulter::Prefaulter(MutableBytes memory, std::uint64_t start)
+    : memory_(memory), threads_(std::min(allowed_cores().size(), kMostThreads)), ready_(start) {}
+
 // Not fallocate(), which zeroes on one thread.
 bool Prefaulter::advance(std::uint64_t end) {
-  const std::size_t threads = threads_allowed();
   // Memory that is taken and then not used stays in proportion to what is.
   const std::uint64_t horizon = std::min(memory_.size(), end + end / 4);
   while (ready_ < std::min(end, memory_.size())) {
-    for (std::uint64_t at = ready_ + pieces_.size() * kPieceBytes; at < horizon && pieces_.size() < threads;
+    for (std::uint64_t at = ready_ + pieces_.size() * kPieceBytes; at < horizon && pieces_.size() < threads_;
          at += kPieceBytes) {
       pieces_.push_back(std::async(std::launch::async, ::madvise, &memory_[at],
                                    std::min(kPieceBytes, memory_.size() - at), MADV_POPULATE_WRITE));
