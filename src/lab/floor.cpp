@@ -3,10 +3,9 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
-#include <csignal>
-
 #include "base/threads.hpp"
 #include "lab/namespaces.hpp"
+#include "lab/process.hpp"
 #include "lab/switch.hpp"
 
 namespace tidecast::lab {
@@ -129,11 +128,12 @@ class Station {
 
 int fork_station(NodeId node, const Seat& seat, const FloorOptions& options, const Network& network,
                  const Board& board) {
+  const int parent = getpid();
   const int child = fork();
   if (child < 0) fail_errno("cannot start a process");
   if (child > 0) return child;
   try {
-    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    die_with(parent);
     prctl(PR_SET_TIMERSLACK, 1);
     if (setns(network.namespace_of(node), CLONE_NEWNET) != 0) fail_errno("cannot enter a network namespace");
     place_thread("floor", seat.cores());

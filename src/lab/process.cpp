@@ -21,16 +21,14 @@ namespace {
   sigset_t none;
   sigemptyset(&none);
   sigprocmask(SIG_SETMASK, &none, nullptr);
-  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  die_with(parent);
   if (launch.input >= 0) dup2(launch.input, STDIN_FILENO);
   if (launch.output >= 0) {
     dup2(launch.output, STDOUT_FILENO);
     dup2(launch.output, STDERR_FILENO);
   }
   for (const int fd : launch.inherited) fcntl(fd, F_SETFD, 0);
-  if (getppid() == parent && (launch.network < 0 || setns(launch.network, CLONE_NEWNET) == 0)) {
-    execvp(arguments[0], arguments);
-  }
+  if (launch.network < 0 || setns(launch.network, CLONE_NEWNET) == 0) execvp(arguments[0], arguments);
   constexpr std::string_view kFailure = "cannot run the program: is it installed?\n";
   std::ignore = write(STDERR_FILENO, kFailure.data(), kFailure.size());
   _exit(127);
@@ -45,6 +43,11 @@ Fd memory_file(std::string_view contents) {
 }
 
 }  // namespace
+
+void die_with(int parent) {
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (getppid() != parent) _exit(1);
+}
 
 int spawn(const Launch& launch) {
   std::vector<char*> arguments(launch.arguments.size() + 1);
@@ -86,8 +89,7 @@ void continue_in_session(int nice) {
     waitpid(child, &status, 0);
     _exit(WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status));
   }
-  prctl(PR_SET_PDEATHSIG, SIGKILL);
-  if (getppid() != parent) _exit(1);
+  die_with(parent);
   setsid();
   set_session_nice(nice);
 }
