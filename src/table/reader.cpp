@@ -18,6 +18,11 @@ constexpr Duration kYieldAfter = 50us;
 // A refused reader looks this often for a new file. Shorter silences, the usual kind, cost no system call.
 constexpr Duration kFollowEvery = 2ms;
 
+struct Announced {
+  std::uint64_t hash;
+  std::uint64_t guess;  // Of its entry.
+};
+
 }  // namespace
 
 struct Reader::State {
@@ -80,7 +85,7 @@ struct Reader::State {
   Duration patience = 1ms;
   Instant next_look;
   // Keys whose slots are on their way into the cache, and whose entries the next prefetch() will fetch.
-  std::vector<std::uint64_t> announced;
+  std::vector<Announced> announced;
 };
 
 Reader::Reader(std::unique_ptr<State> state) : state_(std::move(state)) {}
@@ -101,12 +106,16 @@ Reading Reader::read_after(std::uint64_t sequence, Keys keys) {
 void Reader::prefetch(Keys keys) {
   const table::View& view = state_->table->view();
   __builtin_prefetch(&view.header().deadline_ns);
-  // Each hash becomes an offset. Loops this short let the processor translate many addresses at once.
-  for (std::uint64_t& each : state_->announced) each = view.guess(each);
-  for (const std::uint64_t offset : state_->announced) view.prefetch_entry(offset);
-  state_->announced.clear();
-  for (const std::string_view key : keys)
-    view.prefetch_slot(state_->announced.emplace_back(table::Key(table::Space::user, key).hash));
+  // Loops this short let the processor translate many addresses at once.
+  std::vector<Announced>& announced = state_->announced;
+  for (Announced& key : announced) key.guess = view.guess(key.hash);
+  for (const Announced& key : announced) view.prefetch_entry(key.guess);
+  announced.clear();
+  for (const std::string_view key : keys) {
+    const std::uint64_t hash = table::hash_key(table::Space::user, key);
+    announced.emplace_back().hash = hash;
+    view.prefetch_slot(hash);
+  }
 }
 
 void Reader::set_patience(std::chrono::microseconds patience) {
