@@ -23,8 +23,9 @@ class PendingLog {
 
   // Touches the memory for `capacity` items now. Fresh pages can cost tens of milliseconds in a backlog.
   void reserve(std::size_t capacity) {
-    nodes_.resize(std::max(nodes_.size(), capacity));
-    buckets_.resize(kBucketsPerNode * nodes_.size());
+    if (capacity <= nodes_.size()) return;
+    nodes_.resize(capacity);
+    buckets_.resize(kBucketsPerNode * capacity);
   }
   std::size_t size() const { return next_ - oldest_; }
 
@@ -122,8 +123,8 @@ class PendingLog {
 
   // In place: no two live ids are equal modulo the smaller capacity, so no move lands on a live node.
   [[gnu::noinline]] void resize(std::size_t capacity) {
-    if (nodes_.size() < capacity) nodes_.resize(capacity);
-    buckets_.assign(kBucketsPerNode * capacity, kNothingPending);
+    reserve(capacity);
+    std::fill_n(buckets_.begin(), kBucketsPerNode * capacity, kNothingPending);
     const std::size_t old_mask = std::exchange(capacity_, capacity) - 1;
     for (PendingId id = oldest_; id != next_; ++id) {
       Node& moved = node(id) = nodes_[id & old_mask];
@@ -133,6 +134,7 @@ class PendingLog {
     resized_at_ = next_;
   }
 
+  // Both only grow. The part in use follows capacity_.
   std::vector<Node> nodes_;
   std::vector<PendingId> buckets_;
   std::size_t capacity_ = 0;  // A power of two.
