@@ -17,16 +17,6 @@ void append(std::vector<Outcome>& outcomes, const Outcome& outcome) {
   added.number = outcome.number;
 }
 
-// About a dozen small writes ahead.
-constexpr std::uintptr_t kLogLead = 512;
-constexpr std::uintptr_t kOutcomesLead = 256;
-
-// A prefetch cannot fault, so it may pass the buffer's end.
-void prefetch_past(const void* address, std::uintptr_t bytes) {
-  // NOLINTNEXTLINE(performance-no-int-to-ptr)
-  __builtin_prefetch(reinterpret_cast<const void*>(reinterpret_cast<std::uintptr_t>(address) + bytes), 1);
-}
-
 std::int64_t cost(const table::Key& key, std::size_t value_size) {
   return static_cast<std::int64_t>(table::Table::cost(key.bytes.size(), value_size));
 }
@@ -70,15 +60,10 @@ Sequencer::Result Sequencer::run(Bytes requests, MutableBytes out, std::vector<O
   encoded_client_.reset();
   const Sequence before = last_;
 
-  for (std::uintptr_t ahead = 0; ahead < kOutcomesLead; ahead += kCacheLine)
-    prefetch_past(outcomes.data() + outcomes.size(), ahead);
-  Lookahead lookahead(table_, overlay_, requests);
+  Lookahead lookahead(table_, overlay_, requests, encoder_, outcomes);
   Draft draft;
   for (const std::byte* at = requests.data(); at != requests.data() + requests.size();) {
     lookahead.advance_to(at);
-    // Other cores last used both outputs, and a store that waits for its line holds up all later ones.
-    prefetch_past(encoder_.end(), kLogLead);
-    prefetch_past(outcomes.data() + outcomes.size(), kOutcomesLead);
     const EncodedClause clause(at);
     at = clause.end();
     // After a refusal, the rest of the request is passed over.
