@@ -70,9 +70,9 @@ void count(const store::Clause& clause, WriteBuilder::Tally& tally) {
   check_key(clause.key);
   if (clause.verb == Verb::once) {
     if (tally.clauses > 0) fail("ERR ONCE must be the first clause of a write");
-    tally.once = std::hash<std::string_view>()(clause.key);
+    tally.once = store::client_id(clause.key);
   }
-  if (clause.verb == Verb::forget && tally.once == std::hash<std::string_view>()(clause.key)) {
+  if (clause.verb == Verb::forget && tally.once == store::client_id(clause.key)) {
     fail(
         "ERR a write cannot FORGET its own ONCE client, or a resend could be applied twice: send FORGET "
         "alone");

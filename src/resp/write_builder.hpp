@@ -15,7 +15,7 @@ class WriteBuilder {
   struct Tally {
     std::size_t clauses = 0;
     std::size_t bytes = 0;
-    std::optional<std::size_t> once;  // A hash of its client's name, whose words may be gone.
+    std::optional<store::ClientId> once;  // Not the name, whose words may be gone.
   };
 
   // The clauses point into `words`, and last until the next call. Throws an Error for the client.

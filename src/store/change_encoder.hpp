@@ -51,12 +51,11 @@ class ChangeEncoder {
   // The last item of its write. `is_next`: it is the next request of the client that this encoder named last.
   void once(const Once& once, bool is_next) {
     using namespace format;
-    if (is_next && once.reason == GuardReason::none && !once.forgotten) {
+    if (is_next && once.reason == GuardReason::none) {
       start(Item::next_once, kBodyHash.with(once.body_hash));
       return;
     }
-    start_keyed(Item::once, once.client,
-                kClause.with(once.clause) | kReason.with(once.reason) | kForgotten.with(once.forgotten));
+    start_keyed(Item::once, once.client, kClause.with(once.clause) | kReason.with(once.reason));
     number(once.request);
     number(once.body_hash);
   }

@@ -21,7 +21,7 @@ OwnedRecord sample() {
            {once("c", 3), absent("k")},
            {},
            {remove(long_key), patch("k", 0, "y")},
-           {once("c", 4), forget("c")},
+           {once("d", 1), forget("c")},
        }) {
     encode_write(write, requests);
   }
@@ -63,7 +63,7 @@ TEST(Changes, DecodeToWhatWasWritten) {
                                           "3 c#3 exists",
                                           "4",
                                           "5 remove(ll,0,) patch(k,0,y)",
-                                          "6 c#4 none forget(c,1,)"};
+                                          "6 d#1 none forget(c,1,)"};
   EXPECT_EQ(describe(sample().view()), expected);
 }
 
@@ -137,6 +137,16 @@ TEST(Applier, ReplaysADamagedBodyExactlyIfItDecodes) {
     }
   }
   EXPECT_GT(refused, 500);
+}
+
+TEST(Applier, RecordsNothingOfARequestMarkedForgotten) {
+  Primary primary;
+  primary.write({once("c", 1)});
+  OwnedRecord record = primary.pending.front();
+  store_at(record.body.data(), load<std::uint32_t>(record.body.data()) | format::kForgotten.with(true));
+  Primary replica;
+  EXPECT_TRUE(replica.applier.apply(record.view()));
+  EXPECT_EQ(replica.table.used(), 0);
 }
 
 TEST(Applier, OnlyReplaySkipsAPatchThatDoesNotFit) {

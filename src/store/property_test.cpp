@@ -28,6 +28,9 @@ class Writer {
     }
     for (std::uint64_t n = random_.chance(0.5) ? 1 : random_.below(6); n != 0; --n)
       clauses.push_back(clause(model));
+    std::erase_if(clauses, [first = clauses.empty() ? Clause{} : clauses.front()](const Clause& each) {
+      return first.verb == Verb::once && each.verb == Verb::forget && each.key == first.key;
+    });
     sent_.push_back(clauses);
     return clauses;
   }

@@ -31,8 +31,17 @@ struct Clause {
   std::int64_t number = 0;   // The delta, the limit, the sequence number or the request number.
 };
 
+// A client's name, hashed: it keys the client's ONCE record.
+struct ClientId {
+  std::uint64_t low = 0;
+  std::uint64_t high = 0;
+  bool operator==(const ClientId&) const = default;
+};
+ClientId client_id(std::string_view name);
+
 // Appends one write to `requests`. The caller has checked the limits of base/types.hpp (kMaxWriteBytes counts
-// keys and bytes), that once comes only first, and that add comes only with it. Any thread.
+// keys and bytes), that once comes only first, that add comes only with it, and that forget names another
+// ClientId. Any thread.
 void encode_write(std::span<const Clause> clauses, Buffer& requests);
 // Appends a question that changes nothing: the client's last request number.
 void encode_last_once(std::string_view client, Buffer& requests);

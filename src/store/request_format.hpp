@@ -11,14 +11,6 @@ namespace tidecast::store {
 constexpr Verb kNoClauses{14};
 constexpr Verb kAskLastOnce{15};
 
-// A client's name, hashed: it keys the client's ONCE record.
-struct ClientId {
-  std::uint64_t low = 0;
-  std::uint64_t high = 0;
-  bool operator==(const ClientId&) const = default;
-};
-ClientId client_id(std::string_view name);
-
 constexpr unsigned kBodyHashBits = 28;
 
 // Hashes are taken by the server threads, to spare the sequencer's. A clause that names a client has its

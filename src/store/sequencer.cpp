@@ -164,13 +164,11 @@ bool Sequencer::grow(Draft& draft, std::int64_t bytes, std::uint64_t limit) cons
     draft.outcome = answer_from_record(clause, last);
     draft.is_answered = true;
   } else if (last != 0) {
+    require(!draft.once || EncodedClause(draft.once).client() != client, "no write forgets its own client");
     draft.growth -= static_cast<std::int64_t>(OnceRecord::cost(clause.key(), last));
     encoder_.forget(clause.key(), OnceRecord::pages(last));
     once_overlay_.forget(client, last_.next());
     encoded_client_.reset();
-  }
-  if (clause.verb() == Verb::forget && draft.once && EncodedClause(draft.once).client() == client) {
-    draft.forgets_itself = true;
   }
 }
 
@@ -205,19 +203,15 @@ Outcome Sequencer::answer_from_record(const EncodedClause& clause, std::uint64_t
                   .request = static_cast<std::uint64_t>(clause.number()),
                   .body_hash = static_cast<std::uint32_t>(clause.hash()),
                   .reason = draft.outcome.reason,
-                  .clause = draft.outcome.clause,
-                  .forgotten = draft.forgets_itself};
-  if (!once.forgotten) {
-    if (OnceRecord::starts_page(once.request)) {
-      const auto bytes = static_cast<std::int64_t>(OnceRecord::cost(once.client, once.request) -
-                                                   OnceRecord::cost(once.client, once.request - 1));
-      if (!grow(draft, bytes, draft.growth < 0 ? table_.capacity() : growth_limit_)) return false;
-    }
-    once_overlay_.add(clause.client(), once, last_.next());
+                  .clause = draft.outcome.clause};
+  if (OnceRecord::starts_page(once.request)) {
+    const auto bytes = static_cast<std::int64_t>(OnceRecord::cost(once.client, once.request) -
+                                                 OnceRecord::cost(once.client, once.request - 1));
+    if (!grow(draft, bytes, draft.growth < 0 ? table_.capacity() : growth_limit_)) return false;
   }
+  once_overlay_.add(clause.client(), once, last_.next());
   encoder_.once(once, encoded_client_ == clause.client());
   encoded_client_ = clause.client();
-  if (once.forgotten) encoded_client_.reset();
   return true;
 }
 
@@ -226,7 +220,6 @@ void Sequencer::drop_changes(Draft& draft) {
   overlay_.undo();
   once_overlay_.undo();
   draft.growth = 0;
-  draft.forgets_itself = false;
 }
 
 }  // namespace tidecast::store

@@ -51,7 +51,6 @@ class Sequencer {
     const std::byte* once = nullptr;  // Its once clause, if that is the client's next request.
     std::uint16_t clauses = 0;        // Passed so far.
     bool is_answered = false;         // From the client's record, so it is no write.
-    bool forgets_itself = false;
   };
 
   void run_clause(const EncodedClause& clause, Draft& draft);

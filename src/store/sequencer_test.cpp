@@ -201,16 +201,6 @@ TEST(Once, ARequestLostWithItsPrimaryIsNewToTheNext) {
   EXPECT_EQ(primary.write({once("c", 1), put("k", "kept")}), done(2));
 }
 
-TEST(Once, AClientThatForgetsItselfLeavesNothingUnlessAGuardFails) {
-  Primary primary;
-  primary.write({once("c", 1)});
-  EXPECT_EQ(primary.write({once("c", 2), forget("c"), patch("k", 0, "")}), guard(2, missing));
-  EXPECT_EQ(primary.write({once("c", 3), forget("c")}), done(3));
-  EXPECT_EQ(primary.write({once("c", 3), forget("c")}), out_of_order(1));
-  primary.apply_all();
-  EXPECT_EQ(primary.table.used(), 0);
-}
-
 class FullTable : public testing::Test {
  protected:
   void SetUp() override {

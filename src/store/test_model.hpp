@@ -44,20 +44,17 @@ class Model {
 
     State after = state_;
     Outcome outcome = done(last_ + 1);
-    bool remember = has_once;
     for (std::size_t i = 0; i < clauses.size() && outcome.status == Status::done; ++i) {
       const std::uint64_t before = after.used();
       const GuardReason reason = run(clauses[i], after);
       if (after.used() > std::max(before, growth_limit())) return kFull;
-      if (clauses[i].verb == Verb::forget && clauses[i].key == client) remember = false;
       if (reason != GuardReason::none) outcome = guard(i, reason);
     }
     if (outcome.status == Status::guard) {
       if (!has_once) return outcome;
       after = state_;
-      remember = true;
     }
-    if (remember) {
+    if (has_once) {
       const std::uint64_t before = after.used();
       after.clients[client] = request;
       if (after.used() > std::max(before, before < used() ? capacity_ : growth_limit())) return kFull;
