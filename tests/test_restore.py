@@ -91,9 +91,11 @@ def test_recover_starts_again_from_a_survivor_that_lacks_writes(lab, tmp_path):
     assert_cluster_holds(lab, 99, lost=later[0])
 
 
-def test_files_written_by_version_0_1_open_whole(lab, tmp_path):
-    """The archive is never regenerated. Its folder has a checkpoint, then a log with every kind of record."""
-    shutil.unpack_archive(Path(__file__).parent / "data" / "written-by-0.1.tar.gz", tmp_path)
+@pytest.mark.parametrize("release", ["0.1", "0.2"])
+def test_files_written_by_an_earlier_release_open_whole(lab, tmp_path, release):
+    """The archives are never regenerated. Each folder has a checkpoint, then a log with every kind of record.
+    The checkpoint of 0.2 omits the writes made during its scan, which only the log holds."""
+    shutil.unpack_archive(Path(__file__).parent / "data" / f"written-by-{release}.tar.gz", tmp_path)
     expected = json.loads((tmp_path / "expected.json").read_text())
     assert f"write {expected['sequence']} in" in tidecast("inspect", tmp_path / "folder").stdout
     tidecast("restore", tmp_path / "backup", "--data", tmp_path / "restored", "--log", tmp_path / "folder")
