@@ -14,6 +14,8 @@ constexpr Duration kLongestBurst = 5s;
 // Until the standbys are repaired nothing commits, so replicas serve. They refuse again while they apply it
 // all.
 constexpr Duration kBurstAftermath = 4ms;
+// A primary that paces its commits is still working off the burst then, so refusals are watched for longer.
+constexpr Duration kBurstBacklog = 100ms;
 constexpr Duration kLongestRecovery = 120s;
 constexpr const char* kCounters[] = {"repair_requests_sent", "frames_retransmitted", "gaps",
                                      "ring_drops",           "log_catchups",         "snapshot_catchups"};
@@ -73,6 +75,7 @@ Trial Events::stage(Auditor& auditor) {
   // Until its last deadline has passed, a node that is cut off still serves.
   trial.window.to += target_.staleness;
   std::this_thread::sleep_for(std::max(trial.window.to - Clock::now(), target_.staleness));
+  if (is_burst(options_.event)) std::this_thread::sleep_for(trial.window.from + kBurstBacklog - Clock::now());
   await_serving(trial.killed);
   if (trial.killed) {
     lab_.start(primary);

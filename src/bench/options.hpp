@@ -25,6 +25,8 @@ enum class Event : std::uint8_t {
   backup,
   export_rows
 };
+
+constexpr bool is_burst(Event event) { return event == Event::burst || event == Event::burst_replicas; }
 enum class Valkey : std::uint8_t { no, unconfirmed, confirmed };
 
 struct Options {

@@ -56,10 +56,22 @@ Report describe_rejoin(const Trial& trial, Duration recovery) {
           {"rejoin_gb_per_s", gb_per_s(trial.victim_bytes, recovery)}};
 }
 
+// The most that one node refused in `window`, in however many outages.
+Duration most_refusing(const Results& results, Window window) {
+  std::map<std::size_t, Duration> refusing;
+  Duration most{};
+  for (const Observer::Outage& outage : results.outages) {
+    if (!touch(outage.window, window)) continue;
+    most = std::max(most, refusing[outage.node] +=
+                          std::min(outage.window.to, window.to) - std::max(outage.window.from, window.from));
+  }
+  return most;
+}
+
 Report describe(const Options& options, const Results& results, const Trial& trial, Window disturbance) {
   // A kill's window lasts until the process is gone, and may hold unrelated short outages and pauses.
   // After a burst it is the other way round: a short second outage is part of the recovery.
-  const bool counts_last = options.event == Event::burst || options.event == Event::burst_replicas;
+  const bool counts_last = is_burst(options.event);
   std::map<std::size_t, Window> outages;
   for (const Observer::Outage& outage : results.outages) {
     if (outage.node == trial.killed || !touch(outage.window, trial.window)) continue;
@@ -82,6 +94,12 @@ Report describe(const Options& options, const Results& results, const Trial& tri
   const Duration recovery = serving - trial.window.from;
   Report figures = {{"all_serving_ms", to_milliseconds(recovery)},
                     {"longest_ack_pause_ms", to_milliseconds(longest_pause)}};
+  if (is_burst(options.event)) {
+    const Window after{trial.window.from, disturbance.to};
+    figures["most_refusing_ms"] = to_milliseconds(most_refusing(results, after));
+    figures["calm_refusing_ms"] =
+        to_milliseconds(most_refusing(results, {disturbance.from - after.length(), disturbance.from}));
+  }
   if (options.event == Event::kill || options.event == Event::handover)
     figures["acknowledging_ms"] = to_milliseconds(acknowledging - trial.window.from);
   if (options.event == Event::rejoin) figures.update(describe_rejoin(trial, recovery));

@@ -61,7 +61,7 @@ class Voter final : Host {
   void turn(Duration pause) {
     static const Buffer requests = sample_requests();
     std::vector<store::Outcome> outcomes;
-    peer_.submit(requests, outcomes);
+    peer_.submit(now_, requests, outcomes);
     peer_.on_disk(disk_);
     peer_.poll(now_ += pause);
   }

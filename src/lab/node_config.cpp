@@ -83,9 +83,9 @@ NodeConfig::NodeConfig(const NodeState& node, const Seat& seat, const Options& o
 }
 
 void NodeConfig::pace_for(const Placement& placement) {
-  // What a frame and a write cost one polling replica, with the switch's share.
+  // What a frame and a write cost one polling replica on a slow core, with the switch's share.
   constexpr Duration kFrameCost = 6us;
-  constexpr Duration kWriteCost = 150ns;
+  constexpr Duration kWriteCost = 190ns;
   std::map<std::optional<int>, int> sharing;
   int most = 0;
   for (const Seat& seat : placement.nodes) most = std::max(most, seat.core ? ++sharing[seat.core] : 0);

@@ -63,7 +63,7 @@ class Node {
       : config_(config),
         machine_(config, unpredictable<Life>(), bell_),
         peer_(machine_.make_peer(clients)),
-        desk_(config.clients.threads, config.timers,
+        desk_(config.clients.threads,
               config.node < kVoters ? std::optional(trace::path_beside(config.table)) : std::nullopt),
         mailbox_(bell_),
         front_(config, machine_, peer_, desk_, mailbox_, bell_) {}
@@ -79,10 +79,8 @@ class Node {
     return worked;
   }
 
-  // A replica that has applied a frame lets the others on its core apply theirs.
-  bool should_give_way() const {
-    return config_.idle == Idle::yield && !peer_.is_primary() && !peer_.log().can_apply();
-  }
+  // A replica lets the others on its core apply their frames, even while it has a backlog of its own.
+  bool should_give_way() const { return config_.idle == Idle::yield && !peer_.is_primary(); }
 
   void idle() {
     switch (config_.idle) {

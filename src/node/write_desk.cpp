@@ -9,8 +9,6 @@ using Fate = replication::Peer::Fate;
 
 // Of requests in one turn. Under overload, long turns would age every proof of freshness past the bound.
 constexpr std::size_t kBytesPerTurn = 8 * 1024;
-// So many bytes of requests cost a replica about as much as one small write.
-constexpr std::size_t kBytesPerGap = 128;
 
 void sever(resp::WriteBatch& batch, store::Status status) {
   batch.outcomes.assign(batch.count, {.status = status});
@@ -19,9 +17,8 @@ void sever(resp::WriteBatch& batch, store::Status status) {
 
 }  // namespace
 
-WriteDesk::WriteDesk(std::size_t channels, const replication::Timers& timers,
-                     const std::optional<std::filesystem::path>& trace)
-    : lanes_(channels), timers_(timers) {
+WriteDesk::WriteDesk(std::size_t channels, const std::optional<std::filesystem::path>& trace)
+    : lanes_(channels) {
   if (trace) trace_.emplace(*trace);
 }
 
@@ -39,13 +36,11 @@ bool WriteDesk::submit(Instant now, replication::Peer& peer) {
         batch.primary = peer.primary_clients(now);
       } else {
         const Instant started = Clock::now();
-        if (started >= paced_until_) held.ticket = peer.submit(batch.requests, batch.outcomes);
+        held.ticket = peer.submit(started, batch.requests, batch.outcomes);
         // A lane that got nothing goes first next time, so that smaller batches cannot keep taking the room
         // it waits for. One that got something makes way.
         if (!held.ticket && held_count_ == held_before) return moved;
         if (!held.ticket) break;
-        const std::int64_t weight = std::max<std::size_t>(batch.count, batch.requests.size() / kBytesPerGap);
-        paced_until_ = std::max(paced_until_, started - timers_.heartbeat) + weight * timers_.write_gap;
         trace_->note(held.ticket->last, started);
       }
       bytes += batch.requests.size();

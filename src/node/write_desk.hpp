@@ -13,8 +13,7 @@ namespace tidecast::node {
 class WriteDesk {
  public:
   // A voter passes where to trace its sequencing.
-  WriteDesk(std::size_t channels, const replication::Timers& timers,
-            const std::optional<std::filesystem::path>& trace);
+  WriteDesk(std::size_t channels, const std::optional<std::filesystem::path>& trace);
 
   resp::WriteChannel& channel(std::size_t index) { return lanes_[index].channel; }
 
@@ -38,9 +37,6 @@ class WriteDesk {
   bool release(Judge fate_of);
 
   std::vector<Lane> lanes_;
-  const replication::Timers timers_;
-  // Writes are taken `write_gap` apart on average, so that a backlog does not outrun the replicas.
-  Instant paced_until_{};
   std::size_t first_lane_ = 0;
   std::size_t held_count_ = 0;
   std::optional<trace::Writer> trace_;

@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <cmath>
+#include <utility>
 
 namespace tidecast::repair {
 namespace {
@@ -83,8 +84,18 @@ Duration Gaps::draw_holdoff(Instant now, const Gap& gap, bool eager) {
   return std::chrono::duration_cast<Duration>(timing_.holdoff * (gap.is_large ? 2 + share : share));
 }
 
-std::span<const Range> Gaps::due(Instant now, Instant heard, Position limit, bool eager) {
+// A primary that stalls sends no repair either. Its next stamp would end every receiver's wait at once.
+void Gaps::excuse_silence(Instant heard) {
+  const Duration silence = heard - std::exchange(last_heard_, heard) - timing_.holdoff / 2;
+  if (silence <= 0s) return;
+  for (Gap& gap : gaps_) {
+    if (gap.is_large && (gap.requests > 0 || !is_scout_)) gap.due += silence;
+  }
+}
+
+std::span<Range> Gaps::due(Instant now, Instant heard, Position limit, bool eager) {
   asking_.clear();
+  excuse_silence(heard);
   // Many gaps would each draw a request of their own.
   if (!eager && gaps_.size() >= kOverrunGaps && now < last_asked_ + timing_.holdoff / 2) return asking_;
   for (Gap& gap : std::span(gaps_).first(std::min(gaps_.size(), kMostAskedFor))) {
@@ -95,7 +106,7 @@ std::span<const Range> Gaps::due(Instant now, Instant heard, Position limit, boo
     }
     const Instant first_by = gap.is_large && !is_scout_ ? heard : now;
     if (gap.due > (gap.requests > 0 ? std::min(heard, now - overtaken_by_) : first_by)) continue;
-    asking_.push_back(gap.range.within({{}, limit}));
+    asking_.push_back(gap.range);
     gap.due = now + timing_.retry * (1 + std::min(gap.requests++ / 2, 8));
   }
   if (!asking_.empty()) last_asked_ = now;

@@ -37,12 +37,13 @@ class Gaps {
   // Whether it misses many frames in many places, as behind a link that is too slow for them.
   bool is_overrun(std::size_t frame_bytes) const;
 
-  // The ranges under `limit` to ask for now. An `eager` receiver, which a commit may be waiting for, holds
-  // off only long enough to ride out reordering. Valid until the next call.
+  // The gaps that begin under `limit` to ask for now. Each is asked for whole: a rest of a frame or two would
+  // pass for private loss, and draw a dozen requests. An `eager` receiver, which a commit may be waiting for,
+  // holds off only long enough to ride out reordering. Valid until the next call.
   //
   // What was sent before `heard` has arrived or is lost. Retries, and requests for a large gap, go by it
   // and not by `now`: while frames are late the repair may be queued with them.
-  std::span<const Range> due(Instant now, Instant heard, Position limit, bool eager);
+  std::span<Range> due(Instant now, Instant heard, Position limit, bool eager);
   // When a hold-off next ends. What goes by `heard` needs no wake-up, since a frame must arrive first.
   Instant next_wakeup(Instant now) const;
 
@@ -55,6 +56,7 @@ class Gaps {
   };
   static constexpr std::size_t kMostGaps = 1024;
 
+  void excuse_silence(Instant heard);
   Duration draw_holdoff(Instant now, const Gap& gap, bool eager);
 
   Timing timing_;
@@ -63,7 +65,7 @@ class Gaps {
   Position known_;
   std::vector<Gap> gaps_;
   std::vector<Range> asking_;
-  Instant last_asked_{};
+  Instant last_asked_{}, last_heard_{};
   Instant asked_alone_ = Instant::min();  // When a repair last came only after this receiver asked.
   Duration overtaken_by_{};               // A switch may queue unicast repairs apart from broadcasts.
 };

@@ -42,12 +42,12 @@ TEST(Gaps, AgreesWithABitmapUnderAnyOrderOfArrival) {
   }
 }
 
-TEST(Gaps, AsksOnlyUnderTheLimitAndAgainIfNothingComes) {
+TEST(Gaps, AsksForAWholeGapThatBeginsUnderTheLimitAndAgainIfNothingComes) {
   Gaps gaps(kAsking, 6, 1);
   gaps.expect({500});
   EXPECT_TRUE(gaps.due(kStart, kStart, {0}, false).empty());
   EXPECT_TRUE(gaps.due(kStart + 1s, kStart + 1s, {200}, false).empty());
-  EXPECT_EQ(gaps.due(kStart + 1s + 400us, kStart + 1s + 400us, {200}, false).front(), range(0, 200));
+  EXPECT_EQ(gaps.due(kStart + 1s + 400us, kStart + 1s + 400us, {200}, false).front(), range(0, 500));
   EXPECT_TRUE(gaps.due(kStart + 1s + 900us, kStart + 1s + 900us, kFar, false).empty());
   EXPECT_EQ(gaps.due(kStart + 1s + 1ms, kStart + 1s + 1ms, kFar, false).front(), range(0, 500));
 }
@@ -72,19 +72,35 @@ TEST(Gaps, DoesNotAskAgainWhileTheRepairMayBeQueued) {
   EXPECT_FALSE(gaps.due(asked + 1s, asked + 600us, kFar, false).empty());
 }
 
+// When it first asks, if a frame arrives each 100 us from `from` on.
+Duration first_request(Gaps& gaps, Instant from) {
+  Instant now = from;
+  while (gaps.due(now, now, kFar, false).empty()) now += 100us;
+  return now - from;
+}
+
 TEST(Gaps, OnlyScoutsAskForALargeGapBeforeLaterFramesHaveCome) {
   std::vector<NodeId> early;
   for (NodeId node = kVoters; node < 65; node++) {
     Gaps gaps(kAsking, node, node);
     gaps.expect({200'000});
     gaps.due(kStart, kStart, kFar, false);
-    if (!gaps.due(kStart + 1s, kStart + 2 * kAsking.holdoff, kFar, false).empty()) {
+    if (!gaps.due(kStart + 1s, kStart, kFar, false).empty()) {
       early.push_back(node);
     } else {
-      EXPECT_FALSE(gaps.due(kStart + 1s, kStart + 3 * kAsking.holdoff, kFar, false).empty());
+      const Duration waited = first_request(gaps, kStart);
+      EXPECT_GE(waited, 2 * kAsking.holdoff);
+      EXPECT_LE(waited, 3 * kAsking.holdoff);
     }
   }
   EXPECT_EQ(early, (std::vector<NodeId>{5, 7, 11, 19, 35}));
+}
+
+TEST(Gaps, AStallOfThePrimaryDoesNotEndTheWaitForALargeGap) {
+  Gaps gaps(kAsking, 6, 1);
+  gaps.expect({200'000});
+  gaps.due(kStart, kStart, kFar, false);
+  EXPECT_GE(first_request(gaps, kStart + 20ms), kAsking.holdoff);
 }
 
 TEST(Scheduler, IgnoresARequestThatWasMadeBeforeItsRepairCouldArrive) {
@@ -187,6 +203,15 @@ TEST(Scheduler, PutsWhatACommitWaitsForFirstAndCapsOneNode) {
   scheduler.on_request(kStart + 1ms, 1, range(20'000'000, 20'001'000), true);
   EXPECT_EQ(scheduler.next(kStart + 1ms, {})->to, kEveryone);
   EXPECT_LE(drain(scheduler, kStart + 1ms)[9], 1000 * (20ms / 30us + 10));
+}
+
+TEST(Scheduler, SurchargesOnlyWhatACommitWaitsFor) {
+  for (const bool urgent : {false, true}) {
+    Scheduler scheduler(kSending, 1000);
+    scheduler.set_urgent_surcharge(190us);
+    for (const NodeId node : {1, 2}) scheduler.on_request(kStart, node, range(0, 500'000), urgent);
+    EXPECT_NEAR(drain(scheduler, kStart)[kEveryone], urgent ? 100'000 : 500'000, 1000);
+  }
 }
 
 }  // namespace

@@ -135,11 +135,13 @@ std::optional<Scheduler::Piece> Scheduler::next(Instant now, Position oldest) {
   if (!best) return std::nullopt;
 
   const Piece piece{best->to, best->range.within({{}, best->range.from + frame_bytes_})};
+  const bool is_urgent = best->urgent;
   best->range.from = piece.range.to;
   if (best->range.empty()) jobs_.erase(jobs_.begin() + (best - jobs_.data()));
   remember({piece.to, piece.range, now});
 
   Duration cost = timing_.slot * std::max(piece.range.size(), kSlotBytes) / kSlotBytes;
+  if (is_urgent) cost += urgent_surcharge_ * piece.range.size() / frame_bytes_;
   if (limit_) cost = std::max(cost, time_for(piece.range.size(), *limit_ / 2));
   const auto spend = [&](Instant& spent, int share) {
     spent = std::max(spent, now - share * kBurstSlots * timing_.slot) + share * cost;

@@ -28,6 +28,8 @@ class Scheduler {
   bool is_loss_widespread(Instant now) const { return askers_.is_reached(now); }
   // While a crowd is behind, all shared loss is broadcast. Repairs take at most half of a Pacer's limit.
   void set_conditions(bool is_crowd_behind, std::optional<double> limit);
+  // A frame of bytes that a commit is waiting for takes this much more from the budget.
+  void set_urgent_surcharge(Duration for_a_frame) { urgent_surcharge_ = for_a_frame; }
 
   // `urgent` means that a commit is waiting for it. What was sent after `heard` may still be on its way.
   void on_request(Instant now, NodeId node, const Range& range, bool urgent, Instant heard = Instant::max());
@@ -60,6 +62,7 @@ class Scheduler {
   Timing timing_;
   std::size_t frame_bytes_;
   Duration linger_;
+  Duration urgent_surcharge_{};
   Headcount askers_;
   bool is_crowd_behind_ = false;
   std::optional<double> limit_;

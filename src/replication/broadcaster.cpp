@@ -38,6 +38,7 @@ Instant Broadcaster::next_frame(Position end) const {
   const Duration longest = std::max(gap_, 3 * timers.heartbeat);
   // Fewer frames mean fewer losses, and leave receivers the time for their repairs.
   if (repairs_.is_loss_widespread(last_frame_)) return last_frame_ + longest;
+  if (has_backlog_) return last_frame_ + std::max(gap_, timers.heartbeat);
   if (has_data ? committed >= sent_whole_ : committed > announced_) return last_frame_ + gap_;
   // Slow round trips mean queues, which more frames would only lengthen.
   const Duration usual = has_data ? timers.batch_wait : hurried_ ? gap_ : timers.heartbeat;
@@ -97,7 +98,8 @@ void Broadcaster::transmit(Instant now, NodeId to, frame::Kind kind, const repai
   last_frame_ = now;
   if (kind == frame::Kind::data) {
     const std::uint64_t writes = log.end().sequence - std::exchange(last_sequence_, log.end().sequence);
-    gap_ = std::min<Duration>(timers.frame_gap + writes * timers.write_gap,
+    // With all of write_gap, frames would grow without end while writes come at their pace.
+    gap_ = std::min<Duration>(timers.frame_gap + writes * timers.write_gap * 3 / 4,
                               std::max(timers.frame_gap, 2 * timers.heartbeat));
   } else {
     gap_ = timers.frame_gap;
@@ -115,6 +117,7 @@ void Broadcaster::on_request(Instant now, NodeId node, Bytes ranges) {
   const auto reception = take<Reception>(last);
   const Instant heard = reception ? on_reception(now, node, *reception) : now;
   repairs_.set_conditions(is_crowd_behind(now), pacer_.limit());
+  repairs_.set_urgent_surcharge(time_to_apply_frame());
   for (std::size_t count = 0; count < repair::kMostRanges; count++) {
     const auto asked = take<repair::Range>(ranges);
     if (!asked) break;
@@ -122,6 +125,14 @@ void Broadcaster::on_request(Instant now, NodeId node, Bytes ranges) {
     if (!range.empty())
       repairs_.on_request(now, node, range, node < kVoters && range.to > context_.log.committed(), heard);
   }
+}
+
+Duration Broadcaster::time_to_apply_frame() const {
+  const stream::Point &from = context_.log.applied(), &to = context_.log.end();
+  // An opening record spans numbers that are not writes.
+  if (from.epoch != marks_.epoch || from.position == to.position) return {};
+  return context_.timers().write_gap *
+         ((to.sequence - from.sequence) * frame_bytes_ / (to.position - from.position));
 }
 
 Instant Broadcaster::on_reception(Instant now, NodeId node, const Reception& reception) {

@@ -19,6 +19,8 @@ class Broadcaster {
   void on_vouched(Instant now, freshness::Stamp vouched);
   // Someone is waiting for a stamp to be confirmed.
   void hurry() { hurried_ = true; }
+  // Commits are waiting for the replicas' pace.
+  void set_backlog(bool has_backlog) { has_backlog_ = has_backlog; }
 
   // Frames are paced, and more log than to `end` would only push what replicas need out of the buffer.
   bool is_backed_up(Position end) const;
@@ -36,6 +38,9 @@ class Broadcaster {
  private:
   // When a frame that is not full may go, with the log filled to `end`.
   Instant next_frame(Position end) const;
+  // What the writes in a full frame of the uncommitted log will cost the replicas. Repairs that came faster
+  // would commit no sooner, and would take the time that the replicas need to keep serving.
+  Duration time_to_apply_frame() const;
   // Returns when the newest frame that the node has was sent.
   Instant on_reception(Instant now, NodeId node, const Reception& reception);
   void transmit(Instant now, NodeId to, frame::Kind kind, const repair::Range& range);
@@ -55,6 +60,7 @@ class Broadcaster {
   Duration gap_{};         // What receivers need for that frame.
   Duration round_trip_{};  // Of the stamp vouched last.
   bool hurried_ = false;
+  bool has_backlog_ = false;
 };
 
 }  // namespace tidecast::replication

@@ -5,7 +5,7 @@
 namespace tidecast::replication {
 namespace {
 
-constexpr std::size_t kApplyBudget = 64 * 1024;
+constexpr std::size_t kApplyBudget = 16 * 1024;
 
 }  // namespace
 
@@ -198,9 +198,11 @@ void Follower::mend(Instant now) {
       context_.needs_snapshot ||
       catch_up_.mend_log(now, epoch_, gaps_, primary_oldest_, !is_voter && gauge_.is_chronic());
   if (is_for_requests && !gaps_.empty()) {
-    // A plain replica asks only for what is committed: the standbys ask for the rest, and everyone gets it.
+    // A plain replica asks only for a gap in what is committed: the standbys ask for the rest, for everyone.
     const Position limit = std::min(log.window().to, is_voter ? gaps_.known() : log.committed());
-    if (const auto ranges = gaps_.due(now, heard, limit, is_voter); !ranges.empty()) ask(now, ranges);
+    const std::span<repair::Range> ranges = gaps_.due(now, heard, limit, is_voter);
+    for (repair::Range& range : ranges) range = range.within(log.window());
+    if (!ranges.empty()) ask(now, ranges);
   }
   const bool has_news = catch_up_.is_far_behind() || is_queued_in_crowd(now);
   if (has_news && !is_voter && now >= last_asked_ + context_.timers().behind_notice()) ask(now, {});

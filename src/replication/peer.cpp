@@ -190,8 +190,8 @@ Condition Peer::condition(Instant now) const {
   return follower_ && follower_->has_gaps() ? Condition::gap : Condition::silent;
 }
 
-std::optional<Ticket> Peer::submit(Bytes requests, std::vector<store::Outcome>& outcomes) {
-  return primary_ ? primary_->submit(requests, outcomes) : std::nullopt;
+std::optional<Ticket> Peer::submit(Instant now, Bytes requests, std::vector<store::Outcome>& outcomes) {
+  return primary_ ? primary_->submit(now, requests, outcomes) : std::nullopt;
 }
 
 Peer::Fate Peer::fate(const Ticket& ticket) const {

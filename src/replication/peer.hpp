@@ -35,7 +35,7 @@ class Peer {
   // Whether writes are worth submitting, or holding: this node is primary, or is about to know if it will be.
   bool takes_writes() const { return primary_ || elector_.is_candidate(); }
   // Decides the writes, unless they must wait. Their outcomes stay secret until the ticket is settled.
-  std::optional<Ticket> submit(Bytes requests, std::vector<store::Outcome>& outcomes);
+  std::optional<Ticket> submit(Instant now, Bytes requests, std::vector<store::Outcome>& outcomes);
   enum class Fate { pending, settled, unknown };
   Fate fate(const Ticket& ticket) const;
 

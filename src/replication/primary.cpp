@@ -28,7 +28,9 @@ Primary::Primary(Context& context, store::Sequencer& sequencer, Epoch epoch, con
       all_five_(victory.all_five),
       stamper_(context.random.next()),
       broadcaster_(context, epoch, stamper_),
-      quorum_(context.settings.node, victory.all_five.value_or(context.log.end().roster), now) {
+      quorum_(context.settings.node, victory.all_five.value_or(context.log.end().roster), now),
+      intake_pace_(context.timers().write_gap, context.timers().heartbeat),
+      commit_pace_(context.timers().write_gap, context.timers().staleness / 2) {
   const stream::Point& end = context.log.end();
   // With an empty log, no opening ever reached all five, so no number was ever seen.
   const bool may_have_lost = all_five_ && end.position > Position{};
@@ -39,9 +41,10 @@ Primary::Primary(Context& context, store::Sequencer& sequencer, Epoch epoch, con
   welcome(now, {kEveryone});
 }
 
-std::optional<Ticket> Primary::submit(Bytes requests, std::vector<store::Outcome>& outcomes) {
+std::optional<Ticket> Primary::submit(Instant now, Bytes requests, std::vector<store::Outcome>& outcomes) {
   Log& log = context_.log;
-  if (!open_ || handover_ || log.applied().position < opening_end_) return std::nullopt;
+  if (!open_ || handover_ || log.applied().position < opening_end_ || !intake_pace_.allows(now))
+    return std::nullopt;
   const std::size_t most = store::Sequencer::most_written(requests);
   if (batch_bytes_ >= kFullBatch || batch_bytes_ + most > stream::kMaxRecordBytes) close_batch();
 
@@ -54,8 +57,14 @@ std::optional<Ticket> Primary::submit(Bytes requests, std::vector<store::Outcome
   // Applying comes first, or many clients could keep the primary's own table behind for good.
   if (log.applied().position + kApplyBudget < log.committed() || sequencer_.is_backed_up())
     return std::nullopt;
+  const std::size_t outcomes_before = outcomes.size();
   const auto result = sequencer_.run(requests, log.claim({start, start + most}), outcomes);
   require(result.numbers <= result.written, "a write takes at least one byte");
+  // While commits wait for their pace, new writes come slower than it, or the wait would never end.
+  const auto weigh = [&](std::uint64_t amount) {
+    return amount + (log.committed() < confirmed_ ? amount / 4 : 0);
+  };
+  intake_pace_.spend(now, weigh(outcomes.size() - outcomes_before), weigh(requests.size()));
   if (result.numbers > 0) {
     batch_bytes_ = start + result.written - log.end().position;
     batch_numbers_ += result.numbers;
@@ -133,19 +142,38 @@ void Primary::advance_marks(Instant now) {
   Log& log = context_.log;
   counted_synced_ = log.synced();
   const std::size_t syncs_needed = all_five_ && !open_ ? kStandbys : kConfirmations;
-  const Position durable = std::min(log.synced(), quorum_.reached(&Standby::synced, syncs_needed));
+  durable_ = std::min(log.synced(), quorum_.reached(&Standby::synced, syncs_needed));
   if (!open_) {
-    if (durable < opening_end_) return;
+    if (durable_ < opening_end_) return;
     open_ = true;
+    log.raise_marks(opening_end_, opening_end_);  // The first vouched stamp must cover all earlier epochs.
     context_.note(Host::Level::info, "epoch {} is open at write {}", epoch_.value, log.end().sequence.value);
   }
-  log.raise_marks(quorum_.reached(&Standby::received, kConfirmations), durable);
+  confirmed_ = quorum_.reached(&Standby::received, kConfirmations);
   broadcaster_.on_vouched(now, quorum_.reached(&Standby::stamp, kConfirmations));
+}
+
+// All that the standbys confirm after a stall would reach the replicas as one commit. Those that could not
+// apply it within the staleness bound would refuse reads until they had worked it off.
+void Primary::commit(Instant now) {
+  if (!open_) return;
+  Log& log = context_.log;
+  Position committed = log.committed();
+  Bytes waiting = log.bytes({committed, std::max(committed, confirmed_)});
+  while (commit_pace_.allows(now)) {
+    const auto record = stream::take_record(waiting);
+    if (!record) break;
+    commit_pace_.spend(now, record->header.count, record->body.size());
+    committed = committed + record->header.size;
+  }
+  log.raise_marks(committed, std::min(durable_, committed));
+  broadcaster_.set_backlog(committed < confirmed_);
 }
 
 bool Primary::poll(Instant now) {
   Log& log = context_.log;
   if (std::exchange(has_confirmations_, false) || log.synced() != counted_synced_) advance_marks(now);
+  commit(now);
   if (broadcaster_.wants(now, tail())) close_batch();
   bool worked = broadcaster_.send(now, last_record_, tail());
   if (worked) context_.host.flush();
@@ -189,7 +217,8 @@ void Primary::on_probe(NodeId node, const Probe& probe) {
   // What a voter has applied was committed. Its snapshot must reach that far, and the opening may be waiting
   // for it.
   Log& log = context_.log;
-  if (node < kVoters && probe.report.epoch == epoch_ && probe.applied_in_common <= log.end().position)
+  if (!open_ && node < kVoters && probe.report.epoch == epoch_ &&
+      probe.applied_in_common <= log.end().position)
     log.raise_marks(probe.applied_in_common, {});
 
   const Asker asker{node, probe.nonce, probe.wants_snapshot};

@@ -5,6 +5,7 @@
 #include "election/elector.hpp"
 #include "replication/broadcaster.hpp"
 #include "replication/quorum.hpp"
+#include "replication/write_pace.hpp"
 #include "store/sequencer.hpp"
 
 namespace tidecast::replication {
@@ -27,8 +28,8 @@ class Primary {
   Primary(Context& context, store::Sequencer& sequencer, Epoch epoch, const election::Victory& victory,
           Instant now);
 
-  // Empty if the writes must wait: for the epoch to open, for room, or for a handover.
-  std::optional<Ticket> submit(Bytes requests, std::vector<store::Outcome>& outcomes);
+  // Empty if the writes must wait: for the epoch to open, for room, for their pace, or for a handover.
+  std::optional<Ticket> submit(Instant now, Bytes requests, std::vector<store::Outcome>& outcomes);
   // All under the ticket is acknowledged, and this node was still primary after its writes arrived.
   bool is_settled(const Ticket& ticket) const;
 
@@ -71,6 +72,7 @@ class Primary {
   void append(stream::RecordKind kind, Bytes body, std::uint64_t count);
 
   void advance_marks(Instant now);
+  void commit(Instant now);
   void consider_seating(Instant now, NodeId node, Life life, const Confirm& confirm);
   void call_silent_standbys(Instant now);
   const char* diagnose(Instant now) const;
@@ -85,11 +87,13 @@ class Primary {
   const freshness::Stamper stamper_;
   Broadcaster broadcaster_;
   Quorum quorum_;
+  WritePace intake_pace_, commit_pace_;
 
   Position opening_end_;
   bool open_ = false;               // The opening record is acknowledged. Nothing commits before that.
   bool has_confirmations_ = false;  // Since the marks were last advanced.
   Position counted_synced_;
+  Position confirmed_, durable_;  // How far the marks may rise.
   std::optional<Ticket> last_ticket_;
 
   Position last_record_;

@@ -23,6 +23,7 @@ class Client {
   };
 
   void tick();
+  Duration patience() const;
   void take_answers();
   void connect();
   void send();

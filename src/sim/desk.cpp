@@ -10,7 +10,7 @@ void sever(Batch& batch) {
 
 }  // namespace
 
-void Desk::submit(replication::Peer& peer) {
+void Desk::submit(Instant now, replication::Peer& peer) {
   for (; !waiting_.empty(); waiting_.pop_front()) {
     Batch& batch = *waiting_.front();
     if (*batch.severed || !peer.takes_writes()) {
@@ -18,7 +18,7 @@ void Desk::submit(replication::Peer& peer) {
       continue;
     }
     outcomes_.clear();
-    const auto ticket = peer.submit(batch.requests, outcomes_);
+    const auto ticket = peer.submit(now, batch.requests, outcomes_);
     if (!ticket) return;
     batch.ticket = *ticket;
     Held& held = held_.emplace_back(Held{waiting_.front()});

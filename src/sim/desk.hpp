@@ -28,7 +28,7 @@ class Desk {
   Desk(World& world, Oracle& oracle, NodeId node) : world_(world), oracle_(oracle), node_(node) {}
 
   void add(std::shared_ptr<Batch> batch) { waiting_.push_back(std::move(batch)); }
-  void submit(replication::Peer& peer);
+  void submit(Instant now, replication::Peer& peer);
   void answer(const replication::Peer& peer);
 
  private:

@@ -113,6 +113,32 @@ TEST_F(Directed, AReplicaThatKeepsLosingFramesFollowsAStandbysLogUntilThatEnds) 
   run_until([&] { return !process(5).fetch() && process(5).is_serving(); });
 }
 
+TEST_F(Directed, WhatPilesUpWhileStandbysAreDeafIsCommittedAtThePaceOfWrites) {
+  constexpr Duration kPace = 100us;
+  scenario.nodes = kVoters + 1;
+  scenario.write_gap = 20 * kPace;
+  scenario.largest_value = 16;
+  scenario.timers.write_gap = kPace;
+  scenario.timers.election = 20 * kTimeout;
+  start();
+  const auto waiting = [&] { return log(0).end().sequence - log(0).applied().sequence; };
+  impose(fault::Rule{.to = nodes({1, 2, 3, 4, 5}), .drop = 1});
+  run_until([&] { return waiting() >= 30; });
+  const Sequence first = log(0).applied().sequence;
+  cluster().network.heal();
+  const auto time_of = [&](Sequence write) {
+    while (log(0).applied().sequence < write && world.now() < Instant{1s}) trial->run_for(kPace / 4);
+    return world.now();
+  };
+
+  // It may start with half the staleness bound in hand, and a record of a few writes passes whole.
+  const Instant began = time_of(first + 1);
+  EXPECT_GE(time_of(first + 30) - began, 20 * kPace);
+  EXPECT_TRUE(process(5).is_serving());
+  run_until([&] { return waiting() == 0; });
+  trial->settle();
+}
+
 TEST_F(Directed, AFlappingVoterAndATwinDoNotUnseatThePrimary) {
   start();
   trial->nemesis.strike(Event::twin, machine(0), 20 * kTimeout);

@@ -132,7 +132,7 @@ void Process::turn() {
     peer_->on_disk(drive_->progress());
   }
   bool worked = fetch_ && deliver_fetched(earlier);
-  desk_.submit(*peer_);
+  desk_.submit(now, *peer_);
   worked |= peer_->poll(now);
   watcher_.after_turn(*peer_, true_time(table_.deadline()));
   desk_.answer(*peer_);

@@ -21,6 +21,12 @@ replication::Timers draw_timers(Dice& dice) {
   return timers;
 }
 
+// About the slowest pace that carries the clients' load.
+Duration slowest_pace(const Scenario& scenario) {
+  const Duration for_a_batch = std::min(scenario.write_gap / 6, scenario.timers.election / 12);
+  return for_a_batch / (2 + scenario.largest_value / 256);
+}
+
 // Faults that together reach states which an even mix seldom does.
 std::vector<Event> draw_theme(Dice& dice) {
   using enum Event;
@@ -77,6 +83,8 @@ Scenario Scenario::draw(Dice& dice, std::optional<NodeId> replicas) {
   scenario.retain_log = dice.spread(1024, 128 * 1024);
   scenario.write_gap = dice.spread(200us, 2ms);
   scenario.largest_value = dice.spread(64, 3000);
+  // One run in three. This takes no throw, so the seeds that once found bugs keep their scenarios.
+  if (scenario.largest_value % 3 == 0) scenario.timers.write_gap = slowest_pace(scenario);
   scenario.doomed_share = dice.chance(0.2) ? 0.9 : 0;
   scenario.lull_chance = dice.chance(0.3) ? 0.05 : 0;
   draw_faults(dice, scenario);
@@ -90,10 +98,9 @@ std::string Scenario::describe() const {
   names.erase(std::unique(names.begin(), names.end()), names.end());
   return fmt::format(
       "{} nodes, buffer {} bytes; in microseconds: heartbeat {}, staleness {}, election {}, probe {}, "
-      "latency "
-      "{}, sync {}; faults: {}",
+      "latency {}, sync {}, write gap {}; faults: {}",
       nodes, ring_bytes, timers.heartbeat / 1us, timers.staleness / 1us, timers.election / 1us,
-      timers.probe / 1us, latency / 1us, sync / 1us, fmt::join(names, " "));
+      timers.probe / 1us, latency / 1us, sync / 1us, timers.write_gap / 1us, fmt::join(names, " "));
 }
 
 }  // namespace tidecast::sim
