@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/histogram.hpp"
-
 namespace tidecast::bench {
 
 void Ledger::add(const Acks& acks) {

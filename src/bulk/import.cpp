@@ -111,8 +111,8 @@ class Importer {
     if (marker_.rows == loaded.rows && marker_.digest == loaded.digest) return;
     fail(
         "an unfinished import has loaded {} rows, and {} does not start with them: it has changed, or is "
-        "another "
-        "file. Give the first file to resume, or --restart to load this one from its first row",
+        "another file. Give the first file to resume, or --restart to load this one from its "
+        "first row",
         loaded.rows, reader_.lines().name());
   }
 

@@ -14,8 +14,7 @@ const Command kRecover(
         if (!accepted->as<bool>()) {
           fail(
               "this loses any acknowledged write that the folder lacks. Stop every voter, find the survivor "
-              "with "
-              "the newest log by `tidecast inspect`, and run this on it with --accept-loss");
+              "with the newest log by `tidecast inspect`, and run this on it with --accept-loss");
         }
         fmt::print("{}", storage::describe(storage::recover_accepting_loss(data->as<std::string>())));
       });

@@ -1,8 +1,8 @@
 #include <fmt/format.h>
 
 #include <memory>
-#include <thread>
 
+#include "base/threads.hpp"
 #include "command.hpp"
 #include "sim/load.hpp"
 #include "sim/sim.hpp"
@@ -14,7 +14,7 @@ constexpr std::size_t kRecentNotes = 40;
 constexpr std::uint64_t kFailuresInFull = 3;
 
 struct Options {
-  sim::Sweep sweep{.workers = std::max(std::thread::hardware_concurrency(), 1U)};
+  sim::Sweep sweep{.workers = static_cast<unsigned>(allowed_cores().size())};
   NodeId replicas = 0;
   bool verbose = false;
   bool load = false;

@@ -171,8 +171,7 @@ std::unique_ptr<Link> open_xdp(const Interface& interface, std::size_t ring_fram
   if (interface.receive_queues > 1)
     fail(
         "{0} has {1} receive queues and an xdp link reads one: run `ethtool -L {0} combined 1` (`rx 1` on "
-        "some "
-        "drivers), or use a packet link",
+        "some drivers), or use a packet link",
         interface.name, interface.receive_queues);
   return std::make_unique<XdpLink>(interface, ring_frames);
 }
