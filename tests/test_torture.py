@@ -134,7 +134,10 @@ def test_the_recorder_logs_in_over_tls(lab, tmp_path):
 
     password.write_text("wrong\n")
     eventually(lambda: "refused the password" in tidecast(*login, check=False).stderr)
-    password.write_text("w-5d1c07e2\n")
+    password.write_text("w-5d1c07e2\r\n")
+    # The wildcard address reaches this lab, but is not loopback.
+    in_clear = [str(word).replace("127.0.0.1", "0.0.0.0") for word in login[:-2]]
+    assert "only over TLS" in tidecast(*in_clear, check=False).stderr
     by_name = [str(word).replace("127.0.0.1", "localhost") for word in login]
     assert "hostname mismatch" in tidecast(*by_name, check=False).stderr
     assert "Every promise held" in tidecast(*login).stdout

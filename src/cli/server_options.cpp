@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kTimeout = 10s;
 
+}  // namespace
+
 std::string read_password(const std::string& path) {
   std::ifstream file(path);
   if (!file) fail_errno("cannot read {}", path);
@@ -14,8 +16,6 @@ std::string read_password(const std::string& path) {
   if (!(file >> password)) fail("{} holds no password", path);
   return password;
 }
-
-}  // namespace
 
 ServerOptions::ServerOptions(CLI::App& app)
     : server_(app.add_option("--server", "Any node's client address")->type_name("HOST:PORT")->required()),

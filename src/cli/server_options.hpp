@@ -27,4 +27,7 @@ class ServerOptions {
   CLI::Option* tls_ca_;
 };
 
+// The file's first word.
+std::string read_password(const std::string& path);
+
 }  // namespace tidecast::cli

@@ -1,5 +1,6 @@
 #include "command.hpp"
 #include "option_kinds.hpp"
+#include "server_options.hpp"
 #include "torture/scenarios.hpp"
 #include "torture/torture.hpp"
 
@@ -57,8 +58,9 @@ void set_up_record(CLI::App& app) {
       ->capture_default_str()
       ->envname("TIDECAST_USER");
   app.add_option_function<std::string>(
-         "--password-file", [&options](const std::string& file) { options.access.read_password(file); },
-         "Its first line is the password")
+         "--password-file",
+         [&options](const std::string& file) { options.access.password = read_password(file); },
+         "A file that holds the password")
       ->envname("TIDECAST_PASSWORD_FILE");
   app.add_option_function<std::string>(
          "--tls-ca", [&options](const std::string& file) { options.access.trust(file); },

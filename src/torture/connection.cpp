@@ -7,7 +7,6 @@
 #include <array>
 #include <charconv>
 #include <csignal>
-#include <fstream>
 #include <sstream>
 
 namespace tidecast::torture {
@@ -21,12 +20,6 @@ Number to_number(std::string_view text) {
 }
 
 }  // namespace
-
-void Access::read_password(const std::filesystem::path& file) {
-  std::ifstream stream(file);
-  if (!std::getline(stream, password) || password.empty())
-    fail("cannot read a password from {}", file.string());
-}
 
 void Access::trust(const std::filesystem::path& authority) {
   tls.reset(SSL_CTX_new(TLS_client_method()), SSL_CTX_free);
@@ -43,6 +36,8 @@ std::string Reply::describe() const {
 }
 
 Connection::Connection(const Server& server, const Access& access, Duration timeout) {
+  if (!access.password.empty() && !access.tls && !server.address.is_loopback())
+    fail("a password is sent to {} only over TLS: give --tls-ca", server.name);
   try {
     socket_ = connect_to(server.address, timeout);
   } catch (const Error& error) {

@@ -25,7 +25,6 @@ struct Access {
   std::string password;          // Empty: no AUTH.
   std::shared_ptr<SSL_CTX> tls;  // Null: plain TCP.
 
-  void read_password(const std::filesystem::path& file);
   void trust(const std::filesystem::path& authority);
 };
 
