@@ -57,6 +57,14 @@ def test_a_burst_lost_at_the_60_plain_replicas(start_lab):
     assert cluster.total("gaps", VOTERS) == 0
 
 
+def test_a_burst_whose_last_frames_are_not_yet_committed_draws_no_more_requests(start_lab):
+    cluster = Cluster(start_lab(64, "--mtu", 1500, memory="8MiB", settings=SLOW_REPAIR))
+    cluster.run("fault", "--from", "1-4", "--delay", "40ms")
+    lose_burst(cluster, "replicas")
+    # One from each scout. A second round for the rest of the gap would double that.
+    assert 1 <= cluster.total("repair_requests_sent") <= 5
+
+
 def await_only(cluster, nodes, value):
     """Reads until each serves. Since the write is older than the staleness bound, it must then show."""
     for node, via in itertools.product(nodes, ("local", "resp")):

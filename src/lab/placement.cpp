@@ -1,6 +1,5 @@
 #include "lab/placement.hpp"
 
-#include <sched.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
@@ -10,6 +9,7 @@
 #include <sstream>
 
 #include "base/error.hpp"
+#include "base/threads.hpp"
 
 namespace tidecast::lab {
 namespace {
@@ -147,16 +147,6 @@ Fd claim(int core) {
   fmt::format_to(&name.sun_path[1], "tidecast-lab-core-{}", core);
   const bool is_ours = bind(socket.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) == 0;
   return is_ours ? std::move(socket) : Fd();
-}
-
-std::vector<int> allowed_cores() {
-  cpu_set_t allowed;
-  if (sched_getaffinity(0, sizeof allowed, &allowed) != 0) fail_errno("cannot list this process's cores");
-  std::vector<int> cores;
-  for (int core = 0; core < CPU_SETSIZE; ++core) {
-    if (CPU_ISSET(core, &allowed)) cores.push_back(core);
-  }
-  return cores;
 }
 
 // Moves to the front the core that has taken most device interrupts: the disk's, as a rule.

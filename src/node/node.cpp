@@ -122,8 +122,7 @@ void serve(const config::Config& config, char** argv) {
   for (const int signal : {SIGTERM, SIGINT}) std::signal(signal, [](int) { stop_signalled.store(true); });
   // The default would stretch each short sleep by 50 µs.
   prctl(PR_SET_TIMERSLACK, 1000UL);
-  cpu_set_t cores;
-  sched_getaffinity(0, sizeof cores, &cores);
+  const std::vector<int> cores = allowed_cores();
   place_thread("tidecast", config.background_cores);
 
   // Code that only a failure runs would otherwise be paged out, and read back from a busy disk just then.
@@ -132,12 +131,12 @@ void serve(const config::Config& config, char** argv) {
   if (unlocked)
     spdlog::warn("cannot lock the program in memory, so raise `ulimit -l`: {}", unlocked.message());
   // Filling the table and recovering may use every core. The node's other threads place themselves.
-  sched_setaffinity(0, sizeof cores, &cores);
+  place_thread("tidecast", cores);
   const std::optional<int> inherited = config.clients.listen_fd;
   Node node(config, inherited ? Fd(fcntl(*inherited, F_DUPFD_CLOEXEC, 0)) : listen_on(config.clients.listen));
   place_thread("tidecast", config.core ? std::vector{*config.core} : config.background_cores);
   if (!node.run()) return;
-  sched_setaffinity(0, sizeof cores, &cores);
+  place_thread("tidecast", cores);
   execv("/proc/self/exe", argv);
   fail_errno("cannot start again");
 }

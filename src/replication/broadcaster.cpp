@@ -131,8 +131,8 @@ Duration Broadcaster::time_to_apply_frame() const {
   const stream::Point &from = context_.log.applied(), &to = context_.log.end();
   // An opening record spans numbers that are not writes.
   if (from.epoch != marks_.epoch || from.position == to.position) return {};
-  return context_.timers().write_gap *
-         ((to.sequence - from.sequence) * frame_bytes_ / (to.position - from.position));
+  const std::uint64_t writes = (to.sequence - from.sequence) * frame_bytes_ / (to.position - from.position);
+  return std::min<Duration>(writes * context_.timers().write_gap, 2 * context_.timers().heartbeat);
 }
 
 Instant Broadcaster::on_reception(Instant now, NodeId node, const Reception& reception) {

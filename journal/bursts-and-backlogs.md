@@ -1,0 +1,86 @@
+# Serving again after a burst
+
+## The problem
+
+All 64 replicas should serve within 5 ms of a lost burst of 200 frames. With a core each they did. Three to a core, at
+1.5 million writes/s, they took 20 to 48 ms, though the repair took 2.
+
+All figures are from one shared 32-core EPYC virtual machine, with `fields` at 1.5 million writes/s unless a row says otherwise.
+[performance.md](../docs/performance.md) has the final ones.
+
+## Where the time went
+
+`perf record --switch-events` on one shared core showed its three replicas and its switch thread taking turns of nearly equal
+length. I took that for the scheduler's fairness, forcing idle threads to spin while the busy one waited. It was a coincidence:
+the switch takes 80 µs for eight frames, and so does each replica.
+
+| Tried on that theory | All serve again, ms |
+|---|---|
+| As it was | 20 to 34 |
+| `SCHED_FIFO`, so strictly in turn | 21 to 32 |
+| Replicas that sleep, and a switch thread that polls | Not measured: in calm, p50 rose from 63 to over 200 µs |
+| The same with the switch at nice 19 | The lab collapsed |
+
+The core was simply full. A burst lasts 11 ms and holds 16,000 writes, which all commit when the repair ends. Three replicas
+need over 5 ms to apply them, on a core that the steady load already fills by two thirds. No schedule does that in 5 ms.
+
+## Spreading the commit
+
+A replica is stale only against what the primary has applied. If the primary commits the backlog no faster than the replicas
+apply it, they keep serving, and only the writers wait. `write_gap` already did that for a backlog of new writes.
+
+The measure had to change first. `all_serving_ms` counts refusals that begin within 5 ms, so any delay passes it: with slow
+repairs alone it gave 1.3 to 5.5 ms, while the lag's p99 was 15 ms. `most_refusing_ms` adds up each node's refusals over 100 ms.
+
+Ten bursts each. Cells hold the median, then the worst.
+
+| `frame_gap`, `write_gap`, repairs | `most_refusing_ms` | `apply_to_serve` p99 in those 100 ms | Slowest acknowledgement, ms |
+|---|---|---|---|
+| 0.2.0: 18 µs, 450 ns, no pace (`all_serving_ms`) | 27, 38 | | 17 |
+| Commits paced: 18 µs, 450 ns | 40, 128 | 21 ms | 20 |
+| Also `repair_slot` 54 µs | 17, 48 | 14 ms | 18 |
+| 9 µs, 550 ns, `repair_slot` 72 µs | 6.6, 13 | 541 µs | 20 |
+| 9 µs, 550 ns, `repair_slot` 100 µs | 4.1, 12 | 492 µs | 33 |
+| Repairs spaced by their writes: 18 µs, 450 ns | 24, 34 | 7.5 ms | 18 |
+| The same: 10 µs, 550 ns | 3.6, 6.9 | 463 µs | 22 |
+| **The same, with 3/4 of `write_gap` between frames:** 18 µs, 550 ns | 2.7, 11 | 393 µs | 19 |
+| 14 µs, 600 ns | 1.3, 3.6 | 348 µs | 19 |
+
+- Pacing commits alone gained nothing, which I had not expected. The repair frames cost the cores as much as the writes did.
+- A longer `repair_slot` would also slow the repair of a replica that is refusing meanwhile. So only repairs that a commit waits for are spaced.
+- The lab's 450 ns was wrong: its slowest cores cannot hold 2.2 million writes/s even for 25 ms. It now uses 570 ns, between the last two rows.
+- At 550 ns the calm p50 rose from 78 to 100 µs. While writes came at their pace, each frame's gap was the last one's plus `frame_gap`.
+  With 3/4 of `write_gap` the gap settles, and p50 was back at 71 to 88.
+
+The price is the writers'. Their backlog clears over about 70 ms, not at once, and such a lab takes 1.75 million writes/s where it took
+2.0 million and refused 4% of reads. We chose it because a refused read blocks a trade, and a late acknowledgement does not.
+`write_gap = 0`, the default, is the other choice, and release 0.2.0 is its code.
+
+## The simulator
+
+It had never run with `write_gap`, since that limit was outside the protocol. With it, 46 of 6,000 runs made no progress. Its clients
+gave up after four election timeouts and sent everything again, to a primary whose queue was already longer than that. They now allow for the
+pace, and the same seeds pass.
+
+## One request too many
+
+One burst in 30 at the plain replicas drew 18 requests, not 5. I blamed a stall of the primary, whose next stamp would end
+every replica's wait at once, and made such a silence count for little. The next hundred bursts still had one of 20.
+
+The clue was that those bursts also resent 13 or 14 more frames: twelve unicasts and a broadcast, the rule for a small loss. A scout had
+asked only for the committed part of its gap. The last frame or two were left over, and passed for private loss. Slowing the standbys'
+confirmations made it common. Twelve bursts each, at 500,000 writes/s:
+
+| Confirmations delayed by | Requests, asking for the committed part | Asking for the whole gap |
+|---|---|---|
+| 60 µs | 4 to 24 | 5 |
+| 150 µs | 4 to 26 | 2 to 5 |
+| 400 µs | 16 to 33 | 3 to 5 |
+
+The rule for a stall stayed. No lab run has shown the storm that it prevents; a unit test shows the early request.
+
+## A paused replica's neighbours
+
+While one replica of 64 caught up, the others' p99 rose by 73%. It kept its core until it had nothing left to apply, and its two
+neighbours are 3% of the samples. A replica now yields after each 16 KiB. In eight pauses the others' p99 went from 262 to 287 µs, and
+the replica itself took 190 ms, not 150.
