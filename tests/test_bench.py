@@ -47,6 +47,22 @@ def test_answers_stay_right_through_a_failure(start_lab, event, counter):
     assert report["event"][counter]["max"] > 0
 
 
+@pytest.mark.parametrize("event, snapshots", [("donor-kill", 2), ("donor-pause", 1), ("rejoin-all", 3)])
+def test_answers_stay_right_while_donors_are_lost_or_busy(start_lab, event, snapshots):
+    lab = start_lab(7, settings={"retransmit_buffer": "4MiB", "catchup.bytes_per_second": "8MiB"})
+    trial, = bench("--dir", lab.dir, "--event", event)["event"]["trials"]
+    assert trial["all_serving_ms"] > 0
+    # A killed donor that is a plain replica needs one too.
+    assert 1 <= trial["snapshot_catchups"] <= snapshots
+
+
+def test_a_short_burst_costs_a_few_frames(start_lab):
+    lab = start_lab(6)
+    trial, = bench("--dir", lab.dir, "--event", "burst", "--burst-frames", 1)["event"]["trials"]
+    assert trial["gaps"] >= 6 and trial["frames_retransmitted"] >= 1
+    assert {"most_refusing_ms", "calm_refusing_ms"} <= trial.keys()
+
+
 def test_one_process_writes_while_another_reads_its_table(lab):
     server = ["--server", lab.address(3)]
     tidecast("bench", *server, "--keys", 2000, "--seconds", 0, "--reads", 0)

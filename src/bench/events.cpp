@@ -8,9 +8,9 @@
 namespace tidecast::bench {
 namespace {
 
-constexpr std::uint64_t kBurstFrames = 200;
 constexpr double kLoss = 0.3;
 constexpr Duration kLongestBurst = 5s;
+constexpr Duration kLongestSearch = 5s;  // For a donor.
 // Until the standbys are repaired nothing commits, so replicas serve. They refuse again while they apply it
 // all.
 constexpr Duration kBurstAftermath = 4ms;
@@ -18,7 +18,8 @@ constexpr Duration kBurstAftermath = 4ms;
 constexpr Duration kBurstBacklog = 100ms;
 constexpr Duration kLongestRecovery = 120s;
 constexpr const char* kCounters[] = {"repair_requests_sent", "frames_retransmitted", "gaps",
-                                     "ring_drops",           "log_catchups",         "snapshot_catchups"};
+                                     "ring_drops",           "log_catchups",         "snapshot_catchups",
+                                     "snapshots_given"};
 
 }  // namespace
 
@@ -34,7 +35,7 @@ Events::~Events() {
 
 std::optional<std::size_t> Events::victim(const Options& options, const Target& target) {
   const bool aimed =
-      options.event == Event::lossy || options.event == Event::pause || options.event == Event::rejoin;
+      options.event == Event::lossy || options.event == Event::pause || rejoins_one(options.event);
   return aimed ? std::optional(target.replicas(Via::local).back()) : std::nullopt;
 }
 
@@ -51,9 +52,10 @@ Trial Events::stage(Auditor& auditor) {
   Trial trial;
   std::vector<Counts> before = counts();
   const fault::NodeSet primary = lab_.select("primary");
-  const fault::NodeSet restarted = options_.event == Event::kill     ? primary
-                                   : options_.event == Event::rejoin ? victim_
-                                                                     : fault::NodeSet();
+  const fault::NodeSet restarted = options_.event == Event::kill         ? primary
+                                   : options_.event == Event::rejoin_all ? lab_.select("replicas")
+                                   : rejoins_one(options_.event)         ? victim_
+                                                                         : fault::NodeSet();
   for (const std::size_t node : target_.with_tables()) {
     if (restarted[node]) before[node].clear();
     if (options_.event == Event::kill && primary[node]) trial.killed = node;
@@ -65,27 +67,33 @@ Trial Events::stage(Auditor& auditor) {
     case Event::burst_replicas: trial.window = burst("replicas"); break;
     case Event::lossy: trial.window = lose_frames(); break;
     case Event::pause: trial.window = pause(); break;
-    case Event::rejoin: trial.window = rejoin(); break;
+    case Event::rejoin:
+    case Event::donor_kill:
+    case Event::donor_pause:
+    case Event::rejoin_all: trial.window = rejoin(restarted); break;
     case Event::kill: trial.window = kill(primary); break;
     case Event::handover: trial.window = hand_over(); break;
     case Event::backup: trial.window = save("backup", trial); break;
     case Event::export_rows: trial.window = save("export", trial); break;
     case Event::none: break;
   }
+  if (loses_donor(options_.event)) {
+    trial.killed = lose_donor();
+    if (options_.event == Event::donor_kill) before[*trial.killed].clear();
+  }
   // Until its last deadline has passed, a node that is cut off still serves.
   trial.window.to += target_.staleness;
   std::this_thread::sleep_for(std::max(trial.window.to - Clock::now(), target_.staleness));
   if (is_burst(options_.event)) std::this_thread::sleep_for(trial.window.from + kBurstBacklog - Clock::now());
   await_serving(trial.killed);
-  if (trial.killed) {
-    lab_.start(primary);
-    await_serving(std::nullopt);
-  }
+  if (trial.killed) bring_back(*trial.killed);
   auditor.set_disturbed(false);
 
   const std::vector<Counts> after = counts();
   for (const std::size_t node : target_.with_tables()) {
     for (const auto& [name, count] : after[node]) trial.counts[name] += count - before[node][name];
+    const std::int64_t given = after[node].at("snapshots_given") - before[node]["snapshots_given"];
+    trial.most_snapshots_given = std::max(trial.most_snapshots_given, given);
     if (!victim_[node] || options_.event != Event::rejoin) continue;
     const Info info = Info::of(target_.nodes[node].server);
     trial.victim_bytes = info.number("memory_used");
@@ -99,7 +107,7 @@ Window Events::burst(std::string_view nodes) const {
   const fault::NodeSet to = lab_.select(nodes);
   if (to.none()) fail("this event needs a lab with more than 4 replicas");
   const Instant asked = Clock::now();
-  lab_.inject(fault::Burst{.to = to, .frames = kBurstFrames});
+  lab_.inject(fault::Burst{.to = to, .frames = options_.burst_frames});
   while (Clock::now() < asked + kLongestBurst) {
     std::this_thread::sleep_for(2ms);
     const lab::SwitchCounts frames = lab_.state().frames;
@@ -108,7 +116,8 @@ Window Events::burst(std::string_view nodes) const {
   }
   const std::uint64_t left = lab_.state().frames.burst_frames_left;
   lab_.inject(fault::Heal{});
-  fail("the primary sent only {} of the burst's {} frames in 5 s", kBurstFrames - left, kBurstFrames);
+  fail("the primary sent only {} of the burst's {} frames in 5 s", options_.burst_frames - left,
+       options_.burst_frames);
 }
 
 Window Events::lose_frames() const {
@@ -129,11 +138,33 @@ Window Events::pause() const {
   return {woken, Clock::now()};
 }
 
-Window Events::rejoin() const {
-  lab_.wipe(victim_);
+Window Events::rejoin(const fault::NodeSet& nodes) const {
+  if (nodes.none()) fail("this event needs a lab with more than 4 replicas");
+  lab_.wipe(nodes);
   const Instant started = Clock::now();
-  lab_.start(victim_);
+  lab_.start(nodes);
   return {started, Clock::now()};
+}
+
+std::size_t Events::lose_donor() const {
+  const auto is_giving = [&](std::size_t node) {
+    return Info::of(target_.nodes[node].server).number("snapshots_running") > 0;
+  };
+  const std::vector<std::size_t> nodes = target_.with_tables();
+  for (const Instant asked = Clock::now(); Clock::now() < asked + kLongestSearch;) {
+    const auto donor = std::ranges::find_if(nodes, is_giving);
+    if (donor == nodes.end()) continue;
+    const fault::NodeSet lost = fault::NodeSet().set(*donor);
+    options_.event == Event::donor_kill ? lab_.kill(lost) : lab_.pause(lost, kLongestRecovery);
+    return *donor;
+  }
+  fail("no node was seen giving a snapshot: use more keys, or set catchup.bytes_per_second");
+}
+
+void Events::bring_back(std::size_t node) const {
+  const fault::NodeSet nodes = fault::NodeSet().set(node);
+  options_.event == Event::donor_pause ? lab_.resume(nodes) : lab_.start(nodes);
+  await_serving(std::nullopt);
 }
 
 Window Events::kill(const fault::NodeSet& primary) const {

@@ -20,6 +20,9 @@ enum class Event : std::uint8_t {
   lossy,
   pause,
   rejoin,
+  donor_kill,
+  donor_pause,
+  rejoin_all,
   kill,
   handover,
   backup,
@@ -27,6 +30,9 @@ enum class Event : std::uint8_t {
 };
 
 constexpr bool is_burst(Event event) { return event == Event::burst || event == Event::burst_replicas; }
+constexpr bool loses_donor(Event event) { return event == Event::donor_kill || event == Event::donor_pause; }
+constexpr bool rejoins_one(Event event) { return event == Event::rejoin || loses_donor(event); }
+
 enum class Valkey : std::uint8_t { no, unconfirmed, confirmed };
 
 struct Options {
@@ -49,6 +55,7 @@ struct Options {
 
   Event event = Event::none;
   std::size_t repeat = 1;
+  std::uint64_t burst_frames = 200;
   std::optional<Duration> event_for;
   std::optional<std::filesystem::path> save_in;
 

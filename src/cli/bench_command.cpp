@@ -69,12 +69,17 @@ void add_events(CLI::App& app, Options& options) {
                      {"lossy", Event::lossy},
                      {"pause", Event::pause},
                      {"rejoin", Event::rejoin},
+                     {"donor-kill", Event::donor_kill},
+                     {"donor-pause", Event::donor_pause},
+                     {"rejoin-all", Event::rejoin_all},
                      {"kill", Event::kill},
                      {"handover", Event::handover},
                      {"backup", Event::backup},
                      {"export", Event::export_rows}},
                     "A failure or a task to stage under the load");
   app.add_option("--repeat", options.repeat, "How many times")->check(CLI::Range(1, 10'000));
+  app.add_option("--burst-frames", options.burst_frames, "How many frames a burst loses")
+      ->check(CLI::Range(1, 1'000'000));
   add_time(app, "--event-for", options.event_for, "How long a pause (300ms) or the loss (60s) lasts");
   app.add_option("--save-in", options.save_in, "The folder for a backup or an export (the lab's)")
       ->check(CLI::ExistingDirectory);

@@ -73,6 +73,7 @@ resp::Fields Front::info() {
                {"other_version_frames", rejections.other_version},
                {"snapshot_catchup_bytes", machine_.fetcher().snapshot_bytes()},
                {"snapshot_catchup_us", static_cast<std::uint64_t>(machine_.fetcher().snapshot_time() / 1us)},
+               {"snapshots_running", machine_.donor().snapshots_running()},
                {"snapshots_given", machine_.donor().snapshots_given()},
                {"logs_given", machine_.donor().logs_given()}});
   if (const storage::Disk* disk = machine_.disk()) {

@@ -27,8 +27,9 @@ class Donor {  // NOLINT(clang-analyzer-optin.performance.Padding): the offer ha
 
   // Any thread.
   bool is_busy() const { return snapshots_running_ >= kMostSnapshots; }  // It would turn a snapshot away.
-  std::uint64_t snapshots_given() const { return snapshots_given_; }     // Sent to their end.
-  std::uint64_t logs_given() const { return logs_given_; }               // Begun.
+  std::size_t snapshots_running() const { return snapshots_running_; }
+  std::uint64_t snapshots_given() const { return snapshots_given_; }  // Sent to their end.
+  std::uint64_t logs_given() const { return logs_given_; }            // Begun.
 
  private:
   struct Session {
