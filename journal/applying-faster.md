@@ -73,6 +73,9 @@ At 3 million writes/s a fifth of the sequencer's time was stores to the outcomes
 With those prefetched, `Sequencer::run` fell from 36% of the core at 2.77 million writes/s to 16% at 3.27 million. The short
 prefetch loops and an inline key comparison took a fill from 447 to 356 ns in `store_benchmark`.
 
+The outputs were first prefetched at every clause, and now once a burst. In five rounds of `store_benchmark` the median fill went from 363 to
+349 ns, and the other workloads stayed within their noise. That benchmark has one core, so it cannot show the misses that these prefetches hide.
+
 ## Against release 0.1.0
 
 Commits a35f6f0 and d0c6b4d in turn, on an older 32-core EPYC without AVX-512 that ran nothing else. Three 3 s runs each, with 1 million reads/s.
