@@ -56,6 +56,21 @@ The price is the writers'. Their backlog clears over about 70 ms, not at once, a
 2.0 million and refused 4% of reads. We chose it because a refused read blocks a trade, and a late acknowledgement does not.
 `write_gap = 0`, the default, is the other choice, and release 0.2.0 is its code.
 
+## Frames can be closer now
+
+Short gaps between frames [had given the worst runs](applying-faster.md#how-far-apart-should-frames-be), as any backlog then
+overran the slow cores. With backlogs paced I tried them again, in turn on one lab, with 570 ns and 1 million reads/s.
+
+| `frame_gap` | `apply_to_serve` p50 in each 2 s run | Refused |
+|---|---|---|
+| 18 µs | 72, 72, 61, 56, 55 | 0.01–0.22% |
+| 14 µs | 66, 63 | 0.15–0.27% |
+| **12 µs** | 61, 60, 49, 51, 49 | 0–0.34% |
+| 10 µs | 61, 56 | 0.01–0.04% |
+| 8 µs | 61, 74 | 0.30–0.43% |
+
+The last three runs of 18 and 12 µs were on a second lab. At 12 µs, twenty bursts gave a `most_refusing_ms` of 0.6, and 7.4 at worst.
+
 ## The simulator
 
 It had never run with `write_gap`, since that limit was outside the protocol. With it, 46 of 6,000 runs made no progress. Its clients
