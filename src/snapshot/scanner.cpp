@@ -3,17 +3,20 @@
 namespace tidecast::snapshot {
 
 void Scanner::write_chunk(BlockWriter& blocks, const Sink& sink) {
+  std::size_t filled = 0;
   const auto flush = [&] {
-    if (!entries_.empty()) blocks.write(BlockKind::entries, entries_, sink);
-    entries_.clear();
+    if (filled > 0) blocks.write(BlockKind::entries, std::span(entries_).first(std::exchange(filled, 0)), sink);
   };
   cursor_ = table_.scan(*cursor_, chunk_bytes_, [&](const table::Key& key, const table::Entry& entry) {
     const EntryHeader header{entry.written, static_cast<std::uint32_t>(entry.value.size()),
                              static_cast<std::uint16_t>(key.bytes.size()), key.space};
-    if (entries_.size() + sizeof header + header.key_size + header.value_size > kMaxBlockBytes) flush();
-    append(entries_, bytes_of(header));
-    append(entries_, to_bytes(key.bytes));
-    append(entries_, entry.value);
+    const std::size_t size = sizeof header + header.key_size + header.value_size;
+    if (filled + size > kMaxBlockBytes) flush();
+    if (entries_.size() < filled + size) entries_.resize(filled + size);
+    std::byte* const out = &entries_[std::exchange(filled, filled + size)];
+    store_at(out, header);
+    std::memcpy(out + sizeof header, key.bytes.data(), header.key_size);
+    std::memcpy(out + sizeof header + header.key_size, entry.value.data(), header.value_size);
   });
   flush();
 }

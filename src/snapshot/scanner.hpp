@@ -20,7 +20,7 @@ class Scanner {
   const table::Table& table_;
   std::size_t chunk_bytes_;
   std::optional<std::uint64_t> cursor_ = 0;
-  Buffer entries_;
+  Buffer entries_;  // Only grows: clearing it would mean zeroing it again.
 };
 
 }  // namespace tidecast::snapshot

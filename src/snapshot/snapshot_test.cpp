@@ -100,6 +100,14 @@ TEST(Snapshot, EndStateIsExactWhateverChangesDuringTheScan) {
   }
 }
 
+// A record holds only the newest span, so the scan must find their entry although it keeps changing class.
+TEST(Snapshot, DiscardedSpansMayGrowDuringTheScan) {
+  TestBook book(1 << 20);
+  for (int i = 0; i < 20; ++i) book.open_epoch(50);
+  for (int i = 0; i < 100; ++i) book.churn(256);
+  expect_state_of(book, write_while(book, [&] { book.open_epoch(50); }, 4096));
+}
+
 TEST(Snapshot, OmittedRecordsComeFromTheLog) {
   TestBook book(1 << 20);
   for (int i = 0; i < 200; ++i) book.churn(256);

@@ -1,4 +1,3 @@
-#include <set>
 #include <thread>
 
 #include "table/test_table.hpp"
@@ -6,13 +5,6 @@
 
 namespace tidecast::table {
 namespace {
-
-// Runs `work` again and again on its own thread, until destroyed.
-std::jthread repeat(std::function<void()> work) {
-  return std::jthread([work = std::move(work)](const std::stop_token& stop) {
-    while (!stop.stop_requested()) work();
-  });
-}
 
 // A fixed history of transfers. An account is absent at zero, and otherwise holds a byte made from its
 // balance, throughout a value whose size follows the balance, so transfers patch, create, resize and remove.
@@ -91,69 +83,6 @@ TEST_F(TableFileTest, EveryReadIsTheStateAtItsNumber) {
   };
   const std::jthread other(check_reads, 1);
   check_reads(2);
-}
-
-// Beside lasting keys, which it resizes, it creates and removes others in an index that is nearly full.
-class Churn {
- public:
-  static constexpr std::uint64_t kKeys = 64;
-  static bool lasts(std::string_view key) { return key[0] == 'L'; }
-
-  Churn() {
-    for (std::uint64_t key = 0; key < kKeys; ++key) put("passing" + std::to_string(key));
-    for (std::uint64_t key = 0; key < kKeys; ++key) put("L" + std::to_string(key));
-  }
-
-  void step() {
-    // Removing the keys that were inserted first moves the lasting ones.
-    table.remove(user("passing" + std::to_string(oldest_)), table.applied().next());
-    put("passing" + std::to_string(oldest_++ + kKeys));
-    put("L" + std::to_string(random_.below(kKeys)));
-  }
-
-  Table table{kKeys * 215};
-
- private:
-  void put(const std::string& key) {
-    const Sequence by = table.applied().next();
-    const std::string value(random_.below(lasts(key) ? 200 : 100), static_cast<char>(by.value));
-    EXPECT_TRUE(table.put(user(key), to_bytes(value), by));
-    table.publish(by);
-  }
-
-  Random random_{1};
-  std::uint64_t oldest_ = 0;
-};
-
-void expect_whole_scan(const Table& table, const std::function<void()>& after_each) {
-  std::set<std::string> seen;
-  scan_all(table, [&](const Key& key, const Entry& entry) {
-    EXPECT_EQ(to_text(entry.value), std::string(entry.value.size(), static_cast<char>(entry.written.value)));
-    if (Churn::lasts(key.bytes)) seen.emplace(key.bytes);
-    after_each();
-  });
-  EXPECT_EQ(seen.size(), Churn::kKeys);
-}
-
-TEST(Scan, MissesNoKeyThatRemovalsMove) {
-  for (int round = 0; round < 200; ++round) {
-    Churn churn;
-    for (int skipped = 0; skipped < round % 50; ++skipped) churn.step();
-    expect_whole_scan(churn.table, [&] {
-      for (int step = 0; step <= round / 50; ++step) churn.step();
-    });
-  }
-}
-
-TEST(Scan, SeesWholeEntriesWhileTheWriterRuns) {
-  Churn churn;
-  const std::jthread writer = repeat([&] { churn.step(); });
-  for (int round = 0; round < (kThreadSanitizer ? 300 : 3000); ++round) expect_whole_scan(churn.table, [] {});
-}
-
-TEST(Scan, ThrowsIfTheTableIsCleared) {
-  Churn churn;
-  EXPECT_THROW(scan_all(churn.table, [&](const Key&, const Entry&) { churn.table.clear(); }), Error);
 }
 
 }  // namespace

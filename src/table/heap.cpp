@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <utility>
 
 #include "base/error.hpp"
 #include "table/layout.hpp"
@@ -47,6 +46,8 @@ constexpr auto kClasses = [] {
 
 }  // namespace
 
+Heap::SizeClass Heap::classes() { return kClassCount; }
+
 Heap::SizeClass Heap::class_of(std::size_t entry_size) {
   if (entry_size <= kExactUpTo) return (std::max(entry_size, kLeastCell) - kLeastCell + kBlock - 1) / kBlock;
   const auto* found = std::ranges::lower_bound(kClasses, entry_size, {}, &ClassShape::cell);
@@ -59,45 +60,66 @@ std::uint64_t Heap::cost(SizeClass size_class) { return kClasses[size_class].cos
 std::uint64_t Heap::pages_for(std::uint64_t total_cost) { return total_cost / kPageBytes + kClassCount; }
 
 Heap::Heap(std::uint64_t offset, std::uint64_t pages)
-    : offset_(offset), most_pages_(pages), tops_(kClassCount, kNoPage) {
-  pages_.reserve(pages);
+    : offset_(offset),
+      most_pages_(pages),
+      words_(kClassCount * pages * sizeof(std::uint64_t), PROT_READ | PROT_WRITE,
+             MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE),
+      heights_(kClassCount) {
+  static_assert(kClasses[0].per_page < 1U << kPageShift);
+  require(pages <= 1ULL << (kSerialShift - kPageShift), "a word can name every page");
+  // A huge page would stall the writer while the kernel zeroes it.
+  ::madvise(words_.data(), words_.size(), MADV_NOHUGEPAGE);
+  free_pages_.reserve(pages);
 }
 
-std::uint64_t Heap::push(SizeClass size_class) {
-  std::uint32_t& top = tops_[size_class];
-  if (top == kNoPage || pages_[top].cells_used == kClasses[size_class].per_page) {
-    if (free_ == kNoPage) {
-      require(pages_.size() < most_pages_, "the heap has a page for every entry within its limit");
-      free_ = pages_.size();
-      pages_.emplace_back();
+std::uint64_t Heap::next(SizeClass size_class) {
+  if (height(size_class) == 0 || count_in(top(size_class)) == kClasses[size_class].per_page) {
+    if (free_pages_.empty()) {
+      require(pages_touched_ < most_pages_, "the heap has a page for every entry within its limit");
+      free_pages_.push_back(pages_touched_++);
     }
-    const std::uint32_t page = std::exchange(free_, pages_[free_].below);
-    pages_[page] = {.below = std::exchange(top, page), .cells_used = 0, .size_class = size_class};
+    const std::uint64_t page = free_pages_.back();
+    free_pages_.pop_back();
+    heights_[size_class].store(height(size_class) + 1, std::memory_order_release);
+    top(size_class).store(++leases_ << kSerialShift | page << kPageShift, std::memory_order_release);
   }
-  ++pages_[top].cells_used;
-  return last(size_class);
+  const Cells cells = cells_in(size_class, height(size_class) - 1);
+  return cells.at(cells.count);
+}
+
+void Heap::push(SizeClass size_class) {
+  top(size_class).store(top(size_class) + 1, std::memory_order_release);
 }
 
 std::uint64_t Heap::last(SizeClass size_class) const {
-  const Cells cells = cells_in(tops_[size_class]);
-  return cells.offset + (cells.count - 1) * cells.size;
+  const Cells cells = cells_in(size_class, height(size_class) - 1);
+  return cells.at(cells.count - 1);
 }
 
 void Heap::pop(SizeClass size_class) {
-  std::uint32_t& top = tops_[size_class];
-  if (--pages_[top].cells_used != 0) return;
-  const std::uint32_t page = std::exchange(top, pages_[top].below);
-  pages_[page].below = std::exchange(free_, page);
+  const std::uint64_t before = top(size_class);
+  if (count_in(before) > 1) return top(size_class).store(before - 1, std::memory_order_release);
+  top(size_class).store(0, std::memory_order_release);
+  heights_[size_class].store(height(size_class) - 1, std::memory_order_release);
+  free_pages_.push_back(page_in(before));
 }
 
 void Heap::clear() {
-  pages_.clear();
-  free_ = kNoPage;
-  std::ranges::fill(tops_, kNoPage);
+  for (SizeClass size_class = 0; size_class < classes(); ++size_class)
+    for (; height(size_class) > 0; --heights_[size_class]) top(size_class) = 0;
+  free_pages_.clear();
+  pages_touched_ = 0;
 }
 
-Heap::Cells Heap::cells_in(std::uint64_t page) const {
-  return {offset_ + page * kPageBytes, kClasses[pages_[page].size_class].cell, pages_[page].cells_used};
+std::uint64_t Heap::height(SizeClass size_class) const { return heights_[size_class]; }
+
+Heap::Cells Heap::cells_in(SizeClass size_class, std::uint64_t level) const {
+  const std::uint64_t bits = word(size_class, level);
+  return {offset_ + page_in(bits) * kPageBytes, kClasses[size_class].cell, count_in(bits), bits >> kPageShift};
+}
+
+std::atomic_ref<std::uint64_t> Heap::top(SizeClass size_class) const {
+  return word(size_class, height(size_class) - 1);
 }
 
 }  // namespace tidecast::table

@@ -1,20 +1,25 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <vector>
+
+#include "base/mapping.hpp"
 
 namespace tidecast::table {
 
 // Decides where entries lie. It deals in offsets and never touches the table's memory.
 //
-// Each page is cut into cells of one size class. A class has no holes: whoever frees a cell moves the class's
-// last entry into it. So at most one page of each class is partly used, whatever the history.
+// Each page is cut into cells of one size class, and a class is a stack of pages. It has no holes: whoever
+// frees a cell moves the class's last entry into it. So at most one page of each class is partly used,
+// whatever the history.
 class Heap {
  public:
   static constexpr std::uint64_t kPageBytes = 65 * 4096;  // Holds the largest entry.
   static constexpr std::uint64_t kLeastCell = 192;        // Bounds the number of keys, and so the index.
   using SizeClass = std::uint8_t;
 
+  static SizeClass classes();
   static SizeClass class_of(std::size_t entry_size);
   // A cell's share of its page.
   static std::uint64_t cost(SizeClass size_class);
@@ -23,34 +28,49 @@ class Heap {
 
   Heap(std::uint64_t offset, std::uint64_t pages);
 
-  // The caller keeps within the cost that the pages were counted for.
-  std::uint64_t push(SizeClass size_class);
+  // The cell that push() will take. The caller keeps within the cost that the pages were counted for.
+  std::uint64_t next(SizeClass size_class);
+  // After next(), once the cell holds its entry: a scan may read it from now on.
+  void push(SizeClass size_class);
   std::uint64_t last(SizeClass size_class) const;
   void pop(SizeClass size_class);
   void clear();
 
+  // The cells in use in one page of a class.
   struct Cells {
     std::uint64_t offset = 0;
     std::uint64_t size = 0;
     std::uint64_t count = 0;
+    std::uint64_t lease = 0;  // If two readings agree on it, the page stayed in its place between them.
+
+    std::uint64_t at(std::uint64_t cell) const { return offset + cell * size; }
   };
-  // Pages from this one on have never been used.
-  std::uint64_t pages_touched() const { return pages_.size(); }
-  Cells cells_in(std::uint64_t page) const;
+  // These three are for any thread. Level 0 is the bottom of the stack, and levels above the top have no cells.
+  std::uint64_t height(SizeClass size_class) const;
+  Cells cells_in(SizeClass size_class, std::uint64_t level) const;
+  std::uint64_t lease(SizeClass size_class, std::uint64_t level) const {
+    return word(size_class, level) >> kPageShift;
+  }
 
  private:
-  static constexpr std::uint32_t kNoPage = UINT32_MAX;
-  struct Page {
-    std::uint32_t below = kNoPage;  // The next page of its class, or the next free one.
-    std::uint16_t cells_used = 0;
-    SizeClass size_class = 0;
-  };
+  // A level's word is, from the lowest bit: cells in use, the page, a serial number. Zero above the top.
+  static constexpr int kPageShift = 11;
+  static constexpr int kSerialShift = 33;
+  static std::uint64_t count_in(std::uint64_t word) { return word % (1ULL << kPageShift); }
+  static std::uint32_t page_in(std::uint64_t word) { return word % (1ULL << kSerialShift) >> kPageShift; }
+
+  std::atomic_ref<std::uint64_t> word(SizeClass size_class, std::uint64_t level) const {
+    return std::atomic_ref(reinterpret_cast<std::uint64_t*>(words_.data())[size_class * most_pages_ + level]);
+  }
+  std::atomic_ref<std::uint64_t> top(SizeClass size_class) const;
 
   std::uint64_t offset_;
   std::uint64_t most_pages_;
-  std::vector<Page> pages_;
-  std::uint32_t free_ = kNoPage;
-  std::vector<std::uint32_t> tops_;  // Each class's last page.
+  Mapping words_;  // One for each level of each class, touched only as stacks grow.
+  std::vector<std::atomic<std::uint32_t>> heights_;
+  std::vector<std::uint32_t> free_pages_;
+  std::uint32_t pages_touched_ = 0;
+  std::uint64_t leases_ = 0;
 };
 
 }  // namespace tidecast::table

@@ -1,6 +1,15 @@
-// A scan walks the index backwards, once round from a slot that was empty when it began. A removal moves
-// slots backwards too, and never past that one, so a key can move ahead of the scan but not behind it.
+// A scan walks the heap, so that it reads memory in sequence: the classes from the smallest up, and each from
+// its last cell down to its first. The writer does not know of it.
+//
+// It misses no key that stays. An entry moves in only two ways, and is whole in its new cell before the old one
+// is freed. It fills a hole, which is lower in its class. Or put() resizes it, and if it grew, its new class
+// has not been begun. So a key that is ahead of the scan stays ahead, unless it shrinks.
+//
+// It revives no key that has gone, although a freed cell keeps a valid entry. It reads only cells that it has
+// seen in use during this call, and keeps a copy only if the page has not left its place since. Whatever
+// entry such a cell holds was in the table then, or was written later.
 #include <algorithm>
+#include <bit>
 #include <thread>
 
 #include "table/table.hpp"
@@ -8,25 +17,41 @@
 namespace tidecast::table {
 namespace {
 
-// Copies entries while the writer runs. A copy is whole if it agrees with its own check.
+// What is left to visit: these cells of this page, the pages under it, and all larger classes.
+struct Cursor {
+  std::uint32_t levels = 0;  // This page and those under it. Zero if the class has not been begun.
+  std::uint16_t cells = 0;
+  std::uint16_t size_class = 0;
+};
+constexpr std::uint16_t kAllCells = UINT16_MAX;
+
+// Copies the entries of one page while the writer runs. A copy is whole if it agrees with its own check.
 class Copier {
  public:
-  Copier(const View& view, const std::atomic<std::uint64_t>& clears)
-      : view_(view), clears_(clears), clears_at_start_(clears.load()) {}
+  Copier(const View& view, const Heap& heap, const std::atomic<std::uint64_t>& clears)
+      : view_(view), heap_(heap), clears_(clears), clears_at_start_(clears.load()) {}
 
-  // False if the slot is empty.
-  bool copy(std::uint64_t index) {
+  // Returns how many of its cells are in use.
+  std::uint64_t turn_to(Heap::SizeClass size_class, std::uint64_t level) {
+    size_class_ = size_class;
+    level_ = level;
+    cells_ = heap_.cells_in(size_class, level);
+    return cells_.count;
+  }
+
+  // False if the cell is no longer in use.
+  bool copy(std::uint64_t cell) {
     constexpr int kQuickTries = 10'000;
     constexpr int kSlowTries = 1'000;  // A millisecond apart, for a writer that lost its core in mid-change.
     for (int tries = 0; tries < kQuickTries + kSlowTries; ++tries) {
-      const Slot slot = view_.slot(index);
-      if (slot.empty()) return false;
-      const bool whole = try_copy(slot) && view_.slot(index).bits == slot.bits;
+      if (cell >= cells_.count) return false;
+      const bool whole = try_copy(cells_.at(cell)) && heap_.lease(size_class_, level_) == cells_.lease;
       check_not_cleared();
       if (whole) return true;
       if (tries >= kQuickTries) std::this_thread::sleep_for(1ms);
+      turn_to(size_class_, level_);
     }
-    fail("the table is damaged: the entry in slot {} fails its check", index);
+    fail("the table is damaged: the entry at offset {} fails its check", cells_.at(cell));
   }
 
   void check_not_cleared() const {
@@ -40,53 +65,56 @@ class Copier {
   std::size_t size() const { return shape_.entry_size(); }
 
  private:
-  bool try_copy(Slot slot) {
-    if (!view_.load_shape(slot.offset(), shape_)) return false;
+  bool try_copy(std::uint64_t offset) {
+    // The processor does not fetch ahead across pages.
+    constexpr std::uint64_t kBytesAhead = 4096;
+    view_.prefetch(offset - kBytesAhead, std::min(cells_.size, kBytesAhead));
+    if (!view_.load_shape(offset, shape_)) return false;
     if (copy_.size() < size()) copy_.resize(size());
-    racy_copy(copy_.data(), view_.at(slot.offset()), size());
+    racy_copy(copy_.data(), view_.at(offset), size());
     fence<std::memory_order_acquire>();
     key_ = key_at(copy_.data(), shape_);
-    return slot.matches(key_.hash) && shape_.agrees_with(hash_entry(key_.hash, copy_.data(), shape_));
+    return shape_.agrees_with(hash_entry(key_.hash, copy_.data(), shape_));
   }
 
   const View& view_;
+  const Heap& heap_;
   const std::atomic<std::uint64_t>& clears_;
   std::uint64_t clears_at_start_;
+  Heap::SizeClass size_class_ = 0;
+  std::uint64_t level_ = 0;
+  Heap::Cells cells_;
   Buffer copy_;
   Shape shape_;
   Key key_;
 };
 
-std::uint64_t first_empty_slot(const View& view) {
-  for (std::uint64_t index = 0; index < view.slots(); ++index)
-    if (view.slot(index).empty()) return index;
-  fail("the table is damaged: its index has no empty slot");
-}
-
 }  // namespace
 
 std::optional<std::uint64_t> Table::scan(std::uint64_t cursor, std::size_t bytes,
                                          const Visitor& visit) const {
-  constexpr std::uint64_t kSlotsAhead = 24;
-  Copier copier(view_, clears_);
-  // The cursor is the starting slot, over the number of slots left.
-  const std::uint64_t start = cursor == 0 ? first_empty_slot(view_) : cursor >> 32;
-  std::uint64_t left = cursor == 0 ? view_.slots() - 1 : cursor & UINT32_MAX;
-  require(start < view_.slots() && left < view_.slots(), "a cursor comes from scan()");
-  const auto index_at = [&](std::uint64_t steps) {
-    return start + steps < view_.slots() ? start + steps : start + steps - view_.slots();
-  };
-
-  for (std::size_t visited = 0; left != 0 && (visited == 0 || visited < bytes); --left) {
-    if (left > kSlotsAhead) view_.prefetch_entry(view_.slot(index_at(left - kSlotsAhead)).offset());
-    visited += kSlotBytes;
-    if (!copier.copy(index_at(left))) continue;
-    visit(copier.key(), copier.entry());
-    visited += std::max(copier.size(), Heap::kLeastCell);
+  Copier copier(view_, heap_, clears_);
+  std::size_t visited = 0;
+  for (auto left = std::bit_cast<Cursor>(cursor); left.size_class < Heap::classes(); ++left.size_class) {
+    if (left.levels == 0) {
+      left.levels = heap_.height(left.size_class);
+      left.cells = kAllCells;
+    }
+    for (; left.levels > 0; --left.levels, left.cells = kAllCells) {
+      left.cells = std::min<std::uint64_t>(left.cells, copier.turn_to(left.size_class, left.levels - 1));
+      for (; left.cells > 0; --left.cells) {
+        if (visited != 0 && visited >= bytes) {
+          copier.check_not_cleared();
+          return std::bit_cast<std::uint64_t>(left);
+        }
+        if (!copier.copy(left.cells - 1)) continue;
+        visit(copier.key(), copier.entry());
+        visited += std::max(copier.size(), Heap::kLeastCell);
+      }
+    }
   }
   copier.check_not_cleared();
-  if (left == 0) return std::nullopt;
-  return start << 32 | left;
+  return std::nullopt;
 }
 
 }  // namespace tidecast::table

@@ -34,15 +34,20 @@ bool Table::scrub(std::size_t bytes) {
 // Returns the bytes checked, which are fewer than asked only after the last page.
 std::size_t Table::scrub_entries(std::size_t bytes) {
   std::size_t spent = 0;
-  while (spent < bytes && scrub_.page < heap_.pages_touched()) {
-    const Heap::Cells cells = heap_.cells_in(scrub_.page);
+  while (spent < bytes && scrub_.size_class < Heap::classes()) {
+    if (scrub_.level >= heap_.height(scrub_.size_class)) {
+      ++scrub_.size_class;
+      scrub_.level = scrub_.cell = 0;
+      continue;
+    }
+    const Heap::Cells cells = heap_.cells_in(scrub_.size_class, scrub_.level);
     if (scrub_.cell >= cells.count) {
-      ++scrub_.page;
+      ++scrub_.level;
       scrub_.cell = 0;
       spent += kBlock;
       continue;
     }
-    damaged_ |= !verify_entry(cells.offset + scrub_.cell++ * cells.size);
+    damaged_ |= !verify_entry(cells.at(scrub_.cell++));
     spent += cells.size;
   }
   return spent;

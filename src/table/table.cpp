@@ -72,13 +72,14 @@ bool Table::put(const Key& key, Bytes value, Sequence by) {
     write_value(at(old.offset), key, value, by);
     return true;
   }
-  const std::uint64_t offset = heap_.push(class_of(shape));
+  const std::uint64_t offset = heap_.next(class_of(shape));
   memory_.reserve(offset + shape.entry_size());
   // New entries come in runs, and the processor does not fetch ahead across pages.
   view_.prefetch<true>(offset + 2048, std::min<std::size_t>(shape.entry_size(), 512));
   mark_stripe(key.hash, by);
   write_padded(at(offset + kKeyOffset), to_bytes(key.bytes));
   write_value(at(offset), key, value, by);
+  heap_.push(class_of(shape));
   set_slot(old.index, Slot::of(key.hash, offset));
   if (old) free_cell(old.offset, class_of(old.shape), by);
   if (!old && key.space == Space::user) ++keys_;
@@ -135,7 +136,6 @@ void Table::free_cell(std::uint64_t offset, Heap::SizeClass size_class, Sequence
   heap_.pop(size_class);
 }
 
-// Slots only ever move backwards, and are copied before they are overwritten: scan() relies on both.
 void Table::free_slot(std::uint64_t index, Sequence by) {
   const auto distance = [this](std::uint64_t from, std::uint64_t to) {
     return to >= from ? to - from : to + view_.slots() - from;

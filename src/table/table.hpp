@@ -97,15 +97,16 @@ class Table {
 
   // Any thread, while the writer runs. Covers about `bytes` of the table, starting at `cursor` (0 at first),
   // and returns the next cursor, or nothing at the end. Each entry is whole, and as it was at some moment of
-  // this call. A key present from the first call to the last is visited at least once, and exactly once if
-  // nothing changes. Discarded spans come as an entry in Space::system, and put() takes them back. Throws on
-  // damage, or if clear() runs during the call.
+  // this call. A key that is present from the first call to the last, and that no put() shrinks, is visited at
+  // least once, and exactly once if nothing changes. Discarded spans come as an entry in Space::system, and
+  // put() takes them back. Throws on damage, or if clear() runs during the call.
   using Visitor = std::function<void(const Key&, const Entry&)>;
   std::optional<std::uint64_t> scan(std::uint64_t cursor, std::size_t bytes, const Visitor& visit) const;
 
  private:
   struct ScrubCursor {
-    std::uint64_t page = 0;
+    Heap::SizeClass size_class = 0;
+    std::uint64_t level = 0;
     std::uint64_t cell = 0;
     std::uint64_t slot = 0;
     std::uint64_t rounds = 0;
@@ -131,6 +132,7 @@ class Table {
   Memory memory_;
   View view_;
   std::uint64_t capacity_;
+  Heap heap_;
   std::atomic<std::uint64_t> clears_{0};
   std::array<std::byte, kCacheLine> padding_{};
 
@@ -141,7 +143,6 @@ class Table {
   std::uint64_t cells_freed_ = 0;
   bool blank_ = true;
   bool damaged_ = false;
-  Heap heap_;
   ScrubCursor scrub_;
 };
 

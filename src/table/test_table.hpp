@@ -5,6 +5,7 @@
 
 #include <map>
 #include <string>
+#include <thread>
 
 #include "base/random.hpp"
 #include "base/test_scratch.hpp"
@@ -33,6 +34,13 @@ inline bool scrub_round(Table& table) {
   for (const std::uint64_t round = table.scrub_rounds(); table.scrub_rounds() == round;)
     if (!table.scrub(4096)) return false;
   return true;
+}
+
+// Runs `work` again and again on its own thread, until destroyed.
+inline std::jthread repeat(std::function<void()> work) {
+  return std::jthread([work = std::move(work)](const std::stop_token& stop) {
+    while (!stop.stop_requested()) work();
+  });
 }
 
 inline void serve(Table& table) { table.serve_until(Clock::now() + 1h, Clock::now()); }
