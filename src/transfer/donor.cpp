@@ -4,10 +4,13 @@
 
 #include "base/start_thread.hpp"
 #include "snapshot/writer.hpp"
-#include "transfer/relay.hpp"
+#include "transfer/core_hopper.hpp"
 
 namespace tidecast::transfer {
 namespace {
+
+// With the records before it, a chunk fits the 64 KiB that Linux handles as one packet.
+constexpr std::size_t kPacketChunkBytes = 56 * 1024;
 
 // Waiting by sleeping costs the node's thread nothing. The longer the silence, the longer the sleep.
 Duration nap_after(Duration silence) { return std::clamp<Duration>(silence / 4, 200us, 5ms); }
@@ -103,31 +106,20 @@ void Donor::serve(Guest& guest, std::atomic<std::size_t>& running, const std::st
   --running;
 }
 
-void Donor::keep_alive(Outlet& outlet) const {
-  if (outlet.silence() > options_.idle_limit / 4) outlet.tell(MessageKind::keep_alive);
-}
-
-// The scan waits on memory for about as long as sealing and sending take, so those get a thread of their own.
-// This one uses the outlet only while the relay is drained.
+// One thread scans, seals and sends, so each block stays in its core's cache.
 void Donor::give_snapshot(Outlet& outlet, Position least_end) {
   using Step = snapshot::Writer::Step;
-  snapshot::Writer writer(feed_, least_end);
-  Relay relay([&](Bytes bytes) {
-    outlet.send_bytes(bytes);
-    outlet.flush();
-  });
-  const Sink sink = [&](Bytes bytes) { relay.write(bytes); };
+  snapshot::Writer writer(feed_, least_end, kPacketChunkBytes);
+  CoreHopper hopper(options_.cores);
+  const Sink sink = [&](Bytes bytes) { outlet.send_bytes(bytes); };
   for (Step step = writer.step(sink); step != Step::done; step = writer.step(sink)) {
-    if (step == Step::worked && relay.batch_age() < options_.idle_limit / 8) continue;
-    relay.drain();
-    if (step == Step::worked) {
-      keep_alive(outlet);  // The scan may be crossing an empty part of the table.
-      continue;
-    }
+    outlet.flush();
+    hopper.check();
+    if (step == Step::worked) continue;
     if (outlet.silence() > options_.idle_limit) fail("the donor's table is not current");
     outlet.pause(nap_after(outlet.silence()));
   }
-  relay.drain();
+  outlet.flush();
   ++snapshots_given_;
 }
 
@@ -143,7 +135,7 @@ void Donor::give_log(Outlet& outlet, const Request& request) {
       ++logs_given_;
     }
     if (!cursor || cursor->position() >= end) {
-      keep_alive(outlet);
+      if (outlet.silence() > options_.idle_limit / 4) outlet.tell(MessageKind::keep_alive);
     } else if (const Bytes records = cursor->read(end); !records.empty()) {
       offered(request.epoch);  // The log may have been replaced during the read.
       outlet.send_bytes(records);

@@ -40,7 +40,6 @@ class Donor {  // NOLINT(clang-analyzer-optin.performance.Padding): the offer ha
   void run(const std::stop_token& stop);
   void start(Guest guest, const std::stop_token& stop);
   void serve(Guest& guest, std::atomic<std::size_t>& running, const std::stop_token& stop);
-  void keep_alive(Outlet& outlet) const;
   void give_snapshot(Outlet& outlet, Position least_end);
   void give_log(Outlet& outlet, const Request& request);
   // How far the log of `epoch` is offered. Throws if it is not.

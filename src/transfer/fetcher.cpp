@@ -2,6 +2,7 @@
 
 #include "base/start_thread.hpp"
 #include "snapshot/snapshot.hpp"
+#include "transfer/core_hopper.hpp"
 
 namespace tidecast::transfer {
 namespace {
@@ -95,7 +96,7 @@ stream::FetchEnd Fetcher::carry_out(Transfer& transfer) {
   try {
     Inlet inlet(options_, transfer.donor, transfer.want, transfer.request, transfer.stop.get_token());
     if (is_log) {
-      transfer.log.fill(inlet, transfer.stop.get_token(), bytes_received_);
+      transfer.log.fill(inlet, transfer.stop.get_token(), [&](std::size_t size) { bytes_received_ += size; });
       return {Result::log_gone};
     }
     const stream::Point end = receive_snapshot(inlet, transfer.stop);
@@ -117,18 +118,24 @@ stream::Point Fetcher::receive_snapshot(Inlet& inlet, std::stop_source& stop) {
   const std::jthread receiver([&](const std::stop_token& loader_left) {
     const std::stop_callback hang_up(loader_left, [&] { stop.request_stop(); });
     try {
-      intake.fill(inlet, stop.get_token(), bytes_received_);
+      CoreHopper hopper(options_.cores);
+      intake.fill(inlet, stop.get_token(), [&](std::size_t size) {
+        bytes_received_ += size;
+        hopper.check();
+      });
     } catch (const std::exception& error) {
       cause = error.what();
     }
     intake.close();
   });
 
+  CoreHopper hopper(options_.cores);
   stream::Point end;
   const auto load_and_save = [&](const Sink& save) {
     end = load_snapshot([&](MutableBytes out) {
       if (!intake.read(out)) fail("{}", cause);
       save(out);
+      hopper.check();
     });
   };
   if (disk_) {

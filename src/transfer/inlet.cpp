@@ -18,20 +18,27 @@ Messages Inlet::shake_hands(const frame::Keyring& keys, MessageKind want, const 
   std::array<std::byte, sizeof(Approach)> approach{};
   static_assert(sizeof approach == sizeof(Hello) + Messages::sealed_size(sizeof request));
   store_at(approach.data(), hellos.fetcher);
-  Messages(keys, hellos, Side::fetcher).seal(want, bytes_of(request), &approach[sizeof(Hello)]);
+  Messages(keys, hellos, Side::fetcher).seal(want, {}, bytes_of(request), &approach[sizeof(Hello)]);
   socket_.send(approach);
   return replies;
 }
 
 MessageHeader Inlet::receive(std::byte* out) {
-  MessageHeader header;
-  socket_.receive(std::as_writable_bytes(std::span(&header, 1)));
+  const auto header = load<MessageHeader>(take(sizeof(MessageHeader)).data());
   if (header.size > kMaxMessageBytes) fail("a message was damaged on the way: its size is wrong");
-  const MutableBytes sealed = {out, header.size + frame::kTagBytes};
-  socket_.receive(sealed);
-  replies_.open(header, sealed, out);
+  replies_.open(header, take(header.size + frame::kTagBytes), out);
   if (header.kind == MessageKind::refusal) fail("{}", to_text({out, header.size}));
   return header;
+}
+
+// Reads all that has arrived, since each read may cost an acknowledgement.
+Bytes Inlet::take(std::size_t size) {
+  if (end_ - begin_ < size) {
+    std::memmove(buffer_->data(), buffer_->data() + begin_, end_ - begin_);
+    end_ -= std::exchange(begin_, 0);
+    while (end_ < size) end_ += socket_.receive_some(std::span(*buffer_).subspan(end_));
+  }
+  return std::span(*buffer_).subspan(std::exchange(begin_, begin_ + size), size);
 }
 
 }  // namespace tidecast::transfer

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "transfer/options.hpp"
 #include "transfer/protocol.hpp"
 #include "transfer/socket.hpp"
@@ -13,13 +15,18 @@ class Inlet {
   Inlet(const Options& options, const Address& donor, MessageKind want, const Request& request,
         const std::stop_token& stop);
 
-  static constexpr std::size_t kRoomBytes = kMaxMessageBytes + frame::kTagBytes;
-  // Waits for the next message, and decrypts its body in place at `out`, which has kRoomBytes.
+  // Waits for the next message, and decrypts its body to `out`, which has room for kMaxMessageBytes.
   MessageHeader receive(std::byte* out);
 
  private:
   Messages shake_hands(const frame::Keyring& keys, MessageKind want, const Request& request);
+  // The connection's next bytes, valid until the next call.
+  Bytes take(std::size_t size);
 
+  using Received = std::array<std::byte, 2 * kMaxMessageBytes>;
+  std::unique_ptr<Received> buffer_ = std::make_unique_for_overwrite<Received>();
+  std::size_t begin_ = 0;  // What has been received and not yet taken.
+  std::size_t end_ = 0;
   Socket socket_;
   Messages replies_;
 };

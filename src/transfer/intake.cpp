@@ -17,17 +17,17 @@ void sleep_until(Doorbell& doorbell, const Condition& holds) {
 
 }  // namespace
 
-void Intake::fill(Inlet& inlet, const std::stop_token& stop, std::atomic<std::uint64_t>& count) {
+void Intake::fill(Inlet& inlet, const std::stop_token& stop, const std::function<void(std::size_t)>& on_bytes) {
   const std::stop_callback wake_on_stop(stop, [&] { consumed_.ring(); });
   for (;;) {
     const Position back = back_;
-    const Position reach = back + Inlet::kRoomBytes;
+    const Position reach = back + kMaxMessageBytes;
     sleep_until(consumed_, [&] { return reach - front_.load() <= ring_.size() || stop.stop_requested(); });
     if (stop.stop_requested()) fail("the transfer was stopped");
     const MessageHeader header = inlet.receive(ring_.range(back, reach).data());
     if (header.kind == MessageKind::log_gone) return;
     if (header.kind != MessageKind::bytes) continue;
-    count += header.size;
+    on_bytes(header.size);
     back_ = back + header.size;
     filled_.ring();
   }

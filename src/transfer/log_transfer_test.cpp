@@ -137,7 +137,7 @@ TEST_F(LogTransfer, SixtyFourAtOnce) {
     inlet = std::make_unique<Inlet>(test_options(), listener.address, MessageKind::want_log, Request{kEpoch},
                                     std::stop_token{});
   }
-  Buffer received(log.size() + Inlet::kRoomBytes);
+  Buffer received(log.size() + kMaxMessageBytes);
   for (const auto& inlet : inlets) {
     for (std::size_t size = 0; size < log.size();) size += inlet->receive(&received[size]).size;
     EXPECT_TRUE(std::ranges::equal(std::span(received).first(log.size()), log));

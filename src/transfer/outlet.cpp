@@ -5,7 +5,8 @@
 namespace tidecast::transfer {
 namespace {
 
-constexpr std::size_t kFlushBytes = 64 * 1024;
+// A smaller part is not worth a message and a packet of its own.
+constexpr std::size_t kLeastSentAtOnce = 32 * 1024;
 
 // However slow the throttle, each of a donor's transfers gets a turn well within its fetcher's patience.
 std::size_t message_size_for(const Options& options) {
@@ -27,19 +28,21 @@ Outlet::Outlet(Guest& guest, const Options& options, Throttle& throttle, const s
 }
 
 void Outlet::send_bytes(Bytes bytes) {
-  while (!bytes.empty()) {
-    const Bytes part = bytes.first(std::min(bytes.size(), most_per_message_));
+  while (gathered_.size() + bytes.size() >= std::min(kLeastSentAtOnce, most_per_message_)) {
+    const Bytes part = bytes.first(std::min(bytes.size(), most_per_message_ - gathered_.size()));
     bytes = bytes.subspan(part.size());
-    const Duration delay = throttle_.reserve(part.size(), Clock::now());
-    if (delay > Duration{}) pause(delay);
-    add(MessageKind::bytes, part);
-    if (delay > Duration{} || waiting_size_ >= kFlushBytes) flush();
+    send_gathered(part);
   }
+  append(gathered_, bytes);
+}
+
+void Outlet::flush() {
+  if (!gathered_.empty()) send_gathered({});
 }
 
 void Outlet::tell(MessageKind kind, std::string_view text) {
-  add(kind, to_bytes(text));
   flush();
+  send(kind, {}, to_bytes(text));
 }
 
 void Outlet::refuse(std::string_view cause) {
@@ -49,16 +52,19 @@ void Outlet::refuse(std::string_view cause) {
   }
 }
 
-void Outlet::add(MessageKind kind, Bytes body) {
-  const std::size_t size = waiting_size_ + Messages::sealed_size(body.size());
-  if (waiting_.size() < size) waiting_.resize(size);
-  messages_.seal(kind, body, &waiting_[std::exchange(waiting_size_, size)]);
+void Outlet::send_gathered(Bytes more) {
+  const Duration delay = throttle_.reserve(gathered_.size() + more.size(), Clock::now());
+  if (delay > Duration{}) pause(delay);
+  send(MessageKind::bytes, gathered_, more);
+  gathered_.clear();
 }
 
-void Outlet::flush() {
-  if (waiting_size_ == 0) return;
+void Outlet::send(MessageKind kind, Bytes head, Bytes tail) {
+  const std::size_t size = Messages::sealed_size(head.size() + tail.size());
+  if (sealed_.size() < size) sealed_.resize(size);
+  messages_.seal(kind, head, tail, sealed_.data());
   is_broken_ = true;  // Stays so if the send throws.
-  socket_.send(std::span(waiting_).first(std::exchange(waiting_size_, 0)));
+  socket_.send(std::span(sealed_).first(size));
   is_broken_ = false;
   last_sent_ = Clock::now();
 }

@@ -25,14 +25,15 @@ class Outlet {
   void pause(Duration time) { socket_.pause(time); }
 
  private:
-  void add(MessageKind kind, Bytes body);
+  void send_gathered(Bytes more);
+  void send(MessageKind kind, Bytes head, Bytes tail);
 
   Socket socket_;
   Messages& messages_;
   Throttle& throttle_;
   std::size_t most_per_message_;
-  Buffer waiting_;  // Only grows: clearing it would mean zeroing it again.
-  std::size_t waiting_size_ = 0;
+  Buffer gathered_;  // Less than a message.
+  Buffer sealed_;    // Only grows: clearing it would mean zeroing it again.
   bool is_broken_ = false;
   Instant last_sent_ = Clock::now();
 };

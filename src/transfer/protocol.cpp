@@ -32,10 +32,10 @@ Hello Hello::draw(const frame::Keyring& keys) {
 Messages::Messages(const frame::Keyring& keys, const Hellos& hellos, Side sender)
     : cipher_(key_of(keys, hellos, sender)) {}
 
-void Messages::seal(MessageKind kind, Bytes body, std::byte* out) {
-  const MessageHeader header{kind, static_cast<std::uint32_t>(body.size())};
+void Messages::seal(MessageKind kind, Bytes head, Bytes tail, std::byte* out) {
+  const MessageHeader header{kind, static_cast<std::uint32_t>(head.size() + tail.size())};
   store_at(out, header);
-  cipher_.seal(count_++, bytes_of(header), {body}, out + sizeof header);
+  cipher_.seal(count_++, bytes_of(header), {head, tail}, out + sizeof header);
 }
 
 void Messages::open(const MessageHeader& header, Bytes sealed, std::byte* out) {

@@ -28,7 +28,7 @@ enum class MessageKind : std::uint32_t {
   want_log = 1,       // Fetcher to donor: a Request.
   want_snapshot = 2,  // The same.
   bytes = 3,          // The next part of the log or the snapshot.
-  keep_alive = 4,     // The log has nothing newer, or the scan has found nothing more yet.
+  keep_alive = 4,     // The donor has nothing to send yet.
   log_gone = 5,       // The log does not reach back that far.
   refusal = 6,        // Why the donor gives up, as text.
 };
@@ -60,8 +60,8 @@ class Messages {
   // Throws if that side's hello is of another protocol or version, or names a key that `keys` lacks.
   Messages(const frame::Keyring& keys, const Hellos& hellos, Side sender);
 
-  // Writes the header, the encrypted body and the tag.
-  void seal(MessageKind kind, Bytes body, std::byte* out);
+  // Writes the header, the encrypted body and the tag. The body is `head`, then `tail`.
+  void seal(MessageKind kind, Bytes head, Bytes tail, std::byte* out);
   static constexpr std::size_t sealed_size(std::size_t body) {
     return sizeof(MessageHeader) + body + frame::kTagBytes;
   }

@@ -162,7 +162,7 @@ Buffer relay(const Fd& listener, const Address& donor, std::size_t damaged_offse
   Buffer approach = pass(near, far, sizeof(Approach));
   try {
     pass(far, near, damaged_offset + 1, std::byte{0x40});
-    for (;;) pass(far, near, 1024);
+    for (Buffer bytes(1024);;) near.send(std::span(bytes).first(far.receive_some(bytes)));
   } catch (const Error&) {
     return approach;
   }

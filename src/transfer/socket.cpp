@@ -35,19 +35,20 @@ void Socket::send(Bytes bytes) {
 }
 
 void Socket::receive(MutableBytes bytes) {
-  while (!bytes.empty()) {
-    const ssize_t received = recv(fd_.get(), bytes.data(), bytes.size(), MSG_DONTWAIT);
+  while (!bytes.empty()) bytes = bytes.subspan(receive_some(bytes));
+}
+
+std::size_t Socket::receive_some(MutableBytes room) {
+  for (;;) {
+    const ssize_t received = recv(fd_.get(), room.data(), room.size(), MSG_DONTWAIT);
     check_stop();
     if (received > 0) {
-      bytes = bytes.subspan(received);
       naps_ = 0;
-    } else if (received == 0) {
-      fail("the peer closed the connection");
-    } else if (errno == EAGAIN) {
-      await(POLLIN);
-    } else {
-      fail_errno("cannot receive");
+      return received;
     }
+    if (received == 0) fail("the peer closed the connection");
+    if (errno != EAGAIN) fail_errno("cannot receive");
+    await(POLLIN);
   }
 }
 

@@ -18,6 +18,8 @@ class Socket {
 
   void send(Bytes bytes);
   void receive(MutableBytes bytes);
+  // At least one byte. Returns how many.
+  std::size_t receive_some(MutableBytes room);
   // Sleeps. For the end that only sends.
   void pause(Duration time);
   // For a stream whose rate matters more than its delay.

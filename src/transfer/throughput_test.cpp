@@ -30,6 +30,16 @@ void write_record(snapshot::TestBook& book, const Load& load,
 
 double seconds_since(Instant start) { return to_seconds(Clock::now() - start); }
 
+// Of every thread but this one, which writes the table.
+double others_cpu_seconds() {
+  const auto read = [](clockid_t clock) {
+    timespec time{};
+    clock_gettime(clock, &time);
+    return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / 1e9;
+  };
+  return read(CLOCK_PROCESS_CPUTIME_ID) - read(CLOCK_THREAD_CPUTIME_ID);
+}
+
 TEST(DISABLED_Throughput, SnapshotUnderLoad) {
   snapshot::TestBook book(kCapacity);
   for (std::uint64_t key = 0; key < kKeys;) {
@@ -47,6 +57,7 @@ TEST(DISABLED_Throughput, SnapshotUnderLoad) {
        {Load{}, Load{}, Load{store::Verb::patch, 16, 1.5e6}, Load{store::Verb::put, kValueBytes, 0.5e6},
         Load{store::Verb::put, kValueBytes, 1.5e6}}) {
     const Instant start = Clock::now();
+    const double others_before = others_cpu_seconds();
     double writes = 0;
     std::optional<stream::FetchEnd> ending;
     replica.fetcher.fetch_snapshot(listener.address, {});
@@ -57,9 +68,10 @@ TEST(DISABLED_Throughput, SnapshotUnderLoad) {
       writes += kWritesPerRecord;
     }
     const double seconds = seconds_since(start);
-    fmt::print("{:.2f} M writes/s of {} bytes: {:.2f} s, {:.2f} GB/s of values, {:.2f} GB/s of stream\n",
-               writes / seconds / 1e6, load.bytes, seconds, kKeys * kValueBytes / seconds / 1e9,
-               replica.fetcher.bytes_received() / seconds / 1e9);
+    const double stream_gb = replica.fetcher.bytes_received() / 1e9;
+    fmt::print("{:.2f} M writes/s of {} bytes: {:.2f} GB/s of values, {:.2f} of stream, {:.2f} core-s/GB\n",
+               writes / seconds / 1e6, load.bytes, kKeys * kValueBytes / seconds / 1e9, stream_gb / seconds,
+               (others_cpu_seconds() - others_before) / stream_gb);
     EXPECT_EQ(ending->result, stream::FetchEnd::Result::loaded) << ending->cause;
   }
 }
