@@ -17,8 +17,8 @@ using OmittedRecords = std::function<Bytes(std::uint64_t most)>;
 // key's last entry include every change that the entry lacks. If one of them puts or removes the key, the key
 // is right from then on. Otherwise they are all patches to a value of the entry's size, and making them again
 // in order leaves each byte as its last patch did. A key with no entry was absent at some moment of the scan,
-// or shrank, so if it exists at the end, a record puts it. The discarded spans are the one entry that a record
-// does not put whole, and they never shrink.
+// or shrank, so if it exists at the end, a record puts it. The discarded spans are the one entry that a
+// record does not put whole, and they never shrink.
 class Loader {
  public:
   explicit Loader(table::Table& table, OmittedRecords omitted = {})

@@ -5,7 +5,8 @@ namespace tidecast::snapshot {
 void Scanner::write_chunk(BlockWriter& blocks, const Sink& sink) {
   std::size_t filled = 0;
   const auto flush = [&] {
-    if (filled > 0) blocks.write(BlockKind::entries, std::span(entries_).first(std::exchange(filled, 0)), sink);
+    if (filled > 0)
+      blocks.write(BlockKind::entries, std::span(entries_).first(std::exchange(filled, 0)), sink);
   };
   cursor_ = table_.scan(*cursor_, chunk_bytes_, [&](const table::Key& key, const table::Entry& entry) {
     const EntryHeader header{entry.written, static_cast<std::uint32_t>(entry.value.size()),

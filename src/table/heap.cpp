@@ -115,7 +115,8 @@ std::uint64_t Heap::height(SizeClass size_class) const { return heights_[size_cl
 
 Heap::Cells Heap::cells_in(SizeClass size_class, std::uint64_t level) const {
   const std::uint64_t bits = word(size_class, level);
-  return {offset_ + page_in(bits) * kPageBytes, kClasses[size_class].cell, count_in(bits), bits >> kPageShift};
+  return {offset_ + page_in(bits) * kPageBytes, kClasses[size_class].cell, count_in(bits),
+          bits >> kPageShift};
 }
 
 std::atomic_ref<std::uint64_t> Heap::top(SizeClass size_class) const {

@@ -1,9 +1,9 @@
 // A scan walks the heap, so that it reads memory in sequence: the classes from the smallest up, and each from
 // its last cell down to its first. The writer does not know of it.
 //
-// It misses no key that stays. An entry moves in only two ways, and is whole in its new cell before the old one
-// is freed. It fills a hole, which is lower in its class. Or put() resizes it, and if it grew, its new class
-// has not been begun. So a key that is ahead of the scan stays ahead, unless it shrinks.
+// It misses no key that stays. An entry moves in only two ways, and is whole in its new cell before the old
+// one is freed. It fills a hole, which is lower in its class. Or put() resizes it, and if it grew, its new
+// class has not been begun. So a key that is ahead of the scan stays ahead, unless it shrinks.
 //
 // It revives no key that has gone, although a freed cell keeps a valid entry. It reads only cells that it has
 // seen in use during this call, and keeps a copy only if the page has not left its place since. Whatever

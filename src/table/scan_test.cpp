@@ -5,8 +5,8 @@
 namespace tidecast::table {
 namespace {
 
-// Creates, resizes, patches and removes keys, and remembers when each state of each key held. The table swells
-// and drains in turn, and its cells are large, so pages keep passing from one class to another.
+// Creates, resizes, patches and removes keys, and remembers when each state of each key held. The table
+// swells and drains in turn, and its cells are large, so pages keep passing from one class to another.
 class Churn {
  public:
   static constexpr std::uint64_t kKeys = 96;
@@ -65,7 +65,8 @@ class Scanned {
       const std::uint64_t done = churn.done;
       cursor = churn.table.scan(*cursor, bytes, [&](const Key& key, const Entry& entry) {
         EXPECT_TRUE(to_text(entry.value) == Churn::value(entry.written.value, entry.value.size()));
-        visits_.push_back({std::stoul(std::string(key.bytes)), entry.written.value, entry.value.size(), done});
+        visits_.push_back(
+            {std::stoul(std::string(key.bytes)), entry.written.value, entry.value.size(), done});
         after_each();
       });
     }
@@ -81,7 +82,8 @@ class Scanned {
       EXPECT_GT(state.until, visit.done_before_call) << "key " << visit.key << " came from a freed cell";
     }
     for (std::uint64_t key = 0; key < Churn::kKeys; ++key)
-      EXPECT_TRUE(seen.contains(key) || !must_be_seen(churn.histories[key])) << "key " << key << " was missed";
+      EXPECT_TRUE(seen.contains(key) || !must_be_seen(churn.histories[key]))
+          << "key " << key << " was missed";
   }
 
  private:

@@ -97,9 +97,9 @@ class Table {
 
   // Any thread, while the writer runs. Covers about `bytes` of the table, starting at `cursor` (0 at first),
   // and returns the next cursor, or nothing at the end. Each entry is whole, and as it was at some moment of
-  // this call. A key that is present from the first call to the last, and that no put() shrinks, is visited at
-  // least once, and exactly once if nothing changes. Discarded spans come as an entry in Space::system, and
-  // put() takes them back. Throws on damage, or if clear() runs during the call.
+  // this call. A key that is present from the first call to the last, and that no put() shrinks, is visited
+  // at least once, and exactly once if nothing changes. Discarded spans come as an entry in Space::system,
+  // and put() takes them back. Throws on damage, or if clear() runs during the call.
   using Visitor = std::function<void(const Key&, const Entry&)>;
   std::optional<std::uint64_t> scan(std::uint64_t cursor, std::size_t bytes, const Visitor& visit) const;
 

@@ -10,8 +10,8 @@ namespace tidecast::transfer {
 
 // Moves a busy thread to another of its cores when it keeps having to wait for the one that it is on.
 //
-// Where most cores run a pinned poller, Linux all but stops balancing the others, and leaves two busy threads on
-// one core for hundreds of milliseconds while the next is idle.
+// Where most cores run a pinned poller, Linux all but stops balancing the others, and leaves two busy threads
+// on one core for hundreds of milliseconds while the next is idle.
 class CoreHopper {
  public:
   // For the calling thread, which may run on `cores`. With fewer than two it never moves.

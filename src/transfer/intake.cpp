@@ -17,7 +17,8 @@ void sleep_until(Doorbell& doorbell, const Condition& holds) {
 
 }  // namespace
 
-void Intake::fill(Inlet& inlet, const std::stop_token& stop, const std::function<void(std::size_t)>& on_bytes) {
+void Intake::fill(Inlet& inlet, const std::stop_token& stop,
+                  const std::function<void(std::size_t)>& on_bytes) {
   const std::stop_callback wake_on_stop(stop, [&] { consumed_.ring(); });
   for (;;) {
     const Position back = back_;

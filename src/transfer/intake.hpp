@@ -15,7 +15,8 @@ class Intake {
   Intake(const stream::Ring& ring, Position start, Doorbell& filled, Doorbell& consumed)
       : ring_(ring), filled_(filled), consumed_(consumed), front_(start), back_(start) {}
 
-  // Receives until the donor says that its log is gone, and tells `on_bytes` each size. Throws at any other end.
+  // Receives until the donor says that its log is gone, and tells `on_bytes` each size. Throws at any other
+  // end.
   void fill(Inlet& inlet, const std::stop_token& stop, const std::function<void(std::size_t)>& on_bytes);
   // Nothing more will come.
   void close();
