@@ -3,8 +3,8 @@
 ## The problem
 
 One machine cannot hold 65 copies of 12 GB, and killing a process does not drop what it wrote without a sync. So there
-was a fault run on eight machines and a full-size run on 65, each rehearsed first with a namespace for each machine. The
-figures are in [docs/separate-machines.md](../docs/separate-machines.md).
+were fault runs on eight machines and full-size runs on 65: once just before 0.1.0 (commit `2c2cd13`), and again for 0.3.0.
+[docs/separate-machines.md](../docs/separate-machines.md) has the present figures, and this page the earlier ones that led to a change.
 
 ## A power cut on one machine
 
@@ -50,21 +50,26 @@ broadcast.
 - **The second burst ended in overload.** Three machines came late, so I ran everything again with 65. The primary sent
   no new frame for the last 3 s before the heal. My guess is that labs which began counting later still waited for frames when
   the writer's window was full. The backlog then overran the trunks, and 92,000 repair frames in 23 s helped to keep
-  them full. `repair_slot` allowed 40 MB/s of repairs, twice the writes, which was too much for these links. I did not try
+  them full: 95% of reads were refused, and of the primary's 57 MB/s only 20 were new writes. `repair_slot` allowed 40 MB/s of repairs, twice the writes, which was too much for these links. I did not try
   a larger one. Repairs do not back off when they are themselves lost, and that was not fixed then: see
   [overrun-links.md](overrun-links.md).
+- **The writer ended with each killed primary**, so those kills checked no acknowledged write.
+
+That build served 25.1 million reads a second during 500,000 writes, and ended with 65 equal hashes. A voter restarted from
+its log in 17 s with 69 million writes, and in 25 s with 106 million.
 
 ## The repeat for 0.2.0
 
 The plan was to repeat both runs after the changes to the log, snapshots and repair. No machines could be had, so the
-faults ran in namespaces and the full size did not run.
+faults ran in namespaces, with a file system for each voter, and the full size did not run. Every promise held in six runs
+of about 200,000 acknowledged writes each.
 
 - **One control stopped working.** With the log's sync skipped and `O_DIRECT` kept, the cut lost nothing, where the
   earlier build had lost writes on separate machines. My explanation is that new segments are now zeroed ahead of the
   batches, and that a checkpoint's sync had committed those blocks. `tests/test_power_cut.py` still fails both cases
   without the sync, and still passes without `O_DIRECT`.
 - **My first two runs of cuts during checkpoints proved little.** They held, but I looked for `checkpoint.tmp` after the
-  cut, which had mostly dropped it. I ran both again and looked before the cut. The docs give those.
+  cut, which had mostly dropped it. I ran both again and looked before the cut.
 - **The burst that never ended has a likelier cause than late labs.** I armed it on nine labs in silence, so that none
   could be late, and it still stuck. The primary sent 144 frames, holding 36,682 writes, and took no more, though eight
   connections allow 65,536. I think that the limit was a client thread's 4,096 batches. No election followed in 10 s,
@@ -76,3 +81,31 @@ faults ran in namespaces and the full size did not run.
   sooner than that after the kill, or later writes cover the ones at risk. `primary_frames_per_s` came out negative: it
   subtracts two readings of a counter that had restarted.
 - `torture record` ignored `TIDECAST_TLS_CA` and the other variables for a login. It reads them now.
+
+## The faults again, for 0.3.0
+
+Nine machines could be had this time. No run broke a promise, so the lessons are about the tests.
+
+- **My first two controls showed less than they should.** With the log's sync skipped and `O_DIRECT` kept, the cut again lost
+  nothing. With `O_DIRECT` removed too, the run failed, but only because all five voters refused to start (`its log is
+  missing`), which says nothing of the checker. So I made two sharper ones, both without checkpoints. The first, with
+  `O_DIRECT`, was caught, which fits the explanation above. The second skipped syncs only for the moment before the cut, so
+  that the folders opened, and was caught too. Each time a client's `ONCE` count had gone back.
+- **I again took a missing `checkpoint.tmp` for a missed aim.** Each aimed cut came within 0.7 s of the file's appearing, and
+  the pace gives that checkpoint over a second. The log's syncs change no metadata, so I think that the cut dropped the file's
+  creation. The cuts that left such a file behind were unaimed ones.
+- **The recorder makes no `quorum` or `survives` check**, so I asked the nodes myself. With no three voters connected,
+  the primary answered `UNKNOWN` and the others `NOTPRIMARY`. After the partitions, the clock steps and the slow disk, all
+  eight nodes were still running.
+- **A slow disk did not move the primary**, even at 10 operations and 1 MiB a second.
+
+### Rehearsing with 30 million keys
+
+Nine machines with 13 GB each, on 0.2.0, found what 100,000 keys had not.
+
+- **A link that carries the load has no room to catch up.** One machine received 40 MB/s. It fell behind the load of 35 MB/s
+  in its first seconds, and went from log to snapshot three times. It served only after the writes had stopped.
+- **The donor sets a rebuild's time.** During 500,000 writes a second, an empty voter took 73 s, and a replica between two
+  slow machines 278 s. The primary names the highest-numbered node that is free, so those should be fast leaves.
+- **A restart depends on what else the machine does.** From a log of 72 million writes it took 14 s with the cluster idle, and
+  from 77 million it took 34 s beside the benchmark's spinning writer.
