@@ -56,6 +56,10 @@ Each receiver / slowest receiver:
 The rows for 64 are the quieter of two rounds. In the other, the mirrored run at 30,000 gave 205 / 721 and the
 per-port runs had their slowest receiver near 2,000, which shows how busy the machine was.
 
+At first any fault put every port on the slow way. One lossy replica of 64 then raised the others' median lag by 11 to 17%, all of it
+the lab's doing. Now a thread draws each frame's fates first, and mirrors the frame if none of its ports is struck. Over twelve seconds
+of loss, alternating with calm, the others had 45 / 201 µs against 45 / 197.
+
 ## Three replicas to a core, not four
 
 The first placement for 65 nodes on 32 cores left 18 cores for 60 replicas. Bare frames are fine at four to a

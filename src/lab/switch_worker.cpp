@@ -117,28 +117,44 @@ void SwitchWorker::forward(const Source& source, const Arrival& arrival) {
   std::memcpy(&header, frame.data(), std::min(frame.size(), sizeof header));
   if (source.is_ours) ports_.addresses.learn(header.source, source.port);
 
-  const bool has_faults = !injector_.is_quiet();
-  if (has_faults) {
+  has_faults_ = !injector_.is_quiet();
+  if (has_faults_) {
     injector_.arrive(frame, ports_.all[source.port].node.value_or(header.sender % kMaxNodes), arrival.when);
     const std::uint64_t left = injector_.burst_frames_left();
     if (left == 0 && burst_frames_left_ > 0) burst_ended_ns_.store(Clock::now().time_since_epoch().count());
     burst_frames_left_.store(left, std::memory_order_relaxed);
   }
-  const auto deliver = [&](std::size_t port) {
-    if (port == source.port) return;
-    // A frame meets its faults once, in the switch of its receiver.
-    has_faults&& ports_.all[port].node ? deliver_with_faults(port, frame) : send(port, frame);
-  };
 
-  if (source.is_shared && !has_faults) {
-    broadcast_without_faults(source.port, frame);
-  } else if (source.is_shared) {
-    for (const std::size_t port : own_) deliver(port);
+  if (source.is_shared) {
+    broadcast(source.port, frame);
   } else if (const auto known = ports_.addresses.find(header.destination)) {
-    deliver(*known);
+    deliver(*known, frame, fate(source.port, *known));
   } else {
-    for (std::size_t port = 0; port < ports_.all.size(); ++port) deliver(port);
+    for (std::size_t port = 0; port < ports_.all.size(); ++port)
+      deliver(port, frame, fate(source.port, port));
   }
+}
+
+fault::Fate SwitchWorker::fate(std::size_t from, std::size_t to) {
+  // A frame meets its faults once, in the switch of its receiver.
+  const std::optional<NodeId> node = ports_.all[to].node;
+  if (to == from || !node || !has_faults_) return {.copies = to == from ? 0 : 1};
+  const fault::Fate fate = injector_.fate(*node);
+  if (fate.copies == 0) dropped_.add(1);
+  return fate;
+}
+
+// A frame that no fault strikes goes the cheap way, or a fault at one node would slow all the others.
+void SwitchWorker::broadcast(std::size_t from, Bytes frame) {
+  bool is_spared = true;
+  fates_.clear();
+  for (const std::size_t port : own_) {
+    const fault::Fate& each = fates_.emplace_back(fate(from, port));
+    is_spared &= port == from || (each.copies == 1 && each.delays[0] == Duration() && !each.flipped_bit);
+  }
+  if (is_spared != std::exchange(was_spared_, is_spared)) flush();  // One way must not overtake the other.
+  if (is_spared) return broadcast_without_faults(from, frame);
+  for (std::size_t at = 0; at < own_.size(); ++at) deliver(own_[at], frame, fates_[at]);
 }
 
 void SwitchWorker::broadcast_without_faults(std::size_t from, Bytes frame) {
@@ -153,9 +169,7 @@ void SwitchWorker::broadcast_without_faults(std::size_t from, Bytes frame) {
   }
 }
 
-void SwitchWorker::deliver_with_faults(std::size_t port, Bytes frame) {
-  const fault::Fate fate = injector_.fate(*ports_.all[port].node);
-  if (fate.copies == 0) dropped_.add(1);
+void SwitchWorker::deliver(std::size_t port, Bytes frame, const fault::Fate& fate) {
   for (int copy = 0; copy < fate.copies; ++copy) {
     const bool is_damaged = copy == 0 && fate.flipped_bit;
     if (fate.delays[copy] == Duration() && !is_damaged) {
@@ -185,7 +199,6 @@ void SwitchWorker::flush() {
 
 void SwitchWorker::take_changes() {
   if (!has_changes_.load(std::memory_order_acquire)) return;
-  flush();  // What follows may take another path, and must not overtake.
   const std::lock_guard lock(changes_lock_);
   has_changes_ = false;
   for (const fault::Change& change : std::exchange(changes_, {})) {

@@ -44,8 +44,10 @@ class SwitchWorker {
   void rest();
   bool drain(Source& source);
   void forward(const Source& source, const Arrival& arrival);
+  fault::Fate fate(std::size_t from, std::size_t to);
+  void broadcast(std::size_t from, Bytes frame);
   void broadcast_without_faults(std::size_t from, Bytes frame);
-  void deliver_with_faults(std::size_t port, Bytes frame);
+  void deliver(std::size_t port, Bytes frame, const fault::Fate& fate);
   void send(std::size_t port, Bytes frame);
   void flush();
   void take_changes();
@@ -60,6 +62,10 @@ class SwitchWorker {
   Fd epoll_;
 
   fault::Injector injector_;
+  bool has_faults_ =
+      false;  // For the frame that is being forwarded. A burst's last one leaves the injector quiet.
+  bool was_spared_ = true;
+  std::vector<fault::Fate> fates_;  // Of the last broadcast, at each of own_.
   std::multimap<Instant, Held> held_;
   std::size_t held_bytes_ = 0;
   Count frames_in_{}, frames_out_{}, dropped_{}, overflowed_{}, burst_frames_left_{}, burst_ended_ns_{};
