@@ -86,10 +86,14 @@ Duration Gaps::draw_holdoff(Instant now, const Gap& gap, bool eager) {
 
 // A primary that stalls sends no repair either. Its next stamp would end every receiver's wait at once.
 void Gaps::excuse_silence(Instant heard) {
-  const Duration silence = heard - std::exchange(last_heard_, heard) - timing_.holdoff / 2;
+  const Duration counted = timing_.holdoff / 2;
+  const Duration silence = heard - std::exchange(last_heard_, heard) - counted;
   if (silence <= 0s) return;
+  // No further than a wait that began now, since the silence may be older than the gap.
+  const Instant latest = heard + 6 * counted;
   for (Gap& gap : gaps_) {
-    if (gap.is_large && (gap.requests > 0 || !is_scout_)) gap.due += silence;
+    if (gap.is_large && (gap.requests > 0 || !is_scout_) && gap.due < latest)
+      gap.due = std::min(gap.due + silence, latest);
   }
 }
 

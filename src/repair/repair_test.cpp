@@ -75,7 +75,7 @@ TEST(Gaps, DoesNotAskAgainWhileTheRepairMayBeQueued) {
 // When it first asks, if a frame arrives each 100 us from `from` on.
 Duration first_request(Gaps& gaps, Instant from) {
   Instant now = from;
-  while (gaps.due(now, now, kFar, false).empty()) now += 100us;
+  while (now < from + 1s && gaps.due(now, now, kFar, false).empty()) now += 100us;
   return now - from;
 }
 
@@ -101,6 +101,21 @@ TEST(Gaps, AStallOfThePrimaryDoesNotEndTheWaitForALargeGap) {
   gaps.expect({200'000});
   gaps.due(kStart, kStart, kFar, false);
   EXPECT_GE(first_request(gaps, kStart + 20ms), kAsking.holdoff);
+}
+
+TEST(Gaps, ASilenceFromBeforeTheWaitDoesNotLengthenIt) {
+  Gaps gaps(kAsking, 6, 1);
+  gaps.expect({200'000});
+  gaps.due(kStart + 1s, kStart, kFar, false);  // Woken after a pause, it finds the gap among old frames.
+  EXPECT_LE(first_request(gaps, kStart + 1s), 3 * kAsking.holdoff);
+}
+
+TEST(Gaps, AsksForALargeGapAndAgainWithNoHoldOff) {
+  Gaps gaps({.holdoff = 0us, .retry = 600us}, 6, 1);
+  gaps.expect({200'000});
+  gaps.due(kStart + 20us, kStart, kFar, false);
+  EXPECT_EQ(first_request(gaps, kStart + 100us), 0us);
+  EXPECT_EQ(first_request(gaps, kStart + 200us), 500us);
 }
 
 TEST(Scheduler, IgnoresARequestThatWasMadeBeforeItsRepairCouldArrive) {

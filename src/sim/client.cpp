@@ -31,14 +31,6 @@ void Client::tick() {
   world_.after(world_.dice.between(1us, most), [this] { tick(); });
 }
 
-// It allows for a paced primary's queue. Sending again any sooner would lengthen that for ever.
-Duration Client::patience() const {
-  std::size_t weight = 0;
-  for (const auto& [batch, time] : in_flight_) weight += batch->writes.size() + batch->requests.size() / 128;
-  const replication::Timers& timers = cluster_.scenario.timers;
-  return 4 * timers.election + 2 * kClients.size() * weight * timers.write_gap;
-}
-
 void Client::take_answers() {
   for (; !in_flight_.empty() && in_flight_.front().batch->state == Batch::State::answered;
        in_flight_.pop_front()) {
@@ -46,7 +38,8 @@ void Client::take_answers() {
     last_answered_ = in_flight_.front().time;
   }
   if (!server_) return;
-  const bool is_overdue = !in_flight_.empty() && world_.now() - in_flight_.front().time > patience();
+  const bool is_overdue =
+      !in_flight_.empty() && world_.now() - in_flight_.front().time > 4 * cluster_.scenario.timers.election;
   if (server_->is_alive() && !*severed_ && !is_overdue && !world_.dice.chance(kReconnectChance)) return;
 
   // What it sent may still be carried out, after the copies that it sends to another node.

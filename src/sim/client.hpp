@@ -23,7 +23,6 @@ class Client {
   };
 
   void tick();
-  Duration patience() const;
   void take_answers();
   void connect();
   void send();
