@@ -1,8 +1,10 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "replication/messages.hpp"
+#include "replication/timers.hpp"
 
 namespace tidecast::replication {
 
@@ -21,13 +23,16 @@ class Directory {
   Entry& operator[](NodeId node) { return entries_[node]; }
   const std::map<NodeId, Entry>& entries() const { return entries_; }
 
-  // The next node in turn that has offered a snapshot within `lately`: a plain replica if there is one.
+  // The highest node that has lately offered a snapshot, so a plain replica if there is one.
   // An asker that waits its turn gets a voter only while no other transfer is under way.
-  Address pick_snapshot_donor(Instant now, NodeId asker, SnapshotWish wish, Duration lately);
+  Address pick_snapshot_donor(Instant now, NodeId asker, SnapshotWish wish, const Timers& timers);
 
  private:
+  bool take_turn(Instant now, const Timers& timers);
+
   std::map<NodeId, Entry> entries_;
   Instant last_turn_ = Instant::min();  // Given to an asker that waited for it.
+  std::optional<Instant> waiting_since_;  // When a turn was first refused after that.
 };
 
 }  // namespace tidecast::replication

@@ -29,8 +29,8 @@ Primary::Primary(Context& context, store::Sequencer& sequencer, Epoch epoch, con
       stamper_(context.random.next()),
       broadcaster_(context, epoch, stamper_),
       quorum_(context.settings.node, victory.all_five.value_or(context.log.end().roster), now),
-      intake_pace_(context.timers().write_gap, context.timers().heartbeat),
-      commit_pace_(context.timers().write_gap, context.timers().staleness / 2) {
+      intake_pace_(context.timers().heartbeat),
+      commit_pace_(context.timers().staleness / 2) {
   const stream::Point& end = context.log.end();
   // With an empty log, no opening ever reached all five, so no number was ever seen.
   const bool may_have_lost = all_five_ && end.position > Position{};
@@ -57,14 +57,12 @@ std::optional<Ticket> Primary::submit(Instant now, Bytes requests, std::vector<s
   // Applying comes first, or many clients could keep the primary's own table behind for good.
   if (log.applied().position + kApplyBudget < log.committed() || sequencer_.is_backed_up())
     return std::nullopt;
-  const std::size_t outcomes_before = outcomes.size();
   const auto result = sequencer_.run(requests, log.claim({start, start + most}), outcomes);
   require(result.numbers <= result.written, "a write takes at least one byte");
+  // Only what reaches the log counts, or clients that give up and send again would lengthen their own queue.
+  const Duration cost = time_to_apply(context_.timers(), result.numbers, result.written);
   // While commits wait for their pace, new writes come slower than it, or the wait would never end.
-  const auto weigh = [&](std::uint64_t amount) {
-    return amount + (log.committed() < confirmed_ ? amount / 4 : 0);
-  };
-  intake_pace_.spend(now, weigh(outcomes.size() - outcomes_before), weigh(requests.size()));
+  intake_pace_.spend(now, log.committed() < confirmed_ ? cost + cost / 4 : cost);
   if (result.numbers > 0) {
     batch_bytes_ = start + result.written - log.end().position;
     batch_numbers_ += result.numbers;
@@ -163,7 +161,7 @@ void Primary::commit(Instant now) {
   while (commit_pace_.allows(now)) {
     const auto record = stream::take_record(waiting);
     if (!record) break;
-    commit_pace_.spend(now, record->header.count, record->body.size());
+    commit_pace_.spend(now, time_to_apply(context_.timers(), record->header.count, record->body.size()));
     committed = committed + record->header.size;
   }
   log.raise_marks(committed, std::min(durable_, committed));
@@ -241,8 +239,8 @@ void Primary::welcome(Instant now, const Asker& asker) {
     context_.counters.probes_answered++;
   }
   if (asker.wants_snapshot != SnapshotWish::none) {
-    welcome.snapshot_donor = context_.directory.pick_snapshot_donor(now, asker.node, asker.wants_snapshot,
-                                                                    2 * settings.timers.probe);
+    welcome.snapshot_donor =
+        context_.directory.pick_snapshot_donor(now, asker.node, asker.wants_snapshot, settings.timers);
     // Perhaps no other node has a table, and commits may be waiting for this voter.
     if (!welcome.snapshot_donor && asker.node < kVoters) welcome.snapshot_donor = settings.catchup;
   }

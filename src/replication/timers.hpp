@@ -9,7 +9,7 @@ struct Timers {
   Duration staleness = 1ms;         // A read reflects every write applied longer ago than this.
   Duration heartbeat = 100us;       // The primary's longest silence.
   Duration frame_gap = 10us;        // The least time between frames that are not full.
-  Duration write_gap = 0ns;         // More of that time, for each write in the last frame.
+  Duration write_gap = 0ns;         // What a small write costs the slowest replica.
   Duration batch_wait = 50us;       // How long a batch waits for the last one to be confirmed.
   Duration repair_holdoff = 400us;  // The longest that a replica waits before asking for a repair.
   Duration repair_retry = 600us;    // How long it waits for that repair.
@@ -21,6 +21,8 @@ struct Timers {
 
   // Over which a replica measures how fast frames reach it.
   Duration gauge_window() const { return 2 * repair_retry; }
+  // For how long a node's report is taken to hold.
+  Duration report_life() const { return 2 * probe; }
   // Between the notices that a replica is behind, and those that a crowd is.
   Duration behind_notice() const { return 4 * repair_retry; }
 };

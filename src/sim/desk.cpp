@@ -10,6 +10,13 @@ void sever(Batch& batch) {
 
 }  // namespace
 
+std::shared_ptr<Batch> Batch::alone(const Write& write, const Version& known) {
+  auto batch =
+      std::make_shared<Batch>(Batch{.writes = {write}, .severed = std::make_shared<bool>(), .known = &known});
+  write.encode(batch->requests);
+  return batch;
+}
+
 void Desk::submit(Instant now, replication::Peer& peer) {
   for (; !waiting_.empty(); waiting_.pop_front()) {
     Batch& batch = *waiting_.front();

@@ -10,6 +10,9 @@ namespace tidecast::sim {
 
 // Writes that a client sends together, and what became of them.
 struct Batch {
+  // One write, on a connection of its own.
+  static std::shared_ptr<Batch> alone(const Write& write, const Version& known);
+
   enum class State { sent, answered, failed };
 
   std::vector<Write> writes;

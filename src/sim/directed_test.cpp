@@ -56,6 +56,11 @@ class Directed : public testing::Test {
   void damage(NodeId node) {
     while (!process(node).has_flipped_bit()) process(node).flip_bit();
   }
+  std::shared_ptr<Batch> submit(const Write& write) {
+    auto batch = Batch::alone(write, cluster().oracle.newest());
+    process(0).submit(batch);
+    return batch;
+  }
   void hang_disk(NodeId node) { process(node).drive()->hang_until(world.now() + kForEver); }
 
   void TearDown() override {
@@ -137,6 +142,54 @@ TEST_F(Directed, WhatPilesUpWhileStandbysAreDeafIsCommittedAtThePaceOfWrites) {
   EXPECT_TRUE(process(5).is_serving());
   run_until([&] { return waiting() == 0; });
   trial->settle();
+}
+
+TEST_F(Directed, ABacklogOfCommitsEndsThoughSingleWritesKeepComing) {
+  scenario.timers.write_gap = 50us;
+  scenario.timers.election = 20 * kTimeout;
+  start();
+  trial->stop_writing();
+  // Each counts as more than one write and less than two. None becomes a patch.
+  for (int i = 0; i < 2000; i++)
+    submit({.steps = {{store::Verb::put, 0, {.size = 140, .fill = static_cast<char>('a' + i % 2)}}}});
+  const auto waiting = [&] { return log(0).end().sequence - log(0).applied().sequence; };
+  cluster().network.impose(fault::Rule{.to = nodes({1, 2, 3, 4}), .drop = 1}, 3 * kTimeout);
+  run(3);
+  ASSERT_GT(waiting(), 50U);
+  run(25);
+  EXPECT_LT(waiting(), 10U);
+}
+
+// Otherwise clients that give up on a long queue and send again would lengthen it for ever.
+TEST_F(Directed, WritesThatAreSentAgainTakeNothingFromThePace) {
+  scenario.timers.write_gap = 50us;
+  start();
+  trial->stop_writing();
+  run(5);
+  const Write write{1, cluster().oracle.newest().last_requests[1] + 1, {{store::Verb::remove, 0, {}}}};
+  std::shared_ptr<Batch> last;
+  for (int i = 0; i < 1000; i++) last = submit(write);
+  run(2);
+  EXPECT_EQ(last->state, Batch::State::answered);
+}
+
+TEST_F(Directed, AReplicaThatFollowsALogForGoodDoesNotKeepAnotherFromItsSnapshot) {
+  scenario.nodes = kVoters + 2;
+  scenario.write_gap = 30us;
+  scenario.timers.staleness = 250us;
+  scenario.ring_bytes = 64 * 1024;
+  scenario.checkpoint_after = SIZE_MAX;
+  start();
+  impose(fault::Rule{.to = nodes({5}), .drop = 0.4});
+  cluster().network.impose(fault::Partition{nodes({6})}, 20 * kTimeout);
+  // Writes outrun each of its log transfers, so it waits for its turn at a voter.
+  while (process(6).peer().table_is_whole() && world.now() < Instant{1s}) {
+    if (Fetch* fetch = process(6).fetch()) fetch->stall_until(world.now() + kForEver);
+    trial->run_for(scenario.latency);
+  }
+  ASSERT_FALSE(process(6).peer().table_is_whole());
+  ASSERT_NE(process(5).fetch(), nullptr);
+  run_until([&] { return process(6).is_serving(); });
 }
 
 TEST_F(Directed, AFlappingVoterAndATwinDoNotUnseatThePrimary) {
@@ -270,12 +323,7 @@ TEST_F(Directed, ACutOffPrimaryDoesNotAnswerAFailedGuard) {
   run(2);
   impose(fault::Partition{nodes({0})});
   run(0.5);
-  const auto batch =
-      std::make_shared<Batch>(Batch{.writes = {{.steps = {{store::Verb::at_most, 0, {.number = -1}}}}},
-                                    .severed = std::make_shared<bool>(),
-                                    .known = &cluster().oracle.newest()});
-  batch->writes[0].encode(batch->requests);
-  process(0).submit(batch);
+  const auto batch = submit({.steps = {{store::Verb::at_most, 0, {.number = -1}}}});
   run(5);
   ASSERT_NE(batch->decided, nullptr);
   EXPECT_EQ(batch->state, Batch::State::failed);

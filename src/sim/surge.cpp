@@ -50,11 +50,8 @@ class Writer {
     while (primary && sent_.size() < kWritesInFlight && static_cast<double>(sent_.size() * size_) < owed()) {
       // Each differs wholly from the last, so that none becomes a patch.
       const Value value{.size = size_, .fill = static_cast<char>('a' + (answered_ + sent_.size()) % 2)};
-      const auto batch = std::make_shared<Batch>(Batch{.writes = {{.steps = {{store::Verb::put, 0, value}}}},
-                                                       .severed = std::make_shared<bool>(),
-                                                       .known = &cluster_.oracle.newest()});
-      batch->writes[0].encode(batch->requests);
-      primary->submit(sent_.emplace_back(batch));
+      const Write write{.steps = {{store::Verb::put, 0, value}}};
+      primary->submit(sent_.emplace_back(Batch::alone(write, cluster_.oracle.newest())));
     }
   }
 
