@@ -30,6 +30,8 @@ class Pacer {
 
   // Bytes a second, of all frames together. Empty while there is no limit.
   std::optional<double> limit() const { return limit_; }
+  // Bytes a second of frames other than repairs, on average. It stands still while there is a limit.
+  double usual_rate() const { return usual_; }
   // When new data may next go.
   Instant free_at() const { return limit_ && spent_ < holds_until_ ? spent_ : Instant::min(); }
 

@@ -132,7 +132,7 @@ void Peer::on_probe(Instant now, NodeId sender, const Probe& probe) {
   entry.report = probe.report;
   entry.heard = now;
   entry.lag_writes = std::max(context_.log.applied().sequence, probe.report.applied) - probe.report.applied;
-  if (primary_) primary_->on_probe(sender, probe);
+  if (primary_) primary_->on_probe(now, sender, probe);
   if (sender < kVoters) consider_restart(now);
 }
 

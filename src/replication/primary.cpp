@@ -30,7 +30,8 @@ Primary::Primary(Context& context, store::Sequencer& sequencer, Epoch epoch, con
       broadcaster_(context, epoch, stamper_),
       quorum_(context.settings.node, victory.all_five.value_or(context.log.end().roster), now),
       intake_pace_(context.timers().heartbeat),
-      commit_pace_(context.timers().staleness / 2) {
+      commit_pace_(context.timers().staleness / 2),
+      snapshot_gate_(context.timers().report_life()) {
   const stream::Point& end = context.log.end();
   // With an empty log, no opening ever reached all five, so no number was ever seen.
   const bool may_have_lost = all_five_ && end.position > Position{};
@@ -211,7 +212,8 @@ void Primary::call_silent_standbys(Instant now) {
   }
 }
 
-void Primary::on_probe(NodeId node, const Probe& probe) {
+void Primary::on_probe(Instant now, NodeId node, const Probe& probe) {
+  snapshot_gate_.on_probe(now, node, probe);
   // What a voter has applied was committed. Its snapshot must reach that far, and the opening may be waiting
   // for it.
   Log& log = context_.log;
@@ -238,14 +240,20 @@ void Primary::welcome(Instant now, const Asker& asker) {
     welcome.log_donor = pick_log_donor(now, asker.node);
     context_.counters.probes_answered++;
   }
-  if (asker.wants_snapshot != SnapshotWish::none) {
-    welcome.snapshot_donor =
-        context_.directory.pick_snapshot_donor(now, asker.node, asker.wants_snapshot, settings.timers);
-    // Perhaps no other node has a table, and commits may be waiting for this voter.
-    if (!welcome.snapshot_donor && asker.node < kVoters) welcome.snapshot_donor = settings.catchup;
-  }
+  if (asker.wants_snapshot != SnapshotWish::none) welcome.snapshot_donor = pick_snapshot_donor(now, asker);
   context_.send(asker.node, frame::Kind::welcome, welcome,
                 std::as_bytes(context_.log.end().history.entries()));
+}
+
+Address Primary::pick_snapshot_donor(Instant now, const Asker& asker) {
+  // Commits may be waiting for a voter. It gets the primary's own table if no other node has one.
+  const bool is_voter = asker.node < kVoters;
+  if (!is_voter && !snapshot_gate_.is_open(now, broadcaster_.usual_rate())) return {};
+  const Address donor =
+      context_.directory.pick_snapshot_donor(now, asker.node, asker.wants_snapshot, context_.timers());
+  if (!donor && !is_voter) return {};
+  snapshot_gate_.on_granted(now, asker.node);
+  return donor ? donor : context_.settings.catchup;
 }
 
 Address Primary::pick_log_donor(Instant now, NodeId asker) {

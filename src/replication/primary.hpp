@@ -5,6 +5,7 @@
 #include "election/elector.hpp"
 #include "replication/broadcaster.hpp"
 #include "replication/quorum.hpp"
+#include "replication/snapshot_gate.hpp"
 #include "replication/write_pace.hpp"
 #include "store/sequencer.hpp"
 
@@ -35,7 +36,7 @@ class Primary {
 
   void on_confirm(Instant now, NodeId node, Life life, const Confirm& confirm);
   void on_request(Instant now, NodeId node, Bytes ranges) { broadcaster_.on_request(now, node, ranges); }
-  void on_probe(NodeId node, const Probe& probe);
+  void on_probe(Instant now, NodeId node, const Probe& probe);
   void excuse_silence(Instant now) { quorum_.excuse_silence(now); }
 
   // True if it did any work.
@@ -77,6 +78,7 @@ class Primary {
   void call_silent_standbys(Instant now);
   const char* diagnose(Instant now) const;
   void welcome(Instant now, const Asker& asker);
+  Address pick_snapshot_donor(Instant now, const Asker& asker);
   Address pick_log_donor(Instant now, NodeId asker);
   void continue_handover(Instant now);
 
@@ -88,6 +90,7 @@ class Primary {
   Broadcaster broadcaster_;
   Quorum quorum_;
   WritePace intake_pace_, commit_pace_;
+  SnapshotGate snapshot_gate_;
 
   Position opening_end_;
   bool open_ = false;               // The opening record is acknowledged. Nothing commits before that.
