@@ -50,7 +50,7 @@ class Node {
     if (const auto successor = peer_.hand_over(now_, std::nullopt)) {
       spdlog::info("handing over to node {} before stopping", *successor);
       // Until the successor is heard, this node's vote may still be needed.
-      const Instant limit = now_ + 8 * config_.timers.election;
+      const Instant limit = now_ + config_.timers.longest_handover();
       while (now_ < limit && peer_.primary(now_).value_or(config_.node) == config_.node) {
         if (!turn()) idle();
       }

@@ -89,7 +89,7 @@ TEST(Gaps, OnlyScoutsAskForALargeGapBeforeLaterFramesHaveCome) {
       early.push_back(node);
     } else {
       const Duration waited = first_request(gaps, kStart);
-      EXPECT_GE(waited, 2 * kAsking.holdoff);
+      EXPECT_GT(waited, 2 * kAsking.holdoff);
       EXPECT_LE(waited, 3 * kAsking.holdoff);
     }
   }

@@ -3,11 +3,6 @@
 #include "base/error.hpp"
 
 namespace tidecast::replication {
-namespace {
-
-constexpr std::size_t kApplyBudget = 16 * 1024;
-
-}  // namespace
 
 Follower::Follower(Context& context, CatchUp& catch_up, Epoch epoch, NodeId primary, Life life, bool suspect)
     : context_(context),
@@ -142,7 +137,7 @@ bool Follower::apply(Instant now) {
   Log& log = context_.log;
   check_hash(now);
   const bool has_work = log.can_apply();
-  if (has_work && !log.apply(kApplyBudget, hash_check_ ? hash_check_->position : Position{})) {
+  if (has_work && !log.apply(hash_check_ ? hash_check_->position : Position{})) {
     context_.on_damage("a write does not fit it");
     return true;
   }

@@ -61,11 +61,11 @@ void Log::extend(Position contiguous) {
   write();
 }
 
-bool Log::apply(std::size_t budget, Position pause_at) {
+bool Log::apply(Position pause_at) {
   const Position start = applied_.position;
   Bytes waiting = bytes({start, std::min(committed_, end_.position)});
   bool sound = true;
-  while (applied_.position - start < budget) {
+  while (applied_.position - start < kApplyBudget) {
     const auto record = stream::take_record(waiting);
     if (!record) break;
     sound = applier_.apply(*record);

@@ -39,8 +39,10 @@ class Log {
   // Takes the whole records between end() and `contiguous` into the log. Throws at one that does not follow.
   void extend(Position contiguous);
 
-  // Applies committed records, about `budget` bytes at most, and stops at `pause_at`. False on damage.
-  [[nodiscard]] bool apply(std::size_t budget, Position pause_at);
+  // Keeps a turn short, for the node's own frames and for others on its core.
+  static constexpr std::size_t kApplyBudget = 16 * 1024;
+  // Applies committed records, about that many bytes at most, and stops at `pause_at`. False on damage.
+  [[nodiscard]] bool apply(Position pause_at);
   bool can_apply() const { return applied_.position < std::min(committed_, end_.position); }
   // For a table that a snapshot will replace: moves applied() past what is committed, which frees the ring.
   void skip_committed();
@@ -71,8 +73,8 @@ class Log {
   Position oldest_, prepared_, synced_, committed_, acknowledged_;
 
   std::uint64_t commands_ = 0, commands_done_ = 0;
-  std::uint64_t thaws_at_ =
-      0;  // The disk's thread may read or rewrite the log's end until this command is done.
+  // The disk's thread may read or rewrite the log's end until this command is done.
+  std::uint64_t thaws_at_ = 0;
   std::optional<Instant> waiting_since_;
 };
 

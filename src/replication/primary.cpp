@@ -15,7 +15,6 @@ constexpr std::size_t kStandbys = kVoters - 1;
 constexpr std::size_t kFullBatch = 16 * 1024;
 // More than this in flight would only overrun receive rings.
 constexpr std::uint64_t kMostUncommitted = 4 << 20;
-constexpr std::size_t kApplyBudget = 16 * 1024;
 constexpr std::size_t kWelcomesPerTurn = 2;
 
 }  // namespace
@@ -56,7 +55,7 @@ std::optional<Ticket> Primary::submit(Instant now, Bytes requests, std::vector<s
 
   if (!last_ticket_) sequencer_.reset();
   // Applying comes first, or many clients could keep the primary's own table behind for good.
-  if (log.applied().position + kApplyBudget < log.committed() || sequencer_.is_backed_up())
+  if (log.applied().position + Log::kApplyBudget < log.committed() || sequencer_.is_backed_up())
     return std::nullopt;
   const auto result = sequencer_.run(requests, log.claim({start, start + most}), outcomes);
   require(result.numbers <= result.written, "a write takes at least one byte");
@@ -179,7 +178,7 @@ bool Primary::poll(Instant now) {
 
   if (log.can_apply()) {
     worked = true;
-    if (!log.apply(kApplyBudget, {})) context_.on_damage("a write does not fit it");
+    if (!log.apply({})) context_.on_damage("a write does not fit it");
     if (last_ticket_) sequencer_.retire();
   }
   if (broadcaster_.vouched() > freshness::Stamp{} && !log.can_apply() && !context_.needs_snapshot) {
@@ -287,7 +286,7 @@ std::optional<NodeId> Primary::hand_over(Instant now, std::optional<NodeId> to) 
     if (!open_ || to.value_or(node) != node || !is_active(node, now)) continue;
     if (!best || quorum_[node].synced > quorum_[*best].synced) best = node;
   }
-  if (best) handover_ = Handover{*best, now + 8 * context_.timers().election, now};
+  if (best) handover_ = Handover{*best, now + context_.timers().longest_handover(), now};
   return best;
 }
 

@@ -21,6 +21,8 @@ struct Timers {
 
   // Over which a replica measures how fast frames reach it.
   Duration gauge_window() const { return 2 * repair_retry; }
+  // After which a primary gives a handover up.
+  Duration longest_handover() const { return 8 * election; }
   // For how long a node's report is taken to hold.
   Duration report_life() const { return 2 * probe; }
   // Between the notices that a replica is behind, and those that a crowd is.

@@ -27,7 +27,7 @@ void Client::tick() {
   if (server_ && in_flight_.size() < kMostInFlight) send();
   read();
   const Duration most =
-      world_.dice.chance(scenario.lull_chance) ? 8 * scenario.timers.election : 2 * scenario.write_gap;
+      world_.dice.chance(scenario.lull_chance) ? 8 * scenario.timers.election : 2 * scenario.send_gap;
   world_.after(world_.dice.between(1us, most), [this] { tick(); });
 }
 

@@ -1,85 +1,10 @@
 // Scenarios that once broke the protocol, or that seeds reach too seldom. The oracle watches them all.
 #include <gmock/gmock.h>
-#include <gtest/gtest.h>
 
-#include "sim/trial.hpp"
+#include "sim/test_directed.hpp"
 
 namespace tidecast::sim {
 namespace {
-
-constexpr Duration kTimeout = 2ms;
-constexpr Duration kForEver = 1h;
-
-fault::NodeSet nodes(std::initializer_list<NodeId> numbers) {
-  fault::NodeSet set;
-  for (const NodeId number : numbers) set[number] = true;
-  return set;
-}
-
-// Node 0 is the first primary.
-class Directed : public testing::Test {
- protected:
-  void start() {
-    trial.emplace(world, scenario);
-    trial->await_answers();
-    run(5);
-  }
-  void run(double timeouts) { trial->run_for(std::chrono::duration_cast<Duration>(timeouts * kTimeout)); }
-  void run_until(const std::function<bool()>& holds) {
-    trial->await([&] { return holds() ? "" : "the scenario is stuck"; });
-  }
-  // Runs `action` just after the next such moment.
-  void at_next(Event moment, const std::function<void()>& action) {
-    bool is_done = false;
-    world.on_moment = [&, is_due = true](Event event, NodeId) mutable {
-      if (event != moment || !std::exchange(is_due, false)) return;
-      world.after(2 * scenario.latency, [&] {
-        action();
-        is_done = true;
-      });
-    };
-    run_until([&] { return is_done; });
-    world.on_moment = nullptr;
-  }
-
-  Cluster& cluster() { return trial->cluster; }
-  Machine& machine(NodeId node) { return cluster().machines[node]; }
-  Process& process(NodeId node) { return *machine(node).process; }
-  const replication::Log& log(NodeId node) { return process(node).peer().log(); }
-  std::uint64_t count(Event event) { return world.coverage[index_of(event)]; }
-
-  void impose(const fault::Change& change) { cluster().network.impose(change, kForEver); }
-  void kill(NodeId node) { cluster().kill(machine(node), kForEver); }
-  void restart_voters() {
-    for (NodeId voter = 0; voter < kVoters; voter++) cluster().kill(machine(voter), kTimeout);
-  }
-  void damage(NodeId node) {
-    while (!process(node).has_flipped_bit()) process(node).flip_bit();
-  }
-  std::shared_ptr<Batch> submit(const Write& write) {
-    auto batch = Batch::alone(write, cluster().oracle.newest());
-    process(0).submit(batch);
-    return batch;
-  }
-  void hang_disk(NodeId node) { process(node).drive()->hang_until(world.now() + kForEver); }
-
-  void TearDown() override {
-    if (!HasFailure()) return;
-    for (const auto& [time, text] : world.diary)
-      fmt::print("{:>8} us  {}\n", time.time_since_epoch() / 1us, text);
-  }
-
-  World world{1};
-  Scenario scenario{.timers = {.heartbeat = 200us,
-                               .probe = 2 * kTimeout,
-                               .election = kTimeout,
-                               .sync_overdue = 40 * kTimeout,
-                               .transfer_idle = 8 * kTimeout},
-                    .ring_bytes = 1 << 20,
-                    .checkpoint_after = 1 << 20,
-                    .write_gap = 500us};
-  std::optional<Trial> trial;
-};
 
 TEST_F(Directed, TheOracleNoticesWhenMoreIsLostThanIsPromised) {
   start();
@@ -103,7 +28,7 @@ TEST_F(Directed, ACutOffPrimaryReturnsWithoutItsTailAndWithoutReloading) {
 
 TEST_F(Directed, AReplicaThatKeepsLosingFramesFollowsAStandbysLogUntilThatEnds) {
   scenario.nodes = kVoters + 1;
-  scenario.write_gap = 30us;
+  scenario.send_gap = 30us;
   scenario.timers.staleness = 250us;
   start();
   impose(fault::Rule{.to = nodes({5}), .drop = 0.4});
@@ -118,64 +43,9 @@ TEST_F(Directed, AReplicaThatKeepsLosingFramesFollowsAStandbysLogUntilThatEnds) 
   run_until([&] { return !process(5).fetch() && process(5).is_serving(); });
 }
 
-TEST_F(Directed, WhatPilesUpWhileStandbysAreDeafIsCommittedAtThePaceOfWrites) {
-  constexpr Duration kPace = 100us;
-  scenario.nodes = kVoters + 1;
-  scenario.write_gap = 20 * kPace;
-  scenario.largest_value = 16;
-  scenario.timers.write_gap = kPace;
-  scenario.timers.election = 20 * kTimeout;
-  start();
-  const auto waiting = [&] { return log(0).end().sequence - log(0).applied().sequence; };
-  impose(fault::Rule{.to = nodes({1, 2, 3, 4, 5}), .drop = 1});
-  run_until([&] { return waiting() >= 30; });
-  const Sequence first = log(0).applied().sequence;
-  cluster().network.heal();
-  const auto time_of = [&](Sequence write) {
-    while (log(0).applied().sequence < write && world.now() < Instant{1s}) trial->run_for(kPace / 4);
-    return world.now();
-  };
-
-  // It may start with half the staleness bound in hand, and a record of a few writes passes whole.
-  const Instant began = time_of(first + 1);
-  EXPECT_GE(time_of(first + 30) - began, 20 * kPace);
-  EXPECT_TRUE(process(5).is_serving());
-  run_until([&] { return waiting() == 0; });
-  trial->settle();
-}
-
-TEST_F(Directed, ABacklogOfCommitsEndsThoughSingleWritesKeepComing) {
-  scenario.timers.write_gap = 50us;
-  scenario.timers.election = 20 * kTimeout;
-  start();
-  trial->stop_writing();
-  // Each counts as more than one write and less than two. None becomes a patch.
-  for (int i = 0; i < 2000; i++)
-    submit({.steps = {{store::Verb::put, 0, {.size = 140, .fill = static_cast<char>('a' + i % 2)}}}});
-  const auto waiting = [&] { return log(0).end().sequence - log(0).applied().sequence; };
-  cluster().network.impose(fault::Rule{.to = nodes({1, 2, 3, 4}), .drop = 1}, 3 * kTimeout);
-  run(3);
-  ASSERT_GT(waiting(), 50U);
-  run(25);
-  EXPECT_LT(waiting(), 10U);
-}
-
-// Otherwise clients that give up on a long queue and send again would lengthen it for ever.
-TEST_F(Directed, WritesThatAreSentAgainTakeNothingFromThePace) {
-  scenario.timers.write_gap = 50us;
-  start();
-  trial->stop_writing();
-  run(5);
-  const Write write{1, cluster().oracle.newest().last_requests[1] + 1, {{store::Verb::remove, 0, {}}}};
-  std::shared_ptr<Batch> last;
-  for (int i = 0; i < 1000; i++) last = submit(write);
-  run(2);
-  EXPECT_EQ(last->state, Batch::State::answered);
-}
-
 TEST_F(Directed, AReplicaThatFollowsALogForGoodDoesNotKeepAnotherFromItsSnapshot) {
   scenario.nodes = kVoters + 2;
-  scenario.write_gap = 30us;
+  scenario.send_gap = 30us;
   scenario.timers.staleness = 250us;
   scenario.ring_bytes = 64 * 1024;
   scenario.checkpoint_after = SIZE_MAX;

@@ -42,11 +42,10 @@ Load measure_phase(Trial& trial, std::string_view name) {
 std::vector<Load> measure_load(std::uint64_t seed, NodeId replicas) {
   World world(seed);
   const Scenario scenario{.nodes = static_cast<NodeId>(replicas + 1),
-
                           .ring_bytes = 512 * 1024,
                           .checkpoint_after = 1 << 20,
                           .retain_log = 16 << 20,
-                          .write_gap = 200us,
+                          .send_gap = 200us,
                           .largest_value = 400};
   Trial trial(world, scenario);
   Network& network = trial.cluster.network;

@@ -23,7 +23,7 @@ replication::Timers draw_timers(Dice& dice) {
 
 // About the slowest pace that carries the clients' load.
 Duration slowest_pace(const Scenario& scenario) {
-  const Duration for_a_batch = std::min(scenario.write_gap / 6, scenario.timers.election / 12);
+  const Duration for_a_batch = std::min(scenario.send_gap / 6, scenario.timers.election / 12);
   return for_a_batch / (2 + scenario.largest_value / 256);
 }
 
@@ -81,7 +81,7 @@ Scenario Scenario::draw(Dice& dice, std::optional<NodeId> replicas) {
   scenario.transfer_step = dice.spread(20us, scenario.timers.election / 2);
   scenario.checkpoint_after = dice.spread(8192, 512 * 1024);
   scenario.retain_log = dice.spread(1024, 128 * 1024);
-  scenario.write_gap = dice.spread(200us, 2ms);
+  scenario.send_gap = dice.spread(200us, 2ms);
   scenario.largest_value = dice.spread(64, 3000);
   // One run in three. This takes no throw, so the seeds that once found bugs keep their scenarios.
   if (scenario.largest_value % 3 == 0) scenario.timers.write_gap = slowest_pace(scenario);

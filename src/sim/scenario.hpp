@@ -23,7 +23,7 @@ struct Scenario {
   std::size_t checkpoint_after = 0;
   std::size_t retain_log = 0;
 
-  Duration write_gap = 100us;  // Of each client, on average.
+  Duration send_gap = 100us;  // Between each client's batches, on average.
   std::size_t largest_value = 64;
   double doomed_share = 0;  // Of writes, that a guard is sure to stop. Without ONCE they take no number.
   double lull_chance = 0;   // That a client falls silent for a few election timeouts.

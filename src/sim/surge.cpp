@@ -31,7 +31,7 @@ Scenario make_scenario(Dice& dice, const Surge& surge) {
           .sync = 1ms,
           .transfer_step = 2ms,
           .checkpoint_after = SIZE_MAX,
-          .write_gap = 100ms};
+          .send_gap = 100ms};
 }
 
 // Owes writes at a steady rate, whether or not it may send them.
