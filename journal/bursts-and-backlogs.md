@@ -74,8 +74,20 @@ The last three runs of 18 and 12 µs were on a second lab. At 12 µs, twenty bur
 ## The simulator
 
 It had never run with `write_gap`, since that limit was outside the protocol. With it, 46 of 6,000 runs made no progress. Its clients
-gave up after four election timeouts and sent everything again, to a primary whose queue was already longer than that. They now allow for the
-pace, and the same seeds pass.
+gave up after four election timeouts and sent everything again, to a primary whose queue was already longer than that. I blamed the clients, and
+made them allow for the pace.
+
+A review showed that the product was at fault, and had been in 0.2.0. A repeated `ONCE` took as much from the pace as a new write. Four
+Python clients with the default timeouts sent 16,000 writes each to a lab with `write_gap` at 150 µs. All four ended in `Unavailable`, two with
+no answer at all. Now only what reaches the log counts. They finish in 9.6 s, which is the pace, and 26,000 seeds pass with the impatient clients.
+
+The review found three more stalls, each with a test that failed first:
+
+| Stall | Cause | Now |
+|---|---|---|
+| A backlog of commits never ended under single writes | A quarter of one write rounded to none, and so did a part of 128 bytes | Costs are times |
+| A large gap was asked for late by the length of a pause, and never with `repair_holdoff = 0` | A silence was added to every wait, even one that began after it | It delays a request by three hold-offs at most |
+| A replica never got its turn at a voter's snapshot | The turn waited for all transfers, and a replica with chronic loss follows a log for good | It waits for log transfers only ten times `transfer_idle` |
 
 ## One request too many
 

@@ -75,8 +75,10 @@ TEST_F(Backlog, IsCommittedAtOnceByTheNextPrimary) {
   run(4);
   ASSERT_GT(log(1).end().sequence - log(1).applied().sequence, 50U);
   kill(0);
-  while (!cluster().primary() || cluster().primary()->peer().log().acknowledged() == Position{})
+  while (!cluster().primary() || cluster().primary()->peer().log().acknowledged() == Position{}) {
+    ASSERT_LT(world.now(), Instant{10s});
     trial->run_for(kPace);
+  }
   const replication::Log& next = cluster().primary()->peer().log();
   EXPECT_EQ(next.committed(), next.end().position);
 }
