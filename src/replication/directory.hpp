@@ -31,7 +31,7 @@ class Directory {
   bool take_turn(Instant now, const Timers& timers);
 
   std::map<NodeId, Entry> entries_;
-  Instant last_turn_ = Instant::min();  // Given to an asker that waited for it.
+  Instant last_turn_ = Instant::min();    // Given to an asker that waited for it.
   std::optional<Instant> waiting_since_;  // When a turn was first refused after that.
 };
 
