@@ -138,7 +138,7 @@ class Demo:
         say(f"Repair requests: {median(event, 'repair_requests_sent')}, where one for each lost frame would "
             f"be {200 * self.size.replicas:,}. Frames resent: {median(event, 'frames_retransmitted')}.")
         say(f"All served again {median(event, 'all_serving_ms')} after the last frame was lost.")
-        say(f"In the 100 ms after it, the worst node refused for {median(event, 'most_refusing_ms')} in all.")
+        say(f"In the 200 ms after it, the worst node refused for {median(event, 'most_refusing_ms')} in all.")
 
     def pause(self) -> None:
         missed = self.size.writes * PAUSE_MS // 1000

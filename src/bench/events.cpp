@@ -15,7 +15,7 @@ constexpr Duration kLongestSearch = 5s;  // For a donor.
 // all.
 constexpr Duration kBurstAftermath = 4ms;
 // A primary that paces its commits is still working off the burst then, so refusals are watched for longer.
-constexpr Duration kBurstBacklog = 100ms;
+constexpr Duration kBurstBacklog = 200ms;
 constexpr Duration kLongestRecovery = 120s;
 constexpr const char* kCounters[] = {"repair_requests_sent", "frames_retransmitted", "gaps",
                                      "ring_drops",           "log_catchups",         "snapshot_catchups",
