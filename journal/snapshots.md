@@ -21,6 +21,8 @@ Two more were found by reading the table's scan. It counted only entries against
 cross a whole empty index; it now counts empty slots. And a scan of an empty stretch sends nothing, so the donor
 sends keep-alives meanwhile.
 
+(The scan [no longer walks the index](#scanning-in-address-order), and needs neither.)
+
 The queue from the hot thread is a chain of reused 2 MiB segments. A plain 256 MiB ring would make that thread
 fault in all 65,536 pages on its first lap. That choice was reasoned, not measured.
 
@@ -78,7 +80,7 @@ labs of each size, with two rejoins in each. Figures are GB/s: the worst, the me
 | | After | 0.75, 0.89, 1.14 | 0.69, 0.85, 1.11 |
 | 1 million, with 9 spare cores for 5 (shared VM, three rejoins) | After | 0.99, 1.04, 1.39 | 0.92, 0.94, 1.31 |
 
-**The target is missed on the usual lab.** The four threads need about 2.7 core-seconds for each GB, and the donor and
+**That missed the target on the usual lab.** The four threads needed about 2.7 core-seconds for each GB, and the donor and
 the fetcher share three cores with the benchmark's auditor, and two more with five logs. With 5 million keys only one lab of
 the six held 1.5 million writes a second. The rest held 0.6 to 1.2 million, between the rejoins too, so those rows had a
 lighter load than was offered.
@@ -88,8 +90,72 @@ labs. Its p99 was 30 to 108 µs, against 31 to 135. `ack_us` p99 rose by up to f
 new process and its transfer run on the logs' cores. With the large table the donor's private memory went from 6 to at most
 18 MiB, and the primary's from 24–26 to at most 39.
 
-Not built: scanning the heap in address order, which would remove the donor's misses, about a sixth of all the work. A freed
-cell keeps a valid old entry, and a resized key moves to a class that may be behind the scan. Both need the table's writer to help.
+## Scanning in address order
+
+In hash order each entry cost a cache miss and a TLB miss. I had thought that a scan of the heap needed the writer to track
+moves, for two hazards. It needs only to publish each class's stack of pages, one word a page. `src/table/scan.cpp` has the argument.
+
+- **Keys move.** A hole is filled from the top of its class, so a scan from the top down loses none. A resized key can be missed,
+  but its record puts it whole. The exception is the entry of discarded spans, which a record only adds to. It never shrinks, so the
+  classes are scanned from the smallest up.
+- **A freed cell keeps a valid entry.** The scan reads only cells that it saw in use during the same call. It also checks
+  that the page has not passed to another class, where a user's value could pose as an entry.
+
+Old and new in turn, on one thread with 4 million values of 400 bytes, six runs each on the busy shared VM. Figures are ns of CPU time.
+
+| Order | Writing an entry, with its checksum | Loading one | A remove and a put |
+|---|---|---|---|
+| Hash | 157–249 | 98–128 | 1,108–1,497 |
+| Address | 58–93 | 114–181 | 1,025–1,479 |
+
+The loader pays some of it back, since it no longer fills its index in order. Prefetching 4, 32 or all of a block's slots ahead, in
+place of 12, made no difference. A restart with 30 million keys was not timed again. A patch does exactly what it did.
+
+## The rate, second round
+
+The aim was to halve the CPU time of a transfer. **It fell by about a third**, from about 2.5 core-seconds for each GB (under `perf`) to 1.6 or 1.7:
+0.74 at the donor, 0.38 to receive and 0.55 to load. Over two fifths of the donor's time is the kernel's TCP, since on a lab it also
+runs the receiver's side. Sealing is 17%, the scan and its hash 15%, copies 10% and the checksum 5%. So the checksum stays:
+dropping it would need a second version of the stream.
+
+Variants took turns in one lab of 16 replicas at 1.5 million writes a second. All scan in address order. Each group of rows is one lab.
+
+| Variant | GB/s, each rejoin | Core-s/GB |
+|---|---|---|
+| Two threads at each end, as in commit `7d14ef3` | 1.06, 1.03, 1.21 | 2.0 |
+| One at each end, off the log's first core | 0.97, 0.98, 0.90 | 1.9 |
+| | | |
+| One at each end, 56 KiB chunks, hopping | 1.00, 0.95, 1.39 | 1.6 |
+| The same, with two at the fetcher | 1.31, 1.27, 1.31 | 1.7 |
+| The same, with a second at the donor that only sends | 1.23, 0.97, 1.06 | 2.0 |
+| | | |
+| One and two, sleeping 600 µs, no hopping | 1.23, 0.85, 0.99, 0.97, 0.91 | 2.0 |
+| **The same, hopping: as built, but for the priority** | 1.29, 1.41, 0.95, 1.02, 1.47 | 1.7 |
+| No hopping, off the log's first core | 1.25, 1.17, 1.34, 1.25, 1.37 | 1.7 |
+| Hopping, off that core | 1.15, 1.31, 1.36, 1.43, 1.39 | 1.6 |
+
+The old code gave 1.39, 0.98 and 1.12 on that machine in the same hour, and 0.63 to 0.77 under `perf`.
+
+- **I expected one thread at each end to win**, with every block in its core's cache. But when the fetcher is the slower end, its reads
+  open the window, and on one machine the kernel then does the sending on the fetcher's core too.
+- **Linux does not separate the threads.** In one trace the donor and the fetcher shared a core for a whole transfer, while the other
+  was half idle. Hence `CoreHopper`. It cannot see interrupts: on the core that takes the disk's, the donor needed 750 ms in place of 330 to 450.
+- **Reno in place of BBR** avoids the pacing timer, and saved about a tenth of the donor's time with 380 KiB sends. With 56 KiB
+  chunks it saved nothing clear, so the operator's choice stands.
+
+Then 0.2.0 and the new code ran in turn on a quiet VM with an older processor and no AVX-512, where sealing is slower. There were three labs
+of each size. Cells hold the worst, the median and the best rejoin.
+
+| Replicas | Code | `snapshot_gb_per_s` | `ack_us` p99 meanwhile, by lab |
+|---|---|---|---|
+| 16 (18 rejoins) | 0.2.0 | 0.64, 0.71, 0.88 | 5,963–7,274 |
+| | New | 0.56, 0.85, 1.26 | 2,883–3,440 |
+| 64 (9 rejoins) | 0.2.0 | 0.24, 0.30, 0.35 | 9,568–30,408 |
+| | New | 0.31, 0.34, 0.35 | 7,667–15,335 |
+
+In each new lab of 16, one rejoin ran at under 0.6, which is worse than any of the old. The donor's one thread is the limit on that processor.
+Every join took one snapshot. **The target is met with 16 replicas on the newer processor, as a median and with little margin. It is missed
+on the older one, and with 64 replicas on both** (0.44 to 0.64 on the newer), where three threads share two cores with the benchmark.
 
 ## Page faults while loading
 

@@ -17,7 +17,7 @@ These were settled by arithmetic. Only the right-hand column was built.
 | Index | Chains need no least cost, but add dependent misses. A least cost of 128 bytes makes the index too large (462 bytes a record). | Linear probing with a least cost of 192 bytes: at most 80% full, and 35% with our records. |
 | Versions | One sequence lock for the table makes every read wait for every batch. | The entry's `written` number, plus 1,024 stripes for creations, moves and removals. A read waits only for its own keys. |
 | Damage | Summing the whole table to compare with the running hash needs a still table. | Each entry holds 32 bits of its own hash, which a patch adjusts. The scrub and the scan check entries one by one. |
-| Scan order | Heap order is sequential, but removals move entries both ways in it. | The index, backwards, which is the only way that a slot moves. |
+| Scan order | Heap order is sequential, but removals move entries both ways in it. | The index, backwards, which is the only way that a slot moves. Later [the heap after all](snapshots.md#scanning-in-address-order). |
 
 ## Making a patch fast
 

@@ -45,8 +45,7 @@ class Heap {
 
     std::uint64_t at(std::uint64_t cell) const { return offset + cell * size; }
   };
-  // These three are for any thread. Level 0 is the bottom of the stack, and levels above the top have no
-  // cells.
+  // For any thread. Level 0 is the bottom of the stack, and levels above the top have no cells.
   std::uint64_t height(SizeClass size_class) const;
   Cells cells_in(SizeClass size_class, std::uint64_t level) const;
   std::uint64_t lease(SizeClass size_class, std::uint64_t level) const {
