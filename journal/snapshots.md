@@ -148,7 +148,7 @@ of each size. Cells hold the worst, the median and the best rejoin.
 
 | Replicas | Code | `snapshot_gb_per_s` | `ack_us` p99 meanwhile, by lab |
 |---|---|---|---|
-| 16 (18 rejoins) | 0.2.0 | 0.64, 0.71, 0.88 | 5,963–7,274 |
+| 16 (18 rejoins) | 0.2.0 | 0.64, 0.72, 0.88 | 5,963–7,274 |
 | | New | 0.56, 0.85, 1.26 | 2,883–3,440 |
 | 64 (9 rejoins) | 0.2.0 | 0.24, 0.30, 0.35 | 9,568–30,408 |
 | | New | 0.31, 0.34, 0.35 | 7,667–15,335 |
