@@ -30,7 +30,7 @@ Primary::Primary(Context& context, store::Sequencer& sequencer, Epoch epoch, con
       quorum_(context.settings.node, victory.all_five.value_or(context.log.end().roster), now),
       intake_pace_(context.timers().heartbeat),
       commit_pace_(context.timers().staleness / 2),
-      snapshot_gate_(context.timers().report_life()) {
+      snapshot_gate_(context.timers()) {
   const stream::Point& end = context.log.end();
   // With an empty log, no opening ever reached all five, so no number was ever seen.
   const bool may_have_lost = all_five_ && end.position > Position{};
@@ -247,7 +247,7 @@ void Primary::welcome(Instant now, const Asker& asker) {
 Address Primary::pick_snapshot_donor(Instant now, const Asker& asker) {
   // Commits may be waiting for a voter. It gets the primary's own table if no other node has one.
   const bool is_voter = asker.node < kVoters;
-  if (!is_voter && !snapshot_gate_.is_open(now, broadcaster_.usual_rate())) return {};
+  if (!is_voter && !snapshot_gate_.admits(now, asker.node, broadcaster_.usual_rate())) return {};
   const Address donor =
       context_.directory.pick_snapshot_donor(now, asker.node, asker.wants_snapshot, context_.timers());
   if (!donor && !is_voter) return {};

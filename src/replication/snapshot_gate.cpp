@@ -1,14 +1,14 @@
 #include "replication/snapshot_gate.hpp"
 
-#include <ranges>
+#include <algorithm>
 
 #include "table/table.hpp"
 
 namespace tidecast::replication {
 namespace {
 
-// So many may always run, or a few slow nodes would keep the rest waiting.
 constexpr int kAlwaysAllowed = 4;
+constexpr int kMostDoublings = 6;
 // Each should get this many times the rate of the log.
 constexpr double kHeadroom = 3;
 // Any network carries this to each node.
@@ -18,27 +18,41 @@ constexpr double kNegligibleBytesPerSecond = 2e6;
 
 void SnapshotGate::on_probe(Instant now, NodeId node, const Probe& probe) {
   const bool is_loading = probe.report.condition == static_cast<std::uint8_t>(table::Condition::loading);
-  if (!is_loading || probe.wants_snapshot != SnapshotWish::none) {
+  if (probe.wants_snapshot != SnapshotWish::none) {
+    if (running_.erase(node) > 0) failures_[node]++;
+    return;
+  }
+  if (!is_loading) {
     running_.erase(node);
+    failures_.erase(node);
     return;
   }
   const std::uint64_t bytes = probe.report.catchup_bytes;
-  Transfer& transfer = running_.try_emplace(node, now, bytes).first->second;
+  Transfer& transfer = running_.try_emplace(node, now, now, bytes).first->second;
   if (now <= transfer.heard) return;
   const auto gained = static_cast<double>(bytes - std::min(bytes, transfer.bytes));
-  transfer = {now, bytes, gained / to_seconds(now - transfer.heard)};
+  transfer = {transfer.began, now, bytes, gained / to_seconds(now - transfer.heard)};
 }
 
-bool SnapshotGate::is_open(Instant now, double log_bytes_per_second) const {
+void SnapshotGate::on_granted(Instant now, NodeId node) { running_[node] = {now, now}; }
+
+int SnapshotGate::failures(NodeId node) const { return failures_.contains(node) ? failures_.at(node) : 0; }
+
+bool SnapshotGate::admits(Instant now, NodeId asker, double log_bytes_per_second) const {
   int count = 0;
   double carried = 0;
-  for (const Transfer& transfer : std::views::values(running_)) {
-    if (transfer.heard < now - report_life_) continue;
+  Instant last_began = Instant::min();
+  for (const auto& [node, transfer] : running_) {
+    if (transfer.heard < now - timers_.report_life() || failures(node) > failures(asker)) continue;
     count++;
     carried += transfer.bytes_per_second;
+    last_began = std::max(last_began, transfer.began);
   }
-  return count < kAlwaysAllowed || log_bytes_per_second < kNegligibleBytesPerSecond ||
-         carried >= (count + 1) * kHeadroom * log_bytes_per_second;
+  if (count < kAlwaysAllowed || log_bytes_per_second < kNegligibleBytesPerSecond) return true;
+  if (carried >= (count + 1) * kHeadroom * log_bytes_per_second) return true;
+  // Their own links may be what is slow, so another tries now and then: too seldom to swamp a shared one.
+  return (now - last_began) / timers_.transfer_idle >=
+         std::int64_t{1} << std::min(count - kAlwaysAllowed, kMostDoublings);
 }
 
 }  // namespace tidecast::replication

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "replication/messages.hpp"
+#include "replication/timers.hpp"
 
 namespace tidecast::replication {
 
@@ -12,23 +13,26 @@ namespace tidecast::replication {
 // much as the writes need, so that none of them ever ends.
 class SnapshotGate {
  public:
-  // A node that has not reported for `report_life` no longer counts.
-  explicit SnapshotGate(Duration report_life) : report_life_(report_life) {}
+  explicit SnapshotGate(const Timers& timers) : timers_(timers) {}
 
   void on_probe(Instant now, NodeId node, const Probe& probe);
-  void on_granted(Instant now, NodeId node) { running_[node] = {now}; }
-  // Whether one more may start, while the log grows at this rate.
-  bool is_open(Instant now, double log_bytes_per_second) const;
+  void on_granted(Instant now, NodeId node);
+  // Whether `asker` may start one, while the log grows at this rate. It does not wait for nodes that have
+  // failed more often, whose own links may be at fault.
+  bool admits(Instant now, NodeId asker, double log_bytes_per_second) const;
 
  private:
   struct Transfer {
-    Instant heard;
+    Instant began, heard;
     std::uint64_t bytes = 0;
     double bytes_per_second = 0;
   };
 
-  Duration report_life_;
+  int failures(NodeId node) const;
+
+  const Timers& timers_;
   std::map<NodeId, Transfer> running_;
+  std::map<NodeId, int> failures_;  // Since each node last had a table.
 };
 
 }  // namespace tidecast::replication
