@@ -109,3 +109,24 @@ Nine machines with 13 GB each, on 0.2.0, found what 100,000 keys had not.
   slow machines 278 s. The primary names the highest-numbered node that is free, so those should be fast leaves.
 - **A restart depends on what else the machine does.** From a log of 72 million writes it took 14 s with the cluster idle, and
   from 77 million it took 34 s beside the benchmark's spinning writer.
+
+## The full size again, for 0.3.0
+
+I started 68 machines, timed three TCP streams from each, dropped the three slowest, and put the faster ones where they forward.
+
+- **The load lost frames even at 26 MB/s.** It drew 143,000 repair frames, 319 catch-ups from logs and five snapshots. All 65
+  served at its end.
+- **The backlog that had never cleared now cleared in 7 s**, with the same 4 s stall, rate and timers. The machines were others.
+  The simulator had given 1 to 5 s.
+- **A burst under load stuck again, though the voters had two client threads.** The primary stopped 35 frames short on its own
+  lab's count, and 51 labs still had frames to drop at the heal. Armed in silence, it ended everywhere. So the second thread
+  helps, but does not cure it.
+- **I rebuilt a voter and a replica at once to save time, and could not tell which had slowed the writes.** Nine machines had
+  shown no delay, as they have too few replicas to start pacing. The replica alone then cost the writes nothing. The primary
+  began pacing during the voter's wipe, before either snapshot, and the voter then took about 250 MB/s through a machine that
+  forwards for 14 replicas. The delay lasted 60 s, which is both pacing's limit at these timers and about the snapshot's length.
+  So I think that pacing caused it. I did not run the voter alone, or try a lower `catchup.bytes_per_second`.
+- **A trial without readers flattered the network.** It carried a million writes a second for 10 s. With readers, and for 20 s,
+  the primary paced them to about 670,000 after the first 10 s.
+- **Two windows for the primary's CPU began before the writes did.** I repeated the one at 64 replicas. I saw the one at 16 only
+  after those replicas were gone.
