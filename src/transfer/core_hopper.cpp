@@ -12,10 +12,19 @@ namespace {
 // Longer than the turn that Linux gives a thread.
 constexpr Duration kPeriod = 6ms;
 
+// A core that has gone offline is only one that the thread does not move to.
+void run_on(std::span<const int> cores) {
+  cpu_set_t set{};
+  for (const int core : cores) CPU_SET(core, &set);
+  sched_setaffinity(0, sizeof set, &set);
+}
+
 }  // namespace
 
 CoreHopper::CoreHopper(std::span<const int> cores)
     : cores_(cores), statistics_(::open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC)) {}
+
+CoreHopper::~CoreHopper() { run_on(cores_); }
 
 void CoreHopper::check() {
   const Instant now = Clock::now();
@@ -26,9 +35,7 @@ void CoreHopper::check() {
   if (!is_crowded || random_.chance(0.5)) return;
   std::size_t next = random_.below(cores_.size() - 1);
   if (cores_[next] == sched_getcpu()) next = cores_.size() - 1;
-  cpu_set_t set{};
-  CPU_SET(cores_[next], &set);
-  sched_setaffinity(0, sizeof set, &set);  // If that core has gone offline, the thread stays.
+  run_on(cores_.subspan(next, 1));
 }
 
 // How long the thread has been runnable and not running. Zero where the kernel does not count it.

@@ -14,9 +14,9 @@ namespace tidecast::transfer {
 // on one core for hundreds of milliseconds while the next is idle.
 class CoreHopper {
  public:
-  // For the calling thread, which may run on `cores`. Once it has moved, it is pinned for the rest of its
-  // life, but for further moves.
+  // For the calling thread, which may run on `cores`. With fewer than two it never moves.
   explicit CoreHopper(std::span<const int> cores);
+  ~CoreHopper();
 
   // Cheap enough for every few microseconds of work.
   void check();

@@ -10,7 +10,7 @@
 namespace tidecast::transfer {
 namespace {
 
-TEST(CoreHopper, LeavesACrowdedCore) {
+TEST(CoreHopper, LeavesACrowdedCoreAndGivesTheOthersBack) {
   std::vector<int> cores = allowed_cores();
   if (cores.size() < 2 || !std::filesystem::exists("/proc/thread-self/schedstat")) GTEST_SKIP();
   cores.resize(2);
@@ -20,10 +20,13 @@ TEST(CoreHopper, LeavesACrowdedCore) {
   });
   // Pinned, so that only the hopper can move it.
   start_thread("hopper", crowded, [&](const std::stop_token&) {
-    CoreHopper hopper(cores);
-    for (const Instant end = Clock::now() + 60s; sched_getcpu() == cores[0] && Clock::now() < end;)
-      hopper.check();
-    EXPECT_EQ(allowed_cores(), std::vector{cores[1]});
+    {
+      CoreHopper hopper(cores);
+      for (const Instant end = Clock::now() + 60s; sched_getcpu() == cores[0] && Clock::now() < end;)
+        hopper.check();
+      EXPECT_EQ(sched_getcpu(), cores[1]);
+    }
+    EXPECT_EQ(allowed_cores(), cores);
   }).join();
 }
 

@@ -5,7 +5,6 @@
 #include "base/start_thread.hpp"
 #include "snapshot/writer.hpp"
 #include "transfer/core_hopper.hpp"
-#include "transfer/priority.hpp"
 
 namespace tidecast::transfer {
 namespace {
@@ -110,7 +109,6 @@ void Donor::serve(Guest& guest, std::atomic<std::size_t>& running, const std::st
 // One thread scans, seals and sends, so each block stays in its core's cache.
 void Donor::give_snapshot(Outlet& outlet, Position least_end) {
   using Step = snapshot::Writer::Step;
-  lower_priority();
   snapshot::Writer writer(feed_, least_end, kPacketChunkBytes);
   CoreHopper hopper(options_.cores);
   const Sink sink = [&](Bytes bytes) { outlet.send_bytes(bytes); };

@@ -3,7 +3,6 @@
 #include "base/start_thread.hpp"
 #include "snapshot/snapshot.hpp"
 #include "transfer/core_hopper.hpp"
-#include "transfer/priority.hpp"
 
 namespace tidecast::transfer {
 namespace {
@@ -100,9 +99,7 @@ stream::FetchEnd Fetcher::carry_out(Transfer& transfer) {
       transfer.log.fill(inlet, transfer.stop.get_token(), [&](std::size_t size) { bytes_received_ += size; });
       return {Result::log_gone};
     }
-    // Not on this thread, which must keep its priority and its cores for the log.
-    const stream::Point end =
-        std::async(std::launch::async, [&] { return receive_snapshot(inlet, transfer.stop); }).get();
+    const stream::Point end = receive_snapshot(inlet, transfer.stop);
     snapshot_bytes_ += bytes_received();
     snapshot_time_ = snapshot_time() + (Clock::now() - asked);
     return {Result::loaded, end};
@@ -115,7 +112,6 @@ stream::FetchEnd Fetcher::carry_out(Transfer& transfer) {
 
 // Under heavy writes the loader is the bottleneck, so a second thread receives and decrypts for it.
 stream::Point Fetcher::receive_snapshot(Inlet& inlet, std::stop_source& stop) {
-  lower_priority();
   Doorbell filled;
   Intake intake(buffer_, {}, filled, consumed_);
   std::string cause = "the donor sent something other than a snapshot";  // Once `intake` is closed.
