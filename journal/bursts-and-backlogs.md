@@ -30,7 +30,8 @@ A replica is stale only against what the primary has applied. If the primary com
 apply it, they keep serving, and only the writers wait. `write_gap` already did that for a backlog of new writes.
 
 The measure had to change first. `all_serving_ms` counts refusals that begin within 5 ms, so any delay passes it: with slow
-repairs alone it gave 1.3 to 5.5 ms, while the lag's p99 was 15 ms. `most_refusing_ms` adds up each node's refusals over 100 ms.
+repairs alone it gave 1.3 to 5.5 ms, while the lag's p99 was 15 ms. `most_refusing_ms` adds up each node's refusals over 100 ms
+(200 ms in the final benchmark).
 
 Ten bursts each. Cells hold the median, then the worst.
 
@@ -55,6 +56,10 @@ Ten bursts each. Cells hold the median, then the worst.
 The price is the writers'. Their backlog clears over about 70 ms, not at once, and such a lab takes 1.75 million writes/s where it took
 2.0 million and refused 4% of reads. We chose it because a refused read blocks a trade, and a late acknowledgement does not.
 `write_gap = 0`, the default, is the other choice, and release 0.2.0 is its code.
+
+The pace is a setting, and does not carry to other hardware. On an older EPYC, 0.2.0 and this code ran in turn, three labs each. The
+median `all_serving_ms` of eight bursts was 67, 91 and 50 before, and 28, 50 and 20 after. The worst was 263 before and 323 after.
+In calm, the p50 of six runs was 97 to 152 µs before and 49 to 150 after.
 
 ## Frames can be closer now
 

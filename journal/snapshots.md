@@ -130,7 +130,7 @@ Variants took turns in one lab of 16 replicas at 1.5 million writes a second. Al
 | The same, with a second at the donor that only sends | 1.23, 0.97, 1.06 | 2.0 |
 | | | |
 | One and two, sleeping 600 µs, no hopping | 1.23, 0.85, 0.99, 0.97, 0.91 | 2.0 |
-| **The same, hopping: as built, but for the priority** | 1.29, 1.41, 0.95, 1.02, 1.47 | 1.7 |
+| **The same, hopping: as built** | 1.29, 1.41, 0.95, 1.02, 1.47 | 1.7 |
 | No hopping, off the log's first core | 1.25, 1.17, 1.34, 1.25, 1.37 | 1.7 |
 | Hopping, off that core | 1.15, 1.31, 1.36, 1.43, 1.39 | 1.6 |
 
@@ -156,6 +156,25 @@ of each size. Cells hold the worst, the median and the best rejoin.
 In each new lab of 16, one rejoin ran at under 0.6, which is worse than any of the old. The donor's one thread is the limit on that processor.
 Every join took one snapshot. **The target is met with 16 replicas on the newer processor, as a median and with little margin. It is missed
 on the older one, and with 64 replicas on both** (0.44 to 0.64 on the newer), where three threads share two cores with the benchmark.
+
+## Sixty at once
+
+A snapshot carries the writes too. At 1.5 million a second that takes about a quarter of a core, before any of the table moves. With 64
+replicas the lab has two free cores, and each replica that finishes adds a donor. `bench --event rejoin-all`, one run each:
+
+| Code | All serve after | Writes meanwhile |
+|---|---|---|
+| 0.2.0's transfer | 31 s | 0.28 million/s: the transfers starved the log threads |
+| The cheaper transfer, with or without nice 10 (150,000 keys) | Not within 120 s | |
+| Also `SnapshotGate`, and nice 10 | Not within 120 s | |
+| **The gate, at the usual priority** | 78 s; a second run had 55 of 64 serving after 60 s | 1.50 million/s |
+
+The first row finished only because the writes had collapsed. The gate starts a snapshot only if the measured total would give each three times the
+log's rate. I guessed that a lower priority would spare the writes, but the gate does that, and at nice 10 the transfers had too little time left.
+
+The first gate starved healthy replicas. An independent check gave four replicas a dead catch-up link, and then five a slow one. They held every
+place, and a healthy replica waited for as long as it was watched. Failures now rank, and one more may start after a wait that doubles: it
+waited 0.4 and 2.4 s. Both rules let in more than the measure allows, so cores that cannot carry about eight transfers can still be swamped.
 
 ## Page faults while loading
 

@@ -91,10 +91,10 @@ def test_recover_starts_again_from_a_survivor_that_lacks_writes(lab, tmp_path):
     assert_cluster_holds(lab, 99, lost=later[0])
 
 
-@pytest.mark.parametrize("release", ["0.1", "0.2"])
+@pytest.mark.parametrize("release", ["0.1", "0.2", "0.3"])
 def test_files_written_by_an_earlier_release_open_whole(lab, tmp_path, release):
     """The archives are never regenerated. Each folder has a checkpoint, then a log with every kind of record.
-    The checkpoint of 0.2 omits the writes made during its scan, which only the log holds."""
+    From 0.2 on, the checkpoint omits the writes made during its scan, which only the log holds."""
     shutil.unpack_archive(Path(__file__).parent / "data" / f"written-by-{release}.tar.gz", tmp_path)
     expected = json.loads((tmp_path / "expected.json").read_text())
     assert f"write {expected['sequence']} in" in tidecast("inspect", tmp_path / "folder").stdout

@@ -62,8 +62,8 @@ class SwitchWorker {
   Fd epoll_;
 
   fault::Injector injector_;
-  bool has_faults_ =
-      false;  // For the frame that is being forwarded. A burst's last one leaves the injector quiet.
+  // For the frame that is being forwarded. A burst's last one leaves the injector quiet.
+  bool has_faults_ = false;
   bool was_spared_ = true;
   std::vector<fault::Fate> fates_;  // Of the last broadcast, at each of own_.
   std::multimap<Instant, Held> held_;
