@@ -61,7 +61,7 @@ The pace is a setting, and does not carry to other hardware. On an older EPYC, 0
 median `all_serving_ms` of eight bursts was 67, 91 and 50 before, and 28, 50 and 20 after. The worst was 263 before and 323 after.
 In calm, the p50 of six runs was 97 to 152 µs before and 49 to 150 after.
 
-## Frames can be closer now
+## Closer frames: taken, then undone
 
 Short gaps between frames [had given the worst runs](applying-faster.md#how-far-apart-should-frames-be), as any backlog then
 overran the slow cores. With backlogs paced I tried them again, in turn on one lab, with 570 ns and 1 million reads/s.
@@ -75,6 +75,20 @@ overran the slow cores. With backlogs paced I tried them again, in turn on one l
 | 8 µs | 61, 74 | 0.30–0.43% |
 
 The last three runs of 18 and 12 µs were on a second lab. At 12 µs, twenty bursts gave a `most_refusing_ms` of 0.6, and 7.4 at worst.
+
+I chose 12 µs on those 2 s runs, and that was wrong. A ten-minute run with `ONCE` refused 6.8% of reads, where 0.2.0's had refused 1.6%.
+When the host slows a core, closer frames fill it, and it stays behind for seconds. Yielding in every backlog (below) seems to have added to it.
+Runs of 10 to 13 s with `ONCE`, each on a new lab, within a quarter of an hour:
+
+| `frame_gap` | Yields with a backlog | Refused, % |
+|---|---|---|
+| 0.2.0, between the others | Never | 0.4, 1.6, 1.3, 1.0, 2.0, 1.6, 0.4 |
+| 12 µs | Always | 4.1, 6.0, 9.5 |
+| 12 µs | From 1 MiB | 6.2, 0.3, 9.9 |
+| 18 µs | Always | 3.7, 2.5, 7.1, 0.7 |
+| **21 µs** | **From 1 MiB** | 0.5, 0.3, 0.3 |
+
+The last row changed both, so their shares are not known. The median is back at 71 to 78 µs.
 
 ## The simulator
 
@@ -114,5 +128,5 @@ The rule for a stall stayed. No lab run has shown the storm that it prevents; a 
 ## A paused replica's neighbours
 
 While one replica of 64 caught up, the others' p99 rose by 73%. It kept its core until it had nothing left to apply, and its two
-neighbours are 3% of the samples. A replica now yields after each 16 KiB. In eight pauses the others' p99 went from 262 to 287 µs, and
-the replica itself took 190 ms, not 150.
+neighbours are 3% of the samples. A replica that is 1 MiB behind now yields after each 16 KiB. In six series of pauses
+the others' p99 rose by 4, 7, 7, 10, 12 and 25%. Only the 4 and one 7 had the threshold; the rest yielded in every backlog.

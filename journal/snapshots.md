@@ -164,13 +164,14 @@ replicas the lab has two free cores, and each replica that finishes adds a donor
 
 | Code | All serve after | Writes meanwhile |
 |---|---|---|
-| 0.2.0's transfer | 31 s | 0.28 million/s: the transfers starved the log threads |
+| 0.2.0's transfer | 31 s | 0.28 million/s, on one connection: the transfers starved the log threads |
 | The cheaper transfer, with or without nice 10 (150,000 keys) | Not within 120 s | |
 | Also `SnapshotGate`, and nice 10 | Not within 120 s | |
 | **The gate, at the usual priority** | 78 s; a second run had 55 of 64 serving after 60 s | 1.50 million/s |
 
 The first row finished only because the writes had collapsed. The gate starts a snapshot only if the measured total would give each three times the
-log's rate. I guessed that a lower priority would spare the writes, but the gate does that, and at nice 10 the transfers had too little time left.
+log's rate. I guessed that a lower priority would spare the writes, but the gate does that, and at nice 10 the transfers had too little time left. In those
+runs the primary also stalled for 13 to 37 ms once a second, and was once replaced. That was not traced, and did not recur.
 
 The first gate starved healthy replicas. An independent check gave four replicas a dead catch-up link, and then five a slow one. They held every
 place, and a healthy replica waited for as long as it was watched. Failures now rank, and one more may start after a wait that doubles: it

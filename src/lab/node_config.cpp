@@ -84,7 +84,7 @@ NodeConfig::NodeConfig(const NodeState& node, const Seat& seat, const Options& o
 
 void NodeConfig::pace_for(const Placement& placement) {
   // What a frame and a write cost one polling replica on a slow core, with the switch's share.
-  constexpr Duration kFrameCost = 4us;
+  constexpr Duration kFrameCost = 7us;
   constexpr Duration kWriteCost = 190ns;
   std::map<std::optional<int>, int> sharing;
   int most = 0;

@@ -19,6 +19,8 @@
 namespace tidecast::node {
 namespace {
 
+constexpr std::uint64_t kShortBacklogBytes = 1 << 20;
+
 std::atomic<bool> stop_signalled{false};
 
 // One life: its parts in the order that they depend on each other, and the loop that turns them.
@@ -79,8 +81,14 @@ class Node {
     return worked;
   }
 
-  // A replica lets the others on its core apply their frames, even while it has a backlog of its own.
-  bool should_give_way() const { return config_.idle == Idle::yield && !peer_.is_primary(); }
+  // A replica that has applied a frame lets the others on its core apply theirs. It keeps the core for a
+  // short backlog, which is cheaper to work off at once, but not for a long one, which would starve them.
+  bool should_give_way() const {
+    const replication::Log& log = peer_.log();
+    const bool has_short_backlog =
+        log.can_apply() && log.committed() - log.applied().position < kShortBacklogBytes;
+    return config_.idle == Idle::yield && !peer_.is_primary() && !has_short_backlog;
+  }
 
   void idle() {
     switch (config_.idle) {
