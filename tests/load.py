@@ -113,6 +113,25 @@ class Load:
         for node in self._watched if nodes is None else nodes:
             eventually(lambda: self._raise_failure() or self.served[node] > before[node] + 1)
 
+    def progress_while(self, condition):
+        """Waits until `condition` has begun and ended. Returns the number of writes that were acknowledged
+        while it held, and each node's number of reads served."""
+        def progress():
+            self._raise_failure()
+            return len(self.numbers), self.served.copy()
+
+        def has_ended():
+            nonlocal last
+            now = progress()
+            if not condition():
+                return True
+            last = now
+
+        eventually(condition)
+        first = last = progress()
+        eventually(has_ended)
+        return last[0] - first[0], last[1] - first[1]
+
     def _guard(self, job, *arguments):
         try:
             job(*arguments)

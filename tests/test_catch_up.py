@@ -64,6 +64,24 @@ def test_a_replica_that_missed_450000_updates_catches_up_from_a_standbys_log(sta
     assert set(cluster.counts("epoch").values()) == {1}
 
 
+def test_writes_and_the_others_reads_go_on_while_a_replica_fetches_a_log(start_lab):
+    cluster, behind = Cluster(start_lab(6, settings=giving("8MiB"))), 6
+    others = cluster.nodes[:behind]
+    with Load(cluster, via="local") as load:
+        cluster.run("pause", behind)
+        missed = overwrite(cluster, 24 * MIB)
+        cluster.run("resume", behind)
+
+        def is_fetching():
+            info = cluster.info(behind)
+            return info["catchup_bytes"] > 0 and info["applied_seq"] < missed
+
+        writes, reads = load.progress_while(is_fetching)
+        assert writes > 0 and all(reads[node] for node in others) and not reads[behind]
+        load.await_reads()
+    assert cluster.total("snapshot_catchups") == 0
+
+
 @pytest.mark.parametrize("behind", [5, 3], ids=["replica", "standby"])
 def test_a_node_that_is_behind_every_log_loads_a_snapshot(start_lab, behind):
     cluster = Cluster(start_lab(6, settings={**SMALL_BUFFER, **SMALL_LOG, **STEADY}))
@@ -94,6 +112,8 @@ def test_an_empty_replica_joins_while_keys_are_created_resized_and_removed(start
         cluster.run("wipe", joiner)
         cluster.run("start", joiner)
         await_loading(cluster, joiner)
+        writes, _ = load.progress_while(lambda: cluster.info(joiner)["reason"] == "loading")
+        assert writes > 0, "no key changed during the scan"
         load.await_writes(500)
         load.await_reads()
         load.await_writes(500)
@@ -118,6 +138,23 @@ def test_another_donor_takes_over_a_snapshot(start_lab, mishap):
         load.await_reads()
         assert catch_ups(cluster, joiner)["snapshot"] == cluster.total("snapshots_given", VOTERS[1:]) == 1
         cluster.run("kill", donor)
+
+
+def test_a_donor_lets_go_of_a_replica_that_stalls_in_a_snapshot(start_lab):
+    # Otherwise it would hold every later write for that replica.
+    cluster, joiner = Cluster(start_lab(6, memory="64MiB", settings=giving("16MiB"))), 6
+    others = cluster.nodes[:joiner]
+    fill(cluster, 48 * MIB)
+    with Load(cluster, watch=[joiner], via="local") as load:
+        cluster.run("wipe", joiner)
+        cluster.run("start", joiner)
+        await_loading(cluster, joiner)
+        cluster.run("pause", joiner)
+        writes, _ = load.progress_while(lambda: cluster.total("snapshots_running", others))
+        assert writes > 0 and cluster.total("snapshots_given", others) == 0
+        cluster.run("resume", joiner)
+        load.await_reads()
+    assert catch_ups(cluster, joiner)["snapshot"] == cluster.total("snapshots_given") == 1
 
 
 def test_a_snapshot_outlasts_a_change_of_primary(start_lab):
@@ -182,9 +219,10 @@ def test_a_node_with_a_damaged_table_stops_serving_and_reloads(start_lab, node):
     assert re.search(r" error .*hash", cluster.lab.log(node))
 
 
+@pytest.mark.parametrize("node", [5, 3], ids=["replica", "standby"])
 @pytest.mark.parametrize("link", LINKS)
-def test_a_replica_restarts_100_times_under_one_local_reader(start_lab, link):
-    cluster, node = Cluster(start_lab(5, "--link", link, memory="8MiB", settings=SMALL_BUFFER)), 5
+def test_a_node_restarts_100_times_under_one_local_reader(start_lab, link, node):
+    cluster = Cluster(start_lab(5, "--link", link, memory="8MiB", settings=SMALL_BUFFER))
     fill(cluster, 5 * MIB)
     with Load(cluster, watch=[node], via="local") as load:
         for restart in range(100):

@@ -2,18 +2,20 @@
 import os
 import struct
 import subprocess
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
 
-from cluster import SMALL_LOG
-from harness import eventually, tidecast
+from cluster import SMALL_LOG, STEADY, Cluster
+from harness import eventually, run, tidecast
+from load import Load
 from loop_disk import loop_disk
 from resp_client import ReplyError
 
 BLOCK = 4096
 BATCH_HEADER = 48
+MIB = 1 << 20
 
 
 def write_some(lab, count=20, size=10):
@@ -90,9 +92,69 @@ def test_damage_in_a_checkpoint_stops_the_voter(start_lab):
     assert_refuses_to_start_until_emptied(lab, 2, checkpoint, last)
 
 
+def crc32c(data):
+    crc = 0xffffffff
+    for byte in data:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ (0x82f63b78 if crc & 1 else 0)
+    return crc ^ 0xffffffff
+
+
+@pytest.mark.parametrize("name", ["promise", "checkpoint", "log-*"])
+def test_a_file_of_a_later_version_stops_the_voter_and_is_left_alone(start_lab, name):
+    lab = start_lab(4, settings=SMALL_LOG)
+    lab.may_fail.add(2)
+    write_some(lab, 30, 100_000)
+    folder = Path(lab.node(2)["data"])
+    eventually((folder / "checkpoint").exists)
+    lab.run("kill", 2)
+    file = batches(folder)[-1][0] if name == "log-*" else folder / name
+    contents = bytearray(file.read_bytes())
+    struct.pack_into("<I", contents, 8, 2)
+    struct.pack_into("<I", contents, BLOCK - 4, crc32c(contents[:BLOCK - 4]))
+    file.write_bytes(contents)
+    lab.run("start", 2, check=False)
+    eventually(lambda: lab.node(2)["ended"] == "exit 1")
+    assert f"{file.name} has format version 2" in lab.log(2)
+    assert file.read_bytes() == contents
+
+
+def test_a_checkpoint_neither_forks_nor_pauses_its_voter(start_lab):
+    # A checkpoint is written at 32 MB/s, so one of this table lasts for over a second.
+    cluster, voter = Cluster(start_lab(4, memory="64MiB", settings={**SMALL_LOG, **STEADY})), 0
+    folder, pid = Path(cluster.entries[voter]["data"]), cluster.entries[voter]["pid"]
+
+    def is_checkpointing():
+        assert not run("pgrep", "--parent", pid, check=False).stdout
+        return any(folder.glob("checkpoint*.tmp"))
+
+    with cluster.client(voter) as client:
+        client.pipeline((("PUT", f"filler{i}", bytes(4000)) for i in range(12_000)), 32)
+    with Load(cluster, watch=[voter], via="local") as load:
+        assert cluster.info(voter)["checkpoints"] == 0
+        eventually(lambda: cluster.call(voter, "PUT", "large", os.urandom(MIB // 4)) and is_checkpointing())
+        writes, reads = load.progress_while(is_checkpointing)
+        assert writes > 0 and reads[voter] > 0
+    eventually(lambda: cluster.info(voter)["checkpoints"] == 1)
+
+
+def bytes_in(folder):
+    """Files come and go while they are counted."""
+    total = 0
+    for file in Path(folder).iterdir():
+        with suppress(FileNotFoundError):
+            total += file.stat().st_size
+    return total
+
+
 def test_disk_use_is_bounded_and_what_is_left_restarts_the_cluster(start_lab):
     lab = start_lab(4, settings=SMALL_LOG)
-    last = write_some(lab, 1000, 100_000)
+    folders = [node["data"] for node in lab.status()["nodes"]]
+    for _ in range(50):
+        last = write_some(lab, 20, 100_000)
+        # R + 2A + 4S and eight segments, as docs/formats/folder.md allows, with segments of 2 MiB.
+        assert max(map(bytes_in, folders)) <= 6 * MIB + 4 * lab.info(0)["memory_used"] + 16 * MIB
     expected = lab.read(0, *(f"key{i}" for i in range(20)), after=last)[1:]
     for node in lab.status()["nodes"]:
         eventually(lambda: len(list(Path(node["data"]).glob("log-*"))) <= 12)  # Of 2 MiB, after 100 MB.

@@ -20,15 +20,19 @@ def await_burst_end(cluster):
 
 
 def lose_burst(cluster, nodes):
-    """Loses full frames under load. Returns the primary's INFO, taken again and again during the repair."""
+    """Loses full frames under load. Returns the primary's INFO, taken again and again during the repair,
+    with the number of writes that the client had seen `acknowledged`."""
     samples = []
     with Load(cluster, rate=150, sizes=(750, 1500)) as load, cluster.client(0) as primary:
+        def sample():
+            samples.append({"acknowledged": len(load.numbers), **primary.info()})
+
         assert cluster.total("repair_requests_sent") == 0
         cluster.run("fault", "--to", nodes, "--drop-burst", BURST)
         await_burst_end(cluster)
         # Each write fills a frame, so this one comes after all that were lost.
         beyond, last = cluster.info(0)["applied_seq"] + BURST, cluster.nodes[-1]
-        eventually(lambda: samples.append(primary.info()) or cluster.info(last)["applied_seq"] > beyond)
+        eventually(lambda: sample() or cluster.info(last)["applied_seq"] > beyond)
         load.await_writes()
         load.await_reads()
     assert cluster.total("log_catchups") == cluster.total("snapshot_catchups") == 0
@@ -54,6 +58,7 @@ def test_a_burst_lost_at_the_60_plain_replicas(start_lab):
     assert cluster.total("frames_retransmitted") <= 220
     # Writes went on through the repair, and no voter had anything to wait for.
     assert repair[-1]["applied_seq"] > repair[0]["applied_seq"]
+    assert repair[-1]["acknowledged"] > repair[0]["acknowledged"]
     assert cluster.total("gaps", VOTERS) == 0
 
 
@@ -120,13 +125,14 @@ def test_the_primary_names_a_lossy_replica_and_the_others_are_spared(start_lab):
     assert cluster.total("gaps", others) == 0
 
 
+@pytest.mark.parametrize("ring_frames, times", [(16, 30), (64, 20)])
 @pytest.mark.parametrize("link", LINKS)
-def test_a_ring_that_runs_dry_again_and_again(start_lab, link):
-    slow, ring_frames = 5, 64
+def test_a_ring_that_runs_dry_again_and_again(start_lab, link, ring_frames, times):
+    slow = 5
     cluster = Cluster(start_lab(6, "--link", link, settings={f"{slow}:ring_frames": ring_frames}))
     with Load(cluster, rate=1000, watch=[slow, 6], via="local") as load:
-        # A leak of one buffer in eight at each overflow would leave none by the end.
-        for _ in range(20):
+        # A leak of one buffer at each overflow would leave the smaller ring none by the end.
+        for _ in range(times):
             before = cluster.info(slow)
             cluster.run("pause", slow)
             goal = cluster.info(0)["frames_sent"] + 3 * ring_frames
