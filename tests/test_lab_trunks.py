@@ -1,8 +1,10 @@
 """Three labs, each in a namespace that stands for a machine, joined in a chain by VXLAN links."""
 import json
+import re
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -79,12 +81,13 @@ def machines():
 
 @pytest.fixture
 def start_labs(machines, new_lab, tmp_path):
-    def start(*placement, settings=None):
+    def start(*placement, settings=None, open_to_clients=False):
         key = tmp_path / "cluster.key"
         tidecast("keygen", key)
         for machine, nodes in zip(machines, placement):
             machine.lab = new_lab(program=(*machine.enter, TIDECAST))
-            machine.lab.up(None, *machine.trunks, "--nodes", nodes, "--key-file", key,
+            clients = ["--client-host", machine.host] if open_to_clients else []
+            machine.lab.up(None, *machine.trunks, *clients, "--nodes", nodes, "--key-file", key,
                            "--catchup-host", machine.host, "--no-wait", settings=settings)
         for machine in machines:
             machine.lab.run("wait", "all")
@@ -97,13 +100,18 @@ def test_labs_on_three_machines_form_one_cluster(start_labs):
     first, middle, last = start_labs("0-1", "2-3,5", "4,6")
     assert first.lab.primary() == 0
 
-    before = first.bytes_sent("trunk1"), middle.bytes_sent("trunk2")
+    def bytes_sent():
+        """Away from the primary on each link, then towards it."""
+        ends = (first, "trunk1"), (middle, "trunk2"), (middle, "trunk1"), (last, "trunk2")
+        return [machine.bytes_sent(trunk) for machine, trunk in ends]
+
+    before = bytes_sent()
     value = "x" * 100_000
     for number in range(20):
         sequence, = first.call(0, "PUT", number, value)
     eventually(lambda: last.call(6, "READAFTER", sequence, 19) == [sequence, value])
-    for earlier, later in zip(before, (first.bytes_sent("trunk1"), middle.bytes_sent("trunk2"))):
-        assert 1 <= (later - earlier) / (20 * len(value)) < 2, "each frame crosses each link once"
+    copies = [(later - earlier) // (20 * len(value)) for earlier, later in zip(before, bytes_sent())]
+    assert copies == [1, 1, 0, 0], "each frame crosses each link once, and never comes back"
 
     # Only other machines can give the snapshot.
     last.lab.run("wipe", "all")
@@ -118,6 +126,54 @@ def test_labs_on_three_machines_form_one_cluster(start_labs):
     last.lab.down()
     eventually(lambda: sorted(link["ifname"] for link in json.loads(last.ip("-json link"))) ==
                ["lo", "trunk2", "wire"])
+
+
+def test_the_benchmark_writes_on_one_machine_and_checks_reads_on_another(start_labs):
+    first, _, last = start_labs("0-1", "2-3", "4-5", settings=STEADY)
+    bench, server = (TIDECAST, "bench", "--keys", 2000, "--json"), ("--server", first.lab.address(0))
+    first.run(*bench, *server, "--seconds", 0, "--reads", 0)
+    eventually(lambda: last.applied(5) == first.applied(0))
+    bench += ("--load", "none", "--seconds", 1)
+    with ThreadPoolExecutor() as pool:
+        writer = pool.submit(first.run, *bench, *server, "--writes", 2000, "--reads", 0)
+        reader = pool.submit(last.run, *bench, "--server", last.lab.address(5), "--via", "resp",
+                             "--writes", 0, "--reads", 2000)
+    written, read = json.loads(writer.result()), json.loads(reader.result())
+    assert written["writes_per_s"] > 0 and read["reads_per_s"] > 0
+    assert written["wrong_answers"] == read["wrong_answers"] == 0
+    eventually(lambda: last.call(5, "STATEHASH") == first.call(0, "STATEHASH"))
+
+
+def test_the_recorder_follows_the_primary_to_another_machine(machines, start_labs, tmp_path):
+    users, password, certificate, key = (tmp_path / name for name in ("users", "password", "cert", "key"))
+    users.touch(0o600)
+    users.write_text("desk write w-5d1c07e2\n")
+    password.write_text("w-5d1c07e2\n")
+    hosts = ",".join(f"IP:{machine.host}" for machine in machines)
+    run("openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=node",
+        "-addext", f"subjectAltName={hosts}", "-keyout", key, "-out", certificate)
+    secured = {"clients.passwords_file": users,
+               "clients.tls_certificate": certificate, "clients.tls_key": key}
+    first, middle, last = start_labs("0", "1-2,5", "3-4,6", settings=secured, open_to_clients=True)
+    login = ("--user", "desk", "--password-file", password, "--tls-ca", certificate)
+    servers = ["--server={host}:{port}".format(**node)
+               for machine in machines for node in machine.lab.status()["nodes"]]
+
+    def status():
+        return json.loads(last.run(TIDECAST, "status", servers[-1], "--json", *login))
+
+    history = tmp_path / "history"
+    with ThreadPoolExecutor() as pool:
+        recorder = pool.submit(last.run, TIDECAST, "torture", "record", *servers, *login, "--seconds", 6,
+                               "--seed", 5, "--writes", 2000, "--recovery", "60s", "--out", history)
+        eventually(lambda: status()["applied_seq"] > 500)
+        first.lab.run("kill", 0)
+        eventually(lambda: any(node["role"] == "primary" for machine in (middle, last)
+                               for node in machine.lab.status()["nodes"]))
+        first.lab.run("start", 0)
+    verdict = tidecast("torture", "check", history).stdout
+    assert "Every promise held" in verdict and recorder.result().endswith(verdict)
+    assert int(re.search(r"(\d+) primaries", verdict)[1]) > 1
 
 
 # About 2 MB/s, so that an outage spans twice the retransmit buffer.
