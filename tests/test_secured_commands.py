@@ -7,6 +7,7 @@ import pytest
 from cluster import STEADY, VOTERS
 from harness import TIDECAST, eventually, run, tidecast
 from operating import BRISK
+from test_bench import LOAD, bench
 from test_security import SECRETS, files  # noqa: F401 (fixtures)
 
 ROWS = {f"key{number}": "v" * (number % 900) for number in range(20_000)}
@@ -71,6 +72,7 @@ def test_the_environment_stands_in_for_the_options(lab, login, tmp_path):
     assert "NOPERM" in tidecast("handover", *login("desk"), env=environment, check=False).stderr
     tidecast("torture", "record", "--seconds", 1, "--writes", 1000, "--out", tmp_path / "history",
              *(f"--server={lab.address(node)}" for node in VOTERS), env=environment)
+    tidecast("bench", "--dir", lab.dir, *LOAD, "--event", "export", env=environment)
 
 
 def test_a_history_is_recorded(login, tmp_path):
@@ -90,11 +92,50 @@ def test_a_wrong_login_fails_at_once_with_its_cause(lab, login, book, tmp_path):
               "WRONGPASS": [server, "--tls-ca", authority, "--password-file", wrong],
               "NOPERM": reader}
     for command in (["status"], ["handover"], ["import", book], ["export", tmp_path / "out"],
-                    ["backup", tmp_path / "out"], ["changes", "--from", 1]):
+                    ["backup", tmp_path / "out"], ["changes", "--from", 1],
+                    ["bench", "--keys", 10, "--reads", 0]):
         for cause, options in logins.items():
             if (command, cause) != (["status"], "NOPERM"):
                 result = tidecast(*command, *options, check=False)
                 assert result.returncode == 1 and cause in result.stderr, result
                 assert "not-the-password" not in result.stderr and "no primary" not in result.stderr
     assert not list(tmp_path.glob("out*"))
-    assert "speaks only TLS" in tidecast("bench", "--dir", lab.dir, "--keys", 10, check=False).stderr
+
+
+def test_the_benchmark_writes_and_reads_as_a_user(login):
+    # Whole records fill many TLS records at a time.
+    report = bench(*login("desk", (4, 5)), "--via", "resp", "--workload", "records", "--connections", 2)
+    assert report["writes_per_s"] > 0 and report["reads_per_s"] > 0
+    tidecast("bench", *login("desk"), "--keys", 100, "--seconds", 0)
+    reading = "--keys 100 --load none --writes 0 --reads 2000 --via resp --seconds 0.3 --json".split()
+    assert json.loads(tidecast("bench", *login("default"), *reading).stdout)["reads_per_s"] > 0
+
+
+@pytest.mark.parametrize("event, figure", [("kill", "acknowledging_ms"), ("backup", "saved_bytes")])
+def test_the_benchmark_stages_an_event_as_a_user(lab, login, event, figure):
+    assert bench("--dir", lab.dir, *login("ops", ()), "--event", event)["event"][figure]["max"] > 0
+
+
+def test_the_benchmark_outlives_a_primary_that_stays_dead(lab, login):
+    command = [TIDECAST, "bench", *login("desk"), *"--keys 100 --writes 2000 --reads 0 --once --json".split()]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+        eventually(lambda: status(login)["applied_seq"] > 1000)
+        lab.run("kill", "primary")
+        output, _ = process.communicate()
+    assert process.returncode == 0
+    report = json.loads(output)
+    assert report["wrong_answers"] == 0 and report["needless_elections"] >= 1
+    assert "primary_frames_per_s" not in report
+
+
+def test_the_benchmark_checks_the_name_and_sends_no_password_in_the_clear(login):
+    server, _, authority, *user = login("desk")
+
+    def failure(host, *options):
+        result = tidecast("bench", server.replace("127.0.0.1", host), "--reads", 0, *options, check=False)
+        assert result.returncode == 1
+        return result.stderr
+
+    assert "only over TLS" in failure("0.0.0.0", *user)  # It reaches this lab, but is not loopback.
+    # The same address, by a name that the certificate lacks.
+    assert "hostname mismatch" in failure("127.1", "--tls-ca", authority, *user)

@@ -22,6 +22,7 @@ void refuse_contradictions(const Options& options) {
   if (options.valkey != Valkey::no && (!options.dir.empty() || !options.tables.empty() || options.once ||
                                        options.shape.workload == Workload::fills))
     fail("--valkey takes only --server, the fields and records workloads, and no --once");
+  if (options.valkey != Valkey::no && !options.access.tls_ca.empty()) fail("--valkey takes no --tls-ca");
   if (options.timeline && to_seconds(*options.timeline) <
                               std::max(0.001, options.seconds * static_cast<double>(options.repeat) / 50'000))
     fail("--timeline must be 1ms or more, and give at most 50,000 intervals");
@@ -43,9 +44,9 @@ std::optional<std::int64_t> epoch(const Options& options, const Target& target) 
 }
 
 // The nodes named, and the primary even if it was not.
-std::vector<Address> nodes_to_compare(const Target& target) {
-  std::vector<Address> servers = target.servers();
-  const Address primary = connect_to_primary(target.electable).server();
+std::vector<Server> nodes_to_compare(const Target& target) {
+  std::vector<Server> servers = target.servers();
+  const Server primary = connect_to_primary(target.electable).server();
   if (std::ranges::count(servers, primary) == 0) servers.insert(servers.begin(), primary);
   return servers;
 }

@@ -182,11 +182,13 @@ Window Events::hand_over() const {
 
 // In a process of its own, as a user would run it. It inherits this thread's cores.
 Window Events::save(const std::string& command, Trial& trial) {
-  const Address server = target_.nodes[target_.replicas(Via::resp).back()].server;
+  const Server& server = target_.nodes[target_.replicas(Via::resp).back()].server;
   const auto file =
       options_.save_in.value_or(options_.dir) / fmt::format("bench-{}-{}", getpid(), saved_.size());
+  std::vector<std::string> words{lab::own_program(), command, "--server", server.name, file};
+  words.insert(words.end(), options_.access_arguments.begin(), options_.access_arguments.end());
   const Instant started = Clock::now();
-  lab::run({lab::own_program(), command, "--server", server.to_string(), file});
+  lab::run(std::move(words));
   saved_.push_back(file);
   trial.saved_bytes = std::filesystem::file_size(file);
   return {started, Clock::now()};

@@ -28,7 +28,7 @@ State state_of(const Options& options, Pipe& pipe) {
 
 }  // namespace
 
-void await_agreement(const Options& options, std::span<const Address> servers, Findings& findings) {
+void await_agreement(const Options& options, std::span<const Server> servers, Findings& findings) {
   std::vector<Pipe> pipes(servers.begin(), servers.end());
   std::vector<State> states(pipes.size());
   for (const Instant deadline = Clock::now() + kLongestCatchUp;; std::this_thread::sleep_for(20ms)) {
@@ -36,14 +36,14 @@ void await_agreement(const Options& options, std::span<const Address> servers, F
     const auto [least, most] = std::ranges::minmax_element(states, {}, &State::number);
     if (least->number == most->number && least->number >= 0) break;
     if (Clock::now() > deadline) {
-      fail("{} is still at {} while others are at {}", servers[least - states.begin()].to_string(),
-           least->number, most->number);
+      fail("{} is still at {} while others are at {}", servers[least - states.begin()].name, least->number,
+           most->number);
     }
   }
   for (std::size_t at = 1; at < states.size(); ++at) {
     if (states[at].hash == states[0].hash) continue;
-    findings.add("diverged: {} and {} have different hashes at {}", servers[0].to_string(),
-                 servers[at].to_string(), states[0].number);
+    findings.add("diverged: {} and {} have different hashes at {}", servers[0].name, servers[at].name,
+                 states[0].number);
   }
 }
 
@@ -65,7 +65,7 @@ std::vector<std::int64_t> replay(const Plan& plan, std::span<const std::uint64_t
   return stamps;
 }
 
-void compare_state(const Options& options, const Address& server, std::span<const KeyNumber> keys,
+void compare_state(const Options& options, const Server& server, std::span<const KeyNumber> keys,
                    std::span<const std::int64_t> stamps, Findings& findings) {
   const bool valkey = options.valkey != Valkey::no;
   Pipe pipe(server);
@@ -76,15 +76,14 @@ void compare_state(const Options& options, const Address& server, std::span<cons
     for (const KeyNumber key : batch) pipe.word(KeyText(key).view());
     const Reply& reply = pipe.await();
     if (reply.text.starts_with("STALE") && Clock::now() - progress < kLongestCatchUp) continue;
-    if (reply.items.size() < batch.size())
-      fail("{} answered a read with {:?}", server.to_string(), reply.text);
+    if (reply.items.size() < batch.size()) fail("{} answered a read with {:?}", server.name, reply.text);
 
     const auto values = std::span(reply.items).last(batch.size());
     for (std::size_t at = 0; at < batch.size(); ++at) {
       const Stamp stamp = Stamp::unpack(stamps[batch[at]]);
       if (values[at] == Record(options.shape.workload, batch[at], stamp).view()) continue;
-      findings.add("lost: {} on {} does not end as write {} left it", KeyText(batch[at]).view(),
-                   server.to_string(), stamp.index);
+      findings.add("lost: {} on {} does not end as write {} left it", KeyText(batch[at]).view(), server.name,
+                   stamp.index);
     }
     keys = keys.subspan(batch.size());
     progress = Clock::now();

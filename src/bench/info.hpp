@@ -9,7 +9,7 @@ namespace tidecast::bench {
 class Info {
  public:
   explicit Info(std::string_view text) : fields_(text) {}
-  static Info of(const Address& server);
+  static Info of(const Server& server);
 
   // Empty if the name is missing.
   std::string_view text(std::string_view name) const { return fields_.text(name); }
@@ -20,8 +20,9 @@ class Info {
   client::Fields fields_;
 };
 
-// Asks all of them at once, again and again, so that a dead or frozen one delays nothing. Also asks a primary
-// that one of them names. Throws if none is primary for ten seconds.
-Pipe connect_to_primary(std::span<const Address> servers);
+// Asks all of them at once, again and again, and also a primary that one of them names. It waits for no
+// answer, but each try to connect and log in may take Pipe::kBriefly. Throws if none is primary for ten
+// seconds.
+Pipe connect_to_primary(std::span<const Server> servers);
 
 }  // namespace tidecast::bench

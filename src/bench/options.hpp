@@ -5,9 +5,9 @@
 #include <optional>
 #include <vector>
 
-#include "base/address.hpp"
 #include "base/doorbell.hpp"
 #include "bench/plan.hpp"
+#include "client/connection.hpp"
 
 namespace tidecast::bench {
 
@@ -37,8 +37,10 @@ enum class Valkey : std::uint8_t { no, unconfirmed, confirmed };
 
 struct Options {
   std::filesystem::path dir;
-  std::vector<Address> servers;
+  std::vector<std::string> servers;
   std::vector<std::filesystem::path> tables;
+  client::Access access;
+  std::vector<std::string> access_arguments;  // The same, for the commands that events run.
   Valkey valkey = Valkey::no;
   std::optional<Duration> staleness;
 

@@ -1,4 +1,4 @@
-// A RESP2 connection that never blocks, so that one thread can keep a schedule on several.
+// A RESP2 connection that never blocks once it is open, so that one thread can keep a schedule on several.
 // Unlike client::Connection it encodes in place, inline, and reads the socket only when told to.
 #pragma once
 
@@ -9,28 +9,27 @@
 #include <string_view>
 #include <vector>
 
-#include "base/address.hpp"
-#include "base/error.hpp"
-#include "client/wire.hpp"
+#include "bench/server.hpp"
 
 namespace tidecast::bench {
 
-class Disconnected : public Error {
- public:
-  using Error::Error;
-};
+using client::ConnectionLost;
 
 // Views into the Pipe, valid until its next receive().
 using client::Reply;
 
 std::int64_t parse_integer(std::string_view digits);
 
-// Whatever touches the socket throws Disconnected when it fails.
+// Whatever touches the socket throws ConnectionLost when it fails.
 class Pipe {
  public:
-  explicit Pipe(const Address& server);
-  const Address& server() const { return server_; }
-  int fd() const { return socket_.get(); }
+  // For a node that may be gone, when others are waiting.
+  static constexpr Duration kBriefly = 1s;
+
+  // Waits up to `timeout` for each of the connection, the TLS handshake and the login.
+  explicit Pipe(const Server& server, Duration timeout = 10s);
+  const Server& server() const { return server_; }
+  int fd() const { return channel_.fd(); }
 
   // Queues a command: its number of words, then each of them.
   void begin(std::size_t words) { out_size_ = put_length(room(0), '*', words) - out_.data(); }
@@ -46,7 +45,7 @@ class Pipe {
 
   // Sends what the socket takes. True once nothing is queued.
   bool flush();
-  // Takes what has arrived. False if nothing has.
+  // Takes some of what has arrived. False if nothing has. TLS may keep the rest where fd() does not show it.
   bool receive();
   // Null until a whole reply is in. Valid until the next call.
   const Reply* next();
@@ -70,10 +69,9 @@ class Pipe {
     *at++ = type;
     return put_line_end(std::to_chars(at, at + kMostDigits, length).ptr);
   }
-  [[noreturn]] void lost(std::string_view why) const;
 
-  Address server_;
-  Fd socket_;
+  Server server_;
+  client::Channel channel_;
   std::vector<char> out_;
   std::size_t out_sent_ = 0;
   std::size_t out_size_ = 0;

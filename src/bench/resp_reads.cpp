@@ -16,7 +16,7 @@ class Session {
  public:
   Session(ReadJob& job, std::size_t node)
       : job_(job), node_(node), valkey_(job.options.valkey != Valkey::no) {
-    connect();
+    open(Pipe(server()));
   }
 
   std::size_t room() const { return kWindow - asked_.size(); }
@@ -31,14 +31,14 @@ class Session {
 
   bool exchange(Instant now) {
     try {
-      if (!pipe_ && now > retry_at_) connect();
+      if (!pipe_ && now > retry_at_) open(Pipe(server(), Pipe::kBriefly));
       if (asked_.empty()) return false;
       pipe_->flush();
       if (!pipe_->receive()) return false;
       now = Clock::now();
       while (const Reply* reply = pipe_->next())
         if (reply->type != Reply::Type::status) answered(*reply, now);
-    } catch (const Disconnected&) {
+    } catch (const ConnectionLost&) {
       pipe_.reset();
       retry_at_ = now + 10ms;
       for (; !asked_.empty(); asked_.pop_front()) job_.check.refused(node_, asked_.front().sent);
@@ -53,8 +53,10 @@ class Session {
     Instant sent;
   };
 
-  void connect() {
-    pipe_.emplace(job_.target.nodes[node_].server);
+  const Server& server() const { return job_.target.nodes[node_].server; }
+
+  void open(Pipe pipe) {
+    pipe_ = std::move(pipe);
     if (!valkey_) pipe_->command({"PATIENCE", "0"});
   }
 

@@ -6,13 +6,13 @@
 namespace tidecast::bench {
 namespace {
 
-Target from_lab(const std::filesystem::path& dir) {
-  const lab::State state = lab::Lab(dir).state();
+Target from_lab(const Options& options) {
+  const lab::State state = lab::Lab(options.dir).state();
   Target target;
   target.nodes.resize(state.nodes.back().node + 1);
   for (const lab::NodeState& node : state.nodes) {
     if (!node.up || node.paused) continue;
-    const Address server = Address::parse(fmt::format("{}:{}", node.host, node.port));
+    const Server server = Server::at(fmt::format("{}:{}", node.host, node.port), options.access);
     target.nodes[node.node] = {server, node.table};
     if (node.node < kVoters) target.electable.push_back(server);
   }
@@ -26,8 +26,10 @@ Target from_lab(const std::filesystem::path& dir) {
 }
 
 Target from_addresses(const Options& options) {
-  Target target{.electable = options.servers};
-  for (const Address& server : options.servers) target.nodes.push_back({.server = server});
+  Target target;
+  for (const std::string& name : options.servers)
+    target.electable.push_back(Server::at(name, options.access));
+  for (const Server& server : target.electable) target.nodes.push_back({.server = server});
   for (const std::filesystem::path& table : options.tables) target.nodes.push_back({.table = table});
   return target;
 }
@@ -35,10 +37,11 @@ Target from_addresses(const Options& options) {
 }  // namespace
 
 Target Target::find(const Options& options) {
-  Target target = options.dir.empty() ? from_addresses(options) : from_lab(options.dir);
+  Target target = options.dir.empty() ? from_addresses(options) : from_lab(options);
   if (options.writes == 0 && options.load == Load::none) return target;
   if (target.electable.empty())
     fail("there is no voter to write to: name one with --server, or only read with --writes 0 --load none");
+  Info::of(target.electable.front());  // A wrong address fails now, and not after the wait for a primary.
   Pipe primary = connect_to_primary(target.electable);
   target.primary_server = primary.server();
   if (options.valkey == Valkey::no)
@@ -49,8 +52,8 @@ Target Target::find(const Options& options) {
   return target;
 }
 
-std::vector<Address> Target::servers() const {
-  std::vector<Address> servers;
+std::vector<Server> Target::servers() const {
+  std::vector<Server> servers;
   for (const Node& node : nodes)
     if (node.server) servers.push_back(node.server);
   return servers;

@@ -2,19 +2,20 @@
 #pragma once
 
 #include "bench/options.hpp"
+#include "bench/server.hpp"
 
 namespace tidecast::bench {
 
 struct Target {
   // Either may be missing. A node that is down has neither.
   struct Node {
-    Address server;
+    Server server;
     std::filesystem::path table;
   };
 
   std::vector<Node> nodes;  // A lab's by their numbers; else the servers given, then the tables.
-  std::vector<Address> electable;
-  Address primary_server;              // At the start.
+  std::vector<Server> electable;
+  Server primary_server;               // At the start.
   std::optional<std::size_t> primary;  // If it is among the nodes.
   std::vector<int> spare_cores;        // To spin on, a thread each.
   std::vector<int> shared_cores;       // For the threads left over. Empty: anywhere.
@@ -24,7 +25,7 @@ struct Target {
 
   static Target find(const Options& options);
 
-  std::vector<Address> servers() const;
+  std::vector<Server> servers() const;
   std::vector<std::size_t> with_tables() const;
   // Those that can be read this way, but for the primary.
   std::vector<std::size_t> replicas(Via via) const;

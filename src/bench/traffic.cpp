@@ -59,13 +59,11 @@ void Traffic::run() {
   });
 
   wait_until(schedule_.measured().from);
-  const bool count_frames =
-      options_.event == Event::none && options_.valkey == Valkey::no && !writers_.empty();
-  const std::int64_t frames_before = count_frames ? frames_sent() : 0;
+  const std::optional<std::int64_t> frames_before = frames_sent();
   std::optional<Events> events;
   if (options_.event != Event::none) stage(events.emplace(options_, target_), seconds);
   wait_until(schedule_.measured().to);
-  if (count_frames) primary_frames_ = frames_sent() - frames_before;
+  if (const auto frames = frames_sent(); frames && frames_before) primary_frames_ = *frames - *frames_before;
   loading_.join();
   for (const std::unique_ptr<Writer>& writer : writers_) writer->finish(target_.electable);
 }
@@ -78,7 +76,14 @@ void Traffic::stage(Events& events, Duration gap) {
   schedule_.end_at(Clock::now() + 200ms);
 }
 
-std::int64_t Traffic::frames_sent() const { return Info::of(target_.primary_server).number("frames_sent"); }
+std::optional<std::int64_t> Traffic::frames_sent() const {
+  if (options_.event != Event::none || options_.valkey != Valkey::no || writers_.empty()) return std::nullopt;
+  try {
+    return Info::of(target_.primary_server).number("frames_sent");
+  } catch (const ConnectionLost&) {
+    return std::nullopt;
+  }
+}
 
 void Traffic::wait_until(Instant time) const {
   for (; Clock::now() < time; std::this_thread::sleep_for(std::min<Duration>(time - Clock::now(), 50ms)))

@@ -31,8 +31,8 @@ class Traffic {
   std::uint64_t due(const Writer& writer, Instant now) const;
   void wait_until(Instant time) const;
   void stage(Events& events, Duration gap);
-  // By the primary's own count, so far.
-  std::int64_t frames_sent() const;
+  // By the first primary's own count, so far. Empty if this run has no such figure, or that node is gone.
+  std::optional<std::int64_t> frames_sent() const;
 
   const Options& options_;
   const Target& target_;

@@ -20,7 +20,7 @@ bool Writer::step(Instant now, std::uint64_t due) {
     if (sent_ == acknowledged_) heard_ = now;
     const bool sent = send(due);
     return (sent_ > acknowledged_ && receive(now)) || sent;
-  } catch (const Disconnected& error) {
+  } catch (const ConnectionLost& error) {
     reconnect(error.what(), false);
     return true;
   }
@@ -39,7 +39,7 @@ bool Writer::send(std::uint64_t due) {
 
 bool Writer::receive(Instant now) {
   if (!pipe_.receive()) {
-    if (now - heard_ > kLongestSilence) throw Disconnected("the primary did not answer for 5 s");
+    if (now - heard_ > kLongestSilence) throw ConnectionLost("the primary did not answer for 5 s");
     return false;
   }
   acks_.at = heard_ = Clock::now();

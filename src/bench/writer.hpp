@@ -14,7 +14,7 @@ namespace tidecast::bench {
 class Writer {
  public:
   struct Setup {
-    std::vector<Address> servers;  // Where to look for the primary.
+    std::vector<Server> servers;  // Where to look for the primary.
     std::uint32_t lane = 0;
     std::function<void(const Acks&)> on_acks;
   };
@@ -27,7 +27,7 @@ class Writer {
   bool step(Instant now, std::uint64_t due);
 
   // Call once all is acknowledged.
-  virtual void finish(std::span<const Address> /*servers*/) {}
+  virtual void finish(std::span<const Server> /*servers*/) {}
 
   std::uint32_t lane() const { return setup_.lane; }
   std::uint64_t ever_sent() const { return ever_sent_; }

@@ -41,7 +41,7 @@ std::vector<KeyNumber> keys_in_play(const Plan& plan, Load load) {
   return keys;
 }
 
-void load_keys(const Options& options, std::span<const KeyNumber> keys, std::vector<Address> servers) {
+void load_keys(const Options& options, std::span<const KeyNumber> keys, std::vector<Server> servers) {
   Loader loader({std::move(servers)}, options, keys);
   for (const Instant start = Clock::now(); loader.acknowledged() < keys.size();) {
     const Instant now = Clock::now();
@@ -55,7 +55,7 @@ PlanWriter::PlanWriter(Setup setup, const Plan& plan, bool once)
       plan_(plan),
       client_(once ? fmt::format("bench-{:010x}", unpredictable<std::uint64_t>() >> 24) : "") {}
 
-void PlanWriter::finish(std::span<const Address> servers) {
+void PlanWriter::finish(std::span<const Server> servers) {
   if (!client_.empty()) connect_to_primary(servers).call({"WRITE", "FORGET", client_});
 }
 

@@ -11,14 +11,14 @@ namespace tidecast::bench {
 // The keys that a run puts in their first state beforehand, and compares afterwards.
 std::vector<KeyNumber> keys_in_play(const Plan& plan, Load load);
 // Returns once all are acknowledged.
-void load_keys(const Options& options, std::span<const KeyNumber> keys, std::vector<Address> servers);
+void load_keys(const Options& options, std::span<const KeyNumber> keys, std::vector<Server> servers);
 
 // One lane of the plan, for Tidecast.
 class PlanWriter final : public Writer {
  public:
   PlanWriter(Setup setup, const Plan& plan, bool once);
   // Drops this run's ONCE record, which would never expire.
-  void finish(std::span<const Address> servers) override;
+  void finish(std::span<const Server> servers) override;
 
  private:
   std::uint64_t room(std::uint64_t in_flight) const override;

@@ -1,3 +1,4 @@
+#include "access_options.hpp"
 #include "bench/bench.hpp"
 #include "command.hpp"
 #include "lab_options.hpp"
@@ -11,12 +12,7 @@ using bench::Options;
 void add_target(CLI::App& app, Options& options) {
   app.option_defaults()->group("Target");
   app.add_option("--dir", options.dir, "A running lab's folder");
-  app.add_option_function<std::vector<std::string>>(
-         "--server",
-         [&](const std::vector<std::string>& names) {
-           for (const std::string& name : names) options.servers.push_back(Address::parse(name));
-         },
-         "A node's client port, in place of --dir. Repeatable")
+  app.add_option("--server", options.servers, "A node's client port, in place of --dir. Repeatable")
       ->type_name("HOST:PORT");
   app.add_option("--table", options.tables, "A node's table on this machine, in place of --dir. Repeatable");
   add_time(app, "--staleness", options.staleness, "The bound that reads are held to (the primary's setting)");
@@ -103,10 +99,13 @@ const Command kBench("bench", "Measure lag and throughput, and check every answe
   const CLI::Option* json = app.add_flag("--json")->description("Print one JSON object");
   add_time(app, "--timeline", options->timeline, "Also report each interval of this length");
   add_target(app, *options);
+  const AccessOptions login(app);
   add_load(app, *options);
   add_events(app, *options);
   add_threads(app, *options);
-  app.callback([options, json] {
+  app.callback([options, login, json] {
+    options->access = login.access();
+    options->access_arguments = login.arguments();
     const bench::Report report = bench::run(*options);
     fmt::print("{}", json->count() > 0 ? report.dump() + '\n' : bench::to_table(report));
     if (report["wrong_answers"] != 0) fail("{} wrong answers", report["wrong_answers"].dump());

@@ -1,19 +1,18 @@
 // The options of every command that talks to a running cluster.
 #pragma once
 
-#include <CLI/CLI.hpp>
-
+#include "access_options.hpp"
 #include "client/cluster.hpp"
 
 namespace tidecast::cli {
 
-// Adds --server, --user, --password-file and --tls-ca. Copy it into the command's callback, and use it there.
+// Adds --server and the AccessOptions. Copy it into the command's callback, and use it there.
 class ServerOptions {
  public:
   explicit ServerOptions(CLI::App& app);
 
   std::string server() const { return server_->as<std::string>(); }
-  client::Access access() const;
+  client::Access access() const { return access_.access(); }
 
   // To the node named.
   client::Connection connect() const;
@@ -22,12 +21,7 @@ class ServerOptions {
 
  private:
   CLI::Option* server_;
-  CLI::Option* user_;
-  CLI::Option* password_file_;
-  CLI::Option* tls_ca_;
+  AccessOptions access_;
 };
-
-// The file's first word.
-std::string read_password(const std::string& path);
 
 }  // namespace tidecast::cli

@@ -1,6 +1,6 @@
+#include "access_options.hpp"
 #include "command.hpp"
 #include "option_kinds.hpp"
-#include "server_options.hpp"
 #include "torture/scenarios.hpp"
 #include "torture/torture.hpp"
 
@@ -54,19 +54,12 @@ void set_up_record(CLI::App& app) {
          "HOST:PORT of each node to use, all five voters among them")
       ->required();
   app.add_option("--out", arguments->path, "A new file for the history")->required();
-  app.add_option("--user", options.access.user, "One that may write")
-      ->capture_default_str()
-      ->envname("TIDECAST_USER");
-  app.add_option_function<std::string>(
-         "--password-file",
-         [&options](const std::string& file) { options.access.password = read_password(file); },
-         "A file that holds the password")
-      ->envname("TIDECAST_PASSWORD_FILE");
-  app.add_option_function<std::string>(
-         "--tls-ca", [&options](const std::string& file) { options.access.trust(file); },
-         "Use TLS, and trust the certificates in this file")
-      ->envname("TIDECAST_TLS_CA");
-  app.callback([=] { exit_unless(torture::record_to_file(arguments->path, arguments->options)); });
+  app.callback([arguments, login = AccessOptions(app)] {
+    const client::Access access = login.access();
+    arguments->options.access = {access.user, access.password};
+    if (!access.tls_ca.empty()) arguments->options.access.trust(access.tls_ca);
+    exit_unless(torture::record_to_file(arguments->path, arguments->options));
+  });
 }
 
 void set_up_check(CLI::App& app) {

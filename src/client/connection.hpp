@@ -54,6 +54,9 @@ class Connection {
   Fields info() { return Fields(call({"INFO"}).text); }
   std::vector<Fields> nodes();
 
+  // The logged-in stream, for a caller with buffers of its own. Nothing may be queued or unanswered.
+  Channel release() && { return std::move(channel_); }
+
  private:
   const Reply* take_parsed();
   bool fill();
