@@ -47,13 +47,20 @@ def test_answers_stay_right_through_a_failure(start_lab, event, counter):
     assert report["event"][counter]["max"] > 0
 
 
-@pytest.mark.parametrize("event, snapshots", [("donor-kill", 2), ("donor-pause", 1), ("rejoin-all", 3)])
+@pytest.mark.parametrize("event, snapshots", [
+    ("donor-kill", {1, 2}),  # A killed donor that is a plain replica needs one too.
+    ("donor-pause", {1}), ("rejoin-all", {3})])
 def test_answers_stay_right_while_donors_are_lost_or_busy(start_lab, event, snapshots):
     lab = start_lab(7, settings={"retransmit_buffer": "4MiB", "catchup.bytes_per_second": "8MiB"})
     trial, = bench("--dir", lab.dir, "--event", event)["event"]["trials"]
     assert trial["all_serving_ms"] > 0
-    # A killed donor that is a plain replica needs one too.
-    assert 1 <= trial["snapshot_catchups"] <= snapshots
+    assert trial["snapshot_catchups"] in snapshots
+
+
+@pytest.mark.parametrize("event", ["burst-replicas", "rejoin-all"])
+def test_an_event_with_no_node_to_strike_gives_no_figure(start_lab, event):
+    result = tidecast("bench", "--dir", start_lab(4).dir, *LOAD, "--event", event, check=False)
+    assert (result.returncode, result.stdout) == (1, "") and "more than 4 replicas" in result.stderr
 
 
 def test_a_short_burst_costs_a_few_frames(start_lab):

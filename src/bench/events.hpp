@@ -11,7 +11,8 @@ namespace tidecast::bench {
 struct Trial {
   // Recovery is timed from `window.from`, to the end of the outages that touch the window.
   Window window;
-  std::optional<std::size_t> killed;  // Or paused for the whole event. Its own outage does not count.
+  std::optional<std::size_t> lost;  // Killed or paused until the others serve. Its own outage does not count.
+  fault::NodeSet restarted;         // Their counters began again.
   std::map<std::string, std::int64_t> counts;  // What the nodes' counters rose by, in all.
   std::int64_t victim_bytes = 0;               // The size of the victim's table.
   std::int64_t snapshot_bytes = 0;             // What a victim that rejoined loaded, and how long that took.
@@ -38,22 +39,34 @@ class Events {
   using Counts = std::map<std::string, std::int64_t>;
 
   std::vector<Counts> counts() const;
-  Window burst(std::string_view nodes) const;
-  Window lose_frames() const;
-  Window pause() const;
-  Window rejoin(const fault::NodeSet& nodes) const;
-  // Kills or pauses the node that is giving a snapshot.
-  std::size_t lose_donor() const;
-  void bring_back(std::size_t node) const;
-  Window kill(const fault::NodeSet& primary) const;
-  Window hand_over() const;
-  Window save(const std::string& command, Trial& trial);
-  void await_serving(std::optional<std::size_t> but) const;
+  Trial play(std::size_t primary);
+
+  // One for each kind of event. Each returns when every node serves again.
+  Trial burst(const fault::NodeSet& nodes) const;
+  Trial lose_frames() const;
+  Trial pause() const;
+  Trial rejoin() const;
+  Trial kill_donor() const;
+  Trial pause_donor() const;
+  Trial rejoin_all() const;
+  Trial kill(std::size_t primary) const;
+  Trial hand_over() const;
+  Trial save(const std::string& command);
+
+  fault::NodeSet plain_replicas() const;
+  // Returns when the last was dropped.
+  Instant drop_frames(const fault::NodeSet& nodes) const;
+  Trial start_empty(const fault::NodeSet& nodes) const;
+  std::size_t find_donor() const;
+  // Waits until all but the lost node serve, and at least until `earliest`.
+  Trial recover(Trial trial, Instant earliest = {}) const;
+  Trial restart_lost(Trial trial) const;
+  void await_serving(std::optional<std::size_t> but = std::nullopt) const;
 
   const Options& options_;
   const Target& target_;
   lab::Lab lab_;
-  fault::NodeSet victim_;
+  std::optional<std::size_t> victim_;
   std::vector<std::filesystem::path> saved_;
 };
 

@@ -30,8 +30,11 @@ enum class Event : std::uint8_t {
 };
 
 constexpr bool is_burst(Event event) { return event == Event::burst || event == Event::burst_replicas; }
-constexpr bool loses_donor(Event event) { return event == Event::donor_kill || event == Event::donor_pause; }
-constexpr bool rejoins_one(Event event) { return event == Event::rejoin || loses_donor(event); }
+constexpr bool moves_primary(Event event) { return event == Event::kill || event == Event::handover; }
+constexpr bool has_victim(Event event) {
+  return event == Event::lossy || event == Event::pause || event == Event::rejoin ||
+         event == Event::donor_kill || event == Event::donor_pause;
+}
 
 enum class Valkey : std::uint8_t { no, unconfirmed, confirmed };
 

@@ -74,7 +74,7 @@ Report describe(const Options& options, const Results& results, const Trial& tri
   const bool counts_last = is_burst(options.event);
   std::map<std::size_t, Window> outages;
   for (const Observer::Outage& outage : results.outages) {
-    if (outage.node == trial.killed || !touch(outage.window, trial.window)) continue;
+    if (outage.node == trial.lost || !touch(outage.window, trial.window)) continue;
     Window& counted = outages[outage.node];
     if (counts_last ? outage.window.to > counted.to : outage.window.length() > counted.length())
       counted = outage.window;
@@ -100,7 +100,7 @@ Report describe(const Options& options, const Results& results, const Trial& tri
     figures["calm_refusing_ms"] =
         to_milliseconds(most_refusing(results, {disturbance.from - after.length(), disturbance.from}));
   }
-  if (options.event == Event::kill || options.event == Event::handover)
+  if (moves_primary(options.event))
     figures["acknowledging_ms"] = to_milliseconds(acknowledging - trial.window.from);
   if (options.event == Event::rejoin) figures.update(describe_rejoin(trial, recovery));
   if (options.event == Event::rejoin_all) figures["most_snapshots_given"] = trial.most_snapshots_given;
@@ -194,9 +194,9 @@ Report make_report(const Options& options, const Seating& seating, const Results
         std::llround(static_cast<double>(*results.primary_frames) / to_seconds(results.measured.length()));
   report["outages"] = describe_outages(results);
   if (results.epochs_risen) {
-    const bool moves = options.event == Event::kill || options.event == Event::handover;
     report["needless_elections"] =
-        *results.epochs_risen - static_cast<std::int64_t>(moves ? results.trials.size() : 0);
+        *results.epochs_risen -
+        static_cast<std::int64_t>(moves_primary(options.event) ? results.trials.size() : 0);
   }
   report["run"] = {{"replicas", results.replicas},
                    {"keys", options.shape.keys},

@@ -93,8 +93,8 @@ void Traffic::wait_until(Instant time) const {
 void Traffic::start_writers() {
   const std::size_t threads = seating_.writers.size();
   if (threads == 0) return;
-  const bool once = options_.once || options_.shape.workload == Workload::fills ||
-                    options_.event == Event::kill || options_.event == Event::handover;
+  const bool once =
+      options_.once || options_.shape.workload == Workload::fills || moves_primary(options_.event);
   std::vector<Writer*> all;
   for (std::uint32_t lane = 0; lane < options_.shape.lanes; ++lane) {
     Writer::Setup setup{target_.electable, lane,

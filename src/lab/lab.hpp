@@ -19,6 +19,8 @@ class Lab {
   State status() const;
   // "3", "5-9,12", "primary", "standbys", "voters", "replicas" (the plain ones) or "all".
   fault::NodeSet select(std::string_view nodes) const;
+  // Waits out an election.
+  NodeId find_primary() const;
 
   // In force when it returns. A burst's `start` is set by the switch.
   void inject(const fault::Change& change) const;
@@ -42,8 +44,6 @@ class Lab {
   void wait_until_down() const;
 
  private:
-  NodeId find_primary() const;
-
   std::filesystem::path dir_;
 };
 
