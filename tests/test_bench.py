@@ -101,6 +101,18 @@ def test_a_delayed_replica_shows_in_the_lag_and_breaks_a_tighter_bound(lab):
     assert all(finding.startswith("stale") for finding in json.loads(result.stdout)["first_wrong_answers"])
 
 
+def test_a_table_that_serves_its_old_state_to_the_end_fails_the_run(lab):
+    lab.run("stop", 6)
+    lab.run("start", 6, "--set=timers.staleness=10s")
+    lab.run("wait", 6)
+    nodes = ["--server", lab.address(0), *(f"--table={lab.node(node)['table']}" for node in range(7))]
+    lab.run("partition", 6)
+    result = tidecast("bench", *nodes, *"--keys 100 --writes 2000 --reads 0 --seconds 0.3 --json".split(),
+                      check=False)
+    assert result.returncode == 1
+    assert all(finding.startswith("stale") for finding in json.loads(result.stdout)["first_wrong_answers"])
+
+
 @pytest.mark.parametrize("arguments, cure", [
     ([], "--dir"), (["--table", "none", "--event", "kill"], "needs a lab"),
     (["--table", "none"], "--writes 0 --load none"),

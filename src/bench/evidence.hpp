@@ -42,6 +42,9 @@ struct Claim {
 
 // An observer was served a number that passed one or more sampled writes.
 struct Sighting {
+  // Stands for every write that the node had not served when the watch ended.
+  static constexpr Sequence kNever{std::numeric_limits<std::uint64_t>::max()};
+
   std::size_t node = 0;
   Sequence sequence;
   Instant not_before;  // A read that began no earlier was served without them.

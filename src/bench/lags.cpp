@@ -64,6 +64,7 @@ void Lags::report(std::size_t node) {
     Pending& sample = samples_[next];
     const Sighting* shown = nodes_[node].first_with(sample.sequence);
     if (!shown) return;
+    if (shown->sequence == Sighting::kNever) ++unserved_;
     if (node == sample.primary) continue;
     if (shown->not_before - staleness_ > sample.primary_seen) {
       findings_.add("stale: node {} served a state without write {}, {} us after the primary showed it", node,
@@ -75,15 +76,9 @@ void Lags::report(std::size_t node) {
 }
 
 std::uint64_t Lags::finish(Instant end) {
-  std::uint64_t unserved = 0;
-  for (const std::size_t node : watched_) {
-    const std::deque<Sighting>& sightings = nodes_[node].sightings;
-    const Sequence reached = sightings.empty() ? Sequence{} : sightings.back().sequence;
-    unserved += samples_.end() - std::ranges::upper_bound(samples_, reached, {}, &Sample::sequence);
-    add_sighting({node, Sequence{~0ULL}, Instant{}, end});
-  }
+  for (const std::size_t node : watched_) add_sighting({node, Sighting::kNever, Instant{}, end});
   advance();
-  return unserved;
+  return unserved_;
 }
 
 }  // namespace tidecast::bench

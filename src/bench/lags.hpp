@@ -39,7 +39,7 @@ class Lags {
 
   // Reports the lags that are now known.
   void advance();
-  // Reports the rest as if they were served at `end`. Returns how many those were.
+  // Reports the rest as if they were served at `end`. Returns how many were never seen served.
   std::uint64_t finish(Instant end);
 
  private:
@@ -66,6 +66,7 @@ class Lags {
   std::vector<Node> nodes_;
   std::deque<Pending> samples_;
   std::size_t applied_ = 0;  // Of samples_, those whose apply time is known.
+  std::uint64_t unserved_ = 0;
 };
 
 }  // namespace tidecast::bench

@@ -63,8 +63,10 @@ void Observer::poll(Watch& watch) {
 
 void Observer::finish() {
   if (primary_) watches_.push_back(*std::exchange(primary_, std::nullopt));
-  for (const Watch& watch : watches_)
+  for (const Watch& watch : watches_) {
+    sightings_.send({watch.node, Sighting::kNever, watch.last_served, Clock::now()});
     if (!watch.refusal.empty()) outages_.push_back({watch.node, {watch.last_served, now_}, watch.refusal});
+  }
 }
 
 }  // namespace tidecast::bench

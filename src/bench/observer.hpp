@@ -24,7 +24,7 @@ class Observer {
            const Schedule& schedule, Channel<Sighting>& sightings, Findings& findings);
 
   void sweep();
-  // Ends the outages that are still open.
+  // Ends the outages that are still open, and tells the auditor when each table last served.
   void finish();
 
   const Histogram& sweep_times() const { return sweep_times_; }

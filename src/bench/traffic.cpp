@@ -190,6 +190,7 @@ std::vector<std::uint64_t> Traffic::written() const {
 
 Results Traffic::finish() {
   observing_.stop();
+  for (Observer& observer : observers_) observer.finish();
   auditing_.stop();
   const Window measured = schedule_.measured();
   for (const std::unique_ptr<Writer>& writer : writers_)
@@ -208,8 +209,7 @@ Results Traffic::finish() {
     results.read_from_schedule.merge(job.from_schedule);
     results.read_alone.merge(job.alone);
   }
-  for (Observer& observer : observers_) {
-    observer.finish();
+  for (const Observer& observer : observers_) {
     results.sweep.merge(observer.sweep_times());
     results.outages.insert(results.outages.end(), observer.outages().begin(), observer.outages().end());
   }
