@@ -128,12 +128,8 @@ class Station {
 
 int fork_station(NodeId node, const Seat& seat, const FloorOptions& options, const Network& network,
                  const Board& board) {
-  const int parent = getpid();
-  const int child = fork();
-  if (child < 0) fail_errno("cannot start a process");
-  if (child > 0) return child;
+  if (const int child = fork_child()) return child;
   try {
-    die_with(parent);
     prctl(PR_SET_TIMERSLACK, 1);
     if (setns(network.namespace_of(node), CLONE_NEWNET) != 0) fail_errno("cannot enter a network namespace");
     place_thread("floor", seat.cores());
@@ -193,7 +189,9 @@ Floor measure_floor(const FloorOptions& options) {
   if (options.network.fabric == Fabric::parallel_switch)
     fabric.emplace(network, options.network.trunks, placement);
   board.signals().go = true;
-  waitpid(children.front(), nullptr, 0);
+  int status = 0;
+  waitpid(children.front(), &status, 0);
+  if (status != 0) fail("the node that broadcasts did not finish");
   board.signals().stop = true;
   fabric.reset();
   while (wait(nullptr) > 0) continue;

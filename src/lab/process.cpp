@@ -16,6 +16,12 @@
 namespace tidecast::lab {
 namespace {
 
+// For a new child. It exits now if `parent` has already gone.
+void die_with(int parent) {
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (getppid() != parent) _exit(1);
+}
+
 // Runs in a child that shares its parent's memory, so it makes system calls and nothing else.
 [[noreturn]] void become(const Launch& launch, char* const* arguments, int parent) {
   sigset_t none;
@@ -44,9 +50,12 @@ Fd memory_file(std::string_view contents) {
 
 }  // namespace
 
-void die_with(int parent) {
-  prctl(PR_SET_PDEATHSIG, SIGKILL);
-  if (getppid() != parent) _exit(1);
+int fork_child() {
+  const int parent = getpid();
+  const int child = fork();
+  if (child < 0) fail_errno("cannot start a process");
+  if (child == 0) die_with(parent);
+  return child;
 }
 
 int spawn(const Launch& launch) {
@@ -81,15 +90,11 @@ void run(std::vector<std::string> arguments, std::string_view input, int network
 bool set_session_nice(int nice) { return bool(std::ofstream("/proc/self/autogroup") << nice << std::flush); }
 
 void continue_in_session(int nice) {
-  const int parent = getpid();
-  const int child = fork();
-  if (child < 0) fail_errno("cannot start a session");
-  if (child > 0) {
+  if (const int child = fork_child()) {
     int status = 0;
     waitpid(child, &status, 0);
     _exit(WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status));
   }
-  die_with(parent);
   setsid();
   set_session_nice(nice);
 }

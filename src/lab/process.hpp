@@ -14,9 +14,8 @@ struct Launch {
   std::vector<int> inherited;          // Descriptors to keep open, under the same numbers.
 };
 
-// For a new child: it is killed when the thread that started it ends. It exits now if `parent` has already
-// gone.
-void die_with(int parent);
+// Returns the process id, or 0 in the child.
+int fork_child();
 
 // Returns the process id.
 int spawn(const Launch& launch);
