@@ -132,7 +132,8 @@ Info Connection::info() {
 
 std::uint64_t number_in(const Info& info, std::string_view name) {
   const auto field = info.find(name);
-  return field == info.end() ? 0 : to_number<std::uint64_t>(field->second);
+  if (field == info.end()) fail("a node's INFO lacks {}", name);
+  return to_number<std::uint64_t>(field->second);
 }
 
 }  // namespace tidecast::torture

@@ -75,7 +75,7 @@ class Connection {
   std::size_t taken_ = 0;
 };
 
-// Zero if the field is missing.
+// Throws if the field is missing, so that no check passes for want of it.
 std::uint64_t number_in(const Info& info, std::string_view name);
 
 }  // namespace tidecast::torture

@@ -47,11 +47,9 @@ class Crew {
 
 std::uint32_t staleness_us(const Run& run) {
   std::uint64_t longest = 0;
-  for (const Server& server : run.options.servers) {
-    const std::uint64_t bound = number_in(Connection(server, run.options.access, 10s).info(), "staleness_us");
-    if (bound == 0) fail("{} does not give its staleness bound in INFO", server.name);
-    longest = std::max(longest, bound);
-  }
+  for (const Server& server : run.options.servers)
+    longest =
+        std::max(longest, number_in(Connection(server, run.options.access, 10s).info(), "staleness_us"));
   return longest;
 }
 

@@ -357,8 +357,8 @@ void play_scenarios(Run& run, Faults& faults, const std::vector<std::string>& on
       deck.insert(deck.end(), scenario.weight, scenario);
 
   Random random(run.options.seed);
-  const Instant end = Clock::now() + run.options.length();
   faults.await_recovery();
+  const Instant end = Clock::now() + run.options.length();
   for (std::size_t played = 0; Clock::now() < end && !run.failed; ++played) {
     if (played % deck.size() == 0) shuffle(deck, random);
     wait_for(run, 250ms);
