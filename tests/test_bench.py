@@ -116,7 +116,7 @@ def test_a_table_that_serves_its_old_state_to_the_end_fails_the_run(lab):
 @pytest.mark.parametrize("arguments, cure", [
     ([], "--dir"), (["--table", "none", "--event", "kill"], "needs a lab"),
     (["--table", "none"], "--writes 0 --load none"),
-    (["--dir", "none", "--connections", 3], "--connections")])
+    (["--dir", "none", "--connections", 3], "--connections"), (["--dir", "none", "--skew", "nan"], "--skew")])
 def test_bad_options_say_what_to_do(arguments, cure):
     result = tidecast("bench", *arguments, check=False)
     assert result.returncode != 0 and cure in result.stderr

@@ -32,19 +32,19 @@ void add_load(CLI::App& app, Options& options) {
   app.add_option("--keys", options.shape.keys,
                  "Records of 400 bytes, named tcbench:HEX, which are overwritten")
       ->check(CLI::Range(1, 1'000'000'000));
-  app.add_option("--writes", options.writes, "Writes a second")->check(CLI::Range(0.0, 1e8));
-  app.add_option("--reads", options.reads, "Reads a second, in all")->check(CLI::Range(0.0, 1e10));
+  app.add_option("--writes", options.writes, "Writes a second")->check(real_range(0.0, 1e8));
+  app.add_option("--reads", options.reads, "Reads a second, in all")->check(real_range(0.0, 1e10));
   add_choice<Via>(app, "--via", options.via, {{"local", Via::local}, {"resp", Via::resp}},
                   "How to read (local)");
   app.add_option("--read-from", options.read_from, "Read only this replica");
   app.add_option("--seconds", options.seconds, "Time at the full rate, or before each event. 0 only loads")
-      ->check(CLI::Range(0.0, 86400.0));
+      ->check(real_range(0.0, 86400.0));
   app.add_option("--seed", options.shape.seed);
   app.add_option("--skew", options.shape.skew, "Zipf's exponent; 0 is uniform")
-      ->check(CLI::Range(0.0, 0.999));
+      ->check(real_range(0.0, 0.999));
   app.add_option("--hot-share", options.shape.hot_share,
                  "The share of a connection's writes that go to one key")
-      ->check(CLI::Range(0.0, 1.0));
+      ->check(real_range(0.0, 1.0));
   app.add_flag("--sudden", options.sudden, "Go from silence to the full rate in one step");
   app.add_flag("--once", options.once, "Number the writes with ONCE, so as to survive a change of primary");
   app.add_option("--connections", options.shape.lanes, "Writing connections")
@@ -53,7 +53,7 @@ void add_load(CLI::App& app, Options& options) {
                    {{"all", Load::all}, {"written", Load::written}, {"none", Load::none}},
                    "Which keys to put in their first state beforehand (all)");
   app.add_option("--load-rate", options.load_rate, "Load at most this many keys a second")
-      ->check(CLI::Range(1.0, 1e8));
+      ->check(real_range(1.0, 1e8));
 }
 
 void add_events(CLI::App& app, Options& options) {

@@ -4,6 +4,7 @@
 #include "lab/floor.hpp"
 #include "lab/messages.hpp"
 #include "lab_options.hpp"
+#include "option_kinds.hpp"
 
 namespace tidecast::cli {
 namespace {
@@ -46,7 +47,7 @@ const Command kLabFloor(
           .add_option_function<double>(
               "--seconds", [=](double seconds) { options->length = duration_cast<Duration>(seconds * 1s); },
               "Default: 2")
-          ->check(CLI::Range(0.01, 3600.0));
+          ->check(real_range(0.01, 3600.0));
       command.add_flag("--confirm", options->confirm, "Standbys answer each frame, and that is timed too");
       const CLI::Option* json = command.add_flag("--json")->description("Print one JSON object");
       add_fabric_options(command, options->network, options->cores);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <cmath>
 
 #include "base/error.hpp"
 #include "base/numbers.hpp"
@@ -24,6 +25,14 @@ void add_time(CLI::App& app, const char* flag, Setting& setting, const char* hel
   app.add_option_function<std::string>(
          flag, [&setting](const std::string& text) { setting = parse_duration(text); }, help)
       ->type_name("TIME");
+}
+
+// CLI::Range alone lets "nan" pass.
+inline CLI::Validator real_range(double least, double most) {
+  const auto refuse_nan = [](const std::string& text) {
+    return std::isnan(std::strtod(text.c_str(), nullptr)) ? text + " is not a number" : "";
+  };
+  return CLI::Range(least, most) & CLI::Validator(refuse_nan, "");
 }
 
 // The value of an option that was given. CLI11 would read a leading zero as octal.

@@ -22,11 +22,11 @@ std::shared_ptr<Arguments> add_load_options(CLI::App& app) {
   torture::Options& options = arguments->options;
   app.add_option("--seconds", options.seconds, "How long to run")
       ->capture_default_str()
-      ->check(CLI::Range(0.1, 1e6));
+      ->check(real_range(0.1, 1e6));
   app.add_option("--seed", options.seed, "Chooses the faults and the load. Default: a random one");
   app.add_option("--writes", options.writes_per_second, "The most writes a second")
       ->capture_default_str()
-      ->check(CLI::Range(1e3, 1e8));
+      ->check(real_range(1e3, 1e8));
   add_time(app, "--recovery", options.recovery,
            "How soon after the faults end every node must serve (default 30s)");
   return arguments;
