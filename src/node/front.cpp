@@ -14,8 +14,7 @@ std::string to_text(const Address& address) { return address ? address.to_string
 
 // The fields that INFO and NODES share.
 resp::Fields describe(NodeId node, const Report& report, std::optional<NodeId> primary) {
-  const std::string_view reason =
-      report.serving ? "" : table::name(static_cast<table::Condition>(report.condition));
+  const std::string_view reason = report.serving ? "" : table::name(report.condition);
   return {{"node", node},
           {"role", node == primary  ? "primary"
                    : node < kVoters ? "standby"
@@ -143,8 +142,7 @@ void Front::send_snapshot(const Sink& sink, const std::stop_token& stop) {
   for (const Instant limit = Clock::now() + 10 * config_.timers.probe;; std::this_thread::sleep_for(1ms)) {
     const Report report = mailbox_.ask([&] { return peer_.report(Clock::now()); });
     if (report.serving) break;
-    if (Clock::now() > limit)
-      fail("STALE {} 0", table::name(static_cast<table::Condition>(report.condition)));
+    if (Clock::now() > limit) fail("STALE {} 0", table::name(report.condition));
   }
   snapshot::write(machine_.feed(), sink, {}, stop);
 }

@@ -84,10 +84,9 @@ class Node {
   // A replica that has applied a frame lets the others on its core apply theirs. It keeps the core for a
   // short backlog, which is cheaper to work off at once, but not for a long one, which would starve them.
   bool should_give_way() const {
+    if (config_.idle != Idle::yield || peer_.is_primary()) return false;
     const replication::Log& log = peer_.log();
-    const bool has_short_backlog =
-        log.can_apply() && log.committed() - log.applied().position < kShortBacklogBytes;
-    return config_.idle == Idle::yield && !peer_.is_primary() && !has_short_backlog;
+    return !log.can_apply() || log.committed() - log.applied().position >= kShortBacklogBytes;
   }
 
   void idle() {

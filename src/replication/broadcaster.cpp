@@ -1,5 +1,7 @@
 #include "replication/broadcaster.hpp"
 
+#include "replication/write_pace.hpp"
+
 namespace tidecast::replication {
 namespace {
 
@@ -132,7 +134,7 @@ Duration Broadcaster::time_to_apply_frame() const {
   // An opening record spans numbers that are not writes.
   if (from.epoch != marks_.epoch || from.position == to.position) return {};
   const std::uint64_t writes = (to.sequence - from.sequence) * frame_bytes_ / (to.position - from.position);
-  return std::min<Duration>(writes * context_.timers().write_gap, 2 * context_.timers().heartbeat);
+  return std::min(time_to_apply(context_.timers(), writes, frame_bytes_), 2 * context_.timers().heartbeat);
 }
 
 Instant Broadcaster::on_reception(Instant now, NodeId node, const Reception& reception) {

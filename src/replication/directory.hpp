@@ -3,8 +3,8 @@
 #include <map>
 #include <optional>
 
+#include "base/clock.hpp"
 #include "replication/messages.hpp"
-#include "replication/timers.hpp"
 
 namespace tidecast::replication {
 
@@ -23,16 +23,13 @@ class Directory {
   Entry& operator[](NodeId node) { return entries_[node]; }
   const std::map<NodeId, Entry>& entries() const { return entries_; }
 
-  // The highest node that has lately offered a snapshot, so a plain replica if there is one.
-  // An asker that waits its turn gets a voter only while no other transfer is under way.
-  Address pick_snapshot_donor(Instant now, NodeId asker, SnapshotWish wish, const Timers& timers);
+  // The highest node but `asker` that has lately offered a snapshot, so a plain replica if there is one.
+  std::optional<NodeId> free_donor(NodeId asker, Instant heard_since) const;
+  // It is not free again until its next report says so, which spreads askers over all donors.
+  Address take_donor(NodeId donor);
 
  private:
-  bool take_turn(Instant now, const Timers& timers);
-
   std::map<NodeId, Entry> entries_;
-  Instant last_turn_ = Instant::min();    // Given to an asker that waited for it.
-  std::optional<Instant> waiting_since_;  // When a turn was first refused after that.
 };
 
 }  // namespace tidecast::replication

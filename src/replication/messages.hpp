@@ -3,6 +3,7 @@
 
 #include "base/address.hpp"
 #include "freshness/stamp.hpp"
+#include "table/condition.hpp"
 
 namespace tidecast::replication {
 
@@ -58,7 +59,7 @@ struct Report {
   std::uint64_t catchup_bytes = 0;
   Address clients;
   Address catchup;
-  std::uint8_t condition = 0;  // A table::Condition.
+  table::Condition condition{};
   std::uint8_t serving = 0;
   std::uint8_t joined = 0;
   std::uint8_t can_donate = 0;  // A snapshot.

@@ -232,7 +232,7 @@ Report Peer::report(Instant now) {
                 .snapshot_catchups = counters.snapshot_catchups,
                 .clients = context_.settings.clients,
                 .catchup = context_.settings.catchup,
-                .condition = static_cast<std::uint8_t>(condition_),
+                .condition = condition_,
                 .serving = is_serving,
                 .joined = context_.log.joined(),
                 // Even one that refuses reads, for a slow link's sake, has a table worth copying.

@@ -81,8 +81,7 @@ bool Peer::dispatch(Instant now, const frame::Message& message) {
       return true;
     case Kind::probe: {
       const auto probe = take<Probe>(body);
-      if (!probe || probe->report.condition > static_cast<std::uint8_t>(table::Condition::stopped))
-        return false;
+      if (!probe || probe->report.condition > table::Condition::stopped) return false;
       on_probe(now, message.sender, *probe);
       return true;
     }

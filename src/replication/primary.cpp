@@ -62,7 +62,7 @@ std::optional<Ticket> Primary::submit(Instant now, Bytes requests, std::vector<s
   // Only what reaches the log counts, or clients that give up and send again would lengthen their own queue.
   const Duration cost = time_to_apply(context_.timers(), result.numbers, result.written);
   // While commits wait for their pace, new writes come slower than it, or the wait would never end.
-  intake_pace_.spend(now, log.committed() < confirmed_ ? cost + cost / 4 : cost);
+  intake_pace_.spend(now, has_backlog() ? cost + cost / 4 : cost);
   if (result.numbers > 0) {
     batch_bytes_ = start + result.written - log.end().position;
     batch_numbers_ += result.numbers;
@@ -165,7 +165,7 @@ void Primary::commit(Instant now) {
     committed = committed + record->header.size;
   }
   log.raise_marks(committed, std::min(durable_, committed));
-  broadcaster_.set_backlog(committed < confirmed_);
+  broadcaster_.set_backlog(has_backlog());
 }
 
 bool Primary::poll(Instant now) {
@@ -245,14 +245,16 @@ void Primary::welcome(Instant now, const Asker& asker) {
 }
 
 Address Primary::pick_snapshot_donor(Instant now, const Asker& asker) {
-  // Commits may be waiting for a voter. It gets the primary's own table if no other node has one.
-  const bool is_voter = asker.node < kVoters;
-  if (!is_voter && !snapshot_gate_.admits(now, asker.node, broadcaster_.usual_rate())) return {};
-  const Address donor =
-      context_.directory.pick_snapshot_donor(now, asker.node, asker.wants_snapshot, context_.timers());
-  if (!donor && !is_voter) return {};
+  Directory& directory = context_.directory;
+  const auto donor = directory.free_donor(asker.node, now - context_.timers().report_life());
+  // Commits may be waiting for a voter. It waits for nobody, and gets the primary's table if need be.
+  if (asker.node >= kVoters) {
+    if (!donor || !snapshot_gate_.admits(now, asker.node, broadcaster_.usual_rate())) return {};
+    const bool needs_turn = asker.wants_snapshot == SnapshotWish::in_turn && *donor < kVoters;
+    if (needs_turn && !snapshot_gate_.take_turn(now, directory)) return {};
+  }
   snapshot_gate_.on_granted(now, asker.node);
-  return donor ? donor : context_.settings.catchup;
+  return donor ? directory.take_donor(*donor) : context_.settings.catchup;
 }
 
 Address Primary::pick_log_donor(Instant now, NodeId asker) {

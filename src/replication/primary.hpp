@@ -74,6 +74,8 @@ class Primary {
 
   void advance_marks(Instant now);
   void commit(Instant now);
+  // Confirmed writes are waiting for the pace of commits.
+  bool has_backlog() const { return context_.log.committed() < confirmed_; }
   void consider_seating(Instant now, NodeId node, Life life, const Confirm& confirm);
   void call_silent_standbys(Instant now);
   const char* diagnose(Instant now) const;

@@ -1,8 +1,7 @@
 #include "replication/snapshot_gate.hpp"
 
 #include <algorithm>
-
-#include "table/table.hpp"
+#include <ranges>
 
 namespace tidecast::replication {
 namespace {
@@ -17,12 +16,11 @@ constexpr double kNegligibleBytesPerSecond = 2e6;
 }  // namespace
 
 void SnapshotGate::on_probe(Instant now, NodeId node, const Probe& probe) {
-  const bool is_loading = probe.report.condition == static_cast<std::uint8_t>(table::Condition::loading);
   if (probe.wants_snapshot != SnapshotWish::none) {
     if (running_.erase(node) > 0) failures_[node]++;
     return;
   }
-  if (!is_loading) {
+  if (probe.report.condition != table::Condition::loading) {
     running_.erase(node);
     failures_.erase(node);
     return;
@@ -53,6 +51,22 @@ bool SnapshotGate::admits(Instant now, NodeId asker, double log_bytes_per_second
   // Their own links may be what is slow, so another tries now and then: too seldom to swamp a shared one.
   return (now - last_began) / timers_.transfer_idle >=
          std::int64_t{1} << std::min(count - kAlwaysAllowed, kMostDoublings);
+}
+
+bool SnapshotGate::take_turn(Instant now, const Directory& directory) {
+  const Instant lately = now - timers_.report_life();
+  if (!waiting_since_) waiting_since_ = now;
+  // A snapshot ends or fails. A replica that keeps losing frames follows a log for good.
+  const bool waits_for_logs = now < *waiting_since_ + 10 * timers_.transfer_idle;
+  const auto is_in_the_way = [&](const Directory::Entry& each) {
+    return each.heard >= lately && each.report.catchup_bytes > 0 &&
+           (each.report.condition == table::Condition::loading || waits_for_logs);
+  };
+  if (last_turn_ >= lately || std::ranges::any_of(std::views::values(directory.entries()), is_in_the_way))
+    return false;
+  last_turn_ = now;
+  waiting_since_.reset();
+  return true;
 }
 
 }  // namespace tidecast::replication

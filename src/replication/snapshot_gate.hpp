@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "replication/messages.hpp"
+#include "replication/directory.hpp"
 #include "replication/timers.hpp"
 
 namespace tidecast::replication {
@@ -20,6 +20,9 @@ class SnapshotGate {
   // Whether `asker` may start one, while the log grows at this rate. It does not wait for nodes that have
   // failed more often, whose own links may be at fault.
   bool admits(Instant now, NodeId asker, double log_bytes_per_second) const;
+  // Whether a node that wishes to wait its turn may start one from a voter: only while no other transfer in
+  // `directory` is under way.
+  bool take_turn(Instant now, const Directory& directory);
 
  private:
   struct Transfer {
@@ -33,6 +36,8 @@ class SnapshotGate {
   const Timers& timers_;
   std::map<NodeId, Transfer> running_;
   std::map<NodeId, int> failures_;  // Since each node last had a table.
+  Instant last_turn_ = Instant::min();
+  std::optional<Instant> waiting_since_;  // When a turn was first refused after that.
 };
 
 }  // namespace tidecast::replication

@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "table/table.hpp"
-
 namespace tidecast::replication {
 namespace {
 
@@ -12,8 +10,8 @@ constexpr Timers kTimers{.probe = 1s, .transfer_idle = 10s};
 constexpr double kLog = 50e6;
 
 Probe loading(double bytes) {
-  return {.report = {.catchup_bytes = static_cast<std::uint64_t>(bytes),
-                     .condition = static_cast<std::uint8_t>(table::Condition::loading)}};
+  return {
+      .report = {.catchup_bytes = static_cast<std::uint64_t>(bytes), .condition = table::Condition::loading}};
 }
 
 Probe asking() {
@@ -83,6 +81,23 @@ TEST(SnapshotGate, SlowNodesKeepOthersWaitingOnlyForATimeThatDoubles) {
 TEST(SnapshotGate, FewWritesSetNoLimit) {
   SnapshotGate gate(kTimers);
   EXPECT_EQ(grant_all(gate, kStart, 0, 1e6), 100);
+}
+
+// How long a node waits for its turn at a voter, up to five minutes, while another fetches.
+Duration wait_behind(table::Condition fetching) {
+  SnapshotGate gate(kTimers);
+  Directory directory;
+  Instant now = kStart;
+  for (; now < kStart + 5min; now += kTimers.probe) {
+    directory[5] = {{.catchup_bytes = 1, .condition = fetching}, now};
+    if (gate.take_turn(now, directory)) break;
+  }
+  return now - kStart;
+}
+
+TEST(SnapshotGate, ATurnWaitsForASnapshotToEndAndForALogOnlyAWhile) {
+  EXPECT_EQ(wait_behind(table::Condition::loading), 5min);
+  EXPECT_EQ(wait_behind(table::Condition::catching_up), 10 * kTimers.transfer_idle);
 }
 
 }  // namespace
