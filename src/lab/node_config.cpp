@@ -74,23 +74,25 @@ NodeConfig::NodeConfig(const NodeState& node, const Seat& seat, const Options& o
   set("background_cores", to_array(placement.background_cores));
   if (node_ < kVoters) {
     set("data", node.data.string());
-    pace_for(placement);
     set("storage.cores", to_array(placement.log_cores));
     set("clients.cores", to_array(placement.client_cores));
     set("clients.threads", std::max<int>(1, std::ssize(placement.client_cores)));
   }
+  pace_for(placement);
   for (const std::string& setting : options.settings) change(setting);
 }
 
 void NodeConfig::pace_for(const Placement& placement) {
-  // What a frame and a write cost one polling replica on a slow core, with the switch's share.
-  constexpr Duration kFrameCost = 7us;
-  constexpr Duration kWriteCost = 190ns;
+  // What a frame costs one polling replica, with the switch's share: on a fast core, and more on a slow one.
+  constexpr Duration kFrameCost = 2us;
+  constexpr Duration kFrameSlack = 10us;
+  constexpr Duration kWriteCost = 190ns;  // On a slow core.
   std::map<std::optional<int>, int> sharing;
   int most = 0;
   for (const Seat& seat : placement.nodes) most = std::max(most, seat.core ? ++sharing[seat.core] : 0);
   if (most < 2) return;
   set("timers.frame_gap", fmt::format("{}us", most * kFrameCost / 1us));
+  set("timers.frame_slack", fmt::format("{}us", most * kFrameSlack / 1us));
   set("timers.write_gap", fmt::format("{}ns", most * kWriteCost / 1ns));
 }
 

@@ -62,6 +62,7 @@ resp::Fields Front::info() {
                {"stalls", counters.stalls},
                {"send_drops", send_drops},
                {"frames_retransmitted", counters.frames_retransmitted},
+               {"frame_gap_widenings", counters.frame_gap_widenings},
                {"repair_requests_received", counters.repair_requests_received},
                {"probes_answered", counters.probes_answered},
                {"hash_mismatches", counters.hash_mismatches},

@@ -22,6 +22,7 @@ Broadcaster::Broadcaster(Context& context, Epoch epoch, const freshness::Stamper
                frame_bytes_),
       behind_(repair::kCrowd, 4 * context.timers().behind_notice()),
       pacer_(context.timers().gauge_window()),
+      spacing_(context.timers()),
       marks_{.epoch = epoch},
       sent_(context.log.end().position),
       last_sequence_(context.log.end().sequence) {}
@@ -98,13 +99,11 @@ void Broadcaster::transmit(Instant now, NodeId to, frame::Kind kind, const repai
   pacer_.on_sent(now, sizeof marks_ + range.size(), kind == frame::Kind::repair);
   if (kind == frame::Kind::repair) return;
   last_frame_ = now;
+  gap_ = spacing_.gap(now);
   if (kind == frame::Kind::data) {
     const std::uint64_t writes = log.end().sequence - std::exchange(last_sequence_, log.end().sequence);
     // With all of write_gap, frames would grow without end while writes come at their pace.
-    gap_ = std::min<Duration>(timers.frame_gap + writes * timers.write_gap * 3 / 4,
-                              std::max(timers.frame_gap, 2 * timers.heartbeat));
-  } else {
-    gap_ = timers.frame_gap;
+    gap_ = std::min<Duration>(gap_ + writes * timers.write_gap * 3 / 4, std::max(gap_, 2 * timers.heartbeat));
   }
   announced_ = marks_.committed;
   hurried_ = false;
@@ -118,6 +117,8 @@ void Broadcaster::on_request(Instant now, NodeId node, Bytes ranges) {
   Bytes last = ranges.last(ranges.size() % sizeof(repair::Range));
   const auto reception = take<Reception>(last);
   const Instant heard = reception ? on_reception(now, node, *reception) : now;
+  if (const auto clumping = take<Clumping>(last))
+    context_.counters.frame_gap_widenings += spacing_.on_clumping(now, node, *clumping);
   repairs_.set_conditions(is_crowd_behind(now), pacer_.limit());
   repairs_.set_urgent_surcharge(time_to_apply_frame());
   for (std::size_t count = 0; count < repair::kMostRanges; count++) {

@@ -3,6 +3,7 @@
 #include "repair/pacer.hpp"
 #include "repair/scheduler.hpp"
 #include "replication/context.hpp"
+#include "replication/frame_spacing.hpp"
 
 namespace tidecast::replication {
 
@@ -52,6 +53,7 @@ class Broadcaster {
   repair::Scheduler repairs_;
   repair::Headcount behind_;
   repair::Pacer pacer_;
+  FrameSpacing spacing_;
   Marks marks_;  // As last sent.
   Position sent_;
   Position sent_whole_;     // The end of the last record that has been sent whole.

@@ -13,6 +13,7 @@ Follower::Follower(Context& context, CatchUp& catch_up, Epoch epoch, NodeId prim
       gaps_({context.timers().repair_holdoff, context.timers().repair_retry}, context.settings.node,
             context.random.next()),
       gauge_(context.timers().gauge_window()),
+      clumps_(context.timers().behind_notice()),
       suspect_(suspect) {}
 
 bool Follower::wants_welcome() const {
@@ -79,6 +80,8 @@ void Follower::on_frame(Instant now, const Marks& marks, Bytes bytes, bool is_re
   store(now, marks.position, bytes, is_repair);
   context_.counters.gaps += gaps_.expect(marks.sent);
   gauge_.on_frame(sizeof marks + bytes.size(), gaps_.known() > known + (is_repair ? 0 : bytes.size()));
+  if (gaps_.empty() && !is_repair && sizeof marks + bytes.size() < context_.settings.max_body)
+    clumps_.on_frame();
 }
 
 std::size_t Follower::on_log_fetched(Instant now, Position position, Bytes bytes) {
@@ -103,6 +106,7 @@ bool Follower::poll(Instant now, bool may_confirm) {
   if (takes_log() && context_.needs_snapshot) context_.log.skip_committed();
   bool worked = may_confirm && confirm();
   if (matched_ && !context_.needs_snapshot) worked |= apply(now);
+  report_clumps(now);
   mend(now);
   return worked;
 }
@@ -171,6 +175,15 @@ void Follower::check_hash(Instant now) {
     context_.condemn_table("its hash differs from the primary's");
     disagrees_since_.reset();
   }
+}
+
+void Follower::report_clumps(Instant now) {
+  const auto clumping = clumps_.on_turn(now);
+  if (!clumping || context_.timers().frame_slack == 0s) return;
+  std::array<std::byte, sizeof(Reception) + sizeof(Clumping)> tail;
+  store_at(tail.data(), Reception{Reception::shorten(newest_stamp_)});
+  store_at(&tail[sizeof(Reception)], *clumping);
+  context_.send(primary_, frame::Kind::request, Request{epoch_}, tail);
 }
 
 void Follower::mend(Instant now) {

@@ -3,6 +3,7 @@
 #include "freshness/proof.hpp"
 #include "repair/gauge.hpp"
 #include "replication/catch_up.hpp"
+#include "replication/clump_gauge.hpp"
 
 namespace tidecast::replication {
 
@@ -52,6 +53,7 @@ class Follower {
   bool confirm();
   bool apply(Instant now);
   void check_hash(Instant now);
+  void report_clumps(Instant now);
   void mend(Instant now);
   bool is_queued_in_crowd(Instant now) const;
   void ask(Instant now, std::span<const repair::Range> ranges);
@@ -69,6 +71,7 @@ class Follower {
 
   repair::Gaps gaps_;
   repair::Gauge gauge_;
+  ClumpGauge clumps_;
   Instant last_asked_{};
   Position primary_oldest_, primary_applied_;
   freshness::Proof proof_;

@@ -45,6 +45,13 @@ struct Reception {
   static std::uint32_t shorten(freshness::Stamp stamp) { return stamp.value / kTickNs; }
 };
 
+// May follow a Reception. The two are still shorter than a range.
+struct Clumping {
+  std::uint8_t frames_a_turn = 0;  // The mean number that the replica has lately found waiting, times kOne.
+
+  static constexpr int kOne = 16;
+};
+
 // A node's account of itself, for `status` and for choosing donors.
 struct Report {
   Epoch epoch;

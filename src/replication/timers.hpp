@@ -9,6 +9,7 @@ struct Timers {
   Duration staleness = 1ms;         // A read reflects every write applied longer ago than this.
   Duration heartbeat = 100us;       // The primary's longest silence.
   Duration frame_gap = 10us;        // The least time between frames that are not full.
+  Duration frame_slack = 0us;       // How much that may grow for replicas that are busy.
   Duration write_gap = 0ns;         // What a small write costs the slowest replica.
   Duration batch_wait = 50us;       // How long a batch waits for the last one to be confirmed.
   Duration repair_holdoff = 400us;  // The longest that a replica waits before asking for a repair.

@@ -83,8 +83,9 @@ Scenario Scenario::draw(Dice& dice, std::optional<NodeId> replicas) {
   scenario.retain_log = dice.spread(1024, 128 * 1024);
   scenario.send_gap = dice.spread(200us, 2ms);
   scenario.largest_value = dice.spread(64, 3000);
-  // One run in three. This takes no throw, so the seeds that once found bugs keep their scenarios.
+  // These take no throw, so the seeds that once found bugs keep their scenarios.
   if (scenario.largest_value % 3 == 0) scenario.timers.write_gap = slowest_pace(scenario);
+  if (scenario.largest_value % 4 == 0) scenario.timers.frame_slack = scenario.timers.heartbeat;
   scenario.doomed_share = dice.chance(0.2) ? 0.9 : 0;
   scenario.lull_chance = dice.chance(0.3) ? 0.05 : 0;
   draw_faults(dice, scenario);
@@ -98,9 +99,10 @@ std::string Scenario::describe() const {
   names.erase(std::unique(names.begin(), names.end()), names.end());
   return fmt::format(
       "{} nodes, buffer {} bytes; in microseconds: heartbeat {}, staleness {}, election {}, probe {}, "
-      "latency {}, sync {}, write gap {}; faults: {}",
+      "latency {}, sync {}, write gap {}, frame slack {}; faults: {}",
       nodes, ring_bytes, timers.heartbeat / 1us, timers.staleness / 1us, timers.election / 1us,
-      timers.probe / 1us, latency / 1us, sync / 1us, timers.write_gap / 1us, fmt::join(names, " "));
+      timers.probe / 1us, latency / 1us, sync / 1us, timers.write_gap / 1us, timers.frame_slack / 1us,
+      fmt::join(names, " "));
 }
 
 }  // namespace tidecast::sim
