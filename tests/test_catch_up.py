@@ -64,6 +64,22 @@ def test_a_replica_that_missed_450000_updates_catches_up_from_a_standbys_log(sta
     assert set(cluster.counts("epoch").values()) == {1}
 
 
+def test_a_new_primary_leaves_giving_the_log_to_its_standbys(start_lab):
+    # The replica asks for a donor as the epoch begins, and has no other cause to ask again.
+    cluster, behind = Cluster(start_lab(5, settings={**SMALL_BUFFER, **STEADY, "timers.probe": "30s"})), 5
+    cluster.call(0, "HANDOVER", 1)
+    cluster.await_primary([1])
+    cluster.run("fault", "--from", "1-4", "--to", 0, "--delay", "100ms")
+    cluster.call(1, "HANDOVER", 0)
+    cluster.run("heal")
+    cluster.await_serving()
+    cluster.run("pause", behind)
+    last = overwrite(cluster, 16 * MIB)
+    cluster.run("resume", behind)
+    cluster.lab.converge(last)
+    assert cluster.total("logs_given", VOTERS[1:]) >= 1 and cluster.info(0)["logs_given"] == 0
+
+
 def test_writes_and_the_others_reads_go_on_while_a_replica_fetches_a_log(start_lab):
     cluster, behind = Cluster(start_lab(6, settings=giving("8MiB"))), 6
     others = cluster.nodes[:behind]

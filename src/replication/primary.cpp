@@ -263,7 +263,8 @@ Address Primary::pick_log_donor(Instant now, NodeId asker) {
     const bool is_current = quorum_[node].synced >= std::max(context_.log.oldest(), opening_end_);
     if (node != asker && is_active(node, now) && is_current) return context_.directory[node].report.catchup;
   }
-  return context_.settings.catchup;
+  // A node keeps this answer until it needs it, and every replica asks before the standbys have the opening.
+  return open_ || asker < kVoters ? context_.settings.catchup : Address{};
 }
 
 const char* Primary::diagnose(Instant now) const {
