@@ -17,6 +17,8 @@ KEYS = 100_000
 TRIALS = 3
 PAUSE_MS = 300
 SMALL_RING = 16
+# At this rate the usual receive ring would hold so much of a pause that the primary would resend the rest.
+FEW_WRITES = 30_000
 NOTABLE_REFUSALS = 0.02
 
 
@@ -106,14 +108,17 @@ class Demo:
     def start(self, cores: int, busy: bool) -> None:
         heading(f"Tidecast: a primary and {self.size.replicas} replicas on {cores} cores, "
                 "joined by raw frames over virtual links")
-        if busy:
-            say("Other programs are using these cores, so the lab is small, and sleeps instead of polling.")
         options = ["--idle", "sleep"] if busy else []
-        if (bound := self.size.bound_ms) > 1:
+        bound = self.size.bound_ms
+        if busy:
+            say(f"Other programs use these cores, so the lab is small. Its staleness bound is {bound} ms"
+                f"{', not 1 ms' if bound > 1 else ''}.")
+        elif bound > 1:
             say(f"Nodes take turns on these cores, so the staleness bound is {bound} ms here, and not 1 ms.")
-            # Longer timers make so few frames that the usual ring would hold all of a pause.
-            options += ["--set", f"timers.staleness={bound}ms", "--set", f"timers.scale={bound}",
-                        "--set", f"{self.size.replicas}:ring_frames=64"]
+        if bound > 1:
+            options += ["--set", f"timers.staleness={bound}ms", "--set", f"timers.scale={bound}"]
+        if self.size.writes <= FEW_WRITES:
+            options += ["--set", f"{self.size.replicas}:ring_frames=64"]
         self.lab("up", "--replicas", self.size.replicas, "--memory", "64MiB", "--owner", os.getpid(),
                  *options)
         say(f"{KEYS:,} records of 400 bytes. Each failure is staged {TRIALS} times; its figures are medians.")

@@ -37,6 +37,17 @@ too. Less load did not help, since the cost is in waking threads.
 The demo now takes the last row below 8 cores, and says so. Its burst then failed to finish: with fuller frames, the 4,096
 writes that one connection keeps in flight made fewer than 200. A lower rate did not cure that, and four connections did.
 
+Its time follows the share of the cores that it gets, and nothing in it hangs. With `--seconds 0.2` on two cores, beside busy loops:
+
+| Busy loops | 10 ms bound | `--strict` |
+|---|---|---|
+| 0 | 16 s | 16 s |
+| 2 | 34 s | 33–35 s |
+| 6 | 55 s | Over 70 s |
+
+So its test has no time limit. These runs also showed that with `--strict` the paused replica never reached a standby's log: its
+receive ring of 1,024 frames held so much of the pause that the primary resent the rest. The ring is now small at both bounds.
+
 ## The time of `scripts/test`
 
 | Cost | Cause | Change |

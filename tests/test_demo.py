@@ -1,5 +1,6 @@
 """The demo, at its smallest size. scripts/demo only installs and builds before it runs this."""
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -31,6 +32,10 @@ def test_it_tells_the_story_on_one_screen(tmp_path, options):
     assert demo.returncode == 0
     assert [line[:2] for line in lines if line[0].isdigit()] == ["1.", "2.", "3.", "4."]
     assert "Wrong answers: 0" in lines and len(lines) <= 24
+    # Each failure really happened.
+    story = " ".join(line.strip() for line in lines)
+    for proof in ("Frames resent: [1-9]", "caught up from a standby's log", "The kernel dropped [1-9]"):
+        assert re.search(proof, story), story
     assert_nothing_is_left(tmp_path)
 
 
