@@ -1,3 +1,4 @@
+#include <csignal>
 #include <set>
 
 #include "table/test_table.hpp"
@@ -160,6 +161,42 @@ TEST(Scan, TakesNoValueForAnEntryWhenAPageChangesClass) {
     EXPECT_TRUE(table.put(user("d"), value, {2}));
   });
   EXPECT_EQ(seen, (std::vector<std::string>{"c", "d"}));
+}
+
+// Zeros whose first reader is held up while `action` runs on its thread. One at a time.
+class Tripwire {
+ public:
+  explicit Tripwire(std::function<void()> action) : action_(std::move(action)) {
+    set_ = this;
+    struct sigaction tripped{};
+    tripped.sa_handler = [](int) {
+      mprotect(set_.load()->page_.data(), kPageBytes, PROT_READ);
+      set_.load()->action_();
+    };
+    tripped.sa_flags = SA_RESETHAND;
+    sigaction(SIGSEGV, &tripped, &before_);
+  }
+  ~Tripwire() { sigaction(SIGSEGV, &before_, nullptr); }
+
+  Bytes bytes(std::size_t size) const { return {page_.data(), size}; }
+
+ private:
+  static inline std::atomic<Tripwire*> set_;
+  Mapping page_{kPageBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS};
+  std::function<void()> action_;
+  struct sigaction before_{};
+};
+
+TEST(Scan, SeesNoCellThatIsStillBeingWritten) {
+  Table table(1 << 20);
+  for (const char* key : {"stays", "gone"}) ASSERT_TRUE(table.put(user(key), {}, {1}));
+  table.remove(user("gone"), {2});
+  std::vector<std::string> seen;
+  const Tripwire value([&] {
+    EXPECT_NO_THROW(scan_all(table, [&](const Key& key, const Entry&) { seen.emplace_back(key.bytes); }));
+  });
+  ASSERT_TRUE(table.put(user("new"), value.bytes(100), {3}));
+  EXPECT_EQ(seen, std::vector<std::string>{"stays"});
 }
 
 TEST(Scan, ThrowsIfTheTableIsCleared) {
