@@ -1,5 +1,9 @@
 #include "bench/observer.hpp"
 
+#include <algorithm>
+#include <ranges>
+#include <thread>
+
 namespace tidecast::bench {
 namespace {
 
@@ -35,6 +39,12 @@ void Observer::sweep() {
   now_ = Clock::now();
   if (schedule_.measured().holds(now_)) sweep_times_.record(now_ - swept_);
   swept_ = now_;
+}
+
+void Observer::doze() const {
+  if (watches_.empty() || std::ranges::any_of(watches_, &std::string::empty, &Watch::refusal)) return;
+  const Instant served = std::ranges::max(watches_ | std::views::transform(&Watch::last_served));
+  std::this_thread::sleep_for(std::min<Duration>((now_ - served) / 100, 1ms));
 }
 
 void Observer::poll(Watch& watch) {

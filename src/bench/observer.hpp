@@ -24,6 +24,8 @@ class Observer {
            const Schedule& schedule, Channel<Sighting>& sightings, Findings& findings);
 
   void sweep();
+  // While all its tables refuse, sleeps for a hundredth of that outage, up to a millisecond.
+  void doze() const;
   // Ends the outages that are still open, and tells the auditor when each table last served.
   void finish();
 

@@ -140,19 +140,22 @@ void Traffic::start_observers() {
   // Following a victim to a new table takes milliseconds, which must not count as the others' lag.
   if (const std::optional<std::size_t> victim = Events::victim(options_, target_)) {
     std::erase(nodes, *victim);
-    observe(std::vector{*victim}, seating_.auditor);
+    // Its transfer runs on these cores too, and waking there every 20 us would slow it by a third.
+    observe(std::vector{*victim}, seating_.auditor, /*dozes=*/true);
   }
   const std::size_t threads = std::min(seating_.observers.size(), nodes.size());
   for (std::size_t thread = 0; thread < threads; ++thread)
     observe(share_of(nodes, thread, threads), seating_.observers[thread]);
 }
 
-void Traffic::observe(std::span<const std::size_t> nodes, const Seat& seat) {
+void Traffic::observe(std::span<const std::size_t> nodes, const Seat& seat, bool dozes) {
   Channel<Sighting>& channel = auditor_.sighting_channel();
   std::function<bool()> poll;
   if (options_.valkey == Valkey::no) {
-    poll = [&observer = observers_.emplace_back(target_, nodes, stride_, schedule_, channel, findings_)] {
+    poll = [&observer = observers_.emplace_back(target_, nodes, stride_, schedule_, channel, findings_),
+            dozes] {
       observer.sweep();
+      if (dozes) observer.doze();
       return false;
     };
   } else {

@@ -25,7 +25,7 @@ class Traffic {
  private:
   void start_writers();
   void start_observers();
-  void observe(std::span<const std::size_t> nodes, const Seat& seat);
+  void observe(std::span<const std::size_t> nodes, const Seat& seat, bool dozes = false);
   void start_readers();
   void write(std::span<Writer* const> writers, const Seat& seat, const std::stop_token& stop) const;
   std::uint64_t due(const Writer& writer, Instant now) const;
