@@ -128,23 +128,9 @@ def test_labs_on_three_machines_form_one_cluster(start_labs):
                ["lo", "trunk2", "wire"])
 
 
-def test_the_benchmark_writes_on_one_machine_and_checks_reads_on_another(start_labs):
-    first, _, last = start_labs("0-1", "2-3", "4-5", settings=STEADY)
-    bench, server = (TIDECAST, "bench", "--keys", 2000, "--json"), ("--server", first.lab.address(0))
-    first.run(*bench, *server, "--seconds", 0, "--reads", 0)
-    eventually(lambda: last.applied(5) == first.applied(0))
-    bench += ("--load", "none", "--seconds", 1)
-    with ThreadPoolExecutor() as pool:
-        writer = pool.submit(first.run, *bench, *server, "--writes", 2000, "--reads", 0)
-        reader = pool.submit(last.run, *bench, "--server", last.lab.address(5), "--via", "resp",
-                             "--writes", 0, "--reads", 2000)
-    written, read = json.loads(writer.result()), json.loads(reader.result())
-    assert written["writes_per_s"] > 0 and read["reads_per_s"] > 0
-    assert written["wrong_answers"] == read["wrong_answers"] == 0
-    eventually(lambda: last.call(5, "STATEHASH") == first.call(0, "STATEHASH"))
-
-
-def test_the_recorder_follows_the_primary_to_another_machine(machines, start_labs, tmp_path):
+@pytest.fixture
+def open_labs(machines, start_labs, tmp_path):
+    """Labs that take clients from the other machines. Gives the options that name each node, and log in."""
     users, password, certificate, key = (tmp_path / name for name in ("users", "password", "cert", "key"))
     users.touch(0o600)
     users.write_text("desk write w-5d1c07e2\n")
@@ -154,10 +140,21 @@ def test_the_recorder_follows_the_primary_to_another_machine(machines, start_lab
         "-addext", f"subjectAltName={hosts}", "-keyout", key, "-out", certificate)
     secured = {"clients.passwords_file": users,
                "clients.tls_certificate": certificate, "clients.tls_key": key}
-    first, middle, last = start_labs("0", "1-2,5", "3-4,6", settings=secured, open_to_clients=True)
-    login = ("--user", "desk", "--password-file", password, "--tls-ca", certificate)
+    start_labs("0", "1-2,5", "3-4,6", settings=secured, open_to_clients=True)
     servers = ["--server={host}:{port}".format(**node)
                for machine in machines for node in machine.lab.status()["nodes"]]
+    return servers, ("--user", "desk", "--password-file", password, "--tls-ca", certificate)
+
+
+def test_the_benchmark_writes_and_checks_the_nodes_of_three_machines(machines, open_labs):
+    servers, login = open_labs
+    load = ("--keys", 2000, "--writes", 2000, "--reads", 2000, "--seconds", 1, "--via", "resp", "--once")
+    report = json.loads(machines[-1].run(TIDECAST, "bench", *servers, *login, *load, "--json"))
+    assert report["writes_per_s"] > 0 and report["reads_per_s"] > 0 and report["wrong_answers"] == 0
+
+
+def test_the_recorder_follows_the_primary_to_another_machine(machines, open_labs, tmp_path):
+    (first, middle, last), (servers, login) = machines, open_labs
 
     def status():
         return json.loads(last.run(TIDECAST, "status", servers[-1], "--json", *login))
