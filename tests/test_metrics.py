@@ -54,3 +54,16 @@ def test_alert_rules_name_only_metrics_that_exist(lab):
     rules = (Path(__file__).parent.parent / "packaging" / "alerts.yml").read_text()
     named = set(re.findall(r"tidecast_\w+", rules))
     assert named and named <= {name.split("{")[0] for name in scrape(lab, lab.primary())}
+
+
+def test_the_manual_lists_every_metric_under_its_kind(lab):
+    page = (Path(__file__).parent.parent / "docs" / "metrics.md").read_text()
+
+    def fields(heading):
+        rows = page.split(f"## {heading}\n")[1].split("\n## ")[0]
+        return set(re.findall(r"`(\w+)`", " ".join(re.findall(r"(?m)^\|(.*?)\|", rows)))) - {"INFO"}
+
+    primary = lab.primary()
+    counters = set(re.findall(r"tidecast_(\w+)_total", " ".join(scrape(lab, primary))))
+    assert fields("Counts") == counters
+    assert fields("State") == lab.info(primary).keys() - counters
