@@ -5,9 +5,6 @@
 namespace tidecast::snapshot {
 namespace {
 
-// How many entries ahead of the one being put to prefetch: about as many misses as a core keeps in flight.
-constexpr std::size_t kPrefetchAhead = 12;
-
 template <Plain T>
 T body_as(Bytes body) {
   if (body.size() != sizeof(T)) fail("the snapshot is malformed: a block has the wrong size");
@@ -50,12 +47,9 @@ void Loader::put_entries(Bytes block) {
                         {block.subspan(header->key_size, header->value_size), header->written}});
     block = block.subspan(header->key_size + header->value_size);
   }
-  std::size_t prefetched = 0;
-  for (std::size_t i = 0; i < entries_.size(); ++i) {
-    for (; prefetched < std::min(i + kPrefetchAhead, entries_.size()); ++prefetched) {
-      table_.prefetch_slot(entries_[prefetched].key.hash);
-    }
-    const auto& [key, entry] = entries_[i];
+  // In one burst, so that the waits for their addresses' translations overlap.
+  for (const Parsed& each : entries_) table_.prefetch_slot(each.key.hash);
+  for (const auto& [key, entry] : entries_) {
     if (!table_.put(key, entry.value, entry.written)) {
       fail("the snapshot does not fit in a table of {} bytes", table_.capacity());
     }
