@@ -17,7 +17,6 @@ namespace {
 constexpr std::size_t kLeastCoresToPoll = 8;
 constexpr std::size_t kMostPollersOnACore = 4;
 constexpr std::size_t kReplicasThatACoreKeepsUpWith = 3;  // At 1.5 million small writes a second.
-constexpr std::size_t kThreadsOfASnapshot = 3;
 constexpr std::size_t kNodesPerSleepingWorker = 9;
 
 std::size_t divide_up(std::size_t count, std::size_t by) { return (count + by - 1) / by; }
@@ -123,7 +122,8 @@ Placement place_polling(std::span<const NodeId> nodes, const CoreOptions& option
   // A load generator's writer and observer take the first two spare cores, and a checkpoint would stall them.
   const std::size_t kept_clear = shares.spare > 2 ? 2 : 0;
   placement.background_cores.assign(placement.spare_cores.begin() + kept_clear, placement.spare_cores.end());
-  if (placement.background_cores.size() < kThreadsOfASnapshot)
+  // A snapshot on a log's core delays acknowledgements, so it goes there only for want of two other cores.
+  if (shares.spare < 4)
     std::ranges::copy(placement.log_cores, std::back_inserter(placement.background_cores));
   placement.client_cores = take_cores(shares.clients);
   if (placement.background_cores.empty()) placement.background_cores = options.cores;

@@ -71,6 +71,14 @@ TEST(Placement, ALargeMachineGivesVotersTheirOwnCoresAndWorkers) {
   }
 }
 
+TEST(Placement, CatchUpTakesTheLogsCoreOnlyWhereItIsShortOfOthers) {
+  const Placement large = place(first<NodeId>(65), {.cores = first<int>(32)});
+  EXPECT_THAT(large.log_cores, ElementsAre(0));
+  EXPECT_THAT(large.background_cores, ElementsAre(3, 4));
+  EXPECT_THAT(place(first<NodeId>(65), {.cores = first<int>(32), .spare = 3}).background_cores,
+              ElementsAre(3, 0));
+}
+
 TEST(Placement, RefusesMoreCoresThanThereAre) {
   EXPECT_THROW(place(first<NodeId>(5), {.cores = first<int>(8), .spare = 8}), Error);
 }
