@@ -50,8 +50,14 @@ std::size_t Connection::share() const {
 Wait Connection::receive() {
   std::size_t limit = std::min(kReadBytes, share());
   if (needed_ > limit) {
-    limit = needed_ <= kReadBytes ? kReadBytes : std::max(needed_, kMaxRequestBytes);
-    if (limit > input_.capacity() && context_.memory.exhausted()) return Wait::memory;
+    const std::size_t largest = std::max(needed_, kMaxRequestBytes);
+    if (needed_ > input_.capacity()) {
+      if (context_.memory.exhausted()) return Wait::memory;
+      // All at once, or requests that were waiting to grow could hold the whole budget between them.
+      input_.reserve(largest - input_.size());
+    }
+    // For the same reason, little of the next request is taken while memory is short.
+    limit = std::min(input_.capacity(), context_.memory.crowded() ? needed_ + Memory::kAllowance : largest);
   }
   const std::size_t room = limit - input_.size();
   char* const start = input_.reserve(room);
@@ -104,6 +110,8 @@ Wait Connection::handle_unusable(const Parsed& parsed) {
     return hang_up("NOAUTH Authentication required: until then a request is limited to 4096 bytes");
   }
   if (parsed.kind == Parsed::incomplete) {
+    // A new request does not inherit the room of the last, for which others may be waiting.
+    if (needed_ == 1 && context_.memory.crowded()) input_.trim();
     needed_ = parsed.size;
     return Wait::input;
   }

@@ -133,5 +133,53 @@ TEST_F(RudeClients, AStalledFollowerDoesNotHoldUpStopping) {
   EXPECT_LT(node->log_pieces, 500);
 }
 
+// Clients that send and read as fast as they may, and keep the budget full for longer than hoarders are
+// borne.
+class Overload : public ServerTest {
+ protected:
+  Overload() { config.clients.buffer_memory = 16 << 20; }
+
+  void start_writers(std::size_t count, std::size_t writes, std::size_t clauses, std::size_t value_bytes) {
+    std::vector<std::string> words{"WRITE"};
+    while (clauses-- > 0) words.insert(words.end(), {"PUT", "k", std::string(value_bytes, 'v')});
+    pipeline_ = repeated(request(words), writes);
+    while (writers_.size() < count) {
+      writers_.emplace_back([this, writes, client = connect()] {
+        client.send(pipeline_);
+        for (std::size_t i = 0; i < writes; ++i) ASSERT_THAT(client.line(), StartsWith(":"));
+      });
+    }
+  }
+
+  std::uint64_t evicted_by_the_end() {
+    writers_.clear();
+    return node->client_counters.connections_evicted;
+  }
+
+ private:
+  std::string pipeline_;
+  std::vector<std::jthread> writers_;
+};
+
+TEST_F(Overload, OfLargeValuesClosesNoConnection) {
+  node->time_per_batch = 2ms;
+  start_writers(300, 6, 1, 100'000);
+  EXPECT_EQ(evicted_by_the_end(), 0);
+}
+
+TEST_F(Overload, OfManyClausesClosesNoConnection) {
+  node->time_per_batch = 2ms;
+  start_writers(400, 4, 200, 1000);
+  EXPECT_EQ(evicted_by_the_end(), 0);
+}
+
+TEST_F(Overload, OfAStalledNodeClosesNoConnection) {
+  node->holding = true;
+  start_writers(100, 4, 1, kMaxValueBytes);
+  std::this_thread::sleep_for(3s);
+  node->holding = false;
+  EXPECT_EQ(evicted_by_the_end(), 0);
+}
+
 }  // namespace
 }  // namespace tidecast::resp

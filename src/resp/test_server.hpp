@@ -53,6 +53,7 @@ class FakeNode : public Backend {
   }
 
   std::atomic<bool> holding{false};  // Leaves writes unanswered.
+  std::atomic<Duration> time_per_batch{};
   std::atomic<bool> deposed{false};
   std::atomic<std::uint64_t> serving{1};
   std::atomic<std::size_t> log_pieces{0};
@@ -62,6 +63,7 @@ class FakeNode : public Backend {
     if (!channel.submitted.front() || holding) return false;
     WriteBatch& batch = **channel.submitted.front();
     channel.submitted.pop();
+    std::this_thread::sleep_for(time_per_batch.load());
     EXPECT_TRUE(batch.count == 1 || batch.requests.size() <= WriteBatch::kBatchBytes);
     *batch.severed |= deposed;
     batch.primary = Address::parse("127.0.0.1:9");

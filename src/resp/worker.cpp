@@ -96,11 +96,13 @@ void Worker::turn() {
   take_arrivals();
   context_.submitter.collect([&](Connection& connection, const WriteBatch& batch) {
     connection.deliver(batch);
+    last_answer_ = context_.now;
     move(connection, ready_);
   });
   if (!ready_.empty()) last_traffic_ = context_.now;
 
-  // Those who waited for room get it before newcomers.
+  // Noted first, because those who waited for room get it before newcomers, and may take it all.
+  if (!context_.memory.exhausted()) last_had_memory_ = context_.now;
   while (!for_channel_.empty() && context_.submitter.has_room()) advance(for_channel_.front());
   while (!for_memory_.empty() && !context_.memory.exhausted()) advance(for_memory_.front());
   if (context_.errand_news && context_.errand_news.exchange(false)) advance_some(for_errand_);
@@ -108,7 +110,6 @@ void Worker::turn() {
   advance_some(ready_);
 
   context_.publish_counts();
-  if (!context_.memory.exhausted()) last_had_memory_ = context_.now;
   if (context_.now - last_housekeeping_ >= kHousekeeping) keep_house();
 }
 
@@ -166,6 +167,9 @@ void Worker::keep_house() {
     connection->abort();
     move(*connection, ready_);
   }
+  // Clients are not to blame for what a stalled node keeps them from freeing.
+  if (!context_.submitter.idle() && context_.now - last_answer_ > kHousekeeping)
+    last_had_memory_ = context_.now;
   if (context_.now - last_had_memory_ > kLongestWithoutMemory) evict_hoarders();
 }
 

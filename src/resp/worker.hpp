@@ -45,6 +45,7 @@ class Worker {
   Connections for_errand_;
 
   Instant last_traffic_;
+  Instant last_answer_;
   Instant last_housekeeping_;
   Instant last_had_memory_;
   std::jthread thread_;
