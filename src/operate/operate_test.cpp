@@ -81,6 +81,12 @@ TEST(Repairs, AreBlamedOnlyOnANodeThatDrewMost) {
               HasSubstr("80% for node 50, whose ring overflowed"));
 }
 
+TEST(Repairs, SentBetweenTheTwoQuestionsAreCounted) {
+  const std::string info = fmt::format("{}frames_retransmitted:0\r\n", kLeading);
+  EXPECT_THAT(to_screen(survey_of(info, 7, {{5, "frames_retransmitted:80\r\n"}})),
+              HasSubstr("80 frames resent, 100% for node 5"));
+}
+
 TEST(Screen, HoldsALargeClusterInTrouble) {
   std::map<NodeId, std::string_view> unlike{
       {2, kJoining},

@@ -105,7 +105,10 @@ Survey make_survey(const client::Fields& info, const std::vector<client::Fields>
     const NodeStatus node = read_node(fields, kReportsMissedWhenUnheard * survey.report_interval);
     if (!survey.is_partial || node.node == asked) known[node.node] = node;
   }
-  for (const auto& [number, node] : known) survey.nodes.push_back(node);
+  std::uint64_t resent = 0;
+  for (const auto& [number, node] : known) resent += survey.nodes.emplace_back(node).frames_retransmitted;
+  // INFO was asked for first, and so may count fewer.
+  survey.frames_retransmitted = std::max(survey.frames_retransmitted, resent);
   return survey;
 }
 
