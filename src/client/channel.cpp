@@ -43,8 +43,9 @@ std::shared_ptr<SSL> make_tls(const std::filesystem::path& authority, const std:
 }  // namespace
 
 Channel::Channel(std::string server, const std::filesystem::path& tls_ca, Duration timeout)
-    : server_(std::move(server)), address_(Address::parse(server_)) {
+    : server_(std::move(server)) {
   try {
+    address_ = Address::parse(server_);  // A node's name may go when the node does.
     socket_ = connect_to(address_, timeout);
   } catch (const Error& error) {
     throw ConnectionLost(error.what());

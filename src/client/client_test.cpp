@@ -206,6 +206,11 @@ TEST(Client, LeavesASilentPrimaryThoughSignalsKeepComing) {
   std::signal(SIGURG, earlier);
 }
 
+TEST(Connection, CountsANameThatNoLongerResolvesAsALostNode) {
+  // The resolver refuses this name without asking a server.
+  EXPECT_THROW(Connection("gone..node:7400", {}), ConnectionLost);
+}
+
 TEST(BulkStream, JoinsPiecesAndThrowsTheErrorThatEndsIt) {
   ScriptedNode node({"$3\r\nabc\r\n$0\r\n\r\n$2\r\nde\r\n+OK", "$1\r\nx\r\n-ERR gone",
                      "-ERR max number of clients reached", "-ERR this node is stopping"});
