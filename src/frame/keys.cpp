@@ -13,6 +13,7 @@
 #include "base/error.hpp"
 #include "base/fd.hpp"
 #include "base/random.hpp"
+#include "base/text.hpp"
 
 namespace tidecast::frame {
 namespace {
@@ -65,7 +66,7 @@ Keyring Keyring::load(const std::filesystem::path& file) {
   std::istringstream lines(read_private_file(file));
   std::string line;
   for (int number = 1; std::getline(lines, line); ++number) {
-    const std::string_view hex = without_comment_and_blanks(line);
+    const std::string_view hex = without_comment_and_blanks(without_byte_order_mark(line));
     if (hex.empty()) continue;
     const std::optional<Secret> key = parse_key(hex);
     if (!key) fail("{}:{}: a key is 64 hex digits, as `tidecast keygen` writes", file.string(), number);

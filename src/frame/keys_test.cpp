@@ -51,7 +51,7 @@ TEST_F(KeyFileTest, ANewKeyIsPrivateRandomAndNeverOverwritten) {
 }
 
 TEST_F(KeyFileTest, ReadsKeysInOrderPastCommentsAndBlanks) {
-  write("# rotating\r\n\r\n  " + std::string(64, 'A') + " # new\r\n" + std::string(64, '1'));
+  write("\xef\xbb\xbf# rotating\r\n\r\n  " + std::string(64, 'A') + " # new\r\n" + std::string(64, '1'));
   const Keyring ring = Keyring::load(file);
   ASSERT_EQ(ring.keys.size(), 2);
   EXPECT_THAT(ring.keys[0], testing::Each(std::byte{0xaa}));

@@ -10,6 +10,7 @@
 #include <sstream>
 
 #include "base/error.hpp"
+#include "base/text.hpp"
 
 namespace tidecast::resp {
 namespace {
@@ -45,7 +46,7 @@ Passwords::Passwords(const std::filesystem::path& file) {
   std::string line;
   for (int number = 1; std::getline(stream, line); ++number) {
     try {
-      add_user(line);
+      add_user(std::string(without_byte_order_mark(line)));
     } catch (const Error& error) {
       fail("{}:{}: {}", file.string(), number, error.what());
     }

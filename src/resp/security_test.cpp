@@ -63,6 +63,11 @@ TEST_F(Security, HashedPasswordsAreSalted) {
   EXPECT_EQ(passwords.check("nobody", "bc"), Role::none);
 }
 
+TEST_F(Security, AByteOrderMarkIsNoPartOfTheFirstUser) {
+  const Passwords passwords(write_passwords("\xef\xbb\xbfops admin a\r\n"));
+  EXPECT_EQ(passwords.check("ops", "a"), Role::admin);
+}
+
 TEST_F(Security, ABadPasswordsFileNamesItsLineAndShowsNoSecret) {
   for (const char* line :
        {"b secret read", "b secret", "b read secret more", "a read secret", "b read sha256:secret"}) {
