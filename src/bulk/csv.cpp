@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <span>
 
+#include "base/text.hpp"
 #include "bulk/text.hpp"
 
 namespace tidecast::bulk {
@@ -115,7 +116,7 @@ char separator_of(std::string_view header) {
 
 class CsvParser : public RowParser {
  public:
-  CsvParser(std::string_view header, char separator, Lines& lines) : splitter_(separator) {
+  CsvParser(std::string_view header, char separator, Lines& lines) : header_(header), splitter_(separator) {
     splitter_.split(header, lines);
     for (const auto& cell : splitter_.cells()) {
       const std::size_t at = width_++;
@@ -130,6 +131,7 @@ class CsvParser : public RowParser {
   }
 
   std::optional<Row> parse(std::string_view line, Lines& lines) override {
+    const bool starts_another_file = without_byte_order_mark(line) == header_;
     splitter_.split(line, lines);
     const auto cells = splitter_.cells();
     const auto filled = std::ranges::count_if(cells, [](const auto& cell) { return !cell.text.empty(); });
@@ -140,7 +142,8 @@ class CsvParser : public RowParser {
     if (key.text.empty()) fail("the key is empty");
     if (filled > (value.text.empty() ? 1 : 2)) fail("a column with no name holds data");
     if (is_padded(key)) fail("the key {} has spaces around it: remove them, or quote it", excerpt(key.text));
-    if (key.text.ends_with(key_.name) && value.text == value_.name) fail("the header is repeated");
+    if (starts_another_file || (key.text == key_.name && value.text == value_.name))
+      fail("the header is repeated");
     return Row{key_.decode(key.text), value_.decode(value.text)};
   }
 
@@ -149,6 +152,7 @@ class CsvParser : public RowParser {
     return !cell.quoted && (absl::ascii_isblank(cell.text.front()) || absl::ascii_isblank(cell.text.back()));
   }
 
+  std::string header_;
   Splitter splitter_;
   Column key_;
   Column value_;

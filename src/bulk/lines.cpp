@@ -5,10 +5,11 @@
 
 #include <cstring>
 
+#include "base/text.hpp"
+
 namespace tidecast::bulk {
 namespace {
 
-constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 constexpr std::size_t kReadBytes = 256 * 1024;  // Still in the cache when it is parsed.
 
 }  // namespace
@@ -29,19 +30,28 @@ Lines::Version Lines::examine() const {
 }
 
 std::optional<std::string_view> Lines::next() {
+  if (std::exchange(is_in_long_line_, false)) skip_line();
   std::size_t end = rest_.find('\n');
   while (end == std::string_view::npos && refill()) end = rest_.find('\n');
   if (rest_.empty()) return std::nullopt;
-  std::string_view line = rest_.substr(0, end);
+  const std::string_view line = rest_.substr(0, end);
   rest_.remove_prefix(std::min(line.size() + 1, rest_.size()));
-  if (++number_ == 1 && line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
-  return line;
+  return ++number_ == 1 ? without_byte_order_mark(line) : line;
+}
+
+void Lines::skip_line() {
+  do {
+    rest_.remove_prefix(std::min(rest_.find('\n'), rest_.size()));
+  } while (rest_.empty() && refill());
+  if (!rest_.empty()) rest_.remove_prefix(1);
 }
 
 bool Lines::refill() {
   const std::size_t kept = rest_.size();
   if (kept == kMostBytes) {
-    fail("{}:{}: the line is longer than 2 MiB: lines must end with LF or CRLF", name_, number_ + 1);
+    is_in_long_line_ = true;
+    ++number_;
+    throw BadRow(name_, number_, "the line is longer than 2 MiB: lines must end with LF or CRLF");
   }
   std::memmove(buffer_.data(), rest_.data(), kept);
   const ssize_t got = ::read(fd_.get(), buffer_.data() + kept, std::min(kReadBytes, kMostBytes - kept));

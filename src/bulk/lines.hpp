@@ -10,6 +10,13 @@
 
 namespace tidecast::bulk {
 
+// A row that cannot be imported. Reading may go on after it.
+class BadRow : public Error {
+ public:
+  BadRow(std::string_view file, std::uint64_t line, std::string_view cause)
+      : Error(fmt::format("{}:{}: {}", file, line, cause)) {}
+};
+
 // Reads a file or a pipe line by line, in constant memory. Drops a UTF-8 byte-order mark at the start.
 class Lines {
  public:
@@ -19,7 +26,8 @@ class Lines {
   // "-" is standard input.
   explicit Lines(const std::filesystem::path& file);
 
-  // Without its LF, but with any CR. Empty at the end. Valid until the next call.
+  // Without its LF, but with any CR. Empty at the end. Valid until the next call. Throws BadRow for a line
+  // that is too long.
   std::optional<std::string_view> next();
 
   const std::string& name() const { return name_; }
@@ -37,6 +45,7 @@ class Lines {
   };
 
   Version examine() const;
+  void skip_line();
   bool refill();
 
   std::string name_;
@@ -46,6 +55,7 @@ class Lines {
   std::string_view rest_ = "";  // Never null, which memmove forbids.
   std::uint64_t read_ = 0;
   std::uint64_t number_ = 0;
+  bool is_in_long_line_ = false;
 };
 
 }  // namespace tidecast::bulk

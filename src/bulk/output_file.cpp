@@ -8,15 +8,12 @@ namespace tidecast::bulk {
 
 namespace fs = std::filesystem;
 
-OutputFile::OutputFile(fs::path path, bool replace) : path_(std::move(path)) {
+OutputFile::OutputFile(fs::path path, bool replace) : path_(std::move(path)), may_replace_(replace) {
   if (path_ == "-") {
     fd_ = Fd(::dup(STDOUT_FILENO));
     return;
   }
-  if (const fs::file_status status = fs::symlink_status(path_); fs::exists(status)) {
-    if (!fs::is_regular_file(status)) fail("{} is not a plain file; - names standard output", path_.string());
-    if (!replace) fail("{} exists; --force replaces it", path_.string());
-  }
+  require_free_name();
   partial_ = path_.string() + ".partial-XXXXXX";
   fd_ = Fd(::mkostemp(partial_.data(), O_CLOEXEC));
   if (!fd_) fail_errno("cannot create {}", path_.string());
@@ -24,6 +21,13 @@ OutputFile::OutputFile(fs::path path, bool replace) : path_(std::move(path)) {
 
 OutputFile::~OutputFile() {
   if (!partial_.empty()) ::unlink(partial_.c_str());
+}
+
+void OutputFile::require_free_name() const {
+  const fs::file_status status = fs::symlink_status(path_);
+  if (!fs::exists(status)) return;
+  if (!fs::is_regular_file(status)) fail("{} is not a plain file; - names standard output", path_.string());
+  if (!may_replace_) fail("{} exists; --force replaces it", path_.string());
 }
 
 void OutputFile::write(std::string_view bytes) {
@@ -52,6 +56,7 @@ void OutputFile::write_behind() {
 void OutputFile::commit() {
   if (partial_.empty()) return;
   if (::fsync(fd_.get()) != 0) fail_errno("cannot sync {}", path_.string());
+  require_free_name();  // Minutes may have passed.
   fs::rename(partial_, path_);
   partial_.clear();
   wal::sync_folder(fs::absolute(path_).parent_path());

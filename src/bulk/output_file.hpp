@@ -9,7 +9,7 @@ namespace tidecast::bulk {
 // A private file that gets its name only when it is whole and synced. "-" is standard output.
 class OutputFile {
  public:
-  // Throws if `path` exists, unless it is a plain file and `replace` is set.
+  // This and commit() throw if `path` exists, unless it is a plain file and `replace` is set.
   OutputFile(std::filesystem::path path, bool replace);
   OutputFile(const OutputFile&) = delete;
   // Removes what was not committed.
@@ -19,9 +19,11 @@ class OutputFile {
   void commit();
 
  private:
+  void require_free_name() const;
   void write_behind();
 
   std::filesystem::path path_;
+  bool may_replace_;
   std::string partial_;  // Empty for standard output, and once committed.
   Fd fd_;
   std::uint64_t size_ = 0;

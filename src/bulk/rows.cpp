@@ -65,7 +65,7 @@ std::optional<Row> RowReader::next() {
       check_limits(*row);
       return row;
     } catch (const Error& error) {
-      throw BadRow(fmt::format("{}:{}: {}", lines_.name(), number, error.what()));
+      throw BadRow(lines_.name(), number, error.what());
     }
   }
 }

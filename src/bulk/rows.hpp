@@ -20,19 +20,13 @@ class RowParser {
   virtual std::optional<Row> parse(std::string_view line, Lines& lines) = 0;
 };
 
-// A row that cannot be imported. The text starts with "FILE:LINE:". Reading may go on after it.
-class BadRow : public Error {
- public:
-  using Error::Error;
-};
-
 // Tells the format from the first line that is not blank.
 class RowReader {
  public:
   // Throws if there is no such line, or if it is neither a JSON object nor a CSV header.
   explicit RowReader(const std::filesystem::path& file);
 
-  // Empty at the end. Valid until the next call.
+  // Empty at the end. Valid until the next call. Throws BadRow.
   std::optional<Row> next();
   const Lines& lines() const { return lines_; }
 

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <sys/mman.h>
 
+#include <fstream>
+
 #include "base/random.hpp"
 #include "base/test_scratch.hpp"
 #include "base/types.hpp"
@@ -82,6 +84,20 @@ TEST(Rows, PlainColumnsAreTakenAsTheyAre) {
             (Pairs{{"'a", "base64:x"}, {"b", "1\r\n\n\"2\""}}));
 }
 
+TEST(Rows, AKeyThatEndsLikeTheHeaderIsARow) {
+  EXPECT_EQ(read("key,value\napi_key,value\n"), (Pairs{{"api_key", "value"}}));
+}
+
+TEST(Rows, AnOverlongLineIsOneBadRow) {
+  const Scratch scratch;
+  std::ofstream(scratch / "rows") << "key,value\na," << std::string(5 << 20, 'v') << "\nb,2\nc\n";
+  RowReader reader(scratch / "rows");
+  const auto next = [&] { return reader.next(); };
+  EXPECT_THAT(next, testing::ThrowsMessage<BadRow>(testing::HasSubstr("rows:2: the line is longer")));
+  EXPECT_EQ(next().value().key, "b");
+  EXPECT_THAT(next, testing::ThrowsMessage<BadRow>(testing::HasSubstr("rows:4: ")));
+}
+
 TEST(Rows, ErrorsNameTheLineAndTheCause) {
   for (const auto& [text, message] : Pairs{
            {"\n", "is empty"},
@@ -100,6 +116,9 @@ TEST(Rows, ErrorsNameTheLineAndTheCause) {
            {"key,value\na ,1\n", ":2: the key \"a \" has spaces"},
            {"key,value,\na,1,x\n", ":2: a column with no name"},
            {"key,value\na,1\nkey,value\n", ":3: the header is repeated"},
+           {"key,value\na,1\n\xef\xbb\xbfkey,value\n", ":3: the header is repeated"},
+           {"value,key\n1,a\n\xef\xbb\xbfvalue,key\n", ":3: the header is repeated"},
+           {"\"key\",\"value\"\r\n\xef\xbb\xbf\"key\",\"value\"\r\n", ":2: the header is repeated"},
            {"key,value\na,\xe9\n", ":2: \"\\xe9\" is not UTF-8"},
            {"key,value_base64\na,MQ==MQ==\n", "is not base64"},
            {"key,value\ntidecast:import,done\n", ":2: the key tidecast:import is kept"},
@@ -133,6 +152,16 @@ TEST(RowWriter, ReportsTheFailureOfAnEarlierChunk) {
   const std::string value(2 << 20, 'v');
   for (const char* key : {"bad", "good"}) writer.add({key, value});
   EXPECT_THROW(writer.finish(), Error);
+}
+
+TEST(OutputFile, LeavesAFileThatAppearedWhileItWasWritten) {
+  const Scratch scratch;
+  OutputFile slow(scratch / "rows", false);
+  OutputFile quick(scratch / "rows", false);
+  quick.write("key,value\na,1\n");
+  quick.commit();
+  EXPECT_THAT([&] { slow.commit(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("--force")));
+  EXPECT_EQ(read_file(scratch / "rows"), (Pairs{{"a", "1"}}));
 }
 
 TEST(Marker, ItsDigestTellsRowsAndTheirOrderApart) {
