@@ -64,6 +64,8 @@ void read_catchup(Section section, Catchup& catchup) {
   section.address("listen", catchup.listen);
   section.size("bytes_per_second", catchup.bytes_per_second, "64KiB", "1TiB");
   section.reject_unknown();
+  if (catchup.listen && catchup.listen.is_wildcard())
+    section.reject("listen", "must name one address, since other nodes are sent to it");
 }
 
 void read_metrics(Section section, Metrics& metrics) {

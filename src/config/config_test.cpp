@@ -73,6 +73,7 @@ TEST_F(Settings, MistakesNameTheirLine) {
       {"[clients]\nlisten = '192.0.2.1:7400'", ":6: clients.listen: listening beyond loopback"},
       {"[clients]\nadvertise = '0.0.0.0:7400'", ":6: clients.advertise: "},
       {"[clients]\ntls_key = 'k'", ":6: clients.tls_key: "},
+      {"[catchup]\nlisten = '0.0.0.0:7500'", ":6: catchup.listen: "},
       {"[metrics]\nlisten = '127.0.0.1:1'\nlisten_fd = 4", ":7: metrics.listen_fd: "},
       {"[timers]\nscale = 50", ":6: timers.scale: staleness"},
   };
