@@ -80,8 +80,7 @@ class ItemReader {
               .request = number<std::uint64_t>(),
               .body_hash = number<std::uint32_t>(),
               .reason = static_cast<GuardReason>(kReason.get(word)),
-              .clause = static_cast<std::uint16_t>(kClause.get(word)),
-              .forgotten = kForgotten.get(word) != 0};
+              .clause = static_cast<std::uint16_t>(kClause.get(word))};
       check(once.body_hash <= kBodyHash.most() && once.reason <= GuardReason::future);
     }
     check(once.request != 0);

@@ -32,8 +32,7 @@ constexpr Field kKeySize{4, 11};
 constexpr Field kPages{15, 17};  // forget.
 
 constexpr Field kClause{15, 11};  // once.
-constexpr Field kReason{26, 5};
-constexpr Field kForgotten{31, 1};
+constexpr Field kReason{26, 6};
 
 constexpr Field kBodyHash{4, 28};  // next_once.
 

@@ -36,7 +36,6 @@ struct Once {
   std::uint32_t body_hash = 0;
   GuardReason reason{};  // Other than none, guard `clause` failed and the write has no changes.
   std::uint16_t clause = 0;
-  bool forgotten = false;  // The same write forgets the client. It is read, but no longer written.
 };
 
 struct Write {

@@ -139,13 +139,13 @@ TEST(Applier, ReplaysADamagedBodyExactlyIfItDecodes) {
   EXPECT_GT(refused, 500);
 }
 
-TEST(Applier, RecordsNothingOfARequestMarkedForgotten) {
+TEST(Applier, RefusesAReasonThatItDoesNotKnow) {
   Primary primary;
   primary.write({once("c", 1)});
   OwnedRecord record = primary.pending.front();
-  store_at(record.body.data(), load<std::uint32_t>(record.body.data()) | format::kForgotten.with(true));
+  store_at(record.body.data(), load<std::uint32_t>(record.body.data()) | format::kReason.with(32));
   Primary replica;
-  EXPECT_TRUE(replica.applier.apply(record.view()));
+  EXPECT_FALSE(replica.applier.apply(record.view()));
   EXPECT_EQ(replica.table.used(), 0);
 }
 

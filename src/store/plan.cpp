@@ -35,7 +35,6 @@ class Plan::Builder {
   }
 
   [[gnu::always_inline]] void on_once(const Once& once) {
-    if (once.forgotten) return;
     if (!extends_run(once)) open_run(once);
     ReceiptRun& run = plan_.runs_.back();
     ++run.count;
