@@ -20,6 +20,8 @@ struct Ordinal {
 
 // The number of a write. The first is 1; 0 names the empty state.
 using Sequence = Ordinal<struct SequenceTag>;
+// Any JSON reader holds numbers up to this exactly.
+constexpr std::int64_t kMaxSequence = (std::int64_t{1} << 53) - 1;
 // A byte offset in the replicated log.
 using Position = Ordinal<struct PositionTag>;
 // The reign of one primary.
@@ -43,6 +45,8 @@ constexpr std::size_t kMaxValueBytes = 256 * 1024;
 constexpr std::size_t kMaxClauses = 1024;
 constexpr std::size_t kMaxWriteBytes = 1024 * 1024;
 constexpr std::size_t kMaxReadKeys = 256;
+// How many of a client's newest requests keep their outcome.
+constexpr std::uint64_t kOnceWindow = 8192;
 
 constexpr std::size_t kCacheLine = 64;
 

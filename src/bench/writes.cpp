@@ -60,7 +60,7 @@ void PlanWriter::finish(std::span<const Server> servers) {
 }
 
 std::uint64_t PlanWriter::room(std::uint64_t in_flight) const {
-  return client_.empty() ? kBatch : std::min(kBatch, store::kOnceWindow - in_flight);
+  return client_.empty() ? kBatch : std::min(kBatch, kOnceWindow - in_flight);
 }
 
 void PlanWriter::begin(Pipe& pipe, std::size_t words, std::uint64_t index) const {

@@ -1,11 +1,12 @@
 #include "client/pipeline.hpp"
 
+#include "base/types.hpp"
+
 namespace tidecast::client {
 namespace {
 
 using Status = Outcome::Status;
 
-constexpr std::size_t kWindow = 8192;  // The outcomes that the cluster remembers for each client.
 constexpr std::size_t kWindowBytes = 16 * 1024 * 1024;
 constexpr std::size_t kBatchBytes = 16 * 1024;
 
@@ -69,7 +70,7 @@ void Pipeline::disconnect() {
 }
 
 void Pipeline::submit(const Write& write) {
-  while (unanswered_.size() == kWindow || unanswered_bytes_ >= kWindowBytes) await_answer();
+  while (unanswered_.size() == kOnceWindow || unanswered_bytes_ >= kWindowBytes) await_answer();
   if (halts_ > 0) {
     ++held_back_;
     return;

@@ -46,8 +46,6 @@ Machine::Machine(const config::Config& config, Life life, Doorbell& bell)
   Fd listener =
       listen_on(config.catchup.listen ? config.catchup.listen : default_catchup_address(config.interface));
   catchup_address_ = local_address(listener.get());
-  if (catchup_address_.is_wildcard())
-    fail("catchup.listen must name one address, since other nodes are sent to it");
   if (config.node < kVoters) {
     const config::Storage& storage = config.storage;
     disk_.emplace(storage::Options{config.data, storage.checkpoint_after, storage.retain_log,

@@ -5,7 +5,7 @@ namespace tidecast::resp {
 
 Wait Session::room_to_write() const {
   // No more than the window, so every write that a lost connection leaves in doubt can be sent again.
-  if (replies_.awaited() >= store::kOnceWindow || writer_.bytes_out >= context_.memory.share()) {
+  if (replies_.awaited() >= kOnceWindow || writer_.bytes_out >= context_.memory.share()) {
     return Wait::answers;
   }
   return context_.submitter.has_room() ? Wait::nothing : Wait::channel;

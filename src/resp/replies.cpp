@@ -13,7 +13,7 @@ std::string describe_failure(const store::Outcome& outcome, const Address& prima
     case store::Status::different_body: return "ERR this ONCE number was used for a different write";
     case store::Status::too_old:
       return fmt::format("ERR this ONCE number was used, but only the last {} outcomes are kept",
-                         store::kOnceWindow);
+                         kOnceWindow);
     case store::Status::not_primary: return primary ? "NOTPRIMARY " + primary.to_string() : "NOTPRIMARY";
     default: return "UNKNOWN applied wholly or not at all: reconnect and send it again with the same ONCE";
   }

@@ -65,7 +65,7 @@ TEST_F(RudeClients, OneThatDoesNotReadIsHeldBackAndLosesNothing) {
 }
 
 TEST_F(RudeClients, AStalledNodeSlowsWritersAndRefusesNothing) {
-  constexpr int kWrites = 3 * store::kOnceWindow;
+  constexpr int kWrites = 3 * kOnceWindow;
   const TestClient writer = connect();
   node->holding = true;
   const std::jthread sender([&] { writer.send(repeated("PUT k v\n", kWrites)); });

@@ -13,8 +13,6 @@ namespace tidecast::resp {
 
 using Words = std::span<const std::string_view>;
 
-constexpr std::int64_t kMaxSequence = (std::int64_t{1} << 53) - 1;
-
 // Whether `word` is `name`, which is in capitals, in any letter case.
 constexpr bool is(std::string_view word, std::string_view name) {
   if (word.size() != name.size()) return false;

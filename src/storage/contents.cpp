@@ -36,7 +36,7 @@ Contents::Contents(const Folder& folder)
   }
 }
 
-void Contents::for_each_record(Position from, const std::function<void(const stream::Record&)>& visit) {
+void Contents::for_each_record(Position from, const Visit& visit) {
   LogReader reader(catalog, from, catalog.summary().end);
   for (Bytes records = reader.next(); !records.empty(); records = reader.next()) {
     while (const auto record = stream::take_record(records)) visit(*record);
@@ -45,11 +45,16 @@ void Contents::for_each_record(Position from, const std::function<void(const str
 }
 
 stream::Point Contents::find_end() {
+  return find_end(checkpoint.log_start().position, [](const stream::Record&) {});
+}
+
+stream::Point Contents::find_end(Position from, const Visit& visit) {
   stream::Point end = checkpoint.end;
-  Position at = checkpoint.log_start().position;
-  for_each_record(at, [&](const stream::Record& record) {
+  Position at = from;
+  for_each_record(from, [&](const stream::Record& record) {
     if (at >= checkpoint.end.position) end.advance(record);
     at = at + record.header.size;
+    visit(record);
   });
   return end;
 }

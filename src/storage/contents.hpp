@@ -12,10 +12,13 @@ namespace tidecast::storage {
 struct Contents {
   explicit Contents(const Folder& folder);
 
+  using Visit = std::function<void(const stream::Record&)>;
   // Checks and visits the records from `from` to the end of the log.
-  void for_each_record(Position from, const std::function<void(const stream::Record&)>& visit);
+  void for_each_record(Position from, const Visit& visit);
   // Checks the log that recovery needs, and returns its end.
   stream::Point find_end();
+  // The same from `from`, which is not past the checkpoint's end, visiting each record.
+  stream::Point find_end(Position from, const Visit& visit);
 
   bool has_checkpoint() const { return checkpoint.stream_bytes > 0; }
 

@@ -55,14 +55,9 @@ void inspect_folder(const fs::path& path, const Report& report) {
 
   const auto log = contents.catalog.summary();
   report("log", fmt::format("{} segments, {} bytes", contents.log.segments.size(), log.file_bytes));
-  stream::Point end = contents.checkpoint.end;
-  Position at = log.start;
   std::optional<std::int64_t> last_unix_ns;
-  contents.for_each_record(at, [&](const stream::Record& record) {
-    if (at >= contents.checkpoint.end.position) end.advance(record);
-    at = at + record.header.size;
-    last_unix_ns = record.header.unix_ns;
-  });
+  const stream::Point end = contents.find_end(
+      log.start, [&](const stream::Record& record) { last_unix_ns = record.header.unix_ns; });
   if (log.first <= end.sequence) report("log starts at", fmt::format("write {}", log.first.value));
   report("log ends at", fmt::format("{}, position {}", to_string(end), end.position.value));
   if (last_unix_ns)

@@ -17,7 +17,6 @@ constexpr auto kOrigin = std::chrono::sys_days(std::chrono::year(2025) / 1 / 1);
 constexpr int kEpochBits = 20;
 constexpr int kSequenceBits = 22;
 constexpr std::uint64_t kLeastSkip = 1ULL << 32;
-constexpr Sequence kSequenceLimit{1ULL << 53};
 
 // The highest that the old cluster is known to have used.
 struct Seen {
@@ -39,7 +38,7 @@ OpeningRecord make_opening(const stream::Point& end, const Seen& seen) {
   const std::uint64_t era = std::max(seconds, (seen.epoch.value >> kEpochBits) + 2);
   const Epoch epoch{era << kEpochBits | unpredictable<std::uint64_t>() >> (64 - kEpochBits)};
   const Sequence last = std::max(seen.sequence + kLeastSkip, Sequence{seconds << kSequenceBits});
-  if (last >= kSequenceLimit) fail("sequence numbers would pass 2^53: is this machine's clock right?");
+  if (last > Sequence{kMaxSequence}) fail("sequence numbers would pass 2^53: is this machine's clock right?");
   return {.header = {.size = sizeof(OpeningRecord),
                      .kind = stream::RecordKind::opening,
                      .epoch = epoch,

@@ -78,7 +78,4 @@ struct Outcome {
   bool operator==(const Outcome&) const = default;
 };
 
-// How many of a client's newest requests keep their outcome.
-constexpr std::uint64_t kOnceWindow = 8192;
-
 }  // namespace tidecast::store
