@@ -22,7 +22,7 @@ std::string quote(std::string_view bytes) {
     std::array<char, 4> text{};
     std::size_t size = 0;
   };
-  // From a table, because a branch for each byte of binary values made `changes` far slower.
+  // From a table, because a branch for each byte of a binary value is mispredicted.
   static const auto escapes = [] {
     std::array<Escape, 256> table;
     for (int byte = 0; byte < 256; ++byte) {

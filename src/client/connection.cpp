@@ -29,7 +29,7 @@ void Connection::queue(Words command) {
 
 void Connection::send() {
   sent_ += channel_.send(std::string_view(output_).substr(sent_));
-  if (sent_ < queued_bytes()) return;
+  if (sent_ < queued_bytes()) return;  // Moving the rest would cost more than it frees.
   output_.erase(0, sent_);
   sent_ = 0;
 }

@@ -19,6 +19,15 @@ bool is_sound_voter(const NodeStatus& node) {
   return node.node < kVoters && node.joined && keeps_up;
 }
 
+// Voters that are heard and joined, and are not busy catching up.
+std::vector<NodeId> sound_voters(const Survey& survey) {
+  std::vector<NodeId> voters;
+  for (const NodeStatus& node : survey.nodes) {
+    if (is_sound_voter(node)) voters.push_back(node.node);
+  }
+  return voters;
+}
+
 std::string unreachable_primary(const Survey& survey) {
   return fmt::format("Only the primary hears every node, and it cannot be reached at {} from here.{}",
                      survey.primary_address,
@@ -42,14 +51,6 @@ std::string no_primary(const Survey& survey) {
 }
 
 }  // namespace
-
-std::vector<NodeId> sound_voters(const Survey& survey) {
-  std::vector<NodeId> voters;
-  for (const NodeStatus& node : survey.nodes) {
-    if (is_sound_voter(node)) voters.push_back(node.node);
-  }
-  return voters;
-}
 
 const NodeStatus* repair_culprit(const Survey& survey) {
   const auto worst = std::ranges::max_element(survey.nodes, {}, &NodeStatus::frames_retransmitted);

@@ -5,9 +5,6 @@
 
 namespace tidecast::operate {
 
-// Voters that are heard and joined, and are not busy catching up.
-std::vector<NodeId> sound_voters(const Survey& survey);
-
 // The node that most of the primary's repairs were for, if there is one.
 const NodeStatus* repair_culprit(const Survey& survey);
 

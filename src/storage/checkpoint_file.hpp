@@ -20,8 +20,7 @@ struct CheckpointLabel {
 
   // Where recovery starts to read the log. Only its position and sequence are known.
   stream::Point log_start() const {
-    return {.position = end.position - omitted_bytes,
-            .sequence = Sequence{end.sequence.value - omitted_numbers}};
+    return {.position = end.position - omitted_bytes, .sequence = end.sequence - omitted_numbers};
   }
 };
 

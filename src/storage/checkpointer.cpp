@@ -32,7 +32,7 @@ void Checkpointer::receive(const std::function<void(const Sink&)>& receive) {
   cancel();
   std::unique_ptr<CheckpointWriter> writer;
   try {
-    const auto path = folder_.unfinished(fmt::format("checkpoint-{}", ++receipts_));
+    const auto path = folder_.unfinished(fmt::format("checkpoint-{}", ++snapshots_begun_));
     failure_.watch([&] { writer = std::make_unique<CheckpointWriter>(path); });
     receive([&](Bytes bytes) { failure_.watch([&] { writer->append(bytes); }); });
     failure_.watch([&] { writer->finish(); });

@@ -61,7 +61,7 @@ class Checkpointer {
   std::atomic<std::uint64_t> table_bytes_{0};
   alignas(kCacheLine) std::atomic<std::uint64_t> stream_bytes_;
   std::atomic<std::uint64_t> taken_{0};
-  std::atomic<std::uint64_t> receipts_{0};
+  std::atomic<std::uint64_t> snapshots_begun_{0};
 
   Leash leash_;
 

@@ -27,7 +27,7 @@ File::File(std::filesystem::path path, Mode mode) : path_(std::move(path)) {
   const int direct = mode == Mode::read_shared ? 0 : O_DIRECT;
   const int creation = mode == Mode::create ? O_CREAT | O_TRUNC : 0;
   fd_ = Fd(::open(path_.c_str(), access | creation | direct | O_CLOEXEC, 0600));
-  if (!fd_) fail_errno("cannot open {} for direct I/O", path_.string());
+  if (!fd_) fail_errno("cannot open {}{}", path_.string(), direct ? " for direct I/O" : "");
   if (mode == Mode::read_shared) ::posix_fadvise(fd_.get(), 0, 0, POSIX_FADV_RANDOM);
 }
 
