@@ -20,7 +20,7 @@ struct Ordinal {
 
 // The number of a write. The first is 1; 0 names the empty state.
 using Sequence = Ordinal<struct SequenceTag>;
-// Any JSON reader holds numbers up to this exactly.
+// A double, as in JavaScript, holds every number up to this exactly.
 constexpr std::int64_t kMaxSequence = (std::int64_t{1} << 53) - 1;
 // A byte offset in the replicated log.
 using Position = Ordinal<struct PositionTag>;
