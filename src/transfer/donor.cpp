@@ -4,7 +4,6 @@
 
 #include "base/start_thread.hpp"
 #include "snapshot/writer.hpp"
-#include "transfer/core_hopper.hpp"
 
 namespace tidecast::transfer {
 namespace {
@@ -110,11 +109,9 @@ void Donor::serve(Guest& guest, std::atomic<std::size_t>& running, const std::st
 void Donor::give_snapshot(Outlet& outlet, Position least_end) {
   using Step = snapshot::Writer::Step;
   snapshot::Writer writer(feed_, least_end, kPacketChunkBytes);
-  CoreHopper hopper(options_.cores);
   const Sink sink = [&](Bytes bytes) { outlet.send_bytes(bytes); };
   for (Step step = writer.step(sink); step != Step::done; step = writer.step(sink)) {
     outlet.flush();
-    hopper.check();
     if (step == Step::worked) continue;
     if (outlet.silence() > options_.idle_limit) fail("the donor's table is not current");
     outlet.pause(nap_after(outlet.silence()));

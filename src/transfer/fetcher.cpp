@@ -2,7 +2,6 @@
 
 #include "base/start_thread.hpp"
 #include "snapshot/snapshot.hpp"
-#include "transfer/core_hopper.hpp"
 
 namespace tidecast::transfer {
 namespace {
@@ -118,24 +117,18 @@ stream::Point Fetcher::receive_snapshot(Inlet& inlet, std::stop_source& stop) {
   const std::jthread receiver([&](const std::stop_token& loader_left) {
     const std::stop_callback hang_up(loader_left, [&] { stop.request_stop(); });
     try {
-      CoreHopper hopper(options_.cores);
-      intake.fill(inlet, stop.get_token(), [&](std::size_t size) {
-        bytes_received_ += size;
-        hopper.check();
-      });
+      intake.fill(inlet, stop.get_token(), [&](std::size_t size) { bytes_received_ += size; });
     } catch (const std::exception& error) {
       cause = error.what();
     }
     intake.close();
   });
 
-  CoreHopper hopper(options_.cores);
   stream::Point end;
   const auto load_and_save = [&](const Sink& save) {
     end = load_snapshot([&](MutableBytes out) {
       if (!intake.read(out)) fail("{}", cause);
       save(out);
-      hopper.check();
     });
   };
   if (disk_) {
