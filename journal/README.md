@@ -14,6 +14,7 @@ commit and the machine of its day. [docs/performance.md](../docs/performance.md)
 | [pacing-and-shared-cores.md](pacing-and-shared-cores.md) | Why did 64 replicas on one machine collapse? |
 | [applying-faster.md](applying-faster.md) | What made 64 replicas hold 1.5 million writes a second, and what limits them now? |
 | [bursts-and-backlogs.md](bursts-and-backlogs.md) | How do replicas that share a core keep serving after a burst? |
+| [frame-spacing.md](frame-spacing.md) | How close should frames be, when the replicas' spare time keeps changing? |
 | [stalls-and-elections.md](stalls-and-elections.md) | Why were healthy primaries replaced? |
 | [overrun-links.md](overrun-links.md) | Why did a backlog on slow links never clear, and what ends it? |
 | [table-layout.md](table-layout.md) | How do 30 million records fit, with patches in tens of nanoseconds? |

@@ -88,7 +88,7 @@ Runs of 10 to 13 s with `ONCE`, each on a new lab, within a quarter of an hour:
 | 18 µs | Always | 3.7, 2.5, 7.1, 0.7 |
 | **21 µs** | **From 1 MiB** | 0.5, 0.3, 0.3 |
 
-The last row changed both, so their shares are not known. The median is back at 71 to 78 µs.
+The last row changed both, so their shares are not known. The median was back at 71 to 78 µs. The gap [now adapts](frame-spacing.md).
 
 ## The simulator
 
