@@ -18,6 +18,11 @@ void CatchUp::on_welcome(const Welcome& welcome) {
   snapshot_donor_ = welcome.snapshot_donor;
 }
 
+void CatchUp::on_new_epoch() {
+  cancel_log();
+  log_donor_ = {};  // That standby may be the new primary.
+}
+
 // On a full link every donor seems stalled, and each new start wastes what was on its way.
 void CatchUp::on_log_progress(Instant now) {
   give_up_ = now + context_.timers().transfer_idle / 4 * (1 + std::min(log_failures_, 7));

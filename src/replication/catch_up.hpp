@@ -13,7 +13,7 @@ class CatchUp {
 
   void on_welcome(const Welcome& welcome);
   void on_crowd_behind(Instant now) { crowd_until_ = now + 10 * context_.timers().behind_notice(); }
-  void on_new_epoch() { cancel_log(); }
+  void on_new_epoch();
   void on_log_progress(Instant now);
   // True if the table and the log now stand at a snapshot's end.
   bool on_fetch_ended(Instant now, const stream::FetchEnd& end);

@@ -62,6 +62,26 @@ TEST_F(Directed, AReplicaThatFollowsALogForGoodDoesNotKeepAnotherFromItsSnapshot
   run_until([&] { return process(6).is_serving(); });
 }
 
+TEST_F(Directed, ReplicasThatAreBehindAsThePrimaryChangesLeaveTheNewOneAlone) {
+  scenario.nodes = kVoters + 6;
+  scenario.send_gap = 30us;
+  scenario.ring_bytes = 64 * 1024;
+  scenario.checkpoint_after = SIZE_MAX;
+  start();
+  // Each was last told to use a standby, and one of those is about to be elected.
+  impose(fault::Partition{nodes({5, 6, 7, 8, 9, 10})});
+  run(20);
+  ASSERT_GT(log(1).oldest(), log(5).end().position);
+  kill(0);
+  run(0.5);
+  cluster().network.heal();
+  run(10);
+  ASSERT_GE(count(Event::log_fetch), 6U);
+  const std::string from_primary = " from " + machine(cluster().primary()->node).address.to_string();
+  for (const auto& [time, text] : world.diary)
+    EXPECT_THAT(text, testing::Not(testing::EndsWith(from_primary)));
+}
+
 TEST_F(Directed, AFlappingVoterAndATwinDoNotUnseatThePrimary) {
   start();
   trial->nemesis.strike(Event::twin, machine(0), 20 * kTimeout);
