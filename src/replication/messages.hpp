@@ -3,6 +3,7 @@
 
 #include "base/address.hpp"
 #include "freshness/stamp.hpp"
+#include "repair/range.hpp"
 #include "table/condition.hpp"
 
 namespace tidecast::replication {
@@ -45,12 +46,13 @@ struct Reception {
   static std::uint32_t shorten(freshness::Stamp stamp) { return stamp.value / kTickNs; }
 };
 
-// May follow a Reception. The two are still shorter than a range.
+// May follow a Reception.
 struct Clumping {
   std::uint8_t frames_a_turn = 0;  // The mean number that the replica has lately found waiting, times kOne.
 
   static constexpr int kOne = 16;
 };
+static_assert(sizeof(Reception) + sizeof(Clumping) < sizeof(repair::Range), "they must not pass for a range");
 
 // A node's account of itself, for `status` and for choosing donors.
 struct Report {

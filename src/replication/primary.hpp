@@ -45,10 +45,6 @@ class Primary {
 
   // Why this node should step down, if it should.
   const char* failing() const { return context_.needs_snapshot ? "its table is unsound" : failing_; }
-  bool is_open() const { return open_; }
-  bool is_active(NodeId node, Instant now) const {
-    return quorum_.is_active(node, now - context_.timers().election);
-  }
 
   // Pauses writes and asks a standby to stand. Returns it, or nothing if none, or not that one, is fit.
   std::optional<NodeId> hand_over(Instant now, std::optional<NodeId> to);
@@ -72,6 +68,9 @@ class Primary {
   void write_header(stream::RecordKind kind, std::size_t size, std::uint64_t count);
   void append(stream::RecordKind kind, Bytes body, std::uint64_t count);
 
+  bool is_active(NodeId node, Instant now) const {
+    return quorum_.is_active(node, now - context_.timers().election);
+  }
   void advance_marks(Instant now);
   void commit(Instant now);
   // Confirmed writes are waiting for the pace of commits.
