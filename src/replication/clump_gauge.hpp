@@ -23,7 +23,7 @@ class ClumpGauge {
     frames_ += std::min(std::exchange(in_turn_, 0), kMostInTurn);
     if (++turns_ < kLeastTurns || now < window_ends_) return std::nullopt;
     window_ends_ = now + window_;
-    const int mean = std::exchange(frames_, 0) * Clumping::kOne / std::exchange(turns_, 0);
+    const std::int64_t mean = std::exchange(frames_, 0) * Clumping::kOne / std::exchange(turns_, 0);
     if (mean < kNotable) return std::nullopt;
     return Clumping{static_cast<std::uint8_t>(mean)};
   }
@@ -36,7 +36,8 @@ class ClumpGauge {
 
   Duration window_;
   Instant window_ends_{};
-  int in_turn_ = 0, frames_ = 0, turns_ = 0;
+  int in_turn_ = 0;
+  std::int64_t frames_ = 0, turns_ = 0;
 };
 
 }  // namespace tidecast::replication

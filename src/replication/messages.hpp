@@ -96,7 +96,7 @@ struct Probe {
 // The primary's history follows, as stream::EpochStart entries.
 struct Welcome {
   Epoch epoch;
-  Nonce nonce;             // Zero when unasked: as an epoch opens, or to a silent standby.
+  Nonce nonce;             // Zero when unasked: as an epoch begins, or to a silent standby.
   freshness::Stamp stamp;  // Taken after the probe arrived.
   std::uint64_t capacity = 0;
   std::uint64_t retransmit_buffer = 0;

@@ -55,18 +55,18 @@ bool SnapshotGate::admits(Instant now, NodeId asker, double log_bytes_per_second
 
 bool SnapshotGate::take_turn(Instant now, const Directory& directory) {
   const Instant lately = now - timers_.report_life();
-  if (!waiting_since_) waiting_since_ = now;
+  if (last_refused_ < lately) waiting_since_ = now;
   // A snapshot ends or fails. A replica that keeps losing frames follows a log for good.
-  const bool waits_for_logs = now < *waiting_since_ + 10 * timers_.transfer_idle;
+  const bool waits_for_logs = now < waiting_since_ + 10 * timers_.transfer_idle;
   const auto is_in_the_way = [&](const Directory::Entry& each) {
     return each.heard >= lately && each.report.catchup_bytes > 0 &&
            (each.report.condition == table::Condition::loading || waits_for_logs);
   };
-  if (last_turn_ >= lately || std::ranges::any_of(std::views::values(directory.entries()), is_in_the_way))
-    return false;
-  last_turn_ = now;
-  waiting_since_.reset();
-  return true;
+  const bool must_wait =
+      last_turn_ >= lately || std::ranges::any_of(std::views::values(directory.entries()), is_in_the_way);
+  last_refused_ = must_wait ? now : Instant::min();
+  if (!must_wait) last_turn_ = now;
+  return !must_wait;
 }
 
 }  // namespace tidecast::replication

@@ -37,7 +37,8 @@ class SnapshotGate {
   std::map<NodeId, Transfer> running_;
   std::map<NodeId, int> failures_;  // Since each node last had a table.
   Instant last_turn_ = Instant::min();
-  std::optional<Instant> waiting_since_;  // When a turn was first refused after that.
+  // The first and the last of the present run of refusals.
+  Instant waiting_since_{}, last_refused_ = Instant::min();
 };
 
 }  // namespace tidecast::replication

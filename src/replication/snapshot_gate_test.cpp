@@ -100,5 +100,14 @@ TEST(SnapshotGate, ATurnWaitsForASnapshotToEndAndForALogOnlyAWhile) {
   EXPECT_EQ(wait_behind(table::Condition::catching_up), 10 * kTimers.transfer_idle);
 }
 
+TEST(SnapshotGate, AWaitThatWasAbandonedDoesNotCountForTheNext) {
+  SnapshotGate gate(kTimers);
+  Directory directory;
+  for (const Instant now : {kStart, kStart + 1h}) {
+    directory[5] = {{.catchup_bytes = 1, .condition = table::Condition::catching_up}, now};
+    EXPECT_FALSE(gate.take_turn(now, directory));
+  }
+}
+
 }  // namespace
 }  // namespace tidecast::replication
