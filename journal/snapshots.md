@@ -139,7 +139,7 @@ The old code gave 1.39, 0.98 and 1.12 on that machine in the same hour, and 0.63
 - **I expected one thread at each end to win**, with every block in its core's cache. But when the fetcher is the slower end, its reads
   open the window, and on one machine the kernel then does the sending on the fetcher's core too.
 - **Linux does not separate the threads.** In one trace the donor and the fetcher shared a core for a whole transfer, while the other
-  was half idle. Hence `CoreHopper`. It cannot see interrupts: on the core that takes the disk's, the donor needed 750 ms in place of 330 to 450.
+  was half idle. Hence `CoreHopper`, [since removed](#the-rate-third-round). It cannot see interrupts: on the core that takes the disk's, the donor needed 750 ms in place of 330 to 450.
 - **Reno in place of BBR** avoids the pacing timer, and saved about a tenth of the donor's time with 380 KiB sends. With 56 KiB
   chunks it saved nothing clear, so the operator's choice stands.
 
@@ -156,6 +156,62 @@ of each size. Cells hold the worst, the median and the best rejoin.
 In each new lab of 16, one rejoin ran at under 0.6, which is worse than any of the old. The donor's one thread is the limit on that processor.
 Every join took one snapshot. **The target is met with 16 replicas on the newer processor, as a median and with little margin. It is missed
 on the older one, and with 64 replicas on both** (0.44 to 0.64 on the newer), where three threads share two cores with the benchmark.
+
+## The rate, third round
+
+This round's host had a newer processor again, and its speed varied by the minute. The unchanged code already gave 1.87 GB/s there with 16 replicas
+and 2.2 GB, and 0.90 to 1.02 with 64. A GB took 1.0 core-seconds: 0.42 at the donor, about half of it in the kernel, and 0.57 at the fetcher.
+Replaying the writes was under a tenth of that, so skipping patches to keys that have not arrived was not tried.
+
+**The largest cost was the benchmark's own.** The rejoining replica's observer slept 20 µs between polls, on the transfer's cores. It took only
+about 15% of a core, but each wake-up interrupted a stage. It now sleeps for a hundredth of the outage so far.
+
+Variants took turns in labs of 64 replicas at 1.5 million writes a second. Each group of rows is one lab. Rates are the worst, the median and the
+best of 9 to 18 rejoins. The default throttle holds a donor to 2.15 GB/s.
+
+| Variant | GB/s | Core-s/GB |
+|---|---|---|
+| As it was | 1.06, 1.27, 1.36 | 0.88 |
+| Off the log's core, and slots prefetched in bursts | 0.98, 1.23, 1.54 | 0.83 |
+| Also a receive buffer of 8 MiB from the start | 1.09, 1.33, 1.54 | 0.83 |
+| Also 240 KiB chunks | 1.14, 1.24, 1.43 | 0.84 |
+| Also Reno in place of BBR | 1.19, 1.43, 1.74 | 0.76 |
+| Also the observer sleeping 300 µs | 1.89, 2.04, 2.13 | 0.66 |
+| | | |
+| As it was, but for the observer | 1.56, 1.82, 2.09 | 0.76 |
+| Off the log's core | 1.63, 1.99, 2.13 | 0.73 |
+| | | |
+| Off that core, with bursts and the new observer, under `perf` | 0.92, 1.24, 1.91 | 0.98 |
+| The same, with 240 KiB chunks and Reno | 1.07, 1.14, 2.07 | 0.99 |
+| The same as the first, with one thread at the fetcher | 1.11, 1.61, 2.11 | 0.88 |
+| **The same as the first, with no hopping: as built** | 1.29, 1.71, 2.12 | 0.86 |
+| | | |
+| Hopping, with no throttle | 1.32, 1.72, 2.15 | 0.77 |
+| No hopping, with no throttle | 1.40, 2.03, 2.44 | 0.74 |
+
+- **Hopping is gone.** With three threads on two cores one always waits, so they hopped all the time. On the three cores of a lab of 16 it did
+  not help either: 2.40, 2.93, 3.22 with it and 2.95, 3.08, 3.29 without, unthrottled. I take it that it had made up for the observer and for the log's core.
+- **The lab keeps catch-up off the log's core.** That is for the acknowledgements, not for the rate: see [below](#sixty-at-once).
+- **The loader prefetches a block's slots in one burst**, since a lone prefetch waits for its address's translation. That is the product's only saving of
+  work: 82 ns an entry became 75, as medians of seven loads of 5 million keys. It had made no difference on the second round's processor.
+- **Buffers, chunks and Reno stay as they were.** Linux grows the receive buffer to several MiB by itself, and the other two gained in some labs
+  and lost in others. Prefetching 2 or 8 KiB ahead of the scan, or past the cache, gained nothing clear.
+
+Then old and new ran in turn, each with its own benchmark. The new build also has other changes to replication. The older processor is a quiet VM with
+no AVX-512.
+
+| Processor | Replicas, table | Rejoins | Before, GB/s | After, GB/s |
+|---|---|---|---|---|
+| Older | 16, 2.2 GB | 9 each | 0.58, 0.70, 0.77 | 0.85, 0.95, 1.11 |
+| | 64, 0.43 GB | 15 each | 0.27, 0.36, 0.39 | 0.50, 0.58, 0.85 |
+| Newer, not in turn | 16, 2.2 GB | 3 and 4 | 1.87, 1.87, 1.89 | 1.97, 2.12, 2.14 |
+| | 64, 0.43 GB | 16 and 10 | 0.67, 1.05, 1.33 | 0.98, 1.27, 1.49 |
+
+Every join took one snapshot. With 64 replicas on the older processor, `ack_us` p50 meanwhile went from 7–61 ms to 1.0–1.6 ms, which is as in the calm.
+**The target is met on the newer processor, but for one rejoin of ten at 64 replicas. It is still missed on the older one**, narrowly at 16.
+
+With the 2.2 GB table, four of the six older labs held only 1.0 to 1.4 million writes a second, two old and two new. Writes waited for seconds, between the
+rejoins too. A run with no rejoin had such a wait, just after five checkpoints ended on the lab's one disk. It was not traced further.
 
 ## Sixty at once
 
@@ -176,6 +232,17 @@ runs the primary also stalled for 13 to 37 ms once a second, and was once replac
 The first gate starved healthy replicas. An independent check gave four replicas a dead catch-up link, and then five a slow one. They held every
 place, and a healthy replica waited for as long as it was watched. Failures now rank, and one more may start after a wait that doubles: it
 waited 0.4 and 2.4 s. Both rules let in more than the measure allows, so cores that cannot carry about eight transfers can still be swamped.
+
+On the third round's host, with hopping still in, one run each:
+
+| Catch-up runs | The gate asks for | All serve after | `ack_us` meanwhile, p50 / p99 |
+|---|---|---|---|
+| On the log's core too | 3 times the log's rate | 27 s | 37 / 403 ms |
+| | 12 times | 17 s | 3.3 / 415 ms |
+| Off it | **3 times** | 38 s | 0.6 / 46 ms |
+| | 12 times | 29 s | 0.7 / 16 ms |
+
+The lab gives up the time for the acknowledgements. In the first row about ten snapshots ran at once, and replaying the same writes took two fifths of their fetchers' time.
 
 ## Page faults while loading
 
