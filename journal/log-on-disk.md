@@ -64,6 +64,13 @@ showed that every spike lay inside the `close` of the replaced checkpoint, which
 were discarded. It is now shrunk 4 MiB at a time. Unlinking a 64 MiB segment cost the log 6 to 8 ms in the same
 trace, and got the same treatment. Unpaced, the log took 0.9 to 1.4 GB/s.
 
+The steps came a millisecond apart, which was still too fast for five voters on one disk. After the first checkpoint of a 2.2 GB table they
+discarded 3 GB in a second, and acknowledgements were 87 and 90 ms late in two runs. Steps now come every 10 or 20 ms, but for segments that the log cannot
+reuse. In one run nothing was then 15 ms late.
+
+A second run fell 4 s behind, from before its checkpoints ended, and I suspected the leash. It was the virtual disk. Five logs on new segments and five checkpoints write
+1.2 GB/s. Five bare writers at that rate kept up for 21 s, and then fell 4.7 s behind.
+
 ## Restarting with 30 million keys
 
 The folder had an 8.2 GB checkpoint and 9 GB of log, ending in 74 million 16-byte patches. Load average 12 to 20.

@@ -79,7 +79,8 @@ void Checkpointer::run(const std::stop_token& stop) {
         const std::stop_callback forward(stop, [&] { source->request_stop(); });
         attempt(source->get_token());
       } else {
-        std::this_thread::sleep_for(free_some() ? 1ms : kPollInterval);
+        free_some();
+        std::this_thread::sleep_for(kPollInterval);
       }
     }
   } catch (const std::exception& error) {
@@ -87,15 +88,14 @@ void Checkpointer::run(const std::stop_token& stop) {
   }
 }
 
-bool Checkpointer::free_some() {
+void Checkpointer::free_some() {
   while (!freeing_ || !freeing_->shrink_if_removed()) {
     freeing_.reset();
     const std::lock_guard lock(mutex_);
-    if (replaced_.empty()) return false;
+    if (replaced_.empty()) return;
     freeing_ = std::move(replaced_.back());
     replaced_.pop_back();
   }
-  return true;
 }
 
 // As much as the last checkpoint, and enough that the new one saves a ninth of what a start reads. So none is

@@ -40,8 +40,8 @@ class Checkpointer {
 
  private:
   void run(const std::stop_token& stop);
-  // One step of freeing replaced checkpoints. False if there is nothing to free.
-  bool free_some();
+  // One step of freeing replaced checkpoints.
+  void free_some();
   // How much log makes a start slow enough to be worth a checkpoint.
   std::uint64_t worthwhile_bytes() const;
   // Empty unless a checkpoint is due.

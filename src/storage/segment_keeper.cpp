@@ -44,13 +44,14 @@ wal::Spare SegmentKeeper::take_spare() {
 void SegmentKeeper::run(const std::stop_token& stop) {
   try {
     place_thread("segments", options_.background_cores);
-    for (bool busy = true; !stop.stop_requested() && !failure_.happened();) {
+    while (!stop.stop_requested() && !failure_.happened()) {
       std::unique_lock lock(mutex_);
-      const bool is_short =
-          changed_.wait_for(lock, stop, busy ? 1ms : kPollInterval, [&] { return spares_.size() < kSpares; });
+      // Freeing slows the log's syncs. It is urgent only for segments that the log cannot reuse meanwhile.
+      const Duration pause = is_freeing_abandoned_ ? 1ms : kPollInterval;
+      const bool is_short = changed_.wait_for(lock, stop, pause, [&] { return spares_.size() < kSpares; });
       lock.unlock();
       if (!is_short) {
-        busy = free_some();
+        free_some();
         continue;
       }
       wal::Spare spare = make_spare();
@@ -74,17 +75,17 @@ wal::Spare SegmentKeeper::make_spare() {
   return wal::create_spare(catalog_.folder(), next_made_++, size);
 }
 
-bool SegmentKeeper::free_some() {
+void SegmentKeeper::free_some() {
   while (!removed_.empty()) {
-    if (removed_.back().shrink_if_removed()) return true;
+    if (removed_.back().shrink_if_removed()) return;
     removed_.pop_back();
   }
   auto segment = catalog_.take_abandoned();
+  is_freeing_abandoned_ = segment.has_value();
   // What the log will fill again before the next checkpoint stays, to be recycled.
   const std::uint64_t reusable = options_.retain_log + checkpointer_.interval_bytes() + largest_;
   if (!segment && catalog_.summary().file_bytes > reusable) segment = trim();
   if (segment) remove(*segment);
-  return segment.has_value();
 }
 
 void SegmentKeeper::remove(const wal::Segment& segment) {

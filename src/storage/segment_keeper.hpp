@@ -24,8 +24,8 @@ class SegmentKeeper {
  private:
   void run(const std::stop_token& stop);
   wal::Spare make_spare();
-  // One step of giving space back. False if there is none to give.
-  bool free_some();
+  // One step of giving space back.
+  void free_some();
   void remove(const wal::Segment& segment);
   std::optional<wal::Segment> trim();
 
@@ -37,6 +37,7 @@ class SegmentKeeper {
   std::uint64_t next_made_;
   std::uint64_t next_taken_;
   std::vector<wal::File> removed_;
+  bool is_freeing_abandoned_ = false;
   std::atomic<std::uint64_t> spare_bytes_{0};
   std::atomic<std::uint64_t> taken_bytes_{0};
 
