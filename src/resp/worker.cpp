@@ -15,6 +15,8 @@ constexpr Duration kReadRetry = 20us;
 constexpr std::size_t kRetriesPerTurn = 32;  // So that thousands of parked reads do not lengthen every turn.
 constexpr Duration kHousekeeping = 500ms;
 constexpr Duration kLongestWithoutMemory = 2s;
+// Room that an eviction makes counts only if it outlasts the hoarders who were waiting for it.
+constexpr Duration kRefill = 100ms;
 constexpr Duration kLongestGoodbye = 200ms;
 
 std::span<const int> cores_of(const config::Config& config, std::size_t index) {
@@ -102,7 +104,8 @@ void Worker::turn() {
   if (!ready_.empty()) last_traffic_ = context_.now;
 
   // Noted first, because those who waited for room get it before newcomers, and may take it all.
-  if (!context_.memory.exhausted()) last_had_memory_ = context_.now;
+  if (!context_.memory.exhausted() && context_.now > last_eviction_ + kRefill)
+    last_had_memory_ = context_.now;
   while (!for_channel_.empty() && context_.submitter.has_room()) advance(for_channel_.front());
   while (!for_memory_.empty() && !context_.memory.exhausted()) advance(for_memory_.front());
   if (context_.errand_news && context_.errand_news.exchange(false)) advance_some(for_errand_);
@@ -175,6 +178,7 @@ void Worker::keep_house() {
 
 // Memory that stays exhausted is held by clients that neither finish their requests nor read their replies.
 void Worker::evict_hoarders() {
+  last_eviction_ = context_.now;
   auto hoarders = select([](Connection& each) { return each.memory_held() > 4 * Memory::kAllowance; });
   std::ranges::sort(hoarders, std::greater{}, &Connection::memory_held);
   std::size_t evicted = 0;

@@ -48,6 +48,7 @@ class Worker {
   Instant last_answer_;
   Instant last_housekeeping_;
   Instant last_had_memory_;
+  Instant last_eviction_;
   std::jthread thread_;
 };
 
