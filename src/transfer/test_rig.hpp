@@ -24,13 +24,9 @@ struct TestListener {
   Address address = local_address(fd.get());
 };
 
-// Time for which the whole process is stopped does not count, since what it waits for is stopped too.
 inline void wait_until(const std::function<bool()>& holds) {
-  Duration waited{};
-  for (Instant then = Clock::now(); !holds(); std::this_thread::sleep_for(200us)) {
-    const Instant now = Clock::now();
-    waited += std::min<Duration>(now - std::exchange(then, now), 1s);
-    if (waited > kPatient) fail("waited in vain");
+  for (const Instant deadline = Clock::now() + kPatient; !holds(); std::this_thread::sleep_for(200us)) {
+    if (Clock::now() > deadline) fail("waited in vain");
   }
 }
 
