@@ -211,7 +211,8 @@ Every join took one snapshot. With 64 replicas on the older processor, `ack_us` 
 **The target is met on the newer processor, but for one rejoin of ten at 64 replicas. It is still missed on the older one**, narrowly at 16.
 
 With the 2.2 GB table, four of the six older labs held only 1.0 to 1.4 million writes a second, two old and two new. Writes waited for seconds, between the
-rejoins too. A run with no rejoin had such a wait, just after five checkpoints ended on the lab's one disk. It was not traced further.
+rejoins too. A run with no rejoin had such a wait, just after five checkpoints ended on the lab's one disk. The [disk was at its limit](log-on-disk.md#the-spikes-came-from-freeing-not-from-writing), and freeing
+old files added to it.
 
 ## Sixty at once
 
