@@ -33,12 +33,12 @@ struct Server::State {
   void accept_until(const std::stop_token& stop);
   void admit(Fd client, const std::stop_token& stop);
 
+  Doorbell stop_bell;
   Services services;
   Fd listener;
   std::size_t most_connections;
   std::vector<std::unique_ptr<Worker>> workers;
   std::size_t admitted = 0;
-  Doorbell stop_bell;
   std::jthread acceptor;
 };
 

@@ -32,9 +32,9 @@ class Worker {
   std::vector<Connection*> select(const std::function<bool(Connection&)>& wanted);
   static void move(Connection& connection, Connections& to);
 
+  SpscQueue<int, 1024> arrivals_;
   Context context_;
   Fd epoll_;
-  SpscQueue<int, 1024> arrivals_;
 
   // Each connection is in one list, by what it waits for.
   Connections ready_;
