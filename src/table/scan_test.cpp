@@ -1,5 +1,6 @@
 #include <csignal>
 #include <set>
+#include <thread>
 
 #include "table/test_table.hpp"
 
@@ -163,15 +164,19 @@ TEST(Scan, TakesNoValueForAnEntryWhenAPageChangesClass) {
   EXPECT_EQ(seen, (std::vector<std::string>{"c", "d"}));
 }
 
-// Zeros whose first reader is held up while `action` runs on its thread. One at a time.
+// Zeros whose first reader is held up while `action` runs on another thread. One at a time.
 class Tripwire {
  public:
-  explicit Tripwire(std::function<void()> action) : action_(std::move(action)) {
-    set_ = this;
+  explicit Tripwire(const std::function<void()>& action)
+      : thread_([this, action](const std::stop_token& stop) {
+          while (!is_held_ && !stop.stop_requested()) std::this_thread::yield();
+          if (is_held_) action();
+          mprotect(page_.data(), kPageBytes, PROT_READ);
+          is_held_ = false;
+        }) {
     struct sigaction tripped{};
     tripped.sa_handler = [](int) {
-      mprotect(set_.load()->page_.data(), kPageBytes, PROT_READ);
-      set_.load()->action_();
+      for (is_held_ = true; is_held_;) std::this_thread::yield();
     };
     tripped.sa_flags = SA_RESETHAND;
     sigaction(SIGSEGV, &tripped, &before_);
@@ -181,10 +186,10 @@ class Tripwire {
   Bytes bytes(std::size_t size) const { return {page_.data(), size}; }
 
  private:
-  static inline std::atomic<Tripwire*> set_;
+  static inline std::atomic<bool> is_held_;
   Mapping page_{kPageBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS};
-  std::function<void()> action_;
   struct sigaction before_{};
+  std::jthread thread_;
 };
 
 TEST(Scan, SeesNoCellThatIsStillBeingWritten) {
