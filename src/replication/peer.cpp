@@ -57,12 +57,15 @@ bool Peer::poll(Instant now) {
   if (context_.settings.is_voter()) run_election(now);
   if (primary_) {
     worked = primary_->poll(now);
-    if (const char* why = disk_overdue_ ? "its disk does not answer" : primary_->failing())
-      step_down(now, why);
   } else {
     probe(now);
   }
   if (!worked) scrub(now);
+  // After the scrub, so that no write is decided from a table that is known to be damaged.
+  if (primary_) {
+    if (const char* why = disk_overdue_ ? "its disk does not answer" : primary_->failing())
+      step_down(now, why);
+  }
 
   if (const Condition current = condition(now); current != condition_) {
     condition_ = current;

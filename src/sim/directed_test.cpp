@@ -108,6 +108,20 @@ TEST_F(Directed, AVoterGivesNoLogWhileItsDiskStillHoldsAnUncommittedTail) {
   trial->settle();
 }
 
+// In another turn it could decide a write from the damaged table, or find the damage again.
+TEST_F(Directed, APrimaryStepsDownInTheTurnThatItsScrubFindsDamage) {
+  start();
+  trial->stop_writing();
+  run(2);
+  damage(0);
+  const replication::Peer& peer = process(0).peer();
+  while (peer.counters().hash_mismatches == 0 && world.now() < Instant{1s}) trial->run_for(1us);
+  EXPECT_EQ(peer.counters().hash_mismatches, 1U);
+  EXPECT_FALSE(peer.is_primary());
+  run_until([&] { return count(Event::reload) == 1; });
+  EXPECT_EQ(peer.counters().hash_mismatches, 1U);
+}
+
 TEST_F(Directed, AVoterWithoutATableHelpsToOpenAnEpoch) {
   start();
   kill(4);
