@@ -130,3 +130,9 @@ I started 68 machines, timed three TCP streams from each, dropped the three slow
   the primary paced them to about 670,000 after the first 10 s.
 - **Two windows for the primary's CPU began before the writes did.** I repeated the one at 64 replicas. I saw the one at 16 only
   after those replicas were gone.
+
+## The faults again, before the release
+
+The fault runs on eight machines were made on `da879a3` too (1.7 million acknowledged writes, 19 power losses), and every promise held. They were
+repeated on `85405c4`, because old files are freed more slowly there and frames can be spaced. `frame_slack` was 2 ms in three of those runs, but the gap
+widened once at most, so they say little about it.
