@@ -67,6 +67,15 @@ The first fixed run of each series met a much busier host than the rest.
 - At 500,000 writes/s the median there was 33 to 48 µs, against 33 to 36 with the fixed gap.
 - Adding 8 million reads/s collapsed that machine with either: 77 to 96% were refused. No spacing makes a core faster.
 
+Later the newer host was busier, and a local read took 800 to 900 ns in place of 650. There the two ran in turn on three labs. With 1 million reads/s the median was 67, 62 and 63 µs
+with the fixed gap, and 95, 57 and 60 with slack: no gain. With 14 million, 41, 34 and 4.8% were refused against 3.4, 12 and 12%. **The low lags above need a quiet host.**
+
+## A lossy replica counted as the third
+
+With 30% loss at one replica for a minute, the others' median rose by 12, 2 and 54% in three runs. The host drifts that much in a minute, so I alternated
+2 s of loss with 2 s of calm, five times in each lab. It still rose by 4 and 13%. The lossy replica counted clumps between its gaps, and I take it that with the two on its core
+it made three. A gap now starts the count again. In turn with those two labs, the median then fell by 7 and 2%.
+
 ## How many frames are a clump
 
 Two labs each, in turn, while the newer host was busier than above.

@@ -16,6 +16,11 @@ class ClumpGauge {
   explicit ClumpGauge(Duration window) : window_(window) {}
 
   void on_frame() { in_turn_++; }
+  // Starts a new window. A replica that is busy with its own loss must not slow the rest.
+  void on_gap(Instant now) {
+    window_ends_ = now + window_;
+    frames_ = turns_ = in_turn_ = 0;
+  }
 
   // Returns a reading as a window ends, if it is worth the primary's notice.
   std::optional<Clumping> on_turn(Instant now) {

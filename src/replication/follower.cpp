@@ -80,8 +80,11 @@ void Follower::on_frame(Instant now, const Marks& marks, Bytes bytes, bool is_re
   store(now, marks.position, bytes, is_repair);
   context_.counters.gaps += gaps_.expect(marks.sent);
   gauge_.on_frame(sizeof marks + bytes.size(), gaps_.known() > known + (is_repair ? 0 : bytes.size()));
-  if (gaps_.empty() && !is_repair && sizeof marks + bytes.size() < context_.settings.max_body)
+  if (!gaps_.empty()) {
+    clumps_.on_gap(now);
+  } else if (!is_repair && sizeof marks + bytes.size() < context_.settings.max_body) {
     clumps_.on_frame();
+  }
 }
 
 std::size_t Follower::on_log_fetched(Instant now, Position position, Bytes bytes) {

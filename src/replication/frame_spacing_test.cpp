@@ -43,6 +43,17 @@ TEST(ClumpGauge, IgnoresSingleFramesAndAStall) {
   EXPECT_TRUE(readings([](int turn) { return turn % 100 == 0 ? 64 : 1; }).empty());
 }
 
+TEST(ClumpGauge, SaysNothingWhileGapsKeepComing) {
+  ClumpGauge gauge(kTimers.behind_notice());
+  for (int turn = 0; turn < 2000; turn++) {
+    const Instant now = kStart + turn * 50us;
+    if (turn % 40 == 0) gauge.on_gap(now);
+    gauge.on_frame();
+    gauge.on_frame();
+    EXPECT_FALSE(gauge.on_turn(now));
+  }
+}
+
 TEST(FrameSpacing, TwoReplicasChangeNothing) {
   FrameSpacing spacing(kTimers);
   EXPECT_EQ(spacing.gap(complain(spacing, 2)), kTimers.frame_gap);
