@@ -74,7 +74,8 @@ with the fixed gap, and 95, 57 and 60 with slack: no gain. With 14 million, 41, 
 
 With 30% loss at one replica for a minute, the others' median rose by 12, 2 and 54% in three runs. The host drifts that much in a minute, so I alternated
 2 s of loss with 2 s of calm, five times in each lab. It still rose by 4 and 13%. The lossy replica counted clumps between its gaps, and I take it that with the two on its core
-it made three. A gap now starts the count again. In turn with those two labs, the median then fell by 7 and 2%.
+it made three. A gap now starts the count again. In turn with those two labs, the median then fell by 7 and 2%. It fell by 8% in turns of 15 s, but one
+unbroken minute still had it 37% above the 3 s before.
 
 ## How many frames are a clump
 

@@ -40,7 +40,7 @@ def test_65_nodes_fit_one_screen(start_lab):
 
     lines = eventually(screen)
     assert len(lines) < 24 and max(map(len, lines)) <= 80
-    assert any("NOT HEARD" in line and line.endswith("20-39") for line in lines)
+    assert any("NOT HEARD" in line and line.endswith("20-39") for line in lines), lines
 
 
 def test_a_frozen_primary_s_successor_is_found(start_lab):
