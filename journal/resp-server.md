@@ -60,3 +60,14 @@ Million keys a second, in two runs of each:
 The guess was that the staggered form would win, because it overlaps misses with encoding. It lost six of the eight
 pairs, with noise as large as the differences, so the simpler burst stayed. The other is
 `experiments/staggered-prefetch.patch`, and deserves a second run on a quiet machine.
+
+## Honest writers taken for hoarders
+
+When writes of over 4 KiB filled `buffer_memory`, 520 of 1,000 connections that kept sending and reading were closed in one run. Those that waited for memory
+kept what they had read ahead, and a budget that was refilled at once looked as if it had never had room.
+
+Now a large request takes all its room at once, reads little ahead while memory is short, and room is noted before the waiters take it. The price is throughput while a
+16 MiB budget is full. Against an instant fake node, 4 s of 20 KB writes fell from 329,000 to 187,000, and of 260 KB writes from 91,000 to 54,000. Each is one run on a busy machine.
+
+The first version also counted the room that an eviction had made, which restarted the 2 s wait. Sixty stalled requests then held up a large write for 22 s, where
+it had been 7. That room now counts only after 100 ms, and it is 7 s again.
