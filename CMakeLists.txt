@@ -4,14 +4,17 @@ project(tidecast VERSION 0.3.0 LANGUAGES CXX)
 include(cmake/Options.cmake)
 include(cmake/Layers.cmake)
 
-# A layer may use only layers listed before it.
+# A layer may use only layers listed before it, so nothing in the product can use testing/.
 foreach(layer
-    base frame link table stream store trace wal snapshot storage transfer
-    repair freshness election replication
-    config resp metrics node client bulk operate
-    fault sim lab bench torture
-    cli fuzz)
-  add_subdirectory(src/${layer})
+    src/base
+    src/io/frame src/io/link
+    src/state/table src/protocol/log src/state/writes src/io/wal src/state/snapshot src/io/disk src/io/transfer
+    src/protocol/repair src/protocol/freshness src/protocol/election src/protocol/replication
+    src/server/trace src/server/config src/server/resp src/server/metrics src/server/node
+    clients/cpp/client
+    src/admin/bulk src/admin/status src/admin/cli src/admin/commands
+    testing/fault testing/sim testing/lab testing/bench testing/torture testing/commands testing/fuzz)
+  add_subdirectory(${layer})
 endforeach()
 
 add_subdirectory(packaging)

@@ -15,7 +15,7 @@ Numbers are still used again afterwards, so a narrow race with an abandoned conn
 
 ## Speed
 
-Measured with `tests/clients/workload.{cpp,py}`, which check every outcome and every final value. Keys are drawn
+Measured with `testing/cluster/clients/workload.{cpp,py}`, which check every outcome and every final value. Keys are drawn
 with a chance near 1/k. The lab had five voters with `--idle sleep` and `timers.scale=20`, on 20 cores of a
 32-core machine that was busy with other work, so wall-clock rates vary widely. Rates are a second.
 

@@ -10,7 +10,7 @@ voters and several faults in an exact order, which a random simulation rarely dr
 I did not try message queues, expecting them to be hopeless with five nodes. Four things keep the states few:
 logs are paths in one shared tree; nothing refers to a voter by number, so the voters can be sorted after each
 step; confirmations take effect at once; and so do syncs, once no crash is left to interrupt them.
-`model/README.md` lists the abstractions.
+`testing/model/README.md` lists the abstractions.
 
 Compiling a verifier took 7 s at `-O2` and 1.6 s at `-O1`, so the 31 searches of the test suite use `-O1`. They
 took 42 s on four cores, each within 512 MiB.
@@ -26,7 +26,7 @@ found a twin that had not yet received record 1 either. The primary now requires
 that changed its seat.
 
 **Five bad disks within one campaign** defeat the all-five election, though no more than two voters are ever
-unjoined at once. It is stated as a limit in `model/README.md`, not mended: a campaign ends after about a second
+unjoined at once. It is stated as a limit in `testing/model/README.md`, not mended: a campaign ends after about a second
 unless its candidate is paused, and two voters must lose their disks and rejoin within it.
 
 **A rule that is not needed for safety.** Without the rule that a life syncs its own joining record, two searches

@@ -2,7 +2,7 @@
 
 ## Fuzzing
 
-A fuzzer cannot guess a tag or a checksum, so each target in `src/fuzz` adds them to its input. The seeds come from
+A fuzzer cannot guess a tag or a checksum, so each target in `testing/fuzz` adds them to its input. The seeds come from
 our own encoders, and a unit test checks that each is accepted. `scripts/fuzz` runs them with libFuzzer under the
 address and undefined sanitizers.
 
@@ -28,7 +28,7 @@ Finding nothing says little about a harness, so four checks were removed on purp
 | A frame has room for its tag | Missed in 52,783: the cipher is assembly, which the sanitizer does not see | Found by the seed, with an assertion |
 | An opening has its full size | Missed in 30,762: `changes` never advanced a point | Found in 1,922 runs |
 
-Those four inputs are `src/fuzz/regressions`. The envelope's change and that of `changes` came between the rounds.
+Those four inputs are `testing/fuzz/regressions`. The envelope's change and that of `changes` came between the rounds.
 
 Not fuzzed: RESP sessions and commands other than writes, the catch-up connection, segment labels, the promise and
 checkpoint files, a plain replica, and the clients' reply parsers. `segment`, `import` and `primary` make only 100

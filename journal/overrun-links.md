@@ -5,7 +5,7 @@
 On 65 machines, writes at 20 MB/s stalled for 4 s. Their backlog overran the trunks, and the tree
 [never recovered](separate-machines.md#the-full-size) while writes went on.
 
-`src/sim/surge.hpp` rebuilds that: 65 nodes in the same tree, one 40 ms queue for each machine, the same timers and
+`testing/sim/surge.hpp` rebuilds that: 65 nodes in the same tree, one 40 ms queue for each machine, the same timers and
 buffer. It collapsed at the first try, with the real run's signs: 95% or more refused, and repairs at their cap. It also
 showed that the repairs displaced the live stream at the standbys, so plain replicas did slow the writes.
 

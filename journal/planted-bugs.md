@@ -1,6 +1,6 @@
 # Planted bugs
 
-A check that has never failed proves little. `experiments/planted/` holds 17 bugs, each a small patch, and
+A check that has never failed proves little. `testing/planted/` holds 17 bugs, each a small patch, and
 `scripts/planted` runs the checks on each. Every bug is caught by at least one check: 14 by the simulator, 9 by the
 torture and 2 by the power-cut test.
 

@@ -11,7 +11,7 @@ lab's priority raised. Trust the counts more than the times.
 
 ## A shared burst
 
-The set-up of `tests/test_repair.py`: 64 replicas on two cores, MTU 1,500, 150 writes/s, 200 frames lost, and repair
+The set-up of `testing/cluster/test_repair.py`: 64 replicas on two cores, MTU 1,500, 150 writes/s, 200 frames lost, and repair
 timers at 500 times their defaults. The time runs from the last lost frame until every node serves the writes made
 before it, to about 50 ms. Each cell is the range of three bursts.
 

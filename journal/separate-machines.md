@@ -12,7 +12,7 @@ ext4 has an ioctl that stops a file system without flushing its journal. I expec
 sync, since the log is written with direct I/O and so is past the page cache. It does: a segment is reserved with
 `fallocate`, and its blocks read as zeros until the journal records that they were written.
 
-A preloaded library changed the program's calls, and `tests/test_power_cut.py` ran once on each variant:
+A preloaded library changed the program's calls, and `testing/cluster/test_power_cut.py` ran once on each variant:
 
 | Variant | Both cases |
 |---|---|
@@ -21,7 +21,7 @@ A preloaded library changed the program's calls, and `tests/test_power_cut.py` r
 | No `O_DIRECT`, syncs kept | Pass, so the syncs alone are enough |
 
 A recycled segment's blocks are already written, so a sync that was missing only there would not show.
-`src/storage/crash_test.cpp` does not depend on that.
+`src/io/disk/crash_test.cpp` does not depend on that.
 
 On separate machines the same three variants gave the same three results.
 
@@ -66,7 +66,7 @@ of about 200,000 acknowledged writes each.
 
 - **One control stopped working.** With the log's sync skipped and `O_DIRECT` kept, the cut lost nothing, where the
   earlier build had lost writes on separate machines. My explanation is that new segments are now zeroed ahead of the
-  batches, and that a checkpoint's sync had committed those blocks. `tests/test_power_cut.py` still fails both cases
+  batches, and that a checkpoint's sync had committed those blocks. `testing/cluster/test_power_cut.py` still fails both cases
   without the sync, and still passes without `O_DIRECT`.
 - **My first two runs of cuts during checkpoints proved little.** They held, but I looked for `checkpoint.tmp` after the
   cut, which had mostly dropped it. I ran both again and looked before the cut.

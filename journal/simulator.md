@@ -59,7 +59,7 @@ one by one, five themed mixes and runs of mostly failing guards were added, and 
 | A snapshot of a lost history is refused | 0 | | Yes |
 | All five sync an all-five opening | 0 | 0 | **No** |
 
-So seeds are weak on faults that need four or five steps in order. Those rest on the directed scenarios and on `model/`.
+So seeds are weak on faults that need four or five steps in order. Those rest on the directed scenarios and on `testing/model/`.
 
 ## Load on the primary
 

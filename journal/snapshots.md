@@ -9,7 +9,7 @@ about 40 ns to spare for each write. A fork would stall that thread and does not
 
 The scan and the applied records go in one stream, interleaved, instead of a scan followed by a tail. A tail
 kept until the scan ends would be 6 GB at that rate; interleaved, the donor holds only what arrives during one
-128 KiB chunk. The price is that an entry may be newer than the records after it. `src/snapshot/loader.hpp` has
+128 KiB chunk. The price is that an entry may be newer than the records after it. `src/state/snapshot/loader.hpp` has
 the argument for why the end state is still exact, and the tests force that case by changing the table from
 inside the sink.
 
@@ -93,7 +93,7 @@ new process and its transfer run on the logs' cores. With the large table the do
 ## Scanning in address order
 
 In hash order each entry cost a cache miss and a TLB miss. I had thought that a scan of the heap needed the writer to track
-moves, for two hazards. It needs only to publish each class's stack of pages, one word a page. `src/table/scan.cpp` has the argument.
+moves, for two hazards. It needs only to publish each class's stack of pages, one word a page. `src/state/table/scan.cpp` has the argument.
 
 - **Keys move.** A hole is filled from the top of its class, so a scan from the top down loses none. A resized key can be missed,
   but its record puts it whole. The exception is the entry of discarded spans, which a record only adds to. It never shrinks, so the

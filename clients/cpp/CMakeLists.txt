@@ -14,18 +14,19 @@ find_package(fmt REQUIRED)
 find_package(OpenSSL 3 REQUIRED)
 find_package(Threads REQUIRED)
 
-file(GLOB sources CONFIGURE_DEPENDS ${root}/src/client/*.cpp)
+file(GLOB sources CONFIGURE_DEPENDS ${root}/clients/cpp/client/*.cpp)
 list(FILTER sources EXCLUDE REGEX "_test\\.cpp$")
 add_library(tidecast_library STATIC ${sources}
   ${root}/src/base/address.cpp
-  ${root}/src/table/mapped_table.cpp
-  ${root}/src/table/reader.cpp
-  ${root}/src/table/viewer.cpp)
+  ${root}/src/state/table/mapped_table.cpp
+  ${root}/src/state/table/reader.cpp
+  ${root}/src/state/table/viewer.cpp)
 add_library(tidecast::tidecast ALIAS tidecast_library)
 set_target_properties(tidecast_library PROPERTIES
   OUTPUT_NAME tidecast EXPORT_NAME tidecast POSITION_INDEPENDENT_CODE ON)
 target_compile_features(tidecast_library PUBLIC cxx_std_20)
-target_include_directories(tidecast_library PUBLIC $<BUILD_INTERFACE:${root}/include> PRIVATE ${root}/src)
+target_include_directories(tidecast_library PUBLIC $<BUILD_INTERFACE:${root}/include>
+  PRIVATE ${root}/src ${root}/src/state ${CMAKE_CURRENT_SOURCE_DIR})
 # fmt is compiled in, so that programs need only OpenSSL.
 target_link_libraries(tidecast_library
   PRIVATE OpenSSL::SSL Threads::Threads $<BUILD_INTERFACE:fmt::fmt-header-only>)

@@ -1,0 +1,95 @@
+#include "bulk/change_lines.hpp"
+
+#include <fmt/chrono.h>
+
+#include "bulk/json_lines.hpp"
+#include "bulk/text.hpp"
+#include "writes/changes.hpp"
+
+namespace tidecast::bulk {
+namespace {
+
+using writes::ChangeKind;
+
+constexpr std::array<std::string_view, 4> kKindNames = {"put", "patch", "remove", "forget"};
+
+std::string_view name_of(const writes::Change& change) {
+  return kKindNames.at(static_cast<std::size_t>(change.kind));
+}
+bool has_bytes(const writes::Change& change) {
+  return change.kind == ChangeKind::put || change.kind == ChangeKind::patch;
+}
+bool failed(const writes::Write& write) {
+  return write.once && write.once->reason != writes::GuardReason::none;
+}
+
+std::string format_time(std::int64_t unix_ns) {
+  return fmt::format("{:%FT%T}.{:06}Z", fmt::gmtime(unix_ns / 1'000'000'000), unix_ns / 1000 % 1'000'000);
+}
+
+void append_text(std::string& to, const writes::Write& write) {
+  if (write.once) {
+    to.append(" ").append(quote(write.once->client)).append("#").append(std::to_string(write.once->request));
+  } else {
+    to += " -";
+  }
+  if (failed(write)) to += fmt::format(" guard {} {}", write.once->clause, writes::name(write.once->reason));
+  for (const writes::Change& change : write.changes) {
+    to.append(" ").append(name_of(change)).append(" ").append(quote(change.key));
+    if (change.kind == ChangeKind::patch) to.append(" ").append(std::to_string(change.offset));
+    if (has_bytes(change)) to.append(" ").append(quote(to_text(change.bytes)));
+  }
+}
+
+void append_json(std::string& to, const writes::Write& write) {
+  if (write.once) {
+    append_json_field(to += ',', "client", write.once->client);
+    to.append(R"(,"request":)").append(std::to_string(write.once->request));
+  }
+  if (failed(write)) {
+    to += fmt::format(R"(,"guard":{{"index":{},"reason":"{}"}})", write.once->clause,
+                      writes::name(write.once->reason));
+  }
+  to += R"(,"changes":[)";
+  for (const writes::Change& change : write.changes) {
+    if (to.back() != '[') to += ',';
+    to.append(R"({"op":")").append(name_of(change)).append("\",");
+    append_json_field(to, change.kind == ChangeKind::forget ? "client" : "key", change.key);
+    if (change.kind == ChangeKind::patch) to.append(R"(,"offset":)").append(std::to_string(change.offset));
+    if (has_bytes(change)) append_json_field(to += ',', "value", to_text(change.bytes));
+    to += '}';
+  }
+  to += ']';
+}
+
+// Shown so that every number is accounted for.
+std::string describe_opening(const log::RecordHeader& header, bool as_json) {
+  const std::uint64_t discarded = header.count - 1;
+  return as_json ? fmt::format(R"(,"event":"new_epoch","discarded":{},"changes":[])", discarded)
+                 : fmt::format(" - new_epoch {} discarded {}", header.epoch.value, discarded);
+}
+
+}  // namespace
+
+void append_change_lines(std::string& to, const log::Record& record, Sequence from, Sequence until,
+                         bool as_json) {
+  const log::RecordHeader& header = record.header;
+  if (header.count == 0 || header.last() < from) return;
+  const std::string time = format_time(header.unix_ns);
+  const std::string stamp =
+      as_json ? fmt::format(R"(,"time":"{}","epoch":{})", time, header.epoch.value) : " " + time;
+  const auto append_line = [&](Sequence sequence, const auto& append_body) {
+    if (sequence < from || sequence > until) return;
+    to.append(as_json ? R"({"seq":)" : "").append(std::to_string(sequence.value)).append(stamp);
+    append_body();
+    to += as_json ? "}\n" : "\n";
+  };
+  if (header.kind == log::RecordKind::opening) {
+    append_line(header.last(), [&] { to += describe_opening(header, as_json); });
+  }
+  writes::for_each_write(record, [&](const writes::Write& write) {
+    append_line(write.sequence, [&] { (as_json ? append_json : append_text)(to, write); });
+  });
+}
+
+}  // namespace tidecast::bulk

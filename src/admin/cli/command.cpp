@@ -1,0 +1,37 @@
+#include "cli/command.hpp"
+
+#include <fmt/format.h>
+
+#include <csignal>
+
+namespace tidecast::cli {
+
+int run_command(int argc, char** argv) {
+  std::signal(SIGPIPE, SIG_IGN);
+  CLI::App app("Tidecast: a replicated store whose replicas are right or refuse", "tidecast");
+  app.set_version_flag("--version", TIDECAST_VERSION);
+  app.require_subcommand(1);
+  for (const auto& [path, command] : Command::all()) {
+    const std::size_t space = path.find(' ');
+    CLI::App* parent = space == std::string::npos ? &app : app.get_subcommand(path.substr(0, space));
+    command.setup(*parent->add_subcommand(path.substr(space + 1), command.summary));
+  }
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    const CLI::App& group = app.get_subcommands().empty() ? app : *app.get_subcommands().front();
+    if (group.get_require_subcommand_min() > group.get_subcommands().size() && error.get_exit_code() != 0) {
+      if (!group.remaining().empty())
+        fmt::print(stderr, "tidecast: {:?} is not a command\n", group.remaining()[0]);
+      fmt::print(stderr, "{}", app.help());
+      return error.get_exit_code();
+    }
+    return app.exit(error);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "tidecast: {}\n", error.what());
+    return 1;
+  }
+  return 0;
+}
+
+}  // namespace tidecast::cli

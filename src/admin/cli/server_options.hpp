@@ -1,0 +1,27 @@
+// The options of every command that talks to a running cluster.
+#pragma once
+
+#include "cli/access_options.hpp"
+#include "client/cluster.hpp"
+
+namespace tidecast::cli {
+
+// Adds --server and the AccessOptions. Copy it into the command's callback, and use it there.
+class ServerOptions {
+ public:
+  explicit ServerOptions(CLI::App& app);
+
+  std::string server() const { return server_->as<std::string>(); }
+  client::Access access() const { return access_.access(); }
+
+  // To the node named.
+  client::Connection connect() const;
+  // Fails at once if the node named is down. Waits out an election.
+  client::Connection connect_to_primary() const;
+
+ private:
+  CLI::Option* server_;
+  AccessOptions access_;
+};
+
+}  // namespace tidecast::cli

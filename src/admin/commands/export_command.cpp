@@ -1,0 +1,35 @@
+#include "bulk/save.hpp"
+#include "cli/command.hpp"
+#include "cli/server_options.hpp"
+
+namespace tidecast::cli {
+namespace {
+
+bool defaults_to_json(const std::filesystem::path& file) {
+  return CLI::detail::to_lower(file.extension()) != ".csv";
+}
+
+const Command kExport(
+    "export", "Write every key and value, at one sequence number, to a file", [](CLI::App& app) {
+      auto* file =
+          app.add_option("file", "The file, or - for standard output")->type_name("FILE")->required();
+      const ServerOptions node(app);
+      auto* format = app.add_option("--format", "By default jsonl, unless the file's name ends with .csv")
+                         ->check(CLI::IsMember({"csv", "jsonl"}));
+      auto* force = app.add_flag("--force")->description("Replace the file if it exists");
+      auto* half_loaded =
+          app.add_flag("--half-loaded")->description("Export even if an import is unfinished");
+      app.callback([=] {
+        const auto path = file->as<std::string>();
+        const bulk::ExportOptions options{
+            .as_json = *format ? format->as<std::string>() == "jsonl" : defaults_to_json(path),
+            .half_loaded = half_loaded->count() > 0};
+        bulk::OutputFile output(path, force->count() > 0);
+        const bulk::Exported done = bulk::export_rows(node.server(), node.access(), options, output);
+        fmt::print(path == "-" ? stderr : stdout, "Exported {} rows as of write {}.\n", done.rows,
+                   done.sequence.value);
+      });
+    });
+
+}  // namespace
+}  // namespace tidecast::cli

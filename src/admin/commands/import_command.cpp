@@ -1,0 +1,36 @@
+#include "bulk/import.hpp"
+#include "cli/command.hpp"
+#include "cli/option_kinds.hpp"
+#include "cli/server_options.hpp"
+
+namespace tidecast::cli {
+namespace {
+
+const Command kImport("import", "Load keys and values from a CSV or JSON Lines file", [](CLI::App& app) {
+  auto* file = app.add_option("file", "The file, or - for standard input")->type_name("FILE")->required();
+  const ServerOptions node(app);
+  auto* server = app.get_option("--server")->required(false);
+  auto* check = app.add_flag("--check")->description("Only check the file, which needs no cluster");
+  auto* restart =
+      app.add_flag("--restart")->description("Start at the first row, even if an import is unfinished");
+  auto* rate = app.add_option("--rate", "The most rows a second")->type_name("N");
+  app.callback([=] {
+    if (!*check && !*server) throw CLI::RequiredError("--server or --check");
+    bulk::RowReader reader(file->as<std::string>());
+    if (*check) {
+      const auto report = [](const bulk::BadRow& row) { fmt::print(stderr, "{}\n", row.what()); };
+      fmt::print("{} rows can be imported.\n", bulk::check_rows(reader, report));
+      return;
+    }
+    node.connect();  // A wrong address fails now, and not after the wait for a primary.
+    const bulk::Imported done = bulk::import_rows(reader, {.server = node.server(),
+                                                           .access = node.access(),
+                                                           .restart = restart->count() > 0,
+                                                           .rate = *rate ? whole_number(*rate) : 0});
+    if (done.resumed_after > 0) fmt::print("Resumed after row {}.\n", done.resumed_after);
+    fmt::print("Imported {} rows, up to write {}.\n", done.rows, done.sequence);
+  });
+});
+
+}  // namespace
+}  // namespace tidecast::cli

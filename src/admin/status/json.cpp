@@ -1,0 +1,64 @@
+#include "status/json.hpp"
+
+#include <nlohmann/json.hpp>
+
+namespace tidecast::status {
+namespace {
+
+using Json = nlohmann::ordered_json;
+using State = NodeStatus::State;
+
+template <class T>
+Json or_null(const std::optional<T>& value) {
+  return value ? Json(*value) : Json();
+}
+
+Json describe(const Survey& survey, const NodeStatus& node) {
+  return {{"node", node.node},
+          {"role", survey.role(node.node)},
+          {"state", node.state == State::serving    ? "serving"
+                    : node.state == State::refusing ? "refusing"
+                                                    : "unheard"},
+          {"reason", node.reason},
+          {"address", node.address},
+          {"heard_ms_ago", or_null(node.heard_ms_ago)},
+          {"joined", node.joined},
+          {"epoch", node.epoch},
+          {"applied_seq", node.applied_seq},
+          {"lag_writes", node.lag_writes},
+          {"gaps", node.gaps},
+          {"ring_drops", node.ring_drops},
+          {"repair_requests_sent", node.repair_requests_sent},
+          {"frames_retransmitted", node.frames_retransmitted},
+          {"log_catchups", node.log_catchups},
+          {"snapshot_catchups", node.snapshot_catchups},
+          {"catchup_bytes", node.catchup_bytes}};
+}
+
+}  // namespace
+
+std::string to_json(const Survey& survey) {
+  Json nodes = Json::array();
+  for (const NodeStatus& node : survey.nodes) nodes.push_back(describe(survey, node));
+  const NodeStatus* culprit = repair_culprit(survey);
+  return Json{{"asked", survey.asked},
+              {"partial", survey.is_partial},
+              {"primary", or_null(survey.primary)},
+              {"primary_address", survey.primary_address},
+              {"epoch", survey.epoch},
+              {"applied_seq", survey.applied_seq},
+              {"keys", survey.keys},
+              {"memory_used", survey.memory_used},
+              {"memory_capacity", survey.memory_capacity},
+              {"frames_retransmitted", survey.frames_retransmitted},
+              {"repair_culprit", culprit ? Json(culprit->node) : Json()},
+              {"warnings", warnings(survey)},
+              {"nodes", nodes}}
+      .dump();
+}
+
+std::string to_json(const Verdict& verdict) {
+  return Json{{"can_stop", verdict.allowed}, {"reason", verdict.reason}}.dump();
+}
+
+}  // namespace tidecast::status

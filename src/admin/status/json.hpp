@@ -1,0 +1,11 @@
+#pragma once
+
+#include "status/advice.hpp"
+
+namespace tidecast::status {
+
+// One object, on one line.
+std::string to_json(const Survey& survey);
+std::string to_json(const Verdict& verdict);
+
+}  // namespace tidecast::status

@@ -1,0 +1,106 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "status/advice.hpp"
+#include "status/screen.hpp"
+
+namespace tidecast::status {
+namespace {
+
+using testing::ContainsRegex;
+using testing::HasSubstr;
+
+constexpr std::string_view kLeading = "node:0\r\nrole:primary\r\nprimary:10.0.0.1:7400\r\n";
+constexpr std::string_view kFollowing = "node:6\r\nrole:replica\r\nprimary:10.0.0.1:7400\r\n";
+constexpr std::string_view kAlone = "node:0\r\nrole:standby\r\n";
+constexpr std::string_view kUnheard = "heard_ms_ago:9000\r\n";
+constexpr std::string_view kJoining = "serving:0\r\njoined:0\r\nreason:joining\r\n";
+
+// Healthy nodes, but for the fields in `unlike`.
+Survey survey_of(std::string_view info, NodeId count, std::map<NodeId, std::string_view> unlike = {}) {
+  std::vector<client::Fields> nodes;
+  nodes.reserve(count);
+  for (NodeId node = 0; node < count; ++node) {
+    nodes.emplace_back(fmt::format("{}node:{}\r\naddress:192.168.100.{}:7400\r\nserving:1\r\njoined:1\r\n",
+                                   unlike[node], node, node));
+  }
+  return make_survey(
+      client::Fields(
+          fmt::format("{}probe_us:100000\r\nmemory_capacity:1048576\r\nframes_retransmitted:100\r\n", info)),
+      nodes);
+}
+
+bool may_stop(const Survey& survey, NodeId node) { return judge_stop(survey, node, 200ms).allowed; }
+
+TEST(Stop, NeedsThreeOtherSoundVoters) {
+  EXPECT_TRUE(may_stop(survey_of(kLeading, 7), 0));
+  EXPECT_TRUE(may_stop(survey_of(kLeading, 7, {{1, kUnheard}}), 2));
+  for (const std::string_view unsound :
+       {kUnheard, kJoining, std::string_view("serving:0\r\nreason:catching_up\r\n"),
+        std::string_view("heard_ms_ago:250\r\n")}) {
+    const Survey survey = survey_of(kLeading, 7, {{1, kUnheard}, {2, unsound}});
+    EXPECT_FALSE(may_stop(survey, 3)) << unsound;
+    EXPECT_TRUE(may_stop(survey, 2)) << unsound;
+    EXPECT_TRUE(may_stop(survey, 6)) << unsound;
+  }
+}
+
+TEST(Stop, IsRefusedInDoubt) {
+  EXPECT_FALSE(may_stop(survey_of(kAlone, 7), 1));
+  EXPECT_FALSE(may_stop(survey_of(kFollowing, 7), 1));
+  EXPECT_FALSE(may_stop(survey_of(kLeading, 7), 70));
+}
+
+TEST(Survey, AFollowerSpeaksOnlyForItself) {
+  const Survey survey = survey_of(kFollowing, 7);
+  ASSERT_EQ(survey.nodes.size(), 1);
+  EXPECT_THAT(to_screen(survey), HasSubstr("cannot be reached at 10.0.0.1:7400"));
+}
+
+TEST(Survey, NamesTheVotersThatAnElectionWaitsFor) {
+  EXPECT_THAT(to_screen(survey_of(kAlone, 3, {{1, kJoining}})), HasSubstr("Start or reconnect: 3, 4."));
+}
+
+TEST(Survey, TellsNoVoterToSpareFromTooFew) {
+  EXPECT_THAT(to_screen(survey_of(kLeading, 3)), HasSubstr("If one more voter stops"));
+  EXPECT_THAT(to_screen(survey_of(kLeading, 2)), HasSubstr("Fewer than 3 voters"));
+}
+
+TEST(Repairs, AfterOneGapAreNotBlamedOnTheLink) {
+  EXPECT_THAT(to_screen(survey_of(kLeading, 7, {{5, "frames_retransmitted:80\r\ngaps:1\r\n"}})),
+              HasSubstr("node 5, which restarted or was cut off"));
+  EXPECT_THAT(to_screen(survey_of(kLeading, 7, {{5, "frames_retransmitted:80\r\ngaps:60\r\n"}})),
+              HasSubstr("node 5, whose link lost them"));
+}
+
+TEST(Repairs, AreBlamedOnlyOnANodeThatDrewMost) {
+  EXPECT_EQ(repair_culprit(survey_of(kLeading, 7, {{5, "frames_retransmitted:50\r\n"}})), nullptr);
+  EXPECT_THAT(to_screen(survey_of(kLeading, 65, {{50, "frames_retransmitted:80\r\nring_drops:3\r\n"}})),
+              HasSubstr("80% for node 50, whose ring overflowed"));
+}
+
+TEST(Repairs, SentBetweenTheTwoQuestionsAreCounted) {
+  const std::string info = fmt::format("{}frames_retransmitted:0\r\n", kLeading);
+  EXPECT_THAT(to_screen(survey_of(info, 7, {{5, "frames_retransmitted:80\r\n"}})),
+              HasSubstr("80 frames resent, 100% for node 5"));
+}
+
+TEST(Screen, HoldsALargeClusterInTrouble) {
+  std::map<NodeId, std::string_view> unlike{
+      {2, kJoining},
+      {9, "serving:0\r\nreason:loading\r\ncatchup_bytes:2147483648\r\nlag_writes:123456789\r\n"},
+      {11, "serving:0\r\nreason:gap\r\n"}};
+  for (NodeId node = 20; node < 60; node += 2) unlike[node] = kUnheard;
+  const std::string screen = to_screen(survey_of(kLeading, 65, unlike));
+  EXPECT_THAT(screen, HasSubstr("42 serving, 3 refusing, 20 not heard; 4 of 5 voters joined"));
+  EXPECT_THAT(screen, ContainsRegex("9 replica REFUSING loading +123M .* 2.0 GiB fetched"));
+  EXPECT_THAT(screen, ContainsRegex("20x replica NOT HEARD .* 20,22,24,"));
+  EXPECT_THAT(screen, HasSubstr("5-8,10,12-19,"));
+  EXPECT_LE(std::ranges::count(screen, '\n'), 23);
+  EXPECT_THAT(screen, testing::Not(ContainsRegex("[^\n]{81}")));
+}
+
+}  // namespace
+}  // namespace tidecast::status

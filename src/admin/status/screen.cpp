@@ -1,0 +1,148 @@
+#include "status/screen.hpp"
+
+#include <algorithm>
+#include <map>
+
+#include "status/advice.hpp"
+
+namespace tidecast::status {
+namespace {
+
+using State = NodeStatus::State;
+using Group = std::vector<const NodeStatus*>;
+
+constexpr std::size_t kMostNodesInFull = 14;
+constexpr std::size_t kMostReplicasSingledOut = 5;
+constexpr std::size_t kLongestList = 20;
+constexpr std::uint64_t kLeastGapsOfABadLink = 5;
+constexpr const char* kRow = "{:>4} {:<7} {:<22} {:>5} {:>5} {:>5} {:>6} {}\n";
+
+std::string size_of(std::uint64_t bytes) {
+  constexpr std::uint64_t kGiB = 1 << 30;
+  const auto size = static_cast<double>(bytes);
+  return bytes >= kGiB ? fmt::format("{:.1f} GiB", size / kGiB) : fmt::format("{:.1f} MiB", size / (1 << 20));
+}
+
+// At most five characters, up to ten million million.
+std::string brief(std::uint64_t count) {
+  constexpr std::uint64_t kLargestInFull = 99'999;
+  if (count <= kLargestInFull) return std::to_string(count);
+  const char* unit = "kMGTP";
+  for (count /= 1000; count > kLargestInFull / 10; count /= 1000) ++unit;
+  return fmt::format("{}{}", count, *unit);
+}
+
+// Like "5-9,12".
+std::string list_of(const Group& group) {
+  std::string list;
+  for (std::size_t first = 0, last = 0; first < group.size(); first = ++last) {
+    while (last + 1 < group.size() && group[last + 1]->node == group[last]->node + 1) ++last;
+    const std::string run = first == last ? std::to_string(group[first]->node)
+                                          : fmt::format("{}-{}", group[first]->node, group[last]->node);
+    if (list.size() + run.size() >= kLongestList - 4) return list + ",...";
+    list += (first == 0 ? "" : ",") + run;
+  }
+  return list;
+}
+
+std::string state_of(const NodeStatus& node) {
+  return node.state == State::serving    ? "serving"
+         : node.state == State::refusing ? "REFUSING " + node.reason
+                                         : "NOT HEARD";
+}
+
+std::string row_of(const Survey& survey, const Group& group) {
+  const NodeStatus& first = *group.front();
+  const bool is_single = group.size() == 1;
+  std::string state = state_of(first);
+  // Other nodes get no reports while there is a primary, so their ages would mislead.
+  if (survey.primary && is_single && first.state == State::unheard && first.heard_ms_ago)
+    state += fmt::format(" for {} s", (*first.heard_ms_ago + 999) / 1000);
+
+  NodeStatus total;
+  for (const NodeStatus* node : group) {
+    total.lag_writes = std::max(total.lag_writes, node->lag_writes);
+    total.gaps += node->gaps;
+    total.ring_drops += node->ring_drops;
+    total.frames_retransmitted += node->frames_retransmitted;
+    total.catchup_bytes += node->catchup_bytes;
+  }
+  const bool is_heard = first.state != State::unheard;
+  const bool is_fetching = is_single && is_heard && total.catchup_bytes > 0;
+  return fmt::format(kRow, is_single ? std::to_string(first.node) : fmt::format("{}x", group.size()),
+                     survey.role(first.node), state,
+                     is_heard && survey.primary ? brief(total.lag_writes) : "-", brief(total.gaps),
+                     brief(total.ring_drops), brief(total.frames_retransmitted),
+                     is_fetching ? size_of(total.catchup_bytes) + " fetched"
+                     : is_single ? first.address
+                                 : list_of(group));
+}
+
+std::vector<Group> rows_of(const Survey& survey) {
+  const NodeStatus* culprit = repair_culprit(survey);
+  std::map<std::string, std::size_t> counts;
+  for (const NodeStatus& node : survey.nodes) counts[state_of(node)] += node.node >= kVoters;
+
+  std::vector<Group> rows;
+  std::map<std::string, Group> shared;
+  std::size_t singled_out = 0;
+  for (const NodeStatus& node : survey.nodes) {
+    const bool is_notable = node.state != State::serving &&
+                            (counts[state_of(node)] <= kMostReplicasSingledOut || node.catchup_bytes > 0);
+    if (survey.nodes.size() <= kMostNodesInFull || node.node < kVoters || &node == culprit ||
+        (is_notable && singled_out++ < kMostReplicasSingledOut)) {
+      rows.push_back({&node});
+    } else {
+      shared[state_of(node)].push_back(&node);
+    }
+  }
+  for (auto& [state, group] : shared) rows.push_back(std::move(group));
+  return rows;
+}
+
+std::string primary_line(const Survey& survey) {
+  const std::string who = survey.primary
+                              ? fmt::format("node {} at {}", *survey.primary, survey.primary_address)
+                          : survey.is_partial ? "at " + survey.primary_address
+                                              : fmt::format("NONE that node {} hears", survey.asked);
+  return fmt::format("Primary  {}, epoch {}, write {}\n", who, survey.epoch, survey.applied_seq);
+}
+
+std::string nodes_line(const Survey& survey) {
+  const auto count = [&](State state) { return std::ranges::count(survey.nodes, state, &NodeStatus::state); };
+  const auto joined = std::ranges::count_if(survey.nodes, [](const NodeStatus& node) {
+    return node.node < kVoters && node.joined && node.state != State::unheard;
+  });
+  return fmt::format("Nodes    {} serving, {} refusing, {} not heard; {} of {} voters joined\n",
+                     count(State::serving), count(State::refusing), count(State::unheard), joined, kVoters);
+}
+
+std::string repairs_line(const Survey& survey) {
+  std::string blame;
+  if (const NodeStatus* culprit = repair_culprit(survey)) {
+    blame = fmt::format(", {}% for node {}, {}",
+                        100 * culprit->frames_retransmitted / survey.frames_retransmitted, culprit->node,
+                        culprit->ring_drops > 0                 ? "whose ring overflowed"
+                        : culprit->gaps >= kLeastGapsOfABadLink ? "whose link lost them"
+                                                                : "which restarted or was cut off");
+  }
+  return fmt::format("Repairs  {} frames resent{}\n", brief(survey.frames_retransmitted), blame);
+}
+
+}  // namespace
+
+std::string to_screen(const Survey& survey) {
+  std::string screen = primary_line(survey);
+  if (!survey.is_partial) screen += nodes_line(survey);
+  screen +=
+      fmt::format("Room     {} left of {}, with {} keys\n",
+                  size_of(survey.memory_capacity - std::min(survey.memory_used, survey.memory_capacity)),
+                  size_of(survey.memory_capacity), survey.keys);
+  if (survey.primary) screen += repairs_line(survey);
+  for (const std::string& warning : warnings(survey)) screen += fmt::format("! {}\n", warning);
+  screen += "\n" + fmt::format(kRow, "node", "role", "state", "lag", "gaps", "drops", "resent", "where");
+  for (const Group& group : rows_of(survey)) screen += row_of(survey, group);
+  return screen;
+}
+
+}  // namespace tidecast::status

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "status/survey.hpp"
+
+namespace tidecast::status {
+
+// Lines for a terminal. In a large cluster, replicas in one state share a row.
+std::string to_screen(const Survey& survey);
+
+}  // namespace tidecast::status

@@ -1,0 +1,125 @@
+#include "status/survey.hpp"
+
+#include <algorithm>
+#include <map>
+#include <thread>
+
+namespace tidecast::status {
+namespace {
+
+using State = NodeStatus::State;
+
+constexpr Duration kTimeout = 2s;
+// Without a primary, nodes broadcast their reports at a tenth of the usual rate.
+constexpr int kSlowdownWithoutPrimary = 10;
+constexpr int kReportsMissedWhenUnheard = 3;
+constexpr int kLooksPerReport = 10;
+
+NodeStatus read_node(const client::Fields& fields, Duration unheard_after) {
+  const std::uint64_t heard_ms_ago = fields.number("heard_ms_ago");
+  const State state = std::chrono::milliseconds(heard_ms_ago) > unheard_after ? State::unheard
+                      : fields.number("serving") != 0                         ? State::serving
+                                                                              : State::refusing;
+  return {.node = static_cast<NodeId>(fields.number("node")),
+          .state = state,
+          .reason = std::string(state == State::refusing ? fields.text("reason") : ""),
+          .address = std::string(fields.text("address")),
+          .heard_ms_ago = heard_ms_ago,
+          .joined = fields.number("joined") != 0,
+          .epoch = fields.number("epoch"),
+          .applied_seq = fields.number("applied_seq"),
+          .lag_writes = fields.number("lag_writes"),
+          .gaps = fields.number("gaps"),
+          .ring_drops = fields.number("ring_drops"),
+          .repair_requests_sent = fields.number("repair_requests_sent"),
+          .frames_retransmitted = fields.number("frames_retransmitted"),
+          .log_catchups = fields.number("log_catchups"),
+          .snapshot_catchups = fields.number("snapshot_catchups"),
+          .catchup_bytes = fields.number("catchup_bytes")};
+}
+
+Survey ask(const std::string& server, const client::Access& access, Duration timeout) {
+  client::Connection connection(server, access, timeout);
+  const client::Fields info = connection.info();
+  return make_survey(info, connection.nodes());
+}
+
+Survey ask_primary(const std::string& server, const client::Access& access) {
+  Survey own = ask(server, access, kTimeout);
+  // A primary that has just failed is soon replaced, so the first wait is short and the node is asked again.
+  for (const Duration timeout : {kTimeout / 8, kTimeout}) {
+    if (!own.is_partial) break;
+    try {
+      // A loopback address, as another host's primary may advertise, leads to some other node.
+      Survey primarys = ask(own.primary_address, access, timeout);
+      if (primarys.primary) return primarys;
+    } catch (const client::ConnectionLost&) {
+      std::this_thread::sleep_for(own.report_interval / 2);
+    }
+    own = ask(server, access, kTimeout);
+  }
+  return own;
+}
+
+// Without a primary nobody serves, so a refusal of any age still holds.
+bool has_refusal_older_than(const Survey& survey, Duration age) {
+  return survey.primary && std::ranges::any_of(survey.nodes, [&](const NodeStatus& node) {
+           return node.node != survey.asked && node.state == State::refusing &&
+                  std::chrono::milliseconds(*node.heard_ms_ago + 1) > age;
+         });
+}
+
+}  // namespace
+
+const NodeStatus* Survey::find(NodeId node) const {
+  const auto found = std::ranges::find(nodes, node, &NodeStatus::node);
+  return found == nodes.end() ? nullptr : &*found;
+}
+
+std::string_view Survey::role(NodeId node) const {
+  return node == primary ? "primary" : node < kVoters ? "standby" : "replica";
+}
+
+Survey make_survey(const client::Fields& info, const std::vector<client::Fields>& nodes) {
+  const bool leads = info.text("role") == "primary";
+  const auto asked = static_cast<NodeId>(info.number("node"));
+  const std::string primary_address(info.text("primary"));
+  const Duration probe = std::chrono::microseconds(info.number("probe_us"));
+  Survey survey{.asked = asked,
+                .primary = leads ? std::optional(asked) : std::nullopt,
+                .primary_address = primary_address,
+                .is_partial = !leads && !primary_address.empty(),
+                .report_interval = primary_address.empty() ? kSlowdownWithoutPrimary * probe : probe,
+                .epoch = info.number("epoch"),
+                .applied_seq = info.number("applied_seq"),
+                .keys = info.number("keys"),
+                .memory_used = info.number("memory_used"),
+                .memory_capacity = info.number("memory_capacity"),
+                .frames_retransmitted = info.number("frames_retransmitted"),
+                .other_version_frames = info.number("other_version_frames"),
+                .unauthentic_frames = info.number("unauthentic_frames")};
+
+  std::map<NodeId, NodeStatus> known;
+  for (NodeId voter = 0; voter < kVoters && !survey.is_partial; ++voter) known[voter].node = voter;
+  for (const client::Fields& fields : nodes) {
+    const NodeStatus node = read_node(fields, kReportsMissedWhenUnheard * survey.report_interval);
+    if (!survey.is_partial || node.node == asked) known[node.node] = node;
+  }
+  std::uint64_t resent = 0;
+  for (const auto& [number, node] : known) resent += survey.nodes.emplace_back(node).frames_retransmitted;
+  // INFO was asked for first, and so may count fewer.
+  survey.frames_retransmitted = std::max(survey.frames_retransmitted, resent);
+  return survey;
+}
+
+Survey take_survey(const std::string& server, const client::Access& access) {
+  const Instant began = Clock::now();
+  for (;;) {
+    const Duration waited = Clock::now() - began;
+    Survey survey = ask_primary(server, access);
+    if (!has_refusal_older_than(survey, waited)) return survey;
+    std::this_thread::sleep_for(survey.report_interval / kLooksPerReport);
+  }
+}
+
+}  // namespace tidecast::status

@@ -1,0 +1,60 @@
+// The state of a whole cluster, as one node has heard it.
+#pragma once
+
+#include "base/types.hpp"
+#include "client/connection.hpp"
+
+namespace tidecast::status {
+
+// A node's last report.
+struct NodeStatus {
+  enum class State : std::uint8_t { serving, refusing, unheard };
+
+  NodeId node = 0;
+  State state = State::unheard;
+  std::string reason;  // For refusing.
+  std::string address;
+  std::optional<std::uint64_t> heard_ms_ago;  // Empty if it was never heard.
+  bool joined = false;
+  std::uint64_t epoch = 0;
+  std::uint64_t applied_seq = 0;
+  std::uint64_t lag_writes = 0;
+  std::uint64_t gaps = 0;
+  std::uint64_t ring_drops = 0;
+  std::uint64_t repair_requests_sent = 0;
+  std::uint64_t frames_retransmitted = 0;  // For this node alone, by the node that was asked.
+  std::uint64_t log_catchups = 0;
+  std::uint64_t snapshot_catchups = 0;
+  std::uint64_t catchup_bytes = 0;
+};
+
+struct Survey {
+  NodeId asked = 0;  // Whose view this is.
+  std::optional<NodeId> primary;
+  std::string primary_address;  // Set whenever there is a primary.
+  // Only a primary hears the others, so a node that follows one can speak for itself alone.
+  bool is_partial = false;
+  Duration report_interval{};  // The longest that a running node goes without reporting.
+  std::uint64_t epoch = 0;
+  std::uint64_t applied_seq = 0;
+  std::uint64_t keys = 0;
+  std::uint64_t memory_used = 0;
+  std::uint64_t memory_capacity = 0;
+  std::uint64_t frames_retransmitted = 0;
+  std::uint64_t other_version_frames = 0;
+  std::uint64_t unauthentic_frames = 0;
+  std::vector<NodeStatus> nodes;  // By number. Unless partial, every voter is here, heard or not.
+
+  const NodeStatus* find(NodeId node) const;
+  std::string_view role(NodeId node) const;
+};
+
+// From one node's INFO and NODES.
+Survey make_survey(const client::Fields& info, const std::vector<client::Fields>& nodes);
+
+// Asks the node at `server`, and then the primary if that is another node and can be reached.
+// A node's first report to a primary is always a refusal, so this waits, for up to three report intervals,
+// until every refusal in it was reported after the call began.
+Survey take_survey(const std::string& server, const client::Access& access);
+
+}  // namespace tidecast::status

@@ -1,2 +1,0 @@
-find_package(nlohmann_json REQUIRED)
-tidecast_layer(bench USES base table store trace client lab LIBS nlohmann_json::nlohmann_json)

@@ -1,5 +1,0 @@
-find_package(CLI11 REQUIRED)
-file(GLOB sources CONFIGURE_DEPENDS *.cpp)
-add_executable(tidecast ${sources})
-get_property(layers GLOBAL PROPERTY TIDECAST_LAYERS)
-target_link_libraries(tidecast PRIVATE ${layers} CLI11::CLI11)

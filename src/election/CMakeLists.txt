@@ -1,1 +1,0 @@
-tidecast_layer(election USES stream)

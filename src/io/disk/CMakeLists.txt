@@ -1,0 +1,1 @@
+tidecast_layer(disk USES frame writes wal snapshot)

@@ -1,0 +1,55 @@
+// A checkpoint is a label, then one snapshot stream, padded to whole blocks.
+#pragma once
+
+#include "log/point.hpp"
+#include "wal/label.hpp"
+
+namespace tidecast::disk {
+
+constexpr std::string_view kCheckpointMagic = "TIDECKPT";
+
+struct CheckpointLabel {
+  std::uint64_t stream_bytes = 0;
+  // Lower segments belong to a log that was abandoned. So one rename changes checkpoint and log together.
+  std::uint64_t first_segment = 1;
+  std::uint64_t has_log = 0;  // 1 if it was taken from this folder's log, which must then reach its end.
+  log::Point end;
+  // Of the records before `end` that the snapshot leaves to the log.
+  std::uint64_t omitted_bytes = 0;
+  std::uint64_t omitted_numbers = 0;
+
+  // Where recovery starts to read the log. Only its position and sequence are known.
+  log::Point log_start() const {
+    return {.position = end.position - omitted_bytes, .sequence = end.sequence - omitted_numbers};
+  }
+};
+
+// Removes its file unless it was published.
+class CheckpointWriter {
+ public:
+  explicit CheckpointWriter(const std::filesystem::path& unfinished);
+  CheckpointWriter(const CheckpointWriter&) = delete;
+  CheckpointWriter& operator=(const CheckpointWriter&) = delete;
+  ~CheckpointWriter();
+
+  void append(Bytes bytes);
+  std::uint64_t stream_bytes() const { return stream_bytes_; }
+  // Ends the stream, and syncs it.
+  void finish();
+  // Atomically makes it the file `path`. Durable on return.
+  void publish(const std::filesystem::path& path, CheckpointLabel label);
+
+ private:
+  void flush();
+
+  wal::File file_;
+  Mapping memory_;
+  std::size_t buffered_ = 0;
+  std::uint64_t stream_bytes_ = 0;
+  bool published_ = false;
+};
+
+// Throws wal::Damage.
+CheckpointLabel read_checkpoint_label(const wal::File& file);
+
+}  // namespace tidecast::disk

@@ -1,0 +1,169 @@
+#include "disk/checkpointer.hpp"
+
+#include "base/threads.hpp"
+
+namespace tidecast::disk {
+namespace {
+
+constexpr Duration kPollInterval = 10ms;
+// Replaying even the smallest write misses the cache, and takes as long as loading this much of a checkpoint.
+constexpr std::uint64_t kLeastWriteCost = 200;
+
+// Freeing goes twice as fast as writing, so a third checkpoint adds nothing to the space taken.
+constexpr std::uint64_t kWrittenPerFreeingStep = 2 << 20;
+constexpr Duration kLeastHoldReported = 100ms;
+constexpr std::string_view kStopped = "its node is stopping, reloading or dropping the end of its log";
+
+}  // namespace
+
+Checkpointer::Checkpointer(const Options& options, const Folder& folder, Contents& contents,
+                           snapshot::Feed& feed, Failure& failure)
+    : options_(options),
+      folder_(folder),
+      catalog_(contents.catalog),
+      feed_(feed),
+      failure_(failure),
+      stream_bytes_(contents.checkpoint.stream_bytes),
+      first_segment_(contents.checkpoint.first_segment),
+      thread_([this](const std::stop_token& stop) { run(stop); }) {}
+
+void Checkpointer::receive(const std::function<void(const Sink&)>& receive) {
+  ++foreign_;
+  cancel();
+  std::unique_ptr<CheckpointWriter> writer;
+  try {
+    const auto path = folder_.unfinished(fmt::format("checkpoint-{}", ++snapshots_begun_));
+    failure_.watch([&] { writer = std::make_unique<CheckpointWriter>(path); });
+    receive([&](Bytes bytes) { failure_.watch([&] { writer->append(bytes); }); });
+    failure_.watch([&] { writer->finish(); });
+  } catch (...) {
+    --foreign_;
+    throw;
+  }
+  const std::lock_guard lock(received_mutex_);
+  std::swap(received_, writer);
+  if (writer) --foreign_;
+}
+
+std::unique_ptr<CheckpointWriter> Checkpointer::take_received() {
+  const std::lock_guard lock(received_mutex_);
+  require(received_ != nullptr, "an install follows a received snapshot");
+  return std::move(received_);
+}
+
+void Checkpointer::cancel() {
+  const std::lock_guard lock(mutex_);
+  attempt_.request_stop();
+}
+
+void Checkpointer::install(CheckpointWriter& received, const log::Point& end, std::uint64_t first_segment) {
+  const std::lock_guard lock(mutex_);
+  publish(received, {.first_segment = first_segment, .end = end});
+  catalog_.restart(end);
+  --foreign_;
+}
+
+void Checkpointer::publish(CheckpointWriter& writer, const CheckpointLabel& label) {
+  if (stream_bytes_ > 0) replaced_.emplace_back(folder_.checkpoint(), wal::File::Mode::update);
+  writer.publish(folder_.checkpoint(), label);
+  first_segment_ = label.first_segment;
+  stream_bytes_ = writer.stream_bytes();
+}
+
+void Checkpointer::run(const std::stop_token& stop) {
+  try {
+    place_thread("checkpoint", options_.background_cores);
+    while (!stop.stop_requested() && !failure_.happened()) {
+      if (auto source = begin_attempt()) {
+        const std::stop_callback forward(stop, [&] { source->request_stop(); });
+        attempt(source->get_token());
+      } else {
+        free_some();
+        std::this_thread::sleep_for(kPollInterval);
+      }
+    }
+  } catch (const std::exception& error) {
+    failure_.record(error);
+  }
+}
+
+void Checkpointer::free_some() {
+  while (!freeing_ || !freeing_->shrink_if_removed()) {
+    freeing_.reset();
+    const std::lock_guard lock(mutex_);
+    if (replaced_.empty()) return;
+    freeing_ = std::move(replaced_.back());
+    replaced_.pop_back();
+  }
+}
+
+// As much as the last checkpoint, and enough that the new one saves a ninth of what a start reads. So none is
+// taken while the log only fills the table, as in an import: it would write the same bytes again.
+std::uint64_t Checkpointer::worthwhile_bytes() const {
+  const std::uint64_t last = stream_bytes_;
+  return std::max(2 * last, table_bytes_ * 9 / 8) - last;
+}
+
+std::optional<std::stop_source> Checkpointer::begin_attempt() {
+  const std::lock_guard lock(mutex_);
+  const auto log = catalog_.summary();
+  const std::uint64_t replay_cost =
+      std::max(log.since_checkpoint, log.writes_since_checkpoint * kLeastWriteCost);
+  const bool is_due = log.since_checkpoint >= options_.checkpoint_after && replay_cost >= worthwhile_bytes();
+  if (!is_due || foreign_ > 0 || acknowledged_ <= log.checkpoint.value) return std::nullopt;
+  attempt_ = {};
+  return attempt_;
+}
+
+void Checkpointer::attempt(const std::stop_token& stop) {
+  Pace pace(leash_, options_.checkpoint_after);
+  CheckpointWriter file(folder_.unfinished("checkpoint"));
+  CheckpointLabel label{.has_log = 1};
+  try {
+    snapshot::Writer snapshot(feed_, catalog_.summary().checkpoint.next(), snapshot::kChunkBytes,
+                              snapshot::Records::omitted);
+    scan(snapshot, file, pace, stop);
+    label.end = snapshot.end();
+    label.omitted_bytes = label.end.position - snapshot.start().position;
+    label.omitted_numbers = label.end.sequence - snapshot.start().sequence;
+  } catch (const Error& error) {
+    // An error of the disk has been recorded, and ends the node.
+    if (!failure_.happened()) options_.warn(fmt::format("a checkpoint was given up: {}", error.what()));
+    return;
+  }
+  if (const Duration held = leash_.take_held(); held >= kLeastHoldReported)
+    options_.warn(fmt::format("the log waited {} ms in all for a checkpoint to keep up", held / 1ms));
+  file.finish();
+
+  for (; !failure_.happened(); pace.wait_for_others()) {
+    const std::lock_guard lock(mutex_);
+    if (stop.stop_requested()) return options_.warn(fmt::format("a checkpoint was given up: {}", kStopped));
+    if (std::min(Position{acknowledged_}, catalog_.summary().end) < label.end.position) continue;
+    label.first_segment = first_segment_;
+    publish(file, label);
+    catalog_.note_checkpoint(label.log_start());
+    ++taken_;
+    return;
+  }
+}
+
+void Checkpointer::scan(snapshot::Writer& snapshot, CheckpointWriter& file, Pace& pace,
+                        const std::stop_token& stop) {
+  using Step = snapshot::Writer::Step;
+  const Sink sink = [&](Bytes bytes) { failure_.watch([&] { file.append(bytes); }); };
+  for (std::uint64_t next_freeing = 0; !stop.stop_requested();) {
+    const std::uint64_t before = file.stream_bytes();
+    const Step step = snapshot.step(sink);
+    if (step == Step::done) return;
+    if (step == Step::waiting) {
+      pace.wait_for_others();
+      continue;
+    }
+    pace.on_step(file.stream_bytes() - before, stop);
+    for (; next_freeing < file.stream_bytes(); next_freeing += kWrittenPerFreeingStep)
+      failure_.watch([&] { free_some(); });
+  }
+  fail("{}", kStopped);
+}
+
+}  // namespace tidecast::disk

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <thread>
+
+#include "base/io.hpp"
+#include "disk/contents.hpp"
+#include "disk/failure.hpp"
+#include "disk/options.hpp"
+#include "disk/pace.hpp"
+#include "snapshot/writer.hpp"
+
+namespace tidecast::disk {
+
+// Keeps the folder's one checkpoint: takes new ones on its own thread, and swaps in those that peers send.
+// NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): threads are kept on separate cache lines.
+class Checkpointer {
+ public:
+  Checkpointer(const Options& options, const Folder& folder, Contents& contents, snapshot::Feed& feed,
+               Failure& failure);
+
+  // Any thread; these never block.
+  void set_acknowledged(Position position) { acknowledged_.store(position.value, std::memory_order_relaxed); }
+  void set_table_bytes(std::uint64_t used) { table_bytes_.store(used, std::memory_order_relaxed); }
+  std::uint64_t taken() const { return taken_; }
+  // About how far the log grows between checkpoints, while the table keeps its size.
+  std::uint64_t interval_bytes() const {
+    return std::max({options_.checkpoint_after, stream_bytes_.load(), table_bytes_.load()});
+  }
+
+  // As Disk::receive_snapshot().
+  void receive(const std::function<void(const Sink&)>& receive);
+  // Hands over the snapshot received last. Never waits for the disk.
+  std::unique_ptr<CheckpointWriter> take_received();
+
+  // For the log's thread.
+  Leash& leash() { return leash_; }
+  // Gives up the checkpoint under way, if any.
+  void cancel();
+  void install(CheckpointWriter& received, const log::Point& end, std::uint64_t first_segment);
+
+ private:
+  void run(const std::stop_token& stop);
+  // One step of freeing replaced checkpoints.
+  void free_some();
+  // How much log makes a start slow enough to be worth a checkpoint.
+  std::uint64_t worthwhile_bytes() const;
+  // Empty unless a checkpoint is due.
+  std::optional<std::stop_source> begin_attempt();
+  void attempt(const std::stop_token& stop);
+  // Throws if it is stopped or aborted.
+  void scan(snapshot::Writer& snapshot, CheckpointWriter& file, Pace& pace, const std::stop_token& stop);
+  // Needs mutex_.
+  void publish(CheckpointWriter& writer, const CheckpointLabel& label);
+
+  const Options& options_;
+  const Folder& folder_;
+  wal::Catalog& catalog_;
+  snapshot::Feed& feed_;
+  Failure& failure_;
+  alignas(kCacheLine) std::atomic<std::uint64_t> acknowledged_{0};
+  std::atomic<std::uint64_t> table_bytes_{0};
+  alignas(kCacheLine) std::atomic<std::uint64_t> stream_bytes_;
+  std::atomic<std::uint64_t> taken_{0};
+  std::atomic<std::uint64_t> snapshots_begun_{0};
+
+  Leash leash_;
+
+  std::mutex received_mutex_;
+  std::unique_ptr<CheckpointWriter> received_;
+
+  std::mutex mutex_;  // Held while the checkpoint is replaced.
+  std::stop_source attempt_;
+  std::uint64_t first_segment_;
+  // Snapshots on their way from a peer to install(). While there is one, the table may be of another history
+  // than the log, so no checkpoint is taken.
+  std::atomic<int> foreign_{0};
+  std::vector<wal::File> replaced_;   // Held open, so that the rename over them frees nothing.
+  std::optional<wal::File> freeing_;  // Only for `thread_`.
+
+  std::jthread thread_;
+};
+
+}  // namespace tidecast::disk

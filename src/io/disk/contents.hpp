@@ -1,0 +1,34 @@
+#pragma once
+
+#include <functional>
+
+#include "disk/checkpoint_file.hpp"
+#include "disk/promise_file.hpp"
+#include "wal/catalog.hpp"
+
+namespace tidecast::disk {
+
+// What a used folder holds. Reading it changes nothing, and throws wal::Damage if its parts do not agree.
+struct Contents {
+  explicit Contents(const Folder& folder);
+
+  using Visit = std::function<void(const log::Record&)>;
+  // Checks and visits the records from `from` to the end of the log.
+  void for_each_record(Position from, const Visit& visit);
+  // Checks the log that recovery needs, and returns its end.
+  log::Point find_end();
+  // The same from `from`, which is not past the checkpoint's end, visiting each record.
+  log::Point find_end(Position from, const Visit& visit);
+
+  bool has_checkpoint() const { return checkpoint.stream_bytes > 0; }
+
+  log::Promise promise;
+  CheckpointLabel checkpoint;  // Without one, it ends at the empty state.
+  wal::Survey log;
+  wal::Catalog catalog;
+};
+
+// Removes what crashes left behind, and syncs the rest.
+void settle(const Folder& folder, const Contents& contents);
+
+}  // namespace tidecast::disk

@@ -1,0 +1,349 @@
+// This file defines the C library's calls that change files, so that the real code can be watched between any
+// two of them, and made to fail.
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+
+#include <map>
+#include <mutex>
+
+#include "disk/test_voter.hpp"
+
+namespace tidecast::disk::test {
+namespace {
+
+struct Call {
+  enum class Kind { write, sync, name } kind;
+  int fd = -1;
+  std::uint64_t offset = 0;
+  std::size_t size = 0;
+};
+
+// Runs before each call, which then fails with the errno that it returns. Calls run one at a time.
+using Hook = std::function<int(const Call&)>;
+std::recursive_mutex calls_mutex;
+Hook hook;
+// Delays writes to a checkpoint, and no other call.
+std::atomic<bool> checkpoints_are_slow{false};
+
+void set_hook(Hook next) {
+  const std::lock_guard lock(calls_mutex);
+  hook = std::move(next);
+}
+
+template <class... Arguments>
+long hooked(const Call& call, long number, Arguments... arguments) {
+  std::unique_lock lock(calls_mutex);
+  if (!hook) lock.unlock();
+  errno = lock ? hook(call) : 0;
+  return errno != 0 ? -1 : ::syscall(number, arguments...);
+}
+
+fs::path path_of(int fd) { return fs::read_symlink(fmt::format("/proc/self/fd/{}", fd)); }
+
+ino_t inode_of(const fs::path& file) {
+  struct stat status{};
+  require(::stat(file.c_str(), &status) == 0, "the file exists");
+  return status.st_ino;
+}
+
+// Makes copies of a folder as a power cut could leave it.
+class PowerCuts {
+ public:
+  PowerCuts(fs::path folder, std::uint64_t seed) : folder_(std::move(folder)), random_(seed) {
+    fs::create_directory(folder_);
+    keep_names();
+  }
+
+  void note(const Call& call) {
+    if (call.kind == Call::Kind::name) return;
+    const fs::path file = fmt::format("/proc/self/fd/{}", call.fd);
+    if (call.kind == Call::Kind::write) {
+      std::string old(call.size, '\0');
+      std::ifstream(file, std::ios::binary).seekg(call.offset).read(old.data(), old.size());
+      unsynced_[inode_of(file)].emplace_back(call.offset, std::move(old));
+    } else if (fs::equivalent(file, folder_)) {
+      keep_names();
+    } else {
+      unsynced_.erase(inode_of(file));
+    }
+  }
+
+  // With the folder's names as they are, or as they were at its last sync.
+  void copy(const fs::path& to) {
+    fs::create_directory(to);
+    for (const fs::path& file : fs::directory_iterator(random_.chance(0.5) ? folder_ : synced_names_)) {
+      const fs::path image = to / file.filename();
+      copy_sparsely(file, image);
+      for (const auto& [offset, old] : unsynced_[inode_of(file)]) tear(image, offset, old);
+    }
+  }
+
+ private:
+  static constexpr std::size_t kSector = 512;
+
+  void keep_names() {
+    synced_names_ = scratch_ / std::to_string(++folder_syncs_);
+    fs::create_directory(synced_names_);
+    fs::copy(folder_, synced_names_, fs::copy_options::create_hard_links | fs::copy_options::recursive);
+  }
+
+  static void copy_sparsely(const fs::path& from, const fs::path& to) {
+    constexpr std::size_t kMostUsed = 64 * 1024;
+    std::string start(kMostUsed, '\0');
+    std::ifstream(from, std::ios::binary).read(start.data(), start.size());
+    require(start.back() == '\0', "the test's files are blank after their start");
+    std::ofstream(to, std::ios::binary) << start;
+    fs::resize_file(to, fs::file_size(from));
+  }
+
+  // From some sector on, or here and there, the write leaves old bytes, zeros or noise.
+  void tear(const fs::path& image, std::uint64_t offset, const std::string& old) {
+    std::fstream file(image, std::ios::in | std::ios::out | std::ios::binary);
+    const std::uint64_t first = random_.below(old.size() / kSector + 1) * kSector;
+    const double share = random_.chance(0.5) ? 1 : 0.3;
+    const std::uint64_t remains = random_.below(3);
+    for (std::size_t at = random_.chance(0.3) ? 0 : first; at < old.size(); at += kSector) {
+      std::string sector = remains == 0 ? old.substr(at, kSector) : std::string(kSector, '\0');
+      if (remains == 1) std::ranges::generate(sector, [&] { return static_cast<char>(random_.next()); });
+      if (random_.chance(share)) file.seekp(offset + at) << sector;
+    }
+  }
+
+  Scratch scratch_;
+  fs::path folder_;
+  fs::path synced_names_;
+  int folder_syncs_ = 0;
+  Random random_;
+  std::map<ino_t, std::vector<std::pair<std::uint64_t, std::string>>> unsynced_;
+};
+
+struct State {
+  Position end;
+  std::uint64_t hash = 0;
+  log::Promise promise;
+  bool operator==(const State&) const = default;
+};
+
+class CrashTest : public testing::TestWithParam<std::uint64_t> {
+ protected:
+  struct Image {
+    fs::path folder;
+    std::string step;
+    std::vector<State> allowed;
+  };
+
+  void SetUp() override {
+    set_hook([this](const Call& call) {
+      if (call.kind != Call::Kind::write) {
+        images.push_back(next);
+        images.back().folder = scratch / std::to_string(images.size());
+        cuts.copy(images.back().folder);
+      }
+      cuts.note(call);
+      return 0;
+    });
+  }
+  void TearDown() override { set_hook({}); }
+
+  // A crash during `act` may leave the state before or after it, and a later crash only the latter.
+  void step(const char* name, const std::function<void()>& act) {
+    const State after{log.end().position, log.hash_at(log.end().position), promise};
+    expect({.step = name, .allowed = {next.allowed.back(), after}});
+    act();
+    expect({.step = fmt::format("after {}", name), .allowed = {after}});
+  }
+  void expect(Image image) {
+    const std::lock_guard lock(calls_mutex);
+    next = std::move(image);
+  }
+
+  void live_through_epoch(Voter& voter, Epoch epoch) {
+    promise = {epoch, Life{epoch.value, 1}, true};
+    step("save", [&] { voter.save(promise); });
+    log.open(epoch);
+    step("open", [&] { voter.acknowledge(log); });
+    log.write(1 + random.below(3), random.below(2000));
+    step("write", [&] { voter.acknowledge(log); });
+    const log::Point kept = log.end();
+    log.write(2, random.below(3000));
+    step("write uncommitted", [&] { voter.sync(log); });
+    log.cut(kept);
+    step("truncate", [&] { voter.truncate(kept.position); });
+  }
+
+  void check(const Image& image) const {
+    SCOPED_TRACE(fmt::format("{}: {}", image.folder.filename().string(), image.step));
+    Voter voter({.folder = image.folder, .checkpoint_after = kNever}, 1 << 16);
+    voter.apply();
+    EXPECT_THAT(image.allowed,
+                testing::Contains(State{voter.end, voter.table.hash(), voter.disk.recovered().promise}));
+  }
+
+  Scratch scratch;
+  Options options{.folder = scratch / "voter", .checkpoint_after = 1, .retain_log = 0};
+  Random random{GetParam()};
+  Log log{GetParam()};
+  log::Promise promise;
+  PowerCuts cuts{options.folder, GetParam()};
+  Image next{.step = "first start", .allowed = {{.hash = log.hash_at({})}}};
+  std::vector<Image> images;
+};
+
+TEST_P(CrashTest, EveryStepLeavesTheStateBeforeOrAfter) {
+  {
+    Voter voter(options);
+    live_through_epoch(voter, Epoch{1});
+    live_through_epoch(voter, Epoch{2});
+    step("checkpoint and trim",
+         [&] { voter.until([&] { return !fs::exists(wal::segment_path(options.folder, 1)); }); });
+    log = Log(~GetParam());  // Another history, which ends earlier or later.
+    log.open(Epoch{2});
+    log.write(2, GetParam() % 2 == 0 ? 10 : 9000);
+    log.commit();
+    step("install", [&] { voter.install(log); });
+    live_through_epoch(voter, Epoch{3});
+  }
+  {
+    Voter voter(options);
+    live_through_epoch(voter, Epoch{4});
+  }
+  set_hook({});
+  EXPECT_GT(images.size(), 60);
+  // Side by side, since a start mostly waits.
+  constexpr std::size_t kThreads = 4;
+  std::vector<std::jthread> checkers;
+  checkers.reserve(kThreads);
+  for (std::size_t first = 0; first < kThreads; ++first) {
+    checkers.emplace_back([this, first] {
+      for (std::size_t i = first; i < images.size(); i += kThreads) EXPECT_NO_THROW(check(images[i]));
+    });
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, CrashTest, testing::Range<std::uint64_t>(0, 4));
+
+struct Fault {
+  const char* file;
+  Call::Kind kind;
+  int error;
+};
+
+class FaultTest : public testing::TestWithParam<Fault> {
+ protected:
+  void TearDown() override { set_hook({}); }
+};
+
+TEST_P(FaultTest, AnErrorIsFinalAndLosesNothingThatWasSynced) {
+  const Scratch scratch;
+  const Options options{.folder = scratch / "voter", .checkpoint_after = 1 << 20};
+  Log log(1);
+  log.open(Epoch{1});
+  Position synced;
+  int tries = 0;
+  {
+    Voter voter(options);
+    voter.acknowledge(log);
+    set_hook([&, fault = GetParam()](const Call& call) {
+      const bool is_hit =
+          call.kind == fault.kind && path_of(call.fd).filename().string().starts_with(fault.file);
+      return is_hit && ++tries == 1 ? fault.error : 0;
+    });
+    const std::string error = error_of([&] {
+      for (;; std::this_thread::sleep_for(1ms)) {
+        log.write(1, 100'000);
+        voter.acknowledge(log);
+        voter.save({.epoch = Epoch{1}});
+      }
+    });
+    EXPECT_THAT(error, testing::HasSubstr(GetParam().file));
+    EXPECT_THAT(error, testing::HasSubstr(std::generic_category().message(GetParam().error)));
+    EXPECT_EQ(error_of([&] { voter.disk.progress(); }), error);
+    synced = voter.progress.synced;
+  }
+  set_hook({});
+  EXPECT_EQ(tries, 1);
+  Voter voter(options);
+  EXPECT_GE(voter.end, synced);
+  voter.apply();
+  EXPECT_EQ(voter.table.hash(), log.hash_at(voter.end));
+}
+
+INSTANTIATE_TEST_SUITE_P(Files, FaultTest,
+                         testing::Values(Fault{"log-", Call::Kind::write, ENOSPC},
+                                         Fault{"log-", Call::Kind::sync, EIO},
+                                         Fault{"spare", Call::Kind::write, ENOSPC},
+                                         Fault{"promise", Call::Kind::sync, EIO},
+                                         Fault{"checkpoint", Call::Kind::write, ENOSPC},
+                                         Fault{"checkpoint", Call::Kind::sync, EIO}),
+                         [](const auto& run) { return std::to_string(run.index); });
+
+// Each write to blocks that are only reserved adds the file's metadata to its sync.
+TEST(NewSegments, AreZeroedAheadOfSmallBatchesOnly) {
+  const auto first_writes = [](std::size_t value_bytes) {
+    const Scratch scratch;
+    Log log(1);
+    log.open(Epoch{1});
+    Voter voter({.folder = scratch / "voter", .checkpoint_after = kNever});
+    int count = 0;
+    std::uint64_t written = 0;
+    set_hook([&](const Call& call) {
+      if (call.kind != Call::Kind::write || !wal::segment_number(path_of(call.fd))) return 0;
+      count += call.offset + call.size > written;
+      written = std::max(written, call.offset + call.size);
+      return 0;
+    });
+    for (int batch = 0; batch < 8; ++batch) {
+      log.write(1, value_bytes);
+      voter.acknowledge(log);
+    }
+    set_hook({});
+    return count;
+  };
+  EXPECT_EQ(first_writes(10'000), 1);
+  EXPECT_EQ(first_writes(200'000), 8);
+}
+
+TEST(SlowCheckpoints, HoldBackALogThatWouldOutgrowItsBound) {
+  constexpr std::uint64_t kLead = 2 << 20;
+  constexpr std::uint64_t kTable = 2 << 20;
+  constexpr std::uint64_t kSegmentsOfSlack = 10 * wal::kLeastSegmentBytes;
+  const Scratch scratch;
+  const Options options{.folder = scratch / "voter", .checkpoint_after = kLead, .retain_log = 0};
+  Log log(1);
+  log.open(Epoch{1});
+  std::uint64_t most = 0;
+  checkpoints_are_slow = true;
+  {
+    Voter voter(options);
+    while (log.end().position.value < 64 << 20) {
+      log.write(4, kTable / 8);
+      voter.acknowledge(log);
+      most = std::max(most, voter.disk.statistics().log_bytes);
+    }
+  }
+  checkpoints_are_slow = false;
+  EXPECT_LE(most, 2 * (kLead + kTable) + kSegmentsOfSlack);
+
+  Voter voter(options);
+  voter.apply();
+  EXPECT_EQ(voter.table.hash(), log.hash_at(log.end().position));
+}
+
+}  // namespace
+
+extern "C" {
+ssize_t pwrite(int fd, const void* data, std::size_t size, off_t offset) {
+  if (checkpoints_are_slow && path_of(fd).filename() == "checkpoint.tmp") std::this_thread::sleep_for(40ms);
+  return hooked({Call::Kind::write, fd, static_cast<std::uint64_t>(offset), size}, SYS_pwrite64, fd, data,
+                size, offset);
+}
+int fdatasync(int fd) { return hooked({Call::Kind::sync, fd}, SYS_fdatasync, fd); }
+int fsync(int fd) { return hooked({Call::Kind::sync, fd}, SYS_fsync, fd); }
+int rename(const char* from, const char* to) noexcept {
+  return hooked({Call::Kind::name}, SYS_rename, from, to);
+}
+int unlink(const char* path) noexcept { return hooked({Call::Kind::name}, SYS_unlink, path); }
+}
+
+}  // namespace tidecast::disk::test

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <stop_token>
+
+#include "base/doorbell.hpp"
+#include "base/io.hpp"
+#include "disk/options.hpp"
+#include "log/durable.hpp"
+#include "log/ring.hpp"
+#include "snapshot/feed.hpp"
+
+namespace tidecast::disk {
+
+// A voter's folder, with the threads that write its log and checkpoints.
+class Disk {
+ public:
+  // Locks the folder, which it creates if need be, and recovers it into `table` and `ring`. Throws on damage.
+  // Rings `progressed` whenever progress() has changed.
+  Disk(const Options& options, table::Table& table, log::Ring& ring, snapshot::Feed& feed,
+       Doorbell& progressed);
+  ~Disk();
+  const log::Recovered& recovered() const;
+
+  // For the node's thread. None blocks, and they take effect in the order called.
+
+  // The ring holds whole records up to `end`, and keeps them until they are synced or truncated.
+  void write_to(Position end);
+  // Commands: each counts in commands_done once durable.
+  void save(const log::Promise& promise);
+  // The ring beyond `end` stays unchanged until this is done.
+  void truncate(Position end);
+  // Makes the snapshot received last the only checkpoint, and restarts the log at its end.
+  // The ring stays unchanged, and `synced` reads 0, until this is done.
+  void install(const log::Point& end);
+  // A checkpoint counts only once its end is acknowledged.
+  void set_acknowledged(Position acknowledged);
+  // Table::used(), by which it tells whether a checkpoint would be much smaller than the log.
+  void set_table_bytes(std::uint64_t used);
+  // Throws once any write or sync has failed.
+  log::DiskProgress progress();
+
+  // For other threads. These block, and throw.
+
+  // Runs `receive` with a sink that saves a snapshot's stream, then syncs it, ready for install().
+  void receive_snapshot(const std::function<void(const Sink&)>& receive);
+
+  // Reads the synced log in order, and keeps it from being trimmed, within limits of bytes and idle time.
+  class Cursor {
+   public:
+    virtual ~Cursor() = default;
+    // Where the next read starts.
+    virtual Position position() const = 0;
+    // Some whole records that end at or before `limit`, a committed record boundary. Empty if there are none
+    // yet. Valid until the next call. Throws if they are gone or damaged.
+    virtual Bytes read(Position limit) = 0;
+  };
+  // From a record boundary. Null if the log no longer reaches back that far.
+  std::unique_ptr<Cursor> read_from(Position from);
+  // From the record that holds this number, or one shortly before it. Null likewise.
+  std::unique_ptr<Cursor> read_from(Sequence from);
+
+  struct Statistics {
+    std::uint64_t syncs = 0;
+    std::uint64_t checkpoints = 0;
+    std::uint64_t log_bytes = 0;  // On disk now.
+    Sequence oldest;              // The first number that the log holds.
+  };
+  Statistics statistics() const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tidecast::disk

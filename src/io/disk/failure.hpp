@@ -1,0 +1,47 @@
+#pragma once
+
+#include <atomic>
+#include <mutex>
+
+#include "base/doorbell.hpp"
+#include "base/error.hpp"
+
+namespace tidecast::disk {
+
+// The first error of any of a disk's threads. It is final: after a failed sync the kernel may have dropped
+// the data, so a second try that succeeds proves nothing.
+class Failure {
+ public:
+  explicit Failure(Doorbell& noticed) : noticed_(noticed) {}
+
+  // Runs `work`. What it throws is recorded, and thrown on.
+  template <class Work>
+  void watch(Work work) {
+    try {
+      work();
+    } catch (const std::exception& error) {
+      record(error);
+      throw;
+    }
+  }
+
+  void record(const std::exception& error) {
+    std::call_once(first_, [&] { cause_ = error.what(); });
+    happened_.store(true, std::memory_order_release);
+    noticed_.ring();
+  }
+
+  bool happened() const { return happened_.load(std::memory_order_acquire); }
+  void check() const {
+    if (happened()) [[unlikely]]
+      throw Error(cause_);
+  }
+
+ private:
+  Doorbell& noticed_;
+  std::once_flag first_;
+  std::string cause_;
+  std::atomic<bool> happened_{false};
+};
+
+}  // namespace tidecast::disk

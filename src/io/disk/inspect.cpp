@@ -1,0 +1,127 @@
+#include "disk/inspect.hpp"
+
+#include <fmt/chrono.h>
+
+#include "disk/contents.hpp"
+#include "disk/snapshot_file.hpp"
+#include "frame/keys.hpp"
+#include "table/mapped_table.hpp"
+
+namespace tidecast::disk {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::string to_string(const log::Point& point) {
+  return fmt::format("write {} in epoch {}", point.sequence.value, point.epoch.value);
+}
+
+void report_promise(const log::Promise& promise, const Report& report) {
+  report("promised epoch", std::to_string(promise.epoch.value));
+  const Life& life = promise.voted_for;
+  report("voted for", life == Life{} ? "nobody" : fmt::format("life {:016x}{:016x}", life.high, life.low));
+  report("founded", promise.founded ? "yes" : "no: it started empty, and has not joined");
+}
+
+void inspect_snapshot(const fs::path& path, const Report& report) {
+  SnapshotFile file(path);
+  report("memory", fmt::format("{} bytes", file.capacity()));
+  if (file.needs_log())
+    report("needs the log from", fmt::format("write {}", file.log_start().sequence.next().value));
+  const snapshot::End end = file.check();
+  report("state at", to_string(end.point));
+  report("state hash", fmt::format("{:016x}", end.hash));
+}
+
+void report_tail(bool torn, const Report& report) {
+  report("tail", torn ? "torn by a crash; the next start drops that batch" : "whole");
+}
+
+void inspect_segment(const fs::path& path, const Report& report) {
+  wal::SegmentReader reader(path);
+  report("number", std::to_string(reader.label().number));
+  const wal::Extent extent = wal::check_segment(reader);
+  report("batches", fmt::format("{}, in {} of {} bytes", extent.batches, extent.used, reader.label().size));
+  if (extent.batches > 0) report("positions", fmt::format("{} to {}", extent.start.value, extent.end.value));
+  report_tail(extent.torn, report);
+}
+
+void inspect_folder(const fs::path& path, const Report& report) {
+  const Folder folder(path, Folder::Access::read);
+  Contents contents(folder);
+  report_promise(contents.promise, report);
+  report("checkpoint", contents.has_checkpoint() ? "yes" : "none");
+  if (contents.has_checkpoint()) inspect_snapshot(folder.checkpoint(), report);
+
+  const auto log = contents.catalog.summary();
+  report("log", fmt::format("{} segments, {} bytes", contents.log.segments.size(), log.file_bytes));
+  std::optional<std::int64_t> last_unix_ns;
+  const log::Point end =
+      contents.find_end(log.start, [&](const log::Record& record) { last_unix_ns = record.header.unix_ns; });
+  if (log.first <= end.sequence) report("log starts at", fmt::format("write {}", log.first.value));
+  report("log ends at", fmt::format("{}, position {}", to_string(end), end.position.value));
+  if (last_unix_ns)
+    report("last record", fmt::format("{:%F %T} UTC", fmt::gmtime(*last_unix_ns / 1'000'000'000)));
+  report_tail(contents.log.torn, report);
+}
+
+void inspect_table(const fs::path& path, const Report& report) {
+  const auto mapped = table::MappedTable::open(path);
+  const table::Header& header = mapped->view().header();
+  const bool is_fresh =
+      mapped->shares_our_clock() && Clock::now().time_since_epoch().count() < header.deadline_ns;
+  report("size", fmt::format("{} bytes", mapped->view().size()));
+  report("state at", fmt::format("write {}", header.applied.load()));
+  report("serving", is_fresh ? "yes" : fmt::format("no: {}", table::name(header.condition)));
+  report("entries", "not checked here: a running node checks them all the time");
+  if (header.condition == table::Condition::damaged) throw wal::Damage(path, "its node found it so");
+}
+
+void inspect_keys(const fs::path& path, const Report& report) {
+  const frame::Keyring ring = frame::Keyring::load(path);
+  for (const frame::Secret& key : ring.keys)
+    report("key id",
+           fmt::format("0x{:04x}{}", frame::key_id(key), &key == &ring.keys.front() ? " (seals)" : ""));
+}
+
+bool starts_like_key_file(std::string_view start) {
+  start = start.substr(0, start.find('#'));
+  return start.find_first_not_of("0123456789abcdefABCDEF \t\r\n") == std::string_view::npos;
+}
+
+void inspect_file(const fs::path& path, const Report& report) {
+  const std::string magic = read_magic(path);
+  if (magic.empty()) fail("{} is empty", path.string());
+  if (magic == wal::kSegmentMagic) {
+    report("kind", "log segment");
+    inspect_segment(path, report);
+  } else if (magic == kCheckpointMagic || magic == kBackupMagic) {
+    report("kind", magic == kBackupMagic ? "backup" : "checkpoint");
+    inspect_snapshot(path, report);
+  } else if (magic == kPromiseMagic || path.filename() == "promise") {  // Its first copy may be torn.
+    report("kind", "promise");
+    report_promise(PromiseFile(path, wal::File::Mode::read).promise(), report);
+  } else if (std::ranges::equal(magic, table::Identity::kMagic)) {
+    report("kind", "table");
+    inspect_table(path, report);
+  } else if (starts_like_key_file(magic)) {
+    report("kind", "key file");
+    inspect_keys(path, report);
+  } else {
+    fail("{} is not one of Tidecast's files, or its start is damaged", path.string());
+  }
+}
+
+}  // namespace
+
+void inspect(const fs::path& path, const Report& report) {
+  if (fs::is_directory(path)) {
+    report("kind", "voter's folder");
+    inspect_folder(path, report);
+  } else {
+    inspect_file(path, report);
+  }
+  report("result", "no damage found");
+}
+
+}  // namespace tidecast::disk

@@ -1,0 +1,136 @@
+#include "disk/log_thread.hpp"
+
+#include "base/threads.hpp"
+
+namespace tidecast::disk {
+namespace {
+
+// Waking the thread costs the node's thread a system call, so it outlasts the gaps in a steady load.
+constexpr Duration kStayAwake = 2ms;
+constexpr Duration kHoldInterval = 200us;
+
+}  // namespace
+
+LogThread::LogThread(const Parts& parts)
+    : parts_(parts),
+      writer_(parts.catalog, [&keeper = parts.keeper] { return keeper.take_spare(); }),
+      asked_(writer_.end()),
+      synced_(writer_.end()),
+      thread_([this](const std::stop_token& stop) { run(stop); }) {}
+
+LogThread::~LogThread() {
+  thread_.request_stop();
+  work_.ring();
+}
+
+void LogThread::write_to(Position end) {
+  if (end <= asked_) return;
+  asked_ = end;
+  wanted_.store(end, std::memory_order_release);
+  work_.ring();
+}
+
+void LogThread::save(const log::Promise& promise) { push({asked_, promise}); }
+
+void LogThread::truncate(Position end) {
+  const Position kept = std::min(asked_, end);
+  push_rewind({kept, Truncate{end}}, kept, kept);
+}
+
+void LogThread::install(const log::Point& end) {
+  push_rewind({{}, Install{parts_.checkpointer.take_received(), end}}, {}, end.position);
+}
+
+void LogThread::push_rewind(Command command, Position still_valid, Position new_end) {
+  const bool is_rewinding = commands_done_.load(std::memory_order_acquire) < last_rewind_;
+  rewind_limit_ = is_rewinding ? std::min(rewind_limit_, still_valid) : still_valid;
+  asked_ = new_end;
+  wanted_.store({}, std::memory_order_release);  // What was wanted before must not be written after.
+  push(std::move(command));
+  last_rewind_ = commands_given_;
+}
+
+void LogThread::push(Command command) {
+  if (!commands_.try_push(std::make_unique<Command>(std::move(command)))) {
+    parts_.failure.record(
+        Error(fmt::format("the disk under {} has stopped", parts_.options.folder.string())));
+  }
+  ++commands_given_;
+  work_.ring();
+}
+
+log::DiskProgress LogThread::progress() const {
+  parts_.failure.check();
+  const std::uint64_t done = commands_done_.load(std::memory_order_acquire);
+  const Position synced = synced_.load(std::memory_order_acquire);
+  return {done < last_rewind_ ? std::min(synced, rewind_limit_) : synced, done};
+}
+
+void LogThread::run(const std::stop_token& stop) {
+  try {
+    place_thread("log", parts_.options.log_cores);
+    const Idle idle = parts_.options.idle;
+    Instant awake_until{};
+    while (!parts_.failure.happened()) {
+      const bool is_stopping = stop.stop_requested();
+      if (step()) {
+        if (idle != Idle::sleep) awake_until = Clock::now() + kStayAwake;
+      } else if (is_stopping) {
+        return;
+      } else if (Clock::now() < awake_until) {
+        std::this_thread::yield();  // Even with Idle::spin: its core may be shared.
+      } else {
+        work_.arm();
+        if (wanted_.load() <= writer_.end() && !commands_.front() && !stop.stop_requested()) work_.wait(1s);
+        work_.disarm();
+      }
+    }
+  } catch (const std::exception& error) {
+    parts_.failure.record(error);
+  }
+}
+
+bool LogThread::step() {
+  // Read before the queue: if that is then empty, no command was given before this position was.
+  const Position wanted = wanted_.load(std::memory_order_acquire);
+  const auto* command = commands_.front();
+  const Position target = command ? (*command)->after : wanted;
+  Leash& leash = parts_.checkpointer.leash();
+  // A command is never held: an election may be waiting for it.
+  if (target > writer_.end() && !command && leash.is_taut()) {
+    const Instant start = Clock::now();
+    std::this_thread::sleep_for(kHoldInterval);
+    leash.note_held(Clock::now() - start);
+    return true;
+  }
+  if (target > writer_.end()) {
+    writer_.append(parts_.ring.range(writer_.end(), target));
+    leash.set_logged(writer_.footprint());
+    syncs_.fetch_add(1, std::memory_order_relaxed);
+    synced_.store(writer_.end(), std::memory_order_release);
+  } else if (command) {
+    carry_out(**command);
+    commands_.pop();
+    synced_.store(writer_.end(), std::memory_order_release);
+    commands_done_.fetch_add(1, std::memory_order_release);
+  } else {
+    return false;
+  }
+  parts_.progressed.ring();
+  return true;
+}
+
+void LogThread::carry_out(Command& command) {
+  if (const auto* promise = std::get_if<log::Promise>(&command.action)) {
+    parts_.promise.save(*promise);
+  } else if (const auto* truncate = std::get_if<Truncate>(&command.action)) {
+    if (truncate->end < writer_.end()) parts_.checkpointer.cancel();
+    writer_.truncate(truncate->end);
+  } else {
+    const Install install = std::move(std::get<Install>(command.action));
+    parts_.checkpointer.install(*install.snapshot, install.end, parts_.keeper.next_number());
+    writer_.restart(install.end.position);
+  }
+}
+
+}  // namespace tidecast::disk

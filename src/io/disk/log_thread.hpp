@@ -1,0 +1,79 @@
+#pragma once
+
+#include <variant>
+
+#include "base/spsc_queue.hpp"
+#include "disk/segment_keeper.hpp"
+#include "log/ring.hpp"
+
+namespace tidecast::disk {
+
+// Writes the ring to the log, all that has gathered with one sync, and carries out commands between batches.
+// Its methods are for the node's thread, and mean what Disk's do.
+// NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): threads are kept on separate cache lines.
+class LogThread {
+ public:
+  struct Parts {
+    const Options& options;
+    const log::Ring& ring;
+    wal::Catalog& catalog;
+    PromiseFile& promise;
+    Checkpointer& checkpointer;
+    SegmentKeeper& keeper;
+    Failure& failure;
+    Doorbell& progressed;
+  };
+  explicit LogThread(const Parts& parts);
+  // Finishes what was asked first.
+  ~LogThread();
+
+  void write_to(Position end);
+  void save(const log::Promise& promise);
+  void truncate(Position end);
+  void install(const log::Point& end);
+  log::DiskProgress progress() const;
+
+  // Any thread.
+  std::uint64_t syncs() const { return syncs_.load(std::memory_order_relaxed); }
+
+ private:
+  struct Truncate {
+    Position end;
+  };
+  struct Install {
+    std::unique_ptr<CheckpointWriter> snapshot;
+    log::Point end;
+  };
+  struct Command {
+    Position after;  // The log is written this far first.
+    std::variant<log::Promise, Truncate, Install> action;
+  };
+
+  void push(Command command);
+  // For a command that moves the log's end. Until it is done, progress() reports no more than `still_valid`.
+  void push_rewind(Command command, Position still_valid, Position new_end);
+
+  void run(const std::stop_token& stop);
+  bool step();
+  void carry_out(Command& command);
+
+  const Parts parts_;
+  wal::Writer writer_;
+  SpscQueue<std::unique_ptr<Command>, 4096> commands_;
+  Doorbell work_;
+
+  // The node's thread only.
+  alignas(kCacheLine) Position asked_;
+  std::uint64_t commands_given_ = 0;
+  std::uint64_t last_rewind_ = 0;
+  Position rewind_limit_;
+
+  alignas(kCacheLine) std::atomic<Position> wanted_{};
+  alignas(kCacheLine) std::atomic<Position> synced_;
+  std::atomic<std::uint64_t> commands_done_{0};
+  std::atomic<std::uint64_t> syncs_{0};
+
+  std::jthread thread_;
+};
+
+}  // namespace tidecast::disk

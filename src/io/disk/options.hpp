@@ -1,0 +1,26 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <string_view>
+#include <vector>
+
+#include "base/doorbell.hpp"
+
+namespace tidecast::disk {
+
+struct Options {
+  std::filesystem::path folder;
+  // A checkpoint starts when the log has grown by this much, and takes longer to replay than the last
+  // checkpoint does to load.
+  std::uint64_t checkpoint_after = 1ULL << 30;
+  // The least log that is kept, even if recovery needs none of it: for catch-up and `tidecast changes`.
+  std::uint64_t retain_log = 1ULL << 30;
+  std::vector<int> log_cores;         // Empty: anywhere.
+  std::vector<int> background_cores;  // Empty: anywhere.
+  Idle idle = Idle::sleep;
+  // Told, on another thread, of trouble that the disk gets over by itself.
+  std::function<void(std::string_view)> warn = [](std::string_view) {};
+};
+
+}  // namespace tidecast::disk

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <stop_token>
+
+#include "disk/leash.hpp"
+
+namespace tidecast::disk {
+
+// Ties one checkpoint and the log to each other. The scan is slowed to a quiet rate plus the log's, which
+// leaves the disk to the log. The log is held to `lead` bytes more than the scan has done, so it grows by a
+// bounded amount, and yet keeps moving for as long as the scan does.
+class Pace {
+ public:
+  Pace(Leash& leash, std::uint64_t lead);
+  Pace(const Pace&) = delete;
+  Pace& operator=(const Pace&) = delete;
+  ~Pace() { leash_.release(); }
+
+  // After each step of the scan. Sleeps if that is ahead.
+  void on_step(std::uint64_t written, const std::stop_token& stop);
+  // Sleeps briefly with the log let go: the table's thread and the other voters may be waiting for it.
+  void wait_for_others();
+
+ private:
+  std::uint64_t allowed() const;
+
+  Leash& leash_;
+  const std::uint64_t log_start_ = leash_.logged();
+  const Instant start_ = Clock::now();
+  std::uint64_t limit_;
+  std::uint64_t done_ = 0;
+};
+
+}  // namespace tidecast::disk

@@ -1,0 +1,54 @@
+#include "disk/promise_file.hpp"
+
+namespace tidecast::disk {
+namespace {
+
+struct Fields {
+  std::uint64_t saves = 0;
+  Epoch epoch;
+  Life voted_for;
+  std::uint64_t founded = 0;
+};
+
+void write(wal::File& file, std::uint64_t saves, const log::Promise& promise) {
+  const Fields fields{saves, promise.epoch, promise.voted_for, promise.founded};
+  wal::write_label(file, saves % 2 * wal::kBlock, kPromiseMagic, bytes_of(fields));
+}
+
+}  // namespace
+
+void PromiseFile::create(const Folder& folder, const log::Promise& promise) {
+  wal::File file(folder.unfinished("promise"), wal::File::Mode::create);
+  write(file, 0, promise);
+  write(file, 1, promise);
+  file.sync();
+  file.rename(folder.promise());
+}
+
+PromiseFile::PromiseFile(const std::filesystem::path& path, wal::File::Mode mode) : file_(path, mode) {
+  std::optional<Fields> newest;
+  for (const std::uint64_t offset : {0UL, wal::kBlock}) {
+    const auto label = wal::read_label(file_, offset, kPromiseMagic);
+    if (!label) continue;
+    const auto fields = load<Fields>(label->data());
+    if (!newest || fields.saves > newest->saves) newest = fields;
+  }
+  if (!newest) throw wal::Damage(path, "neither of its two copies is valid");
+  saves_ = newest->saves;
+  promise_ = {newest->epoch, newest->voted_for, newest->founded != 0};
+  if (mode != wal::File::Mode::read) file_.sync();  // The last process may have died before its sync.
+}
+
+void PromiseFile::save(const log::Promise& promise) {
+  write(file_, ++saves_, promise);
+  file_.sync();
+  promise_ = promise;
+}
+
+void found(const std::filesystem::path& folder) {
+  const Folder locked(folder, Folder::Access::create);
+  locked.expect_unused();
+  PromiseFile::create(locked, {.founded = true});
+}
+
+}  // namespace tidecast::disk

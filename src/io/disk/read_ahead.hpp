@@ -1,0 +1,39 @@
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <thread>
+
+#include "wal/segment.hpp"
+
+namespace tidecast::disk {
+
+// Reads chunks on a thread of its own, so that the disk works while the caller does.
+class ReadAhead {
+ public:
+  static constexpr std::size_t kChunkBytes = 4 << 20;
+  static_assert(kChunkBytes >= wal::kMaxBatchBytes);
+
+  // `read` fills the start of an aligned chunk, and returns that part: nothing at the end.
+  explicit ReadAhead(std::function<Bytes(MutableBytes)> read);
+
+  // Empty at the end. Valid until the next call. Throws what `read` threw.
+  Bytes next();
+
+ private:
+  static constexpr std::size_t kChunks = 4;
+  void run(const std::stop_token& stop);
+
+  std::function<Bytes(MutableBytes)> read_;
+  Mapping memory_;
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  std::array<Bytes, kChunks> chunks_;
+  std::uint64_t filled_ = 0;
+  std::uint64_t taken_ = 0;  // The last of these is still in use.
+  bool ended_ = false;
+  std::exception_ptr error_;
+  std::jthread thread_;
+};
+
+}  // namespace tidecast::disk

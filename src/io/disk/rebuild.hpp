@@ -1,0 +1,34 @@
+// The two ways to start a cluster again from less than a majority. Each ends the folder's log with an opening
+// record whose epoch and number lie beyond any that the old cluster used, so that this folder wins the
+// election.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "base/types.hpp"
+
+namespace tidecast::disk {
+
+struct Rebuilt {
+  Sequence kept;     // The last write of the old cluster that survives.
+  Sequence resumes;  // The number of the opening record. Those between the two are discarded.
+  Epoch epoch;
+};
+
+struct RestoreOptions {
+  std::filesystem::path backup;
+  std::filesystem::path folder;  // Unused so far.
+  std::filesystem::path log;  // A stopped voter's folder to roll forward from, which is only read. Or empty.
+  std::optional<Sequence> until;
+};
+// Writes nothing to the folder unless its inputs are good.
+Rebuilt restore(const RestoreOptions& options);
+
+// Keeps the whole log of a stopped voter, committed or not.
+Rebuilt recover_accepting_loss(const std::filesystem::path& folder);
+
+// What happened and what to do next, for people.
+std::string describe(const Rebuilt& rebuilt);
+
+}  // namespace tidecast::disk

@@ -1,0 +1,166 @@
+#include "disk/rebuild.hpp"
+
+#include <map>
+
+#include "disk/inspect.hpp"
+#include "disk/test_voter.hpp"
+#include "frame/keys.hpp"
+
+namespace tidecast::disk::test {
+namespace {
+
+using testing::HasSubstr;
+
+// A voter that has logged writes 1 to 11, and a backup at write 5.
+class RebuildTest : public testing::Test {
+ protected:
+  RebuildTest() {
+    log.open(Epoch{1});
+    log.write(4, 100);
+    back_up(log);
+    log.commit();
+    log.write(6, 100);
+    Voter({.folder = old}).sync(log);
+  }
+
+  void back_up(const Log& source) const {
+    std::ofstream file(options.backup, std::ios::binary);
+    source.write_snapshot([&](Bytes bytes) { file << to_text(bytes); });
+  }
+  std::string restore_error() const {
+    const std::string error = error_of([&] { restore(options); });
+    EXPECT_TRUE(!fs::exists(options.folder) || fs::is_empty(options.folder));
+    return error;
+  }
+  void expect_rebuilt(const fs::path& folder, const Rebuilt& rebuilt, Sequence kept) const {
+    Voter voter({.folder = folder});
+    EXPECT_EQ(rebuilt.kept, kept);
+    EXPECT_EQ(voter.disk.recovered().promise, (log::Promise{.epoch = rebuilt.epoch, .founded = true}));
+    EXPECT_EQ(voter.table.applied(), kept);
+    voter.apply();
+    EXPECT_EQ(voter.applied.sequence, rebuilt.resumes);
+    EXPECT_EQ(voter.applied.roster, log::Roster{});
+    EXPECT_GT(voter.applied.epoch.value, 1 << 20);
+    EXPECT_TRUE(voter.table.is_discarded(kept.next()));
+    EXPECT_TRUE(voter.table.is_discarded(log.end().sequence + 4'000'000'000));
+  }
+  static std::map<std::string, std::string> facts(const fs::path& path) {
+    std::map<std::string, std::string> found;
+    inspect(path, [&](std::string_view name, const std::string& value) { found.emplace(name, value); });
+    return found;
+  }
+
+  Scratch scratch;
+  Log log{1};
+  fs::path old = scratch / "old";
+  RestoreOptions options{.backup = scratch / "backup", .folder = scratch / "new"};
+};
+
+TEST_F(RebuildTest, RestoresABackupOnce) {
+  expect_rebuilt(options.folder, restore(options), Sequence{5});
+  EXPECT_EQ(facts(options.folder)["state hash"], fmt::format("{:016x}", log.hash_at(log.committed())));
+  EXPECT_THAT(error_of([&] { restore(options); }), HasSubstr("already holds"));
+}
+
+TEST_F(RebuildTest, RollsForwardToTheEndOfALog) {
+  options.log = old;
+  expect_rebuilt(options.folder, restore(options), Sequence{11});
+  EXPECT_EQ(facts(options.folder)["state hash"], fmt::format("{:016x}", log.hash_at(log.end().position)));
+}
+
+TEST_F(RebuildTest, RollsForwardToAWriteInsideARecord) {
+  options.log = old;
+  options.until = Sequence{8};
+  expect_rebuilt(options.folder, restore(options), Sequence{8});
+  Log shorter(1);  // The same seed gives the same writes.
+  shorter.open(Epoch{1});
+  shorter.write(7, 100);
+  EXPECT_EQ(facts(options.folder)["state hash"],
+            fmt::format("{:016x}", shorter.hash_at(shorter.end().position)));
+}
+
+TEST_F(RebuildTest, RefusesANumberThatItCannotReach) {
+  options.until = Sequence{6};
+  EXPECT_THAT(restore_error(), HasSubstr("--log"));
+  options.log = old;
+  options.until = Sequence{4};
+  EXPECT_THAT(restore_error(), HasSubstr("older backup"));
+  options.until = Sequence{12};
+  EXPECT_THAT(restore_error(), HasSubstr("ends at write 11"));
+}
+
+TEST_F(RebuildTest, RefusesALogThatDoesNotContinueTheBackup) {
+  options.log = old;
+  Voter({.folder = old}).install(log);
+  EXPECT_THAT(restore_error(), HasSubstr("newer backup"));
+  log.write(1, 1);
+  back_up(log);
+  EXPECT_THAT(restore_error(), HasSubstr("before the backup"));
+  Log other(2);
+  other.open(Epoch{1});
+  back_up(other);
+  EXPECT_THAT(restore_error(), HasSubstr("history"));
+}
+
+TEST_F(RebuildTest, ACheckpointTakenUnderWritesNeedsItsLog) {
+  options.backup = old / "checkpoint";
+  // Another checkpoint may follow the first, and see no write.
+  while (!fs::exists(options.backup) || !facts(options.backup).contains("needs the log from")) {
+    Voter voter({.folder = old, .checkpoint_after = 100'000});
+    while (voter.disk.statistics().checkpoints == 0) {
+      log.write(2, 10'000);
+      voter.acknowledge(log);
+    }
+  }
+  EXPECT_EQ(facts(old)["result"], "no damage found");
+  EXPECT_THAT(restore_error(), HasSubstr("--log"));
+  options.log = old;
+  expect_rebuilt(options.folder, restore(options), log.end().sequence);
+  EXPECT_EQ(facts(options.folder)["state hash"], fmt::format("{:016x}", log.hash_at(log.end().position)));
+}
+
+TEST_F(RebuildTest, RefusesADamagedBackup) {
+  const std::uint64_t size = fs::file_size(options.backup);
+  for (const std::uint64_t cut : {size + 1, size - 1, 20UL}) {
+    fs::resize_file(options.backup, cut);
+    EXPECT_THAT(restore_error(), HasSubstr("is damaged"));
+    EXPECT_THAT(error_of([&] { facts(options.backup); }), HasSubstr("is damaged"));
+  }
+  fs::resize_file(options.backup, 0);
+  EXPECT_THAT(restore_error(), HasSubstr("not a Tidecast backup"));
+}
+
+TEST_F(RebuildTest, RecoveryKeepsTheUncommittedTailAndCanBeRepeated) {
+  const Rebuilt first = recover_accepting_loss(old);
+  expect_rebuilt(old, first, Sequence{11});
+  const Rebuilt second = recover_accepting_loss(old);
+  expect_rebuilt(old, second, first.resumes);
+  EXPECT_GT(second.epoch, first.epoch);
+}
+
+TEST_F(RebuildTest, RecoveryNeedsAStoppedVoterWithData) {
+  const Voter voter({.folder = old});
+  EXPECT_THAT(error_of([&] { recover_accepting_loss(old); }), HasSubstr("in use"));
+  {
+    const Voter empty({.folder = scratch / "empty"});
+  }
+  EXPECT_THAT(error_of([&] { recover_accepting_loss(scratch / "empty"); }), HasSubstr("holds no writes"));
+}
+
+TEST_F(RebuildTest, InspectKnowsEveryKindOfFile) {
+  restore(options);
+  frame::generate_key_file(scratch / "key");
+  const table::Table table(scratch / "table", kCapacity);
+  EXPECT_THAT(facts(old)["log ends at"], HasSubstr("write 11 in epoch 1"));
+  EXPECT_EQ(facts(options.backup)["state at"], "write 5 in epoch 1");
+  EXPECT_EQ(facts(options.folder / "checkpoint")["state at"], "write 5 in epoch 1");
+  EXPECT_EQ(facts(options.folder / "promise")["founded"], "yes");
+  EXPECT_EQ(facts(wal::segment_path(old, 1))["positions"], fmt::format("0 to {}", log.end().position.value));
+  EXPECT_EQ(facts(scratch / "key")["kind"], "key file");
+  EXPECT_EQ(facts(scratch / "table")["serving"], "no: starting");
+  std::ofstream(scratch / "text") << "something else";
+  EXPECT_THAT(error_of([&] { facts(scratch / "text"); }), HasSubstr("not one of"));
+}
+
+}  // namespace
+}  // namespace tidecast::disk::test

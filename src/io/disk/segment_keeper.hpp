@@ -1,0 +1,50 @@
+#pragma once
+
+#include <condition_variable>
+
+#include "disk/checkpointer.hpp"
+#include "wal/writer.hpp"
+
+namespace tidecast::disk {
+
+// Keeps spare segments ready and trims the log, on a thread of its own, so that the log's thread never waits
+// for the file system's metadata.
+class SegmentKeeper {
+ public:
+  SegmentKeeper(const Options& options, Contents& contents, const Checkpointer& checkpointer,
+                Failure& failure);
+
+  // For the log's thread. Throws once the disk has failed.
+  wal::Spare take_spare();
+  // Of the segment that take_spare() returns next.
+  std::uint64_t next_number() const { return next_taken_; }
+
+  std::uint64_t spare_bytes() const { return spare_bytes_; }
+
+ private:
+  void run(const std::stop_token& stop);
+  wal::Spare make_spare();
+  // One step of giving space back.
+  void free_some();
+  void remove(const wal::Segment& segment);
+  std::optional<wal::Segment> trim();
+
+  const Options& options_;
+  wal::Catalog& catalog_;
+  const Checkpointer& checkpointer_;
+  Failure& failure_;
+  const std::uint64_t largest_;
+  std::uint64_t next_made_;
+  std::uint64_t next_taken_;
+  std::vector<wal::File> removed_;
+  bool is_freeing_abandoned_ = false;
+  std::atomic<std::uint64_t> spare_bytes_{0};
+  std::atomic<std::uint64_t> taken_bytes_{0};
+
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  std::deque<wal::Spare> spares_;
+  std::jthread thread_;
+};
+
+}  // namespace tidecast::disk

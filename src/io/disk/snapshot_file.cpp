@@ -1,0 +1,106 @@
+#include "disk/snapshot_file.hpp"
+
+#include <fcntl.h>
+
+#include "disk/log_reader.hpp"
+#include "snapshot/snapshot.hpp"
+
+namespace tidecast::disk {
+namespace {
+
+namespace fs = std::filesystem;
+using ReadChunk = std::function<Bytes(MutableBytes)>;
+
+ReadChunk plain_chunks(const fs::path& path) {
+  // Without O_NONBLOCK, opening a named pipe would hang.
+  const auto fd = std::make_shared<Fd>(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  if (!*fd) fail_errno("cannot open {}", path.string());
+  if (!fs::is_regular_file(path)) fail("{} is not a plain file", path.string());
+  return [fd, path](MutableBytes to) {
+    const ssize_t size = ::read(fd->get(), to.data(), to.size());
+    if (size < 0) fail_errno("cannot read {}", path.string());
+    return to.first(size);
+  };
+}
+
+ReadChunk checkpoint_chunks(const fs::path& path) {
+  const auto file = std::make_shared<wal::File>(path, wal::File::Mode::read);
+  return [file, total = read_checkpoint_label(*file).stream_bytes, done = 0UL](MutableBytes to) mutable {
+    const std::size_t size = std::min(to.size(), total - done);
+    if (size > 0) file->read(wal::kBlock + done, to.first(wal::whole_blocks(size)));
+    done += size;
+    return to.first(size);
+  };
+}
+
+ReadChunk snapshot_chunks(const fs::path& path) {
+  const std::string magic = read_magic(path);
+  if (magic == kCheckpointMagic) return checkpoint_chunks(path);
+  if (magic != kBackupMagic) fail("{} is not a Tidecast backup or checkpoint", path.string());
+  return plain_chunks(path);
+}
+
+}  // namespace
+
+std::string read_magic(const fs::path& file) {
+  std::array<std::byte, 8> magic{};
+  return std::string(to_text(plain_chunks(file)(magic)));
+}
+
+template <class Read>
+auto SnapshotFile::blaming_file(Read read) {
+  try {
+    return read();
+  } catch (const wal::Damage&) {
+    throw;  // Of the log.
+  } catch (const Error& error) {
+    throw wal::Damage(path_, error.what());
+  }
+}
+
+SnapshotFile::SnapshotFile(const fs::path& path) : path_(path), ahead_(snapshot_chunks(path)) {
+  if (read_magic(path) == kCheckpointMagic)
+    label_ = read_checkpoint_label(wal::File(path, wal::File::Mode::read));
+  source_ = [this](MutableBytes to) {
+    while (!to.empty()) {
+      if (chunk_.empty()) chunk_ = ahead_.next();
+      if (chunk_.empty()) fail("it is cut short");
+      const std::size_t size = std::min(to.size(), chunk_.size());
+      std::memcpy(to.data(), chunk_.data(), size);
+      to = to.subspan(size);
+      chunk_ = chunk_.subspan(size);
+    }
+  };
+  capacity_ = blaming_file([&] { return snapshot::read_preamble(source_).capacity; });
+}
+
+log::Point SnapshotFile::load(table::Table& table, wal::Catalog* log) {
+  std::optional<LogReader> reader;
+  snapshot::OmittedRecords omitted;
+  if (needs_log()) {
+    if (!log || log->summary().start > log_start().position || log->summary().end < label_.end.position)
+      fail("{} needs the log of the folder that it was taken in: name that folder with --log",
+           path_.string());
+    reader.emplace(*log, log_start().position, label_.end.position);
+    omitted = [&](std::uint64_t most) { return reader->next(most); };
+  }
+  return blaming_file([&] {
+    const log::Point end = snapshot::load(source_, table, omitted);
+    expect_end();
+    return end;
+  });
+}
+
+snapshot::End SnapshotFile::check() {
+  return blaming_file([&] {
+    const snapshot::End end = snapshot::check(source_);
+    expect_end();
+    return end;
+  });
+}
+
+void SnapshotFile::expect_end() {
+  if (!chunk_.empty() || !ahead_.next().empty()) fail("other bytes follow its end");
+}
+
+}  // namespace tidecast::disk

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "disk/checkpoint_file.hpp"
+#include "disk/read_ahead.hpp"
+#include "snapshot/blocks.hpp"
+#include "wal/catalog.hpp"
+
+namespace tidecast::disk {
+
+constexpr std::string_view kBackupMagic = "TIDESNAP";
+
+// The first eight bytes of a file, which say what it is.
+std::string read_magic(const std::filesystem::path& file);
+
+// Reads the snapshot in a checkpoint or a backup, once. Throws wal::Damage.
+class SnapshotFile {
+ public:
+  explicit SnapshotFile(const std::filesystem::path& path);
+
+  // Of the table that it was taken from.
+  std::uint64_t capacity() const { return capacity_; }
+
+  // Whether it is a checkpoint that omits records, and the point that the first of them follows.
+  bool needs_log() const { return label_.omitted_bytes > 0; }
+  log::Point log_start() const { return label_.log_start(); }
+
+  // `log` may be null unless needs_log().
+  log::Point load(table::Table& table, wal::Catalog* log);
+  // Checks every checksum, without the memory for a table.
+  snapshot::End check();
+
+ private:
+  template <class Read>
+  auto blaming_file(Read read);
+  void expect_end();
+
+  std::filesystem::path path_;
+  CheckpointLabel label_;  // Blank for a backup.
+  ReadAhead ahead_;
+  Bytes chunk_;
+  Source source_;
+  std::uint64_t capacity_ = 0;
+};
+
+}  // namespace tidecast::disk

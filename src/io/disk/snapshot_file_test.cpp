@@ -1,0 +1,32 @@
+#include "disk/snapshot_file.hpp"
+
+#include "disk/test_voter.hpp"
+
+namespace tidecast::disk::test {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::Not;
+
+// A voter tells its operator to move a damaged folder away.
+TEST(SnapshotFile, IsNotCalledDamagedWhenTheTableFindsNoRoom) {
+  const Scratch scratch;
+  table::Table whole(2 * kCapacity);
+  const Buffer value(kMaxValueBytes);
+  for (int key = 0; key < 80; ++key)
+    ASSERT_TRUE(whole.put({table::Space::user, std::to_string(key)}, value, {1}));
+  whole.publish({1});
+  {
+    std::ofstream file(scratch / "backup", std::ios::binary);
+    snapshot::write_still(whole, {.sequence = {1}}, [&](Bytes bytes) { file << to_text(bytes); });
+  }
+
+  table::Table cramped(scratch / "table", whole.capacity());
+  fs::resize_file(scratch / "table", kCapacity);  // Pages past the end fail as they do on a full tmpfs.
+  EXPECT_THAT([&] { SnapshotFile(scratch / "backup").load(cramped, nullptr); },
+              testing::ThrowsMessage<std::exception>(AllOf(HasSubstr("no room"), Not(HasSubstr("damaged")))));
+}
+
+}  // namespace
+}  // namespace tidecast::disk::test

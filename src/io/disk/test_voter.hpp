@@ -1,0 +1,185 @@
+// For tests: a voter's disk with the part of a node that drives it, and a model of its log.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+#include <thread>
+
+#include "base/random.hpp"
+#include "base/test_scratch.hpp"
+#include "disk/disk.hpp"
+#include "snapshot/snapshot.hpp"
+#include "wal/segment.hpp"
+#include "writes/applier.hpp"
+#include "writes/change_encoder.hpp"
+
+namespace tidecast::disk::test {
+
+namespace fs = std::filesystem;
+constexpr std::uint64_t kCapacity = 16 << 20;
+constexpr std::uint64_t kNever = 1ULL << 40;
+
+inline void flip_byte(const fs::path& path, std::uint64_t offset) {
+  std::fstream file(path, std::ios::in | std::ios::out | std::ios::binary);
+  const int byte = file.seekg(offset).get();
+  file.seekp(offset).put(static_cast<char>(~byte));
+}
+
+template <class Call>
+std::string error_of(Call call) {
+  try {
+    call();
+  } catch (const Error& error) {
+    return error.what();
+  }
+  return "no error";
+}
+
+// A whole log from position 0, with random writes to a few keys.
+class Log {
+ public:
+  explicit Log(std::uint64_t seed) : random_(seed) {}
+
+  const log::Point& end() const { return end_; }
+  Bytes range(Position from, Position to) const { return Bytes(bytes_).subspan(from.value, to - from); }
+
+  // Later records name the present end as committed.
+  void commit() { committed_ = end_.position; }
+  Position committed() const { return committed_; }
+
+  void open(Epoch epoch) {
+    add(log::RecordKind::opening, epoch, 1, bytes_of(log::Opening{.tag = random_.next()}));
+  }
+
+  void write(std::size_t count, std::size_t value_bytes) {
+    Buffer body(count * (value_bytes + 64));
+    writes::ChangeEncoder encoder(body.data());
+    for (std::size_t i = 0; i < count; ++i) {
+      encoder.put(fmt::format("key{}", random_.below(8)), Buffer(value_bytes, std::byte(random_.next())));
+      encoder.end_write();
+    }
+    add(log::RecordKind::writes, end_.epoch, count, {body.data(), encoder.end()});
+  }
+
+  void cut(const log::Point& end) {
+    bytes_.resize(end.position.value);
+    end_ = end;
+  }
+
+  void apply(Position from, Position to, table::Table& table) const {
+    writes::Applier applier(table);
+    for (Bytes records = range(from, to); const auto record = log::take_record(records);)
+      ASSERT_TRUE(applier.apply(*record));
+  }
+
+  std::uint64_t hash_at(Position end) const {
+    table::Table table(kCapacity);
+    apply({}, end, table);
+    return table.hash();
+  }
+
+  void write_snapshot(const Sink& sink) const {
+    table::Table table(kCapacity);
+    apply({}, end_.position, table);
+    snapshot::write_still(table, end_, sink);
+  }
+
+ private:
+  void add(log::RecordKind kind, Epoch epoch, std::uint64_t count, Bytes body) {
+    const log::RecordHeader header{static_cast<std::uint32_t>(sizeof header + body.size()),
+                                   kind,
+                                   epoch,
+                                   end_.epoch,
+                                   end_.sequence,
+                                   count,
+                                   committed_};
+    append(bytes_, bytes_of(header));
+    append(bytes_, body);
+    end_.advance({header, body});
+  }
+
+  Random random_;
+  Buffer bytes_;
+  log::Point end_;
+  Position committed_;
+};
+
+struct Voter {
+  explicit Voter(const Options& options, std::size_t ring_bytes = 4 << 20)
+      : ring(ring_bytes), disk(options, table, ring, feed, doorbell) {}
+
+  // Runs the node's duties until `done` holds.
+  template <class Predicate>
+  void until(Predicate done) {
+    for (feed.poll(applied); progress = disk.progress(), !done(); feed.poll(applied))
+      std::this_thread::sleep_for(100us);
+  }
+
+  void submit(const Log& log) {
+    const Bytes records = log.range(end, log.end().position);
+    std::memcpy(ring.range(end, log.end().position).data(), records.data(), records.size());
+    disk.write_to(end = log.end().position);
+  }
+
+  void sync(const Log& log) {
+    submit(log);
+    until([&] { return progress.synced == end; });
+  }
+
+  // Applies all that is in the ring.
+  void apply() {
+    const Bytes records = ring.range(applied.position, end);
+    for (Bytes rest = records; const auto record = log::take_record(rest);) {
+      ASSERT_TRUE(applier.apply(*record));
+      applied.advance(*record);
+    }
+    if (!records.empty()) feed.on_applied(records);
+  }
+
+  void acknowledge(Log& log) {
+    sync(log);
+    log.commit();
+    apply();
+    disk.set_acknowledged(end);
+  }
+
+  void save(const log::Promise& promise) {
+    disk.save(promise);
+    await_command();
+  }
+
+  void truncate(Position to) {
+    disk.truncate(end = to);
+    await_command();
+  }
+
+  void install(const Log& other) {
+    feed.abort();
+    disk.receive_snapshot([&](const Sink& sink) { other.write_snapshot(sink); });
+    table.clear();
+    other.apply({}, other.end().position, table);
+    applied = other.end();
+    end = applied.position;
+    disk.install(applied);
+    await_command();
+  }
+
+  void await_command() {
+    ++commands;
+    until([&] { return progress.commands_done == commands; });
+  }
+
+  Doorbell doorbell;
+  table::Table table{kCapacity};
+  log::Ring ring;
+  snapshot::Feed feed{table};
+  Disk disk;
+  writes::Applier applier{table};
+  log::Point applied = disk.recovered().applied;
+  Position end = disk.recovered().end;
+  log::DiskProgress progress;
+  std::uint64_t commands = 0;
+};
+
+}  // namespace tidecast::disk::test

@@ -1,0 +1,148 @@
+#include "transfer/donor.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "base/start_thread.hpp"
+#include "snapshot/writer.hpp"
+
+namespace tidecast::transfer {
+namespace {
+
+// With the records before it, a chunk fits the 64 KiB that Linux handles as one packet.
+constexpr std::size_t kPacketChunkBytes = 56 * 1024;
+
+// Waiting by sleeping costs the node's thread nothing. The longer the silence, the longer the sleep.
+Duration nap_after(Duration silence) { return std::clamp<Duration>(silence / 4, 200us, 5ms); }
+
+}  // namespace
+
+Donor::Donor(const Options& options, Fd listener, snapshot::Feed& feed, disk::Disk* disk)
+    : options_(options),
+      feed_(feed),
+      disk_(disk),
+      throttle_(options.bytes_per_second),
+      lobby_(options_, std::move(listener)) {
+  if (options.bytes_per_second == 0) fail("the rate of catch-up transfers must be above zero");
+  stopping_.arm();
+  lobby_thread_ = start_thread("donor", options_.cores, [this](const std::stop_token& stop) { run(stop); });
+}
+
+Donor::~Donor() {
+  lobby_thread_.request_stop();
+  stopping_.ring();
+}
+
+// offered() reads the epoch on both sides of the end. Epochs only rise, so if both readings agree, the end
+// between them was offered with that epoch.
+void Donor::offer(Epoch epoch, Position committed) {
+  if (epoch == offered_epoch_.load(std::memory_order_relaxed)) {
+    if (epoch != Epoch{}) offered_end_.store(committed, std::memory_order_release);
+    return;
+  }
+  offered_epoch_ = Epoch{};
+  if (epoch == Epoch{}) return;
+  offered_end_ = committed;
+  offered_epoch_ = epoch;
+}
+
+Position Donor::offered(Epoch epoch) const {
+  const Epoch before = offered_epoch_;
+  const Position end = offered_end_;
+  if (epoch == Epoch{} || before != epoch || offered_epoch_.load() != epoch) {
+    fail("the donor does not offer the log of epoch {}", epoch.value);
+  }
+  return end;
+}
+
+void Donor::run(const std::stop_token& stop) {
+  // A failure here, such as a shortage of threads, costs the transfers at hand and never the node.
+  while (!stop.stop_requested()) {
+    try {
+      std::vector<Guest> guests = lobby_.admit(stopping_.fd());
+      sessions_.remove_if([](const Session& each) { return each.has_ended || !each.thread.joinable(); });
+      for (Guest& guest : guests) start(std::move(guest), stop);
+    } catch (const std::exception& error) {
+      spdlog::error("cannot start a catch-up transfer: {}", error.what());
+    }
+  }
+}
+
+void Donor::start(Guest guest, const std::stop_token& stop) {
+  const bool is_snapshot = guest.want == MessageKind::want_snapshot;
+  std::atomic<std::size_t>& running = is_snapshot ? snapshots_running_ : logs_running_;
+  if (running >= (is_snapshot ? kMostSnapshots : kMostLogs)) {
+    Outlet(guest, options_, throttle_, stop).refuse("the donor is busy with other transfers");
+    return;
+  }
+  Session& session = sessions_.emplace_back();
+  ++running;
+  try {
+    session.thread = std::jthread([this, &session, &running, stop, guest = std::move(guest)]() mutable {
+      serve(guest, running, stop);
+      session.has_ended = true;
+    });
+  } catch (const std::system_error&) {
+    --running;
+    throw;
+  }
+}
+
+void Donor::serve(Guest& guest, std::atomic<std::size_t>& running, const std::stop_token& stop) {
+  Outlet outlet(guest, options_, throttle_, stop);
+  const bool is_snapshot = guest.want == MessageKind::want_snapshot;
+  try {
+    if (is_snapshot) {
+      give_snapshot(outlet, guest.request.position);
+    } else {
+      give_log(outlet, guest.request);
+    }
+  } catch (const std::exception& error) {
+    // A log transfer has no end of its own: its fetcher hangs up.
+    spdlog::log(is_snapshot ? spdlog::level::warn : spdlog::level::debug, "stopped giving {}: {}",
+                is_snapshot ? "a snapshot" : "the log", error.what());
+    outlet.refuse(error.what());
+  }
+  --running;
+}
+
+// One thread scans, seals and sends, so each block stays in its core's cache.
+void Donor::give_snapshot(Outlet& outlet, Position least_end) {
+  using Step = snapshot::Writer::Step;
+  snapshot::Writer writer(feed_, least_end, kPacketChunkBytes);
+  const Sink sink = [&](Bytes bytes) { outlet.send_bytes(bytes); };
+  for (Step step = writer.step(sink); step != Step::done; step = writer.step(sink)) {
+    outlet.flush();
+    if (step == Step::worked) continue;
+    if (outlet.silence() > options_.idle_limit) fail("the donor's table is not current");
+    outlet.pause(nap_after(outlet.silence()));
+  }
+  outlet.flush();
+  ++snapshots_given_;
+}
+
+void Donor::give_log(Outlet& outlet, const Request& request) {
+  if (!disk_) fail("the donor keeps no log");
+  std::unique_ptr<disk::Disk::Cursor> cursor;
+  for (;;) {
+    const Position end = offered(request.epoch);
+    // Past its committed end, this node's log may be another epoch's, with other record boundaries.
+    if (!cursor && end >= request.position) {
+      cursor = disk_->read_from(request.position);
+      if (!cursor) return outlet.tell(MessageKind::log_gone);
+      ++logs_given_;
+    }
+    if (!cursor || cursor->position() >= end) {
+      if (outlet.silence() > options_.idle_limit / 4) outlet.tell(MessageKind::keep_alive);
+    } else if (const Bytes records = cursor->read(end); !records.empty()) {
+      offered(request.epoch);  // The log may have been replaced during the read.
+      outlet.send_bytes(records);
+      outlet.flush();
+      continue;
+    } else if (outlet.silence() > options_.idle_limit) {
+      fail("the donor's disk is not keeping up with its log");
+    }
+    outlet.pause(nap_after(outlet.silence()));
+  }
+}
+
+}  // namespace tidecast::transfer

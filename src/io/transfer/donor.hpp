@@ -1,0 +1,67 @@
+#pragma once
+
+#include <atomic>
+#include <list>
+#include <thread>
+
+#include "base/address.hpp"
+#include "disk/disk.hpp"
+#include "snapshot/feed.hpp"
+#include "transfer/outlet.hpp"
+
+namespace tidecast::transfer {
+
+// Serves the log and snapshots to nodes that are catching up, from threads of its own.
+class Donor {  // NOLINT(clang-analyzer-optin.performance.Padding): the offer has its own cache line.
+ public:
+  static constexpr std::size_t kMostSnapshots = 2;
+  static constexpr std::size_t kMostLogs = 128;
+
+  // `disk` is null on a plain replica, which gives only snapshots.
+  Donor(const Options& options, Fd listener, snapshot::Feed& feed, disk::Disk* disk);
+  ~Donor();
+
+  // For the node's thread; cheap enough for every turn. The log up to `committed` is that of the primary of
+  // `epoch`. Epoch 0 withdraws the offer.
+  void offer(Epoch epoch, Position committed);
+
+  // Any thread.
+  bool is_busy() const { return snapshots_running_ >= kMostSnapshots; }  // It would turn a snapshot away.
+  std::size_t snapshots_running() const { return snapshots_running_; }
+  std::uint64_t snapshots_given() const { return snapshots_given_; }  // Sent to their end.
+  std::uint64_t logs_given() const { return logs_given_; }            // Begun.
+
+ private:
+  struct Session {
+    std::atomic<bool> has_ended{false};
+    std::jthread thread;
+  };
+
+  void run(const std::stop_token& stop);
+  void start(Guest guest, const std::stop_token& stop);
+  void serve(Guest& guest, std::atomic<std::size_t>& running, const std::stop_token& stop);
+  void give_snapshot(Outlet& outlet, Position least_end);
+  void give_log(Outlet& outlet, const Request& request);
+  // How far the log of `epoch` is offered. Throws if it is not.
+  Position offered(Epoch epoch) const;
+
+  const Options options_;
+  snapshot::Feed& feed_;
+  disk::Disk* disk_;
+  Throttle throttle_;
+  Lobby lobby_;
+  Doorbell stopping_;
+
+  alignas(kCacheLine) std::atomic<Epoch> offered_epoch_{};
+  std::atomic<Position> offered_end_{};
+
+  alignas(kCacheLine) std::atomic<std::size_t> snapshots_running_{0};
+  std::atomic<std::size_t> logs_running_{0};
+  std::atomic<std::uint64_t> snapshots_given_{0};
+  std::atomic<std::uint64_t> logs_given_{0};
+
+  std::list<Session> sessions_;  // The lobby's thread only. They stop with it.
+  std::jthread lobby_thread_;
+};
+
+}  // namespace tidecast::transfer

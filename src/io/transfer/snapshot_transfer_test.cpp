@@ -1,0 +1,217 @@
+#include <sys/socket.h>
+
+#include "transfer/test_rig.hpp"
+
+namespace tidecast::transfer {
+namespace {
+
+using Result = log::FetchEnd::Result;
+
+constexpr Position kNever{UINT64_MAX - 1};
+
+class SnapshotTransfer : public testing::Test {
+ protected:
+  SnapshotTransfer() {
+    book.open_epoch(1);
+    for (int i = 0; i < 200; ++i) book.churn(2000);
+  }
+
+  void start(const Options& options = test_options()) {
+    donor.emplace(options, std::move(listener.fd), book.feed, nullptr);
+  }
+
+  void expect_loaded(TestFetcher& replica) {
+    const log::FetchEnd ending = replica.fetch_snapshot(listener.address);
+    ASSERT_EQ(ending.result, Result::loaded) << ending.cause;
+    EXPECT_EQ(replica.table.hash(), book.table.hash());
+  }
+
+  void begin_endless(TestFetcher& replica) {
+    replica.fetcher.fetch_snapshot(listener.address, kNever);
+    wait_until([&] { return replica.fetcher.bytes_received() > 0; });
+  }
+
+  snapshot::TestBook book{kTestCapacity};
+  TestListener listener;
+  std::optional<Donor> donor;
+};
+
+TEST_F(SnapshotTransfer, ChangingTableArrivesExactly) {
+  for (int i = 0; i < 8; ++i) book.put(std::string(kMaxKeyBytes, 'a' + i), book.text(kMaxValueBytes - i));
+  std::map<Position, std::uint64_t> hashes;
+  book.on_record = [&](Bytes) { hashes[book.applied.position] = book.table.hash(); };
+  const Position least_end = book.applied.position + 2'000'000;
+  start();
+  TestFetcher replica;
+  log::FetchEnd ending;
+  {
+    const auto node = book.run([&] {
+      book.churn(2000, 32);
+      book.put("large", book.text(kMaxValueBytes));
+    });
+    ending = replica.fetch_snapshot(listener.address, least_end);
+  }
+  ASSERT_EQ(ending.result, Result::loaded) << ending.cause;
+  EXPECT_GE(ending.point.position, least_end);
+  EXPECT_EQ(replica.table.applied(), ending.point.sequence);
+  EXPECT_EQ(replica.table.hash(), hashes.at(ending.point.position));
+  EXPECT_FALSE(replica.fetcher.take_ending());
+  wait_until([&] { return donor->snapshots_given() == 1; });
+}
+
+TEST_F(SnapshotTransfer, ThirdFetcherIsTurnedAwayUntilOneLeaves) {
+  start();
+  const auto node = book.run();
+  std::array<std::optional<TestFetcher>, Donor::kMostSnapshots> holders;
+  for (auto& holder : holders) begin_endless(holder.emplace());
+  EXPECT_TRUE(donor->is_busy());
+  TestFetcher third;
+  expect_failure(third.fetch_snapshot(listener.address), "busy");
+  holders[0].reset();
+  wait_until([&] { return !donor->is_busy(); });
+  expect_loaded(third);
+}
+
+TEST_F(SnapshotTransfer, OtherCapacityFailsBeforeTheTableIsCleared) {
+  start();
+  const auto node = book.run();
+  TestFetcher replica(test_options(), kTestCapacity / 2);
+  ASSERT_TRUE(replica.table.put({table::Space::user, "kept"}, {}, Sequence{1}));
+  expect_failure(replica.fetch_snapshot(listener.address), "same memory");
+  EXPECT_EQ(replica.table.keys(), 1);
+}
+
+TEST_F(SnapshotTransfer, DonorDiesMidway) {
+  start();
+  const auto node = book.run();
+  TestFetcher replica;
+  begin_endless(replica);
+  donor.reset();
+  expect_failure(replica.await_ending(), "closed the connection");
+  expect_failure(replica.fetch_snapshot(listener.address), "refused");
+}
+
+TEST_F(SnapshotTransfer, DonorStallsMidway) {
+  start();
+  const auto node = book.run();
+  TestFetcher replica(test_options(300ms));
+  expect_failure(replica.fetch_snapshot(listener.address, kNever), "nothing moved");
+}
+
+TEST_F(SnapshotTransfer, DonorThatReloadsSaysSo) {
+  start();
+  TestFetcher replica;
+  {
+    const auto node = book.run();
+    begin_endless(replica);
+  }
+  book.feed.abort();
+  expect_failure(replica.await_ending(), "abandoned");
+}
+
+TEST_F(SnapshotTransfer, DonorWithoutAWholeTableGivesUp) {
+  start(test_options(300ms));
+  expect_failure(TestFetcher().fetch_snapshot(listener.address), "not current");
+}
+
+TEST_F(SnapshotTransfer, StalledReceiversLoseTheirPlaces) {
+  for (int i = 0; i < 64; ++i) book.put("large" + std::to_string(i), book.text(kMaxValueBytes));
+  start(test_options(500ms));
+  const auto node = book.run();
+  const Inlet first(test_options(), listener.address, MessageKind::want_snapshot, {}, {});
+  const Inlet second(test_options(), listener.address, MessageKind::want_snapshot, {}, {});
+  wait_until([&] { return donor->is_busy(); });
+  wait_until([&] { return !donor->is_busy(); });
+  EXPECT_EQ(donor->snapshots_given(), 0);
+}
+
+TEST_F(SnapshotTransfer, AnyKeyOfTheRingIsAcceptedAndNoOther) {
+  start(test_options(kPatient, {1, 2}));
+  const auto node = book.run();
+  TestFetcher rotated(test_options(kPatient, {2, 1}));
+  expect_loaded(rotated);
+  expect_failure(TestFetcher(test_options(kPatient, {3})).fetch_snapshot(listener.address), "cluster key");
+  TestFetcher unknown(test_options(kPatient, {3, 1}));
+  expect_failure(unknown.fetch_snapshot(listener.address), "closed the connection");
+  EXPECT_EQ(unknown.fetcher.bytes_received(), 0);
+}
+
+TEST_F(SnapshotTransfer, SilentConnectionsDoNotKeepAFetcherOut) {
+  start();
+  const auto node = book.run();
+  std::vector<Fd> silent(Lobby::kMostWaiting + 8);
+  for (Fd& fd : silent) fd = connect_to(listener.address, kPatient);
+  TestFetcher replica;
+  expect_loaded(replica);
+  std::array<std::byte, sizeof(Hello) + 1> received{};
+  EXPECT_EQ(recv(silent[0].get(), received.data(), received.size(), MSG_WAITALL), sizeof(Hello));
+}
+
+// Passes one connection on to `donor`, and flips a bit of what the donor sends.
+Buffer relay(const Fd& listener, const Address& donor, std::size_t damaged_offset) {
+  Socket near(Fd(accept(listener.get(), nullptr, nullptr)), kPatient, {});
+  Socket far(donor, kPatient, {});
+  const auto pass = [](Socket& from, Socket& to, std::size_t size, std::byte flip = {}) {
+    Buffer bytes(size);
+    from.receive(bytes);
+    bytes.back() ^= flip;
+    to.send(bytes);
+    return bytes;
+  };
+  pass(far, near, sizeof(Hello));
+  Buffer approach = pass(near, far, sizeof(Approach));
+  try {
+    pass(far, near, damaged_offset + 1, std::byte{0x40});
+    for (Buffer bytes(1024);;) near.send(std::span(bytes).first(far.receive_some(bytes)));
+  } catch (const Error&) {
+    return approach;
+  }
+}
+
+TEST_F(SnapshotTransfer, DamageIsFoundAndARecordedRequestIsWorthless) {
+  start();
+  const auto node = book.run();
+  TestFetcher replica;
+  const TestListener middle;
+  Buffer recorded;
+  for (const std::size_t offset : {0, 4, 7, 8, 5000}) {
+    const std::jthread relaying([&, offset] { recorded = relay(middle.fd, listener.address, offset); });
+    expect_failure(replica.fetch_snapshot(middle.address), "damaged");
+    wait_until([&] { return !donor->is_busy(); });
+  }
+  Socket again(listener.address, kPatient, {});
+  Buffer received(sizeof(Hello));
+  again.receive(received);
+  again.send(recorded);
+  EXPECT_THROW(again.receive(std::span(received).first(1)), Error);
+}
+
+TEST_F(SnapshotTransfer, FetcherStopsWhileADonorSaysNothing) {
+  std::optional<TestFetcher> replica(std::in_place, test_options(1h));
+  replica->fetcher.fetch_snapshot(listener.address, {});
+  const Fd accepted(accept(listener.fd.get(), nullptr, nullptr));
+  replica.reset();
+  char byte = 0;
+  EXPECT_EQ(recv(accepted.get(), &byte, 1, 0), 0);
+}
+
+TEST_F(SnapshotTransfer, ThrottledTransferArrives) {
+  Options options = test_options(2s);
+  options.bytes_per_second = 1 << 20;
+  start(options);
+  const auto node = book.run();
+  TestFetcher replica;
+  expect_loaded(replica);
+}
+
+TEST(Throttle, SharesItsRateAndBanksLittle) {
+  Throttle throttle(1'000'000);
+  const Instant start(1h);
+  EXPECT_EQ(throttle.reserve(1000, start), 0ms);
+  EXPECT_EQ(throttle.reserve(100'000, start), 99ms);
+  EXPECT_EQ(throttle.reserve(100'000, start + 50ms), 149ms);
+  EXPECT_EQ(throttle.reserve(100'000, start + 1h), 98ms);
+}
+
+}  // namespace
+}  // namespace tidecast::transfer

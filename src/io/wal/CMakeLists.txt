@@ -1,0 +1,1 @@
+tidecast_layer(wal USES log LIBS isal)

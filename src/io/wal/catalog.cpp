@@ -1,0 +1,122 @@
+#include "wal/catalog.hpp"
+
+#include <algorithm>
+
+namespace tidecast::wal {
+namespace {
+
+void add(std::deque<Catalog::Place>& places, const Segment& segment) {
+  if (!places.empty()) places.back().end = segment.start;
+  for (Catalog::Place& earlier : places) earlier.end = std::min(earlier.end, segment.start);
+  places.push_back({segment, segment.start});
+}
+
+bool holds_records(const Catalog::Place& place) { return place.segment.start < place.end; }
+
+}  // namespace
+
+Catalog::Catalog(std::filesystem::path folder, const Survey& survey, const log::Point& checkpoint)
+    : folder_(std::move(folder)),
+      checkpoint_(checkpoint.position),
+      checkpoint_sequence_(checkpoint.sequence) {
+  for (const Segment& segment : survey.segments) add(places_, segment);
+  if (!places_.empty()) places_.back().end = survey.end;
+}
+
+void Catalog::note_batch(const SegmentLabel& label, const BatchHeader& batch) {
+  const std::lock_guard lock(mutex_);
+  if (batch.offset == kBlock)
+    add(places_, {.number = label.number, .size = label.size, .start = batch.position});
+  Place& last = places_.back();
+  last.end = batch.end();
+  before_last_batch_ = batch.previous;
+  last.segment.used = batch.next_offset();
+  if (!last.segment.previous && batch.size > 0) last.segment.previous = batch.previous;
+}
+
+void Catalog::note_checkpoint(const log::Point& checkpoint) {
+  const std::lock_guard lock(mutex_);
+  checkpoint_ = checkpoint.position;
+  checkpoint_sequence_ = checkpoint.sequence;
+}
+
+void Catalog::restart(const log::Point& checkpoint) {
+  const std::lock_guard lock(mutex_);
+  for (const Place& place : places_) abandoned_.push_back(place.segment);
+  places_.clear();
+  for (Pin& pin : pins_) pin.broken = true;
+  checkpoint_ = checkpoint.position;
+  checkpoint_sequence_ = checkpoint.sequence;
+}
+
+Catalog::Summary Catalog::summary() const {
+  const std::lock_guard lock(mutex_);
+  const Position end = places_.empty() ? checkpoint_ : places_.back().end;
+  Summary summary{.start = end, .end = end, .checkpoint = checkpoint_, .first = checkpoint_sequence_.next()};
+  if (const auto oldest = std::ranges::find_if(places_, holds_records); oldest != places_.end()) {
+    summary.start = oldest->segment.start;
+    summary.first = oldest->segment.previous.value_or(checkpoint_sequence_).next();
+  }
+  for (const auto& [segment, segment_end] : places_) {
+    summary.file_bytes += segment.size;
+    if (segment.start >= checkpoint_)
+      summary.since_checkpoint += &segment == &places_.back().segment ? segment.used : segment.size;
+  }
+  if (end > checkpoint_) summary.since_checkpoint = std::max(summary.since_checkpoint, end - checkpoint_);
+  summary.writes_since_checkpoint = std::max(before_last_batch_, checkpoint_sequence_) - checkpoint_sequence_;
+  return summary;
+}
+
+std::optional<Segment> Catalog::take_oldest(const Retention& retention, Instant now) {
+  const std::lock_guard lock(mutex_);
+  if (places_.size() < 2 || places_.front().end > checkpoint_) return std::nullopt;
+  const Place oldest = places_.front();
+  std::uint64_t remaining = places_.back().segment.used;
+  for (std::size_t i = 1; i + 1 < places_.size(); ++i) remaining += places_[i].segment.size;
+  const bool pinned = std::ranges::any_of(pins_, [&](const Pin& pin) {
+    return !pin.broken && pin.position < oldest.end && now - pin.used < retention.pinned_idle;
+  });
+  if (remaining < (pinned ? retention.pinned_bytes : retention.least_bytes)) return std::nullopt;
+  places_.pop_front();
+  return oldest.segment;
+}
+
+std::optional<Segment> Catalog::take_abandoned() {
+  const std::lock_guard lock(mutex_);
+  if (abandoned_.empty()) return std::nullopt;
+  const Segment segment = abandoned_.back();
+  abandoned_.pop_back();
+  return segment;
+}
+
+Catalog::PinId Catalog::pin(Position position, Instant now) {
+  const std::lock_guard lock(mutex_);
+  return pins_.insert(pins_.end(), {position, now});
+}
+
+void Catalog::unpin(PinId pin) {
+  const std::lock_guard lock(mutex_);
+  pins_.erase(pin);
+}
+
+std::optional<Catalog::Place> Catalog::move(PinId pin, Position position, Instant now) {
+  const std::lock_guard lock(mutex_);
+  pin->position = position;
+  pin->used = now;
+  if (pin->broken) fail("the log was replaced by a snapshot");
+  if (position >= (places_.empty() ? checkpoint_ : places_.back().end)) return std::nullopt;
+  const auto place = std::ranges::upper_bound(places_, position, {}, &Place::end);
+  if (place == places_.end() || place->segment.start > position)
+    fail("the log no longer reaches back to position {}", position.value);
+  return *place;
+}
+
+std::optional<Catalog::Place> Catalog::find(Sequence sequence) const {
+  const std::lock_guard lock(mutex_);
+  const auto place = std::find_if(places_.rbegin(), places_.rend(), [&](const Place& candidate) {
+    return holds_records(candidate) && candidate.segment.previous && *candidate.segment.previous < sequence;
+  });
+  return place == places_.rend() ? std::nullopt : std::optional(*place);
+}
+
+}  // namespace tidecast::wal

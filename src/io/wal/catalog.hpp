@@ -1,0 +1,78 @@
+#pragma once
+
+#include <deque>
+#include <list>
+#include <mutex>
+
+#include "base/clock.hpp"
+#include "log/point.hpp"
+#include "wal/survey.hpp"
+
+namespace tidecast::wal {
+
+// Which segments hold which part of the synced log, and who still needs them. Any thread; does no I/O.
+class Catalog {
+ public:
+  // `checkpoint` is where recovery starts.
+  Catalog(std::filesystem::path folder, const Survey& survey, const log::Point& checkpoint);
+
+  const std::filesystem::path& folder() const { return folder_; }
+
+  // For the writer, once a batch is synced. The first batch of a segment adds that segment.
+  void note_batch(const SegmentLabel& label, const BatchHeader& batch);
+  // Recovery no longer needs the log before `checkpoint`.
+  void note_checkpoint(const log::Point& checkpoint);
+  // Abandons the whole log for one that starts at `checkpoint`. Pins on the old log break.
+  void restart(const log::Point& checkpoint);
+
+  struct Summary {
+    Position start;
+    Position end;
+    Position checkpoint;
+    Sequence first;
+    std::uint64_t file_bytes = 0;
+    std::uint64_t since_checkpoint = 0;         // Bytes, with the padding of batches.
+    std::uint64_t writes_since_checkpoint = 0;  // Roughly.
+  };
+  Summary summary() const;
+
+  struct Retention {
+    std::uint64_t least_bytes = 0;   // Kept even if nobody needs it.
+    std::uint64_t pinned_bytes = 0;  // Beyond this, pins are ignored.
+    Duration pinned_idle{};          // So is a pin that has not moved for this long.
+  };
+  // Takes the oldest segment out of the log, if it may go.
+  std::optional<Segment> take_oldest(const Retention& retention, Instant now);
+  // Takes a segment of an abandoned log.
+  std::optional<Segment> take_abandoned();
+
+  struct Pin {
+    Position position;
+    Instant used;
+    bool broken = false;
+  };
+  using PinId = std::list<Pin>::iterator;
+  PinId pin(Position position, Instant now);
+  void unpin(PinId pin);
+
+  struct Place {
+    Segment segment;
+    Position end;  // Of the log that it holds.
+  };
+  // Moves the pin, and returns the segment there. Empty at the end of the log. Throws if that part is gone.
+  std::optional<Place> move(PinId pin, Position position, Instant now);
+  // The last segment with a record before number `sequence`, or the record that holds it.
+  std::optional<Place> find(Sequence sequence) const;
+
+ private:
+  const std::filesystem::path folder_;
+  mutable std::mutex mutex_;
+  std::deque<Place> places_;  // Their ends never fall. One that a truncation voided ends before it starts.
+  std::vector<Segment> abandoned_;
+  std::list<Pin> pins_;
+  Position checkpoint_;
+  Sequence checkpoint_sequence_;
+  Sequence before_last_batch_;
+};
+
+}  // namespace tidecast::wal

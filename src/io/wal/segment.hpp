@@ -1,0 +1,71 @@
+// One file of the log: a label, then batches of whole records, each written by one sync into blocks of its
+// own.
+#pragma once
+
+#include "log/record.hpp"
+#include "wal/label.hpp"
+
+namespace tidecast::wal {
+
+constexpr std::string_view kSegmentMagic = "TIDE-LOG";
+constexpr std::uint64_t kLeastSegmentBytes = 2 << 20;
+constexpr std::size_t kMaxBatchBytes = kLeastSegmentBytes - kBlock;  // With its header.
+
+struct SegmentLabel {
+  std::uint64_t number = 0;
+  std::uint64_t size = 0;
+  // Random, and repeated by each batch, so that neither an earlier use of the file nor a user's value can
+  // pass for a batch.
+  std::uint64_t salt = 0;
+};
+
+struct BatchHeader {
+  std::uint64_t salt = 0;
+  std::uint64_t offset = 0;  // In the file.
+  Position position;
+  Sequence previous;       // Of its first record.
+  std::uint64_t size = 0;  // Of its records. Zero in the batch that marks a truncation.
+  std::uint32_t records_checksum = 0;
+  std::uint32_t header_checksum = 0;
+
+  Position end() const { return position + size; }
+  std::uint64_t next_offset() const { return offset + whole_blocks(sizeof(BatchHeader) + size); }
+};
+static_assert(sizeof(BatchHeader) + log::kMaxRecordBytes <= kMaxBatchBytes);
+
+std::filesystem::path segment_path(const std::filesystem::path& folder, std::uint64_t number);
+// Empty unless `file` is named as a segment.
+std::optional<std::uint64_t> segment_number(const std::filesystem::path& file);
+
+// Fills the first blocks of `to` with a batch, and returns its header.
+BatchHeader encode_batch(std::uint64_t salt, std::uint64_t offset, Position position, Bytes records,
+                         std::byte* to);
+
+class SegmentReader {
+ public:
+  explicit SegmentReader(const std::filesystem::path& path, File::Mode mode = File::Mode::read);
+
+  const SegmentLabel& label() const { return label_; }
+  const std::filesystem::path& path() const { return file_.path(); }
+
+  // Allows reading ahead as far as `offset`, below which the file no longer changes.
+  void set_settled(std::uint64_t offset) { settled_ = offset; }
+
+  // Each is empty if what it looks for is missing or fails its checksum.
+  std::optional<BatchHeader> header_at(std::uint64_t offset);
+  std::optional<BatchHeader> first_header_in(std::uint64_t from, std::uint64_t to);
+  // Valid until the next call.
+  std::optional<Bytes> records_of(const BatchHeader& batch);
+
+ private:
+  Bytes view(std::uint64_t from, std::uint64_t to);
+
+  File file_;
+  SegmentLabel label_;
+  Mapping memory_;  // Holds the file's bytes [from_, to_).
+  std::uint64_t from_ = 0;
+  std::uint64_t to_ = 0;
+  std::uint64_t settled_ = 0;
+};
+
+}  // namespace tidecast::wal

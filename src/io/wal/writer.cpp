@@ -1,0 +1,102 @@
+#include "wal/writer.hpp"
+
+#include "base/random.hpp"
+
+namespace tidecast::wal {
+namespace {
+
+constexpr std::string_view kUnfinished = "spare.tmp";
+
+constexpr std::uint64_t kZeroedAhead = 1 << 20;
+constexpr std::uint64_t kMostZeroingBatch = 128 * 1024;
+static_assert(kMostZeroingBatch + kZeroedAhead <= kMaxBatchBytes);
+
+Spare publish(File file, std::uint64_t number, std::uint64_t size, std::uint64_t written) {
+  const SegmentLabel label{.number = number, .size = size, .salt = unpredictable<std::uint64_t>()};
+  write_label(file, 0, kSegmentMagic, bytes_of(label));
+  file.sync();
+  file.rename(segment_path(file.path().parent_path(), number));
+  return {label, std::move(file), written};
+}
+
+}  // namespace
+
+Spare create_spare(const std::filesystem::path& folder, std::uint64_t number, std::uint64_t size) {
+  File file(folder / kUnfinished, File::Mode::create);
+  file.allocate(size);
+  return publish(std::move(file), number, size, kBlock);
+}
+
+Spare recycle_spare(const std::filesystem::path& folder, std::uint64_t number, const Segment& trimmed) {
+  File file(segment_path(folder, trimmed.number), File::Mode::update);
+  file.rename(folder / kUnfinished);  // Or a crash could leave the new label under the old name.
+  file.evict();
+  return publish(std::move(file), number, trimmed.size, trimmed.used);
+}
+
+Writer::Writer(Catalog& catalog, std::function<Spare()> take_spare)
+    : catalog_(catalog),
+      take_spare_(std::move(take_spare)),
+      memory_(aligned_memory(kMaxBatchBytes)),
+      end_(catalog.summary().end) {
+  *memory_.data() = {};  // Finding a huge page can take milliseconds, so it is not left to the first batch.
+}
+
+void Writer::append(Bytes records) {
+  if (fitting(records) == 0) roll();
+  const std::size_t size = fitting(records);
+  require(size > 0, "the log takes whole records");
+  write_batch(records.first(size));
+}
+
+void Writer::truncate(Position end) {
+  if (end >= end_) return;
+  require(end >= catalog_.summary().checkpoint, "a truncation leaves the checkpoint alone");
+  roll();
+  end_ = end;
+  write_batch({});
+}
+
+void Writer::restart(Position end) {
+  segment_.reset();
+  end_ = end;
+}
+
+std::size_t Writer::fitting(Bytes records) const {
+  if (!segment_ || offset_ == segment_->label.size) return 0;
+  const std::size_t room = std::min(kMaxBatchBytes, segment_->label.size - offset_) - sizeof(BatchHeader);
+  if (records.size() <= room) return records.size();
+  Bytes rest = records.first(room);
+  while (log::take_record(rest)) {
+  }
+  return room - rest.size();
+}
+
+void Writer::roll() {
+  left_behind_ += segment_ ? segment_->label.size : offset_;
+  segment_ = take_spare_();
+  offset_ = kBlock;
+}
+
+// The first write to a reserved block changes the file's metadata, which doubles the requests that its sync
+// makes of the disk. So a small batch pays that once for the next few. Large ones would only lose bandwidth.
+std::size_t Writer::zeros_after(const BatchHeader& batch) const {
+  const std::uint64_t end = batch.next_offset();
+  if (end <= segment_->written || end - batch.offset > kMostZeroingBatch) return 0;
+  return std::min(kZeroedAhead, segment_->label.size - end);
+}
+
+void Writer::write_batch(Bytes records) {
+  const BatchHeader batch = encode_batch(segment_->label.salt, offset_, end_, records, memory_.data());
+  const std::size_t size = batch.next_offset() - offset_;
+  const std::size_t zeros = zeros_after(batch);
+  std::memset(memory_.data() + size, 0, zeros);
+  segment_->file.write(offset_, {memory_.data(), size + zeros});
+  segment_->written = std::max(segment_->written, batch.next_offset() + zeros);
+  segment_->file.sync();
+  catalog_.note_batch(segment_->label, batch);
+  offset_ = batch.next_offset();
+  end_ = batch.end();
+}
+
+}  // namespace tidecast::wal

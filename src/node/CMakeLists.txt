@@ -1,1 +1,0 @@
-tidecast_layer(node USES replication link transfer storage trace config resp metrics LIBS spdlog::spdlog_header_only)

@@ -1,2 +1,0 @@
-find_package(nlohmann_json REQUIRED)
-tidecast_layer(operate USES base client LIBS nlohmann_json::nlohmann_json)

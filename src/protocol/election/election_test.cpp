@@ -1,0 +1,99 @@
+#include <gtest/gtest.h>
+
+#include "election/elector.hpp"
+#include "election/seat.hpp"
+
+namespace tidecast::election {
+namespace {
+
+constexpr Instant kStart{1000s};
+
+Life life_of(NodeId node) { return {1, node + 1U}; }
+
+log::Point log_of(std::uint64_t epoch, std::uint64_t end) {
+  log::Point point{.position = {end}, .epoch = {epoch}};
+  for (NodeId node = 0; node < kVoters; node++) point.roster[node] = life_of(node);
+  return point;
+}
+
+struct Candidate {
+  explicit Candidate(bool joined)
+      : self{log, joined, true, false}, canvass(elector.stand_now(kStart, self)) {}
+
+  void grant(NodeId node, bool joined, bool founded = true, std::optional<Life> life = std::nullopt) {
+    elector.on_vote(node, life.value_or(life_of(node)),
+                    {canvass.epoch, life_of(0), canvass.round, 1, joined, founded}, self);
+  }
+  std::optional<Victory> victory() const { return elector.victory(self); }
+
+  log::Point log = log_of(3, 900);
+  Standing self;
+  Elector elector{0, life_of(0), {Epoch{3}, {}, true}, 25ms, 1, kStart};
+  Canvass canvass;
+};
+
+TEST(Elector, ThreeJoinedVotersElect) {
+  Candidate candidate(true);
+  candidate.grant(1, true);
+  candidate.grant(2, false);
+  candidate.grant(3, true, true, Life{9, 9});
+  EXPECT_FALSE(candidate.victory()) << "neither an unjoined nor a superseded life counts";
+  candidate.grant(3, true);
+  EXPECT_FALSE(candidate.victory().value().all_five);
+}
+
+TEST(Elector, OtherwiseItTakesAllFiveWithAtMostTwoEmpty) {
+  for (const int empty : {2, 3}) {
+    Candidate candidate(false);
+    for (NodeId node = 1; node < kVoters; node++) {
+      EXPECT_FALSE(candidate.victory());
+      candidate.grant(node, false, node > empty);
+    }
+    EXPECT_EQ(candidate.victory() && candidate.victory()->all_five, empty == 2);
+  }
+}
+
+TEST(Elector, AnUnjoinedCandidateLeavesItToThreeJoinedVoters) {
+  Candidate candidate(false);
+  for (NodeId node = 1; node < kVoters; node++) candidate.grant(node, true);
+  EXPECT_FALSE(candidate.victory());
+}
+
+TEST(Elector, VotesOnceAnEpochAndOnlyForACompleteLog) {
+  const log::Point log = log_of(3, 900);
+  const Standing self{log, true, true, false};
+  Elector voter(1, life_of(1), {Epoch{3}, {}, true}, 25ms, 1, kStart);
+  EXPECT_FALSE(voter.on_canvass(kStart, life_of(0), {Epoch{4}, Epoch{3}, Position{899}}, self).granted);
+  EXPECT_FALSE(voter.on_canvass(kStart, life_of(0), {Epoch{4}, Epoch{2}, Position{5000}}, self).granted);
+  EXPECT_TRUE(voter.on_canvass(kStart, life_of(2), {Epoch{4}, Epoch{3}, Position{900}}, self).granted);
+  EXPECT_FALSE(voter.on_canvass(kStart, life_of(3), {Epoch{4}, Epoch{3}, Position{950}}, self).granted);
+  EXPECT_EQ(voter.promise().voted_for, life_of(2));
+}
+
+TEST(Elector, APreVoteChangesNothingAndFailsWhileThePrimaryIsHeard) {
+  const log::Point log = log_of(3, 900);
+  Elector voter(1, life_of(1), {Epoch{3}, {}, true}, 25ms, 1, kStart);
+  const Canvass trial{Epoch{4}, Epoch{3}, Position{900}, 1, 1};
+  EXPECT_FALSE(voter.on_canvass(kStart, life_of(0), trial, {log, true, true, true}).granted);
+  EXPECT_TRUE(voter.on_canvass(kStart, life_of(0), trial, {log, true, true, false}).granted);
+  EXPECT_EQ(voter.promise(), (log::Promise{Epoch{3}, {}, true}));
+}
+
+TEST(Seat, JoinsOnceItsRecordIsAcknowledgedAndSyncedAndLeavesWhenSuperseded) {
+  Seat seat(2, life_of(2));
+  log::Point log = log_of(3, 900);
+  seat.on_durable(Position{900}, Position{900});
+  EXPECT_FALSE(seat.joined());
+  seat.on_log_end(log);
+  seat.on_durable(Position{899}, Position{900});
+  seat.on_durable(Position{900}, Position{899});
+  EXPECT_FALSE(seat.joined());
+  seat.on_durable(Position{900}, Position{900});
+  EXPECT_TRUE(seat.joined());
+  log.roster[2] = {9, 9};
+  seat.on_log_end(log);
+  EXPECT_FALSE(seat.joined());
+}
+
+}  // namespace
+}  // namespace tidecast::election

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <bitset>
+#include <optional>
+
+#include "base/clock.hpp"
+#include "base/random.hpp"
+#include "election/messages.hpp"
+#include "log/durable.hpp"
+
+namespace tidecast::election {
+
+// A voter's situation at the moment of a decision.
+struct Standing {
+  const log::Point& log;
+  bool joined;
+  bool can_lead;
+  bool hears_primary;  // Or is it.
+};
+
+struct Victory {
+  // Won with all five voters rather than three joined ones. Committed writes may have been lost, and the
+  // opening record names these lives.
+  std::optional<log::Roster> all_five;
+};
+
+// A node's epoch, and a voter's part in elections: Raft's rules with pre-vote, with votes by and to lives.
+//
+// Its user makes promise() durable before sending a Vote or acting on a Victory.
+class Elector {
+ public:
+  Elector(NodeId node, Life life, const log::Promise& promise, Duration timeout, std::uint64_t seed,
+          Instant now);
+
+  const log::Promise& promise() const { return promise_; }
+  Epoch epoch() const { return promise_.epoch; }
+  bool is_candidate() const { return campaign_ && !campaign_->canvass.trial; }
+
+  // Raises the epoch, if `epoch` is higher.
+  void observe(Epoch epoch);
+  void on_joined() { promise_.founded = true; }
+  // This epoch has a primary, which was just heard.
+  void on_primary(Instant now);
+  // Starts the wait for a primary afresh: the silence so far proves nothing.
+  void postpone(Instant now);
+
+  // Each returns a canvass to broadcast, if one is due.
+  std::optional<Canvass> poll(Instant now, const Standing& self);
+  Canvass stand_now(Instant now, const Standing& self);
+
+  Vote on_canvass(Instant now, Life candidate, const Canvass& canvass, const Standing& self);
+  void on_vote(NodeId voter, Life life, const Vote& vote, const Standing& self);
+  std::optional<Victory> victory(const Standing& self) const;
+
+  Instant next_wakeup() const { return campaign_ ? std::min(due_, campaign_->repeat_at) : due_; }
+
+ private:
+  struct Campaign {
+    Canvass canvass;
+    Instant repeat_at;
+    log::Roster lives{};  // Of those who granted.
+    std::bitset<kVoters> granted, joined, founded;
+  };
+
+  Canvass start(Instant now, bool trial, const Standing& self);
+  void count(NodeId voter, Life life, bool joined, bool founded, const Standing& self);
+  std::optional<Victory> tally(const Standing& self) const;
+
+  NodeId node_;
+  Life life_;
+  log::Promise promise_;
+  Duration timeout_;
+  Random random_;
+  Instant due_;
+  Duration spread_;  // This voter's share of the random wait, drawn again for each round.
+  std::uint32_t rounds_ = 0;
+  int failures_ = 0;  // Elections stood in since the last primary. They lengthen the wait, for slow disks.
+  std::optional<Campaign> campaign_;
+};
+
+}  // namespace tidecast::election

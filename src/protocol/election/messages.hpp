@@ -1,0 +1,34 @@
+#pragma once
+
+#include <tuple>
+
+#include "log/point.hpp"
+
+namespace tidecast::election {
+
+// Flags are 0 or 1.
+
+struct Canvass {
+  Epoch epoch;  // The one stood for.
+  Epoch last_epoch;
+  Position end;
+  std::uint32_t round = 0;
+  std::uint32_t trial = 0;  // A pre-vote, which changes nobody's epoch.
+
+  // Whether the candidate's log is at least as complete as this one.
+  bool covers(const log::Point& log) const {
+    return std::tie(last_epoch, end) >= std::tie(log.epoch, log.position);
+  }
+};
+
+struct Vote {
+  Epoch epoch;  // The voter's own.
+  Life candidate;
+  std::uint32_t round = 0;
+  std::uint8_t granted = 0;
+  std::uint8_t joined = 0;
+  std::uint8_t founded = 0;
+  std::uint8_t unused = 0;
+};
+
+}  // namespace tidecast::election

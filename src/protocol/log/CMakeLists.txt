@@ -1,0 +1,1 @@
+tidecast_layer(log USES base)

@@ -1,0 +1,31 @@
+// What the protocol and a voter's disk tell each other.
+#pragma once
+
+#include "log/point.hpp"
+
+namespace tidecast::log {
+
+// What a voter must remember of elections.
+struct Promise {
+  Epoch epoch;
+  Life voted_for;
+  // False in a folder that started empty and has never joined. `tidecast init` sets it.
+  bool founded = false;
+  bool operator==(const Promise&) const = default;
+};
+
+// What a start found. The table holds the state at `applied`, and the ring holds the whole records
+// from there to `end`, which are synced but not known to be committed.
+struct Recovered {
+  Promise promise;
+  Point applied;
+  Position end;
+};
+
+struct DiskProgress {
+  Position synced;  // Always a record boundary.
+  // How many commands (save a promise, truncate, install) have finished. They finish in order.
+  std::uint64_t commands_done = 0;
+};
+
+}  // namespace tidecast::log

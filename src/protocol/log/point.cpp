@@ -1,0 +1,52 @@
+#include "log/point.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/error.hpp"
+
+namespace tidecast::log {
+
+void History::push(const EpochStart& start) {
+  if (size >= kMost) {
+    std::shift_left(starts.begin(), starts.end(), 1);
+    size = kMost - 1;
+  }
+  starts[size++] = start;
+}
+
+void Point::advance(const Record& record) {
+  const RecordHeader& header = record.header;
+  const bool opens = header.kind == RecordKind::opening;
+  if (header.previous_epoch != epoch || header.previous != sequence ||
+      (opens ? header.epoch <= epoch : header.epoch != epoch)) {
+    fail("a log record that follows write {} of epoch {} stands after write {} of epoch {}",
+         header.previous.value, header.previous_epoch.value, sequence.value, epoch.value);
+  }
+  if (opens) {
+    const auto opening = load<Opening>(record.body.data());
+    history.push({header.epoch, position, opening.tag});
+    roster = opening.roster;
+  } else if (header.kind == RecordKind::joining) {
+    roster = load<Roster>(record.body.data());
+  }
+  position = position + header.size;
+  sequence = header.last();
+  epoch = header.epoch;
+}
+
+std::optional<Position> shared_prefix(const Point& own, const History& primary) {
+  const auto theirs = primary.entries();
+  const auto mine = own.history.entries();
+  Position end = own.position;
+  for (const EpochStart& entry : std::views::reverse(mine)) {
+    const auto same = std::ranges::find(theirs, entry);
+    if (same != theirs.end()) return same + 1 == theirs.end() ? end : std::min(end, same[1].position);
+    end = entry.position;
+  }
+  const bool theirs_is_whole = !theirs.empty() && theirs.front().position == Position{};
+  if (own.position == Position{} || theirs_is_whole) return Position{};
+  return std::nullopt;
+}
+
+}  // namespace tidecast::log

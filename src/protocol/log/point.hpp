@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "log/record.hpp"
+
+namespace tidecast::log {
+
+// Where an epoch's opening record starts.
+struct EpochStart {
+  Epoch epoch;
+  Position position;
+  std::uint64_t tag = 0;
+  bool operator==(const EpochStart&) const = default;
+};
+
+// A log's newest epochs, oldest first. Two logs that share an entry are equal as far as both stay in it.
+struct History {
+  static constexpr std::size_t kMost = 48;  // Fits in a frame.
+  std::uint64_t size = 0;
+  std::array<EpochStart, kMost> starts{};
+
+  std::span<const EpochStart> entries() const { return std::span(starts).first(std::min(size, kMost)); }
+  void push(const EpochStart& start);
+};
+
+// All that the protocol needs to know of a log up to one record boundary. Plain: snapshots store it.
+struct Point {
+  Position position;
+  Sequence sequence;
+  Epoch epoch;
+  Roster roster{};
+  History history;
+
+  // Moves past `record`. Throws if it does not follow this point.
+  void advance(const Record& record);
+};
+
+// How far the log that ends at `own` equals a primary's log. Empty if `primary` reaches back too little to
+// tell.
+std::optional<Position> shared_prefix(const Point& own, const History& primary);
+
+}  // namespace tidecast::log

@@ -1,0 +1,29 @@
+#include "log/record.hpp"
+
+#include "base/error.hpp"
+
+namespace tidecast::log {
+namespace {
+
+bool is_well_formed(const RecordHeader& header) {
+  switch (header.kind) {
+    case RecordKind::writes: return header.size >= sizeof header && header.size <= kMaxRecordBytes;
+    case RecordKind::opening: return header.size == sizeof header + sizeof(Opening);
+    case RecordKind::joining: return header.size == sizeof header + sizeof(Roster) && header.count == 0;
+  }
+  return false;
+}
+
+}  // namespace
+
+std::optional<Record> take_record(Bytes& bytes) {
+  if (bytes.size() < sizeof(RecordHeader)) return std::nullopt;
+  const auto header = load<RecordHeader>(bytes.data());
+  if (!is_well_formed(header)) fail("malformed log record after write {}", header.previous.value);
+  if (bytes.size() < header.size) return std::nullopt;
+  const Record record{header, bytes.subspan(sizeof header, header.size - sizeof header)};
+  bytes = bytes.subspan(header.size);
+  return record;
+}
+
+}  // namespace tidecast::log

@@ -1,0 +1,52 @@
+// The replicated log is one stream of bytes, addressed by Position and cut into records.
+// Frames, the log on disk and catch-up connections all carry ranges of this stream.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "base/bytes.hpp"
+#include "base/types.hpp"
+
+namespace tidecast::log {
+
+enum class RecordKind : std::uint32_t {
+  writes = 1,   // Body: `count` writes, as encoded by the store.
+  opening = 2,  // Body: an Opening. Starts an epoch. Spans `count` numbers, all but the last discarded.
+  joining = 3,  // Body: a Roster. Names a voter's new life.
+};
+
+struct RecordHeader {
+  std::uint32_t size = 0;  // With this header.
+  RecordKind kind{};
+  Epoch epoch;
+  Epoch previous_epoch;  // With `previous`, names the record that this one follows.
+  Sequence previous;
+  std::uint64_t count = 0;   // The numbers that it uses.
+  Position committed;        // What its primary knew to be committed when writing it.
+  std::int64_t unix_ns = 0;  // For people only.
+
+  Sequence first() const { return previous.next(); }
+  Sequence last() const { return previous + count; }
+};
+
+// The life that holds each voter's seat.
+using Roster = std::array<Life, kVoters>;
+
+struct Opening {
+  std::uint64_t tag = 0;  // Random: tells apart equal epochs of unrelated clusters.
+  Roster roster{};
+};
+
+constexpr std::size_t kMaxRecordBytes = 1536 * 1024;
+
+// A view of one whole record.
+struct Record {
+  RecordHeader header;
+  Bytes body;
+};
+
+// Takes the first record off `bytes`. Empty if it is not all there. Throws if it is malformed.
+std::optional<Record> take_record(Bytes& bytes);
+
+}  // namespace tidecast::log

@@ -1,0 +1,88 @@
+#pragma once
+
+#include "freshness/proof.hpp"
+#include "repair/gauge.hpp"
+#include "replication/catch_up.hpp"
+#include "replication/clump_gauge.hpp"
+
+namespace tidecast::replication {
+
+// Follows one epoch's primary: receives its log, confirms it on a voter, applies it, and proves it fresh.
+class Follower {
+ public:
+  // `suspect` says that the table's hash differed from the last primary's.
+  Follower(Context& context, CatchUp& catch_up, Epoch epoch, NodeId primary, Life life, bool suspect);
+
+  NodeId primary() const { return primary_; }
+  Life primary_life() const { return primary_life_; }
+  const Address& primary_clients() const { return primary_clients_; }
+  // This log is a prefix of the primary's.
+  bool is_matched() const { return matched_; }
+  bool is_suspect() const { return suspect_; }
+  // If its table holds a lost history, the end of the part that the primary's log shares. Otherwise zero.
+  Position applied_in_common() const { return matched_ ? Position{} : shared_.value_or(Position{}); }
+  bool has_gaps() const { return !gaps_.empty(); }
+  Instant next_request(Instant now) const { return gaps_.next_wakeup(now); }
+  // It needs a welcome soon: for the primary's history, a tight bound on its clock, or a donor.
+  bool wants_welcome() const;
+
+  void on_frame(Instant now, const Marks& marks, Bytes bytes, bool is_repair);
+  // Throws if this node's settings do not fit the cluster's.
+  void on_welcome(Instant now, const Welcome& welcome, const log::History& history);
+  // Returns how many of the bytes it is done with.
+  std::size_t on_log_fetched(Instant now, Position position, Bytes bytes);
+  void on_snapshot_loaded() { match(); }
+
+  // True if it did any work.
+  bool poll(Instant now, bool may_confirm);
+
+ private:
+  struct HashCheck {
+    Position position;
+    std::uint64_t hash;
+  };
+
+  void match();
+  bool takes_log() const { return matched_ && (!context_.needs_snapshot || helps_to_open()); }
+  // A voter's snapshot must hold all of its log. If the primary has applied less, none can until the epoch
+  // opens, which may need this voter. So it follows the log that far without a table.
+  bool helps_to_open() const;
+  // Returns the end of what it stored.
+  Position store(Instant now, Position position, Bytes bytes, bool is_repair);
+  void take_records();
+  bool confirm();
+  bool apply(Instant now);
+  void check_hash(Instant now);
+  void report_clumps(Instant now);
+  void mend(Instant now);
+  bool is_queued_in_crowd(Instant now) const;
+  void ask(Instant now, std::span<const repair::Range> ranges);
+
+  Context& context_;
+  CatchUp& catch_up_;
+  const Epoch epoch_;
+  const NodeId primary_;
+  const Life primary_life_;
+  Address primary_clients_;
+
+  std::optional<log::History> history_;
+  bool matched_ = false;
+  std::optional<Position> shared_;  // With the primary's log, when they were last compared.
+
+  repair::Gaps gaps_;
+  repair::Gauge gauge_;
+  ClumpGauge clumps_;
+  Instant last_asked_{};
+  Position primary_oldest_, primary_applied_;
+  freshness::Proof proof_;
+  int loose_bounds_allowed_ = 4;  // Slow round trips to try again before settling for the best of them.
+
+  Confirm confirmed_;
+  freshness::Stamp newest_stamp_;
+
+  std::optional<HashCheck> hash_check_;
+  bool suspect_;
+  std::optional<Instant> disagrees_since_;
+};
+
+}  // namespace tidecast::replication

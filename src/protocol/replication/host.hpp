@@ -1,0 +1,45 @@
+#pragma once
+
+#include <string_view>
+
+#include "frame/header.hpp"
+#include "log/durable.hpp"
+#include "log/fetch_end.hpp"
+#include "replication/messages.hpp"
+
+namespace tidecast::replication {
+
+// Everything that the protocol asks of the world: a real node or the simulator. No call blocks or calls back.
+class Host {
+ public:
+  virtual ~Host() = default;
+
+  // Frames may wait until flush(), which Peer::poll() calls before it returns.
+  virtual void send(NodeId to, frame::Kind kind, Bytes head, Bytes tail) = 0;
+  virtual void flush() = 0;
+
+  // Voters only. These mean what they do in disk::Disk, and are answered by Peer::on_disk().
+  virtual void write_log(Position end) = 0;
+  virtual void save(const log::Promise& promise) = 0;
+  virtual void truncate_log(Position end) = 0;
+  virtual void install_snapshot(const log::Point& end) = 0;
+
+  // These mean what they do in transfer::Fetcher, and are answered by Peer::on_log_fetched() and
+  // on_fetch_ended().
+  virtual void fetch_log(const Address& donor, Epoch epoch, Position from) = 0;
+  virtual void cancel_log_fetch() = 0;
+  virtual void fetch_snapshot(const Address& donor, Position least_end) = 0;
+
+  // Whole records that the table has just applied.
+  virtual void on_applied(Bytes records) = 0;
+  // Adds ring_drops and catchup_bytes, and clears can_donate if the node is too busy for that.
+  virtual void complete(Report& report) = 0;
+  virtual std::int64_t unix_ns() = 0;
+
+  enum class Level { info, warning, error };
+  virtual void note(Level level, std::string_view text) = 0;
+  // Asks to be started again from disk, as a new life.
+  virtual void restart() = 0;
+};
+
+}  // namespace tidecast::replication

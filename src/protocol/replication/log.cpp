@@ -1,0 +1,141 @@
+#include "replication/log.hpp"
+
+#include "base/error.hpp"
+
+namespace tidecast::replication {
+
+Log::Log(NodeId node, Life life, Host& host, table::Table& table, log::Ring& ring,
+         const log::Recovered& recovered)
+    : has_disk_(node < kVoters),
+      host_(host),
+      ring_(ring),
+      applier_(table),
+      seat_(node, life),
+      applied_(recovered.applied),
+      end_(recovered.applied),
+      oldest_(applied_.position),
+      synced_(recovered.end),
+      committed_(applied_.position) {
+  Bytes tail = bytes({end_.position, recovered.end});
+  while (const auto record = log::take_record(tail)) end_.advance(*record);
+}
+
+void Log::raise_marks(Position committed, Position acknowledged) {
+  committed_ = std::max(committed_, committed);
+  acknowledged_ = std::max(acknowledged_, acknowledged);
+  seat_.on_durable(acknowledged_, synced_);
+}
+
+void Log::forget_marks() {
+  committed_ = applied_.position;
+  acknowledged_ = {};
+}
+
+repair::Range Log::window() const {
+  if (is_frozen()) return {};
+  const Position needed = has_disk_ ? std::min(applied_.position, synced_) : applied_.position;
+  return {end_.position, needed + ring_.size()};
+}
+
+MutableBytes Log::claim(const repair::Range& range) {
+  require(range.within(window()) == range, "a write to the ring stays within its window");
+  if (range.to > oldest_ + ring_.size()) oldest_ = range.to - ring_.size();
+  return ring_.range(range.from, range.to);
+}
+
+void Log::extend(Position contiguous) {
+  const Position before = end_.position;
+  const auto write = [&] {
+    if (has_disk_ && end_.position > before) host_.write_log(end_.position);
+  };
+  try {
+    Bytes arrived = bytes({before, contiguous});
+    while (const auto record = log::take_record(arrived)) {
+      end_.advance(*record);
+      if (record->header.kind != log::RecordKind::writes) seat_.on_log_end(end_);
+    }
+  } catch (const Error&) {
+    write();
+    throw;
+  }
+  write();
+}
+
+bool Log::apply(Position pause_at) {
+  const Position start = applied_.position;
+  Bytes waiting = bytes({start, std::min(committed_, end_.position)});
+  bool sound = true;
+  while (applied_.position - start < kApplyBudget) {
+    const auto record = log::take_record(waiting);
+    if (!record) break;
+    sound = applier_.apply(*record);
+    if (!sound) break;
+    applied_.advance(*record);
+    if (applied_.position == pause_at) break;
+  }
+  if (applied_.position > start) host_.on_applied(bytes({start, applied_.position}));
+  return sound;
+}
+
+void Log::skip_committed() {
+  Bytes skipped = bytes({applied_.position, std::min(committed_, end_.position)});
+  while (const auto record = log::take_record(skipped)) applied_.advance(*record);
+}
+
+void Log::prepare() {
+  // More than this would push the first records out of the cache again.
+  constexpr std::size_t kReach = 32 * 1024;
+  prepared_ = std::max(prepared_, applied_.position);
+  Bytes staged = bytes({prepared_, std::max(prepared_, std::min(end_.position, applied_.position + kReach))});
+  while (const auto record = log::take_record(staged)) {
+    applier_.prepare(*record);
+    prepared_ = prepared_ + record->header.size;
+  }
+}
+
+void Log::truncate(Position end) {
+  if (end == end_.position) return;
+  require(applied_.position <= end && end < end_.position, "only records not yet applied are truncated");
+  end_ = applied_;
+  Bytes kept = bytes({end_.position, end});
+  while (const auto record = log::take_record(kept)) end_.advance(*record);
+  seat_.on_log_end(end_);
+  prepared_ = {};
+  if (!has_disk_) return;
+  synced_ = std::min(synced_, end_.position);
+  host_.truncate_log(end_.position);
+  thaws_at_ = ++commands_;
+}
+
+void Log::restart_at(const log::Point& point) {
+  applied_ = end_ = point;
+  oldest_ = prepared_ = point.position;
+  seat_.on_log_end(end_);
+  forget_marks();
+  if (!has_disk_) return;
+  synced_ = {};
+  host_.install_snapshot(point);
+  thaws_at_ = ++commands_;
+}
+
+void Log::save(const log::Promise& promise) {
+  host_.save(promise);
+  commands_++;
+}
+
+void Log::on_disk(const log::DiskProgress& progress) {
+  if (progress.commands_done > commands_done_) waiting_since_.reset();
+  commands_done_ = progress.commands_done;
+  if (is_frozen() || progress.synced <= synced_) return;
+  synced_ = progress.synced;
+  waiting_since_.reset();
+  seat_.on_durable(acknowledged_, synced_);
+}
+
+bool Log::is_overdue(Instant now, Duration limit) {
+  if (!has_disk_ || (commands_done() && synced_ >= end_.position)) return false;
+  if (!waiting_since_) waiting_since_ = now;
+  return now - *waiting_since_ > limit;
+}
+
+}  // namespace tidecast::replication

@@ -1,0 +1,81 @@
+#pragma once
+
+#include "election/seat.hpp"
+#include "log/ring.hpp"
+#include "repair/range.hpp"
+#include "replication/host.hpp"
+#include "writes/applier.hpp"
+
+namespace tidecast::replication {
+
+// One node's log: its newest bytes in the ring, how far they are synced, and how far the table has applied
+// them.
+//
+// Invariant: the ring holds [oldest(), end()), and oldest() <= applied() <= end(). Nothing that is not yet
+// both applied and synced is ever overwritten.
+class Log {
+ public:
+  Log(NodeId node, Life life, Host& host, table::Table& table, log::Ring& ring,
+      const log::Recovered& recovered);
+
+  const log::Point& applied() const { return applied_; }
+  const log::Point& end() const { return end_; }
+  Position oldest() const { return oldest_; }
+  Position synced() const { return synced_; }
+  std::size_t ring_size() const { return ring_.size(); }
+  bool joined() const { return seat_.joined(); }
+
+  // The marks of the current epoch's primary. They may lie beyond end().
+  Position committed() const { return committed_; }
+  Position acknowledged() const { return acknowledged_; }
+  void raise_marks(Position committed, Position acknowledged);
+  void forget_marks();
+
+  Bytes bytes(const repair::Range& range) const { return ring_.range(range.from, range.to); }
+  // The positions that may be written now.
+  repair::Range window() const;
+  // Memory for a range within window().
+  MutableBytes claim(const repair::Range& range);
+  // Takes the whole records between end() and `contiguous` into the log. Throws at one that does not follow.
+  void extend(Position contiguous);
+
+  // Keeps a turn short, for the node's own frames and for others on its core.
+  static constexpr std::size_t kApplyBudget = 16 * 1024;
+  // Applies committed records, about that many bytes at most, and stops at `pause_at`. False on damage.
+  [[nodiscard]] bool apply(Position pause_at);
+  bool can_apply() const { return applied_.position < std::min(committed_, end_.position); }
+  // For a table that a snapshot will replace: moves applied() past what is committed, which frees the ring.
+  void skip_committed();
+  // Warms the cache for the records that are waiting for their commit.
+  void prepare();
+
+  // To a record boundary from applied() on.
+  void truncate(Position end);
+  // The table has loaded a snapshot that ends at `point`.
+  void restart_at(const log::Point& point);
+
+  void save(const log::Promise& promise);
+  void on_disk(const log::DiskProgress& progress);
+  bool commands_done() const { return commands_done_ == commands_; }
+  // Whether the disk has had work and made no progress for `limit`. Call it on every turn.
+  bool is_overdue(Instant now, Duration limit);
+  // The disk may still hold records that were truncated, or that a snapshot has replaced.
+  bool is_frozen() const { return commands_done_ < thaws_at_; }
+
+ private:
+  const bool has_disk_;
+  Host& host_;
+  log::Ring& ring_;
+  writes::Applier applier_;
+  election::Seat seat_;
+
+  log::Point applied_, end_;
+  Position oldest_, prepared_, synced_, committed_, acknowledged_;
+
+  std::uint64_t commands_ = 0, commands_done_ = 0;
+  // The disk's thread may read or rewrite the log's end until this command is done.
+  std::uint64_t thaws_at_ = 0;
+  std::optional<Instant> waiting_since_;
+};
+
+}  // namespace tidecast::replication

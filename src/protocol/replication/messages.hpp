@@ -1,0 +1,114 @@
+// The bodies of frames, other than those of elections. Each starts with its sender's epoch. Flags are 0 or 1.
+#pragma once
+
+#include "base/address.hpp"
+#include "freshness/stamp.hpp"
+#include "repair/range.hpp"
+#include "table/condition.hpp"
+
+namespace tidecast::replication {
+
+// Leads data, heartbeat and repair frames. Log bytes follow.
+struct Marks {
+  Epoch epoch;
+  Position position;  // Of the bytes that follow.
+  Position sent;      // The end of all that has been sent, which exposes a lost last frame.
+  Position oldest;    // The start of the retransmit buffer.
+  Position committed;
+  Position acknowledged;
+  freshness::Stamp stamp;    // Now, for standbys to confirm.
+  freshness::Stamp vouched;  // The newest stamp that two have confirmed.
+  Position hashed;           // Where the primary's table stands,
+  std::uint64_t hash = 0;    // and its hash there.
+};
+
+struct Confirm {
+  Epoch epoch;
+  Position received;  // Whole records, known to equal the primary's.
+  Position synced;
+  freshness::Stamp stamp;
+  std::uint32_t joined = 0;
+  std::uint32_t disagrees = 0;  // Its table's hash is not the primary's.
+};
+
+// Up to repair::kMostRanges ranges follow, and then a Reception.
+struct Request {
+  Epoch epoch;
+};
+
+// How the asker fares. It is shorter than a range, so release 0.1.0, which sends none, also ignores it.
+struct Reception {
+  std::uint32_t heard = 0;         // shorten() of the newest stamp that it has.
+  std::uint32_t overrun_kb_s = 0;  // What it receives, if its path is full. Otherwise zero.
+  std::uint32_t is_behind = 0;     // It has many gaps, or misses more than requests usually bring.
+
+  static constexpr std::uint64_t kTickNs = 1024;
+  static std::uint32_t shorten(freshness::Stamp stamp) { return stamp.value / kTickNs; }
+};
+
+// May follow a Reception.
+struct Clumping {
+  std::uint8_t frames_a_turn = 0;  // The mean number that the replica has lately found waiting, times kOne.
+
+  static constexpr int kOne = 16;
+};
+static_assert(sizeof(Reception) + sizeof(Clumping) < sizeof(repair::Range), "they must not pass for a range");
+
+// A node's account of itself, for `status` and for choosing donors.
+struct Report {
+  Epoch epoch;
+  Sequence applied;
+  std::uint64_t keys = 0;
+  std::uint64_t memory_used = 0;
+  std::uint64_t gaps = 0;
+  std::uint64_t ring_drops = 0;
+  std::uint64_t repair_requests_sent = 0;
+  std::uint64_t log_catchups = 0;
+  std::uint64_t snapshot_catchups = 0;
+  std::uint64_t catchup_bytes = 0;
+  Address clients;
+  Address catchup;
+  table::Condition condition{};
+  std::uint8_t serving = 0;
+  std::uint8_t joined = 0;
+  std::uint8_t can_donate = 0;  // A snapshot.
+};
+
+// With the life that sent it, a probe's time is a nonce that is never used twice.
+struct Nonce {
+  Life life;
+  std::int64_t asked_ns = 0;
+};
+
+enum class SnapshotWish : std::uint64_t {
+  none,
+  at_once,
+  in_turn,  // Its last transfer was slower than the writes, perhaps for sharing a link with others.
+};
+
+struct Probe {
+  Report report;
+  Nonce nonce;
+  SnapshotWish wants_snapshot{};
+  Position applied_in_common;  // From a table that holds a lost history: where that parts from the primary's.
+};
+
+// The primary's history follows, as log::EpochStart entries.
+struct Welcome {
+  Epoch epoch;
+  Nonce nonce;             // Zero when unasked: as an epoch begins, or to a silent standby.
+  freshness::Stamp stamp;  // Taken after the probe arrived.
+  std::uint64_t capacity = 0;
+  std::uint64_t retransmit_buffer = 0;
+  Address clients;
+  Address log_donor;
+  Address snapshot_donor;
+  std::uint16_t is_crowd_behind = 0;
+};
+
+struct TakeOver {
+  Epoch epoch;
+  Life successor;
+};
+
+}  // namespace tidecast::replication

@@ -1,0 +1,248 @@
+#include "replication/peer.hpp"
+
+namespace tidecast::replication {
+namespace {
+
+using Level = Host::Level;
+using table::Condition;
+
+// The table is checked against its hash in slices this far apart, at 16 MB/s.
+constexpr Duration kScrubInterval = 250us;
+constexpr std::size_t kScrubBytes = 4096;
+
+}  // namespace
+
+Peer::Peer(const Settings& settings, Host& host, table::Table& table, log::Ring& ring,
+           const log::Recovered& recovered, Instant now)
+    : context_{settings, host, table, Log(settings.node, settings.life, host, table, ring, recovered),
+               Random(settings.seed)},
+      sequencer_(table),
+      elector_(settings.node, settings.life, recovered.promise, settings.timers.election,
+               context_.random.next(), now),
+      catch_up_(context_),
+      saved_(recovered.promise),
+      last_poll_(now),
+      last_scrub_(now),
+      heard_primary_(now - settings.timers.election),
+      next_probe_(now + settings.timers.probe) {}
+
+std::size_t Peer::on_log_fetched(Instant now, Position position, Bytes bytes) {
+  return follower_ && catch_up_.is_fetching_log() ? follower_->on_log_fetched(now, position, bytes)
+                                                  : bytes.size();
+}
+
+void Peer::on_fetch_ended(Instant now, const log::FetchEnd& end) {
+  if (!catch_up_.on_fetch_ended(now, end)) return;
+  observe(end.point.epoch);
+  if (follower_) follower_->on_snapshot_loaded();
+}
+
+bool Peer::poll(Instant now) {
+  const Timers& timers = context_.timers();
+  if (const Duration stall = now - last_poll_; stall > timers.election / 2) {
+    // This node was the one that stalled.
+    if (has_polled_ && (primary_ || follower_)) {
+      context_.counters.stalls++;
+      context_.note(Level::warning, "this node did not run for {} ms", stall / 1ms);
+    }
+    elector_.postpone(now);
+    if (primary_) primary_->excuse_silence(now);
+  }
+  last_poll_ = now;
+  has_polled_ = true;
+  disk_overdue_ = context_.log.is_overdue(now, timers.sync_overdue);
+
+  bool worked = false;
+  if (follower_) worked = follower_->poll(now, context_.settings.is_voter() && !disk_overdue_);
+  if (context_.settings.is_voter()) run_election(now);
+  if (primary_) {
+    worked = primary_->poll(now);
+  } else {
+    probe(now);
+  }
+  if (!worked) scrub(now);
+  // After the scrub, so that no write is decided from a table that is known to be damaged.
+  if (primary_) {
+    if (const char* why = disk_overdue_ ? "its disk does not answer" : primary_->failing())
+      step_down(now, why);
+  }
+
+  if (const Condition current = condition(now); current != condition_) {
+    condition_ = current;
+    if (!catch_up_.is_loading()) context_.table.set_condition(current);
+  }
+  context_.host.flush();
+  return worked;
+}
+
+Instant Peer::next_wakeup(Instant now) const {
+  const Timers& timers = context_.timers();
+  const Instant soon = now + timers.election / 4;
+  if (primary_) return std::min(soon, primary_->next_wakeup(now));
+  if (follower_ && hears_primary(now) && follower_->wants_welcome()) return now + timers.repair_holdoff / 8;
+  const bool may_stand = context_.settings.is_voter() && context_.log.commands_done();
+  return std::min({soon, next_probe_, may_stand ? elector_.next_wakeup() : soon,
+                   follower_ ? follower_->next_request(now) : soon});
+}
+
+void Peer::observe(Epoch newer) {
+  if (newer <= epoch()) return;
+  if (primary_) context_.note(Level::info, "no longer primary: epoch {} has begun", newer.value);
+  leave_epoch();
+  elector_.observe(newer);
+}
+
+void Peer::leave_epoch() {
+  if (primary_ && primary_->successor())
+    successor_ = context_.directory[*primary_->successor()].report.clients;
+  if (follower_) suspect_ = follower_->is_suspect();
+  primary_.reset();
+  follower_.reset();
+  catch_up_.on_new_epoch();
+  context_.log.forget_marks();
+}
+
+void Peer::step_down(Instant now, std::string_view why) {
+  context_.note(Level::warning, "stepping down: {}", why);
+  leave_epoch();
+  successor_ = {};
+  elector_.postpone(now);
+}
+
+bool Peer::hears_primary(Instant now) const {
+  return primary_ || (follower_ && now - heard_primary_ < context_.timers().election * 3 / 4);
+}
+
+election::Standing Peer::standing(Instant now) const {
+  const Log& log = context_.log;
+  const bool has_room = log.window().size() >= sizeof(log::RecordHeader) + sizeof(log::Opening);
+  // A new cluster needs all five votes anyway, so its first primary may as well be predictable.
+  const bool may_stand = log.end().position > Position{} || context_.settings.node == 0;
+  return {log.end(), log.joined(), may_stand && has_room && !context_.needs_snapshot && !disk_overdue_,
+          hears_primary(now)};
+}
+
+void Peer::run_election(Instant now) {
+  Log& log = context_.log;
+  if (log.joined()) elector_.on_joined();
+  if (hears_primary(now)) blocking_since_.reset();
+
+  if (primary_) {
+    heard_primary_ = now;
+    elector_.on_primary(now);
+  } else if (elector_.promise() == saved_ && log.commands_done()) {
+    if (held_vote_) {
+      context_.send(held_vote_->to, frame::Kind::vote, held_vote_->vote);
+      held_vote_.reset();
+      elector_.postpone(now);
+    }
+    if (const auto victory = elector_.victory(standing(now))) {
+      context_.note(Level::info, "elected primary of epoch {} by {}", epoch().value,
+                    victory->all_five ? "all five voters" : "a majority");
+      primary_.emplace(context_, sequencer_, epoch(), *victory, now);
+      suspect_ = false;
+      elector_.on_primary(now);
+    } else if (const auto canvass = elector_.poll(now, standing(now))) {
+      if (!canvass->trial) leave_epoch();
+      context_.send(kEveryone, frame::Kind::canvass, *canvass);
+    }
+  }
+  if (elector_.promise() != saved_) log.save(saved_ = elector_.promise());
+}
+
+void Peer::probe(Instant now) {
+  const Timers& timers = context_.timers();
+  const bool is_heard = hears_primary(now);
+  if (is_heard && follower_->wants_welcome()) {
+    if (now < last_probe_ + std::min(timers.repair_retry * urgent_probes_, timers.probe / 4)) return;
+    urgent_probes_ = std::min(urgent_probes_ * 2 + 1, 1024);
+  } else {
+    urgent_probes_ = 0;
+    if (now < next_probe_) return;
+  }
+  // With no primary to keep the directory, everyone keeps it, slowly.
+  const bool is_alone = now - heard_primary_ > 2 * timers.probe;
+  const Duration period = is_alone ? 10 * timers.probe : timers.probe;
+  last_probe_ = now;
+  next_probe_ = now + period / 2 + Duration(context_.random.below(period.count() / 2));
+  if (!is_alone && !follower_) return;
+  const Probe probe{report(now),
+                    {context_.settings.life, now.time_since_epoch().count()},
+                    catch_up_.snapshot_wish(),
+                    follower_ ? follower_->applied_in_common() : Position{}};
+  context_.send(is_alone ? kEveryone : follower_->primary(), frame::Kind::probe, probe);
+}
+
+void Peer::scrub(Instant now) {
+  const std::int64_t slices = (now - last_scrub_) / kScrubInterval;
+  if (slices == 0 || context_.needs_snapshot) return;
+  last_scrub_ = now;
+  if (!context_.table.scrub(kScrubBytes * std::min<std::int64_t>(slices, 8))) {
+    context_.on_damage("its contents do not match its running hash");
+  }
+}
+
+Condition Peer::condition(Instant now) const {
+  if (catch_up_.is_loading()) return Condition::loading;
+  if (context_.needs_snapshot)
+    return condition_ == Condition::damaged ? Condition::damaged : Condition::loading;
+  if (follower_ && follower_->is_suspect()) return Condition::damaged;
+  if (!hears_primary(now)) return Condition::no_primary;
+  if (catch_up_.is_fetching_log()) return Condition::catching_up;
+  if (context_.settings.is_voter() && !context_.log.joined()) return Condition::joining;
+  return follower_ && follower_->has_gaps() ? Condition::gap : Condition::silent;
+}
+
+std::optional<Ticket> Peer::submit(Instant now, Bytes requests, std::vector<writes::Outcome>& outcomes) {
+  return primary_ ? primary_->submit(now, requests, outcomes) : std::nullopt;
+}
+
+Peer::Fate Peer::fate(const Ticket& ticket) const {
+  if (!primary_ || ticket.epoch != epoch()) return Fate::unknown;
+  return primary_->is_settled(ticket) ? Fate::settled : Fate::pending;
+}
+
+std::optional<NodeId> Peer::hand_over(Instant now, std::optional<NodeId> to) {
+  return primary_ ? primary_->hand_over(now, to) : std::nullopt;
+}
+
+std::optional<NodeId> Peer::primary(Instant now) const {
+  if (!hears_primary(now)) return std::nullopt;
+  return primary_ ? context_.settings.node : follower_->primary();
+}
+
+Address Peer::primary_clients(Instant now) const {
+  if (!hears_primary(now)) return now - heard_primary_ < context_.timers().election ? successor_ : Address{};
+  return primary_ ? context_.settings.clients : follower_->primary_clients();
+}
+
+Epoch Peer::donor_epoch() const {
+  if (context_.log.is_frozen()) return {};
+  return primary_ || (follower_ && follower_->is_matched()) ? epoch() : Epoch{};
+}
+
+Report Peer::report(Instant now) {
+  const Counters& counters = context_.counters;
+  const bool is_whole = table_is_whole();
+  const bool is_serving = now < context_.serves_until;
+  Report report{.epoch = epoch(),
+                .applied = is_whole ? context_.log.applied().sequence : Sequence{},
+                .keys = is_whole ? context_.table.keys() : 0,
+                .memory_used = is_whole ? context_.table.used() : 0,
+                .gaps = counters.gaps,
+                .repair_requests_sent = counters.repair_requests_sent,
+                .log_catchups = counters.log_catchups,
+                .snapshot_catchups = counters.snapshot_catchups,
+                .clients = context_.settings.clients,
+                .catchup = context_.settings.catchup,
+                .condition = condition_,
+                .serving = is_serving,
+                .joined = context_.log.joined(),
+                // Even one that refuses reads, for a slow link's sake, has a table worth copying.
+                .can_donate = is_whole && follower_ && follower_->is_matched() && !follower_->is_suspect() &&
+                              !catch_up_.is_far_behind() && context_.log.applied().position > Position{}};
+  context_.host.complete(report);
+  return report;
+}
+
+}  // namespace tidecast::replication

@@ -1,0 +1,106 @@
+#pragma once
+
+#include "frame/envelope.hpp"
+#include "replication/follower.hpp"
+#include "replication/primary.hpp"
+
+namespace tidecast::replication {
+
+// One life of one node: the whole protocol, without I/O, threads or a clock. Frames, disk completions, writes
+// and the time come in; the Host is told what to do, and the table is changed.
+//
+// A turn is any number of the on_ calls and submit(), then poll().
+class Peer {
+ public:
+  // A plain replica, or a voter's first start, passes a Recovered that is all zero but for `founded`.
+  Peer(const Settings& settings, Host& host, table::Table& table, log::Ring& ring,
+       const log::Recovered& recovered, Instant now);
+
+  // Malformed messages are counted and dropped. Throws an Error only if this node's settings do not fit the
+  // cluster's.
+  void on_message(Instant now, const frame::Message& message);
+  void on_disk(const log::DiskProgress& progress) { context_.log.on_disk(progress); }
+  // Returns how many of the bytes it is done with. Offer the rest again after a poll().
+  std::size_t on_log_fetched(Instant now, Position position, Bytes bytes);
+  void on_fetch_ended(Instant now, const log::FetchEnd& end);
+
+  // `now` must have been read after every message given so far was received. True if it did any work, and
+  // should be called again at once.
+  bool poll(Instant now);
+  // When to call poll() if nothing arrives.
+  Instant next_wakeup(Instant now) const;
+
+  // Optional, on a voter: takes the memory for the largest backlog of writes now.
+  void reserve() { sequencer_.reserve(); }
+  // Whether writes are worth submitting, or holding: this node is primary, or is about to know if it will be.
+  bool takes_writes() const { return primary_ || elector_.is_candidate(); }
+  // Decides the writes, unless they must wait. Their outcomes stay secret until the ticket is settled.
+  std::optional<Ticket> submit(Instant now, Bytes requests, std::vector<writes::Outcome>& outcomes);
+  enum class Fate { pending, settled, unknown };
+  Fate fate(const Ticket& ticket) const;
+
+  // Returns the standby asked to take over, or nothing if this node is not primary or none is fit.
+  std::optional<NodeId> hand_over(Instant now, std::optional<NodeId> to);
+
+  Epoch epoch() const { return elector_.epoch(); }
+  bool is_primary() const { return primary_.has_value(); }
+  // The primary that this node is or hears, and where it takes clients.
+  std::optional<NodeId> primary(Instant now) const;
+  Address primary_clients(Instant now) const;
+  // The epoch whose primary's log this node can donate, up to log().applied(). Zero if none.
+  Epoch donor_epoch() const;
+  // The table holds the state at log().applied(), and no other thread is writing it.
+  bool table_is_whole() const { return !context_.needs_snapshot; }
+
+  const Log& log() const { return context_.log; }
+  const Counters& counters() const { return context_.counters; }
+  const Directory& directory() const { return context_.directory; }
+  Report report(Instant now);
+
+ private:
+  struct HeldVote {
+    NodeId to;
+    election::Vote vote;
+  };
+
+  bool dispatch(Instant now, const frame::Message& message);
+  // Whether a frame is from the primary of the current epoch, which it may raise.
+  bool accept_primary(Instant now, const frame::Message& message, Epoch epoch);
+  void on_probe(Instant now, NodeId sender, const Probe& probe);
+  void on_canvass(Instant now, const frame::Message& message, const election::Canvass& canvass);
+  void consider_restart(Instant now);
+
+  void observe(Epoch epoch);
+  void leave_epoch();
+  void step_down(Instant now, std::string_view why);
+  bool hears_primary(Instant now) const;
+  election::Standing standing(Instant now) const;
+  void run_election(Instant now);
+  void probe(Instant now);
+  void scrub(Instant now);
+  table::Condition condition(Instant now) const;
+
+  Context context_;
+  writes::Sequencer sequencer_;
+  election::Elector elector_;
+  CatchUp catch_up_;
+  // At most one of these two.
+  std::optional<Primary> primary_;
+  std::optional<Follower> follower_;
+
+  log::Promise saved_;
+  std::optional<HeldVote> held_vote_;  // Until its promise is durable.
+  bool has_polled_ = false;            // Until then the node is starting, not stalled.
+  bool disk_overdue_ = false;
+  bool suspect_ = false;  // Follower::is_suspect(), between followers.
+  Address successor_;     // Where clients should go while a handover completes.
+  table::Condition condition_ = table::Condition::starting;
+
+  Instant last_poll_, last_scrub_, heard_primary_;
+  Instant last_probe_{}, next_probe_;
+  int urgent_probes_ = 0;
+  Instant next_rebuke_{}, next_twin_warning_{};
+  std::optional<Instant> blocking_since_;
+};
+
+}  // namespace tidecast::replication

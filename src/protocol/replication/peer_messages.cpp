@@ -1,0 +1,163 @@
+// The half of Peer that checks each message and hands it to the role that it is for.
+#include "replication/peer.hpp"
+
+namespace tidecast::replication {
+namespace {
+
+// Far beyond any real value, and far from overflow.
+constexpr std::uint64_t kLargest = std::uint64_t{1} << 62;
+
+bool is_plausible(const Marks& marks, std::size_t bytes) {
+  return marks.sent.value < kLargest && marks.position <= marks.sent &&
+         marks.position + bytes <= marks.sent && marks.oldest <= marks.sent &&
+         marks.committed <= marks.sent && marks.acknowledged <= marks.committed &&
+         marks.vouched <= marks.stamp;
+}
+
+std::optional<log::History> parse_history(Bytes bytes, Epoch epoch) {
+  log::History history;
+  while (const auto start = take<log::EpochStart>(bytes)) history.push(*start);
+  if (history.size == 0 || history.entries().back().epoch != epoch) return std::nullopt;
+  return history;
+}
+
+}  // namespace
+
+void Peer::on_message(Instant now, const frame::Message& message) {
+  if (message.sender == context_.settings.node) {
+    if (now < next_twin_warning_) return;
+    next_twin_warning_ = now + 10s;
+    context_.note(Host::Level::warning, "another process is sending as node {}", message.sender);
+  } else if (message.sender >= kMaxNodes || !dispatch(now, message)) {
+    context_.counters.malformed_messages++;
+  }
+}
+
+bool Peer::dispatch(Instant now, const frame::Message& message) {
+  using frame::Kind;
+  Bytes body = message.body;
+  if (body.size() < sizeof(Epoch) || load<Epoch>(body.data()).value >= kLargest) return false;
+  if (message.sender >= kVoters && message.kind != Kind::request && message.kind != Kind::probe) return false;
+  const bool is_voter = context_.settings.is_voter();
+
+  switch (message.kind) {
+    case Kind::data:
+    case Kind::heartbeat:
+    case Kind::repair: {
+      const auto marks = take<Marks>(body);
+      if (!marks || !is_plausible(*marks, body.size())) return false;
+      if (accept_primary(now, message, marks->epoch)) {
+        follower_->on_frame(now, *marks, body, message.kind == Kind::repair);
+      }
+      return true;
+    }
+    case Kind::welcome: {
+      const auto welcome = take<Welcome>(body);
+      const auto history = welcome ? parse_history(body, welcome->epoch) : std::nullopt;
+      if (history && accept_primary(now, message, welcome->epoch))
+        follower_->on_welcome(now, *welcome, *history);
+      return history.has_value();
+    }
+    case Kind::take_over: {
+      const auto call = take<TakeOver>(body);
+      if (call && accept_primary(now, message, call->epoch) && call->successor == context_.settings.life &&
+          context_.log.joined() && standing(now).can_lead) {
+        leave_epoch();
+        context_.send(kEveryone, Kind::canvass, elector_.stand_now(now, standing(now)));
+      }
+      return call.has_value();
+    }
+    case Kind::confirm: {
+      const auto confirm = take<Confirm>(body);
+      if (!confirm) return false;
+      if (is_voter) observe(confirm->epoch);
+      if (primary_ && confirm->epoch == epoch())
+        primary_->on_confirm(now, message.sender, message.life, *confirm);
+      return true;
+    }
+    case Kind::request:
+      if (take<Request>(body).value().epoch == epoch() && primary_)
+        primary_->on_request(now, message.sender, body);
+      return true;
+    case Kind::probe: {
+      const auto probe = take<Probe>(body);
+      if (!probe || probe->report.condition > table::Condition::stopped) return false;
+      on_probe(now, message.sender, *probe);
+      return true;
+    }
+    case Kind::canvass: {
+      const auto canvass = take<election::Canvass>(body);
+      if (canvass && is_voter) on_canvass(now, message, *canvass);
+      return canvass.has_value();
+    }
+    case Kind::vote: {
+      const auto vote = take<election::Vote>(body);
+      if (vote && is_voter) {
+        observe(vote->epoch);
+        elector_.on_vote(message.sender, message.life, *vote, standing(now));
+      }
+      return vote.has_value();
+    }
+  }
+  return false;
+}
+
+bool Peer::accept_primary(Instant now, const frame::Message& message, Epoch frame_epoch) {
+  if (frame_epoch < epoch()) {
+    context_.counters.old_epoch_frames++;
+    if (context_.settings.is_voter() && now >= next_rebuke_) {
+      // Tells the sender that its epoch is over.
+      context_.send(message.sender, frame::Kind::confirm, Confirm{epoch()});
+      next_rebuke_ = now + context_.timers().election / 8;
+    }
+    return false;
+  }
+  observe(frame_epoch);
+  if (primary_ || frame_epoch == Epoch{}) return false;
+  if (!follower_) {
+    follower_.emplace(context_, catch_up_, frame_epoch, message.sender, message.life, suspect_);
+    context_.note(Host::Level::info, "following node {} in epoch {}", message.sender, frame_epoch.value);
+    successor_ = {};
+    urgent_probes_ = 0;
+  }
+  if (follower_->primary_life() != message.life) return false;
+  heard_primary_ = now;
+  elector_.on_primary(now);
+  return true;
+}
+
+void Peer::on_probe(Instant now, NodeId sender, const Probe& probe) {
+  Directory::Entry& entry = context_.directory[sender];
+  entry.report = probe.report;
+  entry.heard = now;
+  entry.lag_writes = std::max(context_.log.applied().sequence, probe.report.applied) - probe.report.applied;
+  if (primary_) primary_->on_probe(now, sender, probe);
+  if (sender < kVoters) consider_restart(now);
+}
+
+void Peer::on_canvass(Instant now, const frame::Message& message, const election::Canvass& canvass) {
+  if (!canvass.trial) observe(canvass.epoch);
+  const election::Vote vote = elector_.on_canvass(now, message.life, canvass, standing(now));
+  if (vote.granted && !canvass.trial) {
+    held_vote_ = HeldVote{message.sender, vote};
+  } else {
+    context_.send(message.sender, frame::Kind::vote, vote);
+  }
+  consider_restart(now);
+}
+
+// A voter without a table cannot lead, and the others may be unable to as well: their logs are lesser, they
+// have not joined, or they have no table either. Its disk holds one. Call this on hearing another voter,
+// since a restart costs the seat, and gains nothing for a voter that is only cut off.
+void Peer::consider_restart(Instant now) {
+  const bool has_table_on_disk = context_.settings.is_voter() && context_.log.end().position > Position{};
+  if (!context_.needs_snapshot || !has_table_on_disk || catch_up_.is_loading() || hears_primary(now)) return;
+  if (!blocking_since_) blocking_since_ = now;
+  if (now - *blocking_since_ > 40 * context_.timers().election) {
+    context_.note(Host::Level::warning, "no primary to reload from; starting again from disk");
+    blocking_since_.reset();
+    context_.host.restart();
+  }
+}
+
+}  // namespace tidecast::replication

@@ -1,0 +1,308 @@
+#include "replication/primary.hpp"
+
+#include "base/error.hpp"
+
+namespace tidecast::replication {
+namespace {
+
+using Standby = Quorum::Standby;
+using log::RecordHeader;
+using log::RecordKind;
+
+constexpr std::size_t kConfirmations = 2;
+constexpr std::size_t kStandbys = kVoters - 1;
+// A record is confirmed only whole, so a long one delays its first writes.
+constexpr std::size_t kFullBatch = 16 * 1024;
+// More than this in flight would only overrun receive rings.
+constexpr std::uint64_t kMostUncommitted = 4 << 20;
+constexpr std::size_t kWelcomesPerTurn = 2;
+
+}  // namespace
+
+Primary::Primary(Context& context, writes::Sequencer& sequencer, Epoch epoch,
+                 const election::Victory& victory, Instant now)
+    : context_(context),
+      sequencer_(sequencer),
+      epoch_(epoch),
+      all_five_(victory.all_five),
+      stamper_(context.random.next()),
+      broadcaster_(context, epoch, stamper_),
+      quorum_(context.settings.node, victory.all_five.value_or(context.log.end().roster), now),
+      intake_pace_(context.timers().heartbeat),
+      commit_pace_(context.timers().staleness / 2),
+      snapshot_gate_(context.timers()) {
+  const log::Point& end = context.log.end();
+  // With an empty log, no opening ever reached all five, so no number was ever seen.
+  const bool may_have_lost = all_five_ && end.position > Position{};
+  const log::Opening opening{context.random.next(), victory.all_five.value_or(end.roster)};
+  append(RecordKind::opening, bytes_of(opening), may_have_lost ? kMostUnacknowledged + 1 : 0);
+  opening_end_ = end.position;
+  askers_.reserve(kMaxNodes);
+  welcome(now, {kEveryone});
+}
+
+std::optional<Ticket> Primary::submit(Instant now, Bytes requests, std::vector<writes::Outcome>& outcomes) {
+  Log& log = context_.log;
+  if (!open_ || handover_ || log.applied().position < opening_end_ || !intake_pace_.allows(now))
+    return std::nullopt;
+  const std::size_t most = writes::Sequencer::most_written(requests);
+  if (batch_bytes_ >= kFullBatch || batch_bytes_ + most > log::kMaxRecordBytes) close_batch();
+
+  const Position start = batch_bytes_ ? tail() : tail() + sizeof(RecordHeader);
+  const Position limit = std::min({log.acknowledged() + std::min(log.ring_size() / 2, kMostUnacknowledged),
+                                   log.committed() + kMostUncommitted, log.window().to});
+  if (start + most > limit || broadcaster_.is_backed_up(tail())) return std::nullopt;
+
+  if (!last_ticket_) sequencer_.reset();
+  // Applying comes first, or many clients could keep the primary's own table behind for good.
+  if (log.applied().position + Log::kApplyBudget < log.committed() || sequencer_.is_backed_up())
+    return std::nullopt;
+  const auto result = sequencer_.run(requests, log.claim({start, start + most}), outcomes);
+  require(result.numbers <= result.written, "a write takes at least one byte");
+  // Only what reaches the log counts, or clients that give up and send again would lengthen their own queue.
+  const Duration cost = time_to_apply(context_.timers(), result.numbers, result.written);
+  // While commits wait for their pace, new writes come slower than it, or the wait would never end.
+  intake_pace_.spend(now, has_backlog() ? cost + cost / 4 : cost);
+  if (result.numbers > 0) {
+    batch_bytes_ = start + result.written - log.end().position;
+    batch_numbers_ += result.numbers;
+  } else {
+    broadcaster_.hurry();
+  }
+  return last_ticket_ =
+             Ticket{epoch_, tail(), broadcaster_.last_stamp(), log.end().sequence + batch_numbers_};
+}
+
+bool Primary::is_settled(const Ticket& ticket) const {
+  return ticket.end <= context_.log.acknowledged() && ticket.before < broadcaster_.vouched();
+}
+
+void Primary::close_batch() {
+  if (batch_bytes_ == 0) return;
+  write_header(RecordKind::writes, std::exchange(batch_bytes_, 0), std::exchange(batch_numbers_, 0));
+}
+
+void Primary::write_header(RecordKind kind, std::size_t size, std::uint64_t count) {
+  Log& log = context_.log;
+  const log::Point& end = log.end();
+  const RecordHeader header{
+      static_cast<std::uint32_t>(size), kind, epoch_, end.epoch, end.sequence, count, log.committed(),
+      context_.host.unix_ns()};
+  last_record_ = end.position;
+  store_at(log.claim({last_record_, last_record_ + sizeof header}).data(), header);
+  log.extend(last_record_ + size);
+}
+
+void Primary::append(RecordKind kind, Bytes body, std::uint64_t count) {
+  close_batch();
+  const Position start = tail() + sizeof(RecordHeader);
+  std::ranges::copy(body, context_.log.claim({start, start + body.size()}).begin());
+  write_header(kind, sizeof(RecordHeader) + body.size(), count);
+}
+
+void Primary::on_confirm(Instant now, NodeId node, Life life, const Confirm& confirm) {
+  if (confirm.received > context_.log.end().position || confirm.synced > confirm.received ||
+      confirm.stamp > broadcaster_.last_stamp()) {
+    context_.counters.malformed_messages++;
+  } else if (life == quorum_[node].life) {
+    quorum_.on_confirm(now, node, confirm, all_five_ && !open_);
+    has_confirmations_ = true;
+  } else {
+    consider_seating(now, node, life, confirm);
+  }
+}
+
+void Primary::consider_seating(Instant now, NodeId node, Life life, const Confirm& confirm) {
+  const Log& log = context_.log;
+  const Duration timeout = context_.timers().election;
+  std::size_t others = 0;
+  for (NodeId other = 0; other < kVoters; other++) others += other != node && is_active(other, now);
+
+  const bool is_alive = confirm.stamp > stamper_.at(now - timeout);
+  // A life that was named once and replaced must have seen that, or it would join by the earlier record.
+  const bool has_caught_up = confirm.received >= std::max(opening_end_, quorum_[node].named_at) &&
+                             confirm.received + log.ring_size() / 4 >= log.committed();
+  const bool seat_is_free = quorum_[node].heard < now - timeout;
+  const bool has_room = tail() + sizeof(RecordHeader) + sizeof(log::Roster) <= log.window().to;
+  // A life that still thinks itself joined has yet to see the record that unseated it.
+  if (!open_ || handover_ || confirm.joined || !is_alive || !has_caught_up || !seat_is_free || !has_room ||
+      others < kConfirmations) {
+    return;
+  }
+  log::Roster roster = log.end().roster;
+  roster[node] = life;
+  append(RecordKind::joining, bytes_of(roster), 0);
+  quorum_.reseat(now, node, life, log.end().position);
+  context_.note(Host::Level::info, "seating a new life of node {}", node);
+}
+
+void Primary::advance_marks(Instant now) {
+  Log& log = context_.log;
+  counted_synced_ = log.synced();
+  const std::size_t syncs_needed = all_five_ && !open_ ? kStandbys : kConfirmations;
+  durable_ = std::min(log.synced(), quorum_.reached(&Standby::synced, syncs_needed));
+  if (!open_) {
+    if (durable_ < opening_end_) return;
+    open_ = true;
+    log.raise_marks(opening_end_, opening_end_);  // The first vouched stamp must cover all earlier epochs.
+    context_.note(Host::Level::info, "epoch {} is open at write {}", epoch_.value, log.end().sequence.value);
+  }
+  confirmed_ = quorum_.reached(&Standby::received, kConfirmations);
+  broadcaster_.on_vouched(now, quorum_.reached(&Standby::stamp, kConfirmations));
+}
+
+// All that the standbys confirm after a stall would reach the replicas as one commit. Those that could not
+// apply it within the staleness bound would refuse reads until they had worked it off.
+void Primary::commit(Instant now) {
+  if (!open_) return;
+  Log& log = context_.log;
+  Position committed = log.committed();
+  Bytes waiting = log.bytes({committed, std::max(committed, confirmed_)});
+  while (commit_pace_.allows(now)) {
+    const auto record = log::take_record(waiting);
+    if (!record) break;
+    commit_pace_.spend(now, time_to_apply(context_.timers(), record->header.count, record->body.size()));
+    committed = committed + record->header.size;
+  }
+  log.raise_marks(committed, std::min(durable_, committed));
+  broadcaster_.set_backlog(has_backlog());
+}
+
+bool Primary::poll(Instant now) {
+  Log& log = context_.log;
+  if (std::exchange(has_confirmations_, false) || log.synced() != counted_synced_) advance_marks(now);
+  commit(now);
+  if (broadcaster_.wants(now, tail())) close_batch();
+  bool worked = broadcaster_.send(now, last_record_, tail());
+  if (worked) context_.host.flush();
+
+  if (log.can_apply()) {
+    worked = true;
+    if (!log.apply({})) context_.on_damage("a write does not fit it");
+    if (last_ticket_) sequencer_.retire();
+  }
+  if (broadcaster_.vouched() > freshness::Stamp{} && !log.can_apply() && !context_.needs_snapshot) {
+    context_.serve(stamper_.when(broadcaster_.vouched()));
+  }
+
+  for (std::size_t count = 0; count < kWelcomesPerTurn && !askers_.empty(); count++) {
+    welcome(now, askers_.front());
+    askers_.erase(askers_.begin());
+    worked = true;
+  }
+  if (broadcaster_.is_crowd_behind(now) && now >= next_crowd_notice_) {
+    next_crowd_notice_ = now + context_.timers().behind_notice();
+    welcome(now, {kEveryone});
+  }
+  if (now >= next_roll_call_) {
+    call_silent_standbys(now);
+    failing_ = diagnose(now);
+  }
+  if (handover_) continue_handover(now);
+  return worked;
+}
+
+// A network that drops broadcasts for a while would drop a new primary's too, so it should cost no election.
+void Primary::call_silent_standbys(Instant now) {
+  const Duration interval = context_.timers().election / 4;
+  next_roll_call_ = now + interval;
+  for (NodeId node = 0; node < kVoters; node++) {
+    if (node != context_.settings.node && quorum_[node].heard < now - interval) welcome(now, {node});
+  }
+}
+
+void Primary::on_probe(Instant now, NodeId node, const Probe& probe) {
+  snapshot_gate_.on_probe(now, node, probe);
+  // What a voter has applied was committed. Its snapshot must reach that far, and the opening may be waiting
+  // for it.
+  Log& log = context_.log;
+  if (!open_ && node < kVoters && probe.report.epoch == epoch_ &&
+      probe.applied_in_common <= log.end().position)
+    log.raise_marks(probe.applied_in_common, {});
+
+  const Asker asker{node, probe.nonce, probe.wants_snapshot};
+  const auto waiting = std::ranges::find(askers_, node, &Asker::node);
+  if (waiting != askers_.end()) {
+    *waiting = asker;
+  } else {
+    askers_.insert(node < kVoters ? askers_.begin() : askers_.end(), asker);
+  }
+}
+
+void Primary::welcome(Instant now, const Asker& asker) {
+  const Settings& settings = context_.settings;
+  Welcome welcome{
+      epoch_,          asker.nonce, stamper_.at(now), context_.table.capacity(), context_.log.ring_size(),
+      settings.clients};
+  welcome.is_crowd_behind = broadcaster_.is_crowd_behind(now);
+  if (asker.nonce.life != Life{}) {
+    welcome.log_donor = pick_log_donor(now, asker.node);
+    context_.counters.probes_answered++;
+  }
+  if (asker.wants_snapshot != SnapshotWish::none) welcome.snapshot_donor = pick_snapshot_donor(now, asker);
+  context_.send(asker.node, frame::Kind::welcome, welcome,
+                std::as_bytes(context_.log.end().history.entries()));
+}
+
+Address Primary::pick_snapshot_donor(Instant now, const Asker& asker) {
+  Directory& directory = context_.directory;
+  const auto donor = directory.free_donor(asker.node, now - context_.timers().report_life());
+  // Commits may be waiting for a voter. It waits for nobody, and gets the primary's table if need be.
+  if (asker.node >= kVoters) {
+    if (!donor || !snapshot_gate_.admits(now, asker.node, broadcaster_.usual_rate())) return {};
+    const bool needs_turn = asker.wants_snapshot == SnapshotWish::in_turn && *donor < kVoters;
+    if (needs_turn && !snapshot_gate_.take_turn(now, directory)) return {};
+  }
+  snapshot_gate_.on_granted(now, asker.node);
+  return donor ? directory.take_donor(*donor) : context_.settings.catchup;
+}
+
+Address Primary::pick_log_donor(Instant now, NodeId asker) {
+  for (NodeId tries = 0; tries < kVoters; tries++) {
+    const NodeId node = last_log_donor_ = (last_log_donor_ + 1) % kVoters;
+    const bool is_current = quorum_[node].synced >= std::max(context_.log.oldest(), opening_end_);
+    if (node != asker && is_active(node, now) && is_current) return context_.directory[node].report.catchup;
+  }
+  // A node keeps this answer until it needs it, and every replica asks before the standbys have the opening.
+  return open_ || asker < kVoters ? context_.settings.catchup : Address{};
+}
+
+const char* Primary::diagnose(Instant now) const {
+  const Instant since = now - 3 * context_.timers().election;
+  if (quorum_.reached(&Standby::counted, all_five_ && !open_ ? kStandbys : kConfirmations) < since) {
+    return "too few standbys answer";
+  }
+  if (quorum_.reached(&Standby::reached, kConfirmations) < now - 40 * context_.timers().election)
+    return "its broadcasts do not arrive";
+  std::size_t disagreeing = 0;
+  for (NodeId node = 0; node < kVoters; node++)
+    disagreeing += quorum_[node].disagrees && is_active(node, now);
+  // Before the epoch opens, the standbys may lack the log that they need to elect one of their own.
+  if (open_ && disagreeing >= kConfirmations) context_.condemn_table("the standbys' tables differ from it");
+  return nullptr;
+}
+
+std::optional<NodeId> Primary::hand_over(Instant now, std::optional<NodeId> to) {
+  if (handover_) return to && to != handover_->to ? std::nullopt : successor();
+  std::optional<NodeId> best;
+  for (NodeId node = 0; node < kVoters; node++) {
+    if (!open_ || to.value_or(node) != node || !is_active(node, now)) continue;
+    if (!best || quorum_[node].synced > quorum_[*best].synced) best = node;
+  }
+  if (best) handover_ = Handover{*best, now + context_.timers().longest_handover(), now};
+  return best;
+}
+
+void Primary::continue_handover(Instant now) {
+  const Standby& successor = quorum_[handover_->to];
+  if (now >= handover_->give_up) {
+    context_.note(Host::Level::warning, "node {} did not take over; carrying on", handover_->to);
+    handover_.reset();
+  } else if (now >= handover_->next_call && successor.received == tail() &&
+             (!last_ticket_ || is_settled(*last_ticket_))) {
+    context_.send(handover_->to, frame::Kind::take_over, TakeOver{epoch_, successor.life});
+    handover_->next_call = now + context_.timers().repair_retry;
+  }
+}
+
+}  // namespace tidecast::replication

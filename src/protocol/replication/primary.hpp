@@ -1,0 +1,114 @@
+#pragma once
+
+#include <vector>
+
+#include "election/elector.hpp"
+#include "replication/broadcaster.hpp"
+#include "replication/quorum.hpp"
+#include "replication/snapshot_gate.hpp"
+#include "replication/write_pace.hpp"
+#include "writes/sequencer.hpp"
+
+namespace tidecast::replication {
+
+// A primary leaves at most this many bytes of its log unacknowledged. A write takes at least one, so this
+// many numbers cover all that a power cut can lose.
+constexpr std::uint64_t kMostUnacknowledged = std::uint64_t{1} << 26;
+
+// Names writes whose outcomes are decided, but must not be revealed before they are settled.
+struct Ticket {
+  Epoch epoch;
+  Position end;
+  freshness::Stamp before;  // The last stamp issued before they arrived.
+  Sequence last;            // The last number given out, to them or before.
+};
+
+// One node's reign as primary: sequencing, commit, acknowledgement, seating voters, and handing over.
+class Primary {
+ public:
+  Primary(Context& context, writes::Sequencer& sequencer, Epoch epoch, const election::Victory& victory,
+          Instant now);
+
+  // Empty if the writes must wait: for the epoch to open, for room, for their pace, or for a handover.
+  std::optional<Ticket> submit(Instant now, Bytes requests, std::vector<writes::Outcome>& outcomes);
+  // All under the ticket is acknowledged, and this node was still primary after its writes arrived.
+  bool is_settled(const Ticket& ticket) const;
+
+  void on_confirm(Instant now, NodeId node, Life life, const Confirm& confirm);
+  void on_request(Instant now, NodeId node, Bytes ranges) { broadcaster_.on_request(now, node, ranges); }
+  void on_probe(Instant now, NodeId node, const Probe& probe);
+  void excuse_silence(Instant now) { quorum_.excuse_silence(now); }
+
+  // True if it did any work.
+  bool poll(Instant now);
+  Instant next_wakeup(Instant now) const { return broadcaster_.next_wakeup(now, tail()); }
+
+  // Why this node should step down, if it should.
+  const char* failing() const { return context_.needs_snapshot ? "its table is unsound" : failing_; }
+
+  // Pauses writes and asks a standby to stand. Returns it, or nothing if none, or not that one, is fit.
+  std::optional<NodeId> hand_over(Instant now, std::optional<NodeId> to);
+  std::optional<NodeId> successor() const { return handover_ ? std::optional(handover_->to) : std::nullopt; }
+
+ private:
+  struct Asker {
+    NodeId node;
+    Nonce nonce;
+    SnapshotWish wants_snapshot;
+  };
+  struct Handover {
+    NodeId to;
+    Instant give_up;
+    Instant next_call;
+  };
+
+  // The end of the log with the record that is being filled.
+  Position tail() const { return context_.log.end().position + batch_bytes_; }
+  void close_batch();
+  void write_header(log::RecordKind kind, std::size_t size, std::uint64_t count);
+  void append(log::RecordKind kind, Bytes body, std::uint64_t count);
+
+  bool is_active(NodeId node, Instant now) const {
+    return quorum_.is_active(node, now - context_.timers().election);
+  }
+  void advance_marks(Instant now);
+  void commit(Instant now);
+  // Confirmed writes are waiting for the pace of commits.
+  bool has_backlog() const { return context_.log.committed() < confirmed_; }
+  void consider_seating(Instant now, NodeId node, Life life, const Confirm& confirm);
+  void call_silent_standbys(Instant now);
+  const char* diagnose(Instant now) const;
+  void welcome(Instant now, const Asker& asker);
+  Address pick_snapshot_donor(Instant now, const Asker& asker);
+  Address pick_log_donor(Instant now, NodeId asker);
+  void continue_handover(Instant now);
+
+  Context& context_;
+  writes::Sequencer& sequencer_;
+  const Epoch epoch_;
+  const bool all_five_;
+  const freshness::Stamper stamper_;
+  Broadcaster broadcaster_;
+  Quorum quorum_;
+  WritePace intake_pace_, commit_pace_;
+  SnapshotGate snapshot_gate_;
+
+  Position opening_end_;
+  bool open_ = false;               // The opening record is acknowledged. Nothing commits before that.
+  bool has_confirmations_ = false;  // Since the marks were last advanced.
+  Position counted_synced_;
+  Position confirmed_, durable_;  // How far the marks may rise.
+  std::optional<Ticket> last_ticket_;
+
+  Position last_record_;
+  std::size_t batch_bytes_ = 0;  // Of the record being filled, with its header. Zero if there is none.
+  std::uint64_t batch_numbers_ = 0;
+
+  std::vector<Asker> askers_;
+  Instant next_roll_call_{}, next_crowd_notice_{};
+  const char* failing_ = nullptr;
+  NodeId last_log_donor_ = 0;
+  std::optional<Handover> handover_;
+};
+
+}  // namespace tidecast::replication

@@ -1,0 +1,33 @@
+#include "replication/quorum.hpp"
+
+namespace tidecast::replication {
+
+Quorum::Quorum(NodeId primary, const log::Roster& roster, Instant now) : primary_(primary) {
+  for (NodeId node = 0; node < kVoters; node++) reseat(now, node, roster[node], {});
+  excuse_silence(now);
+}
+
+void Quorum::on_confirm(Instant now, NodeId node, const Confirm& confirm, bool founding) {
+  Standby& standby = standbys_[node];
+  standby.heard = now;
+  if (!confirm.joined && !founding) return;
+  standby.counted = now;
+  if (confirm.stamp > standby.seen) standby.reached = now;
+  standby.seen = std::max(standby.seen, confirm.stamp);
+  standby.received = std::max(standby.received, confirm.received);
+  standby.synced = std::max(standby.synced, confirm.synced);
+  if (!confirm.joined) return;
+  standby.joined = true;
+  standby.stamp = std::max(standby.stamp, confirm.stamp);
+  standby.disagrees = confirm.disagrees;
+}
+
+void Quorum::reseat(Instant now, NodeId node, Life life, Position named_at) {
+  standbys_[node] = {.life = life, .named_at = named_at, .heard = now, .counted = Instant::min()};
+}
+
+void Quorum::excuse_silence(Instant now) {
+  for (Standby& standby : standbys_) standby.heard = standby.counted = standby.reached = now;
+}
+
+}  // namespace tidecast::replication

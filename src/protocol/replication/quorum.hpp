@@ -1,0 +1,60 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+
+#include "log/record.hpp"
+#include "replication/messages.hpp"
+
+namespace tidecast::replication {
+
+// What the standbys have confirmed to one epoch's primary.
+class Quorum {
+ public:
+  struct Standby {
+    Life life;
+    Position named_at;  // The end of the record that gave it the seat, if this primary wrote one.
+    Position received, synced;
+    freshness::Stamp stamp;
+    Instant heard;          // At all.
+    Instant counted;        // In a confirmation that counts.
+    Instant reached;        // With a newer stamp, which shows that broadcasts reach it.
+    freshness::Stamp seen;  // That stamp, joined or not.
+    bool joined = false;
+    bool disagrees = false;
+  };
+
+  Quorum(NodeId primary, const log::Roster& roster, Instant now);
+
+  const Standby& operator[](NodeId node) const { return standbys_[node]; }
+
+  // From the life that holds the seat. Until an all-five epoch has opened, `founding` counts unjoined ones
+  // too.
+  void on_confirm(Instant now, NodeId node, const Confirm& confirm, bool founding);
+  // Gives a seat to a new life, which has confirmed nothing.
+  void reseat(Instant now, NodeId node, Life life, Position named_at);
+  // The primary itself was stalled, so the standbys' silence proves nothing.
+  void excuse_silence(Instant now);
+
+  // The value that at least `count` standbys have reached.
+  template <class Value>
+  Value reached(Value Standby::* field, std::size_t count) const {
+    std::array<Value, kVoters - 1> values;
+    for (NodeId node = 0, found = 0; node < kVoters; node++) {
+      if (node != primary_) values[found++] = standbys_[node].*field;
+    }
+    std::ranges::sort(values, std::greater{});
+    return values[count - 1];
+  }
+
+  // Whether this standby is joined and has been heard since `since`.
+  bool is_active(NodeId node, Instant since) const {
+    return node != primary_ && standbys_[node].joined && standbys_[node].counted >= since;
+  }
+
+ private:
+  NodeId primary_;
+  std::array<Standby, kVoters> standbys_;
+};
+
+}  // namespace tidecast::replication

@@ -1,1 +1,0 @@
-tidecast_layer(replication USES frame store repair freshness election)

@@ -1,2 +1,0 @@
-find_package(OpenSSL REQUIRED)
-tidecast_layer(resp USES base table store config LIBS OpenSSL::SSL spdlog::spdlog_header_only)

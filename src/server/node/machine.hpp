@@ -1,0 +1,84 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "config/config.hpp"
+#include "frame/envelope.hpp"
+#include "link/link.hpp"
+#include "replication/peer.hpp"
+#include "transfer/donor.hpp"
+#include "transfer/fetcher.hpp"
+
+namespace tidecast::node {
+
+// The real world behind the protocol: the link, the table, the disk and catch-up connections.
+// The node's thread only, unless a method says otherwise.
+class Machine final : public replication::Host {
+ public:
+  // Opens everything, and recovers a voter's folder. Other threads ring `bell` when they have news.
+  Machine(const config::Config& config, Life life, Doorbell& bell);
+  ~Machine() override;
+
+  replication::Peer make_peer(const Address& clients);
+
+  // Gives the peer what has arrived. True if there was anything.
+  bool deliver(Instant now, replication::Peer& peer);
+  // Tells the other threads where the peer now stands.
+  void publish(const replication::Peer& peer);
+  bool wants_restart() const { return wants_restart_; }
+
+  int link_fd() const { return link_->fd(); }
+  std::uint64_t send_drops() const { return link_->send_drops(); }
+  const table::Table& table() const { return table_; }
+  const frame::Rejections& rejections() const { return envelope_.rejections(); }
+
+  // Any thread.
+  snapshot::Feed& feed() { return feed_; }
+  disk::Disk* disk() { return disk_ ? &*disk_ : nullptr; }
+  const transfer::Donor& donor() const { return *donor_; }
+  const transfer::Fetcher& fetcher() const { return *fetcher_; }
+  // How far the log is known to be both acknowledged and the primary's.
+  Position acknowledged() const { return {acknowledged_.load(std::memory_order_acquire)}; }
+
+  void send(NodeId to, frame::Kind kind, Bytes head, Bytes tail) override;
+  void flush() override;
+  void write_log(Position end) override { disk_->write_to(end); }
+  void save(const log::Promise& promise) override { disk_->save(promise); }
+  void truncate_log(Position end) override { disk_->truncate(end); }
+  void install_snapshot(const log::Point& end) override { disk_->install(end); }
+  void fetch_log(const Address& donor, Epoch epoch, Position from) override;
+  void cancel_log_fetch() override;
+  void fetch_snapshot(const Address& donor, Position least_end) override;
+  void on_applied(Bytes records) override { feed_.on_applied(records); }
+  void complete(replication::Report& report) override;
+  std::int64_t unix_ns() override;
+  void note(Level level, std::string_view text) override;
+  void restart() override { wants_restart_ = true; }
+
+ private:
+  bool deliver_fetched(Instant now, replication::Peer& peer);
+
+  const config::Config& config_;
+  const Life life_;
+  const transfer::Options transfer_options_;
+  std::unique_ptr<link::Link> link_;
+  frame::Envelope envelope_;
+  bool has_unflushed_ = false;
+  std::uint64_t other_version_frames_ = 0;
+
+  table::Table table_;
+  log::Ring ring_;
+  snapshot::Feed feed_;
+  std::optional<disk::Disk> disk_;
+  Address catchup_address_;
+  std::optional<transfer::Donor> donor_;
+  std::optional<transfer::Fetcher> fetcher_;
+  bool is_fetching_ = false;
+  std::string last_fetch_failure_;
+
+  std::atomic<std::uint64_t> acknowledged_{0};
+  bool wants_restart_ = false;
+};
+
+}  // namespace tidecast::node

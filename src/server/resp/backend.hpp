@@ -1,0 +1,92 @@
+// What the RESP server needs of the node behind it.
+#pragma once
+
+#include <atomic>
+#include <optional>
+#include <stop_token>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/address.hpp"
+#include "base/doorbell.hpp"
+#include "base/io.hpp"
+#include "base/spsc_queue.hpp"
+#include "writes/request.hpp"
+
+namespace tidecast::resp {
+
+// Consecutive writes of one connection: at most kBatchBytes of requests, or a single larger one.
+// The server owns it, and leaves it alone from submitting it until it is answered.
+struct WriteBatch {
+  static constexpr std::size_t kBatchBytes = 64 * 1024;
+
+  Buffer requests;
+  std::size_t count = 0;
+  // The connection's, and alive while it has batches out. Only the node's thread touches it: it is set by the
+  // first not_primary or unknown, after which the node applies none of that connection's writes.
+  bool* severed = nullptr;
+
+  std::vector<writes::Outcome> outcomes;  // Submitted empty. Answered with one for each request.
+  Address primary;                        // Answered with not_primary, if one is known.
+};
+
+// Between one server thread and the node's thread. Batches are answered in the order submitted.
+struct WriteChannel {
+  static constexpr std::size_t kBatches = 4096;  // The most that a server thread may have out.
+
+  SpscQueue<WriteBatch*, kBatches> submitted;
+  SpscQueue<WriteBatch*, kBatches> answered;
+  Doorbell answered_bell;
+};
+
+struct Field {
+  std::string name;
+  std::variant<std::uint64_t, std::string> value;
+};
+using Fields = std::vector<Field>;
+
+// Kept by the server, and reported beside the node's own fields.
+struct alignas(kCacheLine) ClientCounters {
+  std::atomic<std::uint64_t> reads_served{0};
+  std::atomic<std::uint64_t> reads_refused{0};
+  std::atomic<std::uint64_t> connections{0};
+  std::atomic<std::uint64_t> connections_rejected{0};
+  std::atomic<std::uint64_t> connections_evicted{0};
+  std::atomic<std::uint64_t> auth_failures{0};
+};
+
+class Backend {
+ public:
+  virtual ~Backend() = default;
+
+  ClientCounters client_counters;
+
+  virtual WriteChannel& channel(std::size_t server_thread) = 0;
+  // To ring after submitting.
+  virtual Doorbell& bell() = 0;
+
+  // These wait for one turn of the node's thread: microseconds as a rule. All throw an Error for the client.
+
+  // INFO. It includes `node`, `role`, `epoch`, `applied_seq`, `serving`, `reason` and `primary` (host:port).
+  virtual Fields info() = 0;
+  // NODES: what this node knows of each node. The primary knows them all.
+  virtual std::vector<Fields> nodes() = 0;
+  struct StateHash {
+    Sequence sequence;
+    std::uint64_t hash = 0;
+  };
+  // Empty while the table is not whole.
+  virtual std::optional<StateHash> state_hash() = 0;
+
+  // These block for long, so each needs a thread of its own. The Error's text starts with its code.
+
+  // HANDOVER [node]: returns the new primary, once it is one.
+  virtual NodeId hand_over(std::optional<NodeId> to) = 0;
+  // SNAPSHOT.
+  virtual void send_snapshot(const Sink& sink, const std::stop_token& stop) = 0;
+  // LOG from [FOLLOW]: whole acknowledged records, from the one that holds `from` or shortly before it.
+  virtual void send_log(Sequence from, bool follow, const Sink& sink, const std::stop_token& stop) = 0;
+};
+
+}  // namespace tidecast::resp

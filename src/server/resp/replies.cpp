@@ -1,0 +1,70 @@
+#include "resp/replies.hpp"
+
+#include "base/error.hpp"
+
+namespace tidecast::resp {
+namespace {
+
+std::string describe_failure(const writes::Outcome& outcome, const Address& primary) {
+  switch (outcome.status) {
+    case writes::Status::guard: return fmt::format("GUARD {} {}", outcome.clause, name(outcome.reason));
+    case writes::Status::out_of_order: return fmt::format("OUTOFORDER {}", outcome.number);
+    case writes::Status::full: return "FULL the table has no room for this write";
+    case writes::Status::different_body: return "ERR this ONCE number was used for a different write";
+    case writes::Status::too_old:
+      return fmt::format("ERR this ONCE number was used, but only the last {} outcomes are kept",
+                         kOnceWindow);
+    case writes::Status::not_primary: return primary ? "NOTPRIMARY " + primary.to_string() : "NOTPRIMARY";
+    default: return "UNKNOWN applied wholly or not at all: reconnect and send it again with the same ONCE";
+  }
+}
+
+}  // namespace
+
+void Replies::await(Form form) {
+  if (held_.size() > marked_bytes_ || form.elements > 0 || form.question > 0) {
+    marks_.append(to_text(bytes_of(Mark{asked_, held_.size() - marked_bytes_, form})));
+    marked_bytes_ = held_.size();
+  }
+  ++asked_;
+}
+
+void Replies::deliver(const WriteBatch& batch) {
+  require(batch.outcomes.size() == batch.count, "a batch is answered with one outcome for each request");
+  Encoder out(ready_, resp3);
+  for (const writes::Outcome& outcome : batch.outcomes) {
+    const Form form = reach_next_place();
+    if (outcome.status != writes::Status::done) {
+      out.error(describe_failure(outcome, batch.primary));
+      continue;
+    }
+    if (form.question == 0) last_written_ = std::max(last_written_, outcome.number);
+    if (form.elements > 0) out.array(form.elements);
+    for (std::uint32_t i = 0; i < std::max(form.elements, 1U); ++i) out.integer(outcome.number);
+  }
+  if (awaited() == 0) release_held(held_.size());
+}
+
+Replies::Form Replies::reach_next_place() {
+  const std::uint64_t request = answered_++;
+  if (marks_.empty()) return {};
+  const auto mark = load<Mark>(to_bytes(marks_.view()).data());
+  if (mark.request != request) return {};
+  marks_.consume(sizeof mark);
+  release_held(mark.held_before);
+  marked_bytes_ -= mark.held_before;
+  return mark.form;
+}
+
+void Replies::release_held(std::size_t bytes) {
+  ready_.append(held_.view().substr(0, bytes));
+  held_.consume(bytes);
+}
+
+void Replies::trim() {
+  ready_.trim();
+  held_.trim();
+  marks_.trim();
+}
+
+}  // namespace tidecast::resp

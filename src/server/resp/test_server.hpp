@@ -1,0 +1,173 @@
+// A stand-in for the node, and a bare client, for tests of the client and metrics ports.
+#pragma once
+
+#include <gtest/gtest.h>
+#include <sys/socket.h>
+
+#include <mutex>
+#include <thread>
+
+#include "base/error.hpp"
+#include "resp/server.hpp"
+#include "table/test_table.hpp"
+#include "writes/request_format.hpp"
+
+namespace tidecast::resp {
+
+// Applies each write's PUT clauses to a real table, and fails a write at its first ABSENT.
+class FakeNode : public Backend {
+ public:
+  explicit FakeNode(const std::filesystem::path& file) : table_(file, 64 << 20) {
+    table::serve(table_);
+    thread_ = std::jthread([this](const std::stop_token& stop) {
+      while (!stop.stop_requested()) {
+        bell_.arm();
+        if (!answer_one(channels_[0]) && !answer_one(channels_[1])) bell_.wait(1ms);
+        bell_.disarm();
+      }
+    });
+  }
+
+  WriteChannel& channel(std::size_t server_thread) override { return channels_.at(server_thread); }
+  Doorbell& bell() override { return bell_; }
+  Fields info() override { return {{"role", "primary"}, {"serving", serving.load()}, {"reason", "gap"}}; }
+  std::vector<Fields> nodes() override { return {{{"node", 0UL}}, {{"node", 1UL}}}; }
+  std::optional<StateHash> state_hash() override { return StateHash{{7}, 0xabc}; }
+  NodeId hand_over(std::optional<NodeId> to) override { return to ? *to : throw Error("NOTPRIMARY"); }
+  void send_snapshot(const Sink& sink, const std::stop_token& /*stop*/) override {
+    sink(to_bytes("one"));
+    sink(to_bytes("two"));
+  }
+  void send_log(Sequence /*from*/, bool follow, const Sink& sink, const std::stop_token& stop) override {
+    const std::string piece(100'000, 'x');
+    do {
+      sink(to_bytes(piece));
+      ++log_pieces;
+    } while (follow && !stop.stop_requested());
+    fail("the log ends here");
+  }
+
+  void change(const std::function<void(table::Table&)>& how) {
+    const std::lock_guard lock(mutex_);
+    how(table_);
+  }
+
+  std::atomic<bool> holding{false};  // Leaves writes unanswered.
+  std::atomic<Duration> time_per_batch{};
+  std::atomic<bool> deposed{false};
+  std::atomic<std::uint64_t> serving{1};
+  std::atomic<std::size_t> log_pieces{0};
+
+ private:
+  bool answer_one(WriteChannel& channel) {
+    if (!channel.submitted.front() || holding) return false;
+    WriteBatch& batch = **channel.submitted.front();
+    channel.submitted.pop();
+    std::this_thread::sleep_for(time_per_batch.load());
+    EXPECT_TRUE(batch.count == 1 || batch.requests.size() <= WriteBatch::kBatchBytes);
+    *batch.severed |= deposed;
+    batch.primary = Address::parse("127.0.0.1:9");
+    const std::lock_guard lock(mutex_);
+    for (const std::byte* at = batch.requests.data(); batch.outcomes.size() < batch.count;) {
+      batch.outcomes.push_back(*batch.severed ? writes::Outcome{writes::Status::not_primary} : decide(at));
+    }
+    EXPECT_TRUE(channel.answered.try_push(&batch));
+    channel.answered_bell.ring();
+    return true;
+  }
+
+  writes::Outcome decide(const std::byte*& at) {
+    std::vector<writes::EncodedClause> clauses;
+    do {
+      at = clauses.emplace_back(at).end();
+    } while (!clauses.back().ends_request());
+    if (clauses[0].verb() == writes::kAskLastOnce) return {.number = 1'000'000};
+    const auto guard = std::ranges::find(clauses, writes::Verb::absent, &writes::EncodedClause::verb);
+    if (guard != clauses.end()) {
+      return {writes::Status::guard, writes::GuardReason::exists,
+              static_cast<std::uint16_t>(guard - clauses.begin())};
+    }
+    const Sequence number = table_.applied().next();
+    for (const writes::EncodedClause& clause : clauses) {
+      if (clause.verb() != writes::Verb::put) continue;
+      EXPECT_TRUE(table_.put(table::user(clause.key()), clause.bytes(), number));
+    }
+    table_.publish(number);
+    return {.number = number.value};
+  }
+
+  std::array<WriteChannel, 2> channels_;
+  Doorbell bell_;
+  std::mutex mutex_;
+  table::Table table_;
+  std::jthread thread_;
+};
+
+inline std::string request(const std::vector<std::string>& words) {
+  std::string bytes = fmt::format("*{}\r\n", words.size());
+  for (const std::string& word : words) bytes += fmt::format("${}\r\n{}\r\n", word.size(), word);
+  return bytes;
+}
+
+class TestClient {
+ public:
+  explicit TestClient(const Address& address) : socket_(connect_to(address, 20s)) { set_timeout(fd(), 20s); }
+
+  int fd() const { return socket_.get(); }
+  void send(std::string_view bytes) const { ::send(fd(), bytes.data(), bytes.size(), MSG_NOSIGNAL); }
+  // Fewer only if the connection ends.
+  std::string receive(std::size_t size) const {
+    std::string bytes(size, 0);
+    bytes.resize(std::max<ssize_t>(0, recv(fd(), bytes.data(), size, MSG_WAITALL)));
+    return bytes;
+  }
+  // Without its line ending.
+  std::string line() const {
+    std::string text;
+    while (!text.ends_with("\r\n")) {
+      const std::string letter = receive(1);
+      if (letter.empty()) return text + "<closed>";
+      text += letter;
+    }
+    return text.substr(0, text.size() - 2);
+  }
+  std::string ask(std::string_view bytes) const {
+    send(bytes);
+    return line();
+  }
+  void expect(std::string_view bytes, std::string_view replies) const {
+    send(bytes);
+    EXPECT_EQ(receive(replies.size()), replies);
+  }
+
+ private:
+  Fd socket_;
+};
+
+class ServerTest : public table::TableFileTest {
+ protected:
+  ServerTest() : node(std::make_unique<FakeNode>(file)) { config.table = file; }
+
+  // Starts the server on first use, with `config` as it then stands.
+  TestClient connect() {
+    if (!server) {
+      Fd listener = listen_on(Address::parse("127.0.0.1:0"));
+      address = local_address(listener.get());
+      server.emplace(config, std::move(listener), *node);
+    }
+    return TestClient(address);
+  }
+
+  static bool eventually(const std::function<bool()>& holds) {
+    for (const Instant end = Clock::now() + 20s; !holds() && Clock::now() < end;)
+      std::this_thread::sleep_for(1ms);
+    return holds();
+  }
+
+  config::Config config;
+  Address address;
+  std::unique_ptr<FakeNode> node;
+  std::optional<Server> server;
+};
+
+}  // namespace tidecast::resp

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "resp/words.hpp"
+#include "writes/request.hpp"
+
+namespace tidecast::resp {
+
+// Turns words into the clauses of one write, and holds them to every rule and limit.
+class WriteBuilder {
+ public:
+  // What a write holds so far. A transaction carries it from one command to the next.
+  struct Tally {
+    std::size_t clauses = 0;
+    std::size_t bytes = 0;
+    std::optional<writes::ClientId> once;  // Not the name, whose words may be gone.
+  };
+
+  // The clauses point into `words`, and last until the next call. Throws an Error for the client.
+  std::span<const writes::Clause> parse(Words words, Tally& tally);
+
+ private:
+  std::vector<writes::Clause> clauses_;
+};
+
+// Whether `word` starts a clause.
+bool is_clause(std::string_view word);
+// Throws an Error for the client if `key` is too long.
+void check_key(std::string_view key);
+
+}  // namespace tidecast::resp

@@ -1,1 +1,0 @@
-tidecast_layer(snapshot USES base table stream store wal)

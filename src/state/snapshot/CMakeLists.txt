@@ -1,0 +1,1 @@
+tidecast_layer(snapshot USES base table log writes wal)

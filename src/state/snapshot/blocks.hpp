@@ -1,0 +1,63 @@
+// The layout of a snapshot's stream, as docs/formats/snapshot.md describes it.
+#pragma once
+
+#include "base/io.hpp"
+#include "log/point.hpp"
+#include "table/table.hpp"
+
+namespace tidecast::snapshot {
+
+constexpr std::size_t kMaxBlockBytes = 2 << 20;
+
+enum class BlockKind : std::uint32_t {
+  start = 1,    // The Point that the first record follows.
+  entries = 2,  // For each, an EntryHeader, the key and the value.
+  records = 3,  // Whole log records.
+  end = 4,      // An End.
+  omitted = 5,  // The size (8 bytes) of records that belong here, and that only the writer's log holds.
+};
+
+struct EntryHeader {
+  Sequence written;
+  std::uint32_t value_size = 0;
+  std::uint16_t key_size = 0;
+  table::Space space{};
+  std::uint8_t zero = 0;
+};
+
+struct End {
+  log::Point point;
+  std::uint64_t hash = 0;
+};
+
+struct Preamble {
+  std::uint64_t capacity = 0;  // Of the table that it was taken from.
+};
+void write_preamble(const Preamble& preamble, const Sink& sink);
+Preamble read_preamble(const Source& source);
+
+// Each block's checksum continues the one before, so a block that is missing or moved counts as damage.
+class BlockWriter {
+ public:
+  void write(BlockKind kind, Bytes body, const Sink& sink);
+
+ private:
+  std::uint32_t checksum_ = 0;
+};
+
+class BlockReader {
+ public:
+  struct Block {
+    BlockKind kind{};
+    Bytes body;  // Valid until the next read().
+  };
+  // Throws on damage.
+  Block read(const Source& source);
+
+ private:
+  std::uint32_t checksum_ = 0;
+  std::uint64_t blocks_ = 0;
+  Buffer body_;
+};
+
+}  // namespace tidecast::snapshot

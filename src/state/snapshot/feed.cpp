@@ -1,0 +1,75 @@
+#include "snapshot/feed.hpp"
+
+#include <thread>
+
+namespace tidecast::snapshot {
+
+using State = Feed::Tap::State;
+
+template <class Visit>
+void Feed::for_each_tap(const Visit& visit) {
+  struct Visiting {
+    explicit Visiting(std::atomic<std::uint64_t>& count) : visits(count), number(++count) {}
+    ~Visiting() { visits.store(number + 1, std::memory_order_release); }
+    std::atomic<std::uint64_t>& visits;
+    std::uint64_t number;
+  } const visiting(visits_);
+  for (const auto& slot : taps_) {
+    if (Tap* const tap = slot.load()) visit(*tap, tap->state_.load(std::memory_order_relaxed));
+  }
+}
+
+void Feed::copy_to_taps(Bytes records) {
+  for_each_tap([&](Tap& tap, State state) {
+    if (state != State::flowing) return;
+    if (tap.omits_) {
+      tap.omitted_.store(tap.omitted() + records.size(), std::memory_order_release);
+    } else if (!tap.records_.push(records)) {
+      tap.state_ = State::overflowed;
+    }
+  });
+}
+
+void Feed::poll_taps(const log::Point& applied) {
+  for_each_tap([&](Tap& tap, State state) {
+    if (state == State::waiting) {
+      tap.start_ = applied;
+      tap.state_ = State::flowing;
+    } else if (state == State::flowing &&
+               applied.position.value >= tap.least_end_.load(std::memory_order_acquire)) {
+      tap.end_ = applied;
+      tap.end_hash_ = table_.hash();
+      tap.state_ = State::ended;
+    }
+  });
+}
+
+void Feed::abort() {
+  for_each_tap([](Tap& tap, State state) {
+    if (state != State::overflowed) tap.state_ = State::aborted;
+  });
+}
+
+// The scan of a small table ends before many records have passed.
+Feed::Tap::Tap(Feed& feed, Records records)
+    : records_(records == Records::carried ? feed.table_.capacity() / 16 : 0),
+      omits_(records == Records::omitted),
+      feed_(feed) {
+  for (auto& slot : std::span(feed.taps_).first(omits_ ? kMostTaps + 1 : kMostTaps)) {
+    if (Tap* none = nullptr; slot.compare_exchange_strong(none, this)) {
+      slot_ = &slot;
+      ++feed.tap_count_;
+      return;
+    }
+  }
+  fail("this node is already writing {} snapshots: try again when one has ended", kMostTaps);
+}
+
+Feed::Tap::~Tap() {
+  slot_->store(nullptr);
+  --feed_.tap_count_;
+  const std::uint64_t visit = feed_.visits_.load();
+  while (visit % 2 == 1 && feed_.visits_.load() == visit) std::this_thread::yield();
+}
+
+}  // namespace tidecast::snapshot

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+
+#include "base/bytes.hpp"
+#include "log/point.hpp"
+#include "snapshot/record_queue.hpp"
+#include "table/table.hpp"
+
+namespace tidecast::snapshot {
+
+// Whether a snapshot holds the records applied during its scan. One that omits them cannot fall behind, and
+// loads only beside a log that has them.
+enum class Records { carried, omitted };
+
+// Hands the records that a node applies to the threads that are writing snapshots of its table.
+// These methods are for the thread that writes the table. They never block, and cost a load when idle.
+class Feed {
+ public:
+  static constexpr std::size_t kMostTaps = 8;
+  class Tap;
+
+  explicit Feed(const table::Table& table) : table_(table) {}
+
+  // Whole records, just applied.
+  void on_applied(Bytes records) {
+    if (is_tapped()) copy_to_taps(records);
+  }
+  // Between records, at least every few milliseconds while the table is whole: starts and ends snapshots.
+  // Every record before `applied` has been through on_applied().
+  void poll(const log::Point& applied) {
+    if (is_tapped()) poll_taps(applied);
+  }
+  // The table is about to be cleared, or the node is stopping: snapshots under way or waiting fail.
+  void abort();
+
+  // Any thread.
+  const table::Table& table() const { return table_; }
+
+ private:
+  bool is_tapped() const { return tap_count_.load(std::memory_order_relaxed) != 0; }
+  void copy_to_taps(Bytes records);
+  void poll_taps(const log::Point& applied);
+  template <class Visit>
+  void for_each_tap(const Visit& visit);
+
+  const table::Table& table_;
+  std::atomic<std::size_t> tap_count_{0};
+  // The last is kept for a checkpoint, so that backups cannot keep the log from being trimmed.
+  std::array<std::atomic<Tap*>, kMostTaps + 1> taps_{};
+  // Odd while the table's thread may hold a pointer from `taps_`. A tap that leaves waits for that visit to
+  // end, so the table's thread takes no lock and frees nothing.
+  std::atomic<std::uint64_t> visits_{0};
+};
+
+// One snapshot's share of a feed: the records between two points. For one thread, which may be the table's.
+class Feed::Tap {
+ public:
+  enum class State : std::uint8_t { waiting, flowing, ended, overflowed, aborted };
+
+  // Starts to flow at the next poll(). Throws if the feed has no slot left for it.
+  explicit Tap(Feed& feed, Records records = Records::carried);
+  ~Tap();
+
+  State state() const { return state_.load(std::memory_order_acquire); }
+  // Once it flows.
+  const log::Point& start() const { return start_; }
+  RecordQueue& records() { return records_; }
+  // Bytes of records that have passed, if it omits them.
+  std::uint64_t omitted() const { return omitted_.load(std::memory_order_acquire); }
+
+  // Ends it at the next poll() that has reached `least`.
+  void end_from(Position least) { least_end_.store(least.value, std::memory_order_release); }
+  // Once it has ended.
+  const log::Point& end() const { return end_; }
+  std::uint64_t end_hash() const { return end_hash_; }
+
+ private:
+  friend Feed;
+
+  RecordQueue records_;
+  const bool omits_;
+  std::atomic<std::uint64_t> omitted_{0};
+  Feed& feed_;
+  std::atomic<Tap*>* slot_ = nullptr;
+  std::atomic<State> state_{State::waiting};  // Only the table's thread changes it.
+  std::atomic<std::uint64_t> least_end_{UINT64_MAX};
+  log::Point start_;
+  log::Point end_;
+  std::uint64_t end_hash_ = 0;
+};
+
+}  // namespace tidecast::snapshot

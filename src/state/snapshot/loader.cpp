@@ -1,0 +1,96 @@
+#include "snapshot/loader.hpp"
+
+#include "base/error.hpp"
+
+namespace tidecast::snapshot {
+namespace {
+
+template <Plain T>
+T body_as(Bytes body) {
+  if (body.size() != sizeof(T)) fail("the snapshot is malformed: a block has the wrong size");
+  return tidecast::load<T>(body.data());
+}
+
+bool is_well_formed(const EntryHeader& header, Bytes rest) {
+  const bool is_in_limits = header.space == table::Space::system ||
+                            (header.space == table::Space::user && header.value_size <= kMaxValueBytes &&
+                             header.key_size <= kMaxKeyBytes);
+  return is_in_limits && std::size_t{header.key_size} + header.value_size <= rest.size();
+}
+
+}  // namespace
+
+std::optional<log::Point> Loader::step(const Source& source) {
+  const auto [kind, body] = blocks_.read(source);
+  if ((kind == BlockKind::start) == replayed_.has_value()) {
+    fail("the snapshot is malformed: its blocks are out of order");
+  }
+  switch (kind) {
+    case BlockKind::start:
+      replayed_ = body_as<log::Point>(body);
+      table_.clear();
+      return std::nullopt;
+    case BlockKind::entries: put_entries(body); return std::nullopt;
+    case BlockKind::records: replay_records(body); return std::nullopt;
+    case BlockKind::omitted: replay_omitted(body_as<std::uint64_t>(body)); return std::nullopt;
+    case BlockKind::end: return finish(body_as<End>(body));
+  }
+  fail("the snapshot is malformed: it has a block of unknown kind {}", static_cast<std::uint32_t>(kind));
+}
+
+void Loader::put_entries(Bytes block) {
+  entries_.clear();
+  while (!block.empty()) {
+    const auto header = take<EntryHeader>(block);
+    if (!header || !is_well_formed(*header, block)) fail("the snapshot holds a malformed entry");
+    entries_.push_back({table::Key(header->space, to_text(block.first(header->key_size))),
+                        {block.subspan(header->key_size, header->value_size), header->written}});
+    block = block.subspan(header->key_size + header->value_size);
+  }
+  // In one burst, so that the waits for their addresses' translations overlap.
+  for (const Parsed& each : entries_) table_.prefetch_slot(each.key.hash);
+  for (const auto& [key, entry] : entries_) {
+    if (!table_.put(key, entry.value, entry.written)) {
+      fail("the snapshot does not fit in a table of {} bytes", table_.capacity());
+    }
+  }
+}
+
+void Loader::replay_records(Bytes block) {
+  auto next = log::take_record(block);
+  while (next) {
+    const log::Record record = *next;
+    next = log::take_record(block);
+    if (next) applier_.prepare(*next);
+    replayed_->advance(record);
+    if (!applier_.replay(record)) {
+      fail("writes {} to {} of the snapshot are malformed, or do not fit in a table of {} bytes",
+           record.header.first().value, record.header.last().value, table_.capacity());
+    }
+  }
+  if (!block.empty()) fail("the snapshot is malformed: a block ends inside a record");
+}
+
+void Loader::replay_omitted(std::uint64_t size) {
+  while (size > 0) {
+    const Bytes records = omitted_ ? omitted_(size) : Bytes{};
+    if (records.empty()) fail("the snapshot needs the log after write {}", replayed_->sequence.value);
+    replay_records(records);
+    size -= records.size();
+  }
+}
+
+log::Point Loader::finish(const End& end) {
+  if (end.point.position != replayed_->position || end.point.sequence != replayed_->sequence) {
+    fail("the snapshot's records end at write {}, and its state at write {}", replayed_->sequence.value,
+         end.point.sequence.value);
+  }
+  if (table_.hash() != end.hash) {
+    fail("the snapshot's state at write {} has hash {:016x}, where its source had {:016x}",
+         end.point.sequence.value, table_.hash(), end.hash);
+  }
+  table_.publish(end.point.sequence);
+  return end.point;
+}
+
+}  // namespace tidecast::snapshot

@@ -1,0 +1,260 @@
+#include "snapshot/snapshot.hpp"
+
+#include <gmock/gmock.h>
+
+#include <future>
+
+#include "snapshot/loader.hpp"
+#include "snapshot/test_book.hpp"
+#include "snapshot/writer.hpp"
+
+namespace tidecast::snapshot {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr std::uint64_t kCapacity = 8 << 20;
+
+Sink into(Buffer& stream) {
+  return [&stream](Bytes bytes) { append(stream, bytes); };
+}
+
+Source from(Bytes& stream) {
+  return [&stream](MutableBytes out) {
+    if (out.size() > stream.size()) fail("cut short");
+    std::copy_n(stream.begin(), out.size(), out.begin());
+    stream = stream.subspan(out.size());
+  };
+}
+
+log::Point load_all(Bytes stream, table::Table& table, Bytes log = {}) {
+  EXPECT_EQ(read_preamble(from(stream)).capacity, table.capacity());
+  const log::Point end = load(from(stream), table, [&](std::uint64_t most) {
+    const Bytes records = log.first(std::min(most, log.size()));
+    log = log.subspan(records.size());
+    return records;
+  });
+  EXPECT_TRUE(stream.empty());
+  return end;
+}
+
+void expect_state_of(const TestBook& book, Bytes stream, Bytes log = {}) {
+  table::Table copy(book.table.capacity());
+  const log::Point end = load_all(stream, copy, log);
+  EXPECT_TRUE(std::ranges::equal(bytes_of(end), bytes_of(book.applied)));
+  EXPECT_EQ(copy.applied(), book.applied.sequence);
+  EXPECT_EQ(copy.used(), book.table.used());
+  EXPECT_TRUE(contents_of(copy) == contents_of(book.table));
+}
+
+// Runs `change` between steps, and also whenever the sink is called. The latter falls between the records of
+// a step and its scan, which makes entries newer than the records that follow them.
+Buffer write_while(TestBook& book, const std::function<void()>& change, std::size_t chunk_bytes,
+                   Records records = Records::carried) {
+  Buffer stream;
+  Writer writer(book.feed, {}, chunk_bytes, records);
+  book.feed.poll(book.applied);
+  const Sink sink = [&](Bytes bytes) {
+    append(stream, bytes);
+    if (!writer.has_scanned()) change();
+  };
+  while (writer.step(sink) != Writer::Step::done) {
+    if (writer.has_scanned()) book.feed.poll(book.applied);
+  }
+  return stream;
+}
+
+TEST(Snapshot, StillTableComesBackWhole) {
+  TestBook book(kCapacity);
+  book.open_epoch(1000);
+  for (int i = 0; i < 500; ++i) book.churn(3000);
+  book.put(std::string(kMaxKeyBytes, 'k'), book.text(kMaxValueBytes));
+  book.put("empty", "");
+  Buffer stream;
+  write_still(book.table, book.applied, into(stream));
+  expect_state_of(book, stream);
+}
+
+TEST(Snapshot, LoadingReplacesWhatTheTableHeld) {
+  const TestBook empty(kCapacity);
+  Buffer stream;
+  write_still(empty.table, empty.applied, into(stream));
+  TestBook other(kCapacity);
+  other.put("old", "value");
+  load_all(stream, other.table);
+  EXPECT_EQ(other.table.keys(), 0);
+  EXPECT_EQ(other.table.applied(), Sequence{});
+}
+
+TEST(Snapshot, EndStateIsExactWhateverChangesDuringTheScan) {
+  for (std::uint64_t seed = 0; seed < 24; ++seed) {
+    SCOPED_TRACE(seed);
+    TestBook book(1 << 20, seed);
+    const std::uint64_t keys = 8U << (seed % 6);
+    book.open_epoch(1);
+    for (std::uint64_t i = 0; i < keys / 2; ++i) book.churn(keys);
+    Random random(seed);
+    const auto change = [&] { random.chance(0.01) ? book.open_epoch(50) : book.churn(keys, 2); };
+    expect_state_of(book, write_while(book, change, 2048));
+  }
+}
+
+// A record holds only the newest span, so the scan must find their entry although it keeps changing class.
+TEST(Snapshot, DiscardedSpansMayGrowDuringTheScan) {
+  TestBook book(1 << 20);
+  for (int i = 0; i < 20; ++i) book.open_epoch(50);
+  for (int i = 0; i < 100; ++i) book.churn(256);
+  expect_state_of(book, write_while(book, [&] { book.open_epoch(50); }, 4096));
+}
+
+TEST(Snapshot, OmittedRecordsComeFromTheLog) {
+  TestBook book(1 << 20);
+  for (int i = 0; i < 200; ++i) book.churn(256);
+  Buffer log;
+  book.on_record = [&](Bytes record) { append(log, record); };
+  const Buffer stream = write_while(book, [&] { book.churn(256); }, 2048, Records::omitted);
+  expect_state_of(book, stream, log);
+  table::Table copy(book.table.capacity());
+  EXPECT_THAT([&] { load_all(stream, copy); }, ThrowsMessage<Error>(HasSubstr("needs the log")));
+}
+
+TEST(Snapshot, FullTableLoadsThoughEntriesRunAheadOfDeletes) {
+  TestBook book(4 << 20);
+  const std::string value = book.text(400);
+  std::uint64_t next = 0;
+  const auto fill = [&] {
+    while (book.put(std::to_string(next), value)) ++next;
+  };
+  fill();
+  std::uint64_t oldest = 0;
+  const auto replace_oldest = [&] {
+    for (int i = 0; i < 100; ++i) book.write({writes::Verb::remove, std::to_string(oldest++)});
+    fill();
+  };
+  expect_state_of(book, write_while(book, replace_oldest, kChunkBytes));
+}
+
+TEST(Snapshot, EndsNoEarlierThanAsked) {
+  TestBook book(kCapacity);
+  const Position least_end{200'000};
+  Buffer stream;
+  Writer writer(book.feed, least_end);
+  EXPECT_EQ(writer.step(into(stream)), Writer::Step::waiting);
+  EXPECT_TRUE(stream.empty());
+  while (writer.step(into(stream)) != Writer::Step::done) {
+    book.churn(100);
+    book.feed.poll(book.applied);
+  }
+  EXPECT_GE(writer.end().position, least_end);
+  expect_state_of(book, stream);
+}
+
+TEST(Snapshot, SeveralThreadsWriteWhileTheTableChanges) {
+  TestBook book(kCapacity);
+  for (int i = 0; i < 1000; ++i) book.churn(5000);
+  std::map<Position, std::uint64_t> hashes{{book.applied.position, book.table.hash()}};
+  book.on_record = [&](Bytes) { hashes[book.applied.position] = book.table.hash(); };
+  std::array<Buffer, 3> streams;
+  {
+    const std::jthread node = book.run([&] { book.churn(5000, 64); });
+    std::vector<std::jthread> writers;
+    writers.reserve(streams.size());
+    for (Buffer& stream : streams) writers.emplace_back([&] { write(book.feed, into(stream), {}, {}); });
+  }
+  for (const Buffer& stream : streams) {
+    table::Table copy(kCapacity);
+    const Position end = load_all(stream, copy).position;
+    EXPECT_EQ(copy.hash(), hashes.at(end));
+  }
+}
+
+TEST(Snapshot, EveryDamagedByteAndEveryCutIsFound) {
+  TestBook book(1 << 20);
+  book.churn(4);
+  const Buffer stream =
+      write_while(book, [&, left = 4]() mutable { book.churn(4, left-- > 0 ? 1 : 0); }, 1 << 20);
+  table::Table copy(book.table.capacity());
+  for (std::size_t i = 0; i < stream.size(); i += i < 64 ? 1 : 13) {
+    Buffer damaged = stream;
+    damaged[i] ^= std::byte{0x10};
+    EXPECT_THROW(load_all(damaged, copy), Error) << i;
+    EXPECT_THROW(load_all(std::span(stream).first(i), copy), Error) << i;
+  }
+}
+
+TEST(Snapshot, MissingBlockIsFound) {
+  TestBook book(kCapacity);
+  book.put("key", "value");
+  Buffer stream;
+  int calls = 0;  // The preamble, then a header and a body for each block.
+  write_still(book.table, book.applied, [&](Bytes bytes) {
+    ++calls;
+    if (calls != 4 && calls != 5) append(stream, bytes);
+  });
+  table::Table copy(kCapacity);
+  EXPECT_THAT([&] { load_all(stream, copy); }, ThrowsMessage<Error>(HasSubstr("checksum")));
+}
+
+TEST(Snapshot, ChangeThatBypassedTheFeedFailsTheHash) {
+  TestBook book(kCapacity);
+  Buffer stream;
+  Writer writer(book.feed, {});
+  book.feed.poll(book.applied);
+  while (!writer.has_scanned()) writer.step(into(stream));
+  ASSERT_TRUE(book.table.put({table::Space::user, "stray"}, {}, Sequence{1}));
+  book.feed.poll(book.applied);
+  ASSERT_EQ(writer.step(into(stream)), Writer::Step::done);
+  table::Table copy(kCapacity);
+  EXPECT_THAT([&] { load_all(stream, copy); }, ThrowsMessage<Error>(HasSubstr("hash")));
+}
+
+TEST(Snapshot, AbortFailsRunningAndWaitingWritersButNotLaterOnes) {
+  TestBook book(kCapacity);
+  Buffer stream;
+  Writer running(book.feed, {});
+  book.feed.poll(book.applied);
+  Writer waiting(book.feed, {});
+  book.feed.abort();
+  EXPECT_THAT([&] { running.step(into(stream)); }, ThrowsMessage<Error>(HasSubstr("abandoned")));
+  EXPECT_THAT([&] { waiting.step(into(stream)); }, ThrowsMessage<Error>(HasSubstr("abandoned")));
+  expect_state_of(book, write_while(book, [] {}, kChunkBytes));
+}
+
+TEST(Snapshot, StopEndsAWriterThatNobodyPolls) {
+  TestBook book(kCapacity);
+  std::stop_source stop;
+  auto writing =
+      std::async(std::launch::async, [&] { write(book.feed, [](Bytes) {}, {}, stop.get_token()); });
+  stop.request_stop();
+  EXPECT_THROW(writing.get(), Error);
+}
+
+TEST(Snapshot, OnlySoManyAtOnce) {
+  TestBook book(kCapacity);
+  std::vector<std::unique_ptr<Writer>> writers(Feed::kMostTaps);
+  for (auto& writer : writers) writer = std::make_unique<Writer>(book.feed, Position{});
+  EXPECT_THROW(Writer(book.feed, {}), Error);
+  writers.pop_back();
+  EXPECT_NO_THROW(Writer(book.feed, {}));
+}
+
+TEST(Snapshot, OverflowFailsOnlyTheWriterThatFellBehind) {
+  TestBook book(kCapacity);
+  Writer stalled(book.feed, {});
+  Writer lively(book.feed, {});
+  book.feed.poll(book.applied);
+  // Two of these do not share a segment.
+  Buffer record(RecordQueue::kSegmentBytes / 2 + 1);
+  store_at(record.data(),
+           log::RecordHeader{static_cast<std::uint32_t>(record.size()), log::RecordKind::writes});
+  const Sink nowhere = [](Bytes) {};
+  for (std::size_t i = 0; i <= RecordQueue::kSegments; ++i) {
+    book.feed.on_applied(record);
+    lively.step(nowhere);
+  }
+  EXPECT_THAT([&] { stalled.step(nowhere); }, ThrowsMessage<Error>(HasSubstr("too slow")));
+}
+
+}  // namespace
+}  // namespace tidecast::snapshot

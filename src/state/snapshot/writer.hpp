@@ -1,0 +1,42 @@
+#pragma once
+
+#include "snapshot/feed.hpp"
+#include "snapshot/scanner.hpp"
+
+namespace tidecast::snapshot {
+
+// Writes a snapshot of a changing table, step by step. It never waits, so any thread can drive it, the
+// table's own included.
+class Writer {
+ public:
+  Writer(Feed& feed, Position least_end, std::size_t chunk_bytes = kChunkBytes,
+         Records records = Records::carried);
+
+  enum class Step {
+    worked,
+    waiting,  // For the feed: to start, or to reach the end.
+    done,
+  };
+  // Writes the records applied so far, then one chunk of the table. Throws if the feed was aborted, or if the
+  // records overflowed their queue.
+  Step step(const Sink& sink);
+
+  // Only records and the end remain to be written. For tests, which act at that moment.
+  bool has_scanned() const { return scanner_.is_done(); }
+  // Once done.
+  const log::Point& start() const { return tap_.start(); }
+  const log::Point& end() const { return tap_.end(); }
+
+ private:
+  bool write_records(const Sink& sink);
+
+  Feed::Tap tap_;
+  Preamble preamble_;
+  Position least_end_;
+  Scanner scanner_;
+  BlockWriter blocks_;
+  std::uint64_t omitted_ = 0;
+  bool has_started_ = false;
+};
+
+}  // namespace tidecast::snapshot

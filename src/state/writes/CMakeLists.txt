@@ -1,0 +1,1 @@
+tidecast_layer(writes USES log table)

@@ -1,0 +1,104 @@
+#pragma once
+
+#include "writes/change_format.hpp"
+#include "writes/changes.hpp"
+
+namespace tidecast::writes {
+
+// Writes the items of docs/formats/changes.md. The caller provides the room.
+//
+// put(), patch() and remove() return the change with its views in the output, which outlives the request.
+class ChangeEncoder {
+ public:
+  ChangeEncoder() = default;
+  explicit ChangeEncoder(std::byte* out) : write_start_(out), at_(out) {}
+
+  Change put(std::string_view key, Bytes value) {
+    start_keyed(format::Item::put, key);
+    number<std::uint32_t>(value.size());
+    return {.kind = ChangeKind::put, .key = *key_, .bytes = copy(value)};
+  }
+
+  [[gnu::always_inline]] Change patch(std::string_view key, std::uint32_t offset, Bytes bytes) {
+    using namespace format;
+    const bool repeats_key = key_ && same_key(*key_, key);
+    const bool is_short = (repeats_key || key.size() < kShortKeySize.most()) &&
+                          offset <= kShortOffset.most() && bytes.size() <= kShortLength.most();
+    if (is_short) {
+      start(Item::short_patch, kShortKeySize.with(repeats_key ? kShortKeySize.most() : key.size()) |
+                                   kShortLength.with(bytes.size()) | kShortOffset.with(offset));
+    } else {
+      start(Item::patch, kKeySize.with(repeats_key ? kKeySize.most() : key.size()));
+    }
+    if (!repeats_key) key_ = to_text(copy(to_bytes(key)));
+    if (!is_short) {
+      number<std::uint32_t>(offset);
+      number<std::uint32_t>(bytes.size());
+    }
+    return {.kind = ChangeKind::patch, .offset = offset, .key = *key_, .bytes = copy(bytes)};
+  }
+
+  Change remove(std::string_view key) {
+    start_keyed(format::Item::remove, key);
+    return {.kind = ChangeKind::remove, .key = *key_};
+  }
+
+  void forget(std::string_view client, std::uint32_t pages) {
+    start_keyed(format::Item::forget, client, format::kPages.with(pages));
+    key_.reset();
+  }
+
+  // The last item of its write. `is_next`: it is the next request of the client that this encoder named last.
+  void once(const Once& once, bool is_next) {
+    using namespace format;
+    if (is_next && once.reason == GuardReason::none) {
+      start(Item::next_once, kBodyHash.with(once.body_hash));
+      return;
+    }
+    start_keyed(Item::once, once.client, kClause.with(once.clause) | kReason.with(once.reason));
+    number(once.request);
+    number(once.body_hash);
+  }
+
+  void end_write() {
+    if (at_ == write_start_) start(format::Item::nothing, 0);
+    *item_ |= static_cast<std::byte>(format::kEndsWrite.with(true));
+    write_start_ = at_;
+    key_.reset();
+  }
+
+  // Takes back the items since the last end_write().
+  void drop_write() {
+    at_ = write_start_;
+    key_.reset();
+  }
+
+  const std::byte* end() const { return at_; }
+
+ private:
+  template <Plain T>
+  void number(T value) {
+    store_at(at_, value);
+    at_ += sizeof value;
+  }
+  Bytes copy(Bytes bytes) {
+    const Bytes copied(at_, bytes.size());
+    at_ = std::copy(bytes.begin(), bytes.end(), at_);
+    return copied;
+  }
+  void start(format::Item item, std::uint32_t fields) {
+    item_ = at_;
+    number(format::kItem.with(item) | fields);
+  }
+  void start_keyed(format::Item item, std::string_view key, std::uint32_t fields = 0) {
+    start(item, format::kKeySize.with(key.size()) | fields);
+    key_ = to_text(copy(to_bytes(key)));
+  }
+
+  std::byte* write_start_ = nullptr;
+  std::byte* item_ = nullptr;
+  std::byte* at_ = nullptr;
+  std::optional<std::string_view> key_;  // Of the last change in this write.
+};
+
+}  // namespace tidecast::writes

@@ -1,0 +1,39 @@
+// The bits of the items in a `writes` record. See docs/formats/changes.md.
+#pragma once
+
+#include <cstdint>
+
+namespace tidecast::writes::format {
+
+// A run of bits in the 32-bit word that starts each item.
+struct Field {
+  unsigned shift;
+  unsigned bits;
+
+  constexpr std::uint32_t most() const { return (1U << bits) - 1; }
+  constexpr std::uint32_t get(std::uint32_t word) const { return (word >> shift) & most(); }
+  template <class T>
+  constexpr std::uint32_t with(T value) const {
+    return static_cast<std::uint32_t>(value) << shift;
+  }
+};
+
+enum class Item : std::uint8_t { nothing, short_patch, patch, put, remove, forget, once, next_once };
+
+constexpr Field kEndsWrite{0, 1};
+constexpr Field kItem{1, 3};
+
+// In a patch of either length, the highest key size stands for the key of the change before.
+constexpr Field kShortKeySize{4, 6};
+constexpr Field kShortLength{10, 8};
+constexpr Field kShortOffset{18, 14};
+constexpr Field kKeySize{4, 11};
+
+constexpr Field kPages{15, 17};  // forget.
+
+constexpr Field kClause{15, 11};  // once.
+constexpr Field kReason{26, 6};
+
+constexpr Field kBodyHash{4, 28};  // next_once.
+
+}  // namespace tidecast::writes::format

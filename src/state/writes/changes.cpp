@@ -1,0 +1,62 @@
+#include "writes/changes.hpp"
+
+#include "base/error.hpp"
+#include "writes/change_decoder.hpp"
+
+namespace tidecast::writes {
+namespace {
+
+class Gatherer {
+ public:
+  using Visit = std::function<void(const Write&, std::size_t end)>;
+  Gatherer(Sequence first, Visit visit) : write_{.sequence = first}, visit_(std::move(visit)) {}
+
+  void on_change(const Change& change) { changes_.push_back(change); }
+  void on_once(const Once& once) { write_.once = once; }
+  void on_write_end(std::size_t end) {
+    write_.changes = changes_;
+    visit_(write_, end);
+    write_ = {.sequence = write_.sequence.next()};
+    changes_.clear();
+  }
+
+ private:
+  Write write_;
+  std::vector<Change> changes_;
+  Visit visit_;
+};
+
+// Also gives the offset in the body at which each write ends.
+void gather(const log::Record& record, Gatherer::Visit visit) {
+  Gatherer gatherer(record.header.first(), std::move(visit));
+  if (!decode_changes(record.body, record.header.count, gatherer)) {
+    fail("malformed changes in the log record after write {}", record.header.previous.value);
+  }
+}
+
+}  // namespace
+
+void for_each_write(const log::Record& record, const std::function<void(const Write&)>& visit) {
+  if (record.header.kind != log::RecordKind::writes) return;
+  gather(record, [&](const Write& write, std::size_t) { visit(write); });
+}
+
+log::Record cut_after(const log::Record& record, Sequence last) {
+  if (last >= record.header.last()) return record;
+  if (last < record.header.first()) {
+    fail("write {} is not in the log record that starts at {}", last.value, record.header.first().value);
+  }
+  if (record.header.kind != log::RecordKind::writes) {
+    fail("number {} was discarded by a recovery: name {} or {}", last.value, record.header.previous.value,
+         record.header.last().value);
+  }
+  log::Record cut = record;
+  gather(record, [&](const Write& write, std::size_t end) {
+    if (write.sequence == last) cut.body = record.body.first(end);
+  });
+  cut.header.count = last - record.header.previous;
+  cut.header.size = sizeof cut.header + cut.body.size();
+  return cut;
+}
+
+}  // namespace tidecast::writes

@@ -1,0 +1,54 @@
+// Reads the body of a `writes` record, which docs/formats/changes.md lays out. Nothing in it is trusted.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "log/record.hpp"
+#include "writes/request.hpp"
+
+namespace tidecast::writes {
+
+enum class ChangeKind : std::uint8_t { put, patch, remove, forget };
+
+// The result of a clause: bytes, never "add 5". Its views point into the record.
+struct Change {
+  ChangeKind kind{};
+  std::uint32_t offset = 0;  // patch: in the value. forget: how many pages the client's record has.
+  std::string_view key;      // forget: the client's name.
+  Bytes bytes;               // put, patch.
+};
+
+// Spares the usual key a call to memcmp.
+[[gnu::always_inline]] inline bool same_key(std::string_view left, std::string_view right) {
+  const std::size_t size = left.size();
+  if (size != right.size() || size < 8 || size > 16) return left == right;
+  const auto differ = [&](std::size_t at) {
+    return load<std::uint64_t>(&to_bytes(left)[at]) ^ load<std::uint64_t>(&to_bytes(right)[at]);
+  };
+  return (differ(0) | differ(size - 8)) == 0;
+}
+
+// The request that a write answers.
+struct Once {
+  std::string_view client;
+  std::uint64_t request = 0;
+  std::uint32_t body_hash = 0;
+  GuardReason reason{};  // Other than none, guard `clause` failed and the write has no changes.
+  std::uint16_t clause = 0;
+};
+
+struct Write {
+  Sequence sequence;
+  std::optional<Once> once;
+  std::span<const Change> changes;
+};
+
+// Visits the writes of a record in order; other kinds of record have none. Throws if the body is malformed.
+void for_each_write(const log::Record& record, const std::function<void(const Write&)>& visit);
+
+// The part of a record up to write `last`, as a record. Throws if the body is malformed, or if `last` lies
+// before the record or is a number that it discards.
+log::Record cut_after(const log::Record& record, Sequence last);
+
+}  // namespace tidecast::writes

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <memory>
+
+#include "writes/once_record.hpp"
+#include "writes/pending_log.hpp"
+
+namespace tidecast::writes {
+
+// The ONCE records as they will be once the table has applied every write that has a number.
+class OnceOverlay {
+ public:
+  explicit OnceOverlay(const table::Table& table) : table_(table) {}
+
+  std::uint64_t last_request(ClientId client) const {
+    if (latest_.last != 0 && latest_.client == client) return latest_.last;
+    const PendingId id = find_head(client);
+    return id == kNothingPending ? OnceRecord(client).last_request(table_) : heads_[id].last;
+  }
+
+  // `request` is within the window.
+  Receipt receipt(ClientId client, std::uint64_t request) const {
+    const PendingId id = receipts_.find(hash(client, request), [&](const Answer& answer) {
+      return answer.client == client && answer.request == request;
+    });
+    return id == kNothingPending ? OnceRecord(client).receipt(table_, request) : receipts_[id].receipt;
+  }
+
+  // The last step of a write, which must then be kept.
+  [[gnu::always_inline]] void add(ClientId client, const Once& once, Sequence by) {
+    if (latest_.client != client) log_latest();
+    latest_ = {client, once.request};
+    latest_written_ = by;
+    // Any receipt from before a FORGET stays in the chain, behind this one.
+    Answer& answer = receipts_.push(hash(client, once.request), kNothingPending, by);
+    answer.client = client;
+    answer.request = once.request;
+    std::construct_at(&answer.receipt, once, by);
+    receipts_.keep();
+  }
+  void forget(ClientId client, Sequence by) {
+    log_latest();
+    heads_.push(client.low, find_head(client), by) = {client, 0};
+  }
+
+  std::size_t size() const { return receipts_.size(); }
+  void reserve(std::size_t receipts) { receipts_.reserve(receipts); }
+  void keep() { heads_.keep(); }
+  void undo() { heads_.undo(); }
+  void retire(Sequence applied) {
+    heads_.retire(applied);
+    receipts_.retire(applied);
+  }
+  void clear() {
+    latest_ = {};
+    heads_.clear();
+    receipts_.clear();
+  }
+
+ private:
+  struct Head {
+    ClientId client;
+    std::uint64_t last;
+  };
+  struct Answer {
+    ClientId client;
+    std::uint64_t request;
+    Receipt receipt;
+  };
+
+  // A client's requests go to neighbouring buckets, which share cache lines.
+  static std::uint64_t hash(ClientId client, std::uint64_t request) { return client.low + request; }
+
+  PendingId find_head(ClientId client) const {
+    return heads_.find(client.low, [&](const Head& head) { return head.client == client; });
+  }
+  // While there is a latest head, the current write has logged none, so keep() takes nothing of it.
+  void log_latest() {
+    if (latest_.last == 0) return;
+    heads_.push(latest_.client.low, find_head(latest_.client), latest_written_) = latest_;
+    heads_.keep();
+    latest_.last = 0;
+  }
+
+  const table::Table& table_;
+  // Requests come in runs from one client, so its head is logged only when the run ends. None if `last` is 0.
+  Head latest_{};
+  Sequence latest_written_;
+  PendingLog<Head> heads_;
+  PendingLog<Answer> receipts_;
+};
+
+}  // namespace tidecast::writes

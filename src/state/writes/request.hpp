@@ -1,0 +1,81 @@
+// A client's write on its way to the primary's sequencer, and what became of it.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "base/bytes.hpp"
+#include "base/types.hpp"
+
+namespace tidecast::writes {
+
+enum class Verb : std::uint8_t {
+  put,
+  set_default,
+  remove,
+  patch,
+  add,
+  at_most,
+  at_least,
+  unchanged,
+  absent,
+  once,
+  forget
+};
+
+struct Clause {
+  Verb verb{};
+  std::string_view key;      // The client's name, for once and forget.
+  std::string_view bytes;    // put, set_default, patch.
+  std::uint32_t offset = 0;  // patch, add, at_most, at_least.
+  std::int64_t number = 0;   // The delta, the limit, the sequence number or the request number.
+};
+
+// A client's name, hashed: it keys the client's ONCE record.
+struct ClientId {
+  std::uint64_t low = 0;
+  std::uint64_t high = 0;
+  bool operator==(const ClientId&) const = default;
+};
+ClientId client_id(std::string_view name);
+
+// Appends one write to `requests`. The caller has checked the limits of base/types.hpp (kMaxWriteBytes counts
+// keys and bytes), that once comes only first, that add comes only with it, and that forget names another
+// ClientId. Any thread.
+void encode_write(std::span<const Clause> clauses, Buffer& requests);
+// Appends a question that changes nothing: the client's last request number.
+void encode_last_once(std::string_view client, Buffer& requests);
+
+enum class Status : std::uint8_t {
+  done,          // `number` is the write's sequence number, or the answer to a question.
+  guard,         // `clause` (from 0, once included) failed for `reason`.
+  out_of_order,  // `number` is the request number expected.
+  full,
+  different_body,  // The request number was used for another write.
+  too_old,         // The request number was used, but its outcome has left the window.
+  not_primary,
+  unknown,
+};
+
+enum class GuardReason : std::uint8_t {
+  none,
+  missing,
+  exists,
+  range,  // Past the value's end.
+  overflow,
+  limit,
+  changed,
+  discarded,  // UNCHANGED named a number that a recovery discarded,
+  future,     // or one that has not been given out yet.
+};
+std::string_view name(GuardReason reason);
+
+struct Outcome {
+  Status status{};
+  GuardReason reason{};
+  std::uint16_t clause = 0;
+  std::uint64_t number = 0;
+  bool operator==(const Outcome&) const = default;
+};
+
+}  // namespace tidecast::writes

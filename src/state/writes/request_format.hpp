@@ -1,0 +1,52 @@
+// How requests lie in memory between a server thread and the sequencer: a flat run of clauses, each a
+// ClauseHead, its key and its bytes. It never leaves the process, so it is read without checks, but its
+// hash does: a change here makes requests from before the change look like different ones.
+#pragma once
+
+#include "writes/request.hpp"
+
+namespace tidecast::writes {
+
+// Verbs that no client's clause has.
+constexpr Verb kNoClauses{14};
+constexpr Verb kAskLastOnce{15};
+
+constexpr unsigned kBodyHashBits = 28;
+
+// Hashes are taken by the server threads, to spare the sequencer's. A clause that names a client has its
+// ClientId as its bytes.
+struct [[gnu::packed]] ClauseHead {
+  std::uint64_t hash;  // Of the key. For once, of the clauses that follow.
+  std::int64_t number;
+  std::uint32_t offset;
+  std::uint32_t bytes_size;
+  std::uint16_t key_size;
+  Verb verb;
+  std::uint8_t ends_request;
+};
+
+// Each field is read where it lies, which is faster than copying the head.
+class EncodedClause {
+ public:
+  explicit EncodedClause(const std::byte* start) : start_(start) {}
+
+  Verb verb() const { return load<Verb>(start_ + offsetof(ClauseHead, verb)); }
+  std::uint64_t hash() const { return load<std::uint64_t>(start_ + offsetof(ClauseHead, hash)); }
+  std::int64_t number() const { return load<std::int64_t>(start_ + offsetof(ClauseHead, number)); }
+  std::uint32_t offset() const { return load<std::uint32_t>(start_ + offsetof(ClauseHead, offset)); }
+  bool ends_request() const { return load<std::uint8_t>(start_ + offsetof(ClauseHead, ends_request)) != 0; }
+  std::string_view key() const { return to_text({start_ + sizeof(ClauseHead), key_size()}); }
+  Bytes bytes() const { return {start_ + sizeof(ClauseHead) + key_size(), bytes_size()}; }
+  bool names_client() const { return verb() >= Verb::once; }
+  ClientId client() const { return load<ClientId>(bytes().data()); }
+  const std::byte* start() const { return start_; }
+  const std::byte* end() const { return start_ + sizeof(ClauseHead) + key_size() + bytes_size(); }
+
+ private:
+  std::size_t key_size() const { return load<std::uint16_t>(start_ + offsetof(ClauseHead, key_size)); }
+  std::size_t bytes_size() const { return load<std::uint32_t>(start_ + offsetof(ClauseHead, bytes_size)); }
+
+  const std::byte* start_;
+};
+
+}  // namespace tidecast::writes

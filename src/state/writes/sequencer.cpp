@@ -1,0 +1,225 @@
+#include "writes/sequencer.hpp"
+
+#include "base/error.hpp"
+#include "writes/lookahead.hpp"
+
+namespace tidecast::writes {
+namespace {
+
+static_assert(kBodyHashBits == format::kBodyHash.bits);
+
+// Field by field: a copy of the whole would wait for the narrow stores that have just made it.
+void append(std::vector<Outcome>& outcomes, const Outcome& outcome) {
+  Outcome& added = outcomes.emplace_back();
+  added.status = outcome.status;
+  added.reason = outcome.reason;
+  added.clause = outcome.clause;
+  added.number = outcome.number;
+}
+
+std::int64_t cost(const table::Key& key, std::size_t value_size) {
+  return static_cast<std::int64_t>(table::Table::cost(key.bytes.size(), value_size));
+}
+
+std::uint64_t growth_limit(std::uint64_t capacity) {
+  return capacity - std::min<std::uint64_t>(capacity / 64, 64 * 1024);
+}
+
+}  // namespace
+
+Sequencer::Sequencer(const table::Table& table)
+    : table_(table), growth_limit_(growth_limit(table.capacity())), overlay_(table), once_overlay_(table) {
+  reset();
+}
+
+void Sequencer::reset() {
+  overlay_.clear();
+  once_overlay_.clear();
+  last_ = table_.applied();
+  used_ = table_.used();
+}
+
+void Sequencer::reserve() {
+  overlay_.reserve(std::bit_ceil(kMostPending));
+  once_overlay_.reserve(std::bit_ceil(kMostPending));
+}
+
+void Sequencer::retire() {
+  overlay_.retire(table_.applied());
+  once_overlay_.retire(table_.applied());
+}
+
+// No clause's result is longer than the clause.
+std::size_t Sequencer::most_written(Bytes requests) { return requests.size(); }
+
+Sequencer::Result Sequencer::run(Bytes requests, MutableBytes out, std::vector<Outcome>& outcomes) {
+  require(out.size() >= requests.size(), "the sequencer is given room for most_written()");
+  require(table_.applied() <= last_, "the sequencer is reset after the table applies others' records");
+  retire();
+  encoder_ = ChangeEncoder(out.data());
+  encoded_client_.reset();
+  const Sequence before = last_;
+
+  Lookahead lookahead(table_, overlay_, requests, encoder_, outcomes);
+  Draft draft;
+  for (const std::byte* at = requests.data(); at != requests.data() + requests.size();) {
+    lookahead.advance_to(at);
+    const EncodedClause clause(at);
+    at = clause.end();
+    // After a refusal, the rest of the request is passed over.
+    if (draft.outcome.status == Status::done && !draft.is_answered) run_clause(clause, draft);
+    ++draft.clauses;
+    if (clause.ends_request()) {
+      if (!draft.is_answered) finish(draft);
+      append(outcomes, draft.outcome);
+      draft = {};
+    }
+  }
+  return {static_cast<std::size_t>(encoder_.end() - out.data()), last_ - before};
+}
+
+[[gnu::always_inline]] inline void Sequencer::run_clause(const EncodedClause& clause, Draft& draft) {
+  if (clause.names_client()) return run_client_clause(clause, draft);
+
+  const table::Key key(table::Space::user, clause.key(), clause.hash());
+  const Overlay::Value value = overlay_.find(key);
+  GuardReason reason = GuardReason::none;
+  switch (clause.verb()) {
+    case Verb::put: return put(key, value, clause.bytes(), draft);
+    case Verb::set_default: return value.exists ? void() : put(key, value, clause.bytes(), draft);
+    case Verb::remove: return value.exists ? remove(key, value, draft) : void();
+    case Verb::patch: reason = patch(key, value, clause.offset(), clause.bytes()); break;
+    case Verb::absent: reason = value.exists ? GuardReason::exists : GuardReason::none; break;
+    case Verb::unchanged: reason = check_unchanged(value, clause.number()); break;
+    default: reason = run_on_number(clause, key, value); break;
+  }
+  if (reason != GuardReason::none) draft.outcome = {Status::guard, reason, draft.clauses};
+}
+
+[[gnu::always_inline]] inline GuardReason Sequencer::patch(const table::Key& key, const Overlay::Value& value,
+                                                           std::uint32_t offset, Bytes bytes) {
+  if (!value.exists) return GuardReason::missing;
+  if (offset + bytes.size() > value.size) return GuardReason::range;
+  overlay_.note(key.hash, value, encoder_.patch(key.bytes, offset, bytes), last_.next());
+  return GuardReason::none;
+}
+
+[[gnu::always_inline]] inline GuardReason Sequencer::run_on_number(const EncodedClause& clause,
+                                                                   const table::Key& key,
+                                                                   const Overlay::Value& value) {
+  if (!value.exists) return GuardReason::missing;
+  if (clause.offset() + sizeof(std::int64_t) > value.size) return GuardReason::range;
+  std::int64_t number = overlay_.number_at(key, value, clause.offset());
+  if (clause.verb() == Verb::add) {
+    if (__builtin_add_overflow(number, clause.number(), &number)) return GuardReason::overflow;
+    return patch(key, value, clause.offset(), bytes_of(number));
+  }
+  const bool holds = clause.verb() == Verb::at_most ? number <= clause.number() : number >= clause.number();
+  return holds ? GuardReason::none : GuardReason::limit;
+}
+
+GuardReason Sequencer::check_unchanged(const Overlay::Value& value, std::int64_t since) const {
+  if (!value.exists) return GuardReason::missing;
+  const Sequence sequence{static_cast<std::uint64_t>(std::max<std::int64_t>(since, 0))};
+  if (sequence > last_) return GuardReason::future;
+  if (table_.is_discarded(sequence)) return GuardReason::discarded;
+  return value.written <= sequence ? GuardReason::none : GuardReason::changed;
+}
+
+void Sequencer::put(const table::Key& key, const Overlay::Value& old, Bytes value, Draft& draft) {
+  const bool may_patch = old.exists && old.size == value.size() && old.written <= last_;
+  if (may_patch && find_changed_spans(overlay_.whole(key, old), value, spans_)) {
+    Overlay::Value current = old;
+    for (const auto [offset, size] : spans_) {
+      const Change change = encoder_.patch(key.bytes, offset, value.subspan(offset, size));
+      current = overlay_.note(key.hash, current, change, last_.next());
+    }
+  } else if (grow(draft, cost(key, value.size()) - (old.exists ? cost(key, old.size) : 0), growth_limit_)) {
+    overlay_.note(key.hash, old, encoder_.put(key.bytes, value), last_.next());
+  }
+}
+
+void Sequencer::remove(const table::Key& key, const Overlay::Value& old, Draft& draft) {
+  draft.growth -= cost(key, old.size);
+  overlay_.note(key.hash, old, encoder_.remove(key.bytes), last_.next());
+}
+
+// Refuses the write if this step would take the table past `limit`.
+bool Sequencer::grow(Draft& draft, std::int64_t bytes, std::uint64_t limit) const {
+  if (bytes > 0 && used_ + draft.growth + bytes > limit) {
+    draft.outcome = {.status = Status::full};
+    return false;
+  }
+  draft.growth += bytes;
+  return true;
+}
+
+[[gnu::always_inline]] inline void Sequencer::run_client_clause(const EncodedClause& clause, Draft& draft) {
+  if (clause.verb() == kNoClauses) return;
+  const ClientId client = clause.client();
+  const std::uint64_t last = once_overlay_.last_request(client);
+  if (clause.verb() == Verb::once && clause.number() == static_cast<std::int64_t>(last + 1)) {
+    draft.once = clause.start();
+  } else if (clause.verb() != Verb::forget) {
+    draft.outcome = answer_from_record(clause, last);
+    draft.is_answered = true;
+  } else if (last != 0) {
+    require(!draft.once || EncodedClause(draft.once).client() != client, "no write forgets its own client");
+    draft.growth -= static_cast<std::int64_t>(OnceRecord::cost(clause.key(), last));
+    encoder_.forget(clause.key(), OnceRecord::pages(last));
+    once_overlay_.forget(client, last_.next());
+    encoded_client_.reset();
+  }
+}
+
+Outcome Sequencer::answer_from_record(const EncodedClause& clause, std::uint64_t last) const {
+  if (clause.verb() == kAskLastOnce) return {.status = Status::done, .number = last};
+  const auto request = static_cast<std::uint64_t>(clause.number());
+  if (request == 0 || request > last) return {.status = Status::out_of_order, .number = last + 1};
+  if (last - request >= kOnceWindow) return {.status = Status::too_old};
+  const Receipt receipt = once_overlay_.receipt(clause.client(), request);
+  return receipt.body_hash() == clause.hash() ? receipt.outcome() : Outcome{.status = Status::different_body};
+}
+
+[[gnu::always_inline]] inline void Sequencer::finish(Draft& draft) {
+  if (draft.outcome.status != Status::done) [[unlikely]] {
+    drop_changes(draft);
+    if (draft.outcome.status == Status::full || !draft.once) return;
+  }
+  if (draft.once && !add_once(draft)) return drop_changes(draft);
+
+  encoder_.end_write();
+  overlay_.keep();
+  once_overlay_.keep();
+  used_ += draft.growth;
+  last_ = last_.next();
+  if (draft.outcome.status == Status::done) draft.outcome.number = last_.value;
+}
+
+// The receipt comes after the write's changes, so it can use the room that they free.
+[[gnu::always_inline]] inline bool Sequencer::add_once(Draft& draft) {
+  const EncodedClause clause(draft.once);
+  const Once once{.client = clause.key(),
+                  .request = static_cast<std::uint64_t>(clause.number()),
+                  .body_hash = static_cast<std::uint32_t>(clause.hash()),
+                  .reason = draft.outcome.reason,
+                  .clause = draft.outcome.clause};
+  if (OnceRecord::starts_page(once.request)) {
+    const auto bytes = static_cast<std::int64_t>(OnceRecord::cost(once.client, once.request) -
+                                                 OnceRecord::cost(once.client, once.request - 1));
+    if (!grow(draft, bytes, draft.growth < 0 ? table_.capacity() : growth_limit_)) return false;
+  }
+  once_overlay_.add(clause.client(), once, last_.next());
+  encoder_.once(once, encoded_client_ == clause.client());
+  encoded_client_ = clause.client();
+  return true;
+}
+
+void Sequencer::drop_changes(Draft& draft) {
+  encoder_.drop_write();
+  overlay_.undo();
+  once_overlay_.undo();
+  draft.growth = 0;
+}
+
+}  // namespace tidecast::writes

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <vector>
+
+#include "table/table.hpp"
+#include "writes/change_encoder.hpp"
+#include "writes/once_overlay.hpp"
+#include "writes/overlay.hpp"
+#include "writes/request.hpp"
+#include "writes/value_diff.hpp"
+
+namespace tidecast::writes {
+
+// Decides writes on the primary: checks each against the table plus the writes not yet applied, numbers it,
+// and encodes its result. It never changes the table. Same thread as the table's writer.
+class Sequencer {
+ public:
+  explicit Sequencer(const table::Table& table);
+
+  // Forgets pending writes. The next number follows the table's applied().
+  void reset();
+
+  // Whether so much is pending that run() should wait for the table. Growing past this would stall the
+  // thread.
+  bool is_backed_up() const { return std::max(overlay_.size(), once_overlay_.size()) >= kMostPending; }
+  // Optional: takes the memory for that much now.
+  void reserve();
+
+  // The most that run() can write for these requests. For one write at the limits, or for 64 KiB of requests,
+  // it leaves room for a header within log::kMaxRecordBytes.
+  static std::size_t most_written(Bytes requests);
+
+  struct Result {
+    std::size_t written = 0;    // Bytes of `out`: all or part of the body of a `writes` record.
+    std::uint64_t numbers = 0;  // Sequence numbers used.
+  };
+  // Decides every request, and appends an outcome for each. The output of several runs may be joined in one
+  // record. `out` stays readable until the table has applied it.
+  Result run(Bytes requests, MutableBytes out, std::vector<Outcome>& outcomes);
+
+  // Call when the table's applied() has moved, to drop what it now holds.
+  void retire();
+
+ private:
+  static constexpr std::size_t kMostPending = 100'000;
+
+  // The request being decided.
+  struct Draft {
+    Outcome outcome;                  // `done` until something stops it.
+    std::int64_t growth = 0;          // Of the table's used(), so far.
+    const std::byte* once = nullptr;  // Its once clause, if that is the client's next request.
+    std::uint16_t clauses = 0;        // Passed so far.
+    bool is_answered = false;         // From the client's record, so it is no write.
+  };
+
+  void run_clause(const EncodedClause& clause, Draft& draft);
+  GuardReason patch(const table::Key& key, const Overlay::Value& value, std::uint32_t offset, Bytes bytes);
+  GuardReason run_on_number(const EncodedClause& clause, const table::Key& key, const Overlay::Value& value);
+  GuardReason check_unchanged(const Overlay::Value& value, std::int64_t since) const;
+  void put(const table::Key& key, const Overlay::Value& old, Bytes value, Draft& draft);
+  void remove(const table::Key& key, const Overlay::Value& old, Draft& draft);
+  bool grow(Draft& draft, std::int64_t bytes, std::uint64_t limit) const;
+
+  void run_client_clause(const EncodedClause& clause, Draft& draft);
+  Outcome answer_from_record(const EncodedClause& clause, std::uint64_t last) const;
+
+  void finish(Draft& draft);
+  bool add_once(Draft& draft);
+  void drop_changes(Draft& draft);
+
+  const table::Table& table_;
+  const std::uint64_t growth_limit_;  // The capacity, less room for the receipts of writes that free some.
+  Sequence last_;                     // Given out.
+  std::uint64_t used_ = 0;            // The table's used(), once it has applied last_.
+  Overlay overlay_;
+  OnceOverlay once_overlay_;
+  std::vector<Span> spans_;
+
+  // Within one run().
+  ChangeEncoder encoder_;
+  std::optional<ClientId> encoded_client_;  // Whose next request needs no name.
+};
+
+}  // namespace tidecast::writes

@@ -1,0 +1,235 @@
+#include <limits>
+
+#include "base/random.hpp"
+#include "writes/test_primary.hpp"
+
+namespace tidecast::writes::test {
+namespace {
+
+using enum GuardReason;
+
+const std::string kZeros(400, '\0');
+
+std::string number_text(std::int64_t number) { return std::string(to_text(bytes_of(number))); }
+
+TEST(Sequencer, ClausesSeeWhatEarlierOnesLeft) {
+  Primary primary;
+  EXPECT_EQ(
+      primary.write({once("c", 1), set_default("k", number_text(0)), add("k", 0, 7), at_most("k", 0, 7)}),
+      done(1));
+  EXPECT_EQ(primary.write({once("c", 2), put("other", "x"), add("k", 0, 1), at_most("k", 0, 7)}),
+            guard(3, limit));
+  primary.apply_all();
+  EXPECT_EQ(primary.value("k"), number_text(7));
+  EXPECT_EQ(primary.value("other"), std::nullopt);
+}
+
+TEST(Sequencer, OnlyAFailedGuardWithoutOnceTakesNoNumber) {
+  Primary primary;
+  EXPECT_EQ(primary.write({patch("k", 0, "x")}), guard(0, missing));
+  EXPECT_EQ(primary.write({remove("k")}), done(1));
+  EXPECT_EQ(primary.write({once("c", 1), patch("k", 0, "x")}), guard(1, missing));
+  EXPECT_EQ(primary.write({}), done(3));
+}
+
+TEST(Sequencer, RefusesOffsetsPastTheEndAndOverflow) {
+  Primary primary;
+  primary.write({put("k", number_text(std::numeric_limits<std::int64_t>::min()))});
+  EXPECT_EQ(primary.write({patch("k", 8, "x")}), guard(0, range));
+  EXPECT_EQ(primary.write({patch("k", 0xffffffff, "xy")}), guard(0, range));
+  EXPECT_EQ(primary.write({patch("k", 1 << 20, "")}), guard(0, range));
+  EXPECT_EQ(primary.write({at_least("k", 1, 0)}), guard(0, range));
+  EXPECT_EQ(primary.write({once("c", 1), add("k", 0, -1)}), guard(1, overflow));
+}
+
+TEST(Sequencer, UnchangedRefusesNumbersThatNameNoState) {
+  Primary primary;
+  primary.write({put("k", "v")});
+  primary.apply_all();
+  primary.fail_over(4);
+  EXPECT_EQ(primary.write({unchanged("k", -1)}), guard(0, changed));
+  EXPECT_EQ(primary.write({unchanged("k", 2)}), guard(0, discarded));
+  EXPECT_EQ(primary.write({unchanged("k", 4)}), guard(0, discarded));
+  EXPECT_EQ(primary.write({unchanged("k", 6)}), guard(0, future));
+  EXPECT_EQ(primary.write({unchanged("k", 5)}), done(6));
+  EXPECT_EQ(primary.write({unchanged("k", 1)}), done(7));
+}
+
+TEST(Sequencer, APutOfTheSameBytesStillCountsAsAWrite) {
+  Primary primary;
+  primary.write({put("k", kZeros)});
+  primary.write({put("k", kZeros)});
+  primary.apply_all();
+  EXPECT_EQ(primary.write({unchanged("k", 1)}), guard(0, changed));
+}
+
+TEST(Sequencer, TheMainCasesAreSmall) {
+  Primary primary;
+  const std::string key = "account:000042";
+  primary.write({put(key, kZeros)});
+  primary.write({patch(key, 392, "12345678")});
+  EXPECT_EQ(primary.pending.back().body.size(), 4 + key.size() + 8);
+
+  std::string value = kZeros;
+  value.replace(100, 4, "abcd");
+  primary.write({put(key, value)});
+  EXPECT_EQ(primary.pending.back().body.size(), 4 + key.size() + 4 + 4 + 8);
+
+  Buffer requests;
+  for (int n = 1; n <= 101; ++n) encode_write(Clauses{once("c", n), patch(key, 0, "12345678")}, requests);
+  primary.sequence({requests});
+  EXPECT_EQ(primary.pending.back().body.size(), 101 * (4 + key.size() + 8) + 17 + 100 * 4);
+}
+
+TEST(Sequencer, AWriteAtTheLimitsFitsInARecord) {
+  Primary primary;
+  std::deque<std::string> texts;
+  const std::string client(kMaxKeyBytes, 'c');
+  Clauses clauses{once(client, 1)};
+  while (clauses.size() < kMaxClauses) {
+    texts.push_back(std::to_string(clauses.size()));
+    texts.back().resize(kMaxWriteBytes / kMaxClauses, '.');
+    clauses.push_back(put(texts.back(), ""));
+  }
+  Buffer requests;
+  encode_write(clauses, requests);
+  EXPECT_LE(sizeof(log::RecordHeader) + Sequencer::most_written(requests), log::kMaxRecordBytes);
+  EXPECT_EQ(primary.write(clauses), done(1));
+  clauses.front().number = 2;
+  clauses.back() = absent(texts.front());
+  EXPECT_EQ(primary.write(clauses), guard(kMaxClauses - 1, exists));
+  primary.apply_all();
+  EXPECT_EQ(primary.write(clauses), guard(kMaxClauses - 1, exists));
+  EXPECT_EQ(primary.table.keys(), kMaxClauses - 1);
+}
+
+// Long enough that the overlay grows, uses images of the largest value, and shrinks again.
+TEST(Sequencer, CountersInTheLargestValueStayRightThroughABacklog) {
+  Primary primary;
+  std::vector<std::int64_t> counters(kMaxValueBytes / 8);
+  primary.write({put("k", std::string(kMaxValueBytes, '\0'))});
+  Random random(1);
+  for (int n = 1; n <= 30'000; ++n) {
+    const auto index = static_cast<std::uint32_t>(random.below(counters.size()));
+    const std::int64_t sum = counters[index] + n;
+    const bool fails = n % 7 == 0;
+    const Outcome outcome =
+        primary.write({once("c", n), add("k", 8 * index, n), at_least("k", 8 * index, sum),
+                       at_most("k", 8 * index, sum - fails)});
+    ASSERT_EQ(outcome, fails ? guard(3, limit) : done(n + 1));
+    if (!fails) counters[index] = sum;
+    while (n > 4000 && primary.pending.size() > 100) primary.apply_one();
+  }
+  primary.apply_all();
+  EXPECT_EQ(primary.value("k"), to_text(std::as_bytes(std::span(counters))));
+}
+
+TEST(Sequencer, IsBackedUpFromAHundredThousandPendingChangesUntilTheyAreApplied) {
+  Primary primary;
+  primary.sequencer.reserve();
+  primary.write({put("k", kZeros)});
+  const Clauses thousand(1000, add("k", 0, 1));
+  int writes = 0;
+  for (; writes < 200 && !primary.sequencer.is_backed_up(); ++writes) primary.write(thousand);
+  EXPECT_EQ(writes, 100);
+  primary.apply_all();
+  primary.sequencer.retire();
+  EXPECT_FALSE(primary.sequencer.is_backed_up());
+  EXPECT_EQ(load<std::int64_t>(to_bytes(primary.value("k").value()).data()), 100'000);
+}
+
+TEST(Overlay, ReadsStayRightWhenImagesPassTheirLimit) {
+  table::Table table(1 << 20);
+  Overlay overlay(table, 3 * kZeros.size());
+  std::vector<std::string> values(10, kZeros);
+  const auto key = [](std::size_t index) {
+    return table::Key(table::Space::user, std::string_view(kZeros).substr(0, index));
+  };
+  for (std::size_t index = 0; index < values.size(); ++index)
+    ASSERT_TRUE(table.put(key(index), to_bytes(kZeros), {}));
+
+  Random random(1);
+  for (std::uint32_t offset = 0; offset < kZeros.size(); ++offset) {
+    const std::size_t index = random.below(values.size());
+    const table::Key changed = key(index);
+    const Change change{ChangeKind::patch, offset, changed.bytes, to_bytes("x")};
+    const Overlay::Value value =
+        overlay.note(changed.hash, overlay.find(changed), change, Sequence{offset + 1});
+    overlay.keep();
+    values[index][offset] = 'x';
+    ASSERT_EQ(to_text(overlay.whole(changed, value)), values[index]);
+  }
+}
+
+TEST(Once, ARecordCostsWhatTheFormatPageSays) {
+  EXPECT_NEAR(OnceRecord::cost("client", 64), 1024, 100);
+  EXPECT_NEAR(OnceRecord::cost("client", kOnceWindow), 112 * 1024, 1024);
+  EXPECT_EQ(OnceRecord::cost("client", 1'000'000), OnceRecord::cost("client", kOnceWindow));
+}
+
+TEST(Once, ALaterPrimaryGivesTheOriginalOutcomeThroughoutTheWindow) {
+  Primary primary;
+  const auto request = [](std::uint64_t n) {
+    return Clauses{once("c", static_cast<std::int64_t>(n)), n % 3 == 0 ? absent("k") : put("k", "v")};
+  };
+  const std::uint64_t last = kOnceWindow + 100;
+  Buffer requests;
+  for (std::uint64_t n = 1; n <= last; ++n) encode_write(request(n), requests);
+  const std::vector<Outcome> first = primary.sequence({requests});
+  std::vector<Outcome> again = first;
+  std::fill_n(again.begin(), 100, Outcome{.status = Status::too_old});
+  EXPECT_EQ(primary.sequence({requests}), again);
+
+  primary.apply_all();
+  primary.fail_over(1);
+  EXPECT_EQ(primary.sequence({requests}), again);
+  EXPECT_EQ(first[200], guard(1, exists));
+  EXPECT_EQ(first[201], done(202));
+  EXPECT_EQ(primary.last_once("c"), done(last));
+  EXPECT_EQ(primary.write({once("c", last), put("k", "w")}).status, Status::different_body);
+  EXPECT_EQ(primary.write({once("c", last + 2)}), out_of_order(last + 1));
+
+  primary.write({forget("c"), remove("k")});
+  primary.apply_all();
+  EXPECT_EQ(primary.table.used(), 0);
+}
+
+TEST(Once, ARequestLostWithItsPrimaryIsNewToTheNext) {
+  Primary primary;
+  primary.write({once("c", 1), put("k", "lost")});
+  primary.fail_over(1);
+  EXPECT_EQ(primary.write({once("c", 1), put("k", "kept")}), done(2));
+}
+
+class FullTable : public testing::Test {
+ protected:
+  void SetUp() override {
+    primary.write({once("old", 1)});
+    for (int i = 0; primary.write({put("big" + std::to_string(i), kZeros)}) != kFull;) ++i;
+    for (int i = 0; primary.write({put(std::to_string(i), "")}) != kFull;) ++i;
+  }
+  void TearDown() override { primary.apply_all(); }
+
+  Primary primary{256 * 1024};
+};
+
+TEST_F(FullTable, EveryStepOfAWriteMustFit) {
+  EXPECT_EQ(primary.write({put("big!", kZeros), remove("big0")}), kFull);
+  EXPECT_EQ(primary.write({remove("big0"), put("big!", kZeros)}).status, Status::done);
+  EXPECT_EQ(primary.write({put("big1", std::string(400, 'x')), patch("big2", 0, "x")}).status, Status::done);
+}
+
+TEST_F(FullTable, ARefusalLeavesTheRequestNumberUnused) {
+  EXPECT_EQ(primary.write({once("old", 2), put("new", kZeros)}), kFull);
+  EXPECT_EQ(primary.write({once("new", 1), absent("big0")}), kFull);
+  EXPECT_EQ(primary.last_once("old"), done(1));
+  EXPECT_EQ(primary.last_once("new"), done(0));
+}
+
+TEST_F(FullTable, ANewClientCanMakeRoom) {
+  EXPECT_EQ(primary.write({once("new", 1), remove("big0")}).status, Status::done);
+  EXPECT_EQ(primary.write({forget("old"), forget("new"), put("new", kZeros)}).status, Status::done);
+}
+
+}  // namespace
+}  // namespace tidecast::writes::test

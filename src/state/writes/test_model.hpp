@@ -1,0 +1,141 @@
+// For this layer's tests: the meaning of each clause, written as plainly as possible.
+#pragma once
+
+#include <map>
+#include <set>
+#include <sstream>
+
+#include "writes/test_primary.hpp"
+
+namespace tidecast::writes::test {
+
+class Model {
+ public:
+  struct Value {
+    std::string bytes;
+    std::uint64_t written = 0;
+  };
+
+  explicit Model(std::uint64_t capacity) : capacity_(capacity) {}
+
+  const std::map<std::string, Value>& values() const { return state_.values; }
+  std::uint64_t last() const { return last_; }
+  std::uint64_t used() const { return state_.used(); }
+  std::uint64_t last_once(std::string_view client) const {
+    const auto found = state_.clients.find(std::string(client));
+    return found == state_.clients.end() ? 0 : found->second;
+  }
+
+  void open(std::uint64_t numbers) {
+    for (std::uint64_t i = 1; i < numbers; ++i) discarded_.insert(last_ + i);
+    last_ += numbers;
+  }
+
+  Outcome write(const Clauses& clauses) {
+    const bool has_once = !clauses.empty() && clauses[0].verb == Verb::once;
+    const std::string client(has_once ? clauses[0].key : "");
+    const std::int64_t request = has_once ? clauses[0].number : 0;
+    const auto expected = static_cast<std::int64_t>(last_once(client) + 1);
+    if (has_once && (request < 1 || request > expected)) return out_of_order(expected);
+    if (has_once && request < expected) {
+      const Answer& answer = answers_.at({client, request});
+      return answer.body == describe(clauses) ? answer.outcome : Outcome{.status = Status::different_body};
+    }
+
+    State after = state_;
+    Outcome outcome = done(last_ + 1);
+    for (std::size_t i = 0; i < clauses.size() && outcome.status == Status::done; ++i) {
+      const std::uint64_t before = after.used();
+      const GuardReason reason = run(clauses[i], after);
+      if (after.used() > std::max(before, growth_limit())) return kFull;
+      if (reason != GuardReason::none) outcome = guard(i, reason);
+    }
+    if (outcome.status == Status::guard) {
+      if (!has_once) return outcome;
+      after = state_;
+    }
+    if (has_once) {
+      const std::uint64_t before = after.used();
+      after.clients[client] = request;
+      if (after.used() > std::max(before, before < used() ? capacity_ : growth_limit())) return kFull;
+      answers_[{client, request}] = {describe(clauses), outcome};
+    }
+    state_ = after;
+    ++last_;
+    return outcome;
+  }
+
+ private:
+  struct State {
+    std::map<std::string, Value> values;
+    std::map<std::string, std::uint64_t> clients;
+
+    std::uint64_t used() const {
+      std::uint64_t sum = 0;
+      for (const auto& [key, value] : values) sum += table::Table::cost(key.size(), value.bytes.size());
+      for (const auto& [client, last] : clients) sum += OnceRecord::cost(client, last);
+      return sum;
+    }
+  };
+  struct Answer {
+    std::string body;
+    Outcome outcome;
+  };
+
+  std::uint64_t growth_limit() const { return capacity_ - std::min<std::uint64_t>(capacity_ / 64, 65536); }
+
+  static std::string describe(const Clauses& clauses) {
+    std::ostringstream text;
+    for (const Clause& clause : clauses) {
+      text << static_cast<int>(clause.verb) << ' ' << clause.key << ' ' << clause.bytes << ' '
+           << clause.offset << ' ' << clause.number << ';';
+    }
+    return text.str();
+  }
+
+  GuardReason run(const Clause& clause, State& state) const {
+    const std::string key(clause.key);
+    const bool exists = state.values.contains(key);
+    if (clause.verb == Verb::put || (clause.verb == Verb::set_default && !exists)) {
+      state.values[key] = {std::string(clause.bytes), last_ + 1};
+    }
+    if (clause.verb == Verb::remove) state.values.erase(key);
+    if (clause.verb == Verb::forget) state.clients.erase(key);
+    if (clause.verb == Verb::absent && exists) return GuardReason::exists;
+    if (clause.verb < Verb::patch || clause.verb > Verb::unchanged) return GuardReason::none;
+    return exists ? run_on_value(clause, state.values[key]) : GuardReason::missing;
+  }
+
+  GuardReason run_on_value(const Clause& clause, Value& value) const {
+    if (clause.verb == Verb::unchanged) {
+      if (clause.number > static_cast<std::int64_t>(last_)) return GuardReason::future;
+      if (discarded_.contains(clause.number)) return GuardReason::discarded;
+      return static_cast<std::int64_t>(value.written) <= clause.number ? GuardReason::none
+                                                                       : GuardReason::changed;
+    }
+    const std::size_t size = clause.verb == Verb::patch ? clause.bytes.size() : 8;
+    if (clause.offset + size > value.bytes.size()) return GuardReason::range;
+    std::string bytes(clause.bytes);
+    if (clause.verb != Verb::patch) {
+      const auto number = load<std::int64_t>(to_bytes(value.bytes).data() + clause.offset);
+      if (clause.verb == Verb::at_most)
+        return number <= clause.number ? GuardReason::none : GuardReason::limit;
+      if (clause.verb == Verb::at_least)
+        return number >= clause.number ? GuardReason::none : GuardReason::limit;
+      const auto sum = static_cast<__int128_t>(number) + clause.number;
+      if (sum != static_cast<std::int64_t>(sum)) return GuardReason::overflow;
+      bytes = to_text(bytes_of(static_cast<std::int64_t>(sum)));
+    }
+    value.bytes.replace(clause.offset, size, bytes);
+    value.written = last_ + 1;
+    return GuardReason::none;
+  }
+
+  std::uint64_t capacity_;
+  State state_;
+  std::map<std::pair<std::string, std::int64_t>, Answer> answers_;
+  std::set<std::int64_t> discarded_;
+  std::uint64_t last_ = 0;
+};
+
+}  // namespace tidecast::writes::test

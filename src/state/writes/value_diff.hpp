@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/bytes.hpp"
+
+namespace tidecast::writes {
+
+struct Span {
+  std::uint32_t offset = 0;
+  std::uint32_t size = 0;
+  bool operator==(const Span&) const = default;
+};
+
+// Each span is a patch, which costs every node about as much as this many bytes, its header included.
+constexpr std::size_t kSpanCost = 32;
+
+// Finds spans that cover every byte in which two values of one size differ. False if they would cost more
+// than the whole value. For equal values it gives one empty span.
+[[nodiscard]] bool find_changed_spans(Bytes old_value, Bytes new_value, std::vector<Span>& spans);
+
+}  // namespace tidecast::writes

@@ -1,1 +1,0 @@
-tidecast_layer(storage USES frame store wal snapshot)

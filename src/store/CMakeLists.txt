@@ -1,1 +1,0 @@
-tidecast_layer(store USES stream table)

@@ -1,1 +1,0 @@
-tidecast_layer(stream USES base)

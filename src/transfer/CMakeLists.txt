@@ -1,1 +1,0 @@
-tidecast_layer(transfer USES base frame stream table snapshot storage LIBS spdlog::spdlog_header_only)

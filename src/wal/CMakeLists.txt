@@ -1,1 +1,0 @@
-tidecast_layer(wal USES stream LIBS isal)

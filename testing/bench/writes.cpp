@@ -1,0 +1,110 @@
+#include "bench/writes.hpp"
+
+#include <thread>
+
+#include "base/random.hpp"
+#include "bench/info.hpp"
+#include "bench/record.hpp"
+#include "bench/schedule.hpp"
+#include "writes/request.hpp"
+
+namespace tidecast::bench {
+namespace {
+
+class Loader final : public Writer {
+ public:
+  Loader(Setup setup, const Options& options, std::span<const KeyNumber> keys)
+      : Writer(std::move(setup), true), options_(options), keys_(keys) {}
+
+ private:
+  static constexpr std::uint64_t kWindow = 4096;
+
+  std::uint64_t room(std::uint64_t in_flight) const override { return std::min(kBatch, kWindow - in_flight); }
+  void request(Pipe& pipe, std::uint64_t first, std::uint64_t last) override {
+    for (const KeyNumber key : keys_.subspan(first - 1, last - first + 1)) {
+      pipe.command({options_.valkey == Valkey::no ? "PUT" : "SET", KeyText(key).view(),
+                    Record(options_.shape.workload, key, {}).view()});
+    }
+  }
+  void answered(const Reply& /*reply*/) override { acknowledge({}); }
+
+  const Options& options_;
+  std::span<const KeyNumber> keys_;
+};
+
+}  // namespace
+
+std::vector<KeyNumber> keys_in_play(const Plan& plan, Load load) {
+  std::vector<KeyNumber> keys;
+  for (KeyNumber key = 0; key < plan.shape().keys; ++key)
+    if (load == Load::all || plan.first_write(key) != 0) keys.push_back(key);
+  return keys;
+}
+
+void load_keys(const Options& options, std::span<const KeyNumber> keys, std::vector<Server> servers) {
+  Loader loader({std::move(servers)}, options, keys);
+  for (const Instant start = Clock::now(); loader.acknowledged() < keys.size();) {
+    const Instant now = Clock::now();
+    const std::uint64_t due = options.load_rate ? to_seconds(now - start) * *options.load_rate : keys.size();
+    if (!loader.step(now, std::min(due, keys.size()))) std::this_thread::sleep_for(50us);
+  }
+}
+
+PlanWriter::PlanWriter(Setup setup, const Plan& plan, bool once)
+    : Writer(std::move(setup), once),
+      plan_(plan),
+      client_(once ? fmt::format("bench-{:010x}", unpredictable<std::uint64_t>() >> 24) : "") {}
+
+void PlanWriter::finish(std::span<const Server> servers) {
+  if (!client_.empty()) connect_to_primary(servers).call({"WRITE", "FORGET", client_});
+}
+
+std::uint64_t PlanWriter::room(std::uint64_t in_flight) const {
+  return client_.empty() ? kBatch : std::min(kBatch, kOnceWindow - in_flight);
+}
+
+void PlanWriter::begin(Pipe& pipe, std::size_t words, std::uint64_t index) const {
+  if (client_.empty()) return pipe.begin(words);
+  pipe.begin(words + 4);
+  pipe.word("WRITE");
+  pipe.word("ONCE");
+  pipe.word(client_);
+  pipe.number(index);
+}
+
+void PlanWriter::request(Pipe& pipe, std::uint64_t first, std::uint64_t last) {
+  for (std::uint64_t index = first; index <= last; ++index) {
+    const std::span<const Leg> legs = plan_.write(lane(), index);
+    const KeyNumber key = legs.front().key;
+    switch (plan_.shape().workload) {
+      case Workload::fields:
+        begin(pipe, 4, index);
+        pipe.word("PATCH");
+        pipe.word(KeyText(key).view());
+        pipe.number(Field::offset_in(key));
+        pipe.word(Field(key, {index}).view());
+        break;
+      case Workload::records:
+        begin(pipe, 3, index);
+        pipe.word("PUT");
+        pipe.word(KeyText(key).view());
+        pipe.word(Record(Workload::records, key, {index}).view());
+        break;
+      case Workload::fills:
+        begin(pipe, 4 * kFillLegs, index);
+        for (std::size_t leg = 0; leg < kFillLegs; ++leg) {
+          pipe.word("ADD");
+          pipe.word(KeyText(legs[leg].key).view());
+          pipe.number(Field::offset_in(legs[leg].key));
+          pipe.number(fill_delta(plan_, legs, index, leg));
+        }
+        break;
+    }
+  }
+}
+
+void PlanWriter::answered(const Reply& reply) {
+  acknowledge(Sequence{static_cast<std::uint64_t>(parse_integer(reply.text))});
+}
+
+}  // namespace tidecast::bench

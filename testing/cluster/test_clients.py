@@ -1,0 +1,185 @@
+"""Both client libraries and the examples, installed outside the checkout, and stock Node.js clients."""
+import os
+import random
+import shutil
+import subprocess
+import sys
+from collections import Counter
+from pathlib import Path
+
+import pytest
+
+from harness import eventually, run
+from resp_client import int64
+from test_security import SECRETS, SECURED, files, port  # noqa: F401 (fixtures)
+
+ROOT = Path(__file__).parents[2]
+
+
+@pytest.fixture(scope="module")
+def cpp(tmp_path_factory):
+    """Installs the library without the server, and builds copies of its users against that alone."""
+    folder = tmp_path_factory.mktemp("cpp")
+    run("cmake", "-G", "Ninja", "-S", ROOT / "clients/cpp", "-B", folder / "library")
+    run("cmake", "--build", folder / "library", "-j", 4)
+    run("cmake", "--install", folder / "library", "--prefix", folder / "installed")
+    shutil.rmtree(folder / "library")
+    (folder / "installed").rename(folder / "moved")
+    for source in (ROOT / "clients/examples", ROOT / "testing/cluster/clients"):
+        copy = shutil.copytree(source, folder / source.name)
+        run("cmake", "-G", "Ninja", "-S", copy, "-B", copy / "build", f"-DCMAKE_PREFIX_PATH={folder}/moved")
+        run("cmake", "--build", copy / "build")
+    return folder
+
+
+@pytest.fixture(scope="module")
+def python(tmp_path_factory):
+    """Installs the package. Returns the command that runs a script with it."""
+    folder = tmp_path_factory.mktemp("python")
+    run(sys.executable, "-m", "pip", "install", "--no-index", "--no-deps", "--no-build-isolation", "--target",
+        folder / "site", shutil.copytree(ROOT / "clients/python", folder / "source"))
+    assert (folder / "site/tidecast/py.typed").exists()
+    return ["env", f"PYTHONPATH={folder}/site", sys.executable]
+
+
+@pytest.fixture(params=["cpp", "python"])
+def workload(request):
+    installed = request.getfixturevalue(request.param)
+    if request.param == "cpp":
+        return [installed / "clients/build/workload"]
+    return [*installed, ROOT / "testing/cluster/clients/workload.py"]
+
+
+@pytest.fixture
+def spawn():
+    children = []
+
+    def start(*command):
+        children.append(subprocess.Popen([str(word) for word in command], text=True, stdin=subprocess.PIPE,
+                                         stdout=subprocess.PIPE, stderr=subprocess.STDOUT))
+        return children[-1]
+
+    yield start
+    for child in children:
+        with child:
+            child.kill()
+
+
+def await_requests(lab, name, more, child):
+    """Waits until the running `child` has had `more` further writes applied. Returns its last request."""
+    def last():
+        assert child.poll() is None, child.stdout.read()
+        with lab.client() as primary:
+            return primary.call("LASTONCE", name)
+
+    [start] = eventually(lambda: [last()])
+    return eventually(lambda: (now := last()) >= start + more and now)
+
+
+def test_no_write_is_lost_or_doubled_through_kills_handovers_and_a_pause(lab, workload, spawn):
+    child = spawn(*workload, lab.address(0), "desk", 1000, 64, 0)
+    for fault in ("kill", "handover", "pause", "kill", "handover"):
+        await_requests(lab, "desk", 20_000, child)
+        primary = lab.primary()
+        if fault == "handover":
+            eventually(lambda: lab.client().call("HANDOVER") is not None)
+            continue
+        lab.run(*(("kill", primary) if fault == "kill" else ("pause", primary, "--for", "60s", "--no-wait")))
+        await_requests(lab, "desk", 20_000, child)
+        lab.run("start" if fault == "kill" else "resume", primary)
+        lab.read(primary, "k")
+    await_requests(lab, "desk", 20_000, child)
+    child.terminate()
+    output = child.communicate(timeout=120)[0]
+    assert child.returncode == 0 and "audited 1000" in output, output
+    filled = int(output.split("filled ")[1].split()[0])
+    assert lab.client().call("LASTONCE", "desk") == 1000 + filled
+
+
+def test_the_largest_values_are_pipelined(start_lab, workload):
+    lab = start_lab(4, memory="64MiB")
+    assert "audited 100" in run(*workload, lab.address(2), "desk", 100, 256 * 1024, 1000).stdout
+
+
+def test_tls_and_passwords(lab, workload, files, port):  # noqa: F811
+    def attempt(host, password):
+        secrets = {"LOGIN": "desk", "PASSWORD": password, "TLS_CA": str(files["tls_certificate"])}
+        return run(*workload, f"{host}:{port}", "desk", 500, 20_000, 20_000, env={**os.environ, **secrets},
+                   check=False)
+
+    good = attempt("127.0.0.1", SECRETS["desk"])
+    assert "audited 500" in good.stdout, good.stderr
+    wrong = attempt("127.0.0.1", "not-the-password")
+    assert wrong.returncode == 1 and "invalid username-password" in wrong.stderr
+    assert "not-the-password" not in wrong.stderr
+
+
+def test_a_certificate_for_another_host_is_refused(lab, workload, files):  # noqa: F811
+    certificate, key = files["tls_certificate"], files["tls_key"]
+    run("openssl", "req", "-x509", "-key", key, "-subj", "/CN=other.invalid", "-out", certificate)
+    address = lab.address(SECURED)
+    lab.run("kill", SECURED)
+    lab.run("start", SECURED, *(f"--set=clients.{name}={path}" for name, path in files.items()))
+    result = run(*workload, address, "desk", 1, 8, 1, env={**os.environ, "TLS_CA": str(certificate)},
+                 check=False)
+    assert result.returncode == 1 and "mismatch" in result.stderr
+
+
+def test_risk_checks_never_approve_past_the_limit_and_block_when_refused(lab, cpp, spawn):
+    def desk(node, name):
+        return spawn(cpp / "examples/build/risk_check", lab.node(node)["table"], lab.address(node), name)
+
+    number = lab.client().call("WRITE", "PUT", "limit:7", int64(1000), "PUT", "exposure:7", int64(0))
+    lab.converge(number)
+    desks = [desk(node, f"desk-{node}") for node in (4, 5, 6)]
+    for each in desks:
+        each.stdin.write("7 7\n" * 200 + "7 -5\n8 1\n")
+        each.stdin.flush()
+    answers = Counter(line for each in desks for line in each.communicate(timeout=120)[0].splitlines())
+    assert answers["APPROVE"] == 1000 // 7 and answers.total() == 606, answers
+    assert answers["BLOCK the amount is not positive"] == 3 and answers["BLOCK unknown account"] == 3
+    number, exposure = lab.read(lab.primary(), "exposure:7")
+    assert exposure == int64(994)
+
+    lab.run("partition", 6)
+    eventually(lambda: str(lab.info(6)["serving"]) == "0")
+    assert desk(6, "late").communicate("7 1\n", timeout=60)[0].startswith("BLOCK refused: ")
+    lab.read(5, "k", after=number)
+    assert desk(5, "late").communicate("7 6\n7 1\n", timeout=60)[0] == "APPROVE\nBLOCK over the limit\n"
+
+
+def test_the_position_keeper_resumes_after_its_own_crashes(lab, python, spawn, tmp_path):
+    draw = random.Random(7)
+    fills = [(draw.randrange(20), draw.choice("AB"), draw.randint(-99, 99)) for _ in range(150_000)]
+    lines = [f"{account} {instrument} {quantity}\n" for account, instrument, quantity in fills]
+    keeper = [*python, ROOT / "clients/examples/position_keeper.py", lab.address(5), "keeper"]
+    for crash in (1, 2, 3):
+        # Its input stays open, so it is still at work when it is killed.
+        child = spawn(*keeper, "/dev/stdin")
+        child.stdin.writelines(lines[:crash * 40_000])
+        child.stdin.flush()
+        child.kill()
+        assert child.wait() == -9
+    (tmp_path / "fills").write_text("".join(lines))
+    output = run(*keeper, tmp_path / "fills").stdout
+    assert 80_000 < int(output.split()[3]) <= 120_000 and "booked up to line 150000" in output
+
+    totals = Counter()
+    for account, instrument, quantity in fills:
+        totals[f"position:{account}:{instrument}"] += quantity
+    assert lab.read(lab.primary(), *totals)[1:] == [int64(total) for total in totals.values()]
+
+
+@pytest.fixture(scope="module")
+def node_folder(tmp_path_factory):
+    if not shutil.which("npm") or int(run("node", "-p", "parseInt(process.versions.node)").stdout) < 20:
+        pytest.skip("these clients need npm and Node.js 20, which is newer than Debian 12's")
+    folder = shutil.copytree(ROOT / "testing/cluster/clients", tmp_path_factory.mktemp("node") / "clients")
+    run("npm", "ci", "--ignore-scripts", "--no-audit", cwd=folder)
+    return folder
+
+
+@pytest.mark.parametrize("library", ["redis", "ioredis"])
+def test_stock_node_clients_with_their_defaults(lab, node_folder, library):
+    result = run("node", node_folder / "stock.js", library, lab.node(0)["port"], lab.node(5)["port"])
+    assert (result.stdout, result.stderr) == ("ok\n", "")

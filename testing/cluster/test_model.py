@@ -1,0 +1,96 @@
+"""Checks testing/model/election.pml with spin: the rules hold within the bounds, and each rule is needed.
+
+`python3 testing/cluster/test_model.py BOUND...` checks other bounds, as testing/model/README.md describes.
+"""
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import pytest
+
+MODEL = Path(__file__).resolve().parents[1] / "model"
+
+# Each is searched exhaustively.
+BOUNDS = [
+    "CAMPAIGNS=3 WRITES=1",
+    "CAMPAIGNS=1 TWINS=1 SEATINGS=3",
+    "CAMPAIGNS=2 BAD_DISKS=1 SEATINGS=1",
+    "CAMPAIGNS=1 BAD_DISKS=2 SEATINGS=2",
+    "CAMPAIGNS=2 BAD_DISKS=1 NEW_CLUSTER",
+    "CAMPAIGNS=2 POWER_CUTS=1",
+    "CAMPAIGNS=1 POWER_CUTS=1 BAD_DISKS=2",
+    "CAMPAIGNS=1 POWER_CUTS=1 WRITES=2",
+    "CAMPAIGNS=1 WRITES=1 RESTARTS=1 SEATINGS=1",
+    "CAMPAIGNS=1 WRITES=1 BAD_DISKS=3 THIRD_EMPTY",
+    "CAMPAIGNS=1 WRITES=1 BAD_DISKS=2",
+]
+
+# For each rule: bounds within which the model breaks without it, and the invariant that it breaks first.
+RULES = {
+    "opening_is_synced": ("CAMPAIGNS=2 WRITES=2 POWER_CUTS=1 IN_TURN", "number_is_never_reused"),
+    "seat_after_unseating": ("CAMPAIGNS=1 TWINS=1 SEATINGS=3", "deposed_primary_is_silent"),
+    "all_five_sync": ("CAMPAIGNS=2 BAD_DISKS=1 NEW_CLUSTER", "acknowledged_write_survives"),
+    "commit_in_own_epoch": ("CAMPAIGNS=3 WRITES=1 IN_TURN", "committed_write_survives"),
+    "one_vote_an_epoch": ("CAMPAIGNS=2", "one_primary_an_epoch"),
+    "vote_for_complete_log": ("CAMPAIGNS=1 WRITES=1", "acknowledged_write_survives"),
+    "vote_is_saved": ("CAMPAIGNS=2 POWER_CUTS=1", "one_primary_an_epoch"),
+    "reject_old_epoch": ("CAMPAIGNS=1 WRITES=1", "deposed_primary_is_silent"),
+    "epoch_from_log": ("CAMPAIGNS=1 POWER_CUTS=1 BAD_DISKS=2", "acknowledged_write_survives"),
+    "two_confirmations": ("CAMPAIGNS=1 WRITES=1", "committed_write_survives"),
+    "acknowledge_synced": ("WRITES=1 POWER_CUTS=1 BAD_DISKS=1", "acknowledged_write_survives"),
+    "primary_syncs": ("WRITES=1 POWER_CUTS=1 BAD_DISKS=2", "acknowledged_write_survives"),
+    "only_joined_vote": ("CAMPAIGNS=1 WRITES=1 BAD_DISKS=1", "acknowledged_write_survives"),
+    "only_joined_confirm": ("CAMPAIGNS=1 BAD_DISKS=1 SEATINGS=1", "acknowledged_write_survives"),
+    "only_seated_vote": ("CAMPAIGNS=1 TWINS=1 SEATINGS=1 WRITES=1", "acknowledged_write_survives"),
+    "only_seated_confirm": ("CAMPAIGNS=1 TWINS=1 SEATINGS=1", "deposed_primary_is_silent"),
+    "join_when_acknowledged": ("CAMPAIGNS=1 BAD_DISKS=1 SEATINGS=1", "acknowledged_write_survives"),
+    "all_five_vote": ("CAMPAIGNS=1 WRITES=1 BAD_DISKS=2", "acknowledged_write_survives"),
+    "three_founded": ("CAMPAIGNS=1 WRITES=1 BAD_DISKS=3 THIRD_EMPTY", "acknowledged_write_survives"),
+    "opening_spans": ("CAMPAIGNS=1 WRITES=1 POWER_CUTS=1", "number_is_never_reused"),
+}
+
+
+def search(bounds, compile_options=("-O1", "-DMEMLIM=512"), search_options=("-w22",)):
+    """Returns the verifier's report, followed by the steps of the counter-example if it found one."""
+    with tempfile.TemporaryDirectory() as folder:
+        def run(*command):
+            return subprocess.run(command, cwd=folder, check=True, text=True, stdout=subprocess.PIPE).stdout
+
+        for source in MODEL.glob("*.pml"):
+            shutil.copy(source, folder)
+        run("spin", *(f"-D{bound}" for bound in bounds.split()), "-a", "election.pml")
+        run("gcc", "-w", "-DSAFETY", "-DNOREDUCE", *compile_options, "pan.c", "-o", "pan")
+        report = run("./pan", "-n", *search_options)
+        if Path(folder, "election.pml.trail").exists():
+            replay = subprocess.run(["./pan", "-S"], cwd=folder, text=True, stdout=subprocess.PIPE).stdout
+            report += "\n".join(re.findall(r"^voter .*", replay, re.MULTILINE))
+        return report
+
+
+def without(rule):
+    return f"WITHOUT={rule} {RULES[rule][0]}"
+
+
+@pytest.mark.parametrize("bounds", BOUNDS)
+def test_invariants_hold_in_every_state(bounds):
+    report = search(bounds)
+    assert "errors: 0" in report, report
+    assert not re.search("Search not completed|depth too small", report), report
+
+
+@pytest.mark.parametrize("rule", RULES)
+def test_model_breaks_without(rule):
+    report = search(without(rule))
+    assert f"assertion violated {RULES[rule][1]} " in report, report
+
+
+def test_every_rule_of_the_model_is_tried():
+    rules = re.findall(r"^#define ([a-z_]+) \d+$", (MODEL / "rules.pml").read_text(), re.MULTILINE)
+    assert sorted(rules) == sorted(RULES)
+
+
+if __name__ == "__main__":
+    print(search(" ".join(sys.argv[1:]), ["-O2", "-DMEMLIM=9000"], ["-w27"]))

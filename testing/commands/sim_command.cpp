@@ -1,0 +1,93 @@
+#include <fmt/format.h>
+
+#include <memory>
+
+#include "base/threads.hpp"
+#include "cli/command.hpp"
+#include "sim/load.hpp"
+#include "sim/sim.hpp"
+
+namespace tidecast::cli {
+namespace {
+
+constexpr std::size_t kRecentNotes = 40;
+constexpr std::uint64_t kFailuresInFull = 3;
+
+struct Options {
+  sim::Sweep sweep{.workers = static_cast<unsigned>(allowed_cores().size())};
+  NodeId replicas = 0;
+  bool verbose = false;
+  bool load = false;
+};
+
+void print_diary(const sim::Result& result, std::size_t recent) {
+  fmt::print("seed {}: {}\n", result.seed, result.diary.front().text);
+  const auto notes = std::span(result.diary).subspan(1);
+  for (const auto& [time, text] : notes.last(std::min(recent, notes.size())))
+    fmt::print("{:>10} us  {}\n", time.time_since_epoch() / 1us, text);
+}
+
+void print_load(std::uint64_t seed, NodeId replicas) {
+  const std::vector<sim::Load> loads = sim::measure_load(seed, replicas);
+  fmt::print("{:<26}{:>14}{:>12}{:>11}{:>10}{:>11}{:>15}\n", fmt::format("{} replicas", replicas),
+             "data frames/s", "requests/s", "repairs/s", "probes/s", "transfers", "reads refused");
+  for (const sim::Load& load : loads) {
+    fmt::print("{:<26}{:>14.0f}{:>12.0f}{:>11.0f}{:>10.0f}{:>11}{:>14.1f}%\n", load.phase, load.data_frames,
+               load.requests, load.repair_frames, load.probes, load.transfers, 100 * load.refused_share);
+  }
+}
+
+void run(Options& options) {
+  if (options.load) return print_load(options.sweep.first_seed, options.replicas);
+  if (options.replicas) options.sweep.replicas = options.replicas;
+  options.sweep.keeps_diaries = options.verbose;
+  sim::Coverage totals{}, runs_with{};
+  std::uint64_t failures = 0;
+  sim::sweep(options.sweep, [&](const sim::Result& result) {
+    for (std::size_t event = 0; event < totals.size(); event++) {
+      totals[event] += result.coverage[event];
+      runs_with[event] += result.coverage[event] > 0;
+    }
+    const bool has_failed = !result.failure.empty();
+    failures += has_failed;
+    if (options.verbose || (has_failed && failures <= kFailuresInFull))
+      print_diary(result, options.verbose ? SIZE_MAX : kRecentNotes);
+    if (has_failed) fmt::print("FAILED seed {}: {}\n", result.seed, result.failure);
+    std::fflush(stdout);
+  });
+
+  fmt::print("{:<26}{:>14}{:>10}\n", "event", "count", "in runs");
+  for (std::size_t event = 0; event < totals.size(); event++) {
+    fmt::print("{:<26}{:>14}{:>10}{}\n", sim::kEventNames[event], totals[event], runs_with[event],
+               totals[event] ? "" : "  not exercised");
+  }
+  fmt::print("{} of {} runs passed, from seed {}\n", options.sweep.runs - failures, options.sweep.runs,
+             options.sweep.first_seed);
+  if (failures > 0) throw CLI::RuntimeError(1);
+}
+
+const Command kSim("sim", "Run the protocol on simulated machines, under seeded faults", [](CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  app.add_option("--seed", options->sweep.first_seed, "The first run's seed; each run adds 1")
+      ->check(CLI::NonNegativeNumber)
+      ->capture_default_str();
+  app.add_option("--runs", options->sweep.runs, "How many runs")
+      ->check(CLI::Range(1LL, 1LL << 40))
+      ->capture_default_str();
+  app.add_option("--replicas", options->replicas,
+                 "Nodes besides the primary (default: each run draws 4 to 7)")
+      ->check(CLI::Range(kVoters - 1, kMaxNodes - 1));
+  app.add_option("--threads", options->sweep.workers, "Runs at a time (default: one for each core)")
+      ->check(CLI::Range(1, 1024));
+  app.add_flag("--verbose", options->verbose, "Print all of each run's events");
+  app.add_flag("--load", options->load,
+               "Instead, count the primary's repairs and probes in one cluster, under loss and a fail-over")
+      ->needs("--replicas")
+      ->excludes("--runs")
+      ->excludes("--verbose");
+  app.footer("A seed replays exactly, with the same build and --replicas. Exits with 1 if any run fails.");
+  app.callback([options] { run(*options); });
+});
+
+}  // namespace
+}  // namespace tidecast::cli

@@ -1,0 +1,149 @@
+// Each piece is a Step and the body of an authentic message, for a standby or for a newly elected primary.
+#include "replication/peer.hpp"
+
+#include "fuzz/input.hpp"
+
+namespace tidecast::fuzz {
+namespace {
+
+using frame::Kind;
+using namespace replication;
+
+struct Step {
+  Kind kind{};
+  std::uint8_t sender = 0;
+  std::uint8_t life = 0;
+  std::uint8_t pause = 1;  // Squared, in microseconds.
+};
+
+Life life_of(NodeId node, std::uint8_t life = 0) { return {node + 1U, life}; }
+
+// A voter whose disk finishes at once, and whose client always has writes.
+class Voter final : Host {
+ public:
+  explicit Voter(NodeId node)
+      : node_(node),
+        peer_({.node = node, .life = life_of(node), .seed = 1, .max_body = frame::max_body(1500)}, *this,
+              table_, ring_, {.promise = {.founded = true}}, now_) {}
+
+  void win_election() {
+    for (int turns = 0; !peer_.is_primary(); turns++) {
+      require(turns < 1000, "five willing voters elect a primary");
+      turn(1ms);
+      const auto canvass = std::exchange(canvass_, std::nullopt);
+      for (std::uint8_t node = 1; canvass && node < kVoters; node++) {
+        const election::Vote vote{peer_.epoch(), life_of(node_), canvass->round, 1, 0, 1};
+        deliver({Kind::vote, node}, bytes_of(vote));
+      }
+    }
+  }
+
+  void deliver(const Step& step, Bytes body) {
+    // Only a welcome may throw: one with other settings ends the node, by design.
+    const bool lives = accepts(
+        [&] { peer_.on_message(now_, {step.kind, step.sender, life_of(step.sender, step.life), body}); });
+    require(lives || step.kind == Kind::welcome, "a message is dropped, not thrown");
+    turn(step.pause * step.pause * 1us);
+  }
+
+  // Whether it applied a write.
+  bool play(Bytes input) {
+    for (Bytes body : pieces_of(input)) {
+      if (const auto step = take<Step>(body)) deliver(*step, body);
+    }
+    return table_.keys() > 0;
+  }
+
+  const Peer& peer() const { return peer_; }
+  const Buffer& sent() const { return sent_; }
+
+ private:
+  void turn(Duration pause) {
+    static const Buffer requests = sample_requests();
+    std::vector<writes::Outcome> outcomes;
+    peer_.submit(now_, requests, outcomes);
+    peer_.on_disk(disk_);
+    peer_.poll(now_ += pause);
+  }
+
+  void send(NodeId /*to*/, Kind kind, Bytes head, Bytes tail) override {
+    if (kind == Kind::canvass)
+      canvass_ = take<election::Canvass>(head);
+    else
+      add_piece(sent_, {bytes_of(Step{kind, static_cast<std::uint8_t>(node_)}), head, tail});
+  }
+  void flush() override {}
+  void write_log(Position end) override { disk_.synced = end; }
+  void save(const log::Promise& /*promise*/) override { disk_.commands_done++; }
+  void truncate_log(Position end) override { disk_ = {end, disk_.commands_done + 1}; }
+  void install_snapshot(const log::Point& end) override { truncate_log(end.position); }
+  void fetch_log(const Address& /*donor*/, Epoch /*epoch*/, Position /*from*/) override {}
+  void cancel_log_fetch() override {}
+  void fetch_snapshot(const Address& /*donor*/, Position /*least_end*/) override {}
+  void on_applied(Bytes /*records*/) override {}
+  void complete(Report& /*report*/) override {}
+  std::int64_t unix_ns() override { return 0; }
+  void note(Level /*level*/, std::string_view /*text*/) override {}
+  void restart() override {}
+
+  NodeId node_;
+  Instant now_{1000s};
+  log::DiskProgress disk_;
+  std::optional<election::Canvass> canvass_;
+  Buffer sent_;
+  table::Table table_{kCapacity};
+  log::Ring ring_{64 << 10};
+  Peer peer_;
+};
+
+bool run_follower(Bytes input) { return Voter(1).play(input); }
+
+bool run_primary(Bytes input) {
+  Voter voter(0);
+  voter.win_election();
+  return voter.play(input);
+}
+
+struct Conversation {
+  Buffer to_primary;
+  Buffer from_primary;
+};
+
+// An epoch opens, commits a few records, repairs one and answers a probe.
+Conversation converse() {
+  Voter primary(0);
+  primary.win_election();
+  Buffer heard;
+  const auto say = [&](const Step& step, Bytes head, Bytes tail = {}) {
+    Buffer piece;
+    add_piece(piece, {bytes_of(step), head, tail});
+    primary.play(piece);
+    append(heard, piece);
+  };
+  const Epoch epoch = primary.peer().epoch();
+  for (int count = 0; count < 8; count++) {
+    const Position end = primary.peer().log().end().position;
+    say({Kind::confirm, static_cast<std::uint8_t>(1 + count % 4), 0, 8},
+        bytes_of(Confirm{epoch, end, end, {}, 1}));
+  }
+  say({Kind::request, 7, 0, 30}, bytes_of(Request{epoch}), bytes_of(repair::Range{{0}, {200}}));
+  say({Kind::probe, 1}, bytes_of(Probe{.report = {epoch}, .nonce = {life_of(1), 1}}));
+  return {heard, primary.sent()};
+}
+
+Seeds follower_seeds() {
+  const Buffer first = converse().from_primary;
+  Buffer then_election = first;
+  add_piece(then_election, {bytes_of(Step{Kind::take_over}), bytes_of(TakeOver{{1}, life_of(1)})});
+  add_piece(then_election, {bytes_of(Step{Kind::canvass, 2}), bytes_of(election::Canvass{{3}, {1}, {9999}})});
+  return {first, then_election};
+}
+
+Seeds primary_seeds() { return {converse().to_primary}; }
+
+}  // namespace
+
+const Target kFollower{"follower", run_follower, follower_seeds};
+const Target kPrimary{"primary", run_primary, primary_seeds};
+
+}  // namespace tidecast::fuzz

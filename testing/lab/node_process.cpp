@@ -1,0 +1,99 @@
+#include "lab/node_process.hpp"
+
+#include <fcntl.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/wait.h>
+
+#include "base/error.hpp"
+#include "lab/process.hpp"
+
+namespace tidecast::lab {
+namespace {
+
+NodeState describe(std::size_t index, const Options& options, const Placement& placement,
+                   const ReservedPort& clients, const ReservedPort& metrics) {
+  const std::string name = fmt::format("node-{}", options.nodes[index]);
+  return {.node = options.nodes[index],
+          .host = options.client_host,
+          .port = clients.number(),
+          .metrics_port = metrics.number(),
+          .core = placement.nodes[index].core,
+          .data = options.data / name / "data",
+          .table = options.tables / name / "table",
+          .log = options.dir / name / "log",
+          .config = options.dir / name / "config.toml"};
+}
+
+void empty_folder(const std::filesystem::path& folder) {
+  for (const auto& entry : std::filesystem::directory_iterator(folder)) remove_all(entry.path());
+}
+
+}  // namespace
+
+ReservedPort::ReservedPort(const std::string& host, std::uint16_t port)
+    : address_(Address::parse(fmt::format("{}:{}", host, port))) {
+  if (port == 0) address_ = local_address(listen_on(address_).get());
+  // A socket that was bound to a port by number keeps it after it stops listening.
+  holder_ = listen_on(address_);
+  shutdown(holder_.get(), SHUT_RDWR);
+}
+
+NodeProcess::NodeProcess(std::size_t index, const Options& options, const Placement& placement,
+                         const Network& network, int lock)
+    : network_(network.namespace_of(options.nodes[index])),
+      lock_(lock),
+      client_port_(options.client_host,
+                   options.first_port ? *options.first_port + options.nodes[index] - options.nodes[0] : 0),
+      metrics_port_("127.0.0.1", 0),
+      state_(describe(index, options, placement, client_port_, metrics_port_)),
+      config_(state_, placement.nodes[index], options, placement, network) {
+  for (const auto& path : {state_.data, state_.table, state_.log}) create_directories(path.parent_path());
+  // The table's own mode decides who reads it.
+  chmod(state_.table.parent_path().c_str(), S_IRWXU | S_IXGRP | S_IXOTH);
+  if (state_.node < kVoters && !options.join && !exists(state_.data)) {
+    run({server_program(), "init", "--data", state_.data});
+  }
+  create_directory(state_.data);
+}
+
+void NodeProcess::start() {
+  if (state_.up) return;
+  const Fd clients = client_port_.listen();
+  const Fd metrics = metrics_port_.listen();
+  config_.write(state_.config, clients.get(), metrics.get());
+  const Fd log(open(state_.log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (!log) fail_errno("cannot open {}", state_.log.string());
+  state_.pid = spawn({.arguments = {server_program(), "serve", "--config", state_.config},
+                      .output = log.get(),
+                      .network = network_,
+                      .inherited = {clients.get(), metrics.get(), lock_}});
+  state_.up = true;
+  state_.ended.reset();
+}
+
+void NodeProcess::signal(int number) const {
+  if (state_.pid) kill(*state_.pid, number);
+}
+
+bool NodeProcess::notice_change(bool wait) {
+  int status = 0;
+  if (!state_.pid || waitpid(*state_.pid, &status, WUNTRACED | WCONTINUED | (wait ? 0 : WNOHANG)) <= 0) {
+    return false;
+  }
+  state_.paused = WIFSTOPPED(status);
+  if (WIFEXITED(status) || WIFSIGNALED(status)) {
+    state_.up = false;
+    state_.pid.reset();
+    state_.ended = WIFEXITED(status) ? fmt::format("exit {}", WEXITSTATUS(status))
+                                     : fmt::format("signal {}", WTERMSIG(status));
+  }
+  return true;
+}
+
+void NodeProcess::wipe() const {
+  empty_folder(state_.data);
+  empty_folder(state_.table.parent_path());
+}
+
+}  // namespace tidecast::lab

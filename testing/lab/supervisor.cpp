@@ -1,0 +1,265 @@
+#include "lab/supervisor.hpp"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/signalfd.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+
+#include <csignal>
+
+#include "base/io.hpp"
+#include "base/threads.hpp"
+#include "lab/control.hpp"
+#include "lab/memory.hpp"
+#include "lab/namespaces.hpp"
+#include "lab/node_process.hpp"
+#include "lab/process.hpp"
+#include "lab/switch.hpp"
+
+namespace tidecast::lab {
+namespace {
+
+namespace fs = std::filesystem;
+
+Fd watch_process(int pid) {
+  Fd process(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
+  if (!process) fail_errno("cannot watch process {}", pid);
+  return process;
+}
+
+// Call it before starting threads, which inherit the mask.
+Fd take_over_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int each : {SIGCHLD, SIGINT, SIGTERM, SIGHUP}) sigaddset(&signals, each);
+  std::signal(SIGCHLD, SIG_DFL);
+  sigprocmask(SIG_BLOCK, &signals, nullptr);
+  return Fd(signalfd(-1, &signals, SFD_CLOEXEC));
+}
+
+class Supervisor {
+ public:
+  Supervisor(Options options, int lock, Fd owner);
+  ~Supervisor();
+
+  // Returns when the lab should end.
+  void serve();
+
+ private:
+  Json handle(const Json& request);
+  void act_on_nodes(const std::string& verb, const Json& request);
+  void inject(const fault::Change& change);
+  State state();
+  // Returns how long it is until the next one is due.
+  Duration wake_paused_nodes();
+
+  Options options_;
+  Fd owner_;
+  Fd signals_ = take_over_signals();
+  ClaimedPlacement placement_;
+  std::vector<std::string> relaxed_ = relaxed_timers(options_, placement_);
+  Network network_;
+  std::optional<Switch> switch_;
+  Fd tables_;
+  std::vector<NodeProcess> nodes_;
+  std::map<NodeProcess*, Instant> wake_times_;
+  ControlServer control_;
+  int nice_ = 0;
+  bool is_ending_ = false;
+};
+
+Supervisor::Supervisor(Options options, int lock, Fd owner)
+    : options_(std::move(options)),
+      owner_(std::move(owner)),
+      placement_(options_.nodes, options_.cores),
+      network_(options_.nodes, options_.network),
+      control_(options_.dir) {
+  place_thread("tidecast-lab", placement_.cores);
+  if (options_.network.fabric == Fabric::parallel_switch) {
+    switch_.emplace(network_, options_.network.trunks, placement_);
+  }
+
+  options_.settings.insert(options_.settings.begin(), relaxed_.begin(), relaxed_.end());
+  if (options_.data.empty()) options_.data = options_.dir;
+  if (options_.tables.empty()) {
+    tables_ = make_huge_tmpfs();
+    options_.tables = tables_link(options_.dir);
+    create_symlink(path_of(tables_), options_.tables);
+  }
+  if (options_.key_file.empty()) {
+    options_.key_file = options_.dir / "cluster.key";
+    if (!exists(options_.key_file)) run({server_program(), "keygen", options_.key_file});
+  }
+  for (std::size_t index = 0; index < options_.nodes.size(); ++index) {
+    nodes_.emplace_back(index, options_, placement_, network_, lock);
+  }
+  for (NodeProcess& node : nodes_) node.start();
+  // The kernel shares one process's weight among a whole session, so any stray program would otherwise keep a
+  // poller off its core for 100 ms. Only root may, and the lab runs without it.
+  if (placement_.idle != Idle::sleep && set_session_nice(options_.cores.nice)) nice_ = options_.cores.nice;
+  // Nodes inherit this. Now they may fill their tables on every core, but a restart must disturb nobody.
+  place_thread("tidecast-lab", placement_.background_cores);
+}
+
+Supervisor::~Supervisor() {
+  for (const NodeProcess& node : nodes_) node.signal(SIGKILL);
+  switch_.reset();
+  for (NodeProcess& node : nodes_) {
+    while (node.notice_change(true)) continue;
+    std::error_code ignored;
+    remove_all(node.state().table.parent_path(), ignored);
+  }
+}
+
+void Supervisor::serve() {
+  while (!is_ending_) {
+    const Duration most = wake_paused_nodes();
+    const timespec limit = to_timespec(most);
+    std::array<pollfd, 3> fds{{{signals_.get(), POLLIN}, {control_.fd(), POLLIN}, {owner_.get(), POLLIN}}};
+    ppoll(fds.data(), fds.size(), &limit, nullptr);
+    const auto& [signalled, asked, orphaned] = fds;
+
+    signalfd_siginfo signal{.ssi_signo = SIGCHLD};
+    if (signalled.revents) std::ignore = read(signals_.get(), &signal, sizeof signal);
+    is_ending_ = signal.ssi_signo != SIGCHLD || orphaned.revents;
+    for (NodeProcess& node : nodes_) node.notice_change(false);
+    if (asked.revents) control_.serve_one([&](const Json& request) { return handle(request); });
+  }
+}
+
+Duration Supervisor::wake_paused_nodes() {
+  const Instant now = Clock::now();
+  Duration next = 1h;
+  std::erase_if(wake_times_, [&](const auto& entry) {
+    const auto& [node, time] = entry;
+    if (time <= now) node->signal(SIGCONT);
+    if (time > now) next = std::min(next, time - now);
+    return time <= now;
+  });
+  return next;
+}
+
+Json Supervisor::handle(const Json& request) {
+  const std::string verb = request.at("do");
+  if (verb == "state") return encode(state());
+  if (verb == "inject") {
+    inject(decode_change(request.at("change")));
+  } else if (verb == "own") {
+    owner_ = request.contains("pid") ? watch_process(request["pid"]) : Fd();
+  } else if (verb == "down") {
+    is_ending_ = true;
+  } else {
+    act_on_nodes(verb, request);
+  }
+  return {};
+}
+
+void Supervisor::act_on_nodes(const std::string& verb, const Json& request) {
+  const fault::NodeSet named = decode_nodes(request.at("nodes"));
+  for (NodeProcess& node : nodes_) {
+    if (!named[node.state().node]) continue;
+    if (verb == "signal") {
+      node.signal(request.at("signal"));
+      wake_times_.erase(&node);
+      if (request.contains("wake_after")) wake_times_[&node] = Clock::now() + Duration(request["wake_after"]);
+    } else if (verb == "start") {
+      for (const Json& setting : request.at("settings")) node.config().change(setting.get<std::string>());
+      node.start();
+    } else if (verb == "wipe" && !node.state().up) {
+      node.wipe();
+    } else {
+      fail("cannot {} node {} now", verb, node.state().node);
+    }
+  }
+}
+
+void Supervisor::inject(const fault::Change& change) {
+  const bool heals = std::holds_alternative<fault::Heal>(change);
+  if (!switch_ && !heals) fail("a Linux bridge has no fault layer: bring the lab up with --fabric switch");
+  if (heals) network_.heal();
+  if (const auto* partition = std::get_if<fault::Partition>(&change)) network_.cut(*partition);
+  if (switch_) switch_->inject(change);
+}
+
+State Supervisor::state() {
+  State state{.supervisor = getpid(),
+              .link = std::string(name(options_.network.link)),
+              .fabric = switch_ ? "switch" : "bridge",
+              .idle = std::string(name(placement_.idle)),
+              .mtu = network_.mtu(),
+              .memory = *options_.memory,
+              .trunks = options_.network.trunks,
+              .key_file = options_.key_file,
+              .relaxed = relaxed_,
+              .nice = nice_,
+              .cores = placement_.cores,
+              .spare_cores = placement_.spare_cores,
+              .frames = switch_ ? switch_->counts() : SwitchCounts()};
+  for (const NodeProcess& node : nodes_) state.nodes.push_back(node.state());
+  return state;
+}
+
+// Leaves the terminal and every descriptor of the caller but `kept`, so that nothing waits on the lab by
+// accident.
+void detach(int kept, const fs::path& log) {
+  setsid();
+  close_range(STDERR_FILENO + 1, kept - 1, 0);
+  close_range(kept + 1, ~0U, 0);
+  const Fd input(open("/dev/null", O_RDONLY));
+  const Fd output(open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND, S_IRUSR | S_IWUSR));
+  if (!input || !output) fail_errno("cannot open {}", log.string());
+  dup2(input.get(), STDIN_FILENO);
+  dup2(output.get(), STDOUT_FILENO);
+  dup2(output.get(), STDERR_FILENO);
+}
+
+// Closes `report` once the nodes are started, or writes the reason why they are not.
+int supervise(Options options, int owner, Fd report) {
+  Fd lock;
+  int status = 0;
+  try {
+    detach(report.get(), options.dir / "supervisor.log");
+    lock = lock_folder(options.dir, false);
+    if (!lock) fail("a lab is already running in {}: end it with `tidecast lab down`", options.dir.string());
+    remove_leftovers(options.dir);
+    options.memory = choose_memory(options);
+    gain_privileges(options.network);
+    Supervisor supervisor(options, lock.get(), watch_process(owner));
+    report = Fd();
+    supervisor.serve();
+  } catch (const std::exception& error) {
+    dprintf(report ? report.get() : STDERR_FILENO, "%s", error.what());
+    status = 1;
+  }
+  if (lock) remove_leftovers(options.dir);
+  return status;
+}
+
+}  // namespace
+
+void launch(Options options) {
+  for (const std::size_t first : {options.first_port.value_or(1), options.first_catchup_port}) {
+    if (first == 0 || first + options.nodes.back() - options.nodes.front() > UINT16_MAX) {
+      fail("the nodes' ports cannot count up from {}", first);
+    }
+  }
+  umask(S_IRWXG | S_IRWXO);
+  for (fs::path* path : {&options.dir, &options.key_file, &options.data, &options.tables}) {
+    if (!path->empty()) *path = absolute(*path).lexically_normal();
+  }
+  create_directories(options.dir);
+
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) fail_errno("cannot make a pipe");
+  const Fd reports(ends[0]);
+  Fd report(ends[1]);
+  const int owner = getpid();
+  const int child = fork();
+  if (child < 0) fail_errno("cannot start the lab's supervisor");
+  if (child == 0) _exit(supervise(options, owner, std::move(report)));
+  report = Fd();
+  if (const std::string failure = read_to_end(reports.get()); !failure.empty()) fail("{}", failure);
+}
+
+}  // namespace tidecast::lab

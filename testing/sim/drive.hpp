@@ -1,0 +1,78 @@
+#pragma once
+
+#include <deque>
+#include <variant>
+
+#include "sim/folder.hpp"
+#include "sim/oracle.hpp"
+#include "sim/pipe.hpp"
+#include "sim/scenario.hpp"
+#include "snapshot/writer.hpp"
+
+namespace tidecast::sim {
+
+// Stands in for disk::Disk during one life: one slow operation at a time, and checkpoints beside them.
+class Drive {
+ public:
+  struct Parts {
+    World& world;
+    const Scenario& scenario;
+    Oracle& oracle;
+    NodeId node;
+    Folder& folder;
+    const log::Ring& ring;
+    snapshot::Feed& feed;
+  };
+  explicit Drive(const Parts& parts) : parts_(parts), asked_(parts.folder.log_end()) {}
+
+  void write_to(Position end) { asked_ = std::max(asked_, end); }
+  void save(const log::Promise& promise) { commands_.push_back({asked_, promise}); }
+  void truncate(Position end);
+  void install(const log::Point& end, Buffer snapshot);
+  void set_acknowledged(Position acknowledged) { acknowledged_ = acknowledged; }
+  log::DiskProgress progress() const { return {parts_.folder.log_end(), commands_done_}; }
+  void abandon_checkpoint() { checkpoint_.reset(); }
+
+  // Finishes the operation that is due. False if the disk has failed, which ends the process.
+  [[nodiscard]] bool finish_due(bool may_checkpoint);
+  // Starts the next, and returns when to come back.
+  Instant start_next();
+
+  void hang_until(Instant time) { hung_until_ = time; }
+  void set_full(bool is_full) { is_full_ = is_full; }
+  // The operation under way ends anywhere between untouched and done.
+  void crash();
+
+ private:
+  struct Install {
+    log::Point end;
+    Buffer snapshot;
+  };
+  struct Command {
+    Position after;  // The log is written up to here first.
+    std::variant<log::Promise, Position, Install> action;
+  };
+  struct Checkpoint {
+    Checkpoint(snapshot::Feed& feed, Position least_end, std::size_t chunk)
+        : writer(feed, least_end, chunk) {}
+    snapshot::Writer writer;
+    Pipe file;
+    bool is_written = false;
+  };
+
+  void append_records(Bytes records);
+  void carry_out(Command& command);
+  void continue_checkpoint();
+
+  Parts parts_;
+  Position asked_, acknowledged_;
+  std::deque<Command> commands_;
+  std::uint64_t commands_done_ = 0;
+  std::optional<Instant> due_;
+  Position writing_to_;  // If that is beyond the log's end, the operation under way is a write.
+  std::optional<Checkpoint> checkpoint_;
+  Instant hung_until_{};
+  bool is_full_ = false;
+};
+
+}  // namespace tidecast::sim

@@ -1,0 +1,97 @@
+#include "sim/model.hpp"
+
+#include <string>
+
+namespace tidecast::sim {
+namespace {
+
+using writes::GuardReason;
+using writes::Status;
+using writes::Verb;
+
+GuardReason run_step(const Write::Step& step, Version& next) {
+  Value& value = next.values[step.key];
+  const std::int64_t number = step.value.number;
+  switch (step.verb) {
+    case Verb::put: value = {number, step.value.size, step.value.fill, next.sequence}; return {};
+    case Verb::remove: value = {}; return {};
+    case Verb::absent: return value.size ? GuardReason::exists : GuardReason::none;
+    default: break;
+  }
+  if (!value.size) return GuardReason::missing;
+  if (step.verb == Verb::at_most) return value.number <= number ? GuardReason::none : GuardReason::limit;
+  if (step.verb == Verb::add) {
+    value.number += number;
+    value.written = next.sequence;
+    return {};
+  }
+  const Sequence since{static_cast<std::uint64_t>(number)};
+  if (since >= next.sequence) return GuardReason::future;
+  if (next.skips(since)) return GuardReason::discarded;
+  return value.written <= since ? GuardReason::none : GuardReason::changed;
+}
+
+}  // namespace
+
+bool Value::matches(std::optional<std::string_view> bytes) const {
+  if (!bytes || size == 0) return !bytes && size == 0;
+  if (bytes->size() != size || load<std::int64_t>(to_bytes(*bytes).data()) != number) return false;
+  const std::string_view rest = bytes->substr(sizeof number, size - sizeof number - 1);
+  return rest.front() == fill && rest.substr(1) == rest.substr(0, rest.size() - 1) &&
+         static_cast<char>(bytes->back() & ~kFlippedBit) == fill;
+}
+
+void Write::encode(Buffer& requests) const {
+  std::vector<writes::Clause> clauses;
+  std::vector<std::string> values;
+  values.reserve(steps.size());
+  if (request)
+    clauses.push_back(
+        {.verb = Verb::once, .key = kClients[client], .number = static_cast<std::int64_t>(request)});
+  for (const auto& [verb, key, value] : steps) {
+    if (verb == Verb::put) {
+      values.emplace_back(to_text(bytes_of(value.number))).resize(value.size, value.fill);
+      clauses.push_back({.verb = verb, .key = kKeys[key], .bytes = values.back()});
+    } else {
+      clauses.push_back({.verb = verb, .key = kKeys[key], .number = value.number});
+    }
+  }
+  writes::encode_write(clauses, requests);
+}
+
+Version Version::child() { return {this, depth + 1, epoch, sequence, last_span, values, last_requests}; }
+
+bool Version::skips(Sequence number) const {
+  for (const Version* span = last_span; span; span = span->parent->last_span) {
+    if (span->parent->sequence < number && number < span->sequence) return true;
+  }
+  return false;
+}
+
+Version::Decision Version::decide(const Write& write) {
+  const std::uint64_t last = last_requests[write.client];
+  if (write.request > last + 1) return {{.status = Status::out_of_order, .number = last + 1}};
+  if (write.request != 0 && write.request <= last) {
+    const Version* first = this;
+    while (first->parent->last_requests[write.client] >= write.request) first = first->parent;
+    return {first->outcome};
+  }
+
+  Version next = child();
+  next.sequence = sequence.next();
+  next.outcome = {.status = Status::done, .number = next.sequence.value};
+  std::uint16_t clause = write.request ? 1 : 0;
+  for (const Write::Step& step : write.steps) {
+    if (const GuardReason reason = run_step(step, next); reason != GuardReason::none) {
+      next.outcome = {Status::guard, reason, clause};
+      if (!write.request) return {next.outcome};
+      next.values = values;
+      break;
+    }
+    clause++;
+  }
+  if (write.request) next.last_requests[write.client] = write.request;
+  return {next.outcome, next};
+}
+
+}  // namespace tidecast::sim

@@ -1,0 +1,75 @@
+// What writes mean, said again without the store's code.
+#pragma once
+
+#include <array>
+#include <bitset>
+#include <optional>
+
+#include "base/clock.hpp"
+#include "writes/request.hpp"
+
+namespace tidecast::sim {
+
+constexpr std::array<std::string_view, 12> kKeys{"a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"};
+constexpr std::array<std::string_view, 3> kClients{"ann", "bob", "cy"};
+
+// The one bit, of a value's last byte, that the simulator damages. It is wrong until the node's scrub finds
+// it.
+constexpr unsigned char kFlippedBit = 0x80;
+
+// Its bytes are `number`, then `fill` up to `size`.
+struct Value {
+  std::int64_t number = 0;
+  std::uint32_t size = 0;  // Zero if the key is absent.
+  char fill = 0;
+  Sequence written;
+
+  bool matches(std::optional<std::string_view> bytes) const;
+};
+
+struct Write {
+  struct Step {
+    writes::Verb verb{};  // put, remove, add, at_most, absent or unchanged.
+    std::uint8_t key = 0;
+    Value value;  // For a verb other than put, only its number counts.
+  };
+  std::uint8_t client = 0;
+  std::uint64_t request = 0;  // For ONCE. Zero without.
+  std::vector<Step> steps;
+
+  void encode(Buffer& requests) const;
+};
+
+// The state after one write, or one opening record. Versions form a tree, since primaries' logs may part.
+struct Version {
+  Version* parent = nullptr;
+  std::size_t depth = 0;
+  Epoch epoch;
+  Sequence sequence;
+  const Version* last_span = nullptr;  // The newest opening, up to this version, that skipped numbers.
+  std::array<Value, kKeys.size()> values{};
+  std::array<std::uint64_t, kClients.size()> last_requests{};
+  writes::Outcome outcome;  // Of the write that made it.
+
+  // What has become of it.
+  struct Fate {
+    std::uint64_t voters_lost_before = 0;
+    std::bitset<kVoters> held_by, synced_by;  // At any time.
+    std::optional<Instant> committed;
+    bool is_acknowledged = false;
+    std::optional<std::uint64_t> hash;  // Of a table that was found to hold it.
+  } fate;
+
+  Version child();
+  bool skips(Sequence number) const;
+
+  struct Decision;
+  Decision decide(const Write& write);
+};
+
+struct Version::Decision {
+  writes::Outcome outcome;
+  std::optional<Version> next;  // If the write takes a number.
+};
+
+}  // namespace tidecast::sim

@@ -1,0 +1,180 @@
+#include "sim/oracle.hpp"
+
+#include <algorithm>
+
+namespace tidecast::sim {
+namespace {
+
+constexpr std::size_t kMajority = 3;  // Its own, so that it does not share a mistake with the code.
+
+std::string describe(const Version& version) {
+  return fmt::format("write {} of epoch {}", version.sequence.value, version.epoch.value);
+}
+
+std::string describe(const writes::Outcome& outcome) {
+  return fmt::format("status {}, number {}, clause {} ({})", static_cast<int>(outcome.status), outcome.number,
+                     outcome.clause, writes::name(outcome.reason));
+}
+
+void mark_line(Version& last, std::bitset<kVoters> Version::Fate::* voters, NodeId voter) {
+  for (Version* each = &last; each && !(each->fate.*voters)[voter]; each = each->parent)
+    (each->fate.*voters)[voter] = true;
+}
+
+}  // namespace
+
+Oracle::Oracle(World& world, Duration staleness) : world_(world), staleness_(staleness) {
+  Version& empty = keep({});
+  empty.fate.committed = world.now();
+  trunk_.push_back(&empty);
+  acknowledged_ = &empty;
+}
+
+Version& Oracle::keep(const Version& version) {
+  Version& kept = versions_.emplace_back(version);
+  kept.fate.voters_lost_before = voters_lost_;
+  reigns_[kept.epoch].push_back(&kept);
+  return kept;
+}
+
+Version& Oracle::find(Epoch epoch, Sequence sequence) {
+  const auto reign = reigns_.find(epoch);
+  if (reign != reigns_.end()) {
+    const std::uint64_t index = sequence - reign->second.front()->sequence;
+    if (index < reign->second.size()) return *reign->second[index];
+  }
+  violate(kOrder, "a node holds write {} of epoch {}, which no primary made", sequence.value, epoch.value);
+}
+
+const Version& Oracle::trunk_ancestor(const Version& version) const {
+  const Version* each = &version;
+  while (!is_on_trunk(*each)) each = each->parent;
+  return *each;
+}
+
+bool Oracle::descends(const Version& version, const Version& ancestor) const {
+  if (is_on_trunk(ancestor)) return trunk_ancestor(version).depth >= ancestor.depth;
+  const Version* each = &version;
+  while (each->depth > ancestor.depth) each = each->parent;
+  return each == &ancestor;
+}
+
+void Oracle::on_elected(NodeId node, const log::RecordHeader& opening) {
+  if (reigns_.contains(opening.epoch))
+    violate(kEpochs, "node {} is the second primary of epoch {}", node, opening.epoch.value);
+  Version& last = find(opening.previous_epoch, opening.previous);
+  if (opening.epoch > acknowledged_->epoch && !descends(last, *acknowledged_)) {
+    violate(kDurability, "node {} was elected with {}, which lacks {}", node, describe(last),
+            describe(*acknowledged_));
+  }
+  Version opened = last.child();
+  opened.epoch = opening.epoch;
+  opened.sequence = opening.last();
+  Version& kept = keep(opened);
+  if (opening.count > 0) kept.last_span = &kept;
+}
+
+Version& Oracle::on_decided(Epoch epoch, const Write& write, const writes::Outcome& outcome) {
+  Version& last = last_of(epoch);
+  const auto expected = last.decide(write);
+  if (outcome != expected.outcome) {
+    violate(kOrder, "after {}, a write got {}, and the model says {}", describe(last), describe(outcome),
+            describe(expected.outcome));
+  }
+  return expected.next ? keep(*expected.next) : last;
+}
+
+void Oracle::on_held(NodeId voter, Version& version) { mark_line(version, &Version::Fate::held_by, voter); }
+
+void Oracle::on_synced(NodeId voter, Version& version) {
+  mark_line(version, &Version::Fate::synced_by, voter);
+}
+
+void Oracle::on_applied(Version& version) {
+  if (version.fate.committed) return;
+  if (version.fate.held_by.count() < kMajority)
+    violate(kSecrecy, "{} was applied when only voters {} had held it", describe(version),
+            version.fate.held_by.to_string());
+  commit(version);
+
+  const std::size_t shared = trunk_ancestor(version).depth + 1;
+  if (shared < trunk_.size()) {
+    // A replica may learn late of a commit that a power cut has since undone.
+    if (version.epoch < newest().epoch) return check_discard(version, newest());
+    check_discard(newest(), version);
+  }
+  trunk_.resize(version.depth + 1);
+  for (Version* each = &version; each->depth >= shared; each = each->parent) trunk_[each->depth] = each;
+}
+
+void Oracle::commit(Version& version) {
+  for (Version* each = &version; !each->fate.committed; each = each->parent) {
+    each->fate.committed = world_.now();
+    if (each->last_span == each) world_.count(Event::span);
+    if (each->sequence == each->parent->sequence) continue;
+    if (const auto [named, is_new] = named_.emplace(each->sequence.value, each); !is_new)
+      violate(kNumbers, "both {} and {} were committed", describe(*named->second), describe(*each));
+  }
+}
+
+void Oracle::check_discard(const Version& lost, const Version& winner) {
+  world_.count(Event::discarded_commit);
+  for (const Version* each = &lost; !descends(winner, *each); each = each->parent) {
+    if (each->fate.is_acknowledged) violate(kDurability, "{} replaced {}", describe(winner), describe(*each));
+    if (voters_lost_ - each->fate.voters_lost_before < kMajority)
+      violate(kSecrecy, "{} replaced the committed {} without the loss of three voters", describe(winner),
+              describe(*each));
+    if (!winner.skips(each->sequence))
+      violate(kNumbers, "{} replaced {}, and does not refuse its number", describe(winner), describe(*each));
+  }
+}
+
+void Oracle::on_answered(NodeId primary, Version& version, const Version& known) {
+  const auto& synced = version.fate.synced_by;
+  if (!synced[primary] || synced.count() < kMajority)
+    violate(kDurability, "node {} revealed {} when only voters {} had synced it", primary, describe(version),
+            synced.to_string());
+  on_applied(version);
+  if (!is_on_trunk(version))
+    violate(kDurability, "node {} revealed {}, which is lost", primary, describe(version));
+  if (is_on_trunk(known) && known.depth > version.depth) {
+    violate(kSecrecy, "node {} answered from {} a request sent after {}", primary, describe(version),
+            describe(known));
+  }
+  for (Version* each = &version; each && !each->fate.is_acknowledged; each = each->parent)
+    each->fate.is_acknowledged = true;
+  if (version.depth > acknowledged_->depth) acknowledged_ = &version;
+}
+
+void Oracle::check_deadline(NodeId node, const Version& version, Instant deadline) const {
+  const Instant vouched = deadline - staleness_;
+  if (vouched > world_.now())
+    violate(kFreshness, "node {} vouches for {} ns of the future", node, (vouched - world_.now()).count());
+  const std::size_t first_missing = trunk_ancestor(version).depth + 1;
+  if (first_missing == trunk_.size()) return;
+  const Version& missing = *trunk_[first_missing];
+  if (*missing.fate.committed < vouched) {
+    violate(kFreshness, "node {} would serve {} until {} ns after {} was applied", node, describe(version),
+            (deadline - *missing.fate.committed).count(), describe(missing));
+  }
+}
+
+void Oracle::check_read(NodeId node, const Version& version, const Version& token, const Reading& reading) {
+  if (reading.refusal == Refusal::discarded && !version.skips(token.sequence))
+    violate(kNumbers, "node {} calls {} discarded", node, describe(token));
+  if (!reading) return;
+
+  const Version* named = &token;
+  while (named->parent && named->parent->sequence == named->sequence) named = named->parent;
+  if (!descends(version, *named))
+    violate(kNumbers, "node {} served {} to a client that had seen {}", node, describe(version),
+            describe(token));
+  if (reading.sequence != version.sequence.value)
+    violate(kFreshness, "node {} served {} as number {}", node, describe(version), reading.sequence);
+  for (std::size_t key = 0; key < reading.values.size(); key++) {
+    if (!version.values[key].matches(reading.values[key]))
+      violate(kOrder, "node {} served a wrong value of {} at {}", node, kKeys[key], describe(version));
+  }
+}
+
+}  // namespace tidecast::sim

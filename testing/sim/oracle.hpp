@@ -1,0 +1,71 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <unordered_map>
+
+#include "log/record.hpp"
+#include "sim/model.hpp"
+#include "sim/world.hpp"
+#include "tidecast/reader.hpp"
+
+namespace tidecast::sim {
+
+// The names of the invariants, as docs/simulator.md lists them.
+constexpr std::string_view kDurability = "invariant 1 (acknowledged writes last)";
+constexpr std::string_view kOrder = "invariant 2 (one order, whole writes)";
+constexpr std::string_view kFreshness = "invariant 3 (reads are fresh)";
+constexpr std::string_view kNumbers = "invariant 4 (a number names one state)";
+constexpr std::string_view kEpochs = "invariant 5 (epochs only rise)";
+constexpr std::string_view kSecrecy = "invariant 6 (only commits are revealed)";
+
+// Sees all that every node does, and throws a Violation at the first broken promise.
+//
+// The trunk is the line of versions that are committed now.
+class Oracle {
+ public:
+  Oracle(World& world, Duration staleness);
+
+  Version& find(Epoch epoch, Sequence sequence);
+  const Version& newest() const { return *trunk_.back(); }
+  // What the epoch's primary has made so far.
+  Version& last_of(Epoch epoch) { return *reigns_.at(epoch).back(); }
+  Epoch newest_epoch() const { return reigns_.rbegin()->first; }
+
+  void on_voter_lost() { voters_lost_++; }
+  void on_elected(NodeId node, const log::RecordHeader& opening);
+  // Returns the last version of the epoch's primary, with the write if it took a number.
+  Version& on_decided(Epoch epoch, const Write& write, const writes::Outcome& outcome);
+  static void on_held(NodeId voter, Version& version);
+  static void on_synced(NodeId voter, Version& version);
+  // Some table holds it.
+  void on_applied(Version& version);
+  // `primary` has revealed outcomes that rest on `version`, for writes sent when `known` was the newest.
+  void on_answered(NodeId primary, Version& version, const Version& known);
+
+  // `node` would serve `version` until `deadline`, even if it never ran again.
+  void check_deadline(NodeId node, const Version& version, Instant deadline) const;
+  // A read of every key, by a client that has seen `token`, from a table that holds `version`.
+  void check_read(NodeId node, const Version& version, const Version& token, const Reading& reading);
+
+ private:
+  bool is_on_trunk(const Version& version) const {
+    return version.depth < trunk_.size() && trunk_[version.depth] == &version;
+  }
+  const Version& trunk_ancestor(const Version& version) const;
+  bool descends(const Version& version, const Version& ancestor) const;
+  Version& keep(const Version& version);
+  void commit(Version& version);
+  void check_discard(const Version& lost, const Version& winner);
+
+  World& world_;
+  Duration staleness_;
+  std::deque<Version> versions_;
+  std::map<Epoch, std::vector<Version*>> reigns_;  // Each starts with its opening.
+  std::vector<Version*> trunk_;
+  std::unordered_map<std::uint64_t, const Version*> named_;  // By every committed number.
+  const Version* acknowledged_;                              // The newest.
+  std::uint64_t voters_lost_ = 0;
+};
+
+}  // namespace tidecast::sim

@@ -1,0 +1,259 @@
+#include "sim/process.hpp"
+
+#include "freshness/proof.hpp"
+#include "sim/cluster.hpp"
+
+namespace tidecast::sim {
+namespace {
+
+constexpr int kFramesPerTurn = 32;
+constexpr int kMostSnapshotsGiven = 2;
+constexpr std::int64_t kMillion = 1'000'000;
+// So that any two clocks are within the allowance of each other.
+constexpr std::int64_t kMostDrift = kMillion / freshness::kDriftDivisor / 2 - 1;
+
+std::int64_t draw_clock_rate(Dice& dice) {
+  const std::array<std::int64_t, 3> drifts{
+      -kMostDrift, kMostDrift, static_cast<std::int64_t>(dice.below(2 * kMostDrift)) - kMostDrift};
+  return kMillion + dice.pick(drifts);
+}
+
+}  // namespace
+
+Process::Process(Cluster& cluster, Machine& machine)
+    : Port(machine.node, {cluster.world.dice.next(), cluster.world.dice.next()}),
+      cluster_(cluster),
+      world_(cluster.world),
+      machine_(machine),
+      clock_offset_(world_.dice.spread(Duration(1s), Duration(10'000h))),
+      clock_rate_(draw_clock_rate(world_.dice)),
+      table_(cluster.scenario.capacity),
+      ring_(cluster.scenario.ring_bytes),
+      feed_(table_),
+      watcher_(world_, cluster.oracle, node, table_),
+      desk_(world_, cluster.oracle, node),
+      last_turn_(clock()) {
+  log::Recovered recovered;
+  if (node < kVoters) {
+    recovered = machine.folder.recover(table_, ring_);
+    watcher_.on_loaded(recovered.applied);
+    world_.count(Event::recovery_from_checkpoint, !machine.folder.checkpoint.empty());
+    drive_.emplace(
+        Drive::Parts{world_, cluster.scenario, cluster.oracle, node, machine.folder, ring_, feed_});
+  }
+  const replication::Settings settings{node,
+                                       life,
+                                       world_.dice.next(),
+                                       frame::max_body(cluster.scenario.mtu),
+                                       cluster.scenario.timers,
+                                       machine.address,
+                                       machine.address};
+  peer_.emplace(settings, *this, table_, ring_, recovered, clock());
+  world_.note("node {}: starts at write {} of epoch {}, with a log to write {} of epoch {}", node,
+              recovered.applied.sequence.value, recovered.applied.epoch.value,
+              peer_->log().end().sequence.value, peer_->log().end().epoch.value);
+  cluster.network.attach(*this);
+  wake(world_.now());
+}
+
+void Process::end() {
+  if (!is_alive()) return;
+  cluster_.network.detach(*this);
+  if (drive_) drive_->crash();
+  fetch_.reset();
+  drive_.reset();
+  peer_.reset();
+  inbox_.clear();
+}
+
+Instant Process::clock() const {
+  return Instant(clock_offset_ + world_.now().time_since_epoch() * clock_rate_ / kMillion);
+}
+
+Instant Process::true_time(Instant local) const {
+  return Instant((std::max(local.time_since_epoch(), clock_offset_) - clock_offset_) * kMillion /
+                 clock_rate_);
+}
+
+bool Process::is_paused() const { return world_.now() < paused_until_; }
+
+const Folder* Process::folder() const { return drive_ ? &machine_.folder : nullptr; }
+
+void Process::pause_until(Instant time) {
+  paused_until_ = time;
+  wakes_ = Instant::max();
+  wake(time);
+}
+
+void Process::wake(Instant time) {
+  time = std::max({time, paused_until_, world_.now()});
+  if (time >= wakes_) return;
+  wakes_ = time;
+  world_.at(time, [this] {
+    if (is_alive() && wakes_ == world_.now()) turn();
+  });
+}
+
+void Process::receive(Instant arrival, const Frame& frame) {
+  if (is_paused() && inbox_.size() >= cluster_.scenario.receive_frames)
+    return world_.count(Event::ring_overrun);
+  if (inbox_.empty() || inbox_.back().time <= arrival) {
+    inbox_.push_back({arrival, frame});
+  } else {
+    inbox_.insert(std::ranges::upper_bound(inbox_, arrival, {}, &Arrival::time), {arrival, frame});
+  }
+  if (arrival + 4us < wakes_) wake(arrival + world_.dice.between(0ns, 4us));
+}
+
+void Process::submit(std::shared_ptr<Batch> batch) {
+  desk_.add(std::move(batch));
+  wake(world_.now());
+}
+
+void Process::hand_over(std::optional<NodeId> to) {
+  if (is_paused()) return;
+  peer_->hand_over(clock(), to);
+  wake(world_.now());
+}
+
+void Process::turn() {
+  world_.count(Event::turn);
+  wakes_ = Instant::max();
+  const Instant now = clock();
+  // A real node may lose its core between reading the clock and reading its frames.
+  const Instant earlier = world_.dice.chance(0.25) ? last_turn_ : now;
+  last_turn_ = now;
+
+  deliver_frames(earlier);
+  if (drive_) {
+    const bool may_checkpoint = !has_flipped_bit_ && !(fetch_ && fetch_->is_snapshot());
+    if (!drive_->finish_due(may_checkpoint))
+      return cluster_.kill(machine_, 4 * cluster_.scenario.timers.election);
+    peer_->on_disk(drive_->progress());
+  }
+  bool worked = fetch_ && deliver_fetched(earlier);
+  desk_.submit(now, *peer_);
+  worked |= peer_->poll(now);
+  watcher_.after_turn(*peer_, true_time(table_.deadline()));
+  desk_.answer(*peer_);
+  publish();
+  if (wants_restart_) {
+    world_.count(Event::restart_for_table);
+    return cluster_.kill(machine_, 100us);
+  }
+
+  Instant next = worked ? world_.now() : true_time(peer_->next_wakeup(now));
+  if (!inbox_.empty()) next = std::min(next, inbox_.front().time);
+  if (drive_) next = std::min(next, drive_->start_next());
+  if (fetch_) next = std::min(next, fetch_->due());
+  wake(std::max(next, world_.now() + world_.dice.between(1us, 8us)));
+}
+
+void Process::deliver_frames(Instant now) {
+  for (int count = 0; count < kFramesPerTurn && !inbox_.empty() && inbox_.front().time <= world_.now();
+       count++) {
+    const Frame frame = std::move(inbox_.front().frame);
+    inbox_.pop_front();
+    Bytes body = *frame;
+    const auto header = *take<frame::Header>(body);
+    watcher_.deliver(*peer_, now, {header.kind, header.sender, header.life, body});
+  }
+}
+
+bool Process::deliver_fetched(Instant now) {
+  fetch_->step();
+  if (const Bytes bytes = fetch_->arrived(); !bytes.empty()) {
+    const std::size_t taken = peer_->on_log_fetched(now, fetch_->position(), bytes);
+    fetch_->consume(taken);
+    return taken > 0;
+  }
+  const auto ending = fetch_->ending();
+  if (!ending) return false;
+  if (ending->result == log::FetchEnd::Result::loaded) {
+    received_ = fetch_->take_snapshot();
+    has_flipped_bit_ = false;
+    watcher_.on_loaded(ending->point);
+    world_.mark(Event::reload, node);
+  }
+  fetch_.reset();
+  peer_->on_fetch_ended(now, *ending);
+  return true;
+}
+
+void Process::publish() {
+  const replication::Log& log = peer_->log();
+  if (peer_->table_is_whole()) feed_.poll(log.applied());
+  if (!drive_) return;
+  offer_ = {peer_->donor_epoch(), log.applied().position};
+  if (offer_.first != Epoch{} && log.acknowledged() != Position{})
+    drive_->set_acknowledged(log.acknowledged());
+}
+
+bool Process::make_stray_write() {
+  if (!peer_->table_is_whole()) return false;
+  cluster_.has_stray_writes = true;
+  // A checkpoint under way would end with a hash that its entries lack, and so be refused at the next start.
+  if (drive_) drive_->abandon_checkpoint();
+  return table_.put({table::Space::user, "stray"}, bytes_of(world_.dice.next()), table_.applied());
+}
+
+void Process::flip_bit() {
+  const auto entry = table_.find({table::Space::user, world_.dice.pick(kKeys)});
+  if (!entry || !peer_->table_is_whole() || has_flipped_bit_) return;
+  // The last byte is one that no guard or sum reads, so a primary makes no wrong write of it.
+  const_cast<std::byte&>(entry->value.back()) ^= std::byte{kFlippedBit};
+  has_flipped_bit_ = true;
+}
+
+void Process::send(NodeId to, frame::Kind kind, Bytes head, Bytes tail) {
+  require(head.size() + tail.size() <= frame::max_body(cluster_.scenario.mtu), "a body fits its frame");
+  watcher_.on_sent(kind, head);
+  cluster_.network.send(*this, to, kind, head, tail);
+}
+
+void Process::save(const log::Promise& promise) {
+  if (promise.voted_for != Life{} && promise.voted_for != life) world_.mark(Event::vote, node);
+  drive_->save(promise);
+}
+
+void Process::truncate_log(Position end) {
+  world_.mark(Event::truncation, node);
+  drive_->truncate(end);
+}
+
+void Process::fetch_log(const Address& donor, Epoch epoch, Position from) {
+  cancel_log_fetch();
+  require(!fetch_, "no transfer begins before a snapshot's ending is taken");
+  world_.mark(Event::log_fetch, node);
+  fetch_.emplace(cluster_, *this, donor, epoch, from);
+}
+
+void Process::cancel_log_fetch() {
+  if (fetch_ && !fetch_->is_snapshot()) fetch_.reset();
+}
+
+void Process::fetch_snapshot(const Address& donor, Position least_end) {
+  cancel_log_fetch();
+  require(!fetch_, "no transfer begins before a snapshot's ending is taken");
+  world_.mark(Event::snapshot_fetch, node);
+  if (drive_) drive_->abandon_checkpoint();
+  feed_.abort();
+  fetch_.emplace(cluster_, *this, donor, std::nullopt, least_end);
+}
+
+void Process::on_applied(Bytes records) {
+  feed_.on_applied(records);
+  watcher_.on_applied(records);
+}
+
+void Process::complete(replication::Report& report) {
+  const auto is_taking = [&](const Machine& each) {
+    return each.process && each.process->fetch_ && each.process->fetch_->is_snapshot_from(*this);
+  };
+  if (std::ranges::count_if(cluster_.machines, is_taking) >= kMostSnapshotsGiven) report.can_donate = 0;
+  report.catchup_bytes = fetch_.has_value();
+}
+
+void Process::note(Level /*level*/, std::string_view text) { world_.note("node {}: {}", node, text); }
+
+}  // namespace tidecast::sim

@@ -1,0 +1,99 @@
+#pragma once
+
+#include "sim/desk.hpp"
+#include "sim/drive.hpp"
+#include "sim/fetch.hpp"
+#include "sim/network.hpp"
+#include "sim/watcher.hpp"
+
+namespace tidecast::sim {
+
+struct Machine;
+
+// One life of one node: the real protocol and table, turned as node::Node turns them when it may sleep.
+class Process final : public Port, public replication::Host {
+ public:
+  // Throws an Error if the machine's folder is damaged.
+  Process(Cluster& cluster, Machine& machine);
+
+  bool is_alive() const { return peer_.has_value(); }
+  bool is_paused() const;
+  // While it is alive.
+  const replication::Peer& peer() const { return *peer_; }
+  Drive* drive() { return drive_ ? &*drive_ : nullptr; }
+  Fetch* fetch() { return fetch_ ? &*fetch_ : nullptr; }
+  table::Table& table() { return table_; }
+  const Version& version() const { return watcher_.version(); }
+  Instant clock() const;
+  bool is_serving() const { return clock() < table_.deadline(); }
+
+  void receive(Instant arrival, const Frame& frame) override;
+  void submit(std::shared_ptr<Batch> batch);
+  void hand_over(std::optional<NodeId> to);
+
+  // For those who fetch from it.
+  const Folder* folder() const;
+  snapshot::Feed& feed() { return feed_; }
+  std::pair<Epoch, Position> offer() const { return offer_; }
+
+  void pause_until(Instant time);
+  // Changes the table behind the protocol's back: through its methods, or in its memory.
+  bool make_stray_write();
+  void flip_bit();
+  bool has_flipped_bit() const { return has_flipped_bit_; }
+  // As kill -9 or a power cut. The feed remains, for transfers that have yet to notice.
+  void end();
+  void drop_fetch() { fetch_.reset(); }
+
+ private:
+  struct Arrival {
+    Instant time;
+    Frame frame;
+  };
+
+  void send(NodeId to, frame::Kind kind, Bytes head, Bytes tail) override;
+  void flush() override {}
+  void write_log(Position end) override { drive_->write_to(end); }
+  void save(const log::Promise& promise) override;
+  void truncate_log(Position end) override;
+  void install_snapshot(const log::Point& end) override { drive_->install(end, std::move(received_)); }
+  void fetch_log(const Address& donor, Epoch epoch, Position from) override;
+  void cancel_log_fetch() override;
+  void fetch_snapshot(const Address& donor, Position least_end) override;
+  void on_applied(Bytes records) override;
+  void complete(replication::Report& report) override;
+  std::int64_t unix_ns() override { return 0; }
+  void note(Level level, std::string_view text) override;
+  void restart() override { wants_restart_ = true; }
+
+  Instant true_time(Instant local) const;
+  void wake(Instant time);
+  void turn();
+  void deliver_frames(Instant now);
+  bool deliver_fetched(Instant now);
+  void publish();
+
+  Cluster& cluster_;
+  World& world_;
+  Machine& machine_;
+  const Duration clock_offset_;
+  const std::int64_t clock_rate_;  // In millionths.
+
+  table::Table table_;
+  log::Ring ring_;
+  snapshot::Feed feed_;
+  Watcher watcher_;
+  Desk desk_;
+  std::optional<Drive> drive_;
+  std::optional<Fetch> fetch_;
+  std::optional<replication::Peer> peer_;
+
+  std::deque<Arrival> inbox_;  // In order of time.
+  Buffer received_;            // The snapshot that was fetched last.
+  std::pair<Epoch, Position> offer_;
+  Instant wakes_ = Instant::max(), paused_until_{};
+  Instant last_turn_;  // On its own clock.
+  bool has_flipped_bit_ = false, wants_restart_ = false;
+};
+
+}  // namespace tidecast::sim

@@ -1,0 +1,117 @@
+#include "sim/watcher.hpp"
+
+#include <utility>
+
+namespace tidecast::sim {
+
+using frame::Kind;
+
+Watcher::Watcher(World& world, Oracle& oracle, NodeId node, const table::Table& table)
+    : world_(world), oracle_(oracle), node_(node), table_(table), version_(&oracle.find({}, {})) {}
+
+void Watcher::on_loaded(const log::Point& point) {
+  version_ = &oracle_.find(point.epoch, point.sequence);
+  checked_ = nullptr;
+  oracle_.on_applied(*version_);
+}
+
+void Watcher::on_applied(Bytes records) {
+  while (const auto record = log::take_record(records)) {
+    const log::RecordHeader& header = record->header;
+    Version& next = oracle_.find(header.epoch, header.last());
+    const Version* before = &next;
+    while (before->depth > version_->depth) before = before->parent;
+    if (before != version_ || header.previous_epoch != before->epoch || header.previous != before->sequence) {
+      violate(kOrder, "node {} applied writes {} to {} of epoch {} after write {} of epoch {}", node_,
+              header.first().value, header.last().value, header.epoch.value, version_->sequence.value,
+              version_->epoch.value);
+    }
+    version_ = &next;
+  }
+  oracle_.on_applied(*version_);
+}
+
+void Watcher::on_sent(Kind kind, Bytes head) {
+  const auto epoch = load<Epoch>(head.data());
+  const auto mark_once = [&](Epoch& last, Event moment) {
+    if (std::exchange(last, epoch) != epoch) world_.mark(moment, node_);
+  };
+  if (kind == Kind::repair) world_.count(Event::repair_frame);
+  if (kind == Kind::take_over) mark_once(handed_over_, Event::take_over);
+  if (kind != Kind::canvass) return;
+  const bool is_trial = load<election::Canvass>(head.data()).trial;
+  mark_once(is_trial ? sounded_ : canvassed_, is_trial ? Event::pre_vote : Event::candidacy);
+}
+
+void Watcher::deliver(replication::Peer& peer, Instant now, const frame::Message& message) {
+  const bool is_primarys = message.kind == Kind::data || message.kind == Kind::heartbeat ||
+                           message.kind == Kind::repair || message.kind == Kind::welcome;
+  const bool is_old =
+      is_primarys && message.sender != node_ && load<Epoch>(message.body.data()) < peer.epoch();
+  const replication::Counters& counters = peer.counters();
+  const std::uint64_t rejected = counters.old_epoch_frames;
+  const Position committed = peer.log().committed();
+  peer.on_message(now, message);
+  if (!is_old) return;
+  world_.count(Event::old_epoch_frame);
+  if (counters.old_epoch_frames == rejected || peer.log().committed() != committed)
+    violate(kEpochs, "node {} took a frame of an epoch before {}", node_, peer.epoch().value);
+}
+
+void Watcher::after_turn(const replication::Peer& peer, Instant deadline) {
+  if (peer.epoch() < std::exchange(epoch_, peer.epoch()))
+    violate(kEpochs, "node {} went back to epoch {}", node_, epoch_.value);
+  const replication::Counters& counters = peer.counters();
+  if (counters.malformed_messages > 0)
+    violate(kOrder, "node {} took a peer's message to be malformed", node_);
+  world_.count(Event::hash_mismatch,
+               counters.hash_mismatches - std::exchange(hash_mismatches_, counters.hash_mismatches));
+  if (node_ < kVoters) follow_role(peer);
+
+  if (peer.table_is_whole() && checked_ != version_) check_contents();
+  if (deadline <= world_.now()) return;
+  if (!peer.table_is_whole()) violate(kOrder, "node {} serves from a table that is not whole", node_);
+  oracle_.check_deadline(node_, *version_, deadline);
+}
+
+void Watcher::follow_role(const replication::Peer& peer) {
+  const replication::Log& log = peer.log();
+  const log::Point& end = log.end();
+  if (peer.is_primary() && led_ != epoch_) {
+    led_ = epoch_;
+    roster_ = end.roster;
+    const Position start = end.history.entries().back().position;
+    const auto opening = load<log::RecordHeader>(log.bytes({start, end.position}).data());
+    oracle_.on_elected(node_, opening);
+    world_.mark(
+        opening.count > 0 || start == Position{} ? Event::all_five_election : Event::majority_election,
+        node_);
+    if (end.history.entries().front().position > Position{}) world_.count(Event::history_overflow);
+  }
+  Oracle::on_held(node_, oracle_.find(end.epoch, end.sequence));
+
+  if (std::exchange(is_primary_, peer.is_primary()) && !is_primary_) world_.mark(Event::step_down, node_);
+  if (is_primary_ && std::exchange(roster_, end.roster) != end.roster) world_.mark(Event::seating, node_);
+  if (std::exchange(is_joined_, log.joined()) != log.joined())
+    world_.mark(is_joined_ ? Event::join : Event::unseating, node_);
+}
+
+void Watcher::check_contents() {
+  checked_ = version_;
+  if (table_.applied() != version_->sequence)
+    violate(kOrder, "node {} publishes {} at write {}", node_, table_.applied().value,
+            version_->sequence.value);
+  if (version_->fate.hash == table_.hash()) return;
+  for (std::size_t key = 0; key < kKeys.size(); key++) {
+    const Value& expected = version_->values[key];
+    const auto entry = table_.find({table::Space::user, kKeys[key]});
+    if (!expected.matches(entry ? std::optional(to_text(entry->value)) : std::nullopt) ||
+        (entry && entry->written != expected.written)) {
+      violate(kOrder, "node {} holds a wrong value of {} at write {}", node_, kKeys[key],
+              version_->sequence.value);
+    }
+  }
+  version_->fate.hash = table_.hash();
+}
+
+}  // namespace tidecast::sim

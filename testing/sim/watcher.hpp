@@ -1,0 +1,41 @@
+#pragma once
+
+#include "replication/peer.hpp"
+#include "sim/oracle.hpp"
+
+namespace tidecast::sim {
+
+// Follows one process from outside: tells the oracle what it holds, and the world what it goes through.
+class Watcher {
+ public:
+  Watcher(World& world, Oracle& oracle, NodeId node, const table::Table& table);
+
+  // What the table holds, while it is whole.
+  const Version& version() const { return *version_; }
+
+  void on_loaded(const log::Point& point);
+  void on_applied(Bytes records);
+  void on_sent(frame::Kind kind, Bytes head);
+  // Hands the message over, and checks that one of an old epoch changes nothing.
+  void deliver(replication::Peer& peer, Instant now, const frame::Message& message);
+  // `deadline` is the table's, in true time.
+  void after_turn(const replication::Peer& peer, Instant deadline);
+
+ private:
+  void follow_role(const replication::Peer& peer);
+  void check_contents();
+
+  World& world_;
+  Oracle& oracle_;
+  NodeId node_;
+  const table::Table& table_;
+
+  Version* version_;
+  const Version* checked_ = nullptr;
+  Epoch epoch_, led_, sounded_, canvassed_, handed_over_;
+  log::Roster roster_{};
+  bool is_primary_ = false, is_joined_ = false;
+  std::uint64_t hash_mismatches_ = 0;
+};
+
+}  // namespace tidecast::sim
