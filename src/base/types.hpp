@@ -34,10 +34,10 @@ constexpr NodeId kMaxNodes = 4096;
 constexpr NodeId kEveryone = 0xffff;
 
 // Drawn at random by each start of a node. Zero names nobody.
-struct Life {
+struct Incarnation {
   std::uint64_t high = 0;
   std::uint64_t low = 0;
-  bool operator==(const Life&) const = default;
+  bool operator==(const Incarnation&) const = default;
 };
 
 constexpr std::size_t kMaxKeyBytes = 1024;

@@ -48,7 +48,7 @@ def test_shows_every_field_and_ignores_padding(dissect):
         "receiver": "3",
         "body_size": "4",
         "key_id": "0xabcd",
-        "life": LIFE.hex(),
+        "incarnation": LIFE.hex(),
         "counter": str(2**60 + 1),
         "body": b"body".hex(),
         "tag": TAG.hex(),

@@ -102,8 +102,8 @@ TEST(Injector, ABurstThatUnseatsThePrimaryEnds) {
   injector.apply(Burst{.to = everyone(), .frames = 200});
   injector.apply(Burst{.to = only(5), .frames = 200});
   EXPECT_EQ(pass(injector, 0, 1).copies, 0);
-  EXPECT_EQ(pass(injector, 2, 1, make_frame(Kind::canvass)).copies, 0);
-  EXPECT_EQ(pass(injector, 0, 1, make_frame(Kind::canvass)).copies, 1);
+  EXPECT_EQ(pass(injector, 2, 1, make_frame(Kind::vote_request)).copies, 0);
+  EXPECT_EQ(pass(injector, 0, 1, make_frame(Kind::vote_request)).copies, 1);
   EXPECT_EQ(pass(injector, 2, 1).copies, 1);
   EXPECT_EQ(injector.fate(5).copies, 0);
 }

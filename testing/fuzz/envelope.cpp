@@ -14,7 +14,7 @@ using frame::Header;
 const frame::Secret kKey{std::byte{1}};
 
 bool run(Bytes input) {
-  frame::Envelope receiver({{kKey}}, 1, Life{1, 1}, {});
+  frame::Envelope receiver({{kKey}}, 1, Incarnation{1, 1}, {});
   bool opened = false;
   for (const Buffer& piece : pieces_of(input)) {
     require(!receiver.open(piece), "a frame without a tag is rejected");
@@ -23,7 +23,7 @@ bool run(Bytes input) {
     if (!header) continue;
     Buffer sealed(piece.size() + frame::kTagBytes);
     store_at(sealed.data(), *header);
-    frame::Cipher(frame::derive(kKey, "frame", bytes_of(header->life)))
+    frame::Cipher(frame::derive(kKey, "frame", bytes_of(header->incarnation)))
         .seal(header->counter, bytes_of(*header), {body}, &sealed[sizeof(Header)]);
     if (const auto message = receiver.open(sealed)) {
       require(std::ranges::equal(message->body, body), "a body comes out as it went in");
@@ -46,7 +46,7 @@ Seeds seeds() {
                         .receiver = kEveryone,
                         .body_size = 4,
                         .key_id = frame::key_id(kKey),
-                        .life = {2, count % 6},
+                        .incarnation = {2, count % 6},
                         .counter = count};
     add_piece(input, {bytes_of(header), to_bytes("body")});
   }

@@ -12,27 +12,28 @@ using namespace replication;
 struct Step {
   Kind kind{};
   std::uint8_t sender = 0;
-  std::uint8_t life = 0;
+  std::uint8_t incarnation = 0;
   std::uint8_t pause = 1;  // Squared, in microseconds.
 };
 
-Life life_of(NodeId node, std::uint8_t life = 0) { return {node + 1U, life}; }
+Incarnation incarnation_of(NodeId node, std::uint8_t incarnation = 0) { return {node + 1U, incarnation}; }
 
 // A voter whose disk finishes at once, and whose client always has writes.
 class Voter final : Host {
  public:
   explicit Voter(NodeId node)
       : node_(node),
-        peer_({.node = node, .life = life_of(node), .seed = 1, .max_body = frame::max_body(1500)}, *this,
-              table_, ring_, {.promise = {.founded = true}}, now_) {}
+        peer_(
+            {.node = node, .incarnation = incarnation_of(node), .seed = 1, .max_body = frame::max_body(1500)},
+            *this, table_, ring_, {.promise = {.founded = true}}, now_) {}
 
   void win_election() {
     for (int turns = 0; !peer_.is_primary(); turns++) {
       require(turns < 1000, "five willing voters elect a primary");
       turn(1ms);
-      const auto canvass = std::exchange(canvass_, std::nullopt);
-      for (std::uint8_t node = 1; canvass && node < kVoters; node++) {
-        const election::Vote vote{peer_.epoch(), life_of(node_), canvass->round, 1, 0, 1};
+      const auto vote_request = std::exchange(vote_request_, std::nullopt);
+      for (std::uint8_t node = 1; vote_request && node < kVoters; node++) {
+        const election::Vote vote{peer_.epoch(), incarnation_of(node_), vote_request->round, 1, 0, 1};
         deliver({Kind::vote, node}, bytes_of(vote));
       }
     }
@@ -40,8 +41,9 @@ class Voter final : Host {
 
   void deliver(const Step& step, Bytes body) {
     // Only a welcome may throw: one with other settings ends the node, by design.
-    const bool lives = accepts(
-        [&] { peer_.on_message(now_, {step.kind, step.sender, life_of(step.sender, step.life), body}); });
+    const bool lives = accepts([&] {
+      peer_.on_message(now_, {step.kind, step.sender, incarnation_of(step.sender, step.incarnation), body});
+    });
     require(lives || step.kind == Kind::welcome, "a message is dropped, not thrown");
     turn(step.pause * step.pause * 1us);
   }
@@ -67,8 +69,8 @@ class Voter final : Host {
   }
 
   void send(NodeId /*to*/, Kind kind, Bytes head, Bytes tail) override {
-    if (kind == Kind::canvass)
-      canvass_ = take<election::Canvass>(head);
+    if (kind == Kind::vote_request)
+      vote_request_ = take<election::VoteRequest>(head);
     else
       add_piece(sent_, {bytes_of(Step{kind, static_cast<std::uint8_t>(node_)}), head, tail});
   }
@@ -89,7 +91,7 @@ class Voter final : Host {
   NodeId node_;
   Instant now_{1000s};
   log::DiskProgress disk_;
-  std::optional<election::Canvass> canvass_;
+  std::optional<election::VoteRequest> vote_request_;
   Buffer sent_;
   table::Table table_{kCapacity};
   log::Ring ring_{64 << 10};
@@ -126,16 +128,17 @@ Conversation converse() {
     say({Kind::confirm, static_cast<std::uint8_t>(1 + count % 4), 0, 8},
         bytes_of(Confirm{epoch, end, end, {}, 1}));
   }
-  say({Kind::request, 7, 0, 30}, bytes_of(Request{epoch}), bytes_of(repair::Range{{0}, {200}}));
-  say({Kind::probe, 1}, bytes_of(Probe{.report = {epoch}, .nonce = {life_of(1), 1}}));
+  say({Kind::nack, 7, 0, 30}, bytes_of(Nack{epoch}), bytes_of(repair::Range{{0}, {200}}));
+  say({Kind::probe, 1}, bytes_of(Probe{.report = {epoch}, .nonce = {incarnation_of(1), 1}}));
   return {heard, primary.sent()};
 }
 
 Seeds follower_seeds() {
   const Buffer first = converse().from_primary;
   Buffer then_election = first;
-  add_piece(then_election, {bytes_of(Step{Kind::take_over}), bytes_of(TakeOver{{1}, life_of(1)})});
-  add_piece(then_election, {bytes_of(Step{Kind::canvass, 2}), bytes_of(election::Canvass{{3}, {1}, {9999}})});
+  add_piece(then_election, {bytes_of(Step{Kind::take_over}), bytes_of(TakeOver{{1}, incarnation_of(1)})});
+  add_piece(then_election,
+            {bytes_of(Step{Kind::vote_request, 2}), bytes_of(election::VoteRequest{{3}, {1}, {9999}})});
   return {first, then_election};
 }
 

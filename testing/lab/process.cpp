@@ -65,7 +65,7 @@ int spawn(const Launch& launch) {
   }
   const int parent = getpid();
   // fork() would write-protect the memory of the running switch, and stall every worker. posix_spawn()
-  // can neither enter a namespace nor tie the child's life to ours.
+  // can neither enter a namespace nor tie the child's incarnation to ours.
   // NOLINTBEGIN(bugprone-unsafe-functions,clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork)
   const int child = vfork();
   if (child == 0) become(launch, arguments.data(), parent);

@@ -25,7 +25,7 @@ struct Batch {
   Version* decided = nullptr;  // The primary's last version, after these writes.
 };
 
-// Stands in for node::WriteDesk, and shows the oracle each decision and each answer.
+// Stands in for node::WriteQueue, and shows the oracle each decision and each answer.
 class Desk {
  public:
   Desk(World& world, Oracle& oracle, NodeId node) : world_(world), oracle_(oracle), node_(node) {}

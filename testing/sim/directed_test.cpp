@@ -247,7 +247,7 @@ TEST_F(Directed, AVoterThatIsSeatedButHasNotJoinedCommitsNothing) {
   EXPECT_EQ(log(0).committed(), committed);
 }
 
-TEST_F(Directed, TheVoteOfAReplacedLifeDoesNotCount) {
+TEST_F(Directed, TheVoteOfAReplacedIncarnationDoesNotCount) {
   scenario.receive_frames = 0;
   start();
   process(4).pause_until(world.now() + kForEver);
@@ -264,13 +264,13 @@ TEST_F(Directed, TheVoteOfAReplacedLifeDoesNotCount) {
 }
 
 // Otherwise it would join by its first record while its twin is joined by the second.
-TEST_F(Directed, AReplacedLifeIsNotSeatedAgainBeforeItHasSeenThat) {
+TEST_F(Directed, AReplacedIncarnationIsNotSeatedAgainBeforeItHasSeenThat) {
   scenario.receive_frames = 0;
   scenario.timers.repair_holdoff = 32 * 6 * kTimeout;  // A voter waits a 32nd of it before asking.
   start();
   cluster().kill(machine(4), {});
   at_next(Event::seating, [&] { hang_disk(4); });
-  run_until([&] { return log(4).end().roster[4] == process(4).life; });
+  run_until([&] { return log(4).end().roster[4] == process(4).incarnation; });
   process(4).pause_until(world.now() + kForEver);
 
   Machine& twin = cluster().add_machine(4, machine(3).folder);
@@ -281,7 +281,7 @@ TEST_F(Directed, AReplacedLifeIsNotSeatedAgainBeforeItHasSeenThat) {
   process(4).pause_until(world.now());
   run(3);
   ASSERT_FALSE(log(4).joined());
-  EXPECT_EQ(log(0).end().roster[4], twin.process->life);
+  EXPECT_EQ(log(0).end().roster[4], twin.process->incarnation);
 }
 
 }  // namespace

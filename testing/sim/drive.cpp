@@ -92,7 +92,7 @@ void Drive::continue_checkpoint() {
   }
   if (!checkpoint_->is_written)
     checkpoint_->is_written =
-        checkpoint_->writer.step(checkpoint_->file.sink()) == snapshot::Writer::Step::done;
+        checkpoint_->writer.step(checkpoint_->file.sink()) == snapshot::SnapshotWriter::Step::done;
   const Position end = checkpoint_->writer.end().position;
   if (!checkpoint_->is_written || std::min(acknowledged_, folder.log_end()) < end) return;
 

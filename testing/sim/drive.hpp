@@ -11,7 +11,7 @@
 
 namespace tidecast::sim {
 
-// Stands in for disk::Disk during one life: one slow operation at a time, and checkpoints beside them.
+// Stands in for disk::Disk during one incarnation: one slow operation at a time, and checkpoints beside them.
 class Drive {
  public:
   struct Parts {
@@ -55,7 +55,7 @@ class Drive {
   struct Checkpoint {
     Checkpoint(snapshot::Feed& feed, Position least_end, std::size_t chunk)
         : writer(feed, least_end, chunk) {}
-    snapshot::Writer writer;
+    snapshot::SnapshotWriter writer;
     Pipe file;
     bool is_written = false;
   };

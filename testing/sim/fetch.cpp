@@ -81,7 +81,7 @@ bool Fetch::give_log() {
 }
 
 bool Fetch::give_snapshot() {
-  using Step = snapshot::Writer::Step;
+  using Step = snapshot::SnapshotWriter::Step;
   if (flow_ && !writer_ && !is_written_) {
     const Position applied = std::max(donor_->peer().log().applied().position, position_);
     const std::uint64_t weight = cluster_.network.tree()->shape().table_bytes + (applied - position_);
@@ -92,8 +92,8 @@ bool Fetch::give_snapshot() {
     // A real scan would fail on the damaged entry too, but only after a second of retries.
     if (donor_->has_flipped_bit()) fail("the donor's table is damaged");
     if (!writer_)
-      writer_ = std::make_unique<snapshot::Writer>(donor_->feed(), position_,
-                                                   cluster_.world.dice.spread(2048, 65536));
+      writer_ = std::make_unique<snapshot::SnapshotWriter>(donor_->feed(), position_,
+                                                           cluster_.world.dice.spread(2048, 65536));
     is_written_ = writer_->step(pipe_.sink()) == Step::done;
     if (is_written_) writer_.reset();
   }

@@ -52,7 +52,7 @@ class Fetch {
   std::uint64_t carried_ = 0;       // By it, for a snapshot.
   Pipe pipe_;
   std::size_t in_flight_ = 0;  // Of the log's bytes in the pipe.
-  std::unique_ptr<snapshot::Writer> writer_;
+  std::unique_ptr<snapshot::SnapshotWriter> writer_;
   std::optional<snapshot::Loader> loader_;
   bool is_written_ = false;
   std::optional<log::FetchEnd> ending_;

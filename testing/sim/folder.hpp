@@ -7,7 +7,7 @@
 
 namespace tidecast::sim {
 
-// What a voter's disk holds for certain. It outlasts lives, and a copy is a backup.
+// What a voter's disk holds for certain. It outlasts incarnations, and a copy is a backup.
 struct Folder {
   log::Promise promise;
   Buffer checkpoint;  // A snapshot's stream, or nothing.

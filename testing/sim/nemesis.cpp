@@ -161,7 +161,7 @@ bool Nemesis::has_rejoined(NodeId voter) {
     return false;
   return std::ranges::any_of(cluster_.machines, [&](const Machine& machine) {
     const Process* process = machine.process;
-    return process && process->life == primary->peer().log().end().roster[voter] &&
+    return process && process->incarnation == primary->peer().log().end().roster[voter] &&
            process->peer().log().joined() &&
            process->peer().log().applied().epoch == primary->peer().epoch() && machine.folder.promise.founded;
   });

@@ -20,7 +20,7 @@ void Network::send(const Port& from, NodeId to, frame::Kind kind, Bytes head, By
                              .kind = kind,
                              .sender = from.node,
                              .receiver = to,
-                             .life = from.life};
+                             .incarnation = from.incarnation};
   const auto frame = std::make_shared<Buffer>();
   frame->reserve(sizeof header + head.size() + tail.size());
   for (const Bytes part : {bytes_of(header), head, tail}) append(*frame, part);
@@ -40,7 +40,7 @@ void Network::carry(const Frame& frame) {
   if (header.receiver != kEveryone)
     receivers = std::ranges::equal_range(ports_, header.receiver, {}, &Port::node);
   for (Port* port : receivers) {
-    if (port->life == header.life) continue;
+    if (port->incarnation == header.incarnation) continue;
     const fault::Fate fate = is_quiet ? fault::Fate{} : injector_.fate(port->node);
     for (int copy = fate.flipped_bit ? 1 : 0; copy < fate.copies; copy++)
       port->receive(world_.now() + latency_ + fate.delays[copy], frame);

@@ -10,18 +10,19 @@
 namespace tidecast::sim {
 
 // A frame::Header and a body, in clear. A frame that the fault layer damages is dropped, as the envelope
-// would drop it. Duplicates are let through, which the envelope allows only for a life that it has forgotten.
+// would drop it. Duplicates are let through, which the envelope allows only for an incarnation that it has
+// forgotten.
 using Frame = std::shared_ptr<const Buffer>;
 
 // One process's connection to the segment.
 class Port {
  public:
-  Port(NodeId number, Life drawn) : node(number), life(drawn) {}
+  Port(NodeId number, Incarnation drawn) : node(number), incarnation(drawn) {}
   virtual ~Port() = default;
   virtual void receive(Instant arrival, const Frame& frame) = 0;
 
   const NodeId node;
-  const Life life;
+  const Incarnation incarnation;
 };
 
 // The segment, behind the lab's fault layer. Of its faults, only partitions act on a tree.

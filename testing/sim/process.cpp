@@ -42,7 +42,7 @@ Process::Process(Cluster& cluster, Machine& machine)
         Drive::Parts{world_, cluster.scenario, cluster.oracle, node, machine.folder, ring_, feed_});
   }
   const replication::Settings settings{node,
-                                       life,
+                                       incarnation,
                                        world_.dice.next(),
                                        frame::max_body(cluster.scenario.mtu),
                                        cluster.scenario.timers,
@@ -156,7 +156,7 @@ void Process::deliver_frames(Instant now) {
     inbox_.pop_front();
     Bytes body = *frame;
     const auto header = *take<frame::Header>(body);
-    watcher_.deliver(*peer_, now, {header.kind, header.sender, header.life, body});
+    watcher_.deliver(*peer_, now, {header.kind, header.sender, header.incarnation, body});
   }
 }
 
@@ -212,7 +212,7 @@ void Process::send(NodeId to, frame::Kind kind, Bytes head, Bytes tail) {
 }
 
 void Process::save(const log::Promise& promise) {
-  if (promise.voted_for != Life{} && promise.voted_for != life) world_.mark(Event::vote, node);
+  if (promise.voted_for != Incarnation{} && promise.voted_for != incarnation) world_.mark(Event::vote, node);
   drive_->save(promise);
 }
 

@@ -10,7 +10,8 @@ namespace tidecast::sim {
 
 struct Machine;
 
-// One life of one node: the real protocol and table, turned as node::Node turns them when it may sleep.
+// One incarnation of one node: the real protocol and table, turned as node::Node turns them when it may
+// sleep.
 class Process final : public Port, public replication::Host {
  public:
   // Throws an Error if the machine's folder is damaged.

@@ -53,7 +53,7 @@ bool Trial::has_quorum() {
   const auto counts = [&](const Process* voter) {
     const auto names_it = [&](const Process* other) {
       const replication::Log& log = other->peer().log();
-      return log.end().roster[voter->node] == voter->life || log.end().position == Position{};
+      return log.end().roster[voter->node] == voter->incarnation || log.end().position == Position{};
     };
     return voter->peer().log().joined() && voter->peer().table_is_whole() && !voter->has_flipped_bit() &&
            std::ranges::all_of(voters, names_it);

@@ -38,9 +38,9 @@ void Watcher::on_sent(Kind kind, Bytes head) {
   };
   if (kind == Kind::repair) world_.count(Event::repair_frame);
   if (kind == Kind::take_over) mark_once(handed_over_, Event::take_over);
-  if (kind != Kind::canvass) return;
-  const bool is_trial = load<election::Canvass>(head.data()).trial;
-  mark_once(is_trial ? sounded_ : canvassed_, is_trial ? Event::pre_vote : Event::candidacy);
+  if (kind != Kind::vote_request) return;
+  const bool is_trial = load<election::VoteRequest>(head.data()).trial;
+  mark_once(is_trial ? sounded_ : requested_votes_, is_trial ? Event::pre_vote : Event::candidacy);
 }
 
 void Watcher::deliver(replication::Peer& peer, Instant now, const frame::Message& message) {

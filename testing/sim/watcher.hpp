@@ -32,7 +32,7 @@ class Watcher {
 
   Version* version_;
   const Version* checked_ = nullptr;
-  Epoch epoch_, led_, sounded_, canvassed_, handed_over_;
+  Epoch epoch_, led_, sounded_, requested_votes_, handed_over_;
   log::Roster roster_{};
   bool is_primary_ = false, is_joined_ = false;
   std::uint64_t hash_mismatches_ = 0;

@@ -11,10 +11,10 @@ local KINDS = {
   [2] = "heartbeat",
   [3] = "repair",
   [4] = "confirm",
-  [5] = "request",
+  [5] = "nack",
   [6] = "probe",
   [7] = "welcome",
-  [8] = "canvass",
+  [8] = "vote_request",
   [9] = "vote",
   [10] = "take_over",
 }
@@ -28,7 +28,7 @@ local fields = {
   receiver = ProtoField.uint16("tidecast.receiver", "Receiver"),
   body_size = ProtoField.uint16("tidecast.body_size", "Body size"),
   key_id = ProtoField.uint16("tidecast.key_id", "Key id", base.HEX),
-  life = ProtoField.bytes("tidecast.life", "Life"),
+  incarnation = ProtoField.bytes("tidecast.incarnation", "Incarnation"),
   counter = ProtoField.uint64("tidecast.counter", "Counter"),
   body = ProtoField.bytes("tidecast.body", "Encrypted body"),
   tag = ProtoField.bytes("tidecast.tag", "Tag"),
@@ -47,7 +47,7 @@ local function add_header(bytes, tree)
   tree:add_le(fields.receiver, bytes(4, 2))
   tree:add_le(fields.body_size, bytes(6, 2))
   tree:add_le(fields.key_id, bytes(8, 2))
-  tree:add(fields.life, bytes(10, 16))
+  tree:add(fields.incarnation, bytes(10, 16))
   tree:add_le(fields.counter, bytes(26, 8))
 end
 

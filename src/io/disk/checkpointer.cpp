@@ -116,12 +116,12 @@ std::optional<std::stop_source> Checkpointer::begin_attempt() {
 }
 
 void Checkpointer::attempt(const std::stop_token& stop) {
-  Pace pace(leash_, options_.checkpoint_after);
+  Pace pace(log_limit_, options_.checkpoint_after);
   CheckpointWriter file(folder_.unfinished("checkpoint"));
   CheckpointLabel label{.has_log = 1};
   try {
-    snapshot::Writer snapshot(feed_, catalog_.summary().checkpoint.next(), snapshot::kChunkBytes,
-                              snapshot::Records::omitted);
+    snapshot::SnapshotWriter snapshot(feed_, catalog_.summary().checkpoint.next(), snapshot::kChunkBytes,
+                                      snapshot::Records::omitted);
     scan(snapshot, file, pace, stop);
     label.end = snapshot.end();
     label.omitted_bytes = label.end.position - snapshot.start().position;
@@ -131,7 +131,7 @@ void Checkpointer::attempt(const std::stop_token& stop) {
     if (!failure_.happened()) options_.warn(fmt::format("a checkpoint was given up: {}", error.what()));
     return;
   }
-  if (const Duration held = leash_.take_held(); held >= kLeastHoldReported)
+  if (const Duration held = log_limit_.take_held(); held >= kLeastHoldReported)
     options_.warn(fmt::format("the log waited {} ms in all for a checkpoint to keep up", held / 1ms));
   file.finish();
 
@@ -147,9 +147,9 @@ void Checkpointer::attempt(const std::stop_token& stop) {
   }
 }
 
-void Checkpointer::scan(snapshot::Writer& snapshot, CheckpointWriter& file, Pace& pace,
+void Checkpointer::scan(snapshot::SnapshotWriter& snapshot, CheckpointWriter& file, Pace& pace,
                         const std::stop_token& stop) {
-  using Step = snapshot::Writer::Step;
+  using Step = snapshot::SnapshotWriter::Step;
   const Sink sink = [&](Bytes bytes) { failure_.watch([&] { file.append(bytes); }); };
   for (std::uint64_t next_freeing = 0; !stop.stop_requested();) {
     const std::uint64_t before = file.stream_bytes();

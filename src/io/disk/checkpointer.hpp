@@ -33,7 +33,7 @@ class Checkpointer {
   std::unique_ptr<CheckpointWriter> take_received();
 
   // For the log's thread.
-  Leash& leash() { return leash_; }
+  LogLimit& log_limit() { return log_limit_; }
   // Gives up the checkpoint under way, if any.
   void cancel();
   void install(CheckpointWriter& received, const log::Point& end, std::uint64_t first_segment);
@@ -48,7 +48,8 @@ class Checkpointer {
   std::optional<std::stop_source> begin_attempt();
   void attempt(const std::stop_token& stop);
   // Throws if it is stopped or aborted.
-  void scan(snapshot::Writer& snapshot, CheckpointWriter& file, Pace& pace, const std::stop_token& stop);
+  void scan(snapshot::SnapshotWriter& snapshot, CheckpointWriter& file, Pace& pace,
+            const std::stop_token& stop);
   // Needs mutex_.
   void publish(CheckpointWriter& writer, const CheckpointLabel& label);
 
@@ -63,7 +64,7 @@ class Checkpointer {
   std::atomic<std::uint64_t> taken_{0};
   std::atomic<std::uint64_t> snapshots_begun_{0};
 
-  Leash leash_;
+  LogLimit log_limit_;
 
   std::mutex received_mutex_;
   std::unique_ptr<CheckpointWriter> received_;

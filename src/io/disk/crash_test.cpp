@@ -159,7 +159,7 @@ class CrashTest : public testing::TestWithParam<std::uint64_t> {
   }
 
   void live_through_epoch(Voter& voter, Epoch epoch) {
-    promise = {epoch, Life{epoch.value, 1}, true};
+    promise = {epoch, Incarnation{epoch.value, 1}, true};
     step("save", [&] { voter.save(promise); });
     log.open(epoch);
     step("open", [&] { voter.acknowledge(log); });

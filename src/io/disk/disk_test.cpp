@@ -69,7 +69,7 @@ TEST_F(DiskTest, RecoveryAppliesOnlyWhatARecordCallsCommitted) {
 }
 
 TEST_F(DiskTest, TheEpochIsTheHigherOfPromiseAndLog) {
-  const log::Promise promise{Epoch{3}, Life{1, 2}, true};
+  const log::Promise promise{Epoch{3}, Incarnation{1, 2}, true};
   Voter(options).save(promise);
   Voter(options).sync(log);
   EXPECT_EQ(Voter(options).disk.recovered().promise, promise);

@@ -18,8 +18,10 @@ std::string to_string(const log::Point& point) {
 
 void report_promise(const log::Promise& promise, const Report& report) {
   report("promised epoch", std::to_string(promise.epoch.value));
-  const Life& life = promise.voted_for;
-  report("voted for", life == Life{} ? "nobody" : fmt::format("life {:016x}{:016x}", life.high, life.low));
+  const Incarnation& incarnation = promise.voted_for;
+  report("voted for", incarnation == Incarnation{}
+                          ? "nobody"
+                          : fmt::format("incarnation {:016x}{:016x}", incarnation.high, incarnation.low));
   report("founded", promise.founded ? "yes" : "no: it started empty, and has not joined");
 }
 

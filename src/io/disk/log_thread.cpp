@@ -95,17 +95,17 @@ bool LogThread::step() {
   const Position wanted = wanted_.load(std::memory_order_acquire);
   const auto* command = commands_.front();
   const Position target = command ? (*command)->after : wanted;
-  Leash& leash = parts_.checkpointer.leash();
+  LogLimit& log_limit = parts_.checkpointer.log_limit();
   // A command is never held: an election may be waiting for it.
-  if (target > writer_.end() && !command && leash.is_taut()) {
+  if (target > writer_.end() && !command && log_limit.is_reached()) {
     const Instant start = Clock::now();
     std::this_thread::sleep_for(kHoldInterval);
-    leash.note_held(Clock::now() - start);
+    log_limit.note_held(Clock::now() - start);
     return true;
   }
   if (target > writer_.end()) {
     writer_.append(parts_.ring.range(writer_.end(), target));
-    leash.set_logged(writer_.footprint());
+    log_limit.set_logged(writer_.footprint());
     syncs_.fetch_add(1, std::memory_order_relaxed);
     synced_.store(writer_.end(), std::memory_order_release);
   } else if (command) {

@@ -58,7 +58,7 @@ class LogThread {
   void carry_out(Command& command);
 
   const Parts parts_;
-  wal::Writer writer_;
+  wal::SegmentWriter writer_;
   SpscQueue<std::unique_ptr<Command>, 4096> commands_;
   Doorbell work_;
 

@@ -12,29 +12,30 @@ constexpr double kQuietBytesPerSecond = 32e6;
 
 }  // namespace
 
-Pace::Pace(Leash& leash, std::uint64_t lead) : leash_(leash), limit_(log_start_ + lead) {
-  leash_.set_limit(limit_);
+Pace::Pace(LogLimit& log_limit, std::uint64_t lead) : log_limit_(log_limit), limit_(log_start_ + lead) {
+  log_limit_.set_limit(limit_);
 }
 
 void Pace::on_step(std::uint64_t written, const std::stop_token& stop) {
   // A step over an empty stretch of the table writes nothing.
   const std::uint64_t work = std::max(written, wal::kBlock);
   done_ += work;
-  leash_.set_limit(limit_ += work);
+  log_limit_.set_limit(limit_ += work);
   while (done_ > allowed() && !stop.stop_requested()) std::this_thread::sleep_for(1ms);
 }
 
 void Pace::wait_for_others() {
-  leash_.release();
+  log_limit_.release();
   std::this_thread::sleep_for(500us);
   // What was logged meanwhile is forgiven, or paying for it could stop the log for long.
-  limit_ = std::max(limit_, leash_.logged());
-  leash_.set_limit(limit_);
+  limit_ = std::max(limit_, log_limit_.logged());
+  log_limit_.set_limit(limit_);
 }
 
 std::uint64_t Pace::allowed() const {
   const std::chrono::duration<double> elapsed = Clock::now() - start_;
-  return static_cast<std::uint64_t>(elapsed.count() * kQuietBytesPerSecond) + leash_.logged() - log_start_;
+  return static_cast<std::uint64_t>(elapsed.count() * kQuietBytesPerSecond) + log_limit_.logged() -
+         log_start_;
 }
 
 }  // namespace tidecast::disk

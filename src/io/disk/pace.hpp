@@ -2,7 +2,7 @@
 
 #include <stop_token>
 
-#include "disk/leash.hpp"
+#include "disk/log_limit.hpp"
 
 namespace tidecast::disk {
 
@@ -11,10 +11,10 @@ namespace tidecast::disk {
 // bounded amount, and yet keeps moving for as long as the scan does.
 class Pace {
  public:
-  Pace(Leash& leash, std::uint64_t lead);
+  Pace(LogLimit& log_limit, std::uint64_t lead);
   Pace(const Pace&) = delete;
   Pace& operator=(const Pace&) = delete;
-  ~Pace() { leash_.release(); }
+  ~Pace() { log_limit_.release(); }
 
   // After each step of the scan. Sleeps if that is ahead.
   void on_step(std::uint64_t written, const std::stop_token& stop);
@@ -24,8 +24,8 @@ class Pace {
  private:
   std::uint64_t allowed() const;
 
-  Leash& leash_;
-  const std::uint64_t log_start_ = leash_.logged();
+  LogLimit& log_limit_;
+  const std::uint64_t log_start_ = log_limit_.logged();
   const Instant start_ = Clock::now();
   std::uint64_t limit_;
   std::uint64_t done_ = 0;

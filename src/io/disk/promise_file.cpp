@@ -6,7 +6,7 @@ namespace {
 struct Fields {
   std::uint64_t saves = 0;
   Epoch epoch;
-  Life voted_for;
+  Incarnation voted_for;
   std::uint64_t founded = 0;
 };
 

@@ -51,8 +51,8 @@ OpeningRecord make_opening(const log::Point& end, const Seen& seen) {
 }
 
 Rebuilt append(const OpeningRecord& opening, wal::Catalog& catalog, std::uint64_t segment) {
-  wal::Writer writer(catalog,
-                     [&] { return wal::create_spare(catalog.folder(), segment, wal::kLeastSegmentBytes); });
+  wal::SegmentWriter writer(
+      catalog, [&] { return wal::create_spare(catalog.folder(), segment, wal::kLeastSegmentBytes); });
   writer.append(bytes_of(opening));
   return {opening.header.previous, opening.header.last(), opening.header.epoch};
 }

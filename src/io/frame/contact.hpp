@@ -10,31 +10,32 @@
 
 namespace tidecast::frame {
 
-// What authentic frames have shown about one node number: its recent lives, and where to reach it.
+// What authentic frames have shown about one node number: its recent incarnations, and where to reach it.
 //
 // Lives have no order, so a late frame of a dead one looks like a restart, and two may be running at once.
 class Contact {
  public:
-  static constexpr std::size_t kLives = 4;
+  static constexpr std::size_t kIncarnations = 4;
   // Frames in a row from one MAC address that end the doubt raised by a frame from another.
   static constexpr int kFramesToSettle = 8;
 
   struct Session {
-    Life life;
+    Incarnation incarnation;
     Cipher cipher;
     ReplayWindow window;
   };
 
-  Session* find(Life life) const {
+  Session* find(Incarnation incarnation) const {
     for (const auto& session : sessions_)
-      if (session->life == life) return session.get();
+      if (session->incarnation == incarnation) return session.get();
     return nullptr;
   }
 
-  // Forgets the life that has been silent longest, if there is no room.
-  Session* add(Life life, Cipher cipher) {
-    if (sessions_.size() == kLives) sessions_.pop_back();
-    return sessions_.emplace_back(std::make_unique<Session>(Session{life, std::move(cipher), {}})).get();
+  // Forgets the incarnation that has been silent longest, if there is no room.
+  Session* add(Incarnation incarnation, Cipher cipher) {
+    if (sessions_.size() == kIncarnations) sessions_.pop_back();
+    return sessions_.emplace_back(std::make_unique<Session>(Session{incarnation, std::move(cipher), {}}))
+        .get();
   }
 
   // Call it for each frame that the session's window admits.

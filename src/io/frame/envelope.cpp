@@ -10,8 +10,8 @@ namespace {
 
 constexpr std::size_t kMaxBodyBytes = std::numeric_limits<decltype(Header::body_size)>::max();
 
-Cipher cipher_of(const Secret& cluster_key, Life life) {
-  return Cipher(derive(cluster_key, "frame", bytes_of(life)));
+Cipher cipher_of(const Secret& cluster_key, Incarnation incarnation) {
+  return Cipher(derive(cluster_key, "frame", bytes_of(incarnation)));
 }
 
 // Every version keeps its EtherType and its version byte in the same place.
@@ -41,29 +41,30 @@ struct Envelope::State {
     Secret secret;
   };
 
-  State(const Keyring& ring, NodeId node, Life life, Mac mac) : cipher(cipher_of(ring.keys.at(0), life)) {
+  State(const Keyring& ring, NodeId node, Incarnation incarnation, Mac mac)
+      : cipher(cipher_of(ring.keys.at(0), incarnation)) {
     for (const Secret& key : ring.keys) keys.push_back({key_id(key), key});
     next = {.source = mac,
             .ether_type = kEtherTypeBigEndian,
             .version = kVersion,
             .sender = node,
             .key_id = keys.front().id,
-            .life = life};
+            .incarnation = incarnation};
   }
 
   // Decrypts into `body`, and returns the sender's session. Null, with nothing remembered, if not authentic.
   Contact::Session* authenticate(const Header& header, Bytes sealed) {
     Contact::Session* known =
-        header.sender < contacts.size() ? contacts[header.sender].find(header.life) : nullptr;
+        header.sender < contacts.size() ? contacts[header.sender].find(header.incarnation) : nullptr;
     if (known != nullptr) [[likely]]
       return known->cipher.open(header.counter, bytes_of(header), sealed, body.data()) ? known : nullptr;
 
     const auto key = std::ranges::find(keys, header.key_id, &ClusterKey::id);
     if (key == keys.end()) return nullptr;
-    Cipher theirs = cipher_of(key->secret, header.life);
+    Cipher theirs = cipher_of(key->secret, header.incarnation);
     if (!theirs.open(header.counter, bytes_of(header), sealed, body.data())) return nullptr;
     if (header.sender >= contacts.size()) contacts.resize(header.sender + 1);
-    return contacts[header.sender].add(header.life, std::move(theirs));
+    return contacts[header.sender].add(header.incarnation, std::move(theirs));
   }
 
   // Whether the frame is authentic once its version byte is put right: damaged, then, and not foreign.
@@ -82,8 +83,8 @@ struct Envelope::State {
   alignas(kCacheLine) std::array<std::byte, kMaxBodyBytes> body;
 };
 
-Envelope::Envelope(const Keyring& keys, NodeId node, Life life, Mac mac)
-    : state_(std::make_unique<State>(keys, node, life, mac)) {}
+Envelope::Envelope(const Keyring& keys, NodeId node, Incarnation incarnation, Mac mac)
+    : state_(std::make_unique<State>(keys, node, incarnation, mac)) {}
 
 Envelope::~Envelope() = default;
 
@@ -112,13 +113,14 @@ std::optional<Message> Envelope::open(Bytes frame) {
   const std::optional<Header> header = take<Header>(frame);
   if (!header || !is_well_formed(*header, frame)) return reject(state.rejections.malformed);
   if (header->receiver != kEveryone && header->receiver != state.next.sender) return std::nullopt;
-  if (header->life == state.next.life) return std::nullopt;
+  if (header->incarnation == state.next.incarnation) return std::nullopt;
 
   Contact::Session* session = state.authenticate(*header, frame.first(header->body_size + kTagBytes));
   if (session == nullptr) return reject(state.rejections.unauthentic);
   if (!session->window.admit(header->counter)) return reject(state.rejections.replayed);
   state.contacts[header->sender].heard(session, header->source);
-  return Message{header->kind, header->sender, header->life, Bytes(state.body).first(header->body_size)};
+  return Message{header->kind, header->sender, header->incarnation,
+                 Bytes(state.body).first(header->body_size)};
 }
 
 const Rejections& Envelope::rejections() const { return state_->rejections; }

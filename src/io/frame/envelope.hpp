@@ -12,7 +12,7 @@ namespace tidecast::frame {
 struct Message {
   Kind kind{};
   NodeId sender = 0;
-  Life life;
+  Incarnation incarnation;
   Bytes body;
 };
 
@@ -23,19 +23,19 @@ struct Rejections {
   std::uint64_t replayed = 0;       // Seen before, or too old to tell.
 };
 
-// Seals one life's frames and opens everyone else's. One thread only.
+// Seals one incarnation's frames and opens everyone else's. One thread only.
 //
 // It learns each node's MAC address from authentic frames. A frame to a node not yet heard from goes to the
 // broadcast address, and only that node opens it.
 class Envelope {
  public:
-  Envelope(const Keyring& keys, NodeId node, Life life, Mac mac);
+  Envelope(const Keyring& keys, NodeId node, Incarnation incarnation, Mac mac);
   ~Envelope();
 
   // Builds a frame whose body is `head` then `tail`, and returns its size.
   std::size_t seal(NodeId to, Kind kind, Bytes head, Bytes tail, MutableBytes out);
-  // Empty if the frame is rejected, is for another node, or is this life's own. The body is valid until the
-  // next call.
+  // Empty if the frame is rejected, is for another node, or is this incarnation's own. The body is valid
+  // until the next call.
   std::optional<Message> open(Bytes frame);
 
   const Rejections& rejections() const;

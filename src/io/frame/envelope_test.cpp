@@ -15,10 +15,10 @@ const Secret kNewKey{std::byte{2}};
 
 Mac mac_of(std::uint8_t host) { return {2, 0, 0, 0, 0, host}; }
 
-// Each life runs on its own host.
+// Each incarnation runs on its own host.
 struct Node : Envelope {
-  Node(NodeId node, std::uint8_t life, const Keyring& keys = {{kOldKey}})
-      : Envelope(keys, node, Life{7, life}, mac_of(life)) {}
+  Node(NodeId node, std::uint8_t incarnation, const Keyring& keys = {{kOldKey}})
+      : Envelope(keys, node, Incarnation{7, incarnation}, mac_of(incarnation)) {}
 
   Buffer frame(NodeId to = kEveryone, std::string_view head = "head", std::string_view tail = "tail") {
     Buffer out(sizeof(Header) + head.size() + tail.size() + kTagBytes);
@@ -35,7 +35,7 @@ struct Node : Envelope {
 class EnvelopeTest : public testing::Test {
  protected:
   Node sender{0, 100};
-  Node receiver{1, 111};  // No single flipped bit turns one life into the other.
+  Node receiver{1, 111};  // No single flipped bit turns one incarnation into the other.
 };
 
 TEST_F(EnvelopeTest, OpensWhatWasSealedHoweverItWasSplit) {
@@ -49,7 +49,7 @@ TEST_F(EnvelopeTest, OpensWhatWasSealedHoweverItWasSplit) {
     ASSERT_EQ(to_text(message->body), body);
     EXPECT_EQ(message->kind, Kind::data);
     EXPECT_EQ(message->sender, 0);
-    EXPECT_EQ(message->life, (Life{7, 100}));
+    EXPECT_EQ(message->incarnation, (Incarnation{7, 100}));
   }
 }
 
@@ -152,10 +152,10 @@ TEST_F(EnvelopeTest, BroadcastsToANodeUntilItIsHeard) {
   EXPECT_EQ(receiver.route_to(kEveryone), kBroadcast);
 }
 
-TEST_F(EnvelopeTest, LateFramesOfDeadLivesNeitherEvictNorHideTheLiveOne) {
+TEST_F(EnvelopeTest, LateFramesOfDeadIncarnationsNeitherEvictNorHideTheLiveOne) {
   const Buffer first = sender.frame();
   ASSERT_TRUE(receiver.open(first));
-  for (std::uint8_t dead = 0; dead < 5 * Contact::kLives; ++dead) {
+  for (std::uint8_t dead = 0; dead < 5 * Contact::kIncarnations; ++dead) {
     ASSERT_TRUE(receiver.open(Node(0, dead).frame()));
     EXPECT_EQ(receiver.route_to(0), kBroadcast);
     EXPECT_FALSE(receiver.open(first));
@@ -165,11 +165,11 @@ TEST_F(EnvelopeTest, LateFramesOfDeadLivesNeitherEvictNorHideTheLiveOne) {
   EXPECT_EQ(receiver.route_to(0), mac_of(100));
 }
 
-TEST_F(EnvelopeTest, TwoRunningLivesOfOneNodeAreBothHeardAndReached) {
+TEST_F(EnvelopeTest, TwoRunningIncarnationsOfOneNodeAreBothHeardAndReached) {
   Node twin(0, 1);
   for (int round = 0; round < 20; ++round) {
-    for (Node* life : {&sender, &twin}) {
-      const Buffer frame = life->frame();
+    for (Node* incarnation : {&sender, &twin}) {
+      const Buffer frame = incarnation->frame();
       EXPECT_TRUE(receiver.open(frame));
       EXPECT_FALSE(receiver.open(frame));
     }

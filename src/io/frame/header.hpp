@@ -17,16 +17,16 @@ constexpr std::uint16_t kEtherTypeBigEndian = __builtin_bswap16(kEtherType);
 constexpr std::uint8_t kVersion = 1;
 
 enum class Kind : std::uint8_t {
-  data = 1,        // Log bytes, sent for the first time.
-  heartbeat = 2,   // The same marks, with no bytes.
-  repair = 3,      // Log bytes, sent again.
-  confirm = 4,     // Standby to primary.
-  request = 5,     // Ranges to send again.
-  probe = 6,       // A node's report; asks for a welcome.
-  welcome = 7,     // The primary's clock, history and donors.
-  canvass = 8,     // Asks for a vote or a pre-vote.
-  vote = 9,        // Answers a canvass.
-  take_over = 10,  // The primary tells a standby to stand now.
+  data = 1,          // Log bytes, sent for the first time.
+  heartbeat = 2,     // The same marks, with no bytes.
+  repair = 3,        // Log bytes, sent again.
+  confirm = 4,       // Standby to primary.
+  nack = 5,          // Ranges to send again.
+  probe = 6,         // A node's report; asks for a welcome.
+  welcome = 7,       // The primary's clock, history and donors.
+  vote_request = 8,  // Asks for a vote or a pre-vote.
+  vote = 9,          // Answers a vote request.
+  take_over = 10,    // The primary tells a standby to stand now.
 };
 
 struct Header {
@@ -39,8 +39,8 @@ struct Header {
   NodeId receiver;          // Or kEveryone.
   std::uint16_t body_size;  // Ethernet pads short frames.
   std::uint16_t key_id;     // Which cluster key sealed it.
-  Life life;
-  std::uint64_t counter;  // The nonce. Counts the frames of this life.
+  Incarnation incarnation;
+  std::uint64_t counter;  // The nonce. Counts the frames of this incarnation.
 };
 static_assert(sizeof(Header) == 48);
 

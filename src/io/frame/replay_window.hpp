@@ -6,7 +6,7 @@
 
 namespace tidecast::frame {
 
-// Which of one life's recent counters have been seen: a ring of bitmap words, as in RFC 6479.
+// Which of one incarnation's recent counters have been seen: a ring of bitmap words, as in RFC 6479.
 class ReplayWindow {
   static constexpr std::uint64_t kWords = 512;
 

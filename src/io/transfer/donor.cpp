@@ -21,14 +21,15 @@ Donor::Donor(const Options& options, Fd listener, snapshot::Feed& feed, disk::Di
       feed_(feed),
       disk_(disk),
       throttle_(options.bytes_per_second),
-      lobby_(options_, std::move(listener)) {
+      acceptor_(options_, std::move(listener)) {
   if (options.bytes_per_second == 0) fail("the rate of catch-up transfers must be above zero");
   stopping_.arm();
-  lobby_thread_ = start_thread("donor", options_.cores, [this](const std::stop_token& stop) { run(stop); });
+  acceptor_thread_ =
+      start_thread("donor", options_.cores, [this](const std::stop_token& stop) { run(stop); });
 }
 
 Donor::~Donor() {
-  lobby_thread_.request_stop();
+  acceptor_thread_.request_stop();
   stopping_.ring();
 }
 
@@ -58,16 +59,16 @@ void Donor::run(const std::stop_token& stop) {
   // A failure here, such as a shortage of threads, costs the transfers at hand and never the node.
   while (!stop.stop_requested()) {
     try {
-      std::vector<Guest> guests = lobby_.admit(stopping_.fd());
+      std::vector<Accepted> guests = acceptor_.admit(stopping_.fd());
       sessions_.remove_if([](const Session& each) { return each.has_ended || !each.thread.joinable(); });
-      for (Guest& guest : guests) start(std::move(guest), stop);
+      for (Accepted& guest : guests) start(std::move(guest), stop);
     } catch (const std::exception& error) {
       spdlog::error("cannot start a catch-up transfer: {}", error.what());
     }
   }
 }
 
-void Donor::start(Guest guest, const std::stop_token& stop) {
+void Donor::start(Accepted guest, const std::stop_token& stop) {
   const bool is_snapshot = guest.want == MessageKind::want_snapshot;
   std::atomic<std::size_t>& running = is_snapshot ? snapshots_running_ : logs_running_;
   if (running >= (is_snapshot ? kMostSnapshots : kMostLogs)) {
@@ -87,7 +88,7 @@ void Donor::start(Guest guest, const std::stop_token& stop) {
   }
 }
 
-void Donor::serve(Guest& guest, std::atomic<std::size_t>& running, const std::stop_token& stop) {
+void Donor::serve(Accepted& guest, std::atomic<std::size_t>& running, const std::stop_token& stop) {
   Outlet outlet(guest, options_, throttle_, stop);
   const bool is_snapshot = guest.want == MessageKind::want_snapshot;
   try {
@@ -107,8 +108,8 @@ void Donor::serve(Guest& guest, std::atomic<std::size_t>& running, const std::st
 
 // One thread scans, seals and sends, so each block stays in its core's cache.
 void Donor::give_snapshot(Outlet& outlet, Position least_end) {
-  using Step = snapshot::Writer::Step;
-  snapshot::Writer writer(feed_, least_end, kPacketChunkBytes);
+  using Step = snapshot::SnapshotWriter::Step;
+  snapshot::SnapshotWriter writer(feed_, least_end, kPacketChunkBytes);
   const Sink sink = [&](Bytes bytes) { outlet.send_bytes(bytes); };
   for (Step step = writer.step(sink); step != Step::done; step = writer.step(sink)) {
     outlet.flush();

@@ -38,8 +38,8 @@ class Donor {  // NOLINT(clang-analyzer-optin.performance.Padding): the offer ha
   };
 
   void run(const std::stop_token& stop);
-  void start(Guest guest, const std::stop_token& stop);
-  void serve(Guest& guest, std::atomic<std::size_t>& running, const std::stop_token& stop);
+  void start(Accepted guest, const std::stop_token& stop);
+  void serve(Accepted& guest, std::atomic<std::size_t>& running, const std::stop_token& stop);
   void give_snapshot(Outlet& outlet, Position least_end);
   void give_log(Outlet& outlet, const Request& request);
   // How far the log of `epoch` is offered. Throws if it is not.
@@ -49,7 +49,7 @@ class Donor {  // NOLINT(clang-analyzer-optin.performance.Padding): the offer ha
   snapshot::Feed& feed_;
   disk::Disk* disk_;
   Throttle throttle_;
-  Lobby lobby_;
+  Acceptor acceptor_;
   Doorbell stopping_;
 
   alignas(kCacheLine) std::atomic<Epoch> offered_epoch_{};
@@ -60,8 +60,8 @@ class Donor {  // NOLINT(clang-analyzer-optin.performance.Padding): the offer ha
   std::atomic<std::uint64_t> snapshots_given_{0};
   std::atomic<std::uint64_t> logs_given_{0};
 
-  std::list<Session> sessions_;  // The lobby's thread only. They stop with it.
-  std::jthread lobby_thread_;
+  std::list<Session> sessions_;  // The acceptor's thread only. They stop with it.
+  std::jthread acceptor_thread_;
 };
 
 }  // namespace tidecast::transfer

@@ -19,7 +19,7 @@ std::size_t message_size_for(const Options& options) {
 
 }  // namespace
 
-Outlet::Outlet(Guest& guest, const Options& options, Throttle& throttle, const std::stop_token& stop)
+Outlet::Outlet(Accepted& guest, const Options& options, Throttle& throttle, const std::stop_token& stop)
     : socket_(std::move(guest.socket), options.idle_limit, stop),
       messages_(guest.replies),
       throttle_(throttle),

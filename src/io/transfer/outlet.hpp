@@ -1,6 +1,6 @@
 #pragma once
 
-#include "transfer/lobby.hpp"
+#include "transfer/acceptor.hpp"
 #include "transfer/socket.hpp"
 #include "transfer/throttle.hpp"
 
@@ -10,7 +10,7 @@ namespace tidecast::transfer {
 class Outlet {
  public:
   // Takes the guest's socket.
-  Outlet(Guest& guest, const Options& options, Throttle& throttle, const std::stop_token& stop);
+  Outlet(Accepted& guest, const Options& options, Throttle& throttle, const std::stop_token& stop);
 
   // Throttled. Small parts wait for more, or for flush().
   void send_bytes(Bytes bytes);

@@ -139,7 +139,7 @@ TEST_F(SnapshotTransfer, AnyKeyOfTheRingIsAcceptedAndNoOther) {
 TEST_F(SnapshotTransfer, SilentConnectionsDoNotKeepAFetcherOut) {
   start();
   const auto node = book.run();
-  std::vector<Fd> silent(Lobby::kMostWaiting + 8);
+  std::vector<Fd> silent(Acceptor::kMostWaiting + 8);
   for (Fd& fd : silent) fd = connect_to(listener.address, kPatient);
   TestFetcher replica;
   expect_loaded(replica);

@@ -34,7 +34,7 @@ Spare recycle_spare(const std::filesystem::path& folder, std::uint64_t number, c
   return publish(std::move(file), number, trimmed.size, trimmed.used);
 }
 
-Writer::Writer(Catalog& catalog, std::function<Spare()> take_spare)
+SegmentWriter::SegmentWriter(Catalog& catalog, std::function<Spare()> take_spare)
     : catalog_(catalog),
       take_spare_(std::move(take_spare)),
       memory_(aligned_memory(kMaxBatchBytes)),
@@ -42,14 +42,14 @@ Writer::Writer(Catalog& catalog, std::function<Spare()> take_spare)
   *memory_.data() = {};  // Finding a huge page can take milliseconds, so it is not left to the first batch.
 }
 
-void Writer::append(Bytes records) {
+void SegmentWriter::append(Bytes records) {
   if (fitting(records) == 0) roll();
   const std::size_t size = fitting(records);
   require(size > 0, "the log takes whole records");
   write_batch(records.first(size));
 }
 
-void Writer::truncate(Position end) {
+void SegmentWriter::truncate(Position end) {
   if (end >= end_) return;
   require(end >= catalog_.summary().checkpoint, "a truncation leaves the checkpoint alone");
   roll();
@@ -57,12 +57,12 @@ void Writer::truncate(Position end) {
   write_batch({});
 }
 
-void Writer::restart(Position end) {
+void SegmentWriter::restart(Position end) {
   segment_.reset();
   end_ = end;
 }
 
-std::size_t Writer::fitting(Bytes records) const {
+std::size_t SegmentWriter::fitting(Bytes records) const {
   if (!segment_ || offset_ == segment_->label.size) return 0;
   const std::size_t room = std::min(kMaxBatchBytes, segment_->label.size - offset_) - sizeof(BatchHeader);
   if (records.size() <= room) return records.size();
@@ -72,7 +72,7 @@ std::size_t Writer::fitting(Bytes records) const {
   return room - rest.size();
 }
 
-void Writer::roll() {
+void SegmentWriter::roll() {
   left_behind_ += segment_ ? segment_->label.size : offset_;
   segment_ = take_spare_();
   offset_ = kBlock;
@@ -80,13 +80,13 @@ void Writer::roll() {
 
 // The first write to a reserved block changes the file's metadata, which doubles the requests that its sync
 // makes of the disk. So a small batch pays that once for the next few. Large ones would only lose bandwidth.
-std::size_t Writer::zeros_after(const BatchHeader& batch) const {
+std::size_t SegmentWriter::zeros_after(const BatchHeader& batch) const {
   const std::uint64_t end = batch.next_offset();
   if (end <= segment_->written || end - batch.offset > kMostZeroingBatch) return 0;
   return std::min(kZeroedAhead, segment_->label.size - end);
 }
 
-void Writer::write_batch(Bytes records) {
+void SegmentWriter::write_batch(Bytes records) {
   const BatchHeader batch = encode_batch(segment_->label.salt, offset_, end_, records, memory_.data());
   const std::size_t size = batch.next_offset() - offset_;
   const std::size_t zeros = zeros_after(batch);

@@ -18,10 +18,10 @@ Spare create_spare(const std::filesystem::path& folder, std::uint64_t number, st
 Spare recycle_spare(const std::filesystem::path& folder, std::uint64_t number, const Segment& trimmed);
 
 // Appends to the log. One thread. After it has thrown, nothing more may be written.
-class Writer {
+class SegmentWriter {
  public:
   // `take_spare` returns the segment with the next number.
-  Writer(Catalog& catalog, std::function<Spare()> take_spare);
+  SegmentWriter(Catalog& catalog, std::function<Spare()> take_spare);
 
   Position end() const { return end_; }
   // Bytes of segments that it has used up.

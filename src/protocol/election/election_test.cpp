@@ -8,36 +8,37 @@ namespace {
 
 constexpr Instant kStart{1000s};
 
-Life life_of(NodeId node) { return {1, node + 1U}; }
+Incarnation incarnation_of(NodeId node) { return {1, node + 1U}; }
 
 log::Point log_of(std::uint64_t epoch, std::uint64_t end) {
   log::Point point{.position = {end}, .epoch = {epoch}};
-  for (NodeId node = 0; node < kVoters; node++) point.roster[node] = life_of(node);
+  for (NodeId node = 0; node < kVoters; node++) point.roster[node] = incarnation_of(node);
   return point;
 }
 
 struct Candidate {
   explicit Candidate(bool joined)
-      : self{log, joined, true, false}, canvass(elector.stand_now(kStart, self)) {}
+      : self{log, joined, true, false}, vote_request(elector.stand_now(kStart, self)) {}
 
-  void grant(NodeId node, bool joined, bool founded = true, std::optional<Life> life = std::nullopt) {
-    elector.on_vote(node, life.value_or(life_of(node)),
-                    {canvass.epoch, life_of(0), canvass.round, 1, joined, founded}, self);
+  void grant(NodeId node, bool joined, bool founded = true,
+             std::optional<Incarnation> incarnation = std::nullopt) {
+    elector.on_vote(node, incarnation.value_or(incarnation_of(node)),
+                    {vote_request.epoch, incarnation_of(0), vote_request.round, 1, joined, founded}, self);
   }
   std::optional<Victory> victory() const { return elector.victory(self); }
 
   log::Point log = log_of(3, 900);
   Standing self;
-  Elector elector{0, life_of(0), {Epoch{3}, {}, true}, 25ms, 1, kStart};
-  Canvass canvass;
+  Elector elector{0, incarnation_of(0), {Epoch{3}, {}, true}, 25ms, 1, kStart};
+  VoteRequest vote_request;
 };
 
 TEST(Elector, ThreeJoinedVotersElect) {
   Candidate candidate(true);
   candidate.grant(1, true);
   candidate.grant(2, false);
-  candidate.grant(3, true, true, Life{9, 9});
-  EXPECT_FALSE(candidate.victory()) << "neither an unjoined nor a superseded life counts";
+  candidate.grant(3, true, true, Incarnation{9, 9});
+  EXPECT_FALSE(candidate.victory()) << "neither an unjoined nor a superseded incarnation counts";
   candidate.grant(3, true);
   EXPECT_FALSE(candidate.victory().value().all_five);
 }
@@ -62,25 +63,29 @@ TEST(Elector, AnUnjoinedCandidateLeavesItToThreeJoinedVoters) {
 TEST(Elector, VotesOnceAnEpochAndOnlyForACompleteLog) {
   const log::Point log = log_of(3, 900);
   const Standing self{log, true, true, false};
-  Elector voter(1, life_of(1), {Epoch{3}, {}, true}, 25ms, 1, kStart);
-  EXPECT_FALSE(voter.on_canvass(kStart, life_of(0), {Epoch{4}, Epoch{3}, Position{899}}, self).granted);
-  EXPECT_FALSE(voter.on_canvass(kStart, life_of(0), {Epoch{4}, Epoch{2}, Position{5000}}, self).granted);
-  EXPECT_TRUE(voter.on_canvass(kStart, life_of(2), {Epoch{4}, Epoch{3}, Position{900}}, self).granted);
-  EXPECT_FALSE(voter.on_canvass(kStart, life_of(3), {Epoch{4}, Epoch{3}, Position{950}}, self).granted);
-  EXPECT_EQ(voter.promise().voted_for, life_of(2));
+  Elector voter(1, incarnation_of(1), {Epoch{3}, {}, true}, 25ms, 1, kStart);
+  EXPECT_FALSE(
+      voter.on_vote_request(kStart, incarnation_of(0), {Epoch{4}, Epoch{3}, Position{899}}, self).granted);
+  EXPECT_FALSE(
+      voter.on_vote_request(kStart, incarnation_of(0), {Epoch{4}, Epoch{2}, Position{5000}}, self).granted);
+  EXPECT_TRUE(
+      voter.on_vote_request(kStart, incarnation_of(2), {Epoch{4}, Epoch{3}, Position{900}}, self).granted);
+  EXPECT_FALSE(
+      voter.on_vote_request(kStart, incarnation_of(3), {Epoch{4}, Epoch{3}, Position{950}}, self).granted);
+  EXPECT_EQ(voter.promise().voted_for, incarnation_of(2));
 }
 
 TEST(Elector, APreVoteChangesNothingAndFailsWhileThePrimaryIsHeard) {
   const log::Point log = log_of(3, 900);
-  Elector voter(1, life_of(1), {Epoch{3}, {}, true}, 25ms, 1, kStart);
-  const Canvass trial{Epoch{4}, Epoch{3}, Position{900}, 1, 1};
-  EXPECT_FALSE(voter.on_canvass(kStart, life_of(0), trial, {log, true, true, true}).granted);
-  EXPECT_TRUE(voter.on_canvass(kStart, life_of(0), trial, {log, true, true, false}).granted);
+  Elector voter(1, incarnation_of(1), {Epoch{3}, {}, true}, 25ms, 1, kStart);
+  const VoteRequest trial{Epoch{4}, Epoch{3}, Position{900}, 1, 1};
+  EXPECT_FALSE(voter.on_vote_request(kStart, incarnation_of(0), trial, {log, true, true, true}).granted);
+  EXPECT_TRUE(voter.on_vote_request(kStart, incarnation_of(0), trial, {log, true, true, false}).granted);
   EXPECT_EQ(voter.promise(), (log::Promise{Epoch{3}, {}, true}));
 }
 
 TEST(Seat, JoinsOnceItsRecordIsAcknowledgedAndSyncedAndLeavesWhenSuperseded) {
-  Seat seat(2, life_of(2));
+  Seat seat(2, incarnation_of(2));
   log::Point log = log_of(3, 900);
   seat.on_durable(Position{900}, Position{900});
   EXPECT_FALSE(seat.joined());

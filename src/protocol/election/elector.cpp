@@ -4,10 +4,10 @@
 
 namespace tidecast::election {
 
-Elector::Elector(NodeId node, Life life, const log::Promise& promise, Duration timeout, std::uint64_t seed,
-                 Instant now)
+Elector::Elector(NodeId node, Incarnation incarnation, const log::Promise& promise, Duration timeout,
+                 std::uint64_t seed, Instant now)
     : node_(node),
-      life_(life),
+      incarnation_(incarnation),
       promise_(promise),
       timeout_(timeout),
       random_(seed),
@@ -30,74 +30,77 @@ void Elector::on_primary(Instant now) {
 
 void Elector::postpone(Instant now) { due_ = now + (timeout_ + spread_) * std::clamp(failures_, 1, 32); }
 
-std::optional<Canvass> Elector::poll(Instant now, const Standing& self) {
+std::optional<VoteRequest> Elector::poll(Instant now, const Standing& self) {
   if (!self.can_lead) {
     campaign_.reset();
     if (now >= due_) postpone(now);
     return std::nullopt;
   }
-  if (campaign_ && campaign_->canvass.trial && tally(self)) return stand_now(now, self);
+  if (campaign_ && campaign_->vote_request.trial && tally(self)) return stand_now(now, self);
   if (now >= due_) return start(now, true, self);
   if (!campaign_ || now < campaign_->repeat_at) return std::nullopt;
   campaign_->repeat_at = now + timeout_ / 8;
-  return campaign_->canvass;
+  return campaign_->vote_request;
 }
 
-Canvass Elector::stand_now(Instant now, const Standing& self) {
+VoteRequest Elector::stand_now(Instant now, const Standing& self) {
   observe(epoch().next());
-  promise_.voted_for = life_;
+  promise_.voted_for = incarnation_;
   failures_++;
   return start(now, false, self);
 }
 
-Canvass Elector::start(Instant now, bool trial, const Standing& self) {
+VoteRequest Elector::start(Instant now, bool trial, const Standing& self) {
   spread_ = Duration(random_.below(timeout_.count() / 2));
   postpone(now);
-  const Canvass canvass{trial ? epoch().next() : epoch(), self.log.epoch, self.log.position, ++rounds_,
-                        trial};
-  campaign_ = Campaign{canvass, now + timeout_ / 8};
-  count(node_, life_, self.joined, promise_.founded, self);
-  return canvass;
+  const VoteRequest vote_request{trial ? epoch().next() : epoch(), self.log.epoch, self.log.position,
+                                 ++rounds_, trial};
+  campaign_ = Campaign{vote_request, now + timeout_ / 8};
+  count(node_, incarnation_, self.joined, promise_.founded, self);
+  return vote_request;
 }
 
-Vote Elector::on_canvass(Instant now, Life candidate, const Canvass& canvass, const Standing& self) {
-  const bool is_complete = canvass.covers(self.log);
+Vote Elector::on_vote_request(Instant now, Incarnation candidate, const VoteRequest& vote_request,
+                              const Standing& self) {
+  const bool is_complete = vote_request.covers(self.log);
   bool granted = false;
-  if (canvass.trial) {
-    granted = is_complete && canvass.epoch > epoch() && !self.hears_primary;
+  if (vote_request.trial) {
+    granted = is_complete && vote_request.epoch > epoch() && !self.hears_primary;
   } else {
-    observe(canvass.epoch);
-    const bool is_free = promise_.voted_for == Life{} || promise_.voted_for == candidate;
-    granted = is_complete && canvass.epoch == epoch() && is_free && !self.hears_primary;
+    observe(vote_request.epoch);
+    const bool is_free = promise_.voted_for == Incarnation{} || promise_.voted_for == candidate;
+    granted = is_complete && vote_request.epoch == epoch() && is_free && !self.hears_primary;
     if (granted) {
       promise_.voted_for = candidate;
       campaign_.reset();
       postpone(now);
     }
   }
-  return {epoch(), candidate, canvass.round, granted, self.joined, promise_.founded};
+  return {epoch(), candidate, vote_request.round, granted, self.joined, promise_.founded};
 }
 
-void Elector::on_vote(NodeId voter, Life life, const Vote& vote, const Standing& self) {
+void Elector::on_vote(NodeId voter, Incarnation incarnation, const Vote& vote, const Standing& self) {
   observe(vote.epoch);
-  if (campaign_ && vote.granted && vote.candidate == life_ && vote.round == campaign_->canvass.round) {
-    count(voter, life, vote.joined, vote.founded, self);
+  if (campaign_ && vote.granted && vote.candidate == incarnation_ &&
+      vote.round == campaign_->vote_request.round) {
+    count(voter, incarnation, vote.joined, vote.founded, self);
   }
 }
 
-void Elector::count(NodeId voter, Life life, bool joined, bool founded, const Standing& self) {
+void Elector::count(NodeId voter, Incarnation incarnation, bool joined, bool founded, const Standing& self) {
   // A second process with the same number does not displace the one that holds the seat.
   if (campaign_->joined[voter]) return;
   campaign_->granted[voter] = true;
-  campaign_->lives[voter] = life;
-  campaign_->joined[voter] = joined && self.log.roster[voter] == life;
+  campaign_->incarnations[voter] = incarnation;
+  campaign_->joined[voter] = joined && self.log.roster[voter] == incarnation;
   campaign_->founded[voter] = founded;
 }
 
 std::optional<Victory> Elector::tally(const Standing& self) const {
   // Three joined voters need no help: an unjoined candidate leaves the election to them.
   if (campaign_->joined.count() >= kMajority) return self.joined ? std::optional(Victory{}) : std::nullopt;
-  if (campaign_->granted.all() && campaign_->founded.count() >= kMajority) return Victory{campaign_->lives};
+  if (campaign_->granted.all() && campaign_->founded.count() >= kMajority)
+    return Victory{campaign_->incarnations};
   return std::nullopt;
 }
 

@@ -20,21 +20,22 @@ struct Standing {
 
 struct Victory {
   // Won with all five voters rather than three joined ones. Committed writes may have been lost, and the
-  // opening record names these lives.
+  // opening record names these incarnations.
   std::optional<log::Roster> all_five;
 };
 
-// A node's epoch, and a voter's part in elections: Raft's rules with pre-vote, with votes by and to lives.
+// A node's epoch, and a voter's part in elections: Raft's rules with pre-vote, with votes by and to
+// incarnations.
 //
 // Its user makes promise() durable before sending a Vote or acting on a Victory.
 class Elector {
  public:
-  Elector(NodeId node, Life life, const log::Promise& promise, Duration timeout, std::uint64_t seed,
-          Instant now);
+  Elector(NodeId node, Incarnation incarnation, const log::Promise& promise, Duration timeout,
+          std::uint64_t seed, Instant now);
 
   const log::Promise& promise() const { return promise_; }
   Epoch epoch() const { return promise_.epoch; }
-  bool is_candidate() const { return campaign_ && !campaign_->canvass.trial; }
+  bool is_candidate() const { return campaign_ && !campaign_->vote_request.trial; }
 
   // Raises the epoch, if `epoch` is higher.
   void observe(Epoch epoch);
@@ -44,30 +45,31 @@ class Elector {
   // Starts the wait for a primary afresh: the silence so far proves nothing.
   void postpone(Instant now);
 
-  // Each returns a canvass to broadcast, if one is due.
-  std::optional<Canvass> poll(Instant now, const Standing& self);
-  Canvass stand_now(Instant now, const Standing& self);
+  // Each returns a vote request to broadcast, if one is due.
+  std::optional<VoteRequest> poll(Instant now, const Standing& self);
+  VoteRequest stand_now(Instant now, const Standing& self);
 
-  Vote on_canvass(Instant now, Life candidate, const Canvass& canvass, const Standing& self);
-  void on_vote(NodeId voter, Life life, const Vote& vote, const Standing& self);
+  Vote on_vote_request(Instant now, Incarnation candidate, const VoteRequest& vote_request,
+                       const Standing& self);
+  void on_vote(NodeId voter, Incarnation incarnation, const Vote& vote, const Standing& self);
   std::optional<Victory> victory(const Standing& self) const;
 
   Instant next_wakeup() const { return campaign_ ? std::min(due_, campaign_->repeat_at) : due_; }
 
  private:
   struct Campaign {
-    Canvass canvass;
+    VoteRequest vote_request;
     Instant repeat_at;
-    log::Roster lives{};  // Of those who granted.
+    log::Roster incarnations{};  // Of those who granted.
     std::bitset<kVoters> granted, joined, founded;
   };
 
-  Canvass start(Instant now, bool trial, const Standing& self);
-  void count(NodeId voter, Life life, bool joined, bool founded, const Standing& self);
+  VoteRequest start(Instant now, bool trial, const Standing& self);
+  void count(NodeId voter, Incarnation incarnation, bool joined, bool founded, const Standing& self);
   std::optional<Victory> tally(const Standing& self) const;
 
   NodeId node_;
-  Life life_;
+  Incarnation incarnation_;
   log::Promise promise_;
   Duration timeout_;
   Random random_;

@@ -8,7 +8,7 @@ namespace tidecast::election {
 
 // Flags are 0 or 1.
 
-struct Canvass {
+struct VoteRequest {
   Epoch epoch;  // The one stood for.
   Epoch last_epoch;
   Position end;
@@ -23,7 +23,7 @@ struct Canvass {
 
 struct Vote {
   Epoch epoch;  // The voter's own.
-  Life candidate;
+  Incarnation candidate;
   std::uint32_t round = 0;
   std::uint8_t granted = 0;
   std::uint8_t joined = 0;

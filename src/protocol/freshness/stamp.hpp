@@ -8,8 +8,8 @@ namespace tidecast::freshness {
 // A reading of the primary's clock, in nanoseconds. Zero means none.
 using Stamp = Ordinal<struct StampTag>;
 
-// One life's stamps: its clock plus a random offset, so that nodes which share a machine's clock cannot
-// come to depend on that.
+// One incarnation's stamps: its clock plus a random offset, so that nodes which share a machine's clock
+// cannot come to depend on that.
 class Stamper {
  public:
   explicit Stamper(std::uint64_t random) : offset_((random >> 4) + (1ULL << 60)) {}

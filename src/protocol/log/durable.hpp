@@ -8,7 +8,7 @@ namespace tidecast::log {
 // What a voter must remember of elections.
 struct Promise {
   Epoch epoch;
-  Life voted_for;
+  Incarnation voted_for;
   // False in a folder that started empty and has never joined. `tidecast init` sets it.
   bool founded = false;
   bool operator==(const Promise&) const = default;

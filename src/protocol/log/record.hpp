@@ -13,7 +13,7 @@ namespace tidecast::log {
 enum class RecordKind : std::uint32_t {
   writes = 1,   // Body: `count` writes, as encoded by the store.
   opening = 2,  // Body: an Opening. Starts an epoch. Spans `count` numbers, all but the last discarded.
-  joining = 3,  // Body: a Roster. Names a voter's new life.
+  joining = 3,  // Body: a Roster. Names a voter's new incarnation.
 };
 
 struct RecordHeader {
@@ -30,8 +30,8 @@ struct RecordHeader {
   Sequence last() const { return previous + count; }
 };
 
-// The life that holds each voter's seat.
-using Roster = std::array<Life, kVoters>;
+// The incarnation that holds each voter's seat.
+using Roster = std::array<Incarnation, kVoters>;
 
 struct Opening {
   std::uint64_t tag = 0;  // Random: tells apart equal epochs of unrelated clusters.

@@ -120,18 +120,18 @@ TEST(Gaps, AsksForALargeGapAndAgainWithNoHoldOff) {
 
 TEST(Scheduler, IgnoresARequestThatWasMadeBeforeItsRepairCouldArrive) {
   Scheduler scheduler(kSending, 1000);
-  scheduler.on_request(kStart, 7, range(0, 1000), false);
+  scheduler.on_nack(kStart, 7, range(0, 1000), false);
   ASSERT_TRUE(scheduler.next(kStart, {}));
-  scheduler.on_request(kStart + 1s, 7, range(0, 1000), false, kStart - 1us);
+  scheduler.on_nack(kStart + 1s, 7, range(0, 1000), false, kStart - 1us);
   EXPECT_TRUE(scheduler.idle());
-  scheduler.on_request(kStart + 1s, 7, range(0, 1000), false, kStart + 1us);
+  scheduler.on_nack(kStart + 1s, 7, range(0, 1000), false, kStart + 1us);
   EXPECT_FALSE(scheduler.idle());
 }
 
 TEST(Scheduler, BroadcastsAllThatACrowdSharesWithinHalfOfTheLimit) {
   Scheduler scheduler(kSending, 1000);
   scheduler.set_conditions(true, 20e6);
-  for (const NodeId node : {7, 8}) scheduler.on_request(kStart, node, range(0, 10'000'000), false);
+  for (const NodeId node : {7, 8}) scheduler.on_nack(kStart, node, range(0, 10'000'000), false);
   const auto sent = drain(scheduler, kStart);
   EXPECT_EQ(sent.size(), 1U);
   EXPECT_NEAR(sent.at(kEveryone), 200'000, 3000);
@@ -140,7 +140,7 @@ TEST(Scheduler, BroadcastsAllThatACrowdSharesWithinHalfOfTheLimit) {
 TEST(Scheduler, BroadcastsOneFrameOnlyIfManyLostIt) {
   for (const NodeId nodes : {6, 60}) {
     Scheduler scheduler(kSending, 1000);
-    for (NodeId node = 5; node < 5 + nodes; node++) scheduler.on_request(kStart, node, range(0, 1000), false);
+    for (NodeId node = 5; node < 5 + nodes; node++) scheduler.on_nack(kStart, node, range(0, 1000), false);
     const auto sent = drain(scheduler, kStart);
     EXPECT_EQ(sent.size(), nodes == 6 ? 6 : 1);
     EXPECT_EQ(sent.contains(kEveryone), nodes == 60);
@@ -150,7 +150,7 @@ TEST(Scheduler, BroadcastsOneFrameOnlyIfManyLostIt) {
 TEST(Scheduler, BroadcastsSharedLossOnce) {
   Scheduler scheduler(kSending, 1000);
   for (NodeId node = 5; node < 65; node++)
-    scheduler.on_request(kStart + node * 1us, node, range(0, 200'000), false);
+    scheduler.on_nack(kStart + node * 1us, node, range(0, 200'000), false);
   EXPECT_EQ(drain(scheduler, kStart + 100us), (std::map<NodeId, std::uint64_t>{{kEveryone, 200'000}}));
 }
 
@@ -160,7 +160,7 @@ TEST(Scheduler, TwoNodesThatKeepLosingCannotKeepDrawingBroadcasts) {
   for (std::uint64_t round = 0; round < 50; round++) {
     const Instant now = kStart + round * 20ms;
     for (const NodeId node : {7, 8})
-      scheduler.on_request(now, node, range(round * 600'000, (round + 1) * 600'000), false);
+      scheduler.on_nack(now, node, range(round * 600'000, (round + 1) * 600'000), false);
     broadcast += drain(scheduler, now)[kEveryone];
   }
   EXPECT_GE(broadcast, 1'800'000U);
@@ -169,37 +169,37 @@ TEST(Scheduler, TwoNodesThatKeepLosingCannotKeepDrawingBroadcasts) {
 
 TEST(Scheduler, UnicastsPrivateLoss) {
   Scheduler scheduler(kSending, 1000);
-  scheduler.on_request(kStart, 7, range(0, 50'000), false);
-  scheduler.on_request(kStart, 8, range(60'000, 61'000), false);
+  scheduler.on_nack(kStart, 7, range(0, 50'000), false);
+  scheduler.on_nack(kStart, 8, range(60'000, 61'000), false);
   EXPECT_EQ(drain(scheduler, kStart), (std::map<NodeId, std::uint64_t>{{7, 50'000}, {8, 1000}}));
 }
 
 TEST(Scheduler, LingersThenSendsAgain) {
   Scheduler scheduler(kSending, 1000);
-  scheduler.on_request(kStart, 1, range(0, 1000), true);
+  scheduler.on_nack(kStart, 1, range(0, 1000), true);
   ASSERT_TRUE(scheduler.next(kStart, {}));
-  scheduler.on_request(kStart + 100us, 2, range(0, 1000), true);
+  scheduler.on_nack(kStart + 100us, 2, range(0, 1000), true);
   EXPECT_TRUE(scheduler.idle());
-  scheduler.on_request(kStart + 600us, 2, range(0, 1000), true);
+  scheduler.on_nack(kStart + 600us, 2, range(0, 1000), true);
   EXPECT_FALSE(scheduler.idle());
 }
 
 TEST(Scheduler, LingersForASlowRoundTrip) {
   Scheduler scheduler(kSending, 1000);
   scheduler.on_round_trip(2ms);
-  scheduler.on_request(kStart, 7, range(0, 1000), false);
+  scheduler.on_nack(kStart, 7, range(0, 1000), false);
   ASSERT_TRUE(scheduler.next(kStart, {}));
-  scheduler.on_request(kStart + 1900us, 7, range(0, 1000), false);
+  scheduler.on_nack(kStart + 1900us, 7, range(0, 1000), false);
   EXPECT_TRUE(scheduler.idle());
-  scheduler.on_request(kStart + 2100us, 7, range(0, 1000), false);
+  scheduler.on_nack(kStart + 2100us, 7, range(0, 1000), false);
   EXPECT_FALSE(scheduler.idle());
 }
 
 TEST(Scheduler, LossIsWidespreadOnlyWhileManyNodesAsk) {
   Scheduler scheduler(kSending, 1000);
-  for (int i = 0; i < 100; i++) scheduler.on_request(kStart, 7, range(0, 1000), false);
+  for (int i = 0; i < 100; i++) scheduler.on_nack(kStart, 7, range(0, 1000), false);
   EXPECT_FALSE(scheduler.is_loss_widespread(kStart));
-  for (NodeId node = 5; node < 35; node++) scheduler.on_request(kStart, node, range(0, 1000), false);
+  for (NodeId node = 5; node < 35; node++) scheduler.on_nack(kStart, node, range(0, 1000), false);
   EXPECT_TRUE(scheduler.is_loss_widespread(kStart));
   EXPECT_FALSE(scheduler.is_loss_widespread(kStart + 10ms));
 }
@@ -207,15 +207,15 @@ TEST(Scheduler, LossIsWidespreadOnlyWhileManyNodesAsk) {
 TEST(Scheduler, UnicastsEvenUrgentSmallLossWhileRoundTripsAreSlow) {
   Scheduler scheduler(kSending, 1000);
   scheduler.on_round_trip(2ms);
-  scheduler.on_request(kStart, 1, range(0, 3000), true);
-  scheduler.on_request(kStart, 1, range(10'000, 60'000), true);
+  scheduler.on_nack(kStart, 1, range(0, 3000), true);
+  scheduler.on_nack(kStart, 1, range(10'000, 60'000), true);
   EXPECT_EQ(drain(scheduler, kStart), (std::map<NodeId, std::uint64_t>{{1, 3000}, {kEveryone, 50'000}}));
 }
 
 TEST(Scheduler, PutsWhatACommitWaitsForFirstAndCapsOneNode) {
   Scheduler scheduler(kSending, 1000);
-  scheduler.on_request(kStart, 9, range(0, 10'000'000), false);
-  scheduler.on_request(kStart + 1ms, 1, range(20'000'000, 20'001'000), true);
+  scheduler.on_nack(kStart, 9, range(0, 10'000'000), false);
+  scheduler.on_nack(kStart + 1ms, 1, range(20'000'000, 20'001'000), true);
   EXPECT_EQ(scheduler.next(kStart + 1ms, {})->to, kEveryone);
   EXPECT_LE(drain(scheduler, kStart + 1ms)[9], 1000 * (20ms / 30us + 10));
 }
@@ -224,7 +224,7 @@ TEST(Scheduler, SurchargesOnlyWhatACommitWaitsFor) {
   for (const bool urgent : {false, true}) {
     Scheduler scheduler(kSending, 1000);
     scheduler.set_urgent_surcharge(190us);
-    for (const NodeId node : {1, 2}) scheduler.on_request(kStart, node, range(0, 500'000), urgent);
+    for (const NodeId node : {1, 2}) scheduler.on_nack(kStart, node, range(0, 500'000), urgent);
     EXPECT_NEAR(drain(scheduler, kStart)[kEveryone], urgent ? 100'000 : 500'000, 1000);
   }
 }

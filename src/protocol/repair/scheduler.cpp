@@ -55,7 +55,7 @@ void Scheduler::set_conditions(bool is_crowd_behind, std::optional<double> limit
   limit_ = limit;
 }
 
-void Scheduler::on_request(Instant now, NodeId node, const Range& range, bool urgent, Instant heard) {
+void Scheduler::on_nack(Instant now, NodeId node, const Range& range, bool urgent, Instant heard) {
   askers_.add(now, node);
   // Requests cross repairs for longer in a crowd's full queues.
   const Instant recent = now - timing_.gather - linger_;

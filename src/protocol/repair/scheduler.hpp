@@ -32,7 +32,7 @@ class Scheduler {
   void set_urgent_surcharge(Duration for_a_frame) { urgent_surcharge_ = for_a_frame; }
 
   // `urgent` means that a commit is waiting for it. What was sent after `heard` may still be on its way.
-  void on_request(Instant now, NodeId node, const Range& range, bool urgent, Instant heard = Instant::max());
+  void on_nack(Instant now, NodeId node, const Range& range, bool urgent, Instant heard = Instant::max());
 
   struct Piece {
     NodeId to;  // Or kEveryone.

@@ -109,7 +109,7 @@ void Broadcaster::transmit(Instant now, NodeId to, frame::Kind kind, const repai
   hurried_ = false;
 }
 
-void Broadcaster::on_request(Instant now, NodeId node, Bytes ranges) {
+void Broadcaster::on_nack(Instant now, NodeId node, Bytes ranges) {
   if (ranges.size() >= sizeof(repair::Range)) {
     context_.counters.repair_requests_received++;
     context_.directory[node].repair_requests++;
@@ -126,7 +126,7 @@ void Broadcaster::on_request(Instant now, NodeId node, Bytes ranges) {
     if (!asked) break;
     const repair::Range range = asked->within({context_.log.oldest(), sent_});
     if (!range.empty())
-      repairs_.on_request(now, node, range, node < kVoters && range.to > context_.log.committed(), heard);
+      repairs_.on_nack(now, node, range, node < kVoters && range.to > context_.log.committed(), heard);
   }
 }
 

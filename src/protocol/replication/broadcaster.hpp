@@ -31,7 +31,7 @@ class Broadcaster {
   // record being filled. True if it sent anything.
   bool send(Instant now, Position last_record, Position tail);
 
-  void on_request(Instant now, NodeId node, Bytes ranges);
+  void on_nack(Instant now, NodeId node, Bytes ranges);
   // Too many replicas are behind for the standbys to give each a log, or the frames are still paced for them.
   bool is_crowd_behind(Instant now) const { return behind_.is_reached(now) || pacer_.limit(); }
   double usual_rate() const { return pacer_.usual_rate(); }

@@ -40,7 +40,8 @@ void CatchUp::cancel_log() {
   transfer_ = Transfer::none;
 }
 
-bool CatchUp::mend_log(Instant now, Epoch epoch, const repair::Gaps& gaps, Position oldest, bool is_lossy) {
+bool CatchUp::choose_source(Instant now, Epoch epoch, const repair::Gaps& gaps, Position oldest,
+                            bool is_lossy) {
   const Log& log = context_.log;
   const std::uint64_t most = std::min(kMostRepaired, log.ring_size() / 4) / (is_fetching_log() ? 16 : 1);
   const bool is_held = gaps.contiguous() >= oldest;

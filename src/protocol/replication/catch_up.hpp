@@ -20,11 +20,11 @@ class CatchUp {
 
   // For a log that matches the primary's, whose retransmit buffer starts at `oldest`. True if the gaps are
   // left to repair requests. A node that `is_lossy` takes a standby's log even for small ones.
-  bool mend_log(Instant now, Epoch epoch, const repair::Gaps& gaps, Position oldest, bool is_lossy);
+  bool choose_source(Instant now, Epoch epoch, const repair::Gaps& gaps, Position oldest, bool is_lossy);
   // For a table that needs a snapshot, which must hold the log of `history` up to `least_end`.
   void reload(Instant now, const log::History& history, Position least_end);
 
-  // By more than requests usually bring, as mend_log() last found.
+  // By more than requests usually bring, as choose_source() last found.
   bool is_far_behind() const { return far_since_.has_value(); }
   bool is_crowd_behind(Instant now) const { return now < crowd_until_; }
   bool is_fetching_log() const { return transfer_ == Transfer::log; }

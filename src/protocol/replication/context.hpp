@@ -11,7 +11,7 @@ namespace tidecast::replication {
 
 struct Settings {
   NodeId node = 0;
-  Life life;
+  Incarnation incarnation;
   std::uint64_t seed = 0;    // Of every random choice that the protocol makes.
   std::size_t max_body = 0;  // Of a frame: frame::max_body() of an MTU of 1,400 or more.
   Timers timers;

@@ -4,12 +4,13 @@
 
 namespace tidecast::replication {
 
-Follower::Follower(Context& context, CatchUp& catch_up, Epoch epoch, NodeId primary, Life life, bool suspect)
+Follower::Follower(Context& context, CatchUp& catch_up, Epoch epoch, NodeId primary, Incarnation incarnation,
+                   bool suspect)
     : context_(context),
       catch_up_(catch_up),
       epoch_(epoch),
       primary_(primary),
-      primary_life_(life),
+      primary_incarnation_(incarnation),
       gaps_({context.timers().repair_holdoff, context.timers().repair_retry}, context.settings.node,
             context.random.next()),
       gauge_(context.timers().gauge_window()),
@@ -29,7 +30,7 @@ void Follower::on_welcome(Instant now, const Welcome& welcome, const log::Histor
   primary_clients_ = welcome.clients;
   if (welcome.is_crowd_behind) catch_up_.on_crowd_behind(now);
   const Instant asked{Duration(welcome.nonce.asked_ns)};
-  if (welcome.nonce.life == context_.settings.life && asked > Instant{} && asked <= now) {
+  if (welcome.nonce.incarnation == context_.settings.incarnation && asked > Instant{} && asked <= now) {
     proof_.bound_clock(asked, welcome.stamp);
     const bool is_tight = now - asked < context_.timers().staleness / 4;
     loose_bounds_allowed_ = is_tight ? 0 : std::max(loose_bounds_allowed_ - 1, 0);
@@ -110,7 +111,7 @@ bool Follower::poll(Instant now, bool may_confirm) {
   bool worked = may_confirm && confirm();
   if (matched_ && !context_.needs_snapshot) worked |= apply(now);
   report_clumps(now);
-  mend(now);
+  fill_gaps(now);
   return worked;
 }
 
@@ -186,10 +187,10 @@ void Follower::report_clumps(Instant now) {
   std::array<std::byte, sizeof(Reception) + sizeof(Clumping)> tail;
   store_at(tail.data(), Reception{Reception::shorten(newest_stamp_)});
   store_at(&tail[sizeof(Reception)], *clumping);
-  context_.send(primary_, frame::Kind::request, Request{epoch_}, tail);
+  context_.send(primary_, frame::Kind::nack, Nack{epoch_}, tail);
 }
 
-void Follower::mend(Instant now) {
+void Follower::fill_gaps(Instant now) {
   const Log& log = context_.log;
   const bool is_voter = context_.settings.is_voter();
   if (context_.needs_snapshot && !takes_log()) {
@@ -207,7 +208,7 @@ void Follower::mend(Instant now) {
   if (proof_.has_bound()) gauge_.on_turn(now, heard, now < context_.serves_until);
   const bool is_for_requests =
       context_.needs_snapshot ||
-      catch_up_.mend_log(now, epoch_, gaps_, primary_oldest_, !is_voter && gauge_.is_chronic());
+      catch_up_.choose_source(now, epoch_, gaps_, primary_oldest_, !is_voter && gauge_.is_chronic());
   if (is_for_requests && !gaps_.empty()) {
     // A plain replica asks only for a gap in what is committed: the standbys ask for the rest, for everyone.
     const Position limit = std::min(log.window().to, is_voter ? gaps_.known() : log.committed());
@@ -235,7 +236,7 @@ void Follower::ask(Instant now, std::span<const repair::Range> ranges) {
   std::array<std::byte, repair::kMostRanges * sizeof(repair::Range) + sizeof reception> tail;
   std::ranges::copy(std::as_bytes(ranges), tail.begin());
   store_at(&tail[ranges.size_bytes()], reception);
-  context_.send(primary_, frame::Kind::request, Request{epoch_},
+  context_.send(primary_, frame::Kind::nack, Nack{epoch_},
                 Bytes(tail).first(ranges.size_bytes() + sizeof reception));
   context_.counters.repair_requests_sent += !ranges.empty();
   last_asked_ = now;

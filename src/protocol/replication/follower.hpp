@@ -11,10 +11,11 @@ namespace tidecast::replication {
 class Follower {
  public:
   // `suspect` says that the table's hash differed from the last primary's.
-  Follower(Context& context, CatchUp& catch_up, Epoch epoch, NodeId primary, Life life, bool suspect);
+  Follower(Context& context, CatchUp& catch_up, Epoch epoch, NodeId primary, Incarnation incarnation,
+           bool suspect);
 
   NodeId primary() const { return primary_; }
-  Life primary_life() const { return primary_life_; }
+  Incarnation primary_incarnation() const { return primary_incarnation_; }
   const Address& primary_clients() const { return primary_clients_; }
   // This log is a prefix of the primary's.
   bool is_matched() const { return matched_; }
@@ -54,7 +55,7 @@ class Follower {
   bool apply(Instant now);
   void check_hash(Instant now);
   void report_clumps(Instant now);
-  void mend(Instant now);
+  void fill_gaps(Instant now);
   bool is_queued_in_crowd(Instant now) const;
   void ask(Instant now, std::span<const repair::Range> ranges);
 
@@ -62,7 +63,7 @@ class Follower {
   CatchUp& catch_up_;
   const Epoch epoch_;
   const NodeId primary_;
-  const Life primary_life_;
+  const Incarnation primary_incarnation_;
   Address primary_clients_;
 
   std::optional<log::History> history_;

@@ -38,7 +38,7 @@ class Host {
 
   enum class Level { info, warning, error };
   virtual void note(Level level, std::string_view text) = 0;
-  // Asks to be started again from disk, as a new life.
+  // Asks to be started again from disk, as a new incarnation.
   virtual void restart() = 0;
 };
 

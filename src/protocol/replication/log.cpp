@@ -4,13 +4,13 @@
 
 namespace tidecast::replication {
 
-Log::Log(NodeId node, Life life, Host& host, table::Table& table, log::Ring& ring,
+Log::Log(NodeId node, Incarnation incarnation, Host& host, table::Table& table, log::Ring& ring,
          const log::Recovered& recovered)
     : has_disk_(node < kVoters),
       host_(host),
       ring_(ring),
       applier_(table),
-      seat_(node, life),
+      seat_(node, incarnation),
       applied_(recovered.applied),
       end_(recovered.applied),
       oldest_(applied_.position),

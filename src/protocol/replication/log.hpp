@@ -15,7 +15,7 @@ namespace tidecast::replication {
 // both applied and synced is ever overwritten.
 class Log {
  public:
-  Log(NodeId node, Life life, Host& host, table::Table& table, log::Ring& ring,
+  Log(NodeId node, Incarnation incarnation, Host& host, table::Table& table, log::Ring& ring,
       const log::Recovered& recovered);
 
   const log::Point& applied() const { return applied_; }

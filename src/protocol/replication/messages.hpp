@@ -32,7 +32,7 @@ struct Confirm {
 };
 
 // Up to repair::kMostRanges ranges follow, and then a Reception.
-struct Request {
+struct Nack {
   Epoch epoch;
 };
 
@@ -74,9 +74,9 @@ struct Report {
   std::uint8_t can_donate = 0;  // A snapshot.
 };
 
-// With the life that sent it, a probe's time is a nonce that is never used twice.
+// With the incarnation that sent it, a probe's time is a nonce that is never used twice.
 struct Nonce {
-  Life life;
+  Incarnation incarnation;
   std::int64_t asked_ns = 0;
 };
 
@@ -108,7 +108,7 @@ struct Welcome {
 
 struct TakeOver {
   Epoch epoch;
-  Life successor;
+  Incarnation successor;
 };
 
 }  // namespace tidecast::replication

@@ -14,10 +14,10 @@ constexpr std::size_t kScrubBytes = 4096;
 
 Peer::Peer(const Settings& settings, Host& host, table::Table& table, log::Ring& ring,
            const log::Recovered& recovered, Instant now)
-    : context_{settings, host, table, Log(settings.node, settings.life, host, table, ring, recovered),
+    : context_{settings, host, table, Log(settings.node, settings.incarnation, host, table, ring, recovered),
                Random(settings.seed)},
       sequencer_(table),
-      elector_(settings.node, settings.life, recovered.promise, settings.timers.election,
+      elector_(settings.node, settings.incarnation, recovered.promise, settings.timers.election,
                context_.random.next(), now),
       catch_up_(context_),
       saved_(recovered.promise),
@@ -142,9 +142,9 @@ void Peer::run_election(Instant now) {
       primary_.emplace(context_, sequencer_, epoch(), *victory, now);
       suspect_ = false;
       elector_.on_primary(now);
-    } else if (const auto canvass = elector_.poll(now, standing(now))) {
-      if (!canvass->trial) leave_epoch();
-      context_.send(kEveryone, frame::Kind::canvass, *canvass);
+    } else if (const auto vote_request = elector_.poll(now, standing(now))) {
+      if (!vote_request->trial) leave_epoch();
+      context_.send(kEveryone, frame::Kind::vote_request, *vote_request);
     }
   }
   if (elector_.promise() != saved_) log.save(saved_ = elector_.promise());
@@ -167,7 +167,7 @@ void Peer::probe(Instant now) {
   next_probe_ = now + period / 2 + Duration(context_.random.below(period.count() / 2));
   if (!is_alone && !follower_) return;
   const Probe probe{report(now),
-                    {context_.settings.life, now.time_since_epoch().count()},
+                    {context_.settings.incarnation, now.time_since_epoch().count()},
                     catch_up_.snapshot_wish(),
                     follower_ ? follower_->applied_in_common() : Position{}};
   context_.send(is_alone ? kEveryone : follower_->primary(), frame::Kind::probe, probe);

@@ -6,8 +6,8 @@
 
 namespace tidecast::replication {
 
-// One life of one node: the whole protocol, without I/O, threads or a clock. Frames, disk completions, writes
-// and the time come in; the Host is told what to do, and the table is changed.
+// One incarnation of one node: the whole protocol, without I/O, threads or a clock. Frames, disk completions,
+// writes and the time come in; the Host is told what to do, and the table is changed.
 //
 // A turn is any number of the on_ calls and submit(), then poll().
 class Peer {
@@ -67,7 +67,7 @@ class Peer {
   // Whether a frame is from the primary of the current epoch, which it may raise.
   bool accept_primary(Instant now, const frame::Message& message, Epoch epoch);
   void on_probe(Instant now, NodeId sender, const Probe& probe);
-  void on_canvass(Instant now, const frame::Message& message, const election::Canvass& canvass);
+  void on_vote_request(Instant now, const frame::Message& message, const election::VoteRequest& vote_request);
   void consider_restart(Instant now);
 
   void observe(Epoch epoch);

@@ -37,7 +37,7 @@ bool Peer::dispatch(Instant now, const frame::Message& message) {
   using frame::Kind;
   Bytes body = message.body;
   if (body.size() < sizeof(Epoch) || load<Epoch>(body.data()).value >= kLargest) return false;
-  if (message.sender >= kVoters && message.kind != Kind::request && message.kind != Kind::probe) return false;
+  if (message.sender >= kVoters && message.kind != Kind::nack && message.kind != Kind::probe) return false;
   const bool is_voter = context_.settings.is_voter();
 
   switch (message.kind) {
@@ -60,10 +60,11 @@ bool Peer::dispatch(Instant now, const frame::Message& message) {
     }
     case Kind::take_over: {
       const auto call = take<TakeOver>(body);
-      if (call && accept_primary(now, message, call->epoch) && call->successor == context_.settings.life &&
-          context_.log.joined() && standing(now).can_lead) {
+      if (call && accept_primary(now, message, call->epoch) &&
+          call->successor == context_.settings.incarnation && context_.log.joined() &&
+          standing(now).can_lead) {
         leave_epoch();
-        context_.send(kEveryone, Kind::canvass, elector_.stand_now(now, standing(now)));
+        context_.send(kEveryone, Kind::vote_request, elector_.stand_now(now, standing(now)));
       }
       return call.has_value();
     }
@@ -72,12 +73,11 @@ bool Peer::dispatch(Instant now, const frame::Message& message) {
       if (!confirm) return false;
       if (is_voter) observe(confirm->epoch);
       if (primary_ && confirm->epoch == epoch())
-        primary_->on_confirm(now, message.sender, message.life, *confirm);
+        primary_->on_confirm(now, message.sender, message.incarnation, *confirm);
       return true;
     }
-    case Kind::request:
-      if (take<Request>(body).value().epoch == epoch() && primary_)
-        primary_->on_request(now, message.sender, body);
+    case Kind::nack:
+      if (take<Nack>(body).value().epoch == epoch() && primary_) primary_->on_nack(now, message.sender, body);
       return true;
     case Kind::probe: {
       const auto probe = take<Probe>(body);
@@ -85,16 +85,16 @@ bool Peer::dispatch(Instant now, const frame::Message& message) {
       on_probe(now, message.sender, *probe);
       return true;
     }
-    case Kind::canvass: {
-      const auto canvass = take<election::Canvass>(body);
-      if (canvass && is_voter) on_canvass(now, message, *canvass);
-      return canvass.has_value();
+    case Kind::vote_request: {
+      const auto vote_request = take<election::VoteRequest>(body);
+      if (vote_request && is_voter) on_vote_request(now, message, *vote_request);
+      return vote_request.has_value();
     }
     case Kind::vote: {
       const auto vote = take<election::Vote>(body);
       if (vote && is_voter) {
         observe(vote->epoch);
-        elector_.on_vote(message.sender, message.life, *vote, standing(now));
+        elector_.on_vote(message.sender, message.incarnation, *vote, standing(now));
       }
       return vote.has_value();
     }
@@ -115,12 +115,12 @@ bool Peer::accept_primary(Instant now, const frame::Message& message, Epoch fram
   observe(frame_epoch);
   if (primary_ || frame_epoch == Epoch{}) return false;
   if (!follower_) {
-    follower_.emplace(context_, catch_up_, frame_epoch, message.sender, message.life, suspect_);
+    follower_.emplace(context_, catch_up_, frame_epoch, message.sender, message.incarnation, suspect_);
     context_.note(Host::Level::info, "following node {} in epoch {}", message.sender, frame_epoch.value);
     successor_ = {};
     urgent_probes_ = 0;
   }
-  if (follower_->primary_life() != message.life) return false;
+  if (follower_->primary_incarnation() != message.incarnation) return false;
   heard_primary_ = now;
   elector_.on_primary(now);
   return true;
@@ -135,10 +135,11 @@ void Peer::on_probe(Instant now, NodeId sender, const Probe& probe) {
   if (sender < kVoters) consider_restart(now);
 }
 
-void Peer::on_canvass(Instant now, const frame::Message& message, const election::Canvass& canvass) {
-  if (!canvass.trial) observe(canvass.epoch);
-  const election::Vote vote = elector_.on_canvass(now, message.life, canvass, standing(now));
-  if (vote.granted && !canvass.trial) {
+void Peer::on_vote_request(Instant now, const frame::Message& message,
+                           const election::VoteRequest& vote_request) {
+  if (!vote_request.trial) observe(vote_request.epoch);
+  const election::Vote vote = elector_.on_vote_request(now, message.incarnation, vote_request, standing(now));
+  if (vote.granted && !vote_request.trial) {
     held_vote_ = HeldVote{message.sender, vote};
   } else {
     context_.send(message.sender, frame::Kind::vote, vote);

@@ -100,40 +100,41 @@ void Primary::append(RecordKind kind, Bytes body, std::uint64_t count) {
   write_header(kind, sizeof(RecordHeader) + body.size(), count);
 }
 
-void Primary::on_confirm(Instant now, NodeId node, Life life, const Confirm& confirm) {
+void Primary::on_confirm(Instant now, NodeId node, Incarnation incarnation, const Confirm& confirm) {
   if (confirm.received > context_.log.end().position || confirm.synced > confirm.received ||
       confirm.stamp > broadcaster_.last_stamp()) {
     context_.counters.malformed_messages++;
-  } else if (life == quorum_[node].life) {
+  } else if (incarnation == quorum_[node].incarnation) {
     quorum_.on_confirm(now, node, confirm, all_five_ && !open_);
     has_confirmations_ = true;
   } else {
-    consider_seating(now, node, life, confirm);
+    consider_seating(now, node, incarnation, confirm);
   }
 }
 
-void Primary::consider_seating(Instant now, NodeId node, Life life, const Confirm& confirm) {
+void Primary::consider_seating(Instant now, NodeId node, Incarnation incarnation, const Confirm& confirm) {
   const Log& log = context_.log;
   const Duration timeout = context_.timers().election;
   std::size_t others = 0;
   for (NodeId other = 0; other < kVoters; other++) others += other != node && is_active(other, now);
 
   const bool is_alive = confirm.stamp > stamper_.at(now - timeout);
-  // A life that was named once and replaced must have seen that, or it would join by the earlier record.
+  // An incarnation that was named once and replaced must have seen that, or it would join by the earlier
+  // record.
   const bool has_caught_up = confirm.received >= std::max(opening_end_, quorum_[node].named_at) &&
                              confirm.received + log.ring_size() / 4 >= log.committed();
   const bool seat_is_free = quorum_[node].heard < now - timeout;
   const bool has_room = tail() + sizeof(RecordHeader) + sizeof(log::Roster) <= log.window().to;
-  // A life that still thinks itself joined has yet to see the record that unseated it.
+  // An incarnation that still thinks itself joined has yet to see the record that unseated it.
   if (!open_ || handover_ || confirm.joined || !is_alive || !has_caught_up || !seat_is_free || !has_room ||
       others < kConfirmations) {
     return;
   }
   log::Roster roster = log.end().roster;
-  roster[node] = life;
+  roster[node] = incarnation;
   append(RecordKind::joining, bytes_of(roster), 0);
-  quorum_.reseat(now, node, life, log.end().position);
-  context_.note(Host::Level::info, "seating a new life of node {}", node);
+  quorum_.reseat(now, node, incarnation, log.end().position);
+  context_.note(Host::Level::info, "seating a new incarnation of node {}", node);
 }
 
 void Primary::advance_marks(Instant now) {
@@ -235,7 +236,7 @@ void Primary::welcome(Instant now, const Asker& asker) {
       epoch_,          asker.nonce, stamper_.at(now), context_.table.capacity(), context_.log.ring_size(),
       settings.clients};
   welcome.is_crowd_behind = broadcaster_.is_crowd_behind(now);
-  if (asker.nonce.life != Life{}) {
+  if (asker.nonce.incarnation != Incarnation{}) {
     welcome.log_donor = pick_log_donor(now, asker.node);
     context_.counters.probes_answered++;
   }
@@ -300,7 +301,7 @@ void Primary::continue_handover(Instant now) {
     handover_.reset();
   } else if (now >= handover_->next_call && successor.received == tail() &&
              (!last_ticket_ || is_settled(*last_ticket_))) {
-    context_.send(handover_->to, frame::Kind::take_over, TakeOver{epoch_, successor.life});
+    context_.send(handover_->to, frame::Kind::take_over, TakeOver{epoch_, successor.incarnation});
     handover_->next_call = now + context_.timers().repair_retry;
   }
 }

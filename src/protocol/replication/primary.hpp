@@ -34,8 +34,8 @@ class Primary {
   // All under the ticket is acknowledged, and this node was still primary after its writes arrived.
   bool is_settled(const Ticket& ticket) const;
 
-  void on_confirm(Instant now, NodeId node, Life life, const Confirm& confirm);
-  void on_request(Instant now, NodeId node, Bytes ranges) { broadcaster_.on_request(now, node, ranges); }
+  void on_confirm(Instant now, NodeId node, Incarnation incarnation, const Confirm& confirm);
+  void on_nack(Instant now, NodeId node, Bytes ranges) { broadcaster_.on_nack(now, node, ranges); }
   void on_probe(Instant now, NodeId node, const Probe& probe);
   void excuse_silence(Instant now) { quorum_.excuse_silence(now); }
 
@@ -75,7 +75,7 @@ class Primary {
   void commit(Instant now);
   // Confirmed writes are waiting for the pace of commits.
   bool has_backlog() const { return context_.log.committed() < confirmed_; }
-  void consider_seating(Instant now, NodeId node, Life life, const Confirm& confirm);
+  void consider_seating(Instant now, NodeId node, Incarnation incarnation, const Confirm& confirm);
   void call_silent_standbys(Instant now);
   const char* diagnose(Instant now) const;
   void welcome(Instant now, const Asker& asker);

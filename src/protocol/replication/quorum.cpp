@@ -22,8 +22,9 @@ void Quorum::on_confirm(Instant now, NodeId node, const Confirm& confirm, bool f
   standby.disagrees = confirm.disagrees;
 }
 
-void Quorum::reseat(Instant now, NodeId node, Life life, Position named_at) {
-  standbys_[node] = {.life = life, .named_at = named_at, .heard = now, .counted = Instant::min()};
+void Quorum::reseat(Instant now, NodeId node, Incarnation incarnation, Position named_at) {
+  standbys_[node] = {
+      .incarnation = incarnation, .named_at = named_at, .heard = now, .counted = Instant::min()};
 }
 
 void Quorum::excuse_silence(Instant now) {

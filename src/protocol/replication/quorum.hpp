@@ -12,7 +12,7 @@ namespace tidecast::replication {
 class Quorum {
  public:
   struct Standby {
-    Life life;
+    Incarnation incarnation;
     Position named_at;  // The end of the record that gave it the seat, if this primary wrote one.
     Position received, synced;
     freshness::Stamp stamp;
@@ -28,11 +28,11 @@ class Quorum {
 
   const Standby& operator[](NodeId node) const { return standbys_[node]; }
 
-  // From the life that holds the seat. Until an all-five epoch has opened, `founding` counts unjoined ones
-  // too.
+  // From the incarnation that holds the seat. Until an all-five epoch has opened, `founding` counts unjoined
+  // ones too.
   void on_confirm(Instant now, NodeId node, const Confirm& confirm, bool founding);
-  // Gives a seat to a new life, which has confirmed nothing.
-  void reseat(Instant now, NodeId node, Life life, Position named_at);
+  // Gives a seat to a new incarnation, which has confirmed nothing.
+  void reseat(Instant now, NodeId node, Incarnation incarnation, Position named_at);
   // The primary itself was stalled, so the standbys' silence proves nothing.
   void excuse_silence(Instant now);
 

@@ -2,18 +2,25 @@
 
 #include "node/machine.hpp"
 #include "node/mailbox.hpp"
-#include "node/write_desk.hpp"
+#include "node/write_queue.hpp"
 
 namespace tidecast::node {
 
 // The node as the client port and the metrics endpoint see it. Its methods run on their threads.
 class Front final : public resp::Backend {
  public:
-  Front(const config::Config& config, Machine& machine, replication::Peer& peer, WriteDesk& desk,
+  Front(const config::Config& config, Machine& machine, replication::Peer& peer, WriteQueue& write_queue,
         Mailbox& mailbox, Doorbell& bell)
-      : config_(config), machine_(machine), peer_(peer), desk_(desk), mailbox_(mailbox), bell_(bell) {}
+      : config_(config),
+        machine_(machine),
+        peer_(peer),
+        write_queue_(write_queue),
+        mailbox_(mailbox),
+        bell_(bell) {}
 
-  resp::WriteChannel& channel(std::size_t server_thread) override { return desk_.channel(server_thread); }
+  resp::WriteChannel& channel(std::size_t server_thread) override {
+    return write_queue_.channel(server_thread);
+  }
   Doorbell& bell() override { return bell_; }
   resp::Fields info() override;
   std::vector<resp::Fields> nodes() override;
@@ -26,7 +33,7 @@ class Front final : public resp::Backend {
   const config::Config& config_;
   Machine& machine_;
   replication::Peer& peer_;  // Only through mailbox_.
-  WriteDesk& desk_;
+  WriteQueue& write_queue_;
   Mailbox& mailbox_;
   Doorbell& bell_;
 };

@@ -33,13 +33,13 @@ std::unique_ptr<link::Link> open_link(const config::Config& config) {
 
 }  // namespace
 
-Machine::Machine(const config::Config& config, Life life, Doorbell& bell)
+Machine::Machine(const config::Config& config, Incarnation incarnation, Doorbell& bell)
     : config_(config),
-      life_(life),
+      incarnation_(incarnation),
       transfer_options_{frame::Keyring::load(config.key_file), config.background_cores,
                         config.timers.transfer_idle, config.catchup.bytes_per_second},
       link_(open_link(config)),
-      envelope_(transfer_options_.keys, config.node, life, link_->mac()),
+      envelope_(transfer_options_.keys, config.node, incarnation, link_->mac()),
       table_(config.table, config.memory, config.table_group),
       ring_(config.retransmit_buffer),
       feed_(table_) {
@@ -67,7 +67,7 @@ Machine::~Machine() {
 
 replication::Peer Machine::make_peer(const Address& clients) {
   const replication::Settings settings{config_.node,
-                                       life_,
+                                       incarnation_,
                                        unpredictable<std::uint64_t>(),
                                        frame::max_body(link_->mtu()),
                                        config_.timers,

@@ -17,7 +17,7 @@ namespace tidecast::node {
 class Machine final : public replication::Host {
  public:
   // Opens everything, and recovers a voter's folder. Other threads ring `bell` when they have news.
-  Machine(const config::Config& config, Life life, Doorbell& bell);
+  Machine(const config::Config& config, Incarnation incarnation, Doorbell& bell);
   ~Machine() override;
 
   replication::Peer make_peer(const Address& clients);
@@ -60,7 +60,7 @@ class Machine final : public replication::Host {
   bool deliver_fetched(Instant now, replication::Peer& peer);
 
   const config::Config& config_;
-  const Life life_;
+  const Incarnation incarnation_;
   const transfer::Options transfer_options_;
   std::unique_ptr<link::Link> link_;
   frame::Envelope envelope_;

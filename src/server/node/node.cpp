@@ -23,7 +23,7 @@ constexpr std::uint64_t kShortBacklogBytes = 1 << 20;
 
 std::atomic<bool> stop_signalled{false};
 
-// One life: its parts in the order that they depend on each other, and the loop that turns them.
+// One incarnation: its parts in the order that they depend on each other, and the loop that turns them.
 // NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding)
 class Node {
  public:
@@ -39,7 +39,7 @@ class Node {
 
   ~Node() {
     mailbox_.close();
-    desk_.abandon();
+    write_queue_.abandon();
     machine_.feed().abort();
   }
 
@@ -63,19 +63,19 @@ class Node {
  private:
   Node(const config::Config& config, const Address& clients)
       : config_(config),
-        machine_(config, unpredictable<Life>(), bell_),
+        machine_(config, unpredictable<Incarnation>(), bell_),
         peer_(machine_.make_peer(clients)),
-        desk_(config.clients.threads,
-              config.node < kVoters ? std::optional(trace::path_beside(config.table)) : std::nullopt),
+        write_queue_(config.clients.threads,
+                     config.node < kVoters ? std::optional(trace::path_beside(config.table)) : std::nullopt),
         mailbox_(bell_),
-        front_(config, machine_, peer_, desk_, mailbox_, bell_) {}
+        front_(config, machine_, peer_, write_queue_, mailbox_, bell_) {}
 
   bool turn() {
     bool worked = machine_.deliver(now_, peer_);
-    worked |= desk_.submit(now_, peer_);
+    worked |= write_queue_.submit(now_, peer_);
     now_ = Clock::now();
     worked |= peer_.poll(now_);
-    worked |= desk_.answer(peer_);
+    worked |= write_queue_.answer(peer_);
     machine_.publish(peer_);
     mailbox_.answer();
     return worked;
@@ -106,7 +106,7 @@ class Node {
   Doorbell bell_;
   Machine machine_;
   replication::Peer peer_;
-  WriteDesk desk_;
+  WriteQueue write_queue_;
   Mailbox mailbox_;
   Front front_;
   std::optional<resp::Server> server_;

@@ -157,7 +157,7 @@ TEST_F(Commands, ASeveredConnectionStillReadsButNeverWrites) {
   connect().expect("PUT k v\n", ":1\r\n");
 }
 
-TEST_F(Commands, QuestionsAndErrandsAnswerInOrder) {
+TEST_F(Commands, QuestionsAndBackgroundCommandsAnswerInOrder) {
   const TestClient client = connect();
   client.expect(
       "PUT k v\nSNAPSHOT\nHANDOVER 2\nHANDOVER\nSTATEHASH\nNODES\n",

@@ -33,7 +33,7 @@ Wait Connection::advance() {
 }
 
 Wait Connection::serve() {
-  Wait wait = session_.attend_errand(socket_.hung_up());
+  Wait wait = session_.attend_background(socket_.hung_up());
   if (wait == Wait::nothing) wait = run_requests();
   if (wait == Wait::input && socket_.readable()) {
     wait = receive();
@@ -155,7 +155,7 @@ Wait Connection::leave() {
   if (!socket_.broken() && !socket_.at_end()) return socket_.readable() ? Wait::turn : Wait::input;
 
   abort();
-  if (!session_.abandon()) return Wait::errand;
+  if (!session_.abandon()) return Wait::background;
   return replies.awaited() > 0 ? Wait::answers : Wait::removal;
 }
 

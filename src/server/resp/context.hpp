@@ -24,15 +24,15 @@ struct Services {
 // What a connection needs before it can go on.
 enum class Wait {
   nothing,
-  turn,       // Only that others be served first.
-  input,      // Bytes from the client.
-  output,     // The client to take its replies.
-  answers,    // The node to answer its writes.
-  freshness,  // The table to serve its read.
-  memory,     // The budget to have room.
-  channel,    // The channel to the node to have room.
-  errand,     // News from its errand.
-  removal,    // It has ended.
+  turn,        // Only that others be served first.
+  input,       // Bytes from the client.
+  output,      // The client to take its replies.
+  answers,     // The node to answer its writes.
+  freshness,   // The table to serve its read.
+  memory,      // The budget to have room.
+  channel,     // The channel to the node to have room.
+  background,  // News from its background command.
+  removal,     // It has ended.
 };
 
 struct Context {
@@ -65,8 +65,8 @@ struct Context {
   Instant now;                     // The start of this turn of the thread.
   std::uint64_t reads_served = 0;  // Both since publish_counts().
   std::uint64_t reads_refused = 0;
-  std::size_t errands = 0;
-  std::atomic<bool> errand_news{false};
+  std::size_t backgrounds = 0;
+  std::atomic<bool> background_news{false};
 };
 
 }  // namespace tidecast::resp

@@ -5,7 +5,7 @@
 namespace tidecast::resp {
 namespace {
 
-constexpr std::size_t kMostErrands = 16;  // For each server thread.
+constexpr std::size_t kMostBackgroundCommands = 16;  // For each server thread.
 
 }  // namespace
 
@@ -39,23 +39,24 @@ Wait Session::state_hash(Words /*words*/) {
 Wait Session::hand_over(Words words) {
   std::optional<NodeId> to;
   if (words.size() == 2) to = to_number(words[1], "a voter's number", 0, kVoters - 1);
-  return start_errand([&backend = context_.services.backend, to](const Sink&, const std::stop_token&) {
+  return start_background([&backend = context_.services.backend, to](const Sink&, const std::stop_token&) {
     return backend.hand_over(to);
   });
 }
 
 Wait Session::snapshot(Words /*words*/) {
-  return start_errand([&backend = context_.services.backend](const Sink& sink, const std::stop_token& stop) {
-    backend.send_snapshot(sink, stop);
-    return std::nullopt;
-  });
+  return start_background(
+      [&backend = context_.services.backend](const Sink& sink, const std::stop_token& stop) {
+        backend.send_snapshot(sink, stop);
+        return std::nullopt;
+      });
 }
 
 Wait Session::log(Words words) {
   const Sequence from{static_cast<std::uint64_t>(to_number(words[1], "a sequence number", 0, kMaxSequence))};
   const bool follow = words.size() == 3;
   if (follow && !is(words[2], "FOLLOW")) fail("ERR unknown option {}: LOG takes FOLLOW", quote(words[2]));
-  const Wait wait = start_errand(
+  const Wait wait = start_background(
       [&backend = context_.services.backend, from, follow](const Sink& sink, const std::stop_token& stop) {
         backend.send_log(from, follow, sink, stop);
         return std::nullopt;
@@ -64,35 +65,36 @@ Wait Session::log(Words words) {
   return wait;
 }
 
-Wait Session::start_errand(Errand::Job job) {
-  if (context_.errands == kMostErrands) {
-    fail("ERR busy: {} SNAPSHOT, LOG or HANDOVER commands are already running", kMostErrands);
+Wait Session::start_background(BackgroundCommand::Job job) {
+  if (context_.backgrounds == kMostBackgroundCommands) {
+    fail("ERR busy: {} SNAPSHOT, LOG or HANDOVER commands are already running", kMostBackgroundCommands);
   }
   const auto notify = [&context = context_] {
-    context.errand_news = true;
+    context.background_news = true;
     context.bell.ring();
   };
   try {
-    errand_ = std::make_unique<Errand>(std::move(job), context_.services.config.background_cores, notify);
+    background_ = std::make_unique<BackgroundCommand>(std::move(job),
+                                                      context_.services.config.background_cores, notify);
   } catch (const std::system_error& error) {
     fail("ERR busy: cannot start a thread: {}", error.what());
   }
-  ++context_.errands;
+  ++context_.backgrounds;
   return Wait::turn;
 }
 
-Wait Session::attend_errand(bool client_hung_up) {
-  if (!errand_) return Wait::nothing;
-  if (following_ && client_hung_up) errand_->cancel();
+Wait Session::attend_background(bool client_hung_up) {
+  if (!background_) return Wait::nothing;
+  if (following_ && client_hung_up) background_->cancel();
   if (replies_.size() >= Memory::kAllowance) return Wait::output;
-  if (!errand_->collect(replies_.next())) return Wait::errand;
-  end_errand();
+  if (!background_->collect(replies_.next())) return Wait::background;
+  end_background();
   return Wait::nothing;
 }
 
-void Session::end_errand() {
-  if (errand_) --context_.errands;
-  errand_.reset();
+void Session::end_background() {
+  if (background_) --context_.backgrounds;
+  background_.reset();
   following_ = false;
 }
 

@@ -31,7 +31,7 @@ TEST_F(RudeClients, BrokenFramingIsAnsweredAfterEarlierRepliesAndCloses) {
   EXPECT_EQ(client.line(), "<closed>");
 }
 
-TEST_F(RudeClients, AnErrandThatGetsNoThreadIsRefused) {
+TEST_F(RudeClients, ABackgroundCommandThatGetsNoThreadIsRefused) {
   const TestClient client = connect();
   pthread_attr_t usual;
   pthread_attr_t impossible;

@@ -102,7 +102,7 @@ Session::Session(Context& context, Connection& connection)
       id_(++context.services.sessions_opened),
       writer_{.connection = &connection} {}
 
-Session::~Session() { end_errand(); }
+Session::~Session() { end_background(); }
 
 Wait Session::execute(Words words) {
   if (words.empty()) return Wait::nothing;
@@ -148,7 +148,7 @@ bool Session::abandon() {
   transaction_.reset();
   replies_.ready().clear();
   replies_.trim();
-  return !errand_ || errand_->cancel();
+  return !background_ || background_->cancel();
 }
 
 }  // namespace tidecast::resp

@@ -2,8 +2,8 @@
 
 #include <optional>
 
+#include "resp/background_command.hpp"
 #include "resp/context.hpp"
-#include "resp/errand.hpp"
 #include "resp/replies.hpp"
 #include "resp/transaction.hpp"
 
@@ -23,9 +23,10 @@ class Session {
   // Reads that arrive from now on get a fresh allowance of patience.
   void renew_patience() { patience_ends_.reset(); }
 
-  // Moves a running errand's output to the replies. No request may be executed until this returns nothing.
-  Wait attend_errand(bool client_hung_up);
-  // Gives up what is unfinished. False while the errand's thread still runs.
+  // Moves a running background command's output to the replies. No request may be executed until this returns
+  // nothing.
+  Wait attend_background(bool client_hung_up);
+  // Gives up what is unfinished. False while the background command's thread still runs.
   bool abandon();
 
   Replies& replies() { return replies_; }
@@ -76,8 +77,8 @@ class Session {
   Wait refuse_read(const Reading& reading, std::uint64_t wanted);
   void log_in(std::string_view user, std::string_view password);
   void set_name(std::string_view name);
-  Wait start_errand(Errand::Job job);
-  void end_errand();
+  Wait start_background(BackgroundCommand::Job job);
+  void end_background();
   Wait reply_ok();
 
   Context& context_;
@@ -86,8 +87,8 @@ class Session {
   Duration patience_;
   std::optional<Instant> patience_ends_;
   std::optional<Transaction> transaction_;
-  std::unique_ptr<Errand> errand_;
-  bool following_ = false;  // The errand has no end of its own.
+  std::unique_ptr<BackgroundCommand> background_;
+  bool following_ = false;  // The background command has no end of its own.
   bool quitting_ = false;
   int failed_logins_ = 0;
   std::uint64_t id_;

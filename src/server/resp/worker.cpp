@@ -74,8 +74,8 @@ void Worker::rest(const std::stop_token& stop) {
     return poll({});
   }
   context_.bell.arm();
-  const bool called =
-      context_.submitter.has_answers() || arrivals_.front() || context_.errand_news || stop.stop_requested();
+  const bool called = context_.submitter.has_answers() || arrivals_.front() || context_.background_news ||
+                      stop.stop_requested();
   poll(called ? Duration{} : (for_freshness_.empty() ? kHousekeeping : kReadRetry));
   context_.bell.disarm();
 }
@@ -108,7 +108,7 @@ void Worker::turn() {
     last_had_memory_ = context_.now;
   while (!for_channel_.empty() && context_.submitter.has_room()) advance(for_channel_.front());
   while (!for_memory_.empty() && !context_.memory.exhausted()) advance(for_memory_.front());
-  if (context_.errand_news && context_.errand_news.exchange(false)) advance_some(for_errand_);
+  if (context_.background_news && context_.background_news.exchange(false)) advance_some(for_background_);
   advance_some(for_freshness_, kRetriesPerTurn);
   advance_some(ready_);
 
@@ -143,7 +143,7 @@ void Worker::advance(Connection& connection) {
     case Wait::freshness: return move(connection, for_freshness_);
     case Wait::memory: return move(connection, for_memory_);
     case Wait::channel: return move(connection, for_channel_);
-    case Wait::errand: return move(connection, for_errand_);
+    case Wait::background: return move(connection, for_background_);
     case Wait::removal: connection.list->erase(connection.place);
   }
 }
@@ -156,7 +156,7 @@ void Worker::advance_some(Connections& connections, std::size_t most) {
 std::vector<Connection*> Worker::select(const std::function<bool(Connection&)>& wanted) {
   std::vector<Connection*> found;
   for (Connections* list :
-       {&ready_, &for_event_, &for_freshness_, &for_memory_, &for_channel_, &for_errand_}) {
+       {&ready_, &for_event_, &for_freshness_, &for_memory_, &for_channel_, &for_background_}) {
     for (Connection& connection : *list) {
       if (wanted(connection)) found.push_back(&connection);
     }

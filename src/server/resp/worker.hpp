@@ -42,7 +42,7 @@ class Worker {
   Connections for_freshness_;
   Connections for_memory_;
   Connections for_channel_;
-  Connections for_errand_;
+  Connections for_background_;
 
   Instant last_traffic_;
   Instant last_answer_;

@@ -29,7 +29,7 @@ Mapping map_to_read(const std::filesystem::path& file) {
 
 std::filesystem::path path_beside(const std::filesystem::path& table) { return table.string() + ".trace"; }
 
-Writer::Writer(const std::filesystem::path& file)
+TraceWriter::TraceWriter(const std::filesystem::path& file)
     : mapping_(map_to_write(file)), ring_(reinterpret_cast<Ring*>(mapping_.data())), notes_(ring_->notes) {}
 
 Reader::Reader(const std::filesystem::path& file)

@@ -34,10 +34,11 @@ struct Ring {
 std::filesystem::path path_beside(const std::filesystem::path& table);
 
 // One thread. It never waits for readers.
-class Writer {
+class TraceWriter {
  public:
-  // Creates the file, or carries on in the one that an earlier life left, so readers need not reopen it.
-  explicit Writer(const std::filesystem::path& file);
+  // Creates the file, or carries on in the one that an earlier incarnation left, so readers need not reopen
+  // it.
+  explicit TraceWriter(const std::filesystem::path& file);
 
   // Pass a time read before the batch was numbered, so that lags are never understated.
   void note(Sequence last, Instant sequenced_at) {

@@ -11,7 +11,9 @@ namespace {
 
 class Trace : public testing::Test {
  protected:
-  static void note(Writer& writer, std::uint64_t number) { writer.note({number}, Instant(Duration(number))); }
+  static void note(TraceWriter& writer, std::uint64_t number) {
+    writer.note({number}, Instant(Duration(number)));
+  }
 
   const Scratch scratch;
   const std::filesystem::path file = path_beside(scratch / "table");
@@ -19,11 +21,11 @@ class Trace : public testing::Test {
 };
 
 TEST_F(Trace, ReaderFollowsARestartedWriter) {
-  Writer first(file);
+  TraceWriter first(file);
   note(first, 1);
   Reader reader(file);
   note(first, 2);
-  Writer second(file);
+  TraceWriter second(file);
   note(second, 3);
   EXPECT_EQ(reader.drain(notes), 0);
   ASSERT_EQ(notes.size(), 2);
@@ -33,7 +35,7 @@ TEST_F(Trace, ReaderFollowsARestartedWriter) {
 
 TEST_F(Trace, ALappedReaderCountsItsLossAndSeesNoTornNote) {
   constexpr std::uint64_t kNotes = 8 * Ring::kSlots;
-  Writer writer(file);
+  TraceWriter writer(file);
   Reader reader(file);
   for (std::uint64_t number = 1; number <= kNotes / 2; ++number) note(writer, number);
   const std::jthread writing([&] {

@@ -7,12 +7,12 @@
 namespace tidecast::snapshot {
 
 log::Point write(Feed& feed, const Sink& sink, Position least_end, const std::stop_token& stop) {
-  Writer writer(feed, least_end);
+  SnapshotWriter writer(feed, least_end);
   while (!stop.stop_requested()) {
-    const Writer::Step step = writer.step(sink);
-    if (step == Writer::Step::done) return writer.end();
+    const SnapshotWriter::Step step = writer.step(sink);
+    if (step == SnapshotWriter::Step::done) return writer.end();
     // Being woken instead would cost the table's thread a system call.
-    if (step == Writer::Step::waiting) std::this_thread::sleep_for(500us);
+    if (step == SnapshotWriter::Step::waiting) std::this_thread::sleep_for(500us);
   }
   fail("the snapshot was stopped");
 }

@@ -53,13 +53,13 @@ void expect_state_of(const TestBook& book, Bytes stream, Bytes log = {}) {
 Buffer write_while(TestBook& book, const std::function<void()>& change, std::size_t chunk_bytes,
                    Records records = Records::carried) {
   Buffer stream;
-  Writer writer(book.feed, {}, chunk_bytes, records);
+  SnapshotWriter writer(book.feed, {}, chunk_bytes, records);
   book.feed.poll(book.applied);
   const Sink sink = [&](Bytes bytes) {
     append(stream, bytes);
     if (!writer.has_scanned()) change();
   };
-  while (writer.step(sink) != Writer::Step::done) {
+  while (writer.step(sink) != SnapshotWriter::Step::done) {
     if (writer.has_scanned()) book.feed.poll(book.applied);
   }
   return stream;
@@ -139,10 +139,10 @@ TEST(Snapshot, EndsNoEarlierThanAsked) {
   TestBook book(kCapacity);
   const Position least_end{200'000};
   Buffer stream;
-  Writer writer(book.feed, least_end);
-  EXPECT_EQ(writer.step(into(stream)), Writer::Step::waiting);
+  SnapshotWriter writer(book.feed, least_end);
+  EXPECT_EQ(writer.step(into(stream)), SnapshotWriter::Step::waiting);
   EXPECT_TRUE(stream.empty());
-  while (writer.step(into(stream)) != Writer::Step::done) {
+  while (writer.step(into(stream)) != SnapshotWriter::Step::done) {
     book.churn(100);
     book.feed.poll(book.applied);
   }
@@ -199,12 +199,12 @@ TEST(Snapshot, MissingBlockIsFound) {
 TEST(Snapshot, ChangeThatBypassedTheFeedFailsTheHash) {
   TestBook book(kCapacity);
   Buffer stream;
-  Writer writer(book.feed, {});
+  SnapshotWriter writer(book.feed, {});
   book.feed.poll(book.applied);
   while (!writer.has_scanned()) writer.step(into(stream));
   ASSERT_TRUE(book.table.put({table::Space::user, "stray"}, {}, Sequence{1}));
   book.feed.poll(book.applied);
-  ASSERT_EQ(writer.step(into(stream)), Writer::Step::done);
+  ASSERT_EQ(writer.step(into(stream)), SnapshotWriter::Step::done);
   table::Table copy(kCapacity);
   EXPECT_THAT([&] { load_all(stream, copy); }, ThrowsMessage<Error>(HasSubstr("hash")));
 }
@@ -212,9 +212,9 @@ TEST(Snapshot, ChangeThatBypassedTheFeedFailsTheHash) {
 TEST(Snapshot, AbortFailsRunningAndWaitingWritersButNotLaterOnes) {
   TestBook book(kCapacity);
   Buffer stream;
-  Writer running(book.feed, {});
+  SnapshotWriter running(book.feed, {});
   book.feed.poll(book.applied);
-  Writer waiting(book.feed, {});
+  SnapshotWriter waiting(book.feed, {});
   book.feed.abort();
   EXPECT_THAT([&] { running.step(into(stream)); }, ThrowsMessage<Error>(HasSubstr("abandoned")));
   EXPECT_THAT([&] { waiting.step(into(stream)); }, ThrowsMessage<Error>(HasSubstr("abandoned")));
@@ -232,17 +232,17 @@ TEST(Snapshot, StopEndsAWriterThatNobodyPolls) {
 
 TEST(Snapshot, OnlySoManyAtOnce) {
   TestBook book(kCapacity);
-  std::vector<std::unique_ptr<Writer>> writers(Feed::kMostTaps);
-  for (auto& writer : writers) writer = std::make_unique<Writer>(book.feed, Position{});
-  EXPECT_THROW(Writer(book.feed, {}), Error);
+  std::vector<std::unique_ptr<SnapshotWriter>> writers(Feed::kMostTaps);
+  for (auto& writer : writers) writer = std::make_unique<SnapshotWriter>(book.feed, Position{});
+  EXPECT_THROW(SnapshotWriter(book.feed, {}), Error);
   writers.pop_back();
-  EXPECT_NO_THROW(Writer(book.feed, {}));
+  EXPECT_NO_THROW(SnapshotWriter(book.feed, {}));
 }
 
 TEST(Snapshot, OverflowFailsOnlyTheWriterThatFellBehind) {
   TestBook book(kCapacity);
-  Writer stalled(book.feed, {});
-  Writer lively(book.feed, {});
+  SnapshotWriter stalled(book.feed, {});
+  SnapshotWriter lively(book.feed, {});
   book.feed.poll(book.applied);
   // Two of these do not share a segment.
   Buffer record(RecordQueue::kSegmentBytes / 2 + 1);

@@ -4,13 +4,13 @@ namespace tidecast::snapshot {
 
 static_assert(RecordQueue::kSegmentBytes <= kMaxBlockBytes);
 
-Writer::Writer(Feed& feed, Position least_end, std::size_t chunk_bytes, Records records)
+SnapshotWriter::SnapshotWriter(Feed& feed, Position least_end, std::size_t chunk_bytes, Records records)
     : tap_(feed, records),
       preamble_{feed.table().capacity()},
       least_end_(least_end),
       scanner_(feed.table(), chunk_bytes) {}
 
-Writer::Step Writer::step(const Sink& sink) {
+SnapshotWriter::Step SnapshotWriter::step(const Sink& sink) {
   using State = Feed::Tap::State;
   // Read before the records, so that all of them are in the queue if it says `ended`.
   const State state = tap_.state();
@@ -36,7 +36,7 @@ Writer::Step Writer::step(const Sink& sink) {
   return Step::worked;
 }
 
-bool Writer::write_records(const Sink& sink) {
+bool SnapshotWriter::write_records(const Sink& sink) {
   if (const std::uint64_t size = tap_.omitted() - omitted_; size > 0) {
     blocks_.write(BlockKind::omitted, bytes_of(size), sink);
     omitted_ += size;

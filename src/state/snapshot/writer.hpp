@@ -7,10 +7,10 @@ namespace tidecast::snapshot {
 
 // Writes a snapshot of a changing table, step by step. It never waits, so any thread can drive it, the
 // table's own included.
-class Writer {
+class SnapshotWriter {
  public:
-  Writer(Feed& feed, Position least_end, std::size_t chunk_bytes = kChunkBytes,
-         Records records = Records::carried);
+  SnapshotWriter(Feed& feed, Position least_end, std::size_t chunk_bytes = kChunkBytes,
+                 Records records = Records::carried);
 
   enum class Step {
     worked,

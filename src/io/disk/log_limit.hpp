@@ -8,11 +8,11 @@ namespace tidecast::disk {
 
 // Lets a checkpoint limit how far the log grows, in bytes of disk. A voter that is held confirms less, so the
 // primary slows its clients. Whoever sets a limit must not wait for the log, or for another node.
-class Leash {
+class LogLimit {
  public:
   // For the log's thread.
   void set_logged(std::uint64_t bytes) { logged_.store(bytes, std::memory_order_relaxed); }
-  bool is_taut() const { return logged() > limit_.load(std::memory_order_relaxed); }
+  bool is_reached() const { return logged() > limit_.load(std::memory_order_relaxed); }
   void note_held(Duration time) { held_ns_ += time / 1ns; }
 
   // For the checkpoint's thread.

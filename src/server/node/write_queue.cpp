@@ -1,4 +1,4 @@
-#include "node/write_desk.hpp"
+#include "node/write_queue.hpp"
 
 #include "base/error.hpp"
 
@@ -17,12 +17,12 @@ void sever(resp::WriteBatch& batch, writes::Status status) {
 
 }  // namespace
 
-WriteDesk::WriteDesk(std::size_t channels, const std::optional<std::filesystem::path>& trace)
+WriteQueue::WriteQueue(std::size_t channels, const std::optional<std::filesystem::path>& trace)
     : lanes_(channels) {
   if (trace) trace_.emplace(*trace);
 }
 
-bool WriteDesk::submit(Instant now, replication::Peer& peer) {
+bool WriteQueue::submit(Instant now, replication::Peer& peer) {
   bool moved = false;
   std::size_t bytes = 0;
   for (std::size_t visited = 0; visited < lanes_.size() && bytes < kBytesPerTurn; visited++) {
@@ -55,7 +55,7 @@ bool WriteDesk::submit(Instant now, replication::Peer& peer) {
 }
 
 template <class Judge>
-bool WriteDesk::release(Judge fate_of) {
+bool WriteQueue::release(Judge fate_of) {
   const std::size_t held_before = held_count_;
   for (Lane& lane : lanes_) {
     const std::size_t lane_before = held_count_;
@@ -73,11 +73,11 @@ bool WriteDesk::release(Judge fate_of) {
   return held_count_ < held_before;
 }
 
-bool WriteDesk::answer(const replication::Peer& peer) {
+bool WriteQueue::answer(const replication::Peer& peer) {
   return release([&](const replication::Ticket& ticket) { return peer.fate(ticket); });
 }
 
-void WriteDesk::abandon() {
+void WriteQueue::abandon() {
   release([](const replication::Ticket&) { return Fate::unknown; });
 }
 

@@ -10,7 +10,7 @@
 namespace tidecast::transfer {
 
 // A connection whose fetcher has proved that it holds a cluster key.
-struct Guest {
+struct Accepted {
   Fd socket;
   Messages replies;
   MessageKind want{};
@@ -19,14 +19,14 @@ struct Guest {
 
 // Accepts connections and authenticates them, all on the calling thread. A connection that has proved nothing
 // costs a descriptor and a few bytes, for `idle_limit` at most; when there are too many, the oldest goes.
-class Lobby {
+class Acceptor {
  public:
   static constexpr std::size_t kMostWaiting = 128;
 
-  Lobby(const Options& options, Fd listener);
+  Acceptor(const Options& options, Fd listener);
 
   // Waits until something happens, `wake_fd` is readable, or a while has passed.
-  std::vector<Guest> admit(int wake_fd);
+  std::vector<Accepted> admit(int wake_fd);
 
  private:
   struct Stranger {
@@ -38,7 +38,7 @@ class Lobby {
   };
 
   void greet();
-  std::optional<Guest> hear(Stranger& stranger);
+  std::optional<Accepted> hear(Stranger& stranger);
 
   const Options& options_;
   Fd listener_;

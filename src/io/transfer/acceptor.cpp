@@ -1,4 +1,4 @@
-#include "transfer/lobby.hpp"
+#include "transfer/acceptor.hpp"
 
 #include <fcntl.h>
 #include <poll.h>
@@ -11,11 +11,11 @@
 
 namespace tidecast::transfer {
 
-Lobby::Lobby(const Options& options, Fd listener) : options_(options), listener_(std::move(listener)) {
+Acceptor::Acceptor(const Options& options, Fd listener) : options_(options), listener_(std::move(listener)) {
   if (fcntl(listener_.get(), F_SETFL, O_NONBLOCK) != 0) fail_errno("cannot use the catch-up listener");
 }
 
-std::vector<Guest> Lobby::admit(int wake_fd) {
+std::vector<Accepted> Acceptor::admit(int wake_fd) {
   std::vector<pollfd> fds;
   fds.reserve(strangers_.size() + 2);
   for (const Stranger& stranger : strangers_) fds.push_back({stranger.socket.get(), POLLIN, 0});
@@ -23,7 +23,7 @@ std::vector<Guest> Lobby::admit(int wake_fd) {
   fds.push_back({listener_.get(), POLLIN, 0});
   poll(fds.data(), fds.size(), static_cast<int>(options_.idle_limit / 4ms) + 1);
 
-  std::vector<Guest> guests;
+  std::vector<Accepted> guests;
   for (std::size_t i = 0; i < strangers_.size(); ++i) {
     if (fds[i].revents == 0) continue;
     if (auto guest = hear(strangers_[i])) guests.push_back(std::move(*guest));
@@ -34,7 +34,7 @@ std::vector<Guest> Lobby::admit(int wake_fd) {
   return guests;
 }
 
-void Lobby::greet() {
+void Acceptor::greet() {
   Fd socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
   if (!socket) {
     // Out of descriptors or memory, the listener stays readable, and we would spin.
@@ -47,7 +47,7 @@ void Lobby::greet() {
   strangers_.push_back({std::move(socket), Clock::now() + options_.idle_limit, hello});
 }
 
-std::optional<Guest> Lobby::hear(Stranger& stranger) {
+std::optional<Accepted> Acceptor::hear(Stranger& stranger) {
   Approach& approach = stranger.approach;
   const MutableBytes missing = std::as_writable_bytes(std::span(&approach, 1)).subspan(stranger.received);
   const ssize_t received = recv(stranger.socket.get(), missing.data(), missing.size(), 0);
@@ -62,7 +62,7 @@ std::optional<Guest> Lobby::hear(Stranger& stranger) {
     Request request;
     Messages(options_.keys, hellos, Side::fetcher)
         .open(approach.header, approach.sealed, reinterpret_cast<std::byte*>(&request));
-    return Guest{std::move(socket), {options_.keys, hellos, Side::donor}, approach.header.kind, request};
+    return Accepted{std::move(socket), {options_.keys, hellos, Side::donor}, approach.header.kind, request};
   } catch (const Error& error) {
     if (const Instant now = Clock::now(); now >= quiet_until_) {
       spdlog::warn("refused a catch-up connection: {}", error.what());

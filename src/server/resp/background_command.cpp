@@ -1,4 +1,4 @@
-#include "resp/errand.hpp"
+#include "resp/background_command.hpp"
 
 #include "base/error.hpp"
 #include "base/threads.hpp"
@@ -12,15 +12,15 @@ constexpr std::size_t kMostWaitingPieces = 4096;
 
 }  // namespace
 
-Errand::Errand(Job job, std::span<const int> cores, std::function<void()> notify)
+BackgroundCommand::BackgroundCommand(Job job, std::span<const int> cores, std::function<void()> notify)
     : notify_(std::move(notify)),
       thread_([this, job = std::move(job), cores](const std::stop_token& stop) { run(job, cores, stop); }) {}
 
-void Errand::run(const Job& job, std::span<const int> cores, const std::stop_token& stop) {
+void BackgroundCommand::run(const Job& job, std::span<const int> cores, const std::stop_token& stop) {
   std::optional<std::uint64_t> result;
   std::string error;
   try {
-    place_thread("errand", cores);
+    place_thread("command", cores);
     result = job([&](Bytes piece) { offer(piece, stop); }, stop);
   } catch (const std::runtime_error& failure) {
     error = with_code(failure.what());
@@ -34,7 +34,7 @@ void Errand::run(const Job& job, std::span<const int> cores, const std::stop_tok
   notify_();
 }
 
-void Errand::offer(Bytes piece, const std::stop_token& stop) {
+void BackgroundCommand::offer(Bytes piece, const std::stop_token& stop) {
   {
     std::unique_lock lock(mutex_);
     collected_.wait(lock, stop, [&] {
@@ -47,7 +47,7 @@ void Errand::offer(Bytes piece, const std::stop_token& stop) {
   notify_();
 }
 
-bool Errand::collect(Encoder out) {
+bool BackgroundCommand::collect(Encoder out) {
   const std::lock_guard lock(mutex_);
   std::string_view rest = to_text(pieces_);
   for (const std::size_t size : piece_sizes_) {
@@ -68,7 +68,7 @@ bool Errand::collect(Encoder out) {
   return true;
 }
 
-bool Errand::cancel() {
+bool BackgroundCommand::cancel() {
   thread_.request_stop();
   const std::lock_guard lock(mutex_);
   return ended_;

@@ -10,10 +10,10 @@ namespace tidecast::node {
 
 // Carries clients' writes from the server's threads to the protocol, and holds each answer until it may be
 // revealed. The node's thread only, but for channel().
-class WriteDesk {
+class WriteQueue {
  public:
   // A voter passes where to trace its sequencing.
-  WriteDesk(std::size_t channels, const std::optional<std::filesystem::path>& trace);
+  WriteQueue(std::size_t channels, const std::optional<std::filesystem::path>& trace);
 
   resp::WriteChannel& channel(std::size_t index) { return lanes_[index].channel; }
 
@@ -39,7 +39,7 @@ class WriteDesk {
   std::vector<Lane> lanes_;
   std::size_t first_lane_ = 0;
   std::size_t held_count_ = 0;
-  std::optional<trace::Writer> trace_;
+  std::optional<trace::TraceWriter> trace_;
 };
 
 }  // namespace tidecast::node

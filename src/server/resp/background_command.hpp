@@ -10,14 +10,14 @@
 namespace tidecast::resp {
 
 // A command that blocks, run on a thread of its own. Its reply is a run of bulk strings and one last value.
-class Errand {
+class BackgroundCommand {
  public:
   // Gives each bulk string to the sink, which blocks while the client lags and throws once it has gone.
   // Returns the integer that ends the reply, or nothing for +OK. Throws an Error for the client.
   using Job = std::function<std::optional<std::uint64_t>(const Sink&, const std::stop_token&)>;
 
-  // `notify` is called from the errand's thread whenever collect() has something new.
-  Errand(Job job, std::span<const int> cores, std::function<void()> notify);
+  // `notify` is called from the command's thread whenever collect() has something new.
+  BackgroundCommand(Job job, std::span<const int> cores, std::function<void()> notify);
 
   // Encodes what is ready. True once that includes the end.
   bool collect(Encoder out);
