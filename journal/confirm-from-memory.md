@@ -36,6 +36,6 @@ In two disturbed rounds at 64, `sequence_to_serve` p50 was 87 against 1,376, and
 
 ## Choice
 
-Confirm from memory. The cost is in the [protocol](../docs/protocol.md#changing-primary): a restarted voter must join
+Confirm from memory. The cost is in the [protocol](../docs/design/elections.md#changing-primary): a restarted voter must join
 before it counts, and an election of all five skips the numbers that readers may have seen. A visible write that was
 never acknowledged can be lost if three voters fail together.

@@ -57,7 +57,7 @@ def test_alert_rules_name_only_metrics_that_exist(lab):
 
 
 def test_the_manual_lists_every_metric_under_its_kind(lab):
-    page = (Path(__file__).parents[2] / "docs" / "metrics.md").read_text()
+    page = (Path(__file__).parents[2] / "docs/reference/metrics.md").read_text()
 
     def fields(heading):
         rows = page.split(f"## {heading}\n")[1].split("\n## ")[0]

@@ -38,7 +38,7 @@ def root():
 
 def test_it_holds_every_part_and_names_its_libraries(root):
     for part in ["include/tidecast/reader.hpp", "lib/**/libtidecast.a", "lib/**/tidecast-config.cmake",
-                 "share/tidecast/tidecast.lua", "share/tidecast/alerts.yml", "share/doc/tidecast/frames.md"]:
+                 "share/tidecast/tidecast.lua", "share/tidecast/alerts.yml", "share/doc/tidecast/reference/frames.md"]:
         assert list(root.glob(f"usr/{part}")), part
     assert re.search(r"(?m)^Depends: .*libssl3.*libxdp1", (root / "DEBIAN/control").read_text())
 
@@ -53,7 +53,7 @@ def test_systemd_accepts_the_units(root, tmp_path):
 
 
 class Segment(ExitStack):
-    """Nodes set up as docs/operations.md says, on a bridge in a network namespace of their own."""
+    """Nodes set up as docs/guide/operations.md says, on a bridge in a network namespace of their own."""
 
     def __init__(self, root, link):
         super().__init__()

@@ -1,4 +1,4 @@
-"""The runbooks of docs/backup.md: restore, roll forward, and recover from one survivor."""
+"""The runbooks of docs/guide/backup.md: restore, roll forward, and recover from one survivor."""
 import json
 import shutil
 from pathlib import Path

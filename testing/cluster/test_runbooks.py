@@ -1,4 +1,4 @@
-"""The procedures of docs/operations.md. test_package.py deploys, and test_restore.py restores."""
+"""The procedures of docs/guide/operations.md. test_package.py deploys, and test_restore.py restores."""
 import os
 import subprocess
 import sys

@@ -1,4 +1,4 @@
-// The keys and values in a CSV or JSON Lines file, as docs/import-export.md describes them.
+// The keys and values in a CSV or JSON Lines file, as docs/guide/import-export.md describes them.
 #pragma once
 
 #include <memory>

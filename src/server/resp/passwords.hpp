@@ -9,7 +9,7 @@ namespace tidecast::resp {
 // Each role may do all that those before it may.
 enum class Role { none, read, write, admin };
 
-// The users of a passwords file. docs/security.md gives its format.
+// The users of a passwords file. docs/guide/security.md gives its format.
 class Passwords {
  public:
   // Throws an Error that names the line, but never shows it.

@@ -1,4 +1,4 @@
-// The client port: RESP2 and RESP3 over TCP or TLS. docs/commands.md describes what it answers.
+// The client port: RESP2 and RESP3 over TCP or TLS. docs/reference/commands.md describes what it answers.
 #pragma once
 
 #include <memory>

@@ -1,4 +1,4 @@
-// The layout of a snapshot's stream, as docs/formats/snapshot.md describes it.
+// The layout of a snapshot's stream, as docs/reference/formats/snapshot.md describes it.
 #pragma once
 
 #include "base/io.hpp"

@@ -5,7 +5,7 @@
 
 namespace tidecast::writes {
 
-// Writes the items of docs/formats/changes.md. The caller provides the room.
+// Writes the items of docs/reference/formats/changes.md. The caller provides the room.
 //
 // put(), patch() and remove() return the change with its views in the output, which outlives the request.
 class ChangeEncoder {

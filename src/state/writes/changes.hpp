@@ -1,4 +1,5 @@
-// Reads the body of a `writes` record, which docs/formats/changes.md lays out. Nothing in it is trusted.
+// Reads the body of a `writes` record, which docs/reference/formats/changes.md lays out. Nothing in it is
+// trusted.
 #pragma once
 
 #include <functional>
