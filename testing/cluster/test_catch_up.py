@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from cluster import LINKS, SMALL_BUFFER, SMALL_LOG, STEADY, VOTERS, Cluster
-from harness import eventually
+from harness import NEEDS_ROOT, eventually, run
 from load import Load
 from resp_client import encode
 
@@ -154,6 +154,27 @@ def test_another_donor_takes_over_a_snapshot(start_lab, mishap):
         load.await_reads()
         assert catch_ups(cluster, joiner)["snapshot"] == cluster.total("snapshots_given", VOTERS[1:]) == 1
         cluster.run("kill", donor)
+
+
+def firewall(cluster, node):
+    """Drops what the node's catch-up port sends. Its frames still pass."""
+    enter = ["nsenter", "--target", cluster.lab.node(node)["pid"], "--net"]
+    run(*enter, "ip", "rule", "add", "ipproto", "tcp", "sport", 7500, "blackhole")
+
+
+@NEEDS_ROOT
+def test_a_rebuild_passes_over_donors_whose_ports_are_firewalled(start_lab):
+    cluster, joiner = Cluster(start_lab(8, settings={**SMALL_BUFFER, "timers.transfer_idle": "1s"})), 5
+    fill(cluster, 5 * MIB)
+    for node in (7, 8):
+        firewall(cluster, node)
+    cluster.run("wipe", joiner)
+    eventually(lambda: all(cluster.directory()[node]["applied_seq"] != "0" for node in (7, 8)))
+    cluster.run("start", joiner)
+    cluster.await_serving([joiner])
+    cluster.lab.converge()
+    assert cluster.total("snapshots_given") == cluster.total("snapshots_given", range(1, 7)) == 1
+    assert "will try another donor" in cluster.lab.log(joiner)
 
 
 def test_a_donor_lets_go_of_a_replica_that_stalls_in_a_snapshot(start_lab):

@@ -31,6 +31,7 @@ void CatchUp::on_log_progress(Instant now) {
 Address CatchUp::take_donor(Instant now, Address& donor) {
   if (now < retry_at_) return {};
   wants_donor_ = !donor;
+  if (donor) last_donor_ = donor;
   return std::exchange(donor, {});
 }
 
@@ -53,19 +54,19 @@ bool CatchUp::choose_source(Instant now, Epoch epoch, const repair::Gaps& gaps, 
     cancel_log();
     wants_donor_ = false;
     log_failures_ = logs_gone_ = 0;
-    was_outrun_ = false;
+    last_donor_ = {};
     return true;
   }
 
   if (is_fetching_log()) {
     if (is_outrun(now) && !is_held) {
       logs_gone_ = kLogDonorsTried;
-      was_outrun_ = true;
       snapshot_donor_ = {};
     } else if (now < give_up_) {
       return false;
     }
     cancel_log();
+    log_donor_ = {};
     log_failures_++;
   }
   if (log.end().position == Position{} || logs_gone_ >= kLogDonorsTried) {
@@ -106,11 +107,6 @@ bool CatchUp::is_outrun(Instant now) {
   return lag_at_lap_ > context_.table.used() || (is_crowd_behind(now) && context_.random.chance(0.5));
 }
 
-SnapshotWish CatchUp::snapshot_wish() const {
-  if (!context_.needs_snapshot || is_loading()) return SnapshotWish::none;
-  return was_outrun_ && !context_.settings.is_voter() ? SnapshotWish::in_turn : SnapshotWish::at_once;
-}
-
 void CatchUp::reload(Instant now, const log::History& history, Position least_end) {
   cancel_log();
   if (is_loading()) return;
@@ -132,6 +128,7 @@ bool CatchUp::on_fetch_ended(Instant now, const log::FetchEnd& end) {
     context_.log.restart_at(end.point);
     context_.needs_snapshot = false;
     context_.counters.snapshot_catchups++;
+    last_donor_ = {};
     log_failures_ = logs_gone_ = 0;
     return true;
   }

@@ -30,7 +30,9 @@ class CatchUp {
   bool is_fetching_log() const { return transfer_ == Transfer::log; }
   // The table belongs to another thread meanwhile.
   bool is_loading() const { return transfer_ == Transfer::snapshot; }
-  SnapshotWish snapshot_wish() const;
+  bool wants_snapshot() const { return context_.needs_snapshot && !is_loading(); }
+  // Of the last transfer, if that failed.
+  Address failed_donor() const { return transfer_ == Transfer::none ? last_donor_ : Address{}; }
   // A probe would bring one.
   bool wants_donor() const { return wants_donor_; }
 
@@ -46,7 +48,8 @@ class CatchUp {
   Context& context_;
   Transfer transfer_ = Transfer::none;
   Address log_donor_, snapshot_donor_;  // Each is tried once.
-  log::History wanted_;                 // By the snapshot under way.
+  Address last_donor_;
+  log::History wanted_;  // By the snapshot under way.
   bool wants_donor_ = false;
   Instant retry_at_{};
   Instant give_up_{};
@@ -57,7 +60,6 @@ class CatchUp {
   std::uint64_t lag_at_lap_ = 0;  // In bytes, as this lap of the log transfer began.
   int log_failures_ = 0;          // Since the log was last whole.
   int logs_gone_ = 0;
-  bool was_outrun_ = false;
 };
 
 }  // namespace tidecast::replication

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <optional>
 
 #include "base/clock.hpp"
 #include "replication/messages.hpp"
@@ -22,11 +21,6 @@ class Directory {
 
   Entry& operator[](NodeId node) { return entries_[node]; }
   const std::map<NodeId, Entry>& entries() const { return entries_; }
-
-  // The highest node but `asker` that has lately offered a snapshot, so a plain replica if there is one.
-  std::optional<NodeId> free_donor(NodeId asker, Instant heard_since) const;
-  // It is not free again until its next report says so, which spreads askers over all donors.
-  Address take_donor(NodeId donor);
 
  private:
   std::map<NodeId, Entry> entries_;

@@ -80,17 +80,13 @@ struct Nonce {
   std::int64_t asked_ns = 0;
 };
 
-enum class SnapshotWish : std::uint64_t {
-  none,
-  at_once,
-  in_turn,  // Its last transfer was slower than the writes, perhaps for sharing a link with others.
-};
-
 struct Probe {
   Report report;
   Nonce nonce;
-  SnapshotWish wants_snapshot{};
   Position applied_in_common;  // From a table that holds a lost history: where that parts from the primary's.
+  Address failed_donor;        // Of its last transfer, if that failed.
+  std::uint16_t wants_snapshot = 0;
+  std::uint32_t unused = 0;
 };
 
 // The primary's history follows, as log::EpochStart entries.

@@ -168,8 +168,9 @@ void Peer::probe(Instant now) {
   if (!is_alone && !follower_) return;
   const Probe probe{report(now),
                     {context_.settings.incarnation, now.time_since_epoch().count()},
-                    catch_up_.snapshot_wish(),
-                    follower_ ? follower_->applied_in_common() : Position{}};
+                    follower_ ? follower_->applied_in_common() : Position{},
+                    catch_up_.failed_donor(),
+                    catch_up_.wants_snapshot()};
   context_.send(is_alone ? kEveryone : follower_->primary(), frame::Kind::probe, probe);
 }
 

@@ -30,7 +30,7 @@ Primary::Primary(Context& context, writes::Sequencer& sequencer, Epoch epoch,
       quorum_(context.settings.node, victory.all_five.value_or(context.log.end().roster), now),
       intake_pace_(context.timers().heartbeat),
       commit_pace_(context.timers().staleness / 2),
-      snapshot_gate_(context.timers()) {
+      donors_(context) {
   const log::Point& end = context.log.end();
   // With an empty log, no opening ever reached all five, so no number was ever seen.
   const bool may_have_lost = all_five_ && end.position > Position{};
@@ -212,8 +212,7 @@ void Primary::call_silent_standbys(Instant now) {
   }
 }
 
-void Primary::on_probe(Instant now, NodeId node, const Probe& probe) {
-  snapshot_gate_.on_probe(now, node, probe);
+void Primary::on_probe(Instant /*now*/, NodeId node, const Probe& probe) {
   // What a voter has applied was committed. Its snapshot must reach that far, and the opening may be waiting
   // for it.
   Log& log = context_.log;
@@ -221,7 +220,7 @@ void Primary::on_probe(Instant now, NodeId node, const Probe& probe) {
       probe.applied_in_common <= log.end().position)
     log.raise_marks(probe.applied_in_common, {});
 
-  const Asker asker{node, probe.nonce, probe.wants_snapshot};
+  const Asker asker{node, probe.nonce, probe.wants_snapshot != 0, probe.failed_donor};
   const auto waiting = std::ranges::find(askers_, node, &Asker::node);
   if (waiting != askers_.end()) {
     *waiting = asker;
@@ -237,35 +236,24 @@ void Primary::welcome(Instant now, const Asker& asker) {
       settings.clients};
   welcome.is_crowd_behind = broadcaster_.is_crowd_behind(now);
   if (asker.nonce.incarnation != Incarnation{}) {
-    welcome.log_donor = pick_log_donor(now, asker.node);
+    // A node keeps this answer until it needs it, and every replica asks before the standbys have the
+    // opening.
+    const bool may_give = open_ || asker.node < kVoters;
+    welcome.log_donor = donors_.for_log(asker.node, asker.failed_donor, current_standbys(now), may_give);
     context_.counters.probes_answered++;
   }
-  if (asker.wants_snapshot != SnapshotWish::none) welcome.snapshot_donor = pick_snapshot_donor(now, asker);
+  if (asker.wants_snapshot)
+    welcome.snapshot_donor = donors_.for_snapshot(now, asker.node, asker.failed_donor);
   context_.send(asker.node, frame::Kind::welcome, welcome,
                 std::as_bytes(context_.log.end().history.entries()));
 }
 
-Address Primary::pick_snapshot_donor(Instant now, const Asker& asker) {
-  Directory& directory = context_.directory;
-  const auto donor = directory.free_donor(asker.node, now - context_.timers().report_life());
-  // Commits may be waiting for a voter. It waits for nobody, and gets the primary's table if need be.
-  if (asker.node >= kVoters) {
-    if (!donor || !snapshot_gate_.admits(now, asker.node, broadcaster_.usual_rate())) return {};
-    const bool needs_turn = asker.wants_snapshot == SnapshotWish::in_turn && *donor < kVoters;
-    if (needs_turn && !snapshot_gate_.take_turn(now, directory)) return {};
-  }
-  snapshot_gate_.on_granted(now, asker.node);
-  return donor ? directory.take_donor(*donor) : context_.settings.catchup;
-}
-
-Address Primary::pick_log_donor(Instant now, NodeId asker) {
-  for (NodeId tries = 0; tries < kVoters; tries++) {
-    const NodeId node = last_log_donor_ = (last_log_donor_ + 1) % kVoters;
-    const bool is_current = quorum_[node].synced >= std::max(context_.log.oldest(), opening_end_);
-    if (node != asker && is_active(node, now) && is_current) return context_.directory[node].report.catchup;
-  }
-  // A node keeps this answer until it needs it, and every replica asks before the standbys have the opening.
-  return open_ || asker < kVoters ? context_.settings.catchup : Address{};
+std::bitset<kVoters> Primary::current_standbys(Instant now) const {
+  std::bitset<kVoters> current;
+  for (NodeId node = 0; node < kVoters; node++)
+    current[node] =
+        is_active(node, now) && quorum_[node].synced >= std::max(context_.log.oldest(), opening_end_);
+  return current;
 }
 
 const char* Primary::diagnose(Instant now) const {

@@ -4,8 +4,8 @@
 
 #include "election/elector.hpp"
 #include "replication/broadcaster.hpp"
+#include "replication/donors.hpp"
 #include "replication/quorum.hpp"
-#include "replication/snapshot_gate.hpp"
 #include "replication/write_pace.hpp"
 #include "writes/sequencer.hpp"
 
@@ -54,7 +54,8 @@ class Primary {
   struct Asker {
     NodeId node;
     Nonce nonce;
-    SnapshotWish wants_snapshot;
+    bool wants_snapshot = false;
+    Address failed_donor;
   };
   struct Handover {
     NodeId to;
@@ -79,8 +80,7 @@ class Primary {
   void call_silent_standbys(Instant now);
   const char* diagnose(Instant now) const;
   void welcome(Instant now, const Asker& asker);
-  Address pick_snapshot_donor(Instant now, const Asker& asker);
-  Address pick_log_donor(Instant now, NodeId asker);
+  std::bitset<kVoters> current_standbys(Instant now) const;
   void continue_handover(Instant now);
 
   Context& context_;
@@ -91,7 +91,7 @@ class Primary {
   Broadcaster broadcaster_;
   Quorum quorum_;
   WritePace intake_pace_, commit_pace_;
-  SnapshotGate snapshot_gate_;
+  Donors donors_;
 
   Position opening_end_;
   bool open_ = false;               // The opening record is acknowledged. Nothing commits before that.
@@ -107,7 +107,6 @@ class Primary {
   std::vector<Asker> askers_;
   Instant next_roll_call_{}, next_crowd_notice_{};
   const char* failing_ = nullptr;
-  NodeId last_log_donor_ = 0;
   std::optional<Handover> handover_;
 };
 
