@@ -15,13 +15,14 @@ struct Summary {
   std::uint64_t seed = 0;
   std::uint64_t has_failed = 0;
   Coverage coverage{};
+  ReachedMarks marks;
 };
 static_assert(sizeof(Summary) <= PIPE_BUF, "workers' writes to one pipe must not interleave");
 
 [[noreturn]] void work(const Sweep& seeds, std::uint64_t worker, int pipe) {
   for (std::uint64_t run = worker; run < seeds.runs; run += seeds.workers) {
     const Result result = simulate(seeds.first_seed + run, seeds.replicas);
-    const Summary summary{result.seed, !result.failure.empty(), result.coverage};
+    const Summary summary{result.seed, !result.failure.empty(), result.coverage, result.marks};
     if (write(pipe, &summary, sizeof summary) < 0) break;
   }
   _exit(0);
@@ -43,7 +44,7 @@ Result simulate(std::uint64_t seed, std::optional<NodeId> replicas) {
   } catch (const std::exception& error) {
     failure = fmt::format("a node would have crashed: {}", error.what());
   }
-  return {seed, failure, world.coverage, std::move(world.diary)};
+  return {seed, failure, world.coverage, std::move(world.diary), reached_marks()};
 }
 
 void sweep(const Sweep& seeds, const std::function<void(const Result&)>& report) {
@@ -66,8 +67,8 @@ void sweep(const Sweep& seeds, const std::function<void(const Result&)>& report)
   std::uint64_t reported = 0;
   for (Summary summary; read(reader.get(), &summary, sizeof summary) == sizeof summary; reported++) {
     const bool is_run_again = summary.has_failed || seeds.keeps_diaries;
-    const Result result =
-        is_run_again ? simulate(summary.seed, seeds.replicas) : Result{summary.seed, "", summary.coverage};
+    const Result result = is_run_again ? simulate(summary.seed, seeds.replicas)
+                                       : Result{summary.seed, "", summary.coverage, {}, summary.marks};
     if (summary.has_failed && result.failure.empty())
       fail("seed {} failed, but not when replayed", result.seed);
     report(result);

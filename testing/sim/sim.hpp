@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "sim/marks.hpp"
 #include "sim/world.hpp"
 
 namespace tidecast::sim {
@@ -12,6 +13,7 @@ struct Result {
   std::string failure;  // Empty if it passed.
   Coverage coverage{};
   std::vector<World::Note> diary;  // The first note gives the run's settings.
+  ReachedMarks marks;              // By this run, or an earlier one in the same process.
 };
 
 // Draws a scenario, runs its faults, and then demands progress.

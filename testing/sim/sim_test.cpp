@@ -5,19 +5,25 @@
 namespace tidecast::sim {
 namespace {
 
+constexpr std::uint64_t kAllRuns = 400;
 #if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
 constexpr std::uint64_t kRuns = 24;
 #else
-constexpr std::uint64_t kRuns = 400;
+constexpr std::uint64_t kRuns = kAllRuns;
 #endif
 
 TEST(Simulator, FixedSeedsPassAndExerciseTheProtocol) {
   Coverage totals{};
+  ReachedMarks marks;
   sweep({.first_seed = 1, .runs = kRuns, .workers = 2}, [&](const Result& result) {
     EXPECT_EQ(result.failure, "") << "replay it with: tidecast sim --verbose --seed " << result.seed;
     EXPECT_GT(result.coverage[index_of(Event::acknowledged_write)], 0U);
     for (std::size_t event = 0; event < totals.size(); event++) totals[event] += result.coverage[event];
+    marks |= result.marks;
   });
+  if (kRuns == kAllRuns) {
+    EXPECT_EQ(marks_missing_from(marks), std::vector<std::string_view>{});
+  }
   for (const Event event :
        {Event::majority_election, Event::span, Event::seating, Event::truncation, Event::reload,
         Event::log_fetch, Event::checkpoint, Event::torn_write, Event::repeated_once, Event::old_epoch_frame,
