@@ -50,7 +50,8 @@ void Auditor::set_disturbed(bool disturbed) {
 }
 
 Instant Auditor::scheduled(std::size_t lane, std::uint64_t index) const {
-  return setup_.schedule.time_of((index - 1) * setup_.options.shape.lanes + lane + 1, setup_.options.writes);
+  return setup_.schedule.time_of_write((index - 1) * setup_.options.shape.lanes + lane + 1,
+                                       setup_.options.writes);
 }
 
 void Auditor::step() {
@@ -73,7 +74,7 @@ void Auditor::step() {
 }
 
 void Auditor::count(const Acks& acks) {
-  ledger_.add(acks);
+  if (acks.first != Acks::kRejected) ledger_.add(acks);
   if (acks.at - last_ack_ >= Tally::kPause) tally_.ack_pauses.push_back({last_ack_, acks.at});
   last_ack_ = last_ack_ == Instant::max() ? acks.at : std::max(last_ack_, acks.at);
   in_periods_of(acks.at, false, [&](Period& period) { period.acknowledged += acks.count; });

@@ -19,8 +19,9 @@ void refuse_contradictions(const Options& options) {
     fail("name a lab with --dir, or else nodes with --server and --table");
   if (options.event != Event::none && (options.dir.empty() || options.writes == 0))
     fail("--event needs a lab (--dir) and writes");
-  if (options.valkey != Valkey::no && (!options.dir.empty() || !options.tables.empty() || options.once ||
-                                       options.shape.workload == Workload::fills))
+  if (options.valkey != Valkey::no &&
+      (!options.dir.empty() || !options.tables.empty() || options.once ||
+       options.shape.workload == Workload::fills || options.shape.workload == Workload::trading))
     fail("--valkey takes only --server, the fields and records workloads, and no --once");
   if (options.valkey != Valkey::no && !options.access.tls_ca.empty()) fail("--valkey takes no --tls-ca");
   if (options.timeline && to_seconds(*options.timeline) <
@@ -65,7 +66,7 @@ Report run(const Options& options) {
   const std::vector<KeyNumber> keys = keys_in_play(plan, options.load);
   Findings findings;
   if (options.load != Load::none) {
-    load_keys(options, keys, target.electable);
+    load_keys(options, plan, keys, target.electable);
     await_agreement(options, nodes_to_compare(target), findings);
   }
   if (only_loads(options)) return make_report(options, seating, {}, findings);
@@ -77,7 +78,7 @@ Report run(const Options& options) {
   Results results = traffic.finish();
   if (first_epoch) results.epochs_risen = epoch(options, target).value() - *first_epoch;
   if (options.writes > 0)
-    compare_state(options, target.servers().back(), keys, replay(plan, traffic.written()), findings);
+    compare_state(options, target.servers().back(), plan, keys, traffic.written(), findings);
   return make_report(options, seating, results, findings);
 }
 

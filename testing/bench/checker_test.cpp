@@ -48,7 +48,7 @@ class Checker : public testing::TestWithParam<Workload> {
       switch (GetParam()) {
         case Workload::fields: std::memcpy(stamp, field.view().data(), field.view().size()); break;
         case Workload::records: state[key] = Record(GetParam(), key, {index}).view(); break;
-        case Workload::fills: store_at(stamp, load<std::int64_t>(stamp) + fill_delta(plan, legs, index, leg));
+        default: store_at(stamp, load<std::int64_t>(stamp) + fill_delta(plan, legs, index, leg));
       }
     }
   }

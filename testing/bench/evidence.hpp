@@ -15,6 +15,9 @@ namespace tidecast::bench {
 
 // Consecutive writes of one lane, acknowledged together with consecutive numbers.
 struct Acks {
+  // In place of a number: the write failed its guard, as it was meant to.
+  static constexpr Sequence kRejected{};
+
   std::uint32_t lane = 0;
   std::uint32_t count = 0;
   std::uint64_t first_index = 0;

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "bench/info.hpp"
+#include "bench/trading_record.hpp"
 
 namespace tidecast::bench {
 namespace {
@@ -48,6 +49,7 @@ void await_agreement(const Options& options, std::span<const Server> servers, Fi
 }
 
 std::vector<std::int64_t> replay(const Plan& plan, std::span<const std::uint64_t> writes) {
+  if (plan.day()) return plan.day()->last_writes(writes);
   std::vector<std::int64_t> stamps(plan.shape().keys);
   const bool fills = plan.shape().workload == Workload::fills;
   // Two periods write every key and leave every balance at zero, so earlier ones leave no trace.
@@ -65,15 +67,18 @@ std::vector<std::int64_t> replay(const Plan& plan, std::span<const std::uint64_t
   return stamps;
 }
 
-void compare_state(const Options& options, const Server& server, std::span<const KeyNumber> keys,
-                   std::span<const std::int64_t> stamps, Findings& findings) {
+void compare_state(const Options& options, const Server& server, const Plan& plan,
+                   std::span<const KeyNumber> keys, std::span<const std::uint64_t> writes,
+                   Findings& findings) {
+  const std::vector<std::int64_t> stamps = replay(plan, writes);
+  TradingRecord record;
   const bool valkey = options.valkey != Valkey::no;
   Pipe pipe(server);
   for (Instant progress = Clock::now(); !keys.empty();) {
     const std::span<const KeyNumber> batch = keys.first(std::min(keys.size(), kMaxReadKeys));
     pipe.begin(1 + batch.size());
     pipe.word(valkey ? "MGET" : "READ");
-    for (const KeyNumber key : batch) pipe.word(KeyText(key).view());
+    for (const KeyNumber key : batch) pipe.word(plan.name(key).view());
     const Reply& reply = pipe.await();
     if (reply.text.starts_with("STALE") && Clock::now() - progress < kLongestCatchUp) continue;
     if (reply.items.size() < batch.size()) fail("{} answered a read with {:?}", server.name, reply.text);
@@ -81,9 +86,11 @@ void compare_state(const Options& options, const Server& server, std::span<const
     const auto values = std::span(reply.items).last(batch.size());
     for (std::size_t at = 0; at < batch.size(); ++at) {
       const Stamp stamp = Stamp::unpack(stamps[batch[at]]);
-      if (values[at] == Record(options.shape.workload, batch[at], stamp).view()) continue;
-      findings.add("lost: {} on {} does not end as write {} left it", KeyText(batch[at]).view(), server.name,
-                   stamp.index);
+      const bool right = plan.day() ? values[at] == record.make_final(*plan.day(), batch[at], stamps)
+                                    : values[at] == Record(options.shape.workload, batch[at], stamp).view();
+      if (right) continue;
+      findings.add("lost: {} on {} does not end as write {} left it", plan.name(batch[at]).view(),
+                   server.name, stamp.index);
     }
     keys = keys.subspan(batch.size());
     progress = Clock::now();

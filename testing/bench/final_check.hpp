@@ -18,8 +18,9 @@ void await_agreement(const Options& options, std::span<const Server> servers, Fi
 // Every key's stamp after this many writes of each lane.
 std::vector<std::int64_t> replay(const Plan& plan, std::span<const std::uint64_t> writes);
 
-// Reads `keys` from one node, and compares every byte with the replay.
-void compare_state(const Options& options, const Server& server, std::span<const KeyNumber> keys,
-                   std::span<const std::int64_t> stamps, Findings& findings);
+// Reads `keys` from one node, and compares every byte with the replay of these `writes`.
+void compare_state(const Options& options, const Server& server, const Plan& plan,
+                   std::span<const KeyNumber> keys, std::span<const std::uint64_t> writes,
+                   Findings& findings);
 
 }  // namespace tidecast::bench

@@ -21,7 +21,6 @@ class LocalReads {
       readers_.push_back(Reader::open(job.target.nodes[node].table));
       readers_.back().set_patience(0us);
     }
-    for (std::size_t at = 0; at < texts_.size(); ++at) views_[at] = texts_[at].view();
   }
 
   bool step(Instant now) {
@@ -55,9 +54,14 @@ class LocalReads {
     std::size_t keys = 0;
     for (RiskCheck& check : std::span(batch_).first(count)) {
       check = checks_.next();
-      // All four, which is cheaper than a branch that cannot be predicted.
-      for (std::size_t at = 0; at < RiskCheck::kMostKeys; ++at)
-        std::construct_at(&texts_[keys + at], check.numbers[at]);
+      if (job_.plan.day()) {
+        for (std::size_t at = 0; at < check.count; ++at)
+          views_[keys + at] = (texts_[keys + at] = KeyText::varied(check.numbers[at])).view();
+      } else {
+        // All four, which is cheaper than a branch that cannot be predicted.
+        for (std::size_t at = 0; at < RiskCheck::kMostSimpleKeys; ++at)
+          views_[keys + at] = std::construct_at(&texts_[keys + at], check.numbers[at])->view();
+      }
       keys += check.count;
     }
     return {views_.data(), keys};

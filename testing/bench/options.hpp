@@ -54,6 +54,7 @@ struct Options {
   double reads = 1'000'000;
   double seconds = 5;
   bool sudden = false;
+  Duration silence{};
   bool once = false;
   Via via = Via::local;
   std::optional<std::size_t> read_from;
@@ -66,7 +67,7 @@ struct Options {
 
   std::vector<int> cores;
   std::vector<int> reader_cores;
-  std::size_t writers = 1;
+  std::optional<std::size_t> writers;
   std::optional<std::size_t> readers;
   std::size_t observers = 1;
   std::optional<Idle> idle;

@@ -2,41 +2,16 @@
 
 #include <algorithm>
 #include <bit>
-#include <cmath>
 #include <utility>
 
 #include "base/error.hpp"
-#include "base/random.hpp"
+#include "bench/zipf.hpp"
 
 namespace tidecast::bench {
 namespace {
 
 // Long enough that the keys of one period overflow any processor's caches.
 constexpr std::uint64_t kLongestPeriod = 1 << 22;
-// A prime above any key count, so that multiplying by it scatters the hot keys without collisions.
-constexpr std::uint64_t kScatter = 2654435761;
-
-// Ranks from 0, by rejection from the continuous curve (Hörmann and Derflinger).
-class Zipf {
- public:
-  Zipf(std::uint64_t ranks, double skew)
-      : ranks_(static_cast<double>(ranks)), rise_(1 - skew), low_(area(0.5)), high_(area(ranks_ + 0.5)) {}
-
-  std::uint64_t draw(Random& random) const {
-    constexpr double kCurveFitsFrom = 64;  // To one part in 10,000.
-    for (;;) {
-      const double point = low_ + random.fraction() * (high_ - low_);
-      const double rank = std::clamp(std::round(std::pow(point * rise_, 1 / rise_)), 1.0, ranks_);
-      if (rank >= kCurveFitsFrom || point >= area(rank + 0.5) - std::pow(rank, rise_ - 1))
-        return static_cast<std::uint64_t>(rank) - 1;
-    }
-  }
-
- private:
-  double area(double up_to) const { return std::pow(up_to, rise_) / rise_; }
-
-  double ranks_, rise_, low_, high_;
-};
 
 }  // namespace
 
@@ -44,6 +19,10 @@ Plan::Plan(const Shape& shape)
     : shape_(shape),
       width_(shape.workload == Workload::fills ? kFillLegs : 1),
       period_(std::min(std::bit_ceil(std::uint64_t{shape.keys} * 16), kLongestPeriod) / shape.lanes) {
+  if (shape.workload == Workload::trading) {
+    day_.emplace(shape);
+    return;
+  }
   if (shape.keys < shape.lanes * width_) fail("this load needs at least {} keys", shape.lanes * width_);
   const std::size_t legs = shape.lanes * period_ * width_;
   memory_ = Mapping(legs * sizeof(Leg) + shape.keys * sizeof(std::uint32_t), PROT_READ | PROT_WRITE,
@@ -56,6 +35,17 @@ Plan::Plan(const Shape& shape)
     draw_keys(lane);
     link_writes(lane, last_write);
   }
+}
+
+Averages Plan::averages() const {
+  constexpr double kMeanFieldBytes = 20;
+  switch (shape_.workload) {
+    case Workload::fields: return {1, 1, kMeanFieldBytes};
+    case Workload::records: return {1, 1, kRecordBytes};
+    case Workload::fills: return {kFillLegs, kFillLegs, kFillLegs * sizeof(std::int64_t)};
+    case Workload::trading: break;
+  }
+  return day()->averages();
 }
 
 std::int64_t Plan::amount(std::uint64_t index, std::size_t leg) const {

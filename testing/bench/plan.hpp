@@ -2,30 +2,18 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "base/mapping.hpp"
+#include "bench/key_text.hpp"
+#include "bench/trading_day.hpp"
 
 namespace tidecast::bench {
 
-enum class Workload : std::uint8_t { fields, records, fills };
-
-using KeyNumber = std::uint32_t;
-
-// A lane is one connection's writes, counted from 1. Lanes share no key, so a key's history is known ahead.
-constexpr std::size_t kMaxLanes = 8;
 constexpr std::size_t kFillLegs = 3;
-
-// Equal shapes give equal plans, also in different processes.
-struct Shape {
-  Workload workload = Workload::fields;
-  KeyNumber keys = 1'000'000;
-  std::size_t lanes = 1;  // A power of two.
-  double skew = 0.99;
-  double hot_share = 0;  // Of each lane's writes, on top of the skew, that go to one key.
-  std::uint64_t seed = 1;
-};
+constexpr std::size_t kRecordBytes = 400;
 
 // One key of one write. The distances are in writes of the lane.
 struct Leg {
@@ -40,6 +28,11 @@ class Plan {
   explicit Plan(const Shape& shape);
 
   const Shape& shape() const { return shape_; }
+  KeyText name(KeyNumber key) const { return day_ ? KeyText::varied(key) : KeyText(key); }
+  Averages averages() const;
+  // Null unless the workload is `trading`. Then it holds the writes, and the calls below do not apply.
+  const TradingDay* day() const { return day_ ? &*day_ : nullptr; }
+
   std::uint64_t period() const { return period_; }
   std::size_t lane_of(KeyNumber key) const { return key & (shape_.lanes - 1); }
   std::span<const Leg> write(std::size_t lane, std::uint64_t index) const {
@@ -62,6 +55,7 @@ class Plan {
   void link_writes(std::size_t lane, std::vector<std::uint32_t>& last_write);
 
   Shape shape_;
+  std::optional<TradingDay> day_;
   std::size_t width_;
   std::uint64_t period_;
   Mapping memory_;

@@ -27,6 +27,10 @@ void ReadCheck::served(std::size_t node, Instant began, Sequence sequence, std::
     return findings_.add("torn: node {} gave {} values for {} keys", node, values.size(), keys.size());
   for (std::size_t at = 0; at < keys.size(); ++at) {
     const KeyNumber key = keys[at];
+    if (trading_) {
+      trading_->add(claim_, key, values[at]);
+      continue;
+    }
     const std::optional<Stamp> stamp = Record::verify(plan_.shape().workload, key, values[at].value_or(""));
     if (!stamp) [[unlikely]] {
       findings_.add("{}: {} on node {} at {}", values[at] ? "torn" : "lost", KeyText(key).view(), node,
@@ -47,13 +51,14 @@ void ReadCheck::refused(std::size_t node, Instant began) {
 
 void ReadCheck::flush() {
   if (claim_.served + claim_.refused == 0) return;
-  for (const Version version : versions_) narrow(version);
+  for (const Seen version : versions_) narrow(version);
   versions_.clear();
+  if (trading_) trading_->narrow(claim_);
   claims_.send(claim_);
   claim_ = {.node = claim_.node, .sequence = claim_.sequence};
 }
 
-void ReadCheck::narrow(Version version) {
+void ReadCheck::narrow(Seen version) {
   const std::size_t lane = plan_.lane_of(version.key);
   Claim::Progress& progress = claim_.lanes[lane];
   if (version.index == 0) {

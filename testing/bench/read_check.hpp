@@ -7,6 +7,7 @@
 
 #include "bench/evidence.hpp"
 #include "bench/findings.hpp"
+#include "bench/trading_check.hpp"
 
 namespace tidecast::bench {
 
@@ -17,7 +18,9 @@ class ReadCheck {
   using Values = std::span<const std::optional<std::string_view>>;
 
   ReadCheck(const Plan& plan, std::size_t nodes, Channel<Claim>& claims, Findings& findings)
-      : plan_(plan), claims_(claims), findings_(findings), newest_(nodes) {}
+      : plan_(plan), claims_(claims), findings_(findings), newest_(nodes) {
+    if (plan.day()) trading_.emplace(*plan.day(), nodes, findings);
+  }
 
   void served(std::size_t node, Instant began, Sequence sequence, std::span<const KeyNumber> keys,
               Values values);
@@ -26,12 +29,12 @@ class ReadCheck {
   void flush();
 
  private:
-  struct Version {
+  struct Seen {
     KeyNumber key;
     std::uint64_t index;
   };
 
-  void narrow(Version version);
+  void narrow(Seen version);
 
   const Plan& plan_;
   Channel<Claim>& claims_;
@@ -39,7 +42,8 @@ class ReadCheck {
   std::vector<Sequence> newest_;  // For each node.
   Claim claim_;
   // Looked up in the plan only at flush(), by when the prefetches have arrived.
-  std::vector<Version> versions_;
+  std::vector<Seen> versions_;
+  std::optional<TradingCheck> trading_;
 };
 
 }  // namespace tidecast::bench

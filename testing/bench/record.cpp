@@ -1,24 +1,6 @@
 #include "bench/record.hpp"
 
-#include <immintrin.h>
-
-#include "base/random.hpp"
-
 namespace tidecast::bench {
-namespace {
-
-std::uint64_t noise(KeyNumber key, std::uint64_t index) { return Random((index << 31) + key).next(); }
-
-}  // namespace
-
-KeyText::KeyText(KeyNumber key) {
-  constexpr std::uint64_t kEachByte = 0x0101010101010101;
-  const std::uint64_t digits = __builtin_bswap64(_pdep_u64(key, 0x0f * kEachByte));
-  const std::uint64_t letters = ((digits + 6 * kEachByte) >> 4) & kEachByte;
-  const std::uint64_t text = digits + '0' * kEachByte + letters * ('a' - '0' - 10);
-  std::memcpy(text_.data(), "tcbench:", 8);
-  std::memcpy(text_.data() + 8, &text, sizeof text);
-}
 
 std::int64_t fill_delta(const Plan& plan, std::span<const Leg> legs, std::uint64_t index, std::size_t leg) {
   return Stamp{std::min<std::uint64_t>(legs[leg].since, index), plan.amount(index, leg)}.packed();

@@ -7,22 +7,10 @@
 #include <string_view>
 
 #include "base/bytes.hpp"
+#include "bench/key_text.hpp"
 #include "bench/plan.hpp"
 
 namespace tidecast::bench {
-
-constexpr std::size_t kRecordBytes = 400;
-
-// "tcbench:" and eight hexadecimal digits.
-class KeyText {
- public:
-  KeyText() = default;
-  explicit KeyText(KeyNumber key);
-  std::string_view view() const { return {text_.data(), text_.size()}; }
-
- private:
-  std::array<char, 16> text_;
-};
 
 // One int64 of each record: the index of its last write (0 as loaded), under the balance that fills move.
 // A single ADD moves both, so a fill that is lost or doubled leaves an index that does not fit its key.

@@ -181,6 +181,10 @@ Report make_report(const Options& options, const Seating& seating, const Results
   };
   const bool kept_up = results.tally.unsent == 0 && held("writes_per_s", options.writes) &&
                        held("reads_per_s", options.reads, 1 - report["refused_share"].get<double>());
+  report["changes_per_s"] = std::llround(report["writes_per_s"].get<double>() * results.averages.changes);
+  report["per_write"] = {{"clauses", rounded(results.averages.clauses)},
+                         {"changes", rounded(results.averages.changes)},
+                         {"value_bytes", rounded(results.averages.value_bytes)}};
   report["wrong_answers"] = findings.count();
   report["kept_up"] = kept_up || results.measured.length() == 0s;
   report["writes_unsent"] = results.tally.unsent;
@@ -189,9 +193,12 @@ Report make_report(const Options& options, const Seating& seating, const Results
   report["read_call_ns"] = quantiles(results.read_alone, 1ns);
   report["observer_sweep_us"] = quantiles(results.sweep);
   // Another primary's frames are not counted, and a restarted one counts from zero.
-  if (results.primary_frames && results.epochs_risen.value_or(0) == 0)
+  if (results.broadcast && results.epochs_risen.value_or(0) == 0) {
     report["primary_frames_per_s"] =
-        std::llround(static_cast<double>(*results.primary_frames) / to_seconds(results.measured.length()));
+        std::llround(static_cast<double>(results.broadcast->frames) / to_seconds(results.measured.length()));
+    const auto writes = static_cast<double>(std::max<std::uint64_t>(results.tally.measured.acknowledged, 1));
+    report["per_write"]["log_bytes"] = rounded(static_cast<double>(results.broadcast->bytes) / writes);
+  }
   report["outages"] = describe_outages(results);
   if (results.epochs_risen) {
     report["needless_elections"] =
@@ -205,6 +212,7 @@ Report make_report(const Options& options, const Seating& seating, const Results
                    {"seconds", rounded(to_seconds(results.measured.length()))},
                    {"staleness_us", results.staleness / 1us},
                    {"sampled_one_in", results.stride},
+                   {"writers", seating.writers.size()},
                    {"readers", seating.readers.size()},
                    {"observers", seating.observers.size()}};
   if (!results.trials.empty()) report["event"] = describe_events(options, results);

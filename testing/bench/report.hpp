@@ -11,6 +11,12 @@ namespace tidecast::bench {
 
 using Report = nlohmann::ordered_json;
 
+// What the primary sent, by its own count.
+struct Broadcast {
+  std::int64_t frames = 0;
+  std::int64_t bytes = 0;
+};
+
 struct Results {
   Instant start;
   Window measured;
@@ -18,6 +24,7 @@ struct Results {
   std::size_t replicas = 0;
   Duration staleness{};
   std::uint64_t stride = 0;
+  Averages averages;
   Histogram read_from_schedule;
   Histogram read_alone;
   Histogram sweep;
@@ -25,7 +32,7 @@ struct Results {
   std::vector<Window> disturbances;
   std::vector<Trial> trials;
   std::optional<std::int64_t> epochs_risen;
-  std::optional<std::int64_t> primary_frames;
+  std::optional<Broadcast> broadcast;
 };
 
 Report make_report(const Options& options, const Seating& seating, const Results& results,

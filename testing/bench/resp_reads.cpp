@@ -26,7 +26,7 @@ class Session {
     asked_.push_back({check, number, now});
     pipe_->begin(1 + check.count);
     pipe_->word(valkey_ ? "MGET" : "READ");
-    for (const KeyNumber key : check.keys()) pipe_->word(KeyText(key).view());
+    for (const KeyNumber key : check.keys()) pipe_->word(job_.plan.name(key).view());
   }
 
   bool exchange(Instant now) {

@@ -4,7 +4,8 @@
 
 namespace tidecast::bench {
 
-Schedule::Schedule(Instant start, bool sudden) {
+Schedule::Schedule(Instant start, bool sudden, Duration silence)
+    : silence_(silence), pace_(to_seconds(kBurst) / to_seconds(kBurst - silence)) {
   constexpr Duration kStep = 200ms;
   const std::vector<double> shares = sudden ? std::vector{0.0, 0.0, 1.0} : std::vector{0.0, 0.1, 0.5, 1.0};
   double before = 0;
@@ -27,6 +28,21 @@ Instant Schedule::time_of(std::uint64_t request, double rate) const {
   auto step = steps_.rbegin();
   while (step->before > load) ++step;
   return step->from + Duration(static_cast<std::int64_t>((load - step->before) / step->share * 1e9));
+}
+
+std::uint64_t Schedule::writes_due_by(Instant time, double rate) const {
+  time = std::min(time, measured().to);
+  const Duration into = (time - measured().from) % kBurst;
+  if (into <= 0s) return due_by(time, rate);
+  const auto spent = std::chrono::duration_cast<Duration>(std::max(into - silence_, Duration{}) * pace_);
+  return due_by(time - into + spent, rate);
+}
+
+Instant Schedule::time_of_write(std::uint64_t write, double rate) const {
+  const Instant even = time_of(write, rate);
+  const Duration spent = (even - measured().from) % kBurst;
+  if (spent <= 0s) return even;
+  return even - spent + silence_ + std::chrono::duration_cast<Duration>(spent / pace_);
 }
 
 }  // namespace tidecast::bench

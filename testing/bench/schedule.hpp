@@ -19,7 +19,9 @@ struct Window {
 // Silence, steps up to the full rate (or one leap), then the full rate until end_at().
 class Schedule {
  public:
-  Schedule(Instant start, bool sudden);
+  // Writes pause for `silence` at the start of each kBurst, and make up for it during the rest.
+  static constexpr Duration kBurst = 500ms;
+  Schedule(Instant start, bool sudden, Duration silence = {});
 
   Instant start() const { return steps_.front().from; }
   // The time at the full rate, which is what the figures cover. It has no end at first.
@@ -30,6 +32,9 @@ class Schedule {
   // For a stream whose full rate is `rate` a second, with requests counted from 1.
   std::uint64_t due_by(Instant time, double rate) const;
   Instant time_of(std::uint64_t request, double rate) const;
+  // The same for the writes, which come in bursts.
+  std::uint64_t writes_due_by(Instant time, double rate) const;
+  Instant time_of_write(std::uint64_t write, double rate) const;
 
  private:
   struct Step {
@@ -39,6 +44,8 @@ class Schedule {
   };
 
   std::vector<Step> steps_;
+  Duration silence_;
+  double pace_;  // During a burst, as a multiple of the mean rate.
   std::atomic<Instant> end_{Instant::max()};
 };
 

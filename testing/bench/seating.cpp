@@ -1,6 +1,7 @@
 #include "bench/seating.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 namespace tidecast::bench {
@@ -9,6 +10,16 @@ namespace {
 // Reads a second that one thread should be able to make and check.
 double reads_per_thread(Via via) { return via == Via::local ? 2.5e6 : 1e6; }
 
+std::size_t writing_threads(const Options& options, std::size_t cores) {
+  if (options.writes == 0) return 0;
+  // Writes a second that one thread can make and send, with time to spare for its sockets.
+  const double per_thread = options.shape.workload == Workload::trading ? 1e6 : 4e6;
+  const std::size_t wanted = std::bit_ceil(static_cast<std::size_t>(std::ceil(options.writes / per_thread)));
+  const std::size_t left = cores > 1 && options.reads > 0 && options.reader_cores.empty() ? cores - 1 : cores;
+  const std::size_t room = std::bit_floor(std::max<std::size_t>(left, 1));
+  return std::min(options.writers.value_or(std::min(wanted, room)), options.shape.lanes);
+}
+
 }  // namespace
 
 Seating::Seating(const Options& options, const Target& target, bool observed) {
@@ -16,8 +27,8 @@ Seating::Seating(const Options& options, const Target& target, bool observed) {
   std::span<const int> free = told ? options.cores : target.spare_cores;
   const Seat shared{told ? options.cores : target.shared_cores,
                     options.idle.value_or(told ? Idle::yield : target.idle)};
-  const std::size_t writing = options.writes > 0 ? std::min(options.writers, options.shape.lanes) : 0;
   const std::size_t observing = observed ? options.observers : 0;
+  const std::size_t writing = writing_threads(options, free.size() - std::min(free.size(), observing));
   std::size_t reading = std::ceil(options.reads / reads_per_thread(options.via));
   const std::size_t room = free.size() > writing + observing ? free.size() - writing - observing : 1;
   if (reading > 0)

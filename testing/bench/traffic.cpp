@@ -42,7 +42,7 @@ Traffic::Traffic(const Options& options, const Target& target, const Seating& se
       plan_(plan),
       findings_(findings),
       stride_(sample_stride(options)),
-      schedule_(Clock::now(), options.sudden),
+      schedule_(Clock::now(), options.sudden, options.silence),
       auditor_(
           {options, target, schedule_, watched(options, target), stride_, Events::victim(options, target)},
           findings) {}
@@ -59,11 +59,12 @@ void Traffic::run() {
   });
 
   wait_until(schedule_.measured().from);
-  const std::optional<std::int64_t> frames_before = frames_sent();
+  const std::optional<Broadcast> before = broadcast();
   std::optional<Events> events;
   if (options_.event != Event::none) stage(events.emplace(options_, target_), seconds);
   wait_until(schedule_.measured().to);
-  if (const auto frames = frames_sent(); frames && frames_before) primary_frames_ = *frames - *frames_before;
+  if (const std::optional<Broadcast> after = broadcast(); after && before)
+    broadcast_ = {after->frames - before->frames, after->bytes - before->bytes};
   loading_.join();
   for (const std::unique_ptr<Writer>& writer : writers_) writer->finish(target_.electable);
 }
@@ -76,10 +77,11 @@ void Traffic::stage(Events& events, Duration gap) {
   schedule_.end_at(Clock::now() + 200ms);
 }
 
-std::optional<std::int64_t> Traffic::frames_sent() const {
+std::optional<Broadcast> Traffic::broadcast() const {
   if (options_.event != Event::none || options_.valkey != Valkey::no || writers_.empty()) return std::nullopt;
   try {
-    return Info::of(target_.primary_server).number("frames_sent");
+    const Info info = Info::of(target_.primary_server);
+    return Broadcast{info.number("frames_sent"), info.number("bytes_sent")};
   } catch (const ConnectionLost&) {
     return std::nullopt;
   }
@@ -93,8 +95,8 @@ void Traffic::wait_until(Instant time) const {
 void Traffic::start_writers() {
   const std::size_t threads = seating_.writers.size();
   if (threads == 0) return;
-  const bool once =
-      options_.once || options_.shape.workload == Workload::fills || moves_primary(options_.event);
+  const bool adds = options_.shape.workload == Workload::fills || plan_.day();
+  const bool once = options_.once || adds || moves_primary(options_.event);
   std::vector<Writer*> all;
   for (std::uint32_t lane = 0; lane < options_.shape.lanes; ++lane) {
     Writer::Setup setup{target_.electable, lane,
@@ -117,7 +119,7 @@ void Traffic::start_writers() {
 
 std::uint64_t Traffic::due(const Writer& writer, Instant now) const {
   const std::size_t lanes = options_.shape.lanes;
-  return (schedule_.due_by(now, options_.writes) + lanes - 1 - writer.lane()) / lanes;
+  return (schedule_.writes_due_by(now, options_.writes) + lanes - 1 - writer.lane()) / lanes;
 }
 
 void Traffic::write(std::span<Writer* const> writers, const Seat& seat, const std::stop_token& stop) const {
@@ -205,8 +207,9 @@ Results Traffic::finish() {
   results.replicas = std::max(target_.replicas(Via::local).size(), target_.replicas(Via::resp).size());
   results.staleness = target_.staleness;
   results.stride = stride_;
+  results.averages = plan_.averages();
   results.disturbances = auditor_.disturbances();
-  results.primary_frames = primary_frames_;
+  results.broadcast = broadcast_;
   results.trials = trials_;
   for (const ReadJob& job : read_jobs_) {
     results.read_from_schedule.merge(job.from_schedule);

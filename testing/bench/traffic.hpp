@@ -32,7 +32,7 @@ class Traffic {
   void wait_until(Instant time) const;
   void stage(Events& events, Duration gap);
   // By the first primary's own count, so far. Empty if this run has no such figure, or that node is gone.
-  std::optional<std::int64_t> frames_sent() const;
+  std::optional<Broadcast> broadcast() const;
 
   const Options& options_;
   const Target& target_;
@@ -46,7 +46,7 @@ class Traffic {
   std::deque<ReadJob> read_jobs_;
   std::deque<Observer> observers_;
   std::vector<Trial> trials_;
-  std::optional<std::int64_t> primary_frames_;
+  std::optional<Broadcast> broadcast_;
   // Last, and in this order, so that each stops before what it uses or sends to.
   Crew auditing_;
   Crew observing_;

@@ -44,7 +44,15 @@ bool Writer::receive(Instant now) {
   }
   acks_.at = heard_ = Clock::now();
   const Reply* reply = nullptr;
-  while ((reply = pipe_.next()) != nullptr && !reply->is_error()) answered(*reply);
+  while ((reply = pipe_.next()) != nullptr) {
+    if (!reply->is_error()) {
+      answered(*reply);
+    } else if (expects(reply->text)) {
+      acknowledge(Acks::kRejected);
+    } else {
+      break;
+    }
+  }
   report_acks();
   if (!reply) return true;
   const bool moved = reply->text.starts_with("NOTPRIMARY");
@@ -57,7 +65,7 @@ bool Writer::receive(Instant now) {
 }
 
 void Writer::acknowledge(Sequence sequence) {
-  if (acks_.count > 0 && sequence != acks_.last().next()) report_acks();
+  if (acks_.count > 0 && (acks_.first == Acks::kRejected || sequence != acks_.last().next())) report_acks();
   ++acknowledged_;
   if (acks_.count++ > 0) return;
   acks_.lane = setup_.lane;

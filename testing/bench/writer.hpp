@@ -46,6 +46,8 @@ class Writer {
   // Takes each reply but errors, and calls acknowledge() for each write that it settles.
   virtual void answered(const Reply& reply) = 0;
   void acknowledge(Sequence sequence);
+  // Whether this is the error that the oldest unanswered write was meant to get.
+  virtual bool expects(std::string_view /*error*/) const { return false; }
 
  private:
   bool send(std::uint64_t due);

@@ -11,10 +11,12 @@
 namespace tidecast::bench {
 namespace {
 
+using Verb = TradingDay::Verb;
+
 class Loader final : public Writer {
  public:
-  Loader(Setup setup, const Options& options, std::span<const KeyNumber> keys)
-      : Writer(std::move(setup), true), options_(options), keys_(keys) {}
+  Loader(Setup setup, const Options& options, const TradingDay* day, std::span<const KeyNumber> keys)
+      : Writer(std::move(setup), true), options_(options), day_(day), keys_(keys) {}
 
  private:
   static constexpr std::uint64_t kWindow = 4096;
@@ -22,14 +24,22 @@ class Loader final : public Writer {
   std::uint64_t room(std::uint64_t in_flight) const override { return std::min(kBatch, kWindow - in_flight); }
   void request(Pipe& pipe, std::uint64_t first, std::uint64_t last) override {
     for (const KeyNumber key : keys_.subspan(first - 1, last - first + 1)) {
-      pipe.command({options_.valkey == Valkey::no ? "PUT" : "SET", KeyText(key).view(),
-                    Record(options_.shape.workload, key, {}).view()});
+      if (!day_) {
+        pipe.command({options_.valkey == Valkey::no ? "PUT" : "SET", KeyText(key).view(),
+                      Record(options_.shape.workload, key, {}).view()});
+      } else if (day_->starts_present(key)) {
+        pipe.command({"PUT", KeyText::varied(key).view(), record_.make(key, {})});
+      } else {
+        pipe.command({"REMOVE", KeyText::varied(key).view()});
+      }
     }
   }
   void answered(const Reply& /*reply*/) override { acknowledge({}); }
 
   const Options& options_;
+  const TradingDay* day_;
   std::span<const KeyNumber> keys_;
+  TradingRecord record_;
 };
 
 }  // namespace
@@ -37,12 +47,14 @@ class Loader final : public Writer {
 std::vector<KeyNumber> keys_in_play(const Plan& plan, Load load) {
   std::vector<KeyNumber> keys;
   for (KeyNumber key = 0; key < plan.shape().keys; ++key)
-    if (load == Load::all || plan.first_write(key) != 0) keys.push_back(key);
+    if (plan.day() ? TradingDay::stored_under(key) == key : load == Load::all || plan.first_write(key) != 0)
+      keys.push_back(key);
   return keys;
 }
 
-void load_keys(const Options& options, std::span<const KeyNumber> keys, std::vector<Server> servers) {
-  Loader loader({std::move(servers)}, options, keys);
+void load_keys(const Options& options, const Plan& plan, std::span<const KeyNumber> keys,
+               std::vector<Server> servers) {
+  Loader loader({std::move(servers)}, options, plan.day(), keys);
   for (const Instant start = Clock::now(); loader.acknowledged() < keys.size();) {
     const Instant now = Clock::now();
     const std::uint64_t due = options.load_rate ? to_seconds(now - start) * *options.load_rate : keys.size();
@@ -74,6 +86,10 @@ void PlanWriter::begin(Pipe& pipe, std::size_t words, std::uint64_t index) const
 
 void PlanWriter::request(Pipe& pipe, std::uint64_t first, std::uint64_t last) {
   for (std::uint64_t index = first; index <= last; ++index) {
+    if (plan_.day()) {
+      trade(pipe, index);
+      continue;
+    }
     const std::span<const Leg> legs = plan_.write(lane(), index);
     const KeyNumber key = legs.front().key;
     switch (plan_.shape().workload) {
@@ -99,11 +115,65 @@ void PlanWriter::request(Pipe& pipe, std::uint64_t first, std::uint64_t last) {
           pipe.number(fill_delta(plan_, legs, index, leg));
         }
         break;
+      case Workload::trading: break;
     }
   }
 }
 
+void PlanWriter::trade(Pipe& pipe, std::uint64_t index) {
+  const TradingDay& day = *plan_.day();
+  const std::span<const TradingDay::Leg> legs = day.write(lane(), index);
+  const bool guarded = TradingDay::is_fill(legs);
+  std::size_t words = guarded ? 4 : 0;
+  for (const TradingDay::Leg& leg : legs)
+    words += leg.verb == Verb::remove ? 2 : leg.verb == Verb::put ? 3 : 4;
+  begin(pipe, words, index);
+  for (const TradingDay::Leg& leg : legs) {
+    const KeyNumber key = day.key_of(leg, index);
+    const KeyText name = KeyText::varied(TradingDay::stored_under(key));
+    switch (leg.verb) {
+      case Verb::add:
+      case Verb::rejected_add:
+        pipe.word("ADD");
+        pipe.word(name.view());
+        pipe.number(TradingRecord::stamp_offset(key));
+        pipe.number(TradingRecord::stamp(index) - TradingRecord::stamp(day.previous(leg, index)));
+        break;
+      case Verb::patch:
+        pipe.word("PATCH");
+        pipe.word(name.view());
+        pipe.number(TradingRecord::stamp_offset(key));
+        pipe.word(record_.make_patch(key, index));
+        break;
+      case Verb::put:
+        pipe.word("PUT");
+        pipe.word(name.view());
+        pipe.word(record_.make(key, {index, index, index}));
+        break;
+      case Verb::remove:
+        pipe.word("REMOVE");
+        pipe.word(name.view());
+        break;
+    }
+  }
+  if (!guarded) return;
+  const KeyNumber key = day.key_of(legs.front(), index);
+  pipe.word("ATMOST");
+  pipe.word(KeyText::varied(TradingDay::stored_under(key)).view());
+  pipe.number(TradingRecord::stamp_offset(key));
+  // The limit is exactly what the add leaves, so the guard itself checks what the primary computed.
+  pipe.number(legs.front().verb == Verb::add ? TradingRecord::stamp(index) : -1);
+}
+
+bool PlanWriter::expects(std::string_view error) const {
+  if (!plan_.day()) return false;
+  const std::span<const TradingDay::Leg> legs = plan_.day()->write(lane(), acknowledged() + 1);
+  return legs.front().verb == Verb::rejected_add && error == fmt::format("GUARD {} limit", legs.size() + 1);
+}
+
 void PlanWriter::answered(const Reply& reply) {
+  if (plan_.day() && plan_.day()->write(lane(), acknowledged() + 1).front().verb == Verb::rejected_add)
+    fail("the primary accepted write {}, which breaks its limit", reply.text);
   acknowledge(Sequence{static_cast<std::uint64_t>(parse_integer(reply.text))});
 }
 

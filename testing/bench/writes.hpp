@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "bench/options.hpp"
+#include "bench/trading_record.hpp"
 #include "bench/writer.hpp"
 
 namespace tidecast::bench {
@@ -11,7 +12,8 @@ namespace tidecast::bench {
 // The keys that a run puts in their first state beforehand, and compares afterwards.
 std::vector<KeyNumber> keys_in_play(const Plan& plan, Load load);
 // Returns once all are acknowledged.
-void load_keys(const Options& options, std::span<const KeyNumber> keys, std::vector<Server> servers);
+void load_keys(const Options& options, const Plan& plan, std::span<const KeyNumber> keys,
+               std::vector<Server> servers);
 
 // One lane of the plan, for Tidecast.
 class PlanWriter final : public Writer {
@@ -24,10 +26,13 @@ class PlanWriter final : public Writer {
   std::uint64_t room(std::uint64_t in_flight) const override;
   void request(Pipe& pipe, std::uint64_t first, std::uint64_t last) override;
   void answered(const Reply& reply) override;
+  bool expects(std::string_view error) const override;
   void begin(Pipe& pipe, std::size_t words, std::uint64_t index) const;
+  void trade(Pipe& pipe, std::uint64_t index);
 
   const Plan& plan_;
   std::string client_;  // Empty without ONCE.
+  TradingRecord record_;
 };
 
 }  // namespace tidecast::bench

@@ -16,7 +16,8 @@ def bench(*arguments):
 
 
 @pytest.mark.parametrize("workload, via, connections",
-                         [("fields", "local", 1), ("records", "resp", 2), ("fills", "local", 4)])
+                         [("fields", "local", 1), ("records", "resp", 2), ("fills", "local", 4),
+                          ("trading", "local", 8), ("trading", "resp", 2)])
 def test_workloads_report_every_field(lab, workload, via, connections):
     report = bench("--dir", lab.dir, "--workload", workload, "--via", via, "--connections", connections,
                    "--timeline", "100ms")

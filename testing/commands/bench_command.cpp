@@ -25,12 +25,14 @@ void add_target(CLI::App& app, Options& options) {
 void add_load(CLI::App& app, Options& options) {
   using bench::Load, bench::Via, bench::Workload;
   app.option_defaults()->group("Load")->always_capture_default();
-  add_choice<Workload>(
-      app, "--workload", options.shape.workload,
-      {{"fields", Workload::fields}, {"records", Workload::records}, {"fills", Workload::fills}},
-      "What a write changes (fields)");
+  add_choice<Workload>(app, "--workload", options.shape.workload,
+                       {{"fields", Workload::fields},
+                        {"records", Workload::records},
+                        {"fills", Workload::fills},
+                        {"trading", Workload::trading}},
+                       "What a write changes (fields)");
   app.add_option("--keys", options.shape.keys,
-                 "Records of 400 bytes, named tcbench:HEX, which are overwritten")
+                 "Records, named tcbench:HEX or tcb:HEX..., which are overwritten")
       ->check(CLI::Range(1, 1'000'000'000));
   app.add_option("--writes", options.writes, "Writes a second")->check(real_range(0.0, 1e8));
   app.add_option("--reads", options.reads, "Reads a second, in all")->check(real_range(0.0, 1e10));
@@ -47,13 +49,48 @@ void add_load(CLI::App& app, Options& options) {
       ->check(real_range(0.0, 1.0));
   app.add_flag("--sudden", options.sudden, "Go from silence to the full rate in one step");
   app.add_flag("--once", options.once, "Number the writes with ONCE, so as to survive a change of primary");
-  app.add_option("--connections", options.shape.lanes, "Writing connections")
+  app.add_option("--connections", options.shape.lanes, "Writing connections (8 for trading)")
       ->check(CLI::IsMember({1, 2, 4, 8}));
   add_choice<Load>(app, "--load", options.load,
                    {{"all", Load::all}, {"written", Load::written}, {"none", Load::none}},
                    "Which keys to put in their first state beforehand (all)");
   app.add_option("--load-rate", options.load_rate, "Load at most this many keys a second")
       ->check(real_range(1.0, 1e8));
+}
+
+void add_mix(CLI::App& app, Options& options) {
+  bench::Mix& mix = options.shape.mix;
+  app.option_defaults()->group("The trading workload");
+  app.add_option_function<std::array<double, 4>>(
+         "--mix",
+         [&mix](const std::array<double, 4>& weights) {
+           std::tie(mix.fills, mix.marks, mix.records, mix.turnover) = std::tuple_cat(weights);
+         },
+         "Weights of guarded adds, patches, whole records, and creations and removals (45,37,8,10)")
+      ->delimiter(',')
+      ->type_name("FILLS,MARKS,RECORDS,TURNOVER")
+      ->check(real_range(0.0, 1e9));
+  app.add_option("--width", mix.width, "Keys in each write; 0 varies it")
+      ->check(CLI::Range(std::size_t{0}, bench::Mix::kMostKeys));
+  app.add_option("--rejected", mix.rejected, "The share of fills that break their limit")
+      ->check(real_range(0.0, 0.9));
+  app.add_option("--very-hot", mix.very_hot, "The share of adds that go to four accounts")
+      ->check(real_range(0.0, 0.9));
+  app.add_option("--cold", mix.cold, "The share of other accounts that come from the cold tail")
+      ->check(real_range(0.01, 1.0));
+  app.add_option_function<double>(
+         "--silence",
+         [&options](double share) {
+           options.silence = std::chrono::duration_cast<Duration>(share * bench::Schedule::kBurst);
+         },
+         "The share of each half second without writes (0.02 for trading with no --event)")
+      ->check(real_range(0.0, 0.99));
+}
+
+void set_trading_defaults(const CLI::App& app, Options& options) {
+  if (app.count("--connections") == 0) options.shape.lanes = bench::kMaxLanes;
+  // A silence would count as an event's pause.
+  if (app.count("--silence") == 0 && options.event == bench::Event::none) options.silence = 10ms;
 }
 
 void add_events(CLI::App& app, Options& options) {
@@ -87,7 +124,9 @@ void add_threads(CLI::App& app, Options& options) {
   add_cores(app, "--cores", options.cores, "Cores to spin on, like 4-7 (the lab's spare ones)");
   add_cores(app, "--reader-cores", options.reader_cores,
             "Cores that readers share with whatever else runs there");
-  app.add_option("--writers", options.writers, "Threads, at most one for each connection")->check(threads);
+  app.add_option("--writers", options.writers,
+                 "Threads, at most one for each connection (what the rate needs)")
+      ->check(threads);
   app.add_option("--readers", options.readers, "Threads (what the rate needs and the cores allow)")
       ->check(threads);
   app.add_option("--observers", options.observers, "Threads that poll the tables")->check(threads);
@@ -101,9 +140,11 @@ const Command kBench("bench", "Measure lag and throughput, and check every answe
   add_target(app, *options);
   const AccessOptions login(app);
   add_load(app, *options);
+  add_mix(app, *options);
   add_events(app, *options);
   add_threads(app, *options);
-  app.callback([options, login, json] {
+  app.callback([&app, options, login, json] {
+    if (options->shape.workload == bench::Workload::trading) set_trading_defaults(app, *options);
     options->access = login.access();
     options->access_arguments = login.arguments();
     const bench::Report report = bench::run(*options);
