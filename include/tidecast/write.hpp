@@ -25,6 +25,7 @@ class Write {
   // Guards. Each sees what the earlier clauses left.
   Write& at_most(std::string_view key, std::uint32_t offset, std::int64_t most);
   Write& at_least(std::string_view key, std::uint32_t offset, std::int64_t least);
+  Write& equals(std::string_view key, std::uint32_t offset, std::string_view bytes);  // Up to 64 of them.
   Write& unchanged(std::string_view key, std::uint64_t sequence);
   Write& absent(std::string_view key);
 
@@ -62,7 +63,8 @@ struct Outcome {
 
 // The eight bytes that add(), at_most() and at_least() work on.
 std::string encode_int64(std::int64_t number);
-// Throws std::out_of_range if the value is too short.
+// Throws std::out_of_range if the value is too short, and std::invalid_argument if those eight bytes are all
+// text.
 std::int64_t int64_at(std::string_view value, std::size_t offset = 0);
 
 }  // namespace tidecast

@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "base/text_number.hpp"
+
 namespace tidecast::torture {
 
 bool Model::run(const Clause& clause, Changes& changes) const {
@@ -17,6 +19,7 @@ bool Model::run(const Clause& clause, Changes& changes) const {
     std::memcpy(&number, value->data() + clause.offset, sizeof number);
     return number;
   };
+  const auto has_number = [&] { return holds(sizeof(std::int64_t)) && !is_text(field()); };
   const auto overwrite = [&](const std::string& bytes) {
     changes.try_emplace(clause.key, value).first->second->replace(clause.offset, bytes.size(), bytes);
     return true;
@@ -31,10 +34,10 @@ bool Model::run(const Clause& clause, Changes& changes) const {
     case Verb::remove: changes[clause.key].reset(); return true;
     case Verb::patch: return holds(clause.size) && overwrite(value_from(clause.number, clause.size));
     case Verb::add:
-      return holds(sizeof sum) && !__builtin_add_overflow(field(), clause.number, &sum) &&
+      return has_number() && !__builtin_add_overflow(field(), clause.number, &sum) && !is_text(sum) &&
              overwrite(value_from(sum, sizeof sum));
-    case Verb::at_most: return holds(sizeof sum) && field() <= clause.number;
-    case Verb::at_least: return holds(sizeof sum) && field() >= clause.number;
+    case Verb::at_most: return has_number() && field() <= clause.number;
+    case Verb::at_least: return has_number() && field() >= clause.number;
     case Verb::unchanged:
       return value && changed == changes.end() &&
              entry->second.write->sequence <= static_cast<std::uint64_t>(clause.number);

@@ -3,6 +3,7 @@
 #include <stdexcept>
 
 #include "base/bytes.hpp"
+#include "base/text_number.hpp"
 #include "client/wire.hpp"
 
 namespace tidecast {
@@ -29,6 +30,10 @@ Write& Write::at_most(std::string_view key, std::uint32_t offset, std::int64_t m
 
 Write& Write::at_least(std::string_view key, std::uint32_t offset, std::int64_t least) {
   return word("ATLEAST").word(key).number(offset).number(least);
+}
+
+Write& Write::equals(std::string_view key, std::uint32_t offset, std::string_view bytes) {
+  return word("EQUALS").word(key).number(offset).word(bytes);
 }
 
 Write& Write::unchanged(std::string_view key, std::uint64_t sequence) {
@@ -61,6 +66,10 @@ std::int64_t int64_at(std::string_view value, std::size_t offset) {
   Bytes rest = to_bytes(value.substr(offset));
   const auto number = take<std::int64_t>(rest);
   if (!number) throw std::out_of_range("the value has no int64 at that offset");
+  if (is_text(*number)) {
+    throw std::invalid_argument(
+        "the value has text at that offset, not an int64: store numbers with encode_int64()");
+  }
   return *number;
 }
 

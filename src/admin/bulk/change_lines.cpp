@@ -11,7 +11,7 @@ namespace {
 
 using writes::ChangeKind;
 
-constexpr std::array<std::string_view, 4> kKindNames = {"put", "patch", "remove", "forget"};
+constexpr std::array<std::string_view, 5> kKindNames = {"put", "patch", "remove", "forget", "claim"};
 
 std::string_view name_of(const writes::Change& change) {
   return kKindNames.at(static_cast<std::size_t>(change.kind));
@@ -54,7 +54,7 @@ void append_json(std::string& to, const writes::Write& write) {
   for (const writes::Change& change : write.changes) {
     if (to.back() != '[') to += ',';
     to.append(R"({"op":")").append(name_of(change)).append("\",");
-    append_json_field(to, change.kind == ChangeKind::forget ? "client" : "key", change.key);
+    append_json_field(to, change.names_client() ? "client" : "key", change.key);
     if (change.kind == ChangeKind::patch) to.append(R"(,"offset":)").append(std::to_string(change.offset));
     if (has_bytes(change)) append_json_field(to += ',', "value", to_text(change.bytes));
     to += '}';

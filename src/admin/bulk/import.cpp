@@ -49,7 +49,7 @@ class Importer {
       : reader_(reader),
         options_(options),
         marker_{.run = unpredictable<std::uint32_t>()},
-        fence_(int64_at(marker_.encode(), Marker::kRunOffset)),
+        fence_(fmt::format("{:08x}", marker_.run)),
         client_(client_for(options, marker_.run)) {}
 
   Imported run() {
@@ -143,9 +143,7 @@ class Importer {
 
   void submit() {
     client_.submit(write_.put(Marker::kKey, marker_.encode()));
-    write_.clear()
-        .at_least(Marker::kKey, Marker::kRunOffset, fence_)
-        .at_most(Marker::kKey, Marker::kRunOffset, fence_);
+    write_.clear().equals(Marker::kKey, Marker::kRunOffset, fence_);
   }
 
   void settle(std::size_t most_pending) {
@@ -155,7 +153,7 @@ class Importer {
   RowReader& reader_;
   const ImportOptions& options_;
   Marker marker_;  // Counts the rows in `write_` too.
-  std::int64_t fence_;
+  std::string fence_;
   Client client_;
   Write write_;
   Instant due_;

@@ -11,7 +11,7 @@ namespace tidecast::bulk {
 // is exact at every sequence number.
 struct Marker {
   static constexpr std::string_view kKey = "tidecast:import";
-  // While loading, the run's eight characters are here, where a guard can compare them as an int64.
+  // While loading, the run's eight characters are here, where a guard can compare them.
   static constexpr std::uint32_t kRunOffset = 12;
 
   bool done = false;

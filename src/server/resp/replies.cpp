@@ -5,15 +5,25 @@
 namespace tidecast::resp {
 namespace {
 
+constexpr std::string_view kWhyText =
+    " (those eight bytes, or their sum, are text and not an int64: store numbers with PUTINT)";
+
 std::string describe_failure(const writes::Outcome& outcome, const Address& primary) {
   switch (outcome.status) {
-    case writes::Status::guard: return fmt::format("GUARD {} {}", outcome.clause, name(outcome.reason));
+    case writes::Status::guard:
+      return fmt::format("GUARD {} {}{}", outcome.clause, name(outcome.reason),
+                         outcome.reason == writes::GuardReason::text ? kWhyText : "");
     case writes::Status::out_of_order: return fmt::format("OUTOFORDER {}", outcome.number);
     case writes::Status::full: return "FULL the table has no room for this write";
     case writes::Status::different_body: return "ERR this ONCE number was used for a different write";
     case writes::Status::too_old:
       return fmt::format("ERR this ONCE number was used, but only the last {} outcomes are kept",
                          kOnceWindow);
+    case writes::Status::fenced:
+    case writes::Status::fenced_in_doubt:
+      return fmt::format("FENCED {} {} this name {}", outcome.number,
+                         outcome.status == writes::Status::fenced ? "unapplied" : "unknown",
+                         outcome.number == 0 ? "has no claim" : "is held by another claim");
     case writes::Status::not_primary: return primary ? "NOTPRIMARY " + primary.to_string() : "NOTPRIMARY";
     default: return "UNKNOWN applied wholly or not at all: reconnect and send it again with the same ONCE";
   }

@@ -10,7 +10,7 @@
 namespace tidecast::resp {
 
 // The meaning of one client's requests, apart from its socket. session.cpp dispatches them to
-// data_commands.cpp, greeting_commands.cpp and node_commands.cpp.
+// data_commands.cpp, name_commands.cpp, greeting_commands.cpp and node_commands.cpp.
 class Session {
  public:
   Session(Context& context, Connection& connection);
@@ -45,6 +45,9 @@ class Session {
   Wait write(Words words);
   Wait write_clause(Words clauses);
   Wait last_once(Words words);
+  Wait claim(Words words);
+  Wait release(Words words);
+  Wait receipt(Words words);
   Wait read(Words words);
   Wait read_after(Words words);
   Wait patience(Words words);
@@ -71,6 +74,7 @@ class Session {
   Wait room_to_write() const;
   Wait room_to_queue(Words words) const;
   void submit_write(Words clauses, Replies::Form form);
+  Wait submit_for_name(const writes::Clause& clause, Replies::Form form);
   Wait read_or_queue(std::uint64_t after, Words keys);
   Wait serve_read(std::uint64_t after, Words keys, std::span<const std::uint16_t> parts);
   Wait serve_queued_reads(Words keys);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <vector>
 
@@ -15,6 +16,7 @@ class WriteBuilder {
   struct Tally {
     std::size_t clauses = 0;
     std::size_t bytes = 0;
+    std::size_t forgets = 0;
     std::optional<writes::ClientId> once;  // Not the name, whose words may be gone.
   };
 
@@ -23,10 +25,13 @@ class WriteBuilder {
 
  private:
   std::vector<writes::Clause> clauses_;
+  std::deque<std::int64_t> numbers_;  // The bytes of clauses that gave them as a number.
 };
 
 // Whether `word` starts a clause.
 bool is_clause(std::string_view word);
+// Throws an Error for the client unless `word` is a claim's number, or 0 for none.
+std::uint64_t to_claim(std::string_view word);
 // Throws an Error for the client if `key` is too long.
 void check_key(std::string_view key);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "table/once_head.hpp"
 #include "table/spans.hpp"
 
 namespace tidecast::table {
@@ -65,6 +66,7 @@ bool Table::put(const Key& key, Bytes value, Sequence by) {
   const View::Place old = view_.locate(key);
   const std::uint64_t used = used_ + charge(key, shape) - (old ? charge(key, old.shape) : 0);
   if (used > limit(capacity_) || (old && !subtract_hash(key, old))) return false;
+  if (key.space == Space::system) once_bytes_ += used - used_;
   used_ = used;
   if (is_spans_key(key)) memory_.header().last_discarded.store(by.value, std::memory_order_relaxed);
 
@@ -83,6 +85,7 @@ bool Table::put(const Key& key, Bytes value, Sequence by) {
   set_slot(old.index, Slot::of(key.hash, offset));
   if (old) free_cell(old.offset, class_of(old.shape), by);
   if (!old && key.space == Space::user) ++keys_;
+  if (!old && is_once_head(key)) ++once_names_;
   blank_ = false;
   return true;
 }
@@ -92,6 +95,8 @@ void Table::remove(const Key& key, Sequence by) {
   if (!place || damaged_ || !subtract_hash(key, place)) return;
   used_ -= charge(key, place.shape);
   if (key.space == Space::user) --keys_;
+  if (key.space == Space::system) once_bytes_ -= charge(key, place.shape);
+  if (is_once_head(key)) --once_names_;
   mark_stripe(key.hash, by);
   free_slot(place.index, by);
   free_cell(place.offset, class_of(place.shape), by);
@@ -203,7 +208,7 @@ void Table::clear() {
   publish({});
   heap_.clear();
   ++cells_freed_;
-  hash_ = used_ = keys_ = 0;
+  hash_ = used_ = keys_ = once_names_ = once_bytes_ = 0;
   blank_ = true;
   damaged_ = false;
   scrub_ = {.rounds = scrub_.rounds};

@@ -37,6 +37,8 @@ class Table {
   std::uint64_t capacity() const { return capacity_; }
   std::uint64_t used() const { return used_; }
   std::uint64_t keys() const { return keys_; }  // In Space::user.
+  std::uint64_t once_names() const { return once_names_; }
+  std::uint64_t once_bytes() const { return once_bytes_; }  // Their records' part of used().
   // Of keys, values, their `written` numbers and the discarded spans. The same state gives the same hash.
   std::uint64_t hash() const { return hash_; }
 
@@ -140,6 +142,8 @@ class Table {
   Sequence applied_;  // The header's copy is on a line that readers keep taking away.
   std::uint64_t used_ = 0;
   std::uint64_t keys_ = 0;
+  std::uint64_t once_names_ = 0;
+  std::uint64_t once_bytes_ = 0;
   std::uint64_t cells_freed_ = 0;
   bool blank_ = true;
   bool damaged_ = false;

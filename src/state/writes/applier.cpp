@@ -68,6 +68,8 @@ Plan* Applier::take_prepared(const log::Record& record) {
     case Plan::Action::forget:
       OnceRecord(client_id(key.bytes)).forget(table_, step.offset, by);
       return !table_.is_damaged();
+    case Plan::Action::claim:
+      return OnceRecord(client_id(key.bytes)).claim(table_, key.bytes, load<Predecessor>(step.bytes), by);
     case Plan::Action::add_receipts: break;
   }
   const Plan::ReceiptRun& run = plan.run(step);

@@ -61,6 +61,9 @@ class ItemReader {
       check(length <= kMaxValueBytes);
     } else if (item == Item::remove) {
       change = {.kind = ChangeKind::remove, .key = key(word)};
+    } else if (kPages.get(word) == kPages.most()) {
+      change = {.kind = ChangeKind::claim, .key = key(word)};
+      length = sizeof(Predecessor);
     } else {
       change = {.kind = ChangeKind::forget, .offset = kPages.get(word), .key = key(word)};
       check(change.offset <= OnceRecord::kMostPages);
@@ -81,7 +84,7 @@ class ItemReader {
               .body_hash = number<std::uint32_t>(),
               .reason = static_cast<GuardReason>(kReason.get(word)),
               .clause = static_cast<std::uint16_t>(kClause.get(word))};
-      check(once.body_hash <= kBodyHash.most() && once.reason <= GuardReason::future);
+      check(once.body_hash <= kBodyHash.most() && once.reason <= GuardReason::differs);
     }
     check(once.request != 0);
   }
@@ -110,7 +113,7 @@ template <class Handler>
       } else if (item < Item::once) {
         reader.change(word, follows_key, change);
         if (!reader.ok()) return false;
-        follows_key = change.kind != ChangeKind::forget;
+        follows_key = !change.names_client();
         handler.on_change(change);
       } else {
         reader.once(word, once);

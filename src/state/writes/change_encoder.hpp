@@ -48,6 +48,12 @@ class ChangeEncoder {
     key_.reset();
   }
 
+  void claim(std::string_view client, const Predecessor& predecessor) {
+    start_keyed(format::Item::forget, client, format::kPages.with(format::kPages.most()));
+    number(predecessor);
+    key_.reset();
+  }
+
   // The last item of its write. `is_next`: it is the next request of the client that this encoder named last.
   void once(const Once& once, bool is_next) {
     using namespace format;

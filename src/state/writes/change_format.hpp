@@ -29,7 +29,7 @@ constexpr Field kShortLength{10, 8};
 constexpr Field kShortOffset{18, 14};
 constexpr Field kKeySize{4, 11};
 
-constexpr Field kPages{15, 17};  // forget.
+constexpr Field kPages{15, 17};  // forget. The highest value makes the item a claim.
 
 constexpr Field kClause{15, 11};  // once.
 constexpr Field kReason{26, 6};

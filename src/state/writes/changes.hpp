@@ -10,14 +10,22 @@
 
 namespace tidecast::writes {
 
-enum class ChangeKind : std::uint8_t { put, patch, remove, forget };
+enum class ChangeKind : std::uint8_t { put, patch, remove, forget, claim };
 
 // The result of a clause: bytes, never "add 5". Its views point into the record.
 struct Change {
   ChangeKind kind{};
   std::uint32_t offset = 0;  // patch: in the value. forget: how many pages the client's record has.
-  std::string_view key;      // forget: the client's name.
-  Bytes bytes;               // put, patch.
+  std::string_view key;      // forget, claim: the client's name.
+  Bytes bytes;               // put, patch. claim: its Predecessor.
+
+  bool names_client() const { return kind >= ChangeKind::forget; }
+};
+
+// Whom a claim took a name from.
+struct Predecessor {
+  std::uint64_t claim = 0;
+  std::uint64_t last_request = 0;
 };
 
 // Spares the usual key a call to memcmp.

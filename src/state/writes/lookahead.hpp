@@ -42,7 +42,7 @@ class Lookahead {
   }
 
   static std::uint32_t bytes_read(const EncodedClause& clause) {
-    if (clause.verb() == Verb::put) return clause.bytes().size();
+    if (clause.verb() == Verb::put || clause.verb() == Verb::equals) return clause.bytes().size();
     return clause.verb() >= Verb::add && clause.verb() <= Verb::at_least ? sizeof(std::int64_t) : 0;
   }
 

@@ -12,10 +12,10 @@ class OnceOverlay {
  public:
   explicit OnceOverlay(const table::Table& table) : table_(table) {}
 
-  std::uint64_t last_request(ClientId client) const {
-    if (latest_.last != 0 && latest_.client == client) return latest_.last;
+  NameState state(ClientId client) const {
+    if (latest_.state.last_request != 0 && latest_.client == client) return latest_.state;
     const PendingId id = find_head(client);
-    return id == kNothingPending ? OnceRecord(client).last_request(table_) : heads_[id].last;
+    return id == kNothingPending ? OnceRecord(client).state(table_) : heads_[id].state;
   }
 
   // `request` is within the window.
@@ -26,10 +26,13 @@ class OnceOverlay {
     return id == kNothingPending ? OnceRecord(client).receipt(table_, request) : receipts_[id].receipt;
   }
 
-  // The last step of a write, which must then be kept.
+  // The last step of a write, which must then be kept. `once` is the client's next request.
   [[gnu::always_inline]] void add(ClientId client, const Once& once, Sequence by) {
-    if (latest_.client != client) log_latest();
-    latest_ = {client, once.request};
+    if (latest_.state.last_request == 0 || latest_.client != client) [[unlikely]] {
+      log_latest();
+      latest_ = {client, state(client)};
+    }
+    latest_.state.last_request = once.request;
     latest_written_ = by;
     // Any receipt from before a FORGET stays in the chain, behind this one.
     Answer& answer = receipts_.push(hash(client, once.request), kNothingPending, by);
@@ -38,9 +41,10 @@ class OnceOverlay {
     std::construct_at(&answer.receipt, once, by);
     receipts_.keep();
   }
-  void forget(ClientId client, Sequence by) {
+  // For a claim, and with an empty state to forget the client.
+  void replace(ClientId client, const NameState& state, Sequence by) {
     log_latest();
-    heads_.push(client.low, find_head(client), by) = {client, 0};
+    heads_.push(client.low, find_head(client), by) = {client, state};
   }
 
   std::size_t size() const { return receipts_.size(); }
@@ -60,7 +64,7 @@ class OnceOverlay {
  private:
   struct Head {
     ClientId client;
-    std::uint64_t last;
+    NameState state;
   };
   struct Answer {
     ClientId client;
@@ -76,14 +80,15 @@ class OnceOverlay {
   }
   // While there is a latest head, the current write has logged none, so keep() takes nothing of it.
   void log_latest() {
-    if (latest_.last == 0) return;
+    if (latest_.state.last_request == 0) return;
     heads_.push(latest_.client.low, find_head(latest_.client), latest_written_) = latest_;
     heads_.keep();
-    latest_.last = 0;
+    latest_ = {};
   }
 
   const table::Table& table_;
-  // Requests come in runs from one client, so its head is logged only when the run ends. None if `last` is 0.
+  // Requests come in runs from one client, so its head is logged only when the run ends. None if its last
+  // request is 0.
   Head latest_{};
   Sequence latest_written_;
   PendingLog<Head> heads_;

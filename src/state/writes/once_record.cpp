@@ -1,13 +1,16 @@
 #include "writes/once_record.hpp"
 
 #include "base/error.hpp"
+#include "table/once_head.hpp"
 
 namespace tidecast::writes {
 namespace {
 
-constexpr std::uint32_t kHead = 255;  // In place of a page's index.
+// In place of a page's index.
+constexpr std::uint32_t kHead = table::kOnceHead;
+constexpr std::uint32_t kClaim = 254;
 constexpr std::array<std::byte, OnceRecord::kPageReceipts * sizeof(Receipt)> kEmptyPage{};
-static_assert(OnceRecord::kMostPages <= kHead);
+static_assert(OnceRecord::kMostPages <= kClaim);
 
 class EntryName {
  public:
@@ -45,17 +48,22 @@ std::uint32_t OnceRecord::pages(std::uint64_t last) {
   return (std::min(last, kOnceWindow) + kPageReceipts - 1) / kPageReceipts;
 }
 
-std::uint64_t OnceRecord::cost(std::string_view name, std::uint64_t last) {
-  if (last == 0) return 0;
-  return table::Table::cost(EntryName::kSize, sizeof last + name.size()) +
-         pages(last) * table::Table::cost(EntryName::kSize, kEmptyPage.size());
+std::uint64_t OnceRecord::cost(std::string_view name, const NameState& state) {
+  if (!state.is_known()) return 0;
+  return table::Table::cost(EntryName::kSize, sizeof state.last_request + name.size()) +
+         (state.claim != 0 ? table::Table::cost(EntryName::kSize, sizeof(Predecessor)) : 0) +
+         pages(state.last_request) * table::Table::cost(EntryName::kSize, kEmptyPage.size());
 }
 
-std::uint64_t OnceRecord::last_request(const table::Table& table) const {
+NameState OnceRecord::state(const table::Table& table) const {
   const auto head = table.find(EntryName(client_, kHead).key());
-  if (!head) return 0;
+  if (!head) return {};
   require(head->value.size() >= sizeof(std::uint64_t), "a ONCE record's head starts with a number");
-  return load<std::uint64_t>(head->value.data());
+  const auto last = load<std::uint64_t>(head->value.data());
+  const auto claim = table.find(EntryName(client_, kClaim).key());
+  if (!claim) return {.last_request = last};
+  require(claim->value.size() >= sizeof(Predecessor), "a claim names its predecessor");
+  return {last, claim->written.value, load<Predecessor>(claim->value.data())};
 }
 
 Receipt OnceRecord::receipt(const table::Table& table, std::uint64_t request) const {
@@ -68,11 +76,7 @@ OnceRecord::Added OnceRecord::add(table::Table& table, std::string_view name, st
                                   std::span<const Receipt> receipts, Sequence by) const {
   const EntryName head(client_, kHead);
   const EntryName page(client_, page_of(first));
-  if (first == 1) {
-    std::array<std::byte, sizeof first + kMaxKeyBytes> value{};
-    std::ranges::copy(to_bytes(name), value.begin() + sizeof first);
-    if (!table.put(head.key(), std::span(value).first(sizeof first + name.size()), by)) return Added::no_room;
-  }
+  if (first == 1 && !put_head(table, name, by)) return Added::no_room;
   if (pages(first) != pages(first - 1) && !table.put(page.key(), kEmptyPage, by)) return Added::no_room;
 
   // Over a snapshot either entry may be missing, and the other must still be patched.
@@ -82,13 +86,34 @@ OnceRecord::Added OnceRecord::add(table::Table& table, std::string_view name, st
   return has_page && has_head ? Added::yes : Added::entry_missing;
 }
 
+bool OnceRecord::put_head(table::Table& table, std::string_view name, Sequence by) const {
+  std::array<std::byte, sizeof(std::uint64_t) + kMaxKeyBytes> value{};
+  std::ranges::copy(to_bytes(name), value.begin() + sizeof(std::uint64_t));
+  return table.put(EntryName(client_, kHead).key(),
+                   std::span(value).first(sizeof(std::uint64_t) + name.size()), by);
+}
+
+// The claim itself is the number of the write that put the entry.
+bool OnceRecord::claim(table::Table& table, std::string_view name, const Predecessor& predecessor,
+                       Sequence by) const {
+  if (predecessor.last_request == 0 && !put_head(table, name, by)) return false;
+  return table.put(EntryName(client_, kClaim).key(), bytes_of(predecessor), by);
+}
+
 void OnceRecord::forget(table::Table& table, std::uint32_t page_count, Sequence by) const {
   table.remove(EntryName(client_, kHead).key(), by);
+  table.remove(EntryName(client_, kClaim).key(), by);
   for (std::uint32_t page = 0; page < page_count; ++page) table.remove(EntryName(client_, page).key(), by);
 }
 
 std::pair<std::uint64_t, std::uint32_t> OnceRecord::place(std::uint64_t request) const {
   return {EntryName(client_, page_of(request)).key().hash, offset_of(request)};
+}
+
+std::optional<OnceRecord::Listed> OnceRecord::list(const table::Key& key, const table::Entry& entry) {
+  Bytes rest = entry.value;
+  const auto last = table::is_once_head(key) ? take<std::uint64_t>(rest) : std::nullopt;
+  return last ? std::optional(Listed{to_text(rest), *last, entry.written}) : std::nullopt;
 }
 
 }  // namespace tidecast::writes

@@ -29,8 +29,17 @@ class Receipt {
   std::uint32_t body_hash_ = 0;
 };
 
-// Names the entries of one client: a head with its last request number, and a ring of receipts, in pages
-// that are added as the first kOnceWindow requests come.
+// Who may use a name, and how far they have come.
+struct NameState {
+  std::uint64_t last_request = 0;
+  std::uint64_t claim = 0;
+  Predecessor predecessor;
+
+  bool is_known() const { return last_request != 0 || claim != 0; }
+};
+
+// Names the entries of one client: a head with its last request number, its claim if it has one, and a ring
+// of receipts, in pages that are added as the first kOnceWindow requests come.
 class OnceRecord {
  public:
   static constexpr std::uint32_t kPageReceipts = 64;
@@ -38,12 +47,12 @@ class OnceRecord {
 
   explicit OnceRecord(ClientId client) : client_(client) {}
 
-  // For a record whose last request is `last`. With 0 there is no record.
+  // For a record whose last request is `last`.
   static std::uint32_t pages(std::uint64_t last);
-  static std::uint64_t cost(std::string_view name, std::uint64_t last);
+  static std::uint64_t cost(std::string_view name, const NameState& state);
   static bool starts_page(std::uint64_t request) { return (request - 1) % kPageReceipts == 0; }
 
-  std::uint64_t last_request(const table::Table& table) const;
+  NameState state(const table::Table& table) const;
   // `request` is within the window.
   Receipt receipt(const table::Table& table, std::uint64_t request) const;
 
@@ -51,12 +60,24 @@ class OnceRecord {
   // The receipts of requests `first` onward, all in one page.
   Added add(table::Table& table, std::string_view name, std::uint64_t first,
             std::span<const Receipt> receipts, Sequence by) const;
+  // False if there is no room.
+  bool claim(table::Table& table, std::string_view name, const Predecessor& predecessor, Sequence by) const;
   void forget(table::Table& table, std::uint32_t page_count, Sequence by) const;
 
   // The key hash and the offset that add() will touch.
   std::pair<std::uint64_t, std::uint32_t> place(std::uint64_t request) const;
 
+  // What a scan of the table says of a name, if the entry is a head.
+  struct Listed {
+    std::string_view name;
+    std::uint64_t last_request;
+    Sequence written;
+  };
+  static std::optional<Listed> list(const table::Key& key, const table::Entry& entry);
+
  private:
+  bool put_head(table::Table& table, std::string_view name, Sequence by) const;
+
   ClientId client_;
 };
 

@@ -10,10 +10,11 @@ constexpr std::size_t kMostImages = 65536;
 // How many changes a read may walk: about what it costs to copy the value instead.
 std::size_t longest_walk(std::size_t value_size) { return 8 + value_size / 4096; }
 
-// An int64 of a value, put together from the newest change to the oldest.
+// Up to eight bytes of a value, put together from the newest change to the oldest.
 class PartialNumber {
  public:
-  explicit PartialNumber(std::uint32_t offset) : offset_(offset) {}
+  PartialNumber(std::uint32_t offset, std::size_t size)
+      : offset_(offset), known_(~(~0ULL >> (64 - 8 * size))) {}
 
   bool is_whole() const { return known_ == ~0ULL; }
   std::int64_t value() const { return static_cast<std::int64_t>(value_); }
@@ -36,7 +37,7 @@ class PartialNumber {
  private:
   std::uint32_t offset_;
   std::uint64_t value_ = 0;
-  std::uint64_t known_ = 0;
+  std::uint64_t known_;
 };
 
 Bytes applied_value(const table::Table& table, const table::Key& key) {
@@ -47,8 +48,9 @@ Bytes applied_value(const table::Table& table, const table::Key& key) {
 
 }  // namespace
 
-std::int64_t Overlay::pending_number_at(const table::Key& key, const Value& value, std::uint32_t offset) {
-  PartialNumber number(offset);
+std::int64_t Overlay::pending_number_at(const table::Key& key, const Value& value, std::uint32_t offset,
+                                        std::size_t size) {
+  PartialNumber number(offset, size);
   PendingId newest_kept = kNothingPending;
   std::size_t walked = 0;
   for (PendingId id = value.newest; log_.is_live(id); id = log_.older(id)) {
@@ -64,6 +66,17 @@ std::int64_t Overlay::pending_number_at(const table::Key& key, const Value& valu
   }
   number.fill_from(0, applied_value(table_, key));
   return number.value();
+}
+
+bool Overlay::equals(const table::Key& key, const Value& value, std::uint32_t offset, Bytes bytes) {
+  if (value.newest == kNothingPending)
+    return std::ranges::equal(bytes, Bytes(value.in_table + offset, bytes.size()));
+  for (std::size_t at = 0; at < bytes.size(); at += sizeof(std::int64_t)) {
+    const std::size_t size = std::min(sizeof(std::int64_t), bytes.size() - at);
+    const std::int64_t found = pending_number_at(key, value, offset + at, size);
+    if (std::memcmp(&found, &bytes[at], size) != 0) return false;
+  }
+  return true;
 }
 
 Bytes Overlay::whole(const table::Key& key, const Value& value) {

@@ -39,6 +39,8 @@ class Overlay {
     if (value.newest == kNothingPending) return load<std::int64_t>(value.in_table + offset);
     return pending_number_at(key, value, offset);
   }
+  // Whether the value has these bytes at `offset`. They lie within it.
+  bool equals(const table::Key& key, const Value& value, std::uint32_t offset, Bytes bytes);
   // All of a value that the current write has not changed. Valid until the next call.
   Bytes whole(const table::Key& key, const Value& value);
 
@@ -93,7 +95,8 @@ class Overlay {
     Buffer bytes;
   };
 
-  std::int64_t pending_number_at(const table::Key& key, const Value& value, std::uint32_t offset);
+  std::int64_t pending_number_at(const table::Key& key, const Value& value, std::uint32_t offset,
+                                 std::size_t size = sizeof(std::int64_t));
   bool has_image(PendingId id) const { return images_[log_[id].image].after == id; }
   Bytes value_after(const table::Key& key, PendingId id);
   std::uint16_t new_image(Bytes value);

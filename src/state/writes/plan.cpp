@@ -17,8 +17,10 @@ class Plan::Builder {
   explicit Builder(Plan& plan) : plan_(plan) {}
 
   [[gnu::always_inline]] void on_change(const Change& change) {
-    if (change.kind == ChangeKind::forget) [[unlikely]] {
-      add(Action::forget, change.key).offset = change.offset;
+    if (change.names_client()) [[unlikely]] {
+      Step& step = add(change.kind == ChangeKind::forget ? Action::forget : Action::claim, change.key);
+      step.offset = change.offset;
+      step.bytes = change.bytes.data();
       work_ += change.offset * kWorkPerStep;
       run_is_open_ = false;
       return;

@@ -12,14 +12,14 @@ namespace tidecast::writes {
 // record. Reused from record to record, so that it stops allocating.
 class Plan {
  public:
-  enum class Action : std::uint8_t { put, patch, remove, forget, add_receipts };
+  enum class Action : std::uint8_t { put, patch, remove, forget, claim, add_receipts };
 
   // For forget, `offset` is the pages.
   struct Step : Touch {
     Action action;
     bool then_publish;
     std::uint32_t write;  // Counted from the record's `previous`.
-    const char* key;      // The client's name, for forget and add_receipts.
+    const char* key;      // The client's name, from forget on.
     union {
       const std::byte* bytes;
       std::size_t run;  // add_receipts.

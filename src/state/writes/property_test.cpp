@@ -20,11 +20,17 @@ class Writer {
 
   Clauses next(const Model& model) {
     if (!sent_.empty() && random_.chance(0.05)) return sent_[random_.below(sent_.size())];
+    if (random_.chance(0.03)) {
+      const std::string_view name = client();
+      const std::uint64_t held = model.name(name).claim;
+      return sent_.emplace_back(1, random_.chance(0.2) ? release(name, held) : claim(name, held));
+    }
     Clauses clauses;
     if (random_.chance(0.6)) {
       const std::string_view name = client();
       const auto slip = static_cast<std::int64_t>(random_.chance(0.03) ? random_.below(7) : 3) - 3;
-      clauses.push_back(once(name, static_cast<std::int64_t>(model.last_once(name)) + 1 + slip));
+      clauses.push_back(
+          once(name, static_cast<std::int64_t>(model.last_once(name)) + 1 + slip, model.name(name).claim));
     }
     for (std::uint64_t n = random_.chance(0.5) ? 1 : random_.below(6); n != 0; --n)
       clauses.push_back(clause(model));
@@ -71,7 +77,12 @@ class Writer {
     const auto offset = static_cast<std::uint32_t>(random_.below(value.size() + 2));
     const auto number = offset + 8 <= value.size() ? load<std::int64_t>(to_bytes(value).data() + offset) : 0;
     const std::int64_t near = number ^ static_cast<std::int64_t>(random_.chance(0.3));
-    switch (random_.below(10)) {
+    switch (random_.below(11)) {
+      case 6:
+        return equals(
+            name, offset,
+            keep(random_.chance(0.7) && offset <= value.size() ? value.substr(offset, random_.below(20))
+                                                               : bytes(random_.below(3))));
       case 0: return add(name, offset, static_cast<std::int64_t>(random_.next()));
       case 1: return add(name, offset, static_cast<std::int64_t>(random_.below(1000)) - 500);
       case 2: return at_most(name, offset, near);
@@ -97,6 +108,7 @@ void expect_state(const table::Table& table, const Model& model) {
   ASSERT_EQ(table.applied().value, model.last());
   ASSERT_EQ(table.keys(), model.values().size());
   ASSERT_EQ(table.used(), model.used());
+  ASSERT_EQ(table.once_names(), model.names());
   for (const auto& [key, value] : model.values()) {
     const auto entry = table.find({table::Space::user, key});
     ASSERT_TRUE(entry);

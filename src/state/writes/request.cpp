@@ -8,9 +8,11 @@ namespace {
 
 // Leaves the head's hash zero.
 void append_clause(const Clause& clause, bool ends_request, Buffer& requests) {
-  const bool names_client = clause.verb >= Verb::once;
-  const ClientId client = names_client ? client_id(clause.key) : ClientId{};
-  const Bytes bytes = names_client ? bytes_of(client) : to_bytes(clause.bytes);
+  const bool names_client = clause.verb >= Verb::forget;
+  const Sender sender = names_client ? Sender{client_id(clause.key), clause.claim} : Sender{};
+  const Bytes bytes = !names_client                 ? to_bytes(clause.bytes)
+                      : clause.verb == Verb::forget ? bytes_of(sender.client)
+                                                    : bytes_of(sender);
   const ClauseHead head{.hash = 0,
                         .number = clause.number,
                         .offset = clause.offset,
@@ -67,6 +69,8 @@ std::string_view name(GuardReason reason) {
     case GuardReason::changed: return "changed";
     case GuardReason::discarded: return "discarded";
     case GuardReason::future: return "future";
+    case GuardReason::text: return "text";
+    case GuardReason::differs: return "differs";
   }
   return "unknown";
 }

@@ -19,16 +19,29 @@ enum class Verb : std::uint8_t {
   at_least,
   unchanged,
   absent,
+  equals,
+  forget,  // Receipts hash the values up to here, so those are fixed. From here on a clause names a client.
   once,
-  forget
+  // Each of the rest is the only clause of its request.
+  claim,    // Takes a name from claim `claim`, or from whoever holds it if that is kAnyClaim.
+  release,  // Forgets a name, unless it has passed from `claim` to another.
+  receipt   // Asks for the outcome of request `number`, and changes nothing.
 };
+
+// A claim is the sequence number of the write that took a name, so it is never used again. 0 is none.
+constexpr std::uint64_t kAnyClaim = ~0ULL;
+
+// EQUALS is for flags, states and tags. It reads eight bytes at a time on the thread that decides every
+// write.
+constexpr std::size_t kMaxEqualsBytes = 64;
 
 struct Clause {
   Verb verb{};
-  std::string_view key;      // The client's name, for once and forget.
-  std::string_view bytes;    // put, set_default, patch.
-  std::uint32_t offset = 0;  // patch, add, at_most, at_least.
+  std::string_view key;      // The client's name, from forget on.
+  std::string_view bytes;    // put, set_default, patch, equals.
+  std::uint32_t offset = 0;  // patch, add, at_most, at_least, equals.
   std::int64_t number = 0;   // The delta, the limit, the sequence number or the request number.
+  std::uint64_t claim = 0;   // once, claim, release.
 };
 
 // A client's name, hashed: it keys the client's ONCE record.
@@ -55,6 +68,8 @@ enum class Status : std::uint8_t {
   too_old,         // The request number was used, but its outcome has left the window.
   not_primary,
   unknown,
+  fenced,           // The name is held by claim `number`, or by none. This request has never been applied.
+  fenced_in_doubt,  // The same, but the record no longer says whether an earlier copy was applied.
 };
 
 enum class GuardReason : std::uint8_t {
@@ -67,6 +82,8 @@ enum class GuardReason : std::uint8_t {
   changed,
   discarded,  // UNCHANGED named a number that a recovery discarded,
   future,     // or one that has not been given out yet.
+  text,       // The int64 is eight bytes of text, or the sum would be.
+  differs,    // EQUALS.
 };
 std::string_view name(GuardReason reason);
 

@@ -8,13 +8,18 @@
 namespace tidecast::writes {
 
 // Verbs that no client's clause has.
-constexpr Verb kNoClauses{14};
-constexpr Verb kAskLastOnce{15};
+constexpr Verb kNoClauses{254};
+constexpr Verb kAskLastOnce{255};
 
 constexpr unsigned kBodyHashBits = 28;
 
-// Hashes are taken by the server threads, to spare the sequencer's. A clause that names a client has its
-// ClientId as its bytes.
+// The bytes of a clause that names a client. Those of forget, which a body's hash covers, end before `claim`.
+struct Sender {
+  ClientId client;
+  std::uint64_t claim = 0;
+};
+
+// Hashes are taken by the server threads, to spare the sequencer's.
 struct [[gnu::packed]] ClauseHead {
   std::uint64_t hash;  // Of the key. For once, of the clauses that follow.
   std::int64_t number;
@@ -37,8 +42,9 @@ class EncodedClause {
   bool ends_request() const { return load<std::uint8_t>(start_ + offsetof(ClauseHead, ends_request)) != 0; }
   std::string_view key() const { return to_text({start_ + sizeof(ClauseHead), key_size()}); }
   Bytes bytes() const { return {start_ + sizeof(ClauseHead) + key_size(), bytes_size()}; }
-  bool names_client() const { return verb() >= Verb::once; }
+  bool names_client() const { return verb() >= Verb::forget; }
   ClientId client() const { return load<ClientId>(bytes().data()); }
+  std::uint64_t claim() const { return load<std::uint64_t>(bytes().data() + offsetof(Sender, claim)); }
   const std::byte* start() const { return start_; }
   const std::byte* end() const { return start_ + sizeof(ClauseHead) + key_size() + bytes_size(); }
 

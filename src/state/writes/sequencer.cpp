@@ -1,6 +1,7 @@
 #include "writes/sequencer.hpp"
 
 #include "base/error.hpp"
+#include "base/text_number.hpp"
 #include "writes/lookahead.hpp"
 
 namespace tidecast::writes {
@@ -21,14 +22,10 @@ std::int64_t cost(const table::Key& key, std::size_t value_size) {
   return static_cast<std::int64_t>(table::Table::cost(key.bytes.size(), value_size));
 }
 
-std::uint64_t growth_limit(std::uint64_t capacity) {
-  return capacity - std::min<std::uint64_t>(capacity / 64, 64 * 1024);
-}
-
 }  // namespace
 
 Sequencer::Sequencer(const table::Table& table)
-    : table_(table), growth_limit_(growth_limit(table.capacity())), overlay_(table), once_overlay_(table) {
+    : table_(table), room_(table.capacity()), overlay_(table), once_overlay_(table) {
   reset();
 }
 
@@ -90,6 +87,7 @@ Sequencer::Result Sequencer::run(Bytes requests, MutableBytes out, std::vector<O
     case Verb::remove: return value.exists ? remove(key, value, draft) : void();
     case Verb::patch: reason = patch(key, value, clause.offset(), clause.bytes()); break;
     case Verb::absent: reason = value.exists ? GuardReason::exists : GuardReason::none; break;
+    case Verb::equals: reason = check_equal(clause, key, value); break;
     case Verb::unchanged: reason = check_unchanged(value, clause.number()); break;
     default: reason = run_on_number(clause, key, value); break;
   }
@@ -110,12 +108,22 @@ Sequencer::Result Sequencer::run(Bytes requests, MutableBytes out, std::vector<O
   if (!value.exists) return GuardReason::missing;
   if (clause.offset() + sizeof(std::int64_t) > value.size) return GuardReason::range;
   std::int64_t number = overlay_.number_at(key, value, clause.offset());
+  if (is_text(number)) return GuardReason::text;
   if (clause.verb() == Verb::add) {
     if (__builtin_add_overflow(number, clause.number(), &number)) return GuardReason::overflow;
+    if (is_text(number)) return GuardReason::text;
     return patch(key, value, clause.offset(), bytes_of(number));
   }
   const bool holds = clause.verb() == Verb::at_most ? number <= clause.number() : number >= clause.number();
   return holds ? GuardReason::none : GuardReason::limit;
+}
+
+GuardReason Sequencer::check_equal(const EncodedClause& clause, const table::Key& key,
+                                   const Overlay::Value& value) {
+  if (!value.exists) return GuardReason::missing;
+  if (clause.offset() + clause.bytes().size() > value.size) return GuardReason::range;
+  return overlay_.equals(key, value, clause.offset(), clause.bytes()) ? GuardReason::none
+                                                                      : GuardReason::differs;
 }
 
 GuardReason Sequencer::check_unchanged(const Overlay::Value& value, std::int64_t since) const {
@@ -134,7 +142,7 @@ void Sequencer::put(const table::Key& key, const Overlay::Value& old, Bytes valu
       const Change change = encoder_.patch(key.bytes, offset, value.subspan(offset, size));
       current = overlay_.note(key.hash, current, change, last_.next());
     }
-  } else if (grow(draft, cost(key, value.size()) - (old.exists ? cost(key, old.size) : 0), growth_limit_)) {
+  } else if (grow(draft, cost(key, value.size()) - (old.exists ? cost(key, old.size) : 0), room_.values)) {
     overlay_.note(key.hash, old, encoder_.put(key.bytes, value), last_.next());
   }
 }
@@ -156,29 +164,75 @@ bool Sequencer::grow(Draft& draft, std::int64_t bytes, std::uint64_t limit) cons
 
 [[gnu::always_inline]] inline void Sequencer::run_client_clause(const EncodedClause& clause, Draft& draft) {
   if (clause.verb() == kNoClauses) return;
-  const ClientId client = clause.client();
-  const std::uint64_t last = once_overlay_.last_request(client);
-  if (clause.verb() == Verb::once && clause.number() == static_cast<std::int64_t>(last + 1)) {
+  const NameState state = once_overlay_.state(clause.client());
+  if (clause.verb() == Verb::once && clause.claim() == state.claim &&
+      clause.number() == static_cast<std::int64_t>(state.last_request + 1)) [[likely]] {
     draft.once = clause.start();
-  } else if (clause.verb() != Verb::forget) {
-    draft.outcome = answer_from_record(clause, last);
+  } else if (const auto answer = answer_from_record(clause, state)) {
+    draft.outcome = *answer;
     draft.is_answered = true;
-  } else if (last != 0) {
-    require(!draft.once || EncodedClause(draft.once).client() != client, "no write forgets its own client");
-    draft.growth -= static_cast<std::int64_t>(OnceRecord::cost(clause.key(), last));
-    encoder_.forget(clause.key(), OnceRecord::pages(last));
-    once_overlay_.forget(client, last_.next());
-    encoded_client_.reset();
+  } else if (clause.verb() == Verb::claim) {
+    claim(clause, state, draft);
+  } else if (state.is_known()) {
+    forget(clause, state, draft);
   }
 }
 
-Outcome Sequencer::answer_from_record(const EncodedClause& clause, std::uint64_t last) const {
-  if (clause.verb() == kAskLastOnce) return {.status = Status::done, .number = last};
+// Nothing if the clause goes on to change the record.
+std::optional<Outcome> Sequencer::answer_from_record(const EncodedClause& clause,
+                                                     const NameState& state) const {
+  if (clause.verb() == Verb::forget) return std::nullopt;
+  if (clause.verb() == kAskLastOnce) return Outcome{.status = Status::done, .number = state.last_request};
+  if (clause.verb() == Verb::receipt) return find_receipt(clause, state.last_request);
+  const bool holds = clause.claim() == state.claim;
+  if (clause.verb() == Verb::once)
+    return holds ? find_receipt(clause, state.last_request) : answer_fenced(clause, state);
+  if (holds || (clause.verb() == Verb::claim ? clause.claim() == kAnyClaim : !state.is_known()))
+    return std::nullopt;
+  return Outcome{.status = Status::fenced, .number = state.claim};
+}
+
+// The last holder may still learn what became of its own requests. It must not see the receipts of later
+// ones: its successor may have sent the same clauses under the same number.
+Outcome Sequencer::answer_fenced(const EncodedClause& clause, const NameState& state) const {
+  const Outcome in_doubt{.status = Status::fenced_in_doubt, .number = state.claim};
+  if (state.claim == 0 || clause.claim() != state.predecessor.claim) return in_doubt;
+  if (static_cast<std::uint64_t>(clause.number()) > state.predecessor.last_request) {
+    return {.status = Status::fenced, .number = state.claim};
+  }
+  const Outcome outcome = find_receipt(clause, state.last_request);
+  return outcome.status == Status::too_old ? in_doubt : outcome;
+}
+
+Outcome Sequencer::find_receipt(const EncodedClause& clause, std::uint64_t last) const {
   const auto request = static_cast<std::uint64_t>(clause.number());
   if (request == 0 || request > last) return {.status = Status::out_of_order, .number = last + 1};
   if (last - request >= kOnceWindow) return {.status = Status::too_old};
   const Receipt receipt = once_overlay_.receipt(clause.client(), request);
-  return receipt.body_hash() == clause.hash() ? receipt.outcome() : Outcome{.status = Status::different_body};
+  const bool is_same = clause.verb() == Verb::receipt || receipt.body_hash() == clause.hash();
+  return is_same ? receipt.outcome() : Outcome{.status = Status::different_body};
+}
+
+void Sequencer::claim(const EncodedClause& clause, const NameState& state, Draft& draft) {
+  const NameState claimed{state.last_request, last_.next().value, {state.claim, state.last_request}};
+  if (!grow_record(draft, clause.key(), state, claimed)) return;
+  encoder_.claim(clause.key(), claimed.predecessor);
+  once_overlay_.replace(clause.client(), claimed, last_.next());
+}
+
+void Sequencer::forget(const EncodedClause& clause, const NameState& state, Draft& draft) {
+  require(!draft.once || EncodedClause(draft.once).client() != clause.client(),
+          "no write forgets its own client");
+  draft.growth -= static_cast<std::int64_t>(OnceRecord::cost(clause.key(), state));
+  encoder_.forget(clause.key(), OnceRecord::pages(state.last_request));
+  once_overlay_.replace(clause.client(), {}, last_.next());
+  encoded_client_.reset();
+}
+
+bool Sequencer::grow_record(Draft& draft, std::string_view name, const NameState& from,
+                            const NameState& to) const {
+  const auto bytes = static_cast<std::int64_t>(OnceRecord::cost(name, to) - OnceRecord::cost(name, from));
+  return grow(draft, bytes, from.is_known() || draft.growth < 0 ? room_.known_names : room_.new_names);
 }
 
 [[gnu::always_inline]] inline void Sequencer::finish(Draft& draft) {
@@ -205,9 +259,8 @@ Outcome Sequencer::answer_from_record(const EncodedClause& clause, std::uint64_t
                   .reason = draft.outcome.reason,
                   .clause = draft.outcome.clause};
   if (OnceRecord::starts_page(once.request)) {
-    const auto bytes = static_cast<std::int64_t>(OnceRecord::cost(once.client, once.request) -
-                                                 OnceRecord::cost(once.client, once.request - 1));
-    if (!grow(draft, bytes, draft.growth < 0 ? table_.capacity() : growth_limit_)) return false;
+    const NameState state = once_overlay_.state(clause.client());
+    if (!grow_record(draft, once.client, state, {once.request, state.claim})) return false;
   }
   once_overlay_.add(clause.client(), once, last_.next());
   encoder_.once(once, encoded_client_ == clause.client());

@@ -7,6 +7,7 @@
 #include "writes/once_overlay.hpp"
 #include "writes/overlay.hpp"
 #include "writes/request.hpp"
+#include "writes/room.hpp"
 #include "writes/value_diff.hpp"
 
 namespace tidecast::writes {
@@ -56,22 +57,28 @@ class Sequencer {
   void run_clause(const EncodedClause& clause, Draft& draft);
   GuardReason patch(const table::Key& key, const Overlay::Value& value, std::uint32_t offset, Bytes bytes);
   GuardReason run_on_number(const EncodedClause& clause, const table::Key& key, const Overlay::Value& value);
+  GuardReason check_equal(const EncodedClause& clause, const table::Key& key, const Overlay::Value& value);
   GuardReason check_unchanged(const Overlay::Value& value, std::int64_t since) const;
   void put(const table::Key& key, const Overlay::Value& old, Bytes value, Draft& draft);
   void remove(const table::Key& key, const Overlay::Value& old, Draft& draft);
   bool grow(Draft& draft, std::int64_t bytes, std::uint64_t limit) const;
 
   void run_client_clause(const EncodedClause& clause, Draft& draft);
-  Outcome answer_from_record(const EncodedClause& clause, std::uint64_t last) const;
+  std::optional<Outcome> answer_from_record(const EncodedClause& clause, const NameState& state) const;
+  Outcome answer_fenced(const EncodedClause& clause, const NameState& state) const;
+  Outcome find_receipt(const EncodedClause& clause, std::uint64_t last) const;
+  void claim(const EncodedClause& clause, const NameState& state, Draft& draft);
+  void forget(const EncodedClause& clause, const NameState& state, Draft& draft);
+  bool grow_record(Draft& draft, std::string_view name, const NameState& from, const NameState& to) const;
 
   void finish(Draft& draft);
   bool add_once(Draft& draft);
   void drop_changes(Draft& draft);
 
   const table::Table& table_;
-  const std::uint64_t growth_limit_;  // The capacity, less room for the receipts of writes that free some.
-  Sequence last_;                     // Given out.
-  std::uint64_t used_ = 0;            // The table's used(), once it has applied last_.
+  const Room room_;
+  Sequence last_;           // Given out.
+  std::uint64_t used_ = 0;  // The table's used(), once it has applied last_.
   Overlay overlay_;
   OnceOverlay once_overlay_;
   std::vector<Span> spans_;

@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include <limits>
 
 #include "base/random.hpp"
@@ -162,9 +164,9 @@ TEST(Overlay, ReadsStayRightWhenImagesPassTheirLimit) {
 }
 
 TEST(Once, ARecordCostsWhatTheFormatPageSays) {
-  EXPECT_NEAR(OnceRecord::cost("client", 64), 1024, 100);
-  EXPECT_NEAR(OnceRecord::cost("client", kOnceWindow), 112 * 1024, 1024);
-  EXPECT_EQ(OnceRecord::cost("client", 1'000'000), OnceRecord::cost("client", kOnceWindow));
+  EXPECT_NEAR(OnceRecord::cost("client", {64}), 1024, 100);
+  EXPECT_NEAR(OnceRecord::cost("client", {kOnceWindow}), 112 * 1024, 1024);
+  EXPECT_EQ(OnceRecord::cost("client", {1'000'000}), OnceRecord::cost("client", {kOnceWindow}));
 }
 
 TEST(Once, ALaterPrimaryGivesTheOriginalOutcomeThroughoutTheWindow) {
@@ -221,7 +223,7 @@ TEST_F(FullTable, EveryStepOfAWriteMustFit) {
 
 TEST_F(FullTable, ARefusalLeavesTheRequestNumberUnused) {
   EXPECT_EQ(primary.write({once("old", 2), put("new", kZeros)}), kFull);
-  EXPECT_EQ(primary.write({once("new", 1), absent("big0")}), kFull);
+  EXPECT_EQ(primary.write({once("new", 1), put("new", kZeros)}), kFull);
   EXPECT_EQ(primary.last_once("old"), done(1));
   EXPECT_EQ(primary.last_once("new"), done(0));
 }
@@ -229,6 +231,85 @@ TEST_F(FullTable, ARefusalLeavesTheRequestNumberUnused) {
 TEST_F(FullTable, ANewClientCanMakeRoom) {
   EXPECT_EQ(primary.write({once("new", 1), remove("big0")}).status, Status::done);
   EXPECT_EQ(primary.write({forget("old"), forget("new"), put("new", kZeros)}).status, Status::done);
+}
+
+TEST(Room, AFullTableTakesOverwritesFromAsManyNamesAsTheManualSays) {
+  Primary primary(128 << 20);
+  primary.write({put("halt", "0")});
+  for (const std::size_t size : {kMaxValueBytes, std::size_t{1000}, std::size_t{0}}) {
+    const std::string value(size, 'v');
+    for (int i = 0; primary.write({put(fmt::format("{}:{}", size, i), value)}) != kFull; ++i)
+      primary.apply_all();
+  }
+  std::vector<std::uint64_t> claims;
+  const auto name = [](std::size_t index) { return fmt::format("{:064}", index); };
+  for (Outcome taken; (taken = primary.write({claim(name(claims.size()))})) != kFull;) {
+    ASSERT_EQ(primary.write({once(name(claims.size()), 1, taken.number), put("halt", "1")}).status,
+              Status::done);
+    claims.push_back(taken.number);
+  }
+  EXPECT_GE(claims.size(), 3000);
+  for (std::size_t index = 0; index < 32; ++index) {
+    for (std::int64_t n = 2; n <= static_cast<std::int64_t>(kOnceWindow) + 1; ++n)
+      ASSERT_EQ(primary.write({once(name(index), n, claims[index]), put("halt", "1")}).status, Status::done);
+    primary.apply_all();
+  }
+  EXPECT_EQ(primary.table.once_names(), claims.size());
+}
+
+TEST(Sequencer, TextIsNoNumber) {
+  Primary primary;
+  for (const char* value :
+       {"10000000", "1,000,000", "unlimited", "1000000\n", "1\u00a0000\u00a0000", "1000000\u20ac"}) {
+    primary.write({put("k", value)});
+    EXPECT_EQ(primary.write({at_least("k", 0, 1)}), guard(0, text)) << value;
+    EXPECT_EQ(primary.write({at_most("k", 0, 1)}), guard(0, text)) << value;
+    EXPECT_EQ(primary.write({add("k", 0, -1)}), guard(0, text)) << value;
+  }
+  primary.write({put("k", number_text(0))});
+  const Clauses sum{once("c", 1), add("k", 0, load<std::int64_t>(to_bytes("00000000").data()))};
+  EXPECT_EQ(primary.write(sum), guard(1, text));
+  primary.apply_all();
+  EXPECT_EQ(primary.write(sum), guard(1, text));
+  for (const std::int64_t number :
+       {INT64_MIN, INT64_MAX, -1L, 0x30303030303030L, 1'800'000'000'000'000'000L}) {
+    EXPECT_EQ(primary.write({put("k", number_text(number)), at_least("k", 0, number)}).status, Status::done);
+  }
+}
+
+TEST(Claim, TwoHoldersAreNeverBothToldThatOneWriteWasTheirs) {
+  Primary primary;
+  EXPECT_EQ(primary.write({claim("c", 0)}), done(1));
+  EXPECT_EQ(primary.write({once("c", 1, 1), put("k", "v")}), done(2));
+  EXPECT_EQ(primary.write({claim("c", 0)}), fenced(1));
+  EXPECT_EQ(primary.write({claim("c", 1)}), done(3));
+  EXPECT_EQ(primary.write({once("c", 2, 3), put("k", "v")}), done(4));
+  for (int epoch = 0; epoch < 2; ++epoch) {
+    EXPECT_EQ(primary.write({once("c", 2, 1), put("k", "v")}), fenced(3));
+    EXPECT_EQ(primary.write({once("c", 3, 1), put("k", "v")}), fenced(3));
+    EXPECT_EQ(primary.write({once("c", 3), put("k", "v")}), fenced_in_doubt(3));
+    EXPECT_EQ(primary.write({release("c", 1)}), fenced(3));
+    for (const std::uint64_t holder : {1, 3})
+      EXPECT_EQ(primary.write({once("c", 1, holder), put("k", "v")}), done(2));
+    EXPECT_EQ(primary.write({receipt("c", 2)}), done(4));
+    primary.apply_all();
+    primary.fail_over(1);
+  }
+}
+
+TEST(Claim, ALateWriteIsRefusedAfterItsNameIsReleased) {
+  Primary primary;
+  primary.write({claim("c")});
+  const Clauses late{once("c", 1, 1), put("k", "v")};
+  EXPECT_EQ(primary.write(late), done(2));
+  EXPECT_EQ(primary.write({release("c", 1)}), done(3));
+  EXPECT_EQ(primary.write({release("c", 1)}), done(4));
+  EXPECT_EQ(primary.write(late), fenced_in_doubt(0));
+  EXPECT_EQ(primary.write({claim("c")}), done(5));
+  EXPECT_EQ(primary.write(late), fenced_in_doubt(5));
+  primary.write({forget("c"), remove("k")});
+  primary.apply_all();
+  EXPECT_EQ(primary.table.used(), 0);
 }
 
 }  // namespace

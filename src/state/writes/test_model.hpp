@@ -5,6 +5,7 @@
 #include <set>
 #include <sstream>
 
+#include "base/text_number.hpp"
 #include "writes/test_primary.hpp"
 
 namespace tidecast::writes::test {
@@ -16,15 +17,17 @@ class Model {
     std::uint64_t written = 0;
   };
 
-  explicit Model(std::uint64_t capacity) : capacity_(capacity) {}
+  explicit Model(std::uint64_t capacity) : room_(capacity) {}
 
   const std::map<std::string, Value>& values() const { return state_.values; }
   std::uint64_t last() const { return last_; }
   std::uint64_t used() const { return state_.used(); }
-  std::uint64_t last_once(std::string_view client) const {
+  std::size_t names() const { return state_.clients.size(); }
+  NameState name(std::string_view client) const {
     const auto found = state_.clients.find(std::string(client));
-    return found == state_.clients.end() ? 0 : found->second;
+    return found == state_.clients.end() ? NameState{} : found->second;
   }
+  std::uint64_t last_once(std::string_view client) const { return name(client).last_request; }
 
   void open(std::uint64_t numbers) {
     for (std::uint64_t i = 1; i < numbers; ++i) discarded_.insert(last_ + i);
@@ -32,10 +35,15 @@ class Model {
   }
 
   Outcome write(const Clauses& clauses) {
+    if (!clauses.empty() && clauses[0].verb >= Verb::claim) return run_on_name(clauses[0]);
     const bool has_once = !clauses.empty() && clauses[0].verb == Verb::once;
     const std::string client(has_once ? clauses[0].key : "");
     const std::int64_t request = has_once ? clauses[0].number : 0;
     const auto expected = static_cast<std::int64_t>(last_once(client) + 1);
+    if (const NameState held = name(client); has_once && clauses[0].claim != held.claim) {
+      if (held.claim == 0 || clauses[0].claim != held.predecessor.claim) return fenced_in_doubt(held.claim);
+      if (static_cast<std::uint64_t>(request) > held.predecessor.last_request) return fenced(held.claim);
+    }
     if (has_once && (request < 1 || request > expected)) return out_of_order(expected);
     if (has_once && request < expected) {
       const Answer& answer = answers_.at({client, request});
@@ -47,7 +55,7 @@ class Model {
     for (std::size_t i = 0; i < clauses.size() && outcome.status == Status::done; ++i) {
       const std::uint64_t before = after.used();
       const GuardReason reason = run(clauses[i], after);
-      if (after.used() > std::max(before, growth_limit())) return kFull;
+      if (after.used() > std::max(before, room_.values)) return kFull;
       if (reason != GuardReason::none) outcome = guard(i, reason);
     }
     if (outcome.status == Status::guard) {
@@ -56,8 +64,9 @@ class Model {
     }
     if (has_once) {
       const std::uint64_t before = after.used();
-      after.clients[client] = request;
-      if (after.used() > std::max(before, before < used() ? capacity_ : growth_limit())) return kFull;
+      after.clients[client].last_request = request;
+      if (after.used() > std::max(before, before < used() ? room_.known_names : limit_for(client)))
+        return kFull;
       answers_[{client, request}] = {describe(clauses), outcome};
     }
     state_ = after;
@@ -68,12 +77,12 @@ class Model {
  private:
   struct State {
     std::map<std::string, Value> values;
-    std::map<std::string, std::uint64_t> clients;
+    std::map<std::string, NameState> clients;
 
     std::uint64_t used() const {
       std::uint64_t sum = 0;
       for (const auto& [key, value] : values) sum += table::Table::cost(key.size(), value.bytes.size());
-      for (const auto& [client, last] : clients) sum += OnceRecord::cost(client, last);
+      for (const auto& [client, state] : clients) sum += OnceRecord::cost(client, state);
       return sum;
     }
   };
@@ -82,7 +91,23 @@ class Model {
     Outcome outcome;
   };
 
-  std::uint64_t growth_limit() const { return capacity_ - std::min<std::uint64_t>(capacity_ / 64, 65536); }
+  std::uint64_t limit_for(const std::string& client) const {
+    return state_.clients.contains(client) ? room_.known_names : room_.new_names;
+  }
+
+  // A claim or a release.
+  Outcome run_on_name(const Clause& clause) {
+    const std::string client(clause.key);
+    const NameState held = name(client);
+    const bool is_free = clause.verb == Verb::claim ? clause.claim == kAnyClaim : !held.is_known();
+    if (clause.claim != held.claim && !is_free) return fenced(held.claim);
+    State after = state_;
+    after.clients[client] = {held.last_request, last_ + 1, {held.claim, held.last_request}};
+    if (clause.verb == Verb::release) after.clients.erase(client);
+    if (after.used() > std::max(used(), limit_for(client))) return kFull;
+    state_ = after;
+    return done(++last_);
+  }
 
   static std::string describe(const Clauses& clauses) {
     std::ostringstream text;
@@ -102,7 +127,8 @@ class Model {
     if (clause.verb == Verb::remove) state.values.erase(key);
     if (clause.verb == Verb::forget) state.clients.erase(key);
     if (clause.verb == Verb::absent && exists) return GuardReason::exists;
-    if (clause.verb < Verb::patch || clause.verb > Verb::unchanged) return GuardReason::none;
+    if (clause.verb < Verb::patch || clause.verb == Verb::absent || clause.verb > Verb::equals)
+      return GuardReason::none;
     return exists ? run_on_value(clause, state.values[key]) : GuardReason::missing;
   }
 
@@ -113,17 +139,22 @@ class Model {
       return static_cast<std::int64_t>(value.written) <= clause.number ? GuardReason::none
                                                                        : GuardReason::changed;
     }
-    const std::size_t size = clause.verb == Verb::patch ? clause.bytes.size() : 8;
+    const std::size_t size =
+        clause.verb == Verb::patch || clause.verb == Verb::equals ? clause.bytes.size() : 8;
     if (clause.offset + size > value.bytes.size()) return GuardReason::range;
     std::string bytes(clause.bytes);
+    if (clause.verb == Verb::equals)
+      return value.bytes.substr(clause.offset, size) == bytes ? GuardReason::none : GuardReason::differs;
     if (clause.verb != Verb::patch) {
       const auto number = load<std::int64_t>(to_bytes(value.bytes).data() + clause.offset);
+      if (is_text(number)) return GuardReason::text;
       if (clause.verb == Verb::at_most)
         return number <= clause.number ? GuardReason::none : GuardReason::limit;
       if (clause.verb == Verb::at_least)
         return number >= clause.number ? GuardReason::none : GuardReason::limit;
       const auto sum = static_cast<__int128_t>(number) + clause.number;
       if (sum != static_cast<std::int64_t>(sum)) return GuardReason::overflow;
+      if (is_text(static_cast<std::int64_t>(sum))) return GuardReason::text;
       bytes = to_text(bytes_of(static_cast<std::int64_t>(sum)));
     }
     value.bytes.replace(clause.offset, size, bytes);
@@ -131,7 +162,7 @@ class Model {
     return GuardReason::none;
   }
 
-  std::uint64_t capacity_;
+  Room room_;
   State state_;
   std::map<std::pair<std::string, std::int64_t>, Answer> answers_;
   std::set<std::int64_t> discarded_;

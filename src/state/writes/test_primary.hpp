@@ -41,9 +41,21 @@ inline Clause at_least(std::string_view key, std::uint32_t offset, std::int64_t 
 inline Clause unchanged(std::string_view key, std::int64_t since) {
   return {Verb::unchanged, key, {}, 0, since};
 }
+inline Clause equals(std::string_view key, std::uint32_t offset, std::string_view bytes) {
+  return {Verb::equals, key, bytes, offset};
+}
 inline Clause absent(std::string_view key) { return {Verb::absent, key}; }
-inline Clause once(std::string_view client, std::int64_t request) {
-  return {Verb::once, client, {}, 0, request};
+inline Clause once(std::string_view client, std::int64_t request, std::uint64_t claim = 0) {
+  return {Verb::once, client, {}, 0, request, claim};
+}
+inline Clause claim(std::string_view client, std::uint64_t from = kAnyClaim) {
+  return {.verb = Verb::claim, .key = client, .claim = from};
+}
+inline Clause release(std::string_view client, std::uint64_t claim) {
+  return {.verb = Verb::release, .key = client, .claim = claim};
+}
+inline Clause receipt(std::string_view client, std::int64_t request) {
+  return {.verb = Verb::receipt, .key = client, .number = request};
 }
 inline Clause forget(std::string_view client) { return {Verb::forget, client}; }
 
@@ -53,6 +65,10 @@ inline Outcome guard(std::size_t clause, GuardReason reason) {
 }
 inline Outcome out_of_order(std::uint64_t expected) {
   return {.status = Status::out_of_order, .number = expected};
+}
+inline Outcome fenced(std::uint64_t holder) { return {.status = Status::fenced, .number = holder}; }
+inline Outcome fenced_in_doubt(std::uint64_t holder) {
+  return {.status = Status::fenced_in_doubt, .number = holder};
 }
 constexpr Outcome kFull{.status = Status::full};
 

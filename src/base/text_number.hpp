@@ -1,0 +1,28 @@
+// Tells an int64 from eight bytes of text, which would otherwise be read as a number near 10^18.
+#pragma once
+
+#include <cstdint>
+
+namespace tidecast {
+
+// Whether the little-endian bytes of `number` are UTF-8 with no control character but tab, CR and LF. The
+// last character may be cut short. No number from -7.9e17 to 6.4e17 is text, since its last byte is not.
+constexpr bool is_text(std::int64_t number) {
+  if (number >> 56 == number >> 63) [[likely]]
+    return false;
+  int continuations = 0;  // That the current character still needs.
+  for (int shift = 0; shift < 64; shift += 8) {
+    const auto byte = static_cast<std::uint8_t>(number >> shift);
+    if (continuations > 0) {
+      if (byte < 0x80 || byte > 0xbf) return false;
+      --continuations;
+    } else if (byte >= 0xc2 && byte <= 0xf4) {
+      continuations = byte < 0xe0 ? 1 : byte < 0xf0 ? 2 : 3;
+    } else if ((byte < ' ' || byte > '~') && byte != '\t' && byte != '\n' && byte != '\r') {
+      return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace tidecast

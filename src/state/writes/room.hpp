@@ -1,0 +1,24 @@
+// How full each kind of growth may make the table. Values stop first, so that a full table still takes writes
+// that grow no value, such as setting a kill switch: those need room only for their receipts.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+namespace tidecast::writes {
+
+struct Room {
+  // Each half holds the whole windows of 32 names, or 3,000 names that write little.
+  static constexpr std::uint64_t kMostKept = 8 << 20;
+
+  explicit constexpr Room(std::uint64_t capacity)
+      : values(capacity - std::min(capacity / 16, kMostKept)),
+        new_names((values + capacity) / 2),
+        known_names(capacity) {}
+
+  std::uint64_t values;
+  std::uint64_t new_names;    // Short of the end, so that a flood of names cannot stop those in use.
+  std::uint64_t known_names;  // Also for a new name's write that frees memory.
+};
+
+}  // namespace tidecast::writes
