@@ -40,6 +40,13 @@ struct Incarnation {
   bool operator==(const Incarnation&) const = default;
 };
 
+// Names one history of writes. Zero names none.
+struct ClusterId {
+  std::uint64_t value = 0;
+  explicit operator bool() const { return value != 0; }
+  auto operator<=>(const ClusterId&) const = default;
+};
+
 constexpr std::size_t kMaxKeyBytes = 1024;
 constexpr std::size_t kMaxValueBytes = 256 * 1024;
 constexpr std::size_t kMaxClauses = 1024;

@@ -18,6 +18,7 @@ TAG = b"T" * 16
 def frame(version=VERSION, kind=1, receiver=0xFFFF, body=b"body"):
     ethernet = bytes.fromhex("ffffffffffff 020000000001 88b5")
     header = struct.pack("<BBHHHH16sQ", version, kind, 258, receiver, len(body), 0xABCD, LIFE, 2**60 + 1)
+    header += struct.pack("<QH6x", 0x1122334455667788, 3)
     return ethernet + header + body + TAG
 
 
@@ -50,6 +51,8 @@ def test_shows_every_field_and_ignores_padding(dissect):
         "key_id": "0xabcd",
         "incarnation": LIFE.hex(),
         "counter": str(2**60 + 1),
+        "cluster": "0x1122334455667788",
+        "head_size": "3",
         "body": b"body".hex(),
         "tag": TAG.hex(),
     }
@@ -71,4 +74,4 @@ def test_flags_truncated_frames_and_other_versions(dissect):
 
 
 def test_a_capture_of_headers_alone_is_not_a_fault(dissect):
-    assert dissect([frame()], "tidecast.sender", "_ws.expert.message", snap=48) == [["258", ""]]
+    assert dissect([frame()], "tidecast.sender", "_ws.expert.message", snap=64) == [["258", ""]]

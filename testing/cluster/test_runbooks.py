@@ -111,7 +111,7 @@ def test_a_replica_that_is_cut_off_says_why(lab):
 
 @NEEDS_ROOT
 def test_frames_of_another_version_are_reported(lab):
-    frame = bytes.fromhex("ffffffffffff 020000000063 88b5 02") + bytes(60)
+    frame = bytes.fromhex("ffffffffffff 020000000063 88b5 01") + bytes(60)
     send = f"import socket; socket.socket(socket.AF_PACKET, socket.SOCK_RAW).sendto({frame}, ('frames0', 0))"
     subprocess.run(["nsenter", "--target", str(lab.node(5)["pid"]), "--net", sys.executable, "-c", send],
                    check=True)

@@ -14,6 +14,7 @@ struct Step {
   std::uint8_t sender = 0;
   std::uint8_t incarnation = 0;
   std::uint8_t pause = 1;  // Squared, in microseconds.
+  std::uint8_t tail_at = 255;
 };
 
 Incarnation incarnation_of(NodeId node, std::uint8_t incarnation = 0) { return {node + 1U, incarnation}; }
@@ -42,7 +43,11 @@ class Voter final : Host {
   void deliver(const Step& step, Bytes body) {
     // Only a welcome may throw: one with other settings ends the node, by design.
     const bool lives = accepts([&] {
-      peer_.on_message(now_, {step.kind, step.sender, incarnation_of(step.sender, step.incarnation), body});
+      const frame::Header header{.kind = step.kind,
+                                 .sender = step.sender,
+                                 .incarnation = incarnation_of(step.sender, step.incarnation),
+                                 .head_size = step.tail_at};
+      peer_.on_message(now_, {header, body});
     });
     require(lives || step.kind == Kind::welcome, "a message is dropped, not thrown");
     turn(step.pause * step.pause * 1us);
@@ -72,7 +77,9 @@ class Voter final : Host {
     if (kind == Kind::vote_request)
       vote_request_ = take<election::VoteRequest>(head);
     else
-      add_piece(sent_, {bytes_of(Step{kind, static_cast<std::uint8_t>(node_)}), head, tail});
+      add_piece(sent_, {bytes_of(Step{kind, static_cast<std::uint8_t>(node_), 0, 1,
+                                      static_cast<std::uint8_t>(head.size())}),
+                        head, tail});
   }
   void flush() override {}
   void write_log(Position end) override { disk_.synced = end; }
@@ -116,7 +123,8 @@ Conversation converse() {
   Voter primary(0);
   primary.win_election();
   Buffer heard;
-  const auto say = [&](const Step& step, Bytes head, Bytes tail = {}) {
+  const auto say = [&](Step step, Bytes head, Bytes tail = {}) {
+    step.tail_at = head.size();
     Buffer piece;
     add_piece(piece, {bytes_of(step), head, tail});
     primary.play(piece);

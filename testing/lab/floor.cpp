@@ -12,7 +12,7 @@ namespace tidecast::lab {
 namespace {
 
 constexpr std::size_t kMostSamples = 500'000'000;
-constexpr std::size_t kLeastFrameBytes = 64;
+constexpr std::size_t kLeastFrameBytes = 80;
 constexpr Duration kLinger = 200ms;  // For the last frames to arrive.
 
 struct Probe {

@@ -20,7 +20,8 @@ void Network::send(const Port& from, NodeId to, frame::Kind kind, Bytes head, By
                              .kind = kind,
                              .sender = from.node,
                              .receiver = to,
-                             .incarnation = from.incarnation};
+                             .incarnation = from.incarnation,
+                             .head_size = static_cast<std::uint16_t>(head.size())};
   const auto frame = std::make_shared<Buffer>();
   frame->reserve(sizeof header + head.size() + tail.size());
   for (const Bytes part : {bytes_of(header), head, tail}) append(*frame, part);

@@ -156,7 +156,7 @@ void Process::deliver_frames(Instant now) {
     inbox_.pop_front();
     Bytes body = *frame;
     const auto header = *take<frame::Header>(body);
-    watcher_.deliver(*peer_, now, {header.kind, header.sender, header.incarnation, body});
+    watcher_.deliver(*peer_, now, {header, body});
   }
 }
 

@@ -2,8 +2,8 @@
 -- usage: tshark -X lua_script:tidecast.lua -r FILE, or copy it to ~/.local/lib/wireshark/plugins/
 
 local ETHER_TYPE = 0x88b5
-local VERSION = 1
-local HEADER_BYTES = 34 -- After Ethernet's own 14.
+local VERSION = 2
+local HEADER_BYTES = 50 -- After Ethernet's own 14.
 local TAG_BYTES = 16
 local EVERYONE = 0xffff
 local KINDS = {
@@ -30,6 +30,8 @@ local fields = {
   key_id = ProtoField.uint16("tidecast.key_id", "Key id", base.HEX),
   incarnation = ProtoField.bytes("tidecast.incarnation", "Incarnation"),
   counter = ProtoField.uint64("tidecast.counter", "Counter"),
+  cluster = ProtoField.uint64("tidecast.cluster", "Cluster", base.HEX),
+  head_size = ProtoField.uint16("tidecast.head_size", "Head size"),
   body = ProtoField.bytes("tidecast.body", "Encrypted body"),
   tag = ProtoField.bytes("tidecast.tag", "Tag"),
 }
@@ -49,6 +51,8 @@ local function add_header(bytes, tree)
   tree:add_le(fields.key_id, bytes(8, 2))
   tree:add(fields.incarnation, bytes(10, 16))
   tree:add_le(fields.counter, bytes(26, 8))
+  tree:add_le(fields.cluster, bytes(34, 8))
+  tree:add_le(fields.head_size, bytes(42, 2))
 end
 
 local function summary(bytes)

@@ -99,6 +99,7 @@ std::size_t Envelope::seal(NodeId to, Kind kind, Bytes head, Bytes tail, Mutable
   header.kind = kind;
   header.receiver = to;
   header.body_size = body_size;
+  header.head_size = head.size();
   store_at(out.data(), header);
   state_->cipher.seal(header.counter, bytes_of(header), {head, tail}, out.data() + sizeof header);
   return size;
@@ -119,8 +120,7 @@ std::optional<Message> Envelope::open(Bytes frame) {
   if (session == nullptr) return reject(state.rejections.unauthentic);
   if (!session->window.admit(header->counter)) return reject(state.rejections.replayed);
   state.contacts[header->sender].heard(session, header->source);
-  return Message{header->kind, header->sender, header->incarnation,
-                 Bytes(state.body).first(header->body_size)};
+  return Message(*header, Bytes(state.body).first(header->body_size));
 }
 
 const Rejections& Envelope::rejections() const { return state_->rejections; }

@@ -3,18 +3,10 @@
 #include <memory>
 #include <optional>
 
-#include "frame/header.hpp"
 #include "frame/keys.hpp"
+#include "frame/message.hpp"
 
 namespace tidecast::frame {
-
-// An authentic frame, seen for the first time.
-struct Message {
-  Kind kind{};
-  NodeId sender = 0;
-  Incarnation incarnation;
-  Bytes body;
-};
 
 struct Rejections {
   std::uint64_t malformed = 0;      // Truncated, or not shaped like a frame of ours.

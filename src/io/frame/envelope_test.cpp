@@ -47,10 +47,21 @@ TEST_F(EnvelopeTest, OpensWhatWasSealedHoweverItWasSplit) {
     const auto message = receiver.open(sender.frame(kEveryone, body.substr(0, cut), body.substr(cut)));
     ASSERT_TRUE(message) << size;
     ASSERT_EQ(to_text(message->body), body);
+    ASSERT_EQ(to_text(message->tail()), body.substr(cut));
     EXPECT_EQ(message->kind, Kind::data);
     EXPECT_EQ(message->sender, 0);
     EXPECT_EQ(message->incarnation, (Incarnation{7, 100}));
   }
+}
+
+TEST_F(EnvelopeTest, AHeadMayBeLongerOrShorterThanTheReceiverExpects) {
+  using Four = std::array<char, 4>;
+  const Message longer = receiver.open(sender.frame(1, "header", "tail")).value();
+  EXPECT_EQ(longer.head<Four>(), (Four{'h', 'e', 'a', 'd'}));
+  EXPECT_EQ(to_text(longer.tail()), "tail");
+  const Message shorter = receiver.open(sender.frame(1, "he", "tail")).value();
+  EXPECT_EQ(shorter.head<Four>(), (Four{'h', 'e', 0, 0}));
+  EXPECT_EQ(to_text(shorter.tail()), "tail");
 }
 
 TEST_F(EnvelopeTest, HidesTheBodyDifferentlyEachTime) {

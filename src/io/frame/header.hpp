@@ -14,7 +14,7 @@ constexpr Mac kBroadcast{0xff, 0xff, 0xff, 0xff, 0xff, 0xff};
 constexpr std::uint16_t kEtherType = 0x88b5;
 // The same, as it lies in a header and as sockets take it.
 constexpr std::uint16_t kEtherTypeBigEndian = __builtin_bswap16(kEtherType);
-constexpr std::uint8_t kVersion = 1;
+constexpr std::uint8_t kVersion = 2;
 
 enum class Kind : std::uint8_t {
   data = 1,          // Log bytes, sent for the first time.
@@ -41,8 +41,11 @@ struct Header {
   std::uint16_t key_id;     // Which cluster key sealed it.
   Incarnation incarnation;
   std::uint64_t counter;  // The nonce. Counts the frames of this incarnation.
+  ClusterId cluster;
+  std::uint16_t head_size;  // Of the body's fixed fields. The rest is its tail.
+  std::array<std::uint8_t, 6> unused;
 };
-static_assert(sizeof(Header) == 48);
+static_assert(sizeof(Header) == 64);
 
 constexpr std::size_t kEthernetHeaderBytes = 14;
 constexpr std::size_t kTagBytes = 16;

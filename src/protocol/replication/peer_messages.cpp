@@ -35,8 +35,7 @@ void Peer::on_message(Instant now, const frame::Message& message) {
 
 bool Peer::dispatch(Instant now, const frame::Message& message) {
   using frame::Kind;
-  Bytes body = message.body;
-  if (body.size() < sizeof(Epoch) || load<Epoch>(body.data()).value >= kLargest) return false;
+  if (message.head<Epoch>().value >= kLargest) return false;
   if (message.sender >= kVoters && message.kind != Kind::nack && message.kind != Kind::probe) return false;
   const bool is_voter = context_.settings.is_voter();
 
@@ -44,59 +43,55 @@ bool Peer::dispatch(Instant now, const frame::Message& message) {
     case Kind::data:
     case Kind::heartbeat:
     case Kind::repair: {
-      const auto marks = take<Marks>(body);
-      if (!marks || !is_plausible(*marks, body.size())) return false;
-      if (accept_primary(now, message, marks->epoch)) {
-        follower_->on_frame(now, *marks, body, message.kind == Kind::repair);
-      }
+      const auto marks = message.head<Marks>();
+      if (!is_plausible(marks, message.tail().size())) return false;
+      if (accept_primary(now, message, marks.epoch))
+        follower_->on_frame(now, marks, message.tail(), message.kind == Kind::repair);
       return true;
     }
     case Kind::welcome: {
-      const auto welcome = take<Welcome>(body);
-      const auto history = welcome ? parse_history(body, welcome->epoch) : std::nullopt;
-      if (history && accept_primary(now, message, welcome->epoch))
-        follower_->on_welcome(now, *welcome, *history);
+      const auto welcome = message.head<Welcome>();
+      const auto history = parse_history(message.tail(), welcome.epoch);
+      if (history && accept_primary(now, message, welcome.epoch))
+        follower_->on_welcome(now, welcome, *history);
       return history.has_value();
     }
     case Kind::take_over: {
-      const auto call = take<TakeOver>(body);
-      if (call && accept_primary(now, message, call->epoch) &&
-          call->successor == context_.settings.incarnation && context_.log.joined() &&
-          standing(now).can_lead) {
+      const auto call = message.head<TakeOver>();
+      if (accept_primary(now, message, call.epoch) && call.successor == context_.settings.incarnation &&
+          context_.log.joined() && standing(now).can_lead) {
         leave_epoch();
         context_.send(kEveryone, Kind::vote_request, elector_.stand_now(now, standing(now)));
       }
-      return call.has_value();
+      return true;
     }
     case Kind::confirm: {
-      const auto confirm = take<Confirm>(body);
-      if (!confirm) return false;
-      if (is_voter) observe(confirm->epoch);
-      if (primary_ && confirm->epoch == epoch())
-        primary_->on_confirm(now, message.sender, message.incarnation, *confirm);
+      const auto confirm = message.head<Confirm>();
+      if (is_voter) observe(confirm.epoch);
+      if (primary_ && confirm.epoch == epoch())
+        primary_->on_confirm(now, message.sender, message.incarnation, confirm);
       return true;
     }
     case Kind::nack:
-      if (take<Nack>(body).value().epoch == epoch() && primary_) primary_->on_nack(now, message.sender, body);
+      if (message.head<Nack>().epoch == epoch() && primary_)
+        primary_->on_nack(now, message.sender, message.tail());
       return true;
     case Kind::probe: {
-      const auto probe = take<Probe>(body);
-      if (!probe || probe->report.condition > table::Condition::stopped) return false;
-      on_probe(now, message.sender, *probe);
+      const auto probe = message.head<Probe>();
+      if (probe.report.condition > table::Condition::stopped) return false;
+      on_probe(now, message.sender, probe);
       return true;
     }
-    case Kind::vote_request: {
-      const auto vote_request = take<election::VoteRequest>(body);
-      if (vote_request && is_voter) on_vote_request(now, message, *vote_request);
-      return vote_request.has_value();
-    }
+    case Kind::vote_request:
+      if (is_voter) on_vote_request(now, message, message.head<election::VoteRequest>());
+      return true;
     case Kind::vote: {
-      const auto vote = take<election::Vote>(body);
-      if (vote && is_voter) {
-        observe(vote->epoch);
-        elector_.on_vote(message.sender, message.incarnation, *vote, standing(now));
+      const auto vote = message.head<election::Vote>();
+      if (is_voter) {
+        observe(vote.epoch);
+        elector_.on_vote(message.sender, message.incarnation, vote, standing(now));
       }
-      return vote.has_value();
+      return true;
     }
   }
   return false;
