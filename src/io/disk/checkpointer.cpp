@@ -51,6 +51,15 @@ std::unique_ptr<CheckpointWriter> Checkpointer::take_received() {
   return std::move(received_);
 }
 
+void Checkpointer::check_file() {
+  const std::lock_guard lock(mutex_);
+  if (stream_bytes_ == 0) return;
+  std::error_code ignored;  // The size is then -1.
+  if (std::filesystem::file_size(folder_.checkpoint(), ignored) !=
+      wal::kBlock + wal::whole_blocks(stream_bytes_))
+    throw wal::Missing(fmt::format("{} was removed or replaced", folder_.checkpoint().string()));
+}
+
 void Checkpointer::cancel() {
   const std::lock_guard lock(mutex_);
   attempt_.request_stop();
@@ -68,6 +77,7 @@ void Checkpointer::publish(CheckpointWriter& writer, const CheckpointLabel& labe
   writer.publish(folder_.checkpoint(), label);
   first_segment_ = label.first_segment;
   stream_bytes_ = writer.stream_bytes();
+  is_demanded_ = false;
 }
 
 void Checkpointer::run(const std::stop_token& stop) {
@@ -110,17 +120,19 @@ std::optional<std::stop_source> Checkpointer::begin_attempt() {
   const std::uint64_t replay_cost =
       std::max(log.since_checkpoint, log.writes_since_checkpoint * kLeastWriteCost);
   const bool is_due = log.since_checkpoint >= options_.checkpoint_after && replay_cost >= worthwhile_bytes();
-  if (!is_due || foreign_ > 0 || acknowledged_ <= log.checkpoint.value) return std::nullopt;
+  if (foreign_ > 0 || !(is_demanded_ || (is_due && acknowledged_ > log.checkpoint.value)))
+    return std::nullopt;
   attempt_ = {};
   return attempt_;
 }
 
 void Checkpointer::attempt(const std::stop_token& stop) {
-  Pace pace(log_limit_, options_.checkpoint_after);
+  Pace pace(log_limit_, options_.checkpoint_after, is_demanded_ ? Pace::Speed::full : Pace::Speed::quiet);
   CheckpointWriter file(folder_.unfinished("checkpoint"));
   CheckpointLabel label{.has_log = 1};
+  const Position last = catalog_.summary().checkpoint;
   try {
-    snapshot::SnapshotWriter snapshot(feed_, catalog_.summary().checkpoint.next(), snapshot::kChunkBytes,
+    snapshot::SnapshotWriter snapshot(feed_, is_demanded_ ? last : last.next(), snapshot::kChunkBytes,
                                       snapshot::Records::omitted);
     scan(snapshot, file, pace, stop);
     label.end = snapshot.end();
@@ -138,7 +150,9 @@ void Checkpointer::attempt(const std::stop_token& stop) {
   for (; !failure_.happened(); pace.wait_for_others()) {
     const std::lock_guard lock(mutex_);
     if (stop.stop_requested()) return options_.warn(fmt::format("a checkpoint was given up: {}", kStopped));
-    if (std::min(Position{acknowledged_}, catalog_.summary().end) < label.end.position) continue;
+    const auto log = catalog_.summary();
+    // The acknowledgement may itself be waiting for a demanded checkpoint. A peer's snapshot has none either.
+    if (log.end < label.end.position || (!is_demanded_ && acknowledged_ < label.end.position.value)) continue;
     label.first_segment = first_segment_;
     publish(file, label);
     catalog_.note_checkpoint(label.log_start());

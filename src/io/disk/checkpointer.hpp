@@ -27,6 +27,11 @@ class Checkpointer {
     return std::max({options_.checkpoint_after, stream_bytes_.load(), table_bytes_.load()});
   }
 
+  // The folder cannot be recovered until the next checkpoint is in place.
+  bool is_demanded() const { return is_demanded_; }
+  // Throws wal::Missing unless the last checkpoint is still there. It may wait for the disk.
+  void check_file();
+
   // As Disk::receive_snapshot().
   void receive(const std::function<void(const Sink&)>& receive);
   // Hands over the snapshot received last. Never waits for the disk.
@@ -34,6 +39,8 @@ class Checkpointer {
 
   // For the log's thread.
   LogLimit& log_limit() { return log_limit_; }
+  // Takes one at once, at full speed, and without waiting for its end to be acknowledged.
+  void demand() { is_demanded_ = true; }
   // Gives up the checkpoint under way, if any.
   void cancel();
   void install(CheckpointWriter& received, const log::Point& end, std::uint64_t first_segment);
@@ -63,6 +70,7 @@ class Checkpointer {
   alignas(kCacheLine) std::atomic<std::uint64_t> stream_bytes_;
   std::atomic<std::uint64_t> taken_{0};
   std::atomic<std::uint64_t> snapshots_begun_{0};
+  std::atomic<bool> is_demanded_{false};
 
   LogLimit log_limit_;
 

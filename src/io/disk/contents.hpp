@@ -11,6 +11,11 @@ namespace tidecast::disk {
 // What a used folder holds. Reading it changes nothing, and throws wal::Damage if its parts do not agree.
 struct Contents {
   explicit Contents(const Folder& folder);
+  // Ignores whatever the folder holds, for a log that will start at `first_segment`.
+  Contents(const Folder& folder, std::uint64_t first_segment)
+      : checkpoint{.first_segment = first_segment},
+        log{.next_number = first_segment},
+        catalog(folder.path(), log, {}) {}
 
   using Visit = std::function<void(const log::Record&)>;
   // Checks and visits the records from `from` to the end of the log.

@@ -1,6 +1,7 @@
 #include "disk/disk.hpp"
 
-#include "disk/log_thread.hpp"
+#include "disk/custodian.hpp"
+#include "disk/durability.hpp"
 #include "disk/recovery.hpp"
 #include "wal/cursor.hpp"
 
@@ -9,14 +10,16 @@ namespace {
 
 class LogCursor final : public Disk::Cursor {
  public:
-  LogCursor(wal::Catalog& catalog, Position from)
-      : cursor_(catalog, from, wal::File::Mode::read_shared),
+  LogCursor(std::shared_ptr<Contents> contents, Position from)
+      : contents_(std::move(contents)),
+        cursor_(contents_->catalog, from, wal::File::Mode::read_shared),
         memory_(wal::aligned_memory(wal::kMaxBatchBytes)) {}
 
   Position position() const override { return cursor_.position(); }
   Bytes read(Position limit) override { return cursor_.read(limit, {memory_.data(), memory_.size()}); }
 
  private:
+  std::shared_ptr<Contents> contents_;
   wal::Cursor cursor_;
   Mapping memory_;
 };
@@ -27,43 +30,42 @@ Folder open_folder(const std::filesystem::path& path) {
   return folder;
 }
 
-log::Recovered recover(const Folder& folder, Contents& contents, table::Table& table, log::Ring& ring) {
-  const log::Recovered recovered = replay(folder, contents, table, ring);
-  settle(folder, contents);
-  return recovered;
-}
-
 }  // namespace
 
-// In the order of their dependencies, so that each thread stops before what it uses.
-// NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): the order is not free.
-struct Disk::Parts {
-  Parts(Options given, table::Table& table, log::Ring& ring, snapshot::Feed& feed, Doorbell& progressed)
-      : options(std::move(given)),
-        folder(open_folder(options.folder)),
-        contents(folder),
-        recovered(recover(folder, contents, table, ring)),
-        promise(folder.promise(), wal::File::Mode::update),
-        failure(progressed),
-        checkpointer(options, folder, contents, feed, failure),
-        keeper(options, contents, checkpointer, failure),
-        log({options, ring, contents.catalog, promise, checkpointer, keeper, failure, progressed}) {}
+struct Disk::State {
+  State(const Options& options, table::Table& table, log::Ring& ring, snapshot::Feed& feed,
+        Doorbell& progressed)
+      : around{options, ring, feed, progressed},
+        parts(recover(table, ring)),
+        promise(recovered.promise),
+        custodian(around, parts) {}
 
-  const Options options;
-  const Folder folder;
-  Contents contents;
-  const log::Recovered recovered;
-  PromiseFile promise;
-  Failure failure;
-  Checkpointer checkpointer;
-  SegmentKeeper keeper;
-  LogThread log;
+  std::shared_ptr<Parts> recover(table::Table& table, log::Ring& ring) {
+    if (!around.options.allow_volatile) require_durable(around.options.folder);
+    Folder folder = open_folder(around.options.folder);
+    auto contents = std::make_shared<Contents>(folder);
+    recovered = replay(folder, *contents, table, ring);
+    settle(folder, *contents);
+    return std::make_shared<Parts>(around, std::move(folder), std::move(contents));
+  }
+
+  const Parts::Surroundings around;
+  log::Recovered recovered;
+
+  // The node's thread only.
+  std::shared_ptr<Parts> parts;  // Null from the loss of a file until remake().
+  log::Promise promise;
+  std::uint64_t commands_given = 0;
+  std::uint64_t commands_before = 0;  // Those that the first command of remade parts stands for, less one.
+  log::DiskProgress progress;
+
+  Custodian custodian;
 };
 
 Disk::Disk(const Options& options, table::Table& table, log::Ring& ring, snapshot::Feed& feed,
            Doorbell& progressed) {
   try {
-    parts_ = std::make_unique<Parts>(options, table, ring, feed, progressed);
+    state_ = std::make_unique<State>(options, table, ring, feed, progressed);
   } catch (const wal::Damage& damage) {
     fail(
         "{}. Move {} away and start this voter with an empty folder: it will fetch everything from its peers",
@@ -73,41 +75,93 @@ Disk::Disk(const Options& options, table::Table& table, log::Ring& ring, snapsho
 
 Disk::~Disk() = default;
 
-const log::Recovered& Disk::recovered() const { return parts_->recovered; }
-void Disk::write_to(Position end) { parts_->log.write_to(end); }
-void Disk::save(const log::Promise& promise) { parts_->log.save(promise); }
-void Disk::truncate(Position end) { parts_->log.truncate(end); }
-void Disk::set_acknowledged(Position acknowledged) { parts_->checkpointer.set_acknowledged(acknowledged); }
-void Disk::set_table_bytes(std::uint64_t used) { parts_->checkpointer.set_table_bytes(used); }
-log::DiskProgress Disk::progress() { return parts_->log.progress(); }
+const log::Recovered& Disk::recovered() const { return state_->recovered; }
+
+void Disk::write_to(Position end) {
+  if (state_->parts) state_->parts->log.write_to(end);
+}
+
+void Disk::save(const log::Promise& promise) {
+  state_->promise = promise;
+  ++state_->commands_given;
+  if (state_->parts) state_->parts->log.save(promise);
+}
+
+void Disk::truncate(Position end) {
+  ++state_->commands_given;
+  if (state_->parts) state_->parts->log.truncate(end);
+}
 
 void Disk::install(const log::Point& end) {
   set_acknowledged({});  // It was a position in the old log.
-  parts_->log.install(end);
+  ++state_->commands_given;
+  if (state_->parts) state_->parts->log.install(end);
+}
+
+void Disk::set_acknowledged(Position acknowledged) {
+  if (state_->parts) state_->parts->checkpointer.set_acknowledged(acknowledged);
+}
+
+void Disk::set_table_bytes(std::uint64_t used) {
+  if (state_->parts) state_->parts->checkpointer.set_table_bytes(used);
+}
+
+log::DiskProgress Disk::progress() {
+  State& state = *state_;
+  if (state.parts && state.parts->failure.happened()) [[unlikely]] {
+    // Without its files, this node's memory may hold the last copy of a write. So no error ends it then.
+    if (!state.parts->failure.is_missing_file() && !state.progress.is_lost) state.parts->failure.check();
+    state.parts.reset();
+    state.custodian.give_up(state.promise);
+    state.progress = {.commands_done = state.progress.commands_done, .is_lost = true};
+  }
+  if (!state.parts) return state.progress;
+  const log::DiskProgress own = state.parts->log.progress();
+  if (state.progress.is_lost && own.commands_done == 0) return state.progress;
+  return state.progress = {own.synced, state.commands_before + own.commands_done,
+                           state.progress.is_lost && state.parts->checkpointer.is_demanded()};
+}
+
+void Disk::remake(const log::Point& applied, Position end) {
+  State& state = *state_;
+  if (state.parts) return;
+  state.parts = state.custodian.take_blank();
+  if (!state.parts) return;
+  state.commands_before = state.commands_given - 1;
+  state.parts->log.remake(state.promise, applied, state.around.ring.range(applied.position, end));
 }
 
 void Disk::receive_snapshot(const std::function<void(const Sink&)>& receive) {
-  parts_->checkpointer.receive(receive);
+  if (const auto parts = state_->custodian.current()) return parts->checkpointer.receive(receive);
+  receive([](Bytes) {});  // remake() will save it from the table.
 }
 
 std::unique_ptr<Disk::Cursor> Disk::read_from(Position from) {
-  auto cursor = std::make_unique<LogCursor>(parts_->contents.catalog, from);  // Pins before looking.
-  if (from < parts_->contents.catalog.summary().start) return nullptr;
+  const auto parts = state_->custodian.current();
+  if (!parts) return nullptr;
+  auto cursor = std::make_unique<LogCursor>(parts->contents, from);  // Pins before looking.
+  if (from < parts->contents->catalog.summary().start) return nullptr;
   return cursor;
 }
 
 std::unique_ptr<Disk::Cursor> Disk::read_from(Sequence from) {
-  const wal::Cursor pin(parts_->contents.catalog, {});
-  const auto position = wal::find_position(parts_->contents.catalog, from);
+  const auto parts = state_->custodian.current();
+  if (!parts) return nullptr;
+  const wal::Cursor pin(parts->contents->catalog, {});
+  const auto position = wal::find_position(parts->contents->catalog, from);
   return position ? read_from(*position) : nullptr;
 }
 
 Disk::Statistics Disk::statistics() const {
-  const auto log = parts_->contents.catalog.summary();
-  return {.syncs = parts_->log.syncs(),
-          .checkpoints = parts_->checkpointer.taken(),
-          .log_bytes = log.file_bytes + parts_->keeper.spare_bytes(),
+  const auto parts = state_->custodian.current();
+  if (!parts) return {};
+  const auto log = parts->contents->catalog.summary();
+  return {.syncs = parts->log.syncs(),
+          .checkpoints = parts->checkpointer.taken(),
+          .log_bytes = log.file_bytes + parts->keeper.spare_bytes(),
           .oldest = log.first};
 }
+
+std::string Disk::trouble() const { return state_->custodian.trouble(); }
 
 }  // namespace tidecast::disk

@@ -38,8 +38,11 @@ class Disk {
   void set_acknowledged(Position acknowledged);
   // Table::used(), by which it tells whether a checkpoint would be much smaller than the log.
   void set_table_bytes(std::uint64_t used);
-  // Throws once any write or sync has failed.
+  // Throws once any write or sync has failed. If a file has gone, it says `is_lost` instead.
   log::DiskProgress progress();
+  // Call it on every turn in which the table holds the state at `applied`, and the ring the log from there to
+  // `end`. If a file has gone, it writes the folder anew from those. It does nothing otherwise.
+  void remake(const log::Point& applied, Position end);
 
   // For other threads. These block, and throw.
 
@@ -68,10 +71,12 @@ class Disk {
     Sequence oldest;              // The first number that the log holds.
   };
   Statistics statistics() const;
+  // Which file has gone, or why the folder cannot be made again. Empty if all is well.
+  std::string trouble() const;
 
  private:
-  struct Parts;
-  std::unique_ptr<Parts> parts_;
+  struct State;
+  std::unique_ptr<State> state_;
 };
 
 }  // namespace tidecast::disk

@@ -4,12 +4,12 @@
 #include <mutex>
 
 #include "base/doorbell.hpp"
-#include "base/error.hpp"
+#include "wal/file.hpp"
 
 namespace tidecast::disk {
 
-// The first error of any of a disk's threads. It is final: after a failed sync the kernel may have dropped
-// the data, so a second try that succeeds proves nothing.
+// The first error of any of a disk's threads. They all stop: after a failed sync the kernel may have
+// dropped the data, so a second try that succeeds proves nothing.
 class Failure {
  public:
   explicit Failure(Doorbell& noticed) : noticed_(noticed) {}
@@ -26,12 +26,18 @@ class Failure {
   }
 
   void record(const std::exception& error) {
-    std::call_once(first_, [&] { cause_ = error.what(); });
+    std::call_once(first_, [&] {
+      cause_ = error.what();
+      is_missing_file_ = dynamic_cast<const wal::Missing*>(&error) != nullptr;
+    });
     happened_.store(true, std::memory_order_release);
     noticed_.ring();
   }
 
   bool happened() const { return happened_.load(std::memory_order_acquire); }
+  // Once it has happened.
+  const std::string& cause() const { return cause_; }
+  bool is_missing_file() const { return is_missing_file_; }
   void check() const {
     if (happened()) [[unlikely]]
       throw Error(cause_);
@@ -41,6 +47,7 @@ class Failure {
   Doorbell& noticed_;
   std::once_flag first_;
   std::string cause_;
+  bool is_missing_file_ = false;
   std::atomic<bool> happened_{false};
 };
 

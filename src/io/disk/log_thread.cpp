@@ -41,6 +41,11 @@ void LogThread::install(const log::Point& end) {
   push_rewind({{}, Install{parts_.checkpointer.take_received(), end}}, {}, end.position);
 }
 
+void LogThread::remake(const log::Promise& promise, const log::Point& start, Bytes records) {
+  push_rewind({{}, Remake{promise, start, Buffer(records.begin(), records.end())}}, {},
+              start.position + records.size());
+}
+
 void LogThread::push_rewind(Command command, Position still_valid, Position new_end) {
   const bool is_rewinding = commands_done_.load(std::memory_order_acquire) < last_rewind_;
   rewind_limit_ = is_rewinding ? std::min(rewind_limit_, still_valid) : still_valid;
@@ -60,7 +65,6 @@ void LogThread::push(Command command) {
 }
 
 log::DiskProgress LogThread::progress() const {
-  parts_.failure.check();
   const std::uint64_t done = commands_done_.load(std::memory_order_acquire);
   const Position synced = synced_.load(std::memory_order_acquire);
   return {done < last_rewind_ ? std::min(synced, rewind_limit_) : synced, done};
@@ -126,11 +130,23 @@ void LogThread::carry_out(Command& command) {
   } else if (const auto* truncate = std::get_if<Truncate>(&command.action)) {
     if (truncate->end < writer_.end()) parts_.checkpointer.cancel();
     writer_.truncate(truncate->end);
+  } else if (const auto* remake = std::get_if<Remake>(&command.action)) {
+    carry_out(*remake);
   } else {
     const Install install = std::move(std::get<Install>(command.action));
     parts_.checkpointer.install(*install.snapshot, install.end, parts_.keeper.next_number());
     writer_.restart(install.end.position);
   }
+}
+
+void LogThread::carry_out(const Remake& remake) {
+  const Position start = remake.start.position;
+  parts_.promise.save(remake.promise);
+  parts_.catalog.restart(remake.start);
+  writer_.mark(start);  // Or a crash before the checkpoint would leave what looks like an empty cluster.
+  while (writer_.end() < start + remake.records.size())
+    writer_.append(Bytes(remake.records).subspan(writer_.end() - start));
+  parts_.checkpointer.demand();
 }
 
 }  // namespace tidecast::disk

@@ -31,9 +31,13 @@ class LogThread {
   void save(const log::Promise& promise);
   void truncate(Position end);
   void install(const log::Point& end);
+  // One command, for a folder that holds nothing: saves the promise, starts the log with `records` at
+  // `start`, and demands a checkpoint.
+  void remake(const log::Promise& promise, const log::Point& start, Bytes records);
   log::DiskProgress progress() const;
 
   // Any thread.
+  std::uint64_t commands_done() const { return commands_done_; }
   std::uint64_t syncs() const { return syncs_.load(std::memory_order_relaxed); }
 
  private:
@@ -44,9 +48,14 @@ class LogThread {
     std::unique_ptr<CheckpointWriter> snapshot;
     log::Point end;
   };
+  struct Remake {
+    log::Promise promise;
+    log::Point start;
+    Buffer records;  // A copy, since the ring need not keep what is applied and was synced once.
+  };
   struct Command {
     Position after;  // The log is written this far first.
-    std::variant<log::Promise, Truncate, Install> action;
+    std::variant<log::Promise, Truncate, Install, Remake> action;
   };
 
   void push(Command command);
@@ -56,6 +65,7 @@ class LogThread {
   void run(const std::stop_token& stop);
   bool step();
   void carry_out(Command& command);
+  void carry_out(const Remake& remake);
 
   const Parts parts_;
   wal::SegmentWriter writer_;

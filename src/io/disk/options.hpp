@@ -21,6 +21,7 @@ struct Options {
   Idle idle = Idle::sleep;
   // Told, on another thread, of trouble that the disk gets over by itself.
   std::function<void(std::string_view)> warn = [](std::string_view) {};
+  bool allow_volatile = false;  // Accepts a folder on a tmpfs.
 };
 
 }  // namespace tidecast::disk

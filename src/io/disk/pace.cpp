@@ -12,7 +12,8 @@ constexpr double kQuietBytesPerSecond = 32e6;
 
 }  // namespace
 
-Pace::Pace(LogLimit& log_limit, std::uint64_t lead) : log_limit_(log_limit), limit_(log_start_ + lead) {
+Pace::Pace(LogLimit& log_limit, std::uint64_t lead, Speed speed)
+    : log_limit_(log_limit), speed_(speed), limit_(log_start_ + lead) {
   log_limit_.set_limit(limit_);
 }
 
@@ -21,7 +22,8 @@ void Pace::on_step(std::uint64_t written, const std::stop_token& stop) {
   const std::uint64_t work = std::max(written, wal::kBlock);
   done_ += work;
   log_limit_.set_limit(limit_ += work);
-  while (done_ > allowed() && !stop.stop_requested()) std::this_thread::sleep_for(1ms);
+  while (speed_ == Speed::quiet && done_ > allowed() && !stop.stop_requested())
+    std::this_thread::sleep_for(1ms);
 }
 
 void Pace::wait_for_others() {

@@ -11,7 +11,8 @@ namespace tidecast::disk {
 // bounded amount, and yet keeps moving for as long as the scan does.
 class Pace {
  public:
-  Pace(LogLimit& log_limit, std::uint64_t lead);
+  enum class Speed { quiet, full };
+  Pace(LogLimit& log_limit, std::uint64_t lead, Speed speed);
   Pace(const Pace&) = delete;
   Pace& operator=(const Pace&) = delete;
   ~Pace() { log_limit_.release(); }
@@ -25,6 +26,7 @@ class Pace {
   std::uint64_t allowed() const;
 
   LogLimit& log_limit_;
+  const Speed speed_;
   const std::uint64_t log_start_ = log_limit_.logged();
   const Instant start_ = Clock::now();
   std::uint64_t limit_;

@@ -41,6 +41,11 @@ wal::Spare SegmentKeeper::take_spare() {
   return spare;
 }
 
+std::pair<std::uint64_t, std::uint64_t> SegmentKeeper::numbers_in_use() {
+  const std::lock_guard lock(mutex_);
+  return {catalog_.summary().oldest_segment.value_or(next_taken_), next_taken_ + spares_.size()};
+}
+
 void SegmentKeeper::run(const std::stop_token& stop) {
   try {
     place_thread("segments", options_.background_cores);

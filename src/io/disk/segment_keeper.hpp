@@ -19,7 +19,11 @@ class SegmentKeeper {
   // Of the segment that take_spare() returns next.
   std::uint64_t next_number() const { return next_taken_; }
 
+  // Any thread.
   std::uint64_t spare_bytes() const { return spare_bytes_; }
+  // The numbers [first, end) of the log's segments and the spares. Both only rise, and `first` does so before
+  // a file is removed.
+  std::pair<std::uint64_t, std::uint64_t> numbers_in_use();
 
  private:
   void run(const std::stop_token& stop);

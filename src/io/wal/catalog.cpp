@@ -57,6 +57,7 @@ Catalog::Summary Catalog::summary() const {
     summary.start = oldest->segment.start;
     summary.first = oldest->segment.previous.value_or(checkpoint_sequence_).next();
   }
+  if (!places_.empty()) summary.oldest_segment = places_.front().segment.number;
   for (const auto& [segment, segment_end] : places_) {
     summary.file_bytes += segment.size;
     if (segment.start >= checkpoint_)

@@ -30,6 +30,7 @@ class Catalog {
     Position end;
     Position checkpoint;
     Sequence first;
+    std::optional<std::uint64_t> oldest_segment;
     std::uint64_t file_bytes = 0;
     std::uint64_t since_checkpoint = 0;         // Bytes, with the padding of batches.
     std::uint64_t writes_since_checkpoint = 0;  // Roughly.

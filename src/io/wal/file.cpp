@@ -14,6 +14,12 @@ struct stat status_of(const Fd& fd, const std::filesystem::path& path) {
   return status;
 }
 
+// For calls that find a file by its name.
+[[noreturn]] void fail_on_name(const std::string& what) {
+  if (errno == ENOENT) throw Missing(what + ": it does not exist");
+  fail_errno("{}", what);
+}
+
 }  // namespace
 
 Mapping aligned_memory(std::size_t bytes) {
@@ -27,7 +33,7 @@ File::File(std::filesystem::path path, Mode mode) : path_(std::move(path)) {
   const int direct = mode == Mode::read_shared ? 0 : O_DIRECT;
   const int creation = mode == Mode::create ? O_CREAT | O_TRUNC : 0;
   fd_ = Fd(::open(path_.c_str(), access | creation | direct | O_CLOEXEC, 0600));
-  if (!fd_) fail_errno("cannot open {}{}", path_.string(), direct ? " for direct I/O" : "");
+  if (!fd_) fail_on_name(fmt::format("cannot open {}{}", path_.string(), direct ? " for direct I/O" : ""));
   if (mode == Mode::read_shared) ::posix_fadvise(fd_.get(), 0, 0, POSIX_FADV_RANDOM);
 }
 
@@ -70,18 +76,18 @@ bool File::shrink_if_removed() {
 }
 
 void File::rename(const std::filesystem::path& to) {
-  if (::rename(path_.c_str(), to.c_str()) != 0) fail_errno("cannot rename {}", path_.string());
+  if (::rename(path_.c_str(), to.c_str()) != 0) fail_on_name("cannot rename " + path_.string());
   path_ = to;
   sync_folder(to.parent_path());
 }
 
 void sync_folder(const std::filesystem::path& folder) {
   const Fd fd(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!fd || ::fsync(fd.get()) != 0) fail_errno("cannot sync {}", folder.string());
+  if (!fd || ::fsync(fd.get()) != 0) fail_on_name("cannot sync " + folder.string());
 }
 
 void remove_file(const std::filesystem::path& file) {
-  if (::unlink(file.c_str()) != 0) fail_errno("cannot remove {}", file.string());
+  if (::unlink(file.c_str()) != 0) fail_on_name("cannot remove " + file.string());
   sync_folder(file.parent_path());
 }
 

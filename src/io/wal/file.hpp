@@ -19,6 +19,12 @@ constexpr std::uint64_t whole_blocks(std::uint64_t bytes) { return round_up(byte
 // because a disk takes a request as a list of contiguous pieces, and pays for each.
 Mapping aligned_memory(std::size_t bytes);
 
+// A file or its folder is not there.
+class Missing : public Error {
+ public:
+  using Error::Error;
+};
+
 class File {
  public:
   // `read_shared` goes through the page cache, so many readers cost the disk one read. It reads nothing

@@ -52,6 +52,10 @@ void SegmentWriter::append(Bytes records) {
 void SegmentWriter::truncate(Position end) {
   if (end >= end_) return;
   require(end >= catalog_.summary().checkpoint, "a truncation leaves the checkpoint alone");
+  mark(end);
+}
+
+void SegmentWriter::mark(Position end) {
   roll();
   end_ = end;
   write_batch({});

@@ -31,6 +31,8 @@ class SegmentWriter {
   void append(Bytes records);
   // Durable on return.
   void truncate(Position end);
+  // Starts a segment at `end`, with an empty batch. Durable on return.
+  void mark(Position end);
   // Follows Catalog::restart().
   void restart(Position end);
 

@@ -26,6 +26,8 @@ struct DiskProgress {
   Position synced;  // Always a record boundary.
   // How many commands (save a promise, truncate, install) have finished. They finish in order.
   std::uint64_t commands_done = 0;
+  // A file has gone, so what is synced would not survive a crash. The log is still written meanwhile.
+  bool is_lost = false;
 };
 
 }  // namespace tidecast::log

@@ -126,6 +126,7 @@ void Log::save(const log::Promise& promise) {
 void Log::on_disk(const log::DiskProgress& progress) {
   if (progress.commands_done > commands_done_) waiting_since_.reset();
   commands_done_ = progress.commands_done;
+  is_disk_lost_ = progress.is_lost;
   if (is_frozen() || progress.synced <= synced_) return;
   synced_ = progress.synced;
   waiting_since_.reset();
@@ -133,6 +134,7 @@ void Log::on_disk(const log::DiskProgress& progress) {
 }
 
 bool Log::is_overdue(Instant now, Duration limit) {
+  if (is_disk_lost_) return true;
   if (!has_disk_ || (commands_done() && synced_ >= end_.position)) return false;
   if (!waiting_since_) waiting_since_ = now;
   return now - *waiting_since_ > limit;

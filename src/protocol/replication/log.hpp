@@ -57,7 +57,8 @@ class Log {
   void save(const log::Promise& promise);
   void on_disk(const log::DiskProgress& progress);
   bool commands_done() const { return commands_done_ == commands_; }
-  // Whether the disk has had work and made no progress for `limit`. Call it on every turn.
+  // Whether the disk has had work and made no progress for `limit`, or has lost a file. Call it on every
+  // turn.
   bool is_overdue(Instant now, Duration limit);
   // The disk may still hold records that were truncated, or that a snapshot has replaced.
   bool is_frozen() const { return commands_done_ < thaws_at_; }
@@ -76,6 +77,7 @@ class Log {
   // The disk's thread may read or rewrite the log's end until this command is done.
   std::uint64_t thaws_at_ = 0;
   std::optional<Instant> waiting_since_;
+  bool is_disk_lost_ = false;
 };
 
 }  // namespace tidecast::replication

@@ -65,6 +65,13 @@ void Section::text(std::string_view key, std::string& target) {
   if (target.empty()) reject(key, "must be a string in quotes, and not empty");
 }
 
+void Section::flag(std::string_view key, bool& target) {
+  const toml::node* node = find(key);
+  if (!node) return;
+  if (!node->is_boolean()) reject(key, "must be true or false");
+  target = node->value_or(false);
+}
+
 void Section::path(std::string_view key, std::filesystem::path& target) {
   std::string name;
   text(key, name);

@@ -24,6 +24,7 @@ class Section {
   bool has(std::string_view key) const { return table_.contains(key); }
 
   void text(std::string_view key, std::string& target);
+  void flag(std::string_view key, bool& target);
   // Relative to the file's folder.
   void path(std::string_view key, std::filesystem::path& target);
   void address(std::string_view key, Address& target);

@@ -41,6 +41,7 @@ Machine::Machine(const config::Config& config, Incarnation incarnation, Doorbell
       link_(open_link(config)),
       envelope_(transfer_options_.keys, config.node, incarnation, link_->mac()),
       table_(config.table, config.memory, config.table_group),
+      table_file_(table_.memory(), config.table),
       ring_(config.retransmit_buffer),
       feed_(table_) {
   Fd listener =
@@ -48,11 +49,12 @@ Machine::Machine(const config::Config& config, Incarnation incarnation, Doorbell
   catchup_address_ = local_address(listener.get());
   if (config.node < kVoters) {
     const config::Storage& storage = config.storage;
-    disk_.emplace(disk::Options{config.data, storage.checkpoint_after, storage.retain_log,
-                                storage.cores.empty() ? config.background_cores : storage.cores,
-                                config.background_cores, storage.cores.empty() ? Idle::sleep : config.idle,
-                                [](std::string_view text) { spdlog::warn("{}", text); }},
-                  table_, ring_, feed_, bell);
+    disk_.emplace(
+        disk::Options{config.data, storage.checkpoint_after, storage.retain_log,
+                      storage.cores.empty() ? config.background_cores : storage.cores,
+                      config.background_cores, storage.cores.empty() ? Idle::sleep : config.idle,
+                      [](std::string_view text) { spdlog::warn("{}", text); }, storage.allow_volatile},
+        table_, ring_, feed_, bell);
   }
   table_.reserve_all();  // Only now, so that recovery and the page faults overlap.
   donor_.emplace(transfer_options_, std::move(listener), feed_, disk());
@@ -90,7 +92,8 @@ bool Machine::deliver(Instant now, replication::Peer& peer) {
     }
   }
   if (disk_) peer.on_disk(disk_->progress());
-  return (is_fetching_ && deliver_fetched(now, peer)) || frames > 0;
+  const bool mended = peer.table_is_whole() && table_file_.poll(now);
+  return (is_fetching_ && deliver_fetched(now, peer)) || frames > 0 || mended;
 }
 
 bool Machine::deliver_fetched(Instant now, replication::Peer& peer) {
@@ -116,7 +119,10 @@ void Machine::publish(const replication::Peer& peer) {
   const replication::Log& log = peer.log();
   if (peer.table_is_whole()) feed_.poll(log.applied());
   if (!disk_) return;
-  if (peer.table_is_whole()) disk_->set_table_bytes(table_.used());
+  if (peer.table_is_whole()) {
+    disk_->remake(log.applied(), log.end().position);
+    disk_->set_table_bytes(table_.used());
+  }
   const Epoch epoch = peer.donor_epoch();
   donor_->offer(epoch, log.applied().position);
   if (epoch == Epoch{} || log.acknowledged() == Position{}) return;
@@ -152,6 +158,10 @@ void Machine::fetch_snapshot(const Address& donor, Position least_end) {
 void Machine::complete(replication::Report& report) {
   report.ring_drops = link_->ring_drops();
   report.catchup_bytes = is_fetching_ ? fetcher_->bytes_received() : 0;
+  if (!table_file_.trouble().empty()) {
+    report.serving = false;
+    report.condition = table::Condition::loading;
+  }
   if (donor_->is_busy()) report.can_donate = 0;
 }
 

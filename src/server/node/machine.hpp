@@ -6,6 +6,7 @@
 #include "config/config.hpp"
 #include "frame/envelope.hpp"
 #include "link/link.hpp"
+#include "node/table_file.hpp"
 #include "replication/peer.hpp"
 #include "transfer/donor.hpp"
 #include "transfer/fetcher.hpp"
@@ -68,6 +69,7 @@ class Machine final : public replication::Host {
   std::uint64_t other_version_frames_ = 0;
 
   table::Table table_;
+  TableFile table_file_;
   log::Ring ring_;
   snapshot::Feed feed_;
   std::optional<disk::Disk> disk_;

@@ -56,6 +56,33 @@ void share_with(int fd, const std::string& group_name) {
     fail_errno("cannot give the table to group {:?}, of which the node's user must be a member", group_name);
 }
 
+std::string draft_of(const std::string& file) { return file + ".new"; }
+
+Fd create_draft(const std::string& file) {
+  const std::string draft = draft_of(file);
+  ::unlink(draft.c_str());
+  Fd fd(::open(draft.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  if (!fd) fail_errno("cannot create {}", draft);
+  return fd;
+}
+
+bool is_named(const Fd& fd, const std::string& file) {
+  struct stat held{};
+  struct stat named{};
+  return ::fstat(fd.get(), &held) == 0 && ::stat(file.c_str(), &named) == 0 && held.st_dev == named.st_dev &&
+         held.st_ino == named.st_ino;
+}
+
+// At `at`, if that is not null. Null if there is no room.
+void* map_piece(void* at, std::size_t size, const Fd& fd, std::uint64_t offset) {
+  void* piece = ::mmap(at, size, kReadWrite, MAP_SHARED | (at ? MAP_FIXED : 0), fd.get(), offset);
+  if (piece == MAP_FAILED) fail_errno("cannot map the table");
+  ::madvise(piece, size, MADV_HUGEPAGE);
+  if (::madvise(piece, size, MADV_POPULATE_WRITE) == 0 || at) return piece;
+  ::munmap(piece, size);
+  return nullptr;
+}
+
 std::string no_room(std::uint64_t size, const std::string& file) {
   if (file.empty()) return fmt::format("no room in memory for a table of {} bytes", size);
   return fmt::format("no room for the {} bytes of the table {}: make room there, or lower `memory`", size,
@@ -89,12 +116,10 @@ Memory::Memory(const Identity& identity)
 }
 
 Memory::Memory(const Identity& identity, const std::filesystem::path& file, const std::string& group)
-    : path_(file), lock_(lock(file)) {
+    : path_(file), group_(group), lock_(lock(file)) {
   retire_earlier_table(file);
-  const std::string draft = file.string() + ".new";
-  ::unlink(draft.c_str());
-  file_ = Fd(::open(draft.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-  if (!file_) fail_errno("cannot create {}", draft);
+  const std::string draft = draft_of(file);
+  file_ = create_draft(file);
   try {
     if (!group.empty()) share_with(file_.get(), group);
     mapping_ = map_file(file_.get(), identity.size, file);
@@ -109,6 +134,51 @@ Memory::Memory(const Identity& identity, const std::filesystem::path& file, cons
     ::unlink(draft.c_str());
     throw;
   }
+}
+
+bool Memory::has_its_file() const {
+  return !old_file_ && is_named(file_, path_) && is_named(lock_, path_ + ".lock");
+}
+
+// The kernel gives no new name to a file that has lost its last one, so the bytes must be copied.
+bool Memory::move_to_new_file() {
+  if (!is_named(lock_, path_ + ".lock")) {
+    std::filesystem::create_directories(std::filesystem::absolute(path_).parent_path());
+    lock_ = lock(path_);
+  }
+  if (has_its_file()) return true;
+  if (!old_file_) begin_move();
+  if (moved_ < mapping_.size()) move_piece();
+  if (moved_ < mapping_.size()) return false;
+  old_file_ = Fd();
+  if (::msync(data(), kIndexOffset, MS_SYNC) != 0 || ::rename(draft_of(path_).c_str(), path_.c_str()) != 0)
+    fail_errno("cannot create the table {}", path_);
+  return true;
+}
+
+void Memory::begin_move() {
+  retire_earlier_table(path_);
+  Fd draft = create_draft(path_);
+  if (!group_.empty()) share_with(draft.get(), group_);
+  if (::ftruncate(draft.get(), mapping_.size()) != 0) fail_errno("cannot create the table {}", path_);
+  old_file_ = std::exchange(file_, std::move(draft));
+  moved_ = 0;
+}
+
+void Memory::move_piece() {
+  static_assert(kIndexOffset <= kHugePageBytes);
+  const std::size_t size = std::min(kHugePageBytes, mapping_.size() - moved_);
+  const Mapping old_header(kIndexOffset, kReadWrite, MAP_SHARED, old_file_.get());
+  void* piece = map_piece(nullptr, size, file_, moved_);
+  if (!piece) fail_to_reserve();
+  std::memcpy(piece, data() + moved_, size);
+  ::munmap(piece, size);
+  map_piece(data() + moved_, size, file_, moved_);
+
+  if (moved_ == 0) reinterpret_cast<Header*>(old_header.data())->withdraw(Condition::loading);
+  const std::uint64_t from = std::max(moved_, kIndexOffset);
+  moved_ += size;
+  ::fallocate(old_file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, from, moved_ - from);
 }
 
 // Not an Error, which whoever is filling the table would blame on the file that it reads.

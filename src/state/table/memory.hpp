@@ -31,12 +31,24 @@ class Memory {
       fail_to_reserve();
   }
 
+  // False if new readers would not find this table under its name. It makes system calls.
+  bool has_its_file() const;
+  // One step of moving to a new file of that name, which takes no more memory and moves no address. Readers
+  // are refused from the first step until the last, for which it returns true. Nothing may write the table
+  // during a step. One that throws can be tried again.
+  bool move_to_new_file();
+
  private:
+  void begin_move();
+  void move_piece();
   [[noreturn]] void fail_to_reserve() const;
 
   std::string path_;  // Empty if private.
+  std::string group_;
   Fd lock_;
   Fd file_;
+  Fd old_file_;  // Holds the bytes from `moved_` on, during a move.
+  std::uint64_t moved_ = 0;
   Mapping mapping_;
   std::optional<Prefaulter> prefaulter_;
 };

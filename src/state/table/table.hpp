@@ -27,6 +27,7 @@ class Table {
   // Takes all its memory, or throws. Until then put() takes it as needed, so it may wait, and throw: the
   // table is then of no further use.
   void reserve_all() { memory_.reserve(view_.size()); }
+  Memory& memory() { return memory_; }
 
   // What an entry counts against capacity(). Whatever the history, entries that sum to no more than that fit.
   static std::uint64_t cost(std::size_t key_size, std::size_t value_size);

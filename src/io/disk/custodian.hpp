@@ -1,0 +1,53 @@
+#pragma once
+
+#include "disk/parts.hpp"
+
+namespace tidecast::disk {
+
+// Owns a voter's Parts. On a thread of its own it watches their files, and replaces Parts that the node's
+// thread has given up with blank ones. It removes nothing old until the new files can stand alone.
+class Custodian {
+ public:
+  Custodian(const Parts::Surroundings& around, std::shared_ptr<Parts> first);
+
+  // For the node's thread. Neither waits for the disk.
+
+  // The parts have failed, and the caller has dropped them. New ones will hold `promise`.
+  void give_up(const log::Promise& promise);
+  // Null until new ones are ready.
+  std::shared_ptr<Parts> take_blank();
+
+  // Any thread.
+
+  // Null between give_up() and take_blank(). Holding them keeps them from being replaced.
+  std::shared_ptr<Parts> current() const;
+  // Why the folder could not be recovered now. Empty if it could.
+  std::string trouble() const;
+
+ private:
+  void run(const std::stop_token& stop, std::shared_ptr<Parts> parts);
+  // Returns once the parts are given up and nobody else holds them.
+  void watch(const std::stop_token& stop, const std::shared_ptr<Parts>& parts);
+  std::shared_ptr<Parts> make_blank();
+  // Throws if another voter's data has been put where the folder was.
+  Folder lock_folder();
+  void finish_remaking(const Folder& folder);
+  void set_trouble(const std::string& trouble);
+  void pause(const std::stop_token& stop, Duration time);
+
+  const Parts::Surroundings& around_;
+
+  // Its own thread only.
+  Fd own_folder_;                               // Held, so that no other folder gets its inode number.
+  std::optional<std::uint64_t> first_segment_;  // Of the new log, until its checkpoint is in place.
+
+  mutable std::mutex mutex_;
+  std::condition_variable_any stopped_;
+  std::shared_ptr<Parts> current_;
+  std::shared_ptr<Parts> blank_;
+  log::Promise promise_;
+  std::string trouble_;
+  std::jthread thread_;
+};
+
+}  // namespace tidecast::disk

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <string>
+
+#include "base/clock.hpp"
+#include "table/memory.hpp"
+
+namespace tidecast::node {
+
+// Gives the table a new file when its own has been removed. For the thread that writes the table.
+class TableFile {
+ public:
+  TableFile(table::Memory& memory, std::string name) : memory_(memory), name_(std::move(name)) {}
+
+  // True if it did a step of work.
+  bool poll(Instant now) { return now >= next_look_ && look(now); }
+  // Why readers cannot open the table. Empty if they can.
+  const std::string& trouble() const { return trouble_; }
+
+ private:
+  bool look(Instant now);
+  void set_trouble(std::string trouble);
+
+  table::Memory& memory_;
+  const std::string name_;
+  Instant next_look_{};
+  std::string trouble_;
+};
+
+}  // namespace tidecast::node

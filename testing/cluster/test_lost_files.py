@@ -1,0 +1,130 @@
+"""Files removed under running nodes, and folders that a power cut would empty."""
+import os
+import shutil
+import socket
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from cluster import SMALL_LOG, VOTERS, Cluster, first_served, names
+from harness import eventually, tidecast
+from load import Load
+
+REMADE = "has been made again from memory"
+
+
+def folder_of(cluster, node):
+    return Path(cluster.entries[node]["data"])
+
+
+def await_remade(cluster, nodes, times=1):
+    for node in nodes:
+        eventually(lambda: cluster.lab.log(node).count(REMADE) >= times)
+
+
+def empty(folder):
+    for file in folder.iterdir():
+        file.unlink(missing_ok=True)
+
+
+def assert_survives_a_crash(cluster):
+    lab = cluster.lab
+    lab.converge()
+    keys = [f"key{n}" for n in range(50)]
+    with lab.client() as client:
+        last = [client.call("PUT", key, key) for key in keys][-1]
+    count = cluster.info(lab.primary())["keys"]
+    lab.run("kill", names(VOTERS))
+    for node in VOTERS:
+        tidecast("inspect", folder_of(cluster, node))
+    lab.run("start", names(VOTERS))
+    assert lab.read(0, *keys, after=last)[1:] == [key.encode() for key in keys]
+    assert cluster.info(0)["keys"] == count
+
+
+def test_all_five_folders_removed_under_load_are_made_again(start_lab):
+    cluster = Cluster(start_lab(5, settings=SMALL_LOG))
+    with Load(cluster, sizes=(100, 20_000)) as load:
+        load.await_writes(200)
+        for node in VOTERS:
+            folder = folder_of(cluster, node)
+            shutil.rmtree(folder.rename(folder.with_name("gone")), ignore_errors=True)
+        await_remade(cluster, VOTERS)
+        load.await_writes(200)
+    assert_survives_a_crash(cluster)
+
+
+def test_any_one_file_is_missed_while_the_cluster_is_idle(start_lab):
+    cluster = Cluster(start_lab(5, settings=SMALL_LOG))
+    with cluster.lab.client() as client:
+        for n in range(60):
+            client.call("PUT", f"large{n % 3}", os.urandom(100_000))
+    eventually(lambda: (folder_of(cluster, 1) / "checkpoint").exists())
+    (folder_of(cluster, 0) / "promise").unlink()
+    (folder_of(cluster, 1) / "checkpoint").unlink()
+    max(folder_of(cluster, 2).glob("log-*")).unlink()
+    os.truncate(folder_of(cluster, 3) / "promise", 0)
+    empty(folder_of(cluster, 4))
+    await_remade(cluster, VOTERS)
+    assert "promise was removed or replaced" in cluster.lab.log(0)
+    cluster.await_serving()
+    assert_survives_a_crash(cluster)
+
+
+def test_nothing_is_acknowledged_while_three_folders_cannot_be_made_again(start_lab, tmp_path):
+    cluster = Cluster(start_lab(5))
+    lab = cluster.lab
+    before = lab.client().call("PUT", "a", "1")
+    lost = [2, 3, 4]
+    for node in lost:
+        # Swaps the folder for one with other data, which the node must not overwrite.
+        other = tmp_path / f"other{node}"
+        tidecast("init", "--data", other)
+        lab.run("pause", node)
+        folder_of(cluster, node).rename(tmp_path / f"moved{node}")
+        other.rename(folder_of(cluster, node))
+        lab.run("resume", node)
+    for node in lost:
+        eventually(lambda: "other data has been put in" in lab.log(node))
+    with cluster.client(0) as client:
+        client.socket.settimeout(1)
+        client.send("PUT", "b", "2")
+        try:
+            assert not isinstance(client.receive(), int)
+        except socket.timeout:
+            pass
+    for node in lost:
+        assert os.listdir(folder_of(cluster, node)) == ["promise"]
+        empty(folder_of(cluster, node))
+    await_remade(cluster, lost)
+    assert eventually(lambda: lab.client().call("PUT", "c", "3")) > before
+
+
+@pytest.mark.parametrize("node", [0, 5])
+def test_a_removed_table_is_made_again_for_old_and_new_readers(lab, node):
+    cluster = Cluster(lab)
+    table = Path(cluster.entries[node]["table"])
+    with Load(cluster, watch=[node], via="local") as load:
+        load.await_reads()
+        for file in table.parent.glob(table.name + "*"):
+            file.unlink()
+        await_remade(cluster, [node])
+        load.await_writes()
+        load.await_reads()
+    lab.converge(lab.client().call("PUT", "new", "value"))
+    for via in ("local", "resp"):
+        with cluster.reader(node, via) as reader:
+            assert first_served(reader, "new") == b"value"
+
+
+def test_a_folder_in_memory_is_refused_unless_a_setting_allows_it(new_lab):
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        lab = new_lab(Path(folder) / "lab")
+        lab.may_fail = set(VOTERS)
+        refused = lab.up(4, check=False)
+        assert refused.returncode != 0 and "storage.allow_volatile" in refused.stderr
+        lab.down()
+        lab.up(4, settings={"storage.allow_volatile": "true"})
+        assert lab.client().call("PUT", "a", "1") > 0
+        lab.down()
