@@ -17,9 +17,7 @@ Follower::Follower(Context& context, CatchUp& catch_up, Epoch epoch, NodeId prim
       clumps_(context.timers().behind_notice()),
       suspect_(suspect) {}
 
-bool Follower::wants_welcome() const {
-  return !history_ || loose_bounds_allowed_ > 0 || catch_up_.wants_donor();
-}
+bool Follower::wants_welcome() const { return !history_ || clock_.wants_probe() || catch_up_.wants_donor(); }
 
 void Follower::on_welcome(Instant now, const Welcome& welcome, const log::History& history) {
   if (welcome.capacity != context_.table.capacity() ||
@@ -31,9 +29,7 @@ void Follower::on_welcome(Instant now, const Welcome& welcome, const log::Histor
   if (welcome.is_crowd_behind) catch_up_.on_crowd_behind(now);
   const Instant asked{Duration(welcome.nonce.asked_ns)};
   if (welcome.nonce.incarnation == context_.settings.incarnation && asked > Instant{} && asked <= now) {
-    proof_.bound_clock(asked, welcome.stamp);
-    const bool is_tight = now - asked < context_.timers().staleness / 4;
-    loose_bounds_allowed_ = is_tight ? 0 : std::max(loose_bounds_allowed_ - 1, 0);
+    clock_.on_answer(asked, welcome.stamp);
     catch_up_.on_welcome(welcome);
   } else {
     confirmed_ = {};  // The primary has not heard from this voter, so it confirms again.
@@ -75,7 +71,7 @@ void Follower::on_frame(Instant now, const Marks& marks, Bytes bytes, bool is_re
   if (!hash_check_ && marks.hashed >= log.applied().position)
     hash_check_ = HashCheck{marks.hashed, marks.hash};
 
-  if (is_repair && proof_.has_bound()) gaps_.on_repair_delay(now - proof_.earliest(marks.stamp));
+  if (is_repair && clock_.is_known()) gaps_.on_repair_delay(now - clock_.earliest(marks.stamp));
   const Position known = gaps_.known();
   context_.counters.gaps += gaps_.expect(marks.position);
   store(now, marks.position, bytes, is_repair);
@@ -106,6 +102,7 @@ Position Follower::store(Instant now, Position position, Bytes bytes, bool is_re
 }
 
 bool Follower::poll(Instant now, bool may_confirm) {
+  check_clock(now);
   if (takes_log()) take_records();
   if (takes_log() && context_.needs_snapshot) context_.log.skip_committed();
   bool worked = may_confirm && confirm();
@@ -113,6 +110,20 @@ bool Follower::poll(Instant now, bool may_confirm) {
   report_clumps(now);
   fill_gaps(now);
   return worked;
+}
+
+void Follower::check_clock(Instant now) {
+  const auto gained = clock_.check(now, newest_stamp_);
+  if (!gained) return;
+  if (!catch_up_.is_loading()) context_.withdraw(table::Condition::clock);
+  context_.counters.clock_faults++;
+  if (now < next_clock_note_) return;
+  next_clock_note_ = now + 10s;
+  context_.note(
+      Host::Level::warning,
+      "this node's clock has {} at least {} us against that of node {}: one of them was held, jumped or "
+      "drifts. Refusing reads until they agree",
+      *gained > 0s ? "gained" : "lost", abs(*gained) / 1us, primary_);
 }
 
 void Follower::take_records() {
@@ -153,7 +164,7 @@ bool Follower::apply(Instant now) {
   const bool may_serve =
       !suspect_ && !context_.needs_snapshot && (log.joined() || !context_.settings.is_voter());
   if (may_serve) {
-    if (const auto proven = proof_.advance(log.applied().position)) context_.serve(std::min(*proven, now));
+    if (const auto proven = proof_.advance(log.applied().position, clock_)) context_.serve(*proven);
   }
   // Left to a turn with nothing to apply, so that replicas which share a core all apply before any prepares.
   if (!has_work) log.prepare();
@@ -204,8 +215,8 @@ void Follower::fill_gaps(Instant now) {
     return;
   }
   if (!matched_) return;
-  const Instant heard = proof_.has_bound() ? proof_.earliest(newest_stamp_) : now;
-  if (proof_.has_bound()) gauge_.on_turn(now, heard, now < context_.serves_until);
+  const Instant heard = clock_.is_known() ? clock_.earliest(newest_stamp_) : now;
+  if (clock_.is_known()) gauge_.on_turn(now, heard, now < context_.serves_until);
   const bool is_for_requests =
       context_.needs_snapshot ||
       catch_up_.choose_source(now, epoch_, gaps_, primary_oldest_, !is_voter && gauge_.is_chronic());

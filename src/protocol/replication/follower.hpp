@@ -22,6 +22,8 @@ class Follower {
   bool is_suspect() const { return suspect_; }
   // If its table holds a lost history, the end of the part that the primary's log shares. Otherwise zero.
   Position applied_in_common() const { return matched_ ? Position{} : shared_.value_or(Position{}); }
+  bool doubts_clock() const { return clock_.is_in_doubt(); }
+  void distrust_clock(Instant latest_reading) { clock_.distrust(latest_reading); }
   bool has_gaps() const { return !gaps_.empty(); }
   Instant next_request(Instant now) const { return gaps_.next_wakeup(now); }
   // It needs a welcome soon: for the primary's history, a tight bound on its clock, or a donor.
@@ -50,6 +52,7 @@ class Follower {
   bool helps_to_open() const;
   // Returns the end of what it stored.
   Position store(Instant now, Position position, Bytes bytes, bool is_repair);
+  void check_clock(Instant now);
   void take_records();
   bool confirm();
   bool apply(Instant now);
@@ -76,7 +79,9 @@ class Follower {
   Instant last_asked_{};
   Position primary_oldest_, primary_applied_;
   freshness::Proof proof_;
-  int loose_bounds_allowed_ = 4;  // Slow round trips to try again before settling for the best of them.
+  freshness::ClockBound clock_{
+      {context_.timers().probe, context_.timers().bound_life(), context_.timers().staleness / 4}};
+  Instant next_clock_note_{};
 
   Confirm confirmed_;
   freshness::Stamp newest_stamp_;

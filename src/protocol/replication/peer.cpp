@@ -37,7 +37,23 @@ void Peer::on_fetch_ended(Instant now, const log::FetchEnd& end) {
   if (follower_) follower_->on_snapshot_loaded();
 }
 
+// Stamps and timers must only rise. So the node acts as if it were stopped, with its clock held.
+bool Peer::keeps_time(Instant now) {
+  const bool was_behind = std::exchange(is_clock_behind_, now < last_poll_);
+  if (!is_clock_behind_ || was_behind) return !is_clock_behind_;
+  context_.counters.clock_faults++;
+  context_.note(Level::error,
+                "this node's clock ran back by {} us. It does nothing for that long, unless restarted",
+                (last_poll_ - now) / 1us);
+  condition_ = Condition::clock;
+  if (!catch_up_.is_loading()) context_.withdraw(condition_);
+  if (primary_) step_down(last_poll_, "its clock ran back");
+  if (follower_) follower_->distrust_clock(last_poll_);
+  return false;
+}
+
 bool Peer::poll(Instant now) {
+  if (!keeps_time(now)) return false;
   const Timers& timers = context_.timers();
   if (const Duration stall = now - last_poll_; stall > timers.election / 2) {
     // This node was the one that stalled.
@@ -78,6 +94,7 @@ bool Peer::poll(Instant now) {
 Instant Peer::next_wakeup(Instant now) const {
   const Timers& timers = context_.timers();
   const Instant soon = now + timers.election / 4;
+  if (is_clock_behind_) return soon;
   if (primary_) return std::min(soon, primary_->next_wakeup(now));
   if (follower_ && hears_primary(now) && follower_->wants_welcome()) return now + timers.repair_holdoff / 8;
   const bool may_stand = context_.settings.is_voter() && context_.log.commands_done();
@@ -189,6 +206,7 @@ Condition Peer::condition(Instant now) const {
     return condition_ == Condition::damaged ? Condition::damaged : Condition::loading;
   if (follower_ && follower_->is_suspect()) return Condition::damaged;
   if (!hears_primary(now)) return Condition::no_primary;
+  if (follower_ && follower_->doubts_clock()) return Condition::clock;
   if (catch_up_.is_fetching_log()) return Condition::catching_up;
   if (context_.settings.is_voter() && !context_.log.joined()) return Condition::joining;
   return follower_ && follower_->has_gaps() ? Condition::gap : Condition::silent;

@@ -70,6 +70,8 @@ class Peer {
   void on_vote_request(Instant now, const frame::Message& message, const election::VoteRequest& vote_request);
   void consider_restart(Instant now);
 
+  // False while the clock reads earlier than it has before.
+  bool keeps_time(Instant now);
   void observe(Epoch epoch);
   void leave_epoch();
   void step_down(Instant now, std::string_view why);
@@ -91,6 +93,7 @@ class Peer {
   log::Promise saved_;
   std::optional<HeldVote> held_vote_;  // Until its promise is durable.
   bool has_polled_ = false;            // Until then the node is starting, not stalled.
+  bool is_clock_behind_ = false;
   bool disk_overdue_ = false;
   bool suspect_ = false;  // Follower::is_suspect(), between followers.
   Address successor_;     // Where clients should go while a handover completes.

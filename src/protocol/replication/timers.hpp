@@ -24,6 +24,9 @@ struct Timers {
   Duration gauge_window() const { return 2 * repair_retry; }
   // After which a primary gives a handover up.
   Duration longest_handover() const { return 8 * election; }
+  // For how long a bound on the primary's clock is used. A clock fault that nothing reveals misleads for this
+  // long, and probes that are lost for two thirds of it stop reads.
+  Duration bound_life() const { return 3 * probe + staleness; }
   // For how long a node's report is taken to hold.
   Duration report_life() const { return 2 * probe; }
   // Between the notices that a replica is behind, and those that a crowd is.

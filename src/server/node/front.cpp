@@ -60,6 +60,7 @@ resp::Fields Front::info() {
                {"frames_sent", counters.frames_sent},
                {"bytes_sent", counters.bytes_sent},
                {"stalls", counters.stalls},
+               {"clock_faults", counters.clock_faults},
                {"send_drops", send_drops},
                {"frames_retransmitted", counters.frames_retransmitted},
                {"frame_gap_widenings", counters.frame_gap_widenings},

@@ -15,6 +15,7 @@ enum class Condition : std::uint8_t {
   no_primary,
   joining,
   damaged,
+  clock,
   stopped
 };
 
@@ -28,6 +29,7 @@ constexpr std::string_view name(Condition condition) {
     case Condition::no_primary: return "no_primary";
     case Condition::joining: return "joining";
     case Condition::damaged: return "damaged";
+    case Condition::clock: return "clock";
     case Condition::stopped: return "stopped";
   }
   return "damaged";
