@@ -1,8 +1,8 @@
 #include "sim/folder.hpp"
 
+#include "disk/replay.hpp"
 #include "sim/pipe.hpp"
 #include "snapshot/snapshot.hpp"
-#include "writes/applier.hpp"
 
 namespace tidecast::sim {
 
@@ -30,24 +30,10 @@ log::Recovered Folder::recover(table::Table& table, log::Ring& ring) const {
     applied = snapshot::load(file.source(), table);
   }
 
-  log::Point end = applied;
-  Position committed;
-  for (Bytes rest = log_from(end.position); const auto record = log::take_record(rest);) {
-    committed = std::max(committed, record->header.committed);
-    end.advance(*record);
-  }
-  writes::Applier applier(table);
-  Bytes staged = log_from(applied.position);
-  while (applied.position < committed) {
-    const log::Record record = log::take_record(staged).value();
-    require(applier.apply(record), "a voter's own log fits its table");
-    applied.advance(record);
-  }
-  require(staged.size() <= ring.size(), "what may be uncommitted fits the retransmit buffer");
-  if (!staged.empty())
-    std::memcpy(ring.range(applied.position, end.position).data(), staged.data(), staged.size());
-  return {end.epoch > promise.epoch ? log::Promise{.epoch = end.epoch, .founded = promise.founded} : promise,
-          applied, end.position};
+  disk::Replay replay(table, ring, applied, "its folder");
+  for (Bytes rest = log_from(applied.position); const auto record = log::take_record(rest);)
+    replay.add(*record);
+  return replay.finish(promise);
 }
 
 }  // namespace tidecast::sim

@@ -1,9 +1,7 @@
 #include "disk/recovery.hpp"
 
-#include <algorithm>
-
+#include "disk/replay.hpp"
 #include "disk/snapshot_file.hpp"
-#include "writes/applier.hpp"
 
 namespace tidecast::disk {
 
@@ -17,33 +15,10 @@ log::Recovered replay(const Folder& folder, Contents& contents, table::Table& ta
     checkpoint.load(table, &contents.catalog);
   }
 
-  log::Point applied = contents.checkpoint.end;
-  log::Point end = applied;
-  writes::Applier applier(table);
-  contents.for_each_record(end.position, [&](const log::Record& record) {
-    Bytes staged = ring.range(applied.position, end.position);
-    while (applied.position < std::min(record.header.committed, end.position)) {
-      const log::Record committed = *log::take_record(staged);
-      if (!applier.apply(committed)) {
-        fail("write {} in the log of {} does not fit the table: is `memory` lower than it was?",
-             committed.header.first().value, folder.path().string());
-      }
-      applied.advance(committed);
-    }
-
-    if (staged.size() + record.header.size > ring.size()) {
-      fail("the log of {} has more than {} bytes that may be uncommitted: raise `retransmit_buffer`",
-           folder.path().string(), ring.size());
-    }
-    std::byte* to = ring.range(end.position, end.position + record.header.size).data();
-    store_at(to, record.header);
-    std::memcpy(to + sizeof record.header, record.body.data(), record.body.size());
-    end.advance(record);
-  });
-
-  log::Promise promise = contents.promise;
-  if (end.epoch > promise.epoch) promise = {.epoch = end.epoch, .founded = promise.founded};
-  return {promise, applied, end.position};
+  Replay replay(table, ring, contents.checkpoint.end, folder.path().string());
+  contents.for_each_record(contents.checkpoint.end.position,
+                           [&](const log::Record& record) { replay.add(record); });
+  return replay.finish(contents.promise);
 }
 
 }  // namespace tidecast::disk

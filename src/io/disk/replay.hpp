@@ -1,0 +1,31 @@
+#pragma once
+
+#include <string>
+
+#include "log/durable.hpp"
+#include "log/ring.hpp"
+#include "writes/applier.hpp"
+
+namespace tidecast::disk {
+
+// Recovery's pass over the log that follows a checkpoint. No I/O, so the simulator runs it too.
+//
+// A record is applied only once a later one says that it was committed. The rest wait in the ring.
+class Replay {
+ public:
+  // The table holds the state at `start`. Errors name `folder`.
+  Replay(table::Table& table, log::Ring& ring, const log::Point& start, std::string folder)
+      : applier_(table), ring_(ring), folder_(std::move(folder)), applied_(start), end_(start) {}
+
+  // The next record. Throws if it does not follow, or if the table or the ring is too small.
+  void add(const log::Record& record);
+  log::Recovered finish(const log::Promise& saved) const;
+
+ private:
+  writes::Applier applier_;
+  log::Ring& ring_;
+  std::string folder_;
+  log::Point applied_, end_;
+};
+
+}  // namespace tidecast::disk
