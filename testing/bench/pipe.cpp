@@ -20,15 +20,11 @@ std::int64_t parse_integer(std::string_view digits) {
 Pipe::Pipe(const Server& server, Duration timeout)
     : server_(server), channel_(client::Connection(server.name, server.access, timeout).release()) {}
 
-void Pipe::command(std::initializer_list<std::string_view> words) {
-  begin(words.size());
-  for (const std::string_view text : words) word(text);
-}
-
 bool Pipe::flush() {
-  out_sent_ += channel_.send({out_.data() + out_sent_, out_size_ - out_sent_});
-  if (out_sent_ < out_size_) return false;
-  out_sent_ = out_size_ = 0;
+  out_sent_ += channel_.send(queued().substr(out_sent_));
+  if (out_sent_ < queued().size()) return false;
+  out_sent_ = 0;
+  clear();
   return !channel_.holds_output();
 }
 

@@ -65,7 +65,8 @@ void load_keys(const Options& options, const Plan& plan, std::span<const KeyNumb
 PlanWriter::PlanWriter(Setup setup, const Plan& plan, bool once)
     : Writer(std::move(setup), once),
       plan_(plan),
-      client_(once ? fmt::format("bench-{:010x}", unpredictable<std::uint64_t>() >> 24) : "") {}
+      client_(once ? fmt::format("bench-{:010x}", unpredictable<std::uint64_t>() >> 24) : ""),
+      encoder_(plan, lane(), client_) {}
 
 void PlanWriter::finish(std::span<const Server> servers) {
   if (!client_.empty()) connect_to_primary(servers).call({"WRITE", "FORGET", client_});
@@ -73,96 +74,6 @@ void PlanWriter::finish(std::span<const Server> servers) {
 
 std::uint64_t PlanWriter::room(std::uint64_t in_flight) const {
   return client_.empty() ? kBatch : std::min(kBatch, kOnceWindow - in_flight);
-}
-
-void PlanWriter::begin(Pipe& pipe, std::size_t words, std::uint64_t index) const {
-  if (client_.empty()) return pipe.begin(words);
-  pipe.begin(words + 4);
-  pipe.word("WRITE");
-  pipe.word("ONCE");
-  pipe.word(client_);
-  pipe.number(index);
-}
-
-void PlanWriter::request(Pipe& pipe, std::uint64_t first, std::uint64_t last) {
-  for (std::uint64_t index = first; index <= last; ++index) {
-    if (plan_.day()) {
-      trade(pipe, index);
-      continue;
-    }
-    const std::span<const Leg> legs = plan_.write(lane(), index);
-    const KeyNumber key = legs.front().key;
-    switch (plan_.shape().workload) {
-      case Workload::fields:
-        begin(pipe, 4, index);
-        pipe.word("PATCH");
-        pipe.word(KeyText(key).view());
-        pipe.number(Field::offset_in(key));
-        pipe.word(Field(key, {index}).view());
-        break;
-      case Workload::records:
-        begin(pipe, 3, index);
-        pipe.word("PUT");
-        pipe.word(KeyText(key).view());
-        pipe.word(Record(Workload::records, key, {index}).view());
-        break;
-      case Workload::fills:
-        begin(pipe, 4 * kFillLegs, index);
-        for (std::size_t leg = 0; leg < kFillLegs; ++leg) {
-          pipe.word("ADD");
-          pipe.word(KeyText(legs[leg].key).view());
-          pipe.number(Field::offset_in(legs[leg].key));
-          pipe.number(fill_delta(plan_, legs, index, leg));
-        }
-        break;
-      case Workload::trading: break;
-    }
-  }
-}
-
-void PlanWriter::trade(Pipe& pipe, std::uint64_t index) {
-  const TradingDay& day = *plan_.day();
-  const std::span<const TradingDay::Leg> legs = day.write(lane(), index);
-  const bool guarded = TradingDay::is_fill(legs);
-  std::size_t words = guarded ? 4 : 0;
-  for (const TradingDay::Leg& leg : legs)
-    words += leg.verb == Verb::remove ? 2 : leg.verb == Verb::put ? 3 : 4;
-  begin(pipe, words, index);
-  for (const TradingDay::Leg& leg : legs) {
-    const KeyNumber key = day.key_of(leg, index);
-    const KeyText name = KeyText::varied(TradingDay::stored_under(key));
-    switch (leg.verb) {
-      case Verb::add:
-      case Verb::rejected_add:
-        pipe.word("ADD");
-        pipe.word(name.view());
-        pipe.number(TradingRecord::stamp_offset(key));
-        pipe.number(TradingRecord::stamp(index) - TradingRecord::stamp(day.previous(leg, index)));
-        break;
-      case Verb::patch:
-        pipe.word("PATCH");
-        pipe.word(name.view());
-        pipe.number(TradingRecord::stamp_offset(key));
-        pipe.word(record_.make_patch(key, index));
-        break;
-      case Verb::put:
-        pipe.word("PUT");
-        pipe.word(name.view());
-        pipe.word(record_.make(key, {index, index, index}));
-        break;
-      case Verb::remove:
-        pipe.word("REMOVE");
-        pipe.word(name.view());
-        break;
-    }
-  }
-  if (!guarded) return;
-  const KeyNumber key = day.key_of(legs.front(), index);
-  pipe.word("ATMOST");
-  pipe.word(KeyText::varied(TradingDay::stored_under(key)).view());
-  pipe.number(TradingRecord::stamp_offset(key));
-  // The limit is exactly what the add leaves, so the guard itself checks what the primary computed.
-  pipe.number(legs.front().verb == Verb::add ? TradingRecord::stamp(index) : -1);
 }
 
 bool PlanWriter::expects(std::string_view error) const {

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "bench/options.hpp"
-#include "bench/trading_record.hpp"
+#include "bench/plan_encoder.hpp"
 #include "bench/writer.hpp"
 
 namespace tidecast::bench {
@@ -24,15 +24,15 @@ class PlanWriter final : public Writer {
 
  private:
   std::uint64_t room(std::uint64_t in_flight) const override;
-  void request(Pipe& pipe, std::uint64_t first, std::uint64_t last) override;
+  void request(Pipe& pipe, std::uint64_t first, std::uint64_t last) override {
+    encoder_.encode(pipe, first, last);
+  }
   void answered(const Reply& reply) override;
   bool expects(std::string_view error) const override;
-  void begin(Pipe& pipe, std::size_t words, std::uint64_t index) const;
-  void trade(Pipe& pipe, std::uint64_t index);
 
   const Plan& plan_;
   std::string client_;  // Empty without ONCE.
-  TradingRecord record_;
+  PlanEncoder encoder_;
 };
 
 }  // namespace tidecast::bench

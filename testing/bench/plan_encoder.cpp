@@ -1,0 +1,99 @@
+#include "bench/plan_encoder.hpp"
+
+#include "bench/record.hpp"
+
+namespace tidecast::bench {
+
+using Verb = TradingDay::Verb;
+
+void PlanEncoder::begin(Commands& out, std::size_t words, std::uint64_t index) const {
+  if (client_.empty()) return out.begin(words);
+  out.begin(words + 4);
+  out.word("WRITE");
+  out.word("ONCE");
+  out.word(client_);
+  out.number(index);
+}
+
+void PlanEncoder::encode(Commands& out, std::uint64_t first, std::uint64_t last) {
+  for (std::uint64_t index = first; index <= last; ++index) {
+    if (plan_.day()) {
+      trade(out, index);
+      continue;
+    }
+    const std::span<const Leg> legs = plan_.write(lane_, index);
+    const KeyNumber key = legs.front().key;
+    switch (plan_.shape().workload) {
+      case Workload::fields:
+        begin(out, 4, index);
+        out.word("PATCH");
+        out.word(KeyText(key).view());
+        out.number(Field::offset_in(key));
+        out.word(Field(key, {index}).view());
+        break;
+      case Workload::records:
+        begin(out, 3, index);
+        out.word("PUT");
+        out.word(KeyText(key).view());
+        out.word(Record(Workload::records, key, {index}).view());
+        break;
+      case Workload::fills:
+        begin(out, 4 * kFillLegs, index);
+        for (std::size_t leg = 0; leg < kFillLegs; ++leg) {
+          out.word("ADD");
+          out.word(KeyText(legs[leg].key).view());
+          out.number(Field::offset_in(legs[leg].key));
+          out.number(fill_delta(plan_, legs, index, leg));
+        }
+        break;
+      case Workload::trading: break;
+    }
+  }
+}
+
+void PlanEncoder::trade(Commands& out, std::uint64_t index) {
+  const TradingDay& day = *plan_.day();
+  const std::span<const TradingDay::Leg> legs = day.write(lane_, index);
+  const bool guarded = TradingDay::is_fill(legs);
+  std::size_t words = guarded ? 4 : 0;
+  for (const TradingDay::Leg& leg : legs)
+    words += leg.verb == Verb::remove ? 2 : leg.verb == Verb::put ? 3 : 4;
+  begin(out, words, index);
+  for (const TradingDay::Leg& leg : legs) {
+    const KeyNumber key = day.key_of(leg, index);
+    const KeyText name = KeyText::varied(TradingDay::stored_under(key));
+    switch (leg.verb) {
+      case Verb::add:
+      case Verb::rejected_add:
+        out.word("ADD");
+        out.word(name.view());
+        out.number(TradingRecord::stamp_offset(key));
+        out.number(TradingRecord::stamp(index) - TradingRecord::stamp(day.previous(leg, index)));
+        break;
+      case Verb::patch:
+        out.word("PATCH");
+        out.word(name.view());
+        out.number(TradingRecord::stamp_offset(key));
+        out.word(record_.make_patch(key, index));
+        break;
+      case Verb::put:
+        out.word("PUT");
+        out.word(name.view());
+        out.word(record_.make(key, {index, index, index}));
+        break;
+      case Verb::remove:
+        out.word("REMOVE");
+        out.word(name.view());
+        break;
+    }
+  }
+  if (!guarded) return;
+  const KeyNumber key = day.key_of(legs.front(), index);
+  out.word("ATMOST");
+  out.word(KeyText::varied(TradingDay::stored_under(key)).view());
+  out.number(TradingRecord::stamp_offset(key));
+  // The limit is exactly what the add leaves, so the guard itself checks what the primary computed.
+  out.number(legs.front().verb == Verb::add ? TradingRecord::stamp(index) : -1);
+}
+
+}  // namespace tidecast::bench
