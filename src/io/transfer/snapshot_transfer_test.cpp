@@ -27,8 +27,9 @@ class SnapshotTransfer : public testing::Test {
   }
 
   void begin_endless(TestFetcher& replica) {
+    const std::size_t before = donor->snapshots_running();
     replica.fetcher.fetch_snapshot(listener.address, kNever);
-    wait_until([&] { return replica.fetcher.bytes_received() > 0; });
+    wait_until([&] { return donor->snapshots_running() > before; });
   }
 
   snapshot::TestBook book{kTestCapacity};
@@ -105,7 +106,7 @@ TEST_F(SnapshotTransfer, DonorThatReloadsSaysSo) {
     const auto node = book.run();
     begin_endless(replica);
   }
-  book.feed.abort();
+  wait_until([&] { return book.feed.abort(), donor->snapshots_running() == 0; });
   expect_failure(replica.await_ending(), "abandoned");
 }
 

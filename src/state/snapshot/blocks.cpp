@@ -16,12 +16,6 @@ struct StoredPreamble {
   std::uint64_t capacity = 0;
 };
 
-struct BlockHeader {
-  BlockKind kind{};
-  std::uint32_t size = 0;  // Of the body.
-  std::uint32_t checksum = 0;
-};
-
 std::uint32_t checksum_of(std::uint32_t previous, const BlockHeader& header, Bytes body) {
   return wal::checksum(body,
                        wal::checksum(bytes_of(header).first(offsetof(BlockHeader, checksum)), previous));
@@ -61,11 +55,28 @@ void BlockWriter::write(BlockKind kind, Bytes body, const Sink& sink) {
 
 BlockReader::Block BlockReader::read(const Source& source) {
   const auto header = read_plain<BlockHeader>(source);
-  ++blocks_;
-  if (header.size > kMaxBlockBytes) fail("block {} of the snapshot is damaged: its size is wrong", blocks_);
-  if (body_.size() < header.size) body_.resize(header.size);
+  if (body_.size() < size_of(header)) body_.resize(header.size);
   const MutableBytes body = std::span(body_).first(header.size);
   source(body);
+  return check(header, body);
+}
+
+std::optional<BlockReader::Block> BlockReader::take(Bytes& stream) {
+  Bytes rest = stream;
+  const auto header = tidecast::take<BlockHeader>(rest);
+  if (!header || rest.size() < size_of(*header)) return std::nullopt;
+  stream = rest.subspan(header->size);
+  return check(*header, rest.first(header->size));
+}
+
+std::size_t BlockReader::size_of(const BlockHeader& header) const {
+  if (header.size > kMaxBlockBytes)
+    fail("block {} of the snapshot is damaged: its size is wrong", blocks_ + 1);
+  return header.size;
+}
+
+BlockReader::Block BlockReader::check(const BlockHeader& header, Bytes body) {
+  ++blocks_;
   checksum_ = checksum_of(checksum_, header, body);
   if (checksum_ != header.checksum)
     fail("block {} of the snapshot is damaged: its checksum is wrong", blocks_);

@@ -1,6 +1,7 @@
 // The layout of a snapshot's stream, as docs/reference/formats/snapshot.md describes it.
 #pragma once
 
+#include "base/error.hpp"
 #include "base/io.hpp"
 #include "log/point.hpp"
 #include "table/table.hpp"
@@ -14,7 +15,13 @@ enum class BlockKind : std::uint32_t {
   entries = 2,  // For each, an EntryHeader, the key and the value.
   records = 3,  // Whole log records.
   end = 4,      // An End.
-  omitted = 5,  // The size (8 bytes) of records that belong here, and that only the writer's log holds.
+  omitted = 5,  // The size (8 bytes) of records that belong here, and that the loader takes from a log.
+};
+
+struct BlockHeader {
+  BlockKind kind{};
+  std::uint32_t size = 0;  // Of the body.
+  std::uint32_t checksum = 0;
 };
 
 struct EntryHeader {
@@ -49,12 +56,23 @@ class BlockReader {
  public:
   struct Block {
     BlockKind kind{};
-    Bytes body;  // Valid until the next read().
+    Bytes body;
+
+    template <Plain T>
+    T as() const {
+      if (body.size() != sizeof(T)) fail("the snapshot is malformed: a block has the wrong size");
+      return load<T>(body.data());
+    }
   };
-  // Throws on damage.
+  // Both throw on damage. The body is valid until the next read().
   Block read(const Source& source);
+  // Takes the first block off `stream`, in place. Empty if it is not all there.
+  std::optional<Block> take(Bytes& stream);
 
  private:
+  std::size_t size_of(const BlockHeader& header) const;
+  Block check(const BlockHeader& header, Bytes body);
+
   std::uint32_t checksum_ = 0;
   std::uint64_t blocks_ = 0;
   Buffer body_;

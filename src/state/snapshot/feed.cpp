@@ -32,11 +32,10 @@ void Feed::copy_to_taps(Bytes records) {
 
 void Feed::poll_taps(const log::Point& applied) {
   for_each_tap([&](Tap& tap, State state) {
-    if (state == State::waiting) {
+    if (state == State::waiting && applied.position >= tap.least_start_) {
       tap.start_ = applied;
       tap.state_ = State::flowing;
-    } else if (state == State::flowing &&
-               applied.position.value >= tap.least_end_.load(std::memory_order_acquire)) {
+    } else if (state == State::flowing && tap.is_closing_.load(std::memory_order_acquire)) {
       tap.end_ = applied;
       tap.end_hash_ = table_.hash();
       tap.state_ = State::ended;
@@ -51,9 +50,10 @@ void Feed::abort() {
 }
 
 // The scan of a small table ends before many records have passed.
-Feed::Tap::Tap(Feed& feed, Records records)
+Feed::Tap::Tap(Feed& feed, Position least_start, Records records)
     : records_(records == Records::carried ? feed.table_.capacity() / 16 : 0),
       omits_(records == Records::omitted),
+      least_start_(least_start),
       feed_(feed) {
   for (auto& slot : std::span(feed.taps_).first(omits_ ? kMostTaps + 1 : kMostTaps)) {
     if (Tap* none = nullptr; slot.compare_exchange_strong(none, this)) {

@@ -59,8 +59,8 @@ class Feed::Tap {
  public:
   enum class State : std::uint8_t { waiting, flowing, ended, overflowed, aborted };
 
-  // Starts to flow at the next poll(). Throws if the feed has no slot left for it.
-  explicit Tap(Feed& feed, Records records = Records::carried);
+  // Starts to flow at the next poll() that has reached `least_start`. Throws if the feed has no slot left.
+  Tap(Feed& feed, Position least_start, Records records);
   ~Tap();
 
   State state() const { return state_.load(std::memory_order_acquire); }
@@ -70,8 +70,8 @@ class Feed::Tap {
   // Bytes of records that have passed, if it omits them.
   std::uint64_t omitted() const { return omitted_.load(std::memory_order_acquire); }
 
-  // Ends it at the next poll() that has reached `least`.
-  void end_from(Position least) { least_end_.store(least.value, std::memory_order_release); }
+  // Ends it at the next poll().
+  void close() { is_closing_.store(true, std::memory_order_release); }
   // Once it has ended.
   const log::Point& end() const { return end_; }
   std::uint64_t end_hash() const { return end_hash_; }
@@ -81,11 +81,12 @@ class Feed::Tap {
 
   RecordQueue records_;
   const bool omits_;
+  const Position least_start_;
   std::atomic<std::uint64_t> omitted_{0};
   Feed& feed_;
   std::atomic<Tap*>* slot_ = nullptr;
   std::atomic<State> state_{State::waiting};  // Only the table's thread changes it.
-  std::atomic<std::uint64_t> least_end_{UINT64_MAX};
+  std::atomic<bool> is_closing_{false};
   log::Point start_;
   log::Point end_;
   std::uint64_t end_hash_ = 0;

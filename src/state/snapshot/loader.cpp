@@ -5,12 +5,6 @@
 namespace tidecast::snapshot {
 namespace {
 
-template <Plain T>
-T body_as(Bytes body) {
-  if (body.size() != sizeof(T)) fail("the snapshot is malformed: a block has the wrong size");
-  return tidecast::load<T>(body.data());
-}
-
 bool is_well_formed(const EntryHeader& header, Bytes rest) {
   const bool is_in_limits = header.space == table::Space::system ||
                             (header.space == table::Space::user && header.value_size <= kMaxValueBytes &&
@@ -20,20 +14,20 @@ bool is_well_formed(const EntryHeader& header, Bytes rest) {
 
 }  // namespace
 
-std::optional<log::Point> Loader::step(const Source& source) {
-  const auto [kind, body] = blocks_.read(source);
+std::optional<log::Point> Loader::load(const BlockReader::Block& block) {
+  const auto [kind, body] = block;
   if ((kind == BlockKind::start) == replayed_.has_value()) {
     fail("the snapshot is malformed: its blocks are out of order");
   }
   switch (kind) {
     case BlockKind::start:
-      replayed_ = body_as<log::Point>(body);
+      replayed_ = block.as<log::Point>();
       table_.clear();
       return std::nullopt;
     case BlockKind::entries: put_entries(body); return std::nullopt;
     case BlockKind::records: replay_records(body); return std::nullopt;
-    case BlockKind::omitted: replay_omitted(body_as<std::uint64_t>(body)); return std::nullopt;
-    case BlockKind::end: return finish(body_as<End>(body));
+    case BlockKind::omitted: replay_omitted(block.as<std::uint64_t>()); return std::nullopt;
+    case BlockKind::end: return finish(block.as<End>());
   }
   fail("the snapshot is malformed: it has a block of unknown kind {}", static_cast<std::uint32_t>(kind));
 }

@@ -26,7 +26,10 @@ class Loader {
 
   // Loads one block; the first clears the table. After the last, returns the end, whose number is published.
   // Throws on damage, or if the state's hash is not the one recorded.
-  std::optional<log::Point> step(const Source& source);
+  std::optional<log::Point> load(const BlockReader::Block& block);
+  std::optional<log::Point> step(const Source& source) { return load(blocks_.read(source)); }
+  // How far the records have been replayed. Empty before the first block.
+  const std::optional<log::Point>& point() const { return replayed_; }
 
  private:
   struct Parsed {
@@ -43,7 +46,7 @@ class Loader {
   OmittedRecords omitted_;
   writes::Applier applier_;
   BlockReader blocks_;
-  std::optional<log::Point> replayed_;  // Empty before the first block.
+  std::optional<log::Point> replayed_;
   std::vector<Parsed> entries_;
 };
 

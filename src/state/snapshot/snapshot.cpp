@@ -6,8 +6,8 @@
 
 namespace tidecast::snapshot {
 
-log::Point write(Feed& feed, const Sink& sink, Position least_end, const std::stop_token& stop) {
-  SnapshotWriter writer(feed, least_end);
+log::Point write(Feed& feed, const Sink& sink, Position least_start, const std::stop_token& stop) {
+  SnapshotWriter writer(feed, least_start);
   while (!stop.stop_requested()) {
     const SnapshotWriter::Step step = writer.step(sink);
     if (step == SnapshotWriter::Step::done) return writer.end();

@@ -11,9 +11,9 @@
 
 namespace tidecast::snapshot {
 
-// Writes a snapshot that ends at `least_end` or later, and returns its end. Blocks: not for the table's
+// Writes a snapshot that starts at `least_start` or later, and returns its end. Blocks: not for the table's
 // thread. Throws if it is stopped or aborted, or if the sink falls too far behind the records.
-log::Point write(Feed& feed, const Sink& sink, Position least_end, const std::stop_token& stop);
+log::Point write(Feed& feed, const Sink& sink, Position least_start, const std::stop_token& stop);
 
 // The same for a table that nothing is changing, which holds the state at `applied`.
 void write_still(const table::Table& table, const log::Point& applied, const Sink& sink);

@@ -5,6 +5,7 @@
 #include <future>
 
 #include "snapshot/loader.hpp"
+#include "snapshot/splicer.hpp"
 #include "snapshot/test_book.hpp"
 #include "snapshot/writer.hpp"
 
@@ -119,6 +120,56 @@ TEST(Snapshot, OmittedRecordsComeFromTheLog) {
   EXPECT_THAT([&] { load_all(stream, copy); }, ThrowsMessage<Error>(HasSubstr("needs the log")));
 }
 
+// Offers the stream in growing pieces, and the log a record at a time.
+void splice(Splicer& splicer, Bytes stream, Bytes log) {
+  for (std::size_t arrived = 0; !splicer.is_done(); arrived = std::min(arrived + 100, stream.size())) {
+    const std::size_t taken = splicer.take(stream.first(arrived));
+    stream = stream.subspan(taken);
+    arrived -= taken;
+    if (splicer.owed() == 0) continue;
+    const Bytes records = log;
+    splicer.replay(records.first(log::take_record(log).value().header.size));
+  }
+}
+
+TEST(Snapshot, SplicingInTheLogGivesTheStateAndACopyThatNeedsNoLog) {
+  TestBook book(kCapacity);
+  book.open_epoch(1);
+  for (int i = 0; i < 200; ++i) book.churn(256);
+  Buffer log, copy;
+  book.on_record = [&](Bytes record) { append(log, record); };
+  const Buffer stream = write_while(book, [&] { book.churn(256); }, 2048, Records::omitted);
+  table::Table table(kCapacity);
+  Splicer splicer(table, into(copy));
+  splice(splicer, stream, log);
+  EXPECT_TRUE(contents_of(table) == contents_of(book.table));
+  expect_state_of(book, copy);
+}
+
+TEST(Snapshot, SplicingInAnotherHistoryFails) {
+  TestBook book(kCapacity);
+  Buffer log, stream;
+  book.on_record = [&](Bytes record) { append(log, record); };
+  SnapshotWriter writer(book.feed, {}, kChunkBytes, Records::omitted);
+  book.feed.poll(book.applied);
+  book.open_epoch(1);
+  while (writer.step(into(stream)) != SnapshotWriter::Step::done) book.feed.poll(book.applied);
+  log[sizeof(log::RecordHeader)] ^= std::byte{1};  // The opening's tag.
+  table::Table table(kCapacity);
+  Splicer splicer(table, {});
+  EXPECT_THAT([&] { splice(splicer, stream, log); }, ThrowsMessage<Error>(HasSubstr("another history")));
+}
+
+TEST(Snapshot, OtherCapacityIsRefusedBeforeTheTableIsCleared) {
+  TestBook book(kCapacity);
+  const Buffer stream = write_while(book, [] {}, kChunkBytes);
+  table::Table table(kCapacity / 2);
+  ASSERT_TRUE(table.put({table::Space::user, "kept"}, {}, Sequence{1}));
+  Splicer splicer(table, {});
+  EXPECT_THAT([&] { splice(splicer, stream, {}); }, ThrowsMessage<Error>(HasSubstr("same memory")));
+  EXPECT_EQ(table.keys(), 1);
+}
+
 TEST(Snapshot, FullTableLoadsThoughEntriesRunAheadOfDeletes) {
   TestBook book(4 << 20);
   const std::string value = book.text(400);
@@ -135,18 +186,18 @@ TEST(Snapshot, FullTableLoadsThoughEntriesRunAheadOfDeletes) {
   expect_state_of(book, write_while(book, replace_oldest, kChunkBytes));
 }
 
-TEST(Snapshot, EndsNoEarlierThanAsked) {
+TEST(Snapshot, StartsNoEarlierThanAsked) {
   TestBook book(kCapacity);
-  const Position least_end{200'000};
+  const Position least_start{200'000};
   Buffer stream;
-  SnapshotWriter writer(book.feed, least_end);
+  SnapshotWriter writer(book.feed, least_start);
   EXPECT_EQ(writer.step(into(stream)), SnapshotWriter::Step::waiting);
   EXPECT_TRUE(stream.empty());
   while (writer.step(into(stream)) != SnapshotWriter::Step::done) {
     book.churn(100);
     book.feed.poll(book.applied);
   }
-  EXPECT_GE(writer.end().position, least_end);
+  EXPECT_GE(writer.start().position, least_start);
   expect_state_of(book, stream);
 }
 

@@ -4,10 +4,9 @@ namespace tidecast::snapshot {
 
 static_assert(RecordQueue::kSegmentBytes <= kMaxBlockBytes);
 
-SnapshotWriter::SnapshotWriter(Feed& feed, Position least_end, std::size_t chunk_bytes, Records records)
-    : tap_(feed, records),
+SnapshotWriter::SnapshotWriter(Feed& feed, Position least_start, std::size_t chunk_bytes, Records records)
+    : tap_(feed, least_start, records),
       preamble_{feed.table().capacity()},
-      least_end_(least_end),
       scanner_(feed.table(), chunk_bytes) {}
 
 SnapshotWriter::Step SnapshotWriter::step(const Sink& sink) {
@@ -32,7 +31,7 @@ SnapshotWriter::Step SnapshotWriter::step(const Sink& sink) {
   }
   if (scanner_.is_done()) return had_records ? Step::worked : Step::waiting;
   scanner_.write_chunk(blocks_, sink);
-  if (scanner_.is_done()) tap_.end_from(least_end_);
+  if (scanner_.is_done()) tap_.close();
   return Step::worked;
 }
 

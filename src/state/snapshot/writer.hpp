@@ -9,7 +9,8 @@ namespace tidecast::snapshot {
 // table's own included.
 class SnapshotWriter {
  public:
-  SnapshotWriter(Feed& feed, Position least_end, std::size_t chunk_bytes = kChunkBytes,
+  // It waits for the table to reach `least_start`.
+  SnapshotWriter(Feed& feed, Position least_start, std::size_t chunk_bytes = kChunkBytes,
                  Records records = Records::carried);
 
   enum class Step {
@@ -32,7 +33,6 @@ class SnapshotWriter {
 
   Feed::Tap tap_;
   Preamble preamble_;
-  Position least_end_;
   Scanner scanner_;
   BlockWriter blocks_;
   std::uint64_t omitted_ = 0;

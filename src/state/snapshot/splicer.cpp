@@ -1,0 +1,51 @@
+#include "snapshot/splicer.hpp"
+
+#include "base/error.hpp"
+
+namespace tidecast::snapshot {
+
+std::size_t Splicer::take(Bytes stream) {
+  if (owed_ > 0 || is_done_) return 0;
+  if (!has_preamble_) return take_preamble(stream);
+  Bytes rest = stream;
+  const auto block = reader_.take(rest);
+  if (!block) return 0;
+  if (block->kind == BlockKind::omitted && point()) {
+    owed_ = block->as<std::uint64_t>();
+  } else {
+    load(*block);
+  }
+  return stream.size() - rest.size();
+}
+
+std::size_t Splicer::take_preamble(Bytes stream) {
+  // A start block always follows, and is longer.
+  if (stream.size() < sizeof(log::Point)) return 0;
+  std::size_t size = 0;
+  const Preamble preamble = read_preamble([&](MutableBytes out) {
+    std::memcpy(out.data(), &stream[std::exchange(size, size + out.size())], out.size());
+  });
+  if (preamble.capacity != table_.capacity()) {
+    fail("its table has a capacity of {} bytes, and this node's {}: give every node the same memory",
+         preamble.capacity, table_.capacity());
+  }
+  if (copy_) copy_(stream.first(size));
+  has_preamble_ = true;
+  return size;
+}
+
+void Splicer::replay(Bytes records) {
+  require(records.size() <= owed_, "a snapshot is given only the records that it asks for");
+  load({BlockKind::records, records});
+  owed_ -= records.size();
+}
+
+void Splicer::load(const BlockReader::Block& block) {
+  const auto end = loader_.load(block);
+  if (end && !std::ranges::equal(end->history.entries(), point()->history.entries()))
+    fail("it ends in another history than this node's log");
+  is_done_ = end.has_value();
+  if (copy_) writer_.write(block.kind, block.body, copy_);
+}
+
+}  // namespace tidecast::snapshot

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "snapshot/loader.hpp"
+
+namespace tidecast::snapshot {
+
+// Loads a snapshot that omits its records, with those of the caller's own log. It never waits, so the thread
+// that receives that log can drive it.
+//
+// The stream says how many bytes of log belong between its blocks. Where they came from does not matter: the
+// end names the point and the hash that the writer's own records led to, and both must be this table's.
+class Splicer {
+ public:
+  // `copy`, if set, gets the same snapshot with the records in place, which loads without a log.
+  Splicer(table::Table& table, Sink copy) : table_(table), copy_(std::move(copy)), loader_(table) {}
+
+  // Loads the first part of `stream`, and returns its size. Zero if that part is not all there, or if records
+  // are owed. This and replay() throw on damage, and if the log is not the writer's.
+  std::size_t take(Bytes stream);
+  // How many bytes of the log after point() must be replayed before the next block.
+  std::uint64_t owed() const { return owed_; }
+  // Whole records, no more than are owed or than fit in a block.
+  void replay(Bytes records);
+
+  // How far the log is replayed. Empty until the start has arrived.
+  const std::optional<log::Point>& point() const { return loader_.point(); }
+  // The table holds the state at point().
+  bool is_done() const { return is_done_; }
+
+ private:
+  std::size_t take_preamble(Bytes stream);
+  void load(const BlockReader::Block& block);
+
+  table::Table& table_;
+  Sink copy_;
+  Loader loader_;
+  BlockReader reader_;
+  BlockWriter writer_;
+  std::uint64_t owed_ = 0;
+  bool has_preamble_ = false, is_done_ = false;
+};
+
+}  // namespace tidecast::snapshot
