@@ -1,5 +1,6 @@
 // A pre-trade risk check. It reads "ACCOUNT AMOUNT" lines, and prints APPROVE or BLOCK for each.
-// Any doubt blocks the trade. The int64 values are limit:ACCOUNT and exposure:ACCOUNT.
+// Any doubt blocks the trade. The values of limit:ACCOUNT and exposure:ACCOUNT are int64s, not text: store
+// them with `PUTINT limit:42 10000000`, or import them from a `value_int64` column.
 #include <iostream>
 #include <tidecast/client.hpp>
 
@@ -7,7 +8,7 @@ namespace {
 
 // Returns why the trade is blocked, or nothing once its headroom is reserved.
 std::optional<std::string> check(tidecast::Reader& reader, tidecast::Client& client,
-                                 const std::string& account, std::int64_t amount) {
+                                 const std::string& account, std::int64_t amount) try {
   if (amount <= 0) return "the amount is not positive";
   const std::string limit_key = "limit:" + account;
   const std::string exposure_key = "exposure:" + account;
@@ -26,8 +27,11 @@ std::optional<std::string> check(tidecast::Reader& reader, tidecast::Client& cli
                                                      .unchanged(limit_key, reading.sequence)
                                                      .add(exposure_key, 0, amount)
                                                      .at_most(exposure_key, 0, limit));
+  if (outcome.status == tidecast::Outcome::Status::fenced) throw std::runtime_error(outcome.reason);
   if (!outcome) return "not reserved: " + outcome.reason;
   return std::nullopt;
+} catch (const std::logic_error& error) {
+  return error.what();  // From int64_at: one account's value is text, or too short.
 }
 
 }  // namespace

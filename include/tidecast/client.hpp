@@ -12,7 +12,7 @@ namespace tidecast {
 struct ClientOptions {
   // Any nodes, as "host:port". Reads prefer them in this order.
   std::vector<std::string> servers;
-  // Needed only to write. The cluster counts requests by it, so only one Client at a time may use it.
+  // Needed only to write. The first write or last_request() claims it, which fences every earlier holder.
   std::string name;
 
   std::string user = "default";
@@ -63,7 +63,10 @@ class Client {
   // The number of the last write submitted under this name, by this Client or an earlier one. The next
   // write gets one more.
   std::uint64_t last_request();
+  // What became of that write, or nothing if there was none. No write may be pending.
+  std::optional<Outcome> last_outcome();
   // Drops the cluster's record of this name, so that numbers start again at 1. No write may be pending.
+  // This and last_outcome() throw std::runtime_error if the client is fenced.
   void forget();
 
   // State no older than sequence(). If no node answers, it is refused as stale, for the reason "unreachable".

@@ -49,7 +49,8 @@ struct Outcome {
     full,          // The table has no room.
     rejected,      // `reason` is the node's error.
     skipped,       // It was pipelined behind a write that was `full` or `rejected`.
-    unknown,  // One of the last three, but a lost connection may yet deliver its number: it may be applied.
+    unknown,       // Refused, but a copy sent on a lost connection may be applied, or may have been.
+    fenced,        // Another client has claimed this name. Every later write of this client is fenced too.
   };
 
   Status status = Status::applied;

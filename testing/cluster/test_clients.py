@@ -125,6 +125,13 @@ def test_a_certificate_for_another_host_is_refused(lab, workload, files):  # noq
     assert result.returncode == 1 and "mismatch" in result.stderr
 
 
+def test_only_the_given_authority_is_trusted(lab, workload, files, port, tmp_path):  # noqa: F811
+    run("openssl", "req", "-x509", "-key", files["tls_key"], "-subj", "/CN=other", "-out", tmp_path / "other")
+    trust = {"TLS_CA": str(tmp_path / "other"), "SSL_CERT_FILE": str(files["tls_certificate"])}
+    result = run(*workload, f"127.0.0.1:{port}", "desk", 1, 8, 1, env={**os.environ, **trust}, check=False)
+    assert result.returncode == 1 and "self-signed certificate" in result.stderr
+
+
 def test_risk_checks_never_approve_past_the_limit_and_block_when_refused(lab, cpp, spawn):
     def desk(node, name):
         return spawn(cpp / "examples/build/risk_check", lab.node(node)["table"], lab.address(node), name)
@@ -146,6 +153,22 @@ def test_risk_checks_never_approve_past_the_limit_and_block_when_refused(lab, cp
     assert desk(6, "late").communicate("7 1\n", timeout=60)[0].startswith("BLOCK refused: ")
     lab.read(5, "k", after=number)
     assert desk(5, "late").communicate("7 6\n7 1\n", timeout=60)[0] == "APPROVE\nBLOCK over the limit\n"
+
+
+def test_a_risk_check_blocks_on_a_limit_that_is_text_and_stops_once_fenced(lab, cpp, spawn):
+    def answer(desk, line):
+        desk.stdin.write(line + "\n")
+        desk.stdin.flush()
+        return desk.stdout.readline()
+
+    lab.converge(lab.client().call("WRITE", "PUT", "limit:1", "10000000", "PUTINT", "exposure:1", 0,
+                                   "PUTINT", "limit:2", 1000, "PUTINT", "exposure:2", 0))
+    program = cpp / "examples/build/risk_check"
+    older, newer = (spawn(program, lab.node(node)["table"], lab.address(node), "desk") for node in (5, 6))
+    assert answer(older, "1 999999999999999").startswith("BLOCK the value has text")
+    assert answer(older, "2 1") == answer(newer, "2 400") == "APPROVE\n"
+    assert answer(older, "2 400").startswith("BLOCK FENCED") and older.wait(60) == 1
+    assert lab.read(lab.primary(), "exposure:2")[1] == int64(401)
 
 
 def test_the_position_keeper_resumes_after_its_own_crashes(lab, python, spawn, tmp_path):

@@ -22,14 +22,16 @@ def connect(lab, *nodes, **options):
 def test_every_clause_and_a_guard_that_uses_its_number_up(lab):
     client = connect(lab, 5)
     number = client.write(Write().absent("a").put("a", bytes(10)).put_default("a", "no").put("b", "gone")
-                          .patch("a", 8, b"\r\n").add("a", 0, -4).at_least("a", 0, -4).at_most("a", 0, -4))
+                          .patch("a", 8, b"\r\n").add("a", 0, -4).at_least("a", 0, -4).at_most("a", 0, -4)
+                          .equals("a", 8, "\r\n"))
     number = client.write(Write().unchanged("a", number).remove("b"))
     assert client.read("a", b"b") == (number, [encode_int64(-4) + b"\r\n", None])
     with pytest.raises(NotApplied) as failure:
         client.write(Write().add("a", 0, 5).at_most("a", 0, 0))
     assert failure.value.outcome == (Status.GUARD_FAILED, 3, 0, 1, "limit")
     assert client.write(Write()) > number
-    assert connect(lab, 6).last_request() == 4
+    client = connect(lab, 6)
+    assert client.last_request() == 4
     client.forget()
     assert client.last_request() == 0
 
@@ -67,15 +69,6 @@ def test_a_refusal_is_in_doubt_while_a_lost_connection_may_deliver_its_number(st
     with pytest.raises(InDoubt):
         client.write(fill)
     assert client.write(Write().remove("k0")) < client.write(fill)
-
-
-def test_a_second_user_of_a_name_is_told(lab):
-    first, second = connect(lab, 0), connect(lab, 0)
-    assert second.last_request() == 0
-    first.write(Write().put("k", "first"))
-    with pytest.raises(NotApplied, match="different write"):
-        second.write(Write().put("k", "second"))
-    assert first.read("k").values == [b"first"]
 
 
 def test_reads_carry_the_last_write_and_move_off_a_replica_that_refuses(lab):
@@ -137,4 +130,4 @@ def test_a_node_that_is_stopping_is_passed_over(lab):
     with socket.create_server(("127.0.0.1", 0)) as listener:
         threading.Thread(target=say_farewell, args=[listener], daemon=True).start()
         client = Client([f"127.0.0.1:{listener.getsockname()[1]}", lab.address(5)], name="desk")
-        assert client.write(Write().put("k", "v")) == 1
+        assert client.write(Write().put("k", "v")) == 2  # After its claim.

@@ -62,6 +62,10 @@ void Channel::start_tls(const std::filesystem::path& authority, Duration timeout
   for (int result = 0; (result = SSL_connect(tls_.get())) != 1;) {
     if (const long verdict = SSL_get_verify_result(tls_.get()); verdict != X509_V_OK) {
       ERR_clear_error();
+      // The fault is this node's alone. Any other verdict means that the client is set up wrongly.
+      if (verdict == X509_V_ERR_CERT_HAS_EXPIRED || verdict == X509_V_ERR_CERT_NOT_YET_VALID) {
+        lost(X509_verify_cert_error_string(verdict));
+      }
       fail("the certificate of {} is not trusted: {}", server_, X509_verify_cert_error_string(verdict));
     }
     if (SSL_get_error(tls_.get(), result) != SSL_ERROR_WANT_READ) {

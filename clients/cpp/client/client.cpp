@@ -34,6 +34,7 @@ Outcome Client::next() { return state_->pipeline.next(); }
 std::optional<Outcome> Client::poll() { return state_->pipeline.poll(); }
 std::size_t Client::pending() const { return state_->pipeline.pending(); }
 std::uint64_t Client::last_request() { return state_->pipeline.last_request(); }
+std::optional<Outcome> Client::last_outcome() { return state_->pipeline.last_outcome(); }
 void Client::forget() { state_->pipeline.forget(); }
 std::uint64_t Client::sequence() const { return state_->sequence; }
 

@@ -17,7 +17,8 @@ namespace {
 using Status = Outcome::Status;
 using testing::ElementsAre;
 
-// A primary that serves one connection at a time. It gives each command but INFO and NODES its next answer.
+// A primary that serves one connection at a time. It gives each command but INFO, NODES and CLAIM its next
+// answer.
 class ScriptedNode {
  public:
   static constexpr const char* kHangUp = "hang up";
@@ -57,6 +58,7 @@ class ScriptedNode {
     if (is_stopping_) return "-ERR this node is stopping";
     if (command.items[0] == "NODES") return "*0";
     if (command.items[0] == "INFO") return "$12\r\nrole:primary";
+    if (command.items[0] == "CLAIM") return command.items[2] == "1" ? ":2" : "-FENCED 1 unapplied";
     const std::lock_guard lock(mutex_);
     std::string& line = heard_.emplace_back();
     for (const auto& word : command.items) line.append(line.empty() ? "" : " ").append(*word);
@@ -90,10 +92,11 @@ TEST(Client, ResumesItsNumbersAndSpellsEveryClause) {
   EXPECT_EQ(client.write(write).sequence, 7);
   client.forget();
   EXPECT_EQ(client.last_request(), 0);
-  EXPECT_THAT(node.heard(),
-              ElementsAre("LASTONCE c", "WRITE ONCE c 42 ADD k 8 -5 ATMOST k 8 9 ATLEAST k 0 -1",
-                          "WRITE ONCE c 43 UNCHANGED a 3 ABSENT b PUT b v DEFAULT d w PATCH a 1 x REMOVE e",
-                          "WRITE FORGET c", "LASTONCE c"));
+  EXPECT_THAT(
+      node.heard(),
+      ElementsAre("LASTONCE c", "WRITE ONCE c 42 CLAIM 2 ADD k 8 -5 ATMOST k 8 9 ATLEAST k 0 -1",
+                  "WRITE ONCE c 43 CLAIM 2 UNCHANGED a 3 ABSENT b PUT b v DEFAULT d w PATCH a 1 x REMOVE e",
+                  "RELEASE c 2", "LASTONCE c"));
 }
 
 TEST(Client, SendsAgainExactlyWhatWasNotAnswered) {
@@ -103,7 +106,8 @@ TEST(Client, SendsAgainExactlyWhatWasNotAnswered) {
   for (const char* key : {"a", "b", "c"}) client.submit(Write().remove(key));
   EXPECT_THROW((void)client.write(Write()), std::logic_error);
   for (const std::uint64_t sequence : {5, 6, 7}) EXPECT_EQ(client.next().sequence, sequence);
-  EXPECT_THAT(successor.heard(), ElementsAre("WRITE ONCE c 2 REMOVE b", "WRITE ONCE c 3 REMOVE c"));
+  EXPECT_THAT(successor.heard(),
+              ElementsAre("WRITE ONCE c 2 CLAIM 2 REMOVE b", "WRITE ONCE c 3 CLAIM 2 REMOVE c"));
   EXPECT_THROW((void)client.next(), std::logic_error);
 }
 
@@ -136,7 +140,7 @@ TEST(Client, NothingOvertakesAWriteThatFoundNoRoom) {
   client.submit(Write().remove("k"));
   while (client.pending() > 1) ASSERT_EQ(client.next().status, Status::skipped);
   EXPECT_EQ(client.next().sequence, 3);
-  EXPECT_EQ(node.heard().back(), "WRITE ONCE c 1 REMOVE k");
+  EXPECT_EQ(node.heard().back(), "WRITE ONCE c 1 CLAIM 2 REMOVE k");
 }
 
 TEST(Client, DoesNotCallAWriteUnappliedThatALostConnectionMayDeliver) {
@@ -153,6 +157,33 @@ TEST(Client, DoesNotCallAWriteUnappliedThatALostConnectionMayDeliver) {
     EXPECT_EQ(client.write(Write()).status, status);
 }
 
+TEST(Client, LearnsItsPredecessorsLastOutcome) {
+  ScriptedNode node({":41", "-GUARD 2 limit"});
+  Client client(options({node.server()}));
+  const Outcome last = client.last_outcome().value();
+  EXPECT_EQ(std::tuple(last.status, last.request, last.clause), std::tuple(Status::guard_failed, 41, 1));
+  EXPECT_EQ(client.sequence(), 2);
+  EXPECT_THAT(node.heard(), ElementsAre("LASTONCE c", "RECEIPT c 41"));
+}
+
+TEST(Client, StaysFencedAndDoubtsOnlyWhatTheNodeCannotTell) {
+  for (const auto& [verdict, status] :
+       {std::pair("-FENCED 9 unapplied", Status::fenced), std::pair("-FENCED 9 unknown", Status::unknown)}) {
+    ScriptedNode lost({":0", ScriptedNode::kHangUp});
+    ScriptedNode node({verdict});
+    Client client(options({lost.server(), node.server()}));
+    EXPECT_EQ(client.write(Write()).status, status);
+    EXPECT_EQ(client.write(Write()).status, Status::fenced);
+    EXPECT_THROW(client.forget(), Rejected);
+    EXPECT_THAT(node.heard(), ElementsAre("WRITE ONCE c 1 CLAIM 2"));
+  }
+}
+
+TEST(Client, RefusesToReadTextAsANumber) {
+  EXPECT_THROW(int64_at("10000000"), std::invalid_argument);
+  EXPECT_EQ(int64_at("text" + encode_int64(-250), 4), -250);
+}
+
 TEST(Client, ReadsCarryTheHighestNumberAndMoveOnWhenRefused) {
   ScriptedNode stale({"-STALE gap 1500"});
   ScriptedNode dead({ScriptedNode::kHangUp});
@@ -166,7 +197,7 @@ TEST(Client, ReadsCarryTheHighestNumberAndMoveOnWhenRefused) {
 }
 
 TEST(Client, ReportsRefusalsAndDropsADiscardedNumber) {
-  ScriptedNode node({"*2\r\n:12\r\n$-1", "-STALE gap 1500", "-BEHIND", "-ERR that number was discarded"});
+  ScriptedNode node({"*2\r\n:12\r\n$-1", "-STALE gap 1500", "-BEHIND", "-ERR DISCARDED"});
   Client client(options({node.server()}));
   ASSERT_TRUE(client.read({"a"}));
   const Reading stale = client.read({"a"});

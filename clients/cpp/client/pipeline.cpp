@@ -28,8 +28,14 @@ Outcome to_outcome(const Reply& reply, bool halted) {
             .reason = std::string(reply.word(2))};
   }
   if (halted && reply.is_error("OUTOFORDER")) return {.status = Status::skipped};
+  if (reply.is_error("FENCED")) return {.status = Status::fenced, .reason = std::string(reply.text)};
   return {.status = reply.is_error("FULL") ? Status::full : Status::rejected,
           .reason = std::string(reply.text)};
+}
+
+std::uint64_t to_number(const Reply& reply) {
+  if (reply.is_error()) throw Rejected(std::string(reply.text));
+  return reply.number();
 }
 
 }  // namespace
@@ -75,13 +81,19 @@ void Pipeline::submit(const Write& write) {
     ++held_back_;
     return;
   }
+  if (!fenced_by_.empty()) {
+    while (!unanswered_.empty()) await_answer();
+    answered_.push_back({.status = Status::fenced, .reason = fenced_by_});
+    return;
+  }
   const std::uint64_t request = last_request() + 1;
   last_request_ = request;
   if (commands_.size() >= 2 * unanswered_bytes_) commands_.erase(0, commands_.size() - unanswered_bytes_);
   const std::size_t start = commands_.size();
-  append_count(commands_, 4 + write.words_);
+  append_count(commands_, 6 + write.words_);
   commands_ += opening_;
   append_number(commands_, static_cast<std::int64_t>(request));
+  commands_ += claim_words_;
   commands_ += write.encoded_;
 
   const std::string_view command = std::string_view(commands_).substr(start);
@@ -120,27 +132,65 @@ std::optional<Outcome> Pipeline::poll() {
 }
 
 std::uint64_t Pipeline::last_request() {
-  if (!last_request_) last_request_ = ask_primary({"LASTONCE", name_});
+  if (claim_ == 0) {
+    claim_ = take_name("CLAIM");
+    sequence_ = std::max(sequence_, claim_);  // So that reads see all that earlier holders wrote.
+    claim_words_.clear();
+    append_word(claim_words_, "CLAIM");
+    append_number(claim_words_, static_cast<std::int64_t>(claim_));
+  }
+  if (!last_request_) last_request_ = to_number(ask_primary({"LASTONCE", name_}));
   return *last_request_;
 }
 
-void Pipeline::forget() {
-  require(pending() == 0, "forget() was called with writes pending");
-  last_request_.reset();
-  ask_primary({"WRITE", "FORGET", name_});
+std::optional<Outcome> Pipeline::last_outcome() {
+  require_unfenced("last_outcome()");
+  const std::uint64_t request = last_request();
+  if (request == 0) return std::nullopt;
+  const Reply& reply = ask_primary({"RECEIPT", name_, std::to_string(request)});
+  if (reply.is_error() && !reply.is_error("GUARD")) throw Rejected(std::string(reply.text));
+  Outcome outcome = to_outcome(reply, false);
+  outcome.request = request;
+  return outcome;
 }
 
-std::uint64_t Pipeline::ask_primary(Connection::Words command) {
+void Pipeline::forget() {
+  require_unfenced("forget()");
+  if (claim_ == 0) {
+    take_name("RELEASE");
+  } else {
+    const Reply& reply = ask_primary({"RELEASE", name_, std::to_string(claim_)});
+    if (reply.is_error("FENCED")) fenced_by_ = reply.text;
+    to_number(reply);
+  }
+  claim_ = last_abandoned_ = 0;
+  last_request_.reset();
+}
+
+void Pipeline::require_unfenced(std::string_view call) const {
+  if (pending() > 0) throw std::logic_error(fmt::format("{} was called with writes pending", call));
+  if (!fenced_by_.empty()) throw Rejected(fenced_by_);
+}
+
+// Each try names the claim that it replaces, so a copy that arrives late, from a lost connection, does
+// nothing.
+std::uint64_t Pipeline::take_name(std::string_view verb) {
+  for (std::string holder = "0";;) {
+    const Reply& reply = ask_primary({verb, name_, holder});
+    if (!reply.is_error("FENCED")) return to_number(reply);
+    holder = reply.word(1);
+  }
+}
+
+const Reply& Pipeline::ask_primary(Connection::Words command) {
   if (name_.empty()) throw std::invalid_argument("a client that writes needs ClientOptions::name");
-  std::uint64_t answer = 0;
+  const Reply* reply = nullptr;
   with_primary([&](Connection& primary) {
     primary.queue(command);
-    const Reply& reply = primary.receive();
-    require_primary(reply);
-    if (reply.is_error()) throw Rejected(std::string(reply.text));
-    answer = reply.number();
+    reply = &primary.receive();
+    require_primary(*reply);
   });
-  return answer;
+  return *reply;
 }
 
 void Pipeline::await_answer() {
@@ -151,6 +201,10 @@ void Pipeline::settle(const Reply& reply) {
   require_primary(reply);
   Outcome& outcome = answered_.emplace_back(to_outcome(reply, halts_ > 0));
   outcome.request = unanswered_.front().request;
+  if (outcome.status == Status::fenced) {
+    fenced_by_ = outcome.reason;
+    if (reply.word(2) != "unapplied" && outcome.request <= last_abandoned_) outcome.status = Status::unknown;
+  }
   unanswered_bytes_ -= unanswered_.front().size;
   unanswered_.pop_front();
   sequence_ = std::max(sequence_, outcome.sequence);
@@ -163,7 +217,7 @@ Outcome Pipeline::take_outcome() {
     while (!unanswered_.empty()) await_answer();
     answered_.resize(answered_.size() + std::exchange(held_back_, 0), {.status = Status::skipped});
     --halts_;
-    last_request_.reset();
+    if (fenced_by_.empty()) last_request_.reset();
   }
   Outcome outcome = std::move(answered_.front());
   answered_.pop_front();

@@ -23,6 +23,7 @@ class Pipeline {
   std::size_t pending() const { return answered_.size() + unanswered_.size() + held_back_; }
 
   std::uint64_t last_request();
+  std::optional<Outcome> last_outcome();
   void forget();
 
  private:
@@ -35,7 +36,9 @@ class Pipeline {
   template <class Step>
   void with_primary(Step step);
   void disconnect();
-  std::uint64_t ask_primary(Connection::Words command);
+  const Reply& ask_primary(Connection::Words command);
+  std::uint64_t take_name(std::string_view verb);
+  void require_unfenced(std::string_view call) const;
   void await_answer();
   void settle(const Reply& reply);
   Outcome take_outcome();
@@ -45,7 +48,10 @@ class Pipeline {
   const std::string name_;
   const Duration timeout_;
   const Duration silence_;
-  std::string opening_;  // The words of a write that come before its request number.
+  std::string opening_;      // The words of a write that come before its request number,
+  std::string claim_words_;  // and after it.
+  std::uint64_t claim_ = 0;  // Taken once, and kept through reconnections. 0 until then, and after forget().
+  std::string fenced_by_;    // The node's error, once it has fenced this client. Nothing is sent after that.
 
   std::optional<Connection> primary_;
   std::optional<Instant> quiet_since_;  // When poll() began to find no answer.

@@ -74,7 +74,7 @@ Reading Replicas::to_refusal(const Reply& reply) {
     return {.refusal = Refusal::stale, .reason = reason_, .age_us = parse_number(reply.word(2))};
   }
   if (!reply.is_error("ERR")) throw Rejected(std::string(reply.text));
-  if (reply.text.find("discarded") != std::string_view::npos) {
+  if (reply.word(1) == "DISCARDED") {
     return {.refusal = Refusal::discarded, .reason = "discarded"};
   }
   reason_ = reply.text;

@@ -3,7 +3,7 @@ from __future__ import annotations
 from collections.abc import Iterable, Iterator, Sequence
 
 from .cluster import Cluster
-from .errors import InDoubt, NotApplied, Refused
+from .errors import Fenced, InDoubt, NotApplied, Refused
 from .pipeline import WINDOW, Pipeline
 from .replicas import Reading, Replicas
 from .write import Data, Outcome, Status, Write
@@ -13,7 +13,7 @@ class Client:
     """One for each thread. It connects on first use. Times are in seconds.
 
     servers: any nodes, as "host:port". Reads prefer them in this order.
-    name: needed only to write. The cluster counts requests by it, so only one Client at a time may use it.
+    name: needed only to write. The first write or last_request() claims it, fencing every earlier holder.
     timeout: how long a call looks for a primary that answers before it raises Unavailable.
     silence: how long one node may be silent before another is tried.
     patience: how long a node may hold a read for freshness. None: as the node is configured.
@@ -54,13 +54,13 @@ class Client:
         self.submit(write)
         outcome = self.next()
         if not outcome:
-            raise (InDoubt if outcome.status is Status.UNKNOWN else NotApplied)(outcome)
+            raise {Status.UNKNOWN: InDoubt, Status.FENCED: Fenced}.get(outcome.status, NotApplied)(outcome)
         return outcome.sequence
 
     def write_all(self, writes: Iterable[Write]) -> Iterator[Outcome]:
         """Pipelines the writes as it is iterated, and yields their outcomes in order.
 
-        After one that is FULL, REJECTED or UNKNOWN it takes no more from `writes`, so that none overtakes it.
+        After one that leaves its number unused it takes no more from `writes`, so that none overtakes it.
         """
         self._require_idle()
         pipeline = self._pipeline
@@ -91,6 +91,11 @@ class Client:
     def last_request(self) -> int:
         """The number of the last write submitted under this name, by this Client or an earlier one."""
         return self._pipeline.last_request()
+
+    def last_outcome(self) -> Outcome | None:
+        """What became of that write, or None if there was none."""
+        self._require_idle()
+        return self._pipeline.last_outcome()
 
     def forget(self) -> None:
         """Drops the cluster's record of this name, so that numbers start again at 1."""

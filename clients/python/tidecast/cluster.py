@@ -15,6 +15,8 @@ from .errors import Error
 _VOTERS = 5
 _PAUSE_BETWEEN_TRIES = 0.002
 _STOPPING = "this node is stopping"
+# OpenSSL's codes for a certificate that is not yet valid, or has expired. The fault is that node's alone.
+_OUT_OF_DATE = (9, 10)
 
 
 class ConnectionLost(Exception):
@@ -37,6 +39,18 @@ def _resolve(server: str) -> set[tuple[Any, ...]]:
 
 def _fields(lines: bytes) -> dict[str, str]:
     return dict(line.partition(":")[::2] for line in lines.decode().splitlines())
+
+
+class _TlsConnection(redis.Connection):
+    """redis.SSLConnection would trust the system's authorities as well."""
+
+    def __init__(self, context: ssl.SSLContext, **options: Any) -> None:
+        super().__init__(**options)
+        self._context = context
+
+    def _connect(self) -> socket.socket:
+        with super()._connect() as plain:  # type: ignore[misc]  # redis-py's stubs leave it out.
+            return self._context.wrap_socket(plain, server_hostname=self.host)
 
 
 class Connection:
@@ -75,8 +89,10 @@ class Connection:
         self._link.disconnect()
 
     def _translate(self, error: Exception) -> Exception:
+        cause = error.__context__
         lasting = (isinstance(error, (redis.AuthenticationError, redis.ResponseError, redis.InvalidResponse))
-                   or isinstance(error.__context__, ssl.SSLCertVerificationError))
+                   or isinstance(cause, ssl.SSLCertVerificationError)
+                   and cause.verify_code not in _OUT_OF_DATE)
         if lasting and not is_deposed(error) and str(error) != _STOPPING:
             return Error(f"{self.server}: {error}")
         return ConnectionLost(f"{self.server}: {error}")
@@ -93,27 +109,24 @@ class Cluster:
                  silence: float) -> None:
         if isinstance(servers, str) or not servers:
             raise ValueError('name the servers in a list, like ["127.0.0.1:7400"]')
-        if tls_ca:
-            ssl.create_default_context(cafile=tls_ca)  # A bad file would later look like a lost connection.
         self.silence = silence
         self.servers: list[str] = []  # Those named, then the voters that they have told of.
         self._to_ask: list[str] = []
         self._names: dict[tuple[Any, ...], str] = {}
         self._login = {"username": user, "password": password} if password else {}
-        self._tls_ca = tls_ca
+        self._tls = ssl.create_default_context(cafile=tls_ca) if tls_ca else None
         for server in servers:
             self._learn(server)
 
     def connect(self, server: str, patience: float = 0) -> Connection:
-        if self._login and not self._tls_ca:
+        if self._login and not self._tls:
             if not all(ipaddress.ip_address(host).is_loopback for host, _ in _resolve(server)):
                 raise Error(f"a password is sent to {server} only over TLS: give tls_ca")
         host, port = _split(server)
         options: dict[str, Any] = {"host": host, "port": port, "socket_timeout": self.silence + patience,
                                    "socket_connect_timeout": self.silence, **self._login}
-        connection = Connection(server, redis.SSLConnection(
-            ssl_ca_certs=self._tls_ca, ssl_check_hostname=True, **options
-        ) if self._tls_ca else redis.Connection(**options))
+        link = _TlsConnection(self._tls, **options) if self._tls else redis.Connection(**options)
+        connection = Connection(server, link)
         for node in map(_fields, connection.require("NODES")):
             if int(node["node"]) < _VOTERS and node["address"]:
                 self._learn(node["address"])

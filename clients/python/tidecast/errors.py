@@ -17,8 +17,12 @@ class NotApplied(Error):
         self.outcome = outcome
 
 
+class Fenced(NotApplied):
+    """Another client has claimed this name. This client can never write again."""
+
+
 class InDoubt(Error):
-    """A write was refused, but a connection that was lost may yet deliver it."""
+    """A write was refused, but a copy sent on a lost connection may be applied, or may have been."""
 
     def __init__(self, outcome: Outcome) -> None:
         super().__init__(outcome)

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from typing import Any
 
 from .cluster import Cluster, Connection, ConnectionLost, is_deposed
-from .errors import Unavailable
+from .errors import Error, Fenced, Unavailable
 from .write import Outcome, Status, Write, encode_number, encode_word
 
 WINDOW = 8192  # The outcomes that the cluster remembers for each client.
@@ -17,6 +17,12 @@ _LEAVE_NUMBER_UNUSED = (Status.FULL, Status.REJECTED)
 _REFUSED = (*_LEAVE_NUMBER_UNUSED, Status.SKIPPED)
 
 
+def _number(reply: Any) -> int:
+    if not isinstance(reply, int):
+        raise Error(str(reply))
+    return reply
+
+
 class Pipeline:
     def __init__(self, cluster: Cluster, name: str, timeout: float) -> None:
         self.sequence = 0
@@ -24,6 +30,9 @@ class Pipeline:
         self._name = name
         self._timeout = timeout
         self._opening = b"".join(map(encode_word, ("WRITE", "ONCE", name)))
+        self._claim = 0  # Taken once, and kept through reconnections. 0 until then, and after forget().
+        self._claim_words = b""
+        self._fenced: Outcome | None = None  # Once the node has fenced this client, nothing more is sent.
         self._primary: Connection | None = None
         self._last_request: int | None = None
         # The highest number left unanswered on a lost connection. A node may read that connection at any
@@ -51,9 +60,15 @@ class Pipeline:
         if self._halts:
             self._held_back += 1
             return
+        if self._fenced is not None:
+            while self._unanswered:
+                self._with_primary(self._settle_one)
+            self._answered.append(self._fenced)
+            return
         request = self._last_request = self.last_request() + 1
         words = write.words
-        command = b"*%d\r\n%b%b%b" % (4 + len(words), self._opening, encode_number(request), b"".join(words))
+        command = b"*%d\r\n%b%b%b%b" % (6 + len(words), self._opening, encode_number(request),
+                                        self._claim_words, b"".join(words))
         self._unanswered.append((request, command))
         self._unanswered_bytes += len(command)
         self._unsent += command
@@ -71,7 +86,9 @@ class Pipeline:
             while self._unanswered:
                 self._with_primary(self._settle_one)
             self._answered += [Outcome(Status.SKIPPED)] * self._held_back
-            self._held_back, self._last_request = 0, None
+            self._held_back = 0
+            if self._fenced is None:
+                self._last_request = None
             self._halts -= 1
         outcome = self._answered.popleft()
         if 0 < outcome.request <= self._last_abandoned and outcome.status in _REFUSED:
@@ -79,13 +96,33 @@ class Pipeline:
         return outcome
 
     def last_request(self) -> int:
+        if not self._claim:
+            self._claim = self._take_name("CLAIM")
+            self._claim_words = encode_word("CLAIM") + encode_number(self._claim)
+            self.sequence = max(self.sequence, self._claim)  # Reads then see all that earlier holders wrote.
         if self._last_request is None:
-            self._last_request = self._ask_primary("LASTONCE", self._name)
+            self._last_request = _number(self._ask_primary("LASTONCE"))
         return self._last_request
 
+    def last_outcome(self) -> Outcome | None:
+        self._require_unfenced()
+        if not (request := self.last_request()):
+            return None
+        reply = self._ask_primary("RECEIPT", request)
+        if str(reply).startswith("GUARD"):
+            return self._failure(request, reply)
+        return Outcome(Status.APPLIED, request, _number(reply))
+
     def forget(self) -> None:
-        self._last_request = None
-        self._ask_primary("WRITE", "FORGET", self._name)
+        self._require_unfenced()
+        if self._claim:
+            reply = self._ask_primary("RELEASE", self._claim)
+            if str(reply).startswith("FENCED"):
+                raise Fenced(self._failure(0, reply)._replace(status=Status.FENCED))
+            _number(reply)
+        else:
+            self._take_name("RELEASE")
+        self._claim, self._last_abandoned, self._last_request = 0, 0, None
 
     def close(self) -> None:
         if self._primary:
@@ -95,10 +132,28 @@ class Pipeline:
                 self._last_abandoned = max(self._last_abandoned, self._unanswered[-1][0])
         self._primary = None
 
-    def _ask_primary(self, *words: str) -> int:
+    def _require_unfenced(self) -> None:
+        if self._fenced is not None:
+            raise Fenced(self._fenced)
+
+    def _take_name(self, verb: str) -> int:
+        """Each try names the claim that it replaces, so a late copy from a lost connection does nothing."""
+        holder = 0
+        while str(reply := self._ask_primary(verb, holder)).startswith("FENCED"):
+            holder = int(str(reply).split()[1])
+        return _number(reply)
+
+    def _ask_primary(self, verb: str, *numbers: int) -> Any:
+        """Sends a command about this name. An error reply is returned."""
+        def ask(primary: Connection) -> Any:
+            reply = primary.call(verb, self._name, *numbers)
+            if is_deposed(reply):
+                raise ConnectionLost(str(reply))
+            return reply
+
         if not self._name:
             raise ValueError("a client that writes needs a name")
-        return int(self._with_primary(lambda primary: primary.require(*words)))
+        return self._with_primary(ask)
 
     def _with_primary(self, step: Callable[[Connection], Any]) -> Any:
         """Runs `step` on the primary's connection, and again on a new one for as long as that is lost."""
@@ -148,6 +203,10 @@ class Pipeline:
         code, *details = str(error).split()
         if code == "GUARD":  # The node's index counts the ONCE clause.
             return Outcome(Status.GUARD_FAILED, request, clause=int(details[0]) - 1, reason=details[1])
+        if code == "FENCED":
+            self._fenced = Outcome(Status.FENCED, reason=str(error))
+            in_doubt = details[1] != "unapplied" and request <= self._last_abandoned
+            return Outcome(Status.UNKNOWN if in_doubt else Status.FENCED, request, reason=str(error))
         if code == "OUTOFORDER" and self._halts:
             return Outcome(Status.SKIPPED, request)
         return Outcome(Status.FULL if code == "FULL" else Status.REJECTED, request, reason=str(error))

@@ -78,4 +78,4 @@ def _reason_to_try_another(error: str) -> str:
         return error.split()[1]
     if error.startswith("BEHIND"):
         return "behind"
-    raise Refused("discarded") if "discarded" in error else Error(error)
+    raise Refused("discarded") if error.startswith("DISCARDED") else Error(error)

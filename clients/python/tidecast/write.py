@@ -4,12 +4,18 @@ from __future__ import annotations
 import enum
 import functools
 import operator
+import re
 import struct
 from typing import NamedTuple
 
 Data = bytes | str  # Text is sent as UTF-8.
 
 _INT64 = struct.Struct("<q")
+# The server's rule: UTF-8 with no control character but tab, CR and LF. The last character may be cut short.
+_TEXT = re.compile(rb"""(?: [\t\n\r\x20-\x7e]
+                          | [\xc2-\xdf] (?:[\x80-\xbf]|\Z)
+                          | [\xe0-\xef] (?:[\x80-\xbf]|\Z){2}
+                          | [\xf0-\xf4] (?:[\x80-\xbf]|\Z){3} )*""", re.VERBOSE)
 
 
 def encode_int64(number: int) -> bytes:
@@ -18,7 +24,10 @@ def encode_int64(number: int) -> bytes:
 
 
 def int64_at(value: bytes, offset: int = 0) -> int:
+    """Raises ValueError if those eight bytes are all text."""
     number: int = _INT64.unpack_from(value, offset)[0]
+    if abs(number) >> 56 and _TEXT.fullmatch(text := _INT64.pack(number)):
+        raise ValueError(f"{text!r} is text, not an int64: store numbers with encode_int64()")
     return number
 
 
@@ -36,8 +45,8 @@ def encode_number(number: int) -> bytes:
 
 
 _encode_offset = functools.lru_cache(1024, typed=True)(encode_number)
-_PUT, _DEFAULT, _REMOVE, _PATCH, _ADD, _ATMOST, _ATLEAST, _UNCHANGED, _ABSENT = map(
-    encode_word, "PUT DEFAULT REMOVE PATCH ADD ATMOST ATLEAST UNCHANGED ABSENT".split())
+_PUT, _DEFAULT, _REMOVE, _PATCH, _ADD, _ATMOST, _ATLEAST, _EQUALS, _UNCHANGED, _ABSENT = map(
+    encode_word, "PUT DEFAULT REMOVE PATCH ADD ATMOST ATLEAST EQUALS UNCHANGED ABSENT".split())
 
 
 class Write:
@@ -78,6 +87,11 @@ class Write:
         self.words += _ATLEAST, encode_word(key), _encode_offset(offset), encode_number(least)
         return self
 
+    def equals(self, key: Data, offset: int, data: Data) -> Write:
+        """Compares up to 64 bytes."""
+        self.words += _EQUALS, encode_word(key), _encode_offset(offset), encode_word(data)
+        return self
+
     def unchanged(self, key: Data, sequence: int) -> Write:
         self.words += _UNCHANGED, encode_word(key), encode_number(sequence)
         return self
@@ -93,7 +107,8 @@ class Status(enum.Enum):
     FULL = enum.auto()
     REJECTED = enum.auto()  # `reason` is the node's error.
     SKIPPED = enum.auto()  # It was pipelined behind a write that was FULL or REJECTED.
-    UNKNOWN = enum.auto()  # One of the last three, but a lost connection may yet deliver it.
+    UNKNOWN = enum.auto()  # Refused, but a copy sent on a lost connection may be applied, or may have been.
+    FENCED = enum.auto()  # Another client has claimed this name. Every later write is fenced too.
 
 
 class Outcome(NamedTuple):

@@ -29,7 +29,7 @@ Client client_for(const ImportOptions& options, std::uint32_t run) {
 }
 
 void require_applied(const Outcome& outcome) {
-  if (outcome.status == Outcome::Status::guard_failed) {
+  if (outcome.status == Outcome::Status::guard_failed || outcome.status == Outcome::Status::fenced) {
     fail("another import is writing to this cluster, or {} was changed", Marker::kKey);
   }
   if (outcome.status == Outcome::Status::full) {

@@ -119,7 +119,7 @@ TEST_F(Commands, RefusalsAreNamedAndCounted) {
     table.discard({1}, {10});
     table.publish({11});
   });
-  EXPECT_THAT(client.ask("READAFTER 5 k\n"), StartsWith("-ERR that sequence number was discarded"));
+  EXPECT_THAT(client.ask("READAFTER 5 k\n"), StartsWith("-ERR DISCARDED "));
   node->change([](table::Table& table) { table.withdraw(table::Condition::gap); });
   EXPECT_THAT(client.ask("READ k\n"), StartsWith("-STALE gap "));
   EXPECT_THAT(client.receive(std::stoi(client.ask("INFO\n").substr(1))), HasSubstr("\nreads_refused:1\r\n"));
@@ -135,7 +135,7 @@ TEST_F(Commands, AHigherNumberInMultiDoesNotHideADiscardedOne) {
   client.expect("MULTI\nREADAFTER 1 a\nREADAFTER 11 b\nEXEC\n",
                 queued + "*2\r\n*2\r\n:11\r\n$-1\r\n*2\r\n:11\r\n$-1\r\n");
   client.expect("MULTI\nREADAFTER 5 a\nREADAFTER 11 b\nEXEC\n", queued);
-  EXPECT_THAT(client.line(), StartsWith("-ERR that sequence number was discarded"));
+  EXPECT_THAT(client.line(), StartsWith("-ERR DISCARDED "));
 }
 
 TEST_F(Commands, AReadNeverSeesLessThanTheConnectionWrote) {

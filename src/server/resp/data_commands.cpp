@@ -107,7 +107,8 @@ Wait Session::serve_queued_reads(Words keys) {
 // Reads that arrived together share one wait, or a pipeline would be refused one patience at a time.
 Wait Session::refuse_read(const Reading& reading, std::uint64_t wanted) {
   if (reading.refusal == Refusal::discarded) {
-    replies_.next().error("ERR that sequence number was discarded by a power cut, a restore or a recovery");
+    replies_.next().error(
+        "ERR DISCARDED that sequence number was discarded by a power cut, a restore or a recovery");
     return Wait::nothing;
   }
   const Instant now = Clock::now();

@@ -1,0 +1,84 @@
+"""Claims on client names, through the Python package and on the wire. test_clients.py covers C++."""
+import sys
+from pathlib import Path
+
+import pytest
+
+from harness import eventually
+from resp_client import ReplyError
+
+sys.path.insert(0, str(Path(__file__).parents[2] / "clients/python"))
+from tidecast import Client, Fenced, NotApplied, Status, Write, encode_int64, int64_at  # noqa: E402
+
+
+def connect(lab, name="desk"):
+    return Client([lab.address(5)], name=name, patience=10, timeout=60)
+
+
+def reserve(amount):
+    write = Write().put_default("exposure", encode_int64(0))
+    return write.add("exposure", 0, amount).at_most("exposure", 0, 1000)
+
+
+def test_of_two_clients_with_one_name_only_the_newer_writes(lab):
+    older, newer = connect(lab), connect(lab)
+    assert older.last_request() == newer.last_request() == 0
+    newer.write(reserve(600))
+    with pytest.raises(Fenced):
+        older.write(reserve(600))
+    assert int64_at(newer.read("exposure").values[0]) == 600
+
+    eventually(lambda: lab.client().call("HANDOVER") is not None)
+    newer.write(reserve(1))
+    newer.forget()
+    for call in (lambda: older.write(reserve(1)), older.forget, older.last_outcome):
+        with pytest.raises(Fenced):
+            call()
+    assert int64_at(newer.read("exposure").values[0]) == 601
+
+
+def test_a_fenced_client_learns_what_became_of_the_writes_whose_answers_it_lost(lab):
+    older, newer = connect(lab), connect(lab)
+    older.submit(reserve(1))
+    older.flush()
+    eventually(lambda: lab.client().call("LASTONCE", "desk") == 1)
+    older.close()
+    older.submit(reserve(10))
+    last = newer.last_outcome()
+    assert last[:2] == (Status.APPLIED, 1)
+    newer.write(reserve(10))
+    assert older.next() == last and older.next().status is Status.FENCED
+    assert int64_at(newer.read("exposure").values[0]) == 11
+
+
+def test_a_client_that_has_not_heard_of_its_successor_cannot_forget_for_it(lab):
+    older, newer = connect(lab), connect(lab)
+    assert older.last_outcome() is None
+    with pytest.raises(NotApplied):
+        newer.write(reserve(1001))
+    with pytest.raises(Fenced):
+        older.forget()
+    assert connect(lab).last_outcome() == (Status.GUARD_FAILED, 1, 0, 2, "limit")
+
+
+def test_claims_on_the_wire_outlive_a_power_cut_and_refuse_late_copies(lab):
+    def refusal(*words):
+        with pytest.raises(ReplyError) as error:
+            lab.client().call(*words)
+        return str(error.value).split()[:3]
+
+    bare = lab.client().call("WRITE", "ONCE", "desk", 1, "PUT", "k", "bare")
+    claim = lab.client().call("CLAIM", "desk", 0)
+    write = ("WRITE", "ONCE", "desk", 2, "CLAIM", claim, "PUT", "k", "claimed")
+    number = lab.client().call(*write)
+    lab.run("kill", "0-4")
+    lab.run("start", "0-4")
+    assert eventually(lambda: lab.client().call(*write)) == number
+    assert lab.client().call("WRITE", "ONCE", "desk", 1, "PUT", "k", "bare") == bare
+    assert lab.client().call("RECEIPT", "desk", 1) == bare
+    for late in (("WRITE", "ONCE", "desk", 3, "PUT", "k", "bare"), ("CLAIM", "desk", 0),
+                 ("RELEASE", "desk", 0)):
+        assert refusal(*late) == ["FENCED", str(claim), "unapplied"]
+    lab.client().call("RELEASE", "desk", claim)
+    assert refusal("WRITE", "ONCE", "desk", 1, "CLAIM", claim, "REMOVE", "k") == ["FENCED", "0", "unknown"]
+    lab.converge(lab.client().call("WRITE", "ONCE", "desk", 1, "PUT", "k", "bare again"))
