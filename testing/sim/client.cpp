@@ -108,7 +108,7 @@ void Client::read() {
   if (!process) return;
   const Version& token = *world_.dice.pick(tokens_);
   table::Viewer viewer(process->table().view());
-  const Reading reading = viewer.read(process->clock(), token.sequence.value, kKeys);
+  const Reading reading = viewer.read(process->clock().now(), token.sequence.value, kKeys);
   cluster_.oracle.check_read(process->node, process->version(), token, reading);
 
   if (reading.refusal == Refusal::stale) return world_.count(Event::stale_read);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sim/clock_faults.hpp"
 #include "sim/process.hpp"
 
 namespace tidecast::sim {
@@ -41,6 +42,7 @@ class Cluster {
   Oracle oracle;
   Network network;
   std::deque<Machine> machines;
+  ClockFaults clock_faults{*this};
   bool has_stray_writes = false;
   Duration transfer_step = scenario.transfer_step;
 

@@ -88,6 +88,9 @@ bool Nemesis::strike_process(Event fault, Process& process, Duration length) {
   Fetch* fetch = process.fetch();
   switch (fault) {
     case Event::pause: process.pause_until(until); return true;
+    case Event::held_clock:
+    case Event::clock_jump:
+    case Event::clock_drift: return cluster_.clock_faults.strike(fault, process, length);
     case Event::bit_flip: process.flip_bit(); return process.has_flipped_bit();
     case Event::stray_write:
       // The voters' tables are judged by a majority, and a checkpoint may keep the damage.
@@ -237,6 +240,7 @@ void Nemesis::heal() {
   is_active_ = false;
   world_.note("HEAL");
   cluster_.network.heal();
+  cluster_.clock_faults.heal();
   // A connection that is slower than the writes is a fault too: no node could catch up over it.
   cluster_.transfer_step = std::min<Duration>(cluster_.transfer_step, 200us);
   while (!twins_.empty()) end_twin(twins_.begin()->first);

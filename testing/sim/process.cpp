@@ -1,6 +1,5 @@
 #include "sim/process.hpp"
 
-#include "freshness/proof.hpp"
 #include "sim/cluster.hpp"
 
 namespace tidecast::sim {
@@ -8,15 +7,6 @@ namespace {
 
 constexpr int kFramesPerTurn = 32;
 constexpr int kMostSnapshotsGiven = 2;
-constexpr std::int64_t kMillion = 1'000'000;
-// So that any two clocks are within the allowance of each other.
-constexpr std::int64_t kMostDrift = kMillion / freshness::kDriftDivisor / 2 - 1;
-
-std::int64_t draw_clock_rate(Dice& dice) {
-  const std::array<std::int64_t, 3> drifts{
-      -kMostDrift, kMostDrift, static_cast<std::int64_t>(dice.below(2 * kMostDrift)) - kMostDrift};
-  return kMillion + dice.pick(drifts);
-}
 
 }  // namespace
 
@@ -25,14 +15,13 @@ Process::Process(Cluster& cluster, Machine& machine)
       cluster_(cluster),
       world_(cluster.world),
       machine_(machine),
-      clock_offset_(world_.dice.spread(Duration(1s), Duration(10'000h))),
-      clock_rate_(draw_clock_rate(world_.dice)),
+      clock_(world_),
       table_(cluster.scenario.capacity),
       ring_(cluster.scenario.ring_bytes),
       feed_(table_),
       watcher_(world_, cluster.oracle, node, table_),
       desk_(world_, cluster.oracle, node),
-      last_turn_(clock()) {
+      last_turn_(clock_.now()) {
   log::Recovered recovered;
   if (node < kVoters) {
     recovered = machine.folder.recover(table_, ring_);
@@ -48,7 +37,7 @@ Process::Process(Cluster& cluster, Machine& machine)
                                        cluster.scenario.timers,
                                        machine.address,
                                        machine.address};
-  peer_.emplace(settings, *this, table_, ring_, recovered, clock());
+  peer_.emplace(settings, *this, table_, ring_, recovered, clock_.now());
   world_.note("node {}: starts at write {} of epoch {}, with a log to write {} of epoch {}", node,
               recovered.applied.sequence.value, recovered.applied.epoch.value,
               peer_->log().end().sequence.value, peer_->log().end().epoch.value);
@@ -64,15 +53,6 @@ void Process::end() {
   drive_.reset();
   peer_.reset();
   inbox_.clear();
-}
-
-Instant Process::clock() const {
-  return Instant(clock_offset_ + world_.now().time_since_epoch() * clock_rate_ / kMillion);
-}
-
-Instant Process::true_time(Instant local) const {
-  return Instant((std::max(local.time_since_epoch(), clock_offset_) - clock_offset_) * kMillion /
-                 clock_rate_);
 }
 
 bool Process::is_paused() const { return world_.now() < paused_until_; }
@@ -112,14 +92,14 @@ void Process::submit(std::shared_ptr<Batch> batch) {
 
 void Process::hand_over(std::optional<NodeId> to) {
   if (is_paused()) return;
-  peer_->hand_over(clock(), to);
+  peer_->hand_over(clock_.now(), to);
   wake(world_.now());
 }
 
 void Process::turn() {
   world_.count(Event::turn);
   wakes_ = Instant::max();
-  const Instant now = clock();
+  const Instant now = clock_.now();
   // A real node may lose its core between reading the clock and reading its frames.
   const Instant earlier = world_.dice.chance(0.25) ? last_turn_ : now;
   last_turn_ = now;
@@ -134,7 +114,9 @@ void Process::turn() {
   bool worked = fetch_ && deliver_fetched(earlier);
   desk_.submit(now, *peer_);
   worked |= peer_->poll(now);
-  watcher_.after_turn(*peer_, true_time(table_.deadline()));
+  if (const auto faults = peer_->counters().clock_faults; std::exchange(clock_faults_, faults) != faults)
+    cluster_.clock_faults.on_noticed(node);
+  watcher_.after_turn(*peer_, clock_.true_time(table_.deadline()), cluster_.clock_faults.excuses(node));
   desk_.answer(*peer_);
   publish();
   if (wants_restart_) {
@@ -142,7 +124,7 @@ void Process::turn() {
     return cluster_.kill(machine_, 100us);
   }
 
-  Instant next = worked ? world_.now() : true_time(peer_->next_wakeup(now));
+  Instant next = worked ? world_.now() : clock_.true_time(peer_->next_wakeup(now));
   if (!inbox_.empty()) next = std::min(next, inbox_.front().time);
   if (drive_) next = std::min(next, drive_->start_next());
   if (fetch_) next = std::min(next, fetch_->due());

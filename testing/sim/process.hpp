@@ -3,6 +3,7 @@
 #include "sim/desk.hpp"
 #include "sim/drive.hpp"
 #include "sim/fetch.hpp"
+#include "sim/machine_clock.hpp"
 #include "sim/network.hpp"
 #include "sim/watcher.hpp"
 
@@ -25,8 +26,9 @@ class Process final : public Port, public replication::Host {
   Fetch* fetch() { return fetch_ ? &*fetch_ : nullptr; }
   table::Table& table() { return table_; }
   const Version& version() const { return watcher_.version(); }
-  Instant clock() const;
-  bool is_serving() const { return clock() < table_.deadline(); }
+  MachineClock& clock() { return clock_; }
+  Instant last_turn() const { return last_turn_; }
+  bool is_serving() const { return clock_.now() < table_.deadline(); }
 
   void receive(Instant arrival, const Frame& frame) override;
   void submit(std::shared_ptr<Batch> batch);
@@ -37,6 +39,7 @@ class Process final : public Port, public replication::Host {
   snapshot::Feed& feed() { return feed_; }
   std::pair<Epoch, Position> offer() const { return offer_; }
 
+  void wake(Instant time);
   void pause_until(Instant time);
   // Changes the table behind the protocol's back: through its methods, or in its memory.
   bool make_stray_write();
@@ -67,8 +70,6 @@ class Process final : public Port, public replication::Host {
   void note(Level level, std::string_view text) override;
   void restart() override { wants_restart_ = true; }
 
-  Instant true_time(Instant local) const;
-  void wake(Instant time);
   void turn();
   void deliver_frames(Instant now);
   bool deliver_fetched(Instant now);
@@ -77,8 +78,7 @@ class Process final : public Port, public replication::Host {
   Cluster& cluster_;
   World& world_;
   Machine& machine_;
-  const Duration clock_offset_;
-  const std::int64_t clock_rate_;  // In millionths.
+  MachineClock clock_;
 
   table::Table table_;
   log::Ring ring_;
@@ -94,6 +94,7 @@ class Process final : public Port, public replication::Host {
   std::pair<Epoch, Position> offer_;
   Instant wakes_ = Instant::max(), paused_until_{};
   Instant last_turn_;  // On its own clock.
+  std::uint64_t clock_faults_ = 0;
   bool has_flipped_bit_ = false, wants_restart_ = false;
 };
 

@@ -32,6 +32,7 @@ std::vector<Event> draw_theme(Dice& dice) {
   using enum Event;
   const std::vector<std::vector<Event>> themes{
       {tangle, tangle, pause, handover},
+      {held_clock, clock_jump, clock_drift, delay, delay, pause, partition},
       {tangle, tangle, partition, old_disk, empty_disk, kill},
       {tangle, twin, twin, pause, hung_disk, partition},
       {voters_power_cut, kill_several, hung_disk, hung_disk, old_disk, empty_disk, partition},

@@ -17,7 +17,7 @@ TEST(Simulator, FixedSeedsPassAndExerciseTheProtocol) {
   ReachedMarks marks;
   sweep({.first_seed = 1, .runs = kRuns, .workers = 2}, [&](const Result& result) {
     EXPECT_EQ(result.failure, "") << "replay it with: tidecast sim --verbose --seed " << result.seed;
-    EXPECT_GT(result.coverage[index_of(Event::acknowledged_write)], 0U);
+    EXPECT_GT(result.coverage[index_of(Event::acknowledged_write)], 0U) << result.seed;
     for (std::size_t event = 0; event < totals.size(); event++) totals[event] += result.coverage[event];
     marks |= result.marks;
   });
@@ -27,7 +27,7 @@ TEST(Simulator, FixedSeedsPassAndExerciseTheProtocol) {
   for (const Event event :
        {Event::majority_election, Event::span, Event::seating, Event::truncation, Event::reload,
         Event::log_fetch, Event::checkpoint, Event::torn_write, Event::repeated_once, Event::old_epoch_frame,
-        Event::served_read, Event::stale_read}) {
+        Event::served_read, Event::stale_read, Event::clock_fault_noticed}) {
     EXPECT_GT(totals[index_of(event)], 0U) << name(event);
   }
 }

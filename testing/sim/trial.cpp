@@ -34,7 +34,8 @@ void Trial::settle() {
   cluster.world.note("ALL START");
   for (Machine& machine : cluster.machines) cluster.start(machine);
   await_answers();
-  await([&] { return unsettled_node(false); });
+  const std::uint64_t& acknowledged = cluster.world.coverage[index_of(Event::acknowledged_write)];
+  await([&] { return acknowledged > 0 ? unsettled_node(false) : "no write is acknowledged"; });
   stop_writing();
   await([&] {
     return std::ranges::all_of(clients_, &Client::is_idle) ? unsettled_node(true) : "a client still waits";

@@ -58,7 +58,7 @@ void Watcher::deliver(replication::Peer& peer, Instant now, const frame::Message
     violate(kEpochs, "node {} took a frame of an epoch before {}", node_, peer.epoch().value);
 }
 
-void Watcher::after_turn(const replication::Peer& peer, Instant deadline) {
+void Watcher::after_turn(const replication::Peer& peer, Instant deadline, bool is_misled) {
   if (peer.epoch() < std::exchange(epoch_, peer.epoch()))
     violate(kEpochs, "node {} went back to epoch {}", node_, epoch_.value);
   const replication::Counters& counters = peer.counters();
@@ -71,7 +71,7 @@ void Watcher::after_turn(const replication::Peer& peer, Instant deadline) {
   if (peer.table_is_whole() && checked_ != version_) check_contents();
   if (deadline <= world_.now()) return;
   if (!peer.table_is_whole()) violate(kOrder, "node {} serves from a table that is not whole", node_);
-  oracle_.check_deadline(node_, *version_, deadline);
+  if (!is_misled) oracle_.check_deadline(node_, *version_, deadline);
 }
 
 void Watcher::follow_role(const replication::Peer& peer) {

@@ -18,8 +18,8 @@ class Watcher {
   void on_sent(frame::Kind kind, Bytes head);
   // Hands the message over, and checks that one of an old epoch changes nothing.
   void deliver(replication::Peer& peer, Instant now, const frame::Message& message);
-  // `deadline` is the table's, in true time.
-  void after_turn(const replication::Peer& peer, Instant deadline);
+  // `deadline` is the table's, in true time. `is_misled` says that a clock fault excuses a late one.
+  void after_turn(const replication::Peer& peer, Instant deadline, bool is_misled);
 
  private:
   void follow_role(const replication::Peer& peer);

@@ -28,6 +28,13 @@ Instant ClockBound::Sample::latest(Stamp stamp) const {
   return answered + since + drift_over(since);
 }
 
+std::optional<Instant> ClockBound::proven(Stamp stamp) const {
+  if (!is_known() || is_in_doubt_) return std::nullopt;
+  if (stamp >= samples_.front().answer) return earliest(stamp);
+  if (displaced_ && stamp >= displaced_->answer) return displaced_->earliest(stamp);
+  return std::nullopt;
+}
+
 void ClockBound::on_answer(Instant asked, Stamp answer) {
   if (asked <= asked_after_) return;
   asked_after_ = asked;
@@ -39,6 +46,7 @@ std::optional<Duration> ClockBound::check(Instant now, Stamp newest) {
   if (error) distrust(now);
   if (const auto sample = std::exchange(offered_, std::nullopt)) keep({sample->asked, now, sample->answer});
   while (is_known() && samples_.front().asked + timing_.life < now) samples_.erase(samples_.begin());
+  if (displaced_ && displaced_->asked + timing_.life < now) displaced_.reset();
   wants_probe_ = !is_known() || now >= renew_at_;
   if (is_known() && now >= trusted_from_) is_in_doubt_ = false;
   return error;
@@ -61,13 +69,16 @@ void ClockBound::distrust(Instant now) {
   last_fault_ = asked_after_ = renew_at_ = now;
   is_in_doubt_ = true;
   offered_.reset();
+  displaced_.reset();
   samples_.clear();
 }
 
 void ClockBound::keep(const Sample& sample) {
   // The bound that reaches latest is the best. A worse one is kept only if it will outlive the better ones.
-  while (is_known() && samples_.back().earliest(sample.answer) <= sample.earliest(sample.answer))
+  while (is_known() && samples_.back().earliest(sample.answer) <= sample.earliest(sample.answer)) {
+    if (samples_.size() == 1) displaced_ = samples_.front();
     samples_.pop_back();
+  }
   samples_.push_back(sample);
   if (sample.answered - sample.asked < timing_.tight || ++loose_samples_ == kMostLooseSamples) {
     loose_samples_ = 0;

@@ -37,6 +37,9 @@ class ClockBound {
   bool is_known() const { return !samples_.empty(); }
   // The earliest local time at which the stamp can have been taken. Needs is_known().
   Instant earliest(Stamp stamp) const { return samples_.at(0).earliest(stamp); }
+  // The same, for a proof. It is empty in doubt, or if no bound is as old as the stamp: the primary's clock
+  // may have been held between a stamp and a later answer.
+  std::optional<Instant> proven(Stamp stamp) const;
 
   // The clocks have disagreed, and have yet to be seen agreeing.
   bool is_in_doubt() const { return is_in_doubt_; }
@@ -56,8 +59,9 @@ class ClockBound {
 
   const Timing timing_;
   std::optional<Sample> offered_;
-  std::vector<Sample> samples_;  // From the oldest, which is also the best: others are not kept.
-  Instant asked_after_{};        // Answers to earlier probes are ignored.
+  std::vector<Sample> samples_;      // From the oldest, which is also the best: others are not kept.
+  std::optional<Sample> displaced_;  // The best until a better came, for the stamps before that one.
+  Instant asked_after_{};            // Answers to earlier probes are ignored.
 
   Instant renew_at_{};
   int loose_samples_ = 0;  // Since the last renewal.

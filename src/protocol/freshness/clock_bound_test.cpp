@@ -84,6 +84,19 @@ TEST_F(Clocks, AHoldThatLateFramesHideIsForgottenWhenItsBoundExpires) {
   EXPECT_LE(bound.earliest(stamp()), local);
 }
 
+TEST_F(Clocks, AStampFromBeforeThePrimaryWasHeldIsNotPlacedByALaterAnswer) {
+  const Stamp before_any_bound = stamp();
+  pass(1us);
+  bound.on_answer(local, stamp());
+  hear(10ms);
+  const Stamp before = stamp();
+  const Instant taken = local;
+  local += 5ms;  // Too little for that slow round trip to reveal.
+  ASSERT_FALSE(probe());
+  EXPECT_LE(bound.proven(before).value(), taken);
+  EXPECT_FALSE(bound.proven(before_any_bound));
+}
+
 TEST_F(Clocks, AJumpAheadIsFoundByTheNextProbe) {
   probe();
   local += 10ms;

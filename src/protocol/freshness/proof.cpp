@@ -1,5 +1,6 @@
 #include "freshness/proof.hpp"
 
+#include <algorithm>
 #include <utility>
 
 namespace tidecast::freshness {
@@ -11,10 +12,10 @@ void Proof::on_mark(const Mark& mark) {
 }
 
 std::optional<Instant> Proof::advance(Position applied, const ClockBound& clock) {
-  if (!clock.is_known() || clock.is_in_doubt()) return std::nullopt;
+  if (!clock.is_known()) return std::nullopt;
   std::optional<Instant> proven;
   while (oldest_waiting_ && oldest_waiting_->committed <= applied) {
-    proven = clock.earliest(oldest_waiting_->vouched);
+    proven = std::max(proven, clock.proven(oldest_waiting_->vouched));
     oldest_waiting_ = std::exchange(newest_waiting_, std::nullopt);
   }
   return proven;

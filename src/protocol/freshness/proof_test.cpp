@@ -34,7 +34,7 @@ TEST_F(Proofs, AReplicaThatAlwaysTrailsStillAdvances) {
   probe(kStart);
   int advances = 0;
   for (std::uint64_t step = 1; step <= 100; step++) {
-    proof.on_mark({primary.at(kStart + step * 10us), Position{step + 3}});
+    proof.on_mark({primary.at(kStart + 20us + step * 10us), Position{step + 3}});
     advances += proof.advance(Position{step}, clock).has_value();
   }
   EXPECT_GE(advances, 30);
@@ -44,7 +44,7 @@ TEST_F(Proofs, AClockInDoubtProvesNothing) {
   clock.distrust(kStart);
   clock.distrust(kStart + 1ms);
   probe(kStart + 2ms);
-  proof.on_mark({primary.at(kStart + 2ms), Position{1}});
+  proof.on_mark({primary.at(kStart + 3ms), Position{1}});
   ASSERT_TRUE(clock.is_known());
   EXPECT_FALSE(proof.advance(Position{1}, clock));
 }
