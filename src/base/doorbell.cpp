@@ -24,8 +24,8 @@ void Doorbell::disarm() {
   eventfd_read(event_.get(), &rings);
 }
 
-void Doorbell::wait(Duration most, int other_fd) const {
-  std::array<pollfd, 2> fds{{{event_.get(), POLLIN, 0}, {other_fd, POLLIN, 0}}};
+void Doorbell::wait(Duration most, int other_fd, int third_fd) const {
+  std::array<pollfd, 3> fds{{{event_.get(), POLLIN, 0}, {other_fd, POLLIN, 0}, {third_fd, POLLIN, 0}}};
   const timespec limit = to_timespec(most);
   ppoll(fds.data(), fds.size(), &limit, nullptr);
 }

@@ -24,8 +24,9 @@ class Doorbell {
   void disarm();
   int fd() const { return event_.get(); }
 
-  // Sleeps until a ring, until `other_fd` is readable, or for `most`. Call it between arm() and disarm().
-  void wait(Duration most, int other_fd = -1) const;
+  // Sleeps until a ring, until another descriptor is readable, or for `most`. Call it between arm() and
+  // disarm().
+  void wait(Duration most, int other_fd = -1, int third_fd = -1) const;
 
  private:
   alignas(kCacheLine) std::atomic<bool> armed_{false};

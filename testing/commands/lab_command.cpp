@@ -4,6 +4,7 @@
 #include "base/error.hpp"
 #include "base/units.hpp"
 #include "cli/command.hpp"
+#include "cli/option_kinds.hpp"
 #include "lab/lab.hpp"
 #include "lab/messages.hpp"
 #include "lab_options.hpp"
@@ -24,6 +25,12 @@ void on_nodes(CLI::App& command, const std::function<void(const Lab&, const Node
   auto nodes = std::make_shared<std::string>();
   command.add_option("nodes", *nodes, kNodesHelp)->required();
   on_lab(command, [=](const Lab& lab) { action(lab, lab.select(*nodes)); });
+}
+
+std::shared_ptr<std::optional<int>> add_network(CLI::App& command) {
+  auto network = std::make_shared<std::optional<int>>();
+  add_choice<int>(command, "--network", *network, {{"a", 0}, {"b", 1}}, "Only one of two networks");
+  return network;
 }
 
 void print_table(const lab::State& state) {
@@ -103,10 +110,14 @@ const Command kLabPartition(
     "lab partition", "Cut nodes from the rest, catch-up included", [](CLI::App& command) {
       const CLI::Option* one_way =
           command.add_flag("--one-way")->description("Lose only what they send: they still hear the rest");
-      on_nodes(command, [=](const Lab& lab, const NodeSet& nodes) {
-        lab.inject(fault::Partition{nodes, static_cast<bool>(*one_way)});
+      on_nodes(command, [=, network = add_network(command)](const Lab& lab, const NodeSet& nodes) {
+        lab.inject(fault::Partition{nodes, static_cast<bool>(*one_way)}, *network);
       });
     });
+
+const Command kLabOutage("lab outage", "Cut a switch's power, until heal", [](CLI::App& command) {
+  on_lab(command, [network = add_network(command)](const Lab& lab) { lab.power_off(*network); });
+});
 
 const Command kLabHeal("lab heal", "End all network faults", [](CLI::App& command) {
   on_lab(command, [](const Lab& lab) { lab.inject(fault::Heal{}); });
@@ -118,7 +129,7 @@ struct FaultOptions {
   std::optional<std::int64_t> burst;
 };
 
-void inject(const Lab& lab, const FaultOptions& options) {
+void inject(const Lab& lab, const FaultOptions& options, std::optional<int> network) {
   fault::Rule rule = options.rule;
   if (!options.delay.empty()) rule.delay = parse_duration(options.delay);
   if (!options.reorder_by.empty()) rule.reorder_by = parse_duration(options.reorder_by);
@@ -131,8 +142,8 @@ void inject(const Lab& lab, const FaultOptions& options) {
 
   rule.to = lab.select(options.to);
   rule.from = lab.select(options.from);
-  if (has_rule) lab.inject(rule);
-  if (options.burst) lab.inject(fault::Burst{rule.to, static_cast<std::uint64_t>(*options.burst)});
+  if (has_rule) lab.inject(rule, network);
+  if (options.burst) lab.inject(fault::Burst{rule.to, static_cast<std::uint64_t>(*options.burst)}, network);
 }
 
 const Command kLabFault("lab fault", "Add network faults, which last until heal", [](CLI::App& command) {
@@ -149,7 +160,7 @@ const Command kLabFault("lab fault", "Add network faults, which last until heal"
   command.add_option("--seed", options->rule.seed, "Restarts the random draws");
   command.add_option("--drop-burst", options->burst, "Lose every broadcast for the next so many data frames")
       ->excludes("--from");
-  on_lab(command, [=](const Lab& lab) { inject(lab, *options); });
+  on_lab(command, [=, network = add_network(command)](const Lab& lab) { inject(lab, *options, *network); });
 });
 
 }  // namespace

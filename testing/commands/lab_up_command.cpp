@@ -81,6 +81,8 @@ const Command kLabUp("lab up", "Start a cluster, and return once all its nodes s
   command.add_option("--set", options.settings,
                      "A node setting, as key=value or NUMBERS:key=value. Repeatable");
   add_fabric_options(command, options.network, options.cores);
+  command.add_option("--networks", options.network.networks, "With 2, every node is on an A and a B network")
+      ->check(CLI::Range(1, 2));
   command.add_option("--port", options.first_port,
                      "The first node's; the rest count up. Default: free ports");
   command.add_option("--client-host", options.client_host, "Beyond loopback, nodes need passwords and TLS")

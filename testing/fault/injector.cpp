@@ -51,7 +51,7 @@ void Injector::arrive(Bytes frame, NodeId from, Instant when) {
   size_ = frame.size();
   in_burst_.reset();
   const auto header = take<frame::Header>(frame);
-  if (!header || header->destination != frame::kBroadcast) return;
+  if (!header || !frame::is_group(header->destination)) return;
 
   const bool is_data = header->kind == frame::Kind::data;
   for (PendingBurst& burst : bursts_) {

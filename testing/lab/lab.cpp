@@ -108,8 +108,12 @@ NodeId Lab::find_primary() const {
   fail("no node of this lab says that it is the primary: name nodes by number");
 }
 
-void Lab::inject(const fault::Change& change) const {
-  request(dir_, {{"do", "inject"}, {"change", encode(change)}});
+void Lab::inject(const fault::Change& change, std::optional<int> network) const {
+  request(dir_, {{"do", "inject"}, {"change", encode(change)}, {"network", network.value_or(-1)}});
+}
+
+void Lab::power_off(std::optional<int> network) const {
+  request(dir_, {{"do", "power_off"}, {"network", network.value_or(-1)}});
 }
 
 void Lab::kill(const fault::NodeSet& nodes) const {

@@ -22,8 +22,11 @@ class Lab {
   // Waits out an election.
   NodeId find_primary() const;
 
-  // In force when it returns. A burst's `start` is set by the switch.
-  void inject(const fault::Change& change) const;
+  // In force when it returns. A burst's `start` is set by the switch. `network` is 0 for A or 1 for B,
+  // and empty for every network that the lab has.
+  void inject(const fault::Change& change, std::optional<int> network = {}) const;
+  // The switch dies, until a Heal.
+  void power_off(std::optional<int> network) const;
 
   // These three return once the processes are gone. wipe() kills, then empties the node's folders.
   void kill(const fault::NodeSet& nodes) const;

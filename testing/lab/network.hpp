@@ -3,6 +3,8 @@
 // Each node has a namespace with two links to the hub namespace. `frames0` leads to a port of the switch, or
 // to a Linux bridge. `catchup0` carries TCP, which the hub routes. With trunks, catch-up must reach other
 // machines, so nodes stay in the caller's namespace and have only the first link, under another name.
+//
+// A second network has a hub of its own, which the same nodes reach by `frames1` and `catchup1`.
 #pragma once
 
 #include <map>
@@ -16,6 +18,8 @@ namespace tidecast::lab {
 class Network {
  public:
   Network(std::span<const NodeId> nodes, const NetworkOptions& options);
+  // The B network of the nodes of `first`.
+  Network(const Network& first, const NetworkOptions& options);
 
   std::size_t mtu() const { return mtu_; }
   int hub() const { return hub_.get(); }
@@ -24,7 +28,7 @@ class Network {
   // -1 is the caller's.
   int namespace_of(NodeId node) const { return namespaces_.at(node).get(); }
   std::string interface_of(NodeId node) const;
-  static std::string catchup_host(NodeId node);
+  std::string catchup_host(NodeId node) const;
 
   // From now on the kernel copies whatever passes the filters of the first node's port to the others' ports.
   void mirror(std::span<const NodeId> nodes) const;
@@ -32,12 +36,18 @@ class Network {
 
   // For catch-up connections only: frames are the switch's job.
   void cut(const fault::Partition& partition);
+  // As if the switch had lost power: its ports lose their carrier, and catch-up is no longer routed.
+  void power_off();
   void heal();
 
  private:
+  void build(Fabric fabric);
+  void set_routing(bool is_on) const;
+  std::string hub_host() const;
   std::string hub_script(Fabric fabric) const;
   std::string node_script(NodeId node) const;
 
+  int side_ = 0;
   bool is_trunked_;
   std::size_t mtu_;
   Fd hub_;

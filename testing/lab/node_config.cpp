@@ -56,8 +56,9 @@ void NodeConfig::set(std::string_view key, T&& value) {
 }
 
 NodeConfig::NodeConfig(const NodeState& node, const Seat& seat, const Options& options,
-                       const Placement& placement, const Network& network)
+                       const Placement& placement, const std::deque<Network>& networks)
     : node_(node.node) {
+  const Network& network = networks.front();
   set("node", node_);
   set("interface", network.interface_of(node_));
   set("link", name(options.network.link));
@@ -65,9 +66,14 @@ NodeConfig::NodeConfig(const NodeState& node, const Seat& seat, const Options& o
   set("table", node.table.string());
   set("memory", std::to_string(*options.memory));
   set("catchup.listen", options.catchup_host.empty()
-                            ? fmt::format("{}:{}", Network::catchup_host(node_), options.first_catchup_port)
+                            ? fmt::format("{}:{}", network.catchup_host(node_), options.first_catchup_port)
                             : fmt::format("{}:{}", options.catchup_host,
                                           options.first_catchup_port + node_ - options.nodes[0]));
+  if (networks.size() > 1) {
+    set("interface_b", networks.back().interface_of(node_));
+    set("catchup.listen_b",
+        fmt::format("{}:{}", networks.back().catchup_host(node_), options.first_catchup_port));
+  }
 
   set("idle", name(seat.idle));
   if (seat.core) set("core", *seat.core);

@@ -3,6 +3,8 @@
 
 #include <toml++/toml.h>
 
+#include <deque>
+
 #include "lab/network.hpp"
 #include "lab/placement.hpp"
 #include "lab/state.hpp"
@@ -15,7 +17,7 @@ std::vector<std::string> relaxed_timers(const Options& options, const Placement&
 class NodeConfig {
  public:
   NodeConfig(const NodeState& node, const Seat& seat, const Options& options, const Placement& placement,
-             const Network& network);
+             const std::deque<Network>& networks);
 
   // "key=value", or "NUMBERS:key=value" for only some nodes. A value that is not TOML is taken as a string.
   // "{node}" in it stands for the node's number, and no value restores the default. Throws on a key that the

@@ -40,14 +40,14 @@ ReservedPort::ReservedPort(const std::string& host, std::uint16_t port)
 }
 
 NodeProcess::NodeProcess(std::size_t index, const Options& options, const Placement& placement,
-                         const Network& network, int lock)
-    : network_(network.namespace_of(options.nodes[index])),
+                         const std::deque<Network>& networks, int lock)
+    : network_(networks.front().namespace_of(options.nodes[index])),
       lock_(lock),
       client_port_(options.client_host,
                    options.first_port ? *options.first_port + options.nodes[index] - options.nodes[0] : 0),
       metrics_port_("127.0.0.1", 0),
       state_(describe(index, options, placement, client_port_, metrics_port_)),
-      config_(state_, placement.nodes[index], options, placement, network) {
+      config_(state_, placement.nodes[index], options, placement, networks) {
   for (const auto& path : {state_.data, state_.table, state_.log}) create_directories(path.parent_path());
   // The table's own mode decides who reads it.
   chmod(state_.table.parent_path().c_str(), S_IRWXU | S_IXGRP | S_IXOTH);

@@ -24,8 +24,8 @@ class ReservedPort {
 class NodeProcess {
  public:
   // `index` is its place in `options.nodes`. `lock` is the lab's, which the process holds too.
-  NodeProcess(std::size_t index, const Options& options, const Placement& placement, const Network& network,
-              int lock);
+  NodeProcess(std::size_t index, const Options& options, const Placement& placement,
+              const std::deque<Network>& networks, int lock);
 
   const NodeState& state() const { return state_; }
   NodeConfig& config() { return config_; }

@@ -32,6 +32,7 @@ struct CoreOptions {
 struct NetworkOptions {
   link::Type link = link::Type::packet;
   Fabric fabric = Fabric::parallel_switch;
+  std::size_t networks = 1;         // With two, each has its own switch, and its own router for catch-up.
   std::optional<std::size_t> mtu;   // Empty: the largest that the link type and the trunks carry.
   std::vector<std::string> trunks;  // The caller's interfaces that lead to other labs' switches.
 };

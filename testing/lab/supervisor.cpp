@@ -49,7 +49,9 @@ class Supervisor {
  private:
   Json handle(const Json& request);
   void act_on_nodes(const std::string& verb, const Json& request);
-  void inject(const fault::Change& change);
+  // Those that a request names: one, or all.
+  std::vector<std::size_t> sides(const Json& request) const;
+  void inject(const fault::Change& change, std::span<const std::size_t> sides);
   State state();
   // Returns how long it is until the next one is due.
   Duration wake_paused_nodes();
@@ -59,8 +61,8 @@ class Supervisor {
   Fd signals_ = take_over_signals();
   ClaimedPlacement placement_;
   std::vector<std::string> relaxed_ = relaxed_timers(options_, placement_);
-  Network network_;
-  std::optional<Switch> switch_;
+  std::deque<Network> networks_;
+  std::deque<Switch> switches_;  // One for each network, or none.
   Fd tables_;
   std::vector<NodeProcess> nodes_;
   std::map<NodeProcess*, Instant> wake_times_;
@@ -73,11 +75,18 @@ Supervisor::Supervisor(Options options, int lock, Fd owner)
     : options_(std::move(options)),
       owner_(std::move(owner)),
       placement_(options_.nodes, options_.cores),
-      network_(options_.nodes, options_.network),
       control_(options_.dir) {
   place_thread("tidecast-lab", placement_.cores);
+  networks_.emplace_back(options_.nodes, options_.network);
+  if (options_.network.networks > 1) {
+    networks_.emplace_back(networks_.front(), options_.network);
+    // The two switches share their cores.
+    for (Placement::Worker& worker : placement_.workers)
+      worker.seat.idle = std::max(worker.seat.idle, Idle::yield);
+  }
   if (options_.network.fabric == Fabric::parallel_switch) {
-    switch_.emplace(network_, options_.network.trunks, placement_);
+    for (const Network& network : networks_)
+      switches_.emplace_back(network, options_.network.trunks, placement_);
   }
 
   options_.settings.insert(options_.settings.begin(), relaxed_.begin(), relaxed_.end());
@@ -92,7 +101,7 @@ Supervisor::Supervisor(Options options, int lock, Fd owner)
     if (!exists(options_.key_file)) run({server_program(), "keygen", options_.key_file});
   }
   for (std::size_t index = 0; index < options_.nodes.size(); ++index) {
-    nodes_.emplace_back(index, options_, placement_, network_, lock);
+    nodes_.emplace_back(index, options_, placement_, networks_, lock);
   }
   for (NodeProcess& node : nodes_) node.start();
   // The kernel shares one process's weight among a whole session, so any stray program would otherwise keep a
@@ -104,7 +113,7 @@ Supervisor::Supervisor(Options options, int lock, Fd owner)
 
 Supervisor::~Supervisor() {
   for (const NodeProcess& node : nodes_) node.signal(SIGKILL);
-  switch_.reset();
+  switches_.clear();
   for (NodeProcess& node : nodes_) {
     while (node.notice_change(true)) continue;
     std::error_code ignored;
@@ -144,7 +153,9 @@ Json Supervisor::handle(const Json& request) {
   const std::string verb = request.at("do");
   if (verb == "state") return encode(state());
   if (verb == "inject") {
-    inject(decode_change(request.at("change")));
+    inject(decode_change(request.at("change")), sides(request));
+  } else if (verb == "power_off") {
+    for (const std::size_t side : sides(request)) networks_[side].power_off();
   } else if (verb == "own") {
     owner_ = request.contains("pid") ? watch_process(request["pid"]) : Fd();
   } else if (verb == "down") {
@@ -174,20 +185,35 @@ void Supervisor::act_on_nodes(const std::string& verb, const Json& request) {
   }
 }
 
-void Supervisor::inject(const fault::Change& change) {
+std::vector<std::size_t> Supervisor::sides(const Json& request) const {
+  const int named = request.at("network");
+  if (named >= std::ssize(networks_)) fail("this lab has one network: bring it up with --networks 2");
+  std::vector<std::size_t> sides;
+  for (int side = 0; side < std::ssize(networks_); side++) {
+    if (named < 0 || named == side) sides.push_back(side);
+  }
+  return sides;
+}
+
+void Supervisor::inject(const fault::Change& change, std::span<const std::size_t> sides) {
   const bool heals = std::holds_alternative<fault::Heal>(change);
-  if (!switch_ && !heals) fail("a Linux bridge has no fault layer: bring the lab up with --fabric switch");
-  if (heals) network_.heal();
-  if (const auto* partition = std::get_if<fault::Partition>(&change)) network_.cut(*partition);
-  if (switch_) switch_->inject(change);
+  if (switches_.empty() && !heals)
+    fail("a Linux bridge has no fault layer: bring the lab up with --fabric switch");
+  std::vector<Switch*> struck;
+  for (const std::size_t side : sides) {
+    if (heals) networks_[side].heal();
+    if (const auto* partition = std::get_if<fault::Partition>(&change)) networks_[side].cut(*partition);
+    if (!switches_.empty()) struck.push_back(&switches_[side]);
+  }
+  Switch::inject(struck, change);
 }
 
 State Supervisor::state() {
   State state{.supervisor = getpid(),
               .link = std::string(name(options_.network.link)),
-              .fabric = switch_ ? "switch" : "bridge",
+              .fabric = switches_.empty() ? "bridge" : "switch",
               .idle = std::string(name(placement_.idle)),
-              .mtu = network_.mtu(),
+              .mtu = networks_.front().mtu(),
               .memory = *options_.memory,
               .trunks = options_.network.trunks,
               .key_file = options_.key_file,
@@ -195,7 +221,7 @@ State Supervisor::state() {
               .nice = nice_,
               .cores = placement_.cores,
               .spare_cores = placement_.spare_cores,
-              .frames = switch_ ? switch_->counts() : SwitchCounts()};
+              .frames = switches_.empty() ? SwitchCounts() : switches_.front().counts()};
   for (const NodeProcess& node : nodes_) state.nodes.push_back(node.state());
   return state;
 }

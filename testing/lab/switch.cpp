@@ -67,10 +67,12 @@ Switch::~Switch() {
   in_parallel(ports_.all.size(), [&](std::size_t index) { ports_.all[index] = {}; });
 }
 
-void Switch::inject(fault::Change change) {
+void Switch::inject(std::span<Switch* const> switches, fault::Change change) {
   auto* burst = std::get_if<fault::Burst>(&change);
   if (burst) burst->start = wall_clock() + kBurstNotice;
-  for (const auto& worker : workers_) worker->inject(change);
+  for (const Switch* each : switches) {
+    for (const auto& worker : each->workers_) worker->inject(change);
+  }
   if (burst) std::this_thread::sleep_for(kBurstNotice);
 }
 

@@ -12,7 +12,9 @@ class Switch {
   ~Switch();
 
   // In force when it returns.
-  void inject(fault::Change change);
+  void inject(const fault::Change& change) { inject(std::array{this}, change); }
+  // A burst takes the same frames from all of them.
+  static void inject(std::span<Switch* const> switches, fault::Change change);
   SwitchCounts counts();
 
  private:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "frame/cipher.hpp"
@@ -12,7 +13,8 @@ namespace tidecast::frame {
 
 // What authentic frames have shown about one node number: its recent incarnations, and where to reach it.
 //
-// Lives have no order, so a late frame of a dead one looks like a restart, and two may be running at once.
+// Incarnations have no order, so a late frame of a dead one looks like a restart, and two may be running at
+// once.
 class Contact {
  public:
   static constexpr std::size_t kIncarnations = 4;
@@ -22,7 +24,10 @@ class Contact {
   struct Session {
     Incarnation incarnation;
     Cipher cipher;
-    ReplayWindow window;
+    ReplayWindow broadcasts, unicasts;
+    std::uint64_t next_broadcast = 0;  // One above the highest serial number.
+
+    ReplayWindow& window_of(std::uint64_t counter) { return counter & kUnicastBit ? unicasts : broadcasts; }
   };
 
   Session* find(Incarnation incarnation) const {
@@ -34,30 +39,36 @@ class Contact {
   // Forgets the incarnation that has been silent longest, if there is no room.
   Session* add(Incarnation incarnation, Cipher cipher) {
     if (sessions_.size() == kIncarnations) sessions_.pop_back();
-    return sessions_.emplace_back(std::make_unique<Session>(Session{incarnation, std::move(cipher), {}}))
-        .get();
+    return sessions_.emplace_back(std::make_unique<Session>(Session{incarnation, std::move(cipher)})).get();
   }
 
   // Call it for each frame that the session's window admits.
-  void heard(const Session* session, const Mac& source) {
+  void heard(const Session* session, std::size_t side, const Mac& source) {
     if (sessions_.front().get() != session) [[unlikely]] {
       const auto at = std::ranges::find(sessions_, session, &std::unique_ptr<Session>::get);
       std::rotate(sessions_.begin(), at, at + 1);
     }
-    if (source != mac_) [[unlikely]] {
-      doubt_ = mac_ == kBroadcast ? 0 : kFramesToSettle;
-      mac_ = source;
+    auto& [mac, doubt] = places_[side];
+    if (source != mac) [[unlikely]] {
+      doubt = mac ? kFramesToSettle : 0;
+      mac = source;
     }
-    if (doubt_ > 0) --doubt_;
+    if (doubt > 0) --doubt;
   }
 
-  // In doubt, a broadcast reaches the node wherever it is.
-  const Mac& destination() const { return doubt_ > 0 ? kBroadcast : mac_; }
+  // Empty in doubt, since a broadcast reaches the node wherever it is.
+  std::optional<Mac> destination(std::size_t side) const {
+    return places_[side].doubt > 0 ? std::nullopt : places_[side].mac;
+  }
 
  private:
+  struct Place {
+    std::optional<Mac> mac;
+    int doubt = 0;
+  };
+
   std::vector<std::unique_ptr<Session>> sessions_;  // The most recently heard first.
-  Mac mac_ = kBroadcast;
-  int doubt_ = 0;
+  std::array<Place, kSides> places_;
 };
 
 }  // namespace tidecast::frame

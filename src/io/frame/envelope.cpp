@@ -9,6 +9,10 @@ namespace tidecast::frame {
 namespace {
 
 constexpr std::size_t kMaxBodyBytes = std::numeric_limits<decltype(Header::body_size)>::max();
+// A second copy only shows that its side works, which does not take decrypting every one of a stream.
+constexpr std::uint64_t kDataCopiesPerSample = 16;
+
+std::uint64_t serial_of(const Header& header) { return (header.counter & ~kUnicastBit) / kSides; }
 
 Cipher cipher_of(const Secret& cluster_key, Incarnation incarnation) {
   return Cipher(derive(cluster_key, "frame", bytes_of(incarnation)));
@@ -44,18 +48,21 @@ struct Envelope::State {
   State(const Keyring& ring, NodeId node, Incarnation incarnation, Mac mac)
       : cipher(cipher_of(ring.keys.at(0), incarnation)) {
     for (const Secret& key : ring.keys) keys.push_back({key_id(key), key});
-    next = {.source = mac,
-            .ether_type = kEtherTypeBigEndian,
+    sources.fill(mac);
+    next = {.ether_type = kEtherTypeBigEndian,
             .version = kVersion,
             .sender = node,
             .key_id = keys.front().id,
             .incarnation = incarnation};
   }
 
+  Contact::Session* find(const Header& header) const {
+    return header.sender < contacts.size() ? contacts[header.sender].find(header.incarnation) : nullptr;
+  }
+
   // Decrypts into `body`, and returns the sender's session. Null, with nothing remembered, if not authentic.
   Contact::Session* authenticate(const Header& header, Bytes sealed) {
-    Contact::Session* known =
-        header.sender < contacts.size() ? contacts[header.sender].find(header.incarnation) : nullptr;
+    Contact::Session* known = find(header);
     if (known != nullptr) [[likely]]
       return known->cipher.open(header.counter, bytes_of(header), sealed, body.data()) ? known : nullptr;
 
@@ -67,15 +74,21 @@ struct Envelope::State {
     return contacts[header.sender].add(header.incarnation, std::move(theirs));
   }
 
+  bool is_authentic(const Header& header, Bytes rest) {
+    return is_well_formed(header, rest) && authenticate(header, rest.first(header.body_size + kTagBytes));
+  }
+
   // Whether the frame is authentic once its version byte is put right: damaged, then, and not foreign.
   bool is_ours_but_for_version(Bytes frame) {
     std::optional<Header> header = take<Header>(frame);
-    if (!header || !is_well_formed(*header, frame)) return false;
-    header->version = kVersion;
-    return authenticate(*header, frame.first(header->body_size + kTagBytes)) != nullptr;
+    if (header) header->version = kVersion;
+    return header && is_authentic(*header, frame);
   }
 
   Header next;  // Of the next frame to seal.
+  std::array<Mac, kSides> sources;
+  Mac group = kBroadcast;
+  std::uint64_t broadcasts = 0, unicasts = 0, copies = 0;
   Cipher cipher;
   std::vector<ClusterKey> keys;
   std::vector<Contact> contacts;  // By node number.
@@ -88,24 +101,38 @@ Envelope::Envelope(const Keyring& keys, NodeId node, Incarnation incarnation, Ma
 
 Envelope::~Envelope() = default;
 
-std::size_t Envelope::seal(NodeId to, Kind kind, Bytes head, Bytes tail, MutableBytes out) {
+void Envelope::set_source(std::size_t side, const Mac& mac) { state_->sources[side] = mac; }
+
+void Envelope::set_group(const Mac& group) { state_->group = group; }
+
+std::size_t Envelope::seal(NodeId to, Kind kind, Bytes head, Bytes tail,
+                           const std::array<MutableBytes, kSides>& out) {
+  State& state = *state_;
   const std::size_t body_size = head.size() + tail.size();
   const std::size_t size = sizeof(Header) + body_size + kTagBytes;
-  require(body_size <= kMaxBodyBytes && size <= out.size(), "a body fits its frame");
+  const std::uint64_t counter =
+      to == kEveryone ? state.broadcasts++ * kSides : kUnicastBit | state.unicasts++ * kSides;
 
-  Header header = state_->next;
-  ++state_->next.counter;
-  header.destination = to < state_->contacts.size() ? state_->contacts[to].destination() : kBroadcast;
+  Header header = state.next;
   header.kind = kind;
   header.receiver = to;
   header.body_size = body_size;
   header.head_size = head.size();
-  store_at(out.data(), header);
-  state_->cipher.seal(header.counter, bytes_of(header), {head, tail}, out.data() + sizeof header);
+  for (std::size_t side = 0; side < kSides; side++) {
+    if (out[side].empty()) continue;
+    require(body_size <= kMaxBodyBytes && size <= out[side].size(), "a body fits its frame");
+    // The copies differ in their addresses, which the tag covers, so they must differ in their nonces.
+    header.counter = counter + side;
+    header.source = state.sources[side];
+    const auto known = to < state.contacts.size() ? state.contacts[to].destination(side) : std::nullopt;
+    header.destination = known.value_or(state.group);
+    store_at(out[side].data(), header);
+    state.cipher.seal(header.counter, bytes_of(header), {head, tail}, out[side].data() + sizeof header);
+  }
   return size;
 }
 
-std::optional<Message> Envelope::open(Bytes frame) {
+std::optional<Message> Envelope::open(Bytes frame, std::size_t side) {
   State& state = *state_;
   if (is_other_version(frame)) {
     Rejections& counts = state.rejections;
@@ -116,12 +143,37 @@ std::optional<Message> Envelope::open(Bytes frame) {
   if (header->receiver != kEveryone && header->receiver != state.next.sender) return std::nullopt;
   if (header->incarnation == state.next.incarnation) return std::nullopt;
 
-  Contact::Session* session = state.authenticate(*header, frame.first(header->body_size + kTagBytes));
+  Contact::Session* session = state.find(*header);
+  const bool is_copy = session && session->window_of(header->counter).has_seen(header->counter ^ 1);
+  if (is_copy && header->kind == Kind::data && serial_of(*header) % kDataCopiesPerSample != 0)
+    return std::nullopt;
+
+  session = state.authenticate(*header, frame.first(header->body_size + kTagBytes));
   if (session == nullptr) return reject(state.rejections.unauthentic);
-  if (!session->window.admit(header->counter)) return reject(state.rejections.replayed);
-  state.contacts[header->sender].heard(session, header->source);
+  if (!session->window_of(header->counter).admit(header->counter)) return reject(state.rejections.replayed);
+  state.contacts[header->sender].heard(session, side, header->source);
+  if (is_copy) {
+    state.copies++;
+    return std::nullopt;
+  }
+  if (header->receiver == kEveryone)
+    session->next_broadcast = std::max(session->next_broadcast, serial_of(*header) + 1);
   return Message(*header, Bytes(state.body).first(header->body_size));
 }
+
+std::optional<std::int64_t> Envelope::broadcasts_skipped(Bytes frame) const {
+  const std::optional<Header> header = take<Header>(frame);
+  const Contact::Session* session = header && header->receiver == kEveryone ? state_->find(*header) : nullptr;
+  if (session == nullptr) return std::nullopt;
+  return static_cast<std::int64_t>(serial_of(*header) - session->next_broadcast);
+}
+
+bool Envelope::is_authentic(Bytes frame) {
+  const std::optional<Header> header = take<Header>(frame);
+  return header && state_->is_authentic(*header, frame);
+}
+
+std::uint64_t Envelope::copies() const { return state_->copies; }
 
 const Rejections& Envelope::rejections() const { return state_->rejections; }
 

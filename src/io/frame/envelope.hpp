@@ -24,11 +24,25 @@ class Envelope {
   Envelope(const Keyring& keys, NodeId node, Incarnation incarnation, Mac mac);
   ~Envelope();
 
-  // Builds a frame whose body is `head` then `tail`, and returns its size.
-  std::size_t seal(NodeId to, Kind kind, Bytes head, Bytes tail, MutableBytes out);
-  // Empty if the frame is rejected, is for another node, or is this incarnation's own. The body is valid
-  // until the next call.
-  std::optional<Message> open(Bytes frame);
+  void set_source(std::size_t side, const Mac& mac);
+  // A multicast address, in place of the broadcast address.
+  void set_group(const Mac& group);
+
+  // Builds a frame whose body is `head` then `tail`, for each side that has room given. Returns its size.
+  std::size_t seal(NodeId to, Kind kind, Bytes head, Bytes tail, const std::array<MutableBytes, kSides>& out);
+  std::size_t seal(NodeId to, Kind kind, Bytes head, Bytes tail, MutableBytes out) {
+    return seal(to, kind, head, tail, {out, MutableBytes()});
+  }
+  // Empty if the frame is rejected, is for another node, is this incarnation's own, or came on the other side
+  // already. The body is valid until the next call.
+  std::optional<Message> open(Bytes frame, std::size_t side = 0);
+  // For a broadcast of a known sender: how many of that sender's are missing before it. Negative if it is
+  // behind. The frame is not checked, so this may only decide when to open it.
+  std::optional<std::int64_t> broadcasts_skipped(Bytes frame) const;
+  // Leaves it to be opened later. Ends the validity of the last body.
+  bool is_authentic(Bytes frame);
+  // Authentic frames that the other side had brought first. Of data frames, only a sample is counted.
+  std::uint64_t copies() const;
 
   const Rejections& rejections() const;
 

@@ -10,6 +10,10 @@ namespace tidecast::frame {
 
 using Mac = std::array<std::uint8_t, 6>;
 constexpr Mac kBroadcast{0xff, 0xff, 0xff, 0xff, 0xff, 0xff};
+constexpr bool is_group(const Mac& mac) { return (mac[0] & 1) != 0; }
+
+// A node is on one network, or on an A and a B side.
+constexpr std::size_t kSides = 2;
 
 constexpr std::uint16_t kEtherType = 0x88b5;
 // The same, as it lies in a header and as sockets take it.
@@ -40,12 +44,15 @@ struct Header {
   std::uint16_t body_size;  // Ethernet pads short frames.
   std::uint16_t key_id;     // Which cluster key sealed it.
   Incarnation incarnation;
-  std::uint64_t counter;  // The nonce. Counts the frames of this incarnation.
+  std::uint64_t counter;  // The nonce: kUnicastBit, then a serial number, then the side as the lowest bit.
   ClusterId cluster;
   std::uint16_t head_size;  // Of the body's fixed fields. The rest is its tail.
   std::array<std::uint8_t, 6> unused;
 };
 static_assert(sizeof(Header) == 64);
+
+// Broadcasts are counted apart, so that a receiver can tell that it has missed one.
+constexpr std::uint64_t kUnicastBit = std::uint64_t{1} << 63;
 
 constexpr std::size_t kEthernetHeaderBytes = 14;
 constexpr std::size_t kTagBytes = 16;

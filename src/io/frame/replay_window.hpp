@@ -15,6 +15,12 @@ class ReplayWindow {
   // counts frames sent to other nodes.
   static constexpr std::uint64_t kWidth = (kWords - 1) * 64;
 
+  bool has_seen(std::uint64_t counter) const {
+    const std::uint64_t word = counter / 64;
+    return word <= newest_word_ && newest_word_ - word < kWords &&
+           (seen_[word % kWords] >> counter % 64 & 1) != 0;
+  }
+
   // Records `counter`. False if it was seen before, or is too old to tell.
   [[nodiscard]] bool admit(std::uint64_t counter) {
     const std::uint64_t word = counter / 64;

@@ -4,9 +4,12 @@
 #include <string>
 
 #include "base/bytes.hpp"
-#include "frame/header.hpp"
+#include "link/interface.hpp"
 
 namespace tidecast::link {
+
+// A welcome with the longest history fits.
+constexpr std::size_t kLeastMtu = 1400;
 
 enum class Type { packet, xdp };
 
@@ -14,6 +17,7 @@ struct Options {
   Type type = Type::packet;
   std::string interface;
   std::size_t ring_frames = 1024;  // Frames that the receive ring holds, at least.
+  std::optional<Group> multicast;  // In place of the broadcast address.
 };
 
 // Raw Ethernet frames of our EtherType on one interface. One thread only; it allocates nothing once open.

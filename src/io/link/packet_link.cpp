@@ -65,7 +65,7 @@ class PacketLink final : public Link {
   }
 
   void flush() override {
-    SendPatience patience;
+    patience_.begin();
     for (std::size_t done = 0; done < queued_;) {
       int sent = send_from(done);
       if (sent < 0 && errno == ENETDOWN) {
@@ -74,7 +74,8 @@ class PacketLink final : public Link {
       }
       if (sent > 0) {
         done += sent;
-      } else if (errno != EAGAIN || !patience.remains()) {
+        patience_.on_sent();
+      } else if (!patience_.waits_out(errno)) {
         ++send_drops_;
         ++done;
       }
@@ -157,6 +158,7 @@ class PacketLink final : public Link {
   std::array<iovec, kBatchFrames> frames_{};
   std::array<mmsghdr, kBatchFrames> messages_{};
   std::size_t queued_ = 0;
+  SendPatience patience_;
 };
 
 }  // namespace

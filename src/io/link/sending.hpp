@@ -1,6 +1,7 @@
 // What both types of link do alike when they send.
 #pragma once
 
+#include <cerrno>
 #include <optional>
 
 #include "base/clock.hpp"
@@ -11,17 +12,27 @@ namespace tidecast::link {
 constexpr std::size_t kBatchFrames = 32;
 
 // A burst can outrun a real wire, so one flush waits this long for a full send buffer to drain: less than a
-// repair would take, and far less than the staleness bound.
+// repair would take, and far less than the staleness bound. A device without carrier refuses frames in
+// the same way, so once a wait has been in vain there is no other until a frame has left.
 class SendPatience {
  public:
-  bool remains() {
+  void begin() {
+    if (!was_in_vain_) until_.reset();
+  }
+  void on_sent() { was_in_vain_ = false; }
+
+  // Whether to try again after this error.
+  bool waits_out(int error) {
+    if (error != EAGAIN && error != ENOBUFS) return false;
     const Instant now = Clock::now();
     if (!until_) until_ = now + 200us;
-    return now < *until_;
+    was_in_vain_ = now >= *until_;
+    return !was_in_vain_;
   }
 
  private:
   std::optional<Instant> until_;
+  bool was_in_vain_ = false;
 };
 
 }  // namespace tidecast::link

@@ -129,14 +129,15 @@ class XdpLink final : public Link {
 
   // False if frames remain, because the device is down or busy. They leave with a later flush.
   bool drain_send_ring() {
-    SendPatience patience;
+    patience_.begin();
     while (::send(fd(), nullptr, 0, MSG_DONTWAIT) < 0) {
       if (errno == EBUSY) {  // The device dropped one frame, and the kernel stopped there.
         ++send_drops_;
-      } else if (errno != EAGAIN || !patience.remains()) {
+      } else if (!patience_.waits_out(errno)) {
         return false;
       }
     }
+    patience_.on_sent();
     return true;
   }
 
@@ -162,17 +163,23 @@ class XdpLink final : public Link {
   std::optional<std::uint64_t> lent_;  // Holds the frame that receive() returned last.
   std::vector<std::uint64_t> free_;    // Send chunks. A stack, so that the same few stay in cache.
   std::size_t queued_ = 0;
+  SendPatience patience_;
 };
 
 }  // namespace
 
 std::unique_ptr<Link> open_xdp(const Interface& interface, std::size_t ring_frames) {
   // A socket hears one queue, and the kernel counts nowhere what arrives on the others.
-  if (interface.receive_queues > 1)
+  if (interface.is_bond)
+    fail(
+        "{} is a bond, whose frames arrive on its members' queues, and an xdp link reads one: use a packet "
+        "link, or name two members as `interface`",
+        interface.name);
+  if (interface.receive_queues() > 1)
     fail(
         "{0} has {1} receive queues and an xdp link reads one: run `ethtool -L {0} combined 1` (`rx 1` on "
         "some drivers), or use a packet link",
-        interface.name, interface.receive_queues);
+        interface.name, interface.receive_queues());
   return std::make_unique<XdpLink>(interface, ring_frames);
 }
 

@@ -1,5 +1,7 @@
 #include "config/config.hpp"
 
+#include <arpa/inet.h>
+
 #include <bit>
 #include <fstream>
 #include <limits>
@@ -63,10 +65,26 @@ void read_storage(Section section, Storage& storage) {
 
 void read_catchup(Section section, Catchup& catchup) {
   section.address("listen", catchup.listen);
+  section.address("listen_b", catchup.listen_b);
   section.size("bytes_per_second", catchup.bytes_per_second, "64KiB", "1TiB");
   section.reject_unknown();
-  if (catchup.listen && catchup.listen.is_wildcard())
-    section.reject("listen", "must name one address, since other nodes are sent to it");
+  for (const auto& [key, address] : {std::pair("listen", catchup.listen), {"listen_b", catchup.listen_b}}) {
+    if (address && address.is_wildcard())
+      section.reject(key, "must name one address, since other nodes are sent to it");
+  }
+}
+
+void read_network(Section& top, Config& config) {
+  top.text("interface", config.interface);
+  top.text("interface_b", config.interface_b);
+  if (top.has("interface_b") && config.interface_b == config.interface)
+    top.reject("interface_b", "must be another interface, on a separate network");
+  std::string group;
+  top.text("multicast", group);
+  if (group.empty()) return;
+  const link::Group& address = config.multicast.emplace();
+  if (inet_pton(AF_INET, group.c_str(), config.multicast->data()) != 1 || address[0] >> 4 != 0xe)
+    top.reject("multicast", "must be an IPv4 multicast address, like \"239.192.0.1\"");
 }
 
 void read_metrics(Section section, Metrics& metrics) {
@@ -113,7 +131,7 @@ Config load(const std::filesystem::path& file) {
   Section top(document, file);
   Config config;
   top.number("node", config.node, 0, kMaxNodes - 1);
-  top.text("interface", config.interface);
+  read_network(top, config);
   top.path("key_file", config.key_file);
   top.path("data", config.data);
   top.path("table", config.table);

@@ -38,7 +38,8 @@ struct Storage {
 };
 
 struct Catchup {
-  Address listen;  // Default: the IPv4 address of `interface`, port 7500.
+  Address listen;    // Default: the IPv4 address of `interface`, port 7500.
+  Address listen_b;  // The same for `interface_b`.
   std::uint64_t bytes_per_second = 2ULL << 30;
 };
 
@@ -48,13 +49,15 @@ struct Metrics {
 };
 
 struct Config {
-  NodeId node = 0;                    // Required.
-  std::string interface;              // Required.
-  std::filesystem::path key_file;     // Required.
-  std::filesystem::path data;         // Required of voters.
-  std::filesystem::path table;        // Required.
-  std::string table_group;            // A group that may read the table. Default: only the node's user.
-  std::uint64_t memory = 1ULL << 30;  // The table's capacity: the same on every node.
+  NodeId node = 0;                       // Required.
+  std::string interface;                 // Required.
+  std::string interface_b;               // On a second network. Default: none.
+  std::optional<link::Group> multicast;  // Default: broadcast.
+  std::filesystem::path key_file;        // Required.
+  std::filesystem::path data;            // Required of voters.
+  std::filesystem::path table;           // Required.
+  std::string table_group;               // A group that may read the table. Default: only the node's user.
+  std::uint64_t memory = 1ULL << 30;     // The table's capacity: the same on every node.
   link::Type link = link::Type::packet;
   std::size_t ring_frames = 1024;
   std::uint64_t retransmit_buffer = 32ULL << 20;  // At least 4 MiB, and the same on every node.

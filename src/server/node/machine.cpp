@@ -10,7 +10,8 @@
 namespace tidecast::node {
 namespace {
 
-constexpr std::size_t kLeastMtu = 1400;
+// A second network is waited for this long, which leaves time for a repair within the default bound.
+constexpr int kSkewHeartbeats = 2;
 constexpr int kFramesPerTurn = 32;
 constexpr std::size_t kFetchedBytesPerTurn = 64 * 1024;
 
@@ -25,10 +26,12 @@ Address default_catchup_address(const std::string& interface) {
       fmt::format("{}:7500", inet_ntoa(reinterpret_cast<sockaddr_in&>(request.ifr_addr).sin_addr)));
 }
 
-std::unique_ptr<link::Link> open_link(const config::Config& config) {
-  auto link = link::open({config.link, config.interface, config.ring_frames});
-  if (link->mtu() < kLeastMtu) fail("the MTU of {} must be at least {}", config.interface, kLeastMtu);
-  return link;
+std::vector<link::Options> sides_of(const config::Config& config) {
+  std::vector<link::Options> sides;
+  for (const std::string& interface : {config.interface, config.interface_b}) {
+    if (!interface.empty()) sides.push_back({config.link, interface, config.ring_frames, config.multicast});
+  }
+  return sides;
 }
 
 }  // namespace
@@ -38,8 +41,10 @@ Machine::Machine(const config::Config& config, Incarnation incarnation, Doorbell
       incarnation_(incarnation),
       transfer_options_{frame::Keyring::load(config.key_file), config.background_cores,
                         config.timers.transfer_idle, config.catchup.bytes_per_second},
-      link_(open_link(config)),
-      envelope_(transfer_options_.keys, config.node, incarnation, link_->mac()),
+      network_(
+          sides_of(config), kSkewHeartbeats * config.timers.heartbeat, config.background_cores,
+          [](std::string_view text) { spdlog::warn("{}", text); }, transfer_options_.keys, config.node,
+          incarnation),
       table_(config.table, config.memory, config.table_group),
       table_file_(table_.memory(), config.table),
       ring_(config.retransmit_buffer),
@@ -71,7 +76,7 @@ replication::Peer Machine::make_peer(const Address& clients) {
   const replication::Settings settings{config_.node,
                                        incarnation_,
                                        unpredictable<std::uint64_t>(),
-                                       frame::max_body(link_->mtu()),
+                                       frame::max_body(network_.mtu()),
                                        config_.timers,
                                        clients,
                                        catchup_address_};
@@ -79,17 +84,12 @@ replication::Peer Machine::make_peer(const Address& clients) {
 }
 
 bool Machine::deliver(Instant now, replication::Peer& peer) {
-  int frames = 0;
-  for (; frames < kFramesPerTurn; frames++) {
-    const Bytes frame = link_->receive();
-    if (frame.empty()) break;
-    if (const auto message = envelope_.open(frame)) {
-      peer.on_message(now, *message);
-    } else if (rejections().other_version > 2 * other_version_frames_) {
-      other_version_frames_ = rejections().other_version;
-      spdlog::error("ignoring frames from a node of an incompatible version (this one speaks {}): {} so far",
-                    frame::kVersion, other_version_frames_);
-    }
+  const int frames = network_.receive(now, kFramesPerTurn,
+                                      [&](const frame::Message& message) { peer.on_message(now, message); });
+  if (frames > 0 && rejections().other_version > 2 * other_version_frames_) {
+    other_version_frames_ = rejections().other_version;
+    spdlog::error("ignoring frames from a node of an incompatible version (this one speaks {}): {} so far",
+                  frame::kVersion, other_version_frames_);
   }
   if (disk_) peer.on_disk(disk_->progress());
   const bool mended = peer.table_is_whole() && table_file_.poll(now);
@@ -130,15 +130,6 @@ void Machine::publish(const replication::Peer& peer) {
   acknowledged_.store(std::min(log.acknowledged(), log.applied().position).value, std::memory_order_release);
 }
 
-void Machine::send(NodeId to, frame::Kind kind, Bytes head, Bytes tail) {
-  link_->queue(envelope_.seal(to, kind, head, tail, link_->reserve()));
-  has_unflushed_ = true;
-}
-
-void Machine::flush() {
-  if (std::exchange(has_unflushed_, false)) link_->flush();
-}
-
 void Machine::fetch_log(const Address& donor, Epoch epoch, Position from) {
   fetcher_->fetch_log(donor, epoch, from);
   is_fetching_ = true;
@@ -156,7 +147,7 @@ void Machine::fetch_snapshot(const Address& donor, Position least_end) {
 }
 
 void Machine::complete(replication::Report& report) {
-  report.ring_drops = link_->ring_drops();
+  report.ring_drops = network_.ring_drops();
   report.catchup_bytes = is_fetching_ ? fetcher_->bytes_received() : 0;
   if (!table_file_.trouble().empty()) {
     report.serving = false;

@@ -4,8 +4,7 @@
 #include <optional>
 
 #include "config/config.hpp"
-#include "frame/envelope.hpp"
-#include "link/link.hpp"
+#include "link/network.hpp"
 #include "node/table_file.hpp"
 #include "replication/peer.hpp"
 #include "transfer/donor.hpp"
@@ -29,10 +28,10 @@ class Machine final : public replication::Host {
   void publish(const replication::Peer& peer);
   bool wants_restart() const { return wants_restart_; }
 
-  int link_fd() const { return link_->fd(); }
-  std::uint64_t send_drops() const { return link_->send_drops(); }
+  const link::Network& network() const { return network_; }
+  std::uint64_t send_drops() const { return network_.send_drops(); }
   const table::Table& table() const { return table_; }
-  const frame::Rejections& rejections() const { return envelope_.rejections(); }
+  const frame::Rejections& rejections() const { return network_.envelope().rejections(); }
 
   // Any thread.
   snapshot::Feed& feed() { return feed_; }
@@ -42,8 +41,10 @@ class Machine final : public replication::Host {
   // How far the log is known to be both acknowledged and the primary's.
   Position acknowledged() const { return {acknowledged_.load(std::memory_order_acquire)}; }
 
-  void send(NodeId to, frame::Kind kind, Bytes head, Bytes tail) override;
-  void flush() override;
+  void send(NodeId to, frame::Kind kind, Bytes head, Bytes tail) override {
+    network_.send(to, kind, head, tail);
+  }
+  void flush() override { network_.flush(); }
   void write_log(Position end) override { disk_->write_to(end); }
   void save(const log::Promise& promise) override { disk_->save(promise); }
   void truncate_log(Position end) override { disk_->truncate(end); }
@@ -63,9 +64,7 @@ class Machine final : public replication::Host {
   const config::Config& config_;
   const Incarnation incarnation_;
   const transfer::Options transfer_options_;
-  std::unique_ptr<link::Link> link_;
-  frame::Envelope envelope_;
-  bool has_unflushed_ = false;
+  link::Network network_;
   std::uint64_t other_version_frames_ = 0;
 
   table::Table table_;

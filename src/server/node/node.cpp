@@ -95,11 +95,17 @@ class Node {
       case Idle::yield: sched_yield(); break;
       case Idle::sleep:
         bell_.arm();
-        if (!turn()) bell_.wait(std::max(peer_.next_wakeup(now_) - now_, Duration{}), machine_.link_fd());
+        if (!turn()) sleep();
         bell_.disarm();
         break;
     }
     if (config_.idle != Idle::spin) now_ = Clock::now();
+  }
+
+  void sleep() {
+    const link::Network& network = machine_.network();
+    const Instant wakeup = std::min(peer_.next_wakeup(now_), network.wakeup());
+    bell_.wait(std::max(wakeup - now_, Duration{}), network.fds()[0], network.fds()[1]);
   }
 
   const config::Config& config_;

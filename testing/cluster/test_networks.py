@@ -1,0 +1,77 @@
+"""Two networks, multicast, and interfaces that change under a running node."""
+import pytest
+
+from cluster import LINKS, STEADY, Cluster
+from harness import NEEDS_ROOT, eventually, run
+from load import Load
+
+
+def in_namespace_of(lab, node, *command):
+    return run("nsenter", "--target", lab.node(node)["pid"], "--net", *command)
+
+
+def assert_carries_on(load):
+    load.await_writes(100)
+    load.await_reads()
+
+
+@pytest.mark.parametrize("link", LINKS)
+def test_losing_either_network_or_different_frames_on_each_opens_no_gap(start_lab, link):
+    # A long heartbeat, and so a long wait for the other side: a busy machine may stall one switch.
+    timers = {"timers.heartbeat": "200ms", "timers.staleness": "5s", "timers.election": "3s"}
+    lab = start_lab(6, "--networks", 2, "--link", link, settings=timers)
+    cluster = Cluster(lab)
+    with Load(cluster, rate=1000) as load:
+        gaps, requests = cluster.total("gaps"), cluster.total("repair_requests_sent")
+        faults = [[("outage", "--network", "a")], [("outage", "--network", "b")],
+                  [("fault", "--network", "a", "--drop", 0.3)],
+                  [("fault", "--network", "b", "--corrupt", 0.3)],
+                  [("fault", "--network", "a", "--to", "1,2,5", "--drop", 0.2),
+                   ("fault", "--network", "b", "--to", "0,3,4,6", "--drop", 0.2)]]
+        for commands in faults:
+            for command in commands:
+                lab.run(*command)
+            assert_carries_on(load)
+            lab.run("heal")
+            assert_carries_on(load)
+        assert (cluster.total("gaps"), cluster.total("repair_requests_sent")) == (gaps, requests)
+        assert not any(load.refused.values())
+        assert cluster.total("replayed_frames") == 0
+
+
+def test_what_both_networks_lose_is_repaired(start_lab):
+    lab = start_lab(6, "--networks", 2, settings=STEADY)
+    cluster = Cluster(lab)
+    with Load(cluster, rate=1000) as load:
+        lab.run("fault", "--drop-burst", 20, "--to", "replicas")
+        eventually(lambda: cluster.total("repair_requests_sent") > 0)
+        assert_carries_on(load)
+
+
+@NEEDS_ROOT
+@pytest.mark.parametrize("link", LINKS)
+def test_a_node_follows_its_interface_through_changes(start_lab, link):
+    lab = start_lab(6, "--link", link, "--fabric", "bridge", settings=STEADY)
+    cluster = Cluster(lab)
+    with Load(cluster) as load:
+        for node in (0, 5):
+            in_namespace_of(lab, node, "ip", "link", "set", "frames0", "address", f"02:00:00:00:99:0{node}")
+            eventually(lambda: "the address of frames0 changed" in lab.log(node))
+            assert_carries_on(load)
+        for node in (0, 6):
+            # The name passes to a new interface on the same cable.
+            for command in ["set frames0 down", "set frames0 name cable", "set cable up",
+                            "add frames0 link cable up type macvlan"]:
+                in_namespace_of(lab, node, "ip", "link", *command.split())
+            eventually(lambda: "reopened the link on frames0" in lab.log(node))
+            assert_carries_on(load)
+
+
+@NEEDS_ROOT
+def test_a_multicast_cluster_sends_no_broadcast(start_lab):
+    lab = start_lab(6, settings={"multicast": "239.192.7.9"})
+    with Load(Cluster(lab)):
+        assert "01:00:5e:40:07:09" in in_namespace_of(lab, 5, "ip", "maddress", "show", "frames0").stdout
+        capture = in_namespace_of(lab, 5, "tshark", "-i", "frames0", "-f", "ether proto 0x88b5 and multicast",
+                                  "-c", 200, "-T", "fields", "-e", "eth.dst")
+        assert set(capture.stdout.split()) == {"01:00:5e:40:07:09"}
