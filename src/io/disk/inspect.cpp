@@ -2,6 +2,7 @@
 
 #include <fmt/chrono.h>
 
+#include "base/cluster_id.hpp"
 #include "disk/contents.hpp"
 #include "disk/snapshot_file.hpp"
 #include "frame/keys.hpp"
@@ -17,6 +18,8 @@ std::string to_string(const log::Point& point) {
 }
 
 void report_promise(const log::Promise& promise, const Report& report) {
+  report("cluster",
+         promise.is_member ? tidecast::to_string(promise.cluster) : "none yet: all five voters must start");
   report("promised epoch", std::to_string(promise.epoch.value));
   const Incarnation& incarnation = promise.voted_for;
   report("voted for", incarnation == Incarnation{}

@@ -3,6 +3,7 @@
 #include "base/random.hpp"
 #include "disk/contents.hpp"
 #include "disk/snapshot_file.hpp"
+#include "log/lineage.hpp"
 #include "snapshot/snapshot.hpp"
 #include "wal/writer.hpp"
 #include "writes/applier.hpp"
@@ -14,7 +15,7 @@ namespace {
 // What became of the old cluster is unknown, so the wall clock bounds it: for each second since this date it
 // can have used 2^20 epochs and 2^22 numbers. The fixed steps cover a clock that is somewhat behind.
 constexpr auto kOrigin = std::chrono::sys_days(std::chrono::year(2025) / 1 / 1);
-constexpr int kEpochBits = 20;
+constexpr int kEpochBits = log::kRestoreEpochBits;
 constexpr int kSequenceBits = 22;
 constexpr std::uint64_t kLeastSkip = 1ULL << 32;
 
@@ -133,15 +134,17 @@ Rebuilt recover_accepting_loss(const std::filesystem::path& path) {
       make_opening(end, {std::max(end.epoch, contents.promise.epoch), end.sequence});
 
   settle(folder, contents);
-  const Rebuilt rebuilt = append(opening, contents.catalog, contents.log.next_number);
-  PromiseFile(folder.promise(), wal::File::Mode::update).save({.epoch = rebuilt.epoch, .founded = true});
-  return rebuilt;
+  // First, so that the old cluster never takes a folder with this opening for one of its own.
+  PromiseFile(folder.promise(), wal::File::Mode::update)
+      .save({.epoch = opening.header.epoch, .founded = true});
+  return append(opening, contents.catalog, contents.log.next_number);
 }
 
 std::string describe(const Rebuilt& rebuilt) {
   return fmt::format(
       "Kept every write up to {}. Numbers resume after {}, in epoch {}.\n"
-      "Next, run `tidecast init` on a new folder for each of the other four voters, and start all five.\n",
+      "Next, run `tidecast init` on a new folder for each of the other four voters, and start all five.\n"
+      "They form a new cluster, with a new id: remove any `cluster` setting, and restart the replicas.\n",
       rebuilt.kept.value, rebuilt.resumes.value, rebuilt.epoch.value);
 }
 

@@ -7,7 +7,8 @@
 namespace tidecast::wal {
 namespace {
 
-constexpr std::uint32_t kVersion = 1;
+// Version 2 adds fields that are zero in version 1, and kinds of records and changes.
+constexpr std::uint32_t kVersion = 2;
 constexpr std::size_t kVersionAt = 8;
 constexpr std::size_t kFieldsAt = 16;
 constexpr std::size_t kChecksumAt = kBlock - sizeof(std::uint32_t);
@@ -37,8 +38,8 @@ std::optional<Buffer> read_label(const File& file, std::uint64_t offset, std::st
       load<std::uint32_t>(&block[kChecksumAt]) != checksum(Bytes(block).first(kChecksumAt))) {
     return std::nullopt;
   }
-  if (const auto version = load<std::uint32_t>(&block[kVersionAt]); version != kVersion) {
-    fail("{} has format version {}, and this program reads version {}: run the Tidecast that wrote it",
+  if (const auto version = load<std::uint32_t>(&block[kVersionAt]); version == 0 || version > kVersion) {
+    fail("{} has format version {}, and this program reads up to version {}: run the Tidecast that wrote it",
          file.path().string(), version, kVersion);
   }
   return Buffer(&block[kFieldsAt], &block[kChecksumAt]);

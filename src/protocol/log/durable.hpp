@@ -11,6 +11,8 @@ struct Promise {
   Incarnation voted_for;
   // False in a folder that started empty and has never joined. `tidecast init` sets it.
   bool founded = false;
+  ClusterId cluster;       // Of the candidate that it last voted for, or the primary that it follows.
+  bool is_member = false;  // That cluster has opened an epoch, so its id is final.
   bool operator==(const Promise&) const = default;
 };
 

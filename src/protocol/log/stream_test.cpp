@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "base/error.hpp"
+#include "log/lineage.hpp"
 #include "log/point.hpp"
 #include "log/ring.hpp"
 
@@ -13,6 +14,36 @@ Point log_of(std::initializer_list<std::pair<std::uint64_t, std::uint64_t>> star
   Point point{.position = {end}};
   for (const auto& [epoch, position] : starts) point.history.push({{epoch}, {position}, tag});
   return point;
+}
+
+constexpr std::uint64_t kRestored = 5 << kRestoreEpochBits;
+
+bool are_related(const Point& own, const Point& other) { return is_related(own.history, other.history); }
+
+TEST(Lineage, LogsOfOneClusterAreRelatedWhereverTheyPart) {
+  const Point own = log_of({{1, 0}, {2, 500}}, 900);
+  EXPECT_TRUE(are_related(own, log_of({{1, 0}}, 100)));
+  EXPECT_TRUE(are_related(own, log_of({{1, 0}, {3, 400}}, 800)));
+  EXPECT_FALSE(are_related(own, log_of({{1, 0}, {2, 500}}, 900, 2)));
+  EXPECT_FALSE(are_related(own, log_of({}, 0)));
+  EXPECT_TRUE(are_related(log_of({{1, 0}, {kRestored, 50}, {kRestored + 1, 90}}, 100),
+                          log_of({{1, 0}, {kRestored, 50}, {kRestored + 2, 90}}, 100)));
+}
+
+TEST(Lineage, ARestoreBeginsAnotherCluster) {
+  const Point old = log_of({{1, 0}}, 900);
+  const Point restored = log_of({{1, 0}, {kRestored, 500}}, 600);
+  const Point used = log_of({{1, 0}, {kRestored + 7, 500}, {kRestored + 8, 600}}, 900);
+  EXPECT_TRUE(is_unused(restored.history));
+  EXPECT_FALSE(is_unused(old.history));
+  EXPECT_FALSE(is_unused(used.history));
+  EXPECT_FALSE(are_related(old, restored));
+  EXPECT_FALSE(are_related(old, used));
+  EXPECT_FALSE(are_related(restored, old));
+  EXPECT_FALSE(are_related(used, restored));
+  EXPECT_TRUE(are_related(restored, used));
+  EXPECT_TRUE(are_related(restored, log_of({{1, 0}, {kRestored + 7, 500}}, 600)));
+  EXPECT_FALSE(are_related(restored, log_of({{1, 0}, {kRestored + 7, 400}}, 500)));
 }
 
 TEST(SharedPrefix, EndsWhereEitherLogLeavesTheirLastCommonEpoch) {

@@ -7,7 +7,8 @@ namespace tidecast::snapshot {
 namespace {
 
 constexpr std::array<char, 8> kMagic{'T', 'I', 'D', 'E', 'S', 'N', 'A', 'P'};
-constexpr std::uint32_t kVersion = 1;
+// Version 2 only adds to what a stream may hold.
+constexpr std::uint32_t kVersion = 2;
 
 struct StoredPreamble {
   std::array<char, 8> magic = kMagic;
@@ -38,8 +39,9 @@ void write_preamble(const Preamble& preamble, const Sink& sink) {
 Preamble read_preamble(const Source& source) {
   const auto stored = read_plain<StoredPreamble>(source);
   if (stored.magic != kMagic) fail("this is not a Tidecast snapshot");
-  if (stored.version != kVersion) {
-    fail("the snapshot has format version {}, and this program reads version {}", stored.version, kVersion);
+  if (stored.version == 0 || stored.version > kVersion) {
+    fail("the snapshot has format version {}, and this program reads up to version {}", stored.version,
+         kVersion);
   }
   if (stored.checksum != wal::checksum(bytes_of(stored.capacity))) fail("the snapshot's preamble is damaged");
   return {stored.capacity};

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <charconv>
+#include <optional>
+
+#include "base/types.hpp"
+
+namespace tidecast {
+
+// 16 hex digits, or nothing for no cluster.
+inline std::string to_string(ClusterId id) { return id ? fmt::format("{:016x}", id.value) : ""; }
+
+inline std::optional<ClusterId> parse_cluster_id(std::string_view text) {
+  ClusterId id;
+  const char* end = text.data() + text.size();
+  if (text.size() != 16 || std::from_chars(text.data(), end, id.value, 16).ptr != end || !id)
+    return std::nullopt;
+  return id;
+}
+
+}  // namespace tidecast

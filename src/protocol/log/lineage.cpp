@@ -1,0 +1,39 @@
+#include "log/lineage.hpp"
+
+#include <algorithm>
+
+namespace tidecast::log {
+namespace {
+
+using Entries = std::span<const EpochStart>;
+
+bool is_restore(const EpochStart& before, const EpochStart& start) {
+  return (start.epoch - before.epoch) >> kRestoreEpochBits != 0;
+}
+
+bool has_restore(Entries entries) { return std::ranges::adjacent_find(entries, is_restore) != entries.end(); }
+
+// Both begin with the last entry that they share.
+bool are_related_from(Entries own, Entries other) {
+  if (!has_restore(own)) return !has_restore(other);
+  return own.size() == 2 && other.size() >= 2 && is_restore(other[0], other[1]) &&
+         own[1].position == other[1].position && !has_restore(other.subspan(1));
+}
+
+}  // namespace
+
+bool is_unused(const History& history) {
+  const Entries entries = history.entries();
+  return entries.empty() || (entries.size() >= 2 && has_restore(entries.last(2)));
+}
+
+bool is_related(const History& own, const History& other) {
+  const Entries mine = own.entries(), theirs = other.entries();
+  for (std::size_t index = mine.size(); index-- > 0;) {
+    const auto same = std::ranges::find(theirs, mine[index]);
+    if (same != theirs.end()) return are_related_from(mine.subspan(index), {same, theirs.end()});
+  }
+  return false;
+}
+
+}  // namespace tidecast::log

@@ -1,0 +1,18 @@
+// Tells related logs from unrelated ones by their histories, for folders that name no cluster.
+#pragma once
+
+#include "log/point.hpp"
+
+namespace tidecast::log {
+
+// A restore or a recovery raises the epoch by more than 2 to this power. Elections raise it by a few.
+constexpr int kRestoreEpochBits = 20;
+
+// Whether the log is empty or ends with a restore, so that no primary has added to it.
+bool is_unused(const History& history);
+
+// Whether `other` is a log of the same cluster as `own`, be it longer or shorter. A restore begins another
+// cluster, so an unused one is related only to restores of the same state.
+bool is_related(const History& own, const History& other);
+
+}  // namespace tidecast::log
