@@ -45,9 +45,11 @@ void Write::encode(Buffer& requests) const {
   std::vector<writes::Clause> clauses;
   std::vector<std::string> values;
   values.reserve(steps.size());
+  const std::string_view name = client == kContested ? kContestedName : kClients[client];
+  if (is_claim) clauses.push_back({.verb = Verb::claim, .key = name, .claim = claim});
   if (request)
     clauses.push_back(
-        {.verb = Verb::once, .key = kClients[client], .number = static_cast<std::int64_t>(request)});
+        {.verb = Verb::once, .key = name, .number = static_cast<std::int64_t>(request), .claim = claim});
   for (const auto& [verb, key, value] : steps) {
     if (verb == Verb::put) {
       values.emplace_back(to_text(bytes_of(value.number))).resize(value.size, value.fill);
@@ -59,7 +61,7 @@ void Write::encode(Buffer& requests) const {
   writes::encode_write(clauses, requests);
 }
 
-Version Version::child() { return {this, depth + 1, epoch, sequence, last_span, values, last_requests}; }
+Version Version::child() { return {this, depth + 1, epoch, sequence, last_span, values, last_requests, claim}; }
 
 bool Version::skips(Sequence number) const {
   for (const Version* span = last_span; span; span = span->parent->last_span) {
@@ -70,6 +72,12 @@ bool Version::skips(Sequence number) const {
 
 Version::Decision Version::decide(const Write& write) {
   const std::uint64_t last = last_requests[write.client];
+  if (write.client == kContested && write.claim != claim.number) {
+    const Decision fenced{{.status = Status::fenced, .number = claim.number}};
+    if (write.is_claim) return fenced;
+    if (claim.number == 0 || write.claim != claim.previous) return {{.status = Status::fenced_in_doubt, .number = claim.number}};
+    if (write.request > claim.inherited) return fenced;
+  }
   if (write.request > last + 1) return {{.status = Status::out_of_order, .number = last + 1}};
   if (write.request != 0 && write.request <= last) {
     const Version* first = this;
@@ -80,6 +88,7 @@ Version::Decision Version::decide(const Write& write) {
   Version next = child();
   next.sequence = sequence.next();
   next.outcome = {.status = Status::done, .number = next.sequence.value};
+  if (write.is_claim) next.claim = {next.sequence.value, claim.number, last};
   std::uint16_t clause = write.request ? 1 : 0;
   for (const Write::Step& step : write.steps) {
     if (const GuardReason reason = run_step(step, next); reason != GuardReason::none) {

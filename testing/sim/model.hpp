@@ -12,6 +12,9 @@ namespace tidecast::sim {
 
 constexpr std::array<std::string_view, 12> kKeys{"a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"};
 constexpr std::array<std::string_view, 3> kClients{"ann", "bob", "cy"};
+// One more client, whose name is claimed.
+constexpr std::uint8_t kContested = kClients.size();
+constexpr std::string_view kContestedName = "dee";
 
 // The one bit, of a value's last byte, that the simulator damages. It is wrong until the node's scrub finds
 // it.
@@ -36,6 +39,8 @@ struct Write {
   std::uint8_t client = 0;
   std::uint64_t request = 0;  // For ONCE. Zero without.
   std::vector<Step> steps;
+  std::uint64_t claim = 0;  // That it is made under, or that it replaces.
+  bool is_claim = false;
 
   void encode(Buffer& requests) const;
 };
@@ -48,7 +53,12 @@ struct Version {
   Sequence sequence;
   const Version* last_span = nullptr;  // The newest opening, up to this version, that skipped numbers.
   std::array<Value, kKeys.size()> values{};
-  std::array<std::uint64_t, kClients.size()> last_requests{};
+  std::array<std::uint64_t, kContested + 1> last_requests{};
+  struct Claim {
+    std::uint64_t number = 0;
+    std::uint64_t previous = 0;
+    std::uint64_t inherited = 0;  // The requests made before it.
+  } claim;  // Of the contested name.
   writes::Outcome outcome;  // Of the write that made it.
 
   // What has become of it.

@@ -44,6 +44,7 @@ void Trial::settle() {
 
 void Trial::stop_writing() {
   for (Client& client : clients_) client.stop_writing();
+  rivals_.stop_writing();
 }
 
 bool Trial::has_quorum() {

@@ -2,6 +2,7 @@
 
 #include "sim/client.hpp"
 #include "sim/nemesis.hpp"
+#include "sim/rivals.hpp"
 
 namespace tidecast::sim {
 
@@ -32,6 +33,7 @@ class Trial {
   std::string unsettled_node(bool is_quiet);
 
   std::deque<Client> clients_;
+  Rivals rivals_{cluster};
 };
 
 }  // namespace tidecast::sim
