@@ -61,7 +61,9 @@ void Write::encode(Buffer& requests) const {
   writes::encode_write(clauses, requests);
 }
 
-Version Version::child() { return {this, depth + 1, epoch, sequence, last_span, values, last_requests, claim}; }
+Version Version::child() {
+  return {this, depth + 1, epoch, sequence, last_span, values, last_requests, claim};
+}
 
 bool Version::skips(Sequence number) const {
   for (const Version* span = last_span; span; span = span->parent->last_span) {
@@ -75,7 +77,8 @@ Version::Decision Version::decide(const Write& write) {
   if (write.client == kContested && write.claim != claim.number) {
     const Decision fenced{{.status = Status::fenced, .number = claim.number}};
     if (write.is_claim) return fenced;
-    if (claim.number == 0 || write.claim != claim.previous) return {{.status = Status::fenced_in_doubt, .number = claim.number}};
+    if (claim.number == 0 || write.claim != claim.previous)
+      return {{.status = Status::fenced_in_doubt, .number = claim.number}};
     if (write.request > claim.inherited) return fenced;
   }
   if (write.request > last + 1) return {{.status = Status::out_of_order, .number = last + 1}};

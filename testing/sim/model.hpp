@@ -58,8 +58,8 @@ struct Version {
     std::uint64_t number = 0;
     std::uint64_t previous = 0;
     std::uint64_t inherited = 0;  // The requests made before it.
-  } claim;  // Of the contested name.
-  writes::Outcome outcome;  // Of the write that made it.
+  } claim;                        // Of the contested name.
+  writes::Outcome outcome;        // Of the write that made it.
 
   // What has become of it.
   struct Fate {

@@ -1,16 +1,14 @@
 #include "client/wire.hpp"
 
 #include <algorithm>
-#include <array>
-#include <charconv>
 
 #include "base/error.hpp"
 #include "base/numbers.hpp"
+#include "base/resp_framing.hpp"
 
 namespace tidecast::client {
 namespace {
 
-constexpr std::size_t kMostDigits = 20;
 // Far above what a node sends, so that another kind of server cannot make us buffer without end.
 constexpr std::size_t kMostLineBytes = 64 * 1024;
 constexpr std::size_t kMostBulkBytes = 64 * 1024 * 1024;
@@ -18,10 +16,11 @@ constexpr std::size_t kMostItems = 64 * 1024;
 
 [[noreturn]] void malformed() { fail("the server's reply is not that of a Tidecast node"); }
 
-void append_header(std::string& to, char type, std::size_t size) {
-  std::array<char, kMostDigits + 3> line{type};
-  const char* end = std::copy_n("\r\n", 2, std::to_chars(&line[1], &line[1 + kMostDigits], size).ptr);
-  to.append(line.data(), end - line.data());
+// `put` writes one value with up to `size` bytes of contents.
+void append_framed(std::string& to, std::size_t size, const auto& put) {
+  const std::size_t start = to.size();
+  to.resize(start + size + kMostRespFraming);
+  to.resize(put(&to[start]) - to.data());
 }
 
 // Takes any value but an array's items off the front of `bytes`. False if it is not whole yet.
@@ -52,16 +51,16 @@ bool take_value(std::string_view& bytes, Reply::Type& type, std::string_view& te
 
 }  // namespace
 
-void append_count(std::string& to, std::size_t words) { append_header(to, '*', words); }
+void append_count(std::string& to, std::size_t words) {
+  append_framed(to, 0, [&](char* at) { return put_resp_header(at, '*', words); });
+}
 
 void append_word(std::string& to, std::string_view word) {
-  append_header(to, '$', word.size());
-  to.append(word).append("\r\n");
+  append_framed(to, word.size(), [&](char* at) { return put_resp_bulk(at, word); });
 }
 
 void append_number(std::string& to, std::int64_t word) {
-  std::array<char, kMostDigits> digits{};
-  append_word(to, {digits.data(), std::to_chars(digits.begin(), digits.end(), word).ptr});
+  append_framed(to, kMostRespDigits, [&](char* at) { return put_resp_digits(at, word); });
 }
 
 std::string_view Reply::word(std::size_t index) const {

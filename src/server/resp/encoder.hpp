@@ -1,8 +1,8 @@
 #pragma once
 
-#include <charconv>
 #include <cstdint>
 
+#include "base/resp_framing.hpp"
 #include "resp/memory.hpp"
 
 namespace tidecast::resp {
@@ -15,32 +15,26 @@ class Encoder {
   void status(std::string_view text) { line('+', text); }
   // `text` starts with its code.
   void error(std::string_view text) { line('-', text); }
-  void integer(std::uint64_t number) { header(':', number); }
+  void integer(std::integral auto number) { header(':', number); }
   void array(std::size_t elements) { header('*', elements); }
   void map(std::size_t pairs) { resp3_ ? header('%', pairs) : array(2 * pairs); }
   void nil() { queue_.append(resp3_ ? "_\r\n" : "$-1\r\n"); }
   void bulk(std::string_view bytes) {
-    char* at = put_header(queue_.reserve(kMostFraming + bytes.size()), '$', bytes.size());
-    queue_.commit(end_line(std::copy(bytes.begin(), bytes.end(), at)));
+    queue_.commit(put_resp_bulk(queue_.reserve(kMostFraming + bytes.size()), bytes));
   }
 
   // The most that any value adds to its contents.
-  static constexpr std::size_t kMostFraming = 25;
+  static constexpr std::size_t kMostFraming = kMostRespFraming;
 
  private:
-  static char* end_line(char* at) { return std::copy_n("\r\n", 2, at); }
-  static char* put_header(char* at, char type, std::uint64_t number) {
-    *at++ = type;
-    return end_line(std::to_chars(at, at + 20, number).ptr);
-  }
-  void header(char type, std::uint64_t number) {
-    queue_.commit(put_header(queue_.reserve(kMostFraming), type, number));
+  void header(char type, std::integral auto number) {
+    queue_.commit(put_resp_header(queue_.reserve(kMostFraming), type, number));
   }
   void line(char type, std::string_view text) {
     char* at = queue_.reserve(kMostFraming + text.size());
     *at++ = type;
     const auto breaks_line = [](char letter) { return letter == '\r' || letter == '\n'; };
-    queue_.commit(end_line(std::replace_copy_if(text.begin(), text.end(), at, breaks_line, ' ')));
+    queue_.commit(put_line_end(std::replace_copy_if(text.begin(), text.end(), at, breaks_line, ' ')));
   }
 
   ByteQueue& queue_;
