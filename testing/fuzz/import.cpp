@@ -33,7 +33,7 @@ Rows read(Bytes contents) {
 bool run(Bytes input) {
   const Rows rows = read(input);
   if (rows.empty()) return false;
-  std::string csv(bulk::kCsvHeader);
+  std::string csv = bulk::csv_header({.rows = rows.size()});
   std::string json;
   for (const auto& [key, value] : rows) {
     bulk::append_csv_row(csv, {key, value});

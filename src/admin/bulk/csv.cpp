@@ -1,12 +1,14 @@
 #include "bulk/csv.hpp"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <simdjson.h>
 
 #include <algorithm>
-#include <span>
+#include <cinttypes>
 
 #include "base/text.hpp"
+#include "bulk/csv_splitter.hpp"
 #include "bulk/text.hpp"
 
 namespace tidecast::bulk {
@@ -18,145 +20,138 @@ constexpr std::string_view kHeaderFirst =
     "the first line must be a header like key,value or a JSON object, with no title or comment above it";
 constexpr auto kNowhere = std::string_view::npos;
 
-// Cuts records into cells.
-class Splitter {
- public:
-  explicit Splitter(char separator) : separator_(separator) {}
+using Cell = Splitter::Cell;
 
-  void split(std::string_view line, Lines& lines) {
-    size_ = 0;
-    for (;;) {
-      if (size_ == cells_.size()) cells_.emplace_back();
-      Cell& cell = cells_[size_++];
-      cell.text.clear();
-      cell.quoted = line.starts_with('"');
-      if (cell.quoted) line = take_quoted(line.substr(1), lines, cell.text);
-      const std::size_t end = line.find(separator_);
-      std::string_view bare = line.substr(0, end);
-      while (end == kNowhere && bare.ends_with('\r')) bare.remove_suffix(1);
-      if (cell.quoted && !bare.empty()) {
-        fail("{} follows a closing quote: double each quote inside a quoted cell", excerpt(bare));
-      }
-      cell.text += bare;
-      if (end == kNowhere) return;
-      line.remove_prefix(end + 1);
-    }
-  }
-
-  struct Cell {
-    std::string text;
-    bool quoted = false;
-  };
-  std::span<const Cell> cells() const { return std::span(cells_).first(size_); }
-
- private:
-  // Returns what follows the closing quote.
-  static std::string_view take_quoted(std::string_view line, Lines& lines, std::string& text) {
-    for (;;) {
-      const std::size_t quote = line.find('"');
-      text += line.substr(0, quote);
-      if (quote == kNowhere) {
-        const auto next = lines.next();
-        if (!next || text.size() > Lines::kMostBytes) fail("a quote is never closed");
-        text += '\n';
-        line = *next;
-        continue;
-      }
-      line.remove_prefix(quote + 1);
-      if (!line.starts_with('"')) return line;
-      text += '"';
-      line.remove_prefix(1);
-    }
-  }
-
-  char separator_;
-  std::vector<Cell> cells_;
-  std::size_t size_ = 0;
-};
+bool equal_in_any_case(std::string_view one, std::string_view other) {
+  return absl::EqualsIgnoreCase({one.data(), one.size()}, {other.data(), other.size()});
+}
 
 class Column {
  public:
-  // False if `title` is not `stem` with a known ending, or if this column was found already.
-  bool claim(std::string_view stem, const std::string& title, std::size_t at) {
-    const std::string lower = absl::AsciiStrToLower(title);
-    if (index || !lower.starts_with(stem)) return false;
-    const std::string ending = lower.substr(stem.size());
-    is_base64_ = ending == "_base64";
-    is_escaped_ = ending == "_escaped";
-    if (!ending.empty() && !is_base64_ && !is_escaped_) return false;
+  enum class Encoding { text, escaped, base64, int64 };
+  struct Title {
+    std::string_view name;
+    Encoding encoding;
+  };
+
+  // False unless the cell is one of the titles, or if this column was found already.
+  bool claim(std::initializer_list<Title> titles, const Cell& cell, std::size_t at) {
+    const auto* title = std::ranges::find_if(
+        titles, [&](const Title& each) { return equal_in_any_case(each.name, cell.trimmed()); });
+    if (index || title == titles.end()) return false;
     index = at;
-    name = title;
+    title_ = *title;
     return true;
   }
 
-  std::string_view decode(std::string_view cell) {
-    if (is_base64_) return decode_base64(cell, decoded_);
-    if (is_escaped_ && cell.starts_with(kBase64Prefix)) {
-      return decode_base64(cell.substr(kBase64Prefix.size()), decoded_);
+  // An export can hold its own titles as data, in another letter case.
+  bool is_titled(const Cell& cell) const {
+    return is_escaped() ? cell.text == title_.name : equal_in_any_case(cell.trimmed(), title_.name);
+  }
+  bool is_escaped() const { return title_.encoding == Encoding::escaped; }
+
+  std::string_view decode(const Cell& cell, Spaces spaces) {
+    if (title_.encoding == Encoding::base64) return decode_base64(cell.trimmed(), decoded_);
+    if (title_.encoding == Encoding::int64) return decode_int64(cell.trimmed(), decoded_);
+    if (cell.padded && spaces == Spaces::as_header) {
+      fail("{} has spaces around it, and the header has none: give --spaces trim or --spaces keep",
+           excerpt(cell.text));
     }
-    if (!simdjson::validate_utf8(cell)) {
-      fail("{} is not UTF-8: save the file as UTF-8, or use a base64 column", excerpt(cell));
+    const std::string_view text = spaces == Spaces::trim ? cell.trimmed() : cell.text;
+    if (is_escaped() && text.starts_with(kBase64Prefix))
+      return decode_base64(text.substr(kBase64Prefix.size()), decoded_);
+    if (!simdjson::validate_utf8(text)) {
+      fail("{} is not UTF-8: save the file as UTF-8, or use a base64 column", excerpt(text));
     }
-    return cell.substr(is_escaped_ && cell.starts_with('\'') ? 1 : 0);
+    return text.substr(is_escaped() && text.starts_with('\'') ? 1 : 0);
   }
 
   std::optional<std::size_t> index;
-  std::string name;
 
  private:
-  bool is_base64_ = false;
-  bool is_escaped_ = false;
+  Title title_{};
   std::string decoded_;
 };
 
 char separator_of(std::string_view header) {
-  const std::size_t at = header.find_first_of(",;\t|");
-  return at == kNowhere ? ',' : header[at];
+  const std::size_t at = header.find_first_of(",;|");
+  if (at != kNowhere) return header[at];  // Any tabs are then padding.
+  return header.find('\t') == kNowhere ? ',' : '\t';
 }
 
 class CsvParser : public RowParser {
  public:
-  CsvParser(std::string_view header, char separator, Lines& lines) : header_(header), splitter_(separator) {
+  CsvParser(std::string_view header, char separator, Lines& lines, Spaces spaces)
+      : header_(header), splitter_(separator, spaces == Spaces::keep), spaces_(spaces) {
+    if (lines.is_unterminated() && header.starts_with("key_escaped"))
+      fail("the file is cut short, inside its header");
     splitter_.split(header, lines);
-    for (const auto& cell : splitter_.cells()) {
-      const std::size_t at = width_++;
-      if (cell.text.empty() || key_.claim("key", cell.text, at) || value_.claim("value", cell.text, at))
-        continue;
-      if (is_padded(cell))
-        fail("the header has spaces around {}: remove them, in the rows too", excerpt(cell.text));
-      fail("unexpected column {}: {}", excerpt(cell.text),
-           key_.index && value_.index ? "remove it, since a row is only a key and a value" : kHeaderFirst);
+    for (const Cell& cell : splitter_.cells()) {
+      if (cell.padded && spaces == Spaces::as_header) spaces_ = Spaces::trim;
+      if (!cell.trimmed().empty()) add_column(cell);
+      ++width_;
     }
-    if (!key_.index || !value_.index) fail("a column is missing: {}", kHeaderFirst);
+    if (!key_.index || !(value_.index || number_.index)) fail("a column is missing: {}", kHeaderFirst);
   }
 
   std::optional<Row> parse(std::string_view line, Lines& lines) override {
-    const bool starts_another_file = without_byte_order_mark(line) == header_;
+    const std::string_view unmarked = without_byte_order_mark(line);
+    const bool starts_another_file = unmarked.size() < line.size() && equal_in_any_case(unmarked, header_);
+    if (starts_another_file && !key_.is_escaped()) fail("the header is repeated");
     splitter_.split(line, lines);
     const auto cells = splitter_.cells();
-    const auto filled = std::ranges::count_if(cells, [](const auto& cell) { return !cell.text.empty(); });
+    const auto filled = std::ranges::count_if(cells, is_filled);
     if (filled == 0) return std::nullopt;
-    if (cells.size() != width_) fail("the row has {} cells, and the header has {}", cells.size(), width_);
-    const auto& key = cells[*key_.index];
-    const auto& value = cells[*value_.index];
-    if (key.text.empty()) fail("the key is empty");
-    if (filled > (value.text.empty() ? 1 : 2)) fail("a column with no name holds data");
-    if (is_padded(key)) fail("the key {} has spaces around it: remove them, or quote it", excerpt(key.text));
-    if (starts_another_file || (key.text == key_.name && value.text == value_.name))
+    if (cells.size() != width_ && cells.size() != manifest_index_)
+      fail("the row has {} cells, and the header has {}", cells.size(), manifest_index_.value_or(width_));
+
+    const Cell& key = cells[*key_.index];
+    Column& column = !value_.index || (number_.index && is_filled(cells[*number_.index])) ? number_ : value_;
+    const Cell& value = cells[*column.index];
+    if ((key_.is_titled(key) && column.is_titled(value)) ||
+        (!key_.is_escaped() && key_.is_titled(value) && column.is_titled(key)))
       fail("the header is repeated");
-    return Row{key_.decode(key.text), value_.decode(value.text)};
+    if (!is_filled(key)) fail("the key is empty");
+    if (filled > (is_filled(value) ? 2 : 1)) {
+      const bool has_both = value_.index && &column == &number_ && is_filled(cells[*value_.index]);
+      fail("{}", has_both ? "both value columns are filled" : "a column with no name holds data");
+    }
+    return Row{key_.decode(key, spaces_), column.decode(value, spaces_)};
   }
 
+  bool takes_part_of_a_row() const override { return true; }
+
  private:
-  static bool is_padded(const Splitter::Cell& cell) {
-    return !cell.quoted && (absl::ascii_isblank(cell.text.front()) || absl::ascii_isblank(cell.text.back()));
+  static bool is_filled(const Cell& cell) { return !cell.trimmed().empty(); }
+
+  void add_column(const Cell& cell) {
+    using enum Column::Encoding;
+    if (manifest_index_) fail("unexpected column {}: remove it", excerpt(cell.text));
+    if (key_.claim({{"key", text}, {"key_escaped", escaped}, {"key_base64", base64}}, cell, width_) ||
+        value_.claim({{"value", text}, {"value_escaped", escaped}, {"value_base64", base64}}, cell, width_) ||
+        number_.claim({{"value_int64", int64}}, cell, width_))
+      return;
+    const bool is_complete = key_.index && (value_.index || number_.index);
+    std::uint64_t version = 0;
+    std::uint64_t rows = 0;
+    const std::string title = absl::AsciiStrToLower(cell.text);
+    if (is_complete && std::sscanf(title.c_str(), " tidecast_export version=%" SCNu64 " rows=%" SCNu64,
+                                   &version, &rows) == 2) {
+      manifest_index_ = width_;
+      return on_manifest(version, rows);
+    }
+    fail("unexpected column {}: {}", excerpt(cell.text),
+         is_complete ? "remove it, since a row is only a key and a value" : kHeaderFirst);
   }
 
   std::string header_;
   Splitter splitter_;
+  Spaces spaces_;
   Column key_;
   Column value_;
+  Column number_;
   std::size_t width_ = 0;
+  std::optional<std::size_t> manifest_index_;  // Rows may end before it.
 };
 
 // Where the list separator is a semicolon, a spreadsheet starts a cell after each one, quoted or not.
@@ -190,14 +185,19 @@ void append_cell(std::string& to, std::string_view bytes) {
 
 }  // namespace
 
-std::unique_ptr<RowParser> csv_parser(std::string_view header, Lines& lines) {
+std::unique_ptr<RowParser> csv_parser(std::string_view header, Lines& lines, Spaces spaces) {
   // Files that are made for Excel name their separator on a line above the header.
   constexpr std::string_view kHint = "sep=";
   if (header.ends_with('\r') && header.starts_with(kHint)) header.remove_suffix(1);
   if (!header.starts_with(kHint) || header.size() != kHint.size() + 1)
-    return std::make_unique<CsvParser>(header, separator_of(header), lines);
+    return std::make_unique<CsvParser>(header, separator_of(header), lines, spaces);
   const char separator = header.back();
-  return std::make_unique<CsvParser>(lines.next().value_or(""), separator, lines);
+  return std::make_unique<CsvParser>(lines.next().value_or(""), separator, lines, spaces);
+}
+
+std::string csv_header(const Manifest& manifest) {
+  return fmt::format("key_escaped,value_escaped,tidecast_export version={} rows={} seq={}\n",
+                     Manifest::kVersion, manifest.rows, manifest.sequence);
 }
 
 void append_csv_row(std::string& to, const Row& row) {

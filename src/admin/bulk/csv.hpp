@@ -5,10 +5,11 @@
 
 namespace tidecast::bulk {
 
-// Throws unless `header` names one key column and one value column.
-std::unique_ptr<RowParser> csv_parser(std::string_view header, Lines& lines);
+// Throws unless `header` names one key column and one value column, or `value_int64`, or both.
+std::unique_ptr<RowParser> csv_parser(std::string_view header, Lines& lines, Spaces spaces);
 
-constexpr std::string_view kCsvHeader = "key_escaped,value_escaped\n";
+// The manifest is its third cell, so that every other line is still a row of two cells.
+std::string csv_header(const Manifest& manifest);
 // One line, with no cell that a spreadsheet would run as a formula.
 void append_csv_row(std::string& to, const Row& row);
 

@@ -173,9 +173,10 @@ std::uint64_t check_rows(RowReader& reader, const std::function<void(const BadRo
   constexpr std::size_t kMostReported = 20;
   std::vector<BadRow> bad;
   std::uint64_t rows = 0;
-  for (Progress progress("Checking", reader.lines().size()); bad.size() < kMostReported; ++rows) {
+  for (Progress progress("Checking", reader.lines().size()); bad.size() < kMostReported;) {
     try {
       if (!reader.next()) break;
+      ++rows;
     } catch (const BadRow& row) {
       bad.push_back(row);
     }
@@ -183,8 +184,8 @@ std::uint64_t check_rows(RowReader& reader, const std::function<void(const BadRo
   }
   if (bad.empty()) return rows;
   std::ranges::for_each(bad, report);
-  fail("{} of the {}{} rows cannot be imported", bad.size(), bad.size() == kMostReported ? "first " : "",
-       rows);
+  fail("{} cannot be imported{}", reader.lines().name(),
+       bad.size() == kMostReported ? ": checking stopped there" : "");
 }
 
 }  // namespace tidecast::bulk

@@ -17,21 +17,47 @@ class JsonParser : public RowParser {
     std::optional<std::string_view> key;
     std::optional<std::string_view> value;
     for (const auto [name, element] : object) {
+      if (name == "export") {
+        read_manifest(element);
+        continue;
+      }
       const bool is_key = name == "key" || name == "key_base64";
-      if (!is_key && name != "value" && name != "value_base64") {
+      if (!is_key && name != "value" && name != "value_base64" && name != "value_int64") {
         fail("unexpected field {}: a row is like {{\"key\":\"k\",\"value\":\"v\"}}", excerpt(name));
       }
       auto& part = is_key ? key : value;
       if (part) fail("the {} is given twice", is_key ? "key" : "value");
-      std::string_view text;
-      if (element.get(text)) fail("\"{}\" must be a string", name);
-      part = name.ends_with("_base64") ? decode_base64(text, is_key ? key_ : value_) : text;
+      part = decode(name, element, is_key ? key_ : value_);
     }
     if (!key || !value) fail("the row has no {}", key ? "value" : "key");
     return Row{*key, *value};
   }
 
+  bool takes_part_of_a_row() const override { return false; }
+
  private:
+  static std::string_view decode(std::string_view name, simdjson::dom::element element, std::string& room) {
+    std::string_view text;
+    const bool is_string = element.get(text) == simdjson::SUCCESS;
+    // As a string too, since many JSON writers round numbers above 2^53.
+    if (name == "value_int64") {
+      if (element.is_double() && !element.is_int64())
+        fail("\"value_int64\" must be an int64, with no fraction or exponent");
+      return is_string ? decode_int64(text, room) : decode_int64(simdjson::minify(element), room);
+    }
+    if (!is_string)
+      fail("\"{}\" must be a string{}", name, name == "value" ? ": an integer goes in \"value_int64\"" : "");
+    return name.ends_with("_base64") ? decode_base64(text, room) : text;
+  }
+
+  void read_manifest(simdjson::dom::element manifest) {
+    std::uint64_t version = 0;
+    std::uint64_t rows = 0;
+    if (manifest["version"].get(version) || manifest["rows"].get(rows))
+      fail("\"export\" must give a version and rows");
+    on_manifest(version, rows);
+  }
+
   simdjson::dom::parser parser_;
   std::string key_;
   std::string value_;
@@ -62,6 +88,14 @@ void append_json_row(std::string& to, const Row& row) {
   to += ',';
   append_json_field(to, "value", row.value);
   to += "}\n";
+}
+
+void append_first_json_row(std::string& to, const Manifest& manifest, const Row& row) {
+  to += fmt::format(R"({{"export":{{"version":{},"rows":{},"seq":{}}})", Manifest::kVersion, manifest.rows,
+                    manifest.sequence);
+  const std::size_t brace = to.size();
+  append_json_row(to, row);
+  to[brace] = ',';
 }
 
 }  // namespace tidecast::bulk

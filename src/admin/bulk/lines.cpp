@@ -30,18 +30,28 @@ Lines::Version Lines::examine() const {
 }
 
 std::optional<std::string_view> Lines::next() {
+  if (number_ == 0) find_terminator();
   if (std::exchange(is_in_long_line_, false)) skip_line();
-  std::size_t end = rest_.find('\n');
-  while (end == std::string_view::npos && refill()) end = rest_.find('\n');
+  std::size_t end = rest_.find(terminator_);
+  while (end == std::string_view::npos && refill()) end = rest_.find(terminator_);
   if (rest_.empty()) return std::nullopt;
+  is_unterminated_ = end == std::string_view::npos;
   const std::string_view line = rest_.substr(0, end);
   rest_.remove_prefix(std::min(line.size() + 1, rest_.size()));
   return ++number_ == 1 ? without_byte_order_mark(line) : line;
 }
 
+void Lines::find_terminator() {
+  std::size_t after = 0;  // The first line, and any CRs that follow it.
+  do {
+    after = rest_.find_first_not_of('\r', rest_.find_first_of("\r\n"));
+  } while (after == std::string_view::npos && refill());
+  if (after == std::string_view::npos || rest_[after] != '\n') terminator_ = '\r';
+}
+
 void Lines::skip_line() {
   do {
-    rest_.remove_prefix(std::min(rest_.find('\n'), rest_.size()));
+    rest_.remove_prefix(std::min(rest_.find(terminator_), rest_.size()));
   } while (rest_.empty() && refill());
   if (!rest_.empty()) rest_.remove_prefix(1);
 }
@@ -51,7 +61,7 @@ bool Lines::refill() {
   if (kept == kMostBytes) {
     is_in_long_line_ = true;
     ++number_;
-    throw BadRow(name_, number_, "the line is longer than 2 MiB: lines must end with LF or CRLF");
+    throw BadRow(name_, number_, "the line is longer than 2 MiB: all lines must end as the first does");
   }
   std::memmove(buffer_.data(), rest_.data(), kept);
   const ssize_t got = ::read(fd_.get(), buffer_.data() + kept, std::min(kReadBytes, kMostBytes - kept));

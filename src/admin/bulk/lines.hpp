@@ -18,6 +18,7 @@ class BadRow : public Error {
 };
 
 // Reads a file or a pipe line by line, in constant memory. Drops a UTF-8 byte-order mark at the start.
+// Lines end with LF, unless the first one ends with CR alone.
 class Lines {
  public:
   // Room for the largest row with every byte as a six-byte JSON escape.
@@ -26,10 +27,13 @@ class Lines {
   // "-" is standard input.
   explicit Lines(const std::filesystem::path& file);
 
-  // Without its LF, but with any CR. Empty at the end. Valid until the next call. Throws BadRow for a line
-  // that is too long.
+  // Without its terminator(), but with any CR before an LF. Empty at the end. Valid until the next call.
+  // Throws BadRow for a line that is too long.
   std::optional<std::string_view> next();
 
+  char terminator() const { return terminator_; }
+  // The file ended inside the last line given.
+  bool is_unterminated() const { return is_unterminated_; }
   const std::string& name() const { return name_; }
   std::uint64_t number() const { return number_; }  // Of the last line given, from 1.
   std::uint64_t offset() const { return read_ - rest_.size(); }
@@ -45,6 +49,7 @@ class Lines {
   };
 
   Version examine() const;
+  void find_terminator();
   void skip_line();
   bool refill();
 
@@ -55,6 +60,8 @@ class Lines {
   std::string_view rest_ = "";  // Never null, which memmove forbids.
   std::uint64_t read_ = 0;
   std::uint64_t number_ = 0;
+  char terminator_ = '\n';
+  bool is_unterminated_ = false;
   bool is_in_long_line_ = false;
 };
 

@@ -23,7 +23,14 @@ void check_limits(const Row& row) {
 
 }  // namespace
 
-RowReader::RowReader(const std::filesystem::path& file) : lines_(file) {
+void RowParser::on_manifest(std::uint64_t version, std::uint64_t rows) {
+  if (version != Manifest::kVersion)
+    fail("this is an export of version {}, which needs a later Tidecast", version);
+  stated_rows_ = stated_rows_.value_or(0) + rows;
+}
+
+RowReader::RowReader(const std::filesystem::path& file, const ReadOptions& options)
+    : options_(options), lines_(file) {
   const auto first = next_filled_line();
   if (!first) fail("{} is empty", lines_.name());
   try {
@@ -34,14 +41,11 @@ RowReader::RowReader(const std::filesystem::path& file) : lines_(file) {
       fail("this is a compressed file or a workbook: unpack it, or save it as CSV");
     }
     if (first->starts_with('[')) fail("this is a JSON array: write one object a line, as `jq -c '.[]'` does");
-    if (first->size() > 2 && first->find('\r') < first->size() - 2) {
-      fail("its lines end with CR alone: save it with LF or CRLF");
-    }
     if (first->at(first->find_first_not_of(" \t\v\f\r")) == '{') {
       parser_ = json_parser();
       first_row_ = first;
     } else {
-      parser_ = csv_parser(*first, lines_);
+      parser_ = csv_parser(*first, lines_, options.spaces);
     }
   } catch (const Error& error) {
     fail("{}:{}: {}", lines_.name(), lines_.number(), error.what());
@@ -55,19 +59,59 @@ std::optional<std::string_view> RowReader::next_filled_line() {
 }
 
 std::optional<Row> RowReader::next() {
-  for (;;) {
+  while (!has_ended_) {
     const auto line = first_row_ ? std::exchange(first_row_, std::nullopt) : next_filled_line();
-    if (!line) return std::nullopt;
+    if (!line) {
+      has_ended_ = true;
+      check_count();
+      break;
+    }
     const std::uint64_t number = lines_.number();
     try {
-      const auto row = parser_->parse(*line, lines_);
+      const auto row = parse(*line);
       if (!row) continue;
-      check_limits(*row);
+      ++rows_;
+      duplicates_.add(row->key, number);
       return row;
     } catch (const Error& error) {
-      throw BadRow(lines_.name(), number, error.what());
+      ++rows_;
+      has_ended_ = is_cut_short();
+      throw BadRow(lines_.name(), number, has_ended_ ? cut_short() : error.what());
     }
   }
+  return std::nullopt;
+}
+
+std::optional<Row> RowReader::parse(std::string_view line) {
+  const auto row = parser_->parse(line, lines_);
+  if (!row) return std::nullopt;
+  check_limits(*row);
+  if (!lines_.is_unterminated() || !parser_->takes_part_of_a_row()) return row;
+  // Every row of an export has its line end. The last row of another file need not.
+  if (parser_->stated_rows() || rows_ + 1 < options_.rows.value_or(0)) fail("{}", cut_short());
+  return row;
+}
+
+std::optional<std::uint64_t> RowReader::expected_rows() const {
+  return options_.rows ? options_.rows : parser_->stated_rows();
+}
+
+bool RowReader::is_cut_short() const {
+  return lines_.is_unterminated() && (parser_->stated_rows() || rows_ < options_.rows.value_or(0));
+}
+
+std::string RowReader::cut_short() const {
+  return fmt::format("the file is cut short: it should have {} rows, and it ends inside this one",
+                     expected_rows().value_or(0));
+}
+
+void RowReader::check_count() const {
+  const std::uint64_t expected = expected_rows().value_or(rows_);
+  if (rows_ == expected) return;
+  throw BadRow(lines_.name(), lines_.number(),
+               fmt::format("the file {}: it should have {} rows, and it has {}{}",
+                           rows_ < expected ? "is cut short" : "is too long", expected, rows_,
+                           options_.rows ? "" : ". If this export was edited on purpose, give --rows"));
 }
 
 }  // namespace tidecast::bulk

@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "bulk/duplicates.hpp"
 #include "bulk/lines.hpp"
 
 namespace tidecast::bulk {
@@ -12,30 +13,72 @@ struct Row {
   std::string_view value;
 };
 
+// What the first line of an export says of it.
+struct Manifest {
+  static constexpr std::uint64_t kVersion = 2;  // Version 1 had none.
+  std::uint64_t rows = 0;
+  std::uint64_t sequence = 0;
+};
+
 class RowParser {
  public:
   virtual ~RowParser() = default;
   // Takes the row that starts on `line`, and any more lines that it needs. Empty if it holds no row.
   // Throws an Error that names the cause, but not the place.
   virtual std::optional<Row> parse(std::string_view line, Lines& lines) = 0;
+  // Whether a row that has been cut short can still parse.
+  virtual bool takes_part_of_a_row() const = 0;
+
+  // The sum over the manifests met so far. Empty unless this is an export.
+  std::optional<std::uint64_t> stated_rows() const { return stated_rows_; }
+
+ protected:
+  void on_manifest(std::uint64_t version, std::uint64_t rows);
+
+ private:
+  std::optional<std::uint64_t> stated_rows_;
+};
+
+// What becomes of spaces around a CSV cell of text, outside any quotes.
+enum class Spaces {
+  as_header,  // Trimmed if the header has some too. Otherwise they may be data, and are an error.
+  trim,
+  keep,
+};
+
+struct ReadOptions {
+  std::optional<std::uint64_t> rows;  // How many the file must hold. It overrides an export's own count.
+  Spaces spaces = Spaces::as_header;
 };
 
 // Tells the format from the first line that is not blank.
 class RowReader {
  public:
   // Throws if there is no such line, or if it is neither a JSON object nor a CSV header.
-  explicit RowReader(const std::filesystem::path& file);
+  explicit RowReader(const std::filesystem::path& file, const ReadOptions& options = {});
 
-  // Empty at the end. Valid until the next call. Throws BadRow.
+  // Empty at the end. Valid until the next call. Throws BadRow, also once at the end of a file that has not
+  // as many rows as it should.
   std::optional<Row> next();
   const Lines& lines() const { return lines_; }
+  const Duplicates& duplicates() const { return duplicates_; }
 
  private:
   std::optional<std::string_view> next_filled_line();
+  std::optional<std::uint64_t> expected_rows() const;
+  std::optional<Row> parse(std::string_view line);
+  // Whether the row that was just counted, and is bad, is so because the file ends inside it.
+  bool is_cut_short() const;
+  std::string cut_short() const;
+  void check_count() const;
 
+  const ReadOptions options_;
   Lines lines_;
   std::unique_ptr<RowParser> parser_;
   std::optional<std::string_view> first_row_;
+  std::uint64_t rows_ = 0;  // Bad ones too.
+  bool has_ended_ = false;
+  Duplicates duplicates_;
 };
 
 }  // namespace tidecast::bulk

@@ -18,25 +18,43 @@ namespace {
 
 using Pairs = std::vector<std::pair<std::string, std::string>>;
 
-Pairs read_file(const std::filesystem::path& file) {
-  RowReader reader(file);
+Pairs read_file(const std::filesystem::path& file, const ReadOptions& options = {}) {
+  RowReader reader(file, options);
   Pairs pairs;
   while (const auto row = reader.next()) pairs.emplace_back(row->key, row->value);
   return pairs;
 }
 
-Pairs read(std::string_view text) {
+Pairs read(std::string_view text, const ReadOptions& options = {}) {
   const Fd file(::memfd_create("rows", 0));
   EXPECT_EQ(::write(file.get(), text.data(), text.size()), std::ssize(text));
-  return read_file(fmt::format("/proc/self/fd/{}", file.get()));
+  return read_file(fmt::format("/proc/self/fd/{}", file.get()), options);
 }
 
 // Strung together from pieces that mean something to one of the formats.
 std::string awkward_text(Random& random) {
-  const std::vector<std::string> pieces = {
-      "\"",          ",",  ";", "'", "=",    "-",    " ",       "\n",          "\r",
-      "\t",          "\\", "a", "é", "\xff", {'\0'}, "base64:", "key_escaped", "value_escaped",
-      "\xef\xbb\xbf"};
+  const std::vector<std::string> pieces = {"\"",
+                                           ",",
+                                           ";",
+                                           "'",
+                                           "=",
+                                           "-",
+                                           " ",
+                                           "\n",
+                                           "\r",
+                                           "\t",
+                                           "\\",
+                                           "a",
+                                           "é",
+                                           "\xff",
+                                           {'\0'},
+                                           "base64:",
+                                           "key_escaped",
+                                           "value_escaped",
+                                           "VALUE_ESCAPED",
+                                           "key",
+                                           "value",
+                                           "\xef\xbb\xbf"};
   std::string text;
   for (auto left = random.below(4); left > 0; --left) text += pieces[random.below(pieces.size())];
   return text;
@@ -46,7 +64,7 @@ TEST(Rows, AnyBytesComeBackFromBothFormats) {
   Random random(1);
   Pairs pairs{{std::string(kMaxKeyBytes, '"'), std::string(kMaxValueBytes, '"')}};
   for (int i = 0; i < 50'000; ++i) pairs.emplace_back(awkward_text(random), awkward_text(random));
-  std::string csv(kCsvHeader);
+  std::string csv = csv_header({.rows = pairs.size()});
   std::string json;
   for (const auto& [key, value] : pairs) {
     append_csv_row(csv, {key, value});
@@ -70,6 +88,10 @@ TEST(Rows, UntidyFilesReadLikeCleanOnes) {
            "\xef\xbb\xbfKey,Value\r\na,1\r\nb,2",
            "\n\nkey;value\n\na;1\n;\n  \nb;2\n\n",
            "sep=:\r\nkey:value\r\na:1\r\nb:2\r\n",
+           "key,value\ra,1\r\rb,2\r",
+           "key, value\na, 1\nb , \"2\" \n",
+           "key,value \r\na,1 \r\nb,2\t\r\n",
+           "{\"key\":\"a\",\"value\":\"1\"}\r{\"key\":\"b\",\"value\":\"2\"}",
            "value\tkey\n1\ta\n2\tb\n",
            "\"key\",\"value\",\n\"a\",\"1\",\n\"b\",\"2\",\r\n",
            "key,value_base64\na,MQ==\nb,Mg\n",
@@ -82,6 +104,65 @@ TEST(Rows, UntidyFilesReadLikeCleanOnes) {
 TEST(Rows, PlainColumnsAreTakenAsTheyAre) {
   EXPECT_EQ(read("key,value\n'a,base64:x\nb,\"1\r\n\n\"\"2\"\"\"\n"),
             (Pairs{{"'a", "base64:x"}, {"b", "1\r\n\n\"2\""}}));
+}
+
+TEST(Rows, SpacesAreTrimmedOrKeptOnRequest) {
+  const std::string_view text = "key,value\na, 1 \nb,\" 2\"\n";
+  EXPECT_EQ(read(text, {.spaces = Spaces::trim}), (Pairs{{"a", "1"}, {"b", " 2"}}));
+  EXPECT_EQ(read(text, {.spaces = Spaces::keep}), (Pairs{{"a", " 1 "}, {"b", " 2"}}));
+}
+
+TEST(Rows, IntegersBecomeEightBytes) {
+  const Pairs expected{
+      {"a", std::string("\xfa\0\0\0\0\0\0\0", 8)}, {"b", std::string(8, '\xff')}, {"c", "7"}};
+  EXPECT_EQ(read("key,value,value_int64\na,,+0250\nb,, -1 \nc,7,\n"), expected);
+  EXPECT_EQ(read(R"({"key":"a","value_int64":250}
+                    {"key":"b","value_int64":"-1"}
+                    {"key":"c","value":"7"})"),
+            expected);
+}
+
+// What a reader yields before it throws. Empty if it does not throw.
+std::optional<Pairs> rows_before_failure(std::string_view text, const ReadOptions& options) {
+  const Scratch scratch;
+  std::ofstream(scratch / "rows") << text;
+  Pairs pairs;
+  try {
+    RowReader reader(scratch / "rows", options);
+    while (const auto row = reader.next()) pairs.emplace_back(row->key, row->value);
+  } catch (const Error&) {
+    return pairs;
+  }
+  return std::nullopt;
+}
+
+TEST(Rows, AnExportCutAtAnyByteFailsAndYieldsOnlyWholeRows) {
+  const Pairs pairs{{"a", "9500000"}, {"b", "x,y"}, {"c", "\xff\xfe\xfd\xfc"}, {"d", "9500000"}};
+  std::string csv = csv_header({.rows = pairs.size()});
+  std::string json;
+  for (const auto& [key, value] : pairs) {
+    append_csv_row(csv, {key, value});
+    json.empty() ? append_first_json_row(json, {.rows = pairs.size()}, {key, value})
+                 : append_json_row(json, {key, value});
+  }
+  json.pop_back();  // A closing brace is proof enough.
+  for (const std::string& text : {csv, json}) {
+    EXPECT_EQ(read(text), pairs);
+    for (std::size_t size = 0; size < text.size(); ++size) {
+      const auto rows = rows_before_failure(text.substr(0, size), {});
+      ASSERT_TRUE(rows) << text.substr(0, size);
+      EXPECT_EQ(*rows, Pairs(pairs.begin(), pairs.begin() + rows->size()));
+    }
+  }
+  EXPECT_EQ(read(json + "\n" + json).size(), 8);
+  EXPECT_TRUE(rows_before_failure(csv + "e,1\n", {}));
+  EXPECT_EQ(read(csv + "e,1\n", {.rows = 5}).size(), 5);
+}
+
+TEST(Rows, AnyFileCanBeHeldToACountOfRows) {
+  EXPECT_EQ(read("key,value\na,1\nb,2", {.rows = 2}).size(), 2);
+  EXPECT_EQ(rows_before_failure("key,value\na,1\nb,950", {.rows = 3}), (Pairs{{"a", "1"}}));
+  EXPECT_TRUE(rows_before_failure("key,value\na,1\nb,2\n", {.rows = 1}));
 }
 
 TEST(Rows, AKeyThatEndsLikeTheHeaderIsARow) {
@@ -105,15 +186,24 @@ TEST(Rows, ErrorsNameTheLineAndTheCause) {
            {"Report\nkey,value\n", "no title or comment above it"},
            {"key,value,note\n", ":1: unexpected column \"note\": remove it"},
            {"sep=;\n", ":1: a column is missing"},
-           {"key, value\n", ":1: the header has spaces"},
-           {"key,value\ra,1\r", ":1: its lines end with CR"},
+           {"key,value\na, 1\n", ":2: \" 1\" has spaces around it"},
+           {"key,value\ra,1\nb\r", ":2: \"1\\x0ab\" holds another kind of line end"},
+           {"key,value\na,1\nKEY,Value\n", ":3: the header is repeated"},
+           {"key,value\na,1\nValue,Key\n", ":3: the header is repeated"},
+           {"key,value_int64\na,\"1,000\"\n", ":2: \"1,000\" is not an int64"},
+           {"key,value_int64\na,\n", ":2: \"\" is not an int64"},
+           {"key,value_int64\na,9223372036854775808\n", "is not an int64"},
+           {"key,value_int64\na,3472328296227680304\n", "read as text"},
+           {"key,value,value_int64\na,1,1\n", "both value columns are filled"},
+           {R"({"key":"a","value_int64":1e3})", "no fraction or exponent"},
+           {"key,value,tidecast_export version=3 rows=0\n", "needs a later Tidecast"},
            {"\xff\xfek", ":1: this is UTF-16"},
            {"[{}]", ":1: this is a JSON array"},
            {"key,value\na,\"1\n2\"\n\nb,1,5\n", ":5: the row has 3 cells"},
            {"key,value\na,\"1\nb,2\n", ":2: a quote is never closed"},
            {"key,value\na,\"1\"2\n", ":2: \"2\" follows a closing quote"},
            {"key,value\n,1\n", ":2: the key is empty"},
-           {"key,value\na ,1\n", ":2: the key \"a \" has spaces"},
+           {"key,value\na ,1\n", ":2: \"a \" has spaces"},
            {"key,value,\na,1,x\n", ":2: a column with no name"},
            {"key,value\na,1\nkey,value\n", ":3: the header is repeated"},
            {"key,value\na,1\n\xef\xbb\xbfkey,value\n", ":3: the header is repeated"},

@@ -70,21 +70,29 @@ void require_whole(const table::Table& table) {
   }
 }
 
-std::uint64_t write_rows(const table::Table& table, bool as_json, OutputFile& output) {
+std::uint64_t write_rows(const table::Table& table, Sequence end, bool as_json, OutputFile& output) {
   Progress progress("Writing", table.used());
-  if (!as_json) output.write(kCsvHeader);
+  const Manifest manifest{table.keys() - (table.find({table::Space::user, Marker::kKey}) ? 1 : 0), end.value};
+  if (!as_json) output.write(csv_header(manifest));
   RowWriter writer(as_json ? append_json_row : append_csv_row, output);
   std::uint64_t rows = 0;
   std::uint64_t covered = 0;
   const table::Table::Visitor add_row = [&](const table::Key& key, const table::Entry& entry) {
     if (key.space != table::Space::user || key.bytes == Marker::kKey) return;
-    writer.add({key.bytes, to_text(entry.value)});
-    ++rows;
+    const Row row{key.bytes, to_text(entry.value)};
+    if (++rows == 1 && as_json) {
+      std::string line;
+      append_first_json_row(line, manifest, row);
+      output.write(line);
+    } else {
+      writer.add(row);
+    }
     covered += table::Table::cost(key.bytes.size(), entry.value.size());
   };
   for (std::optional<std::uint64_t> cursor = 0; cursor; progress.show(covered))
     cursor = table.scan(*cursor, kChunkBytes, add_row);
   writer.finish();
+  require(rows == manifest.rows, "a scan of a table at rest meets each key once");
   return rows;
 }
 
@@ -111,7 +119,7 @@ Exported export_rows(const std::string& server, const client::Access& access, co
   const Sequence end = snapshot::load(source, table).sequence;
   download.finish(end);
   if (!options.half_loaded) require_whole(table);
-  const std::uint64_t rows = write_rows(table, options.as_json, output);
+  const std::uint64_t rows = write_rows(table, end, options.as_json, output);
   output.commit();
   return {rows, end};
 }

@@ -1,6 +1,7 @@
 #include "bulk/text.hpp"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
 #include <openssl/evp.h>
 #include <simdjson.h>
 
@@ -8,7 +9,9 @@
 #include <array>
 #include <cstring>
 
+#include "base/bytes.hpp"
 #include "base/error.hpp"
+#include "base/text_number.hpp"
 
 namespace tidecast::bulk {
 
@@ -61,6 +64,14 @@ std::string_view decode_base64(std::string_view text, std::string& room) {
   // OpenSSL's decoder would take padding in the middle for zeros.
   if (!absl::Base64Unescape({text.data(), text.size()}, &room)) fail("{} is not base64", excerpt(text));
   return room;
+}
+
+std::string_view decode_int64(std::string_view text, std::string& room) {
+  std::int64_t number = 0;
+  if (!absl::SimpleAtoi({text.data(), text.size()}, &number))
+    fail("{} is not an int64: write plain digits, with no separator, fraction or exponent", excerpt(text));
+  if (is_text(number)) fail("the eight bytes of {} read as text, which guards and ADD refuse", number);
+  return room = to_text(bytes_of(number));
 }
 
 }  // namespace tidecast::bulk

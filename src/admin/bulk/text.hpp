@@ -17,4 +17,7 @@ void append_base64(std::string& to, std::string_view bytes);
 // Returns a view of `room`. Throws unless `text` is base64.
 std::string_view decode_base64(std::string_view text, std::string& room);
 
+// The eight little-endian bytes of a decimal number, in `room`. Throws unless guards and ADD would take them.
+std::string_view decode_int64(std::string_view text, std::string& room);
+
 }  // namespace tidecast::bulk

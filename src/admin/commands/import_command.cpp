@@ -1,10 +1,19 @@
 #include "bulk/import.hpp"
+#include "bulk/text.hpp"
 #include "cli/command.hpp"
 #include "cli/option_kinds.hpp"
 #include "cli/server_options.hpp"
 
 namespace tidecast::cli {
 namespace {
+
+void report_duplicates(const bulk::RowReader& reader) {
+  const bulk::Duplicates& duplicates = reader.duplicates();
+  for (const auto& [line, key] : duplicates.first_few())
+    fmt::print(stderr, "{}:{}: duplicate key {}\n", reader.lines().name(), line, bulk::excerpt(key));
+  if (duplicates.count() > 0)
+    fmt::print(stderr, "Rows with a duplicate key: {}. The last row of each key wins.\n", duplicates.count());
+}
 
 const Command kImport("import", "Load keys and values from a CSV or JSON Lines file", [](CLI::App& app) {
   auto* file = app.add_option("file", "The file, or - for standard input")->type_name("FILE")->required();
@@ -14,13 +23,20 @@ const Command kImport("import", "Load keys and values from a CSV or JSON Lines f
   auto* restart =
       app.add_flag("--restart")->description("Start at the first row, even if an import is unfinished");
   auto* rate = app.add_option("--rate", "The most rows a second")->type_name("N");
+  auto* rows = app.add_option("--rows", "Fail unless the file has exactly this many rows")->type_name("N");
+  auto* spaces = app.add_option("--spaces", "What to do with spaces around CSV cells")
+                     ->check(CLI::IsMember({"trim", "keep"}));
   app.callback([=] {
     if (!*check && !*server) throw CLI::RequiredError("--server or --check");
-    bulk::RowReader reader(file->as<std::string>());
+    bulk::ReadOptions reading;
+    if (*rows) reading.rows = whole_number(*rows);
+    if (*spaces)
+      reading.spaces = spaces->as<std::string>() == "trim" ? bulk::Spaces::trim : bulk::Spaces::keep;
+    bulk::RowReader reader(file->as<std::string>(), reading);
     if (*check) {
       const auto report = [](const bulk::BadRow& row) { fmt::print(stderr, "{}\n", row.what()); };
       fmt::print("{} rows can be imported.\n", bulk::check_rows(reader, report));
-      return;
+      return report_duplicates(reader);
     }
     node.connect();  // A wrong address fails now, and not after the wait for a primary.
     const bulk::Imported done = bulk::import_rows(reader, {.server = node.server(),
@@ -29,6 +45,7 @@ const Command kImport("import", "Load keys and values from a CSV or JSON Lines f
                                                            .rate = *rate ? whole_number(*rate) : 0});
     if (done.resumed_after > 0) fmt::print("Resumed after row {}.\n", done.resumed_after);
     fmt::print("Imported {} rows, up to write {}.\n", done.rows, done.sequence);
+    report_duplicates(reader);
   });
 });
 

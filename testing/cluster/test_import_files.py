@@ -1,0 +1,44 @@
+"""Files that are cut short, hold integers or repeat keys, imported into a running cluster."""
+import pytest
+
+from harness import tidecast
+from resp_client import ReplyError, int64
+
+MARKER = "tidecast:import"
+
+
+@pytest.mark.parametrize("name", ["book.csv", "book.jsonl"])
+def test_an_export_that_was_cut_short_is_never_done(lab, tmp_path, name):
+    server = ["--server", lab.address(5)]
+    client = lab.client()
+    keys = [f"limit:{n}" for n in range(200)]
+    lab.converge(client.pipeline(("PUT", key, "9500000") for key in keys)[-1])
+    file = tmp_path / name
+    tidecast("export", file, *server)
+    whole = file.read_text()
+    client.pipeline(("REMOVE", key) for key in keys)
+
+    middle = whole.index("9500000", len(whole) // 2)
+    for cut in (middle + 3, whole.index("\n", middle) + 1):
+        result = tidecast("import", "-", *server, input=whole[:cut], check=False)
+        assert result.returncode == 1 and "cut short" in result.stderr and "200 rows" in result.stderr
+        _, marker, *values = client.call("READ", MARKER, *keys)
+        assert marker.startswith(b"loading") and set(values) == {None, b"9500000"}
+    assert "Resumed after row" in tidecast("import", file, *server).stdout
+    _, marker, *values = client.call("READ", MARKER, *keys)
+    assert marker.startswith(b"done") and set(values) == {b"9500000"}
+
+
+def test_imported_integers_work_in_guards_and_duplicates_are_reported(lab):
+    book = "key, value_int64\rlimit:42, 5\rexposure:42, -3\rlimit:42, 10000000\r"
+    server = ["--server", lab.address(5)]
+    short = tidecast("import", "-", "--rows", 4, *server, input=book, check=False)
+    assert "it should have 4 rows" in short.stderr
+    result = tidecast("import", "-", "--rows", 3, *server, input=book)
+    assert '-:4: duplicate key "limit:42"' in result.stderr
+    client = lab.client()
+    client.call("WRITE", "ONCE", "desk", 1, "ATMOST", "limit:42", 0, 10**7, "ADD", "exposure:42", 0, 4)
+    with pytest.raises(ReplyError, match="GUARD"):
+        client.call("WRITE", "ONCE", "desk", 2, "ATMOST", "limit:42", 0, 10**7 - 1,
+                    "ADD", "exposure:42", 0, 4)
+    assert client.call("READ", "limit:42", "exposure:42")[1:] == [int64(10_000_000), int64(1)]
