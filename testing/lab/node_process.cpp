@@ -6,6 +6,7 @@
 #include <sys/wait.h>
 
 #include "base/error.hpp"
+#include "lab/clocks.hpp"
 #include "lab/process.hpp"
 
 namespace tidecast::lab {
@@ -55,6 +56,7 @@ NodeProcess::NodeProcess(std::size_t index, const Options& options, const Placem
     run({server_program(), "init", "--data", state_.data});
   }
   create_directory(state_.data);
+  prepare_clock(state_, options.clocks);
 }
 
 void NodeProcess::start() {
@@ -64,7 +66,9 @@ void NodeProcess::start() {
   config_.write(state_.config, clients.get(), metrics.get());
   const Fd log(open(state_.log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!log) fail_errno("cannot open {}", state_.log.string());
-  state_.pid = spawn({.arguments = {server_program(), "serve", "--config", state_.config},
+  std::vector<std::string> arguments = clock_wrapper(state_);
+  arguments.insert(arguments.end(), {server_program(), "serve", "--config", state_.config});
+  state_.pid = spawn({.arguments = std::move(arguments),
                       .output = log.get(),
                       .network = network_,
                       .inherited = {clients.get(), metrics.get(), lock_}});

@@ -48,6 +48,7 @@ struct Options {
   std::filesystem::path data;           // Holds the nodes' data folders. Empty: `dir`.
   std::filesystem::path tables;         // Empty: the lab's own tmpfs.
   bool join = false;                    // New voters start empty, to join a cluster that exists.
+  bool clocks = false;                  // Each node has a clock that can be made to misbehave.
   std::string client_host = "127.0.0.1";
   std::optional<std::uint16_t> first_port;  // Of the first node's clients. Empty: free ports.
   std::string catchup_host;                 // With trunks: this machine's address.

@@ -21,6 +21,9 @@ class Faults {
   void announce(std::string_view round) { note(Kind::remark, Clock::now(), fmt::format("round {}", round)); }
   // Any `tidecast lab` command that touches only the network.
   void network(const std::string& words) { command(words); }
+  // Whether the lab was brought up with --clocks, which clock() needs.
+  bool has_clocks() const { return exists(nodes_[0].log.parent_path() / "clock"); }
+  void clock(int node, std::string_view change) { command(fmt::format("clock {} {}", node, change)); }
   void pause(const Nodes& nodes);
   void resume(const Nodes& nodes);
   // Those that are down already are left out, here and in pause().

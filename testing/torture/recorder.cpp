@@ -124,6 +124,7 @@ bool wait_for(const Run& run, Duration most, const std::function<bool()>& until)
 
 void record(Run& run, const OperationSink& sink, const std::function<void()>& meanwhile) {
   Operation begin{{.kind = Kind::begin, .detail = staleness_us(run), .sent = Clock::now()}};
+  run.staleness = begin.detail * 1us;
   begin.text = fmt::format("seed {}", run.options.seed);
   sink(std::move(begin));
 

@@ -37,6 +37,7 @@ struct Run {
   // Begins the name of every key and client.
   const std::string name = fmt::format("torture-{:08x}", unpredictable<std::uint32_t>());
   History history;
+  Duration staleness{};  // The longest bound of any node.
 
   std::atomic<bool> failed = false;    // Everything stops at once.
   std::atomic<int> primary = 0;        // The last node that said so.

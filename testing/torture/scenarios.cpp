@@ -106,6 +106,28 @@ class Round {
     linger(600ms);
   }
 
+  // A node may serve for the rest of its deadline when its held clock runs again, so that runs out first.
+  void bad_clocks() {
+    const int node = random_.chance(0.7) ? replica_ : standbys_[0];
+    const int culprit = random_.chance(0.6) ? node : primary_;
+    run_.watched = node;
+    if (culprit == node) {
+      faults_.network(fmt::format("partition {}", node));
+      wait_for(run_, run_.staleness + 20ms);
+      faults_.clock(node, fmt::format("--hold {}ms", 300 + below(700)));
+      faults_.network("heal");
+    } else {
+      faults_.clock(culprit, "--slow 0.5");
+      wait_for(run_, 1ms * (600 + below(600)));
+      faults_.clock(culprit, "--reset");
+    }
+    wait_for(run_, 200ms);
+    faults_.network(fmt::format("fault --to {} --delay {}ms", node, 100 + below(200)));
+    wait_for(run_, 600ms);
+    faults_.network("heal");
+    faults_.clock(culprit, "--reset");
+  }
+
   void primary_in_minority() {
     run_.watched = random_.chance(0.7) ? replica_ : primary_;
     Nodes minority{primary_, replica_};
@@ -329,6 +351,7 @@ constexpr std::array kScenarios{
     Scenario{"one-standby-left", &Round::one_standby_left},
     Scenario{"idle-primary-alone", &Round::idle_primary_alone},
     Scenario{"stale-replica", &Round::stale_replica},
+    Scenario{"bad-clocks", &Round::bad_clocks},
     Scenario{"primary-in-minority", &Round::primary_in_minority},
     Scenario{"deposed-primary", &Round::deposed_primary},
     Scenario{"returning-primary", &Round::returning_primary},
@@ -355,6 +378,9 @@ void play_scenarios(Run& run, Faults& faults, const std::vector<std::string>& on
   for (const Scenario& scenario : kScenarios)
     if (only.empty() || std::ranges::count(only, scenario.name) != 0)
       deck.insert(deck.end(), scenario.weight, scenario);
+
+  if (only.empty() && !faults.has_clocks())
+    std::erase_if(deck, [](const Scenario& scenario) { return scenario.play == &Round::bad_clocks; });
 
   Random random(run.options.seed);
   faults.await_recovery();

@@ -1,0 +1,55 @@
+"""Clocks that are held, jump or drift, on replicas and on the primary."""
+import pytest
+
+from cluster import STEADY, VOTERS, Cluster, always
+from harness import eventually
+from resp_client import ReplyError
+
+
+@pytest.fixture
+def cluster(start_lab):
+    return Cluster(start_lab(6, "--clocks", settings={**STEADY, "timers.probe": "600ms"}))
+
+
+def assert_no_stale_read_when_frames_are_late(cluster, node):
+    """Late frames would pass for fresh ones on a clock bound from before the fault."""
+    primary = cluster.await_primary()
+    cluster.await_serving([node])
+    cluster.run("fault", "--to", node, "--delay", "500ms")
+    with cluster.reader(node, "resp") as reader:
+        for _ in range(8):
+            written = cluster.call(primary, "PUT", "limit", "0")
+            cluster.outlast_the_bound()
+            reply = reader.read("limit")
+            assert isinstance(reply, ReplyError) or reply[0] >= written
+    cluster.run("heal")
+    cluster.await_serving([node])
+
+
+def test_a_replica_whose_clock_was_held_notices_and_serves_nothing_stale(cluster):
+    cluster.run("clock", 5, "--hold", "1s")
+    eventually(lambda: "clock has lost" in cluster.lab.log(5))
+    assert cluster.counts("clock_faults") == {node: int(node == 5) for node in cluster.nodes}
+    assert_no_stale_read_when_frames_are_late(cluster, 5)
+
+
+def test_every_follower_notices_when_the_primarys_clock_stops_and_then_jumps(cluster):
+    cluster.run("clock", 0, "--hold", "600ms")
+    eventually(lambda: cluster.info(5)["clock_faults"] == 1)
+    cluster.await_serving()
+    cluster.run("clock", 0, "--reset")
+    eventually(lambda: cluster.info(5)["clock_faults"] == 2)
+    assert all(cluster.counts("clock_faults", VOTERS[1:]).values())
+    assert_no_stale_read_when_frames_are_late(cluster, 5)
+
+
+def test_a_replica_refuses_for_as_long_as_its_clock_drifts(cluster):
+    cluster.run("clock", 6, "--slow", 0.5)
+    eventually(lambda: cluster.info(6)["clock_faults"] >= 2)
+    always(lambda: cluster.info(6)["reason"] == "clock", 1)
+    cluster.run("clock", 6, "--reset")
+    eventually(lambda: not cluster.refuses(6))
+
+
+def test_a_lab_without_clocks_says_what_it_lacks(start_lab):
+    assert "--clocks" in start_lab().run("clock", 0, "--hold", "1s", check=False).stderr

@@ -1,0 +1,35 @@
+#include "base/error.hpp"
+#include "base/units.hpp"
+#include "cli/command.hpp"
+#include "lab/clocks.hpp"
+#include "lab_options.hpp"
+
+namespace tidecast::cli {
+namespace {
+
+struct ClockOptions {
+  std::string nodes, hold;
+  lab::ClockChange change;
+};
+
+const Command kLabClock(
+    "lab clock", "Hold, slow or reset nodes' clocks (needs lab up --clocks)", [](CLI::App& command) {
+      auto options = std::make_shared<ClockOptions>();
+      command.add_option("nodes", options->nodes, "Like 3, 5-9,12, primary or all")->required();
+      command.add_option("--hold", options->hold,
+                         "Stop them and their clocks for this long, as a hypervisor does");
+      command.add_option("--slow", options->change.slow,
+                         "The fraction of each second that their clocks lose");
+      command.add_flag("--reset", options->change.resets, "Jump ahead to the machine's time and rate");
+      command.callback([options, dir = add_lab_dir(command)] {
+        lab::ClockChange change = options->change;
+        if (!options->hold.empty()) change.hold = parse_duration(options->hold);
+        if (change.hold <= 0s && !change.slow && !change.resets)
+          fail("name a change: --hold, --slow or --reset");
+        const lab::Lab lab(*dir);
+        lab::change_clocks(lab, lab.select(options->nodes), change);
+      });
+    });
+
+}  // namespace
+}  // namespace tidecast::cli

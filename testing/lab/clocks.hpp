@@ -1,0 +1,21 @@
+// Clock faults, for a lab that was brought up with --clocks.
+#pragma once
+
+#include "lab/lab.hpp"
+
+namespace tidecast::lab {
+
+struct ClockChange {
+  bool resets = false;         // First jumps ahead to the machine's time and rate.
+  Duration hold{};             // Stops the nodes and their clocks for this long.
+  std::optional<double> slow;  // The share of each second to lose from then on.
+};
+
+// Gives a node a clock that agrees with the machine's, or takes its clock away.
+void prepare_clock(const NodeState& node, bool has_own);
+// The words to put before the node's command line.
+std::vector<std::string> clock_wrapper(const NodeState& node);
+// Returns once the nodes run again.
+void change_clocks(const Lab& lab, const fault::NodeSet& nodes, const ClockChange& change);
+
+}  // namespace tidecast::lab
