@@ -34,6 +34,7 @@ bool WriteQueue::submit(Instant now, replication::Peer& peer) {
       if (*batch.severed || !peer.takes_writes()) {
         sever(batch, writes::Status::not_primary);
         batch.primary = peer.primary_clients(now);
+        batch.only_severed = peer.takes_writes();
       } else {
         const Instant started = Clock::now();
         held.ticket = peer.submit(started, batch.requests, batch.outcomes);

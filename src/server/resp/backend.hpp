@@ -29,6 +29,7 @@ struct WriteBatch {
 
   std::vector<writes::Outcome> outcomes;  // Submitted empty. Answered with one for each request.
   Address primary;                        // Answered with not_primary, if one is known.
+  bool only_severed = false;  // Answered with not_primary, though a new connection would have been served.
 };
 
 // Between one server thread and the node's thread. Batches are answered in the order submitted.

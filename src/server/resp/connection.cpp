@@ -20,6 +20,12 @@ Connection::Connection(Context& context, Fd fd)
 
 Connection::~Connection() { --context_.services.backend.client_counters.connections; }
 
+void Connection::deliver(const WriteBatch& batch) {
+  session_.replies().deliver(batch);
+  // A stock client's pool keeps a connection until it closes, and this one can never write again.
+  if (batch.only_severed) wind_down();
+}
+
 Wait Connection::advance() {
   Wait wait = Wait::nothing;
   if (phase_ == Phase::open && !socket_.broken()) wait = serve();

@@ -13,7 +13,7 @@ class Connection {
   ~Connection();
 
   void on_events(std::uint32_t events) { socket_.on_events(events); }
-  void deliver(const WriteBatch& batch) { session_.replies().deliver(batch); }
+  void deliver(const WriteBatch& batch);
 
   // Does one turn's work, and says what the next must wait for. Harmless to call early.
   Wait advance();

@@ -50,6 +50,7 @@ void Submitter::recycle(Batch& batch) {
   batch.count = 0;
   batch.outcomes.clear();
   batch.primary = {};
+  batch.only_severed = false;
   spare_bytes_ += batch.requests.capacity();
   spare_.push_back(&batch);
 }
