@@ -2,9 +2,13 @@
 import os
 import random
 import shutil
+import socketserver
+import ssl
 import subprocess
 import sys
+import threading
 from collections import Counter
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -125,6 +129,28 @@ def test_a_certificate_for_another_host_is_refused(lab, workload, files):  # noq
     assert result.returncode == 1 and "mismatch" in result.stderr
 
 
+def test_a_node_whose_certificate_has_expired_is_passed_over(workload, files, port, tmp_path):  # noqa: F811
+    expired, trusted, key = tmp_path / "expired", tmp_path / "trusted", files["tls_key"]
+    run("openssl", "x509", "-in", files["tls_certificate"], "-key", key, "-subj", "/CN=old", "-days", 0,
+        "-out", expired)
+    eventually(lambda: run("openssl", "x509", "-in", expired, "-checkend", 0, check=False).returncode)
+    trusted.write_text(expired.read_text() + files["tls_certificate"].read_text())
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(expired, key)
+
+    def shake_hands(connection, *_):
+        with suppress(OSError):
+            context.wrap_socket(connection, server_side=True).close()
+
+    secrets = {"LOGIN": "desk", "PASSWORD": SECRETS["desk"], "TLS_CA": str(trusted)}
+    with socketserver.TCPServer(("127.0.0.1", 0), shake_hands) as node:
+        threading.Thread(target=node.serve_forever, daemon=True).start()
+        servers = f"127.0.0.1:{node.server_address[1]},127.0.0.1:{port}"
+        result = run(*workload, servers, "desk", 5, 8, 5, env={**os.environ, **secrets}, check=False)
+        node.shutdown()
+    assert "audited 5" in result.stdout, result.stderr
+
+
 def test_only_the_given_authority_is_trusted(lab, workload, files, port, tmp_path):  # noqa: F811
     run("openssl", "req", "-x509", "-key", files["tls_key"], "-subj", "/CN=other", "-out", tmp_path / "other")
     trust = {"TLS_CA": str(tmp_path / "other"), "SSL_CERT_FILE": str(files["tls_certificate"])}
@@ -200,6 +226,12 @@ def node_folder(tmp_path_factory):
     folder = shutil.copytree(ROOT / "testing/cluster/clients", tmp_path_factory.mktemp("node") / "clients")
     run("npm", "ci", "--ignore-scripts", "--no-audit", cwd=folder)
     return folder
+
+
+@pytest.mark.parametrize("library", ["redis", "ioredis"])
+def test_the_manuals_node_calls_keep_bytes_whole_and_send_nothing_twice(lab, node_folder, library):
+    result = run("node", node_folder / "careful.js", library, lab.node(0)["port"])
+    assert (result.stdout, result.stderr) == ("ok\n", "")
 
 
 @pytest.mark.parametrize("library", ["redis", "ioredis"])

@@ -4,6 +4,7 @@
 #include <csignal>
 #include <iostream>
 #include <random>
+#include <sstream>
 #include <tidecast/client.hpp>
 
 namespace {
@@ -20,6 +21,13 @@ void check(bool holds, const char* complaint) {
 std::string variable(const char* name) {
   const char* value = std::getenv(name);
   return value ? value : "";
+}
+
+std::vector<std::string> split(const char* list) {
+  std::vector<std::string> items;
+  std::istringstream stream(list);
+  for (std::string item; std::getline(stream, item, ',');) items.push_back(item);
+  return items;
 }
 
 double seconds_since(Clock::time_point start) {
@@ -116,9 +124,9 @@ void report(const char* name, Step step) {
 }  // namespace
 
 int main(int argc, char** argv) try {
-  check(argc == 6, "usage: workload HOST:PORT NAME KEYS VALUE_BYTES WRITES");
+  check(argc == 6, "usage: workload HOST:PORT[,...] NAME KEYS VALUE_BYTES WRITES");
   std::signal(SIGTERM, [](int) { stopping = 1; });
-  Workload workload({.servers = {argv[1]},
+  Workload workload({.servers = split(argv[1]),
                      .name = argv[2],
                      .user = variable("LOGIN"),
                      .password = variable("PASSWORD"),

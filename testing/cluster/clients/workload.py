@@ -1,6 +1,6 @@
 """Books skewed fills through the Python package, and checks every answer against its own model.
 
-usage: workload.py HOST:PORT NAME KEYS VALUE_BYTES WRITES. With WRITES of 0 it runs until SIGTERM.
+usage: workload.py HOST:PORT[,...] NAME KEYS VALUE_BYTES WRITES. With WRITES of 0 it runs until SIGTERM.
 $LOGIN, $PASSWORD and $TLS_CA are for a secured node.
 """
 import itertools
@@ -17,8 +17,8 @@ keys, value_bytes, writes = map(int, sys.argv[3:])
 names = [f"{name}:{key}" for key in range(keys)]
 totals = [0] * keys
 stopping = []
-client = Client([server], name=name, timeout=60, user=os.getenv("LOGIN", ""), password=os.getenv("PASSWORD"),
-                tls_ca=os.getenv("TLS_CA"))
+client = Client(server.split(","), name=name, timeout=60, user=os.getenv("LOGIN", ""),
+                password=os.getenv("PASSWORD"), tls_ca=os.getenv("TLS_CA"))
 
 
 def write_all(batch):
