@@ -2,7 +2,6 @@
 import random
 import resource
 import socket
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -122,11 +121,3 @@ def test_damaged_requests_and_abrupt_ends_leave_nothing_behind(target):
             connection.sendall(damaged)
     target.check_health()
     eventually(lambda: target.honest.info()["connections"] == 1)
-
-
-def test_one_client_thread_cannot_keep_every_turn_of_a_paced_primary(start_lab):
-    lab = start_lab(4, settings={"clients.threads": 2, "timers.write_gap": "4ms"})
-    clients = [lab.client(patience=10) for _ in range(16)]
-    with ThreadPoolExecutor(len(clients)) as pool:
-        numbers = list(pool.map(lambda client: [client.call("PUT", "k", "v") for _ in range(30)], clients))
-    assert max(own[1] for own in numbers) < min(own[-1] for own in numbers)

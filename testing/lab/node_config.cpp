@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <fstream>
-#include <map>
 
 #include "base/error.hpp"
 #include "lab/numbers.hpp"
@@ -84,22 +83,7 @@ NodeConfig::NodeConfig(const NodeState& node, const Seat& seat, const Options& o
     set("clients.cores", to_array(placement.client_cores));
     set("clients.threads", std::max<int>(1, std::ssize(placement.client_cores)));
   }
-  pace_for(placement);
   for (const std::string& setting : options.settings) change(setting);
-}
-
-void NodeConfig::pace_for(const Placement& placement) {
-  // What a frame costs one polling replica, with the switch's share: on a fast core, and more on a slow one.
-  constexpr Duration kFrameCost = 2us;
-  constexpr Duration kFrameSlack = 10us;
-  constexpr Duration kWriteCost = 190ns;  // On a slow core.
-  std::map<std::optional<int>, int> sharing;
-  int most = 0;
-  for (const Seat& seat : placement.nodes) most = std::max(most, seat.core ? ++sharing[seat.core] : 0);
-  if (most < 2) return;
-  set("timers.frame_gap", fmt::format("{}us", most * kFrameCost / 1us));
-  set("timers.frame_slack", fmt::format("{}us", most * kFrameSlack / 1us));
-  set("timers.write_gap", fmt::format("{}ns", most * kWriteCost / 1ns));
 }
 
 void NodeConfig::change(std::string_view setting) {

@@ -27,7 +27,6 @@ class NodeConfig {
 
  private:
   // Spaces the primary's frames so that the fullest core keeps up.
-  void pace_for(const Placement& placement);
   // The table that holds the dotted `key`, and the key's last part.
   std::pair<toml::table&, std::string_view> locate(std::string_view key);
   template <class T>

@@ -14,6 +14,7 @@ struct Machine {
   Instant starts{};            // When the next will be started.
   bool is_corrupt = false;     // Its folder was damaged on purpose.
   bool is_retired = false;
+  double slowdown = 1;  // Of its processor.
 };
 
 // Every machine, and all that they share.

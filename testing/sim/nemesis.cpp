@@ -71,6 +71,7 @@ bool Nemesis::strike_machine(Event fault, Machine& victim, Duration length) {
     case Event::kill_several: cut_power(kVoters, 0.5, length); return true;
     case Event::voters_power_cut: cut_power(kVoters, 1, length); return true;
     case Event::power_cut: cut_power(cluster_.scenario.nodes, 1, length); return true;
+    case Event::slow_nodes: slow_down(victim.node, length); return true;
     case Event::twin: return start_twin(victim, length);
     case Event::handover:
       if (Process* primary = cluster_.primary()) {
@@ -109,6 +110,16 @@ bool Nemesis::strike_process(Event fault, Process& process, Duration length) {
     default:
       if (fetch) fetch->stall_until(until);
       return fetch;
+  }
+}
+
+void Nemesis::slow_down(NodeId victim, Duration length) {
+  const fault::NodeSet side = dice_.chance(0.5) ? draw_side(victim) : fault::everyone() << kVoters;
+  const auto slowdown = static_cast<double>(dice_.spread(2, 200));
+  for (Machine& machine : cluster_.machines) {
+    if (!side[machine.node]) continue;
+    machine.slowdown = slowdown;
+    world_.after(length, [&machine] { machine.slowdown = 1; });
   }
 }
 
@@ -246,6 +257,7 @@ void Nemesis::heal() {
   while (!twins_.empty()) end_twin(twins_.begin()->first);
   for (Machine& machine : cluster_.machines) {
     machine.starts = Instant::max();
+    machine.slowdown = 1;
     Process* process = machine.process;
     if (!process) continue;
     process->pause_until(world_.now());

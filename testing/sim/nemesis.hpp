@@ -26,6 +26,7 @@ class Nemesis {
   bool strike_process(Event fault, Process& process, Duration length);
   bool spoil_folder(Event fault, Machine& victim, Duration length);
   bool start_twin(Machine& victim, Duration length);
+  void slow_down(NodeId victim, Duration length);
   void cut_power(NodeId nodes, double share, Duration length);
   void strike_network(Event fault, NodeId victim, Duration length);
   // Cuts or slows each link between two voters on its own, each way.

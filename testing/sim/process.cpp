@@ -66,7 +66,7 @@ void Process::pause_until(Instant time) {
 }
 
 void Process::wake(Instant time) {
-  time = std::max({time, paused_until_, world_.now()});
+  time = std::max({time, paused_until_, busy_until_, world_.now()});
   if (time >= wakes_) return;
   wakes_ = time;
   world_.at(time, [this] {
@@ -75,7 +75,7 @@ void Process::wake(Instant time) {
 }
 
 void Process::receive(Instant arrival, const Frame& frame) {
-  if (is_paused() && inbox_.size() >= cluster_.scenario.receive_frames)
+  if ((is_paused() || world_.now() < busy_until_) && inbox_.size() >= cluster_.scenario.receive_frames)
     return world_.count(Event::ring_overrun);
   if (inbox_.empty() || inbox_.back().time <= arrival) {
     inbox_.push_back({arrival, frame});
@@ -131,11 +131,17 @@ void Process::turn() {
   wake(std::max(next, world_.now() + world_.dice.between(1us, 8us)));
 }
 
+void Process::work_for(Duration cost) {
+  busy_until_ =
+      std::max(busy_until_, world_.now()) + std::chrono::duration_cast<Duration>(cost * machine_.slowdown);
+}
+
 void Process::deliver_frames(Instant now) {
   for (int count = 0; count < kFramesPerTurn && !inbox_.empty() && inbox_.front().time <= world_.now();
        count++) {
     const Frame frame = std::move(inbox_.front().frame);
     inbox_.pop_front();
+    work_for(cluster_.scenario.frame_cost);
     Bytes body = *frame;
     const auto header = *take<frame::Header>(body);
     watcher_.deliver(*peer_, now, {header, body});
@@ -226,6 +232,7 @@ void Process::fetch_snapshot(const Address& donor, Position least_end) {
 void Process::on_applied(Bytes records) {
   feed_.on_applied(records);
   watcher_.on_applied(records);
+  work_for(cluster_.scenario.apply_cost * records.size() / 1000);
 }
 
 void Process::complete(replication::Report& report) {

@@ -71,6 +71,8 @@ class Process final : public Port, public replication::Host {
   void restart() override { wants_restart_ = true; }
 
   void turn();
+  // Its thread is busy for that long, on a machine that is not slowed.
+  void work_for(Duration cost);
   void deliver_frames(Instant now);
   bool deliver_fetched(Instant now);
   void publish();
@@ -92,7 +94,7 @@ class Process final : public Port, public replication::Host {
   std::deque<Arrival> inbox_;  // In order of time.
   Buffer received_;            // The snapshot that was fetched last.
   std::pair<Epoch, Position> offer_;
-  Instant wakes_ = Instant::max(), paused_until_{};
+  Instant wakes_ = Instant::max(), paused_until_{}, busy_until_{};
   Instant last_turn_;  // On its own clock.
   std::uint64_t clock_faults_ = 0;
   bool has_flipped_bit_ = false, wants_restart_ = false;

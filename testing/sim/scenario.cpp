@@ -21,17 +21,12 @@ replication::Timers draw_timers(Dice& dice) {
   return timers;
 }
 
-// About the slowest pace that carries the clients' load.
-Duration slowest_pace(const Scenario& scenario) {
-  const Duration for_a_batch = std::min(scenario.send_gap / 6, scenario.timers.election / 12);
-  return for_a_batch / (2 + scenario.largest_value / 256);
-}
-
 // Faults that together reach states which an even mix seldom does.
 std::vector<Event> draw_theme(Dice& dice) {
   using enum Event;
   const std::vector<std::vector<Event>> themes{
       {tangle, tangle, pause, handover},
+      {slow_nodes, slow_nodes, loss, burst, pause},
       {held_clock, clock_jump, clock_drift, delay, delay, pause, partition},
       {tangle, tangle, partition, old_disk, empty_disk, kill},
       {tangle, twin, twin, pause, hung_disk, partition},
@@ -72,7 +67,10 @@ void draw_faults(Dice& dice, Scenario& scenario) {
 
 Scenario Scenario::draw(Dice& dice, std::optional<NodeId> replicas) {
   Scenario scenario;
-  scenario.nodes = 1 + replicas.value_or(dice.between(4, 7));
+  // Large clusters take long to run, so few are drawn.
+  scenario.nodes = 1 + replicas.value_or(dice.chance(0.08) ? dice.between(8, 64) : dice.between(4, 7));
+  scenario.frame_cost = dice.spread(100ns, 2us);
+  scenario.apply_cost = dice.spread(500ns, 10us);
   scenario.timers = draw_timers(dice);
   scenario.mtu = dice.chance(0.8) ? 1400 : 9000;
   scenario.ring_bytes = 16384 << dice.below(3);
@@ -84,9 +82,6 @@ Scenario Scenario::draw(Dice& dice, std::optional<NodeId> replicas) {
   scenario.retain_log = dice.spread(1024, 128 * 1024);
   scenario.send_gap = dice.spread(200us, 2ms);
   scenario.largest_value = dice.spread(64, 3000);
-  // These take no throw, so the seeds that once found bugs keep their scenarios.
-  if (scenario.largest_value % 3 == 0) scenario.timers.write_gap = slowest_pace(scenario);
-  if (scenario.largest_value % 4 == 0) scenario.timers.frame_slack = scenario.timers.heartbeat;
   scenario.doomed_share = dice.chance(0.2) ? 0.9 : 0;
   scenario.lull_chance = dice.chance(0.3) ? 0.05 : 0;
   draw_faults(dice, scenario);
@@ -100,10 +95,9 @@ std::string Scenario::describe() const {
   names.erase(std::unique(names.begin(), names.end()), names.end());
   return fmt::format(
       "{} nodes, buffer {} bytes; in microseconds: heartbeat {}, staleness {}, election {}, probe {}, "
-      "latency {}, sync {}, write gap {}, frame slack {}; faults: {}",
+      "latency {}, sync {}; faults: {}",
       nodes, ring_bytes, timers.heartbeat / 1us, timers.staleness / 1us, timers.election / 1us,
-      timers.probe / 1us, latency / 1us, sync / 1us, timers.write_gap / 1us, timers.frame_slack / 1us,
-      fmt::join(names, " "));
+      timers.probe / 1us, latency / 1us, sync / 1us, fmt::join(names, " "));
 }
 
 }  // namespace tidecast::sim

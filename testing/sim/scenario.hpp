@@ -16,6 +16,9 @@ struct Scenario {
   std::size_t ring_bytes = 0;
   std::size_t receive_frames = 4096;  // What a node's receive ring holds.
 
+  // What a node's thread spends on receiving a frame, and on applying 1,000 bytes of log.
+  Duration frame_cost{}, apply_cost{};
+
   std::optional<Tree::Shape> tree;  // Otherwise one switch, with no limit on rates.
   Duration latency = 10us;          // Of a frame, one way.
   Duration sync = 200us;            // Of a disk.

@@ -17,6 +17,7 @@ local KINDS = {
   [8] = "vote_request",
   [9] = "vote",
   [10] = "take_over",
+  [11] = "flow_report",
 }
 
 local tidecast = Proto("tidecast", "Tidecast")

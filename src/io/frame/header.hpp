@@ -31,6 +31,7 @@ enum class Kind : std::uint8_t {
   vote_request = 8,  // Asks for a vote or a pre-vote.
   vote = 9,          // Answers a vote request.
   take_over = 10,    // The primary tells a standby to stand now.
+  flow_report = 11,  // A replica is late, or needs fewer frames.
 };
 
 struct Header {

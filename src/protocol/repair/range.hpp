@@ -18,7 +18,4 @@ struct Range {
   bool operator==(const Range&) const = default;
 };
 
-// The most ranges that one request names.
-constexpr std::size_t kMostRanges = 32;
-
 }  // namespace tidecast::repair

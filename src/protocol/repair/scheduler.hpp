@@ -1,38 +1,34 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <vector>
 
-#include "base/clock.hpp"
-#include "repair/headcount.hpp"
+#include "base/budget.hpp"
+#include "repair/constants.hpp"
 #include "repair/range.hpp"
 
 namespace tidecast::repair {
 
-// Decides what the primary sends again, to whom and when.
+// Decides what the primary sends again, to whom and when. Bytes that a commit waits for, or that a second
+// node asks for, are broadcast. A budget overall, and a smaller one for each node, leave room for new frames.
 //
-// Requests that overlap are merged into one broadcast; loss that one node reports alone goes to that node.
-// A budget overall, and a smaller one for each node, leave room for new frames.
+// Invariant: no byte is queued twice for the same node, and sent_ is in order of time.
 class Scheduler {
  public:
   struct Timing {
-    Duration slot;    // The time that one frame takes from the budget.
-    Duration gather;  // How long a large request waits to see whether its loss is shared.
-    Duration linger;  // How long bytes just sent are not sent again: requests may have crossed them.
+    Duration slot;     // The time that one frame takes from the budget.
+    Duration holdoff;  // Within which the NACKs for one loss arrive.
   };
   Scheduler(const Timing& timing, std::size_t frame_bytes);
 
-  // Requests cross repairs for as long as a round trip takes, so a slow one widens the linger.
-  void on_round_trip(Duration round_trip);
-  // Whether many nodes have asked lately, as they do on a bad or overloaded network.
-  bool is_loss_widespread(Instant now) const { return askers_.is_reached(now); }
-  // While a crowd is behind, all shared loss is broadcast. Repairs take at most half of a Pacer's limit.
-  void set_conditions(bool is_crowd_behind, std::optional<double> limit);
-  // A frame of bytes that a commit is waiting for takes this much more from the budget.
-  void set_urgent_surcharge(Duration for_a_frame) { urgent_surcharge_ = for_a_frame; }
-
-  // `urgent` means that a commit is waiting for it. What was sent after `heard` may still be on its way.
-  void on_nack(Instant now, NodeId node, const Range& range, bool urgent, Instant heard = Instant::max());
+  struct Nack {
+    NodeId node;
+    Range range;
+    Instant heard;  // When the newest frame that the node has was sent. Later ones may be on their way.
+    bool is_urgent = false;  // A commit is waiting for it.
+  };
+  void on_nack(Instant now, const Nack& nack);
 
   struct Piece {
     NodeId to;  // Or kEveryone.
@@ -46,31 +42,26 @@ class Scheduler {
   struct Job {
     NodeId to;
     Range range;
-    Instant time;  // When it may start; in sent_, when it went.
-    bool urgent = false;
+    bool is_urgent = false;
   };
-  static constexpr std::size_t kMostJobs = 256;
-  static constexpr std::size_t kMostJobsOfNode = 2 * kMostRanges;
+  struct Sent {
+    Piece piece;
+    Instant time;
+  };
 
   // Removes `range` from `jobs` that pass the filter.
   template <class Filter>
   static void cut(std::vector<Job>& jobs, const Range& range, Filter filter);
-  bool afford_broadcast(Instant now, const Range& range);
+  // Leaves in wanted_ what is neither queued for the node nor on its way. True if others lack it too.
+  bool find_wanted(Instant now, const Nack& nack);
   void enqueue(const Job& job);
-  void remember(const Job& sent);
 
-  Timing timing_;
-  std::size_t frame_bytes_;
-  Duration linger_;
-  Duration urgent_surcharge_{};
-  Headcount askers_;
-  bool is_crowd_behind_ = false;
-  std::optional<double> limit_;
-  std::vector<Job> jobs_, sent_, wanted_;
-  // Each budget is the time up to which it is spent.
-  Instant spent_;
-  Instant spent_on_shared_ = Instant::min();
-  std::vector<Instant> spent_by_node_;
+  const Timing timing_;
+  const std::size_t frame_bytes_;
+  std::vector<Job> jobs_, wanted_;
+  std::deque<Sent> sent_;
+  Budget budget_;
+  std::vector<Budget> budget_of_node_;
 };
 
 }  // namespace tidecast::repair

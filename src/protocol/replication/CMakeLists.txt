@@ -1,1 +1,1 @@
-tidecast_layer(replication USES frame writes repair freshness election)
+tidecast_layer(replication USES frame writes repair freshness flow election)

@@ -49,7 +49,7 @@ bool CatchUp::choose_source(Instant now, Epoch epoch, const repair::Gaps& gaps, 
   const bool is_near = is_held && !is_lossy && gaps.missing_under(log.committed()) <= most;
   far_since_ = is_near ? std::nullopt : std::optional(far_since_.value_or(now));
   // One broadcast serves a whole crowd, whose transfers would only take the network from each other.
-  if (is_near || (is_held && is_crowd_behind(now) && (was_held_ || !is_fetching_log()))) {
+  if (is_near || (is_held && many_are_behind_ && (was_held_ || !is_fetching_log()))) {
     if (is_near && is_fetching_log()) context_.counters.log_catchups++;
     cancel_log();
     wants_donor_ = false;
@@ -104,7 +104,7 @@ bool CatchUp::is_outrun(Instant now) {
   // If it is this node that cannot apply as fast, a snapshot would not help.
   if (lag_at_lap_ < before || log.window().size() < log.ring_size() / 2) return false;
   // Any replica gives snapshots, so each that finishes adds a donor. Those that stay get more of a standby.
-  return lag_at_lap_ > context_.table.used() || (is_crowd_behind(now) && context_.random.chance(0.5));
+  return lag_at_lap_ > context_.table.used() || (many_are_behind_ && context_.random.chance(0.5));
 }
 
 void CatchUp::reload(Instant now, const log::History& history, Position least_end) {

@@ -12,7 +12,7 @@ class CatchUp {
   explicit CatchUp(Context& context) : context_(context) {}
 
   void on_welcome(const Welcome& welcome);
-  void on_crowd_behind(Instant now) { crowd_until_ = now + 10 * context_.timers().behind_notice(); }
+  void set_many_are_behind(bool many_are_behind) { many_are_behind_ = many_are_behind; }
   void on_new_epoch();
   void on_log_progress(Instant now);
   // True if the table and the log now stand at a snapshot's end.
@@ -26,7 +26,6 @@ class CatchUp {
 
   // By more than requests usually bring, as choose_source() last found.
   bool is_far_behind() const { return far_since_.has_value(); }
-  bool is_crowd_behind(Instant now) const { return now < crowd_until_; }
   bool is_fetching_log() const { return transfer_ == Transfer::log; }
   // The table belongs to another thread meanwhile.
   bool is_loading() const { return transfer_ == Transfer::snapshot; }
@@ -53,7 +52,7 @@ class CatchUp {
   bool wants_donor_ = false;
   Instant retry_at_{};
   Instant give_up_{};
-  Instant crowd_until_{};
+  bool many_are_behind_ = false;
   std::optional<Instant> far_since_;
   bool was_held_ = false;  // What the log transfer began with, by the primary.
   Instant lap_ends_{};

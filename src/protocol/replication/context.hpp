@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/random.hpp"
+#include "flow/statistics.hpp"
 #include "replication/directory.hpp"
 #include "replication/log.hpp"
 #include "replication/timers.hpp"
@@ -32,11 +33,11 @@ struct Counters {
   std::uint64_t frames_sent = 0;  // With new data.
   std::uint64_t bytes_sent = 0;   // Of the log, in those frames.
   std::uint64_t frames_retransmitted = 0;
-  std::uint64_t frame_gap_widenings = 0;
   std::uint64_t probes_answered = 0;
   std::uint64_t log_catchups = 0;
   std::uint64_t snapshot_catchups = 0;
   std::uint64_t hash_mismatches = 0;
+  flow::Statistics flow;
 };
 
 // What a node keeps whichever role it plays.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 
 #include "base/clock.hpp"
@@ -21,6 +22,10 @@ class Directory {
 
   Entry& operator[](NodeId node) { return entries_[node]; }
   const std::map<NodeId, Entry>& entries() const { return entries_; }
+  std::size_t plain_replicas(Instant heard_since) const {
+    return std::count_if(entries_.lower_bound(kVoters), entries_.end(),
+                         [&](const auto& each) { return each.second.heard >= heard_since; });
+  }
 
  private:
   std::map<NodeId, Entry> entries_;

@@ -11,10 +11,9 @@ Follower::Follower(Context& context, CatchUp& catch_up, Epoch epoch, NodeId prim
       epoch_(epoch),
       primary_(primary),
       primary_incarnation_(incarnation),
-      gaps_({context.timers().repair_holdoff, context.timers().repair_retry}, context.settings.node,
+      gaps_({context.timers().repair_holdoff, context.timers().repair_retry}, context.settings.is_voter(),
             context.random.next()),
-      gauge_(context.timers().gauge_window()),
-      clumps_(context.timers().behind_notice()),
+      monitor_(context.timers().flow()),
       suspect_(suspect) {}
 
 bool Follower::wants_welcome() const { return !history_ || clock_.wants_probe() || catch_up_.wants_donor(); }
@@ -26,7 +25,6 @@ void Follower::on_welcome(Instant now, const Welcome& welcome, const log::Histor
          welcome.retransmit_buffer);
   }
   primary_clients_ = welcome.clients;
-  if (welcome.is_crowd_behind) catch_up_.on_crowd_behind(now);
   const Instant asked{Duration(welcome.nonce.asked_ns)};
   if (welcome.nonce.incarnation == context_.settings.incarnation && asked > Instant{} && asked <= now) {
     clock_.on_answer(asked, welcome.stamp);
@@ -71,17 +69,10 @@ void Follower::on_frame(Instant now, const Marks& marks, Bytes bytes, bool is_re
   if (!hash_check_ && marks.hashed >= log.applied().position)
     hash_check_ = HashCheck{marks.hashed, marks.hash};
 
-  if (is_repair && clock_.is_known()) gaps_.on_repair_delay(now - clock_.earliest(marks.stamp));
-  const Position known = gaps_.known();
   context_.counters.gaps += gaps_.expect(marks.position);
   store(now, marks.position, bytes, is_repair);
   context_.counters.gaps += gaps_.expect(marks.sent);
-  gauge_.on_frame(sizeof marks + bytes.size(), gaps_.known() > known + (is_repair ? 0 : bytes.size()));
-  if (!gaps_.empty()) {
-    clumps_.on_gap(now);
-  } else if (!is_repair && sizeof marks + bytes.size() < context_.settings.max_body) {
-    clumps_.on_frame();
-  }
+  monitor_.on_frame(marks.stamp, marks.advice, bytes.size());
 }
 
 std::size_t Follower::on_log_fetched(Instant now, Position position, Bytes bytes) {
@@ -107,7 +98,7 @@ bool Follower::poll(Instant now, bool may_confirm) {
   if (takes_log() && context_.needs_snapshot) context_.log.skip_committed();
   bool worked = may_confirm && confirm();
   if (matched_ && !context_.needs_snapshot) worked |= apply(now);
-  report_clumps(now);
+  if (matched_ && !context_.needs_snapshot) report_flow(now);
   fill_gaps(now);
   return worked;
 }
@@ -192,13 +183,12 @@ void Follower::check_hash(Instant now) {
   }
 }
 
-void Follower::report_clumps(Instant now) {
-  const auto clumping = clumps_.on_turn(now);
-  if (!clumping || context_.timers().frame_slack == 0s) return;
-  std::array<std::byte, sizeof(Reception) + sizeof(Clumping)> tail;
-  store_at(tail.data(), Reception{Reception::shorten(newest_stamp_)});
-  store_at(&tail[sizeof(Reception)], *clumping);
-  context_.send(primary_, frame::Kind::nack, Nack{epoch_}, tail);
+void Follower::report_flow(Instant now) {
+  const Log& log = context_.log;
+  const flow::Monitor::State state{std::min(log.committed(), log.end().position), log.applied().position,
+                                   !gaps_.empty(), catch_up_.is_far_behind()};
+  if (const auto report = monitor_.on_turn(now, state))
+    context_.send(primary_, frame::Kind::flow_report, FlowReport{epoch_, *report});
 }
 
 void Follower::fill_gaps(Instant now) {
@@ -215,42 +205,18 @@ void Follower::fill_gaps(Instant now) {
     return;
   }
   if (!matched_) return;
-  const Instant heard = clock_.is_known() ? clock_.earliest(newest_stamp_) : now;
-  if (clock_.is_known()) gauge_.on_turn(now, heard, now < context_.serves_until);
-  const bool is_for_requests =
-      context_.needs_snapshot ||
-      catch_up_.choose_source(now, epoch_, gaps_, primary_oldest_, !is_voter && gauge_.is_chronic());
-  if (is_for_requests && !gaps_.empty()) {
-    // A plain replica asks only for a gap in what is committed: the standbys ask for the rest, for everyone.
-    const Position limit = std::min(log.window().to, is_voter ? gaps_.known() : log.committed());
-    const std::span<repair::Range> ranges = gaps_.due(now, heard, limit, is_voter);
-    for (repair::Range& range : ranges) range = range.within(log.window());
-    if (!ranges.empty()) ask(now, ranges);
-  }
-  const bool has_news = catch_up_.is_far_behind() || is_queued_in_crowd(now);
-  if (has_news && !is_voter && now >= last_asked_ + context_.timers().behind_notice()) ask(now, {});
-}
-
-// A queue matters only in a crowd, where it shows the right rate before anything is lost.
-bool Follower::is_queued_in_crowd(Instant now) const {
-  return catch_up_.is_crowd_behind(now) && gauge_.reading().has_queue;
-}
-
-void Follower::ask(Instant now, std::span<const repair::Range> ranges) {
-  const bool is_overrun = gaps_.is_overrun(context_.settings.max_body);
-  const bool is_full = (is_overrun && gauge_.reading().has_loss) || is_queued_in_crowd(now);
-  // One that has fallen out of the buffer gains nothing by a slower primary.
-  const double rate =
-      is_full && gaps_.contiguous() >= primary_oldest_ ? gauge_.reading().bytes_per_second : 0;
-  const Reception reception{Reception::shorten(newest_stamp_), static_cast<std::uint32_t>(rate / 1e3),
-                            is_overrun || catch_up_.is_far_behind()};
-  std::array<std::byte, repair::kMostRanges * sizeof(repair::Range) + sizeof reception> tail;
-  std::ranges::copy(std::as_bytes(ranges), tail.begin());
-  store_at(&tail[ranges.size_bytes()], reception);
-  context_.send(primary_, frame::Kind::nack, Nack{epoch_},
-                Bytes(tail).first(ranges.size_bytes() + sizeof reception));
-  context_.counters.repair_requests_sent += !ranges.empty();
-  last_asked_ = now;
+  catch_up_.set_many_are_behind(monitor_.advice().many_are_behind);
+  const bool is_lossy = !is_voter && gaps_.is_loss_chronic(now, now < context_.serves_until);
+  const bool is_for_repair =
+      context_.needs_snapshot || catch_up_.choose_source(now, epoch_, gaps_, primary_oldest_, is_lossy);
+  if (!is_for_repair || gaps_.empty()) return;
+  // A plain replica asks only for a gap in what is committed: the standbys ask for the rest, for everyone.
+  const Position limit = std::min(log.window().to, is_voter ? gaps_.known() : log.committed());
+  const std::span<repair::Range> ranges = gaps_.due(now, limit);
+  if (ranges.empty()) return;
+  for (repair::Range& range : ranges) range = range.within(log.window());
+  context_.send(primary_, frame::Kind::nack, Nack{epoch_, newest_stamp_}, std::as_bytes(ranges));
+  context_.counters.repair_requests_sent++;
 }
 
 }  // namespace tidecast::replication

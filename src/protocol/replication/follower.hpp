@@ -1,9 +1,8 @@
 #pragma once
 
+#include "flow/monitor.hpp"
 #include "freshness/proof.hpp"
-#include "repair/gauge.hpp"
 #include "replication/catch_up.hpp"
-#include "replication/clump_gauge.hpp"
 
 namespace tidecast::replication {
 
@@ -57,10 +56,8 @@ class Follower {
   bool confirm();
   bool apply(Instant now);
   void check_hash(Instant now);
-  void report_clumps(Instant now);
+  void report_flow(Instant now);
   void fill_gaps(Instant now);
-  bool is_queued_in_crowd(Instant now) const;
-  void ask(Instant now, std::span<const repair::Range> ranges);
 
   Context& context_;
   CatchUp& catch_up_;
@@ -74,9 +71,7 @@ class Follower {
   std::optional<Position> shared_;  // With the primary's log, when they were last compared.
 
   repair::Gaps gaps_;
-  repair::Gauge gauge_;
-  ClumpGauge clumps_;
-  Instant last_asked_{};
+  flow::Monitor monitor_;
   Position primary_oldest_, primary_applied_;
   freshness::Proof proof_;
   freshness::ClockBound clock_{

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/address.hpp"
+#include "flow/messages.hpp"
 #include "freshness/stamp.hpp"
 #include "repair/range.hpp"
 #include "table/condition.hpp"
@@ -20,6 +21,7 @@ struct Marks {
   freshness::Stamp vouched;  // The newest stamp that two have confirmed.
   Position hashed;           // Where the primary's table stands,
   std::uint64_t hash = 0;    // and its hash there.
+  flow::Advice advice;
 };
 
 struct Confirm {
@@ -31,28 +33,16 @@ struct Confirm {
   std::uint32_t disagrees = 0;  // Its table's hash is not the primary's.
 };
 
-// Up to repair::kMostRanges ranges follow, and then a Reception.
+// Up to repair::kMostRanges ranges follow.
 struct Nack {
   Epoch epoch;
+  freshness::Stamp heard;  // Of the newest frame that the sender has.
 };
 
-// How the asker fares. It is shorter than a range, so release 0.1.0, which sends none, also ignores it.
-struct Reception {
-  std::uint32_t heard = 0;         // shorten() of the newest stamp that it has.
-  std::uint32_t overrun_kb_s = 0;  // What it receives, if its path is full. Otherwise zero.
-  std::uint32_t is_behind = 0;     // It has many gaps, or misses more than requests usually bring.
-
-  static constexpr std::uint64_t kTickNs = 1024;
-  static std::uint32_t shorten(freshness::Stamp stamp) { return stamp.value / kTickNs; }
+struct FlowReport {
+  Epoch epoch;
+  flow::Report report;
 };
-
-// May follow a Reception.
-struct Clumping {
-  std::uint8_t frames_a_turn = 0;  // The mean number that the replica has lately found waiting, times kOne.
-
-  static constexpr int kOne = 16;
-};
-static_assert(sizeof(Reception) + sizeof(Clumping) < sizeof(repair::Range), "they must not pass for a range");
 
 // A node's account of itself, for `status` and for choosing donors.
 struct Report {
@@ -99,7 +89,7 @@ struct Welcome {
   Address clients;
   Address log_donor;
   Address snapshot_donor;
-  std::uint16_t is_crowd_behind = 0;
+  std::uint16_t unused = 0;
 };
 
 struct TakeOver {

@@ -213,7 +213,7 @@ Condition Peer::condition(Instant now) const {
 }
 
 std::optional<Ticket> Peer::submit(Instant now, Bytes requests, std::vector<writes::Outcome>& outcomes) {
-  return primary_ ? primary_->submit(now, requests, outcomes) : std::nullopt;
+  return primary_ ? primary_->submit(now, requests, false, outcomes) : std::nullopt;
 }
 
 Peer::Fate Peer::fate(const Ticket& ticket) const {

@@ -36,7 +36,9 @@ void Peer::on_message(Instant now, const frame::Message& message) {
 bool Peer::dispatch(Instant now, const frame::Message& message) {
   using frame::Kind;
   if (message.head<Epoch>().value >= kLargest) return false;
-  if (message.sender >= kVoters && message.kind != Kind::nack && message.kind != Kind::probe) return false;
+  const bool is_anyones =
+      message.kind == Kind::nack || message.kind == Kind::flow_report || message.kind == Kind::probe;
+  if (message.sender >= kVoters && !is_anyones) return false;
   const bool is_voter = context_.settings.is_voter();
 
   switch (message.kind) {
@@ -74,7 +76,11 @@ bool Peer::dispatch(Instant now, const frame::Message& message) {
     }
     case Kind::nack:
       if (message.head<Nack>().epoch == epoch() && primary_)
-        primary_->on_nack(now, message.sender, message.tail());
+        primary_->on_nack(now, message.sender, message.head<Nack>(), message.tail());
+      return true;
+    case Kind::flow_report:
+      if (message.head<FlowReport>().epoch == epoch() && primary_)
+        primary_->on_flow_report(message.sender, message.head<FlowReport>().report);
       return true;
     case Kind::probe: {
       const auto probe = message.head<Probe>();

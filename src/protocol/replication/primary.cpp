@@ -13,8 +13,6 @@ constexpr std::size_t kConfirmations = 2;
 constexpr std::size_t kStandbys = kVoters - 1;
 // A record is confirmed only whole, so a long one delays its first writes.
 constexpr std::size_t kFullBatch = 16 * 1024;
-// More than this in flight would only overrun receive rings.
-constexpr std::uint64_t kMostUncommitted = 4 << 20;
 constexpr std::size_t kWelcomesPerTurn = 2;
 
 }  // namespace
@@ -26,10 +24,9 @@ Primary::Primary(Context& context, writes::Sequencer& sequencer, Epoch epoch,
       epoch_(epoch),
       all_five_(victory.all_five),
       stamper_(context.random.next()),
-      broadcaster_(context, epoch, stamper_),
+      flow_(context.timers().flow(), context.counters.flow, now),
+      broadcaster_(context, epoch, stamper_, flow_),
       quorum_(context.settings.node, victory.all_five.value_or(context.log.end().roster), now),
-      intake_pace_(context.timers().heartbeat),
-      commit_pace_(context.timers().staleness / 2),
       donors_(context) {
   const log::Point& end = context.log.end();
   // With an empty log, no opening ever reached all five, so no number was ever seen.
@@ -41,28 +38,32 @@ Primary::Primary(Context& context, writes::Sequencer& sequencer, Epoch epoch,
   welcome(now, {kEveryone});
 }
 
-std::optional<Ticket> Primary::submit(Instant now, Bytes requests, std::vector<writes::Outcome>& outcomes) {
+std::optional<Ticket> Primary::submit(Instant now, Bytes requests, bool is_sparse,
+                                      std::vector<writes::Outcome>& outcomes) {
   Log& log = context_.log;
-  if (!open_ || handover_ || log.applied().position < opening_end_ || !intake_pace_.allows(now))
-    return std::nullopt;
   const std::size_t most = writes::Sequencer::most_written(requests);
   if (batch_bytes_ >= kFullBatch || batch_bytes_ + most > log::kMaxRecordBytes) close_batch();
 
   const Position start = batch_bytes_ ? tail() : tail() + sizeof(RecordHeader);
-  const Position limit = std::min({log.acknowledged() + std::min(log.ring_size() / 2, kMostUnacknowledged),
-                                   log.committed() + kMostUncommitted, log.window().to});
-  if (start + most > limit || broadcaster_.is_backed_up(tail())) return std::nullopt;
+  const Position limit =
+      std::min(log.acknowledged() + std::min(log.ring_size() / 2, kMostUnacknowledged), log.window().to);
+  const flow::Demand demand{
+      .most_bytes = most,
+      .is_sparse = is_sparse,
+      .is_opening = !open_ || log.applied().position < opening_end_,
+      .is_handing_over = handover_.has_value(),
+      .uncommitted = tail() - log.committed(),
+      .room = std::max(limit, start) - start,
+      // Applying comes first, or many clients could keep the primary's own table behind for good.
+      .is_table_behind = log.applied().position + Log::kApplyBudget < log.committed() ||
+                         (last_ticket_ && sequencer_.is_backed_up())};
+  if (flow_.admit(now, demand) != flow::Wait::none) return std::nullopt;
 
   if (!last_ticket_) sequencer_.reset();
-  // Applying comes first, or many clients could keep the primary's own table behind for good.
-  if (log.applied().position + Log::kApplyBudget < log.committed() || sequencer_.is_backed_up())
-    return std::nullopt;
   const auto result = sequencer_.run(requests, log.claim({start, start + most}), outcomes);
   require(result.numbers <= result.written, "a write takes at least one byte");
   // Only what reaches the log counts, or clients that give up and send again would lengthen their own queue.
-  const Duration cost = time_to_apply(context_.timers(), result.numbers, result.written);
-  // While commits wait for their pace, new writes come slower than it, or the wait would never end.
-  intake_pace_.spend(now, has_backlog() ? cost + cost / 4 : cost);
+  flow_.on_written(now, result.written);
   if (result.numbers > 0) {
     batch_bytes_ = start + result.written - log.end().position;
     batch_numbers_ += result.numbers;
@@ -112,6 +113,11 @@ void Primary::on_confirm(Instant now, NodeId node, Incarnation incarnation, cons
   }
 }
 
+void Primary::on_nack(Instant now, NodeId node, const Nack& nack, Bytes ranges) {
+  flow_.on_nack(now, node);
+  broadcaster_.on_nack(now, node, nack, ranges);
+}
+
 void Primary::consider_seating(Instant now, NodeId node, Incarnation incarnation, const Confirm& confirm) {
   const Log& log = context_.log;
   const Duration timeout = context_.timers().election;
@@ -137,42 +143,26 @@ void Primary::consider_seating(Instant now, NodeId node, Incarnation incarnation
   context_.note(Host::Level::info, "seating a new incarnation of node {}", node);
 }
 
-void Primary::advance_marks(Instant now) {
+void Primary::advance_marks() {
   Log& log = context_.log;
   counted_synced_ = log.synced();
   const std::size_t syncs_needed = all_five_ && !open_ ? kStandbys : kConfirmations;
-  durable_ = std::min(log.synced(), quorum_.reached(&Standby::synced, syncs_needed));
+  const Position durable = std::min(log.synced(), quorum_.reached(&Standby::synced, syncs_needed));
   if (!open_) {
-    if (durable_ < opening_end_) return;
+    if (durable < opening_end_) return;
     open_ = true;
     log.raise_marks(opening_end_, opening_end_);  // The first vouched stamp must cover all earlier epochs.
     context_.note(Host::Level::info, "epoch {} is open at write {}", epoch_.value, log.end().sequence.value);
   }
-  confirmed_ = quorum_.reached(&Standby::received, kConfirmations);
-  broadcaster_.on_vouched(now, quorum_.reached(&Standby::stamp, kConfirmations));
-}
-
-// All that the standbys confirm after a stall would reach the replicas as one commit. Those that could not
-// apply it within the staleness bound would refuse reads until they had worked it off.
-void Primary::commit(Instant now) {
-  if (!open_) return;
-  Log& log = context_.log;
-  Position committed = log.committed();
-  Bytes waiting = log.bytes({committed, std::max(committed, confirmed_)});
-  while (commit_pace_.allows(now)) {
-    const auto record = log::take_record(waiting);
-    if (!record) break;
-    commit_pace_.spend(now, time_to_apply(context_.timers(), record->header.count, record->body.size()));
-    committed = committed + record->header.size;
-  }
-  log.raise_marks(committed, std::min(durable_, committed));
-  broadcaster_.set_backlog(has_backlog());
+  const Position committed = std::max(log.committed(), quorum_.reached(&Standby::received, kConfirmations));
+  log.raise_marks(committed, std::min(durable, committed));
+  broadcaster_.on_vouched(quorum_.reached(&Standby::stamp, kConfirmations));
 }
 
 bool Primary::poll(Instant now) {
   Log& log = context_.log;
-  if (std::exchange(has_confirmations_, false) || log.synced() != counted_synced_) advance_marks(now);
-  commit(now);
+  if (std::exchange(has_confirmations_, false) || log.synced() != counted_synced_) advance_marks();
+  flow_.poll(now);
   if (broadcaster_.wants(now, tail())) close_batch();
   bool worked = broadcaster_.send(now, last_record_, tail());
   if (worked) context_.host.flush();
@@ -191,12 +181,9 @@ bool Primary::poll(Instant now) {
     askers_.erase(askers_.begin());
     worked = true;
   }
-  if (broadcaster_.is_crowd_behind(now) && now >= next_crowd_notice_) {
-    next_crowd_notice_ = now + context_.timers().behind_notice();
-    welcome(now, {kEveryone});
-  }
   if (now >= next_roll_call_) {
     call_silent_standbys(now);
+    flow_.set_plain_replicas(context_.directory.plain_replicas(now - context_.timers().report_life()));
     failing_ = diagnose(now);
   }
   if (handover_) continue_handover(now);
@@ -234,7 +221,6 @@ void Primary::welcome(Instant now, const Asker& asker) {
   Welcome welcome{
       epoch_,          asker.nonce, stamper_.at(now), context_.table.capacity(), context_.log.ring_size(),
       settings.clients};
-  welcome.is_crowd_behind = broadcaster_.is_crowd_behind(now);
   if (asker.nonce.incarnation != Incarnation{}) {
     // A node keeps this answer until it needs it, and every replica asks before the standbys have the
     // opening.

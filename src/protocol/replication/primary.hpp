@@ -6,7 +6,6 @@
 #include "replication/broadcaster.hpp"
 #include "replication/donors.hpp"
 #include "replication/quorum.hpp"
-#include "replication/write_pace.hpp"
 #include "writes/sequencer.hpp"
 
 namespace tidecast::replication {
@@ -29,19 +28,23 @@ class Primary {
   Primary(Context& context, writes::Sequencer& sequencer, Epoch epoch, const election::Victory& victory,
           Instant now);
 
-  // Empty if the writes must wait: for the epoch to open, for room, for their pace, or for a handover.
-  std::optional<Ticket> submit(Instant now, Bytes requests, std::vector<writes::Outcome>& outcomes);
+  // Empty if the writes must wait. They are `sparse` if their connection has no others under way.
+  std::optional<Ticket> submit(Instant now, Bytes requests, bool is_sparse,
+                               std::vector<writes::Outcome>& outcomes);
   // All under the ticket is acknowledged, and this node was still primary after its writes arrived.
   bool is_settled(const Ticket& ticket) const;
 
   void on_confirm(Instant now, NodeId node, Incarnation incarnation, const Confirm& confirm);
-  void on_nack(Instant now, NodeId node, Bytes ranges) { broadcaster_.on_nack(now, node, ranges); }
+  void on_nack(Instant now, NodeId node, const Nack& nack, Bytes ranges);
+  void on_flow_report(NodeId node, const flow::Report& report) { flow_.on_report(node, report); }
   void on_probe(Instant now, NodeId node, const Probe& probe);
   void excuse_silence(Instant now) { quorum_.excuse_silence(now); }
 
   // True if it did any work.
   bool poll(Instant now);
-  Instant next_wakeup(Instant now) const { return broadcaster_.next_wakeup(now, tail()); }
+  Instant next_wakeup(Instant now) const {
+    return std::min(broadcaster_.next_wakeup(now, tail()), flow_.next_wakeup());
+  }
 
   // Why this node should step down, if it should.
   const char* failing() const { return context_.needs_snapshot ? "its table is unsound" : failing_; }
@@ -72,10 +75,7 @@ class Primary {
   bool is_active(NodeId node, Instant now) const {
     return quorum_.is_active(node, now - context_.timers().election);
   }
-  void advance_marks(Instant now);
-  void commit(Instant now);
-  // Confirmed writes are waiting for the pace of commits.
-  bool has_backlog() const { return context_.log.committed() < confirmed_; }
+  void advance_marks();
   void consider_seating(Instant now, NodeId node, Incarnation incarnation, const Confirm& confirm);
   void call_silent_standbys(Instant now);
   const char* diagnose(Instant now) const;
@@ -88,16 +88,15 @@ class Primary {
   const Epoch epoch_;
   const bool all_five_;
   const freshness::Stamper stamper_;
+  flow::Control flow_;
   Broadcaster broadcaster_;
   Quorum quorum_;
-  WritePace intake_pace_, commit_pace_;
   Donors donors_;
 
   Position opening_end_;
   bool open_ = false;               // The opening record is acknowledged. Nothing commits before that.
   bool has_confirmations_ = false;  // Since the marks were last advanced.
   Position counted_synced_;
-  Position confirmed_, durable_;  // How far the marks may rise.
   std::optional<Ticket> last_ticket_;
 
   Position last_record_;
@@ -105,7 +104,7 @@ class Primary {
   std::uint64_t batch_numbers_ = 0;
 
   std::vector<Asker> askers_;
-  Instant next_roll_call_{}, next_crowd_notice_{};
+  Instant next_roll_call_{};
   const char* failing_ = nullptr;
   std::optional<Handover> handover_;
 };

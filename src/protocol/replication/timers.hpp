@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/clock.hpp"
+#include "flow/constants.hpp"
 
 namespace tidecast::replication {
 
@@ -9,8 +10,6 @@ struct Timers {
   Duration staleness = 1ms;         // A read reflects every write applied longer ago than this.
   Duration heartbeat = 100us;       // The primary's longest silence.
   Duration frame_gap = 10us;        // The least time between frames that are not full.
-  Duration frame_slack = 0us;       // How much that may grow for replicas that are busy.
-  Duration write_gap = 0ns;         // What a small write costs the slowest replica.
   Duration batch_wait = 50us;       // How long a batch waits for the last one to be confirmed.
   Duration repair_holdoff = 400us;  // The longest that a replica waits before asking for a repair.
   Duration repair_retry = 600us;    // How long it waits for that repair.
@@ -20,8 +19,7 @@ struct Timers {
   Duration sync_overdue = 2s;       // A sync slower than this takes a voter out.
   Duration transfer_idle = 1s;      // A catch-up that moves nothing for this long is given up.
 
-  // Over which a replica measures how fast frames reach it.
-  Duration gauge_window() const { return 2 * repair_retry; }
+  flow::Timing flow() const { return {staleness, heartbeat, frame_gap, batch_wait, repair_retry}; }
   // After which a primary gives a handover up.
   Duration longest_handover() const { return 8 * election; }
   // For how long a bound on the primary's clock is used. A clock fault that nothing reveals misleads for this
@@ -29,8 +27,8 @@ struct Timers {
   Duration bound_life() const { return 3 * probe + staleness; }
   // For how long a node's report is taken to hold.
   Duration report_life() const { return 2 * probe; }
-  // Between the notices that a replica is behind, and those that a crowd is.
-  Duration behind_notice() const { return 4 * repair_retry; }
+  // How long a replica that is far behind waits to hear whether many others are.
+  Duration behind_notice() const { return 4 * flow().round(0); }
 };
 
 }  // namespace tidecast::replication

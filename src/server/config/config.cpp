@@ -102,8 +102,6 @@ void read_timers(Section section, replication::Timers& timers) {
   };
   read_scaled("heartbeat", timers.heartbeat, "1us");
   read_scaled("frame_gap", timers.frame_gap, "0");
-  read_scaled("frame_slack", timers.frame_slack, "0");
-  read_scaled("write_gap", timers.write_gap, "0");
   read_scaled("batch_wait", timers.batch_wait, "0");
   read_scaled("repair_holdoff", timers.repair_holdoff, "0");
   read_scaled("repair_retry", timers.repair_retry, "1us");

@@ -35,6 +35,18 @@ resp::Fields describe(NodeId node, const Report& report, std::optional<NodeId> p
           {"catchup_bytes", report.catchup_bytes}};
 }
 
+resp::Fields describe(const flow::Statistics& flow) {
+  resp::Fields fields{{"writes_wait_for", std::string(flow::name(flow.waiting))},
+                      {"pace_bytes_per_second", flow.pace},
+                      {"frame_gap_us", static_cast<std::uint64_t>(flow.gap / 1us)},
+                      {"flow_reports", flow.reports}};
+  for (std::size_t wait = 1; wait < flow.waited.size(); wait++) {
+    fields.push_back({fmt::format("waited_for_{}_us", flow::kWaitNames[wait]),
+                      static_cast<std::uint64_t>(flow.waited[wait] / 1us)});
+  }
+  return fields;
+}
+
 void add(resp::Fields& fields, const resp::Fields& more) {
   fields.insert(fields.end(), more.begin(), more.end());
 }
@@ -63,7 +75,6 @@ resp::Fields Front::info() {
                {"clock_faults", counters.clock_faults},
                {"send_drops", send_drops},
                {"frames_retransmitted", counters.frames_retransmitted},
-               {"frame_gap_widenings", counters.frame_gap_widenings},
                {"repair_requests_received", counters.repair_requests_received},
                {"probes_answered", counters.probes_answered},
                {"hash_mismatches", counters.hash_mismatches},
@@ -77,6 +88,7 @@ resp::Fields Front::info() {
                {"snapshots_running", machine_.donor().snapshots_running()},
                {"snapshots_given", machine_.donor().snapshots_given()},
                {"logs_given", machine_.donor().logs_given()}});
+  add(fields, describe(counters.flow));
   if (const disk::Disk* disk = machine_.disk()) {
     const auto statistics = disk->statistics();
     add(fields, {{"syncs", statistics.syncs},

@@ -5,7 +5,7 @@
 #include "base/clock.hpp"
 #include "base/types.hpp"
 
-namespace tidecast::repair {
+namespace tidecast::flow {
 
 // Whether enough different nodes have done something lately: within one `span`, and less than another ago.
 class Headcount {
@@ -28,4 +28,4 @@ class Headcount {
   Instant counts_until_{}, reached_until_{};
 };
 
-}  // namespace tidecast::repair
+}  // namespace tidecast::flow

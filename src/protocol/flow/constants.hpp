@@ -1,0 +1,62 @@
+// Every number that flow control uses. None is a setting: its times follow from the staleness bound.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/clock.hpp"
+
+namespace tidecast::flow {
+
+// How many replicas may be slow without slowing a writer.
+constexpr std::size_t tolerated(std::size_t plain_replicas) {
+  return std::max<std::size_t>(plain_replicas / 10, 2);
+}
+
+// The pace is this share of what late replicas can take. The rest lets them catch up.
+constexpr double kHeadroom = 0.85;
+// A replica that can take less than this share of what the others that are late can is an outlier. Healthy
+// cores of one machine differ by less.
+constexpr double kOutlier = 0.65;
+// The pace rises by this share in the first round after a cut, by twice that in the next, and so on. It
+// passes its old value slowly enough for reports to come before refusals, and doubles in 60 rounds.
+constexpr double kRaise = 0.0004;
+// The lowest pace, in bytes of log a second. Any link carries it.
+constexpr double kFloor = 250e3;
+// Small writes on idle connections may pass the pace, by half of what the headroom leaves.
+constexpr double kReserve = (1 - kHeadroom) / 2;
+constexpr std::uint64_t kSmallWrite = 4096;
+// On links that are overrun, repairs may take this share of the pace.
+constexpr double kRepairShare = 0.5;
+// Frames are spaced by this many times what they wait for replicas, which leaves those a third of their time.
+constexpr double kSpacing = 1.5;
+// The share of itself that the gap between frames keeps in a round, unless replicas ask for it again.
+constexpr double kGapKept = 0.95;
+// A replica that is late for this many rounds, with no backlog and no loss, has a longer path and not a
+// queue.
+constexpr int kRoundsToRebase = 16;
+// Loss is widespread when this many nodes send a NACK in one round trip of repair. A shared burst draws
+// fewer.
+constexpr std::size_t kManyNodes = 20;
+// More than this in flight would only overrun receive rings.
+constexpr std::uint64_t kMostUncommitted = 4 << 20;
+
+struct Timing {
+  Duration staleness, heartbeat, frame_gap, batch_wait, repair_retry;
+
+  // A frame that waits longer for a replica is late. The rest of the bound covers the age of a proof, and the
+  // time that a report takes to have effect. Writers may get this far ahead of the pace.
+  Duration late() const { return staleness / 4; }
+  // Each replica reports once in a round at most, so a primary never gets over eight reports in a heartbeat.
+  Duration round(std::size_t plain_replicas) const {
+    return std::max<Duration>(staleness / 2, heartbeat * plain_replicas / 8);
+  }
+  // A pace that no writer reaches is kept this long, so that the next burst finds it.
+  Duration memory() const { return 1000 * staleness; }
+  // Three heartbeats between frames still leave a proof younger than the default bound.
+  Duration gap_in_loss() const { return 3 * heartbeat; }
+  // Over which the nodes that send NACKs are counted: a few retries, so that steady loss keeps the count up.
+  Duration loss_span() const { return 6 * repair_retry; }
+};
+
+}  // namespace tidecast::flow

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <bitset>
+#include <vector>
+
+#include "flow/headcount.hpp"
+#include "flow/messages.hpp"
+#include "flow/pace.hpp"
+#include "flow/statistics.hpp"
+
+namespace tidecast::flow {
+
+// A write that is next to be decided, and how far the primary's log runs ahead of those that follow it.
+struct Demand {
+  std::uint64_t most_bytes = 0;  // That it can add to the log.
+  bool is_sparse = false;        // Its connection has no other write under way.
+
+  bool is_opening = false;
+  bool is_handing_over = false;
+  std::uint64_t uncommitted = 0;
+  std::uint64_t room = 0;  // Until the log would be too far ahead of the disks.
+  bool is_table_behind = false;
+};
+
+// What a frame that is not full would carry.
+enum class Cargo {
+  news,         // A commit, a stamp that someone waits for, or writes when all before them are committed.
+  more_writes,  // Writes behind others that are not committed yet. With that commit, one frame does for both.
+  nothing,
+};
+
+// The primary's half of flow control, and the only thing that delays a write or a frame. It works in rounds.
+// Each round's reports set the pace of writes and the gap between frames for the next.
+class Control {
+ public:
+  Control(const Timing& timing, Statistics& statistics, Instant now);
+  Control(const Control&) = delete;
+  ~Control();
+
+  // Wait::none if the write may be decided now. Then call on_written() with what it added to the log.
+  Wait admit(Instant now, const Demand& demand);
+  void on_written(Instant now, std::uint64_t bytes);
+  // When the next frame may leave, if it is not full. A full one leaves at once.
+  Instant next_frame(Instant last_frame, Cargo cargo) const;
+  bool may_repair(Instant now);
+  void on_repaired(Instant now, std::uint64_t bytes);
+
+  void on_report(NodeId node, const Report& report);
+  void on_nack(Instant now, NodeId node) { askers_.add(now, node); }
+  void set_plain_replicas(std::size_t count) { advice_.plain_replicas = static_cast<std::uint16_t>(count); }
+  const Advice& advice() const { return advice_; }
+
+  void poll(Instant now);
+  // When a write that waits may be admitted, if only time is wanting.
+  Instant next_wakeup() const {
+    return statistics_.waiting == Wait::replicas ? pace_.free_at() : Instant::max();
+  }
+
+ private:
+  Wait judge(Instant now, const Demand& demand);
+  Wait judge_by_pace(Instant now, const Demand& demand);
+  void space_frames(std::size_t tolerated);
+
+  const Timing timing_;
+  Statistics& statistics_;
+  Instant last_asked_;
+  Advice advice_;
+
+  Pace pace_;
+  Budget reserve_, repairs_;
+  bool are_links_overrun_ = false;  // When replicas were last late, so that repairs count against the pace.
+  bool is_on_reserve_ = false;
+  Headcount askers_;
+
+  // Of this round. Each node counts once.
+  Instant round_began_;
+  std::bitset<kMaxNodes> has_reported_;
+  std::vector<double> capacities_;
+  std::vector<Duration> gaps_;
+  std::size_t overrun_ = 0, far_behind_ = 0;
+  bool was_paced_ = false;
+  Instant many_behind_until_{};
+};
+
+}  // namespace tidecast::flow

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstdint>
+
+namespace tidecast::flow {
+
+// From the primary, in every frame of its log.
+struct Advice {
+  std::uint32_t gap_ns = 0;  // Between frames that are not full. A replica that needs no more stays silent.
+  std::uint16_t plain_replicas = 0;
+  std::uint16_t many_are_behind = 0;  // One broadcast serves them better than a transfer for each.
+};
+
+// From a replica or a standby, in a round in which it has something to say.
+struct Report {
+  std::uint64_t capacity = 0;  // If it is late: the bytes of log a second that it took meanwhile.
+  std::uint32_t gap_ns = 0;    // The gap that it needs.
+  std::uint8_t is_late = 0;
+  std::uint8_t is_overrun = 0;      // Late for want of bandwidth, and losing frames.
+  std::uint16_t is_far_behind = 0;  // It misses more than repairs usually bring.
+};
+
+}  // namespace tidecast::flow
