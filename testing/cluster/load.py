@@ -74,7 +74,7 @@ class Load:
         self.refused = defaultdict(Counter)  # By node and reason.
         self._cluster, self._rate, self._via = cluster, rate, via
         self._watched = cluster.nodes if watch is None else watch
-        self._replay = Replay(keys, sizes)
+        self.replay = Replay(keys, sizes)
         self._acknowledged_at = []
         self._seen = set()  # (node, sequence number, count) of the reads.
         self._ending, self._abandoned = threading.Event(), threading.Event()
@@ -90,6 +90,8 @@ class Load:
         return self
 
     def __exit__(self, failure, *_):
+        if self._abandoned.is_set():
+            return
         self._ending.set()
         self._writer.join(0 if failure else 60)
         self._abandoned.set()
@@ -98,9 +100,16 @@ class Load:
         for reader in self._readers:
             reader.join()
         self._raise_failure()
-        assert len(self.numbers) == len(self._replay.writes), "some writes were never acknowledged"
+        assert len(self.numbers) == len(self.replay.writes), "some writes were never acknowledged"
         self._check_numbers()
         self._check_final_state()
+
+    def abandon(self):
+        """Ends the load on a cluster that is gone. The caller checks what is left, against `replay`."""
+        self._abandoned.set()
+        for thread in (self._writer, *self._readers):
+            thread.join()
+        self._raise_failure()
 
     def await_writes(self, count=20):
         """Waits until this many more are acknowledged."""
@@ -156,7 +165,7 @@ class Load:
     def _write_to(self, connection):
         """Sends again what is unacknowledged, then new writes. False if another voter should be tried."""
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        writes, sent, received = self._replay.writes, len(self.numbers), b""
+        writes, sent, received = self.replay.writes, len(self.numbers), b""
         due = answered = time.monotonic()
         while not self._abandoned.is_set() and time.monotonic() < answered + 2:
             if self._ending.is_set() and len(self.numbers) == len(writes):
@@ -166,8 +175,8 @@ class Load:
             while due <= time.monotonic():
                 due += 1 / self._rate
                 if not self._ending.is_set() and len(writes) - len(self.numbers) < 1000:
-                    self._replay.draw()
-            connection.sendall(b"".join(map(self._replay.request, range(sent + 1, len(writes) + 1))))
+                    self.replay.draw()
+            connection.sendall(b"".join(map(self.replay.request, range(sent + 1, len(writes) + 1))))
             sent = len(writes)
             if not select.select([connection], [], [], max(due - time.monotonic(), 0.001))[0]:
                 continue
@@ -198,15 +207,15 @@ class Load:
 
     def _read(self, node, reader):
         # The keys of the writes in flight are the likeliest to be caught half-way.
-        newest = self._replay.writes[max(len(self.numbers) - 1, 0):][:3]
-        keys = [*itertools.chain(*newest), *random.sample(self._replay.keys, 4)]
+        newest = self.replay.writes[max(len(self.numbers) - 1, 0):][:3]
+        keys = [*itertools.chain(*newest), *random.sample(self.replay.keys, 4)]
         least = bisect.bisect_left(self._acknowledged_at, time.monotonic() - self._cluster.staleness)
         reply = reader.read("count", *keys)
         if isinstance(reply, ReplyError):
             assert reply.code == "STALE", reply
             self.refused[node][str(reply).split()[1]] += 1
             return
-        n = self._replay.check(node, keys, reply[1:])
+        n = self.replay.check(node, keys, reply[1:])
         assert n >= least, f"node {node} served write {n} when write {least} was past the staleness bound"
         self._seen.add((node, reply[0], n))
         self.served[node] += 1
@@ -225,7 +234,7 @@ class Load:
         lab.converge(self.numbers[-1])
         node = lab.primary()
         with self._cluster.client(node) as client:
-            for start in range(0, len(self._replay.keys), 200):
-                keys = self._replay.keys[start:start + 200]
+            for start in range(0, len(self.replay.keys), 200):
+                keys = self.replay.keys[start:start + 200]
                 reply = eventually(lambda: client.call("READAFTER", self.numbers[-1], "count", *keys))
-                assert self._replay.check(node, keys, reply[1:]) == len(self.numbers)
+                assert self.replay.check(node, keys, reply[1:]) == len(self.numbers)

@@ -2,6 +2,8 @@
 
 #include <fmt/chrono.h>
 
+#include <map>
+
 #include "bulk/json_lines.hpp"
 #include "bulk/text.hpp"
 #include "writes/changes.hpp"
@@ -23,25 +25,60 @@ bool failed(const writes::Write& write) {
   return write.once && write.once->reason != writes::GuardReason::none;
 }
 
-std::string format_time(std::int64_t unix_ns) {
-  return fmt::format("{:%FT%T}.{:06}Z", fmt::gmtime(unix_ns / 1'000'000'000), unix_ns / 1000 % 1'000'000);
-}
+using Value = std::optional<std::string>;
 
-void append_text(std::string& to, const writes::Write& write) {
+// A change to print. The values are the key's whole one before and after it, if those are known.
+struct Shown {
+  const writes::Change& change;
+  std::optional<std::pair<Value, Value>> values;
+};
+
+// The values that a record has changed so far, over the state before it.
+class Values {
+ public:
+  explicit Values(const table::Table& table) : table_(table) {}
+
+  std::pair<Value, Value> apply(const writes::Change& change) {
+    const auto [place, is_new] = changed_.try_emplace(std::string(change.key));
+    Value& value = place->second;
+    if (const auto entry = is_new ? table_.find({table::Space::user, change.key}) : std::nullopt)
+      value = to_text(entry->value);
+    Value before = value;
+    if (change.kind == ChangeKind::patch) {
+      if (!value || change.offset + change.bytes.size() > value->size())
+        fail("a patch of {} does not fit the backup's table", excerpt(change.key));
+      value->replace(change.offset, change.bytes.size(), to_text(change.bytes));
+    } else {
+      value = change.kind == ChangeKind::put ? Value(to_text(change.bytes)) : std::nullopt;
+    }
+    return {std::move(before), value};
+  }
+
+ private:
+  const table::Table& table_;
+  std::map<std::string, Value> changed_;
+};
+
+void append_text(std::string& to, const writes::Write& write, std::span<const Shown> shown) {
   if (write.once) {
     to.append(" ").append(quote(write.once->client)).append("#").append(std::to_string(write.once->request));
   } else {
     to += " -";
   }
   if (failed(write)) to += fmt::format(" guard {} {}", write.once->clause, writes::name(write.once->reason));
-  for (const writes::Change& change : write.changes) {
+  for (const auto& [change, values] : shown) {
     to.append(" ").append(name_of(change)).append(" ").append(quote(change.key));
+    if (values) {
+      const auto whole = [](const Value& value) { return value ? quote(*value) : "-"; };
+      to.append(" ").append(whole(values->first)).append(" -> ").append(whole(values->second));
+      continue;
+    }
     if (change.kind == ChangeKind::patch) to.append(" ").append(std::to_string(change.offset));
     if (has_bytes(change)) to.append(" ").append(quote(to_text(change.bytes)));
   }
 }
 
-void append_json(std::string& to, const writes::Write& write) {
+void append_json(std::string& to, const writes::Write& write, std::span<const Shown> shown) {
   if (write.once) {
     append_json_field(to += ',', "client", write.once->client);
     to.append(R"(,"request":)").append(std::to_string(write.once->request));
@@ -51,12 +88,14 @@ void append_json(std::string& to, const writes::Write& write) {
                       writes::name(write.once->reason));
   }
   to += R"(,"changes":[)";
-  for (const writes::Change& change : write.changes) {
+  for (const auto& [change, values] : shown) {
     if (to.back() != '[') to += ',';
     to.append(R"({"op":")").append(name_of(change)).append("\",");
     append_json_field(to, change.names_client() ? "client" : "key", change.key);
     if (change.kind == ChangeKind::patch) to.append(R"(,"offset":)").append(std::to_string(change.offset));
     if (has_bytes(change)) append_json_field(to += ',', "value", to_text(change.bytes));
+    if (values && values->first) append_json_field(to += ',', "before", *values->first);
+    if (values && values->second) append_json_field(to += ',', "after", *values->second);
     to += '}';
   }
   to += ']';
@@ -71,8 +110,12 @@ std::string describe_opening(const log::RecordHeader& header, bool as_json) {
 
 }  // namespace
 
-void append_change_lines(std::string& to, const log::Record& record, Sequence from, Sequence until,
-                         bool as_json) {
+std::string format_time(std::int64_t unix_ns) {
+  return fmt::format("{:%FT%T}.{:06}Z", fmt::gmtime(unix_ns / 1'000'000'000), unix_ns / 1000 % 1'000'000);
+}
+
+void append_change_lines(std::string& to, const log::Record& record, const LineStyle& style) {
+  const auto [from, until, prefix, as_json, before] = style;
   const log::RecordHeader& header = record.header;
   if (header.count == 0 || header.last() < from) return;
   const std::string time = format_time(header.unix_ns);
@@ -84,11 +127,21 @@ void append_change_lines(std::string& to, const log::Record& record, Sequence fr
     append_body();
     to += as_json ? "}\n" : "\n";
   };
-  if (header.kind == log::RecordKind::opening) {
+  if (header.kind == log::RecordKind::opening && prefix.empty()) {
     append_line(header.last(), [&] { to += describe_opening(header, as_json); });
   }
+  std::optional<Values> values;
+  if (before) values.emplace(*before);
+  std::vector<Shown> shown;
   writes::for_each_write(record, [&](const writes::Write& write) {
-    append_line(write.sequence, [&] { (as_json ? append_json : append_text)(to, write); });
+    shown.clear();
+    for (const writes::Change& change : write.changes) {
+      if (change.names_client() ? !prefix.empty() : !change.key.starts_with(prefix)) continue;
+      shown.push_back(
+          {change, values && !change.names_client() ? std::optional(values->apply(change)) : std::nullopt});
+    }
+    if (shown.empty() && !prefix.empty()) return;
+    append_line(write.sequence, [&] { (as_json ? append_json : append_text)(to, write, shown); });
   });
 }
 

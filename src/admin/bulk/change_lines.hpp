@@ -4,11 +4,20 @@
 #include <string>
 
 #include "log/record.hpp"
+#include "table/table.hpp"
 
 namespace tidecast::bulk {
 
-// Leaves out what is numbered before `from` or after `until`.
-void append_change_lines(std::string& to, const log::Record& record, Sequence from, Sequence until,
-                         bool as_json);
+struct LineStyle {
+  Sequence from, until;     // Writes outside these are left out.
+  std::string_view prefix;  // If there is one, so are other keys, and writes that change no such key.
+  bool as_json = false;
+  const table::Table* before = nullptr;  // The state before the record. With it, changes show whole values.
+};
+
+void append_change_lines(std::string& to, const log::Record& record, const LineStyle& style);
+
+// In UTC, to the microsecond.
+std::string format_time(std::int64_t unix_ns);
 
 }  // namespace tidecast::bulk

@@ -1,125 +1,102 @@
 #include "bulk/changes.hpp"
 
-#include <algorithm>
-#include <thread>
-
-#include "bulk/change_lines.hpp"
-#include "client/cluster.hpp"
+#include "bulk/log_tail.hpp"
+#include "disk/snapshot_file.hpp"
+#include "disk/stored_log.hpp"
+#include "writes/applier.hpp"
 
 namespace tidecast::bulk {
 namespace {
 
-constexpr Duration kElectionWait = 2s;
-constexpr Duration kTimeout = 30s;
+// A backup's state, kept in step with the log.
+struct Book {
+  explicit Book(disk::SnapshotFile& file, wal::Catalog* log)
+      : table(file.capacity()), point(file.load(table, log)), cluster(file.cluster()), applier(table) {}
 
-// A voter that is cut off cannot be told from an idle cluster, so a silent one is left for the next.
-class Tail {
+  table::Table table;
+  log::Point point;
+  ClusterId cluster;
+  writes::Applier applier;
+};
+
+class Printer {
  public:
-  Tail(const std::string& server, const client::Access& access, const ChangesOptions& options,
-       OutputFile& output)
-      : cluster_({server}, access),
-        options_(options),
-        output_(output),
-        next_(std::max(options.from, Sequence{1})) {
-    cluster_.connect(server);
+  Printer(const ChangesOptions& options, OutputFile& output) : options_(options), output_(output) {
+    if (!options.log.empty()) stored_.emplace(options.log);
+    if (!options.backup.empty()) load_book();
+    style_ = {.from = std::max(options.from.value_or(reached_.next()), Sequence{1}),
+              .until = options.until.value_or(Sequence{UINT64_MAX}),
+              .prefix = options.prefix,
+              .as_json = options.as_json,
+              .before = book_ ? &book_->table : nullptr};
+    if (book_ && style_.from <= reached_)
+      fail("the backup ends at write {}, so whole values can be shown only after that", reached_.value);
+    if (style_.until < style_.from) fail("--until is before the first write to print, {}", style_.from.value);
+    if (!book_) reached_ = {style_.from.value - 1};
   }
 
-  bool run() {
-    Instant deadline = Clock::now() + kTimeout;
-    for (;; std::this_thread::sleep_for(20ms)) {
-      const Sequence before = next_;
-      Round round;
-      // The primary comes last: it has the most to do, and only its log is sure to be complete.
-      const std::optional<std::string> primary = find_primary();
-      std::vector<std::string> servers = cluster_.servers();
-      std::ranges::partition(servers, [&](const std::string& server) { return server != primary; });
-      for (const std::string& server : servers) {
-        const bool ended = read_from(server, round);
-        if (next_ > options_.until || (ended && server == primary)) return true;
-      }
-      if (round.oldest && !round.reached && next_ == before) {
-        fail(
-            "the log no longer reaches back to write {}: it starts at {}. storage.retain_log sets how much "
-            "is kept",
-            next_.value, round.oldest->value);
-      }
-      if (!options_.follow && !primary && round.reached) return false;
-      const bool is_idle = options_.follow && round.reached && !round.oldest;
-      if (next_ > before || is_idle) deadline = Clock::now() + kTimeout;
-      if (Clock::now() > deadline) fail("no voter gives write {}: {}", next_.value, round.trouble);
+  void run() {
+    if (stored_) {
+      read_folder();
+    } else {
+      read_cluster();
     }
+    if (options_.until && reached_ < style_.until)
+      fail("the log ends before write {}", std::max(reached_.next(), style_.from).value);
   }
 
  private:
-  // What asking every voter once has shown.
-  struct Round {
-    bool reached = false;            // Some log holds the next write, or will.
-    std::optional<Sequence> oldest;  // In the logs that start too late.
-    std::string trouble = "none that answers has it";
-  };
-
-  std::optional<std::string> find_primary() {
-    try {
-      return cluster_.connect_to_primary(Clock::now() + kElectionWait).server();
-    } catch (const client::ConnectionLost&) {
-      return std::nullopt;
-    }
+  void load_book() {
+    disk::SnapshotFile file(options_.backup);
+    disk::Contents* voter = stored_ ? stored_->voter() : nullptr;
+    reached_ = book_.emplace(file, voter ? &voter->catalog : nullptr).point.sequence;
+    if (stored_ && book_->cluster && stored_->cluster() != book_->cluster)
+      fail("{} and the backup are of different clusters", stored_->name());
   }
 
-  // True if it read that node's log to the end.
-  bool read_from(const std::string& server, Round& round) {
-    try {
-      client::Connection voter = cluster_.connect(server);
-      const client::Fields info = voter.info();
-      if (info.number("node") >= kVoters) return false;
-      if (const Sequence oldest{info.number("oldest_logged_seq")}; oldest > next_) {
-        round.oldest = std::min(round.oldest.value_or(oldest), oldest);
-        return false;
-      }
-      round.reached = true;
-      const std::string from = std::to_string(next_.value);
-      print(options_.follow ? client::BulkStream(voter, {"LOG", from, "FOLLOW"})
-                            : client::BulkStream(voter, {"LOG", from}));
-      return true;
-    } catch (const client::ConnectionLost& error) {
-      round.trouble = error.what();
-    } catch (const client::Rejected& refusal) {
-      if (std::string_view(refusal.what()).starts_with("NOPERM")) throw;
-      round.trouble = fmt::format("{}: {}", server, refusal.what());
-    }
-    return false;
+  void read_folder() {
+    const Sequence end = stored_->last() ? stored_->last()->last() : Sequence{};
+    if (end.next() < style_.from) fail("the log in {} ends at write {}", stored_->name(), end.value);
+    stored_->for_each_record(reached_, [&](const log::Record& record) {
+      print(record);
+      output_.write(std::exchange(text_, {}));
+      return reached_ < style_.until;
+    });
   }
 
-  void print(client::BulkStream stream) {
-    Buffer held;
-    while (next_ <= options_.until) {
-      const Bytes piece = stream.next();
-      if (piece.empty()) return;
-      append(held, piece);
-      Bytes rest = held;
-      while (const auto record = log::take_record(rest)) {
-        if (record->header.first() > next_) fail("the log skips write {}", next_.value);
-        append_change_lines(text_, *record, next_, options_.until, options_.as_json);
-        next_ = std::max(next_, record->header.last().next());
-      }
-      held.erase(held.begin(), held.end() - std::ssize(rest));
-      output_.write(text_);
-      text_.clear();
-    }
+  void read_cluster() {
+    // An opening that uses no number may stand right after the backup's last write.
+    const TailOptions tail{.from = book_ ? reached_ : style_.from,
+                           .until = style_.until,
+                           .follow = options_.follow,
+                           .cluster = book_ ? book_->cluster : ClusterId{}};
+    const bool is_whole = tail_log(options_.server, options_.access, tail, [&](Bytes records) {
+      while (const auto record = log::take_record(records)) print(*record);
+      output_.write(std::exchange(text_, {}));
+    });
+    if (!is_whole) fail("no primary answers, so newer writes may exist");
   }
 
-  client::Cluster cluster_;
+  void print(const log::Record& record) {
+    if (book_ && disk::is_within(record.header, book_->point.epoch, book_->point.sequence)) return;
+    if (book_) book_->point.advance(record);
+    append_change_lines(text_, record, style_);
+    if (book_ && !book_->applier.apply(record))
+      fail("write {} does not fit the backup's table", record.header.first().value);
+    reached_ = std::max(reached_, record.header.last());
+  }
+
   const ChangesOptions& options_;
   OutputFile& output_;
-  Sequence next_;
+  std::optional<disk::StoredLog> stored_;
+  std::optional<Book> book_;
+  LineStyle style_;
+  Sequence reached_;
   std::string text_;
 };
 
 }  // namespace
 
-bool print_changes(const std::string& server, const client::Access& access, const ChangesOptions& options,
-                   OutputFile& output) {
-  return Tail(server, access, options, output).run();
-}
+void print_changes(const ChangesOptions& options, OutputFile& output) { Printer(options, output).run(); }
 
 }  // namespace tidecast::bulk

@@ -1,22 +1,26 @@
-// The ordered record of acknowledged writes, from the voters' logs.
+// The ordered record of writes, from the voters' logs, a stopped voter's folder or an archive.
 #pragma once
 
 #include "base/types.hpp"
+#include "bulk/change_lines.hpp"
 #include "bulk/output_file.hpp"
 #include "client/connection.hpp"
 
 namespace tidecast::bulk {
 
 struct ChangesOptions {
-  Sequence from;
-  Sequence until{UINT64_MAX};
+  std::string server;  // One of these two.
+  std::filesystem::path log;
+  client::Access access;
+  std::filesystem::path backup;  // The state to start from, for showing whole values.
+  std::optional<Sequence> from;  // Default: the write after the backup.
+  std::optional<Sequence> until;
   bool follow = false;
+  std::string prefix;
   bool as_json = false;
 };
 
-// Prints each write once and in order, moving to another voter when one fails. Throws if none has the next
-// write. Returns false if it ended without reaching a primary, so that newer writes may exist.
-bool print_changes(const std::string& server, const client::Access& access, const ChangesOptions& options,
-                   OutputFile& output);
+// Prints each write once and in order. Throws if it cannot show the whole range.
+void print_changes(const ChangesOptions& options, OutputFile& output);
 
 }  // namespace tidecast::bulk

@@ -2,12 +2,14 @@
 
 #include <thread>
 
+#include "base/cluster_id.hpp"
 #include "bulk/csv.hpp"
 #include "bulk/json_lines.hpp"
 #include "bulk/marker.hpp"
 #include "bulk/progress.hpp"
 #include "bulk/row_writer.hpp"
 #include "client/cluster.hpp"
+#include "disk/snapshot_file.hpp"
 #include "snapshot/snapshot.hpp"
 
 namespace tidecast::bulk {
@@ -24,6 +26,9 @@ class Download {
         cluster_({server}, access),
         progress_(std::in_place, "Fetching", connection_.info().number("memory_used")),
         stream_(connection_, {"SNAPSHOT"}) {}
+
+  // After finish().
+  ClusterId cluster() { return parse_cluster_id(connection_.info().text("cluster")).value_or(ClusterId{}); }
 
   void read(MutableBytes to) {
     try {
@@ -107,6 +112,7 @@ snapshot::End back_up(const std::string& server, const client::Access& access, O
   snapshot::read_preamble(copying);
   const snapshot::End end = snapshot::check(copying);
   download.finish(end.point.sequence);
+  output.write(to_text(bytes_of(disk::BackupTrailer{download.cluster()})));
   output.commit();
   return end;
 }

@@ -8,9 +8,13 @@ constexpr Duration kTimeout = 10s;
 }  // namespace
 
 ServerOptions::ServerOptions(CLI::App& app)
-    : server_(app.add_option("--server", "Any node's client address")->type_name("HOST:PORT")->required()),
-      access_(app) {
+    : server_(app.add_option("--server", "Any node's client address")->type_name("HOST:PORT")), access_(app) {
   server_->envname("TIDECAST_SERVER");
+}
+
+std::string ServerOptions::server() const {
+  if (!*server_) throw CLI::RequiredError("--server");
+  return server_->as<std::string>();
 }
 
 client::Connection ServerOptions::connect() const { return {server(), access(), kTimeout}; }

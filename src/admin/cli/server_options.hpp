@@ -11,7 +11,8 @@ class ServerOptions {
  public:
   explicit ServerOptions(CLI::App& app);
 
-  std::string server() const { return server_->as<std::string>(); }
+  // Throws if none was given.
+  std::string server() const;
   client::Access access() const { return access_.access(); }
 
   // To the node named.

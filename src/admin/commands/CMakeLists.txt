@@ -1,4 +1,5 @@
+find_package(absl REQUIRED)
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(tidecast ${sources})
 get_property(layers GLOBAL PROPERTY TIDECAST_LAYERS)
-target_link_libraries(tidecast PRIVATE ${layers})
+target_link_libraries(tidecast PRIVATE ${layers} absl::time)

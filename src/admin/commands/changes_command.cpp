@@ -10,20 +10,27 @@ namespace {
 
 const Command kChanges("changes", "Print the ordered record of writes", [](CLI::App& app) {
   const ServerOptions node(app);
-  auto* from = app.add_option("--from", "The first write to print")->type_name("SEQ")->required();
+  const auto options = std::make_shared<bulk::ChangesOptions>();
+  auto* log =
+      app.add_option("--log", options->log, "Read an archive or a stopped voter's folder, not a server")
+          ->type_name("DIR");
+  auto* backup = app.add_option("--backup", options->backup, "Start from this backup, and show whole values")
+                     ->type_name("FILE");
+  auto* from = app.add_option("--from", "The first write to print")->type_name("SEQ");
   auto* until = app.add_option("--until", "The last write to print")->type_name("SEQ");
-  auto* follow = app.add_flag("--follow")->description("Go on printing new writes");
-  auto* json = app.add_flag("--json")->description("Print one JSON object for each write");
+  app.add_option("--prefix", options->prefix, "Print only changes to keys that start with this");
+  app.add_flag("--follow", options->follow, "Go on printing new writes")->excludes(log);
+  app.add_flag("--json", options->as_json, "Print one JSON object for each write");
   app.callback([=] {
     std::signal(SIGPIPE, SIG_DFL);  // For `| head`.
-    bulk::ChangesOptions options{
-        .from = {whole_number(*from)}, .follow = follow->count() > 0, .as_json = json->count() > 0};
-    if (*until) options.until = {whole_number(*until)};
-    if (options.until < options.from) fail("--until is before --from");
+    if (!*from && !*backup) fail("--from is required, unless --backup is given");
+    if (*from) options->from = Sequence{whole_number(*from)};
+    if (*until) options->until = Sequence{whole_number(*until)};
+    if (*from && *until && options->until < options->from) fail("--until is before --from");
+    if (!*log) options->server = node.server();
+    options->access = node.access();
     bulk::OutputFile output("-", false);
-    if (!bulk::print_changes(node.server(), node.access(), options, output)) {
-      fail("no primary answers, so newer writes may exist");
-    }
+    bulk::print_changes(*options, output);
   });
 });
 

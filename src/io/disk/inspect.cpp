@@ -3,8 +3,9 @@
 #include <fmt/chrono.h>
 
 #include "base/cluster_id.hpp"
-#include "disk/contents.hpp"
+#include "disk/archive.hpp"
 #include "disk/snapshot_file.hpp"
+#include "disk/stored_log.hpp"
 #include "frame/keys.hpp"
 #include "table/mapped_table.hpp"
 
@@ -34,12 +35,17 @@ void inspect_snapshot(const fs::path& path, const Report& report) {
   if (file.needs_log())
     report("needs the log from", fmt::format("write {}", file.log_start().sequence.next().value));
   const snapshot::End end = file.check();
+  if (file.cluster()) report("cluster", tidecast::to_string(file.cluster()));
   report("state at", to_string(end.point));
   report("state hash", fmt::format("{:016x}", end.hash));
 }
 
 void report_tail(bool torn, const Report& report) {
   report("tail", torn ? "torn by a crash; the next start drops that batch" : "whole");
+}
+
+void report_last_record(std::int64_t unix_ns, const Report& report) {
+  report("last record", fmt::format("{:%F %T} UTC", fmt::gmtime(unix_ns / 1'000'000'000)));
 }
 
 void inspect_segment(const fs::path& path, const Report& report) {
@@ -65,9 +71,19 @@ void inspect_folder(const fs::path& path, const Report& report) {
       contents.find_end(log.start, [&](const log::Record& record) { last_unix_ns = record.header.unix_ns; });
   if (log.first <= end.sequence) report("log starts at", fmt::format("write {}", log.first.value));
   report("log ends at", fmt::format("{}, position {}", to_string(end), end.position.value));
-  if (last_unix_ns)
-    report("last record", fmt::format("{:%F %T} UTC", fmt::gmtime(*last_unix_ns / 1'000'000'000)));
+  if (last_unix_ns) report_last_record(*last_unix_ns, report);
   report_tail(contents.log.torn, report);
+}
+
+void inspect_archive(const fs::path& path, const Report& report) {
+  StoredLog log(path);
+  report("cluster", tidecast::to_string(log.cluster()));
+  if (!log.last()) return report("log", "empty");
+  log.for_each_record(log.first(), [](const log::Record&) { return true; });
+  report("log starts at", fmt::format("write {}", log.first().value));
+  report("log ends at",
+         fmt::format("write {} in epoch {}", log.last()->last().value, log.last()->epoch.value));
+  report_last_record(log.last()->unix_ns, report);
 }
 
 void inspect_table(const fs::path& path, const Report& report) {
@@ -120,7 +136,10 @@ void inspect_file(const fs::path& path, const Report& report) {
 }  // namespace
 
 void inspect(const fs::path& path, const Report& report) {
-  if (fs::is_directory(path)) {
+  if (fs::is_directory(path) && is_archive(path)) {
+    report("kind", "archive");
+    inspect_archive(path, report);
+  } else if (fs::is_directory(path)) {
     report("kind", "voter's folder");
     inspect_folder(path, report);
   } else {

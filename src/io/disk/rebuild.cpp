@@ -1,8 +1,9 @@
 #include "disk/rebuild.hpp"
 
+#include "base/cluster_id.hpp"
 #include "base/random.hpp"
-#include "disk/contents.hpp"
 #include "disk/snapshot_file.hpp"
+#include "disk/stored_log.hpp"
 #include "log/lineage.hpp"
 #include "snapshot/snapshot.hpp"
 #include "wal/writer.hpp"
@@ -58,35 +59,66 @@ Rebuilt append(const OpeningRecord& opening, wal::Catalog& catalog, std::uint64_
   return {opening.header.previous, opening.header.last(), opening.header.epoch};
 }
 
-// Applies the old folder's log to the state at `point`.
-Seen roll_forward(const RestoreOptions& options, Contents& old, table::Table& table, log::Point& point) {
+// A voter's log shows by its history whose it is. Returns its newest epoch.
+Epoch check_voter(const std::string& name, Contents& old, const log::Point& point) {
   const log::Point old_end = old.find_end();
-  const auto log = old.catalog.summary();
-  const std::string name = options.log.string();
   if (log::shared_prefix(point, old_end.history) != point.position)
     fail("the log of {} is not of the backup's history: name a voter of the cluster that was backed up",
          name);
-  if (point.position < log.start) {
+  return std::max(old_end.epoch, old.promise.epoch);
+}
+
+Epoch check_archive(const StoredLog& archive, ClusterId backed_up) {
+  if (!backed_up)
     fail(
-        "the log of {} starts at write {}, and the backup ends at {}: use a newer backup, or that folder's "
-        "checkpoint",
-        name, log.first.value, point.sequence.value);
+        "this backup does not say which cluster it is of: an archive needs one made by `tidecast backup` "
+        "0.4.0 or later");
+  if (backed_up != archive.cluster()) {
+    fail("{} is the archive of cluster {}, and the backup is of {}", archive.name(),
+         to_string(archive.cluster()), to_string(backed_up));
   }
-  if (point.position > log.end) {
-    fail("the log of {} ends at write {}, before the backup's {}: name another voter, or leave out --log",
-         name, old_end.sequence.value, point.sequence.value);
+  return archive.last() ? archive.last()->epoch : Epoch{};
+}
+
+// The last write before the first that is stamped after `unix_ns`.
+Sequence last_write_by(std::int64_t unix_ns, StoredLog& log, Sequence backup) {
+  std::optional<Sequence> last;
+  log.for_each_record(backup, [&](const log::Record& record) {
+    if (record.header.unix_ns <= unix_ns) last = record.header.last();
+    return record.header.unix_ns <= unix_ns;
+  });
+  if (!last) fail("the backup may hold writes from after that time: use an older backup");
+  return *last;
+}
+
+// Applies the old log to the state at `point`.
+Seen roll_forward(const RestoreOptions& options, StoredLog& old, ClusterId backed_up, table::Table& table,
+                  log::Point& point) {
+  const std::string name = old.name();
+  const Epoch epoch = old.voter() ? check_voter(name, *old.voter(), point) : check_archive(old, backed_up);
+  if (point.sequence.next() < old.first()) {
+    fail("the log of {} starts at write {}, and the backup ends at {}: use a newer backup{}", name,
+         old.first().value, point.sequence.value, old.voter() ? ", or that folder's checkpoint" : "");
+  }
+  const Sequence end = old.last() ? old.last()->last() : Sequence{old.first().value - 1};
+  if (point.sequence > end) {
+    fail("the log of {} ends at write {}, before the backup's {}: name another, or leave out --log", name,
+         end.value, point.sequence.value);
   }
 
-  const Sequence until = options.until.value_or(old_end.sequence);
+  const Sequence until = options.until_unix_ns ? last_write_by(*options.until_unix_ns, old, point.sequence)
+                                               : options.until.value_or(end);
   writes::Applier applier(table);
-  old.for_each_record(point.position, [&](const log::Record& whole) {
-    if (point.sequence >= until) return;
+  old.for_each_record(point.sequence, [&](const log::Record& whole) {
+    if (point.sequence >= until) return false;
+    if (is_within(whole.header, point.epoch, point.sequence)) return true;
     const log::Record record = writes::cut_after(whole, until);
     point.advance(record);
     if (!applier.apply(record))
       fail("write {} in the log of {} does not fit the backup's table", record.header.first().value, name);
+    return true;
   });
-  return {std::max(old_end.epoch, old.promise.epoch), old_end.sequence};
+  return {std::max(epoch, point.epoch), end};
 }
 
 }  // namespace
@@ -95,20 +127,20 @@ Rebuilt restore(const RestoreOptions& options) {
   SnapshotFile backup(options.backup);
   const Folder folder(options.folder, Folder::Access::create);
   folder.expect_unused();
-  std::optional<Folder> old_folder;
-  std::optional<Contents> old;
-  if (!options.log.empty()) old.emplace(old_folder.emplace(options.log, Folder::Access::read));
+  std::optional<StoredLog> old;
+  if (!options.log.empty()) old.emplace(options.log);
 
   table::Table table(backup.capacity());
-  log::Point point = backup.load(table, old ? &old->catalog : nullptr);
+  log::Point point = backup.load(table, old && old->voter() ? &old->voter()->catalog : nullptr);
   if (options.until && *options.until < point.sequence) {
     fail("the backup ends at write {}, after {}: use an older backup", point.sequence.value,
          options.until->value);
   }
-  const Seen seen = old ? roll_forward(options, *old, table, point) : Seen{point.epoch, point.sequence};
+  const Seen seen =
+      old ? roll_forward(options, *old, backup.cluster(), table, point) : Seen{point.epoch, point.sequence};
   if (options.until && *options.until > point.sequence) {
     fail("the {} ends at write {}, before {}{}", old ? "log" : "backup", point.sequence.value,
-         options.until->value, old ? "" : ": name a voter's old folder with --log");
+         options.until->value, old ? "" : ": name an archive or a voter's old folder with --log");
   }
   const OpeningRecord opening = make_opening(point, seen);
 

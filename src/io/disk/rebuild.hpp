@@ -19,8 +19,9 @@ struct Rebuilt {
 struct RestoreOptions {
   std::filesystem::path backup;
   std::filesystem::path folder;  // Unused so far.
-  std::filesystem::path log;  // A stopped voter's folder to roll forward from, which is only read. Or empty.
+  std::filesystem::path log;     // An archive or a stopped voter's folder to roll forward from. Only read.
   std::optional<Sequence> until;
+  std::optional<std::int64_t> until_unix_ns;  // Stops before the first write that is stamped later.
 };
 // Writes nothing to the folder unless its inputs are good.
 Rebuilt restore(const RestoreOptions& options);

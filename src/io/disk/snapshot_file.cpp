@@ -100,7 +100,13 @@ snapshot::End SnapshotFile::check() {
 }
 
 void SnapshotFile::expect_end() {
-  if (!chunk_.empty() || !ahead_.next().empty()) fail("other bytes follow its end");
+  const auto has_more = [&] { return !chunk_.empty() || !(chunk_ = ahead_.next()).empty(); };
+  if (!has_more()) return;
+  BackupTrailer trailer;
+  source_(std::as_writable_bytes(std::span(&trailer, 1)));
+  if (trailer.checksum != BackupTrailer{trailer.cluster}.checksum || has_more())
+    fail("other bytes follow its end");
+  cluster_ = trailer.cluster;
 }
 
 }  // namespace tidecast::disk

@@ -9,6 +9,12 @@ namespace tidecast::disk {
 
 constexpr std::string_view kBackupMagic = "TIDESNAP";
 
+// May follow a backup's snapshot, to say which cluster it is of.
+struct BackupTrailer {
+  ClusterId cluster;
+  std::uint64_t checksum = wal::checksum(bytes_of(cluster));
+};
+
 // The first eight bytes of a file, which say what it is.
 std::string read_magic(const std::filesystem::path& file);
 
@@ -28,6 +34,8 @@ class SnapshotFile {
   log::Point load(table::Table& table, wal::Catalog* log);
   // Checks every checksum, without the memory for a table.
   snapshot::End check();
+  // After one of those two. Zero for a checkpoint, and for a backup of format 1.
+  ClusterId cluster() const { return cluster_; }
 
  private:
   template <class Read>
@@ -40,6 +48,7 @@ class SnapshotFile {
   Bytes chunk_;
   Source source_;
   std::uint64_t capacity_ = 0;
+  ClusterId cluster_;
 };
 
 }  // namespace tidecast::disk

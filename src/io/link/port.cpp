@@ -10,12 +10,6 @@ namespace {
 // A look costs a few system calls, and the kernel takes about this long to close a link anyway.
 constexpr Duration kLookEvery = 50ms;
 
-void sleep_for(Duration time, const std::stop_token& stop) {
-  std::mutex lock;
-  std::unique_lock held(lock);
-  std::condition_variable_any().wait_for(held, stop, time, [] { return false; });
-}
-
 }  // namespace
 
 Port::Port(Options options, std::span<const int> cores, Warn warn)
@@ -43,7 +37,7 @@ bool Port::take_news() {
 }
 
 void Port::watch(const std::stop_token& stop) {
-  for (sleep_for(kLookEvery, stop); !stop.stop_requested(); sleep_for(kLookEvery, stop)) {
+  while (sleep_unless_stopped(kLookEvery, stop)) {
     try {
       check(stop);
     } catch (const Error& error) {

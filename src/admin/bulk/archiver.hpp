@@ -1,0 +1,22 @@
+#pragma once
+
+#include <filesystem>
+
+#include "base/types.hpp"
+#include "client/connection.hpp"
+
+namespace tidecast::bulk {
+
+struct ArchiveOptions {
+  std::string server;
+  client::Access access;
+  std::filesystem::path folder;
+  std::optional<Sequence> from;  // For a new archive. Default: the oldest write that the primary keeps.
+  Duration report_every = 10s;
+};
+
+// Follows the cluster's log into the folder, and says on standard output how far behind it is. It waits out
+// any outage, and ends only by throwing: when the folder fails, or no voter has the next write any more.
+[[noreturn]] void run_archive(const ArchiveOptions& options);
+
+}  // namespace tidecast::bulk

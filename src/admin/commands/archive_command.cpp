@@ -1,0 +1,29 @@
+#include "bulk/archiver.hpp"
+#include "cli/command.hpp"
+#include "cli/option_kinds.hpp"
+#include "cli/server_options.hpp"
+
+namespace tidecast::cli {
+namespace {
+
+const Command kArchive("archive", "Follow the log into a folder, for restores and audits", [](CLI::App& app) {
+  const ServerOptions node(app);
+  const auto options = std::make_shared<bulk::ArchiveOptions>();
+  app.add_option("folder", options->folder, "A new folder, or an archive to resume")
+      ->type_name("DIR")
+      ->required();
+  auto* from = app.add_option("--from", "Where a new archive starts. Default: the oldest write that is kept")
+                   ->type_name("SEQ");
+  add_time(app, "--report-every", options->report_every,
+           "How often to say how far behind it is (default 10s)");
+  app.callback([=] {
+    options->server = node.server();
+    options->access = node.access();
+    if (*from) options->from = Sequence{whole_number(*from)};
+    if (options->report_every < 10ms) fail("--report-every is at least 10ms");
+    bulk::run_archive(*options);
+  });
+});
+
+}  // namespace
+}  // namespace tidecast::cli

@@ -1,0 +1,49 @@
+#include "disk/stored_log.hpp"
+
+#include "disk/archive.hpp"
+#include "disk/log_reader.hpp"
+
+namespace tidecast::disk {
+namespace {
+
+void visit_from(wal::Catalog& catalog, Position from, const std::function<bool(const log::Record&)>& visit) {
+  LogReader reader(catalog, from, catalog.summary().end);
+  for (Bytes records = reader.next(); !records.empty(); records = reader.next()) {
+    while (const auto record = log::take_record(records)) {
+      if (!visit(*record)) return;
+    }
+  }
+}
+
+}  // namespace
+
+std::optional<log::RecordHeader> last_record(wal::Catalog& catalog) {
+  std::optional<log::RecordHeader> last;
+  visit_from(catalog, wal::find_position(catalog, Sequence{kMaxSequence}).value(),
+             [&](const log::Record& record) {
+               last = record.header;
+               return true;
+             });
+  return last;
+}
+
+StoredLog::StoredLog(const std::filesystem::path& path) : folder_(path, Folder::Access::read) {
+  if (is_archive(path)) {
+    cluster_ = read_archive_label(path);
+    catalog_ = &archive_.emplace(path, wal::survey(path, 0), log::Point{});
+  } else {
+    catalog_ = &voter_.emplace(folder_).catalog;
+    if (voter_->promise.is_member) cluster_ = voter_->promise.cluster;
+  }
+  last_ = last_record(*catalog_);
+}
+
+void StoredLog::for_each_record(Sequence from, const std::function<bool(const log::Record&)>& visit) {
+  const std::optional<Position> start =
+      wal::find_position(*catalog_, first() == from.next() ? first() : from);
+  if (!start) fail("the log in {} starts at write {}, after {}", name(), first().value, from.next().value);
+  visit_from(*catalog_, *start,
+             [&](const log::Record& record) { return record.header.last() < from || visit(record); });
+}
+
+}  // namespace tidecast::disk

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "disk/contents.hpp"
+
+namespace tidecast::disk {
+
+// Whether a log that ends at this epoch and number holds the record already.
+inline bool is_within(const log::RecordHeader& header, Epoch epoch, Sequence sequence) {
+  return header.epoch <= epoch && header.last() <= sequence;
+}
+
+// Empty if the log has none.
+std::optional<log::RecordHeader> last_record(wal::Catalog& catalog);
+
+// The log in a stopped voter's folder or in an archive, for reading by number. Throws wal::Damage.
+class StoredLog {
+ public:
+  explicit StoredLog(const std::filesystem::path& path);
+
+  std::string name() const { return folder_.path().string(); }
+  // Zero for a folder that no cluster has accepted yet.
+  ClusterId cluster() const { return cluster_; }
+  // Null for an archive.
+  Contents* voter() { return voter_ ? &*voter_ : nullptr; }
+  Sequence first() const { return catalog_->summary().first; }
+  const std::optional<log::RecordHeader>& last() const { return last_; }
+
+  // Visits the records from the one that holds `from`, until `visit` returns false. A log that starts right
+  // after that one will do. Throws if it starts later.
+  void for_each_record(Sequence from, const std::function<bool(const log::Record&)>& visit);
+
+ private:
+  Folder folder_;
+  std::optional<Contents> voter_;
+  std::optional<wal::Catalog> archive_;
+  wal::Catalog* catalog_;
+  ClusterId cluster_;
+  std::optional<log::RecordHeader> last_;
+};
+
+}  // namespace tidecast::disk
