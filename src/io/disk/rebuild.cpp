@@ -14,10 +14,11 @@ namespace tidecast::disk {
 namespace {
 
 // What became of the old cluster is unknown, so the wall clock bounds it: for each second since this date it
-// can have used 2^20 epochs and 2^22 numbers. The fixed steps cover a clock that is somewhat behind.
+// can have used 2^20 epochs and 2^24 numbers. That is above the primary's peak rate, even of the smallest
+// writes, and reaches 2^53 in 2042. The fixed steps cover a clock that is somewhat behind.
 constexpr auto kOrigin = std::chrono::sys_days(std::chrono::year(2025) / 1 / 1);
 constexpr int kEpochBits = log::kRestoreEpochBits;
-constexpr int kSequenceBits = 22;
+constexpr int kSequenceBits = 24;
 constexpr std::uint64_t kLeastSkip = 1ULL << 32;
 
 // The highest that the old cluster is known to have used.

@@ -135,6 +135,9 @@ TEST_F(RebuildTest, RecoveryKeepsTheUncommittedTailAndCanBeRepeated) {
   expect_rebuilt(old, first, Sequence{11});
   const Rebuilt second = recover_accepting_loss(old);
   expect_rebuilt(old, second, first.resumes);
+  // Above whatever a cluster that never paused can have reached, at the most writes that a primary takes.
+  const auto age = std::chrono::system_clock::now() - std::chrono::sys_days(std::chrono::year(2025) / 1 / 1);
+  EXPECT_GT(first.resumes.value, age / 1s * 16'000'000);
   EXPECT_GT(second.epoch, first.epoch);
 }
 
