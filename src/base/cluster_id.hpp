@@ -14,8 +14,7 @@ inline std::string to_string(ClusterId id) { return id ? fmt::format("{:016x}", 
 
 inline std::optional<ClusterId> parse_cluster_id(std::string_view text) {
   ClusterId id;
-  const char* end = text.data() + text.size();
-  if (text.size() != 16 || std::from_chars(text.data(), end, id.value, 16).ptr != end || !id)
+  if (text.size() != 16 || std::from_chars(text.begin(), text.end(), id.value, 16).ptr != text.end() || !id)
     return std::nullopt;
   return id;
 }

@@ -1,0 +1,25 @@
+# The archive
+
+## The problem
+
+A voter keeps 1 GiB of log by default, which is seconds at full rate. Rolling a backup forward was therefore nearly always
+refused, and losing the site lost everything since the last backup.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| Where the log comes from | A sixth node on the segment; the catch-up port; the `LOG` command | `LOG`. It works wherever TCP and TLS reach, needs no cluster key, and gives only acknowledged records. `changes` already moved between voters without a repeat or a gap, so both now share that code. |
+| The files | A new append-only format; the voters' segments | The segments. Their reader already tells a torn tail from damage, and has been through the power-cut tests. |
+| Whose log it is | The record chain alone; the epochs' tags; the cluster's id | The id, in the archive's label and behind each backup. Two young clusters both reach "write 5 of epoch 1", so the chain alone can splice strangers. Tags reach back only 48 epochs, and an archive that starts inside an epoch never sees its tag. |
+| When to sync | For each piece from the socket; on a second thread | A second thread, which takes all that arrived during the last sync. Pieces are at most a few hundred KiB, so one sync each would hold a disk with 2 ms syncs near 130 MB/s. |
+
+## A trap
+
+An ordinary election's opening record uses no number. Resuming "from the next number" can start in the batch after it, and
+the next record then names an epoch that the archive never saw. The tail asks again from the last number that it has, and drops
+what it already holds by epoch and number together.
+
+## Limit
+
+A folder that is being written cannot be read: the check for a torn tail would take the growing end for damage.

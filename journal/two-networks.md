@@ -1,0 +1,42 @@
+# Two networks
+
+## The problem
+
+One switch stopped every read and write. Market-data feeds send everything on an A and a B line. The goal was that losing
+either network, or different frames on each, costs no refusal and no repair request.
+
+Taking the first copy of each frame is not enough. If A loses frame n and brings n + 1 before B brings n, the receiver sees
+a gap, and a standby sends a NACK almost at once.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| A longer hold-off before every NACK | It slows every repair, on one network too, and still guesses at the skew. Not built. |
+| Tell the repair rules how far each side has delivered | The protocol would have to open every second copy for its marks, and the simulator would need two networks. Not built. |
+| **Put the copies in order below the protocol** | Chosen. The protocol sees one link that loses less, and does not change. |
+
+Ordering needs a receiver to know that it has missed a broadcast. One counter numbered all of a sender's frames, those to
+other nodes too, so its gaps meant nothing. Broadcasts now have a serial number of their own. A frame that is ahead stays in
+its receive ring, so nothing is copied, until the other side brings the missing one, brings a later one, or two heartbeats pass.
+
+## Sealing twice
+
+The tag covers the MAC addresses, which differ between the sides. Sealing both copies under one nonce would give away GCM's
+authentication key. Taking the addresses out of the tag would let a replayed frame redirect unicasts. So the side is the nonce's
+lowest bit, and each copy is sealed. A receiver drops the second copy of a data frame by its header. It decrypts one in 16, and
+every frame of another kind, so that only authentic frames show a side to be alive or teach an address.
+
+## What failed
+
+The first version ordered frames by their unchecked headers. With 30% of B's frames corrupted, the lab test counted 61 and 87
+gaps on the two link types. A flipped bit in the counter made a frame look far ahead. It held B up, and each frame on A began
+the wait again, so B's ring filled. A frame that is ahead is now authenticated before it may wait. The same test then counted 0.
+
+Waiting out `ENOBUFS` like `EAGAIN` looked harmless. But a device without carrier returns it for every frame, so a dead side
+would have cost the primary 200 µs for each flush. After one wait in vain there is now no other until a frame has left.
+
+## Reopening a link
+
+Opening and closing a packet ring wait for the kernel's grace period, for milliseconds. With two networks the other side is
+still serving then, so a thread of each port does both, and the node's thread only swaps a pointer.
