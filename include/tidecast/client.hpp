@@ -40,6 +40,7 @@ class Unavailable : public std::runtime_error {
 class Client {
  public:
   using Keys = Reader::Keys;
+  using Ranges = Reader::Ranges;
 
   explicit Client(const ClientOptions& options);
   Client(Client&&) noexcept;
@@ -77,6 +78,17 @@ class Client {
   [[nodiscard]] Reading read_after(std::uint64_t sequence, std::initializer_list<std::string_view> keys) {
     return read_after(sequence, Keys(keys.begin(), keys.size()));
   }
+
+  // The same for chosen bytes of each value.
+  [[nodiscard]] Reading read_ranges(Ranges ranges) { return read_ranges_after(0, ranges); }
+  [[nodiscard]] Reading read_ranges_after(std::uint64_t sequence, Ranges ranges);
+  [[nodiscard]] Reading read_ranges(std::initializer_list<Range> ranges) { return read_ranges_after(0, ranges); }
+  [[nodiscard]] Reading read_ranges_after(std::uint64_t sequence, std::initializer_list<Range> ranges) {
+    return read_ranges_after(sequence, Ranges(ranges.begin(), ranges.size()));
+  }
+
+  // As Reader::list(), and no older than sequence().
+  [[nodiscard]] Listing list(std::string_view prefix, std::uint64_t cursor);
 
   // The highest sequence number that a write or a read has returned. Pass it to Reader::read_after().
   std::uint64_t sequence() const;

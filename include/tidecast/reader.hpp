@@ -1,4 +1,5 @@
-// Reads a node's table straight from shared memory: the meaning of READ and READAFTER, with no system call.
+// Reads a node's table straight from shared memory: the meaning of READ, READRANGE and LIST, with no system
+// call.
 #pragma once
 
 #include <chrono>
@@ -17,7 +18,7 @@ enum class Refusal : std::uint8_t {
   stale,      // The node cannot prove that it is within the staleness bound.
   behind,     // The node has not reached the number passed.
   discarded,  // The number passed was given up after a power cut, a restore or a forced recovery.
-  invalid,    // Too many keys, or a key that is too long.
+  invalid,    // Too many keys, a key that is too long, or a cursor that no listing gave.
 };
 
 // Views into the Reader that made it, valid until that Reader's next read.
@@ -26,15 +27,35 @@ struct Reading {
   std::string_view reason;   // One word that says why it was refused.
   std::uint64_t age_us = 0;  // When stale: the age of the node's last proof of freshness, if any.
   std::uint64_t sequence = 0;
-  std::span<const std::optional<std::string_view>> values;  // One for each key: the state at `sequence`.
+  // One for each key or range: the state at `sequence`.
+  std::span<const std::optional<std::string_view>> values;
 
   explicit operator bool() const { return refusal == Refusal::none; }
+};
+
+// Part of a key's value. What lies past the value's end is left out, so the result may be short or empty.
+struct Range {
+  std::string_view key;
+  std::uint32_t offset = 0;
+  std::uint32_t size = UINT32_MAX;
+};
+
+// One read of a batch: the arguments of read_ranges_after().
+struct Query {
+  std::span<const Range> ranges;
+  std::uint64_t after = 0;
+};
+
+// One page of a listing. Its `values` are keys, in no order, and there may be none before the last page.
+struct Listing : Reading {
+  std::uint64_t cursor = 0;  // For the next call, on any node. Zero after the last page.
 };
 
 // One for each thread. It follows its node through restarts and reloads.
 class Reader {
  public:
   using Keys = std::span<const std::string_view>;
+  using Ranges = std::span<const Range>;
 
   // Needs only read permission. Throws std::runtime_error if the file is not a Tidecast table.
   static Reader open(const std::filesystem::path& table);
@@ -51,9 +72,29 @@ class Reader {
     return read_after(sequence, Keys(keys.begin(), keys.size()));
   }
 
+  // The same, but they copy only the bytes asked for. A key may have several ranges.
+  [[nodiscard]] Reading read_ranges(Ranges ranges) { return read_ranges_after(0, ranges); }
+  [[nodiscard]] Reading read_ranges_after(std::uint64_t sequence, Ranges ranges);
+
+  [[nodiscard]] Reading read_ranges(std::initializer_list<Range> ranges) {
+    return read_ranges_after(0, ranges);
+  }
+  [[nodiscard]] Reading read_ranges_after(std::uint64_t sequence, std::initializer_list<Range> ranges) {
+    return read_ranges_after(sequence, Ranges(ranges.begin(), ranges.size()));
+  }
+
+  // Makes many reads, with their cache misses overlapped, and returns one Reading for each. Each has its own
+  // number or refusal. They all begin when the call does, and share one patience.
+  [[nodiscard]] std::span<const Reading> read_batch(std::span<const Query> queries);
+
+  // A page of the keys that start with `prefix`. Start with cursor 0, and go on until it is 0 again. A key
+  // that exists throughout is listed exactly once.
+  [[nodiscard]] Listing list(std::string_view prefix, std::uint64_t cursor);
+
   // Starts fetching the node's deadline and these keys into the cache, in two steps: the next call takes the
   // second. Call it for every read, about four reads ahead, to overlap their misses.
   void prefetch(Keys keys);
+  void prefetch_ranges(Ranges ranges);
 
   // How long a read may spin for freshness, or for its number, before it is refused. The default is 1 ms.
   // Even with none, a read waits up to 1 ms for a write that is being applied to its keys.

@@ -11,6 +11,15 @@ struct Client::State {
         pipeline(cluster, sequence, options),
         replicas(cluster, options) {}
 
+  // Reads from state no older than `after` or `sequence`, and raises `sequence` to what it saw.
+  auto carry(std::uint64_t after, auto read) {
+    const auto reading = read(std::max(after, sequence));
+    // The caller is told once. Carrying a discarded number on would refuse every later read.
+    if (reading.refusal == Refusal::discarded && after <= sequence) sequence = 0;
+    sequence = std::max(sequence, reading.sequence);
+    return reading;
+  }
+
   std::uint64_t sequence = 0;
   client::Cluster cluster;
   client::Pipeline pipeline;
@@ -39,12 +48,15 @@ void Client::forget() { state_->pipeline.forget(); }
 std::uint64_t Client::sequence() const { return state_->sequence; }
 
 Reading Client::read_after(std::uint64_t sequence, Keys keys) {
-  std::uint64_t& carried = state_->sequence;
-  const Reading reading = state_->replicas.read_after(std::max(sequence, carried), keys);
-  // The caller is told once. Carrying a discarded number on would refuse every later read.
-  if (reading.refusal == Refusal::discarded && sequence <= carried) carried = 0;
-  carried = std::max(carried, reading.sequence);
-  return reading;
+  return state_->carry(sequence, [&](auto after) { return state_->replicas.read_after(after, keys); });
+}
+
+Reading Client::read_ranges_after(std::uint64_t sequence, Ranges ranges) {
+  return state_->carry(sequence, [&](auto after) { return state_->replicas.read_ranges_after(after, ranges); });
+}
+
+Listing Client::list(std::string_view prefix, std::uint64_t cursor) {
+  return state_->carry(0, [&](auto after) { return state_->replicas.list(after, prefix, cursor); });
 }
 
 }  // namespace tidecast

@@ -15,12 +15,43 @@ Replicas::Replicas(Cluster& cluster, const ClientOptions& options) : cluster_(cl
 
 Reading Replicas::read_after(std::uint64_t sequence, Reader::Keys keys) {
   if (keys.empty()) return {.refusal = Refusal::invalid, .reason = "no_keys"};
-  command_.clear();
-  append_count(command_, 2 + keys.size());
-  append_word(command_, "READAFTER");
+  begin("READAFTER", 1 + keys.size());
   append_number(command_, static_cast<std::int64_t>(sequence));
   for (const std::string_view key : keys) append_word(command_, key);
+  return ask_any();
+}
 
+Reading Replicas::read_ranges_after(std::uint64_t sequence, Reader::Ranges ranges) {
+  if (ranges.empty()) return {.refusal = Refusal::invalid, .reason = "no_keys"};
+  begin("READRANGEAFTER", 1 + 3 * ranges.size());
+  append_number(command_, static_cast<std::int64_t>(sequence));
+  for (const Range& range : ranges) {
+    append_word(command_, range.key);
+    append_number(command_, range.offset);
+    append_number(command_, range.size);
+  }
+  return ask_any();
+}
+
+Listing Replicas::list(std::uint64_t sequence, std::string_view prefix, std::uint64_t cursor) {
+  begin("LIST", 3);
+  append_word(command_, prefix);
+  append_number(command_, static_cast<std::int64_t>(cursor));
+  append_number(command_, static_cast<std::int64_t>(sequence));
+  Listing page{ask_any(), cursor};
+  if (!page) return page;
+  page.cursor = parse_number(page.values.empty() ? "" : page.values.front().value_or(""));
+  page.values = page.values.subspan(1);
+  return page;
+}
+
+void Replicas::begin(std::string_view verb, std::size_t arguments) {
+  command_.clear();
+  append_count(command_, 1 + arguments);
+  append_word(command_, verb);
+}
+
+Reading Replicas::ask_any() {
   ++reads_;
   Reading reading{.refusal = Refusal::stale, .reason = "unreachable"};
   for (std::size_t tries = 0; tries < std::max<std::size_t>(options_.read_tries, 1); ++tries) {

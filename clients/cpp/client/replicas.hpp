@@ -12,6 +12,8 @@ class Replicas {
   Replicas(Cluster& cluster, const ClientOptions& options);
 
   Reading read_after(std::uint64_t sequence, Reader::Keys keys);
+  Reading read_ranges_after(std::uint64_t sequence, Reader::Ranges ranges);
+  Listing list(std::uint64_t sequence, std::string_view prefix, std::uint64_t cursor);
 
  private:
   struct Node {
@@ -21,6 +23,8 @@ class Replicas {
     std::uint64_t last_read = 0;  // The read that last tried it.
   };
 
+  void begin(std::string_view verb, std::size_t arguments);
+  Reading ask_any();
   Node* choose();
   Reading ask(Node& node);
   Reading to_refusal(const Reply& reply);

@@ -1,12 +1,13 @@
 from __future__ import annotations
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import Any
 
 from .cluster import Cluster
 from .errors import Fenced, InDoubt, NotApplied, Refused
 from .pipeline import WINDOW, Pipeline
 from .replicas import Reading, Replicas
-from .write import Data, Outcome, Status, Write
+from .write import Data, Outcome, Status, Write, encode_number, encode_word
 
 
 class Client:
@@ -104,15 +105,39 @@ class Client:
 
     def read(self, *keys: Data, after: int = 0) -> Reading:
         """State no older than `after` or `sequence`. Raises Refused."""
+        reply = self._read(after, lambda least: [encode_word(b"READAFTER"), least, *map(encode_word, keys)])
+        return Reading(reply[0], reply[1:])
+
+    def read_ranges(self, *ranges: tuple[Data, int, int], after: int = 0) -> Reading:
+        """The same for chosen bytes, each range a key, an offset and a length. It may come back short."""
+        words = [word for key, offset, length in ranges
+                 for word in (encode_word(key), encode_number(offset), encode_number(length))]
+        reply = self._read(after, lambda least: [encode_word(b"READRANGEAFTER"), least, *words])
+        return Reading(reply[0], reply[1:])
+
+    def keys(self, prefix: Data = b"") -> Iterator[bytes]:
+        """Yields the keys that start with `prefix`, in no order, and once each. Raises Refused.
+
+        A key that exists from the first to the last is among them.
+        """
+        cursor = 0
+        while True:
+            words = [encode_word(b"LIST"), encode_word(prefix), encode_number(cursor)]
+            _, cursor, *keys = self._read(0, lambda least: [*words, least])
+            yield from keys
+            if cursor == 0:
+                return
+
+    def _read(self, after: int, command: Callable[[bytes], list[bytes]]) -> list[Any]:
         try:
-            reading = self._replicas.read(max(after, self.sequence), keys)
+            reply = self._replicas.read(command(encode_number(max(after, self.sequence))))
         except Refused as refusal:
             # The caller is told once. Carrying a discarded number on would refuse every later read.
             if refusal.reason == "discarded" and after <= self.sequence:
                 self._pipeline.sequence = 0
             raise
-        self._pipeline.sequence = reading.sequence
-        return reading
+        self._pipeline.sequence = reply[0]
+        return reply
 
     def _require_idle(self) -> None:
         if self.pending:

@@ -7,7 +7,6 @@ from typing import Any, NamedTuple
 
 from .cluster import Cluster, Connection, ConnectionLost
 from .errors import Error, Refused
-from .write import Data, encode_number, encode_word
 
 # A refusal costs a read one patience, and a frozen node costs it a whole silence.
 _SHUN_AFTER_REFUSAL = 0.1
@@ -16,7 +15,7 @@ _SILENCES_SHUNNED_AFTER_LOSS = 10
 
 class Reading(NamedTuple):
     sequence: int
-    values: list[bytes | None]  # One for each key: the state at `sequence`.
+    values: list[bytes | None]  # One for each key or range: the state at `sequence`.
 
 
 class Replicas:
@@ -27,8 +26,8 @@ class Replicas:
         self._connections: dict[str, Connection] = {}
         self._shunned_until: dict[str, float] = {}
 
-    def read(self, after: int, keys: Sequence[Data]) -> Reading:
-        words = [encode_word(b"READAFTER"), encode_number(after), *map(encode_word, keys)]
+    def read(self, words: Sequence[bytes]) -> list[Any]:
+        """The reply to a command, given as its encoded words. It starts with a sequence number."""
         command = b"*%d\r\n%b" % (len(words), b"".join(words))
         reason = "unreachable"
         tried: list[str] = []
@@ -41,7 +40,7 @@ class Replicas:
                 self._shun(server, _SILENCES_SHUNNED_AFTER_LOSS * self._cluster.silence)
                 continue
             if isinstance(reply, list):
-                return Reading(reply[0], reply[1:])
+                return reply
             reason = _reason_to_try_another(str(reply))
             self._shun(server, _SHUN_AFTER_REFUSAL)
         raise Refused(reason)

@@ -12,8 +12,8 @@ constexpr std::size_t kMostWaitingPieces = 4096;
 
 }  // namespace
 
-BackgroundCommand::BackgroundCommand(Job job, std::span<const int> cores, std::function<void()> notify)
-    : notify_(std::move(notify)),
+BackgroundCommand::BackgroundCommand(Job job, Output output, std::span<const int> cores, std::function<void()> notify)
+    : output_(output), notify_(std::move(notify)),
       thread_([this, job = std::move(job), cores](const std::stop_token& stop) { run(job, cores, stop); }) {}
 
 void BackgroundCommand::run(const Job& job, std::span<const int> cores, const std::stop_token& stop) {
@@ -51,7 +51,7 @@ bool BackgroundCommand::collect(Encoder out) {
   const std::lock_guard lock(mutex_);
   std::string_view rest = to_text(pieces_);
   for (const std::size_t size : piece_sizes_) {
-    out.bulk(rest.substr(0, size));
+    output_ == Output::encoded ? out.encoded(rest.substr(0, size)) : out.bulk(rest.substr(0, size));
     rest.remove_prefix(size);
   }
   pieces_.clear();
@@ -62,7 +62,7 @@ bool BackgroundCommand::collect(Encoder out) {
     out.error(error_);
   } else if (result_) {
     out.integer(*result_);
-  } else {
+  } else if (output_ == Output::bulk_strings) {
     out.status("OK");
   }
   return true;

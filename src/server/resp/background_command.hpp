@@ -16,8 +16,11 @@ class BackgroundCommand {
   // Returns the integer that ends the reply, or nothing for +OK. Throws an Error for the client.
   using Job = std::function<std::optional<std::uint64_t>(const Sink&, const std::stop_token&)>;
 
+  // With `encoded`, the job gives the sink the whole reply as RESP, or throws before it gives anything.
+  enum class Output : std::uint8_t { bulk_strings, encoded };
+
   // `notify` is called from the command's thread whenever collect() has something new.
-  BackgroundCommand(Job job, std::span<const int> cores, std::function<void()> notify);
+  BackgroundCommand(Job job, Output output, std::span<const int> cores, std::function<void()> notify);
 
   // Encodes what is ready. True once that includes the end.
   bool collect(Encoder out);
@@ -28,6 +31,7 @@ class BackgroundCommand {
   void run(const Job& job, std::span<const int> cores, const std::stop_token& stop);
   void offer(Bytes piece, const std::stop_token& stop);
 
+  const Output output_;
   std::function<void()> notify_;
   std::mutex mutex_;
   std::condition_variable_any collected_;

@@ -61,6 +61,8 @@ struct Context {
   Window window;
   WriteBuilder builder;
   std::vector<std::string_view> queued_words;
+  std::vector<Range> ranges;
+  std::vector<Range> cut_ranges;
 
   Instant now;                     // The start of this turn of the thread.
   std::uint64_t reads_served = 0;  // Both since publish_counts().

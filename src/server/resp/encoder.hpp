@@ -18,6 +18,7 @@ class Encoder {
   void integer(std::integral auto number) { header(':', number); }
   void array(std::size_t elements) { header('*', elements); }
   void map(std::size_t pairs) { resp3_ ? header('%', pairs) : array(2 * pairs); }
+  void encoded(std::string_view bytes) { queue_.append(bytes); }
   void nil() { queue_.append(resp3_ ? "_\r\n" : "$-1\r\n"); }
   void bulk(std::string_view bytes) {
     queue_.commit(put_resp_bulk(queue_.reserve(kMostFraming + bytes.size()), bytes));

@@ -69,18 +69,22 @@ Wait Session::start_background(BackgroundCommand::Job job) {
   if (context_.backgrounds == kMostBackgroundCommands) {
     fail("ERR busy: {} SNAPSHOT, LOG or HANDOVER commands are already running", kMostBackgroundCommands);
   }
+  launch(std::move(job), BackgroundCommand::Output::bulk_strings);
+  ++context_.backgrounds;
+  return Wait::turn;
+}
+
+void Session::launch(BackgroundCommand::Job job, BackgroundCommand::Output output) {
   const auto notify = [&context = context_] {
     context.background_news = true;
     context.bell.ring();
   };
   try {
-    background_ = std::make_unique<BackgroundCommand>(std::move(job),
+    background_ = std::make_unique<BackgroundCommand>(std::move(job), output,
                                                       context_.services.config.background_cores, notify);
   } catch (const std::system_error& error) {
     fail("ERR busy: cannot start a thread: {}", error.what());
   }
-  ++context_.backgrounds;
-  return Wait::turn;
 }
 
 Wait Session::attend_background(bool client_hung_up) {
@@ -93,7 +97,9 @@ Wait Session::attend_background(bool client_hung_up) {
 }
 
 void Session::end_background() {
-  if (background_) --context_.backgrounds;
+  // Large reads are limited by the memory that they hold, and the others by their number.
+  if (background_ && large_read_bytes_ == 0) --context_.backgrounds;
+  context_.memory.refund(std::exchange(large_read_bytes_, 0));
   background_.reset();
   following_ = false;
 }

@@ -28,8 +28,9 @@ struct Substitute {
   std::string_view ours;
 };
 
-constexpr std::array<Substitute, 12> kSubstitutes{{
-    {"GET MGET GETRANGE STRLEN EXISTS HGET HMGET HGETALL", "READ key [key ...]"},
+constexpr std::array<Substitute, 14> kSubstitutes{{
+    {"GETRANGE", "READRANGE key offset length"},
+    {"GET MGET STRLEN EXISTS HGET HMGET HGETALL", "READ key [key ...]"},
     {"SET SETEX PSETEX GETSET HSET HMSET", "PUT key value"},
     {"MSET", "WRITE PUT key value [PUT key value ...]"},
     {"SETNX MSETNX", "WRITE DEFAULT key value, or WRITE ABSENT key PUT key value"},
@@ -39,7 +40,8 @@ constexpr std::array<Substitute, 12> kSubstitutes{{
     {"WATCH UNWATCH", "WRITE UNCHANGED key seq, followed by the changes"},
     {"WAIT WAITAOF", "READAFTER seq key; a write is replicated before it is answered"},
     {"DBSIZE ROLE", "INFO"},
-    {"KEYS SCAN SAVE BGSAVE", "tidecast export or tidecast backup"},
+    {"KEYS SCAN", "LIST prefix cursor"},
+    {"SAVE BGSAVE", "tidecast export or tidecast backup"},
     {"FAILOVER", "HANDOVER [node]"},
 }};
 
@@ -62,10 +64,14 @@ const Session::Command* Session::find_command(std::string_view verb) {
   // The busiest come first.
   static constexpr auto kCommands = std::to_array<Command>({
       {"READ", &Session::read, Role::read, Command::anywhere, 2, kAny, " key [key ...]"},
+      {"READRANGE", &Session::read_range, Role::read, Command::anywhere, 4, kAny,
+       " key offset length [key offset length ...]"},
       {"PATCH", &Session::write_clause, Role::write, Command::anywhere, 4, 4, " key offset bytes"},
       {"WRITE", &Session::write, Role::write, Command::anywhere, 2, kAny, " clause [clause ...]"},
       {"PUT", &Session::write_clause, Role::write, Command::anywhere, 3, 3, " key value"},
       {"READAFTER", &Session::read_after, Role::read, Command::anywhere, 3, kAny, " seq key [key ...]"},
+      {"READRANGEAFTER", &Session::read_range_after, Role::read, Command::anywhere, 5, kAny,
+       " seq key offset length [key offset length ...]"},
       {"REMOVE", &Session::write_clause, Role::write, Command::anywhere, 2, 2, " key"},
       {"MULTI", &Session::multi, Role::read, Command::alone, 1, 1, ""},
       {"EXEC", &Session::exec, Role::read, Command::anywhere, 1, 1, ""},
@@ -76,6 +82,7 @@ const Session::Command* Session::find_command(std::string_view verb) {
       {"RECEIPT", &Session::receipt, Role::write, Command::alone, 3, 3, " client n"},
       {"PUTINT", &Session::write_clause, Role::write, Command::anywhere, 3, 3, " key n"},
       {"PATCHINT", &Session::write_clause, Role::write, Command::anywhere, 4, 4, " key offset n"},
+      {"LIST", &Session::list, Role::read, Command::after_all, 3, 4, " prefix cursor [seq]"},
       {"PATIENCE", &Session::patience, Role::read, Command::alone, 2, 2, " microseconds"},
       {"PING", &Session::ping, Role::read, Command::alone, 1, 2, " [message]"},
       {"ECHO", &Session::ping, Role::read, Command::alone, 2, 2, " message"},

@@ -10,7 +10,7 @@
 namespace tidecast::resp {
 
 // The meaning of one client's requests, apart from its socket. session.cpp dispatches them to
-// data_commands.cpp, name_commands.cpp, greeting_commands.cpp and node_commands.cpp.
+// data_commands.cpp, read_commands.cpp, name_commands.cpp, greeting_commands.cpp and node_commands.cpp.
 class Session {
  public:
   Session(Context& context, Connection& connection);
@@ -33,7 +33,7 @@ class Session {
   bool authenticated() const { return role_ != Role::none; }
   bool quitting() const { return quitting_; }
   std::size_t memory_held() const {
-    return replies_.capacity() + (transaction_ ? transaction_->capacity() : 0);
+    return replies_.capacity() + large_read_bytes_ + (transaction_ ? transaction_->capacity() : 0);
   }
 
  private:
@@ -50,6 +50,9 @@ class Session {
   Wait receipt(Words words);
   Wait read(Words words);
   Wait read_after(Words words);
+  Wait read_range(Words words);
+  Wait read_range_after(Words words);
+  Wait list(Words words);
   Wait patience(Words words);
   Wait multi(Words words);
   Wait exec(Words words);
@@ -72,16 +75,19 @@ class Session {
   Wait log(Words words);
 
   Wait room_to_write() const;
-  Wait room_to_queue(Words words) const;
+  Wait room_to_queue(std::size_t bytes) const;
   void submit_write(Words clauses, Replies::Form form);
   Wait submit_for_name(const writes::Clause& clause, Replies::Form form);
-  Wait read_or_queue(std::uint64_t after, Words keys);
-  Wait serve_read(std::uint64_t after, Words keys, std::span<const std::uint16_t> parts);
-  Wait serve_queued_reads(Words keys);
+  Wait read_or_queue(std::uint64_t after, Reader::Ranges ranges);
+  Wait serve_read(std::uint64_t after, Reader::Ranges ranges, std::span<const std::uint16_t> parts);
+  Wait start_large_read(std::uint64_t after, Reader::Ranges ranges, std::span<const std::uint16_t> parts,
+                        std::size_t most_bytes);
+  Wait serve_queued_reads();
   Wait refuse_read(const Reading& reading, std::uint64_t wanted);
   void log_in(std::string_view user, std::string_view password);
   void set_name(std::string_view name);
   Wait start_background(BackgroundCommand::Job job);
+  void launch(BackgroundCommand::Job job, BackgroundCommand::Output output);
   void end_background();
   Wait reply_ok();
 
@@ -92,6 +98,7 @@ class Session {
   std::optional<Instant> patience_ends_;
   std::optional<Transaction> transaction_;
   std::unique_ptr<BackgroundCommand> background_;
+  std::size_t large_read_bytes_ = 0;  // Charged to the budget, if the background command is a read.
   bool following_ = false;  // The background command has no end of its own.
   bool quitting_ = false;
   int failed_logins_ = 0;

@@ -5,6 +5,11 @@
 namespace tidecast::resp {
 namespace {
 
+struct Bounds {
+  std::uint32_t offset;
+  std::uint32_t size;
+};
+
 [[noreturn]] void reject_mixture() {
   fail("ERR MULTI takes either writes or reads, not both: pipeline them without a transaction");
 }
@@ -18,15 +23,30 @@ void Transaction::queue_write(Words clauses, WriteBuilder& builder) {
   ++writes_;
 }
 
-void Transaction::queue_read(std::uint64_t after, Words keys) {
+void Transaction::queue_read(std::uint64_t after, Reader::Ranges ranges) {
   if (writes_ > 0) reject_mixture();
-  if (keys_ + keys.size() > kMaxReadKeys) {
+  if (keys_ + ranges.size() > kMaxReadKeys) {
     fail("ERR too many keys: the limit is {} in a MULTI; pipeline without a transaction", kMaxReadKeys);
   }
-  keep(keys);
-  keys_ += keys.size();
-  reads_.push_back(keys.size());
+  for (const Range& range : ranges) {
+    keep({&range.key, 1});
+    words_.append(to_text(bytes_of(Bounds{range.offset, range.size})));
+  }
+  keys_ += ranges.size();
+  reads_.push_back(ranges.size());
   if (after != 0) afters_.push_back(after);
+}
+
+std::size_t Transaction::size_of(Words words) {
+  std::size_t size = 0;
+  for (const std::string_view word : words) size += sizeof(std::uint32_t) + word.size();
+  return size;
+}
+
+std::size_t Transaction::size_of(Reader::Ranges ranges) {
+  std::size_t size = 0;
+  for (const Range& range : ranges) size += size_of(Words(&range.key, 1)) + sizeof(Bounds);
+  return size;
 }
 
 void Transaction::keep(Words words) {
@@ -44,6 +64,16 @@ void Transaction::list_words(std::vector<std::string_view>& words) const {
   while (const auto size = take<std::uint32_t>(rest)) {
     words.push_back(to_text(rest.first(*size)));
     rest = rest.subspan(*size);
+  }
+}
+
+void Transaction::list_ranges(std::vector<Range>& ranges) const {
+  ranges.clear();
+  Bytes rest = to_bytes(words_.view());
+  while (const auto size = take<std::uint32_t>(rest)) {
+    const auto bounds = load<Bounds>(&rest[*size]);
+    ranges.push_back({to_text(rest.first(*size)), bounds.offset, bounds.size});
+    rest = rest.subspan(*size + sizeof bounds);
   }
 }
 

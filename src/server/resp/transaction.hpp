@@ -1,5 +1,6 @@
 #pragma once
 
+#include <tidecast/reader.hpp>
 #include <vector>
 
 #include "resp/memory.hpp"
@@ -14,10 +15,15 @@ class Transaction {
   explicit Transaction(Memory& memory) : words_(memory) {}
 
   void queue_write(Words clauses, WriteBuilder& builder);
-  void queue_read(std::uint64_t after, Words keys);
+  void queue_read(std::uint64_t after, Reader::Ranges ranges);
+  // What queueing them adds to size().
+  static std::size_t size_of(Words words);
+  static std::size_t size_of(Reader::Ranges ranges);
 
-  // Replaces `words` with the queued clauses, or keys. They last until the transaction next changes.
+  // Replaces `words` with the queued clauses. They last until the transaction next changes.
   void list_words(std::vector<std::string_view>& words) const;
+  // The same for the queued reads.
+  void list_ranges(std::vector<Range>& ranges) const;
   std::size_t writes() const { return writes_; }
   // How many keys each queued read has.
   std::span<const std::uint16_t> reads() const { return reads_; }
@@ -32,7 +38,7 @@ class Transaction {
  private:
   void keep(Words words);
 
-  ByteQueue words_;  // Each is a 32-bit length, then its bytes.
+  ByteQueue words_;  // Each is a 32-bit length, then its bytes. A range's key has its bounds after it.
   WriteBuilder::Tally tally_;
   std::size_t writes_ = 0;
   std::vector<std::uint16_t> reads_;

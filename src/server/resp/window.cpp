@@ -6,6 +6,20 @@ namespace {
 // Ends a window early, so that one whose first request must wait wastes little work.
 constexpr std::size_t kEnoughWords = 128;
 
+void add_keys(Words keys, std::vector<Range>& ranges) {
+  for (const std::string_view key : keys) ranges.emplace_back().key = key;
+}
+
+// What is wrong with the request is found when it runs.
+void add_ranges(Words words, std::vector<Range>& ranges) {
+  for (; words.size() >= 3; words = words.subspan(3)) {
+    Range& range = ranges.emplace_back();
+    range.key = words[0];
+    range.offset = parse_whole<std::uint32_t>(words[1]).value_or(0);
+    range.size = parse_whole<std::uint32_t>(words[2]).value_or(0);
+  }
+}
+
 }  // namespace
 
 Parsed Window::fill(std::string_view input) {
@@ -25,17 +39,19 @@ Parsed Window::fill(std::string_view input) {
 
 void Window::prefetch_reads(Reader& reader) {
   if (count_ < 2) return;  // A read overlaps the misses of its own keys.
-  keys_.clear();
+  ranges_.clear();
   for (std::size_t index = 0; index < count_; ++index) {
     const Words request = words(index);
     if (request.size() < 2) continue;
-    if (is(request[0], "READ")) keys_.insert(keys_.end(), request.begin() + 1, request.end());
-    if (is(request[0], "READAFTER")) keys_.insert(keys_.end(), request.begin() + 2, request.end());
+    if (is(request[0], "READ")) add_keys(request.subspan(1), ranges_);
+    if (is(request[0], "READAFTER")) add_keys(request.subspan(2), ranges_);
+    if (is(request[0], "READRANGE")) add_ranges(request.subspan(1), ranges_);
+    if (is(request[0], "READRANGEAFTER")) add_ranges(request.subspan(2), ranges_);
   }
-  if (keys_.empty()) return;
+  if (ranges_.empty()) return;
   // The first call fetches the keys' slots, and the second the entries that those point to.
-  reader.prefetch(keys_);
-  reader.prefetch({});
+  reader.prefetch_ranges(ranges_);
+  reader.prefetch_ranges({});
 }
 
 }  // namespace tidecast::resp

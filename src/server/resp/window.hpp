@@ -30,7 +30,7 @@ class Window {
   Parser parser_;
   std::array<Request, 16> requests_{};
   std::size_t count_ = 0;
-  std::vector<std::string_view> keys_;
+  std::vector<Range> ranges_;
 };
 
 }  // namespace tidecast::resp

@@ -85,5 +85,73 @@ TEST_F(TableFileTest, EveryReadIsTheStateAtItsNumber) {
   check_reads(2);
 }
 
+TEST_F(TableFileTest, EveryReadOfABatchIsTheStateAtItsNumber) {
+  const Ledger ledger;
+  Table table(file, Ledger::kAccounts * 400);
+  const std::jthread writer = repeat([&] { ledger.advance(table); });
+
+  Random random(1);
+  Reader reader = Reader::open(file);
+  std::array<std::array<Range, 3>, 40> checks;
+  for (int served = 0; served < (kThreadSanitizer ? 5'000 : 100'000);) {
+    std::vector<Query> queries;
+    for (auto& check : checks) {
+      for (Range& range : check) {
+        range = {ledger.names[random.below(Ledger::kAccounts)], static_cast<std::uint32_t>(random.below(200)),
+                 static_cast<std::uint32_t>(random.below(200))};
+      }
+      queries.push_back({check});
+    }
+    const std::span<const Reading> readings = reader.read_batch(queries);
+    for (std::size_t at = 0; at < readings.size(); ++at) {
+      for (std::size_t i = 0; i < readings[at].values.size(); ++i) {
+        const Range& range = checks[at][i];
+        auto expected = ledger.value(readings[at].sequence, std::stoul(std::string(range.key)));
+        if (expected) expected = expected->substr(range.offset, range.size);
+        ASSERT_EQ(readings[at].values[i], expected);
+      }
+      if (readings[at]) ++served;
+    }
+  }
+}
+
+// Each write removes and puts back one key that stays, resizes another, and creates or removes a third.
+TEST_F(TableFileTest, AListingHasEachKeyThatStaysExactlyOnce) {
+  constexpr std::uint64_t kKeys = 1500;
+  Table table(file, kKeys * 500);
+  const auto name = [](std::string_view kind, std::uint64_t number) { return fmt::format("{}{}", kind, number); };
+  for (std::uint64_t key = 0; key < kKeys; ++key) ASSERT_TRUE(table.put(user(name("stays", key)), {}, {}));
+  serve(table);
+  Random random(1);
+  const std::jthread writer = repeat([&] {
+    const Sequence by = table.applied().next();
+    const std::string renewed = name("stays", random.below(kKeys));
+    table.remove(user(renewed), by);
+    const std::string passing = name("passes", random.below(kKeys));
+    if (random.chance(0.5)) {
+      table.remove(user(passing), by);
+    } else {
+      EXPECT_TRUE(table.put(user(passing), {}, by));
+    }
+    EXPECT_TRUE(table.put(user(name("stays", random.below(kKeys))), Buffer(random.below(300)), by));
+    EXPECT_TRUE(table.put(user(renewed), {}, by));
+    table.publish(by);
+  });
+
+  Reader reader = Reader::open(file);
+  reader.set_patience(60s);
+  for (int round = 0; round < (kThreadSanitizer ? 20 : 300); ++round) {
+    std::vector<int> counts(kKeys);
+    std::uint64_t cursor = 0;
+    do {
+      const Listing page = reader.list("stays", cursor);
+      ASSERT_TRUE(page);
+      for (const auto& key : page.values) ++counts.at(std::stoul(std::string(key.value().substr(5))));
+      cursor = page.cursor;
+    } while (cursor != 0);
+    ASSERT_EQ(std::ranges::count(counts, 1), kKeys);
+  }
+}
+
 }  // namespace
 }  // namespace tidecast::table

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "table/lister.hpp"
 #include "table/mapped_table.hpp"
 #include "table/viewer.hpp"
 
@@ -18,9 +19,12 @@ constexpr Duration kYieldAfter = 50us;
 // A refused reader looks this often for a new file. Shorter silences, the usual kind, cost no system call.
 constexpr Duration kFollowEvery = 2ms;
 
-struct Announced {
-  std::uint64_t hash;
-  std::uint64_t guess;  // Of its entry.
+constexpr Reading kOtherClock{.refusal = Refusal::stale, .reason = "other_clock"};
+
+// What the reads of one call share while they are refused.
+struct Waiting {
+  Instant start;
+  std::optional<Instant> busy_since;
 };
 
 }  // namespace
@@ -28,12 +32,6 @@ struct Announced {
 struct Reader::State {
   explicit State(const std::filesystem::path& path)
       : file(std::filesystem::absolute(path)), table(table::MappedTable::open(file)), viewer(table->view()) {}
-
-  Reading first_try(Instant now, std::uint64_t sequence, Keys keys) {
-    if (!table->shares_our_clock()) [[unlikely]]
-      return {.refusal = Refusal::stale, .reason = "other_clock"};
-    return viewer.read(now, sequence, keys);
-  }
 
   // True if it moved to a new file.
   bool follow(Instant now) {
@@ -47,34 +45,38 @@ struct Reader::State {
     } catch (const std::runtime_error&) {
       return false;  // The old table's refusal stands until there is a good new one.
     }
-    viewer = table::Viewer(table->view());
+    viewer.move_to(table->view());
     return true;
   }
 
-  Reading persist(Reading reading, Instant start, std::uint64_t sequence, Keys keys) {
-    std::optional<Instant> busy_since;
-    while (reading.refusal == Refusal::stale || reading.refusal == Refusal::behind) {
+  // A table on another clock has a deadline that means nothing here.
+  bool is_served(const Reading& reading) const { return reading && table->shares_our_clock(); }
+
+  // Tries again until `reading` is served, or refused for good, or the patience has run out.
+  template <class Result, class Retry>
+  void persist(Result& reading, Waiting& waiting, Retry retry) {
+    for (bool has_retried = false;; has_retried = true) {
+      if (!table->shares_our_clock()) static_cast<Reading&>(reading) = kOtherClock;
+      if (reading.refusal != Refusal::stale && reading.refusal != Refusal::behind) return;
       const Instant now = Clock::now();
-      if (reading.refusal == Refusal::stale && follow(now)) {
-        reading = first_try(now, sequence, keys);
-        continue;
+      if (reading.refusal != Refusal::stale || !follow(now)) {
+        const bool busy = reading.reason == table::Viewer::kBusy;
+        if (busy && !waiting.busy_since) waiting.busy_since = now;
+        const bool rides_out = busy && (!has_retried || now - *waiting.busy_since < kRideOut);
+        if (now - waiting.start >= patience && !rides_out) return;
+        if (busy && has_retried) await_publication(now - *waiting.busy_since);
+        _mm_pause();
       }
-      const bool busy = reading.reason == table::Viewer::kBusy;
-      if (busy && !busy_since) busy_since = now;
-      if (now - start >= patience && !(busy && now - *busy_since < kRideOut)) break;
-      if (busy) await_publication(now - *busy_since);
-      _mm_pause();
-      if (table->shares_our_clock()) reading = viewer.retry(Clock::now());
+      reading = retry(Clock::now());
     }
-    return reading;
   }
 
   // Briefly. Copying again any sooner would only take cache lines from the writer.
   void await_publication(Duration waited) const {
-    constexpr int kMostSpins = 256;
-    const std::uint64_t seen = viewer.sequence();
-    if (waited > kYieldAfter) std::this_thread::yield();
+    constexpr int kMostSpins = 32;
     const auto& applied = table->view().header().applied;
+    const std::uint64_t seen = applied.load(std::memory_order_relaxed);
+    if (waited > kYieldAfter) std::this_thread::yield();
     for (int spin = 0; spin < kMostSpins && applied.load(std::memory_order_relaxed) == seen; ++spin)
       _mm_pause();
   }
@@ -82,10 +84,9 @@ struct Reader::State {
   std::filesystem::path file;
   std::shared_ptr<const table::MappedTable> table;
   table::Viewer viewer;
+  table::Lister lister;
   Duration patience = 1ms;
   Instant next_look;
-  // Keys whose slots are on their way into the cache, and whose entries the next prefetch() will fetch.
-  std::vector<Announced> announced;
 };
 
 Reader::Reader(std::unique_ptr<State> state) : state_(std::move(state)) {}
@@ -96,27 +97,44 @@ Reader::~Reader() = default;
 Reader Reader::open(const std::filesystem::path& table) { return Reader(std::make_unique<State>(table)); }
 
 Reading Reader::read_after(std::uint64_t sequence, Keys keys) {
-  const Instant start = Clock::now();
-  Reading reading = state_->first_try(start, sequence, keys);
-  if (!reading) [[unlikely]]
-    reading = state_->persist(reading, start, sequence, keys);
+  Waiting waiting{Clock::now()};
+  Reading reading = state_->viewer.read(waiting.start, sequence, keys);
+  if (!state_->is_served(reading)) [[unlikely]]
+    state_->persist(reading, waiting, [&](Instant now) { return state_->viewer.retry(now); });
   return reading;
 }
 
-void Reader::prefetch(Keys keys) {
-  const table::View& view = state_->table->view();
-  __builtin_prefetch(&view.header().deadline_ns);
-  // Loops this short let the processor translate many addresses at once.
-  std::vector<Announced>& announced = state_->announced;
-  for (Announced& key : announced) key.guess = view.guess(key.hash);
-  for (const Announced& key : announced) view.prefetch_entry(key.guess);
-  announced.clear();
-  for (const std::string_view key : keys) {
-    const std::uint64_t hash = table::hash_key(table::Space::user, key);
-    announced.emplace_back().hash = hash;
-    view.prefetch_slot(hash);
-  }
+Reading Reader::read_ranges_after(std::uint64_t sequence, Ranges ranges) {
+  const Query query{ranges, sequence};
+  return read_batch({&query, 1}).front();
 }
+
+std::span<const Reading> Reader::read_batch(std::span<const Query> queries) {
+  Waiting waiting{Clock::now()};
+  const std::span<Reading> readings = state_->viewer.read(waiting.start, queries);
+  // Before any wait, since a move to another table would leave these looking served.
+  if (!state_->table->shares_our_clock()) [[unlikely]]
+    std::ranges::fill(readings, kOtherClock);
+  for (std::size_t at = 0; at < readings.size(); ++at) {
+    if (!readings[at]) [[unlikely]]
+      state_->persist(readings[at], waiting, [&](Instant now) { return state_->viewer.retry(now, at); });
+  }
+  return readings;
+}
+
+Listing Reader::list(std::string_view prefix, std::uint64_t cursor) {
+  const auto attempt = [&](Instant now) {
+    return state_->lister.list(state_->table->view(), now, prefix, cursor);
+  };
+  Waiting waiting{Clock::now()};
+  Listing listing = attempt(waiting.start);
+  state_->persist(listing, waiting, attempt);
+  if (!listing) listing.cursor = cursor;
+  return listing;
+}
+
+void Reader::prefetch(Keys keys) { state_->viewer.announce(keys); }
+void Reader::prefetch_ranges(Ranges ranges) { state_->viewer.announce(ranges); }
 
 void Reader::set_patience(std::chrono::microseconds patience) {
   state_->patience = std::clamp<std::chrono::microseconds>(patience, 0us, 24h);

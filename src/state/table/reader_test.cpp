@@ -64,6 +64,82 @@ TEST_F(ReaderTest, ReadsValuesAndTheirNumber) {
   EXPECT_EQ(reader.read({}).sequence, 3U);
 }
 
+TEST_F(ReaderTest, ARangeIsThatPartOfTheValue) {
+  Table table(file, kCapacity);
+  Random random(1);
+  const std::string value = random_text(random, 100);
+  write(table, "k", value);
+  serve(table);
+  Reader reader = Reader::open(file);
+  for (std::uint32_t offset = 0; offset < 120; ++offset) {
+    for (const std::uint32_t size : {0U, 1U, 8U, 16U, 17U, 33U, 48U, 49U, 100U, UINT32_MAX}) {
+      EXPECT_THAT(reader.read_ranges({{"k", offset, size}, {"missing", offset, size}}).values,
+                  ElementsAre(value.substr(std::min(offset, 100U), size), std::nullopt));
+    }
+  }
+  EXPECT_THAT(reader.read_ranges({{"k"}, {"k", UINT32_MAX, UINT32_MAX}}).values, ElementsAre(value, ""));
+}
+
+TEST_F(ReaderTest, EachReadOfABatchHasItsOwnFate) {
+  Table table(file, kCapacity);
+  table.discard({1}, {5});
+  table.publish({6});
+  write(table, "still", "value");
+  write(table, "changing", "old");
+  serve(table);
+  ASSERT_TRUE(table.patch(user("changing"), 0, to_bytes("new"), {9}));
+  const std::string long_key(kMaxKeyBytes + 1, 'k');
+  const std::vector<Range> still{{"still", 1, 3}}, changing{{"changing"}}, too_long{{"still"}, {long_key}};
+  const std::vector<Range> too_many(kMaxReadKeys + 1);
+  const std::vector<Query> round{{still}, {changing}, {still, 9}, {still, 5}, {too_long}, {too_many}, {}};
+  std::vector<Query> queries;
+  while (queries.size() < 700) queries.insert(queries.end(), round.begin(), round.end());
+
+  Reader reader = Reader::open(file);
+  reader.set_patience(0us);
+  const std::span<const Reading> readings = reader.read_batch(queries);
+  ASSERT_EQ(readings.size(), queries.size());
+  const std::array reasons{"", "busy", "behind", "discarded", "key_too_long", "too_many_keys", ""};
+  for (std::size_t at = 0; at < readings.size(); ++at) {
+    EXPECT_EQ(readings[at].reason, reasons[at % round.size()]);
+    if (at % round.size() != 0) continue;
+    EXPECT_THAT(readings[at].values, ElementsAre("alu"));
+  }
+  table.withdraw(Condition::gap);
+  EXPECT_EQ(reader.read_batch(round).front().reason, "gap");
+  EXPECT_TRUE(reader.read_batch({}).empty());
+}
+
+TEST_F(ReaderTest, AListingGoesOnInATableOfAnotherSize) {
+  Table small(file, 4 << 20);
+  Table large(folder / "large", 64 << 20);
+  std::vector<std::string> expected;
+  for (int number = 0; number < 15'000; ++number) {
+    const std::string key = fmt::format("{}:{}", number % 3, number);
+    if (key.starts_with("1:")) expected.push_back(key);
+    for (Table* table : {&small, &large}) write(*table, key, "v");
+  }
+  ASSERT_TRUE(small.put({Space::system, "1:hidden"}, {}, {1}));
+  std::array readers{Reader::open(file), Reader::open(folder / "large")};
+  EXPECT_EQ(readers[0].list("1:", 0).reason, "starting");
+  serve(small);
+  serve(large);
+  EXPECT_EQ(readers[0].list("", UINT64_MAX).refusal, Refusal::invalid);
+
+  std::vector<std::string> listed;
+  std::size_t pages = 0;
+  for (std::uint64_t cursor = 0; pages == 0 || cursor != 0; ++pages) {
+    const Listing page = readers[pages % 2].list("1:", cursor);
+    ASSERT_TRUE(page);
+    for (const auto& key : page.values) listed.emplace_back(key.value());
+    cursor = page.cursor;
+  }
+  EXPECT_GT(pages, 4U);
+  std::ranges::sort(listed);
+  std::ranges::sort(expected);
+  EXPECT_EQ(listed, expected);
+}
+
 TEST_F(ReaderTest, NamesEachRefusal) {
   Table table(file, kCapacity);
   Reader reader = Reader::open(file);
@@ -183,6 +259,8 @@ TEST_F(ReaderTest, ATableFromAnotherBootNeverServes) {
   overwrite(offsetof(Identity, clock), 1);
   Reader reader = Reader::open(file);
   EXPECT_EQ(reader.read({}).reason, "other_clock");
+  EXPECT_EQ(reader.read_ranges({{"k"}}).reason, "other_clock");
+  EXPECT_EQ(reader.list("", 0).reason, "other_clock");
   table.reset();
   expect_new_life_is_read(reader);
 }
@@ -190,7 +268,7 @@ TEST_F(ReaderTest, ATableFromAnotherBootNeverServes) {
 TEST_F(ReaderTest, RejectsWhatIsNotAWholeTable) {
   expect_unreadable("No such file");
   const std::vector<std::tuple<std::size_t, std::uint64_t, const char*>> damages{
-      {offsetof(Identity, version), 2, "format 2"},
+      {offsetof(Identity, version), 1, "format 1"},
       {offsetof(Identity, slots), 0, "damaged"},
       {offsetof(Identity, slots), UINT64_MAX, "damaged"},
       {offsetof(Identity, size), 1ULL << 40, "damaged"}};

@@ -103,7 +103,7 @@ void Table::remove(const Key& key, Sequence by) {
 }
 
 void Table::mark_stripe(std::uint64_t key_hash, Sequence by) {
-  memory_.header().stripes[key_hash % Header::kStripes].store(by.value, std::memory_order_relaxed);
+  memory_.header().stripes[View::stripe_of(view_.home(key_hash))].store(by.value, std::memory_order_relaxed);
   fence<std::memory_order_release>();
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "table/layout.hpp"
 
 namespace tidecast::table {
@@ -27,8 +29,21 @@ class View {
     return static_cast<__uint128_t>(key_hash) * slots_ >> 64;
   }
   std::uint64_t after(std::uint64_t index) const { return index + 1 == slots_ ? 0 : index + 1; }
+  // Keys whose homes lie in one run of this many slots share a stripe, so one look at it covers the run.
+  static constexpr std::uint64_t kStripeSlots = 8;
+  static std::size_t stripe_of(std::uint64_t home) { return home / kStripeSlots % Header::kStripes; }
+  std::uint64_t stripe(std::uint64_t home) const {
+    return header().stripes[stripe_of(home)].load(std::memory_order_acquire);
+  }
   static std::uint64_t slot_offset(std::uint64_t index) { return kIndexOffset + index * kSlotBytes; }
   Slot slot(std::uint64_t index) const { return {peek(at(slot_offset(index)))}; }
+
+  // After a copy from `entry`, or after finding no entry (0) for the key: whether a write later than `sequence`
+  // has reached the key. The stripe comes last, since it vouches that the entry was still this key's.
+  [[gnu::always_inline]] bool changed_since(std::uint64_t entry, std::uint64_t key_hash,
+                                            std::uint64_t sequence) const {
+    return (entry != 0 && peek(at(entry)) > sequence) || stripe(home(key_hash)) > sequence;
+  }
 
   // False if the entry is over the size limit, or would reach outside the table.
   // Not a std::optional, which GCC builds on the stack at the cost of a stalled load.
@@ -58,17 +73,29 @@ class View {
     return {index, 0, {}};
   }
 
-  // The offset that locate() will most likely find, judged from the index alone. Zero if unsure.
-  [[gnu::always_inline]] std::uint64_t guess(std::uint64_t key_hash) const {
+  // The slot where locate() will most likely end, judged from the index alone.
+  [[gnu::always_inline]] std::uint64_t probe(std::uint64_t key_hash) const {
     constexpr int kMostProbes = 16;
     std::uint64_t index = home(key_hash);
-    for (int probe = 0; probe < kMostProbes; ++probe, index = after(index)) {
-      const Slot candidate = slot(index);
-      if (candidate.matches(key_hash)) [[likely]]
-        return candidate.offset() <= last_entry_ ? candidate.offset() : 0;
-      if (candidate.empty()) break;
-    }
-    return 0;
+    for (int probes = 0; probes < kMostProbes; ++probes, index = after(index))
+      if (const Slot candidate = slot(index); candidate.matches(key_hash) || candidate.empty()) [[likely]]
+        break;
+    return index;
+  }
+
+  // locate(), which first tries the slot that probe() gave at any earlier time.
+  [[gnu::always_inline]] Place locate(const Key& key, std::uint64_t probed) const {
+    const std::uint64_t offset = slot(probed).offset();
+    if (Shape shape; offset != 0 && holds(offset, key, shape)) [[likely]]
+      return {probed, offset, shape};
+    return locate(key);
+  }
+
+  // The offset that locate() will most likely find. Zero if there is none.
+  [[gnu::always_inline]] std::uint64_t guess(std::uint64_t key_hash) const { return entry_in(probe(key_hash)); }
+  [[gnu::always_inline]] std::uint64_t entry_in(std::uint64_t index) const {
+    const std::uint64_t offset = slot(index).offset();
+    return offset <= last_entry_ ? offset : 0;
   }
 
   [[gnu::always_inline]] void prefetch_slot(std::uint64_t key_hash) const {
@@ -84,10 +111,15 @@ class View {
     __builtin_prefetch(at(offset + size - 1), kForWriting);
   }
 
-  // As much as a usual record takes, since the entry's own size is one of the things not yet in the cache.
-  [[gnu::always_inline]] void prefetch_entry(std::uint64_t offset) const {
-    constexpr std::size_t kUsualEntry = Shape::of(Space::user, 16, 400).entry_size();
-    if (offset != 0 && offset <= last_entry_) prefetch(offset, kUsualEntry);
+  // An entry's header and key, and `size` bytes of its value. The value's own size is one of the things not
+  // yet in the cache, so a longer range is taken for a usual record.
+  [[gnu::always_inline]] void prefetch_entry(std::uint64_t entry, std::size_t key_size,
+                                             std::size_t value_offset, std::size_t size) const {
+    constexpr std::size_t kUsualValue = 400;
+    const std::uint64_t value = entry + kKeyOffset + round_up(key_size, kBlock);
+    prefetch(entry, value - entry);
+    prefetch(value + std::min(value_offset, kMaxValueBytes - kUsualValue),
+             std::clamp<std::size_t>(size, 1, kUsualValue));
   }
 
  private:

@@ -6,96 +6,213 @@
 #include "table/spans.hpp"
 
 namespace tidecast::table {
+namespace {
+
+// Keys whose misses are overlapped. More would push the first records out of the nearest cache.
+constexpr std::size_t kKeysAtOnce = 48;
+
+Range as_range(std::string_view key) { return {key}; }
+const Range& as_range(const Range& range) { return range; }
+
+// `size` is a multiple of a block, and not 0. A field or two takes no call and no branch on its size.
+[[gnu::always_inline]] inline void copy_blocks(std::byte* to, const std::byte* from, std::size_t size) {
+  if (size > 3 * kBlock) return racy_copy(to, from, size);
+  for (const std::size_t at : {std::size_t{0}, size / (2 * kBlock) * kBlock, size - kBlock})
+    racy_copy(to + at, from + at, kBlock);
+}
+
+}  // namespace
+
+void Viewer::move_to(const View& view) {
+  view_ = view;
+  for (Wanted& wanted : std::span(wanted_).first(wanted_count_)) {
+    wanted.held = false;
+    wanted.probed = 0;
+  }
+}
 
 Reading Viewer::read(Instant now, std::uint64_t after, Reader::Keys keys) {
-  if (keys.size() > kMaxReadKeys) return {.refusal = Refusal::invalid, .reason = "too_many_keys"};
-  after_ = after;
-  key_count_ = keys.size();
-  copies_used_ = 0;
-  wanted_.clear();
-  for (const std::string_view key : keys) {
-    if (key.size() > kMaxKeyBytes) return {.refusal = Refusal::invalid, .reason = "key_too_long"};
-    const std::uint64_t hash = hash_key(Space::user, key);
-    view_.prefetch_slot(hash);
-    wanted_.emplace_back(Space::user, key, hash);
-  }
-  return retry(now);
+  start(1, std::min(keys.size(), kMaxReadKeys));
+  add(tried_[0], after, keys);
+  prefetch(std::span(wanted_).first(wanted_count_));
+  Reading reading;
+  attempt(now, tried_[0], reading);
+  return reading;
 }
 
-Reading Viewer::retry(Instant now) {
+// Each group's slots are on their way while the group before is read.
+std::span<Reading> Viewer::read(Instant now, std::span<const Query> queries) {
+  std::size_t ranges = 0;
+  for (const Query& query : queries) ranges += std::min(query.ranges.size(), kMaxReadKeys);
+  start(queries.size(), ranges);
+
+  std::size_t added = 0;
+  const auto add_group = [&] {
+    for (const std::size_t end = wanted_count_ + kKeysAtOnce; added < queries.size() && wanted_count_ < end;
+         ++added)
+      add(tried_[added], queries[added].after, queries[added].ranges);
+  };
+  add_group();
+  for (std::size_t next = 0; next < queries.size();) {
+    const std::size_t group_end = added;
+    prefetch(std::span(wanted_).first(wanted_count_).subspan(tried_[next].first));
+    add_group();
+    for (; next < group_end; ++next) attempt(now, tried_[next], readings_[next]);
+  }
+  return std::span(readings_).first(queries.size());
+}
+
+Reading Viewer::retry(Instant now, std::size_t query) {
+  Reading reading;
+  attempt(now, tried_[query], reading);
+  return reading;
+}
+
+void Viewer::start(std::size_t queries, std::size_t ranges) {
+  if (tried_.size() < queries) {
+    tried_.resize(queries);
+    readings_.resize(queries);
+  }
+  if (wanted_.size() < ranges) {
+    wanted_.resize(ranges);
+    values_.resize(ranges);
+  }
+  wanted_count_ = 0;
+  spans_.copy_room = 0;
+  copies_.clear();
+}
+
+template <class Part>
+[[gnu::always_inline]] inline void Viewer::add(Tried& tried, std::uint64_t after,
+                                               std::span<const Part> parts) {
+  tried.first = wanted_count_;
+  tried.count = 0;
+  tried.after = after;
+  tried.invalid = parts.size() > kMaxReadKeys ? "too_many_keys" : std::string_view();
+  if (parts.size() > kMaxReadKeys) return;
+  Wanted* wanted = wanted_.data() + wanted_count_;
+  for (const Part& part : parts) {
+    const Range& range = as_range(part);
+    if (range.key.size() > kMaxKeyBytes) [[unlikely]] {
+      tried.invalid = "key_too_long";
+      return;
+    }
+    want(range, *wanted++);
+  }
+  tried.count = parts.size();
+  wanted_count_ += parts.size();
+}
+
+// Field by field: a copy of the whole would wait for the narrow stores that have just made it.
+[[gnu::always_inline]] inline void Viewer::want(const Range& range, Wanted& wanted) const {
+  const std::uint64_t hash = hash_key(Space::user, range.key);
+  view_.prefetch_slot(hash);
+  wanted.key.bytes = range.key;
+  wanted.key.hash = hash;
+  wanted.offset = range.offset;
+  wanted.size = range.size;
+  wanted.copy_room = 0;
+  wanted.held = false;
+}
+
+template <class Part>
+void Viewer::announce(std::span<const Part> parts) {
+  __builtin_prefetch(&view_.header().deadline_ns);
+  prefetch(announced_);
+  announced_.clear();
+  for (const Part& part : parts)
+    if (as_range(part).key.size() <= kMaxKeyBytes) want(as_range(part), announced_.emplace_back());
+}
+template void Viewer::announce(Reader::Keys);
+template void Viewer::announce(Reader::Ranges);
+
+// Loops this short let the processor translate many addresses at once.
+[[gnu::always_inline]] inline void Viewer::prefetch(std::span<Wanted> group) const {
+  const View view = view_;
+  for (Wanted& wanted : group) wanted.probed = view.probe(wanted.key.hash);
+  for (const Wanted& wanted : group)
+    view.prefetch_entry(view.entry_in(wanted.probed), wanted.key.bytes.size(), wanted.offset, wanted.size);
+}
+
+[[gnu::always_inline]] inline void Viewer::attempt(Instant now, Tried& tried, Reading& reading) {
+  const auto refuse = [&](const Reading& refusal) { reading = refusal; };
+  if (!tried.invalid.empty()) [[unlikely]]
+    return refuse({.refusal = Refusal::invalid, .reason = tried.invalid});
   const Header& header = view_.header();
   const std::uint64_t generation = header.generation.load(std::memory_order_acquire);
-  if (now.time_since_epoch().count() >= header.deadline_ns.load(std::memory_order_acquire))
-    return stale(now, name(header.condition.load(std::memory_order_relaxed)));
+  if (now.time_since_epoch().count() >= header.deadline_ns.load(std::memory_order_acquire)) [[unlikely]]
+    return refuse(stale(view_, now));
   const std::uint64_t sequence = header.applied.load(std::memory_order_acquire);
-  if (sequence < after_) return {.refusal = Refusal::behind, .reason = "behind", .sequence = sequence};
+  if (sequence < tried.after) [[unlikely]]
+    return refuse({.refusal = Refusal::behind, .reason = "behind", .sequence = sequence});
 
-  if (std::exchange(generation_, generation) != generation)
-    for (Wanted& wanted : wanted_) wanted.held = false;
-  if (after_ != 0 && after_ <= header.last_discarded.load(std::memory_order_relaxed) &&
-      wanted_.size() == key_count_)
-    wanted_.emplace_back(Space::system, kSpansKey, hash_key(Space::system, kSpansKey));
-  if (!gather(sequence) || header.generation.load(std::memory_order_acquire) != generation)
-    return stale(now, kBusy);
+  const bool may_keep = std::exchange(tried.generation, generation) == generation;
+  const std::uint64_t held_at = std::exchange(tried.sequence, sequence);
+  bool whole = true;
+  for (std::size_t at = tried.first; at < tried.first + tried.count; ++at) {
+    Wanted& wanted = wanted_[at];
+    if (wanted.held && may_keep && !view_.changed_since(wanted.entry, wanted.key.hash, held_at)) continue;
+    whole &= fetch(wanted, sequence, values_[at]);
+  }
+  const bool may_be_discarded =
+      tried.after != 0 && tried.after <= header.last_discarded.load(std::memory_order_relaxed);
+  const std::optional<bool> discarded = may_be_discarded ? is_discarded(tried.after, sequence) : false;
+  if (!whole || !discarded || header.generation.load(std::memory_order_acquire) != generation) [[unlikely]]
+    return refuse(stale(view_, now, kBusy));
+  if (*discarded) [[unlikely]]
+    return refuse({.refusal = Refusal::discarded, .reason = "discarded", .sequence = sequence});
 
-  if (wanted_.size() > key_count_ &&
-      covers(to_bytes(value_of(wanted_.back()).value_or("")), {{after_}, {after_}}))
-    return {.refusal = Refusal::discarded, .reason = "discarded", .sequence = sequence};
-  values_.resize(key_count_);
-  for (std::size_t i = 0; i < key_count_; ++i) values_[i] = value_of(wanted_[i]);
-  return {.sequence = sequence, .values = values_};
+  reading.refusal = Refusal::none;
+  reading.reason = {};
+  reading.age_us = 0;
+  reading.sequence = sequence;
+  reading.values = {values_.data() + tried.first, tried.count};
 }
 
-Reading Viewer::stale(Instant now, std::string_view reason) const {
-  const std::int64_t proven = view_.header().proven_ns.load(std::memory_order_relaxed);
+Reading Viewer::stale(const View& view, Instant now, std::string_view reason) {
+  if (reason.empty()) reason = name(view.header().condition.load(std::memory_order_relaxed));
+  const std::int64_t proven = view.header().proven_ns.load(std::memory_order_relaxed);
   const std::int64_t now_ns = now.time_since_epoch().count();
   const std::uint64_t age_us = proven > 0 && proven < now_ns ? (now_ns - proven) / 1000 : 0;
   return {.refusal = Refusal::stale, .reason = reason, .age_us = age_us};
 }
 
-// The stripe comes last, since it vouches that the entry was still this key's.
-bool Viewer::changed_since(const Wanted& wanted, std::uint64_t sequence) const {
-  if (wanted.place && peek(view_.at(wanted.place.offset)) > sequence) return true;
-  const auto& stripe = view_.header().stripes[wanted.key.hash % Header::kStripes];
-  return stripe.load(std::memory_order_acquire) > sequence;
+// Copies the state at `sequence`. False if a later write has reached the key.
+[[gnu::always_inline]] inline bool Viewer::fetch(Wanted& wanted, std::uint64_t sequence, Value& value) {
+  const View::Place place = view_.locate(wanted.key, wanted.probed);
+  wanted.entry = place.offset;
+  if (place) [[likely]] {
+    value.emplace(copy(wanted, place));
+  } else {
+    value.reset();
+  }
+  fence<std::memory_order_acquire>();
+  return wanted.held = !view_.changed_since(wanted.entry, wanted.key.hash, sequence);
 }
 
-// Brings every copy up to `sequence`. False if a later write has reached one of the keys.
-bool Viewer::gather(std::uint64_t sequence) {
-  for (Wanted& wanted : wanted_) {
-    wanted.held = wanted.held && !changed_since(wanted, sequence_);
-    if (!wanted.held) view_.prefetch_entry(view_.guess(wanted.key.hash));
-  }
-  sequence_ = sequence;
-
-  bool whole = true;
-  for (Wanted& wanted : wanted_) {
-    if (wanted.held) continue;
-    wanted.place = view_.locate(wanted.key);
-    if (wanted.place) copy(wanted);
-    fence<std::memory_order_acquire>();
-    wanted.held = !changed_since(wanted, sequence);
-    whole &= wanted.held;
-  }
-  return whole;
-}
-
-void Viewer::copy(Wanted& wanted) {
-  const Shape shape = wanted.place.shape;
-  const std::size_t size = round_up(shape.value_size(), kBlock);
-  if (size > wanted.copy_room) {
+// Copies the whole blocks that hold the range.
+[[gnu::always_inline]] inline std::string_view Viewer::copy(Wanted& wanted, const View::Place& place) {
+  const std::size_t from = std::min<std::size_t>(wanted.offset, place.shape.value_size());
+  const std::size_t size = std::min<std::size_t>(wanted.size, place.shape.value_size() - from);
+  if (size == 0) return "";
+  const std::size_t skipped = from % kBlock;
+  const std::size_t copied = round_up(skipped + size, kBlock);
+  if (copied > wanted.copy_room) [[likely]] {
     // Doubling bounds the room left behind by a value that grows between tries.
-    wanted.copy_room = std::max(size, 2 * wanted.copy_room);
-    wanted.copy_at = std::exchange(copies_used_, copies_used_ + wanted.copy_room);
-    if (copies_.size() < copies_used_) copies_.resize(copies_used_);
+    wanted.copy_room = std::max<std::size_t>(copied, 2 * std::size_t{wanted.copy_room});
+    wanted.copy = copies_.take(wanted.copy_room);
   }
-  if (size != 0)
-    racy_copy(copies_.data() + wanted.copy_at, view_.at(wanted.place.offset + shape.value_offset()), size);
+  copy_blocks(wanted.copy, view_.at(place.offset + place.shape.value_offset() + from - skipped), copied);
+  return to_text({wanted.copy + skipped, size});
 }
 
-std::optional<std::string_view> Viewer::value_of(const Wanted& wanted) const {
-  if (!wanted.place) return std::nullopt;
-  return to_text({copies_.data() + wanted.copy_at, wanted.place.shape.value_size()});
+// Empty if a write later than `sequence` has reached the discarded spans.
+std::optional<bool> Viewer::is_discarded(std::uint64_t number, std::uint64_t sequence) {
+  spans_.key = Key(Space::system, kSpansKey);
+  spans_.size = kMaxValueBytes;
+  Value spans;
+  if (!fetch(spans_, sequence, spans)) return std::nullopt;
+  return covers(to_bytes(spans.value_or("")), {{number}, {number}});
 }
 
 }  // namespace tidecast::table

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/clock.hpp"
+#include "table/arena.hpp"
 #include "table/view.hpp"
 #include "tidecast/reader.hpp"
 
@@ -15,41 +16,65 @@ class Viewer {
   static constexpr std::string_view kBusy = "busy";
 
   explicit Viewer(const View& view) : view_(view) {}
+  // Goes on in another table. Earlier results stay valid.
+  void move_to(const View& view);
 
-  // `now` was read before this call. The result is valid until the next one.
+  // `now` was read before this call. The result is valid until the next read().
   Reading read(Instant now, std::uint64_t after, Reader::Keys keys);
-  // Tries the last read again, copying only what has changed. Its keys must still be alive.
-  Reading retry(Instant now);
-  // The number at which the keys were last tried.
-  std::uint64_t sequence() const { return sequence_; }
+  std::span<Reading> read(Instant now, std::span<const Query> queries);
+  // Tries one query of the last read() again, copying only what has changed. Its keys must still be alive.
+  Reading retry(Instant now, std::size_t query = 0);
+
+  // Fetches the slots of these keys or ranges, and the entries of those that the last call named.
+  template <class Part>
+  void announce(std::span<const Part> parts);
+
+  // The refusal of a read that begins at `now`, with this reason or else the table's own.
+  static Reading stale(const View& view, Instant now, std::string_view reason = {});
 
  private:
   struct Wanted {
-    // Built in place: a copy would wait for the narrow stores that have just made it.
-    Wanted(Space space, std::string_view bytes, std::uint64_t hash) : key(space, bytes, hash) {}
-
     Key key;
-    View::Place place;
-    bool held = false;  // Whether its copy is the state at `sequence_`.
-    std::size_t copy_at = 0;
-    std::size_t copy_room = 0;
+    std::uint32_t offset = 0;
+    std::uint32_t size = 0;
+    std::uint64_t probed = 0;
+    std::uint64_t entry = 0;  // Zero if the key is missing.
+    std::byte* copy = nullptr;
+    std::uint32_t copy_room = 0;
+    bool held = false;  // Whether its copy is the state at its query's `sequence`.
   };
 
-  Reading stale(Instant now, std::string_view reason) const;
-  bool changed_since(const Wanted& wanted, std::uint64_t sequence) const;
-  bool gather(std::uint64_t sequence);
-  void copy(Wanted& wanted);
-  std::optional<std::string_view> value_of(const Wanted& wanted) const;
+  struct Tried {
+    std::size_t first = 0;  // In wanted_ and values_.
+    std::size_t count = 0;
+    std::uint64_t after = 0;
+    std::uint64_t sequence = 0;
+    std::uint64_t generation = 0;
+    std::string_view invalid;  // Why, if it is.
+  };
+
+  using Value = std::optional<std::string_view>;
+
+  void start(std::size_t queries, std::size_t ranges);
+  template <class Part>
+  void add(Tried& tried, std::uint64_t after, std::span<const Part> parts);
+  void prefetch(std::span<Wanted> group) const;
+  void want(const Range& range, Wanted& wanted) const;
+  void attempt(Instant now, Tried& tried, Reading& reading);
+  bool fetch(Wanted& wanted, std::uint64_t sequence, Value& value);
+  std::string_view copy(Wanted& wanted, const View::Place& place);
+  std::optional<bool> is_discarded(std::uint64_t number, std::uint64_t sequence);
 
   View view_;
-  std::uint64_t after_ = 0;
-  std::size_t key_count_ = 0;
-  std::vector<Wanted> wanted_;  // The caller's keys, then the discarded spans if they matter.
-  std::uint64_t sequence_ = 0;
-  std::uint64_t generation_ = 0;
-  Buffer copies_;
-  std::size_t copies_used_ = 0;
-  std::vector<std::optional<std::string_view>> values_;
+  // These only grow. The last read() uses the first of each.
+  std::vector<Tried> tried_;
+  std::vector<Reading> readings_;
+  std::vector<Wanted> wanted_;
+  std::vector<Value> values_;
+  std::size_t wanted_count_ = 0;
+  std::vector<Wanted> announced_;  // Their keys' bytes may be gone.
+  Wanted spans_;
+  Arena copies_;
 };
 
 }  // namespace tidecast::table

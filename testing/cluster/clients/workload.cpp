@@ -1,5 +1,7 @@
 // Books skewed fills through the client library, and checks every answer against its own model.
 // workload.py does the same in Python, and documents the arguments.
+#include <algorithm>
+#include <array>
 #include <cmath>
 #include <csignal>
 #include <iostream>
@@ -66,7 +68,8 @@ class Workload {
     constexpr std::size_t kMostKeys = 256;
     for (std::size_t first = 0; first < names_.size(); first += kMostKeys) {
       const auto names = std::span(names_).subspan(first, std::min(kMostKeys, names_.size() - first));
-      const tidecast::Reading reading = read(Keys(names.begin(), names.end()));
+      const tidecast::Reading reading =
+          until_served([&] { return client_.read(Keys(names.begin(), names.end())); });
       check(reading.sequence >= sequence_, "a read went back in time");
       check(reading.values.size() == names.size(), "a read has the wrong number of values");
       for (std::size_t at = 0; at < names.size(); ++at) {
@@ -76,6 +79,36 @@ class Workload {
       }
     }
     return names_.size();
+  }
+
+  // The same totals, three keys at a time, by their ranges.
+  std::uint64_t check_totals() {
+    for (std::size_t first = 0; first < names_.size(); ++first) {
+      const std::array keys{first, first / 2, std::size_t{0}};
+      const tidecast::Reading reading = until_served([&] {
+        return client_.read_ranges({{names_[keys[0]], 0, 8}, {names_[keys[1]], 0, 8}, {names_[keys[2]], 0, 8}});
+      });
+      for (std::size_t at = 0; at < keys.size(); ++at) {
+        const std::string_view value = reading.values[at].value_or("");
+        check(value.size() == 8 && tidecast::int64_at(value) == totals_[keys[at]], "a range is wrong");
+      }
+    }
+    return names_.size();
+  }
+
+  std::uint64_t list(const std::string& prefix) {
+    std::vector<std::string> listed;
+    std::uint64_t cursor = 0;
+    do {
+      const tidecast::Listing page = until_served([&] { return client_.list(prefix, cursor); });
+      for (const auto& key : page.values) listed.emplace_back(key.value_or(""));
+      cursor = page.cursor;
+    } while (cursor != 0);
+    std::vector<std::string> expected = names_;
+    std::ranges::sort(expected);
+    std::ranges::sort(listed);
+    check(listed == expected, "the listing is wrong");
+    return listed.size();
   }
 
  private:
@@ -96,9 +129,10 @@ class Workload {
     sequence_ = outcome.sequence;
   }
 
-  tidecast::Reading read(const Keys& keys) {
+  template <class Read>
+  static std::invoke_result_t<Read> until_served(Read read) {
     for (const Clock::time_point start = Clock::now();;) {
-      if (const tidecast::Reading reading = client_.read(keys)) return reading;
+      if (const auto reading = read()) return reading;
       check(seconds_since(start) < 60, "reads were refused for a minute");
     }
   }
@@ -137,6 +171,8 @@ int main(int argc, char** argv) try {
   report("loaded", [&] { return workload.load(value_bytes); });
   report("filled", [&] { return workload.fill(std::stoul(argv[5])); });
   report("audited", [&] { return workload.audit(value_bytes); });
+  report("ranged", [&] { return workload.check_totals(); });
+  report("listed", [&] { return workload.list(std::string(argv[2]) + ":"); });
 } catch (const std::exception& error) {
   std::cerr << error.what() << '\n';
   return 1;

@@ -10,7 +10,7 @@ import signal
 import sys
 import time
 
-from tidecast import Client, Refused, Write, int64_at
+from tidecast import Client, Refused, Write, encode_int64, int64_at
 
 server, name = sys.argv[1:3]
 keys, value_bytes, writes = map(int, sys.argv[3:])
@@ -39,11 +39,11 @@ def fills():
         yield Write().add(names[key], 0, amount)
 
 
-def read(some):
+def until_served(read):
     deadline = time.monotonic() + 60
     while True:
         try:
-            return client.read(*some)
+            return read()
         except Refused:
             assert time.monotonic() < deadline
 
@@ -51,9 +51,22 @@ def read(some):
 def audit():
     written = client.sequence
     for first in range(0, keys, 256):
-        sequence, values = read(names[first:first + 256])
+        sequence, values = until_served(lambda: client.read(*names[first:first + 256]))
         assert sequence >= written and {len(value) for value in values} == {value_bytes}
         assert [int64_at(value) for value in values] == totals[first:first + 256], "lost or doubled"
+    return keys
+
+
+def check_totals():
+    for first in range(keys):
+        some = (first, first // 2, 0)
+        _, values = until_served(lambda: client.read_ranges(*((names[key], 0, 8) for key in some)))
+        assert values == [encode_int64(totals[key]) for key in some], "a range is wrong"
+    return keys
+
+
+def list_keys():
+    assert until_served(lambda: sorted(client.keys(f"{name}:"))) == sorted(map(str.encode, names))
     return keys
 
 
@@ -67,3 +80,5 @@ signal.signal(signal.SIGTERM, lambda *_: stopping.append(True))
 report("loaded", lambda: write_all(Write().put(key, bytes(value_bytes)) for key in names))
 report("filled", lambda: write_all(fills()))
 report("audited", audit)
+report("ranged", check_totals)
+report("listed", list_keys)

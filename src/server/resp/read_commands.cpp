@@ -1,0 +1,214 @@
+// READ, READRANGE, their forms that take a number, and LIST.
+#include "resp/session.hpp"
+
+namespace tidecast::resp {
+namespace {
+
+// The most that a read copies on the thread that other clients share: about a quarter of a millisecond.
+constexpr std::size_t kMostBytesInTurn = 1 << 20;
+// After a reply of this size the connection lets the others have their turns.
+constexpr std::size_t kLongReply = 64 * 1024;
+// A large read spins while it waits, and the node served when it began.
+constexpr Duration kLargeReadPatience = 100ms;
+
+std::uint64_t to_sequence(std::string_view word) {
+  return to_number(word, "a sequence number", 0, kMaxSequence);
+}
+
+Reader::Ranges whole_values(Words keys, std::vector<Range>& ranges) {
+  if (keys.size() > kMaxReadKeys) fail("ERR too many keys: the limit is {} in a read", kMaxReadKeys);
+  ranges.clear();
+  for (const std::string_view key : keys) {
+    check_key(key);
+    ranges.emplace_back().key = key;
+  }
+  return ranges;
+}
+
+Reader::Ranges parse_ranges(Words words, std::vector<Range>& ranges) {
+  if (words.size() % 3 != 0) fail("ERR wrong number of arguments: each range is key offset length");
+  if (words.size() > 3 * kMaxReadKeys) fail("ERR too many ranges: the limit is {} in a read", kMaxReadKeys);
+  ranges.clear();
+  for (; !words.empty(); words = words.subspan(3)) {
+    check_key(words[0]);
+    Range& range = ranges.emplace_back();
+    range.key = words[0];
+    range.offset = to_number(words[1], "an offset", 0, UINT32_MAX);
+    range.size = to_number(words[2], "a length", 0, UINT32_MAX);
+  }
+  return ranges;
+}
+
+std::string describe_refusal(const Reading& reading, std::uint64_t wanted) {
+  if (reading.refusal == Refusal::discarded)
+    return "ERR DISCARDED that sequence number was discarded by a power cut, a restore or a recovery";
+  if (reading.refusal == Refusal::stale) return fmt::format("STALE {} {}", reading.reason, reading.age_us);
+  return fmt::format("BEHIND this node has not reached {}", wanted);
+}
+
+// `parts` divides the values among the commands of a transaction, and is empty for a lone read.
+void encode(const Reading& reading, std::span<const std::uint16_t> parts, Encoder out, auto after_value) {
+  auto values = reading.values;
+  const auto encode_part = [&](std::size_t count) {
+    out.array(1 + count);
+    out.integer(reading.sequence);
+    for (const auto& value : values.first(count)) {
+      value ? out.bulk(*value) : out.nil();
+      after_value();
+    }
+    values = values.subspan(count);
+  };
+  parts.empty() ? encode_part(values.size()) : out.array(parts.size());
+  for (const std::size_t count : parts) encode_part(count);
+}
+
+// A read that is made, and encoded a value at a time, on a thread of its own.
+struct LargeRead {
+  Services& services;
+  std::uint64_t after;
+  Duration patience;
+  bool resp3;
+  std::vector<std::uint16_t> parts;
+  std::vector<Range> ranges;
+  std::vector<std::string> keys;  // Of the ranges, whose own views do not outlive the request.
+
+  std::optional<std::uint64_t> operator()(const Sink& sink, const std::stop_token& /*stop*/) {
+    for (std::size_t at = 0; at < ranges.size(); ++at) ranges[at].key = keys[at];
+    Reader reader = Reader::open(services.config.table);
+    reader.set_patience(std::chrono::duration_cast<std::chrono::microseconds>(patience));
+    const Reading reading = reader.read_ranges_after(after, ranges);
+    ClientCounters& counters = services.backend.client_counters;
+    ++(reading ? counters.reads_served : counters.reads_refused);
+    if (!reading) fail("{}", describe_refusal(reading, after));
+
+    Memory memory(SIZE_MAX);
+    ByteQueue encoded(memory);
+    encode(reading, parts, {encoded, resp3}, [&] {
+      sink(to_bytes(encoded.view()));
+      encoded.clear();
+    });
+    return std::nullopt;
+  }
+};
+
+}  // namespace
+
+Wait Session::read(Words words) { return read_or_queue(0, whole_values(words.subspan(1), context_.ranges)); }
+
+Wait Session::read_after(Words words) {
+  return read_or_queue(to_sequence(words[1]), whole_values(words.subspan(2), context_.ranges));
+}
+
+Wait Session::read_range(Words words) {
+  return read_or_queue(0, parse_ranges(words.subspan(1), context_.ranges));
+}
+
+Wait Session::read_range_after(Words words) {
+  return read_or_queue(to_sequence(words[1]), parse_ranges(words.subspan(2), context_.ranges));
+}
+
+Wait Session::read_or_queue(std::uint64_t after, Reader::Ranges ranges) {
+  if (!transaction_) return serve_read(after, ranges, {});
+  if (const Wait wait = room_to_queue(Transaction::size_of(ranges)); wait != Wait::nothing) return wait;
+  transaction_->queue_read(after, ranges);
+  replies_.next().status("QUEUED");
+  return Wait::nothing;
+}
+
+// Each range is first cut to its share of a turn. If that may have cut a value short, the read is large.
+Wait Session::serve_read(std::uint64_t after, Reader::Ranges ranges, std::span<const std::uint16_t> parts) {
+  if (replies_.awaited() > 0) return Wait::answers;
+  const std::uint32_t share = kMostBytesInTurn / ranges.size();
+  std::vector<Range>& cut = context_.cut_ranges;
+  cut.assign(ranges.begin(), ranges.end());
+  for (Range& range : cut) range.size = std::min(range.size, share);
+  const Reading reading = context_.reader.read_ranges_after(after, cut);
+  const std::uint64_t wanted = std::max(after, replies_.last_written());
+  if (!reading || reading.sequence < wanted) return refuse_read(reading, wanted);
+
+  std::size_t size = Encoder::kMostFraming * (ranges.size() + 2 * parts.size() + 2);
+  std::size_t left_out = 0;  // At most.
+  for (std::size_t at = 0; at < ranges.size(); ++at) {
+    const std::size_t copied = reading.values[at].value_or("").size();
+    size += copied;
+    if (copied == share) left_out += std::min<std::size_t>(ranges[at].size, kMaxValueBytes) - share;
+  }
+  if (size > Memory::kAllowance && context_.memory.exhausted()) return Wait::memory;
+  renew_patience();
+  if (left_out > 0) return start_large_read(reading.sequence, ranges, parts, size + left_out);
+
+  replies_.ready().reserve(size);
+  encode(reading, parts, replies_.next(), [] {});
+  ++context_.reads_served;
+  return size < kLongReply ? Wait::nothing : Wait::turn;
+}
+
+Wait Session::start_large_read(std::uint64_t after, Reader::Ranges ranges,
+                               std::span<const std::uint16_t> parts, std::size_t most_bytes) {
+  LargeRead job{context_.services,
+                after,
+                std::min(patience_, kLargeReadPatience),
+                replies_.resp3,
+                {parts.begin(), parts.end()},
+                {ranges.begin(), ranges.end()},
+                {}};
+  for (const Range& range : ranges) job.keys.emplace_back(range.key);
+  launch(std::move(job), BackgroundCommand::Output::encoded);
+  context_.memory.charge(large_read_bytes_ = most_bytes);
+  return Wait::turn;
+}
+
+// Each number is asked about, since a lower one may have been discarded though the highest was not.
+Wait Session::serve_queued_reads() {
+  if (replies_.awaited() > 0) return Wait::answers;
+  std::uint64_t highest = 0;
+  for (const std::uint64_t after : transaction_->afters()) {
+    if (const Reading reading = context_.reader.read_after(after, Words{}); !reading)
+      return refuse_read(reading, after);
+    highest = std::max(highest, after);
+  }
+  transaction_->list_ranges(context_.ranges);
+  return serve_read(highest, context_.ranges, transaction_->reads());
+}
+
+// Reads that arrived together share one wait, or a pipeline would be refused one patience at a time.
+Wait Session::refuse_read(const Reading& reading, std::uint64_t wanted) {
+  if (reading.refusal != Refusal::discarded) {
+    const Instant now = Clock::now();
+    if (!patience_ends_) patience_ends_ = now + patience_;
+    if (now < *patience_ends_) return Wait::freshness;
+    ++context_.reads_refused;
+  }
+  replies_.next().error(describe_refusal(reading, wanted));
+  return Wait::nothing;
+}
+
+Wait Session::list(Words words) {
+  check_key(words[1]);
+  const std::uint64_t cursor = to_number(words[2], "a cursor", 0, kMaxSequence);
+  const std::uint64_t after = words.size() > 3 ? to_sequence(words[3]) : 0;
+  if (context_.memory.exhausted()) return Wait::memory;
+  // Before the page, all of which is then no older.
+  const std::uint64_t wanted = std::max(after, replies_.last_written());
+  if (const Reading now = context_.reader.read_after(after, Words{}); !now || now.sequence < wanted)
+    return refuse_read(now, wanted);
+  const Listing page = context_.reader.list(words[1], cursor);
+  if (!page) return refuse_read(page, wanted);
+
+  Encoder out = replies_.next();
+  out.array(2 + page.values.size());
+  out.integer(page.sequence);
+  out.integer(page.cursor);
+  for (const auto& key : page.values) out.bulk(key.value_or(""));
+  ++context_.reads_served;
+  renew_patience();
+  return Wait::turn;
+}
+
+Wait Session::patience(Words words) {
+  patience_ = std::chrono::microseconds(to_number(words[1], "patience, in microseconds,", 0, 60s / 1us));
+  renew_patience();
+  return reply_ok();
+}
+
+}  // namespace tidecast::resp

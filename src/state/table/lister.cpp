@@ -1,0 +1,98 @@
+#include "table/lister.hpp"
+
+#include "table/viewer.hpp"
+
+namespace tidecast::table {
+namespace {
+
+// A cursor is kept to what a double holds exactly, as sequence numbers are.
+constexpr int kCursorShift = 64 - std::bit_width<std::uint64_t>(kMaxSequence);
+
+// A page ends at the first of these. Each is about a fifth of a millisecond of work.
+constexpr std::uint64_t kMostSlots = 65536;
+constexpr std::size_t kMostKeysSeen = 4096;
+constexpr std::size_t kMostKeys = 1000;
+constexpr std::size_t kMostKeyBytes = 128 * 1024;
+
+constexpr std::uint64_t kSlotsAhead = 128;
+
+}  // namespace
+
+Listing Lister::list(const View& view, Instant now, std::string_view prefix, std::uint64_t cursor) {
+  if (prefix.size() > kMaxKeyBytes) return {{.refusal = Refusal::invalid, .reason = "key_too_long"}};
+  if (cursor > kMaxSequence) return {{.refusal = Refusal::invalid, .reason = "bad_cursor"}};
+  const Header& header = view.header();
+  const std::uint64_t generation = header.generation.load(std::memory_order_acquire);
+  if (now.time_since_epoch().count() >= header.deadline_ns.load(std::memory_order_acquire))
+    return {Viewer::stale(view, now)};
+
+  keys_seen_ = 0;
+  found_.clear();
+  text_.clear();
+  const std::uint64_t least_hash = cursor << kCursorShift;
+  const std::uint64_t first = view.home(least_hash) / View::kStripeSlots * View::kStripeSlots;
+  std::uint64_t end = first;
+  while (end < view.slots() && end - first < kMostSlots && !is_page_full() && list_run(view, end, prefix))
+    end += View::kStripeSlots;
+
+  // Every hash under `next` has its home before `end`.
+  const bool is_last = end >= view.slots();
+  const std::uint64_t next = is_last ? 0 : (__uint128_t{end} << (64 - kCursorShift)) / view.slots();
+  const std::uint64_t sequence = header.applied.load(std::memory_order_acquire);
+  if ((!is_last && next <= cursor) || header.generation.load(std::memory_order_acquire) != generation)
+    return {Viewer::stale(view, now, Viewer::kBusy)};
+
+  keys_.clear();
+  for (const Found& key : found_) {
+    if (key.hash >= least_hash && (is_last || key.hash >> kCursorShift < next))
+      keys_.emplace_back(std::string_view(text_).substr(key.start, key.size));
+  }
+  return {{.sequence = sequence, .values = keys_}, next};
+}
+
+bool Lister::is_page_full() const {
+  return keys_seen_ >= kMostKeysSeen || found_.size() >= kMostKeys || text_.size() >= kMostKeyBytes;
+}
+
+// Adds the keys whose homes are in the stripe's run of slots at `first`, as they are at one number.
+// False, with none added, if a write is creating, moving or removing one of the stripe's keys.
+bool Lister::list_run(const View& view, std::uint64_t first, std::string_view prefix) {
+  const std::uint64_t sequence = view.header().applied.load(std::memory_order_acquire);
+  const std::size_t found_before = found_.size();
+  const std::uint64_t run = std::min(View::kStripeSlots, view.slots() - first);
+  for (std::uint64_t ahead = first + kSlotsAhead; ahead < std::min(first + kSlotsAhead + run, view.slots());
+       ++ahead)
+    view.prefetch(view.entry_in(ahead), kKeyOffset + kBlock);
+
+  // Those keys lie before the first empty slot after the run.
+  std::uint64_t index = first;
+  for (std::uint64_t walked = 0; walked < view.slots(); ++walked, index = view.after(index)) {
+    const Slot slot = view.slot(index);
+    if (!slot.empty()) {
+      look_at(view, slot, first, prefix);
+    } else if (walked + 1 >= run) {
+      break;
+    }
+  }
+  fence<std::memory_order_acquire>();
+  if (view.stripe(first) <= sequence) return true;
+  found_.resize(found_before);
+  return false;
+}
+
+// The entry may be changing, if its key is of another stripe. Then its hash does not fit its slot.
+void Lister::look_at(const View& view, Slot slot, std::uint64_t first, std::string_view prefix) {
+  ++keys_seen_;
+  Shape shape;
+  if (!view.load_shape(slot.offset(), shape) || shape.space() != Space::user) return;
+  std::array<std::byte, round_up(Shape{~0ULL}.key_size(), kBlock)> copy;
+  racy_copy(copy.data(), view.at(slot.offset() + kKeyOffset), round_up(shape.key_size(), kBlock));
+  const std::string_view key = to_text({copy.data(), shape.key_size()});
+  if (!key.starts_with(prefix)) return;
+  const std::uint64_t hash = hash_key(Space::user, key);
+  if (!slot.matches(hash) || view.home(hash) - first >= View::kStripeSlots) return;
+  found_.push_back({hash, text_.size(), key.size()});
+  text_ += key;
+}
+
+}  // namespace tidecast::table

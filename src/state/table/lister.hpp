@@ -1,0 +1,36 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/clock.hpp"
+#include "table/view.hpp"
+#include "tidecast/reader.hpp"
+
+namespace tidecast::table {
+
+// Lists keys in the order of their hashes, which is the order of the index. A cursor is the top of a hash, so
+// it means the same in every table, whatever its size. One for each thread.
+class Lister {
+ public:
+  // One try at a page. `now` was read before this call. The result is valid until the next one.
+  Listing list(const View& view, Instant now, std::string_view prefix, std::uint64_t cursor);
+
+ private:
+  struct Found {
+    std::uint64_t hash;
+    std::size_t start;  // In text_.
+    std::size_t size;
+  };
+
+  bool list_run(const View& view, std::uint64_t first, std::string_view prefix);
+  void look_at(const View& view, Slot slot, std::uint64_t first, std::string_view prefix);
+  bool is_page_full() const;
+
+  std::size_t keys_seen_ = 0;
+  std::vector<Found> found_;
+  std::string text_;
+  std::vector<std::optional<std::string_view>> keys_;
+};
+
+}  // namespace tidecast::table
