@@ -82,7 +82,9 @@ class Client {
   // The same for chosen bytes of each value.
   [[nodiscard]] Reading read_ranges(Ranges ranges) { return read_ranges_after(0, ranges); }
   [[nodiscard]] Reading read_ranges_after(std::uint64_t sequence, Ranges ranges);
-  [[nodiscard]] Reading read_ranges(std::initializer_list<Range> ranges) { return read_ranges_after(0, ranges); }
+  [[nodiscard]] Reading read_ranges(std::initializer_list<Range> ranges) {
+    return read_ranges_after(0, ranges);
+  }
   [[nodiscard]] Reading read_ranges_after(std::uint64_t sequence, std::initializer_list<Range> ranges) {
     return read_ranges_after(sequence, Ranges(ranges.begin(), ranges.size()));
   }

@@ -52,7 +52,8 @@ Reading Client::read_after(std::uint64_t sequence, Keys keys) {
 }
 
 Reading Client::read_ranges_after(std::uint64_t sequence, Ranges ranges) {
-  return state_->carry(sequence, [&](auto after) { return state_->replicas.read_ranges_after(after, ranges); });
+  return state_->carry(sequence,
+                       [&](auto after) { return state_->replicas.read_ranges_after(after, ranges); });
 }
 
 Listing Client::list(std::string_view prefix, std::uint64_t cursor) {

@@ -12,8 +12,10 @@ constexpr std::size_t kMostWaitingPieces = 4096;
 
 }  // namespace
 
-BackgroundCommand::BackgroundCommand(Job job, Output output, std::span<const int> cores, std::function<void()> notify)
-    : output_(output), notify_(std::move(notify)),
+BackgroundCommand::BackgroundCommand(Job job, Output output, std::span<const int> cores,
+                                     std::function<void()> notify)
+    : output_(output),
+      notify_(std::move(notify)),
       thread_([this, job = std::move(job), cores](const std::stop_token& stop) { run(job, cores, stop); }) {}
 
 void BackgroundCommand::run(const Job& job, std::span<const int> cores, const std::stop_token& stop) {

@@ -99,7 +99,7 @@ class Session {
   std::optional<Transaction> transaction_;
   std::unique_ptr<BackgroundCommand> background_;
   std::size_t large_read_bytes_ = 0;  // Charged to the budget, if the background command is a read.
-  bool following_ = false;  // The background command has no end of its own.
+  bool following_ = false;            // The background command has no end of its own.
   bool quitting_ = false;
   int failed_logins_ = 0;
   std::uint64_t id_;

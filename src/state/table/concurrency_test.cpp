@@ -119,7 +119,9 @@ TEST_F(TableFileTest, EveryReadOfABatchIsTheStateAtItsNumber) {
 TEST_F(TableFileTest, AListingHasEachKeyThatStaysExactlyOnce) {
   constexpr std::uint64_t kKeys = 1500;
   Table table(file, kKeys * 500);
-  const auto name = [](std::string_view kind, std::uint64_t number) { return fmt::format("{}{}", kind, number); };
+  const auto name = [](std::string_view kind, std::uint64_t number) {
+    return fmt::format("{}{}", kind, number);
+  };
   for (std::uint64_t key = 0; key < kKeys; ++key) ASSERT_TRUE(table.put(user(name("stays", key)), {}, {}));
   serve(table);
   Random random(1);

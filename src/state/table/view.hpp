@@ -38,8 +38,9 @@ class View {
   static std::uint64_t slot_offset(std::uint64_t index) { return kIndexOffset + index * kSlotBytes; }
   Slot slot(std::uint64_t index) const { return {peek(at(slot_offset(index)))}; }
 
-  // After a copy from `entry`, or after finding no entry (0) for the key: whether a write later than `sequence`
-  // has reached the key. The stripe comes last, since it vouches that the entry was still this key's.
+  // After a copy from `entry`, or after finding no entry (0) for the key: whether a write later than
+  // `sequence` has reached the key. The stripe comes last, since it vouches that the entry was still this
+  // key's.
   [[gnu::always_inline]] bool changed_since(std::uint64_t entry, std::uint64_t key_hash,
                                             std::uint64_t sequence) const {
     return (entry != 0 && peek(at(entry)) > sequence) || stripe(home(key_hash)) > sequence;
@@ -92,7 +93,9 @@ class View {
   }
 
   // The offset that locate() will most likely find. Zero if there is none.
-  [[gnu::always_inline]] std::uint64_t guess(std::uint64_t key_hash) const { return entry_in(probe(key_hash)); }
+  [[gnu::always_inline]] std::uint64_t guess(std::uint64_t key_hash) const {
+    return entry_in(probe(key_hash));
+  }
   [[gnu::always_inline]] std::uint64_t entry_in(std::uint64_t index) const {
     const std::uint64_t offset = slot(index).offset();
     return offset <= last_entry_ ? offset : 0;

@@ -86,7 +86,8 @@ class Workload {
     for (std::size_t first = 0; first < names_.size(); ++first) {
       const std::array keys{first, first / 2, std::size_t{0}};
       const tidecast::Reading reading = until_served([&] {
-        return client_.read_ranges({{names_[keys[0]], 0, 8}, {names_[keys[1]], 0, 8}, {names_[keys[2]], 0, 8}});
+        return client_.read_ranges(
+            {{names_[keys[0]], 0, 8}, {names_[keys[1]], 0, 8}, {names_[keys[2]], 0, 8}});
       });
       for (std::size_t at = 0; at < keys.size(); ++at) {
         const std::string_view value = reading.values[at].value_or("");
