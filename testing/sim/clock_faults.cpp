@@ -33,7 +33,15 @@ void ClockFaults::drift(Process& process, std::int64_t millionths, Duration leng
 
 bool ClockFaults::strike(Event fault, Process& process, Duration length) {
   Dice& dice = cluster_.world.dice;
-  if (fault == Event::held_clock) return hold(process, length);
+  if (fault == Event::held_clock) {
+    if (!hold(process, length)) return false;
+    // Frames that are as late as the clock hide the hold, which leaves only the bounds' expiry.
+    if (dice.chance(0.3)) {
+      cluster_.network.impose(fault::Rule{.to = fault::NodeSet().set(process.node), .delay = length},
+                              length + 2 * cluster_.scenario.timers.bound_life());
+    }
+    return true;
+  }
   const int sign = dice.chance(0.5) ? 1 : -1;
   if (fault == Event::clock_jump) {
     jump(process, sign * dice.spread(10us, length + 10us));
