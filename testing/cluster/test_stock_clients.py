@@ -3,6 +3,7 @@ import pytest
 import redis
 
 from harness import eventually
+from resp_client import ReplyError
 
 
 def client_id(pool):
@@ -24,3 +25,27 @@ def test_a_stock_pool_writes_again_once_its_node_is_primary(lab):
         pool.execute_command("PUT", "k", "refused")
     assert eventually(lambda: client_id(pool)) != refused
     assert lab.read(5, "k", after=pool.execute_command("PUT", "k", "taken"))[1] == b"taken"
+
+
+def test_select_keeps_its_place_in_a_transaction(lab):
+    """StackExchange.Redis queues one after each command that it does not know."""
+    def transact(*commands):
+        assert client.call("MULTI") == "OK"
+        assert [client.call(*command.split()) for command in commands] == ["QUEUED"] * len(commands)
+        return client.call("EXEC")
+
+    client = lab.client()
+    client.call("PATIENCE", 10_000_000)
+    assert transact("PUT a 1", "SELECT 0", "PUT b 2", "SELECT 0") == [1, "OK", 1, "OK"]
+    assert transact("SELECT 0", "READ a", "SELECT 0", "READ b") == ["OK", [1, b"1"], "OK", [1, b"2"]]
+    assert transact("SELECT 0") == ["OK"]
+    with pytest.raises(ReplyError, match="GUARD 1 exists"):
+        transact("PUT a 3", "SELECT 0", "WRITE ABSENT b", "SELECT 0")
+    assert transact("PUT a 3", "PUT b 4") == [2, 2]
+
+
+def test_the_replication_section_names_roles_as_redis_does(lab):
+    """Valkey GLIDE connects only if it finds one master."""
+    stock = [redis.Redis("127.0.0.1", lab.node(node)["port"]) for node in (0, 1, 5)]
+    assert [node.info("replication")["role"] for node in stock] == ["master", "slave", "slave"]
+    assert [node.info()["role"] for node in stock] == ["primary", "standby", "replica"]

@@ -16,11 +16,11 @@ Wait Session::room_to_queue(std::size_t bytes) const {
   return grows && context_.memory.exhausted() ? Wait::memory : Wait::nothing;
 }
 
-void Session::submit_write(Words clauses, Replies::Form form) {
+void Session::submit_write(Words clauses, std::span<const std::uint16_t> parts) {
   WriteBuilder::Tally tally;
   const auto parsed = context_.builder.parse(clauses, tally);
   context_.submitter.add(writer_, [&](Buffer& requests) { writes::encode_write(parsed, requests); });
-  replies_.await(form);
+  replies_.await(parts);
   renew_patience();
 }
 
@@ -42,7 +42,7 @@ Wait Session::last_once(Words words) {
   check_key(words[1]);
   if (const Wait wait = room_to_write(); wait != Wait::nothing) return wait;
   context_.submitter.add(writer_, [&](Buffer& requests) { writes::encode_last_once(words[1], requests); });
-  replies_.await({.question = 1});
+  replies_.await_answer();
   return Wait::nothing;
 }
 
@@ -56,15 +56,16 @@ Wait Session::exec(Words /*words*/) {
   Wait wait = Wait::nothing;
   if (transaction_->spoiled) {
     replies_.next().error("EXECABORT Transaction discarded because of previous errors.");
-  } else if (transaction_->writes() > 0) {
+  } else if (transaction_->has_writes()) {
     std::vector<std::string_view>& queued = context_.queued_words;
     transaction_->list_words(queued);
     wait = room_to_write();
-    if (wait == Wait::nothing) submit_write(queued, {static_cast<std::uint32_t>(transaction_->writes())});
-  } else if (!transaction_->reads().empty()) {
+    if (wait == Wait::nothing) submit_write(queued, transaction_->parts());
+  } else if (transaction_->has_reads()) {
     wait = serve_queued_reads();
   } else {
-    replies_.next().array(0);
+    replies_.next().array(transaction_->parts().size());
+    for (std::size_t selects = transaction_->parts().size(); selects > 0; --selects) reply_ok();
   }
   if (wait == Wait::nothing || wait == Wait::turn) transaction_.reset();
   return wait;

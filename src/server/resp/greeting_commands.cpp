@@ -103,7 +103,10 @@ Wait Session::config(Words words) {
 
 Wait Session::select(Words words) {
   if (words[1] != "0") fail("ERR there is only database 0");
-  return reply_ok();
+  if (!transaction_) return reply_ok();
+  transaction_->queue_select();
+  replies_.next().status("QUEUED");
+  return Wait::nothing;
 }
 
 Wait Session::ping(Words words) {

@@ -7,13 +7,22 @@ namespace {
 
 constexpr std::size_t kMostBackgroundCommands = 16;  // For each server thread.
 
+// Stock clients that choose among nodes ask for this section, and look for these words.
+void use_redis_role(Fields& fields) {
+  for (Field& field : fields) {
+    if (field.name == "role")
+      field.value = std::get<std::string>(field.value) == "primary" ? "master" : "slave";
+  }
+}
+
 }  // namespace
 
-Wait Session::info(Words /*words*/) {
+Wait Session::info(Words words) {
   context_.publish_counts();
   Fields fields = gather_info(context_.services.backend);
   // Says how old a report in NODES may be before its node counts as unheard.
   fields.push_back({"probe_us", static_cast<std::uint64_t>(context_.services.config.timers.probe / 1us)});
+  if (words.size() == 2 && is(words[1], "REPLICATION")) use_redis_role(fields);
   replies_.next().bulk(to_lines(fields));
   return Wait::turn;
 }
@@ -65,11 +74,12 @@ Wait Session::log(Words words) {
   return wait;
 }
 
-Wait Session::start_background(BackgroundCommand::Job job) {
+Wait Session::start_background(BackgroundCommand::Job job, BackgroundCommand::Output output) {
   if (context_.backgrounds == kMostBackgroundCommands) {
-    fail("ERR busy: {} SNAPSHOT, LOG or HANDOVER commands are already running", kMostBackgroundCommands);
+    fail("ERR busy: {} SNAPSHOT, LOG, ONCENAMES or HANDOVER commands are already running",
+         kMostBackgroundCommands);
   }
-  launch(std::move(job), BackgroundCommand::Output::bulk_strings);
+  launch(std::move(job), output);
   ++context_.backgrounds;
   return Wait::turn;
 }

@@ -1,4 +1,5 @@
-// READ, READRANGE, their forms that take a number, and LIST.
+// READ, READRANGE, their forms that take a number, READINT and LIST.
+#include "base/text_number.hpp"
 #include "resp/session.hpp"
 
 namespace tidecast::resp {
@@ -25,18 +26,32 @@ Reader::Ranges whole_values(Words keys, std::vector<Range>& ranges) {
   return ranges;
 }
 
-Reader::Ranges parse_ranges(Words words, std::vector<Range>& ranges) {
-  if (words.size() % 3 != 0) fail("ERR wrong number of arguments: each range is key offset length");
-  if (words.size() > 3 * kMaxReadKeys) fail("ERR too many ranges: the limit is {} in a read", kMaxReadKeys);
+// With a `length`, the words leave it out.
+Reader::Ranges parse_ranges(Words words, std::vector<Range>& ranges,
+                            std::optional<std::uint32_t> length = {}) {
+  const std::size_t each = length ? 2 : 3;
+  if (words.size() % each != 0)
+    fail("ERR wrong number of arguments: each range is key offset{}", length ? "" : " length");
+  if (words.size() > each * kMaxReadKeys)
+    fail("ERR too many ranges: the limit is {} in a read", kMaxReadKeys);
   ranges.clear();
-  for (; !words.empty(); words = words.subspan(3)) {
+  for (; !words.empty(); words = words.subspan(each)) {
     check_key(words[0]);
     Range& range = ranges.emplace_back();
     range.key = words[0];
     range.offset = to_number(words[1], "an offset", 0, UINT32_MAX);
-    range.size = to_number(words[2], "a length", 0, UINT32_MAX);
+    range.size = length ? *length : to_number(words[2], "a length", 0, UINT32_MAX);
   }
   return ranges;
+}
+
+std::int64_t to_integer(std::string_view key, std::string_view bytes) {
+  if (bytes.size() != sizeof(std::int64_t))
+    fail("ERR {} is too short to have an int64 at that offset", quote(key));
+  const auto number = load<std::int64_t>(to_bytes(bytes).data());
+  if (is_text(number))
+    fail("ERR {} has the text {} there, not an int64: store numbers with PUTINT", quote(key), quote(bytes));
+  return number;
 }
 
 std::string describe_refusal(const Reading& reading, std::uint64_t wanted) {
@@ -59,7 +74,7 @@ void encode(const Reading& reading, std::span<const std::uint16_t> parts, Encode
     values = values.subspan(count);
   };
   parts.empty() ? encode_part(values.size()) : out.array(parts.size());
-  for (const std::size_t count : parts) encode_part(count);
+  for (const std::size_t count : parts) count == 0 ? out.status("OK") : encode_part(count);
 }
 
 // A read that is made, and encoded a value at a time, on a thread of its own.
@@ -168,7 +183,7 @@ Wait Session::serve_queued_reads() {
     highest = std::max(highest, after);
   }
   transaction_->list_ranges(context_.ranges);
-  return serve_read(highest, context_.ranges, transaction_->reads());
+  return serve_read(highest, context_.ranges, transaction_->parts());
 }
 
 // Reads that arrived together share one wait, or a pipeline would be refused one patience at a time.
@@ -180,6 +195,27 @@ Wait Session::refuse_read(const Reading& reading, std::uint64_t wanted) {
     ++context_.reads_refused;
   }
   replies_.next().error(describe_refusal(reading, wanted));
+  return Wait::nothing;
+}
+
+Wait Session::read_integers(Words words) {
+  const Reader::Ranges ranges = parse_ranges(words.subspan(1), context_.ranges, sizeof(std::int64_t));
+  const Reading reading = context_.reader.read_ranges_after(0, ranges);
+  const std::uint64_t wanted = replies_.last_written();
+  if (!reading || reading.sequence < wanted) return refuse_read(reading, wanted);
+  renew_patience();
+
+  // Checked first, since an error must be the whole reply.
+  std::array<std::int64_t, kMaxReadKeys> numbers;
+  for (std::size_t at = 0; at < ranges.size(); ++at) {
+    if (const auto& bytes = reading.values[at]) numbers[at] = to_integer(ranges[at].key, *bytes);
+  }
+  Encoder out = replies_.next();
+  out.array(1 + ranges.size());
+  out.integer(reading.sequence);
+  for (std::size_t at = 0; at < ranges.size(); ++at)
+    reading.values[at] ? out.integer(numbers[at]) : out.nil();
+  ++context_.reads_served;
   return Wait::nothing;
 }
 

@@ -31,9 +31,10 @@ std::string describe_failure(const writes::Outcome& outcome, const Address& prim
 
 }  // namespace
 
-void Replies::await(Form form) {
+void Replies::keep_place(Form form, std::span<const std::uint16_t> parts) {
   if (held_.size() > marked_bytes_ || form.elements > 0 || form.question > 0) {
     marks_.append(to_text(bytes_of(Mark{asked_, held_.size() - marked_bytes_, form})));
+    if (!parts.empty()) marks_.append(to_text(std::as_bytes(parts)));
     marked_bytes_ = held_.size();
   }
   ++asked_;
@@ -46,13 +47,19 @@ void Replies::deliver(const WriteBatch& batch) {
     const Form form = reach_next_place();
     if (outcome.status != writes::Status::done) {
       out.error(describe_failure(outcome, batch.primary));
-      continue;
+    } else {
+      if (form.question == 0) last_written_ = std::max(last_written_, outcome.number);
+      form.elements > 0 ? encode_parts(form, outcome.number, out) : out.integer(outcome.number);
     }
-    if (form.question == 0) last_written_ = std::max(last_written_, outcome.number);
-    if (form.elements > 0) out.array(form.elements);
-    for (std::uint32_t i = 0; i < std::max(form.elements, 1U); ++i) out.integer(outcome.number);
+    if (form.elements > 0) marks_.consume(form.elements * sizeof(std::uint16_t));
   }
   if (awaited() == 0) release_held(held_.size());
+}
+
+void Replies::encode_parts(Form form, std::uint64_t sequence, Encoder out) const {
+  out.array(form.elements);
+  Bytes parts = to_bytes(marks_.view()).first(form.elements * sizeof(std::uint16_t));
+  while (const auto part = take<std::uint16_t>(parts)) *part == 0 ? out.status("OK") : out.integer(sequence);
 }
 
 Replies::Form Replies::reach_next_place() {

@@ -9,18 +9,16 @@ namespace tidecast::resp {
 // replies that are known at once are held back until every write before them has its outcome.
 class Replies {
  public:
-  // How an outcome is shown: as one sequence number, unless one of these says otherwise.
-  struct Form {
-    std::uint32_t elements = 0;  // EXEC: an array of this many.
-    std::uint32_t question = 0;  // LASTONCE: not a sequence number.
-  };
-
   explicit Replies(Memory& memory) : ready_(memory), held_(memory), marks_(memory) {}
 
   // For a reply that is known now.
   Encoder next() { return {awaited() == 0 ? ready_ : held_, resp3}; }
-  // Keeps a place for the outcome of a request sent to the node.
-  void await(Form form);
+  // Keeps a place for the outcome of a write sent to the node. For EXEC, `parts` are the transaction's.
+  void await(std::span<const std::uint16_t> parts = {}) {
+    keep_place({static_cast<std::uint32_t>(parts.size())}, parts);
+  }
+  // The same for a question, whose answer is not a number that this connection was given.
+  void await_answer() { keep_place({.question = 1}, {}); }
   // Fills the oldest places.
   void deliver(const WriteBatch& batch);
 
@@ -36,6 +34,11 @@ class Replies {
   bool resp3 = false;
 
  private:
+  // How an outcome is shown: as one sequence number, unless one of these says otherwise.
+  struct Form {
+    std::uint32_t elements = 0;  // EXEC: an array of this many. Its parts follow its mark.
+    std::uint32_t question = 0;
+  };
   // Only a request that follows held replies, or has a special form, needs a mark.
   struct Mark {
     std::uint64_t request;
@@ -43,6 +46,8 @@ class Replies {
     Form form;
   };
 
+  void keep_place(Form form, std::span<const std::uint16_t> parts);
+  void encode_parts(Form form, std::uint64_t sequence, Encoder out) const;
   Form reach_next_place();
   void release_held(std::size_t bytes);
 

@@ -52,6 +52,7 @@ class Session {
   Wait read_after(Words words);
   Wait read_range(Words words);
   Wait read_range_after(Words words);
+  Wait read_integers(Words words);
   Wait list(Words words);
   Wait patience(Words words);
   Wait multi(Words words);
@@ -76,8 +77,8 @@ class Session {
 
   Wait room_to_write() const;
   Wait room_to_queue(std::size_t bytes) const;
-  void submit_write(Words clauses, Replies::Form form);
-  Wait submit_for_name(const writes::Clause& clause, Replies::Form form);
+  void submit_write(Words clauses, std::span<const std::uint16_t> parts);
+  Wait submit_for_name(const writes::Clause& clause);
   Wait read_or_queue(std::uint64_t after, Reader::Ranges ranges);
   Wait serve_read(std::uint64_t after, Reader::Ranges ranges, std::span<const std::uint16_t> parts);
   Wait start_large_read(std::uint64_t after, Reader::Ranges ranges, std::span<const std::uint16_t> parts,
@@ -86,7 +87,8 @@ class Session {
   Wait refuse_read(const Reading& reading, std::uint64_t wanted);
   void log_in(std::string_view user, std::string_view password);
   void set_name(std::string_view name);
-  Wait start_background(BackgroundCommand::Job job);
+  Wait start_background(BackgroundCommand::Job job,
+                        BackgroundCommand::Output output = BackgroundCommand::Output::bulk_strings);
   void launch(BackgroundCommand::Job job, BackgroundCommand::Output output);
   void end_background();
   Wait reply_ok();

@@ -17,14 +17,20 @@ struct Bounds {
 }  // namespace
 
 void Transaction::queue_write(Words clauses, WriteBuilder& builder) {
-  if (!reads_.empty()) reject_mixture();
+  if (has_reads()) reject_mixture();
   builder.parse(clauses, tally_);
   keep(clauses);
-  ++writes_;
+  parts_.push_back(1);
+}
+
+void Transaction::queue_select() {
+  // Enough for one after each clause.
+  if (parts_.size() >= 2 * kMaxClauses) fail("ERR transaction too large");
+  parts_.push_back(0);
 }
 
 void Transaction::queue_read(std::uint64_t after, Reader::Ranges ranges) {
-  if (writes_ > 0) reject_mixture();
+  if (has_writes()) reject_mixture();
   if (keys_ + ranges.size() > kMaxReadKeys) {
     fail("ERR too many keys: the limit is {} in a MULTI; pipeline without a transaction", kMaxReadKeys);
   }
@@ -33,7 +39,7 @@ void Transaction::queue_read(std::uint64_t after, Reader::Ranges ranges) {
     words_.append(to_text(bytes_of(Bounds{range.offset, range.size})));
   }
   keys_ += ranges.size();
-  reads_.push_back(ranges.size());
+  parts_.push_back(ranges.size());
   if (after != 0) afters_.push_back(after);
 }
 

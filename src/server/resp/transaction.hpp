@@ -16,6 +16,7 @@ class Transaction {
 
   void queue_write(Words clauses, WriteBuilder& builder);
   void queue_read(std::uint64_t after, Reader::Ranges ranges);
+  void queue_select();
   // What queueing them adds to size().
   static std::size_t size_of(Words words);
   static std::size_t size_of(Reader::Ranges ranges);
@@ -24,10 +25,11 @@ class Transaction {
   void list_words(std::vector<std::string_view>& words) const;
   // The same for the queued reads.
   void list_ranges(std::vector<Range>& ranges) const;
-  std::size_t writes() const { return writes_; }
-  // How many keys each queued read has.
-  std::span<const std::uint16_t> reads() const { return reads_; }
-  // The numbers that they name, but for 0.
+  bool has_writes() const { return tally_.clauses > 0; }
+  bool has_reads() const { return keys_ > 0; }
+  // For each queued command: a read's number of keys, 1 for a write, and 0 for SELECT.
+  std::span<const std::uint16_t> parts() const { return parts_; }
+  // The numbers that the reads name, but for 0.
   std::span<const std::uint64_t> afters() const { return afters_; }
 
   std::size_t size() const { return words_.size(); }
@@ -40,8 +42,7 @@ class Transaction {
 
   ByteQueue words_;  // Each is a 32-bit length, then its bytes. A range's key has its bounds after it.
   WriteBuilder::Tally tally_;
-  std::size_t writes_ = 0;
-  std::vector<std::uint16_t> reads_;
+  std::vector<std::uint16_t> parts_;
   std::size_t keys_ = 0;
   std::vector<std::uint64_t> afters_;
 };
