@@ -26,6 +26,10 @@ BOUNDS = [
     "CAMPAIGNS=1 WRITES=1 RESTARTS=1 SEATINGS=1",
     "CAMPAIGNS=1 WRITES=1 BAD_DISKS=3 THIRD_EMPTY",
     "CAMPAIGNS=1 WRITES=1 BAD_DISKS=2",
+    "CAMPAIGNS=1 WRITES=1 WRONG_DISKS=1 INITS=1",
+    "CAMPAIGNS=1 WRONG_DISKS=2 UPGRADE",
+    "CAMPAIGNS=2 BAD_DISKS=1 UPGRADE",
+    "CAMPAIGNS=1 WRITES=1 INITS=3 THIRD_EMPTY",
 ]
 
 # For each rule: bounds within which the model breaks without it, and the invariant that it breaks first.
@@ -50,6 +54,9 @@ RULES = {
     "all_five_vote": ("CAMPAIGNS=1 WRITES=1 BAD_DISKS=2", "acknowledged_write_survives"),
     "three_founded": ("CAMPAIGNS=1 WRITES=1 BAD_DISKS=3 THIRD_EMPTY", "acknowledged_write_survives"),
     "opening_spans": ("CAMPAIGNS=1 WRITES=1 POWER_CUTS=1", "number_is_never_reused"),
+    "only_own_cluster": ("CAMPAIGNS=1 WRITES=1 WRONG_DISKS=1", "acknowledged_write_survives"),
+    "founder_is_related": ("CAMPAIGNS=1 WRONG_DISKS=1 UPGRADE", "acknowledged_write_survives"),
+    "init_only_founds": ("CAMPAIGNS=1 WRITES=1 INITS=3 THIRD_EMPTY", "acknowledged_write_survives"),
 }
 
 

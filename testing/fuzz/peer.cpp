@@ -17,6 +17,8 @@ struct Step {
   std::uint8_t tail_at = 255;
 };
 
+constexpr ClusterId kCluster{1};
+
 Incarnation incarnation_of(NodeId node, std::uint8_t incarnation = 0) { return {node + 1U, incarnation}; }
 
 // A voter whose disk finishes at once, and whose client always has writes.
@@ -26,7 +28,7 @@ class Voter final : Host {
       : node_(node),
         peer_(
             {.node = node, .incarnation = incarnation_of(node), .seed = 1, .max_body = frame::max_body(1500)},
-            *this, table_, ring_, {.promise = {.founded = true}}, now_) {}
+            *this, table_, ring_, {.promise = {.founded = true, .cluster = kCluster}}, now_) {}
 
   void win_election() {
     for (int turns = 0; !peer_.is_primary(); turns++) {
@@ -46,6 +48,7 @@ class Voter final : Host {
       const frame::Header header{.kind = step.kind,
                                  .sender = step.sender,
                                  .incarnation = incarnation_of(step.sender, step.incarnation),
+                                 .cluster = kCluster,
                                  .head_size = step.tail_at};
       peer_.on_message(now_, {header, body});
     });
@@ -82,6 +85,7 @@ class Voter final : Host {
                         head, tail});
   }
   void flush() override {}
+  void set_affiliation(const frame::Affiliation& /*affiliation*/) override {}
   void write_log(Position end) override { disk_.synced = end; }
   void save(const log::Promise& /*promise*/) override { disk_.commands_done++; }
   void truncate_log(Position end) override { disk_ = {end, disk_.commands_done + 1}; }

@@ -5,7 +5,7 @@
 #include "invariants.pml"
 
 mtype = { STANDS, VOTES_IN, WINS, WRITES_ONE, FOLLOWS, SYNCS, IS_SEATED, JOINS, RESTARTS_INTACT, LOSES_DISK,
-          GETS_TWIN, CUTS_POWER };
+          GETS_TWIN, CUTS_POWER, GETS_RESTORED_OR_OLD_FOREIGN_DISK, GETS_FOREIGN_DISK, GETS_INIT };
 mtype step;
 
 /* Offers a step for each reign that allows it. */
@@ -36,6 +36,12 @@ inline choose_old_log() {
   fi
 }
 
+#ifdef NEW_CLUSTER
+#define MOST_CAMPAIGNS (CAMPAIGNS + 1)
+#else
+#define MOST_CAMPAIGNS CAMPAIGNS
+#endif
+
 /* A candidate may have heard of any epoch so far. */
 inline choose_epoch() {
   choice = ME.epoch + 1;
@@ -51,7 +57,7 @@ inline choose_epoch() {
 
 inline choose_other_step() {
   if
-  :: reigns < REIGNS -> choose_epoch(); step = STANDS
+  :: campaigns < MOST_CAMPAIGNS -> choose_epoch(); step = STANDS
   :: CAN_WRITE -> step = WRITES_ONE
   FOR_REIGNS(CAN_FOLLOW, FOLLOWS)
   :: ME.disk != ME.tail -> step = SYNCS
@@ -60,6 +66,12 @@ inline choose_other_step() {
   :: restarts < RESTARTS -> step = RESTARTS_INTACT
   :: bad_disks < BAD_DISKS && MAY_SPOIL -> choose_old_log(); step = LOSES_DISK
   :: twins < TWINS && MAY_SPOIL && !HAS_TWIN(s) -> choose_old_log(); step = GETS_TWIN
+  :: wrong_disks < WRONG_DISKS && MAY_SPOIL && IS_OPEN(1) ->
+    if
+    :: choose_old_log(); step = GETS_RESTORED_OR_OLD_FOREIGN_DISK
+    :: step = GETS_FOREIGN_DISK
+    fi
+  :: inits < INITS && MAY_SPOIL -> step = GETS_INIT
   :: power_cuts < POWER_CUTS && s + l == 0 -> step = CUTS_POWER
   :: else
   fi
@@ -78,7 +90,7 @@ inline choose_step() {
 
 inline take_step() {
   if
-  :: step == STANDS -> stand()
+  :: step == STANDS -> campaigns++; stand()
   :: step == VOTES_IN -> vote()
   :: step == WINS -> win()
   :: step == WRITES_ONE -> write()
@@ -89,6 +101,13 @@ inline take_step() {
   :: step == RESTARTS_INTACT -> restarts++; restart()
   :: step == LOSES_DISK -> bad_disks++; seat[s].has_bad_disk = true; restart_with_bad_disk()
   :: step == GETS_TWIN -> twins++; l = 1; restart_with_bad_disk()
+#if IDENTITY
+  :: step == GETS_RESTORED_OR_OLD_FOREIGN_DISK || step == GETS_FOREIGN_DISK ->
+    wrong_disks++;
+    seat[s].has_bad_disk = true;
+    make_wrong_disk((step == GETS_FOREIGN_DISK))
+  :: step == GETS_INIT -> inits++; seat[s].has_bad_disk = true; restart_with_bad_disk(); ME.founded = true
+#endif
   :: step == CUTS_POWER ->
     power_cuts++;
     EACH_LIFE(s = i; l = j; if :: ME.exists -> restart() :: else fi)
@@ -109,7 +128,8 @@ inline settle() {
   }
 }
 
-/* Either five folders fresh from `tidecast init`, or a cluster whose first epoch is open. */
+/* Either five folders fresh from `tidecast init`, or a cluster whose first epoch is open. With UPGRADE,
+   release 0.3.0 ran that epoch, and has stopped. */
 inline begin() {
   record[0].line = 1;
   for (i : 0 .. SEATS - 1) { name[i] = i; seat[i].life[0].exists = true; seat[i].life[0].founded = true }
@@ -121,6 +141,10 @@ inline begin() {
   reign[c].committed = records;
   reign[c].acknowledged = records;
   for (s : 0 .. SEATS - 1) { ME.tail = records; ME.disk = records; set_named(ME, 1); BALLOT(s, c) = 0; join() }
+#endif
+#ifdef UPGRADE
+  reign[c].cluster = 0;
+  for (s : 0 .. SEATS - 1) { restart(); ME.cluster = 0; ME.is_member = false }
 #endif
 }
 
@@ -136,7 +160,7 @@ inline run_step() {
   sort_seats()
 }
 
-active proctype cluster() {
+active proctype voters() {
   d_step { begin(); sort_seats(); forget_step() }
   do
   :: atomic {

@@ -6,6 +6,7 @@ hidden byte number_is_never_reused;      /* Invariant 4. */
 hidden byte epochs_only_rise;            /* Invariant 5. */
 hidden byte committed_write_survives;    /* Invariants 2 and 6: every later log extends a committed one. */
 hidden byte deposed_primary_is_silent;   /* Invariant 6: it cannot get a stamp confirmed, so cannot answer. */
+hidden byte one_cluster_opens;           /* So no two members differ in their cluster. */
 
 hidden byte earlier, later;
 
@@ -50,6 +51,8 @@ inline check_pair() {
   check(committed_write_survives, HOLDS(reign[later].opening, reign[earlier].committed) || three_were_lost);
   if
   :: reign[later].committed >= reign[later].opening ->
+    check(one_cluster_opens, !IS_OPEN(earlier) || reign[earlier].cluster == 0 ||
+                             reign[earlier].cluster == reign[later].cluster);
     check_numbers();
     if :: reign[earlier].is_running && IS_OPEN(earlier) -> check_deposed() :: else fi
   :: else

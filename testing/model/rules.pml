@@ -20,10 +20,15 @@
 #define all_five_sync 18
 #define three_founded 19
 #define opening_spans 20
+#define only_own_cluster 21
+#define founder_is_related 22
+#define init_only_founds 23
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
 #define RULE(rule) (WITHOUT != rule)
+
+#include "identity.pml"
 
 /* Peer::leave_epoch() */
 inline stop_running(seat_index, life_index) {
@@ -42,16 +47,18 @@ inline enter_epoch_of_reign() {
   ME.epoch = reign[c].epoch
 }
 
-/* Elector::on_canvass() and count() */
+/* Elector::on_vote_request() and count() */
 #define COVERS(log, other) \
   (EPOCH_OF(log) > EPOCH_OF(other) || (EPOCH_OF(log) == EPOCH_OF(other) && log >= other))
 #define CAN_VOTE(r) \
   (reign[r].is_running && reign[r].opening == 0 && !RUNS(s, r) && reign[r].epoch >= ME.epoch && \
+   ADMITS_CANDIDATE(r) && \
    (BALLOT(s, r) & (AS_JOINED | BY_LIFE(l))) == 0 && \
    (reign[ME.voted].epoch < reign[r].epoch || ME.voted == r || !RULE(one_vote_an_epoch)) && \
    (COVERS(reign[r].end, ME.tail) || !RULE(vote_for_complete_log)))
 inline vote() {
   enter_epoch_of_reign();
+  take_cluster();
   ME.voted = c;
   BALLOT(s, c) = GRANTED | BY_LIFE(l) | AS_FOUNDED * ME.founded |
     AS_JOINED * ((ME.joined && (HAS(ME.named, reign[c].end) || !RULE(only_seated_vote))) ||
@@ -66,6 +73,7 @@ inline stand() {
   highest_epoch = (choice > highest_epoch -> choice : highest_epoch);
   reign[c].end = ME.tail;
   reign[c].is_running = true;
+  propose_cluster();
   vote();
   ME.runs = c
 }
@@ -140,9 +148,11 @@ inline be_seated() {
 
 /* Peer::accept_primary(), Follower::match() and Seat::on_log_end(): cuts the log back to what it shares with
    the primary's, or else takes the next record. */
-#define HEARS(r) (reign[r].opening != 0 && (reign[r].epoch >= ME.epoch || !RULE(reject_old_epoch)))
+#define HEARS(r) \
+  (reign[r].opening != 0 && ADMITS_PRIMARY(r) && (reign[r].epoch >= ME.epoch || !RULE(reject_old_epoch)))
 #define CAN_FOLLOW(r) (HEARS(r) && ME.tail != reign[r].end)
 inline follow() {
+  take_cluster();
   enter_epoch_of_reign();
   if
   :: HOLDS(reign[c].end, ME.tail) ->
@@ -166,6 +176,8 @@ inline join() {
   if :: ME.runs != c -> enter_epoch_of_reign() :: else fi;
   ME.joined = true;
   ME.founded = true;
+  take_cluster();
+  become_member();
   seat[s].has_bad_disk = false
 }
 
@@ -240,5 +252,6 @@ inline restart_with_bad_disk() {
   ME.disk = choice;
   ME.voted = 0;
   ME.founded = choice != 0;
+  take_cluster_of_disk();
   restart()
 }

@@ -21,6 +21,18 @@
 #ifndef TWINS
 #define TWINS 0 /* Second processes with a voter's number, and an old or empty disk of their own. */
 #endif
+#ifndef WRONG_DISKS
+#define WRONG_DISKS 0 /* Restarts with a restored folder, or another cluster's. */
+#endif
+#ifndef INITS
+#define INITS 0 /* Restarts with a folder fresh from `tidecast init`. */
+#endif
+
+#if WRONG_DISKS > 0 || INITS > 0 || defined(NEW_CLUSTER) || defined(UPGRADE)
+#define IDENTITY 1
+#else
+#define IDENTITY 0
+#endif
 
 #define SEATS 5
 #if TWINS > 0
@@ -28,7 +40,7 @@
 #else
 #define LIVES 1
 #endif
-#define REIGNS (1 + CAMPAIGNS)
+#define REIGNS (1 + CAMPAIGNS + WRONG_DISKS)
 #define RECORDS (1 + REIGNS + WRITES + SEATINGS)
 #define MOST_UNACKNOWLEDGED 1
 #if REIGNS > 5 || RECORDS > 12
@@ -55,6 +67,8 @@ typedef Reign {
   unsigned acknowledged : 4;
   bit all_five;
   bit is_running; /* Its life still stands or leads. Its frames may arrive for ever. */
+  unsigned cluster : 3;
+  bit of_member; /* Its life was a member when it stood. */
 };
 
 typedef Life {
@@ -67,6 +81,10 @@ typedef Life {
   bit joined;
   bit founded; /* On disk. */
   bit exists;
+#if IDENTITY
+  unsigned cluster : 3; /* On disk, */
+  bit is_member;        /* and so is this. */
+#endif
 };
 
 /* What a candidate has counted of a seat. */
@@ -91,6 +109,8 @@ Reign reign[REIGNS + 1];
 byte records, reigns; /* The newest of each. */
 byte highest_epoch;
 byte writes, seatings, restarts, bad_disks, power_cuts, twins;
+byte campaigns, wrong_disks, inits;
+short restores;      /* The set of records that a restore wrote. */
 bit three_were_lost; /* At once, ever. */
 
 /* The step being taken: its seat, life, reign, and a record or epoch. Zero between steps. */

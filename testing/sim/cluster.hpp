@@ -13,6 +13,7 @@ struct Machine {
   Process* process = nullptr;  // While one is alive.
   Instant starts{};            // When the next will be started.
   bool is_corrupt = false;     // Its folder was damaged on purpose.
+  bool is_stranger = false;    // Its folder is of another history, which the oracle does not know.
   bool is_retired = false;
   double slowdown = 1;  // Of its processor.
 };

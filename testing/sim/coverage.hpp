@@ -10,8 +10,9 @@ namespace tidecast::sim {
 // NOLINTBEGIN(bugprone-macro-parentheses)
 // clang-format off
 #define TIDECAST_SIM_FAULTS(X) \
-  X(kill) X(kill_several) X(power_cut) X(voters_power_cut) X(pause) X(slow_nodes) X(twin) X(handover) \
-  X(empty_disk) X(old_disk) X(corrupt_disk) X(full_disk) X(hung_disk) X(stray_write) X(bit_flip) \
+  X(kill) X(kill_several) X(power_cut) X(voters_power_cut) X(pause) X(slow_nodes) X(twin) X(handover) X(upgrade) \
+  X(empty_disk) X(old_disk) X(fresh_disk) X(restored_disk) X(foreign_disk) X(corrupt_disk) \
+  X(full_disk) X(hung_disk) X(stray_write) X(bit_flip) \
   X(partition) X(one_way_partition) X(cut_links) X(tangle) X(loss) X(reordering) X(delay) X(burst) X(replay) \
   X(broken_transfer) X(stalled_transfer) X(held_clock) X(clock_jump) X(clock_drift)
 // Faults are aimed at these.

@@ -21,7 +21,8 @@ Nemesis::Nemesis(Cluster& cluster) : cluster_(cluster), world_(cluster.world), d
 
 void Nemesis::strike_and_go_on() {
   if (!is_active_) return;
-  if (const Machine& machine = dice_.pick(cluster_.machines); machine.node < kVoters && !machine.is_corrupt)
+  const Machine& machine = dice_.pick(cluster_.machines);
+  if (machine.node < kVoters && !machine.is_corrupt && !machine.is_stranger)
     backups_[machine.node] = machine.folder;
   strike_at_random(std::nullopt);
   world_.after(dice_.between(1us, 2 * cluster_.scenario.fault_gap), [this] { strike_and_go_on(); });
@@ -72,6 +73,7 @@ bool Nemesis::strike_machine(Event fault, Machine& victim, Duration length) {
     case Event::voters_power_cut: cut_power(kVoters, 1, length); return true;
     case Event::power_cut: cut_power(cluster_.scenario.nodes, 1, length); return true;
     case Event::slow_nodes: slow_down(victim.node, length); return true;
+    case Event::upgrade: return upgrade(length);
     case Event::twin: return start_twin(victim, length);
     case Event::handover:
       if (Process* primary = cluster_.primary()) {
@@ -133,23 +135,11 @@ void Nemesis::cut_power(NodeId nodes, double share, Duration length) {
   }
 }
 
-bool Nemesis::spoil_folder(Event fault, Machine& victim, Duration length) {
-  if (victim.node >= kVoters || victim.is_corrupt) return false;
-  if ((fault == Event::corrupt_disk && victim.folder.checkpoint.empty()) || !may_forget(victim.node))
-    return false;
-  cluster_.kill(victim, length);
-  if (fault == Event::corrupt_disk) {
-    dice_.pick(victim.folder.checkpoint) ^= std::byte{1};
-    victim.is_corrupt = true;
-  } else {
-    victim.folder = fault == Event::old_disk ? backups_[victim.node] : Folder{};
-  }
-  return true;
-}
-
 bool Nemesis::start_twin(Machine& victim, Duration length) {
   const NodeId node = victim.node;
-  if (twins_.contains(node) || victim.is_corrupt || (node < kVoters && !may_forget(node))) return false;
+  if (twins_.contains(node) || victim.is_corrupt || victim.is_stranger ||
+      (node < kVoters && !may_forget(node)))
+    return false;
   if (node < kVoters) cluster_.oracle.on_voter_lost();
   Machine& twin = cluster_.add_machine(node, dice_.chance(0.5) ? victim.folder : Folder{});
   twins_[node] = {&victim, &twin};
@@ -162,8 +152,12 @@ void Nemesis::end_twin(NodeId node) {
   if (const auto twins = twins_.extract(node)) cluster_.retire(*dice_.pick(twins.mapped()));
 }
 
-bool Nemesis::may_forget(NodeId voter) {
+void Nemesis::note_rejoined() {
   for (NodeId each = 0; each < kVoters; each++) forgetful_[each] = forgetful_[each] && !has_rejoined(each);
+}
+
+bool Nemesis::may_forget(NodeId voter) {
+  note_rejoined();
   if (!forgetful_[voter] && forgetful_.count() == kMostForgetful) return false;
   forgetful_[voter] = true;
   return true;
@@ -256,6 +250,7 @@ void Nemesis::heal() {
   cluster_.transfer_step = std::min<Duration>(cluster_.transfer_step, 200us);
   while (!twins_.empty()) end_twin(twins_.begin()->first);
   for (Machine& machine : cluster_.machines) {
+    empty_if_misplaced(machine);
     machine.starts = Instant::max();
     machine.slowdown = 1;
     Process* process = machine.process;

@@ -25,6 +25,7 @@ class Nemesis {
   bool strike_machine(Event fault, Machine& victim, Duration length);
   bool strike_process(Event fault, Process& process, Duration length);
   bool spoil_folder(Event fault, Machine& victim, Duration length);
+  bool upgrade(Duration length);
   bool start_twin(Machine& victim, Duration length);
   void slow_down(NodeId victim, Duration length);
   void cut_power(NodeId nodes, double share, Duration length);
@@ -32,7 +33,12 @@ class Nemesis {
   // Cuts or slows each link between two voters on its own, each way.
   void tangle(Duration length);
 
+  Folder wrong_folder(Event fault, NodeId voter);
+  // Does what a node's log advises when the cluster does not take its folder.
+  void empty_if_misplaced(Machine& machine);
+
   void end_twin(NodeId node);
+  void note_rejoined();
   // Counts the voter as one that may have forgotten things, if there is room for that.
   bool may_forget(NodeId voter);
   bool has_rejoined(NodeId voter);

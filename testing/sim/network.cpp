@@ -21,7 +21,9 @@ void Network::send(const Port& from, NodeId to, frame::Kind kind, Bytes head, By
                              .sender = from.node,
                              .receiver = to,
                              .incarnation = from.incarnation,
-                             .head_size = static_cast<std::uint16_t>(head.size())};
+                             .cluster = from.affiliation.cluster,
+                             .head_size = static_cast<std::uint16_t>(head.size()),
+                             .stage = from.affiliation.stage};
   const auto frame = std::make_shared<Buffer>();
   frame->reserve(sizeof header + head.size() + tail.size());
   for (const Bytes part : {bytes_of(header), head, tail}) append(*frame, part);

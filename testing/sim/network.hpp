@@ -23,6 +23,7 @@ class Port {
 
   const NodeId node;
   const Incarnation incarnation;
+  frame::Affiliation affiliation;
 };
 
 // The segment, behind the lab's fault layer. Of its faults, only partitions act on a tree.
@@ -41,6 +42,7 @@ class Network {
   void impose(const fault::Change& change, Duration length);
   // Sends some frames of the past again.
   void replay();
+  void forget_past() { past_ = {}; }
   void heal();
 
  private:

@@ -25,7 +25,7 @@ Process::Process(Cluster& cluster, Machine& machine)
   log::Recovered recovered;
   if (node < kVoters) {
     recovered = machine.folder.recover(table_, ring_);
-    watcher_.on_loaded(recovered.applied);
+    if (!machine.is_stranger) watcher_.on_loaded(recovered.applied);
     world_.count(Event::recovery_from_checkpoint, !machine.folder.checkpoint.empty());
     drive_.emplace(
         Drive::Parts{world_, cluster.scenario, cluster.oracle, node, machine.folder, ring_, feed_});
@@ -116,7 +116,11 @@ void Process::turn() {
   worked |= peer_->poll(now);
   if (const auto faults = peer_->counters().clock_faults; std::exchange(clock_faults_, faults) != faults)
     cluster_.clock_faults.on_noticed(node);
-  watcher_.after_turn(*peer_, clock_.true_time(table_.deadline()), cluster_.clock_faults.excuses(node));
+  if (machine_.is_stranger) {
+    Watcher::check_stranger(node, *peer_, clock_.now());
+  } else {
+    watcher_.after_turn(*peer_, clock_.true_time(table_.deadline()), cluster_.clock_faults.excuses(node));
+  }
   desk_.answer(*peer_);
   publish();
   if (wants_restart_) {

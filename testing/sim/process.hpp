@@ -57,6 +57,7 @@ class Process final : public Port, public replication::Host {
 
   void send(NodeId to, frame::Kind kind, Bytes head, Bytes tail) override;
   void flush() override {}
+  void set_affiliation(const frame::Affiliation& own) override { affiliation = own; }
   void write_log(Position end) override { drive_->write_to(end); }
   void save(const log::Promise& promise) override;
   void truncate_log(Position end) override;

@@ -44,8 +44,7 @@ void Watcher::on_sent(Kind kind, Bytes head) {
 }
 
 void Watcher::deliver(replication::Peer& peer, Instant now, const frame::Message& message) {
-  const bool is_primarys = message.kind == Kind::data || message.kind == Kind::heartbeat ||
-                           message.kind == Kind::repair || message.kind == Kind::welcome;
+  const bool is_primarys = frame::is_primarys(message.kind) && message.affiliation.cluster == peer.cluster();
   const bool is_old =
       is_primarys && message.sender != node_ && load<Epoch>(message.body.data()) < peer.epoch();
   const replication::Counters& counters = peer.counters();
@@ -72,6 +71,11 @@ void Watcher::after_turn(const replication::Peer& peer, Instant deadline, bool i
   if (deadline <= world_.now()) return;
   if (!peer.table_is_whole()) violate(kOrder, "node {} serves from a table that is not whole", node_);
   if (!is_misled) oracle_.check_deadline(node_, *version_, deadline);
+}
+
+void Watcher::check_stranger(NodeId node, const replication::Peer& peer, Instant now) {
+  if (peer.primary(now))
+    violate(kDurability, "node {} leads or follows with a folder of another history", node);
 }
 
 void Watcher::follow_role(const replication::Peer& peer) {

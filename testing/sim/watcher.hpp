@@ -21,6 +21,9 @@ class Watcher {
   // `deadline` is the table's, in true time. `is_misled` says that a clock fault excuses a late one.
   void after_turn(const replication::Peer& peer, Instant deadline, bool is_misled);
 
+  // In place of after_turn(), for a node whose folder is of another history.
+  static void check_stranger(NodeId node, const replication::Peer& peer, Instant now);
+
  private:
   void follow_role(const replication::Peer& peer);
   void check_contents();

@@ -71,6 +71,8 @@ std::vector<std::string> warnings(const Survey& survey) {
   } else if (sound_voters(survey).size() == kMajority) {
     found.emplace_back("If one more voter stops, so do all writes and reads.");
   }
+  if (!survey.membership.empty())
+    found.push_back(fmt::format("Node {} says: {}.", survey.asked, survey.membership));
   if (survey.memory_used * 100 >= survey.memory_capacity * kNearlyFullPercent)
     found.emplace_back("The table is nearly full: writes that grow it will get FULL.");
   if (survey.other_version_frames > 0)

@@ -42,6 +42,7 @@ std::string to_json(const Survey& survey) {
   for (const NodeStatus& node : survey.nodes) nodes.push_back(describe(survey, node));
   const NodeStatus* culprit = repair_culprit(survey);
   return Json{{"asked", survey.asked},
+              {"cluster_id", survey.cluster},
               {"partial", survey.is_partial},
               {"primary", or_null(survey.primary)},
               {"primary_address", survey.primary_address},

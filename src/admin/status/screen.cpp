@@ -139,6 +139,7 @@ std::string to_screen(const Survey& survey) {
                   size_of(survey.memory_capacity - std::min(survey.memory_used, survey.memory_capacity)),
                   size_of(survey.memory_capacity), survey.keys);
   if (survey.primary) screen += repairs_line(survey);
+  if (!survey.cluster.empty()) screen += fmt::format("Cluster  {}\n", survey.cluster);
   for (const std::string& warning : warnings(survey)) screen += fmt::format("! {}\n", warning);
   screen += "\n" + fmt::format(kRow, "node", "role", "state", "lag", "gaps", "drops", "resent", "where");
   for (const Group& group : rows_of(survey)) screen += row_of(survey, group);

@@ -97,7 +97,9 @@ Survey make_survey(const client::Fields& info, const std::vector<client::Fields>
                 .memory_capacity = info.number("memory_capacity"),
                 .frames_retransmitted = info.number("frames_retransmitted"),
                 .other_version_frames = info.number("other_version_frames"),
-                .unauthentic_frames = info.number("unauthentic_frames")};
+                .unauthentic_frames = info.number("unauthentic_frames"),
+                .cluster = std::string(info.text("cluster_id")),
+                .membership = std::string(info.text("membership"))};
 
   std::map<NodeId, NodeStatus> known;
   for (NodeId voter = 0; voter < kVoters && !survey.is_partial; ++voter) known[voter].node = voter;

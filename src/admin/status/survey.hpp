@@ -43,6 +43,8 @@ struct Survey {
   std::uint64_t frames_retransmitted = 0;
   std::uint64_t other_version_frames = 0;
   std::uint64_t unauthentic_frames = 0;
+  std::string cluster;            // Empty until the node is a member of one.
+  std::string membership;         // What is wrong with it, as the node that was asked sees it.
   std::vector<NodeStatus> nodes;  // By number. Unless partial, every voter is here, heard or not.
 
   const NodeStatus* find(NodeId node) const;

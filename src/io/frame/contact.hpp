@@ -43,11 +43,15 @@ class Contact {
   }
 
   // Call it for each frame that the session's window admits.
-  void heard(const Session* session, std::size_t side, const Mac& source) {
+  void heard(const Session* session) {
     if (sessions_.front().get() != session) [[unlikely]] {
       const auto at = std::ranges::find(sessions_, session, &std::unique_ptr<Session>::get);
       std::rotate(sessions_.begin(), at, at + 1);
     }
+  }
+
+  // And this, if the frame is of the receiver's cluster: another may have a node of the same number.
+  void found_at(std::size_t side, const Mac& source) {
     auto& [mac, doubt] = places_[side];
     if (source != mac) [[unlikely]] {
       doubt = mac ? kFramesToSettle : 0;
@@ -55,6 +59,8 @@ class Contact {
     }
     if (doubt > 0) --doubt;
   }
+
+  void forget_places() { places_ = {}; }
 
   // Empty in doubt, since a broadcast reaches the node wherever it is.
   std::optional<Mac> destination(std::size_t side) const {

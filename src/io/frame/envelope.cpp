@@ -105,6 +105,14 @@ void Envelope::set_source(std::size_t side, const Mac& mac) { state_->sources[si
 
 void Envelope::set_group(const Mac& group) { state_->group = group; }
 
+void Envelope::set_affiliation(const Affiliation& affiliation) {
+  if (affiliation.cluster != state_->next.cluster) {
+    for (Contact& contact : state_->contacts) contact.forget_places();
+  }
+  state_->next.cluster = affiliation.cluster;
+  state_->next.stage = affiliation.stage;
+}
+
 std::size_t Envelope::seal(NodeId to, Kind kind, Bytes head, Bytes tail,
                            const std::array<MutableBytes, kSides>& out) {
   State& state = *state_;
@@ -151,7 +159,8 @@ std::optional<Message> Envelope::open(Bytes frame, std::size_t side) {
   session = state.authenticate(*header, frame.first(header->body_size + kTagBytes));
   if (session == nullptr) return reject(state.rejections.unauthentic);
   if (!session->window_of(header->counter).admit(header->counter)) return reject(state.rejections.replayed);
-  state.contacts[header->sender].heard(session, side, header->source);
+  state.contacts[header->sender].heard(session);
+  if (header->cluster == state.next.cluster) state.contacts[header->sender].found_at(side, header->source);
   if (is_copy) {
     state.copies++;
     return std::nullopt;

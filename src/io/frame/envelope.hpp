@@ -27,6 +27,8 @@ class Envelope {
   void set_source(std::size_t side, const Mac& mac);
   // A multicast address, in place of the broadcast address.
   void set_group(const Mac& group);
+  // For the frames that it seals from now on. It learns addresses only from those of the same cluster.
+  void set_affiliation(const Affiliation& affiliation);
 
   // Builds a frame whose body is `head` then `tail`, for each side that has room given. Returns its size.
   std::size_t seal(NodeId to, Kind kind, Bytes head, Bytes tail, const std::array<MutableBytes, kSides>& out);

@@ -163,6 +163,16 @@ TEST_F(EnvelopeTest, BroadcastsToANodeUntilItIsHeard) {
   EXPECT_EQ(receiver.route_to(kEveryone), kBroadcast);
 }
 
+TEST_F(EnvelopeTest, AnotherClustersNodeOfTheSameNumberDrawsNoFrames) {
+  Node stranger(0, 1);
+  stranger.set_affiliation({{2}, Stage::member});
+  for (Node* node : {&sender, &receiver}) node->set_affiliation({{1}, Stage::member});
+  ASSERT_TRUE(receiver.open(sender.frame()));
+  for (int i = 0; i <= Contact::kFramesToSettle; ++i)
+    EXPECT_EQ(receiver.open(stranger.frame()).value().affiliation, (Affiliation{{2}, Stage::member}));
+  EXPECT_EQ(receiver.route_to(0), mac_of(100));
+}
+
 TEST_F(EnvelopeTest, LateFramesOfDeadIncarnationsNeitherEvictNorHideTheLiveOne) {
   const Buffer first = sender.frame();
   ASSERT_TRUE(receiver.open(first));

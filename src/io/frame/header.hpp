@@ -34,6 +34,23 @@ enum class Kind : std::uint8_t {
   flow_report = 11,  // A replica is late, or needs fewer frames.
 };
 
+constexpr bool is_primarys(Kind kind) {
+  return kind == Kind::data || kind == Kind::heartbeat || kind == Kind::repair || kind == Kind::welcome;
+}
+
+// How far a node has come to belong to a cluster.
+enum class Stage : std::uint8_t {
+  empty,     // It holds nothing, and may follow any one cluster.
+  founding,  // Its folder is from `init`, `restore`, `recover` or release 0.3.0, and awaits all five voters.
+  member,    // Its cluster has opened an epoch.
+};
+
+struct Affiliation {
+  ClusterId cluster;  // Zero until it has voted or followed, and final only for a member.
+  Stage stage{};
+  auto operator<=>(const Affiliation&) const = default;
+};
+
 struct Header {
   Mac destination;
   Mac source;
@@ -48,7 +65,8 @@ struct Header {
   std::uint64_t counter;  // The nonce: kUnicastBit, then a serial number, then the side as the lowest bit.
   ClusterId cluster;
   std::uint16_t head_size;  // Of the body's fixed fields. The rest is its tail.
-  std::array<std::uint8_t, 6> unused;
+  Stage stage;
+  std::array<std::uint8_t, 5> unused;
 };
 static_assert(sizeof(Header) == 64);
 

@@ -15,7 +15,7 @@ struct Message {
       : kind(header.kind),
         sender(header.sender),
         incarnation(header.incarnation),
-        cluster(header.cluster),
+        affiliation{header.cluster, header.stage},
         body(clear_body),
         head_size(std::min<std::size_t>(header.head_size, clear_body.size())) {}
 
@@ -33,7 +33,7 @@ struct Message {
   Kind kind;
   NodeId sender;
   Incarnation incarnation;
-  ClusterId cluster;
+  Affiliation affiliation;
   Bytes body;
   std::size_t head_size;
 };

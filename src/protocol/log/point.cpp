@@ -7,6 +7,12 @@
 
 namespace tidecast::log {
 
+History History::of(Bytes entries) {
+  History history;
+  while (const auto start = take<EpochStart>(entries)) history.push(*start);
+  return history;
+}
+
 void History::push(const EpochStart& start) {
   if (size >= kMost) {
     std::shift_left(starts.begin(), starts.end(), 1);

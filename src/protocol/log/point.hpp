@@ -21,6 +21,9 @@ struct History {
   std::uint64_t size = 0;
   std::array<EpochStart, kMost> starts{};
 
+  // From the bytes of entries().
+  static History of(Bytes entries);
+
   std::span<const EpochStart> entries() const { return std::span(starts).first(std::min(size, kMost)); }
   void push(const EpochStart& start);
 };

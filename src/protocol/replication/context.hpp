@@ -18,6 +18,7 @@ struct Settings {
   Timers timers;
   Address clients;
   Address catchup;
+  ClusterId cluster;  // The only one that it may belong to, if the operator has named one.
 
   bool is_voter() const { return node < kVoters; }
 };

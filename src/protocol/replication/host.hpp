@@ -17,6 +17,8 @@ class Host {
   // Frames may wait until flush(), which Peer::poll() calls before it returns.
   virtual void send(NodeId to, frame::Kind kind, Bytes head, Bytes tail) = 0;
   virtual void flush() = 0;
+  // What frames and catch-up connections say of this node from now on.
+  virtual void set_affiliation(const frame::Affiliation& affiliation) = 0;
 
   // Voters only. These mean what they do in disk::Disk, and are answered by Peer::on_disk().
   virtual void write_log(Position end) = 0;

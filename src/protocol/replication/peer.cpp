@@ -19,6 +19,7 @@ Peer::Peer(const Settings& settings, Host& host, table::Table& table, log::Ring&
       sequencer_(table),
       elector_(settings.node, settings.incarnation, recovered.promise, settings.timers.election,
                context_.random.next(), now),
+      membership_(context_, recovered.promise, now),
       catch_up_(context_),
       saved_(recovered.promise),
       last_poll_(now),
@@ -134,20 +135,24 @@ election::Standing Peer::standing(Instant now) const {
   const Log& log = context_.log;
   const bool has_room = log.window().size() >= sizeof(log::RecordHeader) + sizeof(log::Opening);
   // A new cluster needs all five votes anyway, so its first primary may as well be predictable.
-  const bool may_stand = log.end().position > Position{} || context_.settings.node == 0;
+  const bool may_stand =
+      (log.end().position > Position{} || context_.settings.node == 0) && membership_.may_stand(now);
   return {log.end(), log.joined(), may_stand && has_room && !context_.needs_snapshot && !disk_overdue_,
           hears_primary(now)};
 }
 
 void Peer::run_election(Instant now) {
   Log& log = context_.log;
-  if (log.joined()) elector_.on_joined();
+  if (log.joined()) {
+    elector_.on_joined();
+    membership_.on_joined();
+  }
   if (hears_primary(now)) blocking_since_.reset();
 
   if (primary_) {
     heard_primary_ = now;
     elector_.on_primary(now);
-  } else if (elector_.promise() == saved_ && log.commands_done()) {
+  } else if (promise() == saved_ && log.commands_done()) {
     if (held_vote_) {
       context_.send(held_vote_->to, frame::Kind::vote, held_vote_->vote);
       held_vote_.reset();
@@ -160,11 +165,24 @@ void Peer::run_election(Instant now) {
       suspect_ = false;
       elector_.on_primary(now);
     } else if (const auto vote_request = elector_.poll(now, standing(now))) {
-      if (!vote_request->trial) leave_epoch();
-      context_.send(kEveryone, frame::Kind::vote_request, *vote_request);
+      request_votes(*vote_request);
     }
   }
-  if (elector_.promise() != saved_) log.save(saved_ = elector_.promise());
+  save_promise();
+}
+
+void Peer::request_votes(const election::VoteRequest& request) {
+  if (!request.trial) {
+    leave_epoch();
+    membership_.on_standing();
+  }
+  // Voters that have no cluster yet judge a founder by its history.
+  const Bytes history = cluster() ? Bytes{} : std::as_bytes(context_.log.end().history.entries());
+  context_.send(kEveryone, frame::Kind::vote_request, request, history);
+}
+
+void Peer::save_promise() {
+  if (context_.settings.is_voter() && promise() != saved_) context_.log.save(saved_ = promise());
 }
 
 void Peer::probe(Instant now) {

@@ -2,6 +2,7 @@
 
 #include "frame/envelope.hpp"
 #include "replication/follower.hpp"
+#include "replication/membership.hpp"
 #include "replication/primary.hpp"
 
 namespace tidecast::replication {
@@ -52,6 +53,15 @@ class Peer {
   // The table holds the state at log().applied(), and no other thread is writing it.
   bool table_is_whole() const { return !context_.needs_snapshot; }
 
+  // Zero until this node is a member of one.
+  ClusterId cluster() const {
+    return membership_.stage() == frame::Stage::member ? membership_.cluster() : ClusterId{};
+  }
+  // What is wrong with this node's place in the cluster, for `status`.
+  std::vector<std::string> warnings(Instant now) const {
+    return membership_.warnings(now, hears_primary(now));
+  }
+
   const Log& log() const { return context_.log; }
   const Counters& counters() const { return context_.counters; }
   const Directory& directory() const { return context_.directory; }
@@ -63,6 +73,8 @@ class Peer {
     election::Vote vote;
   };
 
+  // Whether the message is this cluster's. If it is not, it has been dealt with.
+  bool admits(Instant now, const frame::Message& message);
   bool dispatch(Instant now, const frame::Message& message);
   // Whether a frame is from the primary of the current epoch, which it may raise.
   bool accept_primary(Instant now, const frame::Message& message, Epoch epoch);
@@ -78,6 +90,9 @@ class Peer {
   bool hears_primary(Instant now) const;
   election::Standing standing(Instant now) const;
   void run_election(Instant now);
+  void request_votes(const election::VoteRequest& request);
+  log::Promise promise() const { return membership_.stamp(elector_.promise()); }
+  void save_promise();
   void probe(Instant now);
   void scrub(Instant now);
   table::Condition condition(Instant now) const;
@@ -85,6 +100,7 @@ class Peer {
   Context context_;
   writes::Sequencer sequencer_;
   election::Elector elector_;
+  Membership membership_;
   CatchUp catch_up_;
   // At most one of these two.
   std::optional<Primary> primary_;

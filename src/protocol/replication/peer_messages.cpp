@@ -14,28 +14,36 @@ bool is_plausible(const Marks& marks, std::size_t bytes) {
          marks.vouched <= marks.stamp;
 }
 
-std::optional<log::History> parse_history(Bytes bytes, Epoch epoch) {
-  log::History history;
-  while (const auto start = take<log::EpochStart>(bytes)) history.push(*start);
-  if (history.size == 0 || history.entries().back().epoch != epoch) return std::nullopt;
-  return history;
-}
-
 }  // namespace
 
 void Peer::on_message(Instant now, const frame::Message& message) {
+  if (!admits(now, message)) return;
   if (message.sender == context_.settings.node) {
     if (now < next_twin_warning_) return;
     next_twin_warning_ = now + 10s;
     context_.note(Host::Level::warning, "another process is sending as node {}", message.sender);
-  } else if (message.sender >= kMaxNodes || !dispatch(now, message)) {
+  } else if (!dispatch(now, message)) {
     context_.counters.malformed_messages++;
   }
 }
 
+bool Peer::admits(Instant now, const frame::Message& message) {
+  const ClusterId before = membership_.cluster();
+  if (membership_.admits(now, message)) {
+    if (membership_.cluster() != before) save_promise();
+    return true;
+  }
+  membership_.report(now, hears_primary(now));
+  if (message.kind == frame::Kind::probe && message.sender != context_.settings.node && !hears_primary(now) &&
+      membership_.may_list(message) && !dispatch(now, message)) {
+    context_.counters.malformed_messages++;
+  }
+  return false;
+}
+
 bool Peer::dispatch(Instant now, const frame::Message& message) {
   using frame::Kind;
-  if (message.head<Epoch>().value >= kLargest) return false;
+  if (message.sender >= kMaxNodes || message.head<Epoch>().value >= kLargest) return false;
   const bool is_anyones =
       message.kind == Kind::nack || message.kind == Kind::flow_report || message.kind == Kind::probe;
   if (message.sender >= kVoters && !is_anyones) return false;
@@ -53,17 +61,16 @@ bool Peer::dispatch(Instant now, const frame::Message& message) {
     }
     case Kind::welcome: {
       const auto welcome = message.head<Welcome>();
-      const auto history = parse_history(message.tail(), welcome.epoch);
-      if (history && accept_primary(now, message, welcome.epoch))
-        follower_->on_welcome(now, welcome, *history);
-      return history.has_value();
+      const auto history = log::History::of(message.tail());
+      if (history.size == 0 || history.entries().back().epoch != welcome.epoch) return false;
+      if (accept_primary(now, message, welcome.epoch)) follower_->on_welcome(now, welcome, history);
+      return true;
     }
     case Kind::take_over: {
       const auto call = message.head<TakeOver>();
       if (accept_primary(now, message, call.epoch) && call.successor == context_.settings.incarnation &&
           context_.log.joined() && standing(now).can_lead) {
-        leave_epoch();
-        context_.send(kEveryone, Kind::vote_request, elector_.stand_now(now, standing(now)));
+        request_votes(elector_.stand_now(now, standing(now)));
       }
       return true;
     }
@@ -141,6 +148,7 @@ void Peer::on_vote_request(Instant now, const frame::Message& message,
   if (!vote_request.trial) observe(vote_request.epoch);
   const election::Vote vote = elector_.on_vote_request(now, message.incarnation, vote_request, standing(now));
   if (vote.granted && !vote_request.trial) {
+    membership_.on_granted(message.affiliation.cluster);
     held_vote_ = HeldVote{message.sender, vote};
   } else {
     context_.send(message.sender, frame::Kind::vote, vote);

@@ -6,6 +6,7 @@
 #include <fstream>
 #include <limits>
 
+#include "base/cluster_id.hpp"
 #include "config/section.hpp"
 
 namespace tidecast::config {
@@ -61,6 +62,16 @@ void read_storage(Section section, Storage& storage) {
   section.cores("cores", storage.cores);
   section.flag("allow_volatile", storage.allow_volatile);
   section.reject_unknown();
+}
+
+void read_cluster(Section& top, ClusterId& cluster) {
+  std::string text;
+  top.text("cluster", text);
+  if (!top.has("cluster")) return;
+  const auto id = parse_cluster_id(text);
+  if (!id)
+    top.reject("cluster", "must be a cluster's id, which is the 16 hex digits that `tidecast status` shows");
+  cluster = *id;
 }
 
 void read_catchup(Section section, Catchup& catchup) {
@@ -131,6 +142,7 @@ Config load(const std::filesystem::path& file) {
   top.number("node", config.node, 0, kMaxNodes - 1);
   read_network(top, config);
   top.path("key_file", config.key_file);
+  read_cluster(top, config.cluster);
   top.path("data", config.data);
   top.path("table", config.table);
   top.text("table_group", config.table_group);

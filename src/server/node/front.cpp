@@ -1,7 +1,10 @@
 #include "node/front.hpp"
 
+#include <fmt/ranges.h>
+
 #include <thread>
 
+#include "base/cluster_id.hpp"
 #include "snapshot/snapshot.hpp"
 
 namespace tidecast::node {
@@ -65,7 +68,11 @@ resp::Fields Front::info() {
                       machine_.rejections(), machine_.send_drops(), waiting);
   });
   resp::Fields fields = describe(config_.node, report, primary);
+  const auto [cluster, warnings] =
+      mailbox_.ask([&] { return std::pair(peer_.cluster(), peer_.warnings(Clock::now())); });
   add(fields, {{"primary", to_text(primary_clients)},
+               {"cluster_id", to_string(cluster)},
+               {"membership", fmt::format("{}", fmt::join(warnings, " | "))},
                {"memory_capacity", config_.memory},
                {"staleness_us", static_cast<std::uint64_t>(config_.timers.staleness / 1us)},
                {"unacknowledged_bytes", unacknowledged},

@@ -79,7 +79,8 @@ replication::Peer Machine::make_peer(const Address& clients) {
                                        frame::max_body(network_.mtu()),
                                        config_.timers,
                                        clients,
-                                       catchup_address_};
+                                       catchup_address_,
+                                       config_.cluster};
   return {settings, *this, table_, ring_, disk_ ? disk_->recovered() : log::Recovered{}, Clock::now()};
 }
 

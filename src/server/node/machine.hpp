@@ -45,6 +45,9 @@ class Machine final : public replication::Host {
     network_.send(to, kind, head, tail);
   }
   void flush() override { network_.flush(); }
+  void set_affiliation(const frame::Affiliation& affiliation) override {
+    network_.envelope().set_affiliation(affiliation);
+  }
   void write_log(Position end) override { disk_->write_to(end); }
   void save(const log::Promise& promise) override { disk_->save(promise); }
   void truncate_log(Position end) override { disk_->truncate(end); }

@@ -1,0 +1,134 @@
+#include "replication/membership.hpp"
+
+#include "base/cluster_id.hpp"
+#include "base/error.hpp"
+#include "election/messages.hpp"
+#include "log/lineage.hpp"
+
+namespace tidecast::replication {
+
+using frame::Kind;
+using frame::Stage;
+
+Membership::Membership(Context& context, const log::Promise& promise, Instant now)
+    : context_(context),
+      cluster_(promise.cluster),
+      is_member_(promise.is_member),
+      was_founded_(promise.founded),
+      // A primary that is silent for longer is replaced.
+      listens_until_(context.settings.cluster ? now : now + context.timers().election),
+      strangers_(context.timers()) {
+  const ClusterId named = context.settings.cluster;
+  if (named && cluster_ && named != cluster_) {
+    fail(
+        "the `cluster` setting names {}, and this voter's folder belongs to cluster {}: correct the setting, "
+        "or move the folder away and start with none",
+        to_string(named), to_string(cluster_));
+  }
+  if (named && !cluster_ && stage() != Stage::empty) {
+    fail(
+        "the `cluster` setting names {}, and this voter's folder is for a new cluster: remove the setting, "
+        "or move the folder away and start with none",
+        to_string(named));
+  }
+  context_.host.set_affiliation({cluster_, stage()});
+}
+
+Stage Membership::stage() const {
+  if (is_member_) return Stage::member;
+  return was_founded_ || context_.log.end().position > Position{} ? Stage::founding : Stage::empty;
+}
+
+log::Promise Membership::stamp(log::Promise promise) const {
+  promise.cluster = cluster_;
+  promise.is_member = is_member_;
+  return promise;
+}
+
+bool Membership::admits(Instant now, const frame::Message& message) {
+  const auto [cluster, their_stage] = message.affiliation;
+  if (cluster_ && cluster == cluster_) [[likely]] {
+    if (their_stage == Stage::member) settle(cluster_, true);
+    return true;
+  }
+  // A voter answers only a request that it admits, and takes the candidate's id only with a real vote.
+  if (message.kind == Kind::vote)
+    return message.head<election::Vote>().candidate == context_.settings.incarnation;
+  if (message.kind == Kind::vote_request && may_vote_for(now, message)) return true;
+  const bool is_running = frame::is_primarys(message.kind) && their_stage == Stage::member;
+  if (is_running && adopts(now, cluster)) return true;
+
+  // A probe does not show whether two folders without a cluster are related, nor does an empty log.
+  const bool shows_log = message.kind == Kind::vote_request && !message.tail().empty();
+  const bool may_be_related = !is_member_ && their_stage != Stage::member && !shows_log;
+  if (!may_be_related) strangers_.hear(now, message.affiliation, message.sender, is_running);
+  return false;
+}
+
+bool Membership::may_list(const frame::Message& message) const {
+  const Stage theirs = message.affiliation.stage;
+  return theirs == Stage::empty || stage() == Stage::empty || (theirs != Stage::member && !is_member_);
+}
+
+bool Membership::is_free_to_choose(Instant now, ClusterId cluster) const {
+  const ClusterId named = context_.settings.cluster;
+  return named ? cluster == named : now >= listens_until_ && !offers_[1];
+}
+
+bool Membership::may_vote_for(Instant now, const frame::Message& message) const {
+  const auto [cluster, their_stage] = message.affiliation;
+  if (is_member_ || !context_.settings.is_voter()) return false;
+  if (stage() == Stage::empty)
+    return is_free_to_choose(now, cluster) && (!cluster_ || their_stage != Stage::member);
+  if (their_stage == Stage::member) return false;
+  // A folder from `init` says that nothing was lost with it, which can be true only of a new cluster.
+  const log::History& own = context_.log.end().history;
+  const auto history = log::History::of(message.tail());
+  return own.size == 0 ? log::is_unused(history) : log::is_related(own, history);
+}
+
+bool Membership::adopts(Instant now, ClusterId cluster) {
+  if (cluster_ || !cluster || stage() != Stage::empty) return false;
+  if (!offers_[0]) offers_[0] = cluster;
+  if (!offers_[1] && cluster != offers_[0]) offers_[1] = cluster;
+  if (!is_free_to_choose(now, cluster)) return false;
+  settle(cluster, true);
+  return true;
+}
+
+bool Membership::may_stand(Instant now) const {
+  return cluster_ || stage() != Stage::empty || is_free_to_choose(now, {});
+}
+
+void Membership::on_standing() {
+  if (!cluster_) settle({context_.random.next() | 1}, false);
+}
+
+void Membership::settle(ClusterId cluster, bool is_member) {
+  if (cluster == cluster_ && is_member == is_member_) return;
+  require(!is_member_, "a member keeps its cluster");
+  cluster_ = cluster;
+  is_member_ = is_member;
+  if (is_member) context_.note(Host::Level::info, "this node is a member of cluster {}", to_string(cluster));
+  context_.host.set_affiliation({cluster_, stage()});
+}
+
+std::vector<std::string> Membership::warnings(Instant now, bool hears_primary) const {
+  const ClusterId named = context_.settings.cluster;
+  if (!cluster_ && !named && offers_[1]) {
+    return {
+        fmt::format("this node is empty, and has heard two clusters, {} and {}. Name one in its `cluster` "
+                    "setting, or stop the other, and restart it",
+                    to_string(offers_[0]), to_string(offers_[1]))};
+  }
+  return strangers_.describe(
+      now, {{cluster_ ? cluster_ : named, stage()}, context_.settings.is_voter(), hears_primary});
+}
+
+void Membership::report(Instant now, bool hears_primary) {
+  if (!strangers_.take_news()) return;
+  for (const std::string& text : warnings(now, hears_primary))
+    context_.note(Host::Level::warning, "{}", text);
+}
+
+}  // namespace tidecast::replication

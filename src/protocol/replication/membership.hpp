@@ -1,0 +1,54 @@
+#pragma once
+
+#include "frame/message.hpp"
+#include "replication/context.hpp"
+#include "replication/strangers.hpp"
+
+namespace tidecast::replication {
+
+// Which cluster this node belongs to, and whose messages it therefore takes (docs/design/identity.md).
+//
+// A cluster's id is drawn by the candidate of a founding election, which takes all five voters. Each keeps
+// the id with its vote, and may trade it for another founder's until it learns that an epoch has opened. From
+// then on it is a member, and only an operator changes its cluster.
+class Membership {
+ public:
+  Membership(Context& context, const log::Promise& promise, Instant now);
+
+  ClusterId cluster() const { return cluster_; }
+  frame::Stage stage() const;
+  // `promise` with this node's cluster in it. Save it before anything of that cluster reaches the log.
+  log::Promise stamp(log::Promise promise) const;
+
+  // False for a stranger's message, which must change nothing. An empty node becomes a member here.
+  bool admits(Instant now, const frame::Message& message);
+  // Whether a stranger's report may be listed while there is no primary: it may yet be of this cluster.
+  bool may_list(const frame::Message& message) const;
+
+  bool may_stand(Instant now) const;
+  void on_standing();
+  void on_granted(ClusterId candidates) { settle(candidates, is_member_); }
+  void on_joined() { settle(cluster_, true); }
+
+  // What is wrong, and what an operator can do about it.
+  std::vector<std::string> warnings(Instant now, bool hears_primary) const;
+  // Logs them, if there is a new stranger.
+  void report(Instant now, bool hears_primary);
+
+ private:
+  bool is_free_to_choose(Instant now, ClusterId cluster) const;
+  bool may_vote_for(Instant now, const frame::Message& message) const;
+  bool adopts(Instant now, ClusterId cluster);
+  void settle(ClusterId cluster, bool is_member);
+
+  Context& context_;
+  ClusterId cluster_;
+  bool is_member_;
+  const bool was_founded_;
+  const Instant listens_until_;
+  // The first two running clusters that it heard while it had none.
+  std::array<ClusterId, 2> offers_{};
+  Strangers strangers_;
+};
+
+}  // namespace tidecast::replication

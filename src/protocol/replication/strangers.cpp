@@ -1,0 +1,93 @@
+#include "replication/strangers.hpp"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "base/cluster_id.hpp"
+
+namespace tidecast::replication {
+namespace {
+
+using frame::Affiliation;
+using frame::Stage;
+using Listener = Strangers::Listener;
+
+// A node with no primary probes every 10 times `probe`, so this outlasts one lost probe.
+constexpr int kProbesRemembered = 25;
+
+constexpr std::string_view kHowToEmpty =
+    "stop it, move its folder away and start it with none, without `init`";
+
+std::string origin(const Affiliation& affiliation) {
+  if (affiliation.stage == Stage::member) return "belongs to cluster " + to_string(affiliation.cluster);
+  return "has a folder from `init`, `restore`, `recover` or release 0.3.0";
+}
+
+// The others are a cluster that runs or can, and the listener has no primary.
+std::string as_outsider(const Listener& listener, const Affiliation& theirs) {
+  const auto [own, stage] = listener.affiliation;
+  const std::string others = theirs.stage == Stage::member ? "cluster " + to_string(theirs.cluster)
+                                                           : "voters whose logs are of another history";
+  if (stage == Stage::empty)
+    return fmt::format("this node waits for cluster {}, and hears only {}. Check its `cluster` setting",
+                       to_string(own), others);
+  return fmt::format("this node {}, and hears {}. To make it one of them, {}", origin(listener.affiliation),
+                     others, listener.is_voter ? kHowToEmpty : "restart it");
+}
+
+std::string about_node(NodeId node, const Affiliation& theirs) {
+  if (theirs.stage == Stage::empty) return fmt::format("node {} follows no cluster: see its log", node);
+  return fmt::format("node {} {}, and is ignored. If it should be one of this cluster, {}", node,
+                     origin(theirs), kHowToEmpty);
+}
+
+std::string about_replicas(const std::vector<NodeId>& nodes, const Affiliation& theirs) {
+  if (theirs.stage == Stage::empty)
+    return fmt::format("these replicas follow no cluster, so see their logs: {}", fmt::join(nodes, ", "));
+  return fmt::format("these replicas belong to cluster {}, and follow this one only once restarted: {}",
+                     to_string(theirs.cluster), fmt::join(nodes, ", "));
+}
+
+}  // namespace
+
+bool Strangers::is_recent(Instant now, const Heard& heard) const {
+  return now - heard.last < kProbesRemembered * timers_.probe;
+}
+
+void Strangers::hear(Instant now, const Affiliation& affiliation, NodeId node, bool is_primary) {
+  Heard& heard = groups_[affiliation].try_emplace(node, Heard{now, now}).first->second;
+  if (!is_recent(now, heard)) heard = {now, now};
+  heard.last = now;
+  heard.is_primary |= is_primary;
+  if (now - heard.first > 4 * timers_.election && !std::exchange(heard.is_lasting, true)) has_news_ = true;
+}
+
+std::vector<std::string> Strangers::describe(Instant now, const Listener& listener) const {
+  std::vector<std::string> found;
+  for (const auto& [theirs, nodes] : groups_) {
+    std::vector<NodeId> voters, replicas;
+    bool has_primary = false;
+    for (const auto& [node, heard] : nodes) {
+      if (!heard.is_lasting || !is_recent(now, heard)) continue;
+      (node < kVoters ? voters : replicas).push_back(node);
+      has_primary |= heard.is_primary;
+    }
+    const bool is_cluster = has_primary || (voters.size() >= kMajority && theirs.stage != Stage::empty);
+    if (is_cluster && !listener.hears_primary) {
+      if (listener.affiliation.cluster || listener.affiliation.stage != Stage::empty)
+        found.push_back(as_outsider(listener, theirs));
+    } else if (has_primary) {
+      found.push_back(
+          fmt::format("cluster {} shares this segment and key, and is ignored. A node that starts "
+                      "empty needs the `cluster` setting to choose",
+                      to_string(theirs.cluster)));
+    } else if (listener.is_voter && (listener.hears_primary || theirs.stage != Stage::empty)) {
+      for (const NodeId voter : voters) found.push_back(about_node(voter, theirs));
+      if (!replicas.empty()) found.push_back(about_replicas(replicas, theirs));
+    }
+  }
+  return found;
+}
+
+}  // namespace tidecast::replication

@@ -1,0 +1,77 @@
+// The part of Nemesis that plays an operator who puts wrong folders in place, and later does as `status`
+// says.
+#include "sim/nemesis.hpp"
+#include "sim/wrong_folders.hpp"
+
+namespace tidecast::sim {
+
+bool Nemesis::spoil_folder(Event fault, Machine& victim, Duration length) {
+  if (victim.node >= kVoters || victim.is_corrupt || victim.is_stranger) return false;
+  const bool is_stranger = fault == Event::restored_disk || fault == Event::foreign_disk;
+  // Among blank folders, a restored one is no mistake.
+  if (is_stranger && cluster_.oracle.newest().depth == 0) return false;
+  if (fault == Event::restored_disk && backups_[victim.node].log.empty()) return false;
+  if ((fault == Event::corrupt_disk && victim.folder.checkpoint.empty()) || !may_forget(victim.node))
+    return false;
+  cluster_.kill(victim, length);
+  if (fault == Event::corrupt_disk) {
+    dice_.pick(victim.folder.checkpoint) ^= std::byte{1};
+    victim.is_corrupt = true;
+    return true;
+  }
+  victim.folder = wrong_folder(fault, victim.node);
+  victim.is_stranger = is_stranger;
+  world_.after(4 * length, [this, &victim] {
+    if (is_active_) empty_if_misplaced(victim);
+  });
+  return true;
+}
+
+Folder Nemesis::wrong_folder(Event fault, NodeId voter) {
+  switch (fault) {
+    case Event::old_disk: return backups_[voter];
+    case Event::fresh_disk: return fresh_folder();
+    case Event::restored_disk: return restored_folder(dice_, backups_[voter]);
+    case Event::foreign_disk: return foreign_folder(dice_, cluster_.oracle.newest_epoch() + dice_.below(100));
+    default: return {};
+  }
+}
+
+void Nemesis::empty_if_misplaced(Machine& machine) {
+  note_rejoined();
+  if (machine.node >= kVoters || !forgetful_[machine.node] || machine.is_retired || machine.is_corrupt)
+    return;
+  const log::Promise& promise = machine.folder.promise;
+  const bool belongs = std::ranges::any_of(cluster_.machines, [&](const Machine& other) {
+    return other.node < kVoters && !forgetful_[other.node] && !other.is_retired &&
+           other.folder.promise.cluster == promise.cluster && other.folder.promise.is_member;
+  });
+  if (belongs || promise == log::Promise{}) return;
+  world_.note("node {}: its folder is moved away", machine.node);
+  cluster_.kill(machine, cluster_.scenario.timers.election);
+  machine.folder = {};
+  machine.is_stranger = false;
+}
+
+// Every node stops, and starts again as it would after an upgrade from release 0.3.0.
+bool Nemesis::upgrade(Duration length) {
+  note_rejoined();
+  const auto is_current = [&](const Machine& each) {
+    const Epoch epoch = cluster_.oracle.newest_epoch();
+    return each.node >= kVoters || each.is_retired ||
+           (each.process && each.process->peer().log().joined() && each.folder.promise.epoch == epoch &&
+            each.process->peer().log().applied().epoch == epoch);
+  };
+  if (forgetful_.any() || !twins_.empty() || !std::ranges::all_of(cluster_.machines, is_current))
+    return false;
+  for (Machine& machine : cluster_.machines) {
+    cluster_.kill(machine, length);
+    strip_identity(machine.folder);
+  }
+  for (Folder& backup : backups_) strip_identity(backup);
+  cluster_.network.forget_past();
+  cut_power(cluster_.scenario.nodes, 1, length);
+  return true;
+}
+
+}  // namespace tidecast::sim
