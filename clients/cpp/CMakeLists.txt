@@ -32,10 +32,19 @@ target_include_directories(tidecast_library PUBLIC $<BUILD_INTERFACE:${root}/inc
 target_link_libraries(tidecast_library
   PRIVATE OpenSSL::SSL Threads::Threads $<BUILD_INTERFACE:fmt::fmt-header-only>)
 
+# The same for C, and for the Java and Python bindings. It exports only the calls of tidecast.h.
+add_library(tidecast_c SHARED ${root}/clients/c/tidecast.cpp)
+add_library(tidecast::c ALIAS tidecast_c)
+set_target_properties(tidecast_c PROPERTIES
+  EXPORT_NAME c SOVERSION 0 LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+target_include_directories(tidecast_c PUBLIC $<BUILD_INTERFACE:${root}/include>)
+target_link_libraries(tidecast_c PRIVATE tidecast_library)
+target_link_options(tidecast_c PRIVATE -Wl,--version-script=${root}/clients/c/exports.map)
+
 set(package_dir ${CMAKE_INSTALL_LIBDIR}/cmake/tidecast)
 write_basic_package_version_file(tidecast-config-version.cmake COMPATIBILITY SameMajorVersion)
-install(TARGETS tidecast_library EXPORT tidecast-targets
-  ARCHIVE COMPONENT client INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
+install(TARGETS tidecast_library tidecast_c EXPORT tidecast-targets
+  ARCHIVE COMPONENT client LIBRARY COMPONENT client INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 install(DIRECTORY ${root}/include/tidecast TYPE INCLUDE COMPONENT client)
 install(EXPORT tidecast-targets NAMESPACE tidecast:: DESTINATION ${package_dir} COMPONENT client)
 install(FILES tidecast-config.cmake ${CMAKE_CURRENT_BINARY_DIR}/tidecast-config-version.cmake

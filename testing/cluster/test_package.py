@@ -29,7 +29,7 @@ def run(*command):
 def root():
     """The unpacked package, where any user can reach it."""
     with tempfile.TemporaryDirectory(dir="/var/tmp") as folder:
-        run("cmake", "--build", TIDECAST.parent, "--target", "tidecast_library")
+        run("cmake", "--build", TIDECAST.parent, "--target", "tidecast_c")
         run("cpack", "--config", TIDECAST.parent / "CPackConfig.cmake", "-B", folder)
         run("dpkg-deb", "--raw-extract", *Path(folder).glob("*.deb"), f"{folder}/root")
         os.chmod(folder, 0o755)
@@ -38,7 +38,8 @@ def root():
 
 def test_it_holds_every_part_and_names_its_libraries(root):
     for part in ["include/tidecast/reader.hpp", "lib/**/libtidecast.a", "lib/**/tidecast-config.cmake",
-                 "share/tidecast/tidecast.lua", "share/tidecast/alerts.yml", "share/doc/tidecast/reference/frames.md"]:
+                 "share/tidecast/tidecast.lua", "share/tidecast/alerts.yml",
+                 "share/doc/tidecast/reference/frames.md"]:
         assert list(root.glob(f"usr/{part}")), part
     assert re.search(r"(?m)^Depends: .*libssl3.*libxdp1", (root / "DEBIAN/control").read_text())
 

@@ -1,0 +1,222 @@
+// Only translates: arguments in, results out, and exceptions into errors.
+#include "tidecast/tidecast.h"
+
+#include <sstream>
+
+#include "tidecast/client.hpp"
+
+namespace {
+
+using namespace tidecast;
+
+static_assert(TIDECAST_INVALID == static_cast<int>(Refusal::invalid));
+static_assert(TIDECAST_FENCED == static_cast<int>(Outcome::Status::fenced));
+
+thread_local std::string last_error;
+thread_local bool was_unavailable = false;
+
+template <class Result, class Call>
+Result or_else(Result failure, Call call) {
+  try {
+    return call();
+  } catch (const std::exception& error) {
+    last_error = error.what();
+    was_unavailable = dynamic_cast<const Unavailable*>(&error) != nullptr;
+    return failure;
+  }
+}
+
+template <class Call>
+auto or_null(Call call) {
+  return or_else(decltype(call()){nullptr}, call);
+}
+
+template <class Call>
+int or_minus_one(Call call) {
+  return or_else(-1, [&] { return call(), 0; });
+}
+
+// An empty view may have no address, which here would mean a missing key.
+tidecast_bytes to_c(std::string_view text) { return {text.empty() ? "" : text.data(), text.size()}; }
+
+// A Reader or a Client, with room for what its reads return.
+template <class Source>
+struct Reads {
+  const tidecast_reading* read(std::uint64_t after, const tidecast_range* asked, std::size_t count) {
+    return or_null([&] {
+      ranges.clear();
+      for (const auto& [key, offset, size] : std::span(asked, count))
+        ranges.push_back({{key.data, key.size}, offset, size});
+      return keep(source.read_ranges_after(after, ranges), 0);
+    });
+  }
+
+  const tidecast_reading* list(std::string_view prefix, std::uint64_t cursor) {
+    return or_null([&] {
+      const Listing page = source.list(prefix, cursor);
+      return keep(page, page.cursor);
+    });
+  }
+
+  const tidecast_reading* keep(const Reading& got, std::uint64_t cursor) {
+    values.clear();
+    for (const auto& value : got.values) values.push_back(value ? to_c(*value) : tidecast_bytes{});
+    reading = {static_cast<std::uint64_t>(got.refusal),
+               got.sequence,
+               cursor,
+               to_c(got.reason),
+               values.data(),
+               values.size()};
+    return &reading;
+  }
+
+  Source source;
+  std::vector<Range> ranges{};
+  std::vector<tidecast_bytes> values{};
+  tidecast_reading reading{};
+};
+
+}  // namespace
+
+// NOLINTBEGIN(readability-identifier-naming): these are C's names.
+struct tidecast_reader : Reads<Reader> {};
+struct tidecast_write : Write {};
+
+struct tidecast_client : Reads<Client> {
+  template <class Call>
+  const tidecast_outcome* outcome_of(Call call) {
+    return or_null([&] {
+      last = call();
+      outcome = {TIDECAST_NO_OUTCOME};
+      if (last)
+        outcome = {static_cast<std::uint32_t>(last->status), last->clause, last->request, last->sequence,
+                   to_c(last->reason)};
+      return &outcome;
+    });
+  }
+
+  std::optional<Outcome> last{};
+  tidecast_outcome outcome{};
+};
+// NOLINTEND(readability-identifier-naming)
+
+const char* tidecast_error() { return last_error.c_str(); }
+
+int tidecast_error_is_unavailable() { return was_unavailable; }
+
+int tidecast_int64_at(const char* value, size_t size, size_t offset, int64_t* number) {
+  return or_minus_one([&] { *number = int64_at({value, size}, offset); });
+}
+
+tidecast_reader* tidecast_reader_open(const char* table) {
+  return or_null([&] { return new tidecast_reader{{Reader::open(table)}}; });
+}
+
+void tidecast_reader_close(tidecast_reader* reader) { delete reader; }
+
+void tidecast_reader_set_patience(tidecast_reader* reader, int64_t microseconds) {
+  reader->source.set_patience(std::chrono::microseconds(microseconds));
+}
+
+const tidecast_reading* tidecast_reader_read(tidecast_reader* reader, uint64_t after,
+                                             const tidecast_range* ranges, size_t count) {
+  return reader->read(after, ranges, count);
+}
+
+const tidecast_reading* tidecast_reader_list(tidecast_reader* reader, const char* prefix, size_t size,
+                                             uint64_t cursor) {
+  return reader->list({prefix, size}, cursor);
+}
+
+tidecast_write* tidecast_write_new() {
+  return or_null([] { return new tidecast_write; });
+}
+
+void tidecast_write_free(tidecast_write* write) { delete write; }
+
+void tidecast_write_clear(tidecast_write* write) { write->clear(); }
+
+int tidecast_write_clause(tidecast_write* write, int verb, const char* key, size_t key_size, uint32_t offset,
+                          int64_t number, const char* bytes, size_t size) {
+  return or_minus_one([&]() -> Write& {
+    const std::string_view name(key, key_size), value(bytes, size);
+    switch (verb) {
+      case TIDECAST_PUT: return write->put(name, value);
+      case TIDECAST_DEFAULT: return write->put_default(name, value);
+      case TIDECAST_REMOVE: return write->remove(name);
+      case TIDECAST_PATCH: return write->patch(name, offset, value);
+      case TIDECAST_ADD: return write->add(name, offset, number);
+      case TIDECAST_AT_MOST: return write->at_most(name, offset, number);
+      case TIDECAST_AT_LEAST: return write->at_least(name, offset, number);
+      case TIDECAST_EQUALS: return write->equals(name, offset, value);
+      case TIDECAST_UNCHANGED: return write->unchanged(name, number);
+      case TIDECAST_ABSENT: return write->absent(name);
+      default: throw std::invalid_argument("there is no verb " + std::to_string(verb));
+    }
+  });
+}
+
+tidecast_client* tidecast_client_open(const char* servers, const char* name, const char* user,
+                                      const char* password, const char* tls_ca, int64_t timeout_ms,
+                                      int64_t silence_ms) {
+  return or_null([&] {
+    ClientOptions options;
+    std::istringstream list(servers ? servers : "");
+    for (std::string server; std::getline(list >> std::ws, server, ',');) options.servers.push_back(server);
+    if (name) options.name = name;
+    if (user) options.user = user;
+    if (password) options.password = password;
+    if (tls_ca) options.tls_ca = tls_ca;
+    if (timeout_ms > 0) options.timeout = std::chrono::milliseconds(timeout_ms);
+    if (silence_ms > 0) options.silence = std::chrono::milliseconds(silence_ms);
+    return new tidecast_client{{Client(options)}};
+  });
+}
+
+void tidecast_client_close(tidecast_client* client) { delete client; }
+
+const tidecast_outcome* tidecast_client_write(tidecast_client* client, const tidecast_write* write) {
+  return client->outcome_of([&] { return client->source.write(*write); });
+}
+
+int tidecast_client_submit(tidecast_client* client, const tidecast_write* write) {
+  return or_minus_one([&] { client->source.submit(*write); });
+}
+
+int tidecast_client_flush(tidecast_client* client) {
+  return or_minus_one([&] { client->source.flush(); });
+}
+
+const tidecast_outcome* tidecast_client_next(tidecast_client* client) {
+  return client->outcome_of([&] { return client->source.next(); });
+}
+
+const tidecast_outcome* tidecast_client_poll(tidecast_client* client) {
+  return client->outcome_of([&] { return client->source.poll(); });
+}
+
+size_t tidecast_client_pending(const tidecast_client* client) { return client->source.pending(); }
+
+int64_t tidecast_client_last_request(tidecast_client* client) {
+  return or_else<int64_t>(-1, [&] { return client->source.last_request(); });
+}
+
+const tidecast_outcome* tidecast_client_last_outcome(tidecast_client* client) {
+  return client->outcome_of([&] { return client->source.last_outcome(); });
+}
+
+int tidecast_client_forget(tidecast_client* client) {
+  return or_minus_one([&] { client->source.forget(); });
+}
+
+const tidecast_reading* tidecast_client_read(tidecast_client* client, uint64_t after,
+                                             const tidecast_range* ranges, size_t count) {
+  return client->read(after, ranges, count);
+}
+
+const tidecast_reading* tidecast_client_list(tidecast_client* client, const char* prefix, size_t size,
+                                             uint64_t cursor) {
+  return client->list({prefix, size}, cursor);
+}
+
+uint64_t tidecast_client_sequence(const tidecast_client* client) { return client->source.sequence(); }

@@ -1,0 +1,78 @@
+package tidecast;
+
+import com.sun.jna.Native;
+import com.sun.jna.Pointer;
+import java.nio.charset.StandardCharsets;
+
+/** The calls of tidecast.h. Handles and results are addresses. */
+final class Library {
+  static {
+    Native.register("tidecast_c");
+  }
+
+  private Library() {}
+
+  static native Pointer tidecast_error();
+  static native int tidecast_error_is_unavailable();
+  static native int tidecast_int64_at(byte[] value, long size, long offset, long[] number);
+
+  static native long tidecast_reader_open(byte[] table);
+  static native void tidecast_reader_close(long reader);
+  static native void tidecast_reader_set_patience(long reader, long microseconds);
+  static native long tidecast_reader_read(long reader, long after, long ranges, long count);
+  static native long tidecast_reader_list(long reader, byte[] prefix, long size, long cursor);
+
+  static native long tidecast_write_new();
+  static native void tidecast_write_free(long write);
+  static native void tidecast_write_clear(long write);
+  static native int tidecast_write_clause(
+      long write, int verb, byte[] key, long keySize, int offset, long number, byte[] bytes, long size);
+
+  static native long tidecast_client_open(
+      byte[] servers, byte[] name, byte[] user, byte[] password, byte[] tlsCa, long timeoutMs, long silenceMs);
+  static native void tidecast_client_close(long client);
+  static native long tidecast_client_write(long client, long write);
+  static native int tidecast_client_submit(long client, long write);
+  static native int tidecast_client_flush(long client);
+  static native long tidecast_client_next(long client);
+  static native long tidecast_client_poll(long client);
+  static native long tidecast_client_pending(long client);
+  static native long tidecast_client_last_request(long client);
+  static native long tidecast_client_last_outcome(long client);
+  static native int tidecast_client_forget(long client);
+  static native long tidecast_client_read(long client, long after, long ranges, long count);
+  static native long tidecast_client_list(long client, byte[] prefix, long size, long cursor);
+  static native long tidecast_client_sequence(long client);
+
+  /** For calls that fail with NULL. */
+  static long address(long result) {
+    return result == 0 ? fail() : result;
+  }
+
+  /** For calls that fail with -1. */
+  static long number(long result) {
+    return result < 0 ? fail() : result;
+  }
+
+  private static long fail() {
+    String message = tidecast_error().getString(0, "UTF-8");
+    throw new TidecastException(message, tidecast_error_is_unavailable() != 0);
+  }
+
+  static byte[] utf8(String text) {
+    return text.getBytes(StandardCharsets.UTF_8);
+  }
+
+  static byte[] terminated(Object text) {
+    return text == null ? null : utf8(text + "\0");
+  }
+
+  /** Copies the bytes of a tidecast_bytes. */
+  static byte[] bytes(long data, long size) {
+    return data == 0 ? null : new Pointer(data).getByteArray(0, (int) size);
+  }
+
+  static String text(long data, long size) {
+    return size == 0 ? "" : new String(bytes(data, size), StandardCharsets.UTF_8);
+  }
+}

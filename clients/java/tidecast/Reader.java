@@ -1,0 +1,31 @@
+package tidecast;
+
+import java.nio.file.Path;
+import java.time.Duration;
+
+/** Reads a node's table straight from shared memory. One for each thread. */
+public final class Reader extends Source {
+  public Reader(Path table) {
+    super(Library.tidecast_reader_open(Library.terminated(table)));
+  }
+
+  /** How long a read may spin for freshness before it is refused. The default is 1 ms. */
+  public void setPatience(Duration patience) {
+    Library.tidecast_reader_set_patience(address(), patience.toNanos() / 1000);
+  }
+
+  @Override
+  long read(long after, long ranges, int count) {
+    return Library.tidecast_reader_read(address(), after, ranges, count);
+  }
+
+  @Override
+  long list(byte[] prefix, int size, long cursor) {
+    return Library.tidecast_reader_list(address(), prefix, size, cursor);
+  }
+
+  @Override
+  void free(long handle) {
+    Library.tidecast_reader_close(handle);
+  }
+}

@@ -1,0 +1,77 @@
+package tidecast;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Objects;
+
+/** Clauses that run in order, all or none. Keys are sent as UTF-8. Close it, or clear it and use it again. */
+public final class Write extends Handle {
+  private enum Verb { PUT, DEFAULT, REMOVE, PATCH, ADD, AT_MOST, AT_LEAST, EQUALS, UNCHANGED, ABSENT }
+
+  public Write() {
+    super(Library.tidecast_write_new());
+  }
+
+  /** The eight bytes that add, atMost and atLeast work on. */
+  public static byte[] int64(long number) {
+    return ByteBuffer.allocate(Long.BYTES).order(ByteOrder.LITTLE_ENDIAN).putLong(number).array();
+  }
+
+  public Write put(String key, byte[] bytes) {
+    return clause(Verb.PUT, key, 0, 0, Objects.requireNonNull(bytes));
+  }
+
+  public Write putDefault(String key, byte[] bytes) {
+    return clause(Verb.DEFAULT, key, 0, 0, Objects.requireNonNull(bytes));
+  }
+
+  public Write remove(String key) {
+    return clause(Verb.REMOVE, key, 0, 0, null);
+  }
+
+  public Write patch(String key, int offset, byte[] bytes) {
+    return clause(Verb.PATCH, key, offset, 0, Objects.requireNonNull(bytes));
+  }
+
+  public Write add(String key, int offset, long number) {
+    return clause(Verb.ADD, key, offset, number, null);
+  }
+
+  public Write atMost(String key, int offset, long number) {
+    return clause(Verb.AT_MOST, key, offset, number, null);
+  }
+
+  public Write atLeast(String key, int offset, long number) {
+    return clause(Verb.AT_LEAST, key, offset, number, null);
+  }
+
+  public Write equalTo(String key, int offset, byte[] bytes) {
+    return clause(Verb.EQUALS, key, offset, 0, Objects.requireNonNull(bytes));
+  }
+
+  public Write unchanged(String key, long sequence) {
+    return clause(Verb.UNCHANGED, key, 0, sequence, null);
+  }
+
+  public Write absent(String key) {
+    return clause(Verb.ABSENT, key, 0, 0, null);
+  }
+
+  public Write clear() {
+    Library.tidecast_write_clear(address());
+    return this;
+  }
+
+  private Write clause(Verb verb, String key, int offset, long number, byte[] bytes) {
+    byte[] name = Library.utf8(key);
+    int size = bytes == null ? 0 : bytes.length;
+    Library.number(
+        Library.tidecast_write_clause(address(), verb.ordinal(), name, name.length, offset, number, bytes, size));
+    return this;
+  }
+
+  @Override
+  void free(long handle) {
+    Library.tidecast_write_free(handle);
+  }
+}

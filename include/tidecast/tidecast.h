@@ -1,0 +1,132 @@
+/* The client and the local reader, for C and for other languages' bindings. Link with -ltidecast_c.
+ *
+ * Each call means what the C++ one of the same name does: see client.hpp, reader.hpp and write.hpp. One
+ * thread at a time may use an object. A call that fails returns NULL or -1, and tidecast_error() says why.
+ * What a call returns belongs to its object, and is valid until the next call on that object. */
+#ifndef TIDECAST_H
+#define TIDECAST_H
+
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+/* NOLINTBEGIN(modernize-use-using, readability-identifier-naming): this is C. */
+
+/* Of this thread's last call that failed. */
+const char* tidecast_error(void);
+/* Whether that was for want of a primary. Pending writes then stay pending, and the next call tries again. */
+int tidecast_error_is_unavailable(void);
+
+typedef struct {
+  const char* data; /* NULL for a key that does not exist. */
+  size_t size;
+} tidecast_bytes;
+
+#define TIDECAST_WHOLE UINT32_MAX
+
+typedef struct {
+  tidecast_bytes key;
+  uint32_t offset;
+  uint32_t size; /* Or TIDECAST_WHOLE. */
+} tidecast_range;
+
+enum { TIDECAST_SERVED, TIDECAST_STALE, TIDECAST_BEHIND, TIDECAST_DISCARDED, TIDECAST_INVALID };
+
+typedef struct {
+  uint64_t refusal; /* Unless it is TIDECAST_SERVED, there are no values, and `reason` is one word. */
+  uint64_t sequence;
+  uint64_t cursor; /* Of a listing: for the next call. Zero after the last page. */
+  tidecast_bytes reason;
+  const tidecast_bytes* values; /* One for each range, or the keys of a listing. */
+  size_t count;
+} tidecast_reading;
+
+/* Fails if the value is too short, or if those eight bytes are all text. */
+int tidecast_int64_at(const char* value, size_t size, size_t offset, int64_t* number);
+
+typedef struct tidecast_reader tidecast_reader;
+
+tidecast_reader* tidecast_reader_open(const char* table);
+void tidecast_reader_close(tidecast_reader* reader);
+void tidecast_reader_set_patience(tidecast_reader* reader, int64_t microseconds);
+/* `after` is the least number that the state must reflect, or 0. */
+const tidecast_reading* tidecast_reader_read(tidecast_reader* reader, uint64_t after,
+                                             const tidecast_range* ranges, size_t count);
+const tidecast_reading* tidecast_reader_list(tidecast_reader* reader, const char* prefix, size_t size,
+                                             uint64_t cursor);
+
+typedef struct tidecast_write tidecast_write;
+
+enum {
+  TIDECAST_PUT,     /* bytes */
+  TIDECAST_DEFAULT, /* bytes */
+  TIDECAST_REMOVE,
+  TIDECAST_PATCH,     /* offset, bytes */
+  TIDECAST_ADD,       /* offset, number */
+  TIDECAST_AT_MOST,   /* offset, number */
+  TIDECAST_AT_LEAST,  /* offset, number */
+  TIDECAST_EQUALS,    /* offset, bytes */
+  TIDECAST_UNCHANGED, /* number */
+  TIDECAST_ABSENT
+};
+
+tidecast_write* tidecast_write_new(void);
+void tidecast_write_free(tidecast_write* write);
+void tidecast_write_clear(tidecast_write* write);
+/* Adds a clause, and copies its arguments. Those that its verb does not take are ignored. */
+int tidecast_write_clause(tidecast_write* write, int verb, const char* key, size_t key_size, uint32_t offset,
+                          int64_t number, const char* bytes, size_t size);
+
+enum {
+  TIDECAST_APPLIED,
+  TIDECAST_GUARD_FAILED,
+  TIDECAST_FULL,
+  TIDECAST_REJECTED,
+  TIDECAST_SKIPPED,
+  TIDECAST_UNKNOWN,
+  TIDECAST_FENCED,
+  TIDECAST_NO_OUTCOME /* From poll: none has arrived. From last_outcome: there was no write. */
+};
+
+typedef struct {
+  uint32_t status;
+  uint32_t clause;
+  uint64_t request;
+  uint64_t sequence;
+  tidecast_bytes reason;
+} tidecast_outcome;
+
+typedef struct tidecast_client tidecast_client;
+
+/* `servers` is like "a:7400,b:7400". Any other text may be NULL, and either time 0, for its default. */
+tidecast_client* tidecast_client_open(const char* servers, const char* name, const char* user,
+                                      const char* password, const char* tls_ca, int64_t timeout_ms,
+                                      int64_t silence_ms);
+void tidecast_client_close(tidecast_client* client);
+
+const tidecast_outcome* tidecast_client_write(tidecast_client* client, const tidecast_write* write);
+int tidecast_client_submit(tidecast_client* client, const tidecast_write* write);
+int tidecast_client_flush(tidecast_client* client);
+const tidecast_outcome* tidecast_client_next(tidecast_client* client);
+const tidecast_outcome* tidecast_client_poll(tidecast_client* client);
+size_t tidecast_client_pending(const tidecast_client* client);
+
+int64_t tidecast_client_last_request(tidecast_client* client);
+const tidecast_outcome* tidecast_client_last_outcome(tidecast_client* client);
+int tidecast_client_forget(tidecast_client* client);
+
+const tidecast_reading* tidecast_client_read(tidecast_client* client, uint64_t after,
+                                             const tidecast_range* ranges, size_t count);
+const tidecast_reading* tidecast_client_list(tidecast_client* client, const char* prefix, size_t size,
+                                             uint64_t cursor);
+uint64_t tidecast_client_sequence(const tidecast_client* client);
+
+/* NOLINTEND(modernize-use-using, readability-identifier-naming) */
+
+#ifdef __cplusplus
+}
+#endif
+#endif

@@ -1,0 +1,74 @@
+import java.nio.file.Path;
+import java.util.List;
+import java.util.TreeSet;
+import tidecast.Client;
+import tidecast.Outcome;
+import tidecast.Range;
+import tidecast.Reader;
+import tidecast.Reading;
+import tidecast.TidecastException;
+import tidecast.Write;
+
+/** usage: Gateway SERVER TABLE COUNT. Uses the Java binding, and prints what it saw and how long that took. */
+public final class Gateway {
+  private Gateway() {}
+
+  public static void main(String[] arguments) {
+    List<String> servers = List.of(arguments[0]);
+    try (Client client = new Client(servers, "java");
+        Reader reader = new Reader(Path.of(arguments[1]));
+        Write write = new Write()) {
+      reader.setPatience(java.time.Duration.ofSeconds(10));
+      write.putDefault("exposure:é", Write.int64(0)).add("exposure:é", 0, 600).atMost("exposure:é", 0, 1000);
+      System.out.println(client.write(write).status());
+      Outcome second = client.write(write);
+      System.out.println(second.status() + " " + second.clause() + " " + second.reason());
+      client.write(write.clear().put("exposure:text", "10000000".getBytes()).put("empty", new byte[0]));
+
+      Range[] ranges = {Range.of("exposure:é", 0, 8), Range.whole("none"), Range.whole("empty")};
+      for (Reading each : List.of(client.read(ranges), reader.readAfter(client.sequence(), ranges))) {
+        System.out.println(each.int64(0, 0) + " " + each.values()[1] + " " + each.values()[2].length);
+      }
+      try {
+        reader.read("exposure:text").int64(0, 0);
+      } catch (TidecastException refusal) {
+        System.out.println("text is refused");
+      }
+      TreeSet<Integer> sizes = new TreeSet<>();
+      long cursor = 0;
+      do {
+        Reading page = reader.list("exposure:", cursor);
+        List.of(page.values()).forEach(key -> sizes.add(key.length));
+        cursor = page.cursor();
+      } while (cursor != 0);
+      System.out.println(sizes);
+
+      time(client, reader, write, Integer.parseInt(arguments[2]));
+      try (Client rival = new Client(servers, "java")) {
+        System.out.println(rival.lastOutcome().orElseThrow().status() + " " + client.write(write).status());
+      }
+    }
+  }
+
+  private static void time(Client client, Reader reader, Write write, int count) {
+    long start = System.nanoTime();
+    int applied = 0;
+    for (int i = 0; i < count; i++) {
+      client.submit(write.clear().add("exposure:é", 0, 1));
+      if (client.pending() > 4000) {
+        applied += client.next().isApplied() ? 1 : 0;
+      }
+    }
+    while (client.pending() > 0) {
+      applied += client.next().isApplied() ? 1 : 0;
+    }
+    long written = System.nanoTime();
+    Range exposure = Range.of("exposure:é", 0, 8);
+    int right = 0;
+    for (int i = 0; i < count; i++) {
+      right += reader.readAfter(client.sequence(), exposure).int64(0, 0) == 600 + count ? 1 : 0;
+    }
+    System.out.println(applied + " " + right);
+    System.err.printf("%d ns a write, %d ns a read%n", (written - start) / count, (System.nanoTime() - written) / count);
+  }
+}

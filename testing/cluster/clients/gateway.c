@@ -1,0 +1,47 @@
+/* usage: gateway SERVER TABLE COUNT. Writes and reads through the C interface, and says how long that took.
+ */
+#include <stdio.h>
+#include <stdlib.h>
+#include <tidecast/tidecast.h>
+#include <time.h>
+
+static long nanoseconds(void) {
+  struct timespec now;
+  clock_gettime(CLOCK_MONOTONIC, &now);
+  return now.tv_sec * 1000000000L + now.tv_nsec;
+}
+
+int main(int argc, char** argv) {
+  if (argc != 4) return 2;
+  const long count = atol(argv[3]);
+  if (!tidecast_reader_open("/no/table")) puts(tidecast_error());
+  tidecast_client* client = tidecast_client_open(argv[1], "c", NULL, NULL, NULL, 0, 0);
+  tidecast_reader* reader = tidecast_reader_open(argv[2]);
+  tidecast_write* write = tidecast_write_new();
+  const char zero[8] = {0};
+  tidecast_write_clause(write, TIDECAST_DEFAULT, "total", 5, 0, 0, zero, sizeof zero);
+  tidecast_write_clause(write, TIDECAST_ADD, "total", 5, 0, 1, NULL, 0);
+  tidecast_reader_set_patience(reader, 10000000);
+
+  const long start = nanoseconds();
+  long applied = 0, right = 0;
+  for (long sent = 0; sent < count || tidecast_client_pending(client) > 0; sent++) {
+    if (sent < count) tidecast_client_submit(client, write);
+    if (sent >= 4000) applied += tidecast_client_next(client)->status == TIDECAST_APPLIED;
+  }
+  const long written = nanoseconds();
+  const tidecast_range total = {{"total", 5}, 0, TIDECAST_WHOLE};
+  for (long i = 0; i < count; i++) {
+    const tidecast_reading* got = tidecast_reader_read(reader, tidecast_client_sequence(client), &total, 1);
+    int64_t number = -1;
+    if (got->refusal == TIDECAST_SERVED)
+      tidecast_int64_at(got->values[0].data, got->values[0].size, 0, &number);
+    right += number == count;
+  }
+  printf("%ld %ld\n", applied, right);
+  fprintf(stderr, "%ld ns a write, %ld ns a read\n", (written - start) / count,
+          (nanoseconds() - written) / count);
+  tidecast_write_free(write);
+  tidecast_reader_close(reader);
+  tidecast_client_close(client);
+}

@@ -1,0 +1,61 @@
+"""The C interface, its Java and Python bindings, and the ways to install the Python package."""
+import os
+import shutil
+import sys
+from pathlib import Path
+
+from harness import TIDECAST, run
+
+ROOT = Path(__file__).parents[2]
+JNA = "/usr/share/java/jna.jar"
+WITH_LIBRARY = {**os.environ, "LD_LIBRARY_PATH": str(TIDECAST.parent)}
+PIP = (sys.executable, "-m", "pip")
+OFFLINE = ("--no-index", "--no-deps", "--no-build-isolation")
+
+LOCAL_READS = """
+import sys, tidecast
+with tidecast.Reader(sys.argv[1], patience=10) as reader:
+    print(reader.read("a:1", b"none", "empty", after=int(sys.argv[2])))
+    print(reader.read_ranges(("a:1", 1, 2), ("a:1", 9, 1)).values, sorted(reader.keys("a:")),
+          reader.read().values)
+with tidecast.Reader(sys.argv[1], patience=0) as reader:
+    try:
+        reader.read("a:1", after=99)
+    except tidecast.Refused:
+        print("refused")
+"""
+
+
+def test_c(lab, tmp_path):
+    run("cc", "-std=gnu99", "-Wall", "-Wextra", "-Werror", "-I", ROOT / "include", "-o", tmp_path / "gateway",
+        ROOT / "testing/cluster/clients/gateway.c", "-L", TIDECAST.parent, "-ltidecast_c")
+    lines = run(tmp_path / "gateway", lab.address(5), lab.node(6)["table"], 5000, env=WITH_LIBRARY).stdout
+    assert "/no/table" in lines.splitlines()[0] and lines.splitlines()[1] == "5000 5000"
+
+
+def test_java(lab, tmp_path):
+    run("javac", "-encoding", "UTF-8", "-cp", JNA, "-sourcepath", ROOT / "clients/java", "-d", tmp_path,
+        ROOT / "testing/cluster/clients/Gateway.java")
+    result = run("java", "-cp", f"{JNA}:{tmp_path}", "Gateway", lab.address(5), lab.node(6)["table"], 5000,
+                 env=WITH_LIBRARY)
+    assert result.stdout.splitlines() == [
+        "APPLIED", "GUARD_FAILED 2 limit", "600 null 0", "600 null 0", "text is refused", "[11, 13]",
+        "5000 5000", "APPLIED FENCED"]
+
+
+def test_python_installs_from_a_wheel_and_from_git_and_reads_locally(lab, tmp_path):
+    repository = tmp_path / "repository"
+    shutil.copytree(ROOT / "clients/python", repository / "clients/python")
+    for words in (["init"], ["add", "."], ["commit", "-m", "Copy"]):
+        run("git", "-c", "user.name=test", "-c", "user.email=test@localhost", "-C", repository, *words)
+    run(*PIP, "wheel", *OFFLINE, "--wheel-dir", tmp_path, repository / "clients/python")
+    sources = {"wheel": next(tmp_path.glob("tidecast-*.whl")),
+               "git": f"git+file://{repository}#subdirectory=clients/python"}
+    last = lab.client().call("WRITE", "PUT", "a:1", "hello", "PUT", "a:2", "x", "PUT", "empty", "")
+    for name, source in sources.items():
+        run(*PIP, "install", *OFFLINE, "--target", tmp_path / name, source)
+        result = run(sys.executable, "-c", LOCAL_READS, lab.node(6)["table"], last,
+                     env={**WITH_LIBRARY, "PYTHONPATH": str(tmp_path / name)})
+        assert result.stdout.splitlines() == [
+            f"Reading(sequence={last}, values=[b'hello', None, b''])", "[b'el', b''] [b'a:1', b'a:2'] []",
+            "refused"]
