@@ -137,7 +137,7 @@ void inject(const Lab& lab, const FaultOptions& options, std::optional<int> netw
     if (share && !(*share >= 0 && *share <= 1)) fail("{} is not a fraction from 0 to 1", *share);
   }
   if (options.burst && *options.burst < 1) fail("a burst is 1 frame or more");
-  const bool has_rule = rule.drop || rule.duplicate || rule.reorder || rule.corrupt || rule.delay;
+  const bool has_rule = rule.drop || rule.duplicate || rule.reorder || rule.corrupt || rule.delay || rule.mtu;
   if (!has_rule && !options.burst) fail("name a fault, such as --drop 0.05 or --drop-burst 200");
 
   rule.to = lab.select(options.to);
@@ -157,6 +157,7 @@ const Command kLabFault("lab fault", "Add network faults, which last until heal"
       ->needs("--reorder");
   command.add_option("--corrupt", options->rule.corrupt, "The fraction to flip one bit of");
   command.add_option("--delay", options->delay, "For every frame, like 3ms");
+  command.add_option("--mtu", options->rule.mtu, "Lose every frame that is larger, as a switch does");
   command.add_option("--seed", options->rule.seed, "Restarts the random draws");
   command.add_option("--drop-burst", options->burst, "Lose every broadcast for the next so many data frames")
       ->excludes("--from");

@@ -24,6 +24,7 @@ struct Rule {
   std::optional<double> reorder;  // Holds a frame for a random time, up to `reorder_by`, so others pass it.
   std::optional<double> corrupt;  // Flips one bit behind the Ethernet header.
   std::optional<Duration> delay;
+  std::optional<std::size_t> mtu;  // Loses every larger frame, as a switch that carries less does.
   Duration reorder_by = 200us;
   std::optional<std::uint64_t> seed;  // Restarts the random draws.
 };

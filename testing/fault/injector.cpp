@@ -79,7 +79,9 @@ bool Injector::strikes(std::optional<double> Rule::* kind, NodeId to) {
 }
 
 Fate Injector::fate(NodeId to) {
-  if (in_burst_[to] || is_cut(from_, to) || strikes(&Rule::drop, to)) return {.copies = 0};
+  const Rule* narrowing = deciding(&Rule::mtu, to);
+  const bool is_too_large = narrowing && size_ > *narrowing->mtu + frame::kEthernetHeaderBytes;
+  if (in_burst_[to] || is_cut(from_, to) || is_too_large || strikes(&Rule::drop, to)) return {.copies = 0};
 
   Fate result{.copies = strikes(&Rule::duplicate, to) ? 2 : 1};
   const Rule* delaying = deciding(&Rule::delay, to);

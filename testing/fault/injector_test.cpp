@@ -24,6 +24,14 @@ Fate pass(Injector& injector, NodeId from, NodeId to, const Buffer& frame = make
   return injector.fate(to);
 }
 
+TEST(Injector, ANarrowPathLosesOnlyLargerFrames) {
+  Injector injector;
+  injector.apply(Rule{.to = only(1), .mtu = 85});
+  injector.apply(Rule{.to = only(2), .mtu = 86});
+  EXPECT_EQ(pass(injector, 0, 1).copies, 0);
+  EXPECT_EQ(pass(injector, 0, 2).copies, 1);
+}
+
 TEST(Injector, EachFaultStrikesAtItsRate) {
   Injector injector(1);
   injector.apply(Rule{.drop = 0.2, .duplicate = 0.1, .reorder = 0.3, .corrupt = 0.05, .delay = 1ms});

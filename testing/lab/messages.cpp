@@ -30,7 +30,8 @@ struct adl_serializer<tidecast::fault::NodeSet> {
 
 namespace tidecast::fault {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Rule, from, to, drop, duplicate, reorder, corrupt, delay, reorder_by, seed)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Rule, from, to, drop, duplicate, reorder, corrupt, delay, mtu, reorder_by,
+                                   seed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Burst, to, frames)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Partition, nodes, one_way)
 

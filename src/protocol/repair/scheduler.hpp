@@ -22,6 +22,8 @@ class Scheduler {
   };
   Scheduler(const Timing& timing, std::size_t frame_bytes);
 
+  void set_frame_bytes(std::size_t bytes) { frame_bytes_ = bytes; }
+
   struct Nack {
     NodeId node;
     Range range;
@@ -57,7 +59,7 @@ class Scheduler {
   void enqueue(const Job& job);
 
   const Timing timing_;
-  const std::size_t frame_bytes_;
+  std::size_t frame_bytes_;
   std::vector<Job> jobs_, wanted_;
   std::deque<Sent> sent_;
   Budget budget_;

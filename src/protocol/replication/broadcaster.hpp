@@ -14,6 +14,7 @@ class Broadcaster {
   freshness::Stamp last_stamp() const { return marks_.stamp; }
   freshness::Stamp vouched() const { return marks_.vouched; }
   void on_vouched(freshness::Stamp vouched) { marks_.vouched = std::max(marks_.vouched, vouched); }
+  void set_max_body(std::size_t bytes) { repairs_.set_frame_bytes(frame_bytes_ = bytes - sizeof(Marks)); }
   // Someone is waiting for a stamp to be confirmed.
   void hurry() { hurried_ = true; }
 
@@ -34,7 +35,7 @@ class Broadcaster {
   Context& context_;
   const freshness::Stamper& stamper_;
   flow::Control& flow_;
-  const std::size_t frame_bytes_;
+  std::size_t frame_bytes_;
   repair::Scheduler repairs_;
   Marks marks_;  // As last sent.
   Position sent_;

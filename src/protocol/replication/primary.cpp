@@ -172,7 +172,10 @@ bool Primary::poll(Instant now) {
     if (!log.apply({})) context_.on_damage("a write does not fit it");
     if (last_ticket_) sequencer_.retire();
   }
-  if (broadcaster_.vouched() > freshness::Stamp{} && !log.can_apply() && !context_.needs_snapshot) {
+  if (handover_ && handover_->is_forced && handover_->called) {
+    // Its clock may be what ails it, and then its deadline would outlast the successor's first write.
+    context_.withdraw(table::Condition::no_primary);
+  } else if (broadcaster_.vouched() > freshness::Stamp{} && !log.can_apply() && !context_.needs_snapshot) {
     context_.serve(stamper_.when(broadcaster_.vouched()));
   }
 
@@ -261,23 +264,36 @@ std::optional<NodeId> Primary::hand_over(Instant now, std::optional<NodeId> to) 
   if (handover_) return to && to != handover_->to ? std::nullopt : successor();
   std::optional<NodeId> best;
   for (NodeId node = 0; node < kVoters; node++) {
-    if (!open_ || to.value_or(node) != node || !is_active(node, now)) continue;
+    if (to.value_or(node) != node || !received_by(node, now)) continue;
     if (!best || quorum_[node].synced > quorum_[*best].synced) best = node;
   }
-  if (best) handover_ = Handover{*best, now + context_.timers().longest_handover(), now};
+  if (best) handover_ = Handover{*best, now};
   return best;
 }
 
+void Primary::give_way(Instant now, NodeId to) {
+  require(!handover_ && received_by(to, now), "a primary gives way once, to a standby that is fit");
+  handover_ = Handover{to, now, true};
+}
+
+std::optional<Position> Primary::received_by(NodeId node, Instant now) const {
+  return open_ && is_active(node, now) ? std::optional(quorum_[node].received) : std::nullopt;
+}
+
 void Primary::continue_handover(Instant now) {
-  const Standby& successor = quorum_[handover_->to];
-  if (now >= handover_->give_up) {
+  const Timers& timers = context_.timers();
+  if (now >= handover_->began + timers.longest_handover()) {
     context_.note(Host::Level::warning, "node {} did not take over; carrying on", handover_->to);
-    handover_.reset();
-  } else if (now >= handover_->next_call && successor.received == tail() &&
-             (!last_ticket_ || is_settled(*last_ticket_))) {
-    context_.send(handover_->to, frame::Kind::take_over, TakeOver{epoch_, successor.incarnation});
-    handover_->next_call = now + context_.timers().repair_retry;
+    return handover_.reset();
   }
+  // It waits for a slow disk no longer than for a dead primary. Writes that are left unsettled get UNKNOWN.
+  const bool has_waited = now >= handover_->began + timers.election;
+  const Standby& successor = quorum_[handover_->to];
+  const bool is_ready = (successor.received == tail() || (has_waited && handover_->is_forced)) &&
+                        (has_waited || !last_ticket_ || is_settled(*last_ticket_));
+  if (!is_ready || (handover_->called && now < *handover_->called + timers.repair_retry)) return;
+  context_.send(handover_->to, frame::Kind::take_over, TakeOver{epoch_, successor.incarnation});
+  handover_->called = now;
 }
 
 }  // namespace tidecast::replication

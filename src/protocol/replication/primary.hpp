@@ -38,6 +38,7 @@ class Primary {
   void on_nack(Instant now, NodeId node, const Nack& nack, Bytes ranges);
   void on_flow_report(NodeId node, const flow::Report& report) { flow_.on_report(node, report); }
   void on_probe(Instant now, NodeId node, const Probe& probe);
+  void set_max_body(std::size_t bytes) { broadcaster_.set_max_body(bytes); }
   void excuse_silence(Instant now) { quorum_.excuse_silence(now); }
 
   // True if it did any work.
@@ -51,6 +52,10 @@ class Primary {
 
   // Pauses writes and asks a standby to stand. Returns it, or nothing if none, or not that one, is fit.
   std::optional<NodeId> hand_over(Instant now, std::optional<NodeId> to);
+  // The same for a primary that is ailing, whose log may never reach the standby whole.
+  void give_way(Instant now, NodeId to);
+  // How far that standby's log reaches, if it is fit to take over.
+  std::optional<Position> received_by(NodeId node, Instant now) const;
   std::optional<NodeId> successor() const { return handover_ ? std::optional(handover_->to) : std::nullopt; }
 
  private:
@@ -62,8 +67,9 @@ class Primary {
   };
   struct Handover {
     NodeId to;
-    Instant give_up;
-    Instant next_call;
+    Instant began;
+    bool is_forced = false;
+    std::optional<Instant> called;
   };
 
   // The end of the log with the record that is being filled.

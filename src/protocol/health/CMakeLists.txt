@@ -1,0 +1,1 @@
+tidecast_layer(health USES base)

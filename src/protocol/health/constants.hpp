@@ -1,0 +1,33 @@
+// Every number that the health check uses. None is a setting. Its unit of time is the beacon, 10 ms by
+// default.
+#pragma once
+
+#include <array>
+#include <cstddef>
+
+namespace tidecast::health {
+
+// A voter is healthier than the primary only if it is this many times better. Equals then never trade places.
+constexpr double kMargin = 4;
+
+// A link is worse once it has lost this many more beacons than the margin allows. Two equally lossy links
+// reach that by chance about once in a million losses.
+constexpr double kLostBeacons = 20;
+// The share of beacons that a link may lose for ever. Repair hides that much from readers.
+constexpr double kToleratedLoss = 0.02;
+
+// A disk or a clock is worse once it has held up the cluster for this many beacons. A single slow sync, or a
+// clock that stepped twice, takes less.
+constexpr double kLateBeacons = 40;
+// The share of the time for which it may do so for ever.
+constexpr double kToleratedLateness = 0.2;
+
+// Every link carries this, so beacons are this large: a path that loses only full frames loses them too.
+constexpr std::size_t kBaseMtu = 1400;
+// The primary tries its own MTU and those of these that are smaller. They lie just under the usual limits.
+constexpr std::array<std::size_t, 4> kTrialMtus{8000, 3500, 1500, kBaseMtu};
+constexpr unsigned kBeaconsPerTrial = 4;
+// A size no longer counts once this many beacons have come without it: eight trials in a row.
+constexpr unsigned kTrialMemory = 8 * kBeaconsPerTrial;
+
+}  // namespace tidecast::health

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+
+#include "health/evidence.hpp"
+#include "health/messages.hpp"
+
+namespace tidecast::health {
+
+// Compares how well each standby's broadcasts reach this node with how well the primary's do.
+//
+// It needs no clock: each voter's beacons keep time for the other's. So a node that is paused or deaf itself
+// learns nothing, and prefers nobody.
+class Listener {
+ public:
+  explicit Listener(NodeId node) : node_(node) {}
+
+  void on_beacon(NodeId sender, const Beacon& beacon);
+  Hearing hearing() const;
+
+ private:
+  struct Voter {
+    std::uint64_t number = 0;  // Of its last beacon.
+    Evidence is_better, is_worse;
+  };
+
+  void follow(NodeId primary);
+
+  const NodeId node_;
+  Epoch epoch_;
+  NodeId primary_ = kEveryone;
+  std::array<Voter, kVoters> voters_;
+
+  std::uint64_t beacons_ = 0;                      // From the primary.
+  std::map<std::uint32_t, std::uint64_t> trials_;  // For each size, that count when it last arrived.
+};
+
+}  // namespace tidecast::health

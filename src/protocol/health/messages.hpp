@@ -1,0 +1,27 @@
+#pragma once
+
+#include "base/types.hpp"
+
+namespace tidecast::health {
+
+// Every voter broadcasts these at a steady rate, whatever its role. Padding follows.
+struct Beacon {
+  Epoch epoch;
+  std::uint64_t number = 0;       // Its clock, in beacons. One that was not sent on time counts as lost.
+  std::int64_t sync_ns = 0;       // How long its disk took over the last sync, or has taken over this one.
+  NodeId primary = kEveryone;     // The one that it hears, or is.
+  std::uint16_t backers = 0;      // The nodes that hear it better than they hear that primary.
+  std::uint8_t doubts_clock = 0;  // Its clock and the primary's disagree.
+  std::uint8_t can_lead = 0;
+  std::uint16_t trial_mtu = 0;  // If not zero, this is no beacon, but a frame padded to that size.
+};
+
+// How a node hears the voters. It is part of the node's probe.
+struct Hearing {
+  NodeId primary = kEveryone;
+  std::uint8_t better = 0;  // A bit for each voter that it hears better than that primary,
+  std::uint8_t worse = 0;   // and for each that it hears worse.
+  std::uint32_t mtu = 0;    // The largest of the primary's frames that reach it. Zero if it cannot tell yet.
+};
+
+}  // namespace tidecast::health
