@@ -82,7 +82,7 @@ class Appender {
 std::optional<Sequence> newest_write(client::Cluster& cluster, ClusterId id) {
   try {
     const client::Fields info = cluster.connect_to_primary(Clock::now() + kElectionWait).info();
-    if (parse_cluster_id(info.text("cluster")) == id) return Sequence{info.number("applied_seq")};
+    if (parse_cluster_id(info.text("cluster_id")) == id) return Sequence{info.number("applied_seq")};
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the report says so.
   }
   return std::nullopt;
@@ -103,7 +103,7 @@ void run_archive(const ArchiveOptions& options) {
   client::Cluster cluster({options.server}, options.access);
   cluster.connect(options.server);
   const client::Fields info = cluster.connect_to_primary(Clock::now() + kForEver).info();
-  const ClusterId id = parse_cluster_id(info.text("cluster")).value_or(ClusterId{});
+  const ClusterId id = parse_cluster_id(info.text("cluster_id")).value_or(ClusterId{});
   disk::ArchiveWriter archive(options.folder, id);
   if (options.from && archive.resumes_after())
     fail("{} resumes after write {}: leave out --from", options.folder.string(),

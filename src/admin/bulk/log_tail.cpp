@@ -75,7 +75,7 @@ class Tail {
       client::Connection voter = cluster_.connect(server);
       const client::Fields info = voter.info();
       if (info.number("node") >= kVoters) return false;
-      if (options_.cluster && parse_cluster_id(info.text("cluster")) != options_.cluster) {
+      if (options_.cluster && parse_cluster_id(info.text("cluster_id")) != options_.cluster) {
         round.trouble = fmt::format("{} is not of cluster {}", server, to_string(options_.cluster));
         round.has_stranger |= info.text("role") == "primary";
         return false;

@@ -28,7 +28,9 @@ class Download {
         stream_(connection_, {"SNAPSHOT"}) {}
 
   // After finish().
-  ClusterId cluster() { return parse_cluster_id(connection_.info().text("cluster")).value_or(ClusterId{}); }
+  ClusterId cluster() {
+    return parse_cluster_id(connection_.info().text("cluster_id")).value_or(ClusterId{});
+  }
 
   void read(MutableBytes to) {
     try {

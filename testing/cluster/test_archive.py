@@ -1,0 +1,123 @@
+"""`tidecast archive`, and what `restore` and `changes` do with an archive."""
+import itertools
+import json
+import subprocess
+import time
+
+import pytest
+
+from cluster import SMALL_LOG, Cluster
+from harness import TIDECAST, eventually, tidecast
+from load import Load, count_of
+from test_restore import back_up, deposit, lose_voters, start_voters
+
+
+class Archiver:
+    def __init__(self, lab, folder):
+        command = [TIDECAST, "archive", folder, "--server", lab.address(5), "--report-every", "20ms"]
+        self.process = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.process.kill()
+        self.process.communicate()
+
+    def reach(self, number):
+        """Returns the first report that has reached this write."""
+        reports = map(json.loads, itertools.islice(self.process.stdout, 3000))
+        return next(report for report in reports if report["archived_seq"] >= number)
+
+
+def changes(*arguments):
+    return [json.loads(line) for line in tidecast("changes", "--json", *arguments).stdout.splitlines()]
+
+
+def refusal(*arguments):
+    result = tidecast(*arguments, check=False)
+    assert result.returncode == 1, result
+    return result.stderr
+
+
+def test_a_backup_and_an_archive_outlive_all_five_voters(start_lab, tmp_path):
+    lab = start_lab(6, settings={**SMALL_LOG, "storage.retain_log": "8MiB"})
+    cluster, archive, backup = Cluster(lab), tmp_path / "archive", tmp_path / "book.backup"
+    with Load(cluster, rate=1500, sizes=(1000, 4000), watch=[5]) as load:
+        with Archiver(lab, archive) as archiver:
+            archiver.reach(1)
+            back_up(lab, backup)
+            first = lab.primary()
+            lab.run("kill", first)
+            load.await_writes(300)
+            archiver.reach(load.numbers[-1])
+            lab.run("start", first)
+        load.await_writes(100)
+        with Archiver(lab, archive) as archiver:
+            eventually(lambda: cluster.info(lab.primary())["oldest_logged_seq"] > 1000, timeout=120)
+            assert archiver.reach(load.numbers[-1])["behind_writes"] is not None
+            archived = len(load.numbers)
+            archiver.reach(load.numbers[archived - 1])
+            folders = lose_voters(lab, tmp_path / "old")
+            load.abandon()
+
+    assert "no damage found" in tidecast("inspect", archive).stdout
+    tidecast("restore", backup, "--data", folders[0], "--log", archive)
+    start_voters(lab, folders)
+    count = count_of(eventually(lambda: lab.client().call("READ", "count"))[1])
+    assert count >= archived
+    keys = load.replay.keys
+    assert load.replay.check(0, keys, lab.client().call("READ", "count", *keys)[1:]) == count
+    assert lab.client().call("LASTONCE", "load") == count
+    assert "is the archive of cluster" in refusal("archive", archive, "--server", lab.address(0))
+
+
+@pytest.fixture
+def archived(lab, tmp_path):
+    """A backup at a limit of 100, and an archive in which it becomes 900, then 950, and goes."""
+    client = lab.client()
+    client.call("PUT", "limit:42", '{"limit": 100}' + " " * 100)
+    lab.converge(1)
+    back_up(lab, tmp_path / "book.backup")
+    for limit in (900, 950):
+        time.sleep(0.01)
+        client.call("WRITE", "PUT", "limit:42", f'{{"limit": {limit}}}' + " " * 100, "PUT", "other", limit)
+    deposit(lab, [1])
+    last = client.call("REMOVE", "limit:42")
+    with Archiver(lab, tmp_path / "archive") as archiver:
+        archiver.reach(last)
+    return tmp_path / "book.backup", tmp_path / "archive"
+
+
+def test_changes_shows_whole_values_of_one_prefix_from_any_source(lab, archived):
+    backup, archive = archived
+    live = changes("--server", lab.address(5), "--backup", backup, "--prefix", "limit:")
+    assert [(line["seq"], change["before"].strip(), change.get("after", "").strip())
+            for line in live for change in line["changes"]] == [
+        (2, '{"limit": 100}', '{"limit": 900}'), (3, '{"limit": 900}', '{"limit": 950}'),
+        (5, '{"limit": 950}', "")]
+    assert "ends before write 6" in refusal("changes", "--server", lab.address(5), "--from", 1, "--until", 6)
+    lab.run("stop", 1)
+    for log in (archive, lab.node(1)["data"]):
+        assert changes("--log", log, "--backup", backup, "--prefix", "limit:") == live
+        assert [line["seq"] for line in changes("--log", log, "--from", 3, "--until", 4)] == [3, 4]
+        assert "ends before write 6" in refusal("changes", "--log", log, "--from", 1, "--until", 6)
+        assert "ends at write 5" in refusal("changes", "--log", log, "--from", 9)
+    assert "only after that" in refusal("changes", "--log", archive, "--backup", backup, "--from", 1)
+
+
+def test_a_restore_stops_at_a_number_or_a_time_and_refuses_a_stranger(start_lab, archived, tmp_path):
+    backup, archive = archived
+    times = [line["time"] for line in changes("--log", archive, "--from", 1)]
+
+    def restore(name, *options, backup=backup):
+        return ("restore", backup, "--data", tmp_path / name, "--log", archive, *options)
+
+    assert "up to 3." in tidecast(*restore("number", "--until", 3)).stdout
+    assert "up to 2." in tidecast(*restore("time", "--until-time", times[1])).stdout
+    assert "older backup" in refusal(*restore("early", "--until-time", "2020-01-01T00:00:00+01:00"))
+    assert "not a time with a zone" in refusal(*restore("vague", "--until-time", "2027-01-05 09:30"))
+    other = start_lab(6)
+    deposit(other, [1])
+    back_up(other, tmp_path / "other.backup")
+    assert "is the archive of cluster" in refusal(*restore("stranger", backup=tmp_path / "other.backup"))
