@@ -18,10 +18,6 @@ namespace {
 
 constexpr std::array<std::uint8_t, 12> kV4Prefix{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff};
 
-bool is_v4(const Address& address) {
-  return std::equal(kV4Prefix.begin(), kV4Prefix.end(), address.ip.begin());
-}
-
 union SocketAddress {
   sockaddr any;
   sockaddr_in v4;
@@ -30,7 +26,7 @@ union SocketAddress {
 
 SocketAddress to_socket(const Address& address) {
   SocketAddress result{.v6 = {}};
-  if (is_v4(address)) {
+  if (address.is_v4()) {
     result.v4 = {.sin_family = AF_INET, .sin_port = htons(address.port)};
     std::memcpy(&result.v4.sin_addr, &address.ip[kV4Prefix.size()], 4);
   } else {
@@ -54,7 +50,7 @@ Address from_socket(const SocketAddress& socket) {
 }
 
 Fd open_socket(const Address& address, int flags = 0) {
-  Fd fd(socket(is_v4(address) ? AF_INET : AF_INET6, SOCK_STREAM | SOCK_CLOEXEC | flags, 0));
+  Fd fd(socket(address.is_v4() ? AF_INET : AF_INET6, SOCK_STREAM | SOCK_CLOEXEC | flags, 0));
   if (!fd) fail_errno("cannot open a socket for {}", address.to_string());
   const int on = 1;
   setsockopt(fd.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
@@ -91,17 +87,19 @@ Address Address::parse(std::string_view text) {
 }
 
 std::string Address::to_string() const {
-  if (is_v4(*this)) return fmt::format("{}.{}.{}.{}:{}", ip[12], ip[13], ip[14], ip[15], port);
+  if (is_v4()) return fmt::format("{}.{}.{}.{}:{}", ip[12], ip[13], ip[14], ip[15], port);
   std::array<char, INET6_ADDRSTRLEN> text{};
   return fmt::format("[{}]:{}", inet_ntop(AF_INET6, ip.data(), text.data(), text.size()), port);
 }
 
+bool Address::is_v4() const { return std::equal(kV4Prefix.begin(), kV4Prefix.end(), ip.begin()); }
+
 bool Address::is_loopback() const {
-  return is_v4(*this) ? ip[12] == 127 : std::memcmp(ip.data(), &in6addr_loopback, ip.size()) == 0;
+  return is_v4() ? ip[12] == 127 : std::memcmp(ip.data(), &in6addr_loopback, ip.size()) == 0;
 }
 
 bool Address::is_wildcard() const {
-  return std::all_of(ip.begin() + (is_v4(*this) ? kV4Prefix.size() : 0), ip.end(),
+  return std::all_of(ip.begin() + (is_v4() ? kV4Prefix.size() : 0), ip.end(),
                      [](std::uint8_t byte) { return byte == 0; });
 }
 
@@ -139,6 +137,12 @@ Address local_address(int socket) {
   socklen_t size = sizeof found;
   if (getsockname(socket, &found.any, &size) != 0) fail_errno("descriptor {} is not a socket", socket);
   return from_socket(found);
+}
+
+Address remote_address(int socket) {
+  SocketAddress found{};
+  socklen_t size = sizeof found;
+  return getpeername(socket, &found.any, &size) == 0 ? from_socket(found) : Address{};
 }
 
 short await_events(int socket, short events, Duration most) {

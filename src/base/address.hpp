@@ -19,6 +19,7 @@ struct Address {
   // "host:port" or "[v6]:port". Resolves names. Throws.
   static Address parse(std::string_view text);
   std::string to_string() const;
+  bool is_v4() const;
   bool is_loopback() const;
   bool is_wildcard() const;
   explicit operator bool() const { return port != 0; }
@@ -32,6 +33,8 @@ Fd connect_to(const Address& address, Duration timeout);
 Fd start_connecting(const Address& address);
 
 Address local_address(int socket);
+// None if the socket is no longer connected.
+Address remote_address(int socket);
 // poll(2) for one socket: the events that came, or 0 after `most`. Signals neither shorten nor prolong it.
 short await_events(int socket, short events, Duration most);
 // Makes blocking reads and writes on `socket` give up after `timeout`. Zero waits for ever.

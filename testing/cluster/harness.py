@@ -1,6 +1,7 @@
 """Drives `tidecast` and its labs from tests. conftest.py makes fixtures of this."""
 import json
 import os
+import socket
 import subprocess
 import time
 from pathlib import Path
@@ -26,6 +27,12 @@ def run(*words, check=True, timeout=600, **options):
 
 def tidecast(*arguments, timeout=180, program=(TIDECAST,), **options):
     return run(*program, *arguments, timeout=timeout, **options)
+
+
+def sock_diag():
+    """For `clients.sock_diag_fd`, when a node in another network namespace inherits a port of this one."""
+    netlink_sock_diag = 4
+    return socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, netlink_sock_diag)
 
 
 def eventually(condition, timeout=60):

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from cluster import SMALL_BUFFER, SMALL_LOG, VOTERS, Cluster, always, names
-from harness import NEEDS_ROOT, TIDECAST, eventually
+from harness import NEEDS_ROOT, TIDECAST, eventually, sock_diag
 from load import Load
 from resp_client import Client, ReplyError
 
@@ -110,14 +110,15 @@ def twin(cluster, node, beside, folder):
     config = Path(cluster.entries[node]["config"]).read_text()
     config = re.sub(r"(?m)^(data|table) = .*", rf"\1 = '{folder}/\1'", config)
     config = re.sub(r"(?m)^listen = .*", f"listen = '10.1.0.{beside}:7600'", config)
-    with socket.create_server(("127.0.0.1", 0)) as listener:
+    with socket.create_server(("127.0.0.1", 0)) as listener, sock_diag() as diag:
+        config = re.sub(r"(?m)^sock_diag_fd = .*", f"sock_diag_fd = {diag.fileno()}", config)
         config = re.sub(r"(?m)^listen_fd = .*", f"listen_fd = {listener.fileno()}", config, count=1)
         config = re.sub(r"(?m)^\[metrics\]\nlisten_fd = .*", "", config)
         (folder / "twin.toml").write_text(config)
         copy_folder(cluster, node).rename(folder / "data")
         command = ["nsenter", "--target", str(cluster.lab.node(beside)["pid"]), "--net",
                    "setpriv", "--pdeathsig", "KILL", TIDECAST, "serve", "--config", folder / "twin.toml"]
-        with subprocess.Popen(command, pass_fds=[listener.fileno()]) as process:
+        with subprocess.Popen(command, pass_fds=[listener.fileno(), diag.fileno()]) as process:
             try:
                 with Client(listener.getsockname()[1]) as client:
                     eventually(lambda: client.info()["primary"])

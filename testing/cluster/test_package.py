@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from cluster import VOTERS
-from harness import NEEDS_ROOT, RELAXED, TIDECAST, eventually
+from harness import NEEDS_ROOT, RELAXED, TIDECAST, eventually, sock_diag
 from resp_client import Client
 
 NOBODY = 65534
@@ -89,7 +89,7 @@ class Segment(ExitStack):
         granted = ",".join(["-all", *(name.replace("cap_", "+") for name in names)])
         return [f"--{kind}={granted}" for kind in ("inh-caps", "ambient-caps", "bounding-set")]
 
-    def configure(self, node, listener):
+    def configure(self, node, listener, diag):
         config = (self.root / "usr/share/tidecast/node.toml").read_text()
         timers = "\n".join(f"{name} = {value!r}" for name, value in RELAXED.items())
         for old, new in {"#node = 0": f"node = {node}\nlink = '{self.link}'\n{timers}\n"
@@ -97,7 +97,8 @@ class Segment(ExitStack):
                          '#interface = "eth1"': f"interface = 'nic{node}'",
                          "/var/lib/tidecast/data": f"data{node}", "/run/tidecast/table": f"table{node}",
                          '"tidecast-readers"': '"nogroup"', '"1GiB"': '"8MiB"',
-                         "[clients]": f"[clients]\nlisten_fd = {listener.fileno()}"}.items():
+                         "[clients]": f"[clients]\nlisten_fd = {listener.fileno()}\n"
+                                      f"sock_diag_fd = {diag.fileno()}"}.items():
             assert old in config
             config = config.replace(old, new)
         file = self.folder / f"{node}.toml"
@@ -109,11 +110,12 @@ class Segment(ExitStack):
         self.ip(f"add nic{node} up type veth peer name port{node}", f"set port{node} up master segment")
         if node in VOTERS:
             run(*AS_NOBODY, self.program, "init", "--data", self.folder / f"data{node}")
-        with socket.create_server(("127.0.0.1", 0)) as listener:
+        with socket.create_server(("127.0.0.1", 0)) as listener, sock_diag() as diag:
             self.ports[node] = listener.getsockname()[1]
             self.processes[node] = self.spawn(
                 [*self.inside, *AS_NOBODY, *self.capabilities(), "--pdeathsig=KILL", self.program, "serve",
-                 "--config", self.configure(node, listener)], pass_fds=[listener.fileno()])
+                 "--config", self.configure(node, listener, diag)],
+                pass_fds=[listener.fileno(), diag.fileno()])
 
     def call(self, node, *words):
         def attempt():

@@ -118,7 +118,9 @@ void NodeConfig::change(std::string_view setting) {
   }
 }
 
-void NodeConfig::write(const std::filesystem::path& file, int client_listener, int metrics_listener) {
+void NodeConfig::write(const std::filesystem::path& file, int client_listener, int metrics_listener,
+                       int sock_diag) {
+  set("clients.sock_diag_fd", sock_diag);
   set("clients.listen_fd", client_listener);
   set("metrics.listen_fd", metrics_listener);
   if (!(std::ofstream(file) << table_ << '\n' << std::flush)) fail_errno("cannot write {}", file.string());

@@ -23,7 +23,7 @@ class NodeConfig {
   // "{node}" in it stands for the node's number, and no value restores the default. Throws on a key that the
   // lab itself must decide.
   void change(std::string_view setting);
-  void write(const std::filesystem::path& file, int client_listener, int metrics_listener);
+  void write(const std::filesystem::path& file, int client_listener, int metrics_listener, int sock_diag);
 
  private:
   // Spaces the primary's frames so that the fullest core keeps up.

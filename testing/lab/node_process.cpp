@@ -41,9 +41,10 @@ ReservedPort::ReservedPort(const std::string& host, std::uint16_t port)
 }
 
 NodeProcess::NodeProcess(std::size_t index, const Options& options, const Placement& placement,
-                         const std::deque<Network>& networks, int lock)
+                         const std::deque<Network>& networks, int lock, int sock_diag)
     : network_(networks.front().namespace_of(options.nodes[index])),
       lock_(lock),
+      sock_diag_(sock_diag),
       client_port_(options.client_host,
                    options.first_port ? *options.first_port + options.nodes[index] - options.nodes[0] : 0),
       metrics_port_("127.0.0.1", 0),
@@ -63,7 +64,7 @@ void NodeProcess::start() {
   if (state_.up) return;
   const Fd clients = client_port_.listen();
   const Fd metrics = metrics_port_.listen();
-  config_.write(state_.config, clients.get(), metrics.get());
+  config_.write(state_.config, clients.get(), metrics.get(), sock_diag_);
   const Fd log(open(state_.log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!log) fail_errno("cannot open {}", state_.log.string());
   std::vector<std::string> arguments = clock_wrapper(state_);
@@ -71,7 +72,7 @@ void NodeProcess::start() {
   state_.pid = spawn({.arguments = std::move(arguments),
                       .output = log.get(),
                       .network = network_,
-                      .inherited = {clients.get(), metrics.get(), lock_}});
+                      .inherited = {clients.get(), metrics.get(), lock_, sock_diag_}});
   state_.up = true;
   state_.ended.reset();
 }

@@ -25,7 +25,7 @@ class NodeProcess {
  public:
   // `index` is its place in `options.nodes`. `lock` is the lab's, which the process holds too.
   NodeProcess(std::size_t index, const Options& options, const Placement& placement,
-              const std::deque<Network>& networks, int lock);
+              const std::deque<Network>& networks, int lock, int sock_diag);
 
   const NodeState& state() const { return state_; }
   NodeConfig& config() { return config_; }
@@ -42,6 +42,7 @@ class NodeProcess {
  private:
   int network_;
   int lock_;
+  int sock_diag_;
   ReservedPort client_port_;
   ReservedPort metrics_port_;
   NodeState state_;

@@ -1,8 +1,10 @@
 #include "lab/supervisor.hpp"
 
 #include <fcntl.h>
+#include <linux/netlink.h>
 #include <poll.h>
 #include <sys/signalfd.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
@@ -40,7 +42,7 @@ Fd take_over_signals() {
 
 class Supervisor {
  public:
-  Supervisor(Options options, int lock, Fd owner);
+  Supervisor(Options options, int lock, Fd owner, std::span<const Fd> sock_diags);
   ~Supervisor();
 
   // Returns when the lab should end.
@@ -71,7 +73,7 @@ class Supervisor {
   bool is_ending_ = false;
 };
 
-Supervisor::Supervisor(Options options, int lock, Fd owner)
+Supervisor::Supervisor(Options options, int lock, Fd owner, std::span<const Fd> sock_diags)
     : options_(std::move(options)),
       owner_(std::move(owner)),
       placement_(options_.nodes, options_.cores),
@@ -101,7 +103,7 @@ Supervisor::Supervisor(Options options, int lock, Fd owner)
     if (!exists(options_.key_file)) run({server_program(), "keygen", options_.key_file});
   }
   for (std::size_t index = 0; index < options_.nodes.size(); ++index) {
-    nodes_.emplace_back(index, options_, placement_, networks_, lock);
+    nodes_.emplace_back(index, options_, placement_, networks_, lock, sock_diags[index].get());
   }
   for (NodeProcess& node : nodes_) node.start();
   // The kernel shares one process's weight among a whole session, so any stray program would otherwise keep a
@@ -250,8 +252,11 @@ int supervise(Options options, int owner, Fd report) {
     if (!lock) fail("a lab is already running in {}: end it with `tidecast lab down`", options.dir.string());
     remove_leftovers(options.dir);
     options.memory = choose_memory(options);
+    // Nodes learn from these who their clients are. Inside a user namespace, root would read as nobody.
+    std::vector<Fd> sock_diags(options.nodes.size());
+    for (Fd& each : sock_diags) each = Fd(socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
     gain_privileges(options.network);
-    Supervisor supervisor(options, lock.get(), watch_process(owner));
+    Supervisor supervisor(options, lock.get(), watch_process(owner), sock_diags);
     report = Fd();
     supervisor.serve();
   } catch (const std::exception& error) {

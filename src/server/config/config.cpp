@@ -32,6 +32,7 @@ void read_listener(Section& section, Address& listen, std::optional<int>& listen
 void read_clients(Section section, Clients& clients) {
   clients.listen = Address::parse("127.0.0.1:7400");
   read_listener(section, clients.listen, clients.listen_fd);
+  section.number("sock_diag_fd", clients.sock_diag_fd, 0, std::numeric_limits<int>::max());
   section.address("advertise", clients.advertise);
   section.number("threads", clients.threads, 1, 64);
   section.cores("cores", clients.cores);

@@ -15,9 +15,10 @@
 namespace tidecast::config {
 
 struct Clients {
-  Address listen;                // Default 127.0.0.1:7400. Beyond loopback it needs passwords and TLS.
-  std::optional<int> listen_fd;  // An inherited listening socket, in place of `listen`.
-  Address advertise;             // What NOTPRIMARY names. Default: the address listened on.
+  Address listen;                   // Default 127.0.0.1:7400. Beyond loopback it needs passwords and TLS.
+  std::optional<int> listen_fd;     // An inherited listening socket, in place of `listen`.
+  std::optional<int> sock_diag_fd;  // A netlink socket of that one's network namespace, if it is another.
+  Address advertise;                // What NOTPRIMARY names. Default: the address listened on.
   std::size_t threads = 1;
   std::vector<int> cores;  // Thread i runs on cores[i % size]. Empty: background_cores.
   Duration patience = 1ms;

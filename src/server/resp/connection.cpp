@@ -11,12 +11,12 @@ constexpr Duration kLingerTime = 1s;
 
 }  // namespace
 
-Connection::Connection(Context& context, Fd fd)
+Connection::Connection(Context& context, Fd fd, Role role)
     : context_(context),
       socket_(std::move(fd), context.services.tls ? &*context.services.tls : nullptr),
       input_(context.memory),
       phase_began_(context.now),
-      session_(context, *this) {}
+      session_(context, *this, role) {}
 
 Connection::~Connection() { --context_.services.backend.client_counters.connections; }
 

@@ -9,7 +9,8 @@ namespace tidecast::resp {
 // One client: moves bytes between its socket and its session, a bounded amount at a time.
 class Connection {
  public:
-  Connection(Context& context, Fd fd);
+  // `role` is what the client may do without logging in.
+  Connection(Context& context, Fd fd, Role role);
   ~Connection();
 
   void on_events(std::uint32_t events) { socket_.on_events(events); }

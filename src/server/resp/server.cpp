@@ -7,6 +7,7 @@
 #include <sys/socket.h>
 
 #include "base/start_thread.hpp"
+#include "resp/local_users.hpp"
 #include "resp/worker.hpp"
 
 namespace tidecast::resp {
@@ -36,6 +37,7 @@ struct Server::State {
   Doorbell stop_bell;
   Services services;
   Fd listener;
+  std::optional<LocalUsers> local_users;  // If there are no passwords.
   std::size_t most_connections;
   std::vector<std::unique_ptr<Worker>> workers;
   std::size_t admitted = 0;
@@ -68,7 +70,9 @@ void Server::State::admit(Fd client, const std::stop_token& stop) {
   setsockopt(client.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
   setsockopt(client.get(), SOL_SOCKET, SO_KEEPALIVE, &on, sizeof on);
   ++counters.connections;
-  while (!workers[admitted++ % workers.size()]->adopt(client) && !stop.stop_requested()) stop_bell.wait(1ms);
+  const Role role = local_users ? local_users->role_of(client.get()) : Role::none;
+  while (!workers[admitted++ % workers.size()]->adopt(client, role) && !stop.stop_requested())
+    stop_bell.wait(1ms);
 }
 
 Server::Server(const config::Config& config, Fd listener, Backend& backend)
@@ -82,6 +86,7 @@ Server::Server(const config::Config& config, Fd listener, Backend& backend)
     fail("listening on {}, beyond loopback, needs passwords_file, tls_certificate and tls_key in [clients]",
          address.to_string());
   }
+  if (!services.passwords) state_->local_users.emplace(config, state_->listener.get());
   if (fcntl(state_->listener.get(), F_SETFL, O_NONBLOCK) != 0) fail_errno("cannot use the client port");
 
   for (std::size_t index = 0; index < clients.threads; ++index) {

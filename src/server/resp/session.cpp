@@ -108,10 +108,10 @@ const Session::Command* Session::find_command(std::string_view verb) {
   return found == kCommands.end() ? nullptr : found;
 }
 
-Session::Session(Context& context, Connection& connection)
+Session::Session(Context& context, Connection& connection, Role role)
     : context_(context),
       replies_(context.memory),
-      role_(context.services.passwords ? Role::none : Role::admin),
+      role_(role),
       patience_(context.services.config.clients.patience),
       id_(++context.services.sessions_opened),
       writer_{.connection = &connection} {}
@@ -136,6 +136,11 @@ Wait Session::dispatch(Words words) {
     reject_unknown(words[0]);
   }
   if (role_ < found->role) {
+    if (!context_.services.passwords) {
+      fail(
+          "NOPERM this node has no passwords_file, so only its own user and root may write, and table_group "
+          "may read");
+    }
     if (!authenticated()) fail("NOAUTH Authentication required.");
     fail("NOPERM {} needs the {} role", found->name, found->role == Role::admin ? "admin" : "write");
   }

@@ -13,7 +13,7 @@ namespace tidecast::resp {
 // data_commands.cpp, read_commands.cpp, name_commands.cpp, greeting_commands.cpp and node_commands.cpp.
 class Session {
  public:
-  Session(Context& context, Connection& connection);
+  Session(Context& context, Connection& connection, Role role);
   ~Session();
 
   // Wait::nothing and Wait::turn mean that the request was taken. Otherwise it must be offered again.

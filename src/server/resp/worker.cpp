@@ -49,8 +49,8 @@ void Worker::request_stop() {
   context_.bell.ring();
 }
 
-bool Worker::adopt(Fd& fd) {
-  if (!arrivals_.try_push(fd.get())) return false;
+bool Worker::adopt(Fd& fd, Role role) {
+  if (!arrivals_.try_push({fd.get(), role})) return false;
   fd.release();
   context_.bell.ring();
   return true;
@@ -117,10 +117,10 @@ void Worker::turn() {
 }
 
 void Worker::take_arrivals() {
-  while (const int* arrival = arrivals_.front()) {
-    const int fd = *arrival;
+  while (const Arrival* arrival = arrivals_.front()) {
+    const auto [fd, role] = *arrival;
     arrivals_.pop();
-    Connection& connection = ready_.emplace_back(context_, Fd(fd));
+    Connection& connection = ready_.emplace_back(context_, Fd(fd), role);
     connection.list = &ready_;
     connection.place = std::prev(ready_.end());
     epoll_event wanted{.events = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, .data = {.ptr = &connection}};

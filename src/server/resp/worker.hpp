@@ -13,10 +13,14 @@ class Worker {
   ~Worker();
 
   // From one other thread. False, with `fd` untouched, if too many are waiting to be taken.
-  bool adopt(Fd& fd);
+  bool adopt(Fd& fd, Role role);
   void request_stop();
 
  private:
+  struct Arrival {
+    int fd;
+    Role role;
+  };
   using Connections = std::list<Connection>;
 
   void run(const std::stop_token& stop);
@@ -32,7 +36,7 @@ class Worker {
   std::vector<Connection*> select(const std::function<bool(Connection&)>& wanted);
   static void move(Connection& connection, Connections& to);
 
-  SpscQueue<int, 1024> arrivals_;
+  SpscQueue<Arrival, 1024> arrivals_;
   Context context_;
   Fd epoll_;
 

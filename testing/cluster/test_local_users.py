@@ -1,0 +1,49 @@
+"""Which Unix users may read and write on a node that has no passwords."""
+import grp
+import pwd
+import socket
+import subprocess
+import sys
+
+from harness import NEEDS_ROOT, run
+
+pytestmark = NEEDS_ROOT
+NOBODY = pwd.getpwnam("nobody")
+OUTSIDER = pwd.getpwnam("daemon")
+
+
+def as_user(user):
+    return ["setpriv", f"--reuid={user.pw_uid}", f"--regid={user.pw_gid}", "--clear-groups"]
+
+
+def call(user, port, *words):
+    return run(*as_user(user), "redis-cli", "-p", port, *words, check=False).stdout
+
+
+def test_only_the_node_s_user_writes_and_only_the_table_s_group_reads(start_lab):
+    lab = start_lab(4, settings={"table_group": grp.getgrgid(NOBODY.pw_gid).gr_name})
+    port = lab.node(0)["port"]
+    lab.read(0, "limit", after=lab.client(0).call("PUT", "limit", "mine"))
+
+    assert call(NOBODY, port, "READ", "limit").split()[1] == "mine"
+    for words in (["PUT", "limit", "theirs"], ["HANDOVER"], ["SNAPSHOT"]):
+        assert call(NOBODY, port, *words).startswith("NOPERM")
+    for words in (["READ", "limit"], ["PUT", "limit", "theirs"], ["INFO"]):
+        assert "no passwords_file" in call(OUTSIDER, port, *words)
+    assert lab.read(0, "limit")[1] == b"mine"
+
+
+def test_a_client_that_has_closed_is_not_taken_for_root(start_lab):
+    lab = start_lab(4, settings={"timers.election": "5s"})
+    port = lab.node(0)["port"]
+    request = b"*3\r\n$3\r\nPUT\r\n$1\r\nk\r\n$1\r\nv\r\n"
+    script = f"import socket; socket.create_connection(('127.0.0.1', {port})).sendall({request!r})"
+    lab.run("pause", 0)
+    subprocess.run([*as_user(NOBODY), sys.executable, "-c", script], check=True, cwd="/")
+    lab.run("resume", 0)
+    assert lab.read(0, "k", after=lab.client(0).call("PUT", "later", 1))[1] is None
+
+    with socket.create_connection(("127.0.0.1", port)) as own:
+        own.sendall(request)
+        own.shutdown(socket.SHUT_WR)
+        assert own.recv(1) == b":"
