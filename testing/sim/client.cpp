@@ -40,7 +40,8 @@ void Client::take_answers() {
   if (!server_) return;
   const bool is_overdue =
       !in_flight_.empty() && world_.now() - in_flight_.front().time > 4 * cluster_.scenario.timers.election;
-  if (server_->is_alive() && !*severed_ && !is_overdue && !world_.dice.chance(kReconnectChance)) return;
+  if (server_->is_alive() && !connection_->severed && !is_overdue && !world_.dice.chance(kReconnectChance))
+    return;
 
   // What it sent may still be carried out, after the copies that it sends to another node.
   server_ = nullptr;
@@ -58,11 +59,12 @@ void Client::connect() {
   }
   if (claimants.empty()) return;
   server_ = world_.dice.pick(claimants);
-  severed_ = std::make_shared<bool>(false);
+  connection_ = std::make_shared<writes::Origin>();
 }
 
 void Client::send() {
-  const auto batch = std::make_shared<Batch>(Batch{.severed = severed_, .known = &cluster_.oracle.newest()});
+  const auto batch =
+      std::make_shared<Batch>(Batch{.connection = connection_, .known = &cluster_.oracle.newest()});
   // A primary takes no batch of over half its buffer.
   const std::size_t most_bytes = cluster_.scenario.ring_bytes / 8;
   for (auto count = world_.dice.spread(1, 4); count > 0 && batch->requests.size() < most_bytes;) {

@@ -33,7 +33,7 @@ class Client {
   World& world_;
   const std::uint8_t index_;
   Process* server_ = nullptr;
-  std::shared_ptr<bool> severed_;
+  Batch::Connection connection_;
   std::deque<Sent> in_flight_;
   std::deque<Write> unsent_;
   std::uint64_t requests_ = 0;

@@ -1,23 +1,24 @@
 #pragma once
 
-#include <deque>
+#include <map>
 #include <memory>
 
-#include "replication/peer.hpp"
+#include "replication/intake.hpp"
 #include "sim/oracle.hpp"
 
 namespace tidecast::sim {
 
 // Writes that a client sends together, and what became of them.
-struct Batch {
-  // One write, on a connection of its own.
-  static std::shared_ptr<Batch> alone(const Write& write, const Version& known);
+struct Batch : writes::Batch {
+  using Connection = std::shared_ptr<writes::Origin>;
+  // One write, on a connection of its own unless one is given.
+  static std::shared_ptr<Batch> alone(const Write& write, const Version& known,
+                                      Connection connection = std::make_shared<writes::Origin>());
 
   enum class State { sent, answered, failed };
 
   std::vector<Write> writes;
-  Buffer requests;
-  std::shared_ptr<bool> severed;   // Of its connection: after one failure, the rest are refused.
+  Connection connection;
   const Version* known = nullptr;  // The newest commit when it was sent.
 
   State state = State::sent;
@@ -25,14 +26,14 @@ struct Batch {
   Version* decided = nullptr;  // The primary's last version, after these writes.
 };
 
-// Stands in for node::WriteQueue, and shows the oracle each decision and each answer.
-class Desk {
+// Feeds the product's Intake, and shows the oracle each decision and each answer.
+class Desk final : replication::Intake::Listener {
  public:
   Desk(World& world, Oracle& oracle, NodeId node) : world_(world), oracle_(oracle), node_(node) {}
 
-  void add(std::shared_ptr<Batch> batch) { waiting_.push_back(std::move(batch)); }
-  void submit(Instant now, replication::Peer& peer);
-  void answer(const replication::Peer& peer);
+  void add(std::shared_ptr<Batch> batch);
+  bool submit(Instant now, replication::Peer& peer) { return intake_.submit(now, peer); }
+  void answer(const replication::Peer& peer) { intake_.answer(peer); }
 
  private:
   struct Held {
@@ -40,12 +41,14 @@ class Desk {
     std::uint64_t numbered = 0, failed_guards = 0, repeats = 0;
   };
 
+  void on_submitted(writes::Batch& submitted, const replication::Ticket& ticket) override;
+  void on_answered(writes::Batch& answered) override;
+
   World& world_;
   Oracle& oracle_;
   NodeId node_;
-  std::deque<std::shared_ptr<Batch>> waiting_;
-  std::deque<Held> held_;
-  std::vector<writes::Outcome> outcomes_;
+  std::map<const writes::Batch*, Held> held_;
+  replication::Intake intake_{*this};
 };
 
 }  // namespace tidecast::sim

@@ -51,7 +51,7 @@ class Writer {
       // Each differs wholly from the last, so that none becomes a patch.
       const Value value{.size = size_, .fill = static_cast<char>('a' + (answered_ + sent_.size()) % 2)};
       const Write write{.steps = {{writes::Verb::put, 0, value}}};
-      primary->submit(sent_.emplace_back(Batch::alone(write, cluster_.oracle.newest())));
+      primary->submit(sent_.emplace_back(Batch::alone(write, cluster_.oracle.newest(), connection_)));
     }
   }
 
@@ -61,6 +61,7 @@ class Writer {
   const double rate_;
   const Instant start_;
   std::deque<std::shared_ptr<Batch>> sent_;
+  const Batch::Connection connection_ = std::make_shared<writes::Origin>();
   std::uint64_t answered_ = 0;
 };
 

@@ -72,7 +72,7 @@ class Node {
 
   bool turn() {
     bool worked = machine_.deliver(now_, peer_);
-    worked |= write_queue_.submit(now_, peer_);
+    worked |= write_queue_.submit(peer_);
     now_ = Clock::now();
     worked |= peer_.poll(now_);
     worked |= write_queue_.answer(peer_);

@@ -1,45 +1,34 @@
 #pragma once
 
-#include <memory>
-
-#include "replication/peer.hpp"
+#include "replication/intake.hpp"
 #include "resp/backend.hpp"
 #include "trace/trace.hpp"
 
 namespace tidecast::node {
 
-// Carries clients' writes from the server's threads to the protocol, and holds each answer until it may be
-// revealed. The node's thread only, but for channel().
-class WriteQueue {
+// Carries clients' writes from the server's threads to the protocol, and the answers back. The node's thread
+// only, but for channel().
+class WriteQueue final : replication::Intake::Listener {
  public:
   // A voter passes where to trace its sequencing.
   WriteQueue(std::size_t channels, const std::optional<std::filesystem::path>& trace);
 
-  resp::WriteChannel& channel(std::size_t index) { return lanes_[index].channel; }
+  resp::WriteChannel& channel(std::size_t index) { return channels_[index]; }
 
   // Each is true if it moved a batch.
-  bool submit(Instant now, replication::Peer& peer);
-  bool answer(const replication::Peer& peer);
+  bool submit(replication::Peer& peer);
+  bool answer(const replication::Peer& peer) { return intake_.answer(peer); }
   // The node is stopping: whatever is not settled is unknown.
-  void abandon();
+  void abandon() { intake_.abandon(); }
 
  private:
-  struct Held {
-    resp::WriteBatch* batch;
-    std::optional<replication::Ticket> ticket;  // None if it was refused.
-  };
-  struct Lane {
-    resp::WriteChannel channel;
-    SpscQueue<Held, resp::WriteChannel::kBatches> held;
-  };
+  void on_submitted(writes::Batch& batch, const replication::Ticket& ticket) override;
+  void on_answered(writes::Batch& batch) override;
 
-  template <class Judge>
-  bool release(Judge fate_of);
-
-  std::vector<Lane> lanes_;
-  std::size_t first_lane_ = 0;
-  std::size_t held_count_ = 0;
+  std::vector<resp::WriteChannel> channels_;
+  replication::Intake intake_{*this};
   std::optional<trace::TraceWriter> trace_;
+  Instant started_;  // This turn's submitting.
 };
 
 }  // namespace tidecast::node

@@ -12,27 +12,13 @@
 #include "base/doorbell.hpp"
 #include "base/io.hpp"
 #include "base/spsc_queue.hpp"
-#include "writes/request.hpp"
+#include "writes/batch.hpp"
 
 namespace tidecast::resp {
 
-// Consecutive writes of one connection: at most kBatchBytes of requests, or a single larger one.
-// The server owns it, and leaves it alone from submitting it until it is answered.
-struct WriteBatch {
-  static constexpr std::size_t kBatchBytes = 64 * 1024;
+using WriteBatch = writes::Batch;
 
-  Buffer requests;
-  std::size_t count = 0;
-  // The connection's, and alive while it has batches out. Only the node's thread touches it: it is set by the
-  // first not_primary or unknown, after which the node applies none of that connection's writes.
-  bool* severed = nullptr;
-
-  std::vector<writes::Outcome> outcomes;  // Submitted empty. Answered with one for each request.
-  Address primary;                        // Answered with not_primary, if one is known.
-  bool only_severed = false;  // Answered with not_primary, though a new connection would have been served.
-};
-
-// Between one server thread and the node's thread. Batches are answered in the order submitted.
+// Between one server thread and the node's thread. Each connection's batches are answered in order.
 struct WriteChannel {
   static constexpr std::size_t kBatches = 4096;  // The most that a server thread may have out.
 

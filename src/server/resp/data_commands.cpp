@@ -8,6 +8,7 @@ Wait Session::room_to_write() const {
   if (replies_.awaited() >= kOnceWindow || writer_.bytes_out >= context_.memory.share()) {
     return Wait::answers;
   }
+  if (writer_.bytes_out > 0 && context_.submitter.is_crowded()) return Wait::answers;
   return context_.submitter.has_room() ? Wait::nothing : Wait::channel;
 }
 

@@ -15,7 +15,7 @@ void Submitter::open(Writer& writer) {
   spare_.pop_back();
   spare_bytes_ -= open_->requests.capacity();
   open_->writer = &writer;
-  open_->severed = &writer.severed;
+  open_->origin = &writer.origin;
 }
 
 // Moves the newest request, which made the batch too large, to a batch of its own.

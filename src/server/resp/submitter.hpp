@@ -12,7 +12,7 @@ class Connection;
 
 // A connection's side of its writes.
 struct Writer {
-  alignas(kCacheLine) bool severed = false;  // The node's, on a cache line of its own: see WriteBatch.
+  alignas(kCacheLine) writes::Origin origin;  // The node's, so on a cache line of its own.
   alignas(kCacheLine) Connection* connection = nullptr;
   std::size_t bytes_out = 0;
 };
@@ -25,6 +25,8 @@ class Submitter {
 
   // One request may close a batch and open another.
   bool has_room() const { return out_ + 2 <= WriteChannel::kBatches; }
+  // What room is left is for connections that have no write under way.
+  bool is_crowded() const { return out_ >= WriteChannel::kBatches / 2; }
   // Adds the request that `encode` appends to a Buffer. Call flush() before turning to another writer.
   template <class Encode>
   void add(Writer& writer, Encode encode) {

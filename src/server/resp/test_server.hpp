@@ -65,11 +65,12 @@ class FakeNode : public Backend {
     channel.submitted.pop();
     std::this_thread::sleep_for(time_per_batch.load());
     EXPECT_TRUE(batch.count == 1 || batch.requests.size() <= WriteBatch::kBatchBytes);
-    *batch.severed |= deposed;
+    batch.origin->severed |= deposed;
     batch.primary = Address::parse("127.0.0.1:9");
     const std::lock_guard lock(mutex_);
     for (const std::byte* at = batch.requests.data(); batch.outcomes.size() < batch.count;) {
-      batch.outcomes.push_back(*batch.severed ? writes::Outcome{writes::Status::not_primary} : decide(at));
+      batch.outcomes.push_back(batch.origin->severed ? writes::Outcome{writes::Status::not_primary}
+                                                     : decide(at));
     }
     EXPECT_TRUE(channel.answered.try_push(&batch));
     channel.answered_bell.ring();

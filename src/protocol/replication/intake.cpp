@@ -1,0 +1,64 @@
+#include "replication/intake.hpp"
+
+#include "base/error.hpp"
+
+namespace tidecast::replication {
+namespace {
+
+constexpr std::size_t kBatchBytes = writes::Batch::kBatchBytes;
+
+void sever(writes::Batch& batch, writes::Status status) {
+  batch.outcomes.assign(batch.count, {.status = status});
+  batch.origin->severed = true;
+}
+
+}  // namespace
+
+void Intake::add(writes::Batch& batch) {
+  require(!batch.requests.empty(), "a connection's tags rise, which keeps its batches in order");
+  writes::Origin& origin = *batch.origin;
+  const bool is_sparse = origin.waiting++ == 0;
+  const std::uint64_t tag = std::max(last_tag_, origin.last_tag) + batch.requests.size();
+  origin.last_tag = tag;
+  // A head start of one batch puts a lone write before the busy connections whose turn has already come.
+  waiting_.push({is_sparse ? tag : tag + kBatchBytes, tag, is_sparse, &batch});
+}
+
+bool Intake::submit(Instant now, Peer& peer) {
+  // Under overload, longer turns would age every proof of freshness past the bound.
+  std::size_t bytes = 0;
+  for (; !waiting_.empty() && bytes < kBatchBytes; waiting_.pop()) {
+    const Waiting& next = waiting_.top();
+    writes::Batch& batch = *next.batch;
+    std::optional<Ticket> ticket;
+    if (batch.origin->severed || !peer.takes_writes()) {
+      sever(batch, writes::Status::not_primary);
+      batch.primary = peer.primary_clients(now);
+      batch.only_severed = peer.takes_writes();
+    } else {
+      ticket = peer.submit(now, batch.requests, batch.outcomes);
+      if (!ticket) break;
+      listener_.on_submitted(batch, *ticket);
+    }
+    batch.origin->waiting--;
+    last_tag_ = std::max(last_tag_, next.tag);
+    bytes += batch.requests.size();
+    held_.push_back({&batch, ticket});
+  }
+  return bytes > 0;
+}
+
+bool Intake::release(const Peer* peer) {
+  using enum Peer::Fate;
+  const std::size_t before = held_.size();
+  for (; !held_.empty(); held_.pop_front()) {
+    const auto& [batch, ticket] = held_.front();
+    const Peer::Fate fate = !ticket ? settled : peer ? peer->fate(*ticket) : unknown;
+    if (fate == pending) break;
+    if (fate == unknown) sever(*batch, writes::Status::unknown);
+    listener_.on_answered(*batch);
+  }
+  return held_.size() < before;
+}
+
+}  // namespace tidecast::replication

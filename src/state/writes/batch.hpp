@@ -1,0 +1,35 @@
+#pragma once
+
+#include <vector>
+
+#include "base/address.hpp"
+#include "writes/request.hpp"
+
+namespace tidecast::writes {
+
+// What the node keeps of one connection, which must outlive its batches. Only the node's thread touches it.
+struct Origin {
+  // Set by the first not_primary or unknown, after which the node applies none of its writes.
+  bool severed = false;
+  std::size_t waiting = 0;     // Batches in the fair queue,
+  std::uint64_t last_tag = 0;  // and the tag of the last.
+};
+
+// Consecutive writes of one connection: at most kBatchBytes of requests, or a single larger one.
+// Its owner leaves it alone from submitting it until it is answered.
+struct Batch {
+  // A batch is decided whole, so this is both the turn that a busy connection gets and the burst that
+  // replicas must absorb: about 100 µs of their time.
+  static constexpr std::size_t kBatchBytes = 8 * 1024;
+
+  Buffer requests;
+  std::size_t count = 0;
+  Origin* origin = nullptr;
+  std::size_t channel = 0;  // For the node's use: where the answer goes.
+
+  std::vector<Outcome> outcomes;  // Submitted empty. Answered with one for each request.
+  Address primary;                // Answered with not_primary, if one is known.
+  bool only_severed = false;  // Answered with not_primary, though a new connection would have been served.
+};
+
+}  // namespace tidecast::writes
