@@ -107,6 +107,19 @@ void Faults::lose_disk(int node, bool with_old_copy) {
   note(Kind::fault, since, fmt::format("put back the old disk of {}", node));
 }
 
+void Faults::misplace_folder(int voter, bool is_restored) {
+  if (run_.failed) return;
+  const Instant since = Clock::now();
+  const fs::path backup = copies_ / "backup";
+  fs::create_directories(copies_);
+  if (is_restored) run_tidecast({"backup", "--force", "--server", nodes_[voter].address, backup});
+  lose_disk(voter, false);
+  const fs::path& data = nodes_[voter].data;
+  run_tidecast(is_restored ? std::vector<std::string>{"restore", backup, "--data", data}
+                           : std::vector<std::string>{"init", "--data", data});
+  note(Kind::fault, since, fmt::format("{} into the folder of {}", is_restored ? "restore" : "init", voter));
+}
+
 void Faults::copy_disk(int voter) {
   kill({voter});
   if (run_.failed || !fs::exists(nodes_[voter].data)) return;

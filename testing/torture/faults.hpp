@@ -32,6 +32,9 @@ class Faults {
   // Kills the node and empties its folder, or puts back an old copy if `with_old_copy` and there is one.
   // Only kills, if two other voters have lost their disks since all last served.
   void lose_disk(int node, bool with_old_copy);
+  // Kills the voter and gives it a folder from `restore`, of a backup taken now, or else from `init`. The
+  // cluster must be healthy, and only lose_disk() brings the voter back into it.
+  void misplace_folder(int voter, bool is_restored);
   // Kills the voter and keeps a copy of its folder.
   void copy_disk(int voter);
   void hand_over(int voter);

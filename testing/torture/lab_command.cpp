@@ -1,6 +1,7 @@
 #include "torture/lab_command.hpp"
 
 #include <fcntl.h>
+#include <fmt/ranges.h>
 #include <spawn.h>
 #include <sys/wait.h>
 
@@ -14,11 +15,11 @@
 
 namespace tidecast::torture {
 
-std::string LabCommand::run(const std::string& words) const {
-  std::vector<std::string> arguments{"tidecast", "lab"};
-  std::istringstream stream(words);
-  for (std::string word; stream >> word;) arguments.push_back(word);
-  arguments.insert(arguments.end(), {"--dir", dir_.string()});
+namespace {
+
+std::string run_program(const std::filesystem::path& program, std::vector<std::string> arguments) {
+  arguments.insert(arguments.begin(), "tidecast");
+  const std::string words = fmt::format("{}", fmt::join(arguments, " "));
   std::vector<char*> pointers(arguments.size() + 1);
   std::ranges::transform(arguments, pointers.begin(), [](std::string& word) { return word.data(); });
 
@@ -30,16 +31,30 @@ std::string LabCommand::run(const std::string& words) const {
   posix_spawn_file_actions_adddup2(&actions, ends[1], STDOUT_FILENO);
   posix_spawn_file_actions_adddup2(&actions, ends[1], STDERR_FILENO);
   pid_t child = 0;
-  const int error = posix_spawn(&child, "/proc/self/exe", &actions, nullptr, pointers.data(), environ);
+  const int error = posix_spawn(&child, program.c_str(), &actions, nullptr, pointers.data(), environ);
   posix_spawn_file_actions_destroy(&actions);
   ::close(ends[1]);
-  if (error != 0) fail("cannot run `tidecast lab {}`: {}", words, std::generic_category().message(error));
+  if (error != 0) fail("cannot run `{}`: {}", words, std::generic_category().message(error));
 
   std::string output = read_to_end(from_child.get());
   int status = 0;
   if (::waitpid(child, &status, 0) != child || status != 0)
-    fail("`tidecast lab {}` failed: {}", words, output.substr(0, output.find_last_not_of('\n') + 1));
+    fail("`{}` failed: {}", words, output.substr(0, output.find_last_not_of('\n') + 1));
   return output;
+}
+
+}  // namespace
+
+std::string run_tidecast(const std::vector<std::string>& arguments) {
+  return run_program(std::filesystem::read_symlink("/proc/self/exe").replace_filename("tidecast"), arguments);
+}
+
+std::string LabCommand::run(const std::string& words) const {
+  std::vector<std::string> arguments{"lab"};
+  std::istringstream stream(words);
+  for (std::string word; stream >> word;) arguments.push_back(word);
+  arguments.insert(arguments.end(), {"--dir", dir_.string()});
+  return run_program("/proc/self/exe", arguments);
 }
 
 std::vector<LabNode> LabCommand::status() const {

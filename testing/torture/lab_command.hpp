@@ -17,6 +17,9 @@ struct LabNode {
   std::string ended;  // Like "signal 9".
 };
 
+// Runs the `tidecast` beside this program. Returns its output, or throws it.
+std::string run_tidecast(const std::vector<std::string>& arguments);
+
 class LabCommand {
  public:
   explicit LabCommand(std::filesystem::path dir) : dir_(std::move(dir)) {}

@@ -180,6 +180,21 @@ class Round {
     faults_.expect_no_acknowledgement(1500ms);
   }
 
+  // One or two voters start with folders of a new cluster, in a running one or at a cold start.
+  void wrong_folder() {
+    Nodes wrong{random_.chance(0.3) ? primary_ : standbys_[0]};
+    faults_.misplace_folder(*wrong.begin(), true);
+    if (random_.chance(0.4)) {
+      faults_.misplace_folder(standbys_[1], false);
+      wrong.insert(standbys_[1]);
+    }
+    faults_.await_acknowledgement(kLongestFailOver);
+    if (random_.chance(0.3)) faults_.kill(first_nodes(kVoters));
+    faults_.start(first_nodes(kVoters));
+    linger(1500ms);
+    for (const int voter : wrong) faults_.lose_disk(voter, false);
+  }
+
   // Three voters hold the latest writes, and two of them lose their disks.
   void one_copy_left() {
     faults_.network("partition " + listed({standbys_[0], standbys_[1]}));
@@ -356,6 +371,7 @@ constexpr std::array kScenarios{
     Scenario{"deposed-primary", &Round::deposed_primary},
     Scenario{"returning-primary", &Round::returning_primary},
     Scenario{"forgetful-voter", &Round::forgetful_voter},
+    Scenario{"wrong-folder", &Round::wrong_folder},
     Scenario{"one-copy-left", &Round::one_copy_left},
     Scenario{"fail-overs", &Round::fail_overs},
     Scenario{"handovers", &Round::handovers},

@@ -45,6 +45,30 @@ TEST_P(Traffic, SendsOnAFlushOrAFullBatch) {
   EXPECT_TRUE(near->receive().empty()) << "it heard itself";
 }
 
+Buffer tagged(Buffer frame, std::uint8_t vlan) {
+  const std::array tag{std::byte{0x81}, std::byte{0}, std::byte{0}, std::byte{vlan}};
+  frame.insert(frame.begin() + offsetof(frame::Header, ether_type), tag.begin(), tag.end());
+  return frame;
+}
+
+TEST_P(Traffic, DoesNotHearAnotherVlan) {
+  lay_cable();
+  const auto near = plug("near"), far = plug("far");
+  send_frame(*near, tagged(numbered_frame(1), 7));
+  send_frame(*near, numbered_frame(2));
+  EXPECT_EQ(next_frame(*far), numbered_frame(2));
+}
+
+TEST_P(Traffic, DoesNotHearAVlanThatItsHostIsOn) {
+  lay_cable();
+  if (std::system("ip link add link far name far.7 up type vlan id 7") != 0) GTEST_SKIP() << "no 802.1Q";
+  const auto near = plug("near"), far = plug("far"), on_vlan = open({Type::packet, "far.7", 64});
+  send_frame(*near, tagged(numbered_frame(1), 7));
+  send_frame(*near, numbered_frame(2));
+  EXPECT_EQ(next_frame(*far), numbered_frame(2));
+  EXPECT_EQ(next_frame(*on_vlan), numbered_frame(1));
+}
+
 TEST_P(Traffic, HearsOnlyOurEtherTypeButAnyDestination) {
   lay_cable();
   const auto near = plug("near"), far = plug("far");

@@ -1,5 +1,6 @@
 #include "link/packet_link.hpp"
 
+#include <linux/filter.h>
 #include <linux/if_packet.h>
 #include <sys/socket.h>
 
@@ -35,6 +36,7 @@ class PacketLink final : public Link {
     set_option(PACKET_VERSION, int{TPACKET_V2}, "ring version");
     // So that no frame waits behind a catch-up's TCP segments.
     set_option(PACKET_QDISC_BYPASS, 1, "qdisc bypass");
+    keep_out_other_vlans();
     map_ring(ring_frames);
     lay_out_batch();
 
@@ -106,6 +108,27 @@ class PacketLink final : public Link {
   void set_option(int option, const T& value, const char* what) {
     if (::setsockopt(fd(), SOL_PACKET, option, &value, sizeof value) != 0)
       fail_errno("cannot set up the {} of a packet socket on {}", what, interface_.name);
+  }
+
+  // The kernel strips a frame's VLAN tag and hands it to the untagged interface's sockets too: as a frame of
+  // the VLAN's interface if there is one, and else as one for another host. Another VLAN's nodes never hear
+  // this one's address, so their frames are all broadcasts.
+  void keep_out_other_vlans() {
+    const auto field = [](int name) { return static_cast<std::uint32_t>(SKF_AD_OFF + name); };
+    // Opcode, instructions skipped if true and if false, constant.
+    sock_filter program[] = {
+        {BPF_LD | BPF_W | BPF_ABS, 0, 0, field(SKF_AD_IFINDEX)},
+        {BPF_JMP | BPF_JEQ | BPF_K, 0, 4, static_cast<std::uint32_t>(interface_.index)},
+        {BPF_LD | BPF_W | BPF_ABS, 0, 0, field(SKF_AD_PKTTYPE)},
+        {BPF_JMP | BPF_JEQ | BPF_K, 0, 3, PACKET_OTHERHOST},
+        {BPF_LD | BPF_B | BPF_ABS, 0, 0, 0},
+        {BPF_JMP | BPF_JSET | BPF_K, 0, 1, 1},  // The group bit of the destination.
+        {BPF_RET | BPF_K, 0, 0, 0},
+        {BPF_RET | BPF_K, 0, 0, UINT32_MAX},
+    };
+    const sock_fprog filter{std::size(program), program};
+    if (::setsockopt(fd(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter) != 0)
+      fail_errno("cannot filter a packet socket on {}", interface_.name);
   }
 
   void map_ring(std::size_t ring_frames) {

@@ -73,7 +73,9 @@ std::vector<std::string> Strangers::describe(Instant now, const Listener& listen
       (node < kVoters ? voters : replicas).push_back(node);
       has_primary |= heard.is_primary;
     }
-    const bool is_cluster = has_primary || (voters.size() >= kMajority && theirs.stage != Stage::empty);
+    // Three blank folders must not talk the last two that hold the data out of it.
+    const bool is_peer_or_more = theirs.stage >= std::max(listener.affiliation.stage, Stage::founding);
+    const bool is_cluster = has_primary || (voters.size() >= kMajority && is_peer_or_more);
     if (is_cluster && !listener.hears_primary) {
       if (listener.affiliation.cluster || listener.affiliation.stage != Stage::empty)
         found.push_back(as_outsider(listener, theirs));
