@@ -8,7 +8,7 @@ from resp_client import ReplyError
 
 @pytest.fixture
 def cluster(start_lab):
-    return Cluster(start_lab(6, "--clocks", settings={**STEADY, "timers.probe": "600ms"}))
+    return Cluster(start_lab(6, "--machine-faults", settings={**STEADY, "timers.probe": "600ms"}))
 
 
 def assert_no_stale_read_when_frames_are_late(cluster, node):
@@ -52,4 +52,4 @@ def test_a_replica_refuses_for_as_long_as_its_clock_drifts(cluster):
 
 
 def test_a_lab_without_clocks_says_what_it_lacks(start_lab):
-    assert "--clocks" in start_lab().run("clock", 0, "--hold", "1s", check=False).stderr
+    assert "--machine-faults" in start_lab().run("clock", 0, "--hold", "1s", check=False).stderr

@@ -42,7 +42,7 @@ def await_writes(lab, count=1000):
 
 @pytest.mark.parametrize("link, seed", [("packet", 1), pytest.param("xdp", 2, marks=NEEDS_ROOT)])
 def test_no_promise_breaks_under_faults(start_lab, link, seed):
-    lab = start_lab(5, "--link", link, "--clocks", settings=SMALL)
+    lab = start_lab(5, "--link", link, "--machine-faults", settings=SMALL)
     report = lab.run("torture", "--seconds", 30, "--seed", seed, *LOAD, timeout=300).stdout
     assert "Every promise held" in report
     assert int(re.search(r"(\d+) by the local reader", report)[1]) > 0

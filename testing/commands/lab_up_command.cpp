@@ -91,7 +91,7 @@ const Command kLabUp("lab up", "Start a cluster, and return once all its nodes s
   command.add_option("--data", options.data, "Where the nodes' data folders go. Default: the lab's folder");
   command.add_option("--tables", options.tables, "Where the tables go. Default: a tmpfs with huge pages");
   command.add_flag("--join", options.join, "New voters start empty, to join a cluster that exists");
-  command.add_flag("--clocks", options.clocks, "Give each node a clock that `lab clock` can change");
+  command.add_flag("--machine-faults", options.clocks, "Preload what `lab clock` and `lab disk` need");
   command.add_option("--timeout", up->timeout, "How long the nodes may take to serve")->capture_default_str();
   command.add_flag("--no-wait", up->no_wait, "Return as soon as the nodes are started");
   CLI::Option* foreground =

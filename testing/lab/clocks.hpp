@@ -1,4 +1,4 @@
-// Clock faults, for a lab that was brought up with --clocks.
+// Clocks that misbehave and syncs that take long, for a lab that was brought up with --machine-faults.
 #pragma once
 
 #include "lab/lab.hpp"
@@ -17,5 +17,6 @@ void prepare_clock(const NodeState& node, bool has_own);
 std::vector<std::string> clock_wrapper(const NodeState& node);
 // Returns once the nodes run again.
 void change_clocks(const Lab& lab, const fault::NodeSet& nodes, const ClockChange& change);
+void delay_syncs(const Lab& lab, const fault::NodeSet& nodes, Duration delay);
 
 }  // namespace tidecast::lab

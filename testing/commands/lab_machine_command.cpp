@@ -13,7 +13,7 @@ struct ClockOptions {
 };
 
 const Command kLabClock(
-    "lab clock", "Hold, slow or reset nodes' clocks (needs lab up --clocks)", [](CLI::App& command) {
+    "lab clock", "Hold, slow or reset nodes' clocks (needs lab up --machine-faults)", [](CLI::App& command) {
       auto options = std::make_shared<ClockOptions>();
       command.add_option("nodes", options->nodes, "Like 3, 5-9,12, primary or all")->required();
       command.add_option("--hold", options->hold,
@@ -28,6 +28,18 @@ const Command kLabClock(
           fail("name a change: --hold, --slow or --reset");
         const lab::Lab lab(*dir);
         lab::change_clocks(lab, lab.select(options->nodes), change);
+      });
+    });
+
+const Command kLabDisk(
+    "lab disk", "Slow nodes' syncs (needs lab up --machine-faults)", [](CLI::App& command) {
+      const CLI::Option* nodes =
+          command.add_option("nodes")->description("Like 3, primary or voters")->required();
+      const CLI::Option* delay =
+          command.add_option("--sync-delay")->description("Like 200ms; 0 ends it")->required();
+      command.callback([=, dir = add_lab_dir(command)] {
+        const lab::Lab lab(*dir);
+        lab::delay_syncs(lab, lab.select(nodes->as<std::string>()), parse_duration(delay->as<std::string>()));
       });
     });
 

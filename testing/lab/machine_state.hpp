@@ -1,4 +1,4 @@
-// How a node's clock is set against the machine's. The lab writes this to a file, and the library that it
+// How a node's clock and disk misbehave. The lab writes this to a file, and the library that it
 // preloads into the node reads it.
 #pragma once
 
@@ -7,15 +7,16 @@
 
 namespace tidecast::lab {
 
-constexpr const char* kSkewVariable = "TIDECAST_LAB_SKEW";
+constexpr const char* kMachineVariable = "TIDECAST_LAB_MACHINE";
 
-// It is changed only while the node is stopped. The clock never runs ahead of the machine's, which would
+// The clock is changed only while the node is stopped. It never runs ahead of the machine's, which would
 // mislead local readers: they keep the machine's clock.
-struct Skew {
+struct MachineState {
   std::atomic<std::uint64_t> version;
   std::atomic<std::int64_t> since_ns;  // By the machine's clock.
   std::atomic<std::int64_t> lag_ns;    // At that time.
   std::atomic<double> slow;            // The share of each second that it loses from then on.
+  std::atomic<std::int64_t> sync_delay_ns;
 
   std::int64_t lag_at(std::int64_t machine_ns) const {
     return lag_ns + static_cast<std::int64_t>(slow * static_cast<double>(machine_ns - since_ns));
