@@ -82,3 +82,24 @@ def test_claims_on_the_wire_outlive_a_power_cut_and_refuse_late_copies(lab):
     lab.client().call("RELEASE", "desk", claim)
     assert refusal("WRITE", "ONCE", "desk", 1, "CLAIM", claim, "REMOVE", "k") == ["FENCED", "0", "unknown"]
     lab.converge(lab.client().call("WRITE", "ONCE", "desk", 1, "PUT", "k", "bare again"))
+
+
+def test_a_full_table_takes_a_kill_switch_and_its_dead_names_can_be_found(start_lab):
+    lab = start_lab(4, memory="8MiB")
+    bare, keeper = lab.client(), Client([lab.address(0)], name="keeper", timeout=60)
+    keeper.write(Write().put("halt", "0"))
+    for size in (100_000, 1000, 0):
+        for index in range(200):
+            bare.send("PUT", f"{size}:{index}", bytes(size))
+        assert [bare.receive() for _ in range(200)][-1].code == "FULL"
+    for index in range(1000):
+        bare.send("WRITE", "ONCE", f"dead-{index}", 1, "PUT", "halt", "0")
+    dead = [reply for _ in range(1000) if isinstance(reply := bare.receive(), int)]
+    assert 200 < len(dead) < 1000
+    assert all(keeper.write_all(Write().put("halt", "1") for _ in range(10_000)))
+
+    bare.call("PATIENCE", 10_000_000)
+    assert bare.call("ONCENAMES") == [*([b"dead-%d" % index, 1, number] for index, number in enumerate(dead)),
+                                      [b"keeper", 10_001, keeper.sequence]]
+    bare.call("WRITE", "FORGET", "dead-0")
+    bare.call("WRITE", "ONCE", "new", 1, "PUT", "halt", "0")

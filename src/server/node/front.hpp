@@ -22,6 +22,7 @@ class Front final : public resp::Backend {
     return write_queue_.channel(server_thread);
   }
   Doorbell& bell() override { return bell_; }
+  const table::Table& table() override { return machine_.table(); }
   resp::Fields info() override;
   std::vector<resp::Fields> nodes() override;
   std::optional<StateHash> state_hash() override;

@@ -14,6 +14,10 @@
 #include "base/spsc_queue.hpp"
 #include "writes/batch.hpp"
 
+namespace tidecast::table {
+class Table;
+}
+
 namespace tidecast::resp {
 
 using WriteBatch = writes::Batch;
@@ -52,6 +56,8 @@ class Backend {
   virtual WriteChannel& channel(std::size_t server_thread) = 0;
   // To ring after submitting.
   virtual Doorbell& bell() = 0;
+  // Only to scan().
+  virtual const table::Table& table() = 0;
 
   // These wait for one turn of the node's thread: microseconds as a rule. All throw an Error for the client.
 

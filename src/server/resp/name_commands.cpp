@@ -1,7 +1,69 @@
-// Commands about a client's name: who holds it, and what became of its requests.
+// Commands about clients' names: which there are, who holds one, and what became of its requests.
+#include <map>
+
 #include "resp/session.hpp"
+#include "writes/once_record.hpp"
 
 namespace tidecast::resp {
+namespace {
+
+// Bounds the memory of one listing.
+constexpr std::size_t kMostListedNames = 100'000;
+constexpr std::size_t kScanBytes = 1 << 20;
+
+struct ListedName {
+  Sequence written;
+  std::uint64_t last_request;
+};
+using Names = std::vector<std::pair<std::string, ListedName>>;
+
+// Longest idle first.
+Names scan_names(const table::Table& table, const std::stop_token& stop) {
+  std::map<std::string, ListedName> found;  // A scan may visit an entry twice.
+  for (std::optional<std::uint64_t> cursor = 0; cursor && found.size() < kMostListedNames;) {
+    if (stop.stop_requested()) fail("ERR the connection is closing");
+    cursor = table.scan(*cursor, kScanBytes, [&](const table::Key& key, const table::Entry& entry) {
+      const auto head = writes::OnceRecord::list(key, entry);
+      if (head && found.size() < kMostListedNames)
+        found[std::string(head->name)] = {head->written, head->last_request};
+    });
+  }
+  Names names(found.begin(), found.end());
+  std::ranges::sort(names, {}, [](const auto& name) { return name.second.written; });
+  return names;
+}
+
+void send_names(const Names& names, const Sink& sink) {
+  Memory memory(SIZE_MAX);
+  ByteQueue encoded(memory);
+  Encoder out(encoded, false);
+  const auto send = [&] {
+    sink(to_bytes(encoded.view()));
+    encoded.clear();
+  };
+  out.array(names.size());
+  send();
+  for (const auto& [name, listed] : names) {
+    out.array(3);
+    out.bulk(name);
+    out.integer(listed.last_request);
+    out.integer(listed.written.value);
+    send();
+  }
+}
+
+}  // namespace
+
+Wait Session::once_names(Words /*words*/) {
+  const std::uint64_t wanted = replies_.last_written();
+  if (const Reading now = context_.reader.read_after(wanted, Words{}); !now) return refuse_read(now, wanted);
+  const auto job = [&table = context_.services.backend.table()](const Sink& sink,
+                                                                const std::stop_token& stop) {
+    send_names(scan_names(table, stop), sink);
+    return std::nullopt;
+  };
+  return start_background(job, BackgroundCommand::Output::encoded);
+}
 
 Wait Session::submit_for_name(const writes::Clause& clause) {
   check_key(clause.key);

@@ -100,6 +100,7 @@ const Session::Command* Session::find_command(std::string_view verb) {
       {"NODES", &Session::nodes, Role::read, Command::after_all, 1, 1, ""},
       {"STATEHASH", &Session::state_hash, Role::read, Command::after_all, 1, 1, ""},
       {"HANDOVER", &Session::hand_over, Role::admin, Command::after_all, 1, 2, " [node]"},
+      {"ONCENAMES", &Session::once_names, Role::admin, Command::after_all, 1, 1, ""},
       {"SNAPSHOT", &Session::snapshot, Role::admin, Command::after_all, 1, 1, ""},
       {"LOG", &Session::log, Role::admin, Command::after_all, 2, 3, " from [FOLLOW]"},
   });

@@ -48,6 +48,7 @@ class Session {
   Wait claim(Words words);
   Wait release(Words words);
   Wait receipt(Words words);
+  Wait once_names(Words words);
   Wait read(Words words);
   Wait read_after(Words words);
   Wait read_range(Words words);

@@ -30,6 +30,7 @@ class FakeNode : public Backend {
 
   WriteChannel& channel(std::size_t server_thread) override { return channels_.at(server_thread); }
   Doorbell& bell() override { return bell_; }
+  const table::Table& table() override { return table_; }
   Fields info() override { return {{"role", "primary"}, {"serving", serving.load()}, {"reason", "gap"}}; }
   std::vector<Fields> nodes() override { return {{{"node", 0UL}}, {{"node", 1UL}}}; }
   std::optional<StateHash> state_hash() override { return StateHash{{7}, 0xabc}; }

@@ -22,6 +22,7 @@ class InstantNode : public Backend {
  public:
   WriteChannel& channel(std::size_t /*server_thread*/) override { return channel_; }
   Doorbell& bell() override { return bell_; }
+  const table::Table& table() override { fail("this node has no table of its own"); }
   Fields info() override { return {}; }
   std::vector<Fields> nodes() override { return {}; }
   std::optional<StateHash> state_hash() override { return {}; }
