@@ -82,6 +82,7 @@ Trial Events::play(std::size_t primary) {
     case Event::burst_replicas: return burst(plain_replicas());
     case Event::lossy: return lose_frames();
     case Event::pause: return pause();
+    case Event::cut_off: return cut_off();
     case Event::rejoin: return rejoin();
     case Event::donor_kill: return kill_donor();
     case Event::donor_pause: return pause_donor();
@@ -112,6 +113,12 @@ Trial Events::pause() const {
   lab_.pause(only(*victim_), time + 1s);
   std::this_thread::sleep_for(time);
   return recover({timed([&] { lab_.resume(only(*victim_)); })});
+}
+
+Trial Events::cut_off() const {
+  lab_.inject(fault::Partition{plain_replicas()});
+  std::this_thread::sleep_for(options_.event_for.value_or(1s));
+  return recover({timed([&] { lab_.inject(fault::Heal{}); })});
 }
 
 Trial Events::rejoin() const {

@@ -45,6 +45,7 @@ class Events {
   Trial burst(const fault::NodeSet& nodes) const;
   Trial lose_frames() const;
   Trial pause() const;
+  Trial cut_off() const;
   Trial rejoin() const;
   Trial kill_donor() const;
   Trial pause_donor() const;

@@ -19,6 +19,7 @@ enum class Event : std::uint8_t {
   burst_replicas,
   lossy,
   pause,
+  cut_off,
   rejoin,
   donor_kill,
   donor_pause,

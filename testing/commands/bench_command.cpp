@@ -101,6 +101,7 @@ void add_events(CLI::App& app, Options& options) {
                      {"burst-replicas", Event::burst_replicas},
                      {"lossy", Event::lossy},
                      {"pause", Event::pause},
+                     {"cut-off", Event::cut_off},
                      {"rejoin", Event::rejoin},
                      {"donor-kill", Event::donor_kill},
                      {"donor-pause", Event::donor_pause},
@@ -113,7 +114,8 @@ void add_events(CLI::App& app, Options& options) {
   app.add_option("--repeat", options.repeat, "How many times")->check(CLI::Range(1, 10'000));
   app.add_option("--burst-frames", options.burst_frames, "How many frames a burst loses")
       ->check(CLI::Range(1, 1'000'000));
-  add_time(app, "--event-for", options.event_for, "How long a pause (300ms) or the loss (60s) lasts");
+  add_time(app, "--event-for", options.event_for,
+           "How long a pause (300ms), a cut (1s) or the loss (60s) lasts");
   app.add_option("--save-in", options.save_in, "The folder for a backup or an export (the lab's)")
       ->check(CLI::ExistingDirectory);
 }

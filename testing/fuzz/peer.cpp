@@ -90,9 +90,13 @@ class Voter final : Host {
   void save(const log::Promise& /*promise*/) override { disk_.commands_done++; }
   void truncate_log(Position end) override { disk_ = {end, disk_.commands_done + 1}; }
   void install_snapshot(const log::Point& end) override { truncate_log(end.position); }
-  void fetch_log(const Address& /*donor*/, Epoch /*epoch*/, Position /*from*/) override {}
-  void cancel_log_fetch() override {}
-  void fetch_snapshot(const Address& /*donor*/, Position /*least_end*/) override {}
+  void fetch(log::Transfer /*kind*/, const Address& /*donor*/, Epoch /*epoch*/, Position /*from*/) override {}
+  void cancel_fetch(log::Transfer /*kind*/) override {}
+  log::Fetched fetched(log::Transfer /*kind*/) override { return {}; }
+  void consume(log::Transfer /*kind*/, std::size_t /*bytes*/) override {}
+  bool can_save_snapshot() override { return true; }
+  void save_snapshot(Bytes /*bytes*/) override {}
+  bool sync_snapshot() override { return true; }
   void on_applied(Bytes /*records*/) override {}
   void complete(Report& /*report*/) override {}
   std::int64_t unix_ns() override { return 0; }

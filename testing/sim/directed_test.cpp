@@ -32,7 +32,7 @@ TEST_F(Directed, AReplicaThatKeepsLosingFramesFollowsAStandbysLogUntilThatEnds) 
   scenario.timers.staleness = 250us;
   start();
   impose(fault::Rule{.to = nodes({5}), .drop = 0.4});
-  run_until([&] { return process(5).fetch() != nullptr; });
+  run_until([&] { return process(5).transfer(log::Transfer::log) != nullptr; });
   run(1);
   const std::uint64_t repairs = count(Event::repair_frame);
   const Position applied = log(5).applied().position;
@@ -40,7 +40,7 @@ TEST_F(Directed, AReplicaThatKeepsLosingFramesFollowsAStandbysLogUntilThatEnds) 
   EXPECT_EQ(count(Event::repair_frame), repairs);
   EXPECT_GT(log(5).applied().position, applied);
   cluster().network.heal();
-  run_until([&] { return !process(5).fetch() && process(5).is_serving(); });
+  run_until([&] { return !process(5).transfer(log::Transfer::log) && process(5).is_serving(); });
 }
 
 TEST_F(Directed, AReplicaThatFollowsALogForGoodDoesNotKeepAnotherFromItsSnapshot) {
@@ -54,11 +54,11 @@ TEST_F(Directed, AReplicaThatFollowsALogForGoodDoesNotKeepAnotherFromItsSnapshot
   cluster().network.impose(fault::Partition{nodes({6})}, 20 * kTimeout);
   // Writes outrun each of its log transfers, so it waits for its turn at a voter.
   while (process(6).peer().table_is_whole() && world.now() < Instant{1s}) {
-    if (Fetch* fetch = process(6).fetch()) fetch->stall_until(world.now() + kForEver);
+    if (Fetch* fetch = process(6).transfer(log::Transfer::log)) fetch->stall_until(world.now() + kForEver);
     trial->run_for(scenario.latency);
   }
   ASSERT_FALSE(process(6).peer().table_is_whole());
-  ASSERT_NE(process(5).fetch(), nullptr);
+  ASSERT_NE(process(5).transfer(log::Transfer::log), nullptr);
   run_until([&] { return process(6).is_serving(); });
 }
 
@@ -104,7 +104,7 @@ TEST_F(Directed, AVoterGivesNoLogWhileItsDiskStillHoldsAnUncommittedTail) {
   run_until([&] { return count(Event::reload) == 1; });
   ASSERT_GT(log(0).applied().position, tail_end);
   ASSERT_EQ(machine(0).folder.log_end(), tail_end);
-  EXPECT_EQ(process(0).offer().first, Epoch{});
+  EXPECT_EQ(process(0).offer().epoch, Epoch{});
   trial->settle();
 }
 
@@ -205,7 +205,8 @@ TEST_F(Directed, AVoterRefusesASnapshotOfALostHistory) {
     EXPECT_EQ(log(standby).end().epoch, primary.epoch());
     return count(Event::reload) > 0 && process(standby).peer().table_is_whole();
   });
-  EXPECT_GT(count(Event::reload), 1U);
+  EXPECT_GT(count(Event::snapshot_fetch), 1U);
+  EXPECT_EQ(count(Event::reload), 1U);
 }
 
 TEST_F(Directed, AVoterTakesNoSnapshotThatIsShorterThanWhatItHasConfirmed) {

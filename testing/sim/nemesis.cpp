@@ -88,7 +88,9 @@ bool Nemesis::strike_machine(Event fault, Machine& victim, Duration length) {
 bool Nemesis::strike_process(Event fault, Process& process, Duration length) {
   const Instant until = world_.now() + length;
   Drive* drive = process.drive();
-  Fetch* fetch = process.fetch();
+  Fetch* fetch = process.transfer(log::Transfer::log);
+  if (Fetch* other = process.transfer(log::Transfer::snapshot); other && (!fetch || world_.dice.chance(0.5)))
+    fetch = other;
   switch (fault) {
     case Event::pause: process.pause_until(until); return true;
     case Event::held_clock:
@@ -256,7 +258,9 @@ void Nemesis::heal() {
     Process* process = machine.process;
     if (!process) continue;
     process->pause_until(world_.now());
-    if (Fetch* fetch = process->fetch()) fetch->stall_until({});
+    for (const auto kind : {log::Transfer::log, log::Transfer::snapshot}) {
+      if (Fetch* fetch = process->transfer(kind)) fetch->stall_until({});
+    }
     if (Drive* drive = process->drive()) {
       drive->hang_until({});
       drive->set_full(false);

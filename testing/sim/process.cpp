@@ -49,7 +49,7 @@ void Process::end() {
   if (!is_alive()) return;
   cluster_.network.detach(*this);
   if (drive_) drive_->crash();
-  fetch_.reset();
+  drop_fetch();
   drive_.reset();
   peer_.reset();
   inbox_.clear();
@@ -106,14 +106,16 @@ void Process::turn() {
 
   deliver_frames(earlier);
   if (drive_) {
-    const bool may_checkpoint = !has_flipped_bit_ && !(fetch_ && fetch_->is_snapshot());
+    const bool may_checkpoint = !has_flipped_bit_ && !snapshot_fetch_;
     if (!drive_->finish_due(may_checkpoint))
       return cluster_.kill(machine_, 4 * cluster_.scenario.timers.election);
     peer_->on_disk(drive_->progress());
   }
-  bool worked = fetch_ && deliver_fetched(earlier);
+  if (log_fetch_) log_fetch_->step();
+  if (snapshot_fetch_) snapshot_fetch_->step();
   desk_.submit(now, *peer_);
-  worked |= peer_->poll(now);
+  const bool worked = peer_->poll(now);
+  check_snapshots();
   if (const auto faults = peer_->counters().clock_faults; std::exchange(clock_faults_, faults) != faults)
     cluster_.clock_faults.on_noticed(node);
   if (machine_.is_stranger) {
@@ -131,7 +133,8 @@ void Process::turn() {
   Instant next = worked ? world_.now() : clock_.true_time(peer_->next_wakeup(now));
   if (!inbox_.empty()) next = std::min(next, inbox_.front().time);
   if (drive_) next = std::min(next, drive_->start_next());
-  if (fetch_) next = std::min(next, fetch_->due());
+  if (log_fetch_) next = std::min(next, log_fetch_->due());
+  if (snapshot_fetch_) next = std::min(next, snapshot_fetch_->due());
   wake(std::max(next, world_.now() + world_.dice.between(1us, 8us)));
 }
 
@@ -152,33 +155,25 @@ void Process::deliver_frames(Instant now) {
   }
 }
 
-bool Process::deliver_fetched(Instant now) {
-  fetch_->step();
-  if (const Bytes bytes = fetch_->arrived(); !bytes.empty()) {
-    const std::size_t taken = peer_->on_log_fetched(now, fetch_->position(), bytes);
-    fetch_->consume(taken);
-    return taken > 0;
-  }
-  const auto ending = fetch_->ending();
-  if (!ending) return false;
-  if (ending->result == log::FetchEnd::Result::loaded) {
-    received_ = fetch_->take_snapshot();
-    has_flipped_bit_ = false;
-    watcher_.on_loaded(ending->point);
-    world_.mark(Event::reload, node);
-  }
-  fetch_.reset();
-  peer_->on_fetch_ended(now, *ending);
-  return true;
+void Process::check_snapshots() {
+  const replication::Counters& counters = peer_->counters();
+  // Otherwise the donor's table and the primary's log cannot disagree.
+  const bool may_refuse = cluster_.has_stray_writes || world_.coverage[index_of(Event::discarded_commit)] > 0;
+  if (std::exchange(snapshots_refused_, counters.snapshots_refused) != counters.snapshots_refused &&
+      !may_refuse)
+    violate(kOrder, "node {} cannot load a sound snapshot", node);
+  if (std::exchange(snapshots_loaded_, counters.snapshot_catchups) == counters.snapshot_catchups) return;
+  has_flipped_bit_ = false;
+  watcher_.on_loaded(peer_->log().applied());
+  world_.mark(Event::reload, node);
 }
 
 void Process::publish() {
   const replication::Log& log = peer_->log();
   if (peer_->table_is_whole()) feed_.poll(log.applied());
   if (!drive_) return;
-  offer_ = {peer_->donor_epoch(), log.applied().position};
-  if (offer_.first != Epoch{} && log.acknowledged() != Position{})
-    drive_->set_acknowledged(log.acknowledged());
+  offer_ = peer_->offer();
+  if (peer_->acknowledged() != Position{}) drive_->set_acknowledged(peer_->acknowledged());
 }
 
 bool Process::make_stray_write() {
@@ -213,24 +208,20 @@ void Process::truncate_log(Position end) {
   drive_->truncate(end);
 }
 
-void Process::fetch_log(const Address& donor, Epoch epoch, Position from) {
-  cancel_log_fetch();
-  require(!fetch_, "no transfer begins before a snapshot's ending is taken");
-  world_.mark(Event::log_fetch, node);
-  fetch_.emplace(cluster_, *this, donor, epoch, from);
+void Process::fetch(log::Transfer kind, const Address& donor, Epoch epoch, Position from) {
+  require(!slot(kind), "a transfer is cancelled before the next of its kind begins");
+  world_.mark(kind == log::Transfer::log ? Event::log_fetch : Event::snapshot_fetch, node);
+  if (kind == log::Transfer::snapshot) {
+    if (drive_) drive_->abandon_checkpoint();
+    feed_.abort();
+    received_.clear();
+  }
+  slot(kind).emplace(cluster_, *this, kind, donor, epoch, from);
 }
 
-void Process::cancel_log_fetch() {
-  if (fetch_ && !fetch_->is_snapshot()) fetch_.reset();
-}
-
-void Process::fetch_snapshot(const Address& donor, Position least_end) {
-  cancel_log_fetch();
-  require(!fetch_, "no transfer begins before a snapshot's ending is taken");
-  world_.mark(Event::snapshot_fetch, node);
-  if (drive_) drive_->abandon_checkpoint();
-  feed_.abort();
-  fetch_.emplace(cluster_, *this, donor, std::nullopt, least_end);
+void Process::save_snapshot(Bytes bytes) {
+  append(received_, bytes);
+  if (world_.dice.chance(0.1)) saves_at_ = world_.now() + cluster_.scenario.sync;
 }
 
 void Process::on_applied(Bytes records) {
@@ -241,10 +232,10 @@ void Process::on_applied(Bytes records) {
 
 void Process::complete(replication::Report& report) {
   const auto is_taking = [&](const Machine& each) {
-    return each.process && each.process->fetch_ && each.process->fetch_->is_snapshot_from(*this);
+    return each.process && each.process->snapshot_fetch_ && each.process->snapshot_fetch_->is_from(*this);
   };
   if (std::ranges::count_if(cluster_.machines, is_taking) >= kMostSnapshotsGiven) report.can_donate = 0;
-  report.catchup_bytes = fetch_.has_value();
+  report.catchup_bytes = log_fetch_ || snapshot_fetch_;
 }
 
 void Process::note(Level /*level*/, std::string_view text) { world_.note("node {}: {}", node, text); }

@@ -23,7 +23,7 @@ class Process final : public Port, public replication::Host {
   // While it is alive.
   const replication::Peer& peer() const { return *peer_; }
   Drive* drive() { return drive_ ? &*drive_ : nullptr; }
-  Fetch* fetch() { return fetch_ ? &*fetch_ : nullptr; }
+  Fetch* transfer(log::Transfer kind) { return slot(kind) ? &*slot(kind) : nullptr; }
   table::Table& table() { return table_; }
   const Version& version() const { return watcher_.version(); }
   MachineClock& clock() { return clock_; }
@@ -37,7 +37,7 @@ class Process final : public Port, public replication::Host {
   // For those who fetch from it.
   const Folder* folder() const;
   snapshot::Feed& feed() { return feed_; }
-  std::pair<Epoch, Position> offer() const { return offer_; }
+  log::Offer offer() const { return offer_; }
 
   void wake(Instant time);
   void pause_until(Instant time);
@@ -47,7 +47,10 @@ class Process final : public Port, public replication::Host {
   bool has_flipped_bit() const { return has_flipped_bit_; }
   // As kill -9 or a power cut. The feed remains, for transfers that have yet to notice.
   void end();
-  void drop_fetch() { fetch_.reset(); }
+  void drop_fetch() {
+    log_fetch_.reset();
+    snapshot_fetch_.reset();
+  }
 
  private:
   struct Arrival {
@@ -62,9 +65,13 @@ class Process final : public Port, public replication::Host {
   void save(const log::Promise& promise) override;
   void truncate_log(Position end) override;
   void install_snapshot(const log::Point& end) override { drive_->install(end, std::move(received_)); }
-  void fetch_log(const Address& donor, Epoch epoch, Position from) override;
-  void cancel_log_fetch() override;
-  void fetch_snapshot(const Address& donor, Position least_end) override;
+  void fetch(log::Transfer kind, const Address& donor, Epoch epoch, Position from) override;
+  void cancel_fetch(log::Transfer kind) override { slot(kind).reset(); }
+  log::Fetched fetched(log::Transfer kind) override { return slot(kind)->fetched(); }
+  void consume(log::Transfer kind, std::size_t bytes) override { slot(kind)->consume(bytes); }
+  bool can_save_snapshot() override { return world_.now() >= saves_at_; }
+  void save_snapshot(Bytes bytes) override;
+  bool sync_snapshot() override { return can_save_snapshot(); }
   void on_applied(Bytes records) override;
   void complete(replication::Report& report) override;
   std::int64_t unix_ns() override { return 0; }
@@ -75,7 +82,10 @@ class Process final : public Port, public replication::Host {
   // Its thread is busy for that long, on a machine that is not slowed.
   void work_for(Duration cost);
   void deliver_frames(Instant now);
-  bool deliver_fetched(Instant now);
+  std::optional<Fetch>& slot(log::Transfer kind) {
+    return kind == log::Transfer::log ? log_fetch_ : snapshot_fetch_;
+  }
+  void check_snapshots();
   void publish();
 
   Cluster& cluster_;
@@ -89,12 +99,14 @@ class Process final : public Port, public replication::Host {
   Watcher watcher_;
   Desk desk_;
   std::optional<Drive> drive_;
-  std::optional<Fetch> fetch_;
+  std::optional<Fetch> log_fetch_, snapshot_fetch_;
   std::optional<replication::Peer> peer_;
 
   std::deque<Arrival> inbox_;  // In order of time.
   Buffer received_;            // The snapshot that was fetched last.
-  std::pair<Epoch, Position> offer_;
+  Instant saves_at_{};         // Its disk is busy with it until then.
+  std::uint64_t snapshots_loaded_ = 0, snapshots_refused_ = 0;
+  log::Offer offer_;
   Instant wakes_ = Instant::max(), paused_until_{}, busy_until_{};
   Instant last_turn_;  // On its own clock.
   std::uint64_t clock_faults_ = 0;

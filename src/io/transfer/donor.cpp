@@ -8,7 +8,7 @@
 namespace tidecast::transfer {
 namespace {
 
-// With the records before it, a chunk fits the 64 KiB that Linux handles as one packet.
+// A chunk fits the 64 KiB that Linux handles as one packet.
 constexpr std::size_t kPacketChunkBytes = 56 * 1024;
 
 // Waiting by sleeping costs the node's thread nothing. The longer the silence, the longer the sleep.
@@ -35,7 +35,8 @@ Donor::~Donor() {
 
 // offered() reads the epoch on both sides of the end. Epochs only rise, so if both readings agree, the end
 // between them was offered with that epoch.
-void Donor::offer(Epoch epoch, Position committed) {
+void Donor::offer(const log::Offer& offer) {
+  const auto [epoch, committed] = offer;
   if (epoch == offered_epoch_.load(std::memory_order_relaxed)) {
     if (epoch != Epoch{}) offered_end_.store(committed, std::memory_order_release);
     return;
@@ -46,13 +47,10 @@ void Donor::offer(Epoch epoch, Position committed) {
   offered_epoch_ = epoch;
 }
 
-Position Donor::offered(Epoch epoch) const {
+log::Offer Donor::offered() const {
   const Epoch before = offered_epoch_;
   const Position end = offered_end_;
-  if (epoch == Epoch{} || before != epoch || offered_epoch_.load() != epoch) {
-    fail("the donor does not offer the log of epoch {}", epoch.value);
-  }
-  return end;
+  return offered_epoch_.load() == before ? log::Offer{before, end} : log::Offer{};
 }
 
 void Donor::run(const std::stop_token& stop) {
@@ -92,6 +90,7 @@ void Donor::serve(Accepted& guest, std::atomic<std::size_t>& running, const std:
   Outlet outlet(guest, options_, throttle_, stop);
   const bool is_snapshot = guest.want == MessageKind::want_snapshot;
   try {
+    if (guest.request.cluster != cluster_.load()) fail("the donor belongs to another cluster");
     if (is_snapshot) {
       give_snapshot(outlet, guest.request.position);
     } else {
@@ -106,10 +105,11 @@ void Donor::serve(Accepted& guest, std::atomic<std::size_t>& running, const std:
   --running;
 }
 
-// One thread scans, seals and sends, so each block stays in its core's cache.
-void Donor::give_snapshot(Outlet& outlet, Position least_end) {
+// One thread scans, seals and sends, so each block stays in its core's cache. The node's thread only counts
+// the bytes of log that pass: the fetcher has them from the broadcast.
+void Donor::give_snapshot(Outlet& outlet, Position least_start) {
   using Step = snapshot::SnapshotWriter::Step;
-  snapshot::SnapshotWriter writer(feed_, least_end, kPacketChunkBytes);
+  snapshot::SnapshotWriter writer(feed_, least_start, kPacketChunkBytes, snapshot::Records::omitted);
   const Sink sink = [&](Bytes bytes) { outlet.send_bytes(bytes); };
   for (Step step = writer.step(sink); step != Step::done; step = writer.step(sink)) {
     outlet.flush();
@@ -125,7 +125,7 @@ void Donor::give_log(Outlet& outlet, const Request& request) {
   if (!disk_) fail("the donor keeps no log");
   std::unique_ptr<disk::Disk::Cursor> cursor;
   for (;;) {
-    const Position end = offered(request.epoch);
+    const Position end = offered().end_for(request.epoch);
     // Past its committed end, this node's log may be another epoch's, with other record boundaries.
     if (!cursor && end >= request.position) {
       cursor = disk_->read_from(request.position);
@@ -135,7 +135,7 @@ void Donor::give_log(Outlet& outlet, const Request& request) {
     if (!cursor || cursor->position() >= end) {
       if (outlet.silence() > options_.idle_limit / 4) outlet.tell(MessageKind::keep_alive);
     } else if (const Bytes records = cursor->read(end); !records.empty()) {
-      offered(request.epoch);  // The log may have been replaced during the read.
+      offered().end_for(request.epoch);  // The log may have been replaced during the read.
       outlet.send_bytes(records);
       outlet.flush();
       continue;

@@ -6,6 +6,7 @@
 
 #include "base/address.hpp"
 #include "disk/disk.hpp"
+#include "log/transfer.hpp"
 #include "snapshot/feed.hpp"
 #include "transfer/outlet.hpp"
 
@@ -21,11 +22,11 @@ class Donor {  // NOLINT(clang-analyzer-optin.performance.Padding): the offer ha
   Donor(const Options& options, Fd listener, snapshot::Feed& feed, disk::Disk* disk);
   ~Donor();
 
-  // For the node's thread; cheap enough for every turn. The log up to `committed` is that of the primary of
-  // `epoch`. Epoch 0 withdraws the offer.
-  void offer(Epoch epoch, Position committed);
+  // For the node's thread; cheap enough for every turn.
+  void offer(const log::Offer& offer);
 
-  // Any thread.
+  // Any thread. It gives only to nodes of this cluster.
+  void set_cluster(ClusterId cluster) { cluster_ = cluster; }
   bool is_busy() const { return snapshots_running_ >= kMostSnapshots; }  // It would turn a snapshot away.
   std::size_t snapshots_running() const { return snapshots_running_; }
   std::uint64_t snapshots_given() const { return snapshots_given_; }  // Sent to their end.
@@ -40,10 +41,9 @@ class Donor {  // NOLINT(clang-analyzer-optin.performance.Padding): the offer ha
   void run(const std::stop_token& stop);
   void start(Accepted guest, const std::stop_token& stop);
   void serve(Accepted& guest, std::atomic<std::size_t>& running, const std::stop_token& stop);
-  void give_snapshot(Outlet& outlet, Position least_end);
+  void give_snapshot(Outlet& outlet, Position least_start);
   void give_log(Outlet& outlet, const Request& request);
-  // How far the log of `epoch` is offered. Throws if it is not.
-  Position offered(Epoch epoch) const;
+  log::Offer offered() const;
 
   const Options options_;
   snapshot::Feed& feed_;
@@ -51,6 +51,7 @@ class Donor {  // NOLINT(clang-analyzer-optin.performance.Padding): the offer ha
   Throttle throttle_;
   Acceptor acceptor_;
   Doorbell stopping_;
+  std::atomic<ClusterId> cluster_{};
 
   alignas(kCacheLine) std::atomic<Epoch> offered_epoch_{};
   std::atomic<Position> offered_end_{};

@@ -1,78 +1,45 @@
 #pragma once
 
-#include <condition_variable>
-#include <mutex>
-#include <optional>
-#include <string>
-#include <thread>
-
-#include "base/doorbell.hpp"
-#include "disk/disk.hpp"
-#include "log/fetch_end.hpp"
+#include "base/address.hpp"
+#include "log/transfer.hpp"
 #include "transfer/intake.hpp"
+#include "transfer/options.hpp"
+#include "transfer/protocol.hpp"
+#include "transfer/worker.hpp"
 
 namespace tidecast::transfer {
 
-// Fetches the log or a snapshot from a donor, one transfer at a time, on threads of its own.
+// Receives logs, or snapshots, from donors: one transfer at a time, on a thread of its own.
 // These methods are for the node's thread, and never block.
 class Fetcher {
  public:
   // Rings `progressed` when there is something to take.
-  Fetcher(const Options& options, table::Table& table, disk::Disk* disk, Doorbell& progressed);
-  ~Fetcher();
+  Fetcher(const Options& options, log::Transfer kind, Doorbell& progressed);
+  ~Fetcher() { cancel(); }
 
-  // Streams the committed log of `epoch`'s primary from a record boundary on, until cancelled. It replaces a
-  // log transfer under way.
-  void fetch_log(const Address& donor, Epoch epoch, Position from);
-  // Ends a log transfer. Nothing more of it is shown, not even its ending.
-  void cancel_log();
+  // Replaces the transfer under way. A log runs until it is cancelled.
+  void fetch(const Address& donor, const Request& request);
+  // Nothing more of the transfer is shown, not even its end.
+  void cancel();
 
-  // Loads a snapshot into the table, which the caller leaves alone until its ending. On a voter it is also
-  // saved, ready for Disk::install().
-  void fetch_snapshot(const Address& donor, Position least_end);
-
-  struct Chunk {
-    Position position;
-    Bytes bytes;  // Empty if nothing has arrived.
-  };
-  // The next bytes of the log, not always whole records. Valid until consume() or cancel_log().
-  Chunk peek();
+  // Valid until consume() or cancel(). The bytes are not always whole records or blocks.
+  log::Fetched fetched() const;
   void consume(std::size_t bytes);
-
-  // Given once, after the last chunk.
-  std::optional<log::FetchEnd> take_ending();
-
-  // Of the transfer under way, or the last. Any thread.
-  std::uint64_t bytes_received() const { return bytes_received_.load(std::memory_order_relaxed); }
-  // Sums over the snapshots that loaded: their streams, and the time from asking to the end. Any thread.
-  std::uint64_t snapshot_bytes() const { return snapshot_bytes_; }
-  Duration snapshot_time() const { return snapshot_time_; }
+  // By the transfer under way. Zero if there is none.
+  std::uint64_t bytes_received() const;
 
  private:
-  struct Transfer;
+  struct Job;
 
-  void begin(const Address& donor, MessageKind want, const Request& request);
-  void run(const std::stop_token& stop);
-  log::FetchEnd carry_out(Transfer& transfer);
-  log::Point receive_snapshot(Inlet& inlet, std::stop_source& stop);
-  log::Point load_snapshot(const Source& source);
+  log::FetchEnd carry_out(Job& job) const;
 
   const Options options_;
-  table::Table& table_;
-  disk::Disk* disk_;
+  const log::Transfer kind_;
   Doorbell& progressed_;
   log::Ring buffer_;  // Lent to one transfer at a time.
   Doorbell consumed_;
-  std::atomic<std::uint64_t> bytes_received_{0};
-  std::atomic<std::uint64_t> snapshot_bytes_{0};
-  std::atomic<Duration> snapshot_time_{};
-
-  std::shared_ptr<Transfer> current_;  // The node's thread only.
-
-  std::mutex mutex_;  // Held only to move `next_`.
-  std::condition_variable_any has_next_;
-  std::shared_ptr<Transfer> next_;
-  std::jthread thread_;
+  std::shared_ptr<Job> current_;
+  Worker worker_;
 };
 
 }  // namespace tidecast::transfer

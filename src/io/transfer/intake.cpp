@@ -1,37 +1,35 @@
 #include "transfer/intake.hpp"
 
+#include "base/error.hpp"
 #include "transfer/nap.hpp"
 
 namespace tidecast::transfer {
 namespace {
 
 template <class Condition>
-void sleep_until(Doorbell& doorbell, const Condition& holds) {
-  for (int naps = 0; naps < kMostNaps && !holds(); ++naps) nap();
-  while (!holds()) {
+void sleep_until(Doorbell& doorbell, const std::stop_token& stop, const Condition& holds) {
+  const auto is_over = [&] { return holds() || stop.stop_requested(); };
+  for (int naps = 0; naps < kMostNaps && !is_over(); ++naps) nap();
+  const std::stop_callback wake_on_stop(stop, [&] { doorbell.ring(); });
+  while (!is_over()) {
     doorbell.arm();
-    if (!holds()) doorbell.wait(1s);
+    if (!is_over()) doorbell.wait(1s);
     doorbell.disarm();
   }
+  if (stop.stop_requested()) fail("the transfer was stopped");
 }
 
 }  // namespace
 
-void Intake::fill(Inlet& inlet, const std::stop_token& stop,
-                  const std::function<void(std::size_t)>& on_bytes) {
-  const std::stop_callback wake_on_stop(stop, [&] { consumed_.ring(); });
-  for (;;) {
-    const Position back = back_;
-    const Position reach = back + kMaxMessageBytes;
-    sleep_until(consumed_, [&] { return reach - front_.load() <= ring_.size() || stop.stop_requested(); });
-    if (stop.stop_requested()) fail("the transfer was stopped");
-    const MessageHeader header = inlet.receive(ring_.range(back, reach).data());
-    if (header.kind == MessageKind::log_gone) return;
-    if (header.kind != MessageKind::bytes) continue;
-    on_bytes(header.size);
-    back_ = back + header.size;
-    filled_.ring();
-  }
+MutableBytes Intake::await_room(std::size_t least, const std::stop_token& stop) {
+  sleep_until(consumed_, stop, [&] { return room().size() >= least; });
+  return room();
+}
+
+void Intake::fill(std::size_t bytes) {
+  require(bytes <= room().size(), "only the room that there is gets filled");
+  back_ = back_.load() + bytes;
+  filled_.ring();
 }
 
 void Intake::close() {
@@ -39,23 +37,15 @@ void Intake::close() {
   filled_.ring();
 }
 
+Bytes Intake::await_bytes(const std::stop_token& stop) {
+  sleep_until(filled_, stop, [&] { return is_closed_ || !peek().empty(); });
+  return peek();
+}
+
 void Intake::consume(std::size_t bytes) {
   require(bytes <= peek().size(), "only bytes that have arrived are consumed");
   front_ = position() + bytes;
   consumed_.ring();
-}
-
-bool Intake::read(MutableBytes out) {
-  while (!out.empty()) {
-    sleep_until(filled_, [&] { return is_closed_ || !peek().empty(); });
-    const Bytes arrived = peek();
-    if (arrived.empty()) return false;
-    const std::size_t size = std::min(out.size(), arrived.size());
-    std::memcpy(out.data(), arrived.data(), size);
-    consume(size);
-    out = out.subspan(size);
-  }
-  return true;
 }
 
 }  // namespace tidecast::transfer

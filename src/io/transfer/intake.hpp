@@ -1,33 +1,33 @@
 #pragma once
 
 #include <atomic>
+#include <stop_token>
 
 #include "base/doorbell.hpp"
 #include "log/ring.hpp"
-#include "transfer/inlet.hpp"
 
 namespace tidecast::transfer {
 
-// One transfer's bytes that have been received and not yet consumed. One thread fills it, and one other
-// consumes. It borrows its memory and doorbells, so it costs no system call to make.
+// One transfer's bytes on their way from one thread to one other. It borrows its memory and doorbells, so it
+// costs no system call to make. Only the methods named await_ block; they throw once `stop` is requested.
 class Intake {
  public:
   Intake(const log::Ring& ring, Position start, Doorbell& filled, Doorbell& consumed)
       : ring_(ring), filled_(filled), consumed_(consumed), front_(start), back_(start) {}
 
-  // Receives until the donor says that its log is gone, and tells `on_bytes` each size. Throws at any other
-  // end.
-  void fill(Inlet& inlet, const std::stop_token& stop, const std::function<void(std::size_t)>& on_bytes);
+  MutableBytes room() const { return ring_.range(back_, front_.load() + ring_.size()); }
+  MutableBytes await_room(std::size_t least, const std::stop_token& stop);
+  // That many bytes of the room have been written.
+  void fill(std::size_t bytes);
   // Nothing more will come.
   void close();
 
+  bool is_closed() const { return is_closed_; }
   Position position() const { return front_; }
   Bytes peek() const { return ring_.range(front_, back_); }
+  // Empty once it is closed and wholly consumed.
+  Bytes await_bytes(const std::stop_token& stop);
   void consume(std::size_t bytes);
-  // Closed, and wholly consumed.
-  bool is_exhausted() const { return is_closed_ && peek().empty(); }
-  // Waits for all of `out`. False if it is exhausted first.
-  [[nodiscard]] bool read(MutableBytes out);
 
  private:
   const log::Ring& ring_;

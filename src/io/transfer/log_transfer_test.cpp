@@ -1,11 +1,11 @@
 #include "disk/test_voter.hpp"
+#include "transfer/saver.hpp"
 #include "transfer/test_rig.hpp"
 
 namespace tidecast::transfer {
 namespace {
 
-using Result = log::FetchEnd::Result;
-
+constexpr auto kLog = log::Transfer::log;
 constexpr Epoch kEpoch{1};
 
 class LogTransfer : public testing::Test {
@@ -32,8 +32,8 @@ class LogTransfer : public testing::Test {
   }
 
   void expect_log(TestFetcher& replica, Position from, Position to) {
-    wait_until([&] { return replica.take_log(), replica.log.size() >= to - from; });
-    EXPECT_TRUE(std::ranges::equal(replica.log, std::span(log).subspan(from.value, to - from)));
+    wait_until([&] { return replica.take(), replica.bytes.size() >= to - from; });
+    EXPECT_TRUE(std::ranges::equal(replica.bytes, std::span(log).subspan(from.value, to - from)));
   }
 
   Scratch folder;
@@ -52,16 +52,16 @@ TEST_F(LogTransfer, FollowsTheCommittedEndAndNoFurther) {
   const Position committed = write(10);
   const Position later = write(10);
   write(10);
-  donor->offer(kEpoch, committed);
-  TestFetcher replica;
-  replica.fetcher.fetch_log(listener.address, kEpoch, from);
-  EXPECT_EQ(replica.fetcher.peek().position, from);
+  donor->offer({kEpoch, committed});
+  TestFetcher replica(kLog);
+  replica.fetcher.fetch(listener.address, {kEpoch, from});
+  EXPECT_EQ(replica.fetcher.fetched().position, from);
   expect_log(replica, from, committed);
-  donor->offer(kEpoch, later);
+  donor->offer({kEpoch, later});
   expect_log(replica, from, later);
 
-  donor->offer(kEpoch.next(), book.applied.position);
-  expect_failure(replica.await_ending(), "does not offer the log of epoch 1");
+  donor->offer({kEpoch.next(), book.applied.position});
+  expect_failure(replica.await_end(), "does not offer the log of epoch 1");
   expect_log(replica, from, later);
   EXPECT_EQ(donor->logs_given(), 1);
 }
@@ -69,69 +69,69 @@ TEST_F(LogTransfer, FollowsTheCommittedEndAndNoFurther) {
 TEST_F(LogTransfer, LargeValuesPassThroughAFullBuffer) {
   start();
   for (int i = 0; i < 40; ++i) book.put("large", book.text(kMaxValueBytes));
-  donor->offer(kEpoch, write(1));
-  TestFetcher replica;
-  replica.fetcher.fetch_log(listener.address, kEpoch, {});
-  wait_until([&] { return replica.fetcher.peek().bytes.size() > (4 << 20) - kMaxMessageBytes; });
+  donor->offer({kEpoch, write(1)});
+  TestFetcher replica(kLog);
+  replica.fetcher.fetch(listener.address, {kEpoch, {}});
+  wait_until([&] { return replica.fetcher.fetched().bytes.size() > (4 << 20) - kMaxMessageBytes; });
   expect_log(replica, {}, book.applied.position);
 }
 
 TEST_F(LogTransfer, NothingIsGivenWithoutAnOffer) {
   start();
-  donor->offer(kEpoch, write(10));
-  donor->offer({}, book.applied.position);
-  TestFetcher replica;
+  donor->offer({kEpoch, write(10)});
+  donor->offer({{}, book.applied.position});
+  TestFetcher replica(kLog);
   for (const Epoch epoch : {Epoch{}, kEpoch}) {
-    replica.fetcher.fetch_log(listener.address, epoch, {});
-    expect_failure(replica.await_ending(), "does not offer");
+    replica.fetcher.fetch(listener.address, {epoch, {}});
+    expect_failure(replica.await_end(), "does not offer");
   }
-  EXPECT_TRUE(replica.log.empty());
+  EXPECT_TRUE(replica.bytes.empty());
 }
 
 TEST_F(LogTransfer, IdleTransferOutlivesTheIdleLimitAndWaitsForALaggingDonor) {
   start(test_options(400ms));
-  donor->offer(kEpoch, write(1));
+  donor->offer({kEpoch, write(1)});
   const Position from = write(1);
-  TestFetcher replica(test_options(1s));
-  replica.fetcher.fetch_log(listener.address, kEpoch, from);
+  TestFetcher replica(kLog, test_options(1s));
+  replica.fetcher.fetch(listener.address, {kEpoch, from});
   std::this_thread::sleep_for(1200ms);
-  EXPECT_FALSE(replica.fetcher.take_ending());
-  donor->offer(kEpoch, write(1));
+  EXPECT_FALSE(replica.fetcher.fetched().end);
+  donor->offer({kEpoch, write(1)});
   expect_log(replica, from, book.applied.position);
 }
 
 TEST_F(LogTransfer, DonorWhoseDiskLagsGivesUp) {
   start(test_options(300ms));
-  donor->offer(kEpoch, write(1) + 1000);
-  TestFetcher replica;
-  replica.fetcher.fetch_log(listener.address, kEpoch, {});
-  expect_failure(replica.await_ending(), "disk");
+  donor->offer({kEpoch, write(1) + 1000});
+  TestFetcher replica(kLog);
+  replica.fetcher.fetch(listener.address, {kEpoch, {}});
+  expect_failure(replica.await_end(), "disk");
 }
 
 TEST_F(LogTransfer, ReplacedAndCancelledTransfersShowNothing) {
   start();
   const Position middle = write(20);
-  donor->offer(kEpoch, write(20));
+  donor->offer({kEpoch, write(20)});
   const TestListener silent;
-  TestFetcher replica(test_options(1h));
-  replica.fetcher.fetch_log(listener.address, kEpoch, {});
-  wait_until([&] { return !replica.fetcher.peek().bytes.empty(); });
-  replica.fetcher.fetch_log(silent.address, kEpoch, {});
-  EXPECT_TRUE(replica.fetcher.peek().bytes.empty());
+  TestFetcher replica(kLog, test_options(1h));
+  replica.fetcher.fetch(listener.address, {kEpoch, {}});
+  wait_until([&] { return !replica.fetcher.fetched().bytes.empty(); });
+  replica.fetcher.fetch(silent.address, {kEpoch, {}});
+  EXPECT_TRUE(replica.fetcher.fetched().bytes.empty());
   std::this_thread::sleep_for(20ms);
-  replica.fetcher.fetch_log(listener.address, kEpoch, middle);
+  replica.fetcher.fetch(listener.address, {kEpoch, middle});
   expect_log(replica, middle, book.applied.position);
 
-  replica.fetcher.cancel_log();
-  donor->offer(kEpoch, write(1));
+  replica.fetcher.cancel();
+  donor->offer({kEpoch, write(1)});
   donor.reset();
-  EXPECT_TRUE(replica.fetcher.peek().bytes.empty());
-  EXPECT_FALSE(replica.fetcher.take_ending());
+  EXPECT_TRUE(replica.fetcher.fetched().bytes.empty());
+  EXPECT_FALSE(replica.fetcher.fetched().end);
 }
 
 TEST_F(LogTransfer, SixtyFourAtOnce) {
   start();
-  donor->offer(kEpoch, write(5));
+  donor->offer({kEpoch, write(5)});
   std::vector<std::unique_ptr<Inlet>> inlets(64);
   for (auto& inlet : inlets) {
     inlet = std::make_unique<Inlet>(test_options(), listener.address, MessageKind::want_log, Request{kEpoch},
@@ -154,20 +154,27 @@ TEST_F(LogTransfer, VoterInstallsASnapshotAndThenLacksTheLogBeforeIt) {
     snapshot::TestBook voter(kTestCapacity);
     log::Ring its_ring(16 << 20);
     disk::Disk its_disk({.folder = other / "data"}, voter.table, its_ring, voter.feed, progressed);
-    Fetcher fetcher(test_options(), voter.table, &its_disk, progressed);
-    fetcher.fetch_snapshot(listener.address, end);
-    std::optional<log::FetchEnd> ending;
-    wait_until([&] { return (ending = fetcher.take_ending()).has_value(); });
-    ASSERT_EQ(ending->result, Result::loaded) << ending->cause;
-    its_disk.install(ending->point);
+    TestFetcher fetcher(log::Transfer::snapshot);
+    fetcher.fetch(listener.address, {.position = end});
+    Saver saver(its_disk, {}, progressed);
+    const auto begin = [&] {
+      saver.begin();
+      wait_until([&] { return saver.has_room(); });
+    };
+    begin();
+    saver.append(to_bytes("a snapshot that is given up"));
+    begin();
+    const log::Point point = fetcher.splice(voter.table, {}, [&](Bytes bytes) { saver.append(bytes); });
+    wait_until([&] { return saver.finish(); });
+    its_disk.install(point);
     wait_until([&] { return its_disk.progress().commands_done == 1; });
 
     TestListener its_listener;
     Donor its_donor(test_options(), std::move(its_listener.fd), voter.feed, &its_disk);
-    its_donor.offer(kEpoch, end);
-    TestFetcher replica;
-    replica.fetcher.fetch_log(its_listener.address, kEpoch, {});
-    EXPECT_EQ(replica.await_ending().result, Result::log_gone);
+    its_donor.offer({kEpoch, end});
+    TestFetcher replica(kLog);
+    replica.fetcher.fetch(its_listener.address, {kEpoch, {}});
+    EXPECT_TRUE(replica.await_end().is_log_gone);
   }
   snapshot::TestBook restarted(kTestCapacity);
   log::Ring its_ring(16 << 20);

@@ -35,7 +35,8 @@ enum class MessageKind : std::uint32_t {
 
 struct Request {
   Epoch epoch;        // For the log.
-  Position position;  // Where the log starts, or the snapshot's least end.
+  Position position;  // Where the log starts, or the snapshot's least start.
+  ClusterId cluster;  // A stranger may have taken over a donor's address.
 };
 
 // Authenticated, but not encrypted. The sealed body follows.

@@ -5,13 +5,13 @@
 namespace tidecast::transfer {
 namespace {
 
-using Result = log::FetchEnd::Result;
-
-constexpr Position kNever{UINT64_MAX - 1};
+constexpr auto kSnapshot = log::Transfer::snapshot;
+constexpr Request kNever{.position = {UINT64_MAX / 2}};
 
 class SnapshotTransfer : public testing::Test {
  protected:
   SnapshotTransfer() {
+    book.on_record = [&](Bytes record) { append(log, record); };
     book.open_epoch(1);
     for (int i = 0; i < 200; ++i) book.churn(2000);
   }
@@ -21,42 +21,49 @@ class SnapshotTransfer : public testing::Test {
   }
 
   void expect_loaded(TestFetcher& replica) {
-    const log::FetchEnd ending = replica.fetch_snapshot(listener.address);
-    ASSERT_EQ(ending.result, Result::loaded) << ending.cause;
-    EXPECT_EQ(replica.table.hash(), book.table.hash());
+    replica.fetch(listener.address);
+    table::Table table(kTestCapacity);
+    replica.splice(table);
+    EXPECT_EQ(table.hash(), book.table.hash());
   }
 
   void begin_endless(TestFetcher& replica) {
     const std::size_t before = donor->snapshots_running();
-    replica.fetcher.fetch_snapshot(listener.address, kNever);
+    replica.fetcher.fetch(listener.address, kNever);
     wait_until([&] { return donor->snapshots_running() > before; });
   }
 
   snapshot::TestBook book{kTestCapacity};
+  Buffer log;
   TestListener listener;
   std::optional<Donor> donor;
 };
 
-TEST_F(SnapshotTransfer, ChangingTableArrivesExactly) {
+TEST_F(SnapshotTransfer, ChangingTableArrivesExactlyAndWithoutTheWrites) {
   for (int i = 0; i < 8; ++i) book.put(std::string(kMaxKeyBytes, 'a' + i), book.text(kMaxValueBytes - i));
   std::map<Position, std::uint64_t> hashes;
-  book.on_record = [&](Bytes) { hashes[book.applied.position] = book.table.hash(); };
-  const Position least_end = book.applied.position + 2'000'000;
-  start();
-  TestFetcher replica;
-  log::FetchEnd ending;
+  book.on_record = [&](Bytes record) {
+    append(log, record);
+    hashes[book.applied.position] = book.table.hash();
+  };
+  const Position least_start = book.applied.position + 1'000'000;
+  Options options = test_options();
+  options.bytes_per_second = 32 << 20;
+  start(options);
+  TestFetcher replica(kSnapshot);
   {
     const auto node = book.run([&] {
       book.churn(2000, 32);
-      book.put("large", book.text(kMaxValueBytes));
+      book.put("large", book.text(kMaxValueBytes / 4));
     });
-    ending = replica.fetch_snapshot(listener.address, least_end);
+    replica.fetch(listener.address, {.position = least_start});
   }
-  ASSERT_EQ(ending.result, Result::loaded) << ending.cause;
-  EXPECT_GE(ending.point.position, least_end);
-  EXPECT_EQ(replica.table.applied(), ending.point.sequence);
-  EXPECT_EQ(replica.table.hash(), hashes.at(ending.point.position));
-  EXPECT_FALSE(replica.fetcher.take_ending());
+  table::Table table(kTestCapacity);
+  const log::Point end = replica.splice(table, log);
+  EXPECT_GT(end.position, least_start);
+  EXPECT_EQ(table.applied(), end.sequence);
+  EXPECT_EQ(table.hash(), hashes.at(end.position));
+  EXPECT_LT(replica.bytes.size(), table.used() * 5 / 4);
   wait_until([&] { return donor->snapshots_given() == 1; });
 }
 
@@ -64,55 +71,55 @@ TEST_F(SnapshotTransfer, ThirdFetcherIsTurnedAwayUntilOneLeaves) {
   start();
   const auto node = book.run();
   std::array<std::optional<TestFetcher>, Donor::kMostSnapshots> holders;
-  for (auto& holder : holders) begin_endless(holder.emplace());
+  for (auto& holder : holders) begin_endless(holder.emplace(kSnapshot));
   EXPECT_TRUE(donor->is_busy());
-  TestFetcher third;
-  expect_failure(third.fetch_snapshot(listener.address), "busy");
+  TestFetcher third(kSnapshot);
+  expect_failure(third.fetch(listener.address), "busy");
   holders[0].reset();
   wait_until([&] { return !donor->is_busy(); });
   expect_loaded(third);
 }
 
-TEST_F(SnapshotTransfer, OtherCapacityFailsBeforeTheTableIsCleared) {
+TEST_F(SnapshotTransfer, AnotherClusterGetsNothing) {
   start();
+  donor->set_cluster({1});
   const auto node = book.run();
-  TestFetcher replica(test_options(), kTestCapacity / 2);
-  ASSERT_TRUE(replica.table.put({table::Space::user, "kept"}, {}, Sequence{1}));
-  expect_failure(replica.fetch_snapshot(listener.address), "same memory");
-  EXPECT_EQ(replica.table.keys(), 1);
+  TestFetcher stranger(kSnapshot);
+  expect_failure(stranger.fetch(listener.address, {.cluster = {2}}), "another cluster");
+  EXPECT_TRUE(stranger.bytes.empty());
 }
 
 TEST_F(SnapshotTransfer, DonorDiesMidway) {
   start();
   const auto node = book.run();
-  TestFetcher replica;
+  TestFetcher replica(kSnapshot);
   begin_endless(replica);
   donor.reset();
-  expect_failure(replica.await_ending(), "closed the connection");
-  expect_failure(replica.fetch_snapshot(listener.address), "refused");
+  expect_failure(replica.await_end(), "closed the connection");
+  expect_failure(replica.fetch(listener.address), "refused");
 }
 
 TEST_F(SnapshotTransfer, DonorStallsMidway) {
   start();
   const auto node = book.run();
-  TestFetcher replica(test_options(300ms));
-  expect_failure(replica.fetch_snapshot(listener.address, kNever), "nothing moved");
+  TestFetcher replica(kSnapshot, test_options(300ms));
+  expect_failure(replica.fetch(listener.address, kNever), "nothing moved");
 }
 
 TEST_F(SnapshotTransfer, DonorThatReloadsSaysSo) {
   start();
-  TestFetcher replica;
+  TestFetcher replica(kSnapshot);
   {
     const auto node = book.run();
     begin_endless(replica);
   }
   wait_until([&] { return book.feed.abort(), donor->snapshots_running() == 0; });
-  expect_failure(replica.await_ending(), "abandoned");
+  expect_failure(replica.await_end(), "abandoned");
 }
 
 TEST_F(SnapshotTransfer, DonorWithoutAWholeTableGivesUp) {
   start(test_options(300ms));
-  expect_failure(TestFetcher().fetch_snapshot(listener.address), "not current");
+  expect_failure(TestFetcher(kSnapshot).fetch(listener.address), "not current");
 }
 
 TEST_F(SnapshotTransfer, StalledReceiversLoseTheirPlaces) {
@@ -129,11 +136,11 @@ TEST_F(SnapshotTransfer, StalledReceiversLoseTheirPlaces) {
 TEST_F(SnapshotTransfer, AnyKeyOfTheRingIsAcceptedAndNoOther) {
   start(test_options(kPatient, {1, 2}));
   const auto node = book.run();
-  TestFetcher rotated(test_options(kPatient, {2, 1}));
+  TestFetcher rotated(kSnapshot, test_options(kPatient, {2, 1}));
   expect_loaded(rotated);
-  expect_failure(TestFetcher(test_options(kPatient, {3})).fetch_snapshot(listener.address), "cluster key");
-  TestFetcher unknown(test_options(kPatient, {3, 1}));
-  expect_failure(unknown.fetch_snapshot(listener.address), "closed the connection");
+  expect_failure(TestFetcher(kSnapshot, test_options(kPatient, {3})).fetch(listener.address), "cluster key");
+  TestFetcher unknown(kSnapshot, test_options(kPatient, {3, 1}));
+  expect_failure(unknown.fetch(listener.address), "closed the connection");
   EXPECT_EQ(unknown.fetcher.bytes_received(), 0);
 }
 
@@ -142,7 +149,7 @@ TEST_F(SnapshotTransfer, SilentConnectionsDoNotKeepAFetcherOut) {
   const auto node = book.run();
   std::vector<Fd> silent(Acceptor::kMostWaiting + 8);
   for (Fd& fd : silent) fd = connect_to(listener.address, kPatient);
-  TestFetcher replica;
+  TestFetcher replica(kSnapshot);
   expect_loaded(replica);
   std::array<std::byte, sizeof(Hello) + 1> received{};
   EXPECT_EQ(recv(silent[0].get(), received.data(), received.size(), MSG_WAITALL), sizeof(Hello));
@@ -172,12 +179,12 @@ Buffer relay(const Fd& listener, const Address& donor, std::size_t damaged_offse
 TEST_F(SnapshotTransfer, DamageIsFoundAndARecordedRequestIsWorthless) {
   start();
   const auto node = book.run();
-  TestFetcher replica;
+  TestFetcher replica(kSnapshot);
   const TestListener middle;
   Buffer recorded;
   for (const std::size_t offset : {0, 4, 7, 8, 5000}) {
     const std::jthread relaying([&, offset] { recorded = relay(middle.fd, listener.address, offset); });
-    expect_failure(replica.fetch_snapshot(middle.address), "damaged");
+    expect_failure(replica.fetch(middle.address), "damaged");
     wait_until([&] { return !donor->is_busy(); });
   }
   Socket again(listener.address, kPatient, {});
@@ -188,8 +195,8 @@ TEST_F(SnapshotTransfer, DamageIsFoundAndARecordedRequestIsWorthless) {
 }
 
 TEST_F(SnapshotTransfer, FetcherStopsWhileADonorSaysNothing) {
-  std::optional<TestFetcher> replica(std::in_place, test_options(1h));
-  replica->fetcher.fetch_snapshot(listener.address, {});
+  std::optional<TestFetcher> replica(std::in_place, kSnapshot, test_options(1h));
+  replica->fetcher.fetch(listener.address, {});
   const Fd accepted(accept(listener.fd.get(), nullptr, nullptr));
   replica.reset();
   char byte = 0;
@@ -201,7 +208,7 @@ TEST_F(SnapshotTransfer, ThrottledTransferArrives) {
   options.bytes_per_second = 1 << 20;
   start(options);
   const auto node = book.run();
-  TestFetcher replica;
+  TestFetcher replica(kSnapshot);
   expect_loaded(replica);
 }
 

@@ -3,9 +3,11 @@
 
 #include <gmock/gmock.h>
 
+#include "snapshot/splicer.hpp"
 #include "snapshot/test_book.hpp"
 #include "transfer/donor.hpp"
 #include "transfer/fetcher.hpp"
+#include "transfer/inlet.hpp"
 
 namespace tidecast::transfer {
 
@@ -31,35 +33,49 @@ inline void wait_until(const std::function<bool()>& holds) {
 }
 
 struct TestFetcher {
-  explicit TestFetcher(const Options& options = test_options(), std::uint64_t capacity = kTestCapacity)
-      : table(capacity), fetcher(options, table, nullptr, progressed) {}
+  explicit TestFetcher(log::Transfer kind, const Options& options = test_options())
+      : fetcher(options, kind, progressed) {}
 
-  log::FetchEnd await_ending() {
-    std::optional<log::FetchEnd> ending;
-    wait_until([&] { return take_log(), (ending = fetcher.take_ending()).has_value(); });
-    return *ending;
+  // Takes what has arrived. Returns the end, if there will be no more.
+  std::optional<log::FetchEnd> take() {
+    const log::Fetched fetched = fetcher.fetched();
+    append(bytes, fetched.bytes);
+    fetcher.consume(fetched.bytes.size());
+    return fetched.end ? std::optional(*fetched.end) : std::nullopt;
   }
 
-  log::FetchEnd fetch_snapshot(const Address& donor, Position least_end = {}) {
-    fetcher.fetch_snapshot(donor, least_end);
-    return await_ending();
+  log::FetchEnd await_end() {
+    std::optional<log::FetchEnd> end;
+    wait_until([&] { return (end = take()).has_value(); });
+    return *end;
   }
 
-  void take_log() {
-    const Bytes bytes = fetcher.peek().bytes;
-    append(log, bytes);
-    fetcher.consume(bytes.size());
+  log::FetchEnd fetch(const Address& donor, const Request& request = {}) {
+    bytes.clear();
+    fetcher.fetch(donor, request);
+    return await_end();
+  }
+
+  // Loads the snapshot that has arrived. `log` starts at position 0.
+  log::Point splice(table::Table& table, Bytes log = {}, const Sink& copy = {}) const {
+    snapshot::Splicer splicer(table, copy);
+    for (Bytes rest = bytes; !splicer.is_done();) {
+      const std::size_t taken = splicer.take(rest);
+      if (taken == 0) fail("the snapshot is cut short");
+      rest = rest.subspan(taken);
+      if (splicer.owed() > 0) splicer.replay(log.subspan(splicer.point()->position.value, splicer.owed()));
+    }
+    return *splicer.point();
   }
 
   Doorbell progressed;
-  table::Table table;
-  Buffer log;
+  Buffer bytes;
   Fetcher fetcher;
 };
 
-inline void expect_failure(const log::FetchEnd& ending, const std::string& cause) {
-  EXPECT_EQ(ending.result, log::FetchEnd::Result::failed);
-  EXPECT_THAT(ending.cause, testing::HasSubstr(cause));
+inline void expect_failure(const log::FetchEnd& end, const std::string& cause) {
+  EXPECT_FALSE(end.is_log_gone);
+  EXPECT_THAT(end.cause, testing::HasSubstr(cause));
 }
 
 }  // namespace tidecast::transfer

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <mutex>
 
-#include "base/clock.hpp"
+#include "base/budget.hpp"
 
 namespace tidecast::transfer {
 
@@ -15,8 +15,8 @@ class Throttle {
   // How long to wait before sending `bytes`.
   Duration reserve(std::size_t bytes, Instant now) {
     const std::scoped_lock lock(mutex_);
-    paid_until_ = std::max(paid_until_, now - kCredit) + Duration(1s) * bytes / bytes_per_second_;
-    return std::max(paid_until_ - now, Duration{});
+    budget_.spend(now, Duration(1s) * bytes / bytes_per_second_);
+    return std::max(budget_.free_at() - now, Duration{});
   }
 
  private:
@@ -25,7 +25,7 @@ class Throttle {
 
   std::uint64_t bytes_per_second_;
   std::mutex mutex_;
-  Instant paid_until_;
+  Budget budget_{kCredit};
 };
 
 }  // namespace tidecast::transfer

@@ -19,6 +19,12 @@ void Gaps::reset(Position end) {
   gaps_.clear();
 }
 
+void Gaps::skip_to(Position end) {
+  known_ = std::max(known_, end);
+  std::erase_if(gaps_, [&](const Gap& gap) { return gap.range.to <= end; });
+  if (!gaps_.empty()) gaps_.front().range.from = std::max(gaps_.front().range.from, end);
+}
+
 bool Gaps::expect(Position end) {
   if (end <= known_) return false;
   const bool extends = !gaps_.empty() && (gaps_.back().range.to == known_ || gaps_.size() >= kMostGaps);

@@ -24,6 +24,8 @@ class Gaps {
 
   // Forgets everything: the log has arrived up to `end`.
   void reset(Position end);
+  // The log under `end` is not needed any more.
+  void skip_to(Position end);
 
   // The primary has sent up to `end`. True if that reveals a new gap.
   bool expect(Position end);

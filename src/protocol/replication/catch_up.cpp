@@ -1,142 +1,189 @@
 #include "replication/catch_up.hpp"
 
-#include <utility>
+#include "base/coverage.hpp"
+#include "replication/context.hpp"
 
 namespace tidecast::replication {
-namespace {
 
-// A larger hole comes from a standby's log even if the primary still holds it: its time belongs to new
-// writes.
-constexpr std::uint64_t kMostRepaired = 2 << 20;
-// Standbys trim at different times, so one refusal does not mean that all lack the bytes.
-constexpr int kLogDonorsTried = 3;
+using log::Transfer;
 
-}  // namespace
+Host& CatchUp::host() { return context_.host; }
+
+Log& CatchUp::receiving() { return load_ ? *load_->tail : context_.log; }
+
+void CatchUp::enter(State next) {
+  const State last = std::exchange(state_, next);
+  const bool is_onward = static_cast<int>(next) == static_cast<int>(last) + 1;
+  require(
+      is_onward || (next == State::wanted && last > next) || (next == State::whole && last == State::saving),
+      "catch-up moves one state on, or gives its snapshot up");
+  require(!is_loading() || load_ != nullptr, "a snapshot under way has its tail");
+  log_fetch_.reset();
+  if (next == State::whole) snapshot_donor_ = {};
+  if (!is_loading() && load_) {
+    host().cancel_fetch(Transfer::snapshot);
+    load_.reset();
+  }
+  if (last == State::whole || next == State::saving) return;
+  on_log_changed(next == State::loading || (next == State::whole && !context_.settings.is_voter()));
+}
+
+void CatchUp::want_snapshot(table::Condition condition) {
+  if (!is_whole()) return;
+  context_.withdraw(condition);
+  enter(State::wanted);
+}
+
+void CatchUp::request_snapshot(Instant now, Position least) {
+  const Address donor = snapshot_donor_.take(now);
+  if (!donor) return;
+  const bool is_voter = context_.settings.is_voter();
+  context_.withdraw(table::Condition::loading);
+  context_.table.clear();  // It may take long, and nothing waits for it yet.
+  if (!is_voter) context_.log.restart_at({});
+
+  load_ = std::make_unique<Load>();
+  load_->began = load_->progressed = now;
+  log::Ring& ring = is_voter ? load_->ring.emplace(context_.log.ring_size()) : context_.log.ring();
+  // Like a plain replica's, it is written to no disk and holds no seat.
+  load_->tail.emplace(kVoters, Incarnation{}, host(), context_.table, ring, log::Recovered{});
+  load_->tail->restart_at({.position = least});
+  load_->splicer.emplace(context_.table,
+                         is_voter ? [this](Bytes bytes) { host().save_snapshot(bytes); } : Sink{});
+  host().fetch(Transfer::snapshot, donor, {}, least);
+  enter(State::requested);
+}
 
 void CatchUp::on_welcome(const Welcome& welcome) {
-  log_donor_ = welcome.log_donor;
-  snapshot_donor_ = welcome.snapshot_donor;
+  log_fetch_.on_named(welcome.log_donor);
+  snapshot_donor_.on_named(wants_snapshot() ? welcome.snapshot_donor : Address{});
 }
 
 void CatchUp::on_new_epoch() {
-  cancel_log();
-  log_donor_ = {};  // That standby may be the new primary.
+  log_fetch_.reset();
+  log_fetch_.on_named({});  // That standby may be the new primary.
+  if (load_) load_->tail->forget_marks();
 }
 
-// On a full link every donor seems stalled, and each new start wastes what was on its way.
-void CatchUp::on_log_progress(Instant now) {
-  give_up_ = now + context_.timers().transfer_idle / 4 * (1 + std::min(log_failures_, 7));
+// A donor that has not yet heard of a power cut may give a history that was lost in it.
+void CatchUp::match_tail(const log::History& history) {
+  if (state_ < State::loading) return;
+  Log& tail = *load_->tail;
+  if (const auto shared = log::shared_prefix(tail.end(), history);
+      shared && *shared >= tail.applied().position)
+    return tail.truncate(*shared);
+  cover<"catch-up: a snapshot is not of the primary's history">();
+  give_up(load_->progressed, "it is not of the primary's history");
 }
 
-Address CatchUp::take_donor(Instant now, Address& donor) {
-  if (now < retry_at_) return {};
-  wants_donor_ = !donor;
-  if (donor) last_donor_ = donor;
-  return std::exchange(donor, {});
-}
-
-void CatchUp::cancel_log() {
-  if (transfer_ != Transfer::log) return;
-  context_.host.cancel_log_fetch();
-  transfer_ = Transfer::none;
-}
-
-bool CatchUp::choose_source(Instant now, Epoch epoch, const repair::Gaps& gaps, Position oldest,
-                            bool is_lossy) {
-  const Log& log = context_.log;
-  const std::uint64_t most = std::min(kMostRepaired, log.ring_size() / 4) / (is_fetching_log() ? 16 : 1);
-  const bool is_held = gaps.contiguous() >= oldest;
-  const bool is_near = is_held && !is_lossy && gaps.missing_under(log.committed()) <= most;
-  far_since_ = is_near ? std::nullopt : std::optional(far_since_.value_or(now));
-  // One broadcast serves a whole crowd, whose transfers would only take the network from each other.
-  if (is_near || (is_held && many_are_behind_ && (was_held_ || !is_fetching_log()))) {
-    if (is_near && is_fetching_log()) context_.counters.log_catchups++;
-    cancel_log();
-    wants_donor_ = false;
-    log_failures_ = logs_gone_ = 0;
-    last_donor_ = {};
-    return true;
-  }
-
-  if (is_fetching_log()) {
-    if (is_outrun(now) && !is_held) {
-      logs_gone_ = kLogDonorsTried;
-      snapshot_donor_ = {};
-    } else if (now < give_up_) {
-      return false;
-    }
-    cancel_log();
-    log_donor_ = {};
-    log_failures_++;
-  }
-  if (log.end().position == Position{} || logs_gone_ >= kLogDonorsTried) {
+bool CatchUp::choose_source(Instant now, const Backlog& backlog) {
+  if (state_ != State::whole && state_ != State::loading) return wants_snapshot();
+  const LogFetch::Source source = log_fetch_.choose(now, receiving(), backlog);
+  if (is_fetching_log() && !is_whole()) cover<"catch-up: a snapshot's writes come from a standby">();
+  if (source != LogFetch::Source::snapshot) return source == LogFetch::Source::nacks;
+  if (is_whole()) {
     context_.note(Host::Level::info, "too far behind for the log; loading a snapshot");
-    context_.withdraw(table::Condition::loading);
-    context_.needs_snapshot = true;
-    return false;
+    want_snapshot(table::Condition::loading);
+  } else {
+    cover<"catch-up: a snapshot's writes are gone">();
+    give_up(now, "the writes that go with it are gone");
   }
-  // The primary may be about to say that this node is one of a crowd.
-  if (is_held && !context_.settings.is_voter() && now < *far_since_ + context_.timers().behind_notice())
-    return false;
-  if (const Address donor = take_donor(now, log_donor_)) {
-    context_.note(Host::Level::info, "fetching the log after write {} from {}", log.end().sequence.value,
-                  donor.to_string());
-    context_.host.fetch_log(donor, epoch, log.end().position);
-    transfer_ = Transfer::log;
-    on_log_progress(now);
-    begin_lap(now);
-    was_held_ = is_held;
+  return false;
+}
+
+bool CatchUp::poll(Instant now, bool is_matched) {
+  if (!is_loading()) return false;
+  bool worked = state_ != State::saving && step(now, is_matched);
+  if (state_ == State::saving && (!context_.settings.is_voter() || host().sync_snapshot())) {
+    finish(now);
+    worked = true;
   }
-  return is_held && log_failures_ > 0;
+  return worked;
 }
 
-void CatchUp::begin_lap(Instant now) {
-  const Log& log = context_.log;
-  lap_ends_ = now + context_.timers().transfer_idle;
-  lag_at_lap_ = std::max(log.committed(), log.end().position) - log.end().position;
-}
-
-bool CatchUp::is_outrun(Instant now) {
-  if (now < lap_ends_) return false;
-  const Log& log = context_.log;
-  const std::uint64_t before = lag_at_lap_;
-  begin_lap(now);
-  // If it is this node that cannot apply as fast, a snapshot would not help.
-  if (lag_at_lap_ < before || log.window().size() < log.ring_size() / 2) return false;
-  // Any replica gives snapshots, so each that finishes adds a donor. Those that stay get more of a standby.
-  return lag_at_lap_ > context_.table.used() || (many_are_behind_ && context_.random.chance(0.5));
-}
-
-void CatchUp::reload(Instant now, const log::History& history, Position least_end) {
-  cancel_log();
-  if (is_loading()) return;
-  if (const Address donor = take_donor(now, snapshot_donor_)) {
-    context_.withdraw(table::Condition::loading);
-    context_.host.fetch_snapshot(donor, least_end);
-    transfer_ = Transfer::snapshot;
-    wanted_ = history;
-  }
-}
-
-bool CatchUp::on_fetch_ended(Instant now, const log::FetchEnd& end) {
-  const Transfer ended = std::exchange(transfer_, Transfer::none);
-  // A donor that has not yet heard of a power cut may give a history that was lost in it.
-  if (end.result == log::FetchEnd::Result::loaded &&
-      (end.point.epoch > wanted_.entries().back().epoch ||
-       log::shared_prefix(end.point, wanted_) == end.point.position)) {
-    context_.note(Host::Level::info, "loaded a snapshot at write {}", end.point.sequence.value);
-    context_.log.restart_at(end.point);
-    context_.needs_snapshot = false;
-    context_.counters.snapshot_catchups++;
-    last_donor_ = {};
-    log_failures_ = logs_gone_ = 0;
+bool CatchUp::step(Instant now, bool is_matched) {
+  const bool has_room = !context_.settings.is_voter() || host().can_save_snapshot();
+  const bool is_owed = load_->splicer->owed() > 0;
+  if (has_room && !is_owed && is_matched) return take_block(now);
+  if (has_room && is_owed && replay_records()) {
+    if (load_) load_->progressed = now;
     return true;
   }
-  log_donor_ = snapshot_donor_ = {};
-  log_failures_ += ended == Transfer::log;
-  logs_gone_ += end.result == log::FetchEnd::Result::log_gone;
-  if (end.result != log::FetchEnd::Result::log_gone) retry_at_ = now + context_.timers().probe / 10;
+  if (now - load_->progressed > context_.timers().transfer_idle) {
+    cover<"catch-up: a snapshot waits too long for its writes">();
+    give_up(now, has_room ? "the writes that go with it do not arrive" : "this node's disk does not take it");
+  }
   return false;
+}
+
+bool CatchUp::take_block(Instant now) {
+  load_->progressed = now;  // A donor's silence is for the connection to judge.
+  snapshot::Splicer& splicer = *load_->splicer;
+  const log::Fetched fetched = host().fetched(Transfer::snapshot);
+  std::size_t taken = 0;
+  try {
+    taken = splicer.take(fetched.bytes);
+    if (splicer.point() && splicer.point()->position < load_->tail->applied().position)
+      fail("it starts earlier than was asked");
+  } catch (const Error& error) {
+    context_.counters.snapshots_refused++;
+    give_up(now, error.what());
+    return true;
+  }
+  if (taken == 0) {
+    if (fetched.end) give_up(now, fetched.end->cause);
+    return fetched.end != nullptr;
+  }
+  host().consume(Transfer::snapshot, taken);
+  load_->bytes += taken;
+  if (splicer.is_done()) {
+    enter(State::saving);
+  } else if (state_ == State::requested && splicer.point()) {
+    load_->tail->restart_at(*splicer.point());
+    enter(State::loading);
+  }
+  return true;
+}
+
+// The donor has applied them, so they need not wait for the commit mark.
+bool CatchUp::replay_records() {
+  Log& tail = *load_->tail;
+  const Position start = tail.applied().position;
+  const Bytes owed = tail.bytes({start, std::min(tail.end().position, start + load_->splicer->owed())});
+  Bytes rest = owed;
+  while (owed.size() - rest.size() < Log::kApplyBudget && log::take_record(rest)) {
+  }
+  const Bytes records = owed.first(owed.size() - rest.size());
+  if (records.empty()) return false;
+  cover<"catch-up: live records are spliced into a snapshot">();
+  try {
+    load_->splicer->replay(records);
+    tail.skip(start + records.size());
+  } catch (const Error& error) {
+    context_.counters.snapshots_refused++;
+    give_up(load_->progressed, error.what());
+  }
+  return true;
+}
+
+void CatchUp::finish(Instant now) {
+  const log::Point end = *load_->splicer->point();
+  context_.note(Host::Level::info, "loaded a snapshot at write {}", end.sequence.value);
+  context_.counters.snapshot_catchups++;
+  context_.counters.snapshot_bytes += load_->bytes;
+  context_.counters.snapshot_time += now - load_->began;
+  context_.log.restart_at(end);
+  enter(State::whole);
+}
+
+void CatchUp::give_up(Instant now, std::string_view cause) {
+  std::string failure =
+      fmt::format("cannot fetch a snapshot from {}: {}", snapshot_donor_.taken().to_string(), cause);
+  if (failure != last_failure_)
+    context_.note(Host::Level::warning, "catch-up will try another donor: {}", failure);
+  last_failure_ = std::move(failure);
+  snapshot_donor_.on_failure(now + context_.timers().probe / 10);
+  enter(State::wanted);
 }
 
 }  // namespace tidecast::replication

@@ -1,64 +1,105 @@
 #pragma once
 
-#include "repair/gaps.hpp"
-#include "replication/context.hpp"
+#include <functional>
+
+#include "replication/log_fetch.hpp"
+#include "snapshot/splicer.hpp"
 
 namespace tidecast::replication {
 
-// Chooses among the three tiers of repair, and runs the two that use a donor. It outlasts epochs, because a
-// snapshot under way stays useful through a change of primary.
+// Brings a node back that is too far behind for repair, or whose table is of no use.
+// docs/design/catch-up.md has the state diagram. It outlasts epochs, and so does a snapshot under way.
+//
+// A snapshot carries no writes. While it loads, the follower receives the broadcast into a second log, the
+// tail, and its records are replayed between the snapshot's blocks. A voter's own log stays as it is until
+// the snapshot is on disk, since it still counts in elections.
 class CatchUp {
  public:
-  explicit CatchUp(Context& context) : context_(context) {}
+  enum class State {
+    whole,      // The table holds the state at the log's applied().
+    wanted,     // Only a snapshot will do, and no donor has been asked.
+    requested,  // The tail collects frames from the least position that the donor may start at.
+    loading,    // The tail follows the donor's start.
+    saving,     // The table is loaded, and a voter's copy of the snapshot is not yet synced.
+  };
+
+  explicit CatchUp(Context& context) : context_(context), log_fetch_(context) {}
+
+  State state() const { return state_; }
+  bool is_whole() const { return state_ == State::whole; }
+  bool wants_snapshot() const { return state_ == State::wanted; }
+  bool is_loading() const { return state_ >= State::requested; }
+  bool is_far_behind() const { return log_fetch_.state() != LogFetch::State::near; }
+  bool is_fetching_log() const { return log_fetch_.state() == LogFetch::State::fetching; }
+  // A probe would bring one.
+  bool wants_donor() const { return donor().is_awaited(); }
+  const Address& failed_donor() const { return donor().failed(); }
+
+  // The log that frames go to.
+  Log& receiving();
+  // Told when that is another log, or starts elsewhere. Its argument says that the bytes received stay valid.
+  std::function<void(bool)> on_log_changed;
+
+  // Stops serving until a snapshot has replaced the table.
+  void want_snapshot(table::Condition condition);
+  // Once one is wanted. It must not start under `least`.
+  void request_snapshot(Instant now, Position least);
 
   void on_welcome(const Welcome& welcome);
-  void set_many_are_behind(bool many_are_behind) { many_are_behind_ = many_are_behind; }
   void on_new_epoch();
-  void on_log_progress(Instant now);
-  // True if the table and the log now stand at a snapshot's end.
-  bool on_fetch_ended(Instant now, const log::FetchEnd& end);
+  // Cuts the tail to what `history` shares, or gives its snapshot up.
+  void match_tail(const log::History& history);
 
-  // For a log that matches the primary's, whose retransmit buffer starts at `oldest`. True if the gaps are
-  // left to repair requests. A node that `is_lossy` takes a standby's log even for small ones.
-  bool choose_source(Instant now, Epoch epoch, const repair::Gaps& gaps, Position oldest, bool is_lossy);
-  // For a table that needs a snapshot, which must hold the log of `history` up to `least_end`.
-  void reload(Instant now, const log::History& history, Position least_end);
-
-  // By more than requests usually bring, as choose_source() last found.
-  bool is_far_behind() const { return far_since_.has_value(); }
-  bool is_fetching_log() const { return transfer_ == Transfer::log; }
-  // The table belongs to another thread meanwhile.
-  bool is_loading() const { return transfer_ == Transfer::snapshot; }
-  bool wants_snapshot() const { return context_.needs_snapshot && !is_loading(); }
-  // Of the last transfer, if that failed.
-  Address failed_donor() const { return transfer_ == Transfer::none ? last_donor_ : Address{}; }
-  // A probe would bring one.
-  bool wants_donor() const { return wants_donor_; }
+  // For a log that matches the primary's. True if its gaps are left to NACKs.
+  bool choose_source(Instant now, const Backlog& backlog);
+  // Offers what a standby has sent to `store`, which returns how many of the bytes it is done with.
+  template <class Store>
+  bool take_log(Instant now, const Store& store);
+  // Loads a little more of the snapshot. `is_matched` says that the primary's history is known. True if it
+  // did any work.
+  bool poll(Instant now, bool is_matched);
 
  private:
-  enum class Transfer { none, log, snapshot };
+  struct Load {
+    std::optional<log::Ring> ring;  // A voter's. A plain replica has no other use for its own.
+    std::optional<Log> tail;
+    std::optional<snapshot::Splicer> splicer;
+    Instant began, progressed;
+    std::uint64_t bytes = 0;
+  };
 
-  void cancel_log();
-  void begin_lap(Instant now);
-  // Whether the log transfer is falling further behind, and should make way for a snapshot.
-  bool is_outrun(Instant now);
-  Address take_donor(Instant now, Address& donor);
+  // The only place where the state changes.
+  void enter(State next);
+  const NamedDonor& donor() const { return wants_snapshot() ? snapshot_donor_ : log_fetch_.donor(); }
+  Host& host();
+  bool step(Instant now, bool is_matched);
+  bool take_block(Instant now);
+  bool replay_records();
+  void finish(Instant now);
+  void give_up(Instant now, std::string_view cause);
 
   Context& context_;
-  Transfer transfer_ = Transfer::none;
-  Address log_donor_, snapshot_donor_;  // Each is tried once.
-  Address last_donor_;
-  log::History wanted_;  // By the snapshot under way.
-  bool wants_donor_ = false;
-  Instant retry_at_{};
-  Instant give_up_{};
-  bool many_are_behind_ = false;
-  std::optional<Instant> far_since_;
-  bool was_held_ = false;  // What the log transfer began with, by the primary.
-  Instant lap_ends_{};
-  std::uint64_t lag_at_lap_ = 0;  // In bytes, as this lap of the log transfer began.
-  int log_failures_ = 0;          // Since the log was last whole.
-  int logs_gone_ = 0;
+  State state_ = State::whole;
+  LogFetch log_fetch_;
+  NamedDonor snapshot_donor_;
+  std::unique_ptr<Load> load_;  // While is_loading().
+  std::string last_failure_;
 };
+
+template <class Store>
+bool CatchUp::take_log(Instant now, const Store& store) {
+  // More would hold up the node's own frames, and others on its core.
+  constexpr std::size_t kBytesPerTurn = 64 * 1024;
+  if (!is_fetching_log()) return false;
+  const auto [position, bytes, end] = host().fetched(log::Transfer::log);
+  if (bytes.empty()) {
+    if (end) log_fetch_.on_end(now, *end);
+    return end != nullptr;
+  }
+  log_fetch_.on_progress(now);
+  const std::size_t taken = store(position, bytes.first(std::min(bytes.size(), kBytesPerTurn)));
+  host().consume(log::Transfer::log, taken);
+  return taken > 0;
+}
 
 }  // namespace tidecast::replication

@@ -17,10 +17,9 @@ void Context::withdraw(table::Condition condition) {
 }
 
 void Context::condemn_table(std::string_view why) {
-  if (needs_snapshot) return;
+  if (!catch_up.is_whole()) return;
   note(Host::Level::error, "TABLE UNSOUND: {}. Refusing reads, and reloading from a peer", why);
-  withdraw(table::Condition::damaged);
-  needs_snapshot = true;
+  catch_up.want_snapshot(table::Condition::damaged);
 }
 
 }  // namespace tidecast::replication

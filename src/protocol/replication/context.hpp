@@ -4,6 +4,7 @@
 
 #include "base/random.hpp"
 #include "flow/statistics.hpp"
+#include "replication/catch_up.hpp"
 #include "replication/directory.hpp"
 #include "replication/log.hpp"
 #include "replication/timers.hpp"
@@ -37,6 +38,9 @@ struct Counters {
   std::uint64_t probes_answered = 0;
   std::uint64_t log_catchups = 0;
   std::uint64_t snapshot_catchups = 0;
+  std::uint64_t snapshot_bytes = 0;  // Of those, and the time from asking for each to its end.
+  Duration snapshot_time{};
+  std::uint64_t snapshots_refused = 0;  // As damaged, or as not fitting the log.
   std::uint64_t hash_mismatches = 0;
   flow::Statistics flow;
 };
@@ -51,8 +55,7 @@ struct Context {
   Counters counters;
   Directory directory;
 
-  // Set while the table is damaged, of a lost history, or being loaded. Only a snapshot clears it.
-  bool needs_snapshot = false;
+  CatchUp catch_up{*this};
   Instant serves_until = Instant::min();
 
   const Timers& timers() const { return settings.timers; }

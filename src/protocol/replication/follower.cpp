@@ -4,10 +4,9 @@
 
 namespace tidecast::replication {
 
-Follower::Follower(Context& context, CatchUp& catch_up, Epoch epoch, NodeId primary, Incarnation incarnation,
-                   bool suspect)
+Follower::Follower(Context& context, Epoch epoch, NodeId primary, Incarnation incarnation, bool suspect)
     : context_(context),
-      catch_up_(catch_up),
+      catch_up_(context.catch_up),
       epoch_(epoch),
       primary_(primary),
       primary_incarnation_(incarnation),
@@ -37,34 +36,39 @@ void Follower::on_welcome(Instant now, const Welcome& welcome, const log::Histor
   match();
 }
 
-void Follower::match() {
+void Follower::match(bool keeps_frames) {
   if (!history_) return;
   Log& log = context_.log;
   shared_ = log::shared_prefix(log.end(), *history_);
   matched_ = shared_ && *shared_ >= log.applied().position;
   if (matched_) {
     log.truncate(*shared_);
-    gaps_.reset(log.end().position);
-    hash_check_.reset();
-  } else {
-    context_.condemn_table("its last write is not in the new primary's history");
+  } else if (catch_up_.is_whole()) {
+    context_.note(Host::Level::warning,
+                  "this node's last write is not in the new primary's history; loading a snapshot");
+    catch_up_.want_snapshot(table::Condition::loading);
   }
+  hash_check_.reset();
+  catch_up_.match_tail(*history_);
+  const Position end = catch_up_.receiving().end().position;
+  if (keeps_frames) return gaps_.skip_to(end);
+  gaps_.reset(end);
 }
 
 bool Follower::helps_to_open() const {
   const Log& log = context_.log;
-  return context_.settings.is_voter() && !catch_up_.is_loading() && log.acknowledged() == Position{} &&
+  return context_.settings.is_voter() && log.acknowledged() == Position{} &&
          primary_applied_ < log.end().position;
 }
 
 void Follower::on_frame(Instant now, const Marks& marks, Bytes bytes, bool is_repair) {
   newest_stamp_ = std::max(newest_stamp_, marks.stamp);
   primary_applied_ = std::max(primary_applied_, marks.hashed);
-  if (!matched_) return;
-  Log& log = context_.log;
   primary_oldest_ = std::max(primary_oldest_, marks.oldest);
-  log.raise_marks(marks.committed, marks.acknowledged);
+  if (matched_) context_.log.raise_marks(marks.committed, marks.acknowledged);
   if (!takes_log()) return;
+  Log& log = catch_up_.receiving();
+  if (catch_up_.is_loading()) log.raise_marks(marks.committed, {});
   proof_.on_mark({marks.vouched, marks.committed});
   if (!hash_check_ && marks.hashed >= log.applied().position)
     hash_check_ = HashCheck{marks.hashed, marks.hash};
@@ -75,30 +79,33 @@ void Follower::on_frame(Instant now, const Marks& marks, Bytes bytes, bool is_re
   monitor_.on_frame(marks.stamp, marks.advice, bytes.size());
 }
 
-std::size_t Follower::on_log_fetched(Instant now, Position position, Bytes bytes) {
-  if (!matched_ || context_.needs_snapshot) return bytes.size();
-  catch_up_.on_log_progress(now);
-  gaps_.expect(position);
-  // A donor gives only committed records, so the primary's marks need not have arrived for these.
-  return std::max(store(now, position, bytes, false), position) - position;
+bool Follower::take_fetched(Instant now) {
+  return catch_up_.take_log(now, [&](Position position, Bytes bytes) {
+    gaps_.expect(position);
+    // A donor gives only committed records, so the primary's marks need not have arrived for these.
+    return std::max(store(now, position, bytes, false), position) - position;
+  });
 }
 
 Position Follower::store(Instant now, Position position, Bytes bytes, bool is_repair) {
+  Log& log = catch_up_.receiving();
   const Position end = position + bytes.size();
-  const repair::Range range = repair::Range{position, end}.within(context_.log.window());
-  if (range.empty()) return std::min(end, context_.log.end().position);
-  std::memcpy(context_.log.claim(range).data(), &bytes[range.from - position], range.size());
+  const repair::Range range = repair::Range{position, end}.within(log.window());
+  if (range.empty()) return std::min(end, log.end().position);
+  std::memcpy(log.claim(range).data(), &bytes[range.from - position], range.size());
   gaps_.fill(now, range, is_repair);
   return range.to;
 }
 
 bool Follower::poll(Instant now, bool may_confirm) {
   check_clock(now);
-  if (takes_log()) take_records();
-  if (takes_log() && context_.needs_snapshot) context_.log.skip_committed();
-  bool worked = may_confirm && confirm();
-  if (matched_ && !context_.needs_snapshot) worked |= apply(now);
-  if (matched_ && !context_.needs_snapshot) report_flow(now);
+  bool worked = take_fetched(now);
+  // Where a tail's first record starts is not known before its snapshot does.
+  if (takes_log() && catch_up_.state() != CatchUp::State::requested) take_records();
+  if (takes_log() && catch_up_.wants_snapshot()) context_.log.skip(context_.log.committed());
+  worked |= may_confirm && confirm();
+  if (matched_ && catch_up_.is_whole()) worked |= apply(now);
+  if (matched_ && catch_up_.is_whole()) report_flow(now);
   fill_gaps(now);
   return worked;
 }
@@ -106,7 +113,7 @@ bool Follower::poll(Instant now, bool may_confirm) {
 void Follower::check_clock(Instant now) {
   const auto gained = clock_.check(now, newest_stamp_);
   if (!gained) return;
-  if (!catch_up_.is_loading()) context_.withdraw(table::Condition::clock);
+  context_.withdraw(table::Condition::clock);
   context_.counters.clock_faults++;
   if (now < next_clock_note_) return;
   next_clock_note_ = now + 10s;
@@ -118,7 +125,7 @@ void Follower::check_clock(Instant now) {
 }
 
 void Follower::take_records() {
-  Log& log = context_.log;
+  Log& log = catch_up_.receiving();
   if (gaps_.contiguous() <= log.end().position) return;
   try {
     log.extend(gaps_.contiguous());
@@ -152,8 +159,7 @@ bool Follower::apply(Instant now) {
     return true;
   }
   check_hash(now);
-  const bool may_serve =
-      !suspect_ && !context_.needs_snapshot && (log.joined() || !context_.settings.is_voter());
+  const bool may_serve = !suspect_ && catch_up_.is_whole() && (log.joined() || !context_.settings.is_voter());
   if (may_serve) {
     if (const auto proven = proof_.advance(log.applied().position, clock_)) context_.serve(*proven);
   }
@@ -191,25 +197,23 @@ void Follower::report_flow(Instant now) {
     context_.send(primary_, frame::Kind::flow_report, FlowReport{epoch_, *report});
 }
 
+// A voter's snapshot replaces its log, so it must hold all that the voter has confirmed. Starting no earlier
+// than the primary's table also lets the tail begin with the frames that arrive now.
+void Follower::request_snapshot(Instant now) {
+  const Position confirmed =
+      matched_ ? context_.log.end().position : shared_.value_or(history_->entries().front().position);
+  catch_up_.request_snapshot(
+      now, std::max(context_.settings.is_voter() ? confirmed : Position{}, primary_applied_));
+}
+
 void Follower::fill_gaps(Instant now) {
-  const Log& log = context_.log;
+  if (!history_) return;
+  if (!takes_log()) return request_snapshot(now);
   const bool is_voter = context_.settings.is_voter();
-  if (context_.needs_snapshot && !takes_log()) {
-    // A voter's snapshot replaces its log, so it must hold all that the voter has confirmed.
-    if (!history_) return;
-    const Position confirmed =
-        matched_ ? log.end().position : shared_.value_or(history_->entries().front().position);
-    // A donor may have restarted since it offered. Its empty table would only call for another snapshot.
-    const Position committed = matched_ ? log.committed() : Position{};
-    catch_up_.reload(now, *history_, std::max(is_voter ? confirmed : Position{}, committed));
-    return;
-  }
-  if (!matched_) return;
-  catch_up_.set_many_are_behind(monitor_.advice().many_are_behind);
   const bool is_lossy = !is_voter && gaps_.is_loss_chronic(now, now < context_.serves_until);
-  const bool is_for_repair =
-      context_.needs_snapshot || catch_up_.choose_source(now, epoch_, gaps_, primary_oldest_, is_lossy);
-  if (!is_for_repair || gaps_.empty()) return;
+  const Backlog backlog{epoch_, gaps_, primary_oldest_, is_lossy, monitor_.advice().many_are_behind != 0};
+  if (!catch_up_.choose_source(now, backlog) || gaps_.empty()) return;
+  const Log& log = catch_up_.receiving();
   // A plain replica asks only for a gap in what is committed: the standbys ask for the rest, for everyone.
   const Position limit = std::min(log.window().to, is_voter ? gaps_.known() : log.committed());
   const std::span<repair::Range> ranges = gaps_.due(now, limit);

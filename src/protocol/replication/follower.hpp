@@ -2,7 +2,7 @@
 
 #include "flow/monitor.hpp"
 #include "freshness/proof.hpp"
-#include "replication/catch_up.hpp"
+#include "replication/context.hpp"
 
 namespace tidecast::replication {
 
@@ -10,12 +10,12 @@ namespace tidecast::replication {
 class Follower {
  public:
   // `suspect` says that the table's hash differed from the last primary's.
-  Follower(Context& context, CatchUp& catch_up, Epoch epoch, NodeId primary, Incarnation incarnation,
-           bool suspect);
+  Follower(Context& context, Epoch epoch, NodeId primary, Incarnation incarnation, bool suspect);
 
   NodeId primary() const { return primary_; }
   Incarnation primary_incarnation() const { return primary_incarnation_; }
   const Address& primary_clients() const { return primary_clients_; }
+  bool has_history() const { return history_.has_value(); }
   // This log is a prefix of the primary's.
   bool is_matched() const { return matched_; }
   bool is_suspect() const { return suspect_; }
@@ -31,9 +31,9 @@ class Follower {
   void on_frame(Instant now, const Marks& marks, Bytes bytes, bool is_repair);
   // Throws if this node's settings do not fit the cluster's.
   void on_welcome(Instant now, const Welcome& welcome, const log::History& history);
-  // Returns how many of the bytes it is done with.
-  std::size_t on_log_fetched(Instant now, Position position, Bytes bytes);
-  void on_snapshot_loaded() { match(); }
+  // Compares the log, and a snapshot's tail, with the primary's history. `keeps_frames` says that the bytes
+  // received beyond the end are still in place.
+  void match(bool keeps_frames = false);
 
   // True if it did any work.
   bool poll(Instant now, bool may_confirm);
@@ -44,19 +44,22 @@ class Follower {
     std::uint64_t hash;
   };
 
-  void match();
-  bool takes_log() const { return matched_ && (!context_.needs_snapshot || helps_to_open()); }
+  bool takes_log() const {
+    return catch_up_.is_loading() ? has_history() : matched_ && (catch_up_.is_whole() || helps_to_open());
+  }
   // A voter's snapshot must hold all of its log. If the primary has applied less, none can until the epoch
   // opens, which may need this voter. So it follows the log that far without a table.
   bool helps_to_open() const;
   // Returns the end of what it stored.
   Position store(Instant now, Position position, Bytes bytes, bool is_repair);
   void check_clock(Instant now);
+  bool take_fetched(Instant now);
   void take_records();
   bool confirm();
   bool apply(Instant now);
   void check_hash(Instant now);
   void report_flow(Instant now);
+  void request_snapshot(Instant now);
   void fill_gaps(Instant now);
 
   Context& context_;

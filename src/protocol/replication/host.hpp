@@ -4,7 +4,7 @@
 
 #include "frame/header.hpp"
 #include "log/durable.hpp"
-#include "log/fetch_end.hpp"
+#include "log/transfer.hpp"
 #include "replication/messages.hpp"
 
 namespace tidecast::replication {
@@ -26,11 +26,15 @@ class Host {
   virtual void truncate_log(Position end) = 0;
   virtual void install_snapshot(const log::Point& end) = 0;
 
-  // These mean what they do in transfer::Fetcher, and are answered by Peer::on_log_fetched() and
-  // on_fetch_ended().
-  virtual void fetch_log(const Address& donor, Epoch epoch, Position from) = 0;
-  virtual void cancel_log_fetch() = 0;
-  virtual void fetch_snapshot(const Address& donor, Position least_end) = 0;
+  // These mean what they do in transfer::Fetcher. A snapshot starts at `from` or later, and needs no epoch.
+  virtual void fetch(log::Transfer kind, const Address& donor, Epoch epoch, Position from) = 0;
+  virtual void cancel_fetch(log::Transfer kind) = 0;
+  virtual log::Fetched fetched(log::Transfer kind) = 0;
+  virtual void consume(log::Transfer kind, std::size_t bytes) = 0;
+  // Voters only, from a snapshot's fetch() to its cancel_fetch(). These mean what they do in transfer::Saver.
+  virtual bool can_save_snapshot() = 0;
+  virtual void save_snapshot(Bytes bytes) = 0;
+  virtual bool sync_snapshot() = 0;
 
   // Whole records that the table has just applied.
   virtual void on_applied(Bytes records) = 0;

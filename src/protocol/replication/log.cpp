@@ -77,8 +77,8 @@ bool Log::apply(Position pause_at) {
   return sound;
 }
 
-void Log::skip_committed() {
-  Bytes skipped = bytes({applied_.position, std::min(committed_, end_.position)});
+void Log::skip(Position limit) {
+  Bytes skipped = bytes({applied_.position, std::min(limit, end_.position)});
   while (const auto record = log::take_record(skipped)) applied_.advance(*record);
 }
 

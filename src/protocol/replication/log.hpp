@@ -22,6 +22,7 @@ class Log {
   const log::Point& end() const { return end_; }
   Position oldest() const { return oldest_; }
   Position synced() const { return synced_; }
+  log::Ring& ring() { return ring_; }
   std::size_t ring_size() const { return ring_.size(); }
   bool joined() const { return seat_.joined(); }
 
@@ -44,8 +45,8 @@ class Log {
   // Applies committed records, about that many bytes at most, and stops at `pause_at`. False on damage.
   [[nodiscard]] bool apply(Position pause_at);
   bool can_apply() const { return applied_.position < std::min(committed_, end_.position); }
-  // For a table that a snapshot will replace: moves applied() past what is committed, which frees the ring.
-  void skip_committed();
+  // For a table that is not whole: moves applied() past the records under `limit`, which frees the ring.
+  void skip(Position limit);
   // Warms the cache for the records that are waiting for their commit.
   void prepare();
 

@@ -20,22 +20,14 @@ Peer::Peer(const Settings& settings, Host& host, table::Table& table, log::Ring&
       elector_(settings.node, settings.incarnation, recovered.promise, settings.timers.election,
                context_.random.next(), now),
       membership_(context_, recovered.promise, now),
-      catch_up_(context_),
       saved_(recovered.promise),
       last_poll_(now),
       last_scrub_(now),
       heard_primary_(now - settings.timers.election),
-      next_probe_(now + settings.timers.probe) {}
-
-std::size_t Peer::on_log_fetched(Instant now, Position position, Bytes bytes) {
-  return follower_ && catch_up_.is_fetching_log() ? follower_->on_log_fetched(now, position, bytes)
-                                                  : bytes.size();
-}
-
-void Peer::on_fetch_ended(Instant now, const log::FetchEnd& end) {
-  if (!catch_up_.on_fetch_ended(now, end)) return;
-  observe(end.point.epoch);
-  if (follower_) follower_->on_snapshot_loaded();
+      next_probe_(now + settings.timers.probe) {
+  catch_up_.on_log_changed = [this](bool keeps_frames) {
+    if (follower_) follower_->match(keeps_frames);
+  };
 }
 
 // Stamps and timers must only rise. So the node acts as if it were stopped, with its clock held.
@@ -47,7 +39,7 @@ bool Peer::keeps_time(Instant now) {
                 "this node's clock ran back by {} us. It does nothing for that long, unless restarted",
                 (last_poll_ - now) / 1us);
   condition_ = Condition::clock;
-  if (!catch_up_.is_loading()) context_.withdraw(condition_);
+  context_.withdraw(condition_);
   if (primary_) step_down(last_poll_, "its clock ran back");
   if (follower_) follower_->distrust_clock(last_poll_);
   return false;
@@ -71,6 +63,7 @@ bool Peer::poll(Instant now) {
 
   bool worked = false;
   if (follower_) worked = follower_->poll(now, context_.settings.is_voter() && !disk_overdue_);
+  worked |= catch_up_.poll(now, follower_ && follower_->has_history());
   if (context_.settings.is_voter()) run_election(now);
   if (primary_) {
     worked = primary_->poll(now);
@@ -86,7 +79,7 @@ bool Peer::poll(Instant now) {
 
   if (const Condition current = condition(now); current != condition_) {
     condition_ = current;
-    if (!catch_up_.is_loading()) context_.table.set_condition(current);
+    context_.table.set_condition(current);
   }
   context_.host.flush();
   return worked;
@@ -137,7 +130,7 @@ election::Standing Peer::standing(Instant now) const {
   // A new cluster needs all five votes anyway, so its first primary may as well be predictable.
   const bool may_stand =
       (log.end().position > Position{} || context_.settings.node == 0) && membership_.may_stand(now);
-  return {log.end(), log.joined(), may_stand && has_room && !context_.needs_snapshot && !disk_overdue_,
+  return {log.end(), log.joined(), may_stand && has_room && catch_up_.is_whole() && !disk_overdue_,
           hears_primary(now)};
 }
 
@@ -211,7 +204,7 @@ void Peer::probe(Instant now) {
 
 void Peer::scrub(Instant now) {
   const std::int64_t slices = (now - last_scrub_) / kScrubInterval;
-  if (slices == 0 || context_.needs_snapshot) return;
+  if (slices == 0 || !catch_up_.is_whole()) return;
   last_scrub_ = now;
   if (!context_.table.scrub(kScrubBytes * std::min<std::int64_t>(slices, 8))) {
     context_.on_damage("its contents do not match its running hash");
@@ -220,7 +213,7 @@ void Peer::scrub(Instant now) {
 
 Condition Peer::condition(Instant now) const {
   if (catch_up_.is_loading()) return Condition::loading;
-  if (context_.needs_snapshot)
+  if (!catch_up_.is_whole())
     return condition_ == Condition::damaged ? Condition::damaged : Condition::loading;
   if (follower_ && follower_->is_suspect()) return Condition::damaged;
   if (!hears_primary(now)) return Condition::no_primary;
@@ -253,9 +246,9 @@ Address Peer::primary_clients(Instant now) const {
   return primary_ ? context_.settings.clients : follower_->primary_clients();
 }
 
-Epoch Peer::donor_epoch() const {
-  if (context_.log.is_frozen()) return {};
-  return primary_ || (follower_ && follower_->is_matched()) ? epoch() : Epoch{};
+log::Offer Peer::offer() const {
+  const bool is_primarys = primary_ || (follower_ && follower_->is_matched());
+  return {is_primarys && !log().is_frozen() ? epoch() : Epoch{}, log().applied().position};
 }
 
 Report Peer::report(Instant now) {

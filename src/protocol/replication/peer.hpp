@@ -21,9 +21,6 @@ class Peer {
   // cluster's.
   void on_message(Instant now, const frame::Message& message);
   void on_disk(const log::DiskProgress& progress) { context_.log.on_disk(progress); }
-  // Returns how many of the bytes it is done with. Offer the rest again after a poll().
-  std::size_t on_log_fetched(Instant now, Position position, Bytes bytes);
-  void on_fetch_ended(Instant now, const log::FetchEnd& end);
 
   // `now` must have been read after every message given so far was received. True if it did any work, and
   // should be called again at once.
@@ -48,10 +45,12 @@ class Peer {
   // The primary that this node is or hears, and where it takes clients.
   std::optional<NodeId> primary(Instant now) const;
   Address primary_clients(Instant now) const;
-  // The epoch whose primary's log this node can donate, up to log().applied(). Zero if none.
-  Epoch donor_epoch() const;
-  // The table holds the state at log().applied(), and no other thread is writing it.
-  bool table_is_whole() const { return !context_.needs_snapshot; }
+  // The log that this node may give to others.
+  log::Offer offer() const;
+  // How far its log is known to be both acknowledged and the primary's. Zero if that is not known.
+  Position acknowledged() const { return offer().epoch != Epoch{} ? log().acknowledged() : Position{}; }
+  // The table holds the state at log().applied().
+  bool table_is_whole() const { return catch_up_.is_whole(); }
 
   // Zero until this node is a member of one.
   ClusterId cluster() const {
@@ -101,7 +100,7 @@ class Peer {
   writes::Sequencer sequencer_;
   election::Elector elector_;
   Membership membership_;
-  CatchUp catch_up_;
+  CatchUp& catch_up_ = context_.catch_up;
   // At most one of these two.
   std::optional<Primary> primary_;
   std::optional<Follower> follower_;

@@ -123,7 +123,7 @@ bool Peer::accept_primary(Instant now, const frame::Message& message, Epoch fram
   observe(frame_epoch);
   if (primary_ || frame_epoch == Epoch{}) return false;
   if (!follower_) {
-    follower_.emplace(context_, catch_up_, frame_epoch, message.sender, message.incarnation, suspect_);
+    follower_.emplace(context_, frame_epoch, message.sender, message.incarnation, suspect_);
     context_.note(Host::Level::info, "following node {} in epoch {}", message.sender, frame_epoch.value);
     successor_ = {};
     urgent_probes_ = 0;
@@ -161,7 +161,7 @@ void Peer::on_vote_request(Instant now, const frame::Message& message,
 // since a restart costs the seat, and gains nothing for a voter that is only cut off.
 void Peer::consider_restart(Instant now) {
   const bool has_table_on_disk = context_.settings.is_voter() && context_.log.end().position > Position{};
-  if (!context_.needs_snapshot || !has_table_on_disk || catch_up_.is_loading() || hears_primary(now)) return;
+  if (!catch_up_.wants_snapshot() || !has_table_on_disk || hears_primary(now)) return;
   if (!blocking_since_) blocking_since_ = now;
   if (now - *blocking_since_ > 40 * context_.timers().election) {
     context_.note(Host::Level::warning, "no primary to reload from; starting again from disk");

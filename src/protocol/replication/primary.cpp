@@ -175,7 +175,8 @@ bool Primary::poll(Instant now) {
   if (handover_ && handover_->is_forced && handover_->called) {
     // Its clock may be what ails it, and then its deadline would outlast the successor's first write.
     context_.withdraw(table::Condition::no_primary);
-  } else if (broadcaster_.vouched() > freshness::Stamp{} && !log.can_apply() && !context_.needs_snapshot) {
+  } else if (broadcaster_.vouched() > freshness::Stamp{} && !log.can_apply() &&
+             context_.catch_up.is_whole()) {
     context_.serve(stamper_.when(broadcaster_.vouched()));
   }
 

@@ -48,7 +48,7 @@ class Primary {
   }
 
   // Why this node should step down, if it should.
-  const char* failing() const { return context_.needs_snapshot ? "its table is unsound" : failing_; }
+  const char* failing() const { return !context_.catch_up.is_whole() ? "its table is unsound" : failing_; }
 
   // Pauses writes and asks a standby to stand. Returns it, or nothing if none, or not that one, is fit.
   std::optional<NodeId> hand_over(Instant now, std::optional<NodeId> to);

@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "base/cluster_id.hpp"
-#include "snapshot/snapshot.hpp"
+#include "disk/backup_stream.hpp"
 
 namespace tidecast::node {
 namespace {
@@ -90,8 +90,8 @@ resp::Fields Front::info() {
                {"unauthentic_frames", rejections.unauthentic},
                {"replayed_frames", rejections.replayed},
                {"other_version_frames", rejections.other_version},
-               {"snapshot_catchup_bytes", machine_.fetcher().snapshot_bytes()},
-               {"snapshot_catchup_us", static_cast<std::uint64_t>(machine_.fetcher().snapshot_time() / 1us)},
+               {"snapshot_catchup_bytes", counters.snapshot_bytes},
+               {"snapshot_catchup_us", static_cast<std::uint64_t>(counters.snapshot_time / 1us)},
                {"snapshots_running", machine_.donor().snapshots_running()},
                {"snapshots_given", machine_.donor().snapshots_given()},
                {"logs_given", machine_.donor().logs_given()}});
@@ -165,7 +165,7 @@ void Front::send_snapshot(const Sink& sink, const std::stop_token& stop) {
     if (report.serving) break;
     if (Clock::now() > limit) fail("STALE {} 0", table::name(report.condition));
   }
-  snapshot::write(machine_.feed(), sink, {}, stop);
+  disk::send_backup(machine_.feed(), sink, stop);
 }
 
 void Front::send_log(Sequence from, bool follow, const Sink& sink, const std::stop_token& stop) {

@@ -13,7 +13,6 @@ namespace {
 // A second network is waited for this long, which leaves time for a repair within the default bound.
 constexpr int kSkewHeartbeats = 2;
 constexpr int kFramesPerTurn = 32;
-constexpr std::size_t kFetchedBytesPerTurn = 64 * 1024;
 
 Address default_catchup_address(const std::string& interface) {
   const Fd probe(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
@@ -48,7 +47,9 @@ Machine::Machine(const config::Config& config, Incarnation incarnation, Doorbell
       table_(config.table, config.memory, config.table_group),
       table_file_(table_.memory(), config.table),
       ring_(config.retransmit_buffer),
-      feed_(table_) {
+      feed_(table_),
+      log_fetcher_(transfer_options_, log::Transfer::log, bell),
+      snapshot_fetcher_(transfer_options_, log::Transfer::snapshot, bell) {
   Fd listener =
       listen_on(config.catchup.listen ? config.catchup.listen : default_catchup_address(config.interface));
   catchup_address_ = local_address(listener.get());
@@ -63,12 +64,11 @@ Machine::Machine(const config::Config& config, Incarnation incarnation, Doorbell
   }
   table_.reserve_all();  // Only now, so that recovery and the page faults overlap.
   donor_.emplace(transfer_options_, std::move(listener), feed_, disk());
-  fetcher_.emplace(transfer_options_, table_, disk(), bell);
+  if (disk_) saver_.emplace(*disk_, config.background_cores, bell);
 }
 
 Machine::~Machine() {
   feed_.abort();
-  fetcher_.reset();
   table_.withdraw(table::Condition::stopped);
 }
 
@@ -94,26 +94,7 @@ bool Machine::deliver(Instant now, replication::Peer& peer) {
   }
   if (disk_) peer.on_disk(disk_->progress());
   const bool mended = peer.table_is_whole() && table_file_.poll(now);
-  return (is_fetching_ && deliver_fetched(now, peer)) || frames > 0 || mended;
-}
-
-bool Machine::deliver_fetched(Instant now, replication::Peer& peer) {
-  if (const auto [position, bytes] = fetcher_->peek(); !bytes.empty()) {
-    const std::size_t taken =
-        peer.on_log_fetched(now, position, bytes.first(std::min(bytes.size(), kFetchedBytesPerTurn)));
-    fetcher_->consume(taken);
-    return taken > 0;
-  }
-  const auto ending = fetcher_->take_ending();
-  if (!ending) return false;
-  is_fetching_ = false;
-  if (ending->result == log::FetchEnd::Result::failed) {
-    if (ending->cause != last_fetch_failure_)
-      spdlog::warn("catch-up will try another donor: {}", ending->cause);
-    last_fetch_failure_ = ending->cause;
-  }
-  peer.on_fetch_ended(now, *ending);
-  return true;
+  return frames > 0 || mended;
 }
 
 void Machine::publish(const replication::Peer& peer) {
@@ -124,32 +105,33 @@ void Machine::publish(const replication::Peer& peer) {
     disk_->remake(log.applied(), log.end().position);
     disk_->set_table_bytes(table_.used());
   }
-  const Epoch epoch = peer.donor_epoch();
-  donor_->offer(epoch, log.applied().position);
-  if (epoch == Epoch{} || log.acknowledged() == Position{}) return;
+  donor_->offer(peer.offer());
+  if (peer.acknowledged() == Position{}) return;
   disk_->set_acknowledged(log.acknowledged());
   acknowledged_.store(std::min(log.acknowledged(), log.applied().position).value, std::memory_order_release);
 }
 
-void Machine::fetch_log(const Address& donor, Epoch epoch, Position from) {
-  fetcher_->fetch_log(donor, epoch, from);
-  is_fetching_ = true;
+void Machine::set_affiliation(const frame::Affiliation& affiliation) {
+  network_.envelope().set_affiliation(affiliation);
+  donor_->set_cluster(cluster_ = affiliation.cluster);
 }
 
-void Machine::cancel_log_fetch() {
-  fetcher_->cancel_log();
-  is_fetching_ = false;
+void Machine::fetch(log::Transfer kind, const Address& donor, Epoch epoch, Position from) {
+  if (kind == log::Transfer::snapshot) {
+    feed_.abort();
+    if (saver_) saver_->begin();
+  }
+  fetcher(kind).fetch(donor, {epoch, from, cluster_});
 }
 
-void Machine::fetch_snapshot(const Address& donor, Position least_end) {
-  feed_.abort();
-  fetcher_->fetch_snapshot(donor, least_end);
-  is_fetching_ = true;
+void Machine::cancel_fetch(log::Transfer kind) {
+  fetcher(kind).cancel();
+  if (kind == log::Transfer::snapshot && saver_) saver_->cancel();
 }
 
 void Machine::complete(replication::Report& report) {
   report.ring_drops = network_.ring_drops();
-  report.catchup_bytes = is_fetching_ ? fetcher_->bytes_received() : 0;
+  report.catchup_bytes = log_fetcher_.bytes_received() + snapshot_fetcher_.bytes_received();
   if (!table_file_.trouble().empty()) {
     report.serving = false;
     report.condition = table::Condition::loading;

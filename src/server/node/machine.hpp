@@ -9,6 +9,7 @@
 #include "replication/peer.hpp"
 #include "transfer/donor.hpp"
 #include "transfer/fetcher.hpp"
+#include "transfer/saver.hpp"
 
 namespace tidecast::node {
 
@@ -37,7 +38,6 @@ class Machine final : public replication::Host {
   snapshot::Feed& feed() { return feed_; }
   disk::Disk* disk() { return disk_ ? &*disk_ : nullptr; }
   const transfer::Donor& donor() const { return *donor_; }
-  const transfer::Fetcher& fetcher() const { return *fetcher_; }
   // How far the log is known to be both acknowledged and the primary's.
   Position acknowledged() const { return {acknowledged_.load(std::memory_order_acquire)}; }
 
@@ -45,16 +45,18 @@ class Machine final : public replication::Host {
     network_.send(to, kind, head, tail);
   }
   void flush() override { network_.flush(); }
-  void set_affiliation(const frame::Affiliation& affiliation) override {
-    network_.envelope().set_affiliation(affiliation);
-  }
+  void set_affiliation(const frame::Affiliation& affiliation) override;
   void write_log(Position end) override { disk_->write_to(end); }
   void save(const log::Promise& promise) override { disk_->save(promise); }
   void truncate_log(Position end) override { disk_->truncate(end); }
   void install_snapshot(const log::Point& end) override { disk_->install(end); }
-  void fetch_log(const Address& donor, Epoch epoch, Position from) override;
-  void cancel_log_fetch() override;
-  void fetch_snapshot(const Address& donor, Position least_end) override;
+  void fetch(log::Transfer kind, const Address& donor, Epoch epoch, Position from) override;
+  void cancel_fetch(log::Transfer kind) override;
+  log::Fetched fetched(log::Transfer kind) override { return fetcher(kind).fetched(); }
+  void consume(log::Transfer kind, std::size_t bytes) override { fetcher(kind).consume(bytes); }
+  bool can_save_snapshot() override { return saver_->has_room(); }
+  void save_snapshot(Bytes bytes) override { saver_->append(bytes); }
+  bool sync_snapshot() override { return saver_->finish(); }
   void on_applied(Bytes records) override { feed_.on_applied(records); }
   void complete(replication::Report& report) override;
   std::int64_t unix_ns() override;
@@ -62,7 +64,9 @@ class Machine final : public replication::Host {
   void restart() override { wants_restart_ = true; }
 
  private:
-  bool deliver_fetched(Instant now, replication::Peer& peer);
+  transfer::Fetcher& fetcher(log::Transfer kind) {
+    return kind == log::Transfer::log ? log_fetcher_ : snapshot_fetcher_;
+  }
 
   const config::Config& config_;
   const Incarnation incarnation_;
@@ -77,9 +81,9 @@ class Machine final : public replication::Host {
   std::optional<disk::Disk> disk_;
   Address catchup_address_;
   std::optional<transfer::Donor> donor_;
-  std::optional<transfer::Fetcher> fetcher_;
-  bool is_fetching_ = false;
-  std::string last_fetch_failure_;
+  transfer::Fetcher log_fetcher_, snapshot_fetcher_;
+  std::optional<transfer::Saver> saver_;
+  ClusterId cluster_;
 
   std::atomic<std::uint64_t> acknowledged_{0};
   bool wants_restart_ = false;

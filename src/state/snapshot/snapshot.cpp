@@ -1,21 +1,8 @@
 #include "snapshot/snapshot.hpp"
 
-#include <thread>
-
-#include "snapshot/writer.hpp"
+#include "snapshot/scanner.hpp"
 
 namespace tidecast::snapshot {
-
-log::Point write(Feed& feed, const Sink& sink, Position least_start, const std::stop_token& stop) {
-  SnapshotWriter writer(feed, least_start);
-  while (!stop.stop_requested()) {
-    const SnapshotWriter::Step step = writer.step(sink);
-    if (step == SnapshotWriter::Step::done) return writer.end();
-    // Being woken instead would cost the table's thread a system call.
-    if (step == SnapshotWriter::Step::waiting) std::this_thread::sleep_for(500us);
-  }
-  fail("the snapshot was stopped");
-}
 
 void write_still(const table::Table& table, const log::Point& applied, const Sink& sink) {
   write_preamble({table.capacity()}, sink);

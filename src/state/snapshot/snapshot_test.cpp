@@ -2,8 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include <future>
-
 #include "snapshot/loader.hpp"
 #include "snapshot/splicer.hpp"
 #include "snapshot/test_book.hpp"
@@ -211,7 +209,12 @@ TEST(Snapshot, SeveralThreadsWriteWhileTheTableChanges) {
     const std::jthread node = book.run([&] { book.churn(5000, 64); });
     std::vector<std::jthread> writers;
     writers.reserve(streams.size());
-    for (Buffer& stream : streams) writers.emplace_back([&] { write(book.feed, into(stream), {}, {}); });
+    for (Buffer& stream : streams) {
+      writers.emplace_back([&] {
+        for (SnapshotWriter writer(book.feed, {}); writer.step(into(stream)) != SnapshotWriter::Step::done;)
+          std::this_thread::yield();
+      });
+    }
   }
   for (const Buffer& stream : streams) {
     table::Table copy(kCapacity);
@@ -270,15 +273,6 @@ TEST(Snapshot, AbortFailsRunningAndWaitingWritersButNotLaterOnes) {
   EXPECT_THAT([&] { running.step(into(stream)); }, ThrowsMessage<Error>(HasSubstr("abandoned")));
   EXPECT_THAT([&] { waiting.step(into(stream)); }, ThrowsMessage<Error>(HasSubstr("abandoned")));
   expect_state_of(book, write_while(book, [] {}, kChunkBytes));
-}
-
-TEST(Snapshot, StopEndsAWriterThatNobodyPolls) {
-  TestBook book(kCapacity);
-  std::stop_source stop;
-  auto writing =
-      std::async(std::launch::async, [&] { write(book.feed, [](Bytes) {}, {}, stop.get_token()); });
-  stop.request_stop();
-  EXPECT_THROW(writing.get(), Error);
 }
 
 TEST(Snapshot, OnlySoManyAtOnce) {

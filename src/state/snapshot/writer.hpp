@@ -22,7 +22,10 @@ class SnapshotWriter {
   // records overflowed their queue.
   Step step(const Sink& sink);
 
-  // Only records and the end remain to be written. For tests, which act at that moment.
+  // Of the records that it carries: all so far, and those that the next step will write.
+  std::uint64_t record_bytes() { return tap_.records().pushed(); }
+  std::uint64_t waiting_bytes() { return record_bytes() - tap_.records().popped(); }
+  // Only records and the end remain to be written.
   bool has_scanned() const { return scanner_.is_done(); }
   // Once done.
   const log::Point& start() const { return tap_.start(); }

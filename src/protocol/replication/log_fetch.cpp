@@ -1,0 +1,103 @@
+#include "replication/log_fetch.hpp"
+
+#include "base/coverage.hpp"
+#include "replication/context.hpp"
+
+namespace tidecast::replication {
+namespace {
+
+// A larger hole comes from a standby's log even if the primary still holds it: its time belongs to new
+// writes.
+constexpr std::uint64_t kMostRepaired = 2 << 20;
+// A transfer runs until the hole is this many times smaller, so that it does not stop and start.
+constexpr std::uint64_t kHysteresis = 16;
+// Standbys trim at different times, so one refusal does not mean that all lack the bytes.
+constexpr int kLogDonorsTried = 3;
+
+}  // namespace
+
+void LogFetch::enter(State next, Instant due) {
+  require(next != State::fetching || state_ == State::far, "only a node that is far behind fetches the log");
+  if (state_ == State::fetching) context_.host.cancel_fetch(log::Transfer::log);
+  if (next == State::near) {
+    donor_.on_needless();
+    tries_ = {};
+    first_gap_.reset();
+  }
+  state_ = next;
+  due_ = due;
+}
+
+LogFetch::Source LogFetch::choose(Instant now, const Log& log, const Backlog& backlog) {
+  const bool is_fetching = state_ == State::fetching;
+  const bool is_held = backlog.gaps.contiguous() >= backlog.oldest;
+  const bool can_nack = !is_stuck(now, log, backlog.gaps) && is_held;
+  const std::uint64_t most = std::min(kMostRepaired, log.ring_size() / 4) / (is_fetching ? kHysteresis : 1);
+  if (can_nack && !backlog.is_lossy && backlog.gaps.missing_under(log.committed()) <= most) {
+    context_.counters.log_catchups += is_fetching;
+    if (state_ != State::near) reset();
+    return Source::nacks;
+  }
+
+  // The primary may be about to say that many are behind.
+  if (state_ == State::near) enter(State::far, now + context_.timers().behind_notice());
+  if (is_fetching && now >= due_) on_end(now, {.cause = "it sends nothing"});
+  if (state_ == State::far && can_nack && backlog.many_are_behind) {
+    donor_.on_needless();
+    return Source::nacks;
+  }
+  if (log.end().position == Position{} || tries_.logs_gone >= kLogDonorsTried || (!is_held && is_outrun(log)))
+    return Source::snapshot;
+  if (state_ == State::fetching || (now < due_ && can_nack && !context_.settings.is_voter()))
+    return Source::standby;
+
+  if (const Address donor = donor_.take(now)) {
+    context_.note(Host::Level::info, "fetching the log after write {} from {}", log.end().sequence.value,
+                  donor.to_string());
+    context_.host.fetch(log::Transfer::log, donor, backlog.epoch, log.end().position);
+    enter(State::fetching, {});
+    on_progress(now);
+  }
+  return is_held && tries_.failures > 0 ? Source::nacks : Source::standby;
+}
+
+// On a full link every donor seems stalled, and each new start wastes what was on its way.
+void LogFetch::on_progress(Instant now) {
+  due_ = now + context_.timers().transfer_idle / 4 * (1 + std::min(tries_.failures, 7));
+}
+
+void LogFetch::on_end(Instant now, const log::FetchEnd& end) {
+  if (tries_.failures++ < kLogDonorsTried && !end.is_log_gone) {
+    context_.note(Host::Level::warning, "catch-up will try another donor: cannot fetch the log from {}: {}",
+                  donor_.taken().to_string(), end.cause);
+  }
+  tries_.logs_gone += end.is_log_gone;
+  donor_.on_failure(end.is_log_gone ? now : now + context_.timers().probe / 10);
+  enter(State::far, now);
+}
+
+// As on a path that drops large frames. Once stuck it stays so until no gap is left, since the next would be
+// too.
+bool LogFetch::is_stuck(Instant now, const Log& log, const repair::Gaps& gaps) {
+  const Position first = gaps.contiguous();
+  if (gaps.empty() || first >= std::min(log.committed(), log.window().to)) {
+    first_gap_.reset();
+  } else if (first_gap_ && now - first_gap_->second > context_.timers().transfer_idle) {
+    cover<"catch-up: a gap never fills">();
+    return true;
+  } else if (!first_gap_ || first_gap_->first != first) {
+    first_gap_ = {first, now};
+  }
+  return false;
+}
+
+// It has lost more ground than a snapshot would cost. If it is this node that cannot apply as fast, a
+// snapshot would not help.
+bool LogFetch::is_outrun(const Log& log) {
+  const std::uint64_t lag = std::max(log.committed(), log.end().position) - log.end().position;
+  tries_.least_lag = std::min(tries_.least_lag, lag);
+  return context_.catch_up.is_whole() && log.window().size() >= log.ring_size() / 2 &&
+         lag - tries_.least_lag > context_.table.used() + log.ring_size();
+}
+
+}  // namespace tidecast::replication

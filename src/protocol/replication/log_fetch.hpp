@@ -1,0 +1,67 @@
+#pragma once
+
+#include "log/transfer.hpp"
+#include "repair/gaps.hpp"
+#include "replication/log.hpp"
+#include "replication/named_donor.hpp"
+
+namespace tidecast::replication {
+
+struct Context;
+
+// What a follower knows of the log that it lacks.
+struct Backlog {
+  Epoch epoch;
+  const repair::Gaps& gaps;
+  Position oldest;               // The start of the primary's retransmit buffer.
+  bool is_lossy = false;         // It loses so many frames that it takes a standby's log even for small gaps.
+  bool many_are_behind = false;  // One broadcast serves them all, where transfers would share the network.
+};
+
+// CatchUp's part for the log: whether its gaps are left to NACKs, or filled from a standby's disk.
+class LogFetch {
+ public:
+  enum class State {
+    near,      // NACKs will do.
+    far,       // They will not, and no transfer is under way.
+    fetching,  // A standby streams its log until the node is near again.
+  };
+  enum class Source { nacks, standby, snapshot };
+
+  explicit LogFetch(Context& context) : context_(context) {}
+
+  State state() const { return state_; }
+  const NamedDonor& donor() const { return donor_; }
+  void on_named(const Address& donor) { donor_.on_named(donor); }
+  // For another epoch or another log.
+  void reset() { enter(State::near, {}); }
+
+  // Call it on every turn. Starts and ends transfers, and says where the missing bytes must come from.
+  Source choose(Instant now, const Log& log, const Backlog& backlog);
+  // Bytes have arrived, or the transfer has ended.
+  void on_progress(Instant now);
+  void on_end(Instant now, const log::FetchEnd& end);
+
+ private:
+  // Since the node was last near.
+  struct Tries {
+    int failures = 0;
+    int logs_gone = 0;
+    std::uint64_t least_lag = UINT64_MAX;  // In bytes.
+  };
+
+  // The only place where the state changes. `due` is when to start a transfer, or to give one up.
+  void enter(State next, Instant due);
+  bool is_stuck(Instant now, const Log& log, const repair::Gaps& gaps);
+  bool is_outrun(const Log& log);
+
+  Context& context_;
+  State state_ = State::near;
+  Instant due_{};
+  NamedDonor donor_;
+  Tries tries_;
+  // The first gap under the commit mark, and since when it has started there.
+  std::optional<std::pair<Position, Instant>> first_gap_;
+};
+
+}  // namespace tidecast::replication

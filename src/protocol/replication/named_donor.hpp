@@ -1,0 +1,42 @@
+#pragma once
+
+#include <utility>
+
+#include "base/address.hpp"
+
+namespace tidecast::replication {
+
+// The donor that the primary last named for one kind of transfer. Each naming is good for one try.
+class NamedDonor {
+ public:
+  void on_named(const Address& donor) { named_ = donor; }
+  // Empty if there is none, or if it is too soon after a failure.
+  Address take(Instant now) {
+    if (now < retry_at_) return {};
+    is_awaited_ = !named_;
+    if (named_) taken_ = named_;
+    return std::exchange(named_, {});
+  }
+  // One that was named meanwhile may be the same, so it is forgotten.
+  void on_failure(Instant retry_at) {
+    named_ = {};
+    failed_ = taken_;
+    retry_at_ = retry_at;
+  }
+  void on_needless() {
+    failed_ = {};
+    is_awaited_ = false;
+  }
+
+  // A probe would bring one.
+  bool is_awaited() const { return is_awaited_; }
+  const Address& taken() const { return taken_; }
+  const Address& failed() const { return failed_; }
+
+ private:
+  Address named_, taken_, failed_;
+  Instant retry_at_{};
+  bool is_awaited_ = false;
+};
+
+}  // namespace tidecast::replication
