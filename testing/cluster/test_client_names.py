@@ -101,5 +101,11 @@ def test_a_full_table_takes_a_kill_switch_and_its_dead_names_can_be_found(start_
     bare.call("PATIENCE", 10_000_000)
     assert bare.call("ONCENAMES") == [*([b"dead-%d" % index, 1, number] for index, number in enumerate(dead)),
                                       [b"keeper", 10_001, keeper.sequence]]
+    before = lab.info(0)
     bare.call("WRITE", "FORGET", "dead-0")
+    after = lab.info(0)
+    assert int(before["once_names"]) - 1 == int(after["once_names"]) == len(dead)
+    assert 900 < int(before["once_bytes"]) - int(after["once_bytes"]) < 1200
+    for index in range(len(dead)):
+        bare.call("WRITE", "FORGET", f"dead-{index}")
     bare.call("WRITE", "ONCE", "new", 1, "PUT", "halt", "0")

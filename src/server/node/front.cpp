@@ -68,12 +68,16 @@ resp::Fields Front::info() {
                       machine_.rejections(), machine_.send_drops(), waiting);
   });
   resp::Fields fields = describe(config_.node, report, primary);
-  const auto [cluster, warnings] =
-      mailbox_.ask([&] { return std::pair(peer_.cluster(), peer_.warnings(Clock::now())); });
+  const auto [cluster, warnings, once_names, once_bytes] = mailbox_.ask([&] {
+    return std::tuple(peer_.cluster(), peer_.warnings(Clock::now()), table().once_names(),
+                      table().once_bytes());
+  });
   add(fields, {{"primary", to_text(primary_clients)},
                {"cluster_id", to_string(cluster)},
                {"membership", fmt::format("{}", fmt::join(warnings, " | "))},
                {"memory_capacity", config_.memory},
+               {"once_names", once_names},
+               {"once_bytes", once_bytes},
                {"staleness_us", static_cast<std::uint64_t>(config_.timers.staleness / 1us)},
                {"unacknowledged_bytes", unacknowledged},
                {"frames_sent", counters.frames_sent},
