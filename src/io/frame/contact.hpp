@@ -24,6 +24,7 @@ class Contact {
   struct Session {
     Incarnation incarnation;
     Cipher cipher;
+    std::optional<std::uint16_t> key_id;  // Of the cluster key behind `cipher`. Empty if that may be gone.
     ReplayWindow broadcasts, unicasts;
     std::uint64_t next_broadcast = 0;  // One above the highest serial number.
 
@@ -37,9 +38,14 @@ class Contact {
   }
 
   // Forgets the incarnation that has been silent longest, if there is no room.
-  Session* add(Incarnation incarnation, Cipher cipher) {
+  Session* add(Incarnation incarnation, Cipher cipher, std::uint16_t key_id) {
     if (sessions_.size() == kIncarnations) sessions_.pop_back();
-    return sessions_.emplace_back(std::make_unique<Session>(Session{incarnation, std::move(cipher)})).get();
+    return sessions_.emplace_back(std::make_unique<Session>(Session{incarnation, std::move(cipher), key_id}))
+        .get();
+  }
+
+  void forget_keys() {
+    for (const auto& session : sessions_) session->key_id.reset();
   }
 
   // Call it for each frame that the session's window admits.

@@ -45,9 +45,15 @@ struct Envelope::State {
     Secret secret;
   };
 
+  static std::vector<ClusterKey> name(const Keyring& ring) {
+    std::vector<ClusterKey> named;
+    named.reserve(ring.keys.size());
+    for (const Secret& key : ring.keys) named.push_back({key_id(key), key});
+    return named;
+  }
+
   State(const Keyring& ring, NodeId node, Incarnation incarnation, Mac mac)
-      : cipher(cipher_of(ring.keys.at(0), incarnation)) {
-    for (const Secret& key : ring.keys) keys.push_back({key_id(key), key});
+      : cipher(cipher_of(ring.keys.at(0), incarnation)), keys(name(ring)) {
     sources.fill(mac);
     next = {.ether_type = kEtherTypeBigEndian,
             .version = kVersion,
@@ -63,15 +69,20 @@ struct Envelope::State {
   // Decrypts into `body`, and returns the sender's session. Null, with nothing remembered, if not authentic.
   Contact::Session* authenticate(const Header& header, Bytes sealed) {
     Contact::Session* known = find(header);
-    if (known != nullptr) [[likely]]
+    if (known != nullptr && known->key_id == header.key_id) [[likely]]
       return known->cipher.open(header.counter, bytes_of(header), sealed, body.data()) ? known : nullptr;
 
     const auto key = std::ranges::find(keys, header.key_id, &ClusterKey::id);
     if (key == keys.end()) return nullptr;
     Cipher theirs = cipher_of(key->secret, header.incarnation);
     if (!theirs.open(header.counter, bytes_of(header), sealed, body.data())) return nullptr;
+    if (known != nullptr) {
+      known->cipher = std::move(theirs);
+      known->key_id = header.key_id;
+      return known;
+    }
     if (header.sender >= contacts.size()) contacts.resize(header.sender + 1);
-    return contacts[header.sender].add(header.incarnation, std::move(theirs));
+    return contacts[header.sender].add(header.incarnation, std::move(theirs), header.key_id);
   }
 
   bool is_authentic(const Header& header, Bytes rest) {
@@ -100,6 +111,14 @@ Envelope::Envelope(const Keyring& keys, NodeId node, Incarnation incarnation, Ma
     : state_(std::make_unique<State>(keys, node, incarnation, mac)) {}
 
 Envelope::~Envelope() = default;
+
+void Envelope::set_keys(const Keyring& keys) {
+  State& state = *state_;
+  state.cipher = cipher_of(keys.keys.at(0), state.next.incarnation);
+  state.keys = State::name(keys);
+  state.next.key_id = state.keys.front().id;
+  for (Contact& contact : state.contacts) contact.forget_keys();
+}
 
 void Envelope::set_source(std::size_t side, const Mac& mac) { state_->sources[side] = mac; }
 

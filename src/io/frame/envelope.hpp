@@ -24,6 +24,8 @@ class Envelope {
   Envelope(const Keyring& keys, NodeId node, Incarnation incarnation, Mac mac);
   ~Envelope();
 
+  // Counters go on, and so do the replay windows: a change of key makes no frame new again.
+  void set_keys(const Keyring& keys);
   void set_source(std::size_t side, const Mac& mac);
   // A multicast address, in place of the broadcast address.
   void set_group(const Mac& group);

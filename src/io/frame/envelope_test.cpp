@@ -54,6 +54,21 @@ TEST_F(EnvelopeTest, OpensWhatWasSealedHoweverItWasSplit) {
   }
 }
 
+TEST_F(EnvelopeTest, KeysRotateWithinOneIncarnationAndReopenNoFrame) {
+  const Buffer first = sender.frame();
+  const Buffer late = sender.frame();
+  const Buffer too_late = sender.frame();
+  ASSERT_TRUE(receiver.open(first));
+  receiver.set_keys({{kOldKey, kNewKey}});
+  sender.set_keys({{kNewKey, kOldKey}});
+  EXPECT_TRUE(receiver.open(sender.frame()));
+  EXPECT_TRUE(receiver.open(late));
+  EXPECT_FALSE(receiver.open(first));
+  receiver.set_keys({{kNewKey}});
+  EXPECT_FALSE(receiver.open(too_late));
+  EXPECT_TRUE(receiver.open(sender.frame()));
+}
+
 TEST_F(EnvelopeTest, AHeadMayBeLongerOrShorterThanTheReceiverExpects) {
   using Four = std::array<char, 4>;
   const Message longer = receiver.open(sender.frame(1, "header", "tail")).value();

@@ -3,12 +3,12 @@
 #include <vector>
 
 #include "base/clock.hpp"
-#include "frame/keys.hpp"
+#include "frame/shared_keyring.hpp"
 
 namespace tidecast::transfer {
 
 struct Options {
-  frame::Keyring keys;
+  frame::SharedKeyring keys;
   std::vector<int> cores;                       // Empty: anywhere.
   Duration idle_limit = 1s;                     // A transfer that moves nothing for this long is given up.
   std::uint64_t bytes_per_second = 2ULL << 30;  // For each donor, over all its transfers.

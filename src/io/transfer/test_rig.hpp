@@ -17,7 +17,9 @@ constexpr Duration kPatient = 60s;
 
 inline Options test_options(Duration idle_limit = kPatient, std::initializer_list<int> keys = {1}) {
   Options options{.idle_limit = idle_limit};
-  for (const int key : keys) options.keys.keys.push_back({static_cast<std::byte>(key)});
+  frame::Keyring ring;
+  for (const int key : keys) ring.keys.push_back({static_cast<std::byte>(key)});
+  options.keys = ring;
   return options;
 }
 

@@ -12,6 +12,7 @@
 #include "base/doorbell.hpp"
 #include "base/io.hpp"
 #include "base/spsc_queue.hpp"
+#include "resp/series.hpp"
 #include "writes/batch.hpp"
 
 namespace tidecast::table {
@@ -59,10 +60,13 @@ class Backend {
   // Only to scan().
   virtual const table::Table& table() = 0;
 
-  // These wait for one turn of the node's thread: microseconds as a rule. All throw an Error for the client.
+  // Hurries the node's thread. True once the calls below reflect the node as of `asked`, or as of when that
+  // thread got stuck. Neither this nor they wait for it.
+  virtual bool refresh(Instant /*asked*/) { return true; }
 
   // INFO. It includes `node`, `role`, `epoch`, `applied_seq`, `serving`, `reason` and `primary` (host:port).
   virtual Fields info() = 0;
+  virtual Series series() { return {}; }
   // NODES: what this node knows of each node. The primary knows them all.
   virtual std::vector<Fields> nodes() = 0;
   struct StateHash {

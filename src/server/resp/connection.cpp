@@ -13,7 +13,7 @@ constexpr Duration kLingerTime = 1s;
 
 Connection::Connection(Context& context, Fd fd, Role role)
     : context_(context),
-      socket_(std::move(fd), context.services.tls ? &*context.services.tls : nullptr),
+      socket_(std::move(fd), context.credentials->tls ? &*context.credentials->tls : nullptr),
       input_(context.memory),
       phase_began_(context.now),
       session_(context, *this, role) {}

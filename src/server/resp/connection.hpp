@@ -23,6 +23,8 @@ class Connection {
   // Closes at once. advance() still has to be called until it returns Wait::removal.
   void abort();
 
+  // After a reload: its user has been removed, or has a lesser role now.
+  bool has_lost_its_role() { return !session_.renew_role(); }
   // It has taken too long to log in, or to leave.
   bool overdue() const;
   // What abort() would free.

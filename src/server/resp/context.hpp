@@ -3,9 +3,10 @@
 
 #include <tidecast/reader.hpp>
 
+#include "base/replaceable.hpp"
 #include "config/config.hpp"
-#include "resp/passwords.hpp"
-#include "resp/socket.hpp"
+#include "resp/credentials.hpp"
+#include "resp/stop_locks.hpp"
 #include "resp/submitter.hpp"
 #include "resp/window.hpp"
 #include "resp/write_builder.hpp"
@@ -16,8 +17,8 @@ namespace tidecast::resp {
 struct Services {
   config::Config config;
   Backend& backend;
-  std::optional<Passwords> passwords;
-  std::optional<TlsContext> tls;
+  Replaceable<Credentials> credentials;
+  StopLocks stop_locks;
   std::atomic<std::uint64_t> sessions_opened{0};
 };
 
@@ -28,7 +29,7 @@ enum class Wait {
   input,       // Bytes from the client.
   output,      // The client to take its replies.
   answers,     // The node to answer its writes.
-  freshness,   // The table to serve its read.
+  freshness,   // The table to serve its read, or the node to publish its state.
   memory,      // The budget to have room.
   channel,     // The channel to the node to have room.
   background,  // News from its background command.
@@ -38,6 +39,7 @@ enum class Wait {
 struct Context {
   Context(Services& shared, std::size_t thread)
       : services(shared),
+        credentials(shared.credentials.get()),
         bell(shared.backend.channel(thread).answered_bell),
         reader(Reader::open(shared.config.table)),
         memory(shared.config.clients.buffer_memory / shared.config.clients.threads),
@@ -52,6 +54,7 @@ struct Context {
   }
 
   Services& services;
+  std::shared_ptr<const Credentials> credentials;  // As of this turn.
   Doorbell& bell;
   Reader reader;
   Memory memory;

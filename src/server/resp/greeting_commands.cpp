@@ -10,7 +10,7 @@ constexpr std::size_t kMaxNameBytes = 256;
 }  // namespace
 
 void Session::log_in(std::string_view user, std::string_view password) {
-  const auto& passwords = context_.services.passwords;
+  const auto& passwords = context_.credentials->passwords;
   if (!passwords) fail("ERR AUTH called without any password configured: this node has no passwords_file");
   const Role role = passwords->check(user, password);
   if (role == Role::none) {
@@ -19,6 +19,13 @@ void Session::log_in(std::string_view user, std::string_view password) {
     fail("WRONGPASS invalid username-password pair");
   }
   role_ = role;
+  user_ = user;
+}
+
+bool Session::renew_role() {
+  if (user_.empty()) return true;
+  const Role role = context_.credentials->passwords.value().role_of(user_);
+  return std::exchange(role_, role) <= role;
 }
 
 void Session::set_name(std::string_view name) {

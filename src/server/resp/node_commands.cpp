@@ -17,7 +17,15 @@ void use_redis_role(Fields& fields) {
 
 }  // namespace
 
+bool Session::has_fresh_state() {
+  if (!state_wanted_) state_wanted_ = Clock::now();
+  if (!context_.services.backend.refresh(*state_wanted_)) return false;
+  state_wanted_.reset();
+  return true;
+}
+
 Wait Session::info(Words words) {
+  if (!has_fresh_state()) return Wait::freshness;
   context_.publish_counts();
   Fields fields = gather_info(context_.services.backend);
   // Says how old a report in NODES may be before its node counts as unheard.
@@ -28,6 +36,7 @@ Wait Session::info(Words words) {
 }
 
 Wait Session::nodes(Words /*words*/) {
+  if (!has_fresh_state()) return Wait::freshness;
   const std::vector<Fields> known = context_.services.backend.nodes();
   Encoder out = replies_.next();
   out.array(known.size());
@@ -36,12 +45,27 @@ Wait Session::nodes(Words /*words*/) {
 }
 
 Wait Session::state_hash(Words /*words*/) {
+  if (!has_fresh_state()) return Wait::freshness;
   const auto state = context_.services.backend.state_hash();
   if (!state) fail("STALE loading 0");
   Encoder out = replies_.next();
   out.array(2);
   out.integer(state->sequence.value);
   out.bulk(fmt::format("{:016x}", state->hash));
+  return Wait::turn;
+}
+
+Wait Session::stop_lock(Words words) {
+  const std::uint64_t caller = to_number(words[1], "a caller's number", 0, kMaxSequence);
+  std::optional<NodeId> node;
+  if (words.size() == 3) node = to_number(words[2], "a voter's number", 0, kVoters - 1);
+  const Instant now = Clock::now();
+  const auto others = context_.services.stop_locks.exchange(caller, node, now);
+  Encoder out = replies_.next();
+  out.array(others.size());
+  for (const auto& [locked, taken] : others)
+    out.bulk(to_lines(
+        {{"node", locked}, {"age_ms", static_cast<std::uint64_t>(std::max(now - taken, Duration{}) / 1ms)}}));
   return Wait::turn;
 }
 

@@ -80,6 +80,11 @@ void Passwords::add_user(const std::string& line) {
   if (!users_.emplace(name, user).second) fail("this user is named twice");
 }
 
+Role Passwords::role_of(std::string_view user) const {
+  const auto found = users_.find(user);
+  return found == users_.end() ? Role::none : found->second.role;
+}
+
 Role Passwords::check(std::string_view user, std::string_view password) const {
   static const User nobody;
   const auto found = users_.find(user);

@@ -17,6 +17,8 @@ class Passwords {
 
   // Role::none for a wrong user or password. The time taken does not depend on how wrong they are.
   Role check(std::string_view user, std::string_view password) const;
+  // Role::none if there is no such user.
+  Role role_of(std::string_view user) const;
 
  private:
   struct User {

@@ -27,7 +27,7 @@ std::size_t room_for_connections(std::size_t wanted) {
 
 struct Server::State {
   State(const config::Config& config, Fd socket, Backend& backend)
-      : services{config, backend},
+      : services{config, backend, Replaceable(std::make_shared<const Credentials>(config.clients))},
         listener(std::move(socket)),
         most_connections(room_for_connections(config.clients.max_connections)) {}
 
@@ -63,7 +63,7 @@ void Server::State::admit(Fd client, const std::stop_token& stop) {
   if (counters.connections >= most_connections) {
     ++counters.connections_rejected;
     constexpr std::string_view kFull = "-ERR max number of clients reached\r\n";
-    if (!services.tls) send(client.get(), kFull.data(), kFull.size(), MSG_NOSIGNAL);
+    if (services.config.clients.tls_key.empty()) send(client.get(), kFull.data(), kFull.size(), MSG_NOSIGNAL);
     return;
   }
   const int on = 1;
@@ -79,14 +79,13 @@ Server::Server(const config::Config& config, Fd listener, Backend& backend)
     : state_(std::make_unique<State>(config, std::move(listener), backend)) {
   const config::Clients& clients = config.clients;
   Services& services = state_->services;
-  if (!clients.passwords_file.empty()) services.passwords.emplace(clients.passwords_file);
-  if (!clients.tls_certificate.empty()) services.tls.emplace(clients.tls_certificate, clients.tls_key);
+  const auto credentials = services.credentials.get();
   const Address address = local_address(state_->listener.get());
-  if (!address.is_loopback() && !(services.passwords && services.tls)) {
+  if (!address.is_loopback() && !(credentials->passwords && credentials->tls)) {
     fail("listening on {}, beyond loopback, needs passwords_file, tls_certificate and tls_key in [clients]",
          address.to_string());
   }
-  if (!services.passwords) state_->local_users.emplace(config, state_->listener.get());
+  if (!credentials->passwords) state_->local_users.emplace(config, state_->listener.get());
   if (fcntl(state_->listener.get(), F_SETFL, O_NONBLOCK) != 0) fail_errno("cannot use the client port");
 
   for (std::size_t index = 0; index < clients.threads; ++index) {
@@ -95,6 +94,8 @@ Server::Server(const config::Config& config, Fd listener, Backend& backend)
   state_->acceptor = start_thread("accept", config.background_cores,
                                   [this](const std::stop_token& stop) { state_->accept_until(stop); });
 }
+
+Replaceable<Credentials>& Server::credentials() { return state_->services.credentials; }
 
 Server::~Server() {
   state_->acceptor = {};

@@ -4,8 +4,10 @@
 #include <memory>
 
 #include "base/fd.hpp"
+#include "base/replaceable.hpp"
 #include "config/config.hpp"
 #include "resp/backend.hpp"
+#include "resp/credentials.hpp"
 
 namespace tidecast::resp {
 
@@ -16,8 +18,11 @@ class Server {
   // them.
   Server(const config::Config& config, Fd listener, Backend& backend);
   // Briefly sends what is already answered, then stops. The node must by now have answered every batch that
-  // it took, and must take no more. Its info(), nodes() and state_hash() must still return or throw.
+  // it took, and must take no more.
   ~Server();
+
+  // Any thread. New ones must come from the same settings, and take effect within half a second.
+  Replaceable<Credentials>& credentials();
 
  private:
   struct State;

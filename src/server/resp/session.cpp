@@ -99,6 +99,7 @@ const Session::Command* Session::find_command(std::string_view verb) {
       {"INFO", &Session::info, Role::read, Command::after_all, 1, kAny, ""},
       {"NODES", &Session::nodes, Role::read, Command::after_all, 1, 1, ""},
       {"STATEHASH", &Session::state_hash, Role::read, Command::after_all, 1, 1, ""},
+      {"STOPLOCK", &Session::stop_lock, Role::read, Command::alone, 2, 3, " caller [node]"},
       {"HANDOVER", &Session::hand_over, Role::admin, Command::after_all, 1, 2, " [node]"},
       {"ONCENAMES", &Session::once_names, Role::admin, Command::after_all, 1, 1, ""},
       {"SNAPSHOT", &Session::snapshot, Role::admin, Command::after_all, 1, 1, ""},
@@ -137,7 +138,7 @@ Wait Session::dispatch(Words words) {
     reject_unknown(words[0]);
   }
   if (role_ < found->role) {
-    if (!context_.services.passwords) {
+    if (!context_.credentials->passwords) {
       fail(
           "NOPERM this node has no passwords_file, so only its own user and root may write, and table_group "
           "may read");

@@ -29,6 +29,9 @@ class Session {
   // Gives up what is unfinished. False while the background command's thread still runs.
   bool abandon();
 
+  // Takes its user's role from the present passwords. False if that is lower than it was.
+  bool renew_role();
+
   Replies& replies() { return replies_; }
   bool authenticated() const { return role_ != Role::none; }
   bool quitting() const { return quitting_; }
@@ -72,6 +75,7 @@ class Session {
   Wait info(Words words);
   Wait nodes(Words words);
   Wait state_hash(Words words);
+  Wait stop_lock(Words words);
   Wait hand_over(Words words);
   Wait snapshot(Words words);
   Wait log(Words words);
@@ -86,6 +90,8 @@ class Session {
                         std::size_t most_bytes);
   Wait serve_queued_reads();
   Wait refuse_read(const Reading& reading, std::uint64_t wanted);
+  // False while the node's thread may yet publish its state as of this request.
+  bool has_fresh_state();
   void log_in(std::string_view user, std::string_view password);
   void set_name(std::string_view name);
   Wait start_background(BackgroundCommand::Job job,
@@ -97,6 +103,8 @@ class Session {
   Context& context_;
   Replies replies_;
   Role role_;
+  std::string user_;  // Empty until it logs in.
+  std::optional<Instant> state_wanted_;
   Duration patience_;
   std::optional<Instant> patience_ends_;
   std::optional<Transaction> transaction_;

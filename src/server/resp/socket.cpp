@@ -23,6 +23,12 @@ constexpr std::string_view kOnlyTls =
        reason ? reason : std::generic_category().message(ERR_GET_REASON(code)));
 }
 
+std::chrono::sys_seconds to_time(const ASN1_TIME* time) {
+  std::tm parts{};
+  ASN1_TIME_to_tm(time, &parts);
+  return std::chrono::sys_seconds(std::chrono::seconds(timegm(&parts)));
+}
+
 }  // namespace
 
 TlsContext::TlsContext(const std::filesystem::path& certificate, const std::filesystem::path& key)
@@ -43,6 +49,13 @@ TlsContext::TlsContext(const std::filesystem::path& certificate, const std::file
   if (SSL_CTX_use_PrivateKey_file(get(), key.c_str(), SSL_FILETYPE_PEM) != 1 ||
       SSL_CTX_check_private_key(get()) != 1) {
     fail_tls("key", key);
+  }
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(get(), &chain);
+  for (int index = -1; index < std::max(sk_X509_num(chain), 0); ++index) {
+    const X509* each = index < 0 ? SSL_CTX_get0_certificate(get()) : sk_X509_value(chain, index);
+    valid_from_ = std::max(valid_from_, to_time(X509_get0_notBefore(each)));
+    expiry_ = std::min(expiry_, to_time(X509_get0_notAfter(each)));
   }
 }
 

@@ -3,6 +3,7 @@
 
 #include <openssl/ssl.h>
 
+#include <chrono>
 #include <filesystem>
 #include <memory>
 #include <span>
@@ -17,9 +18,14 @@ class TlsContext {
   // Throws an Error that names the file at fault.
   TlsContext(const std::filesystem::path& certificate, const std::filesystem::path& key);
   SSL_CTX* get() const { return context_.get(); }
+  // Between these, every certificate of its chain is valid.
+  std::chrono::sys_seconds valid_from() const { return valid_from_; }
+  std::chrono::sys_seconds expiry() const { return expiry_; }
 
  private:
   std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> context_;
+  std::chrono::sys_seconds valid_from_ = std::chrono::sys_seconds::min();
+  std::chrono::sys_seconds expiry_ = std::chrono::sys_seconds::max();
 };
 
 // Remembers what edge-triggered epoll has said, so that it makes no call that is sure to fail.

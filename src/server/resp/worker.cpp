@@ -95,6 +95,7 @@ void Worker::poll(Duration most) {
 
 void Worker::turn() {
   context_.now = Clock::now();
+  if (context_.services.credentials.renew(context_.credentials)) close_removed_users();
   take_arrivals();
   context_.submitter.collect([&](Connection& connection, const WriteBatch& batch) {
     connection.deliver(batch);
@@ -162,6 +163,13 @@ std::vector<Connection*> Worker::select(const std::function<bool(Connection&)>& 
     }
   }
   return found;
+}
+
+void Worker::close_removed_users() {
+  for (Connection* connection : select(&Connection::has_lost_its_role)) {
+    connection->abort();
+    move(*connection, ready_);
+  }
 }
 
 void Worker::keep_house() {

@@ -30,6 +30,7 @@ class Worker {
   void take_arrivals();
   void advance(Connection& connection);
   void advance_some(Connections& connections, std::size_t most = SIZE_MAX);
+  void close_removed_users();
   void keep_house();
   void evict_hoarders();
   void wind_down();

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <optional>
+
+#include "config/config.hpp"
+#include "resp/passwords.hpp"
+#include "resp/socket.hpp"
+
+namespace tidecast::resp {
+
+// What the client port's files held at one moment.
+struct Credentials {
+  // Throws an Error that names the file at fault. A certificate that has expired is no fault here, since a
+  // node must start even so: the other voters and its local readers need it.
+  explicit Credentials(const config::Clients& clients) {
+    if (!clients.passwords_file.empty()) passwords.emplace(clients.passwords_file);
+    if (!clients.tls_certificate.empty()) tls.emplace(clients.tls_certificate, clients.tls_key);
+  }
+
+  std::optional<Passwords> passwords;
+  std::optional<TlsContext> tls;
+};
+
+}  // namespace tidecast::resp
