@@ -1,6 +1,7 @@
 #include "client/wire.hpp"
 
 #include <algorithm>
+#include <array>
 
 #include "base/error.hpp"
 #include "base/numbers.hpp"
@@ -16,11 +17,12 @@ constexpr std::size_t kMostItems = 64 * 1024;
 
 [[noreturn]] void malformed() { fail("the server's reply is not that of a Tidecast node"); }
 
-// `put` writes one value with up to `size` bytes of contents.
-void append_framed(std::string& to, std::size_t size, const auto& put) {
-  const std::size_t start = to.size();
-  to.resize(start + size + kMostRespFraming);
-  to.resize(put(&to[start]) - to.data());
+// Most words fit, and are appended in one piece. Framing in the string itself is slower: resize() fills it first.
+constexpr std::size_t kShortWord = 64;
+
+void append_short(std::string& to, const auto& put) {
+  std::array<char, kShortWord + kMostRespFraming> framed;
+  to.append(framed.data(), put(framed.data()) - framed.data());
 }
 
 // Takes any value but an array's items off the front of `bytes`. False if it is not whole yet.
@@ -52,15 +54,17 @@ bool take_value(std::string_view& bytes, Reply::Type& type, std::string_view& te
 }  // namespace
 
 void append_count(std::string& to, std::size_t words) {
-  append_framed(to, 0, [&](char* at) { return put_resp_header(at, '*', words); });
+  append_short(to, [&](char* at) { return put_resp_header(at, '*', words); });
 }
 
 void append_word(std::string& to, std::string_view word) {
-  append_framed(to, word.size(), [&](char* at) { return put_resp_bulk(at, word); });
+  if (word.size() <= kShortWord) return append_short(to, [&](char* at) { return put_resp_bulk(at, word); });
+  append_short(to, [&](char* at) { return put_resp_header(at, '$', word.size()); });
+  to.append(word).append("\r\n");
 }
 
 void append_number(std::string& to, std::int64_t word) {
-  append_framed(to, kMostRespDigits, [&](char* at) { return put_resp_digits(at, word); });
+  append_short(to, [&](char* at) { return put_resp_digits(at, word); });
 }
 
 std::string_view Reply::word(std::size_t index) const {
