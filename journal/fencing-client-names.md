@@ -57,3 +57,15 @@ switch, could get `FULL`.
 Each client's first write waits for two or three round trips, where it waited for one. `last_request()` now takes the name, so a
 monitor must use `LASTONCE`. A restore from before a claim fences a client that is still running, which is right, since its
 request numbers went back too.
+
+Each write carries two more words. One connection of `testing/cluster/clients/workload.cpp` made 2 million skewed sums on 20,000 keys,
+against one 0.4.0 lab of five sleeping nodes on a shared machine. In millions of writes a second:
+
+| Library | Three runs |
+|---|---|
+| 0.3.0, with a bare `ONCE` | 2.49, 2.14, 2.11 |
+| With claims, framing each word in the string with two `resize()` calls | 2.14, 2.13, 1.75 |
+| With claims, framing short words on the stack | 2.61, 2.25, 2.04 |
+
+The first version's loss came from how words were framed, and not from the claim. Python's rate did not move: 102,000 to 123,000 a second before, and
+108,000 to 127,000 after.

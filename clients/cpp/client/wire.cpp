@@ -17,7 +17,8 @@ constexpr std::size_t kMostItems = 64 * 1024;
 
 [[noreturn]] void malformed() { fail("the server's reply is not that of a Tidecast node"); }
 
-// Most words fit, and are appended in one piece. Framing in the string itself is slower: resize() fills it first.
+// Most words fit, and are appended in one piece. Framing in the string itself is slower: resize() fills it
+// first.
 constexpr std::size_t kShortWord = 64;
 
 void append_short(std::string& to, const auto& put) {
