@@ -13,7 +13,7 @@ foreach(layer
     src/protocol/health src/protocol/replication
     src/server/trace src/server/config src/server/resp src/server/metrics src/server/node
     clients/cpp/client
-    src/admin/bulk src/admin/status src/admin/cli src/admin/commands
+    src/admin/bulk src/admin/status src/admin/deploy src/admin/cli src/admin/commands
     testing/fault testing/sim testing/lab testing/bench testing/torture testing/commands testing/fuzz)
   add_subdirectory(${layer})
 endforeach()

@@ -1,5 +1,6 @@
 #include "base/error.hpp"
 #include "cli/command.hpp"
+#include "disk/ownership.hpp"
 #include "disk/rebuild.hpp"
 
 namespace tidecast::cli {
@@ -16,7 +17,9 @@ const Command kRecover(
               "this loses any acknowledged write that the folder lacks. Stop every voter, find the survivor "
               "with the newest log by `tidecast inspect`, and run this on it with --accept-loss");
         }
-        fmt::print("{}", disk::describe(disk::recover_accepting_loss(data->as<std::string>())));
+        const auto folder = data->as<std::string>();
+        disk::make_for_owner(folder,
+                             [&] { fmt::print("{}", disk::describe(disk::recover_accepting_loss(folder))); });
       });
     });
 

@@ -3,7 +3,6 @@
 #include <arpa/inet.h>
 
 #include <bit>
-#include <fstream>
 #include <limits>
 
 #include "base/cluster_id.hpp"
@@ -11,17 +10,6 @@
 
 namespace tidecast::config {
 namespace {
-
-toml::table parse_file(const std::filesystem::path& file) {
-  std::ifstream stream(file);
-  if (!stream) fail_errno("cannot read {}", file.string());
-  if (std::filesystem::is_directory(file)) fail("{} is a folder, not a TOML file", file.string());
-  try {
-    return toml::parse(std::string(std::istreambuf_iterator<char>(stream), {}));
-  } catch (const toml::parse_error& error) {
-    fail("{}:{}: {}", file.string(), error.source().begin.line, error.description());
-  }
-}
 
 void read_listener(Section& section, Address& listen, std::optional<int>& listen_fd) {
   section.address("listen", listen);

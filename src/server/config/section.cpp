@@ -4,10 +4,22 @@
 #include <sys/sysinfo.h>
 
 #include <algorithm>
+#include <fstream>
 
 #include "base/units.hpp"
 
 namespace tidecast::config {
+
+toml::table parse_file(const std::filesystem::path& file) {
+  std::ifstream stream(file);
+  if (!stream) fail_errno("cannot read {}", file.string());
+  if (std::filesystem::is_directory(file)) fail("{} is a folder, not a TOML file", file.string());
+  try {
+    return toml::parse(std::string(std::istreambuf_iterator<char>(stream), {}));
+  } catch (const toml::parse_error& error) {
+    fail("{}:{}: {}", file.string(), error.source().begin.line, error.description());
+  }
+}
 
 Section::Section(const toml::table& table, std::filesystem::path file, std::string prefix)
     : table_(table), file_(std::move(file)), prefix_(std::move(prefix)) {}

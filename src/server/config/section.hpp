@@ -15,6 +15,8 @@
 
 namespace tidecast::config {
 
+toml::table parse_file(const std::filesystem::path& file);
+
 // Each reader leaves its target alone when the setting is absent.
 class Section {
  public:

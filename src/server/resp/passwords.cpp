@@ -31,6 +31,10 @@ Role parse_role(std::string_view name) {
 
 }  // namespace
 
+std::string hash_password(const std::string& salt, std::string_view password) {
+  return fmt::format("sha256:{}:{}", salt, digest_of(salt, password));
+}
+
 void require_private(const std::filesystem::path& file) {
   struct stat status{};
   if (stat(file.c_str(), &status) != 0) fail_errno("cannot read {}", file.string());

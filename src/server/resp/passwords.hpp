@@ -32,6 +32,9 @@ class Passwords {
   std::map<std::string, User, std::less<>> users_;
 };
 
+// As a passwords file holds it.
+std::string hash_password(const std::string& salt, std::string_view password);
+
 // Throws unless `file` is closed to everyone outside its owner and its group, and only its owner can write
 // it.
 void require_private(const std::filesystem::path& file);

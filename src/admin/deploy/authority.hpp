@@ -1,0 +1,18 @@
+#pragma once
+
+#include <string>
+
+namespace tidecast::deploy {
+
+// A certificate and its ECDSA P-256 key, in PEM.
+struct Certified {
+  std::string certificate;
+  std::string key;
+};
+
+// Valid for ten years.
+Certified make_authority();
+// Valid for a year. `names` are its subjectAltName as openssl writes it, like "IP:10.0.0.5,DNS:alpha".
+Certified certify(const Certified& authority, const std::string& subject, const std::string& names);
+
+}  // namespace tidecast::deploy

@@ -1,0 +1,19 @@
+// Writes what each node of a cluster needs in /etc/tidecast, and what its clients need.
+#pragma once
+
+#include "deploy/hosts.hpp"
+
+namespace tidecast::deploy {
+
+struct Options {
+  std::filesystem::path folder;
+  std::string interface;           // For hosts that name none.
+  std::string memory;              // As the setting takes it.
+  std::filesystem::path settings;  // TOML, laid over each node's own. It may be empty.
+};
+
+// Keeps the cluster key, the passwords and the authority that the folder holds, and makes those that it
+// lacks. Each node's own folder is written anew, with a new certificate.
+void configure(const std::vector<Host>& hosts, const Options& options);
+
+}  // namespace tidecast::deploy
