@@ -1,12 +1,11 @@
 """The procedures of docs/guide/operations.md. test_package.py deploys, and test_restore.py restores."""
-import os
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
 
-from cluster import SMALL_BUFFER, SMALL_LOG, VOTERS, Cluster
+from cluster import Cluster
 from harness import NEEDS_ROOT, eventually, tidecast
 from load import Load
 from operating import BRISK, can_stop, states, status
@@ -72,35 +71,6 @@ def test_after_a_power_cut_status_names_the_missing_voter(lab):
     lab.run("start", 3)
     eventually(lambda: set(states(lab).values()) == {"serving"})
     assert lab.read(5, "k", after=number)[1] == b"v"
-
-
-def test_raise_memory_and_the_buffer_by_stopping_every_node(start_lab):
-    lab = start_lab(5, memory="4MiB", settings={**BRISK, **SMALL_LOG, **SMALL_BUFFER})
-    cluster, larger = Cluster(lab), ("--set=memory=16MiB", "--set=retransmit_buffer=8MiB")
-
-    def put_all():
-        return lab.client().pipeline((("PUT", *item) for item in values.items()), 32)
-
-    # Replacing the values brings a checkpoint, which records the old capacity.
-    for _ in range(3):
-        values = {f"key{i}": os.urandom(4000) for i in range(2000)}
-        stored = [key for key, reply in zip(values, put_all()) if isinstance(reply, int)]
-    assert 0 < len(stored) < len(values)
-    eventually(lambda: all(cluster.counts("checkpoints", VOTERS).values()))
-
-    lab.run("stop", 5)
-    lab.run("start", 5, *larger, check=False)
-    eventually(lambda: lab.node(5)["ended"] == "exit 1")
-    assert "must be the primary's" in lab.log(5)
-
-    lab.run("stop", "all")
-    lab.run("start", "all", *larger)
-    cluster.await_serving()
-    assert lab.read(5, *stored[-200:])[1:] == [values[key] for key in stored[-200:]]
-    assert cluster.info(5)["keys"] == len(stored)
-    numbers = put_all()
-    assert all(isinstance(number, int) for number in numbers)
-    lab.converge(numbers[-1])
 
 
 def test_a_replica_that_is_cut_off_says_why(lab):

@@ -73,7 +73,8 @@ class Voter final : Host {
     std::vector<writes::Outcome> outcomes;
     peer_.submit(now_, requests, outcomes);
     peer_.on_disk(disk_);
-    peer_.poll(now_ += pause);
+    const bool lives = accepts([&] { peer_.poll(now_ += pause); });
+    require(lives || peer_.capacity() > table_.capacity(), "only a larger capacity ends the node");
   }
 
   void send(NodeId /*to*/, Kind kind, Bytes head, Bytes tail) override {

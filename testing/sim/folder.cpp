@@ -25,8 +25,7 @@ log::Recovered Folder::recover(table::Table& table, log::Ring& ring) const {
   log::Point applied;
   if (!checkpoint.empty()) {
     Pipe file(checkpoint);
-    if (snapshot::read_preamble(file.source()).capacity != table.capacity())
-      fail("the checkpoint is damaged");
+    snapshot::read_preamble(file.source());
     applied = snapshot::load(file.source(), table);
   }
 

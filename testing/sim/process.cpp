@@ -8,6 +8,13 @@ namespace {
 constexpr int kFramesPerTurn = 32;
 constexpr int kMostSnapshotsGiven = 2;
 
+// Halfway through the faults an operator doubles `memory` and `retransmit_buffer`, for each node's next
+// start.
+std::size_t scale_of_settings(const Cluster& cluster) {
+  const Scenario& scenario = cluster.scenario;
+  return !scenario.faults.empty() && cluster.world.now() > Instant(scenario.faults_end / 2) ? 2 : 1;
+}
+
 }  // namespace
 
 Process::Process(Cluster& cluster, Machine& machine)
@@ -16,8 +23,8 @@ Process::Process(Cluster& cluster, Machine& machine)
       world_(cluster.world),
       machine_(machine),
       clock_(world_),
-      table_(cluster.scenario.capacity),
-      ring_(cluster.scenario.ring_bytes),
+      table_(cluster.scenario.capacity * scale_of_settings(cluster)),
+      ring_(cluster.scenario.ring_bytes * scale_of_settings(cluster)),
       feed_(table_),
       watcher_(world_, cluster.oracle, node, table_),
       desk_(world_, cluster.oracle, node),
@@ -70,7 +77,7 @@ void Process::wake(Instant time) {
   if (time >= wakes_) return;
   wakes_ = time;
   world_.at(time, [this] {
-    if (is_alive() && wakes_ == world_.now()) turn();
+    if (is_alive() && wakes_ == world_.now()) turn_or_exit();
   });
 }
 
@@ -94,6 +101,12 @@ void Process::hand_over(std::optional<NodeId> to) {
   if (is_paused()) return;
   peer_->hand_over(clock_.now(), to);
   wake(world_.now());
+}
+
+void Process::turn_or_exit() try { turn(); } catch (const Error& error) {
+  if (table_.capacity() == cluster_.scenario.capacity * scale_of_settings(cluster_)) throw;
+  world_.note("node {}: {}", node, error.what());
+  cluster_.kill(machine_, 100us);
 }
 
 void Process::turn() {

@@ -78,6 +78,8 @@ class Process final : public Port, public replication::Host {
   void note(Level level, std::string_view text) override;
   void restart() override { wants_restart_ = true; }
 
+  // One that missed a rise of the capacity exits, and starts again with its new settings.
+  void turn_or_exit();
   void turn();
   // Its thread is busy for that long, on a machine that is not slowed.
   void work_for(Duration cost);

@@ -121,7 +121,7 @@ class Tail {
   }
 
   bool is_next(const log::RecordHeader& header) const {
-    if (header.kind == log::RecordKind::joining) return false;
+    if (header.count == 0 && header.kind != log::RecordKind::opening) return false;
     if (last_ ? disk::is_within(header, last_->epoch, last_->last()) : header.last() < next_) return false;
     if (header.first() > next_ ||
         (last_ && (header.first() != next_ || header.previous_epoch != last_->epoch)))

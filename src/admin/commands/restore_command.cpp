@@ -1,5 +1,6 @@
 #include <absl/time/time.h>
 
+#include "base/units.hpp"
 #include "cli/command.hpp"
 #include "cli/option_kinds.hpp"
 #include "disk/rebuild.hpp"
@@ -28,7 +29,10 @@ const Command kRestore("restore", "Rebuild a cluster's first voter from a backup
                    ->type_name("TIME")
                    ->excludes(until)
                    ->needs("--log");
-  app.callback([options, until, time] {
+  auto* memory =
+      app.add_option("--memory", "The new cluster's `memory`, if it is not the backup's")->type_name("SIZE");
+  app.callback([options, until, time, memory] {
+    if (*memory) options->memory = parse_size(memory->as<std::string>());
     if (*time) options->until_unix_ns = parse_time(time->as<std::string>());
     if (*until) options->until = Sequence{whole_number(*until)};
     fmt::print("{}", disk::describe(disk::restore(*options)));

@@ -47,7 +47,9 @@ void CheckpointWriter::publish(const std::filesystem::path& path, CheckpointLabe
 }
 
 CheckpointLabel read_checkpoint_label(const wal::File& file) {
-  const auto label = wal::read_first_label<CheckpointLabel>(file, kCheckpointMagic);
+  auto label = wal::read_first_label<CheckpointLabel>(file, kCheckpointMagic);
+  if (wal::version_of(file) == 1)
+    label = load<CheckpointLabel>(log::migrate_point(bytes_of(label), offsetof(CheckpointLabel, end)).data());
   const std::uint64_t size = wal::kBlock + wal::whole_blocks(label.stream_bytes);
   if (file.size() != size)
     throw wal::Damage(file.path(), fmt::format("it has {} bytes, not {}", file.size(), size));

@@ -116,7 +116,10 @@ Seen roll_forward(const RestoreOptions& options, StoredLog& old, ClusterId backe
     const log::Record record = writes::cut_after(whole, until);
     point.advance(record);
     if (!applier.apply(record))
-      fail("write {} in the log of {} does not fit the backup's table", record.header.first().value, name);
+      fail(
+          "write {} in the log of {} does not fit the table: if `memory` was raised since the backup, give "
+          "--memory",
+          record.header.first().value, name);
     return true;
   });
   return {std::max(epoch, point.epoch), end};
@@ -131,7 +134,7 @@ Rebuilt restore(const RestoreOptions& options) {
   std::optional<StoredLog> old;
   if (!options.log.empty()) old.emplace(options.log);
 
-  table::Table table(backup.capacity());
+  table::Table table(options.memory.value_or(backup.capacity()));
   log::Point point = backup.load(table, old && old->voter() ? &old->voter()->catalog : nullptr);
   if (options.until && *options.until < point.sequence) {
     fail("the backup ends at write {}, after {}: use an older backup", point.sequence.value,
@@ -143,6 +146,7 @@ Rebuilt restore(const RestoreOptions& options) {
     fail("the {} ends at write {}, before {}{}", old ? "log" : "backup", point.sequence.value,
          options.until->value, old ? "" : ": name an archive or a voter's old folder with --log");
   }
+  point.capacity = 0;  // The new cluster's voters set their own.
   const OpeningRecord opening = make_opening(point, seen);
 
   CheckpointWriter checkpoint(folder.unfinished("checkpoint"));

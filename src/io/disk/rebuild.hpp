@@ -21,6 +21,7 @@ struct RestoreOptions {
   std::filesystem::path folder;  // Unused so far.
   std::filesystem::path log;     // An archive or a stopped voter's folder to roll forward from. Only read.
   std::optional<Sequence> until;
+  std::optional<std::uint64_t> memory;  // The new cluster's. Default: that of the node that gave the backup.
   std::optional<std::int64_t> until_unix_ns;  // Stops before the first write that is stamped later.
 };
 // Writes nothing to the folder unless its inputs are good.

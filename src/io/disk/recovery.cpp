@@ -8,9 +8,11 @@ namespace tidecast::disk {
 log::Recovered replay(const Folder& folder, Contents& contents, table::Table& table, log::Ring& ring) {
   if (contents.has_checkpoint()) {
     SnapshotFile checkpoint(folder.checkpoint());
-    if (checkpoint.capacity() > table.capacity()) {
-      fail("{} was taken with `memory` at {} bytes, and it is now {}: raise it", folder.checkpoint().string(),
-           checkpoint.capacity(), table.capacity());
+    const std::uint64_t logged = contents.checkpoint.end.capacity;
+    const std::uint64_t capacity = logged > 0 ? logged : checkpoint.capacity();
+    if (capacity > table.capacity()) {
+      fail("{} is of a cluster whose capacity is {} bytes, and `memory` is only {}: raise it",
+           folder.checkpoint().string(), capacity, table.capacity());
     }
     checkpoint.load(table, &contents.catalog);
   }

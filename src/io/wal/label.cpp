@@ -30,6 +30,12 @@ void write_label(File& file, std::uint64_t offset, std::string_view magic, Bytes
   file.write(offset, block);
 }
 
+std::uint32_t version_of(const File& file) {
+  alignas(kBlock) std::array<std::byte, kBlock> block{};
+  file.read(0, block);
+  return load<std::uint32_t>(&block[kVersionAt]);
+}
+
 std::optional<Buffer> read_label(const File& file, std::uint64_t offset, std::string_view magic) {
   if (file.size() < offset + kBlock) return std::nullopt;
   alignas(kBlock) std::array<std::byte, kBlock> block{};

@@ -35,10 +35,19 @@ void Point::advance(const Record& record) {
     roster = opening.roster;
   } else if (header.kind == RecordKind::joining) {
     roster = load<Roster>(record.body.data());
+  } else if (header.kind == RecordKind::capacity) {
+    capacity = load<std::uint64_t>(record.body.data());
   }
   position = position + header.size;
   sequence = header.last();
   epoch = header.epoch;
+}
+
+Buffer migrate_point(Bytes stored, std::size_t offset) {
+  Buffer migrated(stored.begin(), stored.end());
+  const auto at = static_cast<std::ptrdiff_t>(std::min(offset + offsetof(Point, capacity), stored.size()));
+  migrated.insert(migrated.begin() + at, sizeof(Point::capacity), std::byte{});
+  return migrated;
 }
 
 std::optional<Position> shared_prefix(const Point& own, const History& primary) {

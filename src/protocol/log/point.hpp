@@ -35,10 +35,14 @@ struct Point {
   Epoch epoch;
   Roster roster{};
   History history;
+  std::uint64_t capacity = 0;  // Of the cluster's tables, in bytes. Zero until its log sets one.
 
   // Moves past `record`. Throws if it does not follow this point.
   void advance(const Record& record);
 };
+
+// Stored bytes of format version 1, whose point at `offset` ends before `capacity`, as they would be now.
+Buffer migrate_point(Bytes stored, std::size_t offset);
 
 // How far the log that ends at `own` equals a primary's log. Empty if `primary` reaches back too little to
 // tell.

@@ -10,6 +10,8 @@ bool is_well_formed(const RecordHeader& header) {
     case RecordKind::writes: return header.size >= sizeof header && header.size <= kMaxRecordBytes;
     case RecordKind::opening: return header.size == sizeof header + sizeof(Opening);
     case RecordKind::joining: return header.size == sizeof header + sizeof(Roster) && header.count == 0;
+    case RecordKind::capacity:
+      return header.size == sizeof header + sizeof(std::uint64_t) && header.count == 0;
   }
   return false;
 }

@@ -11,9 +11,10 @@
 namespace tidecast::log {
 
 enum class RecordKind : std::uint32_t {
-  writes = 1,   // Body: `count` writes, as encoded by the store.
-  opening = 2,  // Body: an Opening. Starts an epoch. Spans `count` numbers, all but the last discarded.
-  joining = 3,  // Body: a Roster. Names a voter's new incarnation.
+  writes = 1,    // Body: `count` writes, as encoded by the store.
+  opening = 2,   // Body: an Opening. Starts an epoch. Spans `count` numbers, all but the last discarded.
+  joining = 3,   // Body: a Roster. Names a voter's new incarnation.
+  capacity = 4,  // Body: 8 bytes. Raises how full the writes after it may make every table.
 };
 
 struct RecordHeader {

@@ -1,6 +1,7 @@
 #include "replication/follower.hpp"
 
 #include "base/error.hpp"
+#include "replication/capacity.hpp"
 
 namespace tidecast::replication {
 
@@ -18,11 +19,7 @@ Follower::Follower(Context& context, Epoch epoch, NodeId primary, Incarnation in
 bool Follower::wants_welcome() const { return !history_ || clock_.wants_probe() || catch_up_.wants_donor(); }
 
 void Follower::on_welcome(Instant now, const Welcome& welcome, const log::History& history) {
-  if (welcome.capacity != context_.table.capacity() ||
-      welcome.retransmit_buffer != context_.log.ring_size()) {
-    fail("this node's memory and retransmit_buffer must be the primary's: {} and {} bytes", welcome.capacity,
-         welcome.retransmit_buffer);
-  }
+  expect_room_for(context_, welcome.capacity);
   primary_clients_ = welcome.clients;
   const Instant asked{Duration(welcome.nonce.asked_ns)};
   if (welcome.nonce.incarnation == context_.settings.incarnation && asked > Instant{} && asked <= now) {

@@ -56,6 +56,8 @@ struct Report {
   std::uint64_t log_catchups = 0;
   std::uint64_t snapshot_catchups = 0;
   std::uint64_t catchup_bytes = 0;
+  std::uint64_t memory = 0;  // Its settings.
+  std::uint64_t ring_size = 0;
   Address clients;
   Address catchup;
   table::Condition condition{};
@@ -82,10 +84,9 @@ struct Probe {
 // The primary's history follows, as log::EpochStart entries.
 struct Welcome {
   Epoch epoch;
-  Nonce nonce;             // Zero when unasked: as an epoch begins, or to a silent standby.
-  freshness::Stamp stamp;  // Taken after the probe arrived.
-  std::uint64_t capacity = 0;
-  std::uint64_t retransmit_buffer = 0;
+  Nonce nonce;                 // Zero when unasked: as an epoch begins, or to a silent standby.
+  freshness::Stamp stamp;      // Taken after the probe arrived.
+  std::uint64_t capacity = 0;  // The cluster's.
   Address clients;
   Address log_donor;
   Address snapshot_donor;

@@ -1,5 +1,7 @@
 #include "replication/peer.hpp"
 
+#include "replication/capacity.hpp"
+
 namespace tidecast::replication {
 namespace {
 
@@ -82,6 +84,7 @@ bool Peer::poll(Instant now) {
     context_.table.set_condition(current);
   }
   context_.host.flush();
+  expect_room_for(context_, context_.log.applied().capacity);
   return worked;
 }
 
@@ -251,6 +254,17 @@ log::Offer Peer::offer() const {
   return {is_primarys && !log().is_frozen() ? epoch() : Epoch{}, log().applied().position};
 }
 
+std::vector<std::string> Peer::warnings(Instant now) const {
+  std::vector<std::string> found = membership_.warnings(now, hears_primary(now));
+  if (const auto text = primary_ ? capacity_warning(context_, now) : std::nullopt) found.push_back(*text);
+  return found;
+}
+
+std::uint64_t Peer::capacity() const {
+  const std::uint64_t logged = context_.log.applied().capacity;
+  return logged > 0 ? logged : context_.table.capacity();
+}
+
 Report Peer::report(Instant now) {
   const Counters& counters = context_.counters;
   const bool is_whole = table_is_whole();
@@ -263,6 +277,8 @@ Report Peer::report(Instant now) {
                 .repair_requests_sent = counters.repair_requests_sent,
                 .log_catchups = counters.log_catchups,
                 .snapshot_catchups = counters.snapshot_catchups,
+                .memory = context_.table.capacity(),
+                .ring_size = context_.log.ring_size(),
                 .clients = context_.settings.clients,
                 .catchup = context_.settings.catchup,
                 .condition = condition_,

@@ -17,8 +17,8 @@ class Peer {
   Peer(const Settings& settings, Host& host, table::Table& table, log::Ring& ring,
        const log::Recovered& recovered, Instant now);
 
-  // Malformed messages are counted and dropped. Throws an Error only if this node's settings do not fit the
-  // cluster's.
+  // Malformed messages are counted and dropped. This and poll() throw an Error only if this node's `memory`
+  // is below the cluster's capacity.
   void on_message(Instant now, const frame::Message& message);
   void on_disk(const log::DiskProgress& progress) { context_.log.on_disk(progress); }
 
@@ -57,9 +57,9 @@ class Peer {
     return membership_.stage() == frame::Stage::member ? membership_.cluster() : ClusterId{};
   }
   // What is wrong with this node's place in the cluster, for `status`.
-  std::vector<std::string> warnings(Instant now) const {
-    return membership_.warnings(now, hears_primary(now));
-  }
+  std::vector<std::string> warnings(Instant now) const;
+  // How full the cluster lets the table get, as far as this node knows.
+  std::uint64_t capacity() const;
 
   const Log& log() const { return context_.log; }
   const Counters& counters() const { return context_.counters; }

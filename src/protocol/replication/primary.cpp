@@ -1,6 +1,7 @@
 #include "replication/primary.hpp"
 
 #include "base/error.hpp"
+#include "replication/capacity.hpp"
 
 namespace tidecast::replication {
 namespace {
@@ -27,7 +28,9 @@ Primary::Primary(Context& context, writes::Sequencer& sequencer, Epoch epoch,
       flow_(context.timers().flow(), context.counters.flow, now),
       broadcaster_(context, epoch, stamper_, flow_),
       quorum_(context.settings.node, victory.all_five.value_or(context.log.end().roster), now),
-      donors_(context) {
+      donors_(context),
+      elected_(now),
+      ring_size_(least_ring_size(context)) {
   const log::Point& end = context.log.end();
   // With an empty log, no opening ever reached all five, so no number was ever seen.
   const bool may_have_lost = all_five_ && end.position > Position{};
@@ -46,7 +49,7 @@ std::optional<Ticket> Primary::submit(Instant now, Bytes requests, bool is_spars
 
   const Position start = batch_bytes_ ? tail() : tail() + sizeof(RecordHeader);
   const Position limit =
-      std::min(log.acknowledged() + std::min(log.ring_size() / 2, kMostUnacknowledged), log.window().to);
+      std::min(log.acknowledged() + std::min(ring_size_ / 2, kMostUnacknowledged), log.window().to);
   const flow::Demand demand{
       .most_bytes = most,
       .is_sparse = is_sparse,
@@ -60,6 +63,8 @@ std::optional<Ticket> Primary::submit(Instant now, Bytes requests, bool is_spars
   if (flow_.admit(now, demand) != flow::Wait::none) return std::nullopt;
 
   if (!last_ticket_) sequencer_.reset();
+  if (log.applied().capacity > 0)
+    sequencer_.set_capacity(std::min(log.applied().capacity, context_.table.capacity()));
   const auto result = sequencer_.run(requests, log.claim({start, start + most}), outcomes);
   require(result.numbers <= result.written, "a write takes at least one byte");
   // Only what reaches the log counts, or clients that give up and send again would lengthen their own queue.
@@ -188,10 +193,23 @@ bool Primary::poll(Instant now) {
   if (now >= next_roll_call_) {
     call_silent_standbys(now);
     flow_.set_plain_replicas(context_.directory.plain_replicas(now - context_.timers().report_life()));
+    review_limits(now);
     failing_ = diagnose(now);
   }
   if (handover_) continue_handover(now);
   return worked;
+}
+
+void Primary::review_limits(Instant now) {
+  const Log& log = context_.log;
+  ring_size_ = least_ring_size(context_);
+  const bool has_room = tail() + sizeof(RecordHeader) + sizeof(log::Point::capacity) <= log.window().to;
+  if (!open_ || handover_ || !has_room || now < next_capacity_review_) return;
+  if (const std::uint64_t capacity = next_capacity(context_, now, elected_)) {
+    append(RecordKind::capacity, bytes_of(capacity), 0);
+    context_.note(Host::Level::info, "the cluster's capacity is now {} bytes", capacity);
+  }
+  if (log.end().capacity > 0) next_capacity_review_ = now + context_.timers().probe;
 }
 
 // A network that drops broadcasts for a while would drop a new primary's too, so it should cost no election.
@@ -222,9 +240,7 @@ void Primary::on_probe(Instant /*now*/, NodeId node, const Probe& probe) {
 
 void Primary::welcome(Instant now, const Asker& asker) {
   const Settings& settings = context_.settings;
-  Welcome welcome{
-      epoch_,          asker.nonce, stamper_.at(now), context_.table.capacity(), context_.log.ring_size(),
-      settings.clients};
+  Welcome welcome{epoch_, asker.nonce, stamper_.at(now), context_.log.applied().capacity, settings.clients};
   if (asker.nonce.incarnation != Incarnation{}) {
     // A node keeps this answer until it needs it, and every replica asks before the standbys have the
     // opening.

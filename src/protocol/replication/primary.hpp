@@ -83,6 +83,8 @@ class Primary {
   }
   void advance_marks();
   void consider_seating(Instant now, NodeId node, Incarnation incarnation, const Confirm& confirm);
+  // Follows the nodes' `memory` and `retransmit_buffer`.
+  void review_limits(Instant now);
   void call_silent_standbys(Instant now);
   const char* diagnose(Instant now) const;
   void welcome(Instant now, const Asker& asker);
@@ -98,6 +100,9 @@ class Primary {
   Broadcaster broadcaster_;
   Quorum quorum_;
   Donors donors_;
+  const Instant elected_;
+  std::uint64_t ring_size_;  // The least among the voters.
+  Instant next_capacity_review_{};
 
   Position opening_end_;
   bool open_ = false;               // The opening record is acknowledged. Nothing commits before that.

@@ -59,10 +59,10 @@ struct Config {
   std::filesystem::path data;         // Required of voters.
   std::filesystem::path table;        // Required.
   std::string table_group;            // A group that may read the table. Default: only the node's user.
-  std::uint64_t memory = 1ULL << 30;  // The table's capacity: the same on every node.
+  std::uint64_t memory = 1ULL << 30;  // The table's size: at least the cluster's capacity.
   link::Type link = link::Type::packet;
   std::size_t ring_frames = 1024;
-  std::uint64_t retransmit_buffer = 32ULL << 20;  // At least 4 MiB, and the same on every node.
+  std::uint64_t retransmit_buffer = 32ULL << 20;  // At least 4 MiB.
   Idle idle = Idle::sleep;
   std::optional<int> core;            // The node's own thread.
   std::vector<int> background_cores;  // Every thread not placed otherwise. Empty: anywhere.

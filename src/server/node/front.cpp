@@ -75,7 +75,7 @@ resp::Fields Front::info() {
   add(fields, {{"primary", to_text(primary_clients)},
                {"cluster_id", to_string(cluster)},
                {"membership", fmt::format("{}", fmt::join(warnings, " | "))},
-               {"memory_capacity", config_.memory},
+               {"memory_capacity", mailbox_.ask([&] { return peer_.capacity(); })},
                {"once_names", once_names},
                {"once_bytes", once_bytes},
                {"staleness_us", static_cast<std::uint64_t>(config_.timers.staleness / 1us)},

@@ -63,6 +63,11 @@ class BlockReader {
       if (body.size() != sizeof(T)) fail("the snapshot is malformed: a block has the wrong size");
       return load<T>(body.data());
     }
+    // For a T that begins with a point, which version 1 stored shorter.
+    template <Plain T>
+    T as_point() const {
+      return body.size() == sizeof(T) ? as<T>() : Block{kind, log::migrate_point(body, 0)}.as<T>();
+    }
   };
   // Both throw on damage. The body is valid until the next read().
   Block read(const Source& source);

@@ -21,13 +21,13 @@ std::optional<log::Point> Loader::load(const BlockReader::Block& block) {
   }
   switch (kind) {
     case BlockKind::start:
-      replayed_ = block.as<log::Point>();
+      replayed_ = block.as_point<log::Point>();
       table_.clear();
       return std::nullopt;
     case BlockKind::entries: put_entries(body); return std::nullopt;
     case BlockKind::records: replay_records(body); return std::nullopt;
     case BlockKind::omitted: replay_omitted(block.as<std::uint64_t>()); return std::nullopt;
-    case BlockKind::end: return finish(block.as<End>());
+    case BlockKind::end: return finish(block.as_point<End>());
   }
   fail("the snapshot is malformed: it has a block of unknown kind {}", static_cast<std::uint32_t>(kind));
 }

@@ -21,11 +21,8 @@ log::Point load(const Source& source, table::Table& table, const OmittedRecords&
 
 End check(const Source& source) {
   for (BlockReader blocks;;) {
-    auto [kind, body] = blocks.read(source);
-    if (kind != BlockKind::end) continue;
-    const auto end = take<End>(body);
-    if (!end) fail("its last block is malformed");
-    return *end;
+    const BlockReader::Block block = blocks.read(source);
+    if (block.kind == BlockKind::end) return block.as_point<End>();
   }
 }
 

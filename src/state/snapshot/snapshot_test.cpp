@@ -158,14 +158,17 @@ TEST(Snapshot, SplicingInAnotherHistoryFails) {
   EXPECT_THAT([&] { splice(splicer, stream, log); }, ThrowsMessage<Error>(HasSubstr("another history")));
 }
 
-TEST(Snapshot, OtherCapacityIsRefusedBeforeTheTableIsCleared) {
+TEST(Snapshot, LoadsIntoATableOfAnotherSize) {
   TestBook book(kCapacity);
+  book.open_epoch(1);
+  for (int i = 0; i < 20; ++i) book.churn(256);
   const Buffer stream = write_while(book, [] {}, kChunkBytes);
-  table::Table table(kCapacity / 2);
-  ASSERT_TRUE(table.put({table::Space::user, "kept"}, {}, Sequence{1}));
-  Splicer splicer(table, {});
-  EXPECT_THAT([&] { splice(splicer, stream, {}); }, ThrowsMessage<Error>(HasSubstr("same memory")));
-  EXPECT_EQ(table.keys(), 1);
+  for (const std::uint64_t memory : {kCapacity / 2, kCapacity * 2}) {
+    table::Table table(memory);
+    Splicer splicer(table, {});
+    splice(splicer, stream, {});
+    EXPECT_EQ(table.hash(), book.table.hash());
+  }
 }
 
 TEST(Snapshot, FullTableLoadsThoughEntriesRunAheadOfDeletes) {

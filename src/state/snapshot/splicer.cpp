@@ -22,13 +22,9 @@ std::size_t Splicer::take_preamble(Bytes stream) {
   // A start block always follows, and is longer.
   if (stream.size() < sizeof(log::Point)) return 0;
   std::size_t size = 0;
-  const Preamble preamble = read_preamble([&](MutableBytes out) {
+  read_preamble([&](MutableBytes out) {
     std::memcpy(out.data(), &stream[std::exchange(size, size + out.size())], out.size());
   });
-  if (preamble.capacity != table_.capacity()) {
-    fail("its table has a capacity of {} bytes, and this node's {}: give every node the same memory",
-         preamble.capacity, table_.capacity());
-  }
   if (copy_) copy_(stream.first(size));
   has_preamble_ = true;
   return size;

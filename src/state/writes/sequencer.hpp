@@ -21,6 +21,9 @@ class Sequencer {
   // Forgets pending writes. The next number follows the table's applied().
   void reset();
 
+  // How full writes may make the table from now on. At first that is its own capacity.
+  void set_capacity(std::uint64_t capacity) { room_ = Room(capacity); }
+
   // Whether so much is pending that run() should wait for the table. Growing past this would stall the
   // thread.
   bool is_backed_up() const { return std::max(overlay_.size(), once_overlay_.size()) >= kMostPending; }
@@ -76,7 +79,7 @@ class Sequencer {
   void drop_changes(Draft& draft);
 
   const table::Table& table_;
-  const Room room_;
+  Room room_;
   Sequence last_;           // Given out.
   std::uint64_t used_ = 0;  // The table's used(), once it has applied last_.
   Overlay overlay_;
