@@ -65,6 +65,15 @@ bool Fetch::give_log() {
   const Position limit = std::min(end, folder.log_end());
   if (in_flight_ == 0) {
     if (end <= from) return true;
+    if (const log::Ring& ring = donor_->peer().log().ring(); from >= ring.oldest() || is_in_memory_) {
+      is_in_memory_ = true;
+      Buffer bytes(std::min(end - from, cluster_.world.dice.spread(1024, kMostRead)));
+      if (!ring.copy(from, bytes)) fail("the transfer fell behind what the donor holds in memory");
+      pipe_.sink()(bytes);
+      in_flight_ = bytes.size();
+      carry();
+      return true;
+    }
     if (from < folder.log_start) {
       cluster_.world.count(Event::log_gone);
       end_ = {.is_log_gone = true};

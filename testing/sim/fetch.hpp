@@ -48,6 +48,7 @@ class Fetch {
   std::size_t in_flight_ = 0;  // Of the bytes in the pipe.
   std::unique_ptr<snapshot::SnapshotWriter> writer_;
   bool is_written_ = false;
+  bool is_in_memory_ = false;  // The log has come from the donor's ring, so it may stand inside a record.
   std::optional<log::FetchEnd> end_;
   Instant due_, heard_, stalled_until_{};
 };

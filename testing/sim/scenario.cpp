@@ -81,6 +81,7 @@ Scenario Scenario::draw(Dice& dice, std::optional<NodeId> replicas) {
   scenario.transfer_step = dice.spread(20us, scenario.timers.election / 2);
   scenario.checkpoint_after = dice.spread(8192, 512 * 1024);
   scenario.retain_log = dice.spread(1024, 128 * 1024);
+  scenario.history_bytes = scenario.retain_log;
   scenario.send_gap = dice.spread(200us, 2ms);
   scenario.largest_value = dice.spread(64, 3000);
   scenario.doomed_share = dice.chance(0.2) ? 0.9 : 0;

@@ -16,9 +16,11 @@ Duration nap_after(Duration silence) { return std::clamp<Duration>(silence / 4, 
 
 }  // namespace
 
-Donor::Donor(const Options& options, Fd listener, snapshot::Feed& feed, disk::Disk* disk)
+Donor::Donor(const Options& options, Fd listener, snapshot::Feed& feed, const log::Ring& ring,
+             disk::Disk* disk)
     : options_(options),
       feed_(feed),
+      ring_(ring),
       disk_(disk),
       throttle_(options.bytes_per_second),
       acceptor_(options_, std::move(listener)) {
@@ -121,29 +123,56 @@ void Donor::give_snapshot(Outlet& outlet, Position least_start) {
   ++snapshots_given_;
 }
 
+// A disk that is busy writing the log may not read it any faster.
 void Donor::give_log(Outlet& outlet, const Request& request) {
   if (!disk_) fail("the donor keeps no log");
-  std::unique_ptr<disk::Disk::Cursor> cursor;
-  for (;;) {
-    const Position end = offered().end_for(request.epoch);
-    // Past its committed end, this node's log may be another epoch's, with other record boundaries.
-    if (!cursor && end >= request.position) {
-      cursor = disk_->read_from(request.position);
-      if (!cursor) return outlet.tell(MessageKind::log_gone);
-      ++logs_given_;
-    }
-    if (!cursor || cursor->position() >= end) {
-      if (outlet.silence() > options_.idle_limit / 4) outlet.tell(MessageKind::keep_alive);
-    } else if (const Bytes records = cursor->read(end); !records.empty()) {
+  // Past its committed end, this node's log may be another epoch's, with other record boundaries.
+  while (offered().end_for(request.epoch) < request.position) idle(outlet);
+  const auto rest = give_from_disk(outlet, request);
+  if (!rest) return outlet.tell(MessageKind::log_gone);
+  give_from_memory(outlet, request.epoch, *rest);
+}
+
+std::optional<Position> Donor::give_from_disk(Outlet& outlet, const Request& request) {
+  const bool is_in_memory = request.position >= ring_.oldest();
+  const auto cursor = is_in_memory ? nullptr : disk_->read_from(request.position);
+  if (!is_in_memory && !cursor) return std::nullopt;
+  ++logs_given_;
+  if (is_in_memory) return request.position;
+  // It stays a little longer, or the ring might move past it again.
+  while (cursor->position() < std::min(ring_.oldest() + ring_.size() / 4, offered().end_for(request.epoch))) {
+    if (const Bytes records = cursor->read(offered().end_for(request.epoch)); !records.empty()) {
       offered().end_for(request.epoch);  // The log may have been replaced during the read.
       outlet.send_bytes(records);
       outlet.flush();
-      continue;
     } else if (outlet.silence() > options_.idle_limit) {
       fail("the donor's disk is not keeping up with its log");
+    } else {
+      outlet.pause(nap_after(outlet.silence()));
     }
-    outlet.pause(nap_after(outlet.silence()));
   }
+  return cursor->position();
+}
+
+void Donor::give_from_memory(Outlet& outlet, Epoch epoch, Position from) {
+  for (Buffer buffer(kPacketChunkBytes);;) {
+    const std::size_t size = std::min(buffer.size(), std::max(offered().end_for(epoch), from) - from);
+    if (size == 0) {
+      idle(outlet);
+      continue;
+    }
+    const MutableBytes bytes = std::span(buffer).first(size);
+    if (!ring_.copy(from, bytes)) fail("the transfer fell behind what the donor holds in memory");
+    offered().end_for(epoch);  // The log may have been replaced during the copy.
+    outlet.send_bytes(bytes);
+    outlet.flush();
+    from = from + size;
+  }
+}
+
+void Donor::idle(Outlet& outlet) const {
+  if (outlet.silence() > options_.idle_limit / 4) outlet.tell(MessageKind::keep_alive);
+  outlet.pause(nap_after(outlet.silence()));
 }
 
 }  // namespace tidecast::transfer

@@ -19,7 +19,7 @@ class Donor {  // NOLINT(clang-analyzer-optin.performance.Padding): the offer ha
   static constexpr std::size_t kMostLogs = 128;
 
   // `disk` is null on a plain replica, which gives only snapshots.
-  Donor(const Options& options, Fd listener, snapshot::Feed& feed, disk::Disk* disk);
+  Donor(const Options& options, Fd listener, snapshot::Feed& feed, const log::Ring& ring, disk::Disk* disk);
   ~Donor();
 
   // For the node's thread; cheap enough for every turn.
@@ -43,10 +43,15 @@ class Donor {  // NOLINT(clang-analyzer-optin.performance.Padding): the offer ha
   void serve(Accepted& guest, std::atomic<std::size_t>& running, const std::stop_token& stop);
   void give_snapshot(Outlet& outlet, Position least_start);
   void give_log(Outlet& outlet, const Request& request);
+  // Until the ring holds the rest, which starts at the position returned. Nothing if the log is gone.
+  std::optional<Position> give_from_disk(Outlet& outlet, const Request& request);
+  void give_from_memory(Outlet& outlet, Epoch epoch, Position from);
+  void idle(Outlet& outlet) const;
   log::Offer offered() const;
 
   const Options options_;
   snapshot::Feed& feed_;
+  const log::Ring& ring_;
   disk::Disk* disk_;
   Throttle throttle_;
   Acceptor acceptor_;

@@ -13,7 +13,7 @@ class LogTransfer : public testing::Test {
   LogTransfer() {
     book.on_record = [&](Bytes record) {
       const Position end = book.applied.position;
-      std::ranges::copy(record, ring.range(end - record.size(), end).begin());
+      std::ranges::copy(record, ring.claim(end - record.size(), end).begin());
       append(log, record);
       disk.write_to(end);
     };
@@ -21,7 +21,7 @@ class LogTransfer : public testing::Test {
   }
 
   void start(const Options& options = test_options()) {
-    donor.emplace(options, std::move(listener.fd), book.feed, &disk);
+    donor.emplace(options, std::move(listener.fd), book.feed, ring, &disk);
   }
 
   // Returns the log's end, once synced.
@@ -76,6 +76,26 @@ TEST_F(LogTransfer, LargeValuesPassThroughAFullBuffer) {
   expect_log(replica, {}, book.applied.position);
 }
 
+TEST_F(LogTransfer, GoesFromTheDiskToMemoryAndEndsWhenMemoryIsOverwritten) {
+  start();
+  const auto write_large = [&](int count) {
+    for (int i = 0; i < count; ++i) {
+      book.put("large", book.text(kMaxValueBytes - i % 2));
+      write(0);
+    }
+    donor->offer({kEpoch, book.applied.position});
+  };
+  write_large(80);
+  ASSERT_GT(ring.oldest(), Position{});
+  TestFetcher replica(kLog);
+  replica.fetcher.fetch(listener.address, {kEpoch});
+  expect_log(replica, {}, book.applied.position);
+
+  write_large(80);  // The offer moves only after the ring has gone round.
+  expect_failure(replica.await_end(), "fell behind");
+  EXPECT_TRUE(std::ranges::equal(replica.bytes, std::span(log).first(replica.bytes.size())));
+}
+
 TEST_F(LogTransfer, NothingIsGivenWithoutAnOffer) {
   start();
   donor->offer({kEpoch, write(10)});
@@ -102,7 +122,9 @@ TEST_F(LogTransfer, IdleTransferOutlivesTheIdleLimitAndWaitsForALaggingDonor) {
 
 TEST_F(LogTransfer, DonorWhoseDiskLagsGivesUp) {
   start(test_options(300ms));
-  donor->offer({kEpoch, write(1) + 1000});
+  const Position end = write(1) + 1000;
+  ring.restart_at(end);
+  donor->offer({kEpoch, end});
   TestFetcher replica(kLog);
   replica.fetcher.fetch(listener.address, {kEpoch, {}});
   expect_failure(replica.await_end(), "disk");
@@ -166,11 +188,12 @@ TEST_F(LogTransfer, VoterInstallsASnapshotAndThenLacksTheLogBeforeIt) {
     begin();
     const log::Point point = fetcher.splice(voter.table, {}, [&](Bytes bytes) { saver.append(bytes); });
     wait_until([&] { return saver.finish(); });
+    its_ring.restart_at(point.position);
     its_disk.install(point);
     wait_until([&] { return its_disk.progress().commands_done == 1; });
 
     TestListener its_listener;
-    Donor its_donor(test_options(), std::move(its_listener.fd), voter.feed, &its_disk);
+    Donor its_donor(test_options(), std::move(its_listener.fd), voter.feed, its_ring, &its_disk);
     its_donor.offer({kEpoch, end});
     TestFetcher replica(kLog);
     replica.fetcher.fetch(its_listener.address, {kEpoch, {}});

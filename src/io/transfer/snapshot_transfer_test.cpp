@@ -17,7 +17,7 @@ class SnapshotTransfer : public testing::Test {
   }
 
   void start(const Options& options = test_options()) {
-    donor.emplace(options, std::move(listener.fd), book.feed, nullptr);
+    donor.emplace(options, std::move(listener.fd), book.feed, ring, nullptr);
   }
 
   void expect_loaded(TestFetcher& replica) {
@@ -34,6 +34,7 @@ class SnapshotTransfer : public testing::Test {
   }
 
   snapshot::TestBook book{kTestCapacity};
+  log::Ring ring{kPageBytes};
   Buffer log;
   TestListener listener;
   std::optional<Donor> donor;

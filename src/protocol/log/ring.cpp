@@ -1,21 +1,43 @@
 #include "log/ring.hpp"
 
-#include "base/fd.hpp"
 #include "base/numbers.hpp"
 
 namespace tidecast::log {
 
-Ring::Ring(std::size_t size) {
-  size = round_up(size, kPageBytes);
-  const Fd file(memfd_create("tidecast-ring", MFD_CLOEXEC));
-  if (!file || ftruncate(file.get(), size) != 0) fail_errno("cannot create a buffer of {} bytes", size);
-  memory_ = Mapping(2 * size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS);
-  for (std::byte* half : {memory_.data(), memory_.data() + size}) {
-    if (mmap(half, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED | MAP_POPULATE, file.get(), 0) ==
-        MAP_FAILED) {
-      fail_errno("cannot map a buffer of {} bytes", size);
-    }
+Ring::Ring(std::size_t size, std::size_t history)
+    : size_(round_up(size, kPageBytes)),
+      capacity_(round_up(std::max(size, history), kPageBytes)),
+      file_(memfd_create("tidecast-ring", MFD_CLOEXEC)) {
+  if (!file_ || ftruncate(file_.get(), capacity_) != 0)
+    fail_errno("cannot create a buffer of {} bytes", capacity_);
+  memory_ = Mapping(capacity_ + size_, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS);
+  const int flags = MAP_SHARED | MAP_FIXED | (capacity_ == size_ ? MAP_POPULATE : 0);
+  for (const auto& [offset, bytes] : {std::pair{std::size_t{0}, capacity_}, std::pair{capacity_, size_}}) {
+    if (mmap(memory_.data() + offset, bytes, PROT_READ | PROT_WRITE, flags, file_.get(), 0) == MAP_FAILED)
+      fail_errno("cannot map a buffer of {} bytes", capacity_);
   }
+}
+
+void Ring::populate(Position from, const std::stop_token& stop) const {
+  // Small steps keep others from waiting long for the address space.
+  constexpr std::size_t kStep = 256 * 1024;
+  const std::size_t first = from.value % capacity_ / kStep * kStep;
+  const std::size_t all = round_up(memory_.size(), kStep);
+  for (std::size_t done = 0; done < all && !stop.stop_requested(); done += kStep) {
+    const std::size_t offset = (first + done) % all;
+    madvise(memory_.data() + offset, std::min(kStep, memory_.size() - offset), MADV_POPULATE_WRITE);
+  }
+}
+
+// The kernel makes the copy, so the writer's stores race with no load of this program's.
+bool Ring::copy(Position from, MutableBytes to) const {
+  for (Position at = from; !to.empty() && from >= oldest_.load();) {
+    const ssize_t size = pread(file_.get(), to.data(), to.size(), static_cast<off_t>(at.value % capacity_));
+    if (size <= 0) fail_errno("cannot read the log from memory");
+    to = to.subspan(size);
+    at = at + size;
+  }
+  return from >= oldest_.load();
 }
 
 }  // namespace tidecast::log

@@ -1,27 +1,46 @@
 #pragma once
 
+#include <atomic>
+#include <stop_token>
+
 #include "base/bytes.hpp"
+#include "base/fd.hpp"
 #include "base/mapping.hpp"
 #include "base/types.hpp"
 
 namespace tidecast::log {
 
-// Memory for a window of the log: the retransmit buffer on a primary, the staging area elsewhere.
+// Memory for the newest part of the log: the retransmit buffer on a primary, the staging area elsewhere. A
+// voter's holds much more than that window, so that nodes which fall behind need not wait for its disk.
 //
-// It is mapped twice in a row, so any range of up to size() bytes is contiguous. Its user tracks which
-// positions it holds.
+// Its start is mapped again after its end, so any range of up to size() bytes is contiguous.
 class Ring {
  public:
-  // `size` is rounded up to whole pages.
-  explicit Ring(std::size_t size);
+  // It holds `history` bytes, if that is more than `size`. Both are rounded up to whole pages.
+  explicit Ring(std::size_t size, std::size_t history = 0);
+  // Any thread. A ring with a history takes its memory here, from `from` on, and otherwise as it is written.
+  void populate(Position from, const std::stop_token& stop) const;
 
-  std::size_t size() const { return memory_.size() / 2; }
+  std::size_t size() const { return size_; }
   MutableBytes range(Position from, Position to) const {
-    return {memory_.data() + from.value % size(), to - from};
+    return {memory_.data() + from.value % capacity_, to - from};
   }
 
+  // For a user that keeps oldest() by these two. Nothing under it is held.
+  Position oldest() const { return oldest_.load(std::memory_order_relaxed); }
+  void restart_at(Position position) { oldest_.exchange(position); }
+  MutableBytes claim(Position from, Position to) {
+    if (to > oldest() + capacity_) oldest_.exchange(to - capacity_);
+    return range(from, to);
+  }
+  // Any thread, for bytes that have been written. False if they are not held, or were overwritten meanwhile.
+  [[nodiscard]] bool copy(Position from, MutableBytes to) const;
+
  private:
+  const std::size_t size_, capacity_;
+  Fd file_;
   Mapping memory_;
+  alignas(kCacheLine) std::atomic<Position> oldest_{};  // Raised before the bytes under it are overwritten.
 };
 
 }  // namespace tidecast::log

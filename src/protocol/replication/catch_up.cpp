@@ -85,7 +85,6 @@ bool CatchUp::choose_source(Instant now, const Backlog& backlog) {
     context_.note(Host::Level::info, "too far behind for the log; loading a snapshot");
     want_snapshot(table::Condition::loading);
   } else {
-    cover<"catch-up: a snapshot's writes are gone">();
     give_up(now, "the writes that go with it are gone");
   }
   return false;
@@ -110,7 +109,6 @@ bool CatchUp::step(Instant now, bool is_matched) {
     return true;
   }
   if (now - load_->progressed > context_.timers().transfer_idle) {
-    cover<"catch-up: a snapshot waits too long for its writes">();
     give_up(now, has_room ? "the writes that go with it do not arrive" : "this node's disk does not take it");
   }
   return false;

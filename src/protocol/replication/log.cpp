@@ -13,9 +13,9 @@ Log::Log(NodeId node, Incarnation incarnation, Host& host, table::Table& table, 
       seat_(node, incarnation),
       applied_(recovered.applied),
       end_(recovered.applied),
-      oldest_(applied_.position),
       synced_(recovered.end),
       committed_(applied_.position) {
+  ring_.restart_at(applied_.position);
   Bytes tail = bytes({end_.position, recovered.end});
   while (const auto record = log::take_record(tail)) end_.advance(*record);
 }
@@ -39,8 +39,7 @@ repair::Range Log::window() const {
 
 MutableBytes Log::claim(const repair::Range& range) {
   require(range.within(window()) == range, "a write to the ring stays within its window");
-  if (range.to > oldest_ + ring_.size()) oldest_ = range.to - ring_.size();
-  return ring_.range(range.from, range.to);
+  return ring_.claim(range.from, range.to);
 }
 
 void Log::extend(Position contiguous) {
@@ -109,7 +108,8 @@ void Log::truncate(Position end) {
 
 void Log::restart_at(const log::Point& point) {
   applied_ = end_ = point;
-  oldest_ = prepared_ = point.position;
+  prepared_ = point.position;
+  ring_.restart_at(point.position);
   seat_.on_log_end(end_);
   forget_marks();
   if (!has_disk_) return;

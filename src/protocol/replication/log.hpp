@@ -20,9 +20,9 @@ class Log {
 
   const log::Point& applied() const { return applied_; }
   const log::Point& end() const { return end_; }
-  Position oldest() const { return oldest_; }
+  Position oldest() const { return ring_.oldest(); }
   Position synced() const { return synced_; }
-  log::Ring& ring() { return ring_; }
+  log::Ring& ring() const { return ring_; }
   std::size_t ring_size() const { return ring_.size(); }
   bool joined() const { return seat_.joined(); }
 
@@ -72,7 +72,7 @@ class Log {
   election::Seat seat_;
 
   log::Point applied_, end_;
-  Position oldest_, prepared_, synced_, committed_, acknowledged_;
+  Position prepared_, synced_, committed_, acknowledged_;
 
   std::uint64_t commands_ = 0, commands_done_ = 0;
   // The disk's thread may read or rewrite the log's end until this command is done.

@@ -46,7 +46,8 @@ LogFetch::Source LogFetch::choose(Instant now, const Log& log, const Backlog& ba
     donor_.on_needless();
     return Source::nacks;
   }
-  if (log.end().position == Position{} || tries_.logs_gone >= kLogDonorsTried || (!is_held && is_outrun(log)))
+  if (log.end().position == Position{} || tries_.logs_gone >= kLogDonorsTried ||
+      (!is_held && is_outrun(log, backlog.gaps)))
     return Source::snapshot;
   if (state_ == State::fetching || (now < due_ && can_nack && !context_.settings.is_voter()))
     return Source::standby;
@@ -93,8 +94,8 @@ bool LogFetch::is_stuck(Instant now, const Log& log, const repair::Gaps& gaps) {
 
 // It has lost more ground than a snapshot would cost. If it is this node that cannot apply as fast, a
 // snapshot would not help.
-bool LogFetch::is_outrun(const Log& log) {
-  const std::uint64_t lag = std::max(log.committed(), log.end().position) - log.end().position;
+bool LogFetch::is_outrun(const Log& log, const repair::Gaps& gaps) {
+  const std::uint64_t lag = gaps.known() - gaps.contiguous();
   tries_.least_lag = std::min(tries_.least_lag, lag);
   return context_.catch_up.is_whole() && log.window().size() >= log.ring_size() / 2 &&
          lag - tries_.least_lag > context_.table.used() + log.ring_size();

@@ -53,7 +53,7 @@ class LogFetch {
   // The only place where the state changes. `due` is when to start a transfer, or to give one up.
   void enter(State next, Instant due);
   bool is_stuck(Instant now, const Log& log, const repair::Gaps& gaps);
-  bool is_outrun(const Log& log);
+  bool is_outrun(const Log& log, const repair::Gaps& gaps);
 
   Context& context_;
   State state_ = State::near;

@@ -25,6 +25,12 @@ Address default_catchup_address(const std::string& interface) {
       fmt::format("{}:7500", inet_ntoa(reinterpret_cast<sockaddr_in&>(request.ifr_addr).sin_addr)));
 }
 
+// A node that has missed more than half a table's worth of log loses little by loading a snapshot.
+std::size_t history_bytes(const config::Config& config) {
+  constexpr std::uint64_t kMost = 1 << 30;  // Two seconds at the highest rates.
+  return config.node < kVoters ? std::min({config.memory / 2, config.storage.retain_log, kMost}) : 0;
+}
+
 std::vector<link::Options> sides_of(const config::Config& config) {
   std::vector<link::Options> sides;
   for (const std::string& interface : {config.interface, config.interface_b}) {
@@ -46,7 +52,7 @@ Machine::Machine(const config::Config& config, Incarnation incarnation, Doorbell
           incarnation),
       table_(config.table, config.memory, config.table_group),
       table_file_(table_.memory(), config.table),
-      ring_(config.retransmit_buffer),
+      ring_(config.retransmit_buffer, history_bytes(config)),
       feed_(table_),
       log_fetcher_(transfer_options_, log::Transfer::log, bell),
       snapshot_fetcher_(transfer_options_, log::Transfer::snapshot, bell) {
@@ -63,8 +69,12 @@ Machine::Machine(const config::Config& config, Incarnation incarnation, Doorbell
         table_, ring_, feed_, bell);
   }
   table_.reserve_all();  // Only now, so that recovery and the page faults overlap.
-  donor_.emplace(transfer_options_, std::move(listener), feed_, disk());
-  if (disk_) saver_.emplace(*disk_, config.background_cores, bell);
+  donor_.emplace(transfer_options_, std::move(listener), feed_, ring_, disk());
+  if (!disk_) return;
+  saver_.emplace(*disk_, config.background_cores, bell);
+  populator_ = start_thread("populate", config.background_cores, [this](const std::stop_token& stop) {
+    ring_.populate(disk_->recovered().end, stop);
+  });
 }
 
 Machine::~Machine() {
