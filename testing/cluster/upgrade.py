@@ -1,45 +1,43 @@
-"""The upgrade runbook, from the release that $OLDER_TIDECAST names. scripts/try-upgrade runs this."""
+"""The upgrade runbook from 0.3.0, whose program $OLDER_TIDECAST names. scripts/try-upgrade runs this."""
 import os
 import shutil
 from pathlib import Path
 
 import pytest
 
-from cluster import SMALL_BUFFER, Cluster, LocalReader, first_served
+from cluster import SMALL_BUFFER, VOTERS, Cluster, LocalReader, first_served
 from harness import TIDECAST, eventually, run, tidecast
 from load import Load
-from operating import BRISK, can_stop
+from operating import BRISK
 from resp_client import ReplyError
 
 OLDER = Path(os.environ["OLDER_TIDECAST"])
 
 
 class Rollout(Cluster):
-    """A lab that starts on the older release. Its nodes all run one path, which is replaced as apt would."""
+    """Each release runs its own lab, on the same folders, table files and ports."""
 
     def __init__(self, new_lab, folder):
-        self._installed = folder / "tidecast"
-        shutil.copy(OLDER, self._installed)
-        settings = {**SMALL_BUFFER, **BRISK, "storage.checkpoint_after": "4MiB"}
-        new_lab(folder / "lab", program=[self._installed]).up(6, settings=settings)
-        super().__init__(new_lab(folder / "lab", program=[OLDER]))
+        self._new_lab, self._folder = new_lab, folder
+        # Below the ports that the kernel hands out, and apart from those of other workers.
+        self._port = 20000 + os.getpid() % 1000 * 10
+        self.bring_up(OLDER)
 
-    def restart(self, node, program, load=None, verb="stop"):
-        """With a load, the node misses more than the primary keeps for repair."""
-        eventually(lambda: can_stop(self.lab, node, asked=(node + 1) % len(self.nodes)))
-        self.run(verb, node)
-        if load:
-            load.await_writes(150)
-        self._installed.unlink()
-        shutil.copy(program, self._installed)
-        self.run("start", node)
-        self.await_serving([node])
-        info = self.info(node)
-        assert info["version"] == tidecast("--version", program=[program]).stdout.strip()
-        assert not load or info["log_catchups"] + info["snapshot_catchups"] > 0
+    def bring_up(self, program, *options):
+        self.lab = self._new_lab(self._folder / "lab", program=[program])
+        self.lab.up(6, "--port", self._port, "--tables", self._folder / "tables", *options,
+                    settings={**SMALL_BUFFER, **BRISK, "storage.checkpoint_after": "4MiB"})
+        if not options:
+            super().__init__(self.lab)
 
-    def hand_over(self, node):
-        eventually(lambda: self.call(self.await_primary(), "HANDOVER", node) == node)
+    def take_down(self, verb="stop"):
+        self.run(verb, "all")
+        self.lab.down()
+
+    def upgrade(self, verb="stop"):
+        self.take_down(verb)
+        self.bring_up(TIDECAST)
+        assert set(self.counts("version").values()) == {tidecast("--version").stdout.strip()}
 
 
 @pytest.fixture
@@ -47,47 +45,63 @@ def cluster(new_lab, tmp_path):
     return Rollout(new_lab, tmp_path)
 
 
-def heavy_load(cluster):
-    return Load(cluster, sizes=(10_000, 30_000))
+def older(*words, **options):
+    return tidecast(*words, program=[OLDER], **options)
 
 
-def test_no_write_is_lost_or_doubled(cluster):
-    with heavy_load(cluster) as load:
-        primary = cluster.await_primary()
-        for node in sorted(reversed(cluster.nodes), key=lambda node: node == primary):
-            cluster.restart(node, TIDECAST, load)
+@pytest.mark.parametrize("verb", ["stop", "kill"])
+def test_no_write_is_lost_or_doubled(cluster, verb):
+    with Load(cluster, sizes=(10_000, 30_000)) as load:
+        eventually(lambda: all(cluster.counts("checkpoints", VOTERS).values()))
+        cluster.upgrade(verb)
+        load.await_writes(100)
+        cluster.run("wipe", "4,6")
+        cluster.run("start", "4,6")
+        cluster.await_serving()
         load.await_reads()
+    assert len(set(cluster.counts("cluster_id").values())) == 1
     assert cluster.total("malformed_frames") == cluster.total("hash_mismatches") == 0
 
 
-def test_the_releases_lead_repair_and_refill_each_other(cluster):
-    with heavy_load(cluster) as load:
-        for node in (6, 4, 3):
-            cluster.restart(node, TIDECAST)
-        for primary in (4, 0):
-            cluster.hand_over(primary)
-            cluster.run("fault", "--drop", 0.05)
-            load.await_writes(100)
-            cluster.run("heal")
-            # Each replica is the other's donor.
-            for node, program in [(5, OLDER), (6, TIDECAST), (1, OLDER), (3, TIDECAST)]:
-                cluster.restart(node, program, load, "wipe" if node in cluster.replicas else "kill")
-        load.await_reads()
-    assert cluster.total("malformed_frames") == cluster.total("hash_mismatches") == 0
+def test_the_way_back_is_a_backup_since_the_older_release_refuses_the_folders(cluster, tmp_path):
+    lab = cluster.lab
+    lab.converge(lab.client().call("PUT", "k", "before"))
+    older("backup", "--server", lab.address(5), tmp_path / "old.backup")
+    cluster.upgrade()
+    lab = cluster.lab
+    lab.converge(lab.client().call("PUT", "k", "after"))
+    tidecast("backup", "--server", lab.address(5), tmp_path / "new.backup")
+    assert "format version 2" in older("inspect", tmp_path / "new.backup", check=False).stderr
+
+    cluster.take_down()
+    folders = [Path(cluster.entries[node]["data"]) for node in VOTERS]
+    files = {file: file.read_bytes() for file in folders[0].iterdir()}
+    cluster.bring_up(OLDER, "--no-wait")
+    eventually(lambda: all("has format version 2" in lab.log(node) for node in VOTERS))
+    assert files == {file: file.read_bytes() for file in folders[0].iterdir()}
+
+    cluster.lab.down()
+    for folder in folders:
+        shutil.rmtree(folder)
+        older("restore", tmp_path / "old.backup", "--data", folder)
+    cluster.bring_up(OLDER)
+    assert cluster.lab.read(5, "k")[1] == b"before"
 
 
-def test_each_release_s_commands_work_on_the_other_s_nodes(cluster, tmp_path):
-    cluster.restart(6, TIDECAST)
-    for program, node in [(OLDER, 6), (TIDECAST, 5)]:
-        def command(*words, **options):
-            server = cluster.lab.address(node)
-            return tidecast(*words, "--server", server, program=[program], **options).stdout
-
-        command("import", "-", input=f"key,value\nk,{node}\n")
-        eventually(lambda: f"k,{node}" in command("export", "-", "--format", "csv", check=False))
-        assert f'put "k" "{node}"' in command("changes", "--from", 1) and "Primary  node" in command("status")
-        command("backup", tmp_path / f"backup{node}")
-        tidecast("restore", tmp_path / f"backup{node}", "--data", tmp_path / f"data{node}")
+def test_the_older_release_s_files_and_commands_work_on_this_one(cluster, tmp_path):
+    server = ("--server", cluster.lab.address(5))
+    older("import", "-", *server, input="key,value\nk,old\n")
+    cluster.lab.converge()
+    older("backup", *server, tmp_path / "backup")
+    older("export", *server, tmp_path / "book.csv")
+    cluster.upgrade()
+    eventually(lambda: cluster.lab.client().call("PUT", "k", "new"))
+    tidecast("import", *server, tmp_path / "book.csv")
+    cluster.lab.converge()
+    assert cluster.lab.read(5, "k")[1] == b"old"
+    assert tidecast("changes", "--from", 1, *server).stdout.count('"k"') == 3
+    assert "Primary  node" in older("status", *server).stdout
+    tidecast("restore", tmp_path / "backup", "--data", tmp_path / "restored")
 
 
 def test_an_older_local_reader_follows_its_node_or_refuses(cluster):
@@ -95,16 +109,13 @@ def test_an_older_local_reader_follows_its_node_or_refuses(cluster):
     with LocalReader(table, beside=OLDER) as reader:
         cluster.lab.converge(cluster.lab.client().call("PUT", "k", "before"))
         assert first_served(reader, "k") == b"before"
-        cluster.restart(6, TIDECAST)
-        cluster.lab.converge(cluster.lab.client().call("PUT", "k", "after"))
+        cluster.upgrade()
+        cluster.lab.converge(eventually(lambda: cluster.lab.client().call("PUT", "k", "after")))
 
         opening = run(OLDER.with_name("test_reader"), table, input="", check=False)
         if opening.returncode == 0:
             assert first_served(reader, "k") == b"after"
-            print("The table's format is unchanged: older readers go on serving.")
         else:
             assert "this reader knows only format" in opening.stderr
             refusal = reader.read("k")
             assert isinstance(refusal, ReplyError) and refusal.code == "STALE"
-            print(f"The table's format changed. An open reader gets '{refusal}', and open():",
-                  opening.stderr)
