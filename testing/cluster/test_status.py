@@ -61,7 +61,7 @@ def test_a_lossy_replica_is_named(start_lab):
 
 
 def test_can_stop_counts_a_voter_that_has_only_just_gone(lab):
-    eventually(lambda: can_stop(lab, 0))
+    eventually(lambda: can_stop(lab, 4))
     lab.run("kill", 4)
     eventually(lambda: can_stop(lab, 3))
     lab.run("kill", 3)

@@ -11,17 +11,10 @@ const NodeStatus* repair_culprit(const Survey& survey);
 // Whole sentences, the gravest first.
 std::vector<std::string> warnings(const Survey& survey);
 
-struct Verdict {
-  bool allowed = false;
-  std::string reason;
-};
-
-// Whether the cluster keeps taking writes without `node`, and can take it back. Only voters heard within
-// `recently` count.
-Verdict judge_stop(const Survey& survey, NodeId node, Duration recently);
-
-// The same for a running cluster. It waits for reports made after the call began, so that a voter that has
-// only just stopped does not count.
-Verdict can_stop(const std::string& server, const client::Access& access, NodeId node);
+bool are_writes_stalled(const Survey& survey);
+// Whether a voter is heard and joined, is not busy catching up, and confirms writes in good time.
+bool is_sound_voter(const NodeStatus& node);
+// Why a partial survey shows only one node.
+std::string unreachable_primary(const Survey& survey);
 
 }  // namespace tidecast::status

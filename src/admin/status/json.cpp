@@ -32,7 +32,13 @@ Json describe(const Survey& survey, const NodeStatus& node) {
           {"frames_retransmitted", node.frames_retransmitted},
           {"log_catchups", node.log_catchups},
           {"snapshot_catchups", node.snapshot_catchups},
-          {"catchup_bytes", node.catchup_bytes}};
+          {"catchup_bytes", node.catchup_bytes},
+          {"version", node.version},
+          {"uptime_ms", node.uptime_ms},
+          {"troubles", node.troubles},
+          {"refused_permille", node.refused_permille},
+          {"sync_ms", node.sync_ms},
+          {"path_mtu", node.path_mtu}};
 }
 
 }  // namespace
@@ -52,6 +58,7 @@ std::string to_json(const Survey& survey) {
               {"memory_used", survey.memory_used},
               {"memory_capacity", survey.memory_capacity},
               {"frames_retransmitted", survey.frames_retransmitted},
+              {"writes_stalled_ms", survey.writes_stalled_ms},
               {"repair_culprit", culprit ? Json(culprit->node) : Json()},
               {"warnings", warnings(survey)},
               {"nodes", nodes}}

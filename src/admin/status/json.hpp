@@ -1,6 +1,7 @@
 #pragma once
 
 #include "status/advice.hpp"
+#include "status/can_stop.hpp"
 
 namespace tidecast::status {
 

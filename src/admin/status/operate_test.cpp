@@ -4,6 +4,7 @@
 #include <map>
 
 #include "status/advice.hpp"
+#include "status/can_stop.hpp"
 #include "status/screen.hpp"
 
 namespace tidecast::status {
@@ -32,19 +33,40 @@ Survey survey_of(std::string_view info, NodeId count, std::map<NodeId, std::stri
       nodes);
 }
 
-bool may_stop(const Survey& survey, NodeId node) { return judge_stop(survey, node, 200ms).allowed; }
+bool may_stop(const Survey& survey, NodeId node) { return judge_stop(survey, survey, node, 200ms).allowed; }
 
 TEST(Stop, NeedsThreeOtherSoundVoters) {
   EXPECT_TRUE(may_stop(survey_of(kLeading, 7), 0));
   EXPECT_TRUE(may_stop(survey_of(kLeading, 7, {{1, kUnheard}}), 2));
   for (const std::string_view unsound :
        {kUnheard, kJoining, std::string_view("serving:0\r\nreason:catching_up\r\n"),
-        std::string_view("heard_ms_ago:250\r\n")}) {
+        std::string_view("heard_ms_ago:250\r\n"), std::string_view("serving:0\r\nreason:gap\r\n"),
+        std::string_view("folder_lost:1\r\n"), std::string_view("sync_ms:900\r\n")}) {
     const Survey survey = survey_of(kLeading, 7, {{1, kUnheard}, {2, unsound}});
     EXPECT_FALSE(may_stop(survey, 3)) << unsound;
     EXPECT_TRUE(may_stop(survey, 2)) << unsound;
     EXPECT_TRUE(may_stop(survey, 6)) << unsound;
   }
+}
+
+TEST(Stop, NeedsVotersThatHaveAppliedWhatThePrimaryHad) {
+  const std::string ahead = fmt::format("{}applied_seq:7\r\n", kLeading);
+  constexpr std::string_view kCurrent = "applied_seq:7\r\n";
+  EXPECT_FALSE(may_stop(survey_of(ahead, 5, {{0, kCurrent}, {1, kCurrent}, {2, kCurrent}}), 2));
+  EXPECT_TRUE(may_stop(survey_of(ahead, 5, {{0, kCurrent}, {1, kCurrent}, {2, kCurrent}}), 3));
+}
+
+TEST(Warnings, NameEachCauseAndItsNodes) {
+  EXPECT_THAT(warnings(survey_of(kLeading, 9)), testing::IsEmpty());
+  constexpr std::string_view kTroubled = "trouble:one | two\r\n";
+  EXPECT_THAT(warnings(survey_of(fmt::format("{}writes_stalled_ms:900\r\n", kLeading), 9,
+                                 {{5, kTroubled},
+                                  {6, kTroubled},
+                                  {7, "refused_permille:200\r\n"},
+                                  {8, "serving:0\r\nreason:gap\r\n"}})),
+              testing::ElementsAre(HasSubstr("Writes have waited 900 ms"), "Nodes 5-6: one.",
+                                   HasSubstr("Node 7: refused reads"),
+                                   "Node 8: refusing reads, for the reason gap.", "Nodes 5-6: two."));
 }
 
 TEST(Stop, IsRefusedInDoubt) {

@@ -4,15 +4,16 @@
 #include <map>
 
 #include "status/advice.hpp"
+#include "status/group.hpp"
 
 namespace tidecast::status {
 namespace {
 
 using State = NodeStatus::State;
-using Group = std::vector<const NodeStatus*>;
 
 constexpr std::size_t kMostNodesInFull = 14;
 constexpr std::size_t kMostReplicasSingledOut = 5;
+constexpr std::size_t kColumns = 80;
 constexpr std::size_t kLongestList = 20;
 constexpr std::uint64_t kLeastGapsOfABadLink = 5;
 constexpr const char* kRow = "{:>4} {:<7} {:<22} {:>5} {:>5} {:>5} {:>6} {}\n";
@@ -30,19 +31,6 @@ std::string brief(std::uint64_t count) {
   const char* unit = "kMGTP";
   for (count /= 1000; count > kLargestInFull / 10; count /= 1000) ++unit;
   return fmt::format("{}{}", count, *unit);
-}
-
-// Like "5-9,12".
-std::string list_of(const Group& group) {
-  std::string list;
-  for (std::size_t first = 0, last = 0; first < group.size(); first = ++last) {
-    while (last + 1 < group.size() && group[last + 1]->node == group[last]->node + 1) ++last;
-    const std::string run = first == last ? std::to_string(group[first]->node)
-                                          : fmt::format("{}-{}", group[first]->node, group[last]->node);
-    if (list.size() + run.size() >= kLongestList - 4) return list + ",...";
-    list += (first == 0 ? "" : ",") + run;
-  }
-  return list;
 }
 
 std::string state_of(const NodeStatus& node) {
@@ -75,7 +63,7 @@ std::string row_of(const Survey& survey, const Group& group) {
                      brief(total.ring_drops), brief(total.frames_retransmitted),
                      is_fetching ? size_of(total.catchup_bytes) + " fetched"
                      : is_single ? first.address
-                                 : list_of(group));
+                                 : list_of(group, kLongestList));
 }
 
 std::vector<Group> rows_of(const Survey& survey) {
@@ -129,6 +117,30 @@ std::string repairs_line(const Survey& survey) {
   return fmt::format("Repairs  {} frames resent{}\n", brief(survey.frames_retransmitted), blame);
 }
 
+std::string versions_line(const Survey& survey) {
+  std::map<std::string, Group> versions;
+  for (const NodeStatus& node : survey.nodes) {
+    if (node.state != State::unheard) versions[node.version].push_back(&node);
+  }
+  std::string line = survey.cluster.empty() ? "Cluster  not known yet" : "Cluster  " + survey.cluster;
+  for (const auto& [version, group] : versions)
+    line += fmt::format(", version {}{}", version,
+                        versions.size() == 1 ? "" : " on " + list_of(group, kLongestList));
+  return line + "\n";
+}
+
+std::string warning_lines(std::string_view warning) {
+  constexpr std::size_t kRoom = kColumns - 2;
+  std::string lines;
+  while (!warning.empty()) {
+    const std::string_view line =
+        warning.size() <= kRoom ? warning : warning.substr(0, warning.rfind(' ', kRoom));
+    lines += fmt::format("{} {}\n", lines.empty() ? '!' : ' ', line);
+    warning.remove_prefix(std::min(line.size() + 1, warning.size()));
+  }
+  return lines;
+}
+
 }  // namespace
 
 std::string to_screen(const Survey& survey) {
@@ -139,8 +151,8 @@ std::string to_screen(const Survey& survey) {
                   size_of(survey.memory_capacity - std::min(survey.memory_used, survey.memory_capacity)),
                   size_of(survey.memory_capacity), survey.keys);
   if (survey.primary) screen += repairs_line(survey);
-  if (!survey.cluster.empty()) screen += fmt::format("Cluster  {}\n", survey.cluster);
-  for (const std::string& warning : warnings(survey)) screen += fmt::format("! {}\n", warning);
+  screen += versions_line(survey);
+  for (const std::string& warning : warnings(survey)) screen += warning_lines(warning);
   screen += "\n" + fmt::format(kRow, "node", "role", "state", "lag", "gaps", "drops", "resent", "where");
   for (const Group& group : rows_of(survey)) screen += row_of(survey, group);
   return screen;

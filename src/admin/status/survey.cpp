@@ -15,6 +15,16 @@ constexpr int kSlowdownWithoutPrimary = 10;
 constexpr int kReportsMissedWhenUnheard = 3;
 constexpr int kLooksPerReport = 10;
 
+std::vector<std::string> split_phrases(std::string_view text) {
+  constexpr std::string_view kBetween = " | ";
+  std::vector<std::string> phrases;
+  while (!text.empty()) {
+    phrases.emplace_back(text.substr(0, text.find(kBetween)));
+    text.remove_prefix(std::min(phrases.back().size() + kBetween.size(), text.size()));
+  }
+  return phrases;
+}
+
 NodeStatus read_node(const client::Fields& fields, Duration unheard_after) {
   const std::uint64_t heard_ms_ago = fields.number("heard_ms_ago");
   const State state = std::chrono::milliseconds(heard_ms_ago) > unheard_after ? State::unheard
@@ -35,7 +45,14 @@ NodeStatus read_node(const client::Fields& fields, Duration unheard_after) {
           .frames_retransmitted = fields.number("frames_retransmitted"),
           .log_catchups = fields.number("log_catchups"),
           .snapshot_catchups = fields.number("snapshot_catchups"),
-          .catchup_bytes = fields.number("catchup_bytes")};
+          .catchup_bytes = fields.number("catchup_bytes"),
+          .version = std::string(fields.text("version")),
+          .uptime_ms = fields.number("uptime_ms"),
+          .troubles = split_phrases(fields.text("trouble")),
+          .has_lost_folder = fields.number("folder_lost") != 0,
+          .refused_permille = fields.number("refused_permille"),
+          .sync_ms = fields.number("sync_ms"),
+          .path_mtu = fields.number("path_mtu")};
 }
 
 Survey ask(const std::string& server, const client::Access& access, Duration timeout) {
@@ -96,6 +113,7 @@ Survey make_survey(const client::Fields& info, const std::vector<client::Fields>
                 .memory_used = info.number("memory_used"),
                 .memory_capacity = info.number("memory_capacity"),
                 .frames_retransmitted = info.number("frames_retransmitted"),
+                .writes_stalled_ms = info.number("writes_stalled_ms"),
                 .other_version_frames = info.number("other_version_frames"),
                 .unauthentic_frames = info.number("unauthentic_frames"),
                 .cluster = std::string(info.text("cluster_id")),

@@ -26,6 +26,13 @@ struct NodeStatus {
   std::uint64_t log_catchups = 0;
   std::uint64_t snapshot_catchups = 0;
   std::uint64_t catchup_bytes = 0;
+  std::string version;
+  std::uint64_t uptime_ms = 0;
+  std::vector<std::string> troubles;  // Phrases, such as "its thread is stuck".
+  bool has_lost_folder = false;
+  std::uint64_t refused_permille = 0;  // Of the last second.
+  std::uint64_t sync_ms = 0;           // Its last sync, or the one under way.
+  std::uint64_t path_mtu = 0;
 };
 
 struct Survey {
@@ -41,6 +48,7 @@ struct Survey {
   std::uint64_t memory_used = 0;
   std::uint64_t memory_capacity = 0;
   std::uint64_t frames_retransmitted = 0;
+  std::uint64_t writes_stalled_ms = 0;
   std::uint64_t other_version_frames = 0;
   std::uint64_t unauthentic_frames = 0;
   std::string cluster;            // Empty until the node is a member of one.

@@ -4,6 +4,7 @@
 
 #include "base/start_thread.hpp"
 #include "snapshot/writer.hpp"
+#include "transfer/witness.hpp"
 
 namespace tidecast::transfer {
 namespace {
@@ -93,7 +94,10 @@ void Donor::serve(Accepted& guest, std::atomic<std::size_t>& running, const std:
   const bool is_snapshot = guest.want == MessageKind::want_snapshot;
   try {
     if (guest.request.cluster != cluster_.load()) fail("the donor belongs to another cluster");
-    if (is_snapshot) {
+    if (guest.want == MessageKind::want_witness) {
+      if (!was_just_proven(feed_.table())) fail("the donor is not serving");
+      outlet.tell(MessageKind::serving);
+    } else if (is_snapshot) {
       give_snapshot(outlet, guest.request.position);
     } else {
       give_log(outlet, guest.request);

@@ -31,6 +31,8 @@ enum class MessageKind : std::uint32_t {
   keep_alive = 4,     // The donor has nothing to send yet.
   log_gone = 5,       // The log does not reach back that far.
   refusal = 6,        // Why the donor gives up, as text.
+  want_witness = 7,   // In place of a transfer: is the donor serving reads? If not, it refuses.
+  serving = 8,
 };
 
 struct Request {

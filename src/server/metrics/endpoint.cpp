@@ -29,7 +29,9 @@ bool attend(Visitor& visitor, resp::Backend& backend) {
   std::string& request = visitor.request;
   request.append(bytes.data(), got);
   if (request.find("\r\n\r\n") == std::string::npos) return request.size() == kMaxRequestBytes;
-  // A page of a few KiB always fits in a new socket's buffer.
+  // So that the whole page fits, and send() need not wait.
+  const int room = 128 * 1024;
+  setsockopt(visitor.socket.get(), SOL_SOCKET, SO_SNDBUF, &room, sizeof room);
   const std::string response = respond(request.substr(0, request.find('\r')), backend);
   send(visitor.socket.get(), response.data(), response.size(), MSG_NOSIGNAL);
   return true;

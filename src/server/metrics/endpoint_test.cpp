@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "metrics/pages.hpp"
+#include "metrics/prometheus.hpp"
 #include "resp/test_server.hpp"
 
 namespace tidecast::metrics {
@@ -33,10 +34,23 @@ class Metrics : public resp::ServerTest {
 };
 
 TEST(Prometheus, NumbersAreMetricsAndTextIsEscapedIntoLabels) {
-  EXPECT_EQ(to_prometheus({{"gaps", 3UL}, {"role", "a\"\\\n"}, {"keys", 4UL}}),
-            "# TYPE tidecast_gaps_total counter\ntidecast_gaps_total 3\n"
-            "# TYPE tidecast_keys gauge\ntidecast_keys 4\n"
-            "# TYPE tidecast_info gauge\ntidecast_info{role=\"a\\\"\\\\\\n\"} 1\n");
+  const std::string text =
+      to_prometheus({{"gaps", 3UL}, {"role", "a\"\\\n"}, {"trouble", "prose"}, {"sync_ms", 4UL}});
+  for (const char* part : {"# TYPE tidecast_gaps_total counter\ntidecast_gaps_total 3\n",
+                           "# TYPE tidecast_sync_seconds gauge\ntidecast_sync_seconds 0.004\n",
+                           "# TYPE tidecast_info gauge\ntidecast_info{role=\"a\\\"\\\\\\n\"} 1\n"})
+    EXPECT_NE(text.find(part), std::string::npos) << text;
+}
+
+TEST(Prometheus, ABucketHoldsAllUpToItsBound) {
+  resp::Series series;
+  series.lag.record(1ms, 2);
+  series.lag.record(1ms + 1ns);
+  series.lag.record(1h);
+  const std::string text = to_prometheus(series);
+  for (const char* part : {"0.0005\"} 0\n", "0.001\"} 2\n", "0.002\"} 3\n", "4.096\"} 3\n", "+Inf\"} 4\n"})
+    EXPECT_NE(text.find(fmt::format("tidecast_lag_seconds_bucket{{le=\"{}", part)), std::string::npos)
+        << text;
 }
 
 TEST_F(Metrics, IncludeTheServersCounters) {

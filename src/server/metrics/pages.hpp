@@ -7,9 +7,6 @@
 
 namespace tidecast::metrics {
 
-// Prometheus text: each number is a metric, and the strings are the labels of tidecast_info.
-std::string to_prometheus(const resp::Fields& fields);
-
 // The whole HTTP response to the request that starts with this line.
 std::string respond(std::string_view request_line, resp::Backend& backend);
 

@@ -1,7 +1,10 @@
 #pragma once
 
+#include "node/bulletin.hpp"
 #include "node/machine.hpp"
 #include "node/mailbox.hpp"
+#include "node/secrets.hpp"
+#include "node/vitals.hpp"
 #include "node/write_queue.hpp"
 
 namespace tidecast::node {
@@ -10,33 +13,43 @@ namespace tidecast::node {
 class Front final : public resp::Backend {
  public:
   Front(const config::Config& config, Machine& machine, replication::Peer& peer, WriteQueue& write_queue,
-        Mailbox& mailbox, Doorbell& bell)
+        Mailbox& mailbox, Bulletin<Vitals>& bulletin, Doorbell& bell)
       : config_(config),
         machine_(machine),
         peer_(peer),
         write_queue_(write_queue),
         mailbox_(mailbox),
+        bulletin_(bulletin),
         bell_(bell) {}
+
+  // They exist only once the client port does.
+  void report(const Secrets& secrets) { secrets_ = &secrets; }
 
   resp::WriteChannel& channel(std::size_t server_thread) override {
     return write_queue_.channel(server_thread);
   }
   Doorbell& bell() override { return bell_; }
   const table::Table& table() override { return machine_.table(); }
+  bool refresh(Instant asked) override;
   resp::Fields info() override;
+  resp::Series series() override { return vitals().series; }
   std::vector<resp::Fields> nodes() override;
-  std::optional<StateHash> state_hash() override;
+  std::optional<StateHash> state_hash() override { return vitals().state_hash; }
   NodeId hand_over(std::optional<NodeId> to) override;
   void send_snapshot(const Sink& sink, const std::stop_token& stop) override;
   void send_log(Sequence from, bool follow, const Sink& sink, const std::stop_token& stop) override;
 
  private:
+  Vitals vitals() const;
+
   const config::Config& config_;
   Machine& machine_;
   replication::Peer& peer_;  // Only through mailbox_.
   WriteQueue& write_queue_;
   Mailbox& mailbox_;
+  Bulletin<Vitals>& bulletin_;
   Doorbell& bell_;
+  std::atomic<const Secrets*> secrets_{nullptr};
 };
 
 }  // namespace tidecast::node

@@ -31,6 +31,7 @@ class Node {
   Node(const config::Config& config, Fd listener)
       : Node(config, config.clients.advertise ? config.clients.advertise : local_address(listener.get())) {
     if (config.node < kVoters) peer_.reserve();
+    publish();
     server_.emplace(config, std::move(listener), front_);
     metrics_.emplace(config, front_);
     spdlog::info("node {} starts at write {} of epoch {}", config.node, peer_.log().applied().sequence.value,
@@ -68,7 +69,11 @@ class Node {
         write_queue_(config.clients.threads,
                      config.node < kVoters ? std::optional(trace::path_beside(config.table)) : std::nullopt),
         mailbox_(bell_),
-        front_(config, machine_, peer_, write_queue_, mailbox_, bell_) {}
+        front_(config, machine_, peer_, write_queue_, mailbox_, bulletin_, bell_) {}
+
+  void publish() {
+    bulletin_.publish([&](Vitals& vitals, Instant now) { vitals.take(now, peer_, machine_, meters_); });
+  }
 
   bool turn() {
     bool worked = machine_.deliver(now_, peer_);
@@ -77,6 +82,8 @@ class Node {
     worked |= peer_.poll(now_);
     worked |= write_queue_.answer(peer_);
     machine_.publish(peer_);
+    meters_.on_turn(now_, peer_);
+    publish();
     mailbox_.answer();
     return worked;
   }
@@ -114,6 +121,8 @@ class Node {
   replication::Peer peer_;
   WriteQueue write_queue_;
   Mailbox mailbox_;
+  Meters meters_{machine_.table().view().header(), Clock::now()};
+  Bulletin<Vitals> bulletin_{bell_};
   Front front_;
   std::optional<resp::Server> server_;
   std::optional<metrics::Endpoint> metrics_;

@@ -1,0 +1,100 @@
+#include "metrics/prometheus.hpp"
+
+#include <fmt/format.h>
+
+namespace tidecast::metrics {
+namespace {
+
+// The fields that only rise while a node runs. Every other number is a gauge.
+constexpr std::string_view kCounters =
+    " reads_served reads_refused connections_rejected connections_evicted auth_failures"
+    " gaps ring_drops repair_requests_sent repair_requests_received frames_sent bytes_sent"
+    " frames_retransmitted send_drops stalls clock_faults"
+    " flow_reports waited_for_opening_us waited_for_handover_us waited_for_standbys_us waited_for_disks_us"
+    " waited_for_table_us waited_for_replicas_us"
+    " probes_answered hash_mismatches old_epoch_frames malformed_frames unauthentic_frames replayed_frames"
+    " other_version_frames log_catchups snapshot_catchups logs_given snapshots_given syncs checkpoints"
+    " snapshot_catchup_bytes snapshot_catchup_us "
+    "refusal_episodes reloads reload_failures ";
+// Prose, which would make a new series each time that it changed.
+constexpr std::string_view kNotLabels = " membership trouble ";
+
+bool is_among(std::string_view names, std::string_view name) {
+  return names.find(fmt::format(" {} ", name)) != std::string_view::npos;
+}
+
+std::string escape_label(std::string_view text) {
+  std::string escaped;
+  for (const char letter : text) {
+    if (letter == '\\' || letter == '"' || letter == '\n') escaped += '\\';
+    escaped += letter == '\n' ? 'n' : letter;
+  }
+  return escaped;
+}
+
+double seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
+
+std::string heading(std::string_view name, std::string_view type, std::string_view help) {
+  return fmt::format("# HELP tidecast_{0} {2}\n# TYPE tidecast_{0} {1}\n", name, type, help);
+}
+
+std::string metric_of(std::string_view field, std::uint64_t number) {
+  std::string name(field);
+  std::string value = std::to_string(number);
+  if (field.ends_with("_us") || field.ends_with("_ms")) {
+    name.replace(name.size() - 2, 2, "seconds");
+    value = fmt::format("{}", static_cast<double>(number) / (field.ends_with("_us") ? 1e6 : 1e3));
+  }
+  const bool is_counter = is_among(kCounters, field);
+  if (is_counter) name += "_total";
+  const std::string help = fmt::format("The INFO field {}: see reference/metrics.md in the manual.", field);
+  return fmt::format("{}tidecast_{} {}\n", heading(name, is_counter ? "counter" : "gauge", help), name,
+                     value);
+}
+
+std::string histogram_of(std::string_view name, std::string_view help, const resp::Buckets& buckets) {
+  std::string text = heading(name, "histogram", help);
+  std::uint64_t count = 0;
+  for (std::size_t bucket = 0; bucket < buckets.counts.size(); ++bucket) {
+    count += buckets.counts[bucket];
+    const std::string bound =
+        bucket < resp::Buckets::kBounds ? fmt::format("{}", seconds(resp::Buckets::bound(bucket))) : "+Inf";
+    text += fmt::format("tidecast_{}_bucket{{le=\"{}\"}} {}\n", name, bound, count);
+  }
+  return text +
+         fmt::format("tidecast_{0}_sum {1}\ntidecast_{0}_count {2}\n", name, buckets.sum_seconds, count);
+}
+
+}  // namespace
+
+std::string to_prometheus(const resp::Fields& fields) {
+  std::string text;
+  std::string labels;
+  for (const auto& [name, value] : fields) {
+    if (const auto* number = std::get_if<std::uint64_t>(&value)) {
+      if (name != "refusing_us") text += metric_of(name, *number);  // The series has it, by reason.
+    } else if (!is_among(kNotLabels, name)) {
+      labels += fmt::format("{}{}=\"{}\"", labels.empty() ? "" : ",", name,
+                            escape_label(std::get<std::string>(value)));
+    }
+  }
+  return fmt::format("{}{}tidecast_info{{{}}} 1\n", text,
+                     heading("info", "gauge", "The text fields of INFO."), labels);
+}
+
+std::string to_prometheus(const resp::Series& series) {
+  std::string text =
+      heading("refusing_seconds_total", "counter", "Time for which the table refused reads, local ones too.");
+  for (std::size_t reason = 0; reason < series.refusing.size(); ++reason) {
+    text += fmt::format("tidecast_refusing_seconds_total{{reason=\"{}\"}} {}\n",
+                        table::name(static_cast<table::Condition>(reason)), seconds(series.refusing[reason]));
+  }
+  return text +
+         histogram_of("lag_seconds", "The most that the table was behind, each time it was proven current.",
+                      series.lag) +
+         histogram_of("acknowledgement_seconds",
+                      "On the primary: from numbering a write until three voters have synced it.",
+                      series.acknowledgement);
+}
+
+}  // namespace tidecast::metrics

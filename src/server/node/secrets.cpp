@@ -1,0 +1,86 @@
+#include "node/secrets.hpp"
+
+#include <fmt/chrono.h>
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include "base/error.hpp"
+#include "node/troubles.hpp"
+
+namespace tidecast::node {
+namespace {
+
+using std::chrono::system_clock;
+
+// Time enough to have one issued. describe_troubles() says it in words.
+constexpr std::chrono::days kExpiryNotice{14};
+
+std::chrono::sys_seconds today() { return std::chrono::floor<std::chrono::seconds>(system_clock::now()); }
+
+std::string to_text(std::chrono::sys_seconds time) {
+  return fmt::format("{:%Y-%m-%d %H:%M:%S} UTC", fmt::gmtime(time.time_since_epoch().count()));
+}
+
+bool is_valid(const resp::TlsContext& tls) { return tls.valid_from() <= today() && today() <= tls.expiry(); }
+
+std::string describe_dates(const resp::TlsContext& tls, const std::filesystem::path& certificate) {
+  if (today() < tls.valid_from())
+    return fmt::format("the certificate {} is not valid until {}", certificate.string(),
+                       to_text(tls.valid_from()));
+  return fmt::format("the certificate {} {} at {}", certificate.string(),
+                     is_valid(tls) ? "expires" : "expired", to_text(tls.expiry()));
+}
+
+}  // namespace
+
+void require_valid(const resp::TlsContext& tls, const std::filesystem::path& certificate) {
+  if (!is_valid(tls)) fail("{}", describe_dates(tls, certificate));
+}
+
+void Secrets::reload() {
+  try {
+    auto keys = std::make_shared<const frame::Keyring>(frame::Keyring::load(config_.key_file));
+    auto credentials = std::make_shared<const resp::Credentials>(config_.clients);
+    // One that has expired in service must not keep a password from being changed.
+    const auto before = credentials_.get();
+    if (credentials->tls && before->tls && is_valid(*before->tls))
+      require_valid(*credentials->tls, config_.clients.tls_certificate);
+    keys_.set(std::move(keys));
+    credentials_.set(std::move(credentials));
+    has_reload_failed_ = false;
+    ++reloads_;
+    spdlog::info("reloaded the cluster keys, the passwords and the certificate");
+  } catch (const std::exception& error) {
+    has_reload_failed_ = true;
+    ++reload_failures_;
+    spdlog::error("cannot reload, so nothing has changed: {}", error.what());
+  }
+}
+
+std::uint32_t Secrets::troubles() {
+  const auto credentials = credentials_.get();
+  if (const auto& tls = credentials->tls) {
+    const std::uint32_t now =
+        is_valid(*tls) ? bit(Trouble::certificate_expiring, today() + kExpiryNotice > tls->expiry())
+                       : bit(Trouble::certificate_invalid);
+    if (std::exchange(certificate_troubles_, now) != now && now != 0)
+      spdlog::warn("{}: renew it, and reload", describe_dates(*tls, config_.clients.tls_certificate));
+  }
+  return certificate_troubles_ | bit(Trouble::reload_failed, has_reload_failed_);
+}
+
+resp::Fields Secrets::info() const {
+  const auto keys = keys_.get();
+  std::vector<std::uint16_t> ids(keys->keys.size());
+  std::ranges::transform(keys->keys, ids.begin(), frame::key_id);
+  resp::Fields fields{{"key_ids", fmt::format("{:04x}", fmt::join(ids, ","))},
+                      {"reloads", reloads_.load()},
+                      {"reload_failures", reload_failures_.load()}};
+  if (const auto credentials = credentials_.get(); credentials->tls) {
+    const auto expiry = std::max<std::int64_t>(credentials->tls->expiry().time_since_epoch().count(), 0);
+    fields.push_back({"certificate_expiry_timestamp_seconds", static_cast<std::uint64_t>(expiry)});
+  }
+  return fields;
+}
+
+}  // namespace tidecast::node

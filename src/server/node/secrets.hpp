@@ -1,0 +1,40 @@
+#pragma once
+
+#include "base/replaceable.hpp"
+#include "frame/keys.hpp"
+#include "resp/backend.hpp"
+#include "resp/credentials.hpp"
+
+namespace tidecast::node {
+
+// Throws unless a client would accept the certificate's dates now.
+void require_valid(const resp::TlsContext& tls, const std::filesystem::path& certificate);
+
+// Reloads a running node's cluster keys, passwords and certificate, and watches the certificate's dates.
+class Secrets {
+ public:
+  Secrets(const config::Config& config, Replaceable<frame::Keyring>& keys,
+          Replaceable<resp::Credentials>& credentials)
+      : config_(config), keys_(keys), credentials_(credentials) {}
+
+  // For one thread.
+
+  // Replaces all three, or logs why and replaces none.
+  void reload();
+  // As bits of Trouble. It logs each as it begins.
+  std::uint32_t troubles();
+
+  // Any thread.
+  resp::Fields info() const;
+
+ private:
+  const config::Config& config_;
+  Replaceable<frame::Keyring>& keys_;
+  Replaceable<resp::Credentials>& credentials_;
+  std::uint32_t certificate_troubles_ = 0;
+  bool has_reload_failed_ = false;
+  std::atomic<std::uint64_t> reloads_{0};
+  std::atomic<std::uint64_t> reload_failures_{0};
+};
+
+}  // namespace tidecast::node

@@ -1,0 +1,100 @@
+#include "node/steward.hpp"
+
+#include <spdlog/spdlog.h>
+#include <systemd/sd-daemon.h>
+
+#include <csignal>
+
+#include "base/start_thread.hpp"
+
+namespace tidecast::node {
+namespace {
+
+constexpr Duration kTick = 100ms;
+constexpr Duration kStuckAfter = 1s;
+// After any handover: for the last replies, the last sync, and freeing a large table.
+constexpr Duration kLongestStop = 3s;
+constexpr int kWakeSignal = SIGUSR2;  // Only ends the wait for the others.
+
+sigset_t signals() {
+  sigset_t set;
+  sigemptyset(&set);
+  for (const int signal : {SIGTERM, SIGINT, SIGHUP, kWakeSignal}) sigaddset(&set, signal);
+  return set;
+}
+
+Duration watchdog_limit() {
+  std::uint64_t microseconds = 0;
+  return sd_watchdog_enabled(0, &microseconds) > 0 ? std::chrono::microseconds(microseconds) : Duration{};
+}
+
+}  // namespace
+
+void Steward::block_signals() {
+  const sigset_t set = signals();
+  pthread_sigmask(SIG_BLOCK, &set, nullptr);
+}
+
+Steward::Steward(const config::Config& config)
+    : is_voter_(config.node < kVoters),
+      stop_limit_(config.timers.longest_handover() + kLongestStop),
+      watchdog_(watchdog_limit()),
+      thread_(start_thread("steward", config.background_cores,
+                           [this](const std::stop_token& stop) { run(stop); })) {}
+
+Steward::~Steward() {
+  thread_.request_stop();
+  pthread_kill(thread_.native_handle(), kWakeSignal);
+}
+
+void Steward::attend(Ward* ward) {
+  const std::lock_guard lock(mutex_);
+  ward_ = ward;
+  // A stall that freezes all five voters would make five timers expire, and so cost every seat. A voter turns
+  // its timer off, and pulls the trigger itself.
+  if (ward) sd_notify(0, is_voter_ && watchdog_ > Duration{} ? "READY=1\nWATCHDOG_USEC=0" : "READY=1");
+}
+
+void Steward::run(const std::stop_token& stop) {
+  const sigset_t set = signals();
+  const timespec most = to_timespec(kTick);
+  while (!stop.stop_requested()) {
+    const int signal = sigtimedwait(&set, nullptr, &most);
+    if (signal == SIGHUP) wants_reload_ = true;
+    if ((signal == SIGTERM || signal == SIGINT) && !should_stop_.exchange(true)) sd_notify(0, "STOPPING=1");
+    tick();
+  }
+}
+
+void Steward::tick() {
+  const std::lock_guard lock(mutex_);
+  if (ward_ && std::exchange(wants_reload_, false)) ward_->reload();
+  if (ward_) watch(*ward_);
+  if (!should_stop_ || (stopping_ += kTick) <= stop_limit_) return;
+  // As safe as a crash. Not through the log's queue, which would not be emptied.
+  std::fputs("a thread is stuck: exiting without it\n", stderr);
+  _exit(0);
+}
+
+void Steward::watch(Ward& ward) {
+  const bool has_answered = ward.check_pulse() < kTick / 2;
+  const Duration before = std::exchange(stuck_, has_answered ? Duration{} : stuck_ + kTick);
+  if (before < kStuckAfter && stuck_ >= kStuckAfter)
+    spdlog::error("the node's thread has been stuck for {} s", stuck_ / 1s);
+  if (has_answered) has_said_why_it_stays_ = false;
+  if (watchdog_ == Duration{} || should_stop_) return;
+
+  if (stuck_ < watchdog_) {
+    sd_notify(0, "WATCHDOG=1");
+  } else if (!is_voter_ || ward.do_others_serve()) {
+    spdlog::error("the node's thread is still stuck: asking systemd to restart the node");
+    sd_notify(0, "WATCHDOG=trigger");
+    stuck_ = kStuckAfter;
+  } else {
+    sd_notify(0, "WATCHDOG=1");
+    if (!std::exchange(has_said_why_it_stays_, true))
+      spdlog::error("not restarting this stuck voter: no other node serves, so its seat may be needed");
+  }
+}
+
+}  // namespace tidecast::node

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <thread>
+
+#include "config/config.hpp"
+
+namespace tidecast::node {
+
+// The process as signals and systemd see it, on a thread that needs nothing of the node's thread: it starts a
+// stop and sees it through, reloads on SIGHUP, and has a stuck node restarted.
+class Steward {
+ public:
+  // A running node. These are called on the steward's thread.
+  class Ward {
+   public:
+    // Hurries the node's thread, and says for how long it has not answered.
+    virtual Duration check_pulse() = 0;
+    virtual void reload() = 0;
+    // Whether another node is serving reads now, which takes three joined voters that are running.
+    virtual bool do_others_serve() = 0;
+
+   protected:
+    ~Ward() = default;
+  };
+
+  // Call it before any thread starts, so that none of them takes a signal.
+  static void block_signals();
+
+  explicit Steward(const config::Config& config);
+  ~Steward();
+
+  // Tells systemd that the node is ready. Null, before the ward ends, gives it up.
+  void attend(Ward* ward);
+  bool should_stop() const { return should_stop_.load(std::memory_order_relaxed); }
+
+ private:
+  void run(const std::stop_token& stop);
+  void tick();
+  void watch(Ward& ward);
+
+  const bool is_voter_;
+  const Duration stop_limit_;
+  const Duration watchdog_;  // Zero if systemd has none for this process.
+  std::atomic<bool> should_stop_{false};
+
+  // Its own thread only. Both are counted in ticks, so that a pause of the whole process adds nothing.
+  Duration stopping_{};
+  Duration stuck_{};
+  bool wants_reload_ = false;
+  bool has_said_why_it_stays_ = false;
+
+  std::mutex mutex_;
+  Ward* ward_ = nullptr;
+  std::jthread thread_;
+};
+
+}  // namespace tidecast::node

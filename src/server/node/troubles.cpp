@@ -1,0 +1,28 @@
+#include "node/troubles.hpp"
+
+#include <array>
+#include <string_view>
+
+namespace tidecast::node {
+
+std::string describe_troubles(std::uint32_t bits) {
+  constexpr auto kPhrases = std::to_array<std::string_view>({
+      "its thread is stuck",
+      "files of its folder are gone, so it confirms no write",
+      "its table's file is gone, so it serves no read",
+      "its TLS certificate has expired or is not valid yet",
+      "its TLS certificate expires within two weeks",
+      "its last reload failed, so it runs on its old secrets",
+      "`interface` is down or silent",
+      "`interface_b` is down or silent",
+  });
+  std::string text;
+  for (std::size_t index = 0; bits != 0; ++index, bits >>= 1) {
+    if ((bits & 1) == 0) continue;
+    text += text.empty() ? "" : " | ";
+    text += index < kPhrases.size() ? kPhrases[index] : "see its log";  // From a later release.
+  }
+  return text;
+}
+
+}  // namespace tidecast::node

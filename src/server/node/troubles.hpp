@@ -1,0 +1,28 @@
+// What a node knows to be wrong with itself. Its reports carry one bit for each, so `status` can name the
+// cause.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace tidecast::node {
+
+enum class Trouble : std::uint8_t {
+  stuck,
+  folder_lost,
+  table_lost,
+  certificate_invalid,
+  certificate_expiring,
+  reload_failed,
+  first_network_dead,
+  second_network_dead,
+};
+
+constexpr std::uint32_t bit(Trouble trouble, bool holds = true) {
+  return holds ? 1U << static_cast<unsigned>(trouble) : 0;
+}
+
+// One phrase for each, joined by " | ".
+std::string describe_troubles(std::uint32_t bits);
+
+}  // namespace tidecast::node

@@ -1,0 +1,138 @@
+#include "node/vitals.hpp"
+
+#include <fmt/ranges.h>
+
+#include <numeric>
+
+#include "base/cluster_id.hpp"
+#include "node/troubles.hpp"
+
+namespace tidecast::node {
+namespace {
+
+using replication::Directory;
+using replication::Report;
+
+std::string to_text(const Address& address) { return address ? address.to_string() : ""; }
+
+// The fields that INFO and NODES share.
+resp::Fields describe(NodeId node, const Report& report, std::optional<NodeId> primary) {
+  const std::string_view reason = report.serving ? "" : table::name(report.condition);
+  return {{"node", node},
+          {"role", node == primary  ? "primary"
+                   : node < kVoters ? "standby"
+                                    : "replica"},
+          {"address", to_text(report.clients)},
+          {"epoch", report.epoch.value},
+          {"applied_seq", report.applied.value},
+          {"serving", report.serving},
+          {"reason", std::string(reason)},
+          {"joined", report.joined},
+          {"keys", report.keys},
+          {"memory_used", report.memory_used},
+          {"gaps", report.gaps},
+          {"ring_drops", report.ring_drops},
+          {"repair_requests_sent", report.repair_requests_sent},
+          {"log_catchups", report.log_catchups},
+          {"snapshot_catchups", report.snapshot_catchups},
+          {"catchup_bytes", report.catchup_bytes}};
+}
+
+resp::Fields describe(const flow::Statistics& flow) {
+  resp::Fields fields{{"writes_wait_for", std::string(flow::name(flow.waiting))},
+                      {"pace_bytes_per_second", flow.pace},
+                      {"frame_gap_us", static_cast<std::uint64_t>(flow.gap / 1us)},
+                      {"flow_reports", flow.reports}};
+  for (std::size_t wait = 1; wait < flow.waited.size(); wait++) {
+    fields.push_back({fmt::format("waited_for_{}_us", flow::kWaitNames[wait]),
+                      static_cast<std::uint64_t>(flow.waited[wait] / 1us)});
+  }
+  return fields;
+}
+
+}  // namespace
+
+void add(resp::Fields& fields, const resp::Fields& more) {
+  fields.insert(fields.end(), more.begin(), more.end());
+}
+
+void Vitals::take(Instant now, replication::Peer& peer, const Machine& machine, const Meters& meters) {
+  const replication::Log& log = peer.log();
+  const table::Table& table = machine.table();
+  taken = now;
+  report = peer.report(now);
+  primary = peer.primary(now);
+  primary_clients = peer.primary_clients(now);
+  cluster = peer.cluster();
+  membership = peer.warnings(now);
+  capacity = peer.capacity();
+  counters = peer.counters();
+  rejections = machine.rejections();
+  send_drops = machine.send_drops();
+  unacknowledged_bytes =
+      peer.is_primary() && log.acknowledged() > Position{} ? log.end().position - log.acknowledged() : 0;
+  once_names = table.once_names();
+  once_bytes = table.once_bytes();
+  state_hash.reset();
+  if (peer.table_is_whole()) state_hash = {log.applied().sequence, table.hash()};
+  directory.assign(peer.directory().entries().begin(), peer.directory().entries().end());
+  series = meters.series();
+  refusal_episodes = meters.episodes();
+}
+
+void Vitals::age(Instant now, Instant table_deadline) {
+  primary.reset();
+  primary_clients = {};
+  if (now < table_deadline) return;
+  report.serving = false;
+  series.refusing.at(static_cast<std::size_t>(report.condition)) += now - std::max(taken, table_deadline);
+}
+
+resp::Fields Vitals::info(NodeId own) const {
+  resp::Fields fields = describe(own, report, primary);
+  add(fields, {{"primary", to_text(primary_clients)},
+               {"cluster_id", to_string(cluster)},
+               {"membership", fmt::format("{}", fmt::join(membership, " | "))},
+               {"memory_capacity", capacity},
+               {"once_names", once_names},
+               {"once_bytes", once_bytes},
+               {"unacknowledged_bytes", unacknowledged_bytes},
+               {"frames_sent", counters.frames_sent},
+               {"bytes_sent", counters.bytes_sent},
+               {"stalls", counters.stalls},
+               {"clock_faults", counters.clock_faults},
+               {"send_drops", send_drops},
+               {"frames_retransmitted", counters.frames_retransmitted},
+               {"repair_requests_received", counters.repair_requests_received},
+               {"probes_answered", counters.probes_answered},
+               {"hash_mismatches", counters.hash_mismatches},
+               {"old_epoch_frames", counters.old_epoch_frames},
+               {"malformed_frames", rejections.malformed + counters.malformed_messages},
+               {"unauthentic_frames", rejections.unauthentic},
+               {"replayed_frames", rejections.replayed},
+               {"other_version_frames", rejections.other_version},
+               {"snapshot_catchup_bytes", counters.snapshot_bytes},
+               {"snapshot_catchup_us", static_cast<std::uint64_t>(counters.snapshot_time / 1us)},
+               {"refusing_us", static_cast<std::uint64_t>(
+                                   std::reduce(series.refusing.begin(), series.refusing.end()) / 1us)},
+               {"refusal_episodes", refusal_episodes}});
+  add(fields, describe(counters.flow));
+  return fields;
+}
+
+std::vector<resp::Fields> Vitals::nodes(NodeId own, Instant now) const {
+  std::map<NodeId, Directory::Entry> sorted(directory.begin(), directory.end());
+  sorted[own] = {report, now};
+  std::vector<resp::Fields> nodes;
+  for (const auto& [node, entry] : sorted) {
+    if (entry.heard == Instant{}) continue;
+    add(nodes.emplace_back(describe(node, entry.report, primary)),
+        {{"heard_ms_ago", static_cast<std::uint64_t>((now - entry.heard) / 1ms)},
+         {"lag_writes", entry.lag_writes},
+         {"repair_requests_received", entry.repair_requests},
+         {"frames_retransmitted", entry.frames_retransmitted}});
+  }
+  return nodes;
+}
+
+}  // namespace tidecast::node

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "node/machine.hpp"
+#include "node/meters.hpp"
+#include "resp/backend.hpp"
+
+namespace tidecast::node {
+
+// What only the node's thread may read, copied for the threads that report it.
+struct Vitals {
+  // On the node's thread, so it does little but copy.
+  void take(Instant now, replication::Peer& peer, const Machine& machine, const Meters& meters);
+  // For old ones: what has come of a thread that has been stuck since.
+  void age(Instant now, Instant table_deadline);
+
+  // For INFO and NODES.
+  resp::Fields info(NodeId own) const;
+  std::vector<resp::Fields> nodes(NodeId own, Instant now) const;
+
+  Instant taken;
+  replication::Report report;
+  std::optional<NodeId> primary;
+  Address primary_clients;
+  ClusterId cluster;
+  std::vector<std::string> membership;
+  std::uint64_t capacity = 0;
+  replication::Counters counters;
+  frame::Rejections rejections;
+  std::uint64_t send_drops = 0;
+  std::uint64_t unacknowledged_bytes = 0;
+  std::uint64_t once_names = 0;
+  std::uint64_t once_bytes = 0;
+  std::optional<resp::Backend::StateHash> state_hash;
+  std::vector<std::pair<NodeId, replication::Directory::Entry>> directory;
+  resp::Series series;
+  std::uint64_t refusal_episodes = 0;
+};
+
+void add(resp::Fields& fields, const resp::Fields& more);
+
+}  // namespace tidecast::node
