@@ -10,17 +10,40 @@
 #include "base/error.hpp"
 
 namespace tidecast::transfer {
+namespace {
 
-Acceptor::Acceptor(const Options& options, Fd listener) : options_(options), listener_(std::move(listener)) {
-  if (fcntl(listener_.get(), F_SETFL, O_NONBLOCK) != 0) fail_errno("cannot use the catch-up listener");
+Fd without_blocking(Fd listener) {
+  if (fcntl(listener.get(), F_SETFL, O_NONBLOCK) != 0) fail_errno("cannot use the catch-up listener");
+  return listener;
+}
+
+}  // namespace
+
+Acceptor::Acceptor(const Options& options, Fd listener)
+    : options_(options), listeners_{without_blocking(std::move(listener))} {}
+
+void Acceptor::listen_on_b() {
+  try {
+    listeners_.back() = without_blocking(listen_on(options_.listen_b));
+  } catch (const Error& error) {
+    warn(fmt::format("no catch-up on network B: {}", error.what()));
+  }
+}
+
+void Acceptor::warn(std::string_view text) {
+  const Instant now = Clock::now();
+  if (now < quiet_until_) return;
+  spdlog::warn("{}", text);
+  quiet_until_ = now + 10s;
 }
 
 std::vector<Accepted> Acceptor::admit(int wake_fd) {
+  if (options_.listen_b && !listeners_.back()) listen_on_b();
   std::vector<pollfd> fds;
-  fds.reserve(strangers_.size() + 2);
+  fds.reserve(strangers_.size() + 1 + listeners_.size());
   for (const Stranger& stranger : strangers_) fds.push_back({stranger.socket.get(), POLLIN, 0});
   fds.push_back({wake_fd, POLLIN, 0});
-  fds.push_back({listener_.get(), POLLIN, 0});
+  for (const Fd& listener : listeners_) fds.push_back({listener.get(), POLLIN, 0});
   poll(fds.data(), fds.size(), static_cast<int>(options_.idle_limit / 4ms) + 1);
 
   std::vector<Accepted> guests;
@@ -30,12 +53,14 @@ std::vector<Accepted> Acceptor::admit(int wake_fd) {
   }
   const Instant now = Clock::now();
   std::erase_if(strangers_, [&](const Stranger& each) { return !each.socket || each.deadline < now; });
-  if (fds.back().revents != 0) greet();
+  for (std::size_t i = 0; i < listeners_.size(); ++i) {
+    if (fds[fds.size() - listeners_.size() + i].revents != 0) greet(listeners_[i]);
+  }
   return guests;
 }
 
-void Acceptor::greet() {
-  Fd socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+void Acceptor::greet(const Fd& listener) {
+  Fd socket(accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
   if (!socket) {
     // Out of descriptors or memory, the listener stays readable, and we would spin.
     if (errno != EAGAIN && errno != ECONNABORTED) std::this_thread::sleep_for(10ms);
@@ -64,10 +89,7 @@ std::optional<Accepted> Acceptor::hear(Stranger& stranger) {
         .open(approach.header, approach.sealed, reinterpret_cast<std::byte*>(&request));
     return Accepted{std::move(socket), {options_.keys, hellos, Side::donor}, approach.header.kind, request};
   } catch (const Error& error) {
-    if (const Instant now = Clock::now(); now >= quiet_until_) {
-      spdlog::warn("refused a catch-up connection: {}", error.what());
-      quiet_until_ = now + 10s;
-    }
+    warn(fmt::format("refused a catch-up connection: {}", error.what()));
     return std::nullopt;
   }
 }

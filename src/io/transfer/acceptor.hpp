@@ -37,11 +37,13 @@ class Acceptor {
     std::size_t received = 0;
   };
 
-  void greet();
+  void listen_on_b();
+  void warn(std::string_view text);
+  void greet(const Fd& listener);
   std::optional<Accepted> hear(Stranger& stranger);
 
   const Options& options_;
-  Fd listener_;
+  std::array<Fd, 2> listeners_;
   std::deque<Stranger> strangers_;
   Instant quiet_until_;  // Strangers must not be able to flood the log.
 };

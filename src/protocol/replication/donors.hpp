@@ -23,7 +23,10 @@ class Donors {
 
  private:
   // Marks it busy until its next report says otherwise, which spreads askers over all donors.
-  Address take_free(Instant now, NodeId asker, NodeId below);
+  const Report* take_free(Instant now, NodeId asker, NodeId below);
+  // On a network that works for both. If both do, on the other one than the asker's last try.
+  Address address_of(const Report& donor, NodeId asker, const Address& failed);
+  Address own_address(NodeId asker, const Address& failed);
 
   Context& context_;
   NodeId last_log_donor_ = 0;

@@ -63,7 +63,10 @@ struct Report {
   table::Condition condition{};
   std::uint8_t serving = 0;
   std::uint8_t joined = 0;
-  std::uint8_t can_donate = 0;  // A snapshot.
+  std::uint8_t can_donate = 0;      // A snapshot.
+  Address catchup_b;                // On a second network.
+  std::uint16_t dead_networks = 0;  // Bit 0 for A, and bit 1 for B.
+  std::uint32_t unused = 0;
 };
 
 // With the incarnation that sent it, a probe's time is a nonce that is never used twice.

@@ -19,7 +19,7 @@ Address default_catchup_address(const std::string& interface) {
   ifreq request{};
   interface.copy(request.ifr_name, IFNAMSIZ - 1);
   if (ioctl(probe.get(), SIOCGIFADDR, &request) != 0) {
-    fail("{} has no IPv4 address for catch-up: give it one, or set catchup.listen", interface);
+    fail("{} has no IPv4 address for catch-up: give it one, or name one under [catchup]", interface);
   }
   return Address::parse(
       fmt::format("{}:7500", inet_ntoa(reinterpret_cast<sockaddr_in&>(request.ifr_addr).sin_addr)));
@@ -29,6 +29,17 @@ Address default_catchup_address(const std::string& interface) {
 std::size_t history_bytes(const config::Config& config) {
   constexpr std::uint64_t kMost = 1 << 30;  // Two seconds at the highest rates.
   return config.node < kVoters ? std::min({config.memory / 2, config.storage.retain_log, kMost}) : 0;
+}
+
+// A node starts without its second network, so a missing address costs only catch-up there.
+Address catchup_address_b(const config::Config& config) {
+  if (config.interface_b.empty()) return {};
+  try {
+    return config.catchup.listen_b ? config.catchup.listen_b : default_catchup_address(config.interface_b);
+  } catch (const Error& error) {
+    spdlog::warn("no catch-up on network B: {}", error.what());
+    return {};
+  }
 }
 
 std::vector<link::Options> sides_of(const config::Config& config) {
@@ -45,7 +56,8 @@ Machine::Machine(const config::Config& config, Incarnation incarnation, Doorbell
     : config_(config),
       incarnation_(incarnation),
       transfer_options_{frame::Keyring::load(config.key_file), config.background_cores,
-                        config.timers.transfer_idle, config.catchup.bytes_per_second},
+                        config.timers.transfer_idle, config.catchup.bytes_per_second,
+                        catchup_address_b(config)},
       network_(
           sides_of(config), kSkewHeartbeats * config.timers.heartbeat, config.background_cores,
           [](std::string_view text) { spdlog::warn("{}", text); }, transfer_options_.keys, config.node,
@@ -140,6 +152,13 @@ void Machine::cancel_fetch(log::Transfer kind) {
 }
 
 void Machine::complete(replication::Report& report) {
+  report.catchup_b = transfer_options_.listen_b;
+  report.dead_networks = network_.dead_sides();
+  if (report.dead_networks != std::exchange(dead_networks_, report.dead_networks)) {
+    constexpr std::array kStates{"every network works", "network A is dead", "network B is dead",
+                                 "no network works"};
+    spdlog::warn("{}", kStates.at(dead_networks_));
+  }
   report.ring_drops = network_.ring_drops();
   report.catchup_bytes = log_fetcher_.bytes_received() + snapshot_fetcher_.bytes_received();
   if (!table_file_.trouble().empty()) {

@@ -73,6 +73,7 @@ class Machine final : public replication::Host {
   const transfer::Options transfer_options_;
   link::Network network_;
   std::uint64_t other_version_frames_ = 0;
+  std::uint8_t dead_networks_ = 0;
 
   table::Table table_;
   TableFile table_file_;
