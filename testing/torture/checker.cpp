@@ -8,13 +8,15 @@ namespace tidecast::torture {
 namespace {
 
 constexpr std::size_t kFaultsShown = 24;
+constexpr std::size_t kRivalsOutcomesKept = 8192;  // As many as the cluster keeps.
 constexpr double kLeastPerSecond = 50;
 
 void check_balance(const Operation& read) {
   std::map<Key, std::map<Key, std::int64_t>> books;
   if (read.sightings.size() < kBookAccounts) return;
   for (const Sighting& seen : read.sightings)
-    if (seen.key < kFirstLimit) books[seen.key / kBookAccounts][seen.key] = seen.leading;
+    if (seen.key < kFirstLimit && seen.offset == 0 && seen.length >= sizeof seen.leading)
+      books[seen.key / kBookAccounts][seen.key] = seen.leading;
   for (const auto& [book, accounts] : books) {
     std::uint64_t sum = 0;
     for (const auto& account : accounts) sum += account.second;
@@ -78,6 +80,8 @@ void Checker::advance(Instant horizon) {
     Operation& operation = waiting_[index];
     if (operation.kind == Kind::read || operation.kind == Kind::final_read) {
       admit_read(std::move(operation));
+    } else if (operation.kind == Kind::listing) {
+      admit_listing(std::move(operation));
     } else {
       admit_write(std::move(operation));
     }
@@ -104,6 +108,7 @@ void Checker::admit_write(Operation write) {
     ++unknown_;
     return replay_.add_unknown(std::move(write), floor);
   }
+  if (write.after != 0) check_sole_outcome(write);
   for (const Facts& time : without_quorum_)
     if (write.sent > time.sent && write.done < time.done)
       throw Violation{Promise::quorum, {describe(time), describe(write)}};
@@ -114,7 +119,7 @@ void Checker::admit_write(Operation write) {
   if (witness != nullptr && write.sequence <= floor)
     throw Violation{Promise::linearizable,
                     {describe(*witness), describe(write), "the later has no higher number"}};
-  ++acknowledged_;
+  ++(write.kind == Kind::claim ? claims_ : acknowledged_);
   last_acknowledged_[write.client] = write;
   note_witness(write);
   replay_.add_acknowledged(std::move(write));
@@ -131,8 +136,22 @@ void Checker::admit_read(Operation read) {
   check_balance(read);
   if (read.kind == Kind::read) ++served_;
   served_locally_ += read.local;
+  served_in_part_ += std::ranges::all_of(read.sightings, &Part::is_whole) ? 0 : 1;
   note_witness(read);
   replay_.add_read(std::move(read));
+}
+
+// Each page is in the history as a read of no keys, so none can have seen older state than this.
+void Checker::admit_listing(Operation listing) {
+  if (const Facts* witness = witness_before(listing.sent - staleness_))
+    listing.after = std::max(listing.after, witness->sequence);
+  replay_.add_read(std::move(listing));
+}
+
+void Checker::check_sole_outcome(const Operation& write) {
+  const auto [other, is_new] = rivals_outcomes_.try_emplace(write.request, write);
+  if (!is_new) throw Violation{Promise::fenced, {describe(other->second), describe(write)}};
+  if (rivals_outcomes_.size() > kRivalsOutcomesKept) rivals_outcomes_.erase(rivals_outcomes_.begin());
 }
 
 void Checker::note_witness(const Facts& facts) {
@@ -164,10 +183,12 @@ std::string Checker::report() const {
       "Every promise held ({}).\n"
       "  writes: {} acknowledged, {} refused by a guard, {} of unknown outcome ({} of them took effect)\n"
       "  reads: {} served ({} by the local reader), {} refused, {} saw a write that was then given up\n"
+      "  {} reads of ranges, {} listings, {} claims of one name\n"
       "  {} fault commands, {} spans of numbers given up, staleness bound {} us\n"
       "  {}\n",
       begin_.text, acknowledged_, guarded_, unknown_, replay_.unknown_writes_seen(), served_, served_locally_,
-      refused_, replay_.reads_of_lost_writes(), faults_, replay_.spans(), staleness_ / 1us, closing_words_);
+      refused_, replay_.reads_of_lost_writes(), served_in_part_, replay_.listings(), claims_, faults_,
+      replay_.spans(), staleness_ / 1us, closing_words_);
 }
 
 }  // namespace tidecast::torture

@@ -23,6 +23,8 @@ class Checker {
   void advance(Instant horizon);
   void admit_write(Operation write);
   void admit_read(Operation read);
+  void admit_listing(Operation listing);
+  void check_sole_outcome(const Operation& write);
   void note_witness(const Facts& facts);
   // The operation that had returned the highest number before `time`, if any.
   const Facts* witness_before(Instant time) const;
@@ -32,6 +34,7 @@ class Checker {
   std::vector<Operation> waiting_;  // Until all that ended before them is known.
   std::deque<Facts> witnesses_;     // Both `done` and `sequence` rise.
   std::map<std::uint32_t, Facts> last_acknowledged_;
+  std::map<std::uint64_t, Facts> rivals_outcomes_;  // The latest, by request.
   std::vector<Facts> without_quorum_;
   std::deque<std::string> recent_faults_;
   Operation begin_;
@@ -45,6 +48,8 @@ class Checker {
   std::uint64_t unknown_ = 0;
   std::uint64_t served_ = 0;
   std::uint64_t served_locally_ = 0;
+  std::uint64_t served_in_part_ = 0;
+  std::uint64_t claims_ = 0;
   std::uint64_t refused_ = 0;
   std::uint64_t faults_ = 0;
 };

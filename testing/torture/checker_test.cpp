@@ -24,7 +24,7 @@ const std::optional<Promise> kSound;
 
 Instant at(int microseconds) { return Instant(1s + std::chrono::microseconds(microseconds)); }
 Clause put(Key key, std::int64_t number) { return {Verb::put, key, 0, 8, number}; }
-Sighting holds(Key key, std::int64_t number) { return Sighting::of(key, value_from(number, 8)); }
+Sighting holds(Key key, std::int64_t number) { return Sighting::of({key}, value_from(number, 8)); }
 Clauses reserve(std::int64_t amount) {
   return {{Verb::add, kKey, 0, 0, amount}, {Verb::at_most, kKey, 0, 0, 100}};
 }
@@ -96,13 +96,13 @@ TEST_F(CheckerTest, EveryClauseMeansWhatTheDocumentsSay) {
   refuse(4200, 0, {{Verb::add, kKey, 0, 0, INT64_MAX}});
   refuse(4300, 1, {{Verb::remove, kKey}, {Verb::at_least, kKey, 0, 0, 0}});
   write(6000, 7, {{Verb::at_least, kKey, 0, 0, 260}, {Verb::at_most, kKey, 0, 0, 260}, {Verb::remove, kKey}});
-  read(8000, 7, {Sighting{kKey}}, Kind::final_read);
+  read(8000, 7, {Sighting{{kKey}}}, Kind::final_read);
   EXPECT_EQ(broken(), kSound) << report_;
 }
 
 TEST_F(CheckerTest, AcknowledgedWriteIsLost) {
   write(0, 1, {put(kKey, 5)});
-  read(5000, 1, {Sighting{kKey}}, Kind::final_read);
+  read(5000, 1, {Sighting{{kKey}}}, Kind::final_read);
   EXPECT_EQ(broken(), Promise::durable);
   EXPECT_THAT(report_, AllOf(HasSubstr("seed 7"), HasSubstr("durable"), HasSubstr("acknowledged as 1: PUT")));
 }
@@ -130,7 +130,7 @@ TEST_F(CheckerTest, RefusedWriteIsPresent) {
 
 TEST_F(CheckerTest, HalfATransferIsVisible) {
   std::vector<Sighting> book{holds(0, -5)};
-  for (Key key = 1; key < kBookAccounts; ++key) book.push_back({key});
+  for (Key key = 1; key < kBookAccounts; ++key) book.push_back({{key}});
   write(0, 1, {put(0, -5), put(1, 5)});
   read(100, 1, book);
   EXPECT_EQ(broken(), Promise::atomic);
@@ -138,22 +138,22 @@ TEST_F(CheckerTest, HalfATransferIsVisible) {
 
 TEST_F(CheckerTest, ReadMayLagByTheBoundAndNoMore) {
   write(0, 1, {put(kKey, 1)});
-  read(1010, 0, {Sighting{kKey}});
+  read(1010, 0, {Sighting{{kKey}}});
   EXPECT_EQ(broken(), kSound);
-  read(1011, 0, {Sighting{kKey}});
+  read(1011, 0, {Sighting{{kKey}}});
   EXPECT_EQ(broken(), Promise::fresh);
 }
 
 TEST_F(CheckerTest, ReadLacksWhatAnotherReadSawLongAgo) {
   write(0, 1, {put(kKey, 1)}).done = at(9000);
   read(100, 1, {holds(kKey, 1)});
-  read(2000, 0, {Sighting{kKey}});
+  read(2000, 0, {Sighting{{kKey}}});
   EXPECT_EQ(broken(), Promise::fresh);
 }
 
 TEST_F(CheckerTest, ReadFallsBelowItsNumber) {
   write(0, 1, {put(kKey, 1)});
-  read(20, 0, {Sighting{kKey}}).after = 1;
+  read(20, 0, {Sighting{{kKey}}}).after = 1;
   EXPECT_EQ(broken(), Promise::read_after);
 }
 
@@ -204,7 +204,7 @@ TEST_F(CheckerTest, AcknowledgedWithoutAQuorum) {
 
 TEST_F(CheckerTest, UnknownWritesMayTakeEffectUpToAnyPoint) {
   for (int request = 1; request <= 3; ++request) write_unknown(request, request);
-  read(100, 0, {Sighting{kHead}, Sighting{kHead + 1}});
+  read(100, 0, {Sighting{{kHead}}, Sighting{{kHead + 1}}});
   read(200, 2, {holds(kHead, 2), holds(kHead + 1, 2)});
   EXPECT_EQ(broken(), kSound);
   read(300, 2, {holds(kHead, 3), holds(kHead + 1, 3)});  // With no number to its name.
@@ -213,15 +213,121 @@ TEST_F(CheckerTest, UnknownWritesMayTakeEffectUpToAnyPoint) {
 
 TEST_F(CheckerTest, UnknownWriteIsHalfThere) {
   write_unknown(0, 1);
-  read(200, 1, {holds(kHead, 1), Sighting{kHead + 1}});
+  read(200, 1, {holds(kHead, 1), Sighting{{kHead + 1}}});
   EXPECT_EQ(broken(), Promise::replay);
 }
 
 TEST_F(CheckerTest, UnknownWriteComesAndGoes) {
   write_unknown(0, 1);
   read(200, 1, {holds(kHead, 1)});
-  read(300, 2, {Sighting{kHead}});
+  read(300, 2, {Sighting{{kHead}}});
   EXPECT_EQ(broken(), Promise::replay);
+}
+
+TEST_F(CheckerTest, TextIsNotANumber) {
+  constexpr std::int64_t kDigits = 0x3030303030303031;
+  write(0, 1, {put(kKey, kDigits)});
+  refuse(100, 0, {{Verb::at_least, kKey, 0, 0, 0}});
+  refuse(200, 1, {put(kKey, 0), {Verb::add, kKey, 0, 0, kDigits}});
+  write(300, 4, {{Verb::equals, kKey, 0, 8, kDigits}});
+  refuse(400, 0, {{Verb::equals, kKey, 1, 7, kDigits}});
+  EXPECT_EQ(broken(), kSound) << report_;
+  write(500, 6, {{Verb::at_least, kKey, 0, 0, 0}});
+  EXPECT_EQ(broken(), Promise::linearizable);
+}
+
+TEST_F(CheckerTest, RangeIsCutAtTheEndOfItsValue) {
+  const std::string value = value_from(5, 20);
+  write(0, 1, {{Verb::put, kKey, 0, 20, 5}});
+  read(100, 1,
+       {Sighting::of({kKey, 4, 3}, value.substr(4, 3)), Sighting::of({kKey, 16, 9}, value.substr(16)),
+        Sighting::of({kKey, 30, 1}, ""), Sighting{{kKey + 1, 4, 3}}});
+  EXPECT_EQ(broken(), kSound) << report_;
+  read(200, 1, {Sighting{{kKey, 30, 1}}});  // Empty is not missing.
+  EXPECT_EQ(broken(), Promise::replay);
+}
+
+TEST_F(CheckerTest, RangesOfOneKeyComeFromTwoWrites) {
+  write(0, 1, {put(kKey, 0x0101)});
+  write(100, 2, {put(kKey, 0x0202)});
+  read(105, 1, {Sighting::of({kKey, 0, 1}, "\1"), Sighting::of({kKey, 1, 1}, "\2")});
+  EXPECT_EQ(broken(), Promise::replay);
+}
+
+// Keys 600 and 601 stay, 602 goes before the listing, and 603 goes and 604 comes during it.
+class ListingTest : public CheckerTest {
+ protected:
+  ListingTest() {
+    write(0, 1, {put(600, 1), put(601, 1), put(602, 1), put(603, 1), put(700, 1)});
+    write(100, 2, {{Verb::remove, 602}});
+    write(3000, 3, {{Verb::remove, 603}, put(604, 1), {Verb::remove, 601}, put(601, 2)});
+  }
+  std::optional<Promise> verdict(const std::vector<Key>& keys) {
+    Operation& listing = read(2900, 3, {}, Kind::listing);
+    listing.detail = 60;
+    listing.done = at(3100);
+    for (const Key key : keys) listing.sightings.push_back({{key}});
+    const std::optional<Promise> promise = broken();
+    history_.pop_back();
+    return promise;
+  }
+};
+
+TEST_F(ListingTest, MayHaveOrLackAKeyThatCameOrWent) {
+  EXPECT_EQ(verdict({601, 600}), kSound) << report_;
+  EXPECT_EQ(verdict({600, 601, 603, 604}), kSound) << report_;
+  EXPECT_THAT(report_, HasSubstr("1 listings"));
+}
+
+TEST_F(ListingTest, LacksAKeyThatStayed) {
+  EXPECT_EQ(verdict({601}), Promise::listing);
+  EXPECT_EQ(verdict({600}), Promise::listing);
+}
+
+TEST_F(ListingTest, HasAKeyTwice) { EXPECT_EQ(verdict({600, 601, 604, 604}), Promise::listing); }
+
+TEST_F(ListingTest, HasAKeyThatWasNotThere) {
+  EXPECT_EQ(verdict({600, 601, 602}), Promise::listing);
+  EXPECT_EQ(verdict({600, 601, 605}), Promise::listing);
+}
+
+// Client 6 holds the name, and client 7 takes it as write 4.
+class RivalsTest : public CheckerTest {
+ protected:
+  RivalsTest() {
+    write(0, 1, {}, Kind::claim).client = 6;
+    under(1, 1, write(100, 2, {put(kKey, 0)}));
+    write(300, 4, {}, Kind::claim).client = 7;
+  }
+  static Operation& under(std::uint64_t claim, std::uint64_t request, Operation& write) {
+    write.client = claim == 1 ? 6 : 7;
+    write.after = claim;
+    write.request = request;
+    return write;
+  }
+};
+
+TEST_F(RivalsTest, OlderMayLearnLateOfAWriteBeforeTheClaim) {
+  under(1, 2, write(200, 3, reserve(60))).done = at(900);
+  under(4, 3, write(400, 5, reserve(30)));
+  EXPECT_EQ(broken(), kSound) << report_;
+}
+
+TEST_F(RivalsTest, OlderWritesAfterTheClaim) {
+  under(1, 2, write(400, 5, reserve(60)));
+  EXPECT_EQ(broken(), Promise::fenced);
+}
+
+TEST_F(RivalsTest, BothAreToldThatOneWriteIsTheirs) {
+  under(1, 2, write(200, 5, reserve(60))).done = at(900);
+  under(4, 2, write(400, 5, reserve(60)));
+  EXPECT_EQ(broken(), Promise::fenced);
+}
+
+TEST_F(RivalsTest, BothAreGivenOneRefusal) {
+  under(1, 2, write(200, 0, reserve(200), Kind::guarded)).detail = 1;
+  under(4, 2, write(400, 0, reserve(200), Kind::guarded)).detail = 1;
+  EXPECT_EQ(broken(), Promise::fenced);
 }
 
 class LostWriteTest : public CheckerTest {
@@ -263,7 +369,7 @@ TEST_F(CheckerTest, OutageDoesNotExcuseAnAcknowledgedWrite) {
   write(0, 1, {put(kKey, 1)});
   add(Kind::outage, 200);
   write(9000, kAfterSpan, {put(kKey + 1, 1)});
-  read(9100, kAfterSpan, {Sighting{kKey}});
+  read(9100, kAfterSpan, {Sighting{{kKey}}});
   EXPECT_EQ(broken(), Promise::replay);
 }
 

@@ -1,5 +1,7 @@
 #include "torture/faults.hpp"
 
+#include <fstream>
+
 #include "base/types.hpp"
 #include "torture/recorder.hpp"
 
@@ -16,6 +18,13 @@ Nodes those(Nodes nodes, Test test) {
   return nodes;
 }
 
+bool has_line_starting(const fs::path& file, std::string_view start) {
+  std::ifstream lines(file);
+  for (std::string line; std::getline(lines, line);)
+    if (line.starts_with(start)) return true;
+  return false;
+}
+
 }  // namespace
 
 std::string listed(const Nodes& nodes) { return fmt::format("{}", fmt::join(nodes, ",")); }
@@ -25,7 +34,8 @@ Faults::Faults(Run& run, LabCommand lab)
       lane_(run.history.new_lane()),
       lab_(std::move(lab)),
       nodes_(lab_.status()),
-      copies_(lab_.dir() / run.name) {}
+      copies_(lab_.dir() / run.name),
+      has_two_networks_(has_line_starting(nodes_[0].config, "interface_b")) {}
 
 Faults::~Faults() {
   std::error_code ignored;
@@ -95,25 +105,67 @@ void Faults::start(const Nodes& nodes) {
   if (!down.empty()) command("start " + listed(down));
 }
 
-void Faults::lose_disk(int node, bool with_old_copy) {
+void Faults::slow_syncs(const std::string& nodes, Duration delay) {
+  if (has_machine_faults()) command(fmt::format("disk {} --sync-delay {}ms", nodes, delay / 1ms));
+}
+
+bool Faults::may_lose_disk(int node) {
   kill({node});
   checked_status();
-  if (node < kVoters && !lost_disks_.contains(node) && lost_disks_.size() == 2) return;
+  if (node < kVoters && !lost_disks_.contains(node) && lost_disks_.size() == 2) return false;
   if (node < kVoters) lost_disks_.insert(node);
+  return !run_.failed;
+}
+
+void Faults::lose_disk(int node, bool with_old_copy) {
+  if (!may_lose_disk(node)) return;
   command(fmt::format("wipe {}", node));
-  if (!with_old_copy || !fs::exists(copy_of(node)) || run_.failed) return;
+  if (with_old_copy) put_back_copy(node);
+}
+
+void Faults::lose_folder(int node, bool with_old_copy) {
+  if (node >= kVoters || !may_lose_disk(node)) return;
+  const Instant since = Clock::now();
+  fs::remove_all(nodes_[node].data);
+  note(Kind::fault, since, fmt::format("remove the folder of {}", node));
+  if (with_old_copy) put_back_copy(node);
+}
+
+void Faults::remove_folders(const Nodes& voters) {
+  if (run_.failed) return;
+  const Instant since = Clock::now();
+  for (const int voter : voters) {
+    // Moved first, or the removal could take files that the node has just made again.
+    const fs::path gone = fs::path(nodes_[voter].data) += ".gone";
+    fs::rename(nodes_[voter].data, gone);
+    std::error_code raced;  // The node may still be adding and removing files there.
+    while (fs::exists(gone) && !run_.failed) fs::remove_all(gone, raced);
+  }
+  note(Kind::fault, since, fmt::format("remove the folders of {} while they run", listed(voters)));
+}
+
+void Faults::remove_table(int node) {
+  if (run_.failed) return;
+  const Instant since = Clock::now();
+  fs::remove(nodes_[node].table);
+  note(Kind::fault, since, fmt::format("remove the table of {} while it runs", node));
+}
+
+void Faults::put_back_copy(int node) {
+  if (!fs::exists(copy_of(node)) || run_.failed) return;
   const Instant since = Clock::now();
   fs::copy(copy_of(node), nodes_[node].data, fs::copy_options::recursive);
   note(Kind::fault, since, fmt::format("put back the old disk of {}", node));
 }
 
-void Faults::misplace_folder(int voter, bool is_restored) {
+void Faults::misplace_folder(int voter, bool is_restored, bool gently) {
   if (run_.failed) return;
   const Instant since = Clock::now();
   const fs::path backup = copies_ / "backup";
   fs::create_directories(copies_);
   if (is_restored) run_tidecast({"backup", "--force", "--server", nodes_[voter].address, backup});
-  lose_disk(voter, false);
+  kill({voter}, gently);
+  lose_folder(voter, false);
   const fs::path& data = nodes_[voter].data;
   run_tidecast(is_restored ? std::vector<std::string>{"restore", backup, "--data", data}
                            : std::vector<std::string>{"init", "--data", data});
@@ -152,6 +204,11 @@ void Faults::expect_no_acknowledgement(Duration time) {
   wait_for(run_, time);
   if (!run_.failed) note(Kind::no_quorum, since);
   lane_.settle();
+}
+
+void Faults::expect_acknowledgement() {
+  if (!await_acknowledgement(run_.options.recovery))
+    complain(Promise::recovers, "no write was acknowledged, though three joined voters reach each other");
 }
 
 void Faults::expect_no_answer_to_guard(int node) {

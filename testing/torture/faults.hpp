@@ -21,8 +21,11 @@ class Faults {
   void announce(std::string_view round) { note(Kind::remark, Clock::now(), fmt::format("round {}", round)); }
   // Any `tidecast lab` command that touches only the network.
   void network(const std::string& words) { command(words); }
-  // Whether the lab was brought up with --clocks, which clock() needs.
-  bool has_clocks() const { return exists(nodes_[0].log.parent_path() / "clock"); }
+  bool has_two_networks() const { return has_two_networks_; }
+  // Whether the lab was brought up with --machine-faults, which clock() needs.
+  bool has_machine_faults() const { return exists(nodes_[0].log.parent_path() / "clock"); }
+  // Does nothing on a lab without them.
+  void slow_syncs(const std::string& nodes, Duration delay);
   void clock(int node, std::string_view change) { command(fmt::format("clock {} {}", node, change)); }
   void pause(const Nodes& nodes);
   void resume(const Nodes& nodes);
@@ -32,14 +35,21 @@ class Faults {
   // Kills the node and empties its folder, or puts back an old copy if `with_old_copy` and there is one.
   // Only kills, if two other voters have lost their disks since all last served.
   void lose_disk(int node, bool with_old_copy);
-  // Kills the voter and gives it a folder from `restore`, of a backup taken now, or else from `init`. The
+  // As lose_disk(), but a table that the node left behind stays.
+  void lose_folder(int node, bool with_old_copy);
+  // These two leave the nodes running.
+  void remove_folders(const Nodes& voters);
+  void remove_table(int node);
+  // Stops the voter and gives it a folder from `restore`, of a backup taken now, or else from `init`. The
   // cluster must be healthy, and only lose_disk() brings the voter back into it.
-  void misplace_folder(int voter, bool is_restored);
+  void misplace_folder(int voter, bool is_restored, bool gently);
   // Kills the voter and keeps a copy of its folder.
   void copy_disk(int voter);
   void hand_over(int voter);
   // Waits while the caller's faults leave no primary with two standbys.
   void expect_no_acknowledgement(Duration time);
+  // Complains unless a write is acknowledged, with the faults as they are.
+  void expect_acknowledgement();
   // Sends a guard that must fail, which takes no number and so waits for no write.
   void expect_no_answer_to_guard(int node);
 
@@ -53,6 +63,8 @@ class Faults {
 
  private:
   void command(const std::string& words);
+  bool may_lose_disk(int node);
+  void put_back_copy(int node);
   void note(Kind kind, Instant since, std::string text = {});
   // Complains of any node that has ended by itself.
   std::vector<LabNode> checked_status();
@@ -64,6 +76,7 @@ class Faults {
   const LabCommand lab_;
   const std::vector<LabNode> nodes_;
   const std::filesystem::path copies_;
+  const bool has_two_networks_;
   Nodes down_;
   Nodes paused_;
   // Voters, since all last served.

@@ -1,5 +1,7 @@
 #include "torture/keys.hpp"
 
+#include <charconv>
+
 #include "base/random.hpp"
 #include "base/types.hpp"
 
@@ -10,6 +12,13 @@ std::string key_name(const std::string& run, Key key) {
   if (key % 7 == 3) name.append("\0\r\n\xff", 4);
   if (key % 257 == 100) name.resize(kMaxKeyBytes, '.');
   return name;
+}
+
+std::optional<Key> key_named(const std::string& run, std::string_view name) {
+  const std::string_view digits = name.substr(std::min(name.size(), run.size() + 1));
+  Key key = 0;
+  std::from_chars(digits.data(), digits.data() + digits.size(), key);
+  return key_name(run, key) == name ? std::optional(key) : std::nullopt;
 }
 
 std::string value_from(std::int64_t seed, std::size_t size) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 namespace tidecast::torture {
@@ -31,6 +32,8 @@ constexpr bool is_session_head(Key key) {
 
 // `run` keeps runs apart, and away from a user's keys. Some names are binary, and some as long as allowed.
 std::string key_name(const std::string& run, Key key);
+// Empty if key_name() gives no such name.
+std::optional<Key> key_named(const std::string& run, std::string_view name);
 
 // The seed as a little-endian int64, then bytes drawn from it, cut to `size`.
 std::string value_from(std::int64_t seed, std::size_t size);

@@ -67,8 +67,8 @@ std::vector<LabNode> LabCommand::status() const {
       return node.at(field).is_null() ? std::string() : node.at(field).get<std::string>();
     };
     nodes.push_back({fmt::format("{}:{}", text("host"), node.at("port").get<int>()), text("data"),
-                     text("table"), text("log"), node.at("up") == true, node.at("serving") == true,
-                     text("ended")});
+                     text("table"), text("log"), text("config"), node.at("up") == true,
+                     node.at("serving") == true, text("ended")});
   }
   return nodes;
 }

@@ -12,6 +12,7 @@ struct LabNode {
   std::filesystem::path data;
   std::filesystem::path table;
   std::filesystem::path log;
+  std::filesystem::path config;
   bool up = false;
   bool serving = false;
   std::string ended;  // Like "signal 9".

@@ -1,10 +1,30 @@
 #include "torture/model.hpp"
 
+#include <algorithm>
+#include <bit>
 #include <cstring>
 
-#include "base/text_number.hpp"
-
 namespace tidecast::torture {
+namespace {
+
+// The shape of UTF-8, with no ASCII control character but tab, CR and LF. The last character may be cut
+// short.
+bool is_text(std::int64_t number) {
+  const std::string bytes = value_from(number, sizeof number);
+  const auto leading_ones = [](char byte) { return std::countl_one(static_cast<unsigned char>(byte)); };
+  for (std::string_view rest = bytes; !rest.empty();) {
+    const auto first = static_cast<unsigned char>(rest[0]);
+    const bool is_ascii = (first >= ' ' && first <= '~') || first == '\t' || first == '\r' || first == '\n';
+    if (!is_ascii && (first < 0xc2 || first > 0xf4)) return false;
+    const std::string_view character = rest.substr(0, is_ascii ? 1 : leading_ones(rest[0]));
+    if (!std::ranges::all_of(character.substr(1), [&](char byte) { return leading_ones(byte) == 1; }))
+      return false;
+    rest.remove_prefix(character.size());
+  }
+  return true;
+}
+
+}  // namespace
 
 bool Model::run(const Clause& clause, Changes& changes) const {
   static const Value kNothing;
@@ -42,6 +62,9 @@ bool Model::run(const Clause& clause, Changes& changes) const {
       return value && changed == changes.end() &&
              entry->second.write->sequence <= static_cast<std::uint64_t>(clause.number);
     case Verb::absent: return !value;
+    case Verb::equals:
+      return holds(clause.size) &&
+             value->substr(clause.offset, clause.size) == value_from(clause.number, clause.size);
   }
   return false;
 }
@@ -61,20 +84,33 @@ std::optional<std::uint32_t> Model::apply(const Write& write) {
   Changes changes;
   if (const auto failed = run(*write, changes)) return failed;
   for (auto& [key, value] : changes) {
-    const Sighting sighting = Sighting::of(key, value);
-    entries_[key] = {std::move(value), sighting, write};
+    Entry& entry = entries_[key];
+    if (entry.value.has_value() != value.has_value()) entry.came_or_went_at = write->sequence;
+    entry.sighting = Sighting::of({key}, value);
+    entry.value = std::move(value);
+    entry.write = write;
   }
   return std::nullopt;
 }
 
-Sighting Model::look(Key key) const {
+Sighting Model::look(const Part& part) const {
+  const auto entry = entries_.find(part.key);
+  if (entry == entries_.end()) return {part};
+  if (part.is_whole()) return entry->second.sighting;
+  const Value& value = entry->second.value;
+  if (!value) return {part};
+  return Sighting::of(
+      part, std::string_view(*value).substr(std::min<std::size_t>(part.offset, value->size()), part.length));
+}
+
+std::uint64_t Model::came_or_went_at(Key key) const {
   const auto entry = entries_.find(key);
-  return entry == entries_.end() ? Sighting{key} : entry->second.sighting;
+  return entry == entries_.end() ? 0 : entry->second.came_or_went_at;
 }
 
 std::string Model::explain(Key key) const {
   const auto entry = entries_.find(key);
-  return "the replay has " + describe(look(key)) +
+  return "the replay has " + describe(look({key})) +
          (entry == entries_.end() ? ", never written" : ", left by " + describe(*entry->second.write));
 }
 

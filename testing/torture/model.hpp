@@ -18,7 +18,10 @@ class Model {
   // Changes nothing if a clause fails, and then returns its index.
   std::optional<std::uint32_t> apply(const Write& write);
 
-  Sighting look(Key key) const;
+  Sighting look(const Part& part) const;
+  bool has(Key key) const { return look({key}).size != Sighting::kMissing; }
+  // The number of the last write that created or removed the key, or 0.
+  std::uint64_t came_or_went_at(Key key) const;
   // What the key holds, and which write left it so.
   std::string explain(Key key) const;
 
@@ -29,6 +32,7 @@ class Model {
     Value value;
     Sighting sighting;
     Write write;
+    std::uint64_t came_or_went_at = 0;
   };
 
   std::optional<std::uint32_t> run(const Operation& write, Changes& changes) const;

@@ -20,6 +20,7 @@ std::string describe(const Clause& clause) {
     case Verb::put:
     case Verb::put_default: return fmt::format("{} <{} bytes from {}>", start, clause.size, clause.number);
     case Verb::patch:
+    case Verb::equals:
       return fmt::format("{} {} <{} bytes from {}>", start, clause.offset, clause.size, clause.number);
     case Verb::add:
     case Verb::at_most:
@@ -31,7 +32,8 @@ std::string describe(const Clause& clause) {
 
 std::string summary(const Facts& facts) {
   const auto write = [&](std::string_view outcome) {
-    return fmt::format("write {} of client {} at node {}, {}", facts.request, facts.client, facts.node,
+    return fmt::format("write {} of client {}{} at node {}, {}", facts.request, facts.client,
+                       facts.after == 0 ? "" : fmt::format(" under claim {}", facts.after), facts.node,
                        outcome);
   };
   switch (facts.kind) {
@@ -42,6 +44,11 @@ std::string summary(const Facts& facts) {
     case Kind::final_read:
       return fmt::format("{} read at node {} after {} returned {}", facts.local != 0 ? "local" : "RESP",
                          facts.node, facts.after, facts.sequence);
+    case Kind::claim:
+      return fmt::format("client {} took the name, as claim {}", facts.client, facts.sequence);
+    case Kind::listing:
+      return fmt::format("{} listing of k{}*, from {} to {}", facts.local != 0 ? "local" : "RESP",
+                         facts.detail, facts.after, facts.sequence);
     case Kind::no_quorum: return "no primary had two standbys";
     case Kind::remark: return "remark";
     case Kind::fault: return "fault";
@@ -52,8 +59,8 @@ std::string summary(const Facts& facts) {
 }  // namespace
 
 const char* name_of(Verb verb) {
-  constexpr std::array kNames{"PUT",    "DEFAULT", "REMOVE",    "PATCH", "ADD",
-                              "ATMOST", "ATLEAST", "UNCHANGED", "ABSENT"};
+  constexpr std::array kNames{"PUT",    "DEFAULT", "REMOVE",    "PATCH",  "ADD",
+                              "ATMOST", "ATLEAST", "UNCHANGED", "ABSENT", "EQUALS"};
   return kNames.at(static_cast<std::size_t>(verb));
 }
 
@@ -73,15 +80,17 @@ const char* text_of(Promise promise) {
       "recovers: once faults end, every node serves and writes are acknowledged",
       "survives: no node ends unless it is told to",
       "useful: refusing everything is not a pass",
+      "fenced: a name has one writer at a time, and no two are given one outcome",
+      "listing: a listing has each key that existed throughout once, and none that never did",
   };
   return kTexts.at(static_cast<std::size_t>(promise));
 }
 
-Sighting Sighting::of(Key key, std::optional<std::string_view> value) {
-  if (!value) return {key};
-  Sighting sighting{key, static_cast<std::int32_t>(value->size()), 0,
-                    XXH3_64bits(value->data(), value->size())};
-  value->copy(reinterpret_cast<char*>(&sighting.leading), sizeof sighting.leading);
+Sighting Sighting::of(const Part& part, std::optional<std::string_view> bytes) {
+  if (!bytes) return {part};
+  Sighting sighting{part, static_cast<std::int32_t>(bytes->size()), 0,
+                    XXH3_64bits(bytes->data(), bytes->size())};
+  bytes->copy(reinterpret_cast<char*>(&sighting.leading), sizeof sighting.leading);
   return sighting;
 }
 
@@ -94,8 +103,11 @@ Operation complaint(Promise promise, std::string text) {
 }
 
 std::string describe(const Sighting& sighting) {
-  if (sighting.size == Sighting::kMissing) return fmt::format("k{} = nil", sighting.key);
-  return fmt::format("k{} = <{} bytes from {}, hash {:04x}>", sighting.key, sighting.size, sighting.leading,
+  const std::string part = sighting.is_whole()
+                               ? fmt::format("k{}", sighting.key)
+                               : fmt::format("k{}[{} +{}]", sighting.key, sighting.offset, sighting.length);
+  if (sighting.size == Sighting::kMissing) return part + " = nil";
+  return fmt::format("{} = <{} bytes from {}, hash {:04x}>", part, sighting.size, sighting.leading,
                      sighting.hash & 0xffff);
 }
 

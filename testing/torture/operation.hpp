@@ -20,7 +20,8 @@ enum class Verb : std::uint32_t {
   at_most,
   at_least,
   unchanged,
-  absent
+  absent,
+  equals,
 };
 
 const char* name_of(Verb verb);
@@ -29,20 +30,31 @@ struct Clause {
   Verb verb{};
   Key key = 0;
   std::uint32_t offset = 0;
-  std::uint32_t size = 0;   // Of the value or the patch.
+  std::uint32_t size = 0;   // Of the value, the patch or the bytes compared.
   std::int64_t number = 0;  // The seed of those bytes, or the delta, the bound or the sequence number.
 };
 
-// A digest of what a key held.
-struct Sighting {
-  static constexpr std::int32_t kMissing = -1;
+// The bytes of a value that a read asks for.
+struct Part {
+  static constexpr std::uint32_t kAll = UINT32_MAX;
 
   Key key = 0;
+  std::uint32_t offset = 0;
+  std::uint32_t length = kAll;
+
+  bool is_whole() const { return offset == 0 && length == kAll; }
+  auto operator<=>(const Part&) const = default;
+};
+
+// A digest of what came back for a part.
+struct Sighting : Part {
+  static constexpr std::int32_t kMissing = -1;
+
   std::int32_t size = kMissing;
   std::int64_t leading = 0;  // The first eight bytes.
   std::uint64_t hash = 0;
 
-  static Sighting of(Key key, std::optional<std::string_view> value);
+  static Sighting of(const Part& part, std::optional<std::string_view> bytes);
   bool operator==(const Sighting&) const = default;
 };
 
@@ -61,6 +73,8 @@ enum class Promise : std::uint32_t {
   recovers,
   survives,
   useful,
+  fenced,
+  listing,
 };
 
 const char* text_of(Promise promise);
@@ -80,6 +94,8 @@ enum class Kind : std::uint32_t {
   complaint,  // A client saw for itself that the Promise `detail` was broken, as `text` says.
   horizon,    // Everything sent before `sent` is earlier in the history.
   end,
+  claim,    // The rivals' name was taken, and `sequence` is the claim.
+  listing,  // Of the keys whose numbers begin with the digits of `detail`. `sequence` is its pages' highest.
 };
 
 struct Facts {
@@ -90,7 +106,7 @@ struct Facts {
   std::uint32_t detail = 0;
   std::uint64_t request = 0;
   std::uint64_t sequence = 0;  // The number returned.
-  std::uint64_t after = 0;     // The number that a read passed.
+  std::uint64_t after = 0;     // The number that a read passed, or the claim that a write was sent under.
   Instant sent;                // For a write: before the first try that may have been applied.
   Instant done;
 };

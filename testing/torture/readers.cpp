@@ -1,10 +1,11 @@
 #include "torture/readers.hpp"
 
 #include <algorithm>
-#include <numeric>
+#include <deque>
 #include <thread>
 #include <tidecast/reader.hpp>
 
+#include "base/types.hpp"
 #include "torture/workload.hpp"
 
 namespace tidecast::torture {
@@ -14,6 +15,14 @@ constexpr std::size_t kBatch = 16;
 constexpr Key kFinalBatch = 32;
 static_assert(kFirstSession % kSessionKeys == 0 && kFinalBatch % kSessionKeys == 0,
               "a head is read with its keys");
+
+struct Question {
+  enum class Form { keys, ranges, integers };
+
+  Form form = Form::keys;
+  std::uint64_t after = 0;
+  std::vector<Part> parts;
+};
 
 // The choices that both kinds of reader make.
 class Habits {
@@ -27,7 +36,13 @@ class Habits {
   std::chrono::microseconds patience() {
     return random_.chance(0.6) ? 0us : random_.chance(0.9) ? 200us : 3ms;
   }
-  std::vector<Key> keys() { return draw_read(random_, run_.sessions); }
+  bool chance(double probability) { return random_.chance(probability); }
+  Question question(bool over_resp) {
+    if (over_resp && chance(0.05)) return {Question::Form::integers, 0, draw_integers(random_)};
+    const bool with_ranges = chance(0.4);
+    return {with_ranges ? Question::Form::ranges : Question::Form::keys, after(),
+            draw_read(random_, run_.sessions, with_ranges)};
+  }
   std::uint64_t after() {
     const double dice = random_.fraction();
     if (dice < 0.6) return 0;
@@ -47,15 +62,16 @@ class Habits {
   std::uint64_t before_jump_ = 0;  // May name a write that was given up.
 };
 
-struct Question {
-  std::uint64_t after;
-  std::vector<Key> keys;
-};
-
 void ask(const Run& run, Connection& connection, const Question& question) {
-  Command command =
-      question.after == 0 ? Command{"READ"} : Command{"READAFTER", std::to_string(question.after)};
-  for (const Key key : question.keys) command.push_back(key_name(run.name, key));
+  using enum Question::Form;
+  Command command{question.form == keys ? "READ" : question.form == ranges ? "READRANGE" : "READINT"};
+  if (question.after != 0) command = {command[0] + "AFTER", std::to_string(question.after)};
+  for (const Part& part : question.parts) {
+    command.push_back(key_name(run.name, part.key));
+    if (question.form != keys) command.push_back(std::to_string(part.offset));
+    if (question.form == ranges)
+      command.push_back(std::to_string(std::min<std::size_t>(part.length, kMaxValueBytes)));
+  }
   connection.queue(command);
 }
 
@@ -66,21 +82,24 @@ std::optional<Operation> hear(Connection& connection, const Question& question, 
   const bool is_given_up = reply.type == '-' && reply.text->find("discarded") != std::string::npos;
   if (reply.is_error("STALE") || reply.is_error("BEHIND") || (is_given_up && question.after != 0))
     return std::nullopt;
-  if (reply.items.size() != question.keys.size() + 1 || reply.items[0].type != ':')
+  if (reply.items.size() != question.parts.size() + 1 || reply.items[0].type != ':')
     return complaint(Promise::protocol,
                      fmt::format("node {} answered {} to a read", facts.node, reply.describe()));
   Operation read{facts};
   read.after = question.after;
   read.sequence = reply.items[0].number;
-  for (std::size_t i = 0; i < question.keys.size(); ++i)
-    read.sightings.push_back(Sighting::of(question.keys[i], reply.items[i + 1].text));
+  for (std::size_t i = 0; i < question.parts.size(); ++i) {
+    const Reply& item = reply.items[i + 1];
+    read.sightings.push_back(Sighting::of(
+        question.parts[i], item.type == ':' ? value_from(item.number, sizeof item.number) : item.text));
+  }
   return read;
 }
 
 void read_batch(Run& run, Lane& lane, Habits& habits, std::uint16_t node, Connection& connection) {
   std::vector<Question> questions(kBatch);
   connection.queue({"PATIENCE", std::to_string(habits.patience().count())});
-  for (Question& question : questions) ask(run, connection, question = {habits.after(), habits.keys()});
+  for (Question& question : questions) ask(run, connection, question = habits.question(true));
   const Instant sent = lane.open();
   connection.receive();
   std::uint32_t refused = 0;
@@ -91,6 +110,64 @@ void read_batch(Run& run, Lane& lane, Habits& habits, std::uint16_t node, Connec
     habits.saw(read->sequence);
     run.served_was_sent[node] = sent;
     lane.add(std::move(*read));
+  }
+  if (refused != 0) lane.add({{.kind = Kind::refusals, .detail = refused}});
+}
+
+// A question in the local reader's terms.
+class LocalQuestion {
+ public:
+  LocalQuestion(const Run& run, Question question) : question_(std::move(question)) {
+    for (const Part& part : question_.parts) {
+      keys_.emplace_back(names_.emplace_back(key_name(run.name, part.key)));
+      ranges_.push_back({keys_.back(), part.offset, part.length});
+    }
+  }
+
+  Query query() const { return {ranges_, question_.after}; }
+  Reading ask(Reader& reader) const {
+    const std::uint64_t after = question_.after;
+    if (question_.form == Question::Form::keys)
+      return after == 0 ? reader.read(keys_) : reader.read_after(after, keys_);
+    return after == 0 ? reader.read_ranges(ranges_) : reader.read_ranges_after(after, ranges_);
+  }
+  Operation answered(const Facts& facts, const Reading& reading) const {
+    if (reading.values.size() != keys_.size())
+      return complaint(Promise::protocol, fmt::format("a local read of {} keys gave {} values", keys_.size(),
+                                                      reading.values.size()));
+    Operation read{facts};
+    read.after = question_.after;
+    read.sequence = reading.sequence;
+    for (std::size_t i = 0; i < keys_.size(); ++i)
+      read.sightings.push_back(Sighting::of(question_.parts[i], reading.values[i]));
+    return read;
+  }
+
+ private:
+  Question question_;
+  std::deque<std::string> names_;  // The views below point into it.
+  std::vector<std::string_view> keys_;
+  std::vector<Range> ranges_;
+};
+
+// One at a time, or else all in one call.
+void read_batch(Run& run, Lane& lane, Habits& habits, std::uint16_t node, Reader& reader) {
+  std::deque<LocalQuestion> questions;
+  std::vector<Query> queries(kBatch);
+  for (Query& query : queries) query = questions.emplace_back(run, habits.question(false)).query();
+  Facts facts{.kind = Kind::read, .node = node, .local = 1, .sent = lane.open()};
+  const std::span<const Reading> together =
+      habits.chance(0.4) ? reader.read_batch(queries) : std::span<const Reading>();
+  facts.done = Clock::now();
+  std::uint32_t refused = 0;
+  for (std::size_t i = 0; i < kBatch; ++i) {
+    if (together.empty()) facts.sent = lane.open();
+    const Reading reading = together.empty() ? questions[i].ask(reader) : together[i];
+    if (together.empty()) facts.done = Clock::now();
+    refused += reading ? 0 : 1;
+    if (!reading) continue;
+    habits.saw(reading.sequence);
+    lane.add(questions[i].answered(facts, reading));
   }
   if (refused != 0) lane.add({{.kind = Kind::refusals, .detail = refused}});
 }
@@ -128,25 +205,7 @@ void read_locally(Run& run, std::uint64_t seed, const std::stop_token& stop) {
   for (bool watchful = false; !stop.stop_requested(); watchful = !watchful) {
     const std::uint16_t node = habits.node(watchful);
     readers[node].set_patience(std::min(habits.patience(), 200us));
-    std::uint32_t refused = 0;
-    for (std::size_t i = 0; i < kBatch; ++i) {
-      const std::vector<Key> keys = habits.keys();
-      std::vector<std::string> names(keys.size());
-      std::ranges::transform(keys, names.begin(), [&](Key key) { return key_name(run.name, key); });
-      const std::vector<std::string_view> views(names.begin(), names.end());
-      Operation read{
-          {.kind = Kind::read, .node = node, .local = 1, .after = habits.after(), .sent = lane.open()}};
-      const Reading reading =
-          read.after == 0 ? readers[node].read(views) : readers[node].read_after(read.after, views);
-      read.done = Clock::now();
-      refused += reading ? 0 : 1;
-      if (!reading) continue;
-      habits.saw(read.sequence = reading.sequence);
-      for (std::size_t k = 0; k < keys.size(); ++k)
-        read.sightings.push_back(Sighting::of(keys[k], reading.values[k]));
-      lane.add(std::move(read));
-    }
-    if (refused != 0) lane.add({{.kind = Kind::refusals, .detail = refused}});
+    read_batch(run, lane, habits, node, readers[node]);
     lane.settle();
     std::this_thread::sleep_for(100us);
   }
@@ -161,8 +220,8 @@ void read_final_state(Run& run, std::uint16_t node, std::uint64_t after) {
     if (Clock::now() > deadline)
       return lane.add(
           complaint(Promise::recovers, fmt::format("node {} does not serve write {}", node, after)));
-    Question question{after, std::vector<Key>(std::min(kFinalBatch, end - first))};
-    std::iota(question.keys.begin(), question.keys.end(), first);
+    Question question{.after = after};
+    for (Key key = first; key < std::min(first + kFinalBatch, end); ++key) question.parts.push_back({key});
     try {
       if (!connection) connection = run.connect(node);
       connection->set_timeout(10 * run.options.timeout);

@@ -4,8 +4,10 @@
 #include <thread>
 
 #include "base/types.hpp"
+#include "torture/lister.hpp"
 #include "torture/monitor.hpp"
 #include "torture/readers.hpp"
+#include "torture/rivals.hpp"
 #include "torture/writer.hpp"
 
 namespace tidecast::torture {
@@ -13,6 +15,7 @@ namespace {
 
 constexpr std::uint32_t kOnceWriters = 4;
 constexpr std::uint32_t kWriters = kOnceWriters + 2;
+constexpr std::uint32_t kFirstRival = kWriters;
 constexpr int kRespReaders = 3;
 constexpr int kLocalReaders = 2;
 
@@ -68,6 +71,11 @@ void apply_load(Run& run, Crew& crew, const std::function<void()>& meanwhile) {
   for (int i = 0; i < kLocalReaders && !run.options.tables.empty(); ++i)
     clients.push_back(crew.start(
         [&run, seed = seeds.next()](const std::stop_token& stop) { read_locally(run, seed, stop); }));
+  clients.push_back(crew.start([&run, seed = seeds.next()](const std::stop_token& stop) {
+    play_rivals(run, kFirstRival, seed, stop);
+  }));
+  clients.push_back(
+      crew.start([&run, seed = seeds.next()](const std::stop_token& stop) { list_keys(run, seed, stop); }));
   crew.attempt(meanwhile);
   for (std::jthread& client : clients) client.request_stop();
 }
@@ -107,6 +115,7 @@ void audit_and_tidy(Run& run, Crew& crew) {
   }
   for (std::uint32_t client = 0; client < kOnceWriters; ++client)
     write.insert(write.end(), {"FORGET", run.client_name(client)});
+  write.insert(write.end(), {"FORGET", run.client_name(kFirstRival)});
   insist(run, lane, write);
 }
 

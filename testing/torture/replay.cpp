@@ -41,11 +41,17 @@ void Replay::finish() {
 }
 
 void Replay::apply(const Model::Write& write) {
+  if (write->kind == Kind::claim) claim_ = *write;
+  if (write->after != 0 && write->after != claim_.sequence)
+    throw Violation{Promise::fenced, {describe(claim_), describe(*write)}};
   if (const auto failed = model_.apply(write))
     throw Violation{Promise::linearizable,
                     {describe(*write), fmt::format("its clause {} (from 0) should have failed", *failed),
                      model_.explain(write->clauses[*failed].key)}};
-  if (position_ != 0 && write->sequence - position_ >= kLeastSpan) ++spans_;
+  if (position_ != 0 && write->sequence - position_ >= kLeastSpan) {
+    ++spans_;
+    after_last_span_ = write->sequence;
+  }
   position_ = write->sequence;
   doubtful_.clear();
 }
@@ -68,7 +74,10 @@ void Replay::check_guarded_before(const Operation* next) {
 void Replay::check_reads_before(const Operation* next) {
   while (!reads_.empty() && (next == nullptr || reads_.begin()->first < next->sequence)) {
     const Operation& read = reads_.begin()->second;
-    if (next != nullptr && may_be_given_up(read, *next)) {
+    const bool is_doubtful = next != nullptr && may_be_given_up(read, *next);
+    if (read.kind == Kind::listing) {
+      if (!is_doubtful && read.after >= after_last_span_) check_listing(read);
+    } else if (is_doubtful) {
       check_doubtful_read(read);
     } else {
       check_read(read);
@@ -90,21 +99,38 @@ void Replay::check_read(const Operation& read) {
                     {describe(read), "the number passed named a write that was given up"}};
   for (const Sighting& seen : read.sightings) {
     if (is_session_head(seen.key)) apply_unknown_writes(read, seen);
-    if (seen != model_.look(seen.key))
+    if (seen != model_.look(seen))
       throw Violation{read.kind == Kind::final_read ? Promise::durable : Promise::replay,
                       {describe(read), "it saw " + describe(seen), model_.explain(seen.key)}};
   }
+}
+
+// The sessions' keys are left out, since the replay learns of their writes only from reads.
+void Replay::check_listing(const Operation& listing) {
+  const std::string digits = std::to_string(listing.detail);
+  std::map<Key, int> times;
+  for (const Sighting& seen : listing.sightings) ++times[seen.key];
+  for (Key key = 0; key < kFirstSession; ++key)
+    if (std::to_string(key).starts_with(digits)) times.try_emplace(key, 0);
+  for (const auto& [key, count] : times) {
+    const bool may_differ = key >= kFirstSession || model_.came_or_went_at(key) > listing.after;
+    if (count > 1 || (!may_differ && (count == 1) != model_.has(key)))
+      throw Violation{Promise::listing,
+                      {describe(static_cast<const Facts&>(listing)),
+                       fmt::format("it has k{} {} times", key, count), model_.explain(key)}};
+  }
+  ++listings_;
 }
 
 // The order of the writes that were given up is beyond knowing, but the reads must agree with each other.
 void Replay::check_doubtful_read(const Operation& read) {
   bool saw_lost_write = false;
   for (const Sighting& seen : read.sightings) {
-    const Sighting& first = doubtful_.try_emplace({read.sequence, seen.key}, seen).first->second;
+    const Sighting& first = doubtful_.try_emplace({read.sequence, seen}, seen).first->second;
     if (seen != first)
       throw Violation{Promise::unique_numbers,
                       {describe(read), "another read of that number saw " + describe(first)}};
-    saw_lost_write |= seen.key < kFirstSession && seen != model_.look(seen.key);
+    saw_lost_write |= seen.key < kFirstSession && seen != model_.look(seen);
   }
   if (!saw_lost_write) return;
   given_up_.insert(read.sequence);

@@ -20,6 +20,7 @@ class Replay {
   // These two can have taken effect only in the state at `floor` or later.
   void add_guarded(Operation write, std::uint64_t floor);
   void add_unknown(Operation write, std::uint64_t floor);
+  // Also takes a listing, whose `after` is the oldest state that its pages can have seen.
   void add_read(Operation read);
   // Reads of this time may show writes that were then given up, if a span follows.
   void add_outage(Instant from, Instant to) { outages_.emplace_back(from, to); }
@@ -28,6 +29,7 @@ class Replay {
   void advance_to(std::uint64_t sequence);
   void finish();
 
+  std::uint64_t listings() const { return listings_; }
   std::uint64_t spans() const { return spans_; }
   std::uint64_t unknown_writes_seen() const { return unknown_writes_seen_; }
   std::uint64_t reads_of_lost_writes() const { return reads_of_lost_writes_; }
@@ -43,6 +45,7 @@ class Replay {
   void check_guarded_before(const Operation* next);
   void check_reads_before(const Operation* next);
   void check_read(const Operation& read);
+  void check_listing(const Operation& listing);
   void check_doubtful_read(const Operation& read);
   bool may_be_given_up(const Operation& read, const Operation& next) const;
   void apply_unknown_writes(const Operation& read, const Sighting& head);
@@ -55,8 +58,11 @@ class Replay {
   std::list<Operation> unexplained_;                 // Past their floor, and no state so far fails them so.
   std::map<Key, Session> sessions_;
   std::vector<std::pair<Instant, Instant>> outages_;
-  std::map<std::pair<std::uint64_t, Key>, Sighting> doubtful_;  // Seen since the last write, by number.
+  std::map<std::pair<std::uint64_t, Part>, Sighting> doubtful_;  // Seen since the last write, by number.
   std::set<std::uint64_t> given_up_;
+  Facts claim_;  // The last of the rivals' name.
+  std::uint64_t after_last_span_ = 0;
+  std::uint64_t listings_ = 0;
   std::uint64_t spans_ = 0;
   std::uint64_t unknown_writes_seen_ = 0;
   std::uint64_t reads_of_lost_writes_ = 0;

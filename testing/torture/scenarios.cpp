@@ -4,28 +4,16 @@
 #include <array>
 
 #include "base/types.hpp"
+#include "torture/operator_round.hpp"
 #include "torture/recorder.hpp"
 
 namespace tidecast::torture {
 namespace {
 
-constexpr Duration kLongestFailOver = 5s;
-
-template <class Items>
-void shuffle(Items& items, Random& random) {
-  for (std::size_t i = items.size(); i > 1; --i) std::swap(items[i - 1], items[random.below(i)]);
-}
-
-// One round. The parts are cast when it begins, in a healthy cluster.
-class Round {
+// Failures of nodes, disks, clocks and the network.
+class FailureRound : public Round {
  public:
-  Round(Run& run, Faults& faults, std::uint64_t seed)
-      : run_(run), faults_(faults), random_(seed), primary_(run.primary) {
-    for (int voter = 0; voter < kVoters; ++voter)
-      if (voter != primary_) standbys_.push_back(voter);
-    shuffle(standbys_, random_);
-    replica_ = nodes() > kVoters ? kVoters + below(nodes() - kVoters) : standbys_[3];
-  }
+  using Round::Round;
 
   void storm() {
     for (int steps = 4 + below(10); steps > 0; --steps) {
@@ -128,6 +116,34 @@ class Round {
     faults_.clock(culprit, "--reset");
   }
 
+  void slow_disks() {
+    faults_.slow_syncs(listed(some_nodes()), 1ms * (1 + below(400)));
+    linger(800ms);
+    for (int steps = below(4); steps > 0; --steps) {
+      strike();
+      linger(300ms);
+    }
+    faults_.slow_syncs("all", 0ms);
+  }
+
+  // Every node must serve on the other network alone, even one that has to catch up.
+  void one_network_left() {
+    for (int times = 0; times < 2; ++times) {
+      const std::string_view how = random_.chance(0.6)   ? "outage"
+                                   : random_.chance(0.5) ? "fault --drop 1"
+                                                         : "fault --drop 0.3 --delay 50ms";
+      faults_.network(fmt::format("{} {}", how, one_network()));
+      linger(600ms);
+      const int node = any_node();
+      run_.watched = node;
+      if (random_.chance(0.6)) faults_.kill({node});
+      if (random_.chance(0.3)) faults_.lose_disk(node, false);
+      faults_.start({node});
+      faults_.await_recovery();
+      faults_.network("heal");
+    }
+  }
+
   void primary_in_minority() {
     run_.watched = random_.chance(0.7) ? replica_ : primary_;
     Nodes minority{primary_, replica_};
@@ -178,21 +194,6 @@ class Round {
     faults_.network("heal");
     faults_.start({standbys_[2]});
     faults_.expect_no_acknowledgement(1500ms);
-  }
-
-  // One or two voters start with folders of a new cluster, in a running one or at a cold start.
-  void wrong_folder() {
-    Nodes wrong{random_.chance(0.3) ? primary_ : standbys_[0]};
-    faults_.misplace_folder(*wrong.begin(), true);
-    if (random_.chance(0.4)) {
-      faults_.misplace_folder(standbys_[1], false);
-      wrong.insert(standbys_[1]);
-    }
-    faults_.await_acknowledgement(kLongestFailOver);
-    if (random_.chance(0.3)) faults_.kill(first_nodes(kVoters));
-    faults_.start(first_nodes(kVoters));
-    linger(1500ms);
-    for (const int voter : wrong) faults_.lose_disk(voter, false);
   }
 
   // Three voters hold the latest writes, and two of them lose their disks.
@@ -247,86 +248,7 @@ class Round {
     }
   }
 
-  void recover() {
-    faults_.end_all();
-    faults_.await_recovery();
-  }
-
  private:
-  int nodes() const { return static_cast<int>(run_.options.servers.size()); }
-  int below(int bound) { return static_cast<int>(random_.below(bound)); }
-  void linger(Duration longest) {
-    wait_for(run_, longest / 4 + Duration(random_.below(longest.count() * 3 / 4)));
-  }
-
-  int any_node() {
-    const double dice = random_.fraction();
-    const int voter = below(kVoters);
-    const int node = below(nodes());
-    return dice < 0.25 ? run_.primary.load() : dice < 0.6 ? voter : node;
-  }
-
-  Nodes some_nodes() {
-    Nodes some{any_node()};
-    while (random_.chance(0.35)) some.insert(any_node());
-    return some;
-  }
-
-  Nodes first_nodes(int count) {
-    Nodes all;
-    for (int node = 0; node < count; ++node) all.insert(node);
-    return all;
-  }
-
-  std::string some_or_all() { return random_.chance(0.5) ? "all" : listed(some_nodes()); }
-
-  void add_noise() {
-    std::string words = "fault --to " + some_or_all();
-    words += " --from " + some_or_all();
-    words += fmt::format(" --seed {}", random_.next());
-    words += fmt::format(" --drop {:.4f}", random_.fraction() * (random_.chance(0.2) ? 0.5 : 0.03));
-    for (const char* option : {"duplicate", "reorder", "corrupt"})
-      if (random_.chance(0.5)) words += fmt::format(" --{} {:.4f}", option, random_.fraction() * 0.2);
-    if (words.find("reorder") != std::string::npos)
-      words += fmt::format(" --reorder-by {}us", 50 + below(5000));
-    if (random_.chance(0.25))
-      words += fmt::format(" --delay {}us", 50 + below(random_.chance(0.7) ? 400 : 20'000));
-    faults_.network(words);
-  }
-
-  void drop_burst() {
-    const std::string to = some_or_all();
-    faults_.network(
-        fmt::format("fault --to {} --drop-burst {}", to, random_.chance(0.5) ? 200 : 1 + below(2000)));
-  }
-
-  void strike() {
-    const Nodes some = some_nodes();
-    const bool heads = random_.chance(0.5);
-    run_.watched = *some.begin();
-    switch (below(14)) {
-      case 0:
-      case 1: return add_noise();
-      case 2: return drop_burst();
-      case 3:
-        if (std::cmp_equal(some.size(), nodes())) return;
-        return faults_.network("partition " + listed(some) + (heads ? " --one-way" : ""));
-      case 4:
-        return faults_.network(fmt::format("fault --from {} --to {} --drop 1", any_node(), listed(some)));
-      case 5: return faults_.pause(some);
-      case 6: return faults_.kill(some, heads && random_.chance(0.4));
-      case 7: faults_.lose_disk(*some.begin(), heads); return faults_.start({*some.begin()});
-      case 8:
-        if (heads) faults_.copy_disk(*some.begin() % kVoters);
-        return faults_.start(first_nodes(nodes()));
-      case 9: return faults_.hand_over(below(kVoters));
-      case 10: return faults_.network("heal");
-      case 11: return faults_.resume(first_nodes(nodes()));
-      case 12: faults_.kill(some); return faults_.start(some);
-      default: return faults_.end_all();
-    }
-  }
-
   void restart_together(int count) {
     run_.watched = replica_;
     faults_.kill(first_nodes(count));
@@ -343,42 +265,49 @@ class Round {
     linger(500ms);
     strike();
   }
-
-  Run& run_;
-  Faults& faults_;
-  Random random_;
-  const int primary_;
-  std::vector<int> standbys_;
-  int replica_ = 0;  // A standby, if the lab has only voters.
 };
 
 struct Scenario {
   std::string_view name;
-  void (Round::*play)();
+  void (*play)(Run& run, Faults& faults, std::uint64_t seed);
   int weight = 1;
+  bool (Faults::*needs)() const = nullptr;  // Of the lab.
 };
 
+template <auto kScript, class SomeRound = FailureRound>
+void play(Run& run, Faults& faults, std::uint64_t seed) {
+  SomeRound round(run, faults, seed);
+  (round.*kScript)();
+  round.recover();
+}
+
 constexpr std::array kScenarios{
-    Scenario{"storm", &Round::storm, 4},
-    Scenario{"quiet-storm", &Round::quiet_storm},
-    Scenario{"short-reigns", &Round::short_reigns},
-    Scenario{"bad-network", &Round::bad_network},
-    Scenario{"one-standby-left", &Round::one_standby_left},
-    Scenario{"idle-primary-alone", &Round::idle_primary_alone},
-    Scenario{"stale-replica", &Round::stale_replica},
-    Scenario{"bad-clocks", &Round::bad_clocks},
-    Scenario{"primary-in-minority", &Round::primary_in_minority},
-    Scenario{"deposed-primary", &Round::deposed_primary},
-    Scenario{"returning-primary", &Round::returning_primary},
-    Scenario{"forgetful-voter", &Round::forgetful_voter},
-    Scenario{"wrong-folder", &Round::wrong_folder},
-    Scenario{"one-copy-left", &Round::one_copy_left},
-    Scenario{"fail-overs", &Round::fail_overs},
-    Scenario{"handovers", &Round::handovers},
-    Scenario{"cluster-restart", &Round::cluster_restart},
-    Scenario{"voters-restart", &Round::voters_restart},
-    Scenario{"disks-in-turn", &Round::disks_in_turn},
-    Scenario{"broken-catch-up", &Round::broken_catch_up},
+    Scenario{"storm", play<&FailureRound::storm>, 4},
+    Scenario{"quiet-storm", play<&FailureRound::quiet_storm>},
+    Scenario{"short-reigns", play<&FailureRound::short_reigns>},
+    Scenario{"bad-network", play<&FailureRound::bad_network>},
+    Scenario{"one-standby-left", play<&FailureRound::one_standby_left>},
+    Scenario{"idle-primary-alone", play<&FailureRound::idle_primary_alone>},
+    Scenario{"stale-replica", play<&FailureRound::stale_replica>},
+    Scenario{"bad-clocks", play<&FailureRound::bad_clocks>, 1, &Faults::has_machine_faults},
+    Scenario{"slow-disks", play<&FailureRound::slow_disks>, 1, &Faults::has_machine_faults},
+    Scenario{"one-network-left", play<&FailureRound::one_network_left>, 3, &Faults::has_two_networks},
+    Scenario{"primary-in-minority", play<&FailureRound::primary_in_minority>},
+    Scenario{"deposed-primary", play<&FailureRound::deposed_primary>},
+    Scenario{"returning-primary", play<&FailureRound::returning_primary>},
+    Scenario{"forgetful-voter", play<&FailureRound::forgetful_voter>},
+    Scenario{"one-copy-left", play<&FailureRound::one_copy_left>},
+    Scenario{"fail-overs", play<&FailureRound::fail_overs>},
+    Scenario{"handovers", play<&FailureRound::handovers>},
+    Scenario{"cluster-restart", play<&FailureRound::cluster_restart>},
+    Scenario{"voters-restart", play<&FailureRound::voters_restart>},
+    Scenario{"disks-in-turn", play<&FailureRound::disks_in_turn>},
+    Scenario{"broken-catch-up", play<&FailureRound::broken_catch_up>},
+    Scenario{"wrong-folder", play<&OperatorRound::wrong_folder, OperatorRound>},
+    Scenario{"rolling-restart", play<&OperatorRound::rolling_restart, OperatorRound>},
+    Scenario{"clean-restart", play<&OperatorRound::clean_restart, OperatorRound>},
+    Scenario{"stale-table", play<&OperatorRound::stale_table, OperatorRound>},
+    Scenario{"lost-files", play<&OperatorRound::lost_files, OperatorRound>},
 };
 
 }  // namespace
@@ -391,12 +320,13 @@ std::vector<std::string> scenario_names() {
 
 void play_scenarios(Run& run, Faults& faults, const std::vector<std::string>& only) {
   std::vector<Scenario> deck;
-  for (const Scenario& scenario : kScenarios)
-    if (only.empty() || std::ranges::count(only, scenario.name) != 0)
-      deck.insert(deck.end(), scenario.weight, scenario);
-
-  if (only.empty() && !faults.has_clocks())
-    std::erase_if(deck, [](const Scenario& scenario) { return scenario.play == &Round::bad_clocks; });
+  for (const Scenario& scenario : kScenarios) {
+    const bool is_possible = scenario.needs == nullptr || (faults.*scenario.needs)();
+    const bool is_named = std::ranges::count(only, scenario.name) != 0;
+    if (is_named && !is_possible)
+      fail("this lab cannot stage {}: see its options in the manual", scenario.name);
+    if (is_named || (only.empty() && is_possible)) deck.insert(deck.end(), scenario.weight, scenario);
+  }
 
   Random random(run.options.seed);
   faults.await_recovery();
@@ -406,9 +336,7 @@ void play_scenarios(Run& run, Faults& faults, const std::vector<std::string>& on
     wait_for(run, 250ms);
     const Scenario& scenario = deck[played % deck.size()];
     faults.announce(scenario.name);
-    Round round(run, faults, random.next());
-    (round.*scenario.play)();
-    round.recover();
+    scenario.play(run, faults, random.next());
     run.watched = Run::kNobody;
   }
 }

@@ -74,6 +74,29 @@ Clauses many_small_puts(Random& random) {
   return clauses;
 }
 
+// Eight digits, or bytes one step from them, meet a clause that takes an int64.
+Clauses mistake_text(Random& random) {
+  constexpr std::int64_t kZeros = 0x3030303030303030;
+  const Key key = any_record(random);
+  const std::int64_t start = kZeros + below(random, 10) - (random.chance(0.5) ? 0x18 : 0);
+  return {{Verb::put, key, 0, sizeof start, start},
+          {random.chance(0.5) ? Verb::add : Verb::at_least, key, 0, 0, below(random, 16)}};
+}
+
+Clauses compare_and_put(Random& random) {
+  const Key key = any_record(random);
+  const Clause patch{Verb::patch, key, skewed(random, 400), 1 + below(random, 64), any_seed(random)};
+  return {patch,
+          {Verb::equals, key, patch.offset, std::min(64U, patch.size + below(random, 2)), patch.number},
+          put_record(random, any_record(random))};
+}
+
+// It may be empty, and may begin or end past the end of the value.
+Part any_range(Random& random, Key key) {
+  const std::uint32_t most = key >= kFirstBlob && key < kFirstRecord ? kMaxValueBytes : 600;
+  return {key, skewed(random, most), skewed(random, most)};
+}
+
 }  // namespace
 
 Clauses draw_write(Random& random, std::uint64_t recent) {
@@ -88,6 +111,8 @@ Clauses draw_write(Random& random, std::uint64_t recent) {
   if (dice < 0.62)
     return {{Verb::unchanged, key, 0, 0, static_cast<std::int64_t>(recent)}, put_record(random, key)};
   if (dice < 0.67) return {change_record(random), {Verb::absent, key}, put_record(random, key)};
+  if (dice < 0.68) return mistake_text(random);
+  if (dice < 0.7) return compare_and_put(random);
   return {change_record(random)};
 }
 
@@ -101,20 +126,33 @@ Clauses draw_session_write(Random& random, Key head, std::uint64_t request) {
   return clauses;
 }
 
-std::vector<Key> draw_read(Random& random, std::uint32_t sessions) {
-  std::vector<Key> keys;
-  const auto add_run = [&](Key first, Key count) {
-    for (Key key = first; key < first + count; ++key) keys.push_back(key);
+std::vector<Part> draw_read(Random& random, std::uint32_t sessions, bool with_ranges) {
+  std::vector<Part> parts;
+  const auto add_run = [&](Key first, Key count, std::uint32_t length = Part::kAll) {
+    for (Key key = first; key < first + count; ++key) parts.push_back({key, 0, length});
+  };
+  const auto add_any_part = [&](Key key) {
+    parts.push_back(with_ranges ? any_range(random, key) : Part{key});
   };
   const double dice = random.fraction();
-  if (dice < 0.4) add_run(any_book(random), kBookAccounts);
-  if (dice < 0.001) add_run(kFirstBlob + below(random, kBlobs), 1);
-  if (dice > 0.4 && dice < 0.5) add_run(kFirstLimit + skewed(random, kLimits), 1);
+  if (dice < 0.4) add_run(any_book(random), kBookAccounts, with_ranges ? 8 + below(random, 40) : Part::kAll);
+  if (dice < 0.001) add_any_part(kFirstBlob + below(random, kBlobs));
+  if (dice < 0.0002)  // A reply of over 1 MiB takes a path of its own.
+    add_run(kFirstBlob, kBlobs);
+  if (dice > 0.4 && dice < 0.5) add_any_part(kFirstLimit + skewed(random, kLimits));
   if (dice > 0.5 && dice < 0.65 && sessions > 0)
     add_run(session_head(sessions - 1 - skewed(random, sessions)), kSessionKeys);
-  const std::size_t records = dice > 0.999 ? kMaxReadKeys : below(random, 3) + (keys.empty() ? 1 : 0);
-  for (std::size_t i = 0; i < records; ++i) keys.push_back(any_record(random));
-  return keys;
+  const std::size_t records = dice > 0.999 ? kMaxReadKeys : below(random, 3) + (parts.empty() ? 1 : 0);
+  for (std::size_t i = 0; i < records; ++i)
+    add_any_part(i > 0 && random.chance(0.2) ? parts.back().key : any_record(random));
+  return parts;
+}
+
+std::vector<Part> draw_integers(Random& random) {
+  std::vector<Part> parts{{kFirstLimit + skewed(random, kLimits), 0, sizeof(std::int64_t)}};
+  const Key book = any_book(random);
+  for (Key key = book; key < book + kBookAccounts; ++key) parts.push_back({key, 0, sizeof(std::int64_t)});
+  return parts;
 }
 
 }  // namespace tidecast::torture

@@ -10,6 +10,8 @@ namespace tidecast::torture {
 std::vector<Clause> draw_write(Random& random, std::uint64_t recent);
 std::vector<Clause> draw_session_write(Random& random, Key head, std::uint64_t request);
 // `sessions` is how many have begun.
-std::vector<Key> draw_read(Random& random, std::uint32_t sessions);
+std::vector<Part> draw_read(Random& random, std::uint32_t sessions, bool with_ranges);
+// The int64s of a book or a limit.
+std::vector<Part> draw_integers(Random& random);
 
 }  // namespace tidecast::torture

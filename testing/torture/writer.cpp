@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "torture/wire.hpp"
 #include "torture/workload.hpp"
 
 namespace tidecast::torture {
@@ -12,24 +13,6 @@ namespace {
 constexpr std::size_t kLargestBatch = 4000;
 constexpr std::size_t kUsualBatch = 96;
 constexpr std::size_t kMostRepeats = 4;
-
-void append_clause(Command& command, const std::string& run, const Clause& clause) {
-  command.emplace_back(name_of(clause.verb));
-  command.push_back(key_name(run, clause.key));
-  switch (clause.verb) {
-    case Verb::patch: command.push_back(std::to_string(clause.offset)); [[fallthrough]];
-    case Verb::put:
-    case Verb::put_default: return command.push_back(value_from(clause.number, clause.size));
-    case Verb::add:
-    case Verb::at_most:
-    case Verb::at_least: command.push_back(std::to_string(clause.offset)); [[fallthrough]];
-    case Verb::unchanged: return command.push_back(std::to_string(clause.number));
-    case Verb::remove:
-    case Verb::absent: return;
-  }
-}
-
-bool severs(const Reply& reply) { return reply.is_error("NOTPRIMARY") || reply.is_error("UNKNOWN"); }
 
 }  // namespace
 
@@ -143,25 +126,15 @@ void Writer::conclude(const Reply& reply) {
   Request request = std::move(unanswered_.front());
   unanswered_.pop_front();
   Operation& write = request.write;
-  Facts outcome = write;
-  outcome.done = Clock::now();
-  if (reply.type == ':') {
-    outcome.kind = Kind::acknowledged;
-    outcome.sequence = reply.number;
-  } else if (reply.is_error("GUARD ")) {
-    outcome.kind = Kind::guarded;
-    outcome.detail = std::strtoul(reply.text->c_str() + 6, nullptr, 10) - (style_ == Style::once ? 1 : 0);
-    if (outcome.detail >= write.clauses.size()) return complain(Promise::protocol, request, reply);
-  } else {
+  Operation outcome = write;
+  if (!take_outcome(reply, style_ == Style::once, outcome))
     return complain(reply.is_error("OUTOFORDER") ? Promise::once : Promise::protocol, request, reply);
-  }
 
   if (request.is_repeat) {
-    if (outcome.kind != write.kind || outcome.sequence != write.sequence || outcome.detail != write.detail)
-      complain(Promise::once, request, reply);
+    if (!same_outcome(outcome, write)) complain(Promise::once, request, reply);
     return;
   }
-  static_cast<Facts&>(write) = outcome;
+  write = std::move(outcome);
   if (write.kind == Kind::acknowledged) {
     run_.acknowledged = last_sequence_ = write.sequence;
     run_.acknowledged_was_sent = write.sent;

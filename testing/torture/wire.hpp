@@ -1,0 +1,16 @@
+// Writes as commands, and their replies as outcomes.
+#pragma once
+
+#include "torture/connection.hpp"
+#include "torture/operation.hpp"
+
+namespace tidecast::torture {
+
+void append_clause(Command& command, const std::string& run, const Clause& clause);
+// The connection takes no more writes.
+bool severs(const Reply& reply);
+// Marks the write as acknowledged or guarded, and done now. False if the reply says neither.
+bool take_outcome(const Reply& reply, bool has_once, Operation& write);
+bool same_outcome(const Facts& one, const Facts& other);
+
+}  // namespace tidecast::torture
