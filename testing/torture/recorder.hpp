@@ -10,7 +10,6 @@ namespace tidecast::torture {
 void record(Run& run, const OperationSink& sink, const std::function<void()>& meanwhile);
 
 // Sleeps, unless the run has failed or `until` becomes true. Returns whether it did.
-bool wait_for(
-    const Run& run, Duration most, const std::function<bool()>& until = [] { return false; });
+bool wait_for(const Run& run, Duration most, const std::function<bool()>& until = [] { return false; });
 
 }  // namespace tidecast::torture
