@@ -3,6 +3,7 @@
 #include "base/units.hpp"
 #include "cli/command.hpp"
 #include "cli/option_kinds.hpp"
+#include "disk/ownership.hpp"
 #include "disk/rebuild.hpp"
 
 namespace tidecast::cli {
@@ -35,7 +36,7 @@ const Command kRestore("restore", "Rebuild a cluster's first voter from a backup
     if (*memory) options->memory = parse_size(memory->as<std::string>());
     if (*time) options->until_unix_ns = parse_time(time->as<std::string>());
     if (*until) options->until = Sequence{whole_number(*until)};
-    fmt::print("{}", disk::describe(disk::restore(*options)));
+    disk::make_for_owner(options->folder, [&] { fmt::print("{}", disk::describe(disk::restore(*options))); });
   });
 });
 

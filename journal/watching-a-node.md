@@ -1,0 +1,38 @@
+# Watching, stopping and restarting a node that may be stuck
+
+In 0.3.0, `INFO` ran a closure on the node's thread and waited. With that thread stopped by `ptrace`, `INFO` and `/metrics` hung, and so did every reader on the same client thread.
+
+## Published state
+
+| Option | Why not, or why |
+|---|---|
+| Publish on every turn, as Aeron's counters are | A report needs a system call for the ring's drops, and a copy of the directory. A turn can be shorter than either. |
+| Publish on a timer | `INFO` would no longer reflect the same connection's last write, which scripts rely on. |
+| Publish when a flag is set | Chosen. A turn pays one load. `INFO` sets the flag and is parked like a read, and the steward thread sets it ten times a second. |
+
+After 250 ms `INFO` answers from the last copy, corrected by the table's deadline, which any thread can read. Later requests do not wait at all.
+
+Refusals are counted from the same deadline, by the node's thread when it next runs. So a pause of the whole process counts, although nothing ran during it, and local readers
+need no shared counter.
+
+## The watchdog
+
+A restarted voter loses its seat, and with three seats lost an election needs all five. A plain `WatchdogSec` would turn a stall that the voters share, such as a paused hypervisor, into exactly that.
+
+- Withholding pings only when it is safe does not help, because a frozen process sends none. So a voter turns systemd's timer off with `WATCHDOG_USEC=0`, and sends `WATCHDOG=trigger` itself.
+- The stuck thread owns the link, so the evidence must come another way. The ring's drop counter shows that frames arrive, but not whose. The client port needs a password. The catch-up port
+  is authenticated by the cluster key, and has its own threads.
+- One witness is enough. A node with a fresh proof has heard of three joined voters that are running, and the stuck one is not among them.
+
+A voter whose whole process stays frozen is therefore never restarted. The cluster carries on without it, and `status` says so.
+
+## Two callers of `--can-stop`
+
+A lock in the primary's memory is lost by the handover that stopping the primary causes. A lock in the log needs the `write` role, and would put a key in users' data. So the caller notes
+its lock on a majority of voters and reads theirs in the same step. Any two majorities meet. Two callers at the same instant can both get a no.
+
+## Who is on the other end of loopback
+
+TCP has no `SO_PEERCRED`, and a Unix socket would break every documented `redis-cli -p`. `sock_diag` finds the peer's socket by its four addresses. Two of its answers are traps: a socket that has been closed
+reads as root's, and a miss falls back to whatever listens on that port. Both are refused. The lab's nodes inherit a port of the host's network namespace, and an unprivileged lab sees root as nobody, so the lab
+opens the netlink sockets before it makes any namespace.
