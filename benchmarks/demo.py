@@ -1,4 +1,4 @@
-"""Starts a lab sized to the machine, runs risk checks through four failures, and says what it measured."""
+"""Starts a lab sized to the machine, runs risk checks through five failures, and says what it measured."""
 import argparse
 import math
 import os
@@ -7,6 +7,7 @@ import subprocess
 import sys
 import tempfile
 import textwrap
+import threading
 import time
 from pathlib import Path
 from typing import NamedTuple
@@ -19,6 +20,8 @@ PAUSE_MS = 300
 SMALL_RING = 16
 # At this rate the usual receive ring would hold so much of a pause that the primary would resend the rest.
 FEW_WRITES = 30_000
+# Each node handles every frame twice, so they get a core each.
+MOST_ON_TWO_NETWORKS = 16
 NOTABLE_REFUSALS = 0.02
 
 
@@ -89,6 +92,7 @@ class Demo:
     def __init__(self, folder: str, size: Size, seconds: float) -> None:
         self.folder, self.size, self.seconds = folder, size, seconds
         self.wrong_answers = 0
+        self.options: list[object] = ["--memory", "64MiB", "--owner", os.getpid()]
 
     def lab(self, verb: str, *arguments: object) -> None:
         tidecast("lab", verb, "--dir", self.folder, *arguments)
@@ -108,7 +112,8 @@ class Demo:
     def start(self, cores: int, busy: bool) -> None:
         heading(f"Tidecast: a primary and {self.size.replicas} replicas on {cores} cores, "
                 "joined by raw frames over virtual links")
-        options = ["--idle", "sleep"] if busy else []
+        options = self.options
+        options += ["--idle", "sleep"] if busy else []
         bound = self.size.bound_ms
         if busy:
             say(f"Other programs use these cores, so the lab is small. Its staleness bound is {bound} ms"
@@ -119,8 +124,7 @@ class Demo:
             options += ["--set", f"timers.staleness={bound}ms", "--set", f"timers.scale={bound}"]
         if self.size.writes <= FEW_WRITES:
             options += ["--set", f"{self.size.replicas}:ring_frames=64"]
-        self.lab("up", "--replicas", self.size.replicas, "--memory", "64MiB", "--owner", os.getpid(),
-                 *options)
+        self.lab("up", "--replicas", self.size.replicas, *options)
         say(f"{KEYS:,} records of 400 bytes. Each failure is staged {TRIALS} times; its figures are medians.")
 
     def calm(self) -> None:
@@ -143,7 +147,6 @@ class Demo:
         say(f"Repair requests: {median(event, 'repair_requests_sent')}, where one for each lost frame would "
             f"be {200 * self.size.replicas:,}. Frames resent: {median(event, 'frames_retransmitted')}.")
         say(f"All served again {median(event, 'all_serving_ms')} after the last frame was lost.")
-        say(f"In the 200 ms after it, the worst node refused for {median(event, 'most_refusing_ms')} in all.")
 
     def pause(self) -> None:
         missed = self.size.writes * PAUSE_MS // 1000
@@ -172,14 +175,24 @@ class Demo:
 
     def fail_over(self) -> None:
         heading("4. The primary is killed with SIGKILL")
-        before = self.epoch()
         event = self.stage("kill")
         say(f"A standby took over: reads resumed in {median(event, 'all_serving_ms')}, and writes in "
             f"{median(event, 'acknowledging_ms')}.")
-        say(f"The epoch rose from {before} to {self.epoch()}. Each killed node was restarted, and rejoined.")
 
-    def epoch(self) -> int:
-        return max(node["epoch"] or 0 for node in measure("lab", "status", "--dir", self.folder)["nodes"])
+    def dead_switch(self) -> None:
+        replicas = min(self.size.replicas, MOST_ON_TWO_NETWORKS)
+        heading(f"5. On two networks, with {replicas} replicas, one switch loses its power")
+        self.lab("down")
+        self.lab("up", "--replicas", replicas, "--networks", 2, *self.options)
+        self.bench(self.seconds, "--once")  # Loads the records, so that the next run writes at once.
+        outage = threading.Timer(2 * self.seconds, self.lab, ("outage", "--network", "a"))
+        outage.start()
+        try:
+            run = self.bench(4 * self.seconds, "--once")
+        finally:
+            outage.join()
+        say(f"Network B carried on: {run['writes_per_s']:,} writes/s, and {run['refused_share']:.2%} of "
+            "reads refused.")
 
     def verdict(self) -> None:
         heading(f"Wrong answers: {self.wrong_answers}")
@@ -213,7 +226,8 @@ def main() -> None:
         demo = Demo(folder, size, options.seconds)
         try:
             demo.start(len(cores), busy)
-            for scene in (demo.calm, demo.burst, demo.pause, demo.slow_consumer, demo.fail_over):
+            for scene in (demo.calm, demo.burst, demo.pause, demo.slow_consumer, demo.fail_over,
+                          demo.dead_switch):
                 scene()
             demo.verdict()
         finally:

@@ -30,7 +30,7 @@ def test_it_tells_the_story_on_one_screen(tmp_path, options):
     with start(tmp_path, *options) as demo:
         lines = demo.stdout.read().splitlines()
     assert demo.returncode == 0
-    assert [line[:2] for line in lines if line[0].isdigit()] == ["1.", "2.", "3.", "4."]
+    assert [line[:2] for line in lines if line[0].isdigit()] == ["1.", "2.", "3.", "4.", "5."]
     assert "Wrong answers: 0" in lines and len(lines) <= 24
     # Each failure really happened.
     story = " ".join(line.strip() for line in lines)

@@ -2,7 +2,7 @@
 import pytest
 
 from cluster import LINKS, STEADY, Cluster
-from harness import NEEDS_ROOT, eventually, run
+from harness import NEEDS_ROOT, eventually, run, tidecast
 from load import Load
 
 
@@ -37,6 +37,26 @@ def test_losing_either_network_or_different_frames_on_each_opens_no_gap(start_la
         assert (cluster.total("gaps"), cluster.total("repair_requests_sent")) == (gaps, requests)
         assert not any(load.refused.values())
         assert cluster.total("replayed_frames") == 0
+
+
+@pytest.mark.parametrize("dead", "ab")
+def test_status_names_a_dead_network_and_catch_up_takes_the_other(start_lab, dead):
+    lab = start_lab(6, "--networks", 2, settings=STEADY)
+    cluster = Cluster(lab)
+
+    def screen():
+        return tidecast("status", "--server", lab.address(0), check=False).stdout
+
+    with Load(cluster) as load:
+        lab.run("outage", "--network", dead)
+        eventually(lambda: f"Network {dead.upper()} is dead at node 0 and 6 more" in screen())
+        assert f"network {dead.upper()} is dead" in lab.log(5)
+        lab.run("wipe", "2,6")
+        lab.run("start", "2,6")
+        cluster.await_serving()
+        assert_carries_on(load)
+        lab.run("heal")
+        eventually(lambda: "is dead" not in screen())
 
 
 def test_what_both_networks_lose_is_repaired(start_lab):

@@ -64,6 +64,20 @@ void add_nodes_warnings(const Survey& survey, std::vector<std::string>& found) {
         fmt::format("Node{} {}: {}.", group.size() == 1 ? "" : "s", list_of(group, kLongestList), complaint));
 }
 
+void warn_of_dead_networks(const Survey& survey, std::vector<std::string>& found) {
+  for (const char network : {'A', 'B'}) {
+    std::vector<NodeId> deaf;
+    for (const NodeStatus& node : survey.nodes) {
+      if (node.state != State::unheard && (node.dead_networks >> (network - 'A') & 1) != 0)
+        deaf.push_back(node.node);
+    }
+    if (deaf.empty()) continue;
+    found.push_back(fmt::format("Network {} is dead at node {}{}: check its switch and cables.", network,
+                                deaf.front(),
+                                deaf.size() > 1 ? fmt::format(" and {} more", deaf.size() - 1) : ""));
+  }
+}
+
 }  // namespace
 
 bool are_writes_stalled(const Survey& survey) { return survey.writes_stalled_ms >= kStalledMs; }
@@ -109,6 +123,7 @@ std::vector<std::string> warnings(const Survey& survey) {
   if (!survey.membership.empty())
     found.push_back(fmt::format("Node {} says: {}.", survey.asked, survey.membership));
   add_nodes_warnings(survey, found);
+  warn_of_dead_networks(survey, found);
   if (survey.memory_used * 100 >= survey.memory_capacity * kNearlyFullPercent)
     found.emplace_back("The table is nearly full: writes that grow it will get FULL.");
   if (survey.other_version_frames > 0)

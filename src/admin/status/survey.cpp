@@ -46,6 +46,7 @@ NodeStatus read_node(const client::Fields& fields, Duration unheard_after) {
           .log_catchups = fields.number("log_catchups"),
           .snapshot_catchups = fields.number("snapshot_catchups"),
           .catchup_bytes = fields.number("catchup_bytes"),
+          .dead_networks = fields.number("dead_networks"),
           .version = std::string(fields.text("version")),
           .uptime_ms = fields.number("uptime_ms"),
           .troubles = split_phrases(fields.text("trouble")),

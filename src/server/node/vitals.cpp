@@ -35,6 +35,7 @@ resp::Fields describe(NodeId node, const Report& report, std::optional<NodeId> p
           {"repair_requests_sent", report.repair_requests_sent},
           {"log_catchups", report.log_catchups},
           {"snapshot_catchups", report.snapshot_catchups},
+          {"dead_networks", report.dead_networks},
           {"catchup_bytes", report.catchup_bytes}};
 }
 
