@@ -13,7 +13,17 @@ constexpr Duration kLongestSilence = 5s;
 }  // namespace
 
 Writer::Writer(Setup setup, bool repeatable)
-    : setup_(std::move(setup)), repeatable_(repeatable), pipe_(connect_to_primary(setup_.servers)) {}
+    : setup_(std::move(setup)), repeatable_(repeatable), pipe_(connect_to_primary(setup_.servers)) {
+  for (const Server& server : setup_.servers) voters_.push_back(server.name);
+  watch_primary();
+}
+
+void Writer::watch_primary() {
+  const Info info(pipe_.call({"INFO"}).text);
+  // Valkey has no epochs.
+  if (info.text("epoch").empty()) return voters_.clear();
+  witness_.watch(pipe_.server().address, info.number("epoch"));
+}
 
 bool Writer::step(Instant now, std::uint64_t due) {
   try {
@@ -40,6 +50,10 @@ bool Writer::send(std::uint64_t due) {
 bool Writer::receive(Instant now) {
   if (!pipe_.receive()) {
     if (now - heard_ > kLongestSilence) throw ConnectionLost("the primary did not answer for 5 s");
+    if (const auto successor = witness_.successor(now - heard_, voters_)) {
+      reconnect(fmt::format("{} has become primary", *successor), false, *successor);
+      return true;
+    }
     return false;
   }
   acks_.at = heard_ = Clock::now();
@@ -78,10 +92,17 @@ void Writer::report_acks() {
   acks_.count = 0;
 }
 
-void Writer::reconnect(std::string_view why, bool outcome_known) {
+void Writer::reconnect(std::string_view why, bool outcome_known, std::string_view successor) {
   if (!outcome_known && !repeatable_)
     fail("{}, so some writes have no known outcome. Add --once to carry on through a change of primary", why);
-  pipe_ = connect_to_primary(setup_.servers);
+  // A primary that is cut off goes on calling itself so for a while, and one that is frozen completes no
+  // login.
+  std::vector<Server> servers = setup_.servers;
+  if (!successor.empty() && Address::parse(successor) != pipe_.server().address)
+    std::erase(servers, pipe_.server());
+  pipe_ = connect_to_primary(servers);
+  watch_primary();
+  heard_ = Clock::now();
   sent_ = acknowledged_;
 }
 

@@ -6,6 +6,7 @@
 
 #include "bench/evidence.hpp"
 #include "bench/pipe.hpp"
+#include "client/witness.hpp"
 
 namespace tidecast::bench {
 
@@ -52,12 +53,15 @@ class Writer {
  private:
   bool send(std::uint64_t due);
   bool receive(Instant now);
+  void watch_primary();
   void report_acks();
-  void reconnect(std::string_view why, bool outcome_known);
+  void reconnect(std::string_view why, bool outcome_known, std::string_view successor = {});
 
   Setup setup_;
   bool repeatable_;
   Pipe pipe_;
+  client::Witness witness_{setup_.servers.front().access};  // As the client libraries have.
+  std::vector<std::string> voters_;
   std::uint64_t sent_ = 0;  // On this connection.
   std::uint64_t ever_sent_ = 0;
   std::uint64_t acknowledged_ = 0;

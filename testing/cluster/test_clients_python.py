@@ -2,6 +2,7 @@
 import socket
 import sys
 import threading
+import time
 from array import array
 from pathlib import Path
 
@@ -131,3 +132,13 @@ def test_a_node_that_is_stopping_is_passed_over(lab):
         threading.Thread(target=say_farewell, args=[listener], daemon=True).start()
         client = Client([f"127.0.0.1:{listener.getsockname()[1]}", lab.address(5)], name="desk")
         assert client.write(Write().put("k", "v")) == 2  # After its claim.
+
+
+def test_another_node_tells_of_a_silent_primarys_successor(lab):
+    client = connect(lab, 0, silence=100, timeout=100)
+    client.write(Write().put("k", encode_int64(0)))
+    lab.run("pause", 0)
+    start = time.monotonic()
+    number = client.write(Write().add("k", 0, 1))
+    assert time.monotonic() - start < 50
+    assert int64_at(lab.read(5, "k", after=number)[1]) == 1

@@ -24,8 +24,8 @@ class ScriptedNode {
   static constexpr const char* kHangUp = "hang up";
   static constexpr const char* kSilence = "";
 
-  explicit ScriptedNode(std::deque<std::string> answers)
-      : answers_(std::move(answers)), thread_([this] {
+  explicit ScriptedNode(std::deque<std::string> answers, std::string info = "role:primary")
+      : answers_(std::move(answers)), info_(std::move(info)), thread_([this] {
           while (const Fd socket{accept(listener_.get(), nullptr, nullptr)}) serve(socket.get());
         }) {}
   ~ScriptedNode() { shutdown(listener_.get(), SHUT_RDWR); }
@@ -57,7 +57,7 @@ class ScriptedNode {
   std::string answer(const Reply& command) {
     if (is_stopping_) return "-ERR this node is stopping";
     if (command.items[0] == "NODES") return "*0";
-    if (command.items[0] == "INFO") return "$12\r\nrole:primary";
+    if (command.items[0] == "INFO") return fmt::format("${}\r\n{}", info_.size(), info_);
     if (command.items[0] == "CLAIM") return command.items[2] == "1" ? ":2" : "-FENCED 1 unapplied";
     const std::lock_guard lock(mutex_);
     std::string& line = heard_.emplace_back();
@@ -72,6 +72,7 @@ class ScriptedNode {
   std::atomic<bool> is_stopping_ = false;
   std::mutex mutex_;
   std::deque<std::string> answers_;
+  const std::string info_;
   std::vector<std::string> heard_;
   std::jthread thread_;
 };
@@ -109,6 +110,22 @@ TEST(Client, SendsAgainExactlyWhatWasNotAnswered) {
   EXPECT_THAT(successor.heard(),
               ElementsAre("WRITE ONCE c 2 CLAIM 2 REMOVE b", "WRITE ONCE c 3 CLAIM 2 REMOVE c"));
   EXPECT_THROW((void)client.next(), std::logic_error);
+}
+
+TEST(Client, AnotherNodeTellsOfASilentPrimarysSuccessor) {
+  for (const bool polls : {false, true}) {
+    ScriptedNode frozen({":0", ScriptedNode::kSilence}, "role:primary\r\nepoch:1");
+    ScriptedNode successor({":6"}, "role:primary\r\nepoch:2");
+    ScriptedNode stale({}, "role:standby\r\nepoch:1\r\nprimary:" + frozen.server());
+    ScriptedNode witness({}, "role:standby\r\nepoch:2\r\nprimary:" + successor.server());
+    Client client(options({frozen.server(), stale.server(), witness.server()}));
+    client.submit(Write().remove("a"));
+    const Instant start = Clock::now();
+    std::optional<Outcome> outcome;
+    while (!outcome) outcome = polls ? client.poll() : client.next();
+    EXPECT_EQ(outcome->sequence, 6);
+    EXPECT_LT(Clock::now() - start, 30s) << "half of its limit on silence";
+  }
 }
 
 TEST(Client, PollingLeavesASilentPrimary) {

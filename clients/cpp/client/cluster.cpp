@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <thread>
+#include <utility>
 
 #include "base/types.hpp"
 
@@ -19,8 +20,9 @@ Cluster::Cluster(const std::vector<std::string>& servers, Access access, Duratio
 }
 
 Connection Cluster::connect_to_primary(Instant deadline) {
-  std::string primary;  // As the last node named it.
-  std::string lost;     // Its peers go on naming a dead primary for a while.
+  witness_.dismiss();
+  std::string primary = std::exchange(successor_, {});  // As the last node named it.
+  std::string lost;                                     // Its peers go on naming a dead primary for a while.
   for (;;) {
     const bool redirected = !primary.empty() && primary != lost;
     const std::string server = redirected ? primary : known_.front().server;
@@ -39,6 +41,13 @@ Connection Cluster::connect_to_primary(Instant deadline) {
   }
 }
 
+Duration Cluster::on_silence(Duration silence) {
+  const auto successor = witness_.successor(silence, servers_);
+  if (!successor) return Witness::pause(silence);
+  successor_ = learn(*successor);
+  throw ConnectionLost(fmt::format("{} has become primary", successor_));
+}
+
 Connection Cluster::connect(const std::string& server) {
   Connection connection(server, access_, silence_);
   for (const Fields& node : connection.nodes()) {
@@ -50,7 +59,10 @@ Connection Cluster::connect(const std::string& server) {
 std::optional<Connection> Cluster::ask(const std::string& server, std::string& primary) {
   Connection connection = connect(server);
   const Fields info = connection.info();
-  if (info.text("role") == "primary") return connection;
+  if (info.text("role") == "primary") {
+    witness_.watch(connection.address(), info.number("epoch"));
+    return connection;
+  }
   if (!info.text("primary").empty()) primary = learn(info.text("primary"));
   return std::nullopt;
 }

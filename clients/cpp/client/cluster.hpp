@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/connection.hpp"
+#include "client/witness.hpp"
 
 namespace tidecast::client {
 
@@ -13,6 +13,9 @@ class Cluster {
   // Goes round the nodes until one says that it is primary. Throws ConnectionLost at the deadline, and
   // Rejected or an Error at once for a wrong password or certificate.
   Connection connect_to_primary(Instant deadline);
+  // Call while that primary is silent. Throws ConnectionLost once another node names its successor, which is
+  // then tried first. Otherwise returns how soon to call again.
+  Duration on_silence(Duration silence);
   Connection connect(const std::string& server);
   // Asks `server` last from now on.
   void suspect(const std::string& server);
@@ -33,6 +36,8 @@ class Cluster {
   std::vector<Known> known_;  // In the order to ask them.
   Access access_;
   Duration silence_;
+  Witness witness_{access_};
+  std::string successor_;
 };
 
 }  // namespace tidecast::client

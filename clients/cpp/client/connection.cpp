@@ -40,13 +40,16 @@ const Reply* Connection::try_receive() {
   return reply;
 }
 
-const Reply& Connection::receive() {
+const Reply& Connection::receive(const std::function<Duration(Duration)>& on_silence) {
   if (const Reply* reply = take_parsed()) return *reply;
   for (;;) {
     send();
     if (const Reply* reply = try_receive()) return *reply;
-    if (!channel_.wait(queued_bytes() > 0 || channel_.holds_output(), timeout_)) {
-      channel_.lost(fmt::format("no answer in {} ms", timeout_ / 1ms));
+    const bool has_output = queued_bytes() > 0 || channel_.holds_output();
+    const Instant since = Clock::now();
+    for (Duration silence{}; !channel_.wait(has_output, std::min(on_silence(silence), timeout_ - silence));) {
+      silence = Clock::now() - since;
+      if (silence >= timeout_) channel_.lost(fmt::format("no answer in {} ms", timeout_ / 1ms));
     }
   }
 }

@@ -1,6 +1,7 @@
 // One pipelining RESP2 connection to one node.
 #pragma once
 
+#include <functional>
 #include <initializer_list>
 
 #include "base/io.hpp"
@@ -47,7 +48,12 @@ class Connection {
   // The next reply, or null if it has not arrived. Never waits or sends.
   const Reply* try_receive();
   // Waits for the next reply, which may be an error.
-  const Reply& receive();
+  const Reply& receive() {
+    return receive([](Duration) { return Duration::max(); });
+  }
+  // The same. Before each wait it tells `on_silence` for how long no byte has moved, and learns how soon to
+  // tell it again.
+  const Reply& receive(const std::function<Duration(Duration)>& on_silence);
   // Queues, then receives. Throws Rejected for an error reply.
   const Reply& call(Words command);
 

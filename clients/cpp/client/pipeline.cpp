@@ -125,7 +125,9 @@ std::optional<Outcome> Pipeline::poll() {
       primary.send();
       if (const Reply* reply = primary.try_receive()) return settle(*reply);
       if (!quiet_since_) quiet_since_ = Clock::now();
-      if (Clock::now() - *quiet_since_ > silence_) throw ConnectionLost("the primary is silent");
+      const Duration silence = Clock::now() - *quiet_since_;
+      if (silence > silence_) throw ConnectionLost("the primary is silent");
+      cluster_.on_silence(silence);
     });
   }
   return answered_.empty() ? std::nullopt : std::optional(take_outcome());
@@ -187,14 +189,18 @@ const Reply& Pipeline::ask_primary(Connection::Words command) {
   const Reply* reply = nullptr;
   with_primary([&](Connection& primary) {
     primary.queue(command);
-    reply = &primary.receive();
+    reply = &receive(primary);
     require_primary(*reply);
   });
   return *reply;
 }
 
+const Reply& Pipeline::receive(Connection& primary) {
+  return primary.receive([&](Duration silence) { return cluster_.on_silence(silence); });
+}
+
 void Pipeline::await_answer() {
-  with_primary([&](Connection& primary) { settle(primary.receive()); });
+  with_primary([&](Connection& primary) { settle(receive(primary)); });
 }
 
 void Pipeline::settle(const Reply& reply) {

@@ -39,6 +39,7 @@ class Pipeline {
   const Reply& ask_primary(Connection::Words command);
   std::uint64_t take_name(std::string_view verb);
   void require_unfenced(std::string_view call) const;
+  const Reply& receive(Connection& primary);
   void await_answer();
   void settle(const Reply& reply);
   Outcome take_outcome();

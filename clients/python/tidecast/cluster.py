@@ -14,6 +14,10 @@ from .errors import Error
 
 _VOTERS = 5
 _PAUSE_BETWEEN_TRIES = 0.002
+_LEAST_SILENCE = 0.003  # A primary that has been silent for less is not asked about. No election ends sooner.
+_WITNESS_TIMEOUT = 0.02  # The primary's answers wait while a witness is asked.
+_WITNESS_BACK_OFF = 10  # One that fails is followed by a pause this many times as long as it took.
+_WITNESS_PATIENCE = 0.05  # One that brings no news for this long may be cut off too.
 _STOPPING = "this node is stopping"
 # OpenSSL's codes for a certificate that is not yet valid, or has expired. The fault is that node's alone.
 _OUT_OF_DATE = (9, 10)
@@ -66,6 +70,13 @@ class Connection:
         except redis.RedisError as error:
             raise self._translate(error) from error
 
+    def wait(self, seconds: float) -> bool:
+        """Whether a reply has begun to arrive within that time."""
+        try:
+            return bool(self._link.can_read(seconds))
+        except redis.RedisError as error:
+            raise self._translate(error) from error
+
     def receive(self) -> Any:
         """An error reply is returned, as a redis.ResponseError."""
         try:
@@ -75,8 +86,11 @@ class Connection:
         except redis.RedisError as error:
             raise self._translate(error) from error
 
-    def call(self, *words: bytes | str | int) -> Any:
+    def ask(self, *words: bytes | str | int) -> None:
         self.send(b"".join(self._link.pack_command(*words)))
+
+    def call(self, *words: bytes | str | int) -> Any:
+        self.ask(*words)
         return self.receive()
 
     def require(self, *words: bytes | str | int) -> Any:
@@ -115,25 +129,33 @@ class Cluster:
         self._names: dict[tuple[Any, ...], str] = {}
         self._login = {"username": user, "password": password} if password else {}
         self._tls = ssl.create_default_context(cafile=tls_ca) if tls_ca else None
+        self._epoch = 0  # Of the primary that was found last.
+        self._successor = ""
+        self._witness: Connection | None = None
+        self._witness_since = self._witness_due = 0.0
         for server in servers:
             self._learn(server)
 
     def connect(self, server: str, patience: float = 0) -> Connection:
-        if self._login and not self._tls:
-            if not all(ipaddress.ip_address(host).is_loopback for host, _ in _resolve(server)):
-                raise Error(f"a password is sent to {server} only over TLS: give tls_ca")
-        host, port = _split(server)
-        options: dict[str, Any] = {"host": host, "port": port, "socket_timeout": self.silence + patience,
-                                   "socket_connect_timeout": self.silence, **self._login}
-        link = _TlsConnection(self._tls, **options) if self._tls else redis.Connection(**options)
-        connection = Connection(server, link)
+        connection = self._open(server, self.silence, patience)
         for node in map(_fields, connection.require("NODES")):
             if int(node["node"]) < _VOTERS and node["address"]:
                 self._learn(node["address"])
         return connection
 
+    def _open(self, server: str, timeout: float, patience: float = 0) -> Connection:
+        if self._login and not self._tls:
+            if not all(ipaddress.ip_address(host).is_loopback for host, _ in _resolve(server)):
+                raise Error(f"a password is sent to {server} only over TLS: give tls_ca")
+        host, port = _split(server)
+        options: dict[str, Any] = {"host": host, "port": port, "socket_timeout": timeout + patience,
+                                   "socket_connect_timeout": timeout, **self._login}
+        link = _TlsConnection(self._tls, **options) if self._tls else redis.Connection(**options)
+        return Connection(server, link)
+
     def connect_to_primary(self, deadline: float) -> Connection:
-        primary = lost = ""  # Its peers go on naming a dead primary for a while.
+        primary, self._successor = self._successor, ""
+        lost = ""  # Its peers go on naming a dead primary for a while.
         while True:
             redirected = primary not in ("", lost)
             server = primary if redirected else self._to_ask[0]
@@ -142,6 +164,7 @@ class Cluster:
                 connection = self.connect(server)
                 info = _fields(connection.require("INFO"))
                 if info["role"] == "primary":
+                    self._epoch = int(info["epoch"])
                     return connection
                 connection.close()
                 primary = info["primary"] and self._learn(info["primary"])
@@ -152,6 +175,44 @@ class Cluster:
                 raise ConnectionLost(f"found no primary: {trouble}")
             if redirected or primary in ("", lost):
                 time.sleep(_PAUSE_BETWEEN_TRIES)
+
+    def receive(self, primary: Connection) -> Any:
+        """The primary's next reply. One that is frozen or cut off sends no reset, so while it is silent,
+        another node is asked whether it has been replaced."""
+        since, pause = time.monotonic(), _LEAST_SILENCE
+        while not primary.wait(pause):
+            silence = time.monotonic() - since
+            if silence > self.silence:
+                raise ConnectionLost(f"{primary.server}: no answer in {self.silence} s")
+            self._successor = self._ask_witness(primary.server, silence)
+            if self._successor:
+                raise ConnectionLost(f"{self._successor} has become primary")
+            pause = silence / 8
+        return primary.receive()
+
+    def dismiss_witness(self) -> None:
+        if self._witness:
+            self.suspect(self._witness.server)
+            self._witness.close()
+        self._witness = None
+
+    def _ask_witness(self, primary: str, silence: float) -> str:
+        """The primary of a later epoch, if the witness knows one."""
+        now = time.monotonic()
+        others = [server for server in self._to_ask if server != primary]
+        if not others or now < self._witness_due:
+            return ""
+        try:
+            if not self._witness:
+                self._witness, self._witness_since = self._open(others[0], _WITNESS_TIMEOUT), now
+            info = _fields(self._witness.require("INFO"))
+        except (ConnectionLost, Error):
+            self._witness_due = now + _WITNESS_BACK_OFF * (time.monotonic() - now)
+            self.dismiss_witness()
+            return ""
+        if min(silence, now - self._witness_since) > _WITNESS_PATIENCE:
+            self.dismiss_witness()
+        return self._learn(info["primary"]) if int(info["epoch"]) > self._epoch and info["primary"] else ""
 
     def suspect(self, server: str) -> None:
         """Asks `server` last from now on."""

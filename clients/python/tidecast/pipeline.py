@@ -125,6 +125,7 @@ class Pipeline:
         self._claim, self._last_abandoned, self._last_request = 0, 0, None
 
     def close(self) -> None:
+        self._cluster.dismiss_witness()
         if self._primary:
             self._cluster.suspect(self._primary.server)
             self._primary.close()
@@ -146,7 +147,8 @@ class Pipeline:
     def _ask_primary(self, verb: str, *numbers: int) -> Any:
         """Sends a command about this name. An error reply is returned."""
         def ask(primary: Connection) -> Any:
-            reply = primary.call(verb, self._name, *numbers)
+            primary.ask(verb, self._name, *numbers)
+            reply = self._cluster.receive(primary)
             if is_deposed(reply):
                 raise ConnectionLost(str(reply))
             return reply
@@ -184,7 +186,7 @@ class Pipeline:
     def _settle_one(self, primary: Connection) -> None:
         if not self._in_flight:
             self._send(primary)
-        reply = primary.receive()
+        reply = self._cluster.receive(primary)
         request, command = self._unanswered[0]
         if isinstance(reply, int):
             outcome = Outcome(Status.APPLIED, request, reply)

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "client/connection.hpp"
+
+namespace tidecast::client {
+
+// Asks another node whether a silent primary has been replaced. One that is frozen or cut off sends no reset,
+// and a short timeout would give up on one that is only busy.
+class Witness {
+ public:
+  // A primary that has been silent for less is not asked about. No election ends sooner.
+  static constexpr Duration kLeastSilence = 3ms;
+
+  explicit Witness(Access access) : access_(std::move(access)) {}
+
+  void watch(const Address& primary, std::uint64_t epoch);
+  void dismiss() { connection_.reset(); }
+  // Call every pause() while the primary is silent. Returns the address of a later epoch's primary, once one
+  // of `servers` names it. It blocks only to connect, and then briefly.
+  std::optional<std::string> successor(Duration silence, std::span<const std::string> servers);
+  static Duration pause(Duration silence) { return std::max(kLeastSilence - silence, silence / 8); }
+
+ private:
+  void connect(std::span<const std::string> servers);
+  std::optional<std::string> ask();
+
+  Access access_;
+  Address primary_;
+  std::uint64_t epoch_ = 0;
+
+  std::optional<Connection> connection_;
+  std::size_t tried_ = 0;  // Servers, so far.
+  bool is_asking_ = false;
+  Instant connected_{}, next_try_{};
+};
+
+}  // namespace tidecast::client
