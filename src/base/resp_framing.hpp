@@ -8,6 +8,8 @@
 #include <cstdint>
 #include <string_view>
 
+#include "base/short_bytes.hpp"
+
 namespace tidecast {
 
 constexpr std::size_t kMostRespDigits = 20;
@@ -22,8 +24,20 @@ inline char* put_resp_header(char* at, char type, std::integral auto number) {
   return put_line_end(std::to_chars(at, at + kMostRespDigits, number).ptr);
 }
 
-inline char* put_resp_bulk(char* at, std::string_view bytes) {
-  return put_line_end(std::copy(bytes.begin(), bytes.end(), put_resp_header(at, '$', bytes.size())));
+// Most are under 100 bytes, and those take no branch on their size.
+[[gnu::always_inline]] inline char* put_resp_bulk(char* at, std::string_view bytes) {
+  const std::size_t size = bytes.size();
+  if (size >= 100) {
+    at = put_resp_header(at, '$', size);
+  } else {
+    *at++ = '$';
+    *at = static_cast<char>('0' + size / 10);
+    at += size >= 10;
+    *at++ = static_cast<char>('0' + size % 10);
+    at = put_line_end(at);
+  }
+  copy_short(to_bytes(bytes), reinterpret_cast<std::byte*>(at));
+  return put_line_end(at + size);
 }
 
 // A number as a word of a command. Its contents take up to kMostRespDigits.

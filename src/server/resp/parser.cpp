@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/bytes.hpp"
+
 namespace tidecast::resp {
 namespace {
 
@@ -26,6 +28,27 @@ inline Scan scan_length(const char*& at, const char* end, char type, std::uint64
   if (next[1] != '\n') return Scan::malformed;
   at = next + 2;
   return Scan::found;
+}
+
+// The most that a word of under 100 bytes takes, with its framing.
+constexpr std::ptrdiff_t kShortWordBytes = 106;
+
+// Takes a well-formed word of under 100 bytes, with no branch on its length. `at` has kShortWordBytes.
+inline bool take_short_word(const char*& at, std::string_view& word) {
+  constexpr std::uint16_t kLineEnd = '\r' | '\n' << 8;
+  const auto line_ends = [](const char* line_end) {
+    return load<std::uint16_t>(reinterpret_cast<const std::byte*>(line_end)) == kLineEnd;
+  };
+  const unsigned first = static_cast<unsigned char>(at[1]) - '0';
+  const unsigned second = static_cast<unsigned char>(at[2]) - '0';
+  const unsigned has_second = second <= 9;
+  const char* const start = at + 4 + has_second;
+  const std::size_t length = first + ((9 * first + second) & -has_second);
+  if (*at != '$' || first > 9 || !line_ends(start - 2) || !line_ends(start + length)) [[unlikely]]
+    return false;
+  word = {start, length};
+  at = start + length + 2;
+  return true;
 }
 
 // Takes what follows a backslash off the front of `line`.
@@ -103,7 +126,12 @@ Parsed Parser::parse_array(std::string_view input) {
             "ERR too many arguments: a write takes at most 1024 clauses, and a read 256 keys",
             {0, count}};
   }
+  const char* const limit = input.begin() + std::min(input.size(), kMaxRequestBytes);
   while (count-- > 0) {
+    if (std::string_view word; limit - at >= kShortWordBytes && take_short_word(at, word)) [[likely]] {
+      words_.emplace_back(word.data(), word.size());
+      continue;
+    }
     std::uint64_t length = 0;
     if (const Scan scan = scan_length(at, input.end(), '$', length); scan != Scan::found) {
       return stopped(scan, "ERR Protocol error: expected '$' and the length of a bulk string");

@@ -29,13 +29,6 @@ std::string quote(std::string_view word);
 std::string with_code(std::string_view text);
 
 // Throws an Error for the client that names `what`.
-inline std::int64_t to_number(std::string_view word, std::string_view what, std::int64_t least,
-                              std::int64_t most) {
-  const auto number = parse_whole<std::int64_t>(word);
-  if (!number || *number < least || *number > most) [[unlikely]] {
-    fail("ERR {} must be a whole number from {} to {}, not {}", what, least, most, quote(word));
-  }
-  return *number;
-}
+std::int64_t to_number(std::string_view word, std::string_view what, std::int64_t least, std::int64_t most);
 
 }  // namespace tidecast::resp

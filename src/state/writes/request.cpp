@@ -1,43 +1,29 @@
 #include "writes/request.hpp"
 
+#include "base/short_bytes.hpp"
 #include "table/key.hpp"
 #include "writes/request_format.hpp"
 
 namespace tidecast::writes {
 namespace {
 
-// Leaves the head's hash zero.
-void append_clause(const Clause& clause, bool ends_request, Buffer& requests) {
-  const bool names_client = clause.verb >= Verb::forget;
-  const Sender sender = names_client ? Sender{client_id(clause.key), clause.claim} : Sender{};
-  const Bytes bytes = !names_client                 ? to_bytes(clause.bytes)
-                      : clause.verb == Verb::forget ? bytes_of(sender.client)
-                                                    : bytes_of(sender);
-  const ClauseHead head{.hash = 0,
-                        .number = clause.number,
-                        .offset = clause.offset,
-                        .bytes_size = static_cast<std::uint32_t>(bytes.size()),
-                        .key_size = static_cast<std::uint16_t>(clause.key.size()),
-                        .verb = clause.verb,
-                        .ends_request = ends_request};
-  append(requests, bytes_of(head));
-  append(requests, to_bytes(clause.key));
-  append(requests, bytes);
+std::size_t bytes_size(const Clause& clause) {
+  if (clause.verb < Verb::forget) return clause.bytes.size();
+  return clause.verb == Verb::forget ? sizeof(ClientId) : sizeof(Sender);
 }
 
-// The body's hash is kept in logs and tables. It is taken before the keys' hashes are filled in, so that the
-// table may change how it hashes.
-void fill_hashes(MutableBytes request) {
-  std::byte* const end = request.data() + request.size();
-  for (std::byte* at = request.data(); at != end;) {
-    const EncodedClause clause(at);
-    if (clause.verb() == Verb::once) {
-      store_at<std::uint64_t>(at, XXH3_64bits(clause.end(), end - clause.end()) >> (64 - kBodyHashBits));
-    } else {
-      store_at(at, table::Key(table::Space::user, clause.key()).hash);
-    }
-    at += clause.end() - at;
-  }
+// Leaves the head's hash as it is, and returns the clause's end.
+std::byte* put_clause(const Clause& clause, bool ends_request, std::byte* at) {
+  const std::size_t size = bytes_size(clause);
+  store_at(at + offsetof(ClauseHead, number), clause.number);
+  store_at(at + offsetof(ClauseHead, offset), clause.offset);
+  store_at<std::uint32_t>(at + offsetof(ClauseHead, bytes_size), size);
+  store_at<std::uint16_t>(at + offsetof(ClauseHead, key_size), clause.key.size());
+  store_at(at + offsetof(ClauseHead, verb), clause.verb);
+  store_at<std::uint8_t>(at + offsetof(ClauseHead, ends_request), ends_request);
+  at = copy_short(to_bytes(clause.key), at + sizeof(ClauseHead));
+  if (clause.verb < Verb::forget) return copy_short(to_bytes(clause.bytes), at);
+  return copy_short(bytes_of(Sender{client_id(clause.key), clause.claim}).first(size), at);
 }
 
 }  // namespace
@@ -48,14 +34,29 @@ ClientId client_id(std::string_view name) {
 }
 
 void encode_write(std::span<const Clause> clauses, Buffer& requests) {
-  const std::size_t start = requests.size();
-  if (clauses.empty()) append_clause({.verb = kNoClauses}, true, requests);
-  for (const Clause& clause : clauses) append_clause(clause, &clause == &clauses.back(), requests);
-  fill_hashes(std::span(requests).subspan(start));
+  static constexpr Clause kNothing{.verb = kNoClauses};
+  if (clauses.empty()) clauses = {&kNothing, 1};
+  std::size_t size = 0;
+  for (const Clause& clause : clauses) size += sizeof(ClauseHead) + clause.key.size() + bytes_size(clause);
+  requests.resize(requests.size() + size);
+  std::byte* const end = requests.data() + requests.size();
+  std::byte* at = end - size;
+  for (const Clause& clause : clauses) at = put_clause(clause, &clause == &clauses.back(), at);
+
+  // The body's hash is kept in logs and tables. It is taken while the keys' hashes are still zero, so that the
+  // table may change how it hashes.
+  at = end - size;
+  for (const Clause& clause : clauses) {
+    std::byte* const next = at + sizeof(ClauseHead) + clause.key.size() + bytes_size(clause);
+    store_at<std::uint64_t>(at, clause.verb == Verb::once ? XXH3_64bits(next, end - next) >> (64 - kBodyHashBits)
+                                                          : table::hash_key(table::Space::user, clause.key));
+    at = next;
+  }
 }
 
 void encode_last_once(std::string_view client, Buffer& requests) {
-  append_clause({.verb = kAskLastOnce, .key = client}, true, requests);
+  const Clause question{.verb = kAskLastOnce, .key = client};
+  encode_write({&question, 1}, requests);
 }
 
 std::string_view name(GuardReason reason) {
