@@ -10,7 +10,7 @@ namespace tidecast::writes {
 // The ONCE records as they will be once the table has applied every write that has a number.
 class OnceOverlay {
  public:
-  explicit OnceOverlay(const table::Table& table) : table_(table) {}
+  explicit OnceOverlay(TableReader& table) : table_(table) {}
 
   NameState state(ClientId client) const {
     if (latest_.state.last_request != 0 && latest_.client == client) return latest_.state;
@@ -52,7 +52,7 @@ class OnceOverlay {
   void keep() { heads_.keep(); }
   void undo() { heads_.undo(); }
   void retire(Sequence applied) {
-    heads_.retire(applied);
+    if (heads_.size() > kHeadsKept) heads_.retire(applied);
     receipts_.retire(applied);
   }
   void clear() {
@@ -62,6 +62,9 @@ class OnceOverlay {
   }
 
  private:
+  // A head stays true once it is applied, and is nearer here than in the table, which another core writes.
+  static constexpr std::size_t kHeadsKept = 512;
+
   struct Head {
     ClientId client;
     NameState state;
@@ -86,7 +89,7 @@ class OnceOverlay {
     latest_ = {};
   }
 
-  const table::Table& table_;
+  TableReader& table_;
   // Requests come in runs from one client, so its head is logged only when the run ends. None if its last
   // request is 0.
   Head latest_{};

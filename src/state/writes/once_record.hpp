@@ -6,6 +6,7 @@
 #include "table/table.hpp"
 #include "writes/changes.hpp"
 #include "writes/request_format.hpp"
+#include "writes/table_reader.hpp"
 
 namespace tidecast::writes {
 
@@ -52,9 +53,9 @@ class OnceRecord {
   static std::uint64_t cost(std::string_view name, const NameState& state);
   static bool starts_page(std::uint64_t request) { return (request - 1) % kPageReceipts == 0; }
 
-  NameState state(const table::Table& table) const;
+  NameState state(TableReader& table) const;
   // `request` is within the window.
-  Receipt receipt(const table::Table& table, std::uint64_t request) const;
+  Receipt receipt(TableReader& table, std::uint64_t request) const;
 
   enum class Added : std::uint8_t { yes, entry_missing, no_room };
   // The receipts of requests `first` onward, all in one page.

@@ -40,8 +40,8 @@ class PartialNumber {
   std::uint64_t known_;
 };
 
-Bytes applied_value(const table::Table& table, const table::Key& key) {
-  const auto entry = table.find(key);
+Bytes applied_value(TableReader& table, const table::Key& key) {
+  const auto entry = table.copy(key);
   require(entry.has_value(), "a key whose pending changes are all patches is in the table");
   return entry->value;
 }
@@ -64,13 +64,11 @@ std::int64_t Overlay::pending_number_at(const table::Key& key, const Value& valu
       return number.value();
     }
   }
-  number.fill_from(0, applied_value(table_, key));
+  number.fill_from(offset, bytes_of(table_.find_number(key, offset)));
   return number.value();
 }
 
 bool Overlay::equals(const table::Key& key, const Value& value, std::uint32_t offset, Bytes bytes) {
-  if (value.newest == kNothingPending)
-    return std::ranges::equal(bytes, Bytes(value.in_table + offset, bytes.size()));
   for (std::size_t at = 0; at < bytes.size(); at += sizeof(std::int64_t)) {
     const std::size_t size = std::min(sizeof(std::int64_t), bytes.size() - at);
     const std::int64_t found = pending_number_at(key, value, offset + at, size);
@@ -80,7 +78,7 @@ bool Overlay::equals(const table::Key& key, const Value& value, std::uint32_t of
 }
 
 Bytes Overlay::whole(const table::Key& key, const Value& value) {
-  if (value.newest == kNothingPending) return {value.in_table, value.size};
+  if (value.newest == kNothingPending) return applied_value(table_, key);
   return value_after(key, value.newest);
 }
 

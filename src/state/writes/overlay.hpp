@@ -1,8 +1,9 @@
 #pragma once
 
-#include "table/table.hpp"
+#include "base/short_bytes.hpp"
 #include "writes/changes.hpp"
 #include "writes/pending_log.hpp"
+#include "writes/table_reader.hpp"
 
 namespace tidecast::writes {
 
@@ -13,30 +14,42 @@ namespace tidecast::writes {
 // up to date by later reads.
 class Overlay {
  public:
-  // Valid until the overlay or the table changes.
+  // Valid until the overlay changes.
   struct Value {
     bool exists = false;
     std::uint32_t size = 0;
     Sequence written;
     PendingId newest = kNothingPending;
-    const std::byte* in_table = nullptr;  // If nothing is pending.
+    std::uint64_t entry = 0;  // In the table, if nothing is pending.
   };
 
-  explicit Overlay(const table::Table& table, std::size_t most_image_bytes = 64 << 20)
+  explicit Overlay(TableReader& table, std::size_t most_image_bytes = 64 << 20)
       : table_(table), most_image_bytes_(most_image_bytes), images_(1) {}
 
-  [[gnu::always_inline]] Value find(const table::Key& key) const {
+  // `probed` is a hint for TableReader::find().
+  [[gnu::always_inline]] Value find(const table::Key& key, std::uint64_t probed = 0) const {
     const PendingId id =
-        log_.find(key.hash, [&](const Pending& pending) { return same_key(pending.key(), key.bytes); });
-    if (id != kNothingPending) return {log_[id].size != kRemoved, log_[id].size, log_.written(id), id};
-    const auto entry = table_.find(key);
-    if (!entry) return {};
-    return {true, static_cast<std::uint32_t>(entry->value.size()), entry->written, id, entry->value.data()};
+        log_.find(key.hash, [&](const Pending& pending) { return equal_short(pending.key(), key.bytes); });
+    // Field by field: a copy of the whole would wait for the narrow stores that have just made it.
+    Value value{.newest = id};
+    if (id != kNothingPending) {
+      value.exists = log_[id].size != kRemoved;
+      value.size = log_[id].size;
+      value.written = log_.written(id);
+    } else {
+      const table::View::Place place = table_.find(key, probed, value.written);
+      value.exists = bool(place);
+      value.size = place.shape.value_size();
+      value.entry = place.offset;
+    }
+    return value;
   }
 
   // The int64 at `offset`, which lies within the value.
-  std::int64_t number_at(const table::Key& key, const Value& value, std::uint32_t offset) {
-    if (value.newest == kNothingPending) return load<std::int64_t>(value.in_table + offset);
+  [[gnu::always_inline]] std::int64_t number_at(const table::Key& key, const Value& value, std::uint32_t offset) {
+    if (value.newest == kNothingPending) return table_.number_at(key, value.entry, offset);
+    if (const Pending& newest = log_[value.newest]; newest.offset == offset && newest.length >= sizeof(std::int64_t))
+      return load<std::int64_t>(newest.bytes);
     return pending_number_at(key, value, offset);
   }
   // Whether the value has these bytes at `offset`. They lie within it.
@@ -60,12 +73,7 @@ class Overlay {
     return {size != kRemoved, size, by, log_.newest()};
   }
 
-  [[gnu::always_inline]] void prefetch_slot(std::uint64_t key_hash) const {
-    if (log_.is_large()) log_.prefetch_bucket(key_hash);
-  }
-  [[gnu::always_inline]] void prefetch_entry(std::uint64_t key_hash) const {
-    if (log_.is_large()) log_.prefetch_node(key_hash);
-  }
+  bool may_hold(std::uint64_t key_hash) const { return log_.may_hold(key_hash); }
 
   std::size_t size() const { return log_.size(); }
   void reserve(std::size_t changes) { log_.reserve(changes); }
@@ -102,7 +110,7 @@ class Overlay {
   std::uint16_t new_image(Bytes value);
   std::size_t spare_image();
 
-  const table::Table& table_;
+  TableReader& table_;
   const std::size_t most_image_bytes_;
   PendingLog<Pending> log_;
   std::vector<Image> images_;

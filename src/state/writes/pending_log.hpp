@@ -60,13 +60,10 @@ class PendingLog {
     return added.item;
   }
 
-  // Two steps that hide find()'s cache misses, which it has only under a backlog.
-  bool is_large() const { return capacity_ > kLargestCached; }
-  [[gnu::always_inline]] void prefetch_bucket(std::uint64_t hash) const {
-    __builtin_prefetch(&buckets_[bucket(hash)], 1);
-  }
-  [[gnu::always_inline]] void prefetch_node(std::uint64_t hash) const {
-    __builtin_prefetch(&node(buckets_[bucket(hash)]));
+  // A guess at whether find() will find something. It also brings in the lines that find() reads.
+  bool may_hold(std::uint64_t hash) const {
+    const PendingId id = buckets_[bucket(hash)];
+    return static_cast<int>(is_live(id)) & static_cast<int>(node(std::max(id, oldest_)).hash == hash);
   }
 
   PendingId newest() const { return next_ - 1; }
@@ -99,7 +96,6 @@ class PendingLog {
 
  private:
   static constexpr std::size_t kLeastCapacity = 1024;
-  static constexpr std::size_t kLargestCached = 4096;
   static constexpr std::size_t kBucketsPerNode = 2;
 
   struct alignas(kCacheLine) Node {

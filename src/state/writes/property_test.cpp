@@ -1,5 +1,8 @@
 // Random writes, with random lag between sequencing and applying, against the model.
+#include <thread>
+
 #include "base/random.hpp"
+#include "writes/sequencer_queue.hpp"
 #include "writes/test_model.hpp"
 
 namespace tidecast::writes::test {
@@ -191,6 +194,66 @@ class History {
   std::deque<std::pair<std::size_t, Clauses>> unapplied_;  // With their records.
 };
 
+// The same writes, decided on a thread of their own while this one applies those before them.
+class ThreadedHistory {
+ public:
+  explicit ThreadedHistory(std::uint64_t seed) : random_(~seed), writer_(seed) {}
+
+  void run(std::size_t batches) {
+    const std::jthread sequencer([&](const std::stop_token& stop) {
+      while (!stop.stop_requested())
+        if (!queue_.work(SequencerQueue::Thread::other)) std::this_thread::yield();
+    });
+    // Drawn beforehand, or this thread would be too slow to overlap with the other.
+    while (batches_.size() < batches) draw(batches_.emplace_back());
+    for (std::size_t pushed = 0, popped = 0; popped < batches && !testing::Test::HasFailure();) {
+      const std::size_t depth = 1 + random_.below(4);
+      for (; pushed < std::min(batches, popped + depth) && queue_.has_room(batches_[pushed].requests); ++pushed)
+        queue_.push(batches_[pushed].requests, batches_[pushed].outcomes);
+      if (queue_.front()) {
+        apply(batches_[popped++]);
+      } else {
+        std::this_thread::yield();
+      }
+    }
+    queue_.stop();
+    expect_state(table_, model_);
+  }
+
+ private:
+  static constexpr std::uint64_t kCapacity = 1 << 20;
+
+  struct Batch {
+    Buffer requests;
+    std::vector<Outcome> outcomes, expected;
+  };
+
+  void draw(Batch& batch) {
+    for (std::uint64_t n = 1 + random_.below(8); n != 0; --n) {
+      const Clauses clauses = writer_.next(model_);
+      encode_write(clauses, batch.requests);
+      batch.expected.push_back(model_.write(clauses));
+    }
+  }
+
+  void apply(const Batch& batch) {
+    const SequencerQueue::Decided decided = *queue_.front();
+    queue_.pop();
+    ASSERT_EQ(batch.outcomes, batch.expected);
+    const OwnedRecord record = make_record(log::RecordKind::writes, table_.applied(), decided.numbers,
+                                           Buffer(decided.changes.begin(), decided.changes.end()));
+    ASSERT_TRUE(applier_.apply(record.view()));
+  }
+
+  Random random_;
+  Writer writer_;
+  Model model_{kCapacity};
+  table::Table table_{kCapacity};
+  Applier applier_{table_};
+  SequencerQueue queue_{table_};
+  std::deque<Batch> batches_;
+};
+
 // Scans a table a little after each record, as a snapshot does, and loads a copy from that. The scan may run
 // ahead of the records that the copy has been given.
 void load_fuzzily(const std::vector<OwnedRecord>& log, Random& random, table::Table& copy) {
@@ -217,6 +280,8 @@ void load_fuzzily(const std::vector<OwnedRecord>& log, Random& random, table::Ta
 class StoreProperty : public testing::TestWithParam<int> {};
 
 TEST_P(StoreProperty, OutcomesAndStateAreTheModels) { History(GetParam()).run(250); }
+
+TEST_P(StoreProperty, ASequencerOnItsOwnThreadDecidesTheSame) { ThreadedHistory(GetParam()).run(250); }
 
 TEST_P(StoreProperty, ReplayOverAFuzzySnapshotEndsInTheSameState) {
   History history(1000 + GetParam());

@@ -2,6 +2,7 @@
 
 #include "base/error.hpp"
 #include "base/text_number.hpp"
+#include "table/spans.hpp"
 #include "writes/lookahead.hpp"
 
 namespace tidecast::writes {
@@ -25,14 +26,16 @@ std::int64_t cost(const table::Key& key, std::size_t value_size) {
 }  // namespace
 
 Sequencer::Sequencer(const table::Table& table)
-    : table_(table), room_(table.capacity()), overlay_(table), once_overlay_(table) {
+    : table_(table), room_(table.capacity()), reader_(table), overlay_(reader_), once_overlay_(reader_) {
   reset();
 }
 
 void Sequencer::reset() {
   overlay_.clear();
   once_overlay_.clear();
-  last_ = table_.applied();
+  last_ = retired_ = table_.applied();
+  const Bytes discarded = table_.find({table::Space::system, table::kSpansKey}).value_or(table::Entry{}).value;
+  discarded_.assign(discarded.begin(), discarded.end());
   used_ = table_.used();
 }
 
@@ -41,30 +44,41 @@ void Sequencer::reserve() {
   once_overlay_.reserve(std::bit_ceil(kMostPending));
 }
 
-void Sequencer::retire() {
-  overlay_.retire(table_.applied());
-  once_overlay_.retire(table_.applied());
+void Sequencer::retire(Sequence applied) {
+  require(applied <= last_, "the sequencer is reset after the table applies others' records");
+  retired_ = std::max(retired_, applied);
+  overlay_.retire(retired_);
+  once_overlay_.retire(retired_);
 }
 
 // No clause's result is longer than the clause.
 std::size_t Sequencer::most_written(Bytes requests) { return requests.size(); }
 
 Sequencer::Result Sequencer::run(Bytes requests, MutableBytes out, std::vector<Outcome>& outcomes) {
-  require(out.size() >= requests.size(), "the sequencer is given room for most_written()");
-  require(table_.applied() <= last_, "the sequencer is reset after the table applies others' records");
   retire();
+  reader_.expect(retired_, retired_);
+  return decide(requests, out, outcomes);
+}
+
+Sequencer::Result Sequencer::run_beside_writer(Bytes requests, MutableBytes out, std::vector<Outcome>& outcomes) {
+  reader_.expect(retired_, last_);
+  return decide(requests, out, outcomes);
+}
+
+Sequencer::Result Sequencer::decide(Bytes requests, MutableBytes out, std::vector<Outcome>& outcomes) {
+  require(out.size() >= requests.size(), "the sequencer is given room for most_written()");
   encoder_ = ChangeEncoder(out.data());
   encoded_client_.reset();
   const Sequence before = last_;
 
-  Lookahead lookahead(table_, overlay_, requests, encoder_, outcomes);
+  Lookahead lookahead(reader_.view(), overlay_, requests, encoder_, outcomes);
   Draft draft;
   for (const std::byte* at = requests.data(); at != requests.data() + requests.size();) {
-    lookahead.advance_to(at);
+    const std::uint64_t probed = lookahead.advance_to(at);
     const EncodedClause clause(at);
     at = clause.end();
     // After a refusal, the rest of the request is passed over.
-    if (draft.outcome.status == Status::done && !draft.is_answered) run_clause(clause, draft);
+    if (draft.outcome.status == Status::done && !draft.is_answered) run_clause(clause, probed, draft);
     ++draft.clauses;
     if (clause.ends_request()) {
       if (!draft.is_answered) finish(draft);
@@ -75,11 +89,11 @@ Sequencer::Result Sequencer::run(Bytes requests, MutableBytes out, std::vector<O
   return {static_cast<std::size_t>(encoder_.end() - out.data()), last_ - before};
 }
 
-[[gnu::always_inline]] inline void Sequencer::run_clause(const EncodedClause& clause, Draft& draft) {
+[[gnu::always_inline]] inline void Sequencer::run_clause(const EncodedClause& clause, std::uint64_t probed, Draft& draft) {
   if (clause.names_client()) return run_client_clause(clause, draft);
 
   const table::Key key(table::Space::user, clause.key(), clause.hash());
-  const Overlay::Value value = overlay_.find(key);
+  const Overlay::Value value = overlay_.find(key, probed);
   GuardReason reason = GuardReason::none;
   switch (clause.verb()) {
     case Verb::put: return put(key, value, clause.bytes(), draft);
@@ -130,7 +144,7 @@ GuardReason Sequencer::check_unchanged(const Overlay::Value& value, std::int64_t
   if (!value.exists) return GuardReason::missing;
   const Sequence sequence{static_cast<std::uint64_t>(std::max<std::int64_t>(since, 0))};
   if (sequence > last_) return GuardReason::future;
-  if (table_.is_discarded(sequence)) return GuardReason::discarded;
+  if (table::covers(discarded_, {sequence, sequence})) return GuardReason::discarded;
   return value.written <= sequence ? GuardReason::none : GuardReason::changed;
 }
 

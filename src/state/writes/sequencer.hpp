@@ -13,12 +13,12 @@
 namespace tidecast::writes {
 
 // Decides writes on the primary: checks each against the table plus the writes not yet applied, numbers it,
-// and encodes its result. It never changes the table. Same thread as the table's writer.
+// and encodes its result. It never changes the table. One thread at a time.
 class Sequencer {
  public:
   explicit Sequencer(const table::Table& table);
 
-  // Forgets pending writes. The next number follows the table's applied().
+  // For the table's writer. Forgets pending writes. The next number follows the table's applied().
   void reset();
 
   // How full writes may make the table from now on. At first that is its own capacity.
@@ -40,10 +40,18 @@ class Sequencer {
   };
   // Decides every request, and appends an outcome for each. The output of several runs may be joined in one
   // record. `out` stays readable until the table has applied it.
+  // For the table's writer.
   Result run(Bytes requests, MutableBytes out, std::vector<Outcome>& outcomes);
+  // The same for another thread, after retire(). It throws TableReader::Interrupted after interrupt(true), if
+  // it has to wait for the writer, and then needs a reset().
+  Result run_beside_writer(Bytes requests, MutableBytes out, std::vector<Outcome>& outcomes);
+  void interrupt(bool interrupted) { reader_.interrupt.store(interrupted); }
 
-  // Call when the table's applied() has moved, to drop what it now holds.
-  void retire();
+  // Drops what the table holds by now, or by the write given.
+  void retire() { retire(reader_.published()); }
+  void retire(Sequence applied);
+  Sequence retired() const { return retired_; }
+  Sequence last() const { return last_; }
 
  private:
   static constexpr std::size_t kMostPending = 100'000;
@@ -57,7 +65,8 @@ class Sequencer {
     bool is_answered = false;         // From the client's record, so it is no write.
   };
 
-  void run_clause(const EncodedClause& clause, Draft& draft);
+  Result decide(Bytes requests, MutableBytes out, std::vector<Outcome>& outcomes);
+  void run_clause(const EncodedClause& clause, std::uint64_t probed, Draft& draft);
   GuardReason patch(const table::Key& key, const Overlay::Value& value, std::uint32_t offset, Bytes bytes);
   GuardReason run_on_number(const EncodedClause& clause, const table::Key& key, const Overlay::Value& value);
   GuardReason check_equal(const EncodedClause& clause, const table::Key& key, const Overlay::Value& value);
@@ -82,6 +91,9 @@ class Sequencer {
   Room room_;
   Sequence last_;           // Given out.
   std::uint64_t used_ = 0;  // The table's used(), once it has applied last_.
+  Sequence retired_;
+  Buffer discarded_;  // The table's spans. Only an opening adds one, and a reset() follows it.
+  TableReader reader_;
   Overlay overlay_;
   OnceOverlay once_overlay_;
   std::vector<Span> spans_;

@@ -142,7 +142,8 @@ TEST(Sequencer, IsBackedUpFromAHundredThousandPendingChangesUntilTheyAreApplied)
 
 TEST(Overlay, ReadsStayRightWhenImagesPassTheirLimit) {
   table::Table table(1 << 20);
-  Overlay overlay(table, 3 * kZeros.size());
+  TableReader reader(table);
+  Overlay overlay(reader, 3 * kZeros.size());
   std::vector<std::string> values(10, kZeros);
   const auto key = [](std::size_t index) {
     return table::Key(table::Space::user, std::string_view(kZeros).substr(0, index));
