@@ -27,7 +27,8 @@ namespace tidecast {
   const auto differ = [&](std::size_t at) {
     return load<std::uint64_t>(to_bytes(left).data() + at) ^ load<std::uint64_t>(to_bytes(right).data() + at);
   };
-  return (differ(0) | differ(std::min<std::size_t>(8, last)) | differ(std::min<std::size_t>(16, last)) | differ(last)) == 0;
+  return (differ(0) | differ(std::min<std::size_t>(8, last)) | differ(std::min<std::size_t>(16, last)) |
+          differ(last)) == 0;
 }
 
 }  // namespace tidecast

@@ -80,6 +80,7 @@ NodeConfig::NodeConfig(const NodeState& node, const Seat& seat, const Options& o
   if (node_ < kVoters) {
     set("data", node.data.string());
     set("storage.cores", to_array(placement.log_cores));
+    if (placement.sequencer_core) set("sequencer_core", *placement.sequencer_core);
     set("clients.cores", to_array(placement.client_cores));
     set("clients.threads", std::max<int>(1, std::ssize(placement.client_cores)));
   }

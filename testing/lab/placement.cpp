@@ -48,7 +48,7 @@ Placement place_sleeping(std::span<const NodeId> nodes, const std::vector<int>& 
 
 // How many cores each job gets.
 struct Shares {
-  std::size_t log = 0, spare = 0, clients = 0;
+  std::size_t log = 0, spare = 0, clients = 0, sequencer = 0;
   std::size_t voter_workers = 0;  // If any, each voter has a core too. If none, voters sit with the replicas.
   std::size_t shared = 0;         // Each holds a worker and the nodes that it feeds.
 };
@@ -91,6 +91,7 @@ Shares share_out(std::size_t voters, std::size_t plain, const CoreOptions& optio
     share += more;
     left -= more;
   };
+  if (shares.voter_workers > 0 && shares.spare > 0 && left > 0) use(shares.sequencer = 1);
   grow(shares.log, 2, options.log_cores);
   grow(shares.clients, 4, options.client_threads);
   grow(shares.voter_workers, std::min<std::size_t>(voters, kVoters - 1), options.voter_workers);
@@ -126,6 +127,7 @@ Placement place_polling(std::span<const NodeId> nodes, const CoreOptions& option
   if (shares.spare < 4)
     std::ranges::copy(placement.log_cores, std::back_inserter(placement.background_cores));
   placement.client_cores = take_cores(shares.clients);
+  for (const int core : take_cores(shares.sequencer)) placement.sequencer_core = core;
   if (placement.background_cores.empty()) placement.background_cores = options.cores;
   if (placement.spare_cores.empty()) placement.spare_cores = placement.background_cores;
 

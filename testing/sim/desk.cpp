@@ -19,8 +19,18 @@ void Desk::add(std::shared_ptr<Batch> batch) {
 
 void Desk::on_submitted(writes::Batch& submitted, const replication::Ticket& ticket) {
   Held& held = held_.at(&submitted);
+  held.batch->ticket = ticket;
+  undecided_.push_back(&held);
+}
+
+void Desk::show_decisions() {
+  for (; !undecided_.empty() && !undecided_.front()->batch->outcomes.empty(); undecided_.pop_front())
+    show(*undecided_.front());
+}
+
+void Desk::show(Held& held) {
   Batch& batch = *held.batch;
-  batch.ticket = ticket;
+  const replication::Ticket& ticket = batch.ticket;
   for (std::size_t i = 0; i < batch.writes.size(); i++) {
     const Write& write = batch.writes[i];
     const bool is_repeat =
@@ -33,6 +43,7 @@ void Desk::on_submitted(writes::Batch& submitted, const replication::Ticket& tic
 }
 
 void Desk::on_answered(writes::Batch& answered) {
+  std::erase(undecided_, &held_.at(&answered));
   const Held held = std::move(held_.extract(&answered).mapped());
   Batch& batch = *held.batch;
   const writes::Status status = batch.outcomes.front().status;

@@ -33,6 +33,8 @@ class Desk final : replication::Intake::Listener {
 
   void add(std::shared_ptr<Batch> batch);
   bool submit(Instant now, replication::Peer& peer) { return intake_.submit(now, peer); }
+  // Call before the table can have applied what the sequencer has decided.
+  void show_decisions();
   void answer(const replication::Peer& peer) { intake_.answer(peer); }
 
  private:
@@ -42,12 +44,14 @@ class Desk final : replication::Intake::Listener {
   };
 
   void on_submitted(writes::Batch& submitted, const replication::Ticket& ticket) override;
+  void show(Held& held);
   void on_answered(writes::Batch& answered) override;
 
   World& world_;
   Oracle& oracle_;
   NodeId node_;
   std::map<const writes::Batch*, Held> held_;
+  std::deque<Held*> undecided_;
   replication::Intake intake_{*this};
 };
 

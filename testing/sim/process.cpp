@@ -43,7 +43,9 @@ Process::Process(Cluster& cluster, Machine& machine)
                                        frame::max_body(cluster.scenario.mtu),
                                        cluster.scenario.timers,
                                        machine.address,
-                                       machine.address};
+                                       machine.address,
+                                       {},
+                                       cluster.scenario.has_sequencer_threads};
   peer_.emplace(settings, *this, table_, ring_, recovered, clock_.now());
   world_.note("node {}: starts at write {} of epoch {}, with a log to write {} of epoch {}", node,
               recovered.applied.sequence.value, recovered.applied.epoch.value,
@@ -109,6 +111,15 @@ void Process::turn_or_exit() try { turn(); } catch (const Error& error) {
   cluster_.kill(machine_, 100us);
 }
 
+// A sequencer's own thread may lag by any number of turns. True while it has batches.
+bool Process::run_sequencer() {
+  writes::SequencerQueue& queue = peer_->sequencer();
+  if (!cluster_.scenario.has_sequencer_threads || queue.empty()) return false;
+  while (world_.dice.chance(0.7) && queue.work(writes::SequencerQueue::Thread::other)) {
+  }
+  return true;
+}
+
 void Process::turn() {
   world_.count(Event::turn);
   wakes_ = Instant::max();
@@ -127,7 +138,9 @@ void Process::turn() {
   if (log_fetch_) log_fetch_->step();
   if (snapshot_fetch_) snapshot_fetch_->step();
   desk_.submit(now, *peer_);
-  const bool worked = peer_->poll(now);
+  const bool is_deciding = run_sequencer();
+  const bool worked = peer_->poll(now) || is_deciding;
+  desk_.show_decisions();
   check_snapshots();
   if (const auto faults = peer_->counters().clock_faults; std::exchange(clock_faults_, faults) != faults)
     cluster_.clock_faults.on_noticed(node);

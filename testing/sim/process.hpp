@@ -80,6 +80,7 @@ class Process final : public Port, public replication::Host {
 
   // One that missed a rise of the capacity exits, and starts again with its new settings.
   void turn_or_exit();
+  bool run_sequencer();
   void turn();
   // Its thread is busy for that long, on a machine that is not slowed.
   void work_for(Duration cost);

@@ -87,6 +87,7 @@ Scenario Scenario::draw(Dice& dice, std::optional<NodeId> replicas) {
   scenario.doomed_share = dice.chance(0.2) ? 0.9 : 0;
   scenario.lull_chance = dice.chance(0.3) ? 0.05 : 0;
   draw_faults(dice, scenario);
+  scenario.has_sequencer_threads = dice.chance(0.5);
   return scenario;
 }
 

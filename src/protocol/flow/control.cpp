@@ -40,7 +40,9 @@ Wait Control::judge(Instant now, const Demand& demand) {
   const Wait wait = judge_by_pace(now, demand);
   is_on_reserve_ =
       wait != Wait::none && demand.is_sparse && reserve_.allows(now) && demand.most_bytes <= kSmallWrite;
-  return is_on_reserve_ ? Wait::none : wait;
+  if (!is_on_reserve_) return wait;
+  reserve_.spend(now, time_for(demand.most_bytes, kReserve * pace_.bytes_per_second().value()));
+  return Wait::none;
 }
 
 Wait Control::judge_by_pace(Instant now, const Demand& demand) {
@@ -55,12 +57,7 @@ Wait Control::judge_by_pace(Instant now, const Demand& demand) {
   return would_pile_up ? Wait::standbys : Wait::replicas;
 }
 
-void Control::on_written(Instant now, std::uint64_t bytes) {
-  require(statistics_.waiting == Wait::none, "only a write that was admitted reaches the log");
-  if (is_on_reserve_)
-    return reserve_.spend(now, time_for(bytes, kReserve * pace_.bytes_per_second().value()));
-  pace_.on_written(now, bytes);
-}
+void Control::on_written(Instant now, std::uint64_t bytes) { pace_.on_written(now, bytes); }
 
 Instant Control::next_frame(Instant last_frame, Cargo cargo) const {
   Duration wait = statistics_.gap;

@@ -20,6 +20,7 @@ struct Settings {
   Address clients;
   Address catchup;
   ClusterId cluster;  // The only one that it may belong to, if the operator has named one.
+  bool has_sequencer_thread = false;
 
   bool is_voter() const { return node < kVoters; }
 };

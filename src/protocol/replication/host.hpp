@@ -36,6 +36,8 @@ class Host {
   virtual void save_snapshot(Bytes bytes) = 0;
   virtual bool sync_snapshot() = 0;
 
+  // The writes up to `last`, which were admitted at `admitted`, are in this primary's log.
+  virtual void on_numbered(Sequence /*last*/, Instant /*admitted*/) {}
   // Whole records that the table has just applied.
   virtual void on_applied(Bytes records) = 0;
   // Adds ring_drops and catchup_bytes, and clears can_donate if the node is too busy for that.

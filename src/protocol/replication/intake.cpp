@@ -36,7 +36,7 @@ bool Intake::submit(Instant now, Peer& peer) {
       batch.primary = peer.primary_clients(now);
       batch.only_severed = peer.takes_writes();
     } else {
-      ticket = peer.submit(now, batch.requests, batch.outcomes);
+      ticket = peer.submit(now, batch.requests, next.is_sparse, batch.outcomes);
       if (!ticket) break;
       listener_.on_submitted(batch, *ticket);
     }

@@ -19,7 +19,8 @@ class Intake {
   class Listener {
    public:
     virtual ~Listener() = default;
-    virtual void on_submitted(writes::Batch& batch, const Ticket& ticket) = 0;
+    // Its outcomes come later.
+    virtual void on_submitted(writes::Batch& /*batch*/, const Ticket& /*ticket*/) {}
     // The batch is its owner's again.
     virtual void on_answered(writes::Batch& batch) = 0;
   };

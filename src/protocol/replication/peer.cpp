@@ -226,8 +226,9 @@ Condition Peer::condition(Instant now) const {
   return follower_ && follower_->has_gaps() ? Condition::gap : Condition::silent;
 }
 
-std::optional<Ticket> Peer::submit(Instant now, Bytes requests, std::vector<writes::Outcome>& outcomes) {
-  return primary_ ? primary_->submit(now, requests, false, outcomes) : std::nullopt;
+std::optional<Ticket> Peer::submit(Instant now, Bytes requests, bool is_sparse,
+                                   std::vector<writes::Outcome>& outcomes) {
+  return primary_ ? primary_->submit(now, requests, is_sparse, outcomes) : std::nullopt;
 }
 
 Peer::Fate Peer::fate(const Ticket& ticket) const {

@@ -30,10 +30,14 @@ class Peer {
 
   // Optional, on a voter: takes the memory for the largest backlog of writes now.
   void reserve() { sequencer_.reserve(); }
+  // With Settings::has_sequencer_thread, that thread calls its work().
+  writes::SequencerQueue& sequencer() { return sequencer_; }
   // Whether writes are worth submitting, or holding: this node is primary, or is about to know if it will be.
   bool takes_writes() const { return primary_ || elector_.is_candidate(); }
-  // Decides the writes, unless they must wait. Their outcomes stay secret until the ticket is settled.
-  std::optional<Ticket> submit(Instant now, Bytes requests, std::vector<writes::Outcome>& outcomes);
+  // Admits the writes, unless they must wait. `requests` and `outcomes` must stay in place while the ticket
+  // is pending. The outcomes are filled in meanwhile, and stay secret unless it is settled.
+  std::optional<Ticket> submit(Instant now, Bytes requests, bool is_sparse,
+                               std::vector<writes::Outcome>& outcomes);
   enum class Fate { pending, settled, unknown };
   Fate fate(const Ticket& ticket) const;
 
@@ -97,7 +101,7 @@ class Peer {
   table::Condition condition(Instant now) const;
 
   Context context_;
-  writes::Sequencer sequencer_;
+  writes::SequencerQueue sequencer_;
   election::Elector elector_;
   Membership membership_;
   CatchUp& catch_up_ = context_.catch_up;

@@ -18,10 +18,10 @@ constexpr std::size_t kWelcomesPerTurn = 2;
 
 }  // namespace
 
-Primary::Primary(Context& context, writes::Sequencer& sequencer, Epoch epoch,
+Primary::Primary(Context& context, writes::SequencerQueue& sequencer, Epoch epoch,
                  const election::Victory& victory, Instant now)
     : context_(context),
-      sequencer_(sequencer),
+      sequencing_(sequencer, context.settings.has_sequencer_thread),
       epoch_(epoch),
       all_five_(victory.all_five),
       stamper_(context.random.next()),
@@ -45,9 +45,7 @@ std::optional<Ticket> Primary::submit(Instant now, Bytes requests, bool is_spars
                                       std::vector<writes::Outcome>& outcomes) {
   Log& log = context_.log;
   const std::size_t most = writes::Sequencer::most_written(requests);
-  if (batch_bytes_ >= kFullBatch || batch_bytes_ + most > log::kMaxRecordBytes) close_batch();
-
-  const Position start = batch_bytes_ ? tail() : tail() + sizeof(RecordHeader);
+  const Position start = tail() + sequencing_.most_to_come() + sizeof(RecordHeader);
   const Position limit =
       std::min(log.acknowledged() + std::min(ring_size_ / 2, kMostUnacknowledged), log.window().to);
   const flow::Demand demand{
@@ -58,29 +56,38 @@ std::optional<Ticket> Primary::submit(Instant now, Bytes requests, bool is_spars
       .uncommitted = tail() - log.committed(),
       .room = std::max(limit, start) - start,
       // Applying comes first, or many clients could keep the primary's own table behind for good.
-      .is_table_behind = log.applied().position + Log::kApplyBudget < log.committed() ||
-                         (last_ticket_ && sequencer_.is_backed_up())};
+      .is_table_behind =
+          log.applied().position + Log::kApplyBudget < log.committed() || !sequencing_.has_room(requests)};
   if (flow_.admit(now, demand) != flow::Wait::none) return std::nullopt;
-
-  if (!last_ticket_) sequencer_.reset();
-  if (log.applied().capacity > 0)
-    sequencer_.set_capacity(std::min(log.applied().capacity, context_.table.capacity()));
-  const auto result = sequencer_.run(requests, log.claim({start, start + most}), outcomes);
-  require(result.numbers <= result.written, "a write takes at least one byte");
-  // Only what reaches the log counts, or clients that give up and send again would lengthen their own queue.
-  flow_.on_written(now, result.written);
-  if (result.numbers > 0) {
-    batch_bytes_ = start + result.written - log.end().position;
-    batch_numbers_ += result.numbers;
-  } else {
-    broadcaster_.hurry();
-  }
-  return last_ticket_ =
-             Ticket{epoch_, tail(), broadcaster_.last_stamp(), log.end().sequence + batch_numbers_};
+  const std::uint64_t own = context_.table.capacity();
+  const std::uint64_t capacity = log.applied().capacity > 0 ? std::min(log.applied().capacity, own) : own;
+  return Ticket{epoch_, sequencing_.admit(now, requests, outcomes, capacity)};
 }
 
-bool Primary::is_settled(const Ticket& ticket) const {
-  return ticket.end <= context_.log.acknowledged() && ticket.before < broadcaster_.vouched();
+void Primary::collect(Instant now) {
+  Log& log = context_.log;
+  sequencing_.collect([&](const writes::SequencerQueue::Decided& decided, Instant admitted) {
+    const std::size_t size = decided.changes.size();
+    require(decided.numbers <= size, "a write takes at least one byte");
+    // Only what reaches the log counts, or clients that give up and send again would lengthen their own
+    // queue.
+    flow_.on_written(now, size);
+    if (decided.numbers > 0) {
+      if (batch_bytes_ >= kFullBatch || batch_bytes_ + size > log::kMaxRecordBytes) close_batch();
+      if (batch_bytes_ == 0) batch_bytes_ = sizeof(RecordHeader);
+      std::ranges::copy(decided.changes, log.claim({tail(), tail() + size}).begin());
+      batch_bytes_ += size;
+      batch_numbers_ += decided.numbers;
+      context_.host.on_numbered(log.end().sequence + batch_numbers_, admitted);
+    } else {
+      broadcaster_.hurry();
+    }
+    return Sequencing::Logged{tail(), broadcaster_.last_stamp()};
+  });
+}
+
+bool Primary::has_room_for(std::size_t body) const {
+  return tail() + sequencing_.most_to_come() + sizeof(RecordHeader) + body <= context_.log.window().to;
 }
 
 void Primary::close_batch() {
@@ -135,7 +142,7 @@ void Primary::consider_seating(Instant now, NodeId node, Incarnation incarnation
   const bool has_caught_up = confirm.received >= std::max(opening_end_, quorum_[node].named_at) &&
                              confirm.received + log.ring_size() / 4 >= log.committed();
   const bool seat_is_free = quorum_[node].heard < now - timeout;
-  const bool has_room = tail() + sizeof(RecordHeader) + sizeof(log::Roster) <= log.window().to;
+  const bool has_room = has_room_for(sizeof(log::Roster));
   // An incarnation that still thinks itself joined has yet to see the record that unseated it.
   if (!open_ || handover_ || confirm.joined || !is_alive || !has_caught_up || !seat_is_free || !has_room ||
       others < kConfirmations) {
@@ -168,6 +175,8 @@ bool Primary::poll(Instant now) {
   Log& log = context_.log;
   if (std::exchange(has_confirmations_, false) || log.synced() != counted_synced_) advance_marks();
   flow_.poll(now);
+  collect(now);
+  sequencing_.settle(log.acknowledged(), broadcaster_.vouched());
   if (broadcaster_.wants(now, tail())) close_batch();
   bool worked = broadcaster_.send(now, last_record_, tail());
   if (worked) context_.host.flush();
@@ -175,7 +184,6 @@ bool Primary::poll(Instant now) {
   if (log.can_apply()) {
     worked = true;
     if (!log.apply({})) context_.on_damage("a write does not fit it");
-    if (last_ticket_) sequencer_.retire();
   }
   if (handover_ && handover_->is_forced && handover_->called) {
     // Its clock may be what ails it, and then its deadline would outlast the successor's first write.
@@ -203,7 +211,7 @@ bool Primary::poll(Instant now) {
 void Primary::review_limits(Instant now) {
   const Log& log = context_.log;
   ring_size_ = least_ring_size(context_);
-  const bool has_room = tail() + sizeof(RecordHeader) + sizeof(log::Point::capacity) <= log.window().to;
+  const bool has_room = has_room_for(sizeof(log::Point::capacity));
   if (!open_ || handover_ || !has_room || now < next_capacity_review_) return;
   if (const std::uint64_t capacity = next_capacity(context_, now, elected_)) {
     append(RecordKind::capacity, bytes_of(capacity), 0);
@@ -307,7 +315,7 @@ void Primary::continue_handover(Instant now) {
   const bool has_waited = now >= handover_->began + timers.election;
   const Standby& successor = quorum_[handover_->to];
   const bool is_ready = (successor.received == tail() || (has_waited && handover_->is_forced)) &&
-                        (has_waited || !last_ticket_ || is_settled(*last_ticket_));
+                        (has_waited || sequencing_.is_all_settled());
   if (!is_ready || (handover_->called && now < *handover_->called + timers.repair_retry)) return;
   context_.send(handover_->to, frame::Kind::take_over, TakeOver{epoch_, successor.incarnation});
   handover_->called = now;

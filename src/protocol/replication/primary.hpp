@@ -6,7 +6,7 @@
 #include "replication/broadcaster.hpp"
 #include "replication/donors.hpp"
 #include "replication/quorum.hpp"
-#include "writes/sequencer.hpp"
+#include "replication/sequencing.hpp"
 
 namespace tidecast::replication {
 
@@ -14,25 +14,17 @@ namespace tidecast::replication {
 // many numbers cover all that a power cut can lose.
 constexpr std::uint64_t kMostUnacknowledged = std::uint64_t{1} << 26;
 
-// Names writes whose outcomes are decided, but must not be revealed before they are settled.
-struct Ticket {
-  Epoch epoch;
-  Position end;
-  freshness::Stamp before;  // The last stamp issued before they arrived.
-  Sequence last;            // The last number given out, to them or before.
-};
-
 // One node's reign as primary: sequencing, commit, acknowledgement, seating voters, and handing over.
 class Primary {
  public:
-  Primary(Context& context, writes::Sequencer& sequencer, Epoch epoch, const election::Victory& victory,
+  Primary(Context& context, writes::SequencerQueue& sequencer, Epoch epoch, const election::Victory& victory,
           Instant now);
 
   // Empty if the writes must wait. They are `sparse` if their connection has no others under way.
   std::optional<Ticket> submit(Instant now, Bytes requests, bool is_sparse,
                                std::vector<writes::Outcome>& outcomes);
   // All under the ticket is acknowledged, and this node was still primary after its writes arrived.
-  bool is_settled(const Ticket& ticket) const;
+  bool is_settled(const Ticket& ticket) const { return sequencing_.is_settled(ticket.index); }
 
   void on_confirm(Instant now, NodeId node, Incarnation incarnation, const Confirm& confirm);
   void on_nack(Instant now, NodeId node, const Nack& nack, Bytes ranges);
@@ -74,6 +66,10 @@ class Primary {
 
   // The end of the log with the record that is being filled.
   Position tail() const { return context_.log.end().position + batch_bytes_; }
+  // Logs what the sequencer has decided.
+  void collect(Instant now);
+  // For a record of the primary's own, beside the batches that have been admitted.
+  bool has_room_for(std::size_t body) const;
   void close_batch();
   void write_header(log::RecordKind kind, std::size_t size, std::uint64_t count);
   void append(log::RecordKind kind, Bytes body, std::uint64_t count);
@@ -92,7 +88,7 @@ class Primary {
   void continue_handover(Instant now);
 
   Context& context_;
-  writes::Sequencer& sequencer_;
+  Sequencing sequencing_;
   const Epoch epoch_;
   const bool all_five_;
   const freshness::Stamper stamper_;
@@ -108,7 +104,6 @@ class Primary {
   bool open_ = false;               // The opening record is acknowledged. Nothing commits before that.
   bool has_confirmations_ = false;  // Since the marks were last advanced.
   Position counted_synced_;
-  std::optional<Ticket> last_ticket_;
 
   Position last_record_;
   std::size_t batch_bytes_ = 0;  // Of the record being filled, with its header. Zero if there is none.

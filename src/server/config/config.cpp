@@ -141,6 +141,7 @@ Config load(const std::filesystem::path& file) {
   top.size("retransmit_buffer", config.retransmit_buffer, "4MiB", "64GiB");
   top.choice("idle", config.idle, {{"spin", Idle::spin}, {"yield", Idle::yield}, {"sleep", Idle::sleep}});
   top.core("core", config.core);
+  top.core("sequencer_core", config.sequencer_core);
   top.cores("background_cores", config.background_cores);
   read_clients(top.section("clients"), config.clients);
   read_storage(top.section("storage"), config.storage);
@@ -155,6 +156,8 @@ Config load(const std::filesystem::path& file) {
   if (config.node < kVoters && config.data.empty()) {
     top.reject("data", "this setting is required of voters (nodes 0 to 4)");
   }
+  if (config.sequencer_core && (config.idle == Idle::sleep || config.sequencer_core == config.core))
+    top.reject("sequencer_core", "needs a core other than `core`, and `idle` set to \"spin\" or \"yield\"");
   if (!std::has_single_bit(config.ring_frames)) top.reject("ring_frames", "must be a power of two");
   return config;
 }

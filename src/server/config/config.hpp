@@ -64,7 +64,11 @@ struct Config {
   std::size_t ring_frames = 1024;
   std::uint64_t retransmit_buffer = 32ULL << 20;  // At least 4 MiB.
   Idle idle = Idle::sleep;
-  std::optional<int> core;            // The node's own thread.
+  std::optional<int> core;  // The node's own thread.
+  // Gives deciding writes a thread of its own, which polls while the node is primary. That nearly doubles the
+  // writes that a primary can take (journal/primary-pipeline.md). It is off by default because it needs a
+  // free core: set it on voters that have one.
+  std::optional<int> sequencer_core;
   std::vector<int> background_cores;  // Every thread not placed otherwise. Empty: anywhere.
 
   Clients clients;

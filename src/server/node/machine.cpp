@@ -80,6 +80,7 @@ Machine::Machine(const config::Config& config, Incarnation incarnation, Doorbell
                       [](std::string_view text) { spdlog::warn("{}", text); }, storage.allow_volatile},
         table_, ring_, feed_, bell);
   }
+  if (config.node < kVoters) trace_.emplace(trace::path_beside(config.table));
   table_.reserve_all();  // Only now, so that recovery and the page faults overlap.
   donor_.emplace(transfer_options_, std::move(listener), feed_, ring_, disk());
   if (!disk_) return;
@@ -102,7 +103,8 @@ replication::Peer Machine::make_peer(const Address& clients) {
                                        config_.timers,
                                        clients,
                                        catchup_address_,
-                                       config_.cluster};
+                                       config_.cluster,
+                                       config_.sequencer_core.has_value()};
   return {settings, *this, table_, ring_, disk_ ? disk_->recovered() : log::Recovered{}, Clock::now()};
 }
 

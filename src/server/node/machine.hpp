@@ -7,6 +7,7 @@
 #include "link/network.hpp"
 #include "node/table_file.hpp"
 #include "replication/peer.hpp"
+#include "trace/trace.hpp"
 #include "transfer/donor.hpp"
 #include "transfer/fetcher.hpp"
 #include "transfer/saver.hpp"
@@ -57,6 +58,7 @@ class Machine final : public replication::Host {
   bool can_save_snapshot() override { return saver_->has_room(); }
   void save_snapshot(Bytes bytes) override { saver_->append(bytes); }
   bool sync_snapshot() override { return saver_->finish(); }
+  void on_numbered(Sequence last, Instant admitted) override { trace_->note(last, admitted); }
   void on_applied(Bytes records) override { feed_.on_applied(records); }
   void complete(replication::Report& report) override;
   std::int64_t unix_ns() override;
@@ -80,6 +82,7 @@ class Machine final : public replication::Host {
   log::Ring ring_;
   snapshot::Feed feed_;
   std::optional<disk::Disk> disk_;
+  std::optional<trace::TraceWriter> trace_;
   Address catchup_address_;
   std::optional<transfer::Donor> donor_;
   transfer::Fetcher log_fetcher_, snapshot_fetcher_;

@@ -14,6 +14,7 @@
 #include "base/threads.hpp"
 #include "metrics/endpoint.hpp"
 #include "node/front.hpp"
+#include "node/sequencer_thread.hpp"
 #include "resp/server.hpp"
 
 namespace tidecast::node {
@@ -32,6 +33,7 @@ class Node {
       : Node(config, config.clients.advertise ? config.clients.advertise : local_address(listener.get())) {
     if (config.node < kVoters) peer_.reserve();
     publish();
+    if (config.sequencer_core) sequencer_.emplace(peer_.sequencer(), *config.sequencer_core, config.idle);
     server_.emplace(config, std::move(listener), front_);
     metrics_.emplace(config, front_);
     spdlog::info("node {} starts at write {} of epoch {}", config.node, peer_.log().applied().sequence.value,
@@ -40,6 +42,7 @@ class Node {
 
   ~Node() {
     mailbox_.close();
+    sequencer_.reset();  // It may be using a batch.
     write_queue_.abandon();
     machine_.feed().abort();
   }
@@ -66,8 +69,7 @@ class Node {
       : config_(config),
         machine_(config, unpredictable<Incarnation>(), bell_),
         peer_(machine_.make_peer(clients)),
-        write_queue_(config.clients.threads,
-                     config.node < kVoters ? std::optional(trace::path_beside(config.table)) : std::nullopt),
+        write_queue_(config.clients.threads),
         mailbox_(bell_),
         front_(config, machine_, peer_, write_queue_, mailbox_, bulletin_, bell_) {}
 
@@ -84,6 +86,7 @@ class Node {
     machine_.publish(peer_);
     meters_.on_turn(now_, peer_);
     publish();
+    if (sequencer_) sequencer_->set_primary(peer_.is_primary());
     mailbox_.answer();
     return worked;
   }
@@ -120,6 +123,7 @@ class Node {
   Machine machine_;
   replication::Peer peer_;
   WriteQueue write_queue_;
+  std::optional<SequencerThread> sequencer_;
   Mailbox mailbox_;
   Meters meters_{machine_.table().view().header(), Clock::now()};
   Bulletin<Vitals> bulletin_{bell_};

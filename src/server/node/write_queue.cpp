@@ -4,11 +4,6 @@
 
 namespace tidecast::node {
 
-WriteQueue::WriteQueue(std::size_t channels, const std::optional<std::filesystem::path>& trace)
-    : channels_(channels) {
-  if (trace) trace_.emplace(*trace);
-}
-
 bool WriteQueue::submit(replication::Peer& peer) {
   for (std::size_t index = 0; index < channels_.size(); index++) {
     auto& submitted = channels_[index].submitted;
@@ -18,13 +13,7 @@ bool WriteQueue::submit(replication::Peer& peer) {
       intake_.add(batch);
     }
   }
-  if (!intake_.has_waiting()) return false;
-  started_ = Clock::now();
-  return intake_.submit(started_, peer);
-}
-
-void WriteQueue::on_submitted(writes::Batch& /*batch*/, const replication::Ticket& ticket) {
-  trace_->note(ticket.last, started_);
+  return intake_.has_waiting() && intake_.submit(Clock::now(), peer);
 }
 
 void WriteQueue::on_answered(writes::Batch& batch) {

@@ -2,7 +2,6 @@
 
 #include "replication/intake.hpp"
 #include "resp/backend.hpp"
-#include "trace/trace.hpp"
 
 namespace tidecast::node {
 
@@ -10,8 +9,7 @@ namespace tidecast::node {
 // only, but for channel().
 class WriteQueue final : replication::Intake::Listener {
  public:
-  // A voter passes where to trace its sequencing.
-  WriteQueue(std::size_t channels, const std::optional<std::filesystem::path>& trace);
+  explicit WriteQueue(std::size_t channels) : channels_(channels) {}
 
   resp::WriteChannel& channel(std::size_t index) { return channels_[index]; }
 
@@ -22,13 +20,10 @@ class WriteQueue final : replication::Intake::Listener {
   void abandon() { intake_.abandon(); }
 
  private:
-  void on_submitted(writes::Batch& batch, const replication::Ticket& ticket) override;
   void on_answered(writes::Batch& batch) override;
 
   std::vector<resp::WriteChannel> channels_;
   replication::Intake intake_{*this};
-  std::optional<trace::TraceWriter> trace_;
-  Instant started_;  // This turn's submitting.
 };
 
 }  // namespace tidecast::node

@@ -23,8 +23,9 @@ std::uint64_t eight_digits(std::uint64_t text, std::uint64_t& misfits) {
 std::uint64_t padded(const std::byte* text, std::size_t size) {
   const auto byte = [&](std::size_t at) { return std::to_integer<std::uint64_t>(text[at]) << 8 * at; };
   const std::uint64_t characters =
-      size < 4 ? byte(0) | byte(size / 2) | byte(size - 1)
-               : load<std::uint32_t>(text) | std::uint64_t{load<std::uint32_t>(text + size - 4)} << 8 * (size - 4);
+      size < 4
+          ? byte(0) | byte(size / 2) | byte(size - 1)
+          : load<std::uint32_t>(text) | std::uint64_t{load<std::uint32_t>(text + size - 4)} << 8 * (size - 4);
   return ((characters ^ kZeros) << 8 * (8 - size)) ^ kZeros;
 }
 
@@ -46,7 +47,8 @@ std::int64_t to_number(std::string_view word, std::string_view what, std::int64_
   std::uint64_t misfits = 0;
   const std::size_t head = digits.size() > 8 ? digits.size() - 8 : digits.size();
   std::uint64_t size = eight_digits(padded(digits.data(), head), misfits);
-  if (digits.size() > 8) size = size * 100'000'000 + eight_digits(load<std::uint64_t>(&digits[head]), misfits);
+  if (digits.size() > 8)
+    size = size * 100'000'000 + eight_digits(load<std::uint64_t>(&digits[head]), misfits);
   const auto number = static_cast<std::int64_t>((size ^ -std::uint64_t{is_negative}) + is_negative);
   return misfits == 0 && number >= least && number <= most ? number : to_any_number(word, what, least, most);
 }

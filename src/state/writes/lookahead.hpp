@@ -61,7 +61,8 @@ class Lookahead {
       const EncodedClause clause(at);
       at = clause.end();
       requests += clause.ends_request();
-      const auto key_end = static_cast<std::uint32_t>(table::kKeyOffset + round_up(clause.key().size(), table::kBlock));
+      const auto key_end =
+          static_cast<std::uint32_t>(table::kKeyOffset + round_up(clause.key().size(), table::kBlock));
       const bool reads = clause.verb() >= Verb::add && clause.verb() <= Verb::at_least;
       const std::uint32_t offset = std::min<std::uint32_t>(clause.offset(), kMaxValueBytes - 1);
       touches[count] = {clause.hash(), key_end, (key_end + offset) & -std::uint32_t{reads}, index};

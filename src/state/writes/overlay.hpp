@@ -46,9 +46,11 @@ class Overlay {
   }
 
   // The int64 at `offset`, which lies within the value.
-  [[gnu::always_inline]] std::int64_t number_at(const table::Key& key, const Value& value, std::uint32_t offset) {
+  [[gnu::always_inline]] std::int64_t number_at(const table::Key& key, const Value& value,
+                                                std::uint32_t offset) {
     if (value.newest == kNothingPending) return table_.number_at(key, value.entry, offset);
-    if (const Pending& newest = log_[value.newest]; newest.offset == offset && newest.length >= sizeof(std::int64_t))
+    if (const Pending& newest = log_[value.newest];
+        newest.offset == offset && newest.length >= sizeof(std::int64_t))
       return load<std::int64_t>(newest.bytes);
     return pending_number_at(key, value, offset);
   }

@@ -208,7 +208,8 @@ class ThreadedHistory {
     while (batches_.size() < batches) draw(batches_.emplace_back());
     for (std::size_t pushed = 0, popped = 0; popped < batches && !testing::Test::HasFailure();) {
       const std::size_t depth = 1 + random_.below(4);
-      for (; pushed < std::min(batches, popped + depth) && queue_.has_room(batches_[pushed].requests); ++pushed)
+      for (; pushed < std::min(batches, popped + depth) && queue_.has_room(batches_[pushed].requests);
+           ++pushed)
         queue_.push(batches_[pushed].requests, batches_[pushed].outcomes);
       if (queue_.front()) {
         apply(batches_[popped++]);

@@ -43,13 +43,14 @@ void encode_write(std::span<const Clause> clauses, Buffer& requests) {
   std::byte* at = end - size;
   for (const Clause& clause : clauses) at = put_clause(clause, &clause == &clauses.back(), at);
 
-  // The body's hash is kept in logs and tables. It is taken while the keys' hashes are still zero, so that the
-  // table may change how it hashes.
+  // The body's hash is kept in logs and tables. It is taken while the keys' hashes are still zero, so that
+  // the table may change how it hashes.
   at = end - size;
   for (const Clause& clause : clauses) {
     std::byte* const next = at + sizeof(ClauseHead) + clause.key.size() + bytes_size(clause);
-    store_at<std::uint64_t>(at, clause.verb == Verb::once ? XXH3_64bits(next, end - next) >> (64 - kBodyHashBits)
-                                                          : table::hash_key(table::Space::user, clause.key));
+    store_at<std::uint64_t>(at, clause.verb == Verb::once
+                                    ? XXH3_64bits(next, end - next) >> (64 - kBodyHashBits)
+                                    : table::hash_key(table::Space::user, clause.key));
     at = next;
   }
 }

@@ -34,7 +34,8 @@ void Sequencer::reset() {
   overlay_.clear();
   once_overlay_.clear();
   last_ = retired_ = table_.applied();
-  const Bytes discarded = table_.find({table::Space::system, table::kSpansKey}).value_or(table::Entry{}).value;
+  const Bytes discarded =
+      table_.find({table::Space::system, table::kSpansKey}).value_or(table::Entry{}).value;
   discarded_.assign(discarded.begin(), discarded.end());
   used_ = table_.used();
 }
@@ -60,7 +61,8 @@ Sequencer::Result Sequencer::run(Bytes requests, MutableBytes out, std::vector<O
   return decide(requests, out, outcomes);
 }
 
-Sequencer::Result Sequencer::run_beside_writer(Bytes requests, MutableBytes out, std::vector<Outcome>& outcomes) {
+Sequencer::Result Sequencer::run_beside_writer(Bytes requests, MutableBytes out,
+                                               std::vector<Outcome>& outcomes) {
   reader_.expect(retired_, last_);
   return decide(requests, out, outcomes);
 }
@@ -89,7 +91,8 @@ Sequencer::Result Sequencer::decide(Bytes requests, MutableBytes out, std::vecto
   return {static_cast<std::size_t>(encoder_.end() - out.data()), last_ - before};
 }
 
-[[gnu::always_inline]] inline void Sequencer::run_clause(const EncodedClause& clause, std::uint64_t probed, Draft& draft) {
+[[gnu::always_inline]] inline void Sequencer::run_clause(const EncodedClause& clause, std::uint64_t probed,
+                                                         Draft& draft) {
   if (clause.names_client()) return run_client_clause(clause, draft);
 
   const table::Key key(table::Space::user, clause.key(), clause.hash());

@@ -39,11 +39,13 @@ bool SequencerQueue::decide(const Job& next, Thread thread, Decided& decided) {
   sequencer_.retire(next.applied);
   if (sequencer_.is_backed_up()) sequencer_.retire();
   if (sequencer_.is_backed_up()) return false;
+  sequencer_.set_capacity(next.capacity);
   Chunk& chunk = chunk_for(Sequencer::most_written(next.requests));
   const MutableBytes out = std::span(chunk.bytes).subspan(chunk.used);
   try {
     const Sequencer::Result result = thread == Thread::writer
- ? sequencer_.run(next.requests, out, *next.outcomes) : sequencer_.run_beside_writer(next.requests, out, *next.outcomes);
+                                         ? sequencer_.run(next.requests, out, *next.outcomes)
+                                         : sequencer_.run_beside_writer(next.requests, out, *next.outcomes);
     decided = {out.first(result.written), result.numbers};
   } catch (const TableReader::Interrupted&) {
     interrupted_ = true;
@@ -87,11 +89,12 @@ void SequencerQueue::reset() {
   for (Chunk& chunk : chunks_) chunk.last = {};
 }
 
-void SequencerQueue::push(Bytes requests, std::vector<Outcome>& outcomes) {
+void SequencerQueue::push(Bytes requests, std::vector<Outcome>& outcomes, std::uint64_t capacity) {
   require(has_room(requests), "the sequencer's queue is bounded");
   Job& slot = jobs_[pushed_ % kSlots];
   slot.requests = requests;
   slot.outcomes = &outcomes;
+  slot.capacity = capacity;
   slot.applied = table_.applied();
   slot.turn.store(++pushed_, std::memory_order_release);
   queued_bytes_ += Sequencer::most_written(requests);

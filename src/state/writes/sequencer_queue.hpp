@@ -34,7 +34,9 @@ class SequencerQueue {
     return empty() || (size() < kSlots && queued_bytes_ + requests.size() <= kMostQueuedBytes);
   }
   // Both must stay in place until pop() or stop(). By front(), `outcomes` has one more for each request.
-  void push(Bytes requests, std::vector<Outcome>& outcomes);
+  void push(Bytes requests, std::vector<Outcome>& outcomes) { push(requests, outcomes, table_.capacity()); }
+  // These writes may make the table only as full as `capacity`.
+  void push(Bytes requests, std::vector<Outcome>& outcomes, std::uint64_t capacity);
   // Null until the oldest batch is decided.
   const Decided* front() const;
   void pop();
@@ -56,6 +58,7 @@ class SequencerQueue {
     Bytes requests;
     std::vector<Outcome>* outcomes = nullptr;
     Sequence applied;
+    std::uint64_t capacity = 0;
   };
   struct alignas(kCacheLine) Result {
     std::atomic<std::uint64_t> turn{0};

@@ -30,7 +30,8 @@ class Queue : public testing::Test {
     while (!queue.front()) std::this_thread::yield();
     const auto [changes, numbers] = *queue.front();
     queue.pop();
-    return make_record(log::RecordKind::writes, table.applied(), numbers, Buffer(changes.begin(), changes.end()));
+    return make_record(log::RecordKind::writes, table.applied(), numbers,
+                       Buffer(changes.begin(), changes.end()));
   }
 
   // Leaves the entry of "k" as the writer does while it patches another part of it, for write 2.
@@ -95,7 +96,9 @@ TEST_F(Queue, AKeyThatStaysIsFoundWhileOthersComeAndGo) {
     while (clauses.size() < 200) {
       const std::size_t key = random.below(kKeys);
       const bool changes = random.chance(0.2) || !present[key];
-      clauses.push_back(!changes ? patch(keys[key], 0, "y") : present[key] ? remove(keys[key]) : put(keys[key], "x"));
+      clauses.push_back(!changes       ? patch(keys[key], 0, "y")
+                        : present[key] ? remove(keys[key])
+                                       : put(keys[key], "x"));
       present[key] = present[key] != changes;
     }
     encode_write(clauses, batch.requests);

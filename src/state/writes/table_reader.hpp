@@ -27,7 +27,8 @@ class TableReader {
   Sequence published() const { return {view_.header().applied.load(std::memory_order_acquire)}; }
 
   // `probed` is what View::probe() gave for the key at any time, or else any slot.
-  [[gnu::always_inline]] table::View::Place find(const table::Key& key, std::uint64_t probed, Sequence& written) {
+  [[gnu::always_inline]] table::View::Place find(const table::Key& key, std::uint64_t probed,
+                                                 Sequence& written) {
     for (;; await_writer()) {
       const table::View::Place place = view_.locate(key, probed);
       written.value = place ? table::peek(view_.at(place.offset)) : 0;
@@ -37,8 +38,10 @@ class TableReader {
   }
 
   // The int64 at `offset` of an entry that find() gave. No pending change may cover it or replace the value.
-  [[gnu::always_inline]] std::int64_t number_at(const table::Key& key, std::uint64_t entry, std::uint32_t offset) {
-    const std::int64_t number = peek_number(view_.at(entry + table::Shape::of(key.space, key.bytes.size(), 0).value_offset() + offset));
+  [[gnu::always_inline]] std::int64_t number_at(const table::Key& key, std::uint64_t entry,
+                                                std::uint32_t offset) {
+    const std::int64_t number = peek_number(
+        view_.at(entry + table::Shape::of(key.space, key.bytes.size(), 0).value_offset() + offset));
     if (is_unchanged(key, entry)) [[likely]]
       return number;
     return find_number(key, offset);

@@ -112,10 +112,12 @@ class Node {
     const writes::SequencerQueue::Decided& decided = *queue.front();
     require(decided.numbers == kBatchWrites, "every write gets a number");
     logged.bytes.assign(decided.changes.begin(), decided.changes.end());
-    logged.record = {{.kind = log::RecordKind::writes, .previous = last_, .count = decided.numbers}, logged.bytes};
+    logged.record = {{.kind = log::RecordKind::writes, .previous = last_, .count = decided.numbers},
+                     logged.bytes};
     last_ = last_ + decided.numbers;
     queue.pop();
-    if (logged_ >= log_.size()) require(applier_.apply(log_[logged_ % log_.size()].record), "the record applies");
+    if (logged_ >= log_.size())
+      require(applier_.apply(log_[logged_ % log_.size()].record), "the record applies");
   }
 
  private:
@@ -157,8 +159,8 @@ std::vector<Batch> time_on_one_core(const Plan& plan) {
     applying.time([&] { node.log_next(); });
     batches[index] = batch;
   }
-  fmt::print("{:>10.0f}{:>8.0f}{:>8.0f}{:>8.0f}", generating.per_write(), parsing.per_write(), deciding.per_write(),
-             applying.per_write());
+  fmt::print("{:>10.0f}{:>8.0f}{:>8.0f}{:>8.0f}", generating.per_write(), parsing.per_write(),
+             deciding.per_write(), applying.per_write());
   return batches;
 }
 
@@ -169,7 +171,8 @@ void time_on_two_cores(const Plan& plan, std::vector<Batch> batches) {
   std::jthread sequencer([&] {
     for (std::size_t index = 0; index < batches.size();) {
       if (index % kBatchesPerSlice == 0) deciding.next_slice();
-      for (bool worked = false; !worked;) deciding.time([&] { return worked = node.queue.work(Thread::other); });
+      for (bool worked = false; !worked;)
+        deciding.time([&] { return worked = node.queue.work(Thread::other); });
       ++index;
     }
   });
@@ -177,7 +180,9 @@ void time_on_two_cores(const Plan& plan, std::vector<Batch> batches) {
     if (index % kBatchesPerSlice == 0)
       for (Stopwatch* watch : {&applying, &both}) watch->next_slice();
     both.time([&] {
-      for (; pushed < batches.size() && node.queue.has_room(batches[pushed].requests) && node.queue.size() < 4; ++pushed)
+      for (;
+           pushed < batches.size() && node.queue.has_room(batches[pushed].requests) && node.queue.size() < 4;
+           ++pushed)
         node.queue.push(batches[pushed].requests, batches[pushed].outcomes);
       while (!node.queue.front()) _mm_pause();
       applying.time([&] { node.log_next(); });
@@ -194,7 +199,8 @@ void run(std::string_view only) {
       {"ten-adds", trading({.fills = 1, .marks = 0, .records = 0, .turnover = 0, .width = 10})},
       {"turnover", trading({.fills = 0, .marks = 0, .records = 0, .turnover = 1, .width = 10})},
       {"fields", {}}};
-  fmt::print("per write     changes  generate   parse  decide   apply  two cores: decide   apply    both  (ns)\n");
+  fmt::print(
+      "per write     changes  generate   parse  decide   apply  two cores: decide   apply    both  (ns)\n");
   for (const Case& each : cases) {
     if (!only.empty() && each.name != only) continue;
     const Plan plan(each.shape);

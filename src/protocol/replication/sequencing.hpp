@@ -1,0 +1,79 @@
+#pragma once
+
+#include <deque>
+
+#include "freshness/stamp.hpp"
+#include "log/record.hpp"
+#include "writes/sequencer_queue.hpp"
+
+namespace tidecast::replication {
+
+// Names a batch of writes that a primary has admitted.
+struct Ticket {
+  Epoch epoch;
+  std::uint64_t index = 0;
+};
+
+// One primary's batches of writes. Each is admitted, then decided, then logged, then settled, and all pass
+// each step in the same order. Only a settled batch's outcomes may be revealed.
+class Sequencing {
+ public:
+  // A batch is settled once the log is acknowledged up to `end`, and a stamp after `before` is vouched for.
+  struct Logged {
+    Position end;
+    freshness::Stamp before;
+  };
+
+  // Without a thread, the queue is worked from here.
+  Sequencing(writes::SequencerQueue& queue, bool has_thread) : queue_(queue), has_thread_(has_thread) {}
+  Sequencing(const Sequencing&) = delete;
+  ~Sequencing() { queue_.stop(); }
+
+  bool has_room(Bytes requests) const { return queue_.has_room(requests); }
+  // The most that the batches not yet logged can add to the log.
+  std::size_t most_to_come() const {
+    return queue_.most_written() + queue_.size() * sizeof(log::RecordHeader);
+  }
+
+  // Returns the batch's index. Before the first, the table must have applied all the log's writes.
+  std::uint64_t admit(Instant now, Bytes requests, std::vector<writes::Outcome>& outcomes,
+                      std::uint64_t capacity) {
+    if (settled_ == 0 && batches_.empty()) queue_.reset();
+    queue_.push(requests, outcomes, capacity);
+    batches_.push_back({.admitted = now});
+    return settled_ + batches_.size() - 1;
+  }
+
+  // Calls `log(decided, admitted)` for each batch that has been decided.
+  template <class Log>
+  void collect(Log log) {
+    while (!has_thread_ && queue_.work(writes::SequencerQueue::Thread::writer)) {
+    }
+    for (; const auto* decided = queue_.front(); queue_.pop()) {
+      Batch& batch = batches_[batches_.size() - queue_.size()];
+      batch.logged = log(*decided, batch.admitted);
+    }
+  }
+
+  void settle(Position acknowledged, freshness::Stamp vouched) {
+    for (; batches_.size() > queue_.size(); batches_.pop_front(), ++settled_) {
+      const Logged& oldest = batches_.front().logged;
+      if (oldest.end > acknowledged || oldest.before >= vouched) return;
+    }
+  }
+  bool is_settled(std::uint64_t index) const { return index < settled_; }
+  bool is_all_settled() const { return batches_.empty(); }
+
+ private:
+  struct Batch {
+    Instant admitted;
+    Logged logged;
+  };
+
+  writes::SequencerQueue& queue_;
+  const bool has_thread_;
+  std::deque<Batch> batches_;  // Those not settled. The last queue_.size() are not logged either.
+  std::uint64_t settled_ = 0;
+};
+
+}  // namespace tidecast::replication
