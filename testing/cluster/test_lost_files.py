@@ -72,6 +72,20 @@ def test_any_one_file_is_missed_while_the_cluster_is_idle(start_lab):
     assert_survives_a_crash(cluster)
 
 
+def test_a_folder_removed_while_its_voter_loads_a_snapshot_is_made_again(start_lab):
+    cluster = Cluster(start_lab(5, settings={**SMALL_LOG, "catchup.bytes_per_second": "4MiB"}))
+    lab = cluster.lab
+    lab.run("wipe", 2)
+    with lab.client() as client:
+        client.pipeline((("PUT", f"large{n % 80}", os.urandom(100_000)) for n in range(300)), depth=8)
+    lab.run("start", 2)
+    eventually(lambda: cluster.info(2)["catchup_bytes"] > 500_000)
+    empty(folder_of(cluster, 2))
+    await_remade(cluster, [2])
+    cluster.await_serving()
+    assert_survives_a_crash(cluster)
+
+
 def test_nothing_is_acknowledged_while_three_folders_cannot_be_made_again(start_lab, tmp_path):
     cluster = Cluster(start_lab(5))
     lab = cluster.lab

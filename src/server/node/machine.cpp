@@ -109,6 +109,7 @@ replication::Peer Machine::make_peer(const Address& clients) {
 }
 
 bool Machine::deliver(Instant now, replication::Peer& peer) {
+  if (transfer_options_.keys.shared().renew(keys_)) network_.envelope().set_keys(*keys_);
   const int frames = network_.receive(now, kFramesPerTurn,
                                       [&](const frame::Message& message) { peer.on_message(now, message); });
   if (frames > 0 && rejections().other_version > 2 * other_version_frames_) {

@@ -39,6 +39,10 @@ class Machine final : public replication::Host {
   snapshot::Feed& feed() { return feed_; }
   disk::Disk* disk() { return disk_ ? &*disk_ : nullptr; }
   const transfer::Donor& donor() const { return *donor_; }
+  // Its keys may be replaced, and the frames then follow.
+  const transfer::Options& transfer_options() const { return transfer_options_; }
+  // Bits of Trouble, to report beside those that it knows itself.
+  void set_troubles(std::uint32_t troubles) { troubles_.store(troubles, std::memory_order_relaxed); }
   // How far the log is known to be both acknowledged and the primary's.
   Position acknowledged() const { return {acknowledged_.load(std::memory_order_acquire)}; }
 
@@ -73,6 +77,7 @@ class Machine final : public replication::Host {
   const config::Config& config_;
   const Incarnation incarnation_;
   const transfer::Options transfer_options_;
+  std::shared_ptr<const frame::Keyring> keys_ = transfer_options_.keys.shared().get();  // Those of network_.
   link::Network network_;
   std::uint64_t other_version_frames_ = 0;
   std::uint8_t dead_networks_ = 0;
@@ -90,6 +95,8 @@ class Machine final : public replication::Host {
   std::jthread populator_;  // Of a voter's ring, so that its start does not wait for that.
   ClusterId cluster_;
 
+  const Instant started_ = Clock::now();
+  std::atomic<std::uint32_t> troubles_{0};
   std::atomic<std::uint64_t> acknowledged_{0};
   bool wants_restart_ = false;
 };

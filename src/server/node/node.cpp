@@ -9,38 +9,41 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 
-#include <csignal>
-
 #include "base/threads.hpp"
 #include "metrics/endpoint.hpp"
 #include "node/front.hpp"
 #include "node/sequencer_thread.hpp"
+#include "node/steward.hpp"
 #include "resp/server.hpp"
+#include "transfer/witness.hpp"
 
 namespace tidecast::node {
 namespace {
 
 constexpr std::uint64_t kShortBacklogBytes = 1 << 20;
 
-std::atomic<bool> stop_signalled{false};
-
 // One incarnation: its parts in the order that they depend on each other, and the loop that turns them.
 // NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding)
-class Node {
+class Node final : Steward::Ward {
  public:
   // It delegates, so that ~Node() runs if a port fails to open: the other's threads may be asking already.
-  Node(const config::Config& config, Fd listener)
-      : Node(config, config.clients.advertise ? config.clients.advertise : local_address(listener.get())) {
+  Node(const config::Config& config, Steward& steward, Fd listener)
+      : Node(config, steward,
+             config.clients.advertise ? config.clients.advertise : local_address(listener.get())) {
     if (config.node < kVoters) peer_.reserve();
     publish();
     if (config.sequencer_core) sequencer_.emplace(peer_.sequencer(), *config.sequencer_core, config.idle);
     server_.emplace(config, std::move(listener), front_);
+    front_.report(
+        secrets_.emplace(config, machine_.transfer_options().keys.shared(), server_->credentials()));
     metrics_.emplace(config, front_);
     spdlog::info("node {} starts at write {} of epoch {}", config.node, peer_.log().applied().sequence.value,
                  peer_.epoch().value);
+    steward_.attend(this);
   }
 
   ~Node() {
+    steward_.attend(nullptr);
     mailbox_.close();
     sequencer_.reset();  // It may be using a batch.
     write_queue_.abandon();
@@ -49,7 +52,7 @@ class Node {
 
   // True if the node should start again from its disk.
   bool run() {
-    while (!stop_signalled.load(std::memory_order_relaxed)) {
+    while (!steward_.should_stop()) {
       if (machine_.wants_restart()) return true;
       if (!turn() || should_give_way()) idle();
     }
@@ -65,13 +68,32 @@ class Node {
   }
 
  private:
-  Node(const config::Config& config, const Address& clients)
+  Node(const config::Config& config, Steward& steward, const Address& clients)
       : config_(config),
+        steward_(steward),
         machine_(config, unpredictable<Incarnation>(), bell_),
         peer_(machine_.make_peer(clients)),
         write_queue_(config.clients.threads),
         mailbox_(bell_),
         front_(config, machine_, peer_, write_queue_, mailbox_, bulletin_, bell_) {}
+
+  Duration check_pulse() override {
+    machine_.set_troubles(secrets_->troubles());
+    const Instant now = Clock::now();
+    bulletin_.want(now);
+    return bulletin_.overdue(now);
+  }
+
+  void reload() override { secrets_->reload(); }
+
+  bool do_others_serve() override {
+    const Vitals last = bulletin_.read();
+    return std::ranges::any_of(last.directory, [&](const auto& each) {
+      const auto& [node, entry] = each;
+      return node < kVoters &&
+             transfer::is_serving(machine_.transfer_options(), entry.report.catchup, last.cluster);
+    });
+  }
 
   void publish() {
     bulletin_.publish([&](Vitals& vitals, Instant now) { vitals.take(now, peer_, machine_, meters_); });
@@ -119,6 +141,7 @@ class Node {
   }
 
   const config::Config& config_;
+  Steward& steward_;
   Doorbell bell_;
   Machine machine_;
   replication::Peer peer_;
@@ -128,6 +151,7 @@ class Node {
   Meters meters_{machine_.table().view().header(), Clock::now()};
   Bulletin<Vitals> bulletin_{bell_};
   Front front_;
+  std::optional<Secrets> secrets_;
   std::optional<resp::Server> server_;
   std::optional<metrics::Endpoint> metrics_;
   Instant now_ = Clock::now();
@@ -145,7 +169,7 @@ struct Logging {
 }  // namespace
 
 void serve(const config::Config& config, char** argv) {
-  for (const int signal : {SIGTERM, SIGINT}) std::signal(signal, [](int) { stop_signalled.store(true); });
+  Steward::block_signals();
   // The default would stretch each short sleep by 50 µs.
   prctl(PR_SET_TIMERSLACK, 1000UL);
   const std::vector<int> cores = allowed_cores();
@@ -156,10 +180,12 @@ void serve(const config::Config& config, char** argv) {
   const Logging logging;
   if (unlocked)
     spdlog::warn("cannot lock the program in memory, so raise `ulimit -l`: {}", unlocked.message());
+  Steward steward(config);
   // Filling the table and recovering may use every core. The node's other threads place themselves.
   place_thread("tidecast", cores);
   const std::optional<int> inherited = config.clients.listen_fd;
-  Node node(config, inherited ? Fd(fcntl(*inherited, F_DUPFD_CLOEXEC, 0)) : listen_on(config.clients.listen));
+  Node node(config, steward,
+            inherited ? Fd(fcntl(*inherited, F_DUPFD_CLOEXEC, 0)) : listen_on(config.clients.listen));
   place_thread("tidecast", config.core ? std::vector{*config.core} : config.background_cores);
   if (!node.run()) return;
   place_thread("tidecast", cores);

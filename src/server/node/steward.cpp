@@ -70,7 +70,8 @@ void Steward::tick() {
   const std::lock_guard lock(mutex_);
   if (ward_ && std::exchange(wants_reload_, false)) ward_->reload();
   if (ward_) watch(*ward_);
-  if (!should_stop_ || (stopping_ += kTick) <= stop_limit_) return;
+  if (should_stop_) stopping_ += kTick;
+  if (stopping_ <= stop_limit_) return;
   // As safe as a crash. Not through the log's queue, which would not be emptied.
   std::fputs("a thread is stuck: exiting without it\n", stderr);
   _exit(0);

@@ -13,8 +13,6 @@ std::string describe_troubles(std::uint32_t bits) {
       "its TLS certificate has expired or is not valid yet",
       "its TLS certificate expires within two weeks",
       "its last reload failed, so it runs on its old secrets",
-      "`interface` is down or silent",
-      "`interface_b` is down or silent",
   });
   std::string text;
   for (std::size_t index = 0; bits != 0; ++index, bits >>= 1) {

@@ -14,8 +14,6 @@ enum class Trouble : std::uint8_t {
   certificate_invalid,
   certificate_expiring,
   reload_failed,
-  first_network_dead,
-  second_network_dead,
 };
 
 constexpr std::uint32_t bit(Trouble trouble, bool holds = true) {
