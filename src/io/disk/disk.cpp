@@ -44,7 +44,7 @@ struct Disk::State {
     if (!around.options.allow_volatile) require_durable(around.options.folder);
     Folder folder = open_folder(around.options.folder);
     auto contents = std::make_shared<Contents>(folder);
-    recovered = replay(folder, *contents, table, ring);
+    recovered = replay(folder, *contents, table, ring, around.options.kept);
     settle(folder, *contents);
     return std::make_shared<Parts>(around, std::move(folder), std::move(contents));
   }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/doorbell.hpp"
+#include "log/durable.hpp"
 
 namespace tidecast::disk {
 
@@ -21,7 +22,8 @@ struct Options {
   Idle idle = Idle::sleep;
   // Told, on another thread, of trouble that the disk gets over by itself.
   std::function<void(std::string_view)> warn = [](std::string_view) {};
-  bool allow_volatile = false;  // Accepts a folder on a tmpfs.
+  bool allow_volatile = false;    // Accepts a folder on a tmpfs.
+  std::optional<log::Kept> kept;  // What the table holds already, if anything.
 };
 
 }  // namespace tidecast::disk

@@ -7,7 +7,8 @@
 namespace tidecast::disk {
 
 // Loads the checkpoint, applies the records that the log itself shows to be committed, and leaves the rest in
-// `ring`. Throws wal::Damage.
-log::Recovered replay(const Folder& folder, Contents& contents, table::Table& table, log::Ring& ring);
+// `ring`. A table that was `kept` takes the checkpoint's place, or else is cleared. Throws wal::Damage.
+log::Recovered replay(const Folder& folder, Contents& contents, table::Table& table, log::Ring& ring,
+                      const std::optional<log::Kept>& kept);
 
 }  // namespace tidecast::disk

@@ -1,6 +1,7 @@
 #include "disk/replay.hpp"
 
 #include <algorithm>
+#include <tuple>
 
 #include "base/error.hpp"
 
@@ -34,6 +35,12 @@ log::Recovered Replay::finish(const log::Promise& saved) const {
     promise.voted_for = {};
   }
   return {promise, applied_, end_.position};
+}
+
+bool may_resume(const log::Kept& kept, const log::Promise& promise, const LogExtent& log) {
+  return kept.cluster == promise.cluster && kept.applied.position >= log.checkpoint_end &&
+         std::tie(kept.end.position, kept.end.epoch, kept.end.sequence) ==
+             std::tie(log.end, log.last_epoch, log.last_sequence);
 }
 
 }  // namespace tidecast::disk

@@ -28,4 +28,16 @@ class Replay {
   log::Point applied_, end_;
 };
 
+// What a folder holds, as far as a kept table cares.
+struct LogExtent {
+  Position checkpoint_end, end;
+  Epoch last_epoch;
+  Sequence last_sequence;
+};
+
+// Whether recovery may start from a kept table, in place of the checkpoint: only if the folder's log is the
+// very one that the node stopped with. So the table never stands in for a folder that is empty, old or
+// another's.
+bool may_resume(const log::Kept& kept, const log::Promise& promise, const LogExtent& log);
+
 }  // namespace tidecast::disk

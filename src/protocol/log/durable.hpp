@@ -22,6 +22,14 @@ struct Recovered {
   Promise promise;
   Point applied;
   Position end;
+  bool was_kept = false;  // The table comes from the last run, and not from the disk.
+};
+
+// Where a node stood when it stopped cleanly. Its table, left in place, holds the state at `applied`.
+struct Kept {
+  ClusterId cluster;
+  Point applied;
+  Point end;  // Of its log.
 };
 
 struct DiskProgress {

@@ -19,6 +19,7 @@ Membership::Membership(Context& context, const log::Promise& promise, Instant no
       listens_until_(context.settings.cluster ? now : now + context.timers().election),
       strangers_(context.timers()) {
   const ClusterId named = context.settings.cluster;
+  if (!context.settings.is_voter() && named && named != cluster_) cluster_ = {};
   if (named && cluster_ && named != cluster_) {
     fail(
         "the `cluster` setting names {}, and this voter's folder belongs to cluster {}: correct the setting, "
@@ -36,7 +37,9 @@ Membership::Membership(Context& context, const log::Promise& promise, Instant no
 
 Stage Membership::stage() const {
   if (is_member_) return Stage::member;
-  return was_founded_ || context_.log.end().position > Position{} ? Stage::founding : Stage::empty;
+  // A plain replica's kept table binds it to nothing, since a restart is how it is told to change clusters.
+  const bool has_log = context_.settings.is_voter() && context_.log.end().position > Position{};
+  return was_founded_ || has_log ? Stage::founding : Stage::empty;
 }
 
 log::Promise Membership::stamp(log::Promise promise) const {
@@ -48,7 +51,7 @@ log::Promise Membership::stamp(log::Promise promise) const {
 bool Membership::admits(Instant now, const frame::Message& message) {
   const auto [cluster, their_stage] = message.affiliation;
   if (cluster_ && cluster == cluster_) [[likely]] {
-    if (their_stage == Stage::member) settle(cluster_, true);
+    if (their_stage == Stage::member && message.sender < kVoters) settle(cluster_, true);
     return true;
   }
   // A voter answers only a request that it admits, and takes the candidate's id only with a real vote.
@@ -88,7 +91,8 @@ bool Membership::may_vote_for(Instant now, const frame::Message& message) const 
 }
 
 bool Membership::adopts(Instant now, ClusterId cluster) {
-  if (cluster_ || !cluster || stage() != Stage::empty) return false;
+  const bool has_voted = cluster_ && context_.settings.is_voter();
+  if (has_voted || !cluster || stage() != Stage::empty) return false;
   if (!offers_[0]) offers_[0] = cluster;
   if (!offers_[1] && cluster != offers_[0]) offers_[1] = cluster;
   if (!is_free_to_choose(now, cluster)) return false;
@@ -115,7 +119,7 @@ void Membership::settle(ClusterId cluster, bool is_member) {
 
 std::vector<std::string> Membership::warnings(Instant now, bool hears_primary) const {
   const ClusterId named = context_.settings.cluster;
-  if (!cluster_ && !named && offers_[1]) {
+  if (stage() == Stage::empty && !named && offers_[1]) {
     return {
         fmt::format("this node is empty, and has heard two clusters, {} and {}. Name one in its `cluster` "
                     "setting, or stop the other, and restart it",
