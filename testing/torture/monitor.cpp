@@ -36,6 +36,11 @@ void Monitor::check_info(std::size_t node, Info info, bool is_same_process) {
   if (is_same_process && epoch < number_in(before, "epoch"))
     lane_.add(complaint(Promise::epochs, fmt::format("node {} went from epoch {} to {}", node,
                                                      number_in(before, "epoch"), epoch)));
+  if (cluster_.empty() && info["serving"] == "1") cluster_ = info["cluster_id"];
+  if (!cluster_.empty() && info["cluster_id"] != cluster_ &&
+      (info["role"] == "primary" || info["serving"] == "1"))
+    lane_.add(complaint(Promise::one_cluster, fmt::format("node {} is a {} of cluster {}, and not of {}",
+                                                          node, info["role"], info["cluster_id"], cluster_)));
   if (info["role"] == "primary") {
     const std::uint64_t number = number_in(info, "node");
     const std::uint64_t first = primaries_.try_emplace(epoch, number).first->second;

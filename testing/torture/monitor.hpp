@@ -27,7 +27,8 @@ class Monitor {
   Run& run_;
   Lane& lane_;
   std::vector<Node> nodes_;
-  std::map<std::uint64_t, std::uint64_t> primaries_;                    // By epoch.
+  std::string cluster_;                               // The id of the first node that was seen serving.
+  std::map<std::uint64_t, std::uint64_t> primaries_;  // By epoch.
   std::map<std::int64_t, std::pair<std::size_t, std::string>> hashes_;  // Node and hash, by recent number.
   std::map<std::string_view, std::uint64_t> totals_;
 };

@@ -82,6 +82,7 @@ const char* text_of(Promise promise) {
       "useful: refusing everything is not a pass",
       "fenced: a name has one writer at a time, and no two are given one outcome",
       "listing: a listing has each key that existed throughout once, and none that never did",
+      "one cluster: a node of another history neither leads nor serves",
   };
   return kTexts.at(static_cast<std::size_t>(promise));
 }

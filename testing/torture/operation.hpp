@@ -75,6 +75,7 @@ enum class Promise : std::uint32_t {
   useful,
   fenced,
   listing,
+  one_cluster,
 };
 
 const char* text_of(Promise promise);

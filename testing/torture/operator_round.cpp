@@ -21,6 +21,7 @@ void OperatorRound::wrong_folder() {
     faults_.expect_no_acknowledgement(1500ms);
   } else {
     linger(1500ms);
+    if (wrong.size() == 1 && random_.chance(0.5)) faults_.kill({run_.primary});
     faults_.expect_acknowledgement();
   }
   for (const int voter : wrong) faults_.lose_disk(voter, false);
