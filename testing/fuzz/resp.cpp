@@ -13,7 +13,7 @@ class Store {
   void write(resp::Words words) {
     resp::WriteBuilder::Tally tally;
     Buffer requests;
-    if (words.empty() || !accepts([&] { writes::encode_write(builder_.parse(words, tally), requests); }))
+    if (words.empty() || !accepts([&] { writes::encode_write(builder_.parse(words, tally, {}), requests); }))
       return;
     Buffer body(writes::Sequencer::most_written(requests));
     std::vector<writes::Outcome> outcomes;

@@ -10,6 +10,7 @@
 #include "bulk/row_writer.hpp"
 #include "client/cluster.hpp"
 #include "disk/snapshot_file.hpp"
+#include "snapshot/excerpt.hpp"
 #include "snapshot/snapshot.hpp"
 
 namespace tidecast::bulk {
@@ -103,6 +104,36 @@ std::uint64_t write_rows(const table::Table& table, Sequence end, bool as_json, 
   return rows;
 }
 
+// It shows only what a read could, so it needs no more than the read role.
+snapshot::Excerpt fetch_excerpt(const std::string& server, const client::Access& access,
+                                const ExportOptions& options) {
+  client::Connection connection(server, access, kTimeout);
+  const std::string& prefix = options.prefix.value();
+  client::BulkStream stream(connection, {"EXPORT", prefix, options.half_loaded ? prefix : Marker::kKey});
+  snapshot::Excerpt excerpt = snapshot::load_excerpt(stream.source());
+  std::erase_if(excerpt.values,
+                [&](const auto& row) { return !row.first.starts_with(prefix) && row.first != Marker::kKey; });
+  return excerpt;
+}
+
+Exported finish_export(const table::Table& table, Sequence end, const ExportOptions& options,
+                       OutputFile& output) {
+  if (!options.half_loaded) require_whole(table);
+  const std::uint64_t rows = write_rows(table, end, options.as_json, output);
+  output.commit();
+  return {rows, end};
+}
+
+Exported export_excerpt(const snapshot::Excerpt& excerpt, const ExportOptions& options, OutputFile& output) {
+  std::uint64_t bytes = 1 << 20;  // The smallest table.
+  for (const auto& [key, value] : excerpt.values) bytes += table::Table::cost(key.size(), value.size());
+  table::Table table(bytes);
+  for (const auto& [key, value] : excerpt.values)
+    require(table.put({table::Space::user, key}, to_bytes(value), excerpt.sequence),
+            "the table is sized for its rows");
+  return finish_export(table, excerpt.sequence, options, output);
+}
+
 }  // namespace
 
 snapshot::End back_up(const std::string& server, const client::Access& access, OutputFile& output) {
@@ -121,15 +152,13 @@ snapshot::End back_up(const std::string& server, const client::Access& access, O
 
 Exported export_rows(const std::string& server, const client::Access& access, const ExportOptions& options,
                      OutputFile& output) {
+  if (options.prefix) return export_excerpt(fetch_excerpt(server, access, options), options, output);
   Download download(server, access);
   const Source source = [&](MutableBytes to) { download.read(to); };
   table::Table table(snapshot::read_preamble(source).capacity);
   const Sequence end = snapshot::load(source, table).sequence;
   download.finish(end);
-  if (!options.half_loaded) require_whole(table);
-  const std::uint64_t rows = write_rows(table, end, options.as_json, output);
-  output.commit();
-  return {rows, end};
+  return finish_export(table, end, options, output);
 }
 
 }  // namespace tidecast::bulk

@@ -13,6 +13,7 @@ snapshot::End back_up(const std::string& server, const client::Access& access, O
 
 struct ExportOptions {
   bool as_json = false;
+  std::optional<std::string> prefix;
   bool half_loaded = false;  // Even if an import is unfinished.
 };
 

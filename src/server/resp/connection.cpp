@@ -16,7 +16,7 @@ Connection::Connection(Context& context, Fd fd, Role role)
       socket_(std::move(fd), context.credentials->tls ? &*context.credentials->tls : nullptr),
       input_(context.memory),
       phase_began_(context.now),
-      session_(context, *this, role) {}
+      session_(context, *this, role, socket_.peer()) {}
 
 Connection::~Connection() { --context_.services.backend.client_counters.connections; }
 

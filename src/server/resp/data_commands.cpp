@@ -19,7 +19,7 @@ Wait Session::room_to_queue(std::size_t bytes) const {
 
 void Session::submit_write(Words clauses, std::span<const std::uint16_t> parts) {
   WriteBuilder::Tally tally;
-  const auto parsed = context_.builder.parse(clauses, tally);
+  const auto parsed = context_.builder.parse(clauses, tally, scope_);
   context_.submitter.add(writer_, [&](Buffer& requests) { writes::encode_write(parsed, requests); });
   replies_.await(parts);
   renew_patience();
@@ -31,7 +31,7 @@ Wait Session::write_clause(Words clauses) {
   const Wait wait = transaction_ ? room_to_queue(Transaction::size_of(clauses)) : room_to_write();
   if (wait != Wait::nothing) return wait;
   if (transaction_) {
-    transaction_->queue_write(clauses, context_.builder);
+    transaction_->queue_write(clauses, context_.builder, scope_);
     replies_.next().status("QUEUED");
   } else {
     submit_write(clauses, {});

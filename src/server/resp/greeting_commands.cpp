@@ -1,4 +1,6 @@
 // What stock Redis clients send when they connect, check a connection or leave.
+#include <spdlog/spdlog.h>
+
 #include "resp/session.hpp"
 
 namespace tidecast::resp {
@@ -16,16 +18,30 @@ void Session::log_in(std::string_view user, std::string_view password) {
   if (role == Role::none) {
     ++context_.services.backend.client_counters.auth_failures;
     if (++failed_logins_ == kMostFailedLogins) quitting_ = true;
+    // A name that is not a user's may be a mistyped password.
+    const bool is_known = passwords->role_of(user) != Role::none;
+    spdlog::warn("a login failed from {}, for {}", peer_.to_string(),
+                 is_known ? "user " + quote(user) : "an unknown user");
     fail("WRONGPASS invalid username-password pair");
   }
   role_ = role;
   user_ = user;
+  scope_ = passwords->scope_of(user);
+  spdlog::info("user {} logged in from {}", quote(user), peer_.to_string());
+}
+
+void Session::log_command(Words words) const {
+  std::string text(words[0]);  // It names a command, so it is plain.
+  for (const std::string_view word : words.subspan(1)) text += " " + quote(word);
+  spdlog::info("{} runs {} from {}", user_.empty() ? "a local user" : "user " + quote(user_), text,
+               peer_.to_string());
 }
 
 bool Session::renew_role() {
   if (user_.empty()) return true;
-  const Role role = context_.credentials->passwords.value().role_of(user_);
-  return std::exchange(role_, role) <= role;
+  const Passwords& passwords = context_.credentials->passwords.value();
+  const Role role = passwords.role_of(user_);
+  return std::exchange(role_, role) <= role && role != Role::none && scope_ == passwords.scope_of(user_);
 }
 
 void Session::set_name(std::string_view name) {

@@ -1,6 +1,7 @@
 // Questions and orders for the node itself.
 #include "resp/info.hpp"
 #include "resp/session.hpp"
+#include "snapshot/excerpt.hpp"
 
 namespace tidecast::resp {
 namespace {
@@ -81,6 +82,21 @@ Wait Session::snapshot(Words /*words*/) {
   return start_background(
       [&backend = context_.services.backend](const Sink& sink, const std::stop_token& stop) {
         backend.send_snapshot(sink, stop);
+        return std::nullopt;
+      });
+}
+
+Wait Session::export_keys(Words words) {
+  const std::vector<std::string> prefixes(words.begin() + 1, words.end());
+  for (const std::string& prefix : prefixes) {
+    check_key(prefix);
+    scope_.check_read(prefix);
+  }
+  log_command(words);
+  return start_background(
+      [&backend = context_.services.backend, prefixes](const Sink& sink, const std::stop_token& stop) {
+        snapshot::ExcerptWriter excerpt(prefixes, sink);
+        backend.send_snapshot([&](Bytes piece) { excerpt.take(piece); }, stop);
         return std::nullopt;
       });
 }

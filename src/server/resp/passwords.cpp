@@ -29,6 +29,16 @@ Role parse_role(std::string_view name) {
   fail("the role must be read, write or admin");
 }
 
+void add_limit(const std::string& word, Role role, Scope& scope) {
+  const std::size_t equals = word.find('=');
+  const std::string kind = word.substr(0, equals);
+  if (equals == std::string::npos || equals + 1 == word.size() || (kind != "read" && kind != "write"))
+    fail("expected three words, USER ROLE PASSWORD, and then only read=PREFIX or write=PREFIX");
+  if (role == Role::admin) fail("an admin can copy every key, and cannot be limited to a prefix");
+  if (role == Role::read && kind == "write") fail("write=PREFIX needs the write role");
+  (kind == "read" ? scope.readable : scope.writable).push_back(word.substr(equals + 1));
+}
+
 }  // namespace
 
 std::string hash_password(const std::string& salt, std::string_view password) {
@@ -63,11 +73,14 @@ void Passwords::add_user(const std::string& line) {
   std::string name;
   std::string role;
   std::string secret;
-  std::string extra;
   if (!(fields >> name) || name.starts_with('#')) return;
-  if (!(fields >> role >> secret) || fields >> extra) fail("expected three words: USER ROLE PASSWORD");
+  if (!(fields >> role >> secret)) fail("expected three words: USER ROLE PASSWORD");
 
   User user{parse_role(role)};
+  for (std::string word; fields >> word;) add_limit(word, user.role, user.scope);
+  // Guards and overwrites would reach keys that it may not read.
+  if (user.role == Role::write && !user.scope.readable.empty() && user.scope.writable.empty())
+    fail("a writer with read=PREFIX needs write=PREFIX too");
   constexpr std::string_view kHashed = "sha256:";
   if (secret.starts_with(kHashed)) {
     const std::size_t colon = secret.rfind(':');

@@ -4,6 +4,8 @@
 #include <map>
 #include <string>
 
+#include "resp/scope.hpp"
+
 namespace tidecast::resp {
 
 // Each role may do all that those before it may.
@@ -19,10 +21,13 @@ class Passwords {
   Role check(std::string_view user, std::string_view password) const;
   // Role::none if there is no such user.
   Role role_of(std::string_view user) const;
+  // Of a user who exists.
+  const Scope& scope_of(std::string_view user) const { return users_.find(user)->second.scope; }
 
  private:
   struct User {
     Role role = Role::none;
+    Scope scope;
     std::string salt;
     std::string digest = std::string(64, '-');  // SHA-256 of the salt and the password, in hex.
   };

@@ -122,7 +122,13 @@ Wait Session::read_range_after(Words words) {
   return read_or_queue(to_sequence(words[1]), parse_ranges(words.subspan(2), context_.ranges));
 }
 
+void Session::check_scope(Reader::Ranges ranges) const {
+  if (scope_.readable.empty()) return;
+  for (const Range& range : ranges) scope_.check_read(range.key);
+}
+
 Wait Session::read_or_queue(std::uint64_t after, Reader::Ranges ranges) {
+  check_scope(ranges);
   if (!transaction_) return serve_read(after, ranges, {});
   if (const Wait wait = room_to_queue(Transaction::size_of(ranges)); wait != Wait::nothing) return wait;
   transaction_->queue_read(after, ranges);
@@ -200,6 +206,7 @@ Wait Session::refuse_read(const Reading& reading, std::uint64_t wanted) {
 
 Wait Session::read_integers(Words words) {
   const Reader::Ranges ranges = parse_ranges(words.subspan(1), context_.ranges, sizeof(std::int64_t));
+  check_scope(ranges);
   const Reading reading = context_.reader.read_ranges_after(0, ranges);
   const std::uint64_t wanted = replies_.last_written();
   if (!reading || reading.sequence < wanted) return refuse_read(reading, wanted);
@@ -221,6 +228,7 @@ Wait Session::read_integers(Words words) {
 
 Wait Session::list(Words words) {
   check_key(words[1]);
+  scope_.check_read(words[1]);
   const std::uint64_t cursor = to_number(words[2], "a cursor", 0, kMaxSequence);
   const std::uint64_t after = words.size() > 3 ? to_sequence(words[3]) : 0;
   if (context_.memory.exhausted()) return Wait::memory;

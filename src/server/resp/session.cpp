@@ -100,6 +100,7 @@ const Session::Command* Session::find_command(std::string_view verb) {
       {"NODES", &Session::nodes, Role::read, Command::after_all, 1, 1, ""},
       {"STATEHASH", &Session::state_hash, Role::read, Command::after_all, 1, 1, ""},
       {"STOPLOCK", &Session::stop_lock, Role::read, Command::alone, 2, 3, " caller [node]"},
+      {"EXPORT", &Session::export_keys, Role::read, Command::after_all, 2, 17, " prefix [prefix ...]"},
       {"HANDOVER", &Session::hand_over, Role::admin, Command::after_all, 1, 2, " [node]"},
       {"ONCENAMES", &Session::once_names, Role::admin, Command::after_all, 1, 1, ""},
       {"SNAPSHOT", &Session::snapshot, Role::admin, Command::after_all, 1, 1, ""},
@@ -110,10 +111,11 @@ const Session::Command* Session::find_command(std::string_view verb) {
   return found == kCommands.end() ? nullptr : found;
 }
 
-Session::Session(Context& context, Connection& connection, Role role)
+Session::Session(Context& context, Connection& connection, Role role, const Address& peer)
     : context_(context),
       replies_(context.memory),
       role_(role),
+      peer_(peer),
       patience_(context.services.config.clients.patience),
       id_(++context.services.sessions_opened),
       writer_{.connection = &connection} {}
@@ -152,6 +154,7 @@ Wait Session::dispatch(Words words) {
   if (transaction_ && found->rule != Command::anywhere)
     fail("ERR {} is not allowed inside MULTI", found->name);
   if (found->rule == Command::after_all && replies_.awaited() > 0) return Wait::answers;
+  if (found->role == Role::admin) log_command(words);
   return (this->*found->run)(words);
 }
 

@@ -13,7 +13,7 @@ namespace tidecast::resp {
 // data_commands.cpp, read_commands.cpp, name_commands.cpp, greeting_commands.cpp and node_commands.cpp.
 class Session {
  public:
-  Session(Context& context, Connection& connection, Role role);
+  Session(Context& context, Connection& connection, Role role, const Address& peer);
   ~Session();
 
   // Wait::nothing and Wait::turn mean that the request was taken. Otherwise it must be offered again.
@@ -29,7 +29,8 @@ class Session {
   // Gives up what is unfinished. False while the background command's thread still runs.
   bool abandon();
 
-  // Takes its user's role from the present passwords. False if that is lower than it was.
+  // Takes its user's role from the present passwords. False if that is lower than it was, or covers other
+  // keys.
   bool renew_role();
 
   Replies& replies() { return replies_; }
@@ -79,6 +80,7 @@ class Session {
   Wait hand_over(Words words);
   Wait snapshot(Words words);
   Wait log(Words words);
+  Wait export_keys(Words words);
 
   Wait room_to_write() const;
   Wait room_to_queue(std::size_t bytes) const;
@@ -93,6 +95,8 @@ class Session {
   // False while the node's thread may yet publish its state as of this request.
   bool has_fresh_state();
   void log_in(std::string_view user, std::string_view password);
+  void check_scope(Reader::Ranges ranges) const;
+  void log_command(Words words) const;
   void set_name(std::string_view name);
   Wait start_background(BackgroundCommand::Job job,
                         BackgroundCommand::Output output = BackgroundCommand::Output::bulk_strings);
@@ -104,6 +108,8 @@ class Session {
   Replies replies_;
   Role role_;
   std::string user_;  // Empty until it logs in.
+  Scope scope_;
+  const Address peer_;
   std::optional<Instant> state_wanted_;
   Duration patience_;
   std::optional<Instant> patience_ends_;

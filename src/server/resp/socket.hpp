@@ -9,6 +9,7 @@
 #include <span>
 #include <string_view>
 
+#include "base/address.hpp"
 #include "base/fd.hpp"
 
 namespace tidecast::resp {
@@ -33,6 +34,8 @@ class Socket {
  public:
   // `tls` may be null.
   Socket(Fd fd, const TlsContext* tls);
+
+  Address peer() const { return remote_address(fd_.get()); }
 
   void on_events(std::uint32_t events);
 

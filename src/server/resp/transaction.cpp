@@ -16,9 +16,9 @@ struct Bounds {
 
 }  // namespace
 
-void Transaction::queue_write(Words clauses, WriteBuilder& builder) {
+void Transaction::queue_write(Words clauses, WriteBuilder& builder, const Scope& scope) {
   if (has_reads()) reject_mixture();
-  builder.parse(clauses, tally_);
+  builder.parse(clauses, tally_, scope);
   keep(clauses);
   parts_.push_back(1);
 }

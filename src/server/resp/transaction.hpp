@@ -14,7 +14,7 @@ class Transaction {
  public:
   explicit Transaction(Memory& memory) : words_(memory) {}
 
-  void queue_write(Words clauses, WriteBuilder& builder);
+  void queue_write(Words clauses, WriteBuilder& builder, const Scope& scope);
   void queue_read(std::uint64_t after, Reader::Ranges ranges);
   void queue_select();
   // What queueing them adds to size().

@@ -82,6 +82,14 @@ std::int64_t to_stored_number(std::string_view word) {
   return number;
 }
 
+void check_scope(const writes::Clause& clause, const Scope& scope) {
+  if (clause.verb <= Verb::add) {
+    scope.check_write(clause.key);
+  } else if (clause.verb < Verb::forget) {
+    scope.check_read(clause.key);
+  }
+}
+
 void count(const writes::Clause& clause, WriteBuilder::Tally& tally) {
   check_key(clause.key);
   if (clause.verb == Verb::once) {
@@ -111,7 +119,7 @@ void count(const writes::Clause& clause, WriteBuilder::Tally& tally) {
 
 }  // namespace
 
-std::span<const writes::Clause> WriteBuilder::parse(Words words, Tally& tally) {
+std::span<const writes::Clause> WriteBuilder::parse(Words words, Tally& tally, const Scope& scope) {
   clauses_.clear();
   if (!numbers_.empty()) numbers_.clear();
   while (!words.empty()) {
@@ -125,6 +133,7 @@ std::span<const writes::Clause> WriteBuilder::parse(Words words, Tally& tally) {
     if (grammar->is_number)
       clause.bytes = to_text(bytes_of(numbers_.emplace_back(to_stored_number(clause.bytes))));
     count(clause, tally);
+    if (!scope.writable.empty()) check_scope(clause, scope);
     words = words.subspan(grammar->words);
     if (clause.verb == Verb::once && words.size() >= 2 && is(words[0], "CLAIM")) {
       clause.claim = to_claim(words[1]);

@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "resp/words.hpp"
+#include "resp/scope.hpp"
 #include "writes/request.hpp"
 
 namespace tidecast::resp {
@@ -21,7 +21,7 @@ class WriteBuilder {
   };
 
   // The clauses point into `words`, and last until the next call. Throws an Error for the client.
-  std::span<const writes::Clause> parse(Words words, Tally& tally);
+  std::span<const writes::Clause> parse(Words words, Tally& tally, const Scope& scope);
 
  private:
   std::vector<writes::Clause> clauses_;

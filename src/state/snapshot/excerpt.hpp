@@ -1,0 +1,40 @@
+// The part of a snapshot that concerns some keys. It is a run of steps, each a header, a key and bytes.
+// Taking them in order, and passing over patches that do not fit, gives those keys' state at the snapshot's
+// end.
+#pragma once
+
+#include <map>
+
+#include "snapshot/blocks.hpp"
+#include "writes/changes.hpp"
+
+namespace tidecast::snapshot {
+
+// Turns a snapshot's stream into steps.
+class ExcerptWriter {
+ public:
+  ExcerptWriter(std::vector<std::string> prefixes, Sink sink)
+      : prefixes_(std::move(prefixes)), sink_(std::move(sink)) {}
+
+  // Any piece of the stream, preamble included.
+  void take(Bytes piece);
+
+ private:
+  void take_block(const BlockReader::Block& block);
+  void add(const writes::Change& change);
+
+  const std::vector<std::string> prefixes_;
+  const Sink sink_;
+  BlockReader blocks_;
+  bool has_preamble_ = false;
+  Buffer held_, steps_;
+};
+
+struct Excerpt {
+  std::map<std::string, std::string, std::less<>> values;
+  Sequence sequence;
+};
+// Throws if the steps are malformed.
+Excerpt load_excerpt(const Source& source);
+
+}  // namespace tidecast::snapshot

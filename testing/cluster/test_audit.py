@@ -1,0 +1,97 @@
+"""Who may touch which keys, who did, and exports of a prefix, on a cluster with passwords and TLS."""
+import json
+import threading
+
+import pytest
+import redis
+
+from harness import eventually, tidecast
+from test_secured_commands import lab, login  # noqa: F401 (fixtures)
+from test_security import SECRETS, files as plain_files  # noqa: F401 (fixtures)
+
+LIMITED = {"gateway": "write=exposure: write=order:", "branch": "read=acct:7: read=tidecast:import"}
+
+
+@pytest.fixture
+def files(plain_files, monkeypatch):  # noqa: F811
+    with plain_files["passwords_file"].open("a") as passwords:
+        for user, role in [("gateway", "write"), ("branch", "read")]:
+            monkeypatch.setitem(SECRETS, user, f"secret-of-{user}")
+            passwords.write(f"{user} {role} {SECRETS[user]} {LIMITED[user]}\n")
+    return plain_files
+
+
+@pytest.fixture
+def connect(lab, files):  # noqa: F811
+    def make(user):
+        client = redis.Redis("127.0.0.1", lab.node(0)["port"], username=user, password=SECRETS[user],
+                             ssl=True, ssl_ca_certs=str(files["tls_certificate"]),
+                             single_connection_client=True)
+        client.execute_command("PATIENCE", 10_000_000)
+        return client
+
+    return make
+
+
+def test_a_gateway_may_reserve_exposure_and_not_raise_a_limit(connect):
+    desk, gateway, branch = map(connect, ["desk", "gateway", "branch"])
+    desk.execute_command("WRITE PUTINT limit:7 100 PUT acct:7:a x PUT acct:8:a y")
+    assert gateway.execute_command("WRITE ONCE g 1 DEFAULTINT exposure:7 0 ADD exposure:7 0 5 "
+                                   "ATLEAST limit:7 0 5")
+    assert branch.execute_command("READ acct:7:a")[1] == b"x"
+    forbidden = [(gateway, f"WRITE ONCE g 2 PUT order:1 x {clause}") for clause in [
+        "PUTINT limit:7 900", "ADD limit:7 0 1", "PATCH limit:7 0 x", "REMOVE limit:7", "DEFAULT limit:8 x"]]
+    forbidden += [(branch, command) for command in [
+        "READ acct:7:a acct:8:a", "READAFTER 1 acct:8:a", "READRANGE acct:8:a 0 1", "READINT limit:7 0",
+        "LIST acct: 0", "EXPORT acct:"]]
+    for client, command in forbidden:
+        with pytest.raises(redis.exceptions.NoPermissionError, match="may not"):
+            client.execute_command(command)
+    gateway.execute_command("MULTI")
+    with pytest.raises(redis.exceptions.NoPermissionError):
+        gateway.execute_command("PUTINT limit:7 900")
+    with pytest.raises(redis.exceptions.ExecAbortError):
+        gateway.execute_command("EXEC")
+    assert gateway.execute_command("READINT limit:7 0 order:1 0")[1:] == [100, None]
+
+
+def test_logins_and_admin_commands_are_logged(lab, connect):  # noqa: F811
+    connect("ops").execute_command("HANDOVER", 0)
+    with pytest.raises(redis.RedisError):
+        connect("desk").execute_command("AUTH", "bad\nname", "guess")
+    for line in ["user 'ops' logged in from 127.0.0.1:", "user 'ops' runs HANDOVER '0' from",
+                 "a login failed"]:
+        eventually(lambda: line in lab.log(0))
+    assert "guess" not in lab.log(0) and "\nname" not in lab.log(0)
+
+
+def test_a_reader_exports_a_prefix_at_one_number_while_it_changes(connect, login):  # noqa: F811
+    desk = connect("desk")
+    for start in range(0, 20_000, 1000):
+        desk.execute_command("WRITE", *(word for key in range(start, start + 1000)
+                                        for word in ("PUT", f"acct:8:{key}", "x" * 500)))
+    stopping = threading.Event()
+
+    def count_up():
+        """Every write leaves 30 equal counts, and one key that is named after the count."""
+        for count in range(1, 10**6):
+            clauses = [("PUT", f"acct:7:{key}", f"{count:0200}") for key in range(30)]
+            clauses += [("PUT", f"acct:7:at{count}", f"{count:0200}"), ("REMOVE", f"acct:7:at{count - 1}")]
+            desk.execute_command("WRITE", *(word for clause in clauses for word in clause))
+            if stopping.is_set():
+                return
+
+    writer = threading.Thread(target=count_up)
+    writer.start()
+    try:
+        counts = set()
+        while len(counts) < 5:
+            result = tidecast("export", "-", "--prefix", "acct:7:", *login("branch"))
+            rows = {row["key"]: int(row["value"]) for row in map(json.loads, result.stdout.splitlines())}
+            count = max(rows.values(), default=0)
+            assert not rows or rows == {f"acct:7:{key}": count for key in [*range(30), f"at{count}"]}
+            assert f"as of write {20 + count}." in result.stderr
+            counts.add(count)
+    finally:
+        stopping.set()
+        writer.join()
