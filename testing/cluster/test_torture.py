@@ -52,6 +52,12 @@ def test_no_promise_breaks_under_faults(start_lab, link, seed):
     assert int(lab.info(0)["keys"]) == 0
 
 
+def test_no_promise_breaks_with_one_of_two_networks(start_lab):
+    lab = start_lab(5, "--networks", 2, settings=SMALL)
+    report = lab.run("torture", "--only", "one-network-left", "--seconds", 6, "--seed", 3, *LOAD, timeout=300)
+    assert "Every promise held" in report.stdout
+
+
 def test_a_node_that_ends_by_itself_fails_the_run(lab):
     with running("lab", "torture", "--dir", lab.dir, "--only", "bad-network", *LOAD) as (torture, _):
         lab.run("kill", 6)
