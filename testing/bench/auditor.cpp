@@ -26,7 +26,7 @@ Auditor::Auditor(Setup setup, Findings& findings)
       lags_(setup_.watched, setup_.target.staleness, findings,
             {.each_replica =
                  [this](const Sample& sample, std::size_t node, Instant served) {
-                   in_periods_of(sample.scheduled, node == setup_.victim,
+                   in_periods_of(sample.scheduled, is_victim(node),
                                  [&](Period& period) { period.lags.record(sample, served); });
                  },
              .last_replica =
@@ -85,7 +85,7 @@ void Auditor::count(const Acks& acks) {
 }
 
 void Auditor::count(const Claim& claim) {
-  in_periods_of(claim.began, claim.node == setup_.victim, [&](Period& period) {
+  in_periods_of(claim.began, is_victim(claim.node), [&](Period& period) {
     period.served += claim.served;
     period.refused += claim.refused;
   });

@@ -17,7 +17,7 @@ class Auditor {
     const Schedule& schedule;
     std::vector<std::size_t> watched;
     std::uint64_t stride;  // Writes whose number is a multiple of it are sampled.
-    std::optional<std::size_t> victim;
+    std::vector<std::size_t> victims;
   };
 
   Auditor(Setup setup, Findings& findings);
@@ -51,6 +51,7 @@ class Auditor {
 
   template <class Change>
   void in_periods_of(Instant time, bool victim, Change change);
+  bool is_victim(std::size_t node) const { return std::ranges::count(setup_.victims, node) > 0; }
   Instant scheduled(std::size_t lane, std::uint64_t index) const;
   void count(const Acks& acks);
   void count(const Claim& claim);

@@ -19,6 +19,10 @@ void refuse_contradictions(const Options& options) {
     fail("name a lab with --dir, or else nodes with --server and --table");
   if (options.event != Event::none && (options.dir.empty() || options.writes == 0))
     fail("--event needs a lab (--dir) and writes");
+  if (options.idle_writes > 0 && (options.dir.empty() || options.writes == 0 || moves_primary(options.event)))
+    fail("--idle-writes needs a lab (--dir), writes, and a primary that stays");
+  if (options.victims > 1 && options.event != Event::lossy && options.event != Event::slow)
+    fail("--victims is for the events lossy and slow");
   if (options.valkey != Valkey::no &&
       (!options.dir.empty() || !options.tables.empty() || options.once ||
        options.shape.workload == Workload::fills || options.shape.workload == Workload::trading))

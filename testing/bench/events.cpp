@@ -1,5 +1,6 @@
 #include "bench/events.hpp"
 
+#include <csignal>
 #include <tidecast/reader.hpp>
 
 #include "bench/info.hpp"
@@ -9,12 +10,14 @@ namespace tidecast::bench {
 namespace {
 
 constexpr double kLoss = 0.3;
+// A slow replica runs for a fifth of the time.
+constexpr Duration kSlowRuns = 1ms, kSlowRests = 4ms;
 constexpr Duration kLongestBurst = 5s;
 constexpr Duration kLongestSearch = 5s;  // For a donor.
 // Until the standbys are repaired nothing commits, so replicas serve. They refuse again while they apply it
 // all.
 constexpr Duration kBurstAftermath = 4ms;
-// A primary that paces its commits is still working off the burst then, so refusals are watched for longer.
+// Crowded replicas may still be working off the burst then, so refusals are watched for longer.
 constexpr Duration kBurstBacklog = 200ms;
 constexpr Duration kLongestRecovery = 120s;
 constexpr const char* kCounters[] = {"repair_requests_sent", "frames_retransmitted", "gaps",
@@ -38,15 +41,20 @@ std::size_t last_replica(const Target& target) {
 }  // namespace
 
 Events::Events(const Options& options, const Target& target)
-    : options_(options), target_(target), lab_(options.dir), victim_(victim(options, target)) {}
+    : options_(options), target_(target), lab_(options.dir) {
+  for (const std::size_t node : victims(options, target)) victims_.set(node);
+}
 
 Events::~Events() {
   std::error_code ignored;
   for (const std::filesystem::path& file : saved_) std::filesystem::remove(file, ignored);
 }
 
-std::optional<std::size_t> Events::victim(const Options& options, const Target& target) {
-  return has_victim(options.event) ? std::optional(last_replica(target)) : std::nullopt;
+std::vector<std::size_t> Events::victims(const Options& options, const Target& target) {
+  if (!has_victim(options.event)) return {};
+  const std::vector<std::size_t> replicas = target.replicas(Via::local);
+  if (replicas.size() <= options.victims) fail("this event needs a lab with over {} replicas", options.victims);
+  return {replicas.end() - static_cast<std::ptrdiff_t>(options.victims), replicas.end()};
 }
 
 std::vector<Events::Counts> Events::counts() const {
@@ -81,6 +89,7 @@ Trial Events::play(std::size_t primary) {
     case Event::burst: return burst(fault::everyone());
     case Event::burst_replicas: return burst(plain_replicas());
     case Event::lossy: return lose_frames();
+    case Event::slow: return slow_down();
     case Event::pause: return pause();
     case Event::cut_off: return cut_off();
     case Event::rejoin: return rejoin();
@@ -102,17 +111,35 @@ Trial Events::burst(const fault::NodeSet& nodes) const {
 }
 
 Trial Events::lose_frames() const {
-  lab_.inject(fault::Rule{.to = only(*victim_), .drop = kLoss});
+  lab_.inject(fault::Rule{.to = victims_, .drop = kLoss});
   std::this_thread::sleep_for(options_.event_for.value_or(60s));
   return recover({timed([&] { lab_.inject(fault::Heal{}); })});
+}
+
+Trial Events::slow_down() const {
+  const Duration time = options_.event_for.value_or(60s);
+  // The lab wakes them in any case, should this process die. Its own signals would take too long.
+  lab_.pause(victims_, time + 1s);
+  const std::vector<lab::NodeState> nodes = lab_.state().nodes;
+  const auto signal = [&](int number, Duration then_wait) {
+    for (const lab::NodeState& node : nodes) {
+      if (victims_[node.node] && node.pid) ::kill(*node.pid, number);
+    }
+    std::this_thread::sleep_for(then_wait);
+  };
+  for (const Instant end = Clock::now() + time; Clock::now() < end;) {
+    signal(SIGCONT, kSlowRuns);
+    signal(SIGSTOP, kSlowRests);
+  }
+  return recover({timed([&] { lab_.resume(victims_); })});
 }
 
 Trial Events::pause() const {
   const Duration time = options_.event_for.value_or(300ms);
   // The lab wakes it in any case, should this process die.
-  lab_.pause(only(*victim_), time + 1s);
+  lab_.pause(victims_, time + 1s);
   std::this_thread::sleep_for(time);
-  return recover({timed([&] { lab_.resume(only(*victim_)); })});
+  return recover({timed([&] { lab_.resume(victims_); })});
 }
 
 Trial Events::cut_off() const {
@@ -122,8 +149,8 @@ Trial Events::cut_off() const {
 }
 
 Trial Events::rejoin() const {
-  Trial trial = recover(start_empty(only(*victim_)));
-  const Info info = Info::of(target_.nodes[*victim_].server);
+  Trial trial = recover(start_empty(victims_));
+  const Info info = Info::of(target_.nodes[last_replica(target_)].server);
   trial.victim_bytes = info.number("memory_used");
   trial.snapshot_bytes = info.number("snapshot_catchup_bytes");
   trial.snapshot_time = info.number("snapshot_catchup_us") * 1us;
@@ -131,14 +158,14 @@ Trial Events::rejoin() const {
 }
 
 Trial Events::kill_donor() const {
-  Trial trial = start_empty(only(*victim_));
+  Trial trial = start_empty(victims_);
   trial.lost = find_donor();
   lab_.kill(only(*trial.lost));
   return restart_lost(recover(trial));
 }
 
 Trial Events::pause_donor() const {
-  Trial trial = start_empty(only(*victim_));
+  Trial trial = start_empty(victims_);
   const std::size_t donor = find_donor();
   trial.lost = donor;
   lab_.pause(only(donor), kLongestRecovery);

@@ -29,8 +29,8 @@ class Events {
   // Removes the files that it saved. That can hold up the disk, so it belongs after the load.
   ~Events();
 
-  // The one replica that the event is aimed at.
-  static std::optional<std::size_t> victim(const Options& options, const Target& target);
+  // The replicas that the event is aimed at.
+  static std::vector<std::size_t> victims(const Options& options, const Target& target);
 
   // Returns when every node serves again.
   Trial stage(Auditor& auditor);
@@ -44,6 +44,7 @@ class Events {
   // One for each kind of event. Each returns when every node serves again.
   Trial burst(const fault::NodeSet& nodes) const;
   Trial lose_frames() const;
+  Trial slow_down() const;
   Trial pause() const;
   Trial cut_off() const;
   Trial rejoin() const;
@@ -67,7 +68,7 @@ class Events {
   const Options& options_;
   const Target& target_;
   lab::Lab lab_;
-  std::optional<std::size_t> victim_;
+  fault::NodeSet victims_;
   std::vector<std::filesystem::path> saved_;
 };
 

@@ -18,6 +18,7 @@ enum class Event : std::uint8_t {
   burst,
   burst_replicas,
   lossy,
+  slow,
   pause,
   cut_off,
   rejoin,
@@ -33,7 +34,7 @@ enum class Event : std::uint8_t {
 constexpr bool is_burst(Event event) { return event == Event::burst || event == Event::burst_replicas; }
 constexpr bool moves_primary(Event event) { return event == Event::kill || event == Event::handover; }
 constexpr bool has_victim(Event event) {
-  return event == Event::lossy || event == Event::pause || event == Event::rejoin ||
+  return event == Event::lossy || event == Event::slow || event == Event::pause || event == Event::rejoin ||
          event == Event::donor_kill || event == Event::donor_pause;
 }
 
@@ -53,6 +54,7 @@ struct Options {
   std::optional<double> load_rate;
   double writes = 100'000;
   double reads = 1'000'000;
+  double idle_writes = 0;
   double seconds = 5;
   bool sudden = false;
   Duration silence{};
@@ -62,6 +64,7 @@ struct Options {
 
   Event event = Event::none;
   std::size_t repeat = 1;
+  std::size_t victims = 1;
   std::uint64_t burst_frames = 200;
   std::optional<Duration> event_for;
   std::optional<std::filesystem::path> save_in;

@@ -189,6 +189,7 @@ Report make_report(const Options& options, const Seating& seating, const Results
   report["kept_up"] = kept_up || results.measured.length() == 0s;
   report["writes_unsent"] = results.tally.unsent;
   report["samples_never_served"] = results.tally.unserved_samples;
+  if (options.idle_writes > 0) report["idle_send_to_serve_us"] = quantiles(results.idle_lag);
   report["read_us"] = quantiles(results.read_from_schedule);
   report["read_call_ns"] = quantiles(results.read_alone, 1ns);
   report["observer_sweep_us"] = quantiles(results.sweep);

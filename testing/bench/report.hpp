@@ -28,6 +28,7 @@ struct Results {
   Histogram read_from_schedule;
   Histogram read_alone;
   Histogram sweep;
+  Histogram idle_lag;
   std::vector<Observer::Outage> outages;
   std::vector<Window> disturbances;
   std::vector<Trial> trials;

@@ -44,7 +44,7 @@ Traffic::Traffic(const Options& options, const Target& target, const Seating& se
       stride_(sample_stride(options)),
       schedule_(Clock::now(), options.sudden, options.silence),
       auditor_(
-          {options, target, schedule_, watched(options, target), stride_, Events::victim(options, target)},
+          {options, target, schedule_, watched(options, target), stride_, Events::victims(options, target)},
           findings) {}
 
 void Traffic::run() {
@@ -140,10 +140,18 @@ void Traffic::write(std::span<Writer* const> writers, const Seat& seat, const st
 void Traffic::start_observers() {
   std::vector<std::size_t> nodes = watched(options_, target_);
   // Following a victim to a new table takes milliseconds, which must not count as the others' lag.
-  if (const std::optional<std::size_t> victim = Events::victim(options_, target_)) {
-    std::erase(nodes, *victim);
+  const std::vector<std::size_t> victims = Events::victims(options_, target_);
+  const auto is_victim = [&](std::size_t node) { return std::ranges::count(victims, node) > 0; };
+  if (options_.idle_writes > 0) {
+    std::vector<std::size_t> replicas = target_.replicas(Via::local);
+    std::erase_if(replicas, is_victim);
+    const auto interval = std::chrono::duration_cast<Duration>(1s / options_.idle_writes);
+    idle_writer_.emplace(target_, replicas, interval, schedule_);
+  }
+  if (!victims.empty()) {
+    std::erase_if(nodes, is_victim);
     // Its transfer runs on these cores too, and waking there every 20 us would slow it by a third.
-    observe(std::vector{*victim}, seating_.auditor, /*dozes=*/true);
+    observe(victims, seating_.auditor, /*dozes=*/true);
   }
   const std::size_t threads = std::min(seating_.observers.size(), nodes.size());
   for (std::size_t thread = 0; thread < threads; ++thread)
@@ -165,8 +173,12 @@ void Traffic::observe(std::span<const std::size_t> nodes, const Seat& seat, bool
       return observer->poll();
     };
   }
-  observing_.start("bench-observe", seat, [&seat, poll](const std::stop_token& stop) {
-    while (!stop.stop_requested()) seat.rest(poll());
+  IdleWriter* idle = idle_writer_ && &seat == seating_.observers.data() ? &*idle_writer_ : nullptr;
+  observing_.start("bench-observe", seat, [&seat, poll, idle](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      if (idle) idle->poll();
+      seat.rest(poll());
+    }
   });
 }
 
@@ -211,6 +223,7 @@ Results Traffic::finish() {
   results.disturbances = auditor_.disturbances();
   results.broadcast = broadcast_;
   results.trials = trials_;
+  if (idle_writer_) results.idle_lag = idle_writer_->lags();
   for (const ReadJob& job : read_jobs_) {
     results.read_from_schedule.merge(job.from_schedule);
     results.read_alone.merge(job.alone);

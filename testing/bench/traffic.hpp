@@ -1,5 +1,6 @@
 #pragma once
 
+#include "bench/idle_writer.hpp"
 #include "bench/reads.hpp"
 #include "bench/report.hpp"
 #include "bench/writer.hpp"
@@ -45,6 +46,7 @@ class Traffic {
   std::vector<std::unique_ptr<Writer>> writers_;
   std::deque<ReadJob> read_jobs_;
   std::deque<Observer> observers_;
+  std::optional<IdleWriter> idle_writer_;
   std::vector<Trial> trials_;
   std::optional<Broadcast> broadcast_;
   // Last, and in this order, so that each stops before what it uses or sends to.

@@ -35,6 +35,8 @@ void add_load(CLI::App& app, Options& options) {
                  "Records, named tcbench:HEX or tcb:HEX..., which are overwritten")
       ->check(CLI::Range(1, 1'000'000'000));
   app.add_option("--writes", options.writes, "Writes a second")->check(real_range(0.0, 1e8));
+  app.add_option("--idle-writes", options.idle_writes, "At most this many single writes a second, on one more connection")
+      ->check(real_range(0.0, 1e4));
   app.add_option("--reads", options.reads, "Reads a second, in all")->check(real_range(0.0, 1e10));
   add_choice<Via>(app, "--via", options.via, {{"local", Via::local}, {"resp", Via::resp}},
                   "How to read (local)");
@@ -100,6 +102,7 @@ void add_events(CLI::App& app, Options& options) {
                     {{"burst", Event::burst},
                      {"burst-replicas", Event::burst_replicas},
                      {"lossy", Event::lossy},
+                     {"slow", Event::slow},
                      {"pause", Event::pause},
                      {"cut-off", Event::cut_off},
                      {"rejoin", Event::rejoin},
@@ -112,10 +115,11 @@ void add_events(CLI::App& app, Options& options) {
                      {"export", Event::export_rows}},
                     "A failure or a task to stage under the load");
   app.add_option("--repeat", options.repeat, "How many times")->check(CLI::Range(1, 10'000));
+  app.add_option("--victims", options.victims, "How many replicas are lossy or slow")->check(CLI::Range(1, 4096));
   app.add_option("--burst-frames", options.burst_frames, "How many frames a burst loses")
       ->check(CLI::Range(1, 1'000'000));
   add_time(app, "--event-for", options.event_for,
-           "How long a pause (300ms), a cut (1s) or the loss (60s) lasts");
+           "How long a pause (300ms), a cut (1s) or the loss or slowness (60s) lasts");
   app.add_option("--save-in", options.save_in, "The folder for a backup or an export (the lab's)")
       ->check(CLI::ExistingDirectory);
 }
