@@ -53,7 +53,8 @@ Events::~Events() {
 std::vector<std::size_t> Events::victims(const Options& options, const Target& target) {
   if (!has_victim(options.event)) return {};
   const std::vector<std::size_t> replicas = target.replicas(Via::local);
-  if (replicas.size() <= options.victims) fail("this event needs a lab with over {} replicas", options.victims);
+  if (replicas.size() <= options.victims)
+    fail("this event needs a lab with over {} replicas", options.victims);
   return {replicas.end() - static_cast<std::ptrdiff_t>(options.victims), replicas.end()};
 }
 

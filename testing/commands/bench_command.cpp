@@ -35,7 +35,8 @@ void add_load(CLI::App& app, Options& options) {
                  "Records, named tcbench:HEX or tcb:HEX..., which are overwritten")
       ->check(CLI::Range(1, 1'000'000'000));
   app.add_option("--writes", options.writes, "Writes a second")->check(real_range(0.0, 1e8));
-  app.add_option("--idle-writes", options.idle_writes, "At most this many single writes a second, on one more connection")
+  app.add_option("--idle-writes", options.idle_writes,
+                 "At most this many single writes a second, on one more connection")
       ->check(real_range(0.0, 1e4));
   app.add_option("--reads", options.reads, "Reads a second, in all")->check(real_range(0.0, 1e10));
   add_choice<Via>(app, "--via", options.via, {{"local", Via::local}, {"resp", Via::resp}},
@@ -115,7 +116,8 @@ void add_events(CLI::App& app, Options& options) {
                      {"export", Event::export_rows}},
                     "A failure or a task to stage under the load");
   app.add_option("--repeat", options.repeat, "How many times")->check(CLI::Range(1, 10'000));
-  app.add_option("--victims", options.victims, "How many replicas are lossy or slow")->check(CLI::Range(1, 4096));
+  app.add_option("--victims", options.victims, "How many replicas are lossy or slow")
+      ->check(CLI::Range(1, 4096));
   app.add_option("--burst-frames", options.burst_frames, "How many frames a burst loses")
       ->check(CLI::Range(1, 1'000'000));
   add_time(app, "--event-for", options.event_for,

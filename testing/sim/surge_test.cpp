@@ -31,6 +31,21 @@ void expect_recovery(const Surge& surge) {
 
 TEST(Surge, ATreeRecoversFromAWritersBacklog) { expect_recovery(kSmall); }
 
+TEST(Surge, ATreeOf65RecoversFromAWritersBacklog) {
+  Surge surge = kSmall;
+  surge.nodes = 65;
+  surge.after = 12s;  // Its paths are longer.
+  expect_recovery(surge);
+}
+
+TEST(Surge, SixtyThatWereCutOffAreRepairedByBroadcast) {
+  Surge surge = kSmall;
+  surge.nodes = 65;
+  surge.cut_off = 60;
+  surge.stall = 1s;
+  expect_recovery(surge);
+}
+
 TEST(Surge, ACrowdThatWasCutOffIsRepairedByBroadcast) {
   Surge surge = kSmall;
   surge.cut_off = 12;

@@ -18,9 +18,10 @@ constexpr double kHeadroom = 0.85;
 // A replica that can take less than this share of what the others that are late can is an outlier. Healthy
 // cores of one machine differ by less.
 constexpr double kOutlier = 0.65;
-// The pace rises by this share in the first round after a cut, by twice that in the next, and so on. It
-// passes its old value slowly enough for reports to come before refusals, and doubles in 60 rounds.
-constexpr double kRaise = 0.0004;
+// After a cut the pace rises by this share in a round, and e times as fast after each so many rounds. It
+// passes the old capacity slowly enough for reports to come before refusals, and is ten times as high
+// after 96.
+constexpr double kRaise = 0.002, kRaiseRounds = 25;
 // The lowest pace, in bytes of log a second. Any link carries it.
 constexpr double kFloor = 250e3;
 // Small writes on idle connections may pass the pace, by half of what the headroom leaves.
@@ -32,9 +33,13 @@ constexpr double kRepairShare = 0.5;
 constexpr double kSpacing = 1.5;
 // The share of itself that the gap between frames keeps in a round, unless replicas ask for it again.
 constexpr double kGapKept = 0.95;
-// A replica that is late for this many rounds, with no backlog and no loss, has a longer path and not a
-// queue.
-constexpr int kRoundsToRebase = 16;
+// A late replica measures its capacity over up to this many rounds, which evens out a scheduler's turns.
+constexpr int kRoundsMeasured = 16;
+// A report holds for this many rounds, since a replica that is short of CPU may not run in each.
+constexpr int kRoundsHeld = 4;
+// While a replica that the pace follows refuses reads, writers get this share of its capacity, to end that
+// soon.
+constexpr double kDrain = 0.5;
 // Loss is widespread when this many nodes send a NACK in one round trip of repair. A shared burst draws
 // fewer.
 constexpr std::size_t kManyNodes = 20;
@@ -53,6 +58,8 @@ struct Timing {
   }
   // A pace that no writer reaches is kept this long, so that the next burst finds it.
   Duration memory() const { return 1000 * staleness; }
+  // A replica that is further behind was paused or cut off. Draining its backlog would cost writers too much.
+  Duration longest_drain() const { return 32 * staleness; }
   // Three heartbeats between frames still leave a proof younger than the default bound.
   Duration gap_in_loss() const { return 3 * heartbeat; }
   // Over which the nodes that send NACKs are counted: a few retries, so that steady loss keeps the count up.

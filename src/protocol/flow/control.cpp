@@ -13,12 +13,9 @@ Control::Control(const Timing& timing, Statistics& statistics, Instant now)
       last_asked_(now),
       pace_(timing),
       reserve_(timing.staleness),
-      repairs_(timing.heartbeat),
       askers_(kManyNodes, timing.loss_span()),
       round_began_(now) {
-  capacities_.reserve(kMaxNodes);
-  gaps_.reserve(kMaxNodes);
-  space_frames(0);
+  space_frames({});
 }
 
 Control::~Control() { statistics_ = {statistics_.waited, statistics_.reports}; }
@@ -38,9 +35,9 @@ Wait Control::judge(Instant now, const Demand& demand) {
   if (demand.is_table_behind) return Wait::table;
 
   const Wait wait = judge_by_pace(now, demand);
-  is_on_reserve_ =
-      wait != Wait::none && demand.is_sparse && reserve_.allows(now) && demand.most_bytes <= kSmallWrite;
-  if (!is_on_reserve_) return wait;
+  if (wait == Wait::none || !demand.is_sparse || demand.most_bytes > kSmallWrite || !reserve_.allows(now))
+    return wait;
+  cover<"flow: an idle connection passes the pace">();
   reserve_.spend(now, time_for(demand.most_bytes, kReserve * pace_.bytes_per_second().value()));
   return Wait::none;
 }
@@ -53,7 +50,6 @@ Wait Control::judge_by_pace(Instant now, const Demand& demand) {
   if (pace_.allows(now) && !would_pile_up) return Wait::none;
   cover<"flow: a write waits for the pace">();
   pace_.on_reached(now);
-  was_paced_ = true;
   return would_pile_up ? Wait::standbys : Wait::replicas;
 }
 
@@ -71,65 +67,30 @@ Instant Control::next_frame(Instant last_frame, Cargo cargo) const {
   return last_frame + wait;
 }
 
-bool Control::may_repair(Instant now) {
-  if (!are_links_overrun_ || repairs_.allows(now)) return true;
-  cover<"flow: a repair waits for the pace">();
-  pace_.on_reached(now);
-  return false;
-}
-
-void Control::on_repaired(Instant now, std::uint64_t bytes) {
-  if (are_links_overrun_)
-    repairs_.spend(now, time_for(bytes, kRepairShare * pace_.bytes_per_second().value()));
-  pace_.on_repaired(now, bytes, are_links_overrun_);
-}
-
 void Control::on_report(NodeId node, const Report& report) {
+  require(node < kMaxNodes, "a report is from a node");
   statistics_.reports++;
-  if (has_reported_[node]) return;
-  has_reported_[node] = true;
-  if (report.is_late) capacities_.push_back(static_cast<double>(report.capacity));
-  gaps_.push_back(report.is_late ? timing_.heartbeat : Duration(report.gap_ns));
-  overrun_ += report.is_overrun != 0;
-  far_behind_ += report.is_far_behind != 0;
+  reports_.add(node, report);
 }
 
 void Control::poll(Instant now) {
-  const Duration round = timing_.round(advice_.plain_replicas);
-  if (now < round_began_ + round) return;
-  const std::size_t few = tolerated(advice_.plain_replicas);
-  std::ranges::sort(capacities_);
-  pace_.end_round(round_began_, now, capacities_, few);
-  if (capacities_.size() > few) are_links_overrun_ = overrun_ > few;
-  are_links_overrun_ &= pace_.bytes_per_second().has_value();
+  if (now < round_began_ + timing_.round(advice_.plain_replicas)) return;
+  const Summary& summary = reports_.end_round(advice_.plain_replicas);
+  const bool is_paced = pace_.was_reached_since(round_began_);
+  pace_.end_round(round_began_, now, summary);
   statistics_.pace = static_cast<std::uint64_t>(pace_.bytes_per_second().value_or(0));
-  space_frames(few);
-  if (far_behind_ > few) {
-    cover<"flow: many replicas are far behind">();
-    many_behind_until_ = now + timing_.loss_span() + round;
-  }
-  advice_.many_are_behind = now < many_behind_until_;
-
+  // Writers should not wait while frames cost more than they must.
+  space_frames(is_paced ? timing_.heartbeat : summary.gap);
+  if (summary.many_are_behind) cover<"flow: many replicas are far behind">();
+  advice_.many_are_behind = summary.many_are_behind;
   round_began_ = now;
-  has_reported_.reset();
-  capacities_.clear();
-  gaps_.clear();
-  overrun_ = far_behind_ = 0;
-  was_paced_ = false;
 }
 
 // Each frame costs every receiver some time, whatever it carries. Frames that wait for a replica, one behind
 // another, could have been one at no cost in lag.
-void Control::space_frames(std::size_t tolerated) {
-  auto gap = std::chrono::duration_cast<Duration>(kGapKept * statistics_.gap);
-  if (gaps_.size() > tolerated) {
-    cover<"flow: replicas ask for a wider gap">();
-    const auto needed = gaps_.begin() + static_cast<std::ptrdiff_t>(tolerated);
-    std::ranges::nth_element(gaps_, needed, std::greater{});
-    gap = std::max(gap, *needed);
-  }
-  // Writers should not wait while frames cost more than they must.
-  if (was_paced_) gap = timing_.heartbeat;
+void Control::space_frames(Duration needed) {
+  if (needed > statistics_.gap) cover<"flow: the gap between frames grows">();
+  const Duration gap = std::max(std::chrono::duration_cast<Duration>(kGapKept * statistics_.gap), needed);
   statistics_.gap = std::max(std::min(gap, timing_.heartbeat), timing_.frame_gap);
   advice_.gap_ns = static_cast<std::uint32_t>(std::min<std::int64_t>(statistics_.gap.count(), UINT32_MAX));
 }

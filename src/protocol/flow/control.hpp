@@ -1,11 +1,9 @@
 #pragma once
 
-#include <bitset>
-#include <vector>
-
 #include "flow/headcount.hpp"
 #include "flow/messages.hpp"
 #include "flow/pace.hpp"
+#include "flow/reports.hpp"
 #include "flow/statistics.hpp"
 
 namespace tidecast::flow {
@@ -13,7 +11,7 @@ namespace tidecast::flow {
 // A write that is next to be decided, and how far the primary's log runs ahead of those that follow it.
 struct Demand {
   std::uint64_t most_bytes = 0;  // That it can add to the log.
-  bool is_sparse = false;        // Its connection has no other write under way.
+  bool is_sparse = false;        // Its connection has no other write waiting.
 
   bool is_opening = false;
   bool is_handing_over = false;
@@ -42,8 +40,8 @@ class Control {
   void on_written(Instant now, std::uint64_t bytes);
   // When the next frame may leave, if it is not full. A full one leaves at once.
   Instant next_frame(Instant last_frame, Cargo cargo) const;
-  bool may_repair(Instant now);
-  void on_repaired(Instant now, std::uint64_t bytes);
+  bool may_repair(Instant now) { return pace_.allows_repair(now); }
+  void on_repaired(Instant now, std::uint64_t bytes) { pace_.on_repaired(now, bytes); }
 
   void on_report(NodeId node, const Report& report);
   void on_nack(Instant now, NodeId node) { askers_.add(now, node); }
@@ -59,7 +57,7 @@ class Control {
  private:
   Wait judge(Instant now, const Demand& demand);
   Wait judge_by_pace(Instant now, const Demand& demand);
-  void space_frames(std::size_t tolerated);
+  void space_frames(Duration needed);
 
   const Timing timing_;
   Statistics& statistics_;
@@ -67,19 +65,10 @@ class Control {
   Advice advice_;
 
   Pace pace_;
-  Budget reserve_, repairs_;
-  bool are_links_overrun_ = false;  // When replicas were last late, so that repairs count against the pace.
-  bool is_on_reserve_ = false;
+  Budget reserve_;  // By which small writes on idle connections may overdraw the pace.
   Headcount askers_;
-
-  // Of this round. Each node counts once.
+  Reports reports_;
   Instant round_began_;
-  std::bitset<kMaxNodes> has_reported_;
-  std::vector<double> capacities_;
-  std::vector<Duration> gaps_;
-  std::size_t overrun_ = 0, far_behind_ = 0;
-  bool was_paced_ = false;
-  Instant many_behind_until_{};
 };
 
 }  // namespace tidecast::flow

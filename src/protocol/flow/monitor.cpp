@@ -8,21 +8,39 @@
 
 namespace tidecast::flow {
 
-void Monitor::on_frame(freshness::Stamp stamp, const Advice& advice, std::size_t bytes) {
-  if (lateness_) lateness_->received += bytes;
+void Monitor::on_frame(freshness::Stamp stamp, const Advice& advice, std::size_t bytes, bool is_repair) {
+  received_ += bytes;
+  if (lateness_ && !is_repair) lateness_->lost -= static_cast<std::int64_t>(bytes);
   if (stamp < newest_) return;
   newest_ = stamp;
   advice_ = advice;
 }
 
 std::optional<Report> Monitor::on_turn(Instant now, const State& state) {
+  if (lateness_) (was_busy_ ? lateness_->busy : lateness_->idle) += now - last_turn_;
+  last_turn_ = now;
+  was_busy_ = state.applied > last_.applied;
+  if (was_busy_ || newest_ > timed_) count_progress(now, state);
   if (newest_ > timed_) on_newest_frame(now, state);
   if (sample_) time_sample(now, state);
-  if (lateness_) {
-    lateness_->ran_dry |= state.applied >= state.applicable;
-    lateness_->had_gaps |= state.has_gaps;
-  }
   return now < round_ends_ ? std::nullopt : end_round(now, state);
+}
+
+void Monitor::count_progress(Instant now, const State& state) {
+  if (lateness_) {
+    const std::uint64_t sent = std::max(state.sent, last_.sent) - last_.sent;
+    Progress step{now - last_progress_, static_cast<double>(received_),
+                  static_cast<double>(std::max(state.applied, last_.applied) - last_.applied)};
+    if (step.time > lateness_->slowest.time) std::swap(step, lateness_->slowest);
+    Progress& sum = lateness_->sum;
+    sum = {sum.time + step.time, sum.received + step.received, sum.applied + step.applied};
+    lateness_->had_backlog &= state.applied < state.applicable;
+    lateness_->sent += sent;
+    lateness_->lost += static_cast<std::int64_t>(sent);
+  }
+  received_ = 0;
+  last_ = state;
+  last_progress_ = now;
 }
 
 void Monitor::on_newest_frame(Instant now, const State& state) {
@@ -30,10 +48,8 @@ void Monitor::on_newest_frame(Instant now, const State& state) {
   const Duration since_base(std::min<std::uint64_t>(newest_ - base_stamp_, timing_.memory().count()));
   // It allows for a clock that runs fast, which would otherwise pass for a growing queue.
   const Instant due = base_arrival_ + since_base + since_base / freshness::kDriftDivisor;
-  const bool starts_again = since_base == timing_.memory() || rounds_only_delayed_ >= kRoundsToRebase;
-  if (starts_again) rounds_only_delayed_ = 0;
   base_stamp_ = newest_;
-  base_arrival_ = starts_again ? now : std::min(due, now);
+  base_arrival_ = since_base == timing_.memory() ? now : std::min(due, now);
   if (sample_) return;
   sample_ = Sample{base_arrival_, state.applicable, state.applicable > sampled_};
   sampled_ = state.applicable;
@@ -42,16 +58,16 @@ void Monitor::on_newest_frame(Instant now, const State& state) {
 void Monitor::time_sample(Instant now, const State& state) {
   const Duration wait = now - sample_->due;
   const bool is_done = state.applied >= sample_->applicable;
+  wait_ = is_done ? wait : std::max(wait_, wait);
   if (wait > timing_.late()) {
-    if (!lateness_) lateness_ = Lateness{now, state.applied};
+    if (!lateness_) lateness_ = Lateness{.worst_wait = wait_};
   } else if (is_done) {
     lateness_.reset();
-    rounds_only_delayed_ = 0;
   }
   if (!is_done) return;
   if (sample_->has_work) {
     // Clipped, so that one stall does not pass for a busy processor.
-    waits_ += std::min<Duration>(wait, 2 * Duration(advice_.gap_ns) + timing_.frame_gap);
+    waits_ += std::min<Duration>(wait_, 2 * Duration(advice_.gap_ns) + timing_.frame_gap);
     samples_++;
   }
   sample_.reset();
@@ -65,28 +81,35 @@ std::optional<Report> Monitor::end_round(Instant now, const State& state) {
     const Duration mean = std::exchange(waits_, {}) / std::exchange(samples_, 0);
     report.gap_ns = static_cast<std::uint32_t>(std::min<double>(kSpacing * mean.count(), UINT32_MAX));
   }
-  if (lateness_ && now - lateness_->since >= round / 2) {
-    report.capacity = measure_capacity(now, state);
-    report.is_late = 1;
-    report.is_overrun = lateness_->ran_dry && lateness_->had_gaps;
-    // If no frame is waiting, the next one decides whether it is still late.
-    lateness_ = sample_ ? std::optional(Lateness{now, state.applied}) : std::nullopt;
-  }
+  if (lateness_) judge_lateness(round, report);
   const bool needs_wider_gap = report.gap_ns > advice_.gap_ns && Duration(advice_.gap_ns) < timing_.heartbeat;
   return report.is_late || report.is_far_behind || needs_wider_gap ? std::optional(report) : std::nullopt;
 }
 
-std::uint64_t Monitor::measure_capacity(Instant now, const State& state) {
-  require(now > lateness_->since, "a capacity is measured over some time");
-  std::uint64_t bytes = lateness_->received;
-  if (lateness_->ran_dry) {
-    cover<"flow: late for want of bandwidth">();
-  } else {
-    cover<"flow: late for want of CPU">();
-    bytes = std::max(state.applied, lateness_->applied) - lateness_->applied;
+// What it takes while late is all that it can take, unless it is late because its path is long. That does not
+// grow worse, so a replica with time to spare speaks only while it does, or while frames overflow on their
+// way.
+void Monitor::judge_lateness(Duration round, Report& report) {
+  Lateness& late = *lateness_;
+  if (late.sum.time < round / 2) return;
+  const bool is_worse = wait_ > late.worst_wait + late.slowest.time + timing_.late() / 4;
+  const bool is_losing = static_cast<double>(late.lost) > (1 - kHeadroom) * static_cast<double>(late.sent);
+  const bool has_time = late.idle > (1 - kHeadroom) * (late.idle + late.busy);
+  if (!has_time) cover<"flow: late for want of CPU">();
+  if (has_time && is_worse) cover<"flow: late for want of bandwidth">();
+  if (!has_time || is_worse || is_losing) {
+    report.is_late = 1;
+    report.is_overrun = has_time && late.lost > 0;
+    report.is_unsteady = late.slowest.time > 2 * timing_.staleness;
+    report.wait_us = static_cast<std::uint32_t>(std::min<std::int64_t>(wait_ / 1us, UINT32_MAX));
+    const double taken = !has_time && late.had_backlog ? late.sum.applied : late.sum.received;
+    report.capacity = static_cast<std::uint64_t>(taken / to_seconds(late.sum.time));
+    late.worst_wait = std::max(late.worst_wait, wait_);
   }
-  rounds_only_delayed_ = lateness_->ran_dry && !lateness_->had_gaps ? rounds_only_delayed_ + 1 : 0;
-  return static_cast<std::uint64_t>(static_cast<double>(bytes) / to_seconds(now - lateness_->since));
+  const auto fade = [by = late.sum.time > kRoundsMeasured * round ? 2 : 1](const Progress& progress) {
+    return Progress{progress.time / by, progress.received / by, progress.applied / by};
+  };
+  late = {fade(late.sum), fade(late.slowest), late.worst_wait};
 }
 
 }  // namespace tidecast::flow

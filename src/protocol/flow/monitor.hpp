@@ -15,13 +15,13 @@ class Monitor {
   explicit Monitor(const Timing& timing) : timing_(timing) {}
 
   // Any frame with `bytes` of the log.
-  void on_frame(freshness::Stamp stamp, const Advice& advice, std::size_t bytes);
+  void on_frame(freshness::Stamp stamp, const Advice& advice, std::size_t bytes, bool is_repair);
   const Advice& advice() const { return advice_; }
 
   struct State {
+    Position sent;        // By the primary, as far as is known.
     Position applicable;  // Both committed and here.
     Position applied;
-    bool has_gaps = false;
     bool is_far_behind = false;
   };
   // After each turn's applying. Returns what to tell the primary, if anything.
@@ -34,19 +34,27 @@ class Monitor {
     Position applicable;
     bool has_work = false;
   };
-  // While no frame has been on time, and at most since the last report.
+  struct Progress {
+    Duration time{};
+    double received = 0, applied = 0;
+  };
+  // While no frame has been on time.
   struct Lateness {
-    Instant since;
-    Position applied;
-    std::uint64_t received = 0;
-    bool ran_dry = false;  // Of work, so it is the network that holds it back.
-    bool had_gaps = false;
+    // The step that took longest is kept out of the sum: one stall says nothing of its speed.
+    Progress sum, slowest;
+    Duration worst_wait{};  // When it began, or was last reported.
+    // Of this round.
+    Duration idle{}, busy{};  // After turns that applied nothing, and after the others.
+    bool had_backlog = true;  // After every turn.
+    std::int64_t lost = 0;    // Bytes that were sent and did not come,
+    std::uint64_t sent = 0;   // of these.
   };
 
   void on_newest_frame(Instant now, const State& state);
   void time_sample(Instant now, const State& state);
   std::optional<Report> end_round(Instant now, const State& state);
-  std::uint64_t measure_capacity(Instant now, const State& state);
+  void count_progress(Instant now, const State& state);
+  void judge_lateness(Duration round, Report& report);
 
   const Timing timing_;
   Advice advice_;
@@ -57,8 +65,12 @@ class Monitor {
 
   std::optional<Sample> sample_;
   Position sampled_;  // The last sample's `applicable`.
+  Duration wait_{};   // Of the last sample that ended, or of this one if that is longer already.
   std::optional<Lateness> lateness_;
-  int rounds_only_delayed_ = 0;
+  std::uint64_t received_ = 0;  // In this turn.
+  State last_;                  // When a frame last came or bytes were applied.
+  Instant last_progress_, last_turn_;
+  bool was_busy_ = false;
 
   Instant round_ends_{};
   Duration waits_{};  // The sum over this round's samples with work,

@@ -1,10 +1,9 @@
 #pragma once
 
 #include <optional>
-#include <span>
 
 #include "base/budget.hpp"
-#include "flow/constants.hpp"
+#include "flow/reports.hpp"
 
 namespace tidecast::flow {
 
@@ -14,25 +13,34 @@ namespace tidecast::flow {
 // Invariant: a pace is at least kFloor.
 class Pace {
  public:
-  explicit Pace(const Timing& timing) : timing_(timing), budget_(timing.late()) {}
+  explicit Pace(const Timing& timing) : timing_(timing), budget_(timing.late()), repairs_(timing.heartbeat) {}
 
   std::optional<double> bytes_per_second() const { return rate_; }
   bool allows(Instant now) const { return !rate_ || budget_.allows(now); }
   Instant free_at() const { return budget_.free_at(); }
 
   void on_written(Instant now, std::uint64_t bytes);
-  void on_repaired(Instant now, std::uint64_t bytes, bool is_charged);
   // A writer has had to wait for it.
   void on_reached(Instant now) { last_reached_ = now; }
-  // `capacities` are those of the replicas that were late in the round, in rising order.
-  void end_round(Instant began, Instant now, std::span<const double> capacities, std::size_t tolerated);
+  bool was_reached_since(Instant time) const { return rate_ && last_reached_ >= time; }
+
+  // Repairs count against it only once links have been overrun.
+  bool allows_repair(Instant now);
+  void on_repaired(Instant now, std::uint64_t bytes);
+
+  void end_round(Instant began, Instant now, const Summary& summary);
 
  private:
-  void on_overload(Instant now, double capacity);
+  static constexpr double kNone = 1e11;  // No link carries this much.
+
+  void on_overload(Instant now, const Summary& summary);
+  void suit(const Report& report);
 
   const Timing timing_;
   std::optional<double> rate_;
-  Budget budget_;
+  Budget budget_, repairs_;
+  bool covers_repairs_ = false;
+  double drain_rate_ = kNone;  // For this round only.
   std::uint64_t written_ = 0;  // In this round.
   int raises_ = 0;             // Since the last cut.
   Instant started_{}, last_reached_{};

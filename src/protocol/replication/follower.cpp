@@ -73,7 +73,7 @@ void Follower::on_frame(Instant now, const Marks& marks, Bytes bytes, bool is_re
   context_.counters.gaps += gaps_.expect(marks.position);
   store(now, marks.position, bytes, is_repair);
   context_.counters.gaps += gaps_.expect(marks.sent);
-  monitor_.on_frame(marks.stamp, marks.advice, bytes.size());
+  monitor_.on_frame(marks.stamp, marks.advice, bytes.size(), is_repair);
 }
 
 bool Follower::take_fetched(Instant now) {
@@ -188,8 +188,8 @@ void Follower::check_hash(Instant now) {
 
 void Follower::report_flow(Instant now) {
   const Log& log = context_.log;
-  const flow::Monitor::State state{std::min(log.committed(), log.end().position), log.applied().position,
-                                   !gaps_.empty(), catch_up_.is_far_behind()};
+  const flow::Monitor::State state{gaps_.known(), std::min(log.committed(), log.end().position),
+                                   log.applied().position, catch_up_.is_far_behind()};
   if (const auto report = monitor_.on_turn(now, state))
     context_.send(primary_, frame::Kind::flow_report, FlowReport{epoch_, *report});
 }

@@ -20,8 +20,6 @@
 namespace tidecast::node {
 namespace {
 
-constexpr std::uint64_t kShortBacklogBytes = 1 << 20;
-
 // One incarnation: its parts in the order that they depend on each other, and the loop that turns them.
 // NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding)
 class Node final : Steward::Ward {
@@ -113,13 +111,9 @@ class Node final : Steward::Ward {
     return worked;
   }
 
-  // A replica that has applied a frame lets the others on its core apply theirs. It keeps the core for a
-  // short backlog, which is cheaper to work off at once, but not for a long one, which would starve them.
-  bool should_give_way() const {
-    if (config_.idle != Idle::yield || peer_.is_primary()) return false;
-    const replication::Log& log = peer_.log();
-    return !log.can_apply() || log.committed() - log.applied().position >= kShortBacklogBytes;
-  }
+  // Replicas that share a core take short turns. One that kept the core for its backlog would make the others
+  // late, and flow control could not tell that from a stall.
+  bool should_give_way() const { return config_.idle == Idle::yield && !peer_.is_primary(); }
 
   void idle() {
     switch (config_.idle) {

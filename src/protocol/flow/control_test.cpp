@@ -1,0 +1,142 @@
+#include "flow/control.hpp"
+
+#include <gtest/gtest.h>
+
+#include <functional>
+
+#include "flow/monitor.hpp"
+
+namespace tidecast::flow {
+namespace {
+
+constexpr Timing kTiming{1ms, 100us, 10us, 50us, 600us};
+constexpr Duration kStep = 10us;
+constexpr std::uint64_t kBatch = 2000;  // One in each step is 200 MB/s.
+
+// A primary of 60 plain replicas, whose writers always have more.
+class Flow : public testing::Test {
+ protected:
+  Flow() { control.set_plain_replicas(60); }
+
+  // Returns the bytes a second that were admitted, while the first `count` replicas kept sending `report`.
+  double run(Duration length, NodeId count = 0, const Report& report = {}, std::uint64_t written = kBatch) {
+    std::uint64_t admitted = 0;
+    for (const Instant end = now + length; now < end; now += kStep) {
+      if (now.time_since_epoch() % 500us == 0s) {
+        for (NodeId node = 0; node < count; node++) control.on_report(kVoters + node, report);
+      }
+      control.poll(now);
+      if (control.admit(now, {.most_bytes = kBatch, .room = kBatch}) != Wait::none) continue;
+      control.on_written(now, written);
+      admitted += kBatch;
+    }
+    return static_cast<double>(admitted) / to_seconds(length);
+  }
+  static Report late(std::uint64_t capacity) {
+    return {.capacity = capacity, .gap_ns = 500'000, .is_late = 1};
+  }
+
+  Instant now{1000s};
+  Statistics statistics;
+  Control control{kTiming, statistics, now};
+};
+
+TEST_F(Flow, ATenthOfTheReplicasDelayNoWriteAndNoFrame) {
+  EXPECT_DOUBLE_EQ(run(100ms, 6, late(1000)), 200e6);
+  EXPECT_EQ(statistics.gap, kTiming.frame_gap);
+}
+
+TEST_F(Flow, MoreSetThePaceForAsLongAsTheyAreLateAndNoLonger) {
+  run(5s, 7, late(20'000'000));
+  EXPECT_NEAR(run(100ms, 7, late(20'000'000)), kHeadroom * 20e6, 0.3e6);
+  EXPECT_EQ(statistics.gap, kTiming.heartbeat);
+  run(80ms);
+  EXPECT_DOUBLE_EQ(run(10ms), 200e6);
+  run(1100ms);
+  EXPECT_EQ(statistics.pace, 0U);
+  EXPECT_EQ(statistics.gap, kTiming.frame_gap);
+}
+
+TEST_F(Flow, ReplicasThatAreGainingDoNotCount) {
+  run(100ms, 60, late(300'000'000));
+  EXPECT_EQ(statistics.pace, 0U);
+}
+
+TEST_F(Flow, OneThatKeepsStallingDoesNotLowerThePace) {
+  run(1s, 7, late(20'000'000));
+  run(200ms, 1, {.capacity = 15'000'000, .is_late = 1, .is_unsteady = 1});
+  EXPECT_DOUBLE_EQ(run(10ms), 200e6);
+}
+
+TEST_F(Flow, ThePaceHasAFloorAndAnIdleConnectionPassesIt) {
+  run(10ms, 60, late(0));
+  EXPECT_NEAR(run(1s, 60, late(0)), kFloor, kFloor / 20);
+  EXPECT_EQ(control.admit(now, {.most_bytes = 100, .room = 100}), Wait::replicas);
+  EXPECT_EQ(control.admit(now, {.most_bytes = 100, .is_sparse = true, .room = 100}), Wait::none);
+}
+
+// Otherwise clients that give up on a long queue and send again would lengthen it for ever.
+TEST_F(Flow, WritesThatAddNothingToTheLogTakeNothingFromThePace) {
+  run(10ms, 60, late(20'000'000));
+  run(1ms, 60, late(20'000'000), 0);
+  EXPECT_DOUBLE_EQ(run(10ms, 60, late(20'000'000), 0), 200e6);
+}
+
+TEST_F(Flow, EachWaitIsCountedUnderItsReason) {
+  EXPECT_EQ(control.admit(now, {.is_opening = true}), Wait::opening);
+  EXPECT_EQ(control.admit(now += 1ms, {.most_bytes = 1, .uncommitted = kMostUncommitted}), Wait::standbys);
+  EXPECT_EQ(control.admit(now += 2ms, {.most_bytes = 2, .room = 1}), Wait::disks);
+  EXPECT_EQ(control.admit(now += 3ms, {.is_table_behind = true}), Wait::table);
+  EXPECT_EQ(control.admit(now += 4ms, {.is_handing_over = true}), Wait::handover);
+  EXPECT_EQ(control.admit(now += 5ms, {}), Wait::none);
+  EXPECT_EQ(control.admit(now += 6ms, {}), Wait::none);
+  const std::array<Duration, 7> expected{0ms, 1ms, 5ms, 2ms, 3ms, 4ms, 0ms};
+  EXPECT_EQ(statistics.waited, expected);
+}
+
+TEST_F(Flow, FramesAreFewerOnlyWhileManyNodesSendNacks) {
+  for (int count = 0; count < 100; count++) control.on_nack(now, 7);
+  EXPECT_EQ(control.next_frame(now, Cargo::news), now + kTiming.frame_gap);
+  for (NodeId node = 5; node < 35; node++) control.on_nack(now, node);
+  EXPECT_EQ(control.next_frame(now, Cargo::news), now + kTiming.gap_in_loss());
+  EXPECT_EQ(control.next_frame(now + 10ms, Cargo::news), now + 10ms + kTiming.frame_gap);
+}
+
+// A replica of `replicas` that gets 1,000 bytes in each step, and applies what `speed` says. Returns its
+// reports.
+std::vector<Report> follow(std::uint16_t replicas, const std::function<std::uint64_t(Duration)>& speed) {
+  Monitor monitor(kTiming);
+  const freshness::Stamper stamper(0);
+  std::vector<Report> reports;
+  Position sent, applied;
+  for (Duration time{}; time < 100ms; time += kStep) {
+    const Instant now = Instant{1000s} + time;
+    sent = sent + 1000;
+    monitor.on_frame(stamper.at(now), {100'000, replicas}, 1000, false);
+    if (speed(time) == 0) continue;  // It does not run.
+    applied = std::min(sent, applied + speed(time));
+    if (const auto report = monitor.on_turn(now, {sent, sent, applied})) reports.push_back(*report);
+  }
+  return reports;
+}
+
+TEST(Monitor, IsSilentWhileItKeepsUp) {
+  EXPECT_TRUE(follow(60, [](Duration) { return 1000; }).empty());
+}
+
+TEST(Monitor, OneStallDoesNotLowerTheCapacityThatItReports) {
+  const auto reports = follow(60, [](Duration time) { return time > 50ms && time < 53ms ? 0 : 500; });
+  ASSERT_GT(reports.size(), 100U);
+  for (const Report& report : reports) EXPECT_NEAR(report.capacity, 50e6, 1e6);
+}
+
+TEST(Monitor, ReportsFromAllReplicasAreNoMoreInALargeCluster) {
+  for (const std::uint16_t replicas : {16, 64, 1000}) {
+    const std::size_t in_all = replicas * follow(replicas, [](Duration) { return 500; }).size();
+    EXPECT_GT(in_all, 0U);
+    EXPECT_LE(in_all, 8 * (100ms / kTiming.heartbeat));
+  }
+}
+
+}  // namespace
+}  // namespace tidecast::flow

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <vector>
+
+#include "base/types.hpp"
+#include "flow/constants.hpp"
+#include "flow/messages.hpp"
+
+namespace tidecast::flow {
+
+// What the replicas say, with each counted once. "Many" are more than the tolerated few.
+struct Summary {
+  std::size_t tolerated = 0;
+  std::vector<Report> late;  // In rising order of capacity.
+  bool many_are_overrun = false, many_are_behind = false;
+  Duration gap{};  // That many asked for in the last round.
+
+  bool many_are_late() const { return late.size() > tolerated; }
+};
+
+// The reports of the last few rounds. Their cost is in proportion to their number, not to that of the nodes.
+class Reports {
+ public:
+  void add(NodeId node, const Report& report) { entries_.push_back({node, 0, report}); }
+  // Valid until the next call.
+  const Summary& end_round(std::size_t plain_replicas);
+
+ private:
+  struct Entry {
+    NodeId node;
+    int age;  // In rounds.
+    Report report;
+  };
+
+  void keep_newest_of_each_node();
+
+  std::vector<Entry> entries_;  // In order of arrival.
+  std::vector<Duration> gaps_;
+  Summary summary_;
+};
+
+}  // namespace tidecast::flow

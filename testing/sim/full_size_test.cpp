@@ -1,0 +1,205 @@
+// 65 nodes with the default timers and a finite speed, under steady writes: the failures that the design is
+// for, and what flow control promises.
+#include <gtest/gtest.h>
+
+#include "sim/steady_writer.hpp"
+
+namespace tidecast::sim {
+namespace {
+
+using replication::Counters;
+
+constexpr NodeId kNodes = 65;
+constexpr double kRate = 50e6;  // Bytes a second. A node at full speed applies four times that.
+
+fault::NodeSet last(NodeId count) { return fault::everyone() << (kNodes - count); }
+
+class FullSize : public testing::Test {
+ protected:
+  void SetUp() override {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+    GTEST_SKIP() << "it has one thread, and would take minutes";
+#endif
+    trial.emplace(world, scenario);
+    trial->await_answers();
+    trial->stop_writing();
+    trial->run_for(10ms);
+    writer.emplace(trial->cluster, SteadyWriter::Load{kRate, 1000, 20us});
+    run(3ms);
+  }
+
+  struct Phase {
+    double written = 0;   // As a share of kRate.
+    double refusing = 0;  // The share of the nodes watched, on average.
+    Duration paced{};
+    std::uint64_t nacks = 0, repairs = 0, reports = 0, transfers = 0;
+  };
+  Phase run(Duration length, const fault::NodeSet& watched = fault::everyone()) {
+    const Counters& counters = process(0).peer().counters();
+    const Counters before = counters;
+    const double written_before = writer->written();
+    const std::uint64_t transfers_before = transfers();
+    const double refusing = writer->write_for(length, watched);
+    const auto pace = static_cast<std::size_t>(flow::Wait::replicas);
+    const Phase phase{(writer->written() - written_before) / to_seconds(length) / kRate,
+                      refusing,
+                      counters.flow.waited[pace] - before.flow.waited[pace],
+                      counters.repair_requests_received - before.repair_requests_received,
+                      counters.frames_retransmitted - before.frames_retransmitted,
+                      counters.flow.reports - before.flow.reports,
+                      transfers() - transfers_before};
+    return phase;
+  }
+
+  std::uint64_t transfers() const {
+    return world.coverage[index_of(Event::log_fetch)] + world.coverage[index_of(Event::snapshot_fetch)];
+  }
+  Process& process(NodeId node) { return *trial->cluster.machines[node].process; }
+  void impose(const fault::Change& change, Duration length) { trial->cluster.network.impose(change, length); }
+  // Leaves them the time to apply about `share` of kRate.
+  void slow(const fault::NodeSet& nodes, double share) {
+    for (Machine& machine : trial->cluster.machines) {
+      if (nodes[machine.node]) machine.slowdown = 4 / share;
+    }
+  }
+
+  World world{1};
+  const Scenario scenario{.nodes = kNodes,
+                          .mtu = 9000,
+                          .ring_bytes = 4 << 20,
+                          .receive_frames = 256,
+                          .frame_cost = 200ns,
+                          .apply_cost = 5us,
+                          .transfer_step = 20us,
+                          .checkpoint_after = SIZE_MAX,
+                          .retain_log = 64 << 20,
+                          .send_gap = 5ms};
+  std::optional<Trial> trial;
+  std::optional<SteadyWriter> writer;
+};
+
+TEST_F(FullSize, ABurstLostEverywhereIsSentAgainOnce) {
+  impose(fault::Burst{fault::everyone(), 200}, 15ms);
+  const Phase phase = run(18ms);
+  EXPECT_LE(phase.nacks, 8U);
+  EXPECT_LE(phase.repairs, 200U);
+  EXPECT_EQ(phase.transfers, 0U);
+  EXPECT_GT(phase.written, 0.95);
+  EXPECT_EQ(run(3ms).refusing, 0);
+}
+
+TEST_F(FullSize, ABurstLostAtThePlainReplicasDrawsFewNacksAndDelaysNoWrite) {
+  impose(fault::Burst{last(60), 200}, 15ms);
+  const Phase phase = run(14ms);
+  EXPECT_LE(phase.nacks, 16U);
+  EXPECT_LE(phase.repairs, 200U);
+  EXPECT_EQ(phase.transfers, 0U);
+  EXPECT_EQ(phase.paced, 0s);
+  EXPECT_EQ(run(3ms).refusing, 0);
+}
+
+TEST_F(FullSize, AReplicaPausedForLongerThanTheBufferLastsCatchesUpAlone) {
+  process(kNodes - 1).pause_until(world.now() + 300ms);
+  run(300ms);
+  const Phase phase = run(150ms, ~last(1));
+  EXPECT_GE(phase.transfers, 1U);
+  EXPECT_EQ(phase.paced, 0s);
+  EXPECT_EQ(phase.refusing, 0);
+  EXPECT_EQ(run(3ms).refusing, 0);
+}
+
+TEST_F(FullSize, ASlowConsumerWhoseRingRunsDryFindsItsGapsAndSlowsNobody) {
+  slow(last(1), 0.01);
+  const Phase phase = run(60ms, ~last(1));
+  EXPECT_GT(world.coverage[index_of(Event::ring_overrun)], 0U);
+  EXPECT_EQ(phase.paced, 0s);
+  EXPECT_EQ(phase.refusing, 0);
+  EXPECT_FALSE(process(kNodes - 1).is_serving());
+  slow(last(1), 4);
+  run(50ms);
+  EXPECT_GT(process(kNodes - 1).peer().counters().gaps, 0U);
+  EXPECT_EQ(run(3ms).refusing, 0);
+}
+
+TEST_F(FullSize, ATenthOfTheReplicasMayBeSlow) {
+  slow(last(6), 0.7);
+  const Phase phase = run(30ms, ~last(6));
+  EXPECT_EQ(phase.paced, 0s);
+  EXPECT_EQ(phase.refusing, 0);
+}
+
+TEST_F(FullSize, ThePaceSuitsSlowCoresButNoOutlierAndEndsWithItsCause) {
+  slow(last(60), 0.6);
+  slow(last(4), 0.5);
+  slow(last(1), 0.2);
+  run(150ms);
+  const Phase phase = run(350ms, ~last(1));
+  EXPECT_GT(phase.written, 0.8 * 0.5);
+  EXPECT_LT(phase.refusing, 0.01);
+  EXPECT_GT(phase.paced, 300ms);
+
+  slow(last(60) & ~last(1), 4);
+  run(60ms);
+  EXPECT_GT(run(10ms).written, 1);
+}
+
+TEST_F(FullSize, TwoThatStaySlowAfterABriefOverloadDoNotKeepThePace) {
+  slow(last(17), 0.5);
+  EXPECT_GT(run(30ms).paced, 0s);
+  slow(last(17) & ~last(2), 4);
+  run(110ms);
+  EXPECT_GT(run(10ms).written, 0.98);
+}
+
+TEST_F(FullSize, AnIdleConnectionsWritePassesAnOverload) {
+  slow(last(60), 0.25);
+  run(50ms);
+  for (int count = 0; count < 20; count++) {
+    const auto batch =
+        Batch::alone({.steps = {{writes::Verb::put, 1, {.size = 20}}}}, trial->cluster.oracle.newest());
+    process(0).submit(batch);
+    writer->write_for(700us);
+    EXPECT_EQ(batch->state, Batch::State::answered);
+  }
+  EXPECT_GT(writer->owed(), 1e6);
+}
+
+TEST_F(FullSize, RandomLossIsNotCongestion) {
+  for (const double share : {0.0005, 0.05, 0.3}) {
+    impose(fault::Rule{.to = last(60), .drop = share}, 30ms);
+    const Phase phase = run(30ms);
+    EXPECT_EQ(phase.paced, 0s) << share;
+    if (share < 0.3) {
+      EXPECT_EQ(phase.transfers, 0U) << share;
+      EXPECT_LE(phase.refusing, share) << share;
+    }
+  }
+}
+
+TEST_F(FullSize, SixThatKeepLosingFramesStopDrawingRepairs) {
+  impose(fault::Rule{.to = last(6), .drop = 0.3}, 1s);
+  EXPECT_EQ(run(100ms, ~last(6)).paced, 0s);
+  const Phase phase = run(30ms, ~last(6));
+  EXPECT_LT(phase.repairs, 30U);
+  EXPECT_GT(phase.written, 0.98);
+  EXPECT_EQ(phase.refusing, 0);
+}
+
+TEST_F(FullSize, WhileThereIsAPaceLittlePilesUpBehindDeafStandbys) {
+  slow(last(60), 0.5);
+  run(30ms);
+  impose(fault::Rule{.to = ~last(60), .drop = 1}, 5ms);
+  run(5ms);
+  const replication::Log& log = process(0).peer().log();
+  EXPECT_LT(log.end().position - log.committed(), 20'000U);
+  run(3ms);
+  EXPECT_GT(run(10ms).written, 0.3);
+}
+
+TEST_F(FullSize, ALongerPathIsNotCongestion) {
+  impose(fault::Rule{.to = last(60), .delay = 2ms}, 30ms);
+  EXPECT_EQ(run(30ms).paced, 0s);
+}
+
+}  // namespace
+}  // namespace tidecast::sim
