@@ -84,6 +84,44 @@ TEST_F(Loading, SnapshotsSpliceInTheWritesOfANewEpoch) {
   trial->settle();
 }
 
+// Its damaged table stops applying with almost a ring of log waiting, and the new primary's log is longer
+// still.
+TEST_F(Directed, AVoterWithoutATableMakesRoomForTheOpening) {
+  scenario.ring_bytes = 16384;
+  start();
+  trial->stop_writing();
+  run(2);
+  kill(4);
+  const Position ring_end = log(2).applied().position + scenario.ring_bytes;
+  process(2).pause_until(world.now() + kForEver);
+  damage(2);
+  char fill = 'a';
+  const auto write_to = [&](Position end) {
+    for (std::size_t key = 0; log(0).end().position < end; key++) {
+      const Position before = log(0).end().position;
+      submit({.steps = {{writes::Verb::put,
+                         static_cast<std::uint8_t>(key % kKeys.size()),
+                         {.size = 900, .fill = fill++}}}});
+      while (log(0).end().position == before) trial->run_for(1us);
+    }
+  };
+  write_to(ring_end - 4000);
+  run(0.2);
+  impose(fault::Rule{.to = nodes({0}), .drop = 1});
+  write_to(ring_end + 1);
+  run(0.1);
+  kill(0);
+  process(2).pause_until(world.now());
+  run(0.1);
+  ASSERT_FALSE(process(2).peer().table_is_whole());
+  ASSERT_GT(log(2).end().position, log(1).applied().position);
+  ASSERT_GT(log(1).end().position, log(2).window().to);
+  cluster().network.heal();
+  run_until([&] { return count(Event::reload) == 1; });
+  EXPECT_EQ(count(Event::restart_for_table), 0U);
+  EXPECT_EQ(log(2).applied().epoch, Epoch{2});
+}
+
 TEST_F(Loading, AGapThatNeverFillsIsFetchedFromAStandby) {
   scenario.send_gap = 500us;
   start();

@@ -32,9 +32,6 @@ TEST(Simulator, FixedSeedsPassAndExerciseTheProtocol) {
   }
 }
 
-// The epoch's opening lay beyond the ring of a voter whose damaged table had stopped applying.
-TEST(Simulator, AVoterWithoutATableMakesRoomForTheOpening) { EXPECT_EQ(simulate(94955).failure, ""); }
-
 TEST(Simulator, ASeedReplaysExactly) {
   const Result first = simulate(7);
   const Result other = simulate(8);

@@ -1,78 +1,61 @@
 #include "transfer/fetcher.hpp"
 
 #include "snapshot/blocks.hpp"
-#include "transfer/inlet.hpp"
 
 namespace tidecast::transfer {
-namespace {
 
-constexpr std::size_t kBufferBytes = 4 << 20;
-static_assert(kBufferBytes > snapshot::kMaxBlockBytes + 2 * kMaxMessageBytes, "a block is loaded in place");
-
-}  // namespace
-
-// Each transfer has its own state, so one that was replaced can wind down unseen.
-struct Fetcher::Job {
-  Job(Fetcher& owner, const Address& from, const Request& asked)
-      : donor(from),
-        request(asked),
-        intake(owner.buffer_, asked.position, owner.progressed_, owner.consumed_) {}
-
-  const Address donor;
-  const Request request;
-  std::stop_source stop;
-  Intake intake;
-  log::FetchEnd end;  // Once `intake` is closed.
-};
-
-Fetcher::Fetcher(const Options& options, log::Transfer kind, Doorbell& progressed)
-    : options_(options),
-      kind_(kind),
-      progressed_(progressed),
-      buffer_(kBufferBytes),
-      worker_("fetcher", options_.cores) {}
+// A block is loaded in place.
+Fetcher::Fetcher(Options options, log::Transfer kind)
+    : options_(std::move(options)), kind_(kind), buffer_(snapshot::kMaxBlockBytes + 2 * kMaxMessageBytes) {}
 
 void Fetcher::fetch(const Address& donor, const Request& request) {
   cancel();
-  current_ = std::make_shared<Job>(*this, donor, request);
-  worker_.run([this, job = current_] {
-    job->end = carry_out(*job);
-    job->intake.close();
-  });
+  position_ = request.position;
+  try {
+    const MessageKind want = kind_ == log::Transfer::log ? MessageKind::want_log : MessageKind::want_snapshot;
+    inlet_.emplace(options_, donor, want, request);
+  } catch (const Error& error) {
+    finish({false, error.what()});
+  }
 }
 
 void Fetcher::cancel() {
-  if (current_) std::exchange(current_, {})->stop.request_stop();
+  inlet_.reset();
+  end_.reset();
+  front_ = back_ = received_ = 0;
 }
 
-log::Fetched Fetcher::fetched() const {
-  if (!current_) return {};
-  const Intake& intake = current_->intake;
-  const bool is_closed = intake.is_closed();  // Read first, so that it follows the last byte.
-  return {intake.position(), intake.peek(), is_closed ? &current_->end : nullptr};
+log::Fetched Fetcher::fetched() {
+  if (inlet_ && (!std::exchange(was_consumed_, false) || front_ == back_)) receive();
+  return {position_, Bytes(buffer_).first(back_).subspan(front_), end_ ? &*end_ : nullptr};
 }
 
 void Fetcher::consume(std::size_t bytes) {
-  if (bytes > 0) current_->intake.consume(bytes);
+  require(bytes <= back_ - front_, "only bytes that have arrived are consumed");
+  front_ += bytes;
+  position_ = position_ + bytes;
+  was_consumed_ = bytes > 0;
 }
 
-std::uint64_t Fetcher::bytes_received() const {
-  const log::Fetched rest = fetched();
-  return current_ ? rest.position + rest.bytes.size() - current_->request.position : 0;
-}
-
-log::FetchEnd Fetcher::carry_out(Job& job) const {
-  const MessageKind want = kind_ == log::Transfer::log ? MessageKind::want_log : MessageKind::want_snapshot;
-  const std::stop_token stop = job.stop.get_token();
+void Fetcher::receive() {
+  if (front_ > 0) std::memmove(buffer_.data(), buffer_.data() + front_, back_ - front_);
+  back_ -= std::exchange(front_, 0);
+  if (buffer_.size() - back_ < kMaxMessageBytes) return;
   try {
-    for (Inlet inlet(options_, job.donor, want, job.request, stop);;) {
-      const MessageHeader header = inlet.receive(job.intake.await_room(kMaxMessageBytes, stop).data());
-      if (header.kind == MessageKind::log_gone) return {true, "its log does not reach back that far"};
-      if (header.kind == MessageKind::bytes) job.intake.fill(header.size);
-    }
-  } catch (const std::exception& error) {
-    return {false, error.what()};
+    const auto header = inlet_->poll(&buffer_[back_]);
+    if (header && header->kind == MessageKind::log_gone)
+      finish({true, "its log does not reach back that far"});
+    if (!header || header->kind != MessageKind::bytes) return;
+    back_ += header->size;
+    received_ += header->size;
+  } catch (const Error& error) {
+    finish({false, error.what()});
   }
+}
+
+void Fetcher::finish(log::FetchEnd end) {
+  inlet_.reset();
+  end_ = std::move(end);
 }
 
 }  // namespace tidecast::transfer

@@ -1,45 +1,46 @@
 #pragma once
 
-#include "base/address.hpp"
 #include "log/transfer.hpp"
-#include "transfer/intake.hpp"
-#include "transfer/options.hpp"
-#include "transfer/protocol.hpp"
-#include "transfer/worker.hpp"
+#include "transfer/inlet.hpp"
 
 namespace tidecast::transfer {
 
-// Receives logs, or snapshots, from donors: one transfer at a time, on a thread of its own.
-// These methods are for the node's thread, and never block.
+// Receives logs, or snapshots, from donors: one transfer at a time. It never blocks, and runs on the node's
+// thread, which serves nothing meanwhile. So a node that catches up takes no core from anything else, and few
+// bytes wait between its donor and its table.
 class Fetcher {
  public:
-  // Rings `progressed` when there is something to take.
-  Fetcher(const Options& options, log::Transfer kind, Doorbell& progressed);
-  ~Fetcher() { cancel(); }
+  // While a transfer is under way, call fetched() at least this often. Nothing rings for it.
+  static constexpr Duration kPollInterval = 200us;
+
+  Fetcher(Options options, log::Transfer kind);
 
   // Replaces the transfer under way. A log runs until it is cancelled.
   void fetch(const Address& donor, const Request& request);
   // Nothing more of the transfer is shown, not even its end.
   void cancel();
+  bool is_running() const { return inlet_.has_value(); }
 
-  // Valid until consume() or cancel(). The bytes are not always whole records or blocks.
-  log::Fetched fetched() const;
+  // Receives a little more, unless the caller is still working on what it has. Valid until the next call. The
+  // bytes are not always whole records or blocks.
+  log::Fetched fetched();
   void consume(std::size_t bytes);
   // By the transfer under way. Zero if there is none.
-  std::uint64_t bytes_received() const;
+  std::uint64_t bytes_received() const { return received_; }
 
  private:
-  struct Job;
-
-  log::FetchEnd carry_out(Job& job) const;
+  void receive();
+  void finish(log::FetchEnd end);
 
   const Options options_;
   const log::Transfer kind_;
-  Doorbell& progressed_;
-  log::Ring buffer_;  // Lent to one transfer at a time.
-  Doorbell consumed_;
-  std::shared_ptr<Job> current_;
-  Worker worker_;
+  std::optional<Inlet> inlet_;
+  std::optional<log::FetchEnd> end_;
+  Buffer buffer_;
+  std::size_t front_ = 0, back_ = 0;  // What has been received and not yet consumed,
+  Position position_;                 // and where that starts.
+  bool was_consumed_ = false;         // Since the last fetched().
+  std::uint64_t received_ = 0;
 };
 
 }  // namespace tidecast::transfer

@@ -6,39 +6,45 @@ namespace tidecast::transfer {
 
 Inlet::Inlet(const Options& options, const Address& donor, MessageKind want, const Request& request,
              const std::stop_token& stop)
-    : socket_(donor, options.idle_limit, stop), replies_(shake_hands(options.keys, want, request)) {
-  if (want == MessageKind::want_snapshot) socket_.prefer_naps();
-}
+    : options_(options), want_(want), request_(request), socket_(donor, options.idle_limit, stop) {}
 
-Messages Inlet::shake_hands(const frame::Keyring& keys, MessageKind want, const Request& request) {
-  Hellos hellos{.fetcher = Hello::draw(keys)};
-  socket_.receive(std::as_writable_bytes(std::span(&hellos.donor, 1)));
-  Messages replies(keys, hellos, Side::donor);
+void Inlet::shake_hands() {
+  const Hellos hellos{load<Hello>(take(sizeof(Hello)).data()), Hello::draw(options_.keys)};
+  replies_.emplace(options_.keys, hellos, Side::donor);
 
   std::array<std::byte, sizeof(Approach)> approach{};
-  static_assert(sizeof approach == sizeof(Hello) + Messages::sealed_size(sizeof request));
+  static_assert(sizeof approach == sizeof(Hello) + Messages::sealed_size(sizeof request_));
   store_at(approach.data(), hellos.fetcher);
-  Messages(keys, hellos, Side::fetcher).seal(want, {}, bytes_of(request), &approach[sizeof(Hello)]);
-  socket_.send(approach);
-  return replies;
+  Messages(options_.keys, hellos, Side::fetcher)
+      .seal(want_, {}, bytes_of(request_), &approach[sizeof(Hello)]);
+  socket_.send(approach);  // A new connection has room for it.
 }
 
-MessageHeader Inlet::receive(std::byte* out) {
-  const auto header = load<MessageHeader>(take(sizeof(MessageHeader)).data());
+std::optional<MessageHeader> Inlet::poll(std::byte* out) {
+  if (!replies_ && has(sizeof(Hello))) shake_hands();
+  if (!replies_ || !has(sizeof(MessageHeader))) return std::nullopt;
+  const auto header = load<MessageHeader>(buffer_->data() + begin_);
   if (header.size > kMaxMessageBytes) fail("a message was damaged on the way: its size is wrong");
-  replies_.open(header, take(header.size + frame::kTagBytes), out);
+  if (!has(Messages::sealed_size(header.size))) return std::nullopt;
+  replies_->open(header, take(Messages::sealed_size(header.size)).subspan(sizeof header), out);
   if (header.kind == MessageKind::refusal) fail("{}", to_text({out, header.size}));
   return header;
 }
 
-// Reads all that has arrived, since each read may cost an acknowledgement.
-Bytes Inlet::take(std::size_t size) {
-  if (end_ - begin_ < size) {
-    std::memmove(buffer_->data(), buffer_->data() + begin_, end_ - begin_);
-    end_ -= std::exchange(begin_, 0);
-    while (end_ < size) end_ += socket_.receive_some(std::span(*buffer_).subspan(end_));
+MessageHeader Inlet::receive(std::byte* out) {
+  for (;; socket_.await_bytes()) {
+    if (const auto header = poll(out)) return *header;
   }
-  return std::span(*buffer_).subspan(std::exchange(begin_, begin_ + size), size);
+}
+
+// It reads about one usual message at a time, which stays in the cache and keeps the caller's turn short.
+bool Inlet::has(std::size_t size) {
+  constexpr std::size_t kLeastRead = 64 * 1024;
+  if (end_ - begin_ >= size) return true;
+  std::memmove(buffer_->data(), buffer_->data() + begin_, end_ - begin_);
+  end_ -= std::exchange(begin_, 0);
+  end_ += socket_.receive_arrived(std::span(*buffer_).first(std::max(size, kLeastRead)).subspan(end_));
+  return end_ >= size;
 }
 
 }  // namespace tidecast::transfer

@@ -72,7 +72,7 @@ TEST_F(LogTransfer, LargeValuesPassThroughAFullBuffer) {
   donor->offer({kEpoch, write(1)});
   TestFetcher replica(kLog);
   replica.fetcher.fetch(listener.address, {kEpoch, {}});
-  wait_until([&] { return replica.fetcher.fetched().bytes.size() > (4 << 20) - kMaxMessageBytes; });
+  wait_until([&] { return replica.fetcher.fetched().bytes.size() > snapshot::kMaxBlockBytes; });
   expect_log(replica, {}, book.applied.position);
 }
 
@@ -114,7 +114,7 @@ TEST_F(LogTransfer, IdleTransferOutlivesTheIdleLimitAndWaitsForALaggingDonor) {
   const Position from = write(1);
   TestFetcher replica(kLog, test_options(1s));
   replica.fetcher.fetch(listener.address, {kEpoch, from});
-  std::this_thread::sleep_for(1200ms);
+  wait_until([&, end = Clock::now() + 1200ms] { return replica.take() || Clock::now() > end; });
   EXPECT_FALSE(replica.fetcher.fetched().end);
   donor->offer({kEpoch, write(1)});
   expect_log(replica, from, book.applied.position);
@@ -154,16 +154,9 @@ TEST_F(LogTransfer, ReplacedAndCancelledTransfersShowNothing) {
 TEST_F(LogTransfer, SixtyFourAtOnce) {
   start();
   donor->offer({kEpoch, write(5)});
-  std::vector<std::unique_ptr<Inlet>> inlets(64);
-  for (auto& inlet : inlets) {
-    inlet = std::make_unique<Inlet>(test_options(), listener.address, MessageKind::want_log, Request{kEpoch},
-                                    std::stop_token{});
-  }
-  Buffer received(log.size() + kMaxMessageBytes);
-  for (const auto& inlet : inlets) {
-    for (std::size_t size = 0; size < log.size();) size += inlet->receive(&received[size]).size;
-    EXPECT_TRUE(std::ranges::equal(std::span(received).first(log.size()), log));
-  }
+  std::list<TestFetcher> replicas;
+  while (replicas.size() < 64) replicas.emplace_back(kLog).fetcher.fetch(listener.address, {kEpoch});
+  for (TestFetcher& replica : replicas) expect_log(replica, {}, book.applied.position);
   EXPECT_EQ(donor->logs_given(), 64);
 }
 

@@ -27,10 +27,10 @@ class SnapshotTransfer : public testing::Test {
     EXPECT_EQ(table.hash(), book.table.hash());
   }
 
-  void begin_endless(TestFetcher& replica) {
+  void begin(TestFetcher& replica, const Request& request) {
     const std::size_t before = donor->snapshots_running();
-    replica.fetcher.fetch(listener.address, kNever);
-    wait_until([&] { return donor->snapshots_running() > before; });
+    replica.fetcher.fetch(listener.address, request);
+    wait_until([&] { return replica.take(), donor->snapshots_running() > before; });
   }
 
   snapshot::TestBook book{kTestCapacity};
@@ -72,7 +72,7 @@ TEST_F(SnapshotTransfer, ThirdFetcherIsTurnedAwayUntilOneLeaves) {
   start();
   const auto node = book.run();
   std::array<std::optional<TestFetcher>, Donor::kMostSnapshots> holders;
-  for (auto& holder : holders) begin_endless(holder.emplace(kSnapshot));
+  for (auto& holder : holders) begin(holder.emplace(kSnapshot), kNever);
   EXPECT_TRUE(donor->is_busy());
   TestFetcher third(kSnapshot);
   expect_failure(third.fetch(listener.address), "busy");
@@ -94,7 +94,7 @@ TEST_F(SnapshotTransfer, DonorDiesMidway) {
   start();
   const auto node = book.run();
   TestFetcher replica(kSnapshot);
-  begin_endless(replica);
+  begin(replica, kNever);
   donor.reset();
   expect_failure(replica.await_end(), "closed the connection");
   expect_failure(replica.fetch(listener.address), "refused");
@@ -112,7 +112,7 @@ TEST_F(SnapshotTransfer, DonorThatReloadsSaysSo) {
   TestFetcher replica(kSnapshot);
   {
     const auto node = book.run();
-    begin_endless(replica);
+    begin(replica, kNever);
   }
   wait_until([&] { return book.feed.abort(), donor->snapshots_running() == 0; });
   expect_failure(replica.await_end(), "abandoned");
@@ -127,9 +127,9 @@ TEST_F(SnapshotTransfer, StalledReceiversLoseTheirPlaces) {
   for (int i = 0; i < 64; ++i) book.put("large" + std::to_string(i), book.text(kMaxValueBytes));
   start(test_options(500ms));
   const auto node = book.run();
-  const Inlet first(test_options(), listener.address, MessageKind::want_snapshot, {}, {});
-  const Inlet second(test_options(), listener.address, MessageKind::want_snapshot, {}, {});
-  wait_until([&] { return donor->is_busy(); });
+  TestFetcher first(kSnapshot), second(kSnapshot);
+  for (TestFetcher* each : {&first, &second}) begin(*each, {});
+  EXPECT_TRUE(donor->is_busy());
   wait_until([&] { return !donor->is_busy(); });
   EXPECT_EQ(donor->snapshots_given(), 0);
 }

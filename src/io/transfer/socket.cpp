@@ -39,18 +39,22 @@ void Socket::receive(MutableBytes bytes) {
 }
 
 std::size_t Socket::receive_some(MutableBytes room) {
-  for (;;) {
-    const ssize_t received = recv(fd_.get(), room.data(), room.size(), MSG_DONTWAIT);
-    check_stop();
-    if (received > 0) {
-      naps_ = 0;
-      return received;
-    }
-    if (received == 0) fail("the peer closed the connection");
-    if (errno != EAGAIN) fail_errno("cannot receive");
-    await(POLLIN);
+  for (;; await_bytes()) {
+    if (const std::size_t received = receive_arrived(room)) return received;
   }
 }
+
+std::size_t Socket::receive_arrived(MutableBytes room) {
+  const ssize_t received = recv(fd_.get(), room.data(), room.size(), MSG_DONTWAIT);
+  check_stop();
+  if (received == 0) fail("the peer closed the connection");
+  if (received < 0 && errno != EAGAIN) fail_errno("cannot receive");
+  if (received > 0) last_received_ = Clock::now();
+  if (Clock::now() - last_received_ > idle_limit_) fail("nothing moved for {} ms", idle_limit_ / 1ms);
+  return std::max<ssize_t>(received, 0);
+}
+
+void Socket::await_bytes() { await(POLLIN); }
 
 void Socket::pause(Duration time) {
   if (wait_for(0, time) != 0) fail("the peer closed the connection");

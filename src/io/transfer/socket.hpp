@@ -20,6 +20,9 @@ class Socket {
   void receive(MutableBytes bytes);
   // At least one byte. Returns how many.
   std::size_t receive_some(MutableBytes room);
+  // The same without waiting, so perhaps none.
+  std::size_t receive_arrived(MutableBytes room);
+  void await_bytes();
   // Sleeps. For the end that only sends.
   void pause(Duration time);
   // For a stream whose rate matters more than its delay.
@@ -34,6 +37,7 @@ class Socket {
   Duration idle_limit_;
   bool prefers_naps_ = false;
   int naps_ = 0;  // Since bytes last moved.
+  Instant last_received_ = Clock::now();
   std::stop_token stop_;
   std::stop_callback<std::function<void()>> wake_on_stop_;
 };

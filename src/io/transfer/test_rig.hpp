@@ -36,7 +36,7 @@ inline void wait_until(const std::function<bool()>& holds) {
 
 struct TestFetcher {
   explicit TestFetcher(log::Transfer kind, const Options& options = test_options())
-      : fetcher(options, kind, progressed) {}
+      : fetcher(options, kind) {}
 
   // Takes what has arrived. Returns the end, if there will be no more.
   std::optional<log::FetchEnd> take() {
@@ -70,7 +70,6 @@ struct TestFetcher {
     return *splicer.point();
   }
 
-  Doorbell progressed;
   Buffer bytes;
   Fetcher fetcher;
 };

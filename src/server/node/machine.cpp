@@ -66,8 +66,8 @@ Machine::Machine(const config::Config& config, Incarnation incarnation, Doorbell
       table_file_(table_.memory(), config.table),
       ring_(config.retransmit_buffer, history_bytes(config)),
       feed_(table_),
-      log_fetcher_(transfer_options_, log::Transfer::log, bell),
-      snapshot_fetcher_(transfer_options_, log::Transfer::snapshot, bell) {
+      log_fetcher_(transfer_options_, log::Transfer::log),
+      snapshot_fetcher_(transfer_options_, log::Transfer::snapshot) {
   Fd listener =
       listen_on(config.catchup.listen ? config.catchup.listen : default_catchup_address(config.interface));
   catchup_address_ = local_address(listener.get());
@@ -147,6 +147,11 @@ void Machine::fetch(log::Transfer kind, const Address& donor, Epoch epoch, Posit
     if (saver_) saver_->begin();
   }
   fetcher(kind).fetch(donor, {epoch, from, cluster_});
+}
+
+Instant Machine::wakeup(Instant now) const {
+  const bool is_fetching = log_fetcher_.is_running() || snapshot_fetcher_.is_running();
+  return std::min(network_.wakeup(), is_fetching ? now + transfer::Fetcher::kPollInterval : Instant::max());
 }
 
 void Machine::cancel_fetch(log::Transfer kind) {

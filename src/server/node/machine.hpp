@@ -26,6 +26,8 @@ class Machine final : public replication::Host {
 
   // Gives the peer what has arrived. True if there was anything.
   bool deliver(Instant now, replication::Peer& peer);
+  // When to look again, if neither a frame nor the bell comes.
+  Instant wakeup(Instant now) const;
   // Tells the other threads where the peer now stands.
   void publish(const replication::Peer& peer);
   bool wants_restart() const { return wants_restart_; }

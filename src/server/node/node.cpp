@@ -130,7 +130,7 @@ class Node final : Steward::Ward {
 
   void sleep() {
     const link::Network& network = machine_.network();
-    const Instant wakeup = std::min(peer_.next_wakeup(now_), network.wakeup());
+    const Instant wakeup = std::min(peer_.next_wakeup(now_), machine_.wakeup(now_));
     bell_.wait(std::max(wakeup - now_, Duration{}), network.fds()[0], network.fds()[1]);
   }
 
