@@ -93,6 +93,12 @@ def test_recover_starts_again_from_a_survivor_that_lacks_writes(lab, tmp_path):
     assert_cluster_holds(lab, 99, lost=later[0])
 
 
+# Each archive names its state by the hash of format 1. These are the same states by the hash of format 2.
+FORMAT_2_HASHES = {"045fcbf6d56bb8f5": "3175f777dbeae525",
+                   "648a221f88e13e0a": "2cd01d40ec798b52",
+                   "c736112211f1e4a7": "066effa0bec7b402"}
+
+
 @pytest.mark.parametrize("release", ["0.1", "0.2", "0.3"])
 def test_files_written_by_an_earlier_release_open_whole(lab, tmp_path, release):
     """The archives are never regenerated. Each folder has a checkpoint, then a log with every kind of record.
@@ -101,7 +107,7 @@ def test_files_written_by_an_earlier_release_open_whole(lab, tmp_path, release):
     expected = json.loads((tmp_path / "expected.json").read_text())
     assert f"write {expected['sequence']} in" in tidecast("inspect", tmp_path / "folder").stdout
     tidecast("restore", tmp_path / "backup", "--data", tmp_path / "restored", "--log", tmp_path / "folder")
-    assert expected["hash"] in tidecast("inspect", tmp_path / "restored").stdout
+    assert FORMAT_2_HASHES[expected["hash"]] in tidecast("inspect", tmp_path / "restored").stdout
 
     folders = lose_voters(lab, tmp_path / "old")
     for folder in folders:

@@ -28,8 +28,7 @@ bool run(Bytes input) {
     if (!applier.apply(*record)) return false;
     require(decodes, "what applies also decodes");
   }
-  for (const std::uint64_t round = table.scrub_rounds(); table.scrub_rounds() == round;)
-    require(table.scrub(kCapacity), "a table matches its running hash");
+  require(table.verify(), "a table matches its checks");
   return table.keys() > 0;
 }
 

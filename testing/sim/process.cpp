@@ -142,6 +142,8 @@ void Process::turn() {
   const bool worked = peer_->poll(now) || is_deciding;
   desk_.show_decisions();
   check_snapshots();
+  if (has_flipped_bit_) has_flipped_bit_ = !is_flip_overwritten();
+  if ((keeps_flipping &= peer_->table_is_whole())) flip_bit();
   if (const auto faults = peer_->counters().clock_faults; std::exchange(clock_faults_, faults) != faults)
     cluster_.clock_faults.on_noticed(node);
   if (machine_.is_stranger) {
@@ -210,12 +212,21 @@ bool Process::make_stray_write() {
   return table_.put({table::Space::user, "stray"}, bytes_of(world_.dice.next()), table_.applied());
 }
 
+// A put or a removal reads nothing of the old value, so the damage goes with it.
+bool Process::is_flip_overwritten() {
+  if (!peer_->table_is_whole()) return false;
+  const table::View::Place place = table_.view().locate({table::Space::user, flipped_key_});
+  return !place || table_.scrubber().is_sound_entry(place.offset);
+}
+
 void Process::flip_bit() {
-  const auto entry = table_.find({table::Space::user, world_.dice.pick(kKeys)});
+  const std::string_view key = world_.dice.pick(kKeys);
+  const auto entry = table_.find({table::Space::user, key});
   if (!entry || !peer_->table_is_whole() || has_flipped_bit_) return;
   // The last byte is one that no guard or sum reads, so a primary makes no wrong write of it.
   const_cast<std::byte&>(entry->value.back()) ^= std::byte{kFlippedBit};
   has_flipped_bit_ = true;
+  flipped_key_ = key;
 }
 
 void Process::send(NodeId to, frame::Kind kind, Bytes head, Bytes tail) {

@@ -45,6 +45,7 @@ class Process final : public Port, public replication::Host {
   bool make_stray_write();
   void flip_bit();
   bool has_flipped_bit() const { return has_flipped_bit_; }
+  bool keeps_flipping = false;  // Flips another whenever a write has replaced it, until the node notices.
   // As kill -9 or a power cut. The feed remains, for transfers that have yet to notice.
   void end();
   void drop_fetch() {
@@ -89,6 +90,7 @@ class Process final : public Port, public replication::Host {
     return kind == log::Transfer::log ? log_fetch_ : snapshot_fetch_;
   }
   void check_snapshots();
+  bool is_flip_overwritten();
   void publish();
 
   Cluster& cluster_;
@@ -113,6 +115,7 @@ class Process final : public Port, public replication::Host {
   Instant wakes_ = Instant::max(), paused_until_{}, busy_until_{};
   Instant last_turn_;  // On its own clock.
   std::uint64_t clock_faults_ = 0;
+  std::string flipped_key_;
   bool has_flipped_bit_ = false, wants_restart_ = false;
 };
 

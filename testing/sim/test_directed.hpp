@@ -57,6 +57,7 @@ class Directed : public testing::Test {
   }
   void damage(NodeId node) {
     while (!process(node).has_flipped_bit()) process(node).flip_bit();
+    process(node).keeps_flipping = true;
   }
   std::shared_ptr<Batch> submit(const Write& write) {
     auto batch = Batch::alone(write, cluster().oracle.newest());

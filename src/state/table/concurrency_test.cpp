@@ -11,6 +11,7 @@ namespace {
 class Ledger {
  public:
   static constexpr std::size_t kAccounts = 12;
+  static constexpr std::uint64_t kCapacity = 2400;  // So tight that puts keep closing holes.
   static constexpr std::uint64_t kLength = 50'000;
 
   Ledger() {
@@ -38,7 +39,10 @@ class Ledger {
 
   // Applies the next write, or starts again after the last.
   void advance(Table& table) const {
-    if (table.applied().value == kLength) table.clear();
+    if (table.applied().value == kLength) {
+      EXPECT_GT(table.compactions(), kLength / 100);
+      table.clear();
+    }
     const Sequence by = table.applied().next();
     for (std::size_t account = 0; account < kAccounts; ++account) {
       if (history_[by.value][account] == history_[by.value - 1][account]) continue;
@@ -66,7 +70,7 @@ class Ledger {
 
 TEST_F(TableFileTest, EveryReadIsTheStateAtItsNumber) {
   const Ledger ledger;
-  Table table(file, Ledger::kAccounts * 400);
+  Table table(file, Ledger::kCapacity);
   const std::jthread writer = repeat([&] { ledger.advance(table); });
 
   const auto check_reads = [&](std::uint64_t seed) {
@@ -87,7 +91,7 @@ TEST_F(TableFileTest, EveryReadIsTheStateAtItsNumber) {
 
 TEST_F(TableFileTest, EveryReadOfABatchIsTheStateAtItsNumber) {
   const Ledger ledger;
-  Table table(file, Ledger::kAccounts * 400);
+  Table table(file, Ledger::kCapacity);
   const std::jthread writer = repeat([&] { ledger.advance(table); });
 
   Random random(1);

@@ -28,9 +28,9 @@ class Damage : public testing::Test {
 TEST_F(Damage, ScrubFindsAnyFlippedBitOfAnEntry) {
   for (std::size_t bit = 0; bit < 64 * 8; ++bit) {
     fill();
-    ASSERT_TRUE(scrub_round(table));
+    ASSERT_TRUE(table.verify());
     flip(place_of(bit % kKeys).offset, bit);
-    EXPECT_FALSE(scrub_round(table)) << bit;
+    EXPECT_FALSE(table.verify()) << bit;
   }
 }
 
@@ -38,43 +38,85 @@ TEST_F(Damage, ScrubFindsAnyFlippedBitOfTheIndex) {
   for (std::size_t bit = 0; bit < table.view().slots() * 64; ++bit) {
     fill();
     flip(kIndexOffset, bit);
-    EXPECT_FALSE(scrub_round(table)) << bit;
+    EXPECT_FALSE(table.verify()) << bit;
   }
 }
 
 TEST_F(Damage, ScrubFindsALostOrRepeatedSlot) {
   fill();
   poke(at(View::slot_offset(place_of(3).index)), 0);
-  EXPECT_FALSE(scrub_round(table));
+  EXPECT_FALSE(table.verify());
 
   fill();
   const std::uint64_t empty = table.view().locate(user("missing")).index;
   poke(at(View::slot_offset(empty)), table.view().slot(place_of(3).index).bits);
-  EXPECT_FALSE(scrub_round(table));
+  EXPECT_FALSE(table.verify());
 }
 
-TEST_F(Damage, LaterWritesDoNotHideIt) {
+TEST_F(Damage, APatchOrAMoveDoesNotHideIt) {
   const std::string last = name_of(kKeys - 1);
   const std::vector<std::function<void()>> writes{
       [&] { EXPECT_TRUE(table.patch(user(last), 0, to_bytes("over the damage"), {2})); },
-      [&] { EXPECT_FALSE(table.put(user(last), to_bytes("new"), {2})); },
-      [&] { table.remove(user(last), {2}); }, [&] { table.remove(user(name_of(0)), {2}); }};
+      [&] {
+        for (int key = 0; key < kKeys / 2; ++key) table.remove(user(name_of(key)), {2});
+        fill_to_limit(table, 300, {2});
+        EXPECT_TRUE(table.is_damaged());
+      }};
   for (const auto& write : writes) {
     fill();
     flip(place_of(kKeys - 1).offset + 32, 0);
     write();
-    EXPECT_FALSE(scrub_round(table));
+    EXPECT_FALSE(table.verify());
   }
 }
 
-TEST_F(Damage, AnOldHintDoesNotLeadToACellThatCouldNotBeFreed) {
+// Either the damage goes with the old value, or the hash shows it.
+TEST_F(Damage, APutOrARemovalLeavesTheRightHashOnlyIfNoDamageRemains) {
+  const std::string name = name_of(7);
+  const std::vector<std::function<void()>> writes{
+      [&] { std::ignore = table.put(user(name), to_bytes("new"), {2}); },
+      [&] { table.remove(user(name), {2}); }};
+  for (const auto& write : writes) {
+    const auto hash_after = [&](std::optional<std::size_t> bit) {
+      random = Random(1);
+      fill();
+      if (bit) flip(place_of(7).offset, *bit);
+      write();
+      return table.hash();
+    };
+    const std::uint64_t right = hash_after(std::nullopt);
+    for (std::size_t bit = 0; bit < 64 * 8; ++bit) {
+      const bool is_in_shape_or_key = bit >= 8 * kShapeOffset && bit < 8 * (kKeyOffset + name.size());
+      EXPECT_EQ(hash_after(bit) == right && table.verify(), !is_in_shape_or_key) << bit;
+    }
+  }
+}
+
+TEST_F(Damage, ADamagedListOfHolesIsNotFollowed) {
   fill();
-  const std::string name = name_of(0);
-  const Table::Hint hint{table.guess(user(name).hash), table.cells_freed()};
-  flip(place_of(kKeys - 1).offset + 32, 0);
-  ASSERT_TRUE(table.put(user(name), to_bytes(std::string(300, 'o')), {2}));
-  ASSERT_TRUE(table.patch(user(name), 0, to_bytes("new"), {3}, hint));
-  EXPECT_EQ(to_text(table.find(user(name)).value().value.first(4)), "newo");
+  const std::uint64_t hole = place_of(3).offset;
+  table.remove(user(name_of(3)), {2});
+  poke(at(hole), peek(at(hole)) | place_of(4).offset);
+  EXPECT_FALSE(table.put(user("new"), {}, {3}));
+  EXPECT_TRUE(table.is_damaged());
+}
+
+TEST(Scrubber, FindsNothingWrongWithAChangingTableUntilItIsDamaged) {
+  Table table(1 << 18);
+  const std::jthread scrubbing = repeat([&] { table.scrubber().run_for(1ms); });
+  Random random(1);
+  for (std::uint64_t by = 1; by < (kThreadSanitizer ? 30'000 : 300'000); ++by) {
+    const std::string key = std::to_string(random.below(600));
+    const std::string bytes = random_text(random, by / 5000 % 3 * 400 + random.below(100));
+    if (by % 3 == 0) table.remove(user(key), {by});
+    std::ignore = by % 3 == 1 ? table.put(user(key), to_bytes(bytes), {by})
+                              : table.patch(user(key), 0, to_bytes(bytes).first(bytes.size() / 8), {by});
+    ASSERT_TRUE(table.check_suspect()) << by;
+  }
+  table.clear();
+  ASSERT_TRUE(table.put(user("k"), to_bytes("value"), {1}));
+  const_cast<std::byte&>(table.find(user("k")).value().value[0]) = {};
+  for (const Instant end = Clock::now() + 60s; table.check_suspect();) ASSERT_LT(Clock::now(), end);
 }
 
 TEST_F(Damage, ScanHandsNoDamagedEntryOn) {
@@ -108,7 +150,7 @@ TEST_F(Damage, ReadersAndTheWriterStayInBounds) {
       std::ignore = table.put(user(name_of(key)), to_bytes(random_text(random, random.below(300))), {2});
       table.remove(user(name_of(random.below(kKeys))), {2});
     }
-    EXPECT_FALSE(scrub_round(table));
+    EXPECT_FALSE(table.verify());
   }
 }
 

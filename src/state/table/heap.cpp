@@ -44,18 +44,26 @@ constexpr auto kClasses = [] {
   return classes;
 }();
 
+// By an entry's size in blocks. A search would mispredict, since sizes vary.
+constexpr auto kClassOfBlocks = [] {
+  std::array<Heap::SizeClass, Heap::kPageBytes / kBlock + 1> classes{};
+  for (std::size_t blocks = 1; blocks < classes.size(); ++blocks)
+    classes[blocks] = classes[blocks - 1] + (kClasses[classes[blocks - 1]].cell < blocks * kBlock ? 1 : 0);
+  return classes;
+}();
+
 }  // namespace
 
 Heap::SizeClass Heap::classes() { return kClassCount; }
 
 Heap::SizeClass Heap::class_of(std::size_t entry_size) {
-  if (entry_size <= kExactUpTo) return (std::max(entry_size, kLeastCell) - kLeastCell + kBlock - 1) / kBlock;
-  const auto* found = std::ranges::lower_bound(kClasses, entry_size, {}, &ClassShape::cell);
-  require(found != kClasses.end(), "an entry is within the size limits");
-  return found - kClasses.begin();
+  require(entry_size <= kPageBytes, "an entry is within the size limits");
+  return kClassOfBlocks[(entry_size + kBlock - 1) / kBlock];
 }
 
 std::uint64_t Heap::cost(SizeClass size_class) { return kClasses[size_class].cost; }
+
+std::uint64_t Heap::cell_size(SizeClass size_class) { return kClasses[size_class].cell; }
 
 std::uint64_t Heap::pages_for(std::uint64_t total_cost) { return total_cost / kPageBytes + kClassCount; }
 
@@ -88,6 +96,7 @@ std::uint64_t Heap::next(SizeClass size_class) {
 }
 
 void Heap::push(SizeClass size_class) {
+  total_cost_ += cost(size_class);
   top(size_class).store(top(size_class) + 1, std::memory_order_release);
 }
 
@@ -97,6 +106,7 @@ std::uint64_t Heap::last(SizeClass size_class) const {
 }
 
 void Heap::pop(SizeClass size_class) {
+  total_cost_ -= cost(size_class);
   const std::uint64_t before = top(size_class);
   if (count_in(before) > 1) return top(size_class).store(before - 1, std::memory_order_release);
   top(size_class).store(0, std::memory_order_release);
@@ -109,6 +119,7 @@ void Heap::clear() {
     for (; height(size_class) > 0; --heights_[size_class]) top(size_class) = 0;
   free_pages_.clear();
   pages_touched_ = 0;
+  total_cost_ = 0;
 }
 
 std::uint64_t Heap::height(SizeClass size_class) const { return heights_[size_class]; }

@@ -10,9 +10,9 @@ namespace tidecast::table {
 
 // Decides where entries lie. It deals in offsets and never touches the table's memory.
 //
-// Each page is cut into cells of one size class, and a class is a stack of pages. It has no holes: whoever
-// frees a cell moves the class's last entry into it. So at most one page of each class is partly used,
-// whatever the history.
+// Each page is cut into cells of one size class, and a class is a stack of pages. Only the top page of a
+// class is partly used, so cells fit whenever their costs do. A cell in use holds an entry, or else is a
+// hole.
 class Heap {
  public:
   static constexpr std::uint64_t kPageBytes = 65 * 4096;  // Holds the largest entry.
@@ -23,6 +23,7 @@ class Heap {
   static SizeClass class_of(std::size_t entry_size);
   // A cell's share of its page.
   static std::uint64_t cost(SizeClass size_class);
+  static std::uint64_t cell_size(SizeClass size_class);
   // Enough for any cells whose costs sum to `total_cost`.
   static std::uint64_t pages_for(std::uint64_t total_cost);
 
@@ -35,6 +36,8 @@ class Heap {
   std::uint64_t last(SizeClass size_class) const;
   void pop(SizeClass size_class);
   void clear();
+  // Of the cells in use.
+  std::uint64_t total_cost() const { return total_cost_; }
 
   // The cells in use in one page of a class.
   struct Cells {
@@ -71,6 +74,7 @@ class Heap {
   std::vector<std::uint32_t> free_pages_;
   std::uint32_t pages_touched_ = 0;
   std::uint64_t leases_ = 0;
+  std::uint64_t total_cost_ = 0;
 };
 
 }  // namespace tidecast::table

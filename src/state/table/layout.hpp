@@ -5,6 +5,9 @@
 // Before the writer touches an entry it stores the number of the write in the entry's first word, and before
 // it creates, moves or removes one, in the key's stripe. So whatever a reader copied is the state at
 // `applied` if, after the copy, neither number is above the `applied` that it loaded before the copy.
+//
+// A cell's first word never falls, except when the writer closes holes, and it says so in `compacted`. So a
+// reader that found its key seldom needs the stripe.
 #pragma once
 
 #include <array>
@@ -42,6 +45,8 @@ struct Header {
   std::atomic<std::uint64_t> last_discarded{0};
   std::atomic<Condition> condition{Condition::starting};
 
+  alignas(2 * kCacheLine) std::atomic<std::uint64_t> compacted{0};  // The last write that closed a hole.
+
   alignas(2 * kCacheLine) std::array<std::atomic<std::uint64_t>, kStripes> stripes{};
 
   void withdraw(Condition reason) {
@@ -58,31 +63,40 @@ constexpr std::uint64_t heap_offset(std::uint64_t slots) {
   return round_up(kIndexOffset + slots * kSlotBytes, kCacheLine);
 }
 
-// Entries, keys and values start at multiples of this, and are padded with zeros to it.
+// Entries, keys and values start at multiples of this.
 constexpr std::size_t kBlock = 16;
 
 // An entry is: the number of its last write (8 bytes), its Shape (8 bytes), its key, its value.
 constexpr std::size_t kShapeOffset = 8;
 constexpr std::size_t kKeyOffset = 16;
 
-// From the lowest bit: key size (11), space (1), value size (20), the low half of the entry's hash (32).
+// From the lowest bit: key size (11), space (1), value size (20), the entry's check (32).
+// A hole has ones in its lowest 28 bits, which no key's size allows, under the next newer hole's offset in
+// blocks.
 struct Shape {
+  static constexpr int kHoleBits = 28;
+  static constexpr std::uint64_t kHole = (1ULL << kHoleBits) - 1;
   std::uint64_t bits = 0;
 
   static constexpr Shape of(Space space, std::size_t key_size, std::size_t value_size) {
     return {key_size | static_cast<std::uint64_t>(space) << 11 | value_size << 12};
   }
+  static constexpr Shape hole(std::uint64_t newer) { return {newer / kBlock << kHoleBits | kHole}; }
   static Shape at(const std::byte* entry) { return {peek(entry + kShapeOffset)}; }
 
   constexpr std::size_t key_size() const { return bits & 0x7ff; }
   constexpr Space space() const { return static_cast<Space>(bits >> 11 & 1); }
   constexpr std::size_t value_size() const { return sizes() >> 12; }
   constexpr std::uint32_t sizes() const { return static_cast<std::uint32_t>(bits); }
-  constexpr bool agrees_with(std::uint64_t hash) const { return bits >> 32 == (hash & UINT32_MAX); }
+  // The same size, in the same space.
+  constexpr bool has_key_of(Shape other) const { return ((bits ^ other.bits) & 0xfff) == 0; }
+  constexpr std::uint32_t check() const { return bits >> 32; }
+  constexpr bool is_hole() const { return (bits & kHole) == kHole; }
+  constexpr std::uint64_t newer_hole() const { return (bits >> kHoleBits) * kBlock; }
   constexpr std::size_t value_offset() const { return kKeyOffset + round_up(key_size(), kBlock); }
   constexpr std::size_t entry_size() const { return value_offset() + round_up(value_size(), kBlock); }
-  // With `hash` added to its check.
-  constexpr Shape plus(std::uint64_t hash) const { return {bits + (hash << 32)}; }
+  // With these bits of its check flipped.
+  constexpr Shape flipped(std::uint32_t check) const { return {bits ^ std::uint64_t{check} << 32}; }
 };
 
 // No entry starts in the table's last bytes, so one comparison bounds an entry of any size.
@@ -92,17 +106,34 @@ inline Key key_at(const std::byte* entry, Shape shape) {
   return {shape.space(), to_text({entry + kKeyOffset, shape.key_size()})};
 }
 
-// The low 28 bits of a key's hash, over its entry's offset in blocks. Zero is an empty slot.
+// An entry's shape and key, copied while the writer may be changing them.
+struct KeyCopy {
+  Shape shape;
+  std::array<std::byte, kMaxKeyBytes> bytes;
+
+  std::string_view text() const { return to_text({bytes.data(), shape.key_size()}); }
+  Key key() const { return {shape.space(), text()}; }
+};
+
+// From the lowest bit: its entry's offset in blocks (36), its distance from the key's home slot (8), the low
+// bits of the key's hash (20). Zero is an empty slot. The distance lets a removal close its gap in the index
+// without reading other entries.
 struct Slot {
   static constexpr int kOffsetBits = 36;
+  static constexpr int kHashShift = 44;
+  static constexpr std::uint64_t kFar = 255;  // This distance or more.
   std::uint64_t bits = 0;
 
   static Slot of(std::uint64_t key_hash, std::uint64_t offset) {
-    return {key_hash << kOffsetBits | offset / kBlock};
+    return {key_hash << kHashShift | offset / kBlock};
+  }
+  Slot at_distance(std::uint64_t distance) const {
+    return {(bits & ~(kFar << kOffsetBits)) | std::min(distance, kFar) << kOffsetBits};
   }
   bool empty() const { return bits == 0; }
-  bool matches(std::uint64_t key_hash) const { return (bits ^ key_hash << kOffsetBits) >> kOffsetBits == 0; }
+  bool matches(std::uint64_t key_hash) const { return (bits ^ key_hash << kHashShift) >> kHashShift == 0; }
   std::uint64_t offset() const { return (bits & ((1ULL << kOffsetBits) - 1)) * kBlock; }
+  std::uint64_t distance() const { return bits >> kOffsetBits & kFar; }
 };
 
 }  // namespace tidecast::table

@@ -83,11 +83,9 @@ bool Lister::list_run(const View& view, std::uint64_t first, std::string_view pr
 // The entry may be changing, if its key is of another stripe. Then its hash does not fit its slot.
 void Lister::look_at(const View& view, Slot slot, std::uint64_t first, std::string_view prefix) {
   ++keys_seen_;
-  Shape shape;
-  if (!view.load_shape(slot.offset(), shape) || shape.space() != Space::user) return;
-  std::array<std::byte, round_up(Shape{~0ULL}.key_size(), kBlock)> copy;
-  racy_copy(copy.data(), view.at(slot.offset() + kKeyOffset), round_up(shape.key_size(), kBlock));
-  const std::string_view key = to_text({copy.data(), shape.key_size()});
+  KeyCopy copy;
+  if (!view.copy_key(slot.offset(), copy) || copy.shape.space() != Space::user) return;
+  const std::string_view key = copy.text();
   if (!key.starts_with(prefix)) return;
   const std::uint64_t hash = hash_key(Space::user, key);
   if (!slot.matches(hash) || view.home(hash) - first >= View::kStripeSlots) return;

@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "base/bytes.hpp"
+#include "table/key.hpp"
 
 namespace tidecast::table {
 
@@ -34,6 +35,11 @@ using Word [[gnu::may_alias]] = std::uint64_t;
   return __atomic_load_n(reinterpret_cast<const Word*>(word), __ATOMIC_ACQUIRE);
 }
 
+[[gnu::no_sanitize_thread]] inline std::uint64_t peek_unaligned(const std::byte* word) {
+  using Unaligned [[gnu::may_alias, gnu::aligned(1)]] = std::uint64_t;
+  return *reinterpret_cast<const Unaligned*>(word);
+}
+
 inline void poke(std::byte* word, std::uint64_t value) {
   __atomic_store_n(reinterpret_cast<Word*>(word), value, __ATOMIC_RELEASE);
 }
@@ -47,21 +53,27 @@ inline void racy_copy(std::byte* to, const std::byte* from, std::size_t size) {
   }
 }
 
-// `shared` is aligned, and padded with zeros, to a word.
-inline bool racy_equal(const std::byte* shared, std::string_view text) {
-  const std::byte* own = to_bytes(text).data();
-  std::size_t at = 0;
-  for (; at + sizeof(Word) <= text.size(); at += sizeof(Word))
-    if (peek(shared + at) != load<std::uint64_t>(own + at)) return false;
-  if (at == text.size()) return true;
-
-  std::uint64_t tail = 0;
-  if (at != 0) {
-    tail = load<std::uint64_t>(own + text.size() - sizeof(Word)) >> (8 * (at + sizeof(Word) - text.size()));
-  } else {
-    for (std::size_t i = 0; i < text.size(); ++i) tail |= std::to_integer<std::uint64_t>(own[i]) << (8 * i);
+// `shared` is aligned, and a key shorter than a word is padded there with zeros.
+[[gnu::always_inline]] inline bool racy_equal(const std::byte* shared, std::string_view key) {
+  const std::byte* own = to_bytes(key).data();
+  std::uint64_t differences = 0;
+  if (is_usual_key(key.size())) [[likely]] {
+#pragma GCC unroll 6
+    for (std::size_t word = 0; word < kUsualKeyWords; ++word) {
+      const std::size_t at = word_offset(word, key.size());
+      differences |= peek_unaligned(shared + at) ^ load<std::uint64_t>(own + at);
+    }
+  } else if (key.size() >= sizeof(Word)) {
+    for (std::size_t word = 0; word * sizeof(Word) < key.size(); ++word) {
+      const std::size_t at = word_offset(word, key.size());
+      differences |= peek_unaligned(shared + at) ^ load<std::uint64_t>(own + at);
+    }
+  } else if (!key.empty()) {
+    for (std::size_t at = 0; at < key.size(); ++at)
+      differences |= std::to_integer<std::uint64_t>(own[at]) << (8 * at);
+    differences ^= peek(shared);
   }
-  return peek(shared + at) == tail;
+  return differences == 0;
 }
 
 }  // namespace tidecast::table

@@ -5,9 +5,9 @@
 // one is freed. It fills a hole, which is lower in its class. Or put() resizes it, and if it grew, its new
 // class has not been begun. So a key that is ahead of the scan stays ahead, unless it shrinks.
 //
-// It revives no key that has gone, although a freed cell keeps a valid entry. It reads only cells that it has
-// seen in use during this call, and keeps a copy only if the page has not left its place since. Whatever
-// entry such a cell holds was in the table then, or was written later.
+// It revives no key that has gone, although a cell that an entry has left may keep a valid copy. It reads
+// only cells that it has seen in use during this call, and keeps a copy only if the page has not left its
+// place since. Whatever entry such a cell holds was in the table then, or was written later.
 #include <algorithm>
 #include <bit>
 #include <thread>
@@ -39,7 +39,7 @@ class Copier {
     return cells_.count;
   }
 
-  // False if the cell is no longer in use.
+  // False if the cell is a hole, or no longer in use.
   bool copy(std::uint64_t cell) {
     constexpr int kQuickTries = 10'000;
     constexpr int kSlowTries = 1'000;  // A millisecond apart, for a writer that lost its core in mid-change.
@@ -47,7 +47,7 @@ class Copier {
       if (cell >= cells_.count) return false;
       const bool whole = try_copy(cells_.at(cell)) && heap_.lease(size_class_, level_) == cells_.lease;
       check_not_cleared();
-      if (whole) return true;
+      if (whole) return !shape_.is_hole();
       if (tries >= kQuickTries) std::this_thread::sleep_for(1ms);
       turn_to(size_class_, level_);
     }
@@ -69,12 +69,13 @@ class Copier {
     // The processor does not fetch ahead across pages.
     constexpr std::uint64_t kBytesAhead = 4096;
     view_.prefetch(offset - kBytesAhead, std::min(cells_.size, kBytesAhead));
-    if (!view_.load_shape(offset, shape_)) return false;
+    const bool is_entry = view_.load_shape(offset, shape_) && !shape_.is_hole();
+    if (!is_entry) return shape_.is_hole();
     if (copy_.size() < size()) copy_.resize(size());
     racy_copy(copy_.data(), view_.at(offset), size());
     fence<std::memory_order_acquire>();
     key_ = key_at(copy_.data(), shape_);
-    return shape_.agrees_with(hash_entry(key_.hash, copy_.data(), shape_));
+    return shape_.check() == check_of(key_.hash, shape_, entry().written, entry().value);
   }
 
   const View& view_;
@@ -107,9 +108,9 @@ std::optional<std::uint64_t> Table::scan(std::uint64_t cursor, std::size_t bytes
           copier.check_not_cleared();
           return std::bit_cast<std::uint64_t>(left);
         }
-        if (!copier.copy(left.cells - 1)) continue;
-        visit(copier.key(), copier.entry());
-        visited += std::max(copier.size(), Heap::kLeastCell);
+        const bool has_entry = copier.copy(left.cells - 1);
+        if (has_entry) visit(copier.key(), copier.entry());
+        visited += std::max(has_entry ? copier.size() : 0, Heap::kLeastCell);
       }
     }
   }

@@ -38,7 +38,10 @@ class Churn {
       table.remove(user(name), {by});
     } else {
       size = kSizes[random_.below(kSizes.size())];
-      EXPECT_TRUE(table.put(user(name), to_bytes(value(by, *size)), {by}));
+      if (!table.put(user(name), to_bytes(value(by, *size)), {by})) {
+        size.reset();
+        table.remove(user(name), {by});
+      }
     }
     state.until = by;
     histories[index][by] = {.size = size};
@@ -49,7 +52,7 @@ class Churn {
     return std::string(size, static_cast<char>(by));
   }
 
-  Table table{8 << 20};
+  Table table{700'000};  // Often full, so that puts keep closing holes.
   std::array<History, kKeys> histories;
   std::atomic<std::uint64_t> begun{0};
   std::atomic<std::uint64_t> done{0};
@@ -132,6 +135,7 @@ TEST(Scan, TheSameWhileTheWriterRuns) {
       scans.emplace_back(churn, 1 << round % 20, [] {});
   }
   for (const Scanned& scan : scans) scan.judge(churn);
+  EXPECT_GT(churn.table.compactions(), 0U);
 }
 
 TEST(Scan, VisitsEachKeyOfAStillTableOnce) {
@@ -152,14 +156,17 @@ TEST(Scan, TakesNoValueForAnEntryWhenAPageChangesClass) {
   std::memcpy(&value[Heap::kLeastCell - Shape::of(Space::user, 1, 0).value_offset()],
               other.view().at(forged.offset), forged.shape.entry_size());
 
-  Table table(1 << 20);
+  // It holds that value only once it has no small cells.
+  Table table(Table::cost(1, value.size()) / 2 + 10);
   for (const char* key : {"a", "b", "c"}) ASSERT_TRUE(table.put(user(key), {}, {1}));
+  const std::uint64_t page = table.view().locate(user("a")).offset;
   std::vector<std::string> seen;
   scan_all(table, [&](const Key& key, const Entry&) {
     seen.emplace_back(key.bytes);
     if (key.bytes != "c") return;
     for (const char* each : {"c", "b", "a"}) table.remove(user(each), {2});
     EXPECT_TRUE(table.put(user("d"), value, {2}));
+    EXPECT_EQ(table.view().locate(user("d")).offset, page);
   });
   EXPECT_EQ(seen, (std::vector<std::string>{"c", "d"}));
 }

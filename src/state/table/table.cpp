@@ -24,14 +24,21 @@ Identity identity_for(std::uint64_t capacity) {
 
 Heap::SizeClass class_of(Shape shape) { return Heap::class_of(shape.entry_size()); }
 
-std::uint64_t charge(const Key& key, Shape shape) {
-  return is_spans_key(key) ? 0 : Heap::cost(class_of(shape));
+std::uint64_t charge(const Key& key, Heap::SizeClass size_class) {
+  return is_spans_key(key) ? 0 : Heap::cost(size_class);
 }
 
-void write_padded(std::byte* to, Bytes bytes) {
-  if (bytes.empty()) return;
-  std::memset(to + (bytes.size() - 1) / kBlock * kBlock, 0, kBlock);
-  std::memcpy(to, bytes.data(), bytes.size());
+void write_key(std::byte* to, std::string_view key) {
+  if (is_usual_key(key.size())) [[likely]] {
+#pragma GCC unroll 6
+    for (std::size_t word = 0; word < kUsualKeyWords; ++word) {
+      const std::size_t at = word_offset(word, key.size());
+      store_at(to + at, load<std::uint64_t>(to_bytes(key).data() + at));
+    }
+  } else if (!key.empty()) {
+    store_at(to, std::uint64_t{0});
+    std::memcpy(to, key.data(), key.size());
+  }
 }
 
 }  // namespace
@@ -45,7 +52,9 @@ Table::Table(Memory memory, std::uint64_t capacity)
     : memory_(std::move(memory)),
       view_(memory_.data(), slots_for(capacity), footprint(capacity)),
       capacity_(capacity),
-      heap_(heap_offset(view_.slots()), pages_for(capacity)) {}
+      heap_(heap_offset(view_.slots()), pages_for(capacity)),
+      scrubber_(view_, heap_),
+      holes_(memory_.data(), view_.size()) {}
 
 std::uint64_t Table::cost(std::size_t key_size, std::size_t value_size) {
   return Heap::cost(Heap::class_of(kKeyOffset + round_up(key_size, kBlock) + round_up(value_size, kBlock)));
@@ -63,99 +72,169 @@ std::uint64_t Table::footprint(std::uint64_t capacity) {
 bool Table::put(const Key& key, Bytes value, Sequence by) {
   if (damaged_ || key.bytes.size() > kMaxKeyBytes || value.size() > kMaxValueBytes) return false;
   const Shape shape = Shape::of(key.space, key.bytes.size(), value.size());
-  const View::Place old = view_.locate(key);
-  const std::uint64_t used = used_ + charge(key, shape) - (old ? charge(key, old.shape) : 0);
-  if (used > limit(capacity_) || (old && !subtract_hash(key, old))) return false;
-  if (key.space == Space::system) once_bytes_ += used - used_;
-  used_ = used;
-  if (is_spans_key(key)) memory_.header().last_discarded.store(by.value, std::memory_order_relaxed);
+  const Heap::SizeClass size_class = class_of(shape);
+  View::Place old = view_.locate(key);
+  const Heap::SizeClass old_class = class_of(old.shape);
+  const std::uint64_t growth = charge(key, size_class) - (old ? charge(key, old_class) : 0);
+  if (used_ + growth > limit(capacity_)) return false;
 
-  if (old && class_of(old.shape) == class_of(shape)) {
+  const bool is_in_place = old && old_class == size_class;
+  const std::uint64_t compactions = compactions_;
+  const std::uint64_t hole = is_in_place ? 0 : take_hole(size_class, by);
+  if (damaged_) return false;
+  if (compactions_ != compactions) old = view_.locate(key);
+
+  used_ += growth;
+  if (key.space == Space::system) [[unlikely]] {
+    once_bytes_ += growth;
+    once_names_ += !old && is_once_head(key);
+    if (is_spans_key(key)) memory_.header().last_discarded.store(by.value, std::memory_order_relaxed);
+  } else {
+    keys_ += !old;
+  }
+  if (old) hash_ -= hash_term(key.hash, old.shape);
+  if (is_in_place) {
     write_value(at(old.offset), key, value, by);
     return true;
   }
-  const std::uint64_t offset = heap_.next(class_of(shape));
-  memory_.reserve(offset + shape.entry_size());
-  // New entries come in runs, and the processor does not fetch ahead across pages.
-  view_.prefetch<true>(offset + 2048, std::min<std::size_t>(shape.entry_size(), 512));
-  mark_stripe(key.hash, by);
-  write_padded(at(offset + kKeyOffset), to_bytes(key.bytes));
+
+  const std::uint64_t offset = hole != 0 ? hole : fresh_cell(size_class);
+  const std::uint64_t home = view_.home(key.hash);
+  mark_stripe(home, by);
+  write_key(at(offset + kKeyOffset), key.bytes);
   write_value(at(offset), key, value, by);
-  heap_.push(class_of(shape));
-  set_slot(old.index, Slot::of(key.hash, offset));
-  if (old) free_cell(old.offset, class_of(old.shape), by);
-  if (!old && key.space == Space::user) ++keys_;
-  if (!old && is_once_head(key)) ++once_names_;
+  if (hole == 0) heap_.push(size_class);
+  set_slot(old.index, Slot::of(key.hash, offset).at_distance(view_.distance(home, old.index)));
+  if (old) free_cell(old.offset, old_class);
   blank_ = false;
   return true;
 }
 
 void Table::remove(const Key& key, Sequence by) {
   const View::Place place = view_.locate(key);
-  if (!place || damaged_ || !subtract_hash(key, place)) return;
-  used_ -= charge(key, place.shape);
-  if (key.space == Space::user) --keys_;
-  if (key.space == Space::system) once_bytes_ -= charge(key, place.shape);
-  if (is_once_head(key)) --once_names_;
-  mark_stripe(key.hash, by);
+  if (!place || damaged_) return;
+  const Heap::SizeClass size_class = class_of(place.shape);
+  hash_ -= hash_term(key.hash, place.shape);
+  used_ -= charge(key, size_class);
+  if (key.space == Space::system) [[unlikely]] {
+    once_bytes_ -= charge(key, size_class);
+    once_names_ -= is_once_head(key);
+  } else {
+    --keys_;
+  }
+  mark_stripe(view_.home(key.hash), by);
   free_slot(place.index, by);
-  free_cell(place.offset, class_of(place.shape), by);
+  free_cell(place.offset, size_class);
 }
 
-void Table::mark_stripe(std::uint64_t key_hash, Sequence by) {
-  memory_.header().stripes[View::stripe_of(view_.home(key_hash))].store(by.value, std::memory_order_relaxed);
+std::uint64_t Table::offset_of(Space space, std::string_view key, std::uint64_t key_hash) const {
+  return view_.locate({space, key, key_hash}).offset;
+}
+
+void Table::mark_stripe(std::uint64_t home, Sequence by) {
+  memory_.header().stripes[View::stripe_of(home)].store(by.value, std::memory_order_relaxed);
   fence<std::memory_order_release>();
 }
 
 void Table::write_value(std::byte* entry, const Key& key, Bytes value, Sequence by) {
-  const Shape shape = Shape::of(key.space, key.bytes.size(), value.size());
+  Shape shape = Shape::of(key.space, key.bytes.size(), value.size());
   poke(entry, by.value);
   fence<std::memory_order_release>();
-  write_padded(entry + shape.value_offset(), value);
-  const std::uint64_t hash = hash_entry(key.hash, entry, shape);
-  poke(entry + kShapeOffset, shape.plus(hash).bits);
-  hash_ += hash;
+  if (!value.empty()) std::memcpy(entry + shape.value_offset(), value.data(), value.size());
+  shape = shape.flipped(check_of(key.hash, shape, by, value));
+  poke(entry + kShapeOffset, shape.bits);
+  hash_ += hash_term(key.hash, shape);
 }
 
-bool Table::subtract_hash(const Key& key, const View::Place& place) {
-  const std::uint64_t hash = hash_entry(key.hash, at(place.offset), place.shape);
-  damaged_ |= !place.shape.agrees_with(hash);
-  if (!damaged_) hash_ -= hash;
-  return !damaged_;
-}
-
-// What moves is checked on the way, since it may move out of scrub()'s path.
-void Table::free_cell(std::uint64_t offset, Heap::SizeClass size_class, Sequence by) {
-  ++cells_freed_;  // Even if it meets damage: the index has left this cell.
-  if (const std::uint64_t last = heap_.last(size_class); last != offset) {
-    const auto moving = verify_entry(last);
-    if (!moving) {
-      damaged_ = true;
-      return;
+// Returns a hole of the class. If it has none, returns 0, with room in the heap for a fresh cell. Holes of
+// other classes are closed only for that room, so a put moves little more than its own size.
+std::uint64_t Table::take_hole(Heap::SizeClass size_class, Sequence by) {
+  const std::uint64_t hole = holes_.newest(size_class);
+  if (hole != 0) {
+    damaged_ |= !holes_.take(size_class, hole);
+    prefetch_cell(holes_.newest(size_class), size_class);
+    return hole;
+  }
+  const std::uint64_t most_cost = limit(capacity_);
+  for (Heap::SizeClass other = 0; heap_.total_cost() + Heap::cost(size_class) > most_cost && !damaged_;) {
+    if (holes_.newest(other) != 0) {
+      close_hole(other, by);
+    } else if (++other == Heap::classes()) {
+      break;  // What is over the limit is the discarded spans, or the cell that this put will free.
     }
-    const auto& [key, place] = *moving;
-    mark_stripe(key.hash, by);
-    std::memcpy(at(offset), at(last), place.shape.entry_size());
-    set_slot(place.index, Slot::of(key.hash, offset));
+  }
+  return 0;
+}
+
+std::uint64_t Table::fresh_cell(Heap::SizeClass size_class) {
+  const std::uint64_t offset = heap_.next(size_class);
+  memory_.reserve(offset + Heap::cell_size(size_class));
+  // New entries come in runs, and the processor does not fetch ahead across pages.
+  prefetch_cell(offset + 2048, size_class);
+  return offset;
+}
+
+// The next put of its class takes it.
+void Table::free_cell(std::uint64_t offset, Heap::SizeClass size_class) {
+  holes_.add(size_class, offset);
+  prefetch_cell(offset, size_class);
+}
+
+void Table::prefetch_cell(std::uint64_t offset, Heap::SizeClass size_class) const {
+  view_.prefetch<true>(offset, std::min<std::size_t>(Heap::cell_size(size_class), kMostPrefetchedBytes));
+}
+
+// Gives up the last cell of a class, whose entry moves into a hole. It is checked on the way, since it may
+// move out of the scrubber's path.
+void Table::close_hole(Heap::SizeClass size_class, Sequence by) {
+  if ((damaged_ |= heap_.height(size_class) == 0)) return;
+  ++compactions_;
+  memory_.header().compacted.store(by.value, std::memory_order_relaxed);
+  fence<std::memory_order_release>();
+
+  const std::uint64_t last = heap_.last(size_class);
+  const Shape shape = Shape::at(at(last));
+  const std::uint64_t hole = shape.is_hole() ? last : holes_.newest(size_class);
+  damaged_ |= (hole != last && !scrubber_.is_sound_entry(last)) || !holes_.take(size_class, hole);
+  if (damaged_) return;
+  if (hole != last) {
+    const Key key = key_at(at(last), shape);
+    const std::uint64_t index = view_.locate(key).index;
+    mark_stripe(view_.home(key.hash), by);
+    std::memcpy(at(hole), at(last), shape.entry_size());
+    set_slot(index, Slot::of(key.hash, hole).at_distance(view_.slot(index).distance()));
   }
   heap_.pop(size_class);
 }
 
+// Moves back each later slot of the run whose home is not after the gap.
 void Table::free_slot(std::uint64_t index, Sequence by) {
-  const auto distance = [this](std::uint64_t from, std::uint64_t to) {
-    return to >= from ? to - from : to + view_.slots() - from;
-  };
-  std::uint64_t hole = index;
+  std::uint64_t gap = index;
   for (std::uint64_t next = view_.after(index); next != index; next = view_.after(next)) {
     const Slot slot = view_.slot(next);
     if (slot.empty()) break;
-    const std::optional<Key> key = key_of(slot);
-    damaged_ |= !key;
-    if (!key || distance(view_.home(key->hash), next) < distance(hole, next)) continue;
-    mark_stripe(key->hash, by);
-    set_slot(std::exchange(hole, next), slot);
+    const std::uint64_t from_home = distance_of(slot, next);
+    const std::uint64_t from_gap = view_.distance(gap, next);
+    if (from_home < from_gap) continue;
+    mark_stripe(view_.distance(from_home, next), by);
+    set_slot(std::exchange(gap, next), slot.at_distance(from_home - from_gap));
   }
-  set_slot(hole, {});
+  set_slot(gap, {});
+}
+
+std::uint64_t Table::distance_of(Slot slot, std::uint64_t index) {
+  if (slot.distance() < Slot::kFar) [[likely]]
+    return slot.distance();
+  KeyCopy copy;
+  damaged_ |= !view_.copy_key(slot.offset(), copy);
+  return damaged_ ? 0 : view_.distance(view_.home(copy.key().hash), index);
+}
+
+bool Table::verify() {
+  // The round under way has passed part of the table already.
+  for (const std::uint64_t end = scrubber_.rounds() + 2; scrubber_.rounds() < end && check_suspect();)
+    scrubber_.run_for(1s);
+  return check_suspect();
 }
 
 void Table::discard(Sequence first, Sequence last) {
@@ -205,13 +284,14 @@ void Table::clear() {
     for (auto& stripe : memory_.header().stripes) stripe.store(0, std::memory_order_relaxed);
   }
   memory_.header().last_discarded.store(0, std::memory_order_relaxed);
+  memory_.header().compacted.store(0, std::memory_order_relaxed);
   publish({});
   heap_.clear();
-  ++cells_freed_;
+  holes_.clear();
+  ++compactions_;
   hash_ = used_ = keys_ = once_names_ = once_bytes_ = 0;
   blank_ = true;
   damaged_ = false;
-  scrub_ = {.rounds = scrub_.rounds};
 }
 
 }  // namespace tidecast::table

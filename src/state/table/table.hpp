@@ -7,14 +7,15 @@
 #include "base/bytes.hpp"
 #include "base/clock.hpp"
 #include "base/types.hpp"
-#include "table/entry_hash.hpp"
-#include "table/heap.hpp"
+#include "table/entry_check.hpp"
+#include "table/holes.hpp"
 #include "table/memory.hpp"
+#include "table/scrubber.hpp"
 #include "table/view.hpp"
 
 namespace tidecast::table {
 
-// The writing side of a node's table. One thread at a time, but for scan().
+// The writing side of a node's table. One thread at a time, but for scan() and the scrubber.
 class Table {
  public:
   static constexpr std::uint64_t kMaxCapacity = 512ULL << 30;
@@ -46,11 +47,11 @@ class Table {
   // Valid until the next change.
   std::optional<Entry> find(const Key& key) const;
 
-  // A guess(), and cells_freed() when it was made. One that is wrong or outdated costs a search, and nothing
+  // A guess(), and compactions() when it was made. One that is wrong or outdated costs a search, and nothing
   // else.
   struct Hint {
     std::uint64_t offset;
-    std::uint64_t cells_freed;
+    std::uint64_t compactions;
   };
   // Three steps that hide find()'s two cache misses, when each is run over a batch of keys in turn.
   // The last fetches the entry's key and `size` bytes of its value, for writing.
@@ -58,8 +59,9 @@ class Table {
   [[gnu::always_inline]] std::uint64_t guess(std::uint64_t key_hash) const { return view_.guess(key_hash); }
   void prefetch_entry(std::uint64_t guess, std::size_t key_size, std::size_t value_offset,
                       std::size_t size) const;
-  // A freed cell keeps its old bytes, so guesses made before this number rose are not to be trusted.
-  std::uint64_t cells_freed() const { return cells_freed_; }
+  // A cell that has left the heap keeps its old bytes, so guesses made before this number rose are not to be
+  // trusted.
+  std::uint64_t compactions() const { return compactions_; }
 
   // Changes by write `by`, which is above applied() unless the table is withdrawn. Readers see none of them
   // before publish(by). False if it does not fit (in memory, or in the value) or meets damage, and then
@@ -92,11 +94,18 @@ class Table {
   // For a Viewer, which reads as a Reader does, at a time that the caller gives.
   const View& view() const { return view_; }
 
-  // Checks about `bytes` more of the table against its running hash, going round for ever. False on damage,
-  // from then until clear().
-  [[nodiscard]] bool scrub(std::size_t bytes);
+  // For one other thread to run.
+  Scrubber& scrubber() { return scrubber_; }
+  // Looks at what the scrubber suspects. Once this or a change has met damage, it is false until clear().
+  [[nodiscard]] bool check_suspect() { return !(damaged_ |= !scrubber_.clear_suspect()); }
+  // Both on the writer's thread, for about that many bytes.
+  [[nodiscard]] bool scrub(std::size_t bytes) {
+    scrubber_.run_for(bytes * 60ns);
+    return check_suspect();
+  }
   bool is_damaged() const { return damaged_; }
-  std::uint64_t scrub_rounds() const { return scrub_.rounds; }
+  // Both of those for the whole table, where no other thread runs the scrubber.
+  [[nodiscard]] bool verify();
 
   // Any thread, while the writer runs. Covers about `bytes` of the table, starting at `cursor` (0 at first),
   // and returns the next cursor, or nothing at the end. Each entry is whole, and as it was at some moment of
@@ -107,29 +116,24 @@ class Table {
   std::optional<std::uint64_t> scan(std::uint64_t cursor, std::size_t bytes, const Visitor& visit) const;
 
  private:
-  struct ScrubCursor {
-    Heap::SizeClass size_class = 0;
-    std::uint64_t level = 0;
-    std::uint64_t cell = 0;
-    std::uint64_t slot = 0;
-    std::uint64_t rounds = 0;
-  };
+  // The processor's own prefetcher takes over in a longer run.
+  static constexpr std::size_t kMostPrefetchedBytes = 640;
 
   Table(Memory memory, std::uint64_t capacity);
 
   std::byte* at(std::uint64_t offset) const { return memory_.data() + offset; }
   void set_slot(std::uint64_t index, Slot slot) { poke(at(View::slot_offset(index)), slot.bits); }
-  void mark_stripe(std::uint64_t key_hash, Sequence by);
+  // Out of line, and by value, so that patch() keeps its key in registers.
+  std::uint64_t offset_of(Space space, std::string_view key, std::uint64_t key_hash) const;
+  void mark_stripe(std::uint64_t home, Sequence by);
   void write_value(std::byte* entry, const Key& key, Bytes value, Sequence by);
-  bool subtract_hash(const Key& key, const View::Place& place);
-  void free_cell(std::uint64_t offset, Heap::SizeClass size_class, Sequence by);
+  std::uint64_t take_hole(Heap::SizeClass size_class, Sequence by);
+  std::uint64_t fresh_cell(Heap::SizeClass size_class);
+  void free_cell(std::uint64_t offset, Heap::SizeClass size_class);
+  void prefetch_cell(std::uint64_t offset, Heap::SizeClass size_class) const;
+  void close_hole(Heap::SizeClass size_class, Sequence by);
   void free_slot(std::uint64_t index, Sequence by);
-
-  // Both are empty on damage. The second also checks the value, and that the index leads to the entry.
-  std::optional<Key> key_of(Slot slot) const;
-  std::optional<std::pair<Key, View::Place>> verify_entry(std::uint64_t offset) const;
-  std::size_t scrub_entries(std::size_t bytes);
-  void scrub_slots(std::size_t bytes);
+  std::uint64_t distance_of(Slot slot, std::uint64_t index);
 
   // Scanning threads read these, so they keep clear of the lines that every write changes.
   Memory memory_;
@@ -137,18 +141,18 @@ class Table {
   std::uint64_t capacity_;
   Heap heap_;
   std::atomic<std::uint64_t> clears_{0};
-  std::array<std::byte, kCacheLine> padding_{};
+  Scrubber scrubber_;
 
+  alignas(kCacheLine) Holes holes_;
   std::uint64_t hash_ = 0;
   Sequence applied_;  // The header's copy is on a line that readers keep taking away.
   std::uint64_t used_ = 0;
   std::uint64_t keys_ = 0;
   std::uint64_t once_names_ = 0;
   std::uint64_t once_bytes_ = 0;
-  std::uint64_t cells_freed_ = 0;
+  std::uint64_t compactions_ = 0;
   bool blank_ = true;
   bool damaged_ = false;
-  ScrubCursor scrub_;
 };
 
 [[gnu::always_inline]] inline std::optional<Entry> Table::find(const Key& key) const {
@@ -161,32 +165,31 @@ class Table {
 // A usual patch takes no branch here, since one that is mispredicted keeps the next key's miss from starting.
 [[gnu::always_inline]] inline void Table::prefetch_entry(std::uint64_t guess, std::size_t key_size,
                                                          std::size_t value_offset, std::size_t size) const {
-  // The processor's own prefetcher takes over in a longer run.
-  constexpr std::size_t kMostBytes = 512;
   const std::uint64_t value = guess + kKeyOffset + round_up(key_size, kBlock);
   view_.prefetch<true>(guess, value - guess);
-  if (size != 0) view_.prefetch<true>(value + value_offset, std::min(size, kMostBytes));
+  if (size != 0) view_.prefetch<true>(value + value_offset, std::min(size, kMostPrefetchedBytes));
 }
 
 [[gnu::always_inline]] inline bool Table::patch(const Key& key, std::size_t offset, Bytes bytes, Sequence by,
                                                 Hint hint) {
+  const bool is_hinted = hint.offset != 0 && hint.compactions == compactions_;
   View::Place place{.offset = hint.offset};
-  if (!place || hint.cells_freed != cells_freed_ || !view_.holds(place.offset, key, place.shape)) [[unlikely]]
-    place = view_.locate(key);
+  if (!is_hinted || !view_.holds(place.offset, key, place.shape)) [[unlikely]] {
+    place.offset = offset_of(key.space, key.bytes, key.hash);
+    place.shape = Shape::at(at(place.offset));
+  }
   const std::size_t value_size = place.shape.value_size();
   if (!place || offset > value_size || bytes.size() > value_size - offset) [[unlikely]]
     return false;
 
   std::byte* entry = at(place.offset);
-  std::byte* value = entry + place.shape.value_offset();
-  const std::uint64_t key_hash = key.hash;
-  std::uint64_t change =
-      hash_written(key_hash, by.value) - hash_written(key_hash, load<std::uint64_t>(entry));
+  const std::uint64_t written = load<std::uint64_t>(entry) ^ by.value;
   poke(entry, by.value);
   fence<std::memory_order_release>();
-  change += overwrite(key_hash, value, offset, bytes);
-  poke(entry + kShapeOffset, place.shape.plus(change).bits);
-  hash_ += change;
+  const Shape shape = place.shape.flipped(
+      overwrite(entry + place.shape.value_offset() + offset, value_size - offset, bytes, written));
+  poke(entry + kShapeOffset, shape.bits);
+  hash_ += check_term(key.hash, std::uint64_t{shape.check()} - place.shape.check());
   return true;
 }
 

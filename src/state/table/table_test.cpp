@@ -41,7 +41,7 @@ class Model {
   void check() {
     EXPECT_EQ(table.used(), used_);
     EXPECT_EQ(table.keys(), entries.size());
-    EXPECT_TRUE(scrub_round(table));
+    EXPECT_TRUE(table.verify());
     Table rebuilt(2 * table.capacity());
     for (const auto& [key, entry] : entries) {
       const std::optional<Entry> found = table.find(user(key));
@@ -130,30 +130,96 @@ TEST(Table, HoldsItsLimitWithEveryClassPartlyUsed) {
   EXPECT_EQ(table.hash(), hash);
   table.discard({2}, {9});
   EXPECT_TRUE(table.is_discarded({5}));
-  EXPECT_TRUE(scrub_round(table));
+  EXPECT_TRUE(table.verify());
 }
 
 TEST(Table, APatchIsNotMisledByAGuess) {
   Table table(1 << 20);
   const auto guess = [&](std::string_view key) {
-    return Table::Hint{table.guess(user(key).hash), table.cells_freed()};
+    return Table::Hint{table.guess(user(key).hash), table.compactions()};
   };
   for (const char* key : {"gone", "other", "moved"}) ASSERT_TRUE(table.put(user(key), to_bytes("old"), {1}));
   ASSERT_TRUE(table.patch(user("gone"), 0, to_bytes("new"), {2}, guess("other")));
   EXPECT_EQ(to_text(table.find(user("other")).value().value), "old");
 
-  // The last entry moves into the freed cell, and leaves its bytes behind.
   const Table::Hint gone = guess("gone");
-  const Table::Hint moved = guess("moved");
   table.remove(user("gone"), {3});
   EXPECT_FALSE(table.patch(user("gone"), 0, to_bytes("new"), {4}, gone));
+
+  // Filling the table with another class moves the last entry into the hole, and leaves its bytes behind.
+  const Table::Hint moved = guess("moved");
+  fill_to_limit(table, 200, {4});
+  ASSERT_EQ(guess("moved").offset, gone.offset);
   ASSERT_TRUE(table.patch(user("moved"), 0, to_bytes("new"), {4}, moved));
   EXPECT_EQ(to_text(table.find(user("moved")).value().value), "new");
-  EXPECT_TRUE(scrub_round(table));
+  EXPECT_TRUE(table.verify());
 
   const Table::Hint cleared = guess("other");
   table.clear();
   EXPECT_FALSE(table.patch(user("other"), 0, to_bytes("new"), {5}, cleared));
+}
+
+TEST(Table, APatchOfAnySizeAnywhereGivesTheHashOfAPut) {
+  Random random(1);
+  for (const std::size_t size : {std::size_t{70}, std::size_t{9000}, kMaxValueBytes}) {
+    Model model(1 << 20);
+    ASSERT_TRUE(model.put("k", random_text(random, size)));
+    for (std::size_t length = 0; length <= 70; ++length) {
+      for (const std::size_t offset : {std::size_t{0}, random.below(size - length + 1), size - length})
+        model.patch("k", offset, random_text(random, length));
+      if (length % 10 == 0) model.check();
+    }
+  }
+}
+
+TEST(Table, KeysOfEverySizeThatDifferInOneByteAreToldApart) {
+  Model model(4 << 20);
+  std::set<std::uint64_t> hashes;
+  for (std::size_t size = 1; size <= 80; ++size) {
+    for (std::size_t at = 0; at <= size; ++at) {
+      std::string key(size, 'k');
+      if (at < size) key[at] = 'j';
+      ASSERT_TRUE(model.put(key, key));
+      hashes.insert(user(key).hash);
+      const View::Place plain = model.table.view().locate(user(key));
+      Shape shape;
+      EXPECT_EQ(model.table.view().holds(plain.offset, user(std::string(size, 'k')), shape), at == size);
+    }
+  }
+  EXPECT_EQ(hashes.size(), model.entries.size());
+  model.check();
+}
+
+TEST(Table, RemovalsCloseGapsInARunLongerThanASlotCanCount) {
+  Model model(1 << 18);
+  const View& view = model.table.view();
+  std::vector<std::string> keys;
+  for (int number = 0; keys.size() < 2 * Slot::kFar; ++number) {
+    // The run starts near the index's end, and wraps round.
+    const std::string key = std::to_string(number);
+    if (view.home(user(key).hash) + 30 >= view.slots() && model.put(key, "v")) keys.push_back(key);
+  }
+  for (std::size_t at = 0; at < keys.size(); at += 3) model.remove(keys[at]);
+  model.check();
+}
+
+// What a removal costs must not depend on the values.
+TEST(Table, ARemovalReadsNoValueAndMovesNoEntry) {
+  Table table(8 << 20);
+  for (const char* key : {"a", "b", "c"}) ASSERT_TRUE(table.put(user(key), Buffer(kMaxValueBytes), {1}));
+  const auto protect = [&](int access) {
+    for (std::uint64_t cell = 0; cell < 3; ++cell) {
+      const std::uint64_t entry = heap_offset(table.view().slots()) + cell * Heap::kPageBytes;
+      auto* value = const_cast<std::byte*>(table.view().at(round_up(entry + kCacheLine, kPageBytes)));
+      ASSERT_EQ(::mprotect(value, kMaxValueBytes - 2 * kPageBytes, access), 0);
+    }
+  };
+  protect(PROT_NONE);
+  table.remove(user("a"), {2});
+  table.remove(user("b"), {2});
+  protect(PROT_READ | PROT_WRITE);
+  EXPECT_EQ(table.keys(), 1U);
+  EXPECT_TRUE(table.verify());
 }
 
 TEST(Table, KeepsToTheSizeLimits) {

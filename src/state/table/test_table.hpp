@@ -29,11 +29,10 @@ inline void scan_all(const Table& table, const Table::Visitor& visit) {
   for (std::optional<std::uint64_t> cursor = 0; cursor;) cursor = table.scan(*cursor, 4096, visit);
 }
 
-// From the start of a round, or else for the rest of one.
-inline bool scrub_round(Table& table) {
-  for (const std::uint64_t round = table.scrub_rounds(); table.scrub_rounds() == round;)
-    if (!table.scrub(4096)) return false;
-  return true;
+// Adds values of this size until no more fit, which closes the holes of other classes.
+inline void fill_to_limit(Table& table, std::size_t size, Sequence by) {
+  const Buffer value(size);
+  while (table.put(user("filler" + std::to_string(table.keys())), value, by)) continue;
 }
 
 // Runs `work` again and again on its own thread, until destroyed.

@@ -29,6 +29,9 @@ class View {
     return static_cast<__uint128_t>(key_hash) * slots_ >> 64;
   }
   std::uint64_t after(std::uint64_t index) const { return index + 1 == slots_ ? 0 : index + 1; }
+  std::uint64_t distance(std::uint64_t from, std::uint64_t to) const {
+    return to >= from ? to - from : to + slots_ - from;
+  }
   // Keys whose homes lie in one run of this many slots share a stripe, so one look at it covers the run.
   static constexpr std::uint64_t kStripeSlots = 8;
   static std::size_t stripe_of(std::uint64_t home) { return home / kStripeSlots % Header::kStripes; }
@@ -43,7 +46,12 @@ class View {
   // key's.
   [[gnu::always_inline]] bool changed_since(std::uint64_t entry, std::uint64_t key_hash,
                                             std::uint64_t sequence) const {
-    return (entry != 0 && peek(at(entry)) > sequence) || stripe(home(key_hash)) > sequence;
+    if (entry != 0) [[likely]] {
+      if (peek(at(entry)) > sequence) return true;
+      if (header().compacted.load(std::memory_order_acquire) <= sequence) [[likely]]
+        return false;
+    }
+    return stripe(home(key_hash)) > sequence;
   }
 
   // False if the entry is over the size limit, or would reach outside the table.
@@ -55,8 +63,15 @@ class View {
     return shape.value_size() <= kMaxValueBytes;
   }
 
+  // False for a hole, and for sizes that no entry has.
+  bool copy_key(std::uint64_t offset, KeyCopy& copy) const {
+    if (!load_shape(offset, copy.shape) || copy.shape.key_size() > kMaxKeyBytes) return false;
+    racy_copy(copy.bytes.data(), at(offset + kKeyOffset), round_up(copy.shape.key_size(), kBlock));
+    return true;
+  }
+
   [[gnu::always_inline]] bool holds(std::uint64_t offset, const Key& key, Shape& shape) const {
-    return load_shape(offset, shape) && shape.key_size() == key.bytes.size() && shape.space() == key.space &&
+    return load_shape(offset, shape) && shape.has_key_of(Shape::of(key.space, key.bytes.size(), 0)) &&
            racy_equal(at(offset + kKeyOffset), key.bytes);
   }
 

@@ -6,8 +6,6 @@ namespace {
 // What a larger record touches would leave the cache before it is used.
 constexpr std::size_t kMostPreparedBytes = 64 * 1024;
 
-constexpr std::size_t kStepsAhead = 4;
-
 }  // namespace
 
 Applier::Applier(table::Table& table) : table_(table) {}
@@ -56,13 +54,11 @@ Plan* Applier::take_prepared(const log::Record& record) {
   return nullptr;
 }
 
-[[gnu::always_inline]] inline bool Applier::perform(const Plan& plan, const Plan::Step& step,
-                                                    bool skip_misfits) {
+// All but patches.
+[[gnu::noinline]] bool Applier::perform(const Plan& plan, const Plan::Step& step, bool skip_misfits) {
   const Sequence by = plan.header().previous + step.write;
   const table::Key key(table::Space::user, step.key_text(), step.hash);
   switch (step.action) {
-    [[likely]] case Plan::Action::patch:
-      return table_.patch(key, step.offset, {step.bytes, step.size}, by, plan.hint(step)) || skip_misfits;
     case Plan::Action::put: return table_.put(key, {step.bytes, step.size}, by);
     case Plan::Action::remove: table_.remove(key, by); return !table_.is_damaged();
     case Plan::Action::forget:
@@ -70,6 +66,7 @@ Plan* Applier::take_prepared(const log::Record& record) {
       return !table_.is_damaged();
     case Plan::Action::claim:
       return OnceRecord(client_id(key.bytes)).claim(table_, key.bytes, load<Predecessor>(step.bytes), by);
+    case Plan::Action::patch:
     case Plan::Action::add_receipts: break;
   }
   const Plan::ReceiptRun& run = plan.run(step);
@@ -82,12 +79,18 @@ Plan* Applier::take_prepared(const log::Record& record) {
 bool Applier::follow(Plan& plan, bool is_warm, bool skip_misfits) {
   const std::span<const Plan::Step> steps = plan.steps();
   for (std::size_t first = 0; first < steps.size(); first += Plan::kWarmSteps) {
-    if (!is_warm) plan.warm(table_, first);
-    for (const Plan::Step& step : steps.subspan(first, std::min(Plan::kWarmSteps, steps.size() - first))) {
-      // Other work has pushed the entries out of the nearest cache since they were fetched.
-      const Plan::Step& soon = *std::min(&step + kStepsAhead, &steps.back());
-      table_.prefetch_entry(soon.guess, soon.key_size, soon.offset, 1);
-      if (!perform(plan, step, skip_misfits)) return false;
+    const std::span burst = steps.subspan(first, std::min(Plan::kWarmSteps, steps.size() - first));
+    // Other work may have pushed prepared entries out of the nearest caches.
+    is_warm ? prefetch_first_lines(table_, burst) : plan.warm(table_, first);
+    for (const Plan::Step& step : burst) {
+      if (step.action == Plan::Action::patch) [[likely]] {
+        const table::Key key(table::Space::user, step.key_text(), step.hash);
+        const bool fits = table_.patch(key, step.offset, {step.bytes, step.size},
+                                       plan.header().previous + step.write, plan.hint(step));
+        if (!fits && !skip_misfits) return false;
+      } else if (!perform(plan, step, skip_misfits)) {
+        return false;
+      }
       if (step.then_publish) table_.publish(plan.header().previous + step.write);
     }
   }

@@ -53,6 +53,7 @@ TEST(Applier, DoesNotPublishARemovalThatADamagedTableSkips) {
   primary.apply_all();
   primary.write({remove("k")});
   const_cast<std::byte&>(primary.table.find({table::Space::user, "k"})->value.front()) ^= std::byte{1};
+  ASSERT_FALSE(primary.table.verify());
   EXPECT_FALSE(primary.applier.apply(primary.pending.front().view()));
   EXPECT_EQ(primary.table.applied(), Sequence{1});
 }

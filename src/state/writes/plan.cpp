@@ -98,7 +98,7 @@ class Plan::Builder {
 }
 
 void Plan::warm(const table::Table& table, std::size_t first) {
-  if (first == 0) cells_freed_ = table.cells_freed();
+  if (first == 0) compactions_ = table.compactions();
   prefetch(table, std::span(steps_).subspan(first, std::min(kWarmSteps, steps_.size() - first)));
 }
 

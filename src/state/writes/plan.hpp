@@ -43,7 +43,7 @@ class Plan {
   // Finds and prefetches the entries of up to kWarmSteps steps from `first`. Goes through them in order.
   static constexpr std::size_t kWarmSteps = 128;
   void warm(const table::Table& table, std::size_t first);
-  table::Table::Hint hint(const Step& step) const { return {step.guess, cells_freed_}; }
+  table::Table::Hint hint(const Step& step) const { return {step.guess, compactions_}; }
 
   const log::RecordHeader& header() const { return record_.header; }
   bool is_for(const log::Record& record) const;
@@ -58,7 +58,7 @@ class Plan {
 
   log::Record record_;
   std::vector<Step> steps_;
-  std::uint64_t cells_freed_ = 0;  // The table's, at the first warm().
+  std::uint64_t compactions_ = 0;  // The table's, at the first warm().
   std::vector<ReceiptRun> runs_;
   std::vector<Receipt> receipts_;
 };

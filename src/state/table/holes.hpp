@@ -1,0 +1,63 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "table/heap.hpp"
+#include "table/layout.hpp"
+
+namespace tidecast::table {
+
+// The cells that removals have left, in a doubly linked list for each size class. The links lie in the cells'
+// own headers, so freeing or taking a cell touches hardly any other memory. The newest is taken first, since
+// it is the likeliest to be in the cache.
+class Holes {
+ public:
+  Holes(std::byte* table, std::uint64_t size)
+      : table_(table), last_entry_(size - kTailBytes), newest_(Heap::classes()) {}
+
+  // Zero if the class has none.
+  std::uint64_t newest(Heap::SizeClass size_class) const { return newest_[size_class]; }
+
+  void add(Heap::SizeClass size_class, std::uint64_t offset) {
+    const std::uint64_t older = std::exchange(newest_[size_class], offset);
+    set_older(offset, older);
+    set_newer(offset, 0);
+    if (older != 0) set_newer(older, offset);
+  }
+
+  // The cell looks like a hole until it is filled. False, with nothing changed, if its links are damaged.
+  [[nodiscard]] bool take(Heap::SizeClass size_class, std::uint64_t offset) {
+    const std::uint64_t older = peek(table_ + offset) & ~kNeverApplied;
+    if (older != 0 && !is_hole(older)) return false;
+    if (offset == newest_[size_class]) {
+      newest_[size_class] = older;  // Whose link to a newer one is never read.
+      return true;
+    }
+    const std::uint64_t newer = Shape::at(table_ + offset).newer_hole();
+    if (!is_hole(newer)) return false;
+    set_older(newer, older);
+    if (older != 0) set_newer(older, newer);
+    return true;
+  }
+
+  void clear() { std::ranges::fill(newest_, 0); }
+
+ private:
+  // In place of a write's number, so that a reader who still holds the cell's address tries again.
+  static constexpr std::uint64_t kNeverApplied = 1ULL << 63;
+
+  bool is_hole(std::uint64_t offset) const {
+    return offset <= last_entry_ && offset % kBlock == 0 && Shape::at(table_ + offset).is_hole();
+  }
+  void set_older(std::uint64_t offset, std::uint64_t older) { poke(table_ + offset, kNeverApplied | older); }
+  void set_newer(std::uint64_t offset, std::uint64_t newer) {
+    poke(table_ + offset + kShapeOffset, Shape::hole(newer).bits);
+  }
+
+  std::byte* table_;
+  std::uint64_t last_entry_;
+  std::vector<std::uint64_t> newest_;
+};
+
+}  // namespace tidecast::table

@@ -1,0 +1,153 @@
+#include "table/scrubber.hpp"
+
+#include <algorithm>
+
+#include "base/start_thread.hpp"
+#include "table/entry_check.hpp"
+
+namespace tidecast::table {
+namespace {
+
+// With time to spare, so that damage is found within a minute.
+constexpr Duration kLongestRound = 45s;
+// A small table is checked more often than that, for under a hundredth of a core.
+constexpr double kLeastBytesPerSecond = 16e6;
+// A slot in use costs a cache miss, so it counts for far more than its size.
+constexpr std::size_t kUsedSlotBytes = 128;
+
+// Short enough that the work between rests takes about a millisecond at 12 GB.
+constexpr Duration kRest = 10ms;
+// Of the time that the thread did not run.
+constexpr Duration kMostMadeUp = 500ms;
+
+// Whose misses in the index, or in the heap, are overlapped.
+constexpr std::size_t kCellsAtOnce = 16;
+constexpr std::size_t kSlotsAtOnce = 64;
+
+}  // namespace
+
+std::jthread Scrubber::start(std::span<const int> cores) {
+  return start_thread("scrub", cores, [this](const std::stop_token& stop) {
+    for (Instant last = Clock::now(); sleep_unless_stopped(kRest, stop);) {
+      const Instant now = Clock::now();
+      run_for(std::min(now - std::exchange(last, now), kMostMadeUp));
+    }
+  });
+}
+
+void Scrubber::run_for(Duration elapsed) {
+  using Seconds = std::chrono::duration<double>;
+  const double rate =
+      std::max(kLeastBytesPerSecond, static_cast<double>(round_bytes()) / Seconds(kLongestRound).count());
+  const auto due = static_cast<std::size_t>(rate * Seconds(elapsed).count());
+  // A round ends the call, or a small table would be gone over many times in a row.
+  for (std::size_t spent = 0, round = rounds_; spent < due && rounds_ == round;) {
+    const std::size_t bytes = next_.is_slot ? check_slots() : check_entries();
+    if (bytes == 0) return;
+    spent += bytes;
+  }
+}
+
+std::uint64_t Scrubber::round_bytes() const {
+  std::uint64_t bytes = view_.slots() * kSlotBytes;
+  for (Heap::SizeClass size_class = 0; size_class < Heap::classes(); ++size_class) {
+    const std::uint64_t cells = heap_.height(size_class) * (Heap::kPageBytes / Heap::cost(size_class) + 1);
+    bytes += cells * (Heap::cost(size_class) + kUsedSlotBytes);
+  }
+  return bytes;
+}
+
+// Both return the bytes that their work counts for, or 0 if the writer has yet to make room for a suspect.
+std::size_t Scrubber::check_entries() {
+  while (next_.size_class < Heap::classes() && next_.level >= heap_.height(next_.size_class))
+    next_ = {.size_class = static_cast<Heap::SizeClass>(next_.size_class + 1)};
+  if (next_.size_class == Heap::classes()) {
+    next_ = {.is_slot = true};
+    return kBlock;
+  }
+  const Heap::Cells cells = heap_.cells_in(next_.size_class, next_.level);
+  if (next_.index >= cells.count) {
+    next_ = {.size_class = next_.size_class, .level = next_.level + 1};
+    return kBlock;
+  }
+
+  const std::size_t count = std::min(kCellsAtOnce, cells.count - next_.index);
+  std::array<std::optional<std::uint64_t>, kCellsAtOnce> hashes;
+  for (std::size_t at = 0; at < count; ++at) {
+    // The processor does not fetch ahead across pages.
+    constexpr std::uint64_t kBytesAhead = 4096;
+    view_.prefetch(cells.at(next_.index + at) + kBytesAhead, std::min(cells.size, kBytesAhead));
+    hashes[at] = hash_if_whole(cells.at(next_.index + at));
+    view_.prefetch_slot(hashes[at].value_or(0));
+  }
+  for (const std::optional<std::uint64_t>& hash : std::span(hashes).first(count)) {
+    const std::uint64_t offset = cells.at(next_.index);
+    const bool is_sound = hash ? is_indexed(*hash, offset) : Shape::at(view_.at(offset)).is_hole();
+    if (!is_sound && !suspects_.try_push(next_)) return 0;
+    ++next_.index;
+  }
+  return count * cells.size;
+}
+
+std::size_t Scrubber::check_slots() {
+  const std::uint64_t end = std::min(next_.index + kSlotsAtOnce, view_.slots());
+  std::size_t bytes = 0;
+  for (std::uint64_t index = next_.index; index < end; ++index) {
+    const std::uint64_t entry = view_.entry_in(index);
+    view_.prefetch(entry, kKeyOffset + kBlock);
+    bytes += kSlotBytes + (entry != 0 ? kUsedSlotBytes : 0);
+  }
+  for (; next_.index < end; ++next_.index)
+    if (!is_sound_slot(next_.index) && !suspects_.try_push(next_)) return 0;
+  if (end == view_.slots()) {
+    next_ = {};
+    ++rounds_;
+  }
+  return bytes;
+}
+
+bool Scrubber::is_sound(const Suspect& suspect) const {
+  if (suspect.is_slot) return is_sound_slot(suspect.index);
+  const Heap::Cells cells = heap_.cells_in(suspect.size_class, suspect.level);
+  if (suspect.index >= cells.count) return true;
+  const std::uint64_t offset = cells.at(suspect.index);
+  return Shape::at(view_.at(offset)).is_hole() || is_sound_entry(offset);
+}
+
+bool Scrubber::is_sound_entry(std::uint64_t offset) const {
+  const std::optional<std::uint64_t> hash = hash_if_whole(offset);
+  return hash && is_indexed(*hash, offset);
+}
+
+// Its key's hash, if the entry agrees with its check.
+std::optional<std::uint64_t> Scrubber::hash_if_whole(std::uint64_t offset) const {
+  KeyCopy key;
+  if (!view_.copy_key(offset, key)) return std::nullopt;
+  const std::uint64_t hash = key.key().hash;
+  const Bytes value(view_.at(offset + key.shape.value_offset()), key.shape.value_size());
+  if (key.shape.check() != check_of(hash, key.shape, {peek(view_.at(offset))}, value)) return std::nullopt;
+  return hash;
+}
+
+bool Scrubber::is_indexed(std::uint64_t key_hash, std::uint64_t offset) const {
+  std::uint64_t index = view_.home(key_hash);
+  for (std::uint64_t distance = 0; distance < view_.slots(); ++distance, index = view_.after(index)) {
+    const Slot slot = view_.slot(index);
+    if (slot.empty()) break;
+    if (slot.bits == Slot::of(key_hash, offset).at_distance(distance).bits) return true;
+  }
+  return false;
+}
+
+bool Scrubber::is_sound_slot(std::uint64_t index) const {
+  const Slot slot = view_.slot(index);
+  if (slot.empty()) return true;
+  KeyCopy copy;
+  if (slot.offset() < heap_offset(view_.slots()) || !view_.copy_key(slot.offset(), copy)) return false;
+  const Key key = copy.key();
+  const std::uint64_t distance = view_.distance(view_.home(key.hash), index);
+  return slot.bits == Slot::of(key.hash, slot.offset()).at_distance(distance).bits &&
+         view_.locate(key).index == index;
+}
+
+}  // namespace tidecast::table

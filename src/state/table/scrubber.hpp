@@ -1,0 +1,62 @@
+#pragma once
+
+#include <thread>
+
+#include "base/clock.hpp"
+#include "base/spsc_queue.hpp"
+#include "table/heap.hpp"
+#include "table/view.hpp"
+
+namespace tidecast::table {
+
+// Rereads a table for ever, on a thread that is not its writer's. A round checks that every entry is whole
+// and indexed, then that every slot leads to an entry.
+//
+// What is being changed looks damaged from here. So it only names suspects, and the writer, for whom the
+// table stands still, looks at each again.
+class Scrubber {
+ public:
+  Scrubber(const View& view, const Heap& heap) : view_(view), heap_(heap) {}
+
+  // Calls run_for() from a thread of its own, until that is destroyed.
+  std::jthread start(std::span<const int> cores);
+  // The scrubbing thread. Does the work that is due after `elapsed`, or as much as leaves no suspect unnamed.
+  void run_for(Duration elapsed);
+  std::uint64_t rounds() const { return rounds_; }
+
+  // The writer's thread. Looks at the oldest suspect, if there is one. False if it is indeed damaged.
+  [[nodiscard]] bool clear_suspect() {
+    const Suspect* suspect = suspects_.front();
+    if (!suspect) return true;
+    const bool is_cleared = is_sound(*suspect);
+    suspects_.pop();
+    return is_cleared;
+  }
+
+  // For a cell in use, on the writer's thread.
+  bool is_sound_entry(std::uint64_t offset) const;
+
+ private:
+  struct Suspect {
+    bool is_slot = false;
+    Heap::SizeClass size_class = 0;
+    std::uint64_t level = 0;
+    std::uint64_t index = 0;  // Of a slot, or of a cell in its page.
+  };
+
+  std::uint64_t round_bytes() const;
+  std::size_t check_entries();
+  std::size_t check_slots();
+  std::optional<std::uint64_t> hash_if_whole(std::uint64_t offset) const;
+  bool is_indexed(std::uint64_t key_hash, std::uint64_t offset) const;
+  bool is_sound(const Suspect& suspect) const;
+  bool is_sound_slot(std::uint64_t index) const;
+
+  const View view_;
+  const Heap& heap_;
+  SpscQueue<Suspect, 64> suspects_;
+  Suspect next_;  // To check.
+  std::uint64_t rounds_ = 0;
+};
+
+}  // namespace tidecast::table
