@@ -14,7 +14,8 @@ namespace tidecast::sim {
   X(empty_disk) X(old_disk) X(fresh_disk) X(restored_disk) X(foreign_disk) X(corrupt_disk) \
   X(full_disk) X(hung_disk) X(stray_write) X(bit_flip) \
   X(partition) X(one_way_partition) X(cut_links) X(tangle) X(loss) X(reordering) X(delay) X(burst) X(replay) \
-  X(broken_transfer) X(stalled_transfer) X(held_clock) X(clock_jump) X(clock_drift)
+  X(broken_transfer) X(stalled_transfer) X(held_clock) X(clock_jump) X(clock_drift) \
+  X(slow_disk) X(narrow_path) X(lossy_sender) X(unheard_by_replicas)
 // Faults are aimed at these.
 #define TIDECAST_SIM_MOMENTS(X) \
   X(pre_vote) X(candidacy) X(vote) X(majority_election) X(all_five_election) X(take_over) X(step_down) X(seating) X(join) \
@@ -22,7 +23,7 @@ namespace tidecast::sim {
 #define TIDECAST_SIM_OUTCOMES(X) \
   X(span) X(discarded_commit) X(history_overflow) X(log_gone) X(failed_transfer) X(torn_write) \
   X(recovery_from_checkpoint) X(restart_for_table) X(hash_mismatch) X(old_epoch_frame) X(ring_overrun) \
-  X(clock_fault_noticed) X(repair_frame) X(acknowledged_write) X(failed_guard) X(repeated_once) X(unknown_write) \
+  X(clock_fault_noticed) X(lasting_ailment) X(repair_frame) X(acknowledged_write) X(failed_guard) X(repeated_once) X(unknown_write) \
   X(served_read) X(stale_read) X(behind_read) X(discarded_read) X(progress_with_voters_down) X(turn)
 // clang-format on
 

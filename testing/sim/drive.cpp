@@ -23,6 +23,7 @@ Instant Drive::start_next() {
                            !std::holds_alternative<log::Promise>(commands_.front().action);
     const bool is_slow = dice.chance(is_rewind ? 0.5 : 0.02);
     due_ = parts_.world.now() + dice.between(usual / 2, is_slow ? 6 * usual : usual);
+    if (parts_.world.now() < slow_until_) *due_ += slowness_;
   }
   return std::max(*due_, hung_until_);
 }

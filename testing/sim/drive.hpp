@@ -39,6 +39,11 @@ class Drive {
   Instant start_next();
 
   void hang_until(Instant time) { hung_until_ = time; }
+  // Until then, each operation takes `extra` longer.
+  void slow_until(Instant time, Duration extra) {
+    slow_until_ = time;
+    slowness_ = extra;
+  }
   void set_full(bool is_full) { is_full_ = is_full; }
   // The operation under way ends anywhere between untouched and done.
   void crash();
@@ -71,7 +76,8 @@ class Drive {
   std::optional<Instant> due_;
   Position writing_to_;  // If that is beyond the log's end, the operation under way is a write.
   std::optional<Checkpoint> checkpoint_;
-  Instant hung_until_{};
+  Instant hung_until_{}, slow_until_{};
+  Duration slowness_{};
   bool is_full_ = false;
 };
 

@@ -1,5 +1,7 @@
 #include "sim/nemesis.hpp"
 
+#include "sim/ailments.hpp"
+
 namespace tidecast::sim {
 namespace {
 
@@ -96,6 +98,10 @@ bool Nemesis::strike_process(Event fault, Process& process, Duration length) {
     case Event::held_clock:
     case Event::clock_jump:
     case Event::clock_drift: return cluster_.clock_faults.strike(fault, process, length);
+    case Event::slow_disk:
+    case Event::narrow_path:
+    case Event::lossy_sender:
+    case Event::unheard_by_replicas: return afflict(cluster_, fault, process, length);
     case Event::bit_flip: process.flip_bit(); return process.has_flipped_bit();
     case Event::stray_write:
       // The voters' tables are judged by a majority, and a checkpoint may keep the damage.
@@ -263,6 +269,7 @@ void Nemesis::heal() {
     }
     if (Drive* drive = process->drive()) {
       drive->hang_until({});
+      drive->slow_until({}, {});
       drive->set_full(false);
     }
   }

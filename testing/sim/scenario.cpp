@@ -15,6 +15,7 @@ replication::Timers draw_timers(Dice& dice) {
   timers.repair_holdoff = dice.between(300us, 600us);
   timers.repair_retry = dice.between(300us, 600us);
   timers.election = dice.between(6 * timers.heartbeat, 10 * timers.heartbeat);
+  timers.failover = dice.chance(0.5) ? timers.election : dice.between(5 * timers.heartbeat, timers.election);
   timers.probe = dice.spread(timers.election, 8 * timers.election);
   timers.sync_overdue = dice.between(2 * timers.election, 8 * timers.election);
   timers.transfer_idle = dice.between(4 * timers.election, 12 * timers.election);
@@ -26,6 +27,7 @@ std::vector<Event> draw_theme(Dice& dice) {
   using enum Event;
   const std::vector<std::vector<Event>> themes{
       {tangle, tangle, pause, handover},
+      {slow_disk, narrow_path, lossy_sender, unheard_by_replicas, handover, kill},
       {slow_nodes, slow_nodes, loss, burst, pause},
       {held_clock, clock_jump, clock_drift, delay, delay, pause, partition},
       {tangle, tangle, partition, old_disk, empty_disk, kill},

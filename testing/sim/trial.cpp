@@ -1,10 +1,13 @@
 #include "sim/trial.hpp"
 
+#include "sim/ailments.hpp"
+
 namespace tidecast::sim {
 namespace {
 
 // In election timeouts. The slowest recovery that the protocol allows itself takes about a hundred.
 constexpr int kPatience = 400;
+constexpr double kAilmentChance = 0.3;
 
 std::string describe(Process& process) {
   const replication::Peer& peer = process.peer();
@@ -36,10 +39,29 @@ void Trial::settle() {
   await_answers();
   const std::uint64_t& acknowledged = cluster.world.coverage[index_of(Event::acknowledged_write)];
   await([&] { return acknowledged > 0 ? unsettled_node(false) : "no write is acknowledged"; });
+  if (!cluster.scenario.faults.empty() && cluster.world.dice.chance(kAilmentChance)) outlive_ailment();
   stop_writing();
   await([&] {
     return std::ranges::all_of(clients_, &Client::is_idle) ? unsettled_node(true) : "a client still waits";
   });
+}
+
+// The primary falls ill for good. Clients must be answered and nodes serve all the same: by another primary,
+// unless smaller frames are the cure.
+void Trial::outlive_ailment() {
+  Process& ailing = *cluster.primary();
+  const Event ailment = cluster.world.dice.pick(kAilments);
+  if (!afflict(cluster, ailment, ailing, 1h)) return;
+  cluster.world.note("LASTING {}: node {}", name(ailment), ailing.node);
+  cluster.world.count(Event::lasting_ailment);
+  await([&] {
+    const Process* primary = cluster.primary();
+    return primary && (primary != &ailing || ailment == Event::narrow_path) ? "" : "an ailing primary leads";
+  });
+  await_answers();
+  // A disk may be slower than the writes, and its own node then falls behind under any primary.
+  await([&] { return unsettled_node(false, ailment == Event::slow_disk ? &ailing : nullptr); });
+  nemesis.heal();
 }
 
 void Trial::stop_writing() {
@@ -84,11 +106,11 @@ void Trial::await(const std::function<std::string()>& obstacle) {
   }
 }
 
-std::string Trial::unsettled_node(bool is_quiet) {
+std::string Trial::unsettled_node(bool is_quiet, const Process* excused) {
   Process* primary = cluster.primary();
   if (!primary) return "there is no primary";
   for (const Machine& machine : cluster.machines) {
-    if (machine.is_retired) continue;
+    if (machine.is_retired || (excused && machine.process == excused)) continue;
     Process* process = machine.process;
     const char* obstacle = nullptr;
     if (!process || !process->is_serving() || process->has_flipped_bit()) {

@@ -27,10 +27,11 @@ class Trial {
   Nemesis nemesis;
 
  private:
+  void outlive_ailment();
   // Three live voters are joined beyond doubt, and have sound tables.
   bool has_quorum();
   // Empty if there is none. Only a quiet cluster has equal tables.
-  std::string unsettled_node(bool is_quiet);
+  std::string unsettled_node(bool is_quiet, const Process* excused = nullptr);
 
   std::deque<Client> clients_;
   Rivals rivals_{cluster};

@@ -46,6 +46,11 @@ std::vector<std::string> complaints_of(const Survey& survey, const NodeStatus& n
   std::vector<std::string> found = node.troubles;
   if (node.sync_ms >= kStalledMs)
     found.push_back(fmt::format("its disk takes {} ms over a sync", node.sync_ms));
+  const NodeStatus* primary = survey.primary ? survey.find(*survey.primary) : nullptr;
+  if (primary && node.path_mtu > 0 && node.path_mtu < primary->mtu) {
+    found.push_back(fmt::format("reached only by frames of {} bytes, though the primary's MTU is {}",
+                                node.path_mtu, primary->mtu));
+  }
   if (has_primary && node.state == State::refusing) {
     found.push_back(fmt::format("refusing reads, for the reason {}", node.reason));
   } else if (has_primary && node.refused_permille >= kOftenRefusingPermille) {

@@ -53,7 +53,8 @@ NodeStatus read_node(const client::Fields& fields, Duration unheard_after) {
           .has_lost_folder = fields.number("folder_lost") != 0,
           .refused_permille = fields.number("refused_permille"),
           .sync_ms = fields.number("sync_ms"),
-          .path_mtu = fields.number("path_mtu")};
+          .path_mtu = fields.number("path_mtu"),
+          .mtu = fields.number("mtu")};
 }
 
 Survey ask(const std::string& server, const client::Access& access, Duration timeout) {

@@ -33,7 +33,8 @@ struct NodeStatus {
   bool has_lost_folder = false;
   std::uint64_t refused_permille = 0;  // Of the last second.
   std::uint64_t sync_ms = 0;           // Its last sync, or the one under way.
-  std::uint64_t path_mtu = 0;
+  std::uint64_t path_mtu = 0;          // The largest of the primary's frames that reach it.
+  std::uint64_t mtu = 0;
 };
 
 struct Survey {

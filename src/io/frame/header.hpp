@@ -32,6 +32,7 @@ enum class Kind : std::uint8_t {
   vote = 9,          // Answers a vote request.
   take_over = 10,    // The primary tells a standby to stand now.
   flow_report = 11,  // A replica is late, or needs fewer frames.
+  beacon = 12,       // A voter shows how well it would lead.
 };
 
 constexpr bool is_primarys(Kind kind) {
@@ -79,6 +80,9 @@ constexpr std::size_t kTagBytes = 16;
 // The largest body that fits a link's MTU.
 constexpr std::size_t max_body(std::size_t mtu) {
   return mtu + kEthernetHeaderBytes - sizeof(Header) - kTagBytes;
+}
+constexpr std::size_t mtu_for(std::size_t body) {
+  return body + sizeof(Header) + kTagBytes - kEthernetHeaderBytes;
 }
 
 }  // namespace tidecast::frame

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "election/elector.hpp"
 #include "election/seat.hpp"
 
@@ -82,6 +84,21 @@ TEST(Elector, APreVoteChangesNothingAndFailsWhileThePrimaryIsHeard) {
   EXPECT_FALSE(voter.on_vote_request(kStart, incarnation_of(0), trial, {log, true, true, true}).granted);
   EXPECT_TRUE(voter.on_vote_request(kStart, incarnation_of(0), trial, {log, true, true, false}).granted);
   EXPECT_EQ(voter.promise(), (log::Promise{Epoch{3}, {}, true}));
+}
+
+TEST(Elector, StandbysStandInTurnUntilOneOfThemHas) {
+  const log::Point log = log_of(3, 900);
+  const Standing self{log, true, true, false};
+  std::set<Duration> turns;
+  for (const NodeId node : {0, 1, 2, 4}) {
+    Elector voter(node, incarnation_of(node), {Epoch{3}, {}, true}, 25ms, 1, kStart);
+    voter.on_primary(kStart, 3, 4ms);
+    turns.insert(voter.next_wakeup() - kStart);
+    EXPECT_FALSE(
+        voter.on_vote_request(kStart, incarnation_of(3), {Epoch{4}, Epoch{3}, Position{1}}, self).granted);
+    EXPECT_GE(voter.next_wakeup(), kStart + 25ms);
+  }
+  EXPECT_EQ(turns, (std::set<Duration>{4ms, 5ms, 6ms, 7ms}));
 }
 
 TEST(Seat, JoinsOnceItsRecordIsAcknowledgedAndSyncedAndLeavesWhenSuperseded) {

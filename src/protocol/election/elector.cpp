@@ -1,6 +1,7 @@
 #include "election/elector.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace tidecast::election {
 
@@ -22,13 +23,20 @@ void Elector::observe(Epoch epoch) {
   campaign_.reset();
 }
 
-void Elector::on_primary(Instant now) {
+void Elector::on_primary(Instant now, NodeId primary, Duration silence) {
+  // Each epoch draws its order, so that no series of failing primaries repeats for ever. A quarter is time
+  // enough for the one before to be heard standing.
+  const int place = (node_ + kVoters - primary) % kVoters;
+  const int earlier = (place + static_cast<int>(Random(epoch().value).below(kVoters - 1))) % (kVoters - 1);
+  turn_ = primary == node_ ? std::nullopt : std::optional(silence + earlier * silence / 4);
   campaign_.reset();
   failures_ = 0;
   postpone(now);
 }
 
-void Elector::postpone(Instant now) { due_ = now + (timeout_ + spread_) * std::clamp(failures_, 1, 32); }
+void Elector::postpone(Instant now) {
+  due_ = now + turn_.value_or((timeout_ + spread_) * std::clamp(failures_, 1, 32));
+}
 
 std::optional<VoteRequest> Elector::poll(Instant now, const Standing& self) {
   if (!self.can_lead) {
@@ -51,6 +59,7 @@ VoteRequest Elector::stand_now(Instant now, const Standing& self) {
 }
 
 VoteRequest Elector::start(Instant now, bool trial, const Standing& self) {
+  turn_.reset();
   spread_ = Duration(random_.below(timeout_.count() / 2));
   postpone(now);
   const VoteRequest vote_request{trial ? epoch().next() : epoch(), self.log.epoch, self.log.position,
@@ -68,6 +77,9 @@ Vote Elector::on_vote_request(Instant now, Incarnation candidate, const VoteRequ
     granted = is_complete && vote_request.epoch > epoch() && !self.hears_primary;
   } else {
     observe(vote_request.epoch);
+    // Even a candidate that this voter refuses may win, once its votes are synced.
+    if (vote_request.epoch == epoch() && !self.hears_primary && std::exchange(turn_, std::nullopt))
+      postpone(now);
     const bool is_free = promise_.voted_for == Incarnation{} || promise_.voted_for == candidate;
     granted = is_complete && vote_request.epoch == epoch() && is_free && !self.hears_primary;
     if (granted) {

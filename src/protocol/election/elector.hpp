@@ -40,8 +40,9 @@ class Elector {
   // Raises the epoch, if `epoch` is higher.
   void observe(Epoch epoch);
   void on_joined() { promise_.founded = true; }
-  // This epoch has a primary, which was just heard.
-  void on_primary(Instant now);
+  // This epoch has a primary, which was just heard. The standbys take turns to stand, the first after
+  // `silence`, so that they do not split the vote. Later tries wait for the timeout and a random spread.
+  void on_primary(Instant now, NodeId primary, Duration silence);
   // Starts the wait for a primary afresh: the silence so far proves nothing.
   void postpone(Instant now);
 
@@ -74,7 +75,8 @@ class Elector {
   Duration timeout_;
   Random random_;
   Instant due_;
-  Duration spread_;  // This voter's share of the random wait, drawn again for each round.
+  std::optional<Duration> turn_;  // Until someone stands: the silence after which this voter will.
+  Duration spread_;               // This voter's share of the random wait, drawn again for each round.
   std::uint32_t rounds_ = 0;
   int failures_ = 0;  // Elections stood in since the last primary. They lengthen the wait, for slow disks.
   std::optional<Campaign> campaign_;

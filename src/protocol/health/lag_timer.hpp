@@ -14,6 +14,7 @@ class LagTimer {
   void on_turn(Instant now, Position ahead, Position behind) {
     if (since_ && behind >= std::min(target_, ahead)) {
       last_ = now - *since_;
+      last_ended_ = now;
       since_.reset();
     }
     if (since_ || behind >= ahead) return;
@@ -25,11 +26,16 @@ class LagTimer {
   // Of the sample under way. Zero if there is none.
   Duration waited(Instant now) const { return now - since_.value_or(now); }
   Duration lag(Instant now) const { return std::max(last_, waited(now)); }
+  // The same, without a sample that ended more than `memory` ago.
+  Duration recent_lag(Instant now, Duration memory) const {
+    return now - last_ended_ < memory ? lag(now) : waited(now);
+  }
 
  private:
   std::optional<Instant> since_;
   Position target_;
   Duration last_{};
+  Instant last_ended_{};
 };
 
 }  // namespace tidecast::health

@@ -4,6 +4,7 @@
 #include "base/address.hpp"
 #include "flow/messages.hpp"
 #include "freshness/stamp.hpp"
+#include "health/messages.hpp"
 #include "repair/range.hpp"
 #include "table/condition.hpp"
 
@@ -58,6 +59,11 @@ struct Report {
   std::uint64_t catchup_bytes = 0;
   std::uint64_t memory = 0;  // Its settings.
   std::uint64_t ring_size = 0;
+  health::Hearing hearing;
+  std::uint32_t mtu = 0;                // Of its own interface.
+  std::uint32_t sync_ms = 0;            // Of its log, lately.
+  std::uint32_t writes_stalled_ms = 0;  // For how long a write has waited for its acknowledgement.
+  std::uint32_t refused_permille = 0;   // Of the time, if it keeps refusing reads.
   Address clients;
   Address catchup;
   table::Condition condition{};

@@ -50,17 +50,19 @@ bool Peer::keeps_time(Instant now) {
 bool Peer::poll(Instant now) {
   if (!keeps_time(now)) return false;
   const Timers& timers = context_.timers();
-  if (const Duration stall = now - last_poll_; stall > timers.election / 2) {
-    // This node was the one that stalled.
+  // If this node was the one that stalled, the others' silence proves nothing.
+  const Duration stall = now - last_poll_;
+  if (stall > timers.failover / 2) elector_.postpone(now);
+  if (stall > timers.election / 2) {
     if (has_polled_ && (primary_ || follower_)) {
       context_.counters.stalls++;
       context_.note(Level::warning, "this node did not run for {} ms", stall / 1ms);
     }
-    elector_.postpone(now);
     if (primary_) primary_->excuse_silence(now);
   }
   last_poll_ = now;
   has_polled_ = true;
+  health_.measure(now, primary_.has_value());
   disk_overdue_ = context_.log.is_overdue(now, timers.sync_overdue);
 
   bool worked = false;
@@ -72,6 +74,7 @@ bool Peer::poll(Instant now) {
   } else {
     probe(now);
   }
+  if (now >= health_.next_beacon()) send_beacon(now);
   if (!worked) scrub(now);
   // After the scrub, so that no write is decided from a table that is known to be damaged.
   if (primary_) {
@@ -90,8 +93,8 @@ bool Peer::poll(Instant now) {
 
 Instant Peer::next_wakeup(Instant now) const {
   const Timers& timers = context_.timers();
-  const Instant soon = now + timers.election / 4;
-  if (is_clock_behind_) return soon;
+  if (is_clock_behind_) return now + timers.failover / 4;
+  const Instant soon = std::min(now + timers.failover / 4, health_.next_beacon());
   if (primary_) return std::min(soon, primary_->next_wakeup(now));
   if (follower_ && hears_primary(now) && follower_->wants_welcome()) return now + timers.repair_holdoff / 8;
   const bool may_stand = context_.settings.is_voter() && context_.log.commands_done();
@@ -123,8 +126,8 @@ void Peer::step_down(Instant now, std::string_view why) {
   elector_.postpone(now);
 }
 
-bool Peer::hears_primary(Instant now) const {
-  return primary_ || (follower_ && now - heard_primary_ < context_.timers().election * 3 / 4);
+bool Peer::hears_primary(Instant now, Duration timeout) const {
+  return primary_ || (follower_ && now - heard_primary_ < timeout * 3 / 4);
 }
 
 election::Standing Peer::standing(Instant now) const {
@@ -134,7 +137,7 @@ election::Standing Peer::standing(Instant now) const {
   const bool may_stand =
       (log.end().position > Position{} || context_.settings.node == 0) && membership_.may_stand(now);
   return {log.end(), log.joined(), may_stand && has_room && catch_up_.is_whole() && !disk_overdue_,
-          hears_primary(now)};
+          hears_primary(now, context_.timers().failover)};
 }
 
 void Peer::run_election(Instant now) {
@@ -147,7 +150,7 @@ void Peer::run_election(Instant now) {
 
   if (primary_) {
     heard_primary_ = now;
-    elector_.on_primary(now);
+    elector_.on_primary(now, context_.settings.node, context_.timers().failover);
   } else if (promise() == saved_ && log.commands_done()) {
     if (held_vote_) {
       context_.send(held_vote_->to, frame::Kind::vote, held_vote_->vote);
@@ -157,9 +160,10 @@ void Peer::run_election(Instant now) {
     if (const auto victory = elector_.victory(standing(now))) {
       context_.note(Level::info, "elected primary of epoch {} by {}", epoch().value,
                     victory->all_five ? "all five voters" : "a majority");
+      health_.begin_reign(epoch());
       primary_.emplace(context_, sequencer_, epoch(), *victory, now);
       suspect_ = false;
-      elector_.on_primary(now);
+      elector_.on_primary(now, context_.settings.node, context_.timers().failover);
     } else if (const auto vote_request = elector_.poll(now, standing(now))) {
       request_votes(*vote_request);
     }
@@ -181,6 +185,15 @@ void Peer::save_promise() {
   if (context_.settings.is_voter() && promise() != saved_) context_.log.save(saved_ = promise());
 }
 
+void Peer::send_beacon(Instant now) {
+  health_.send_beacon(now, {.epoch = epoch(),
+                            .primary = primary_ ? &*primary_ : nullptr,
+                            .heard = primary(now),
+                            .is_member = static_cast<bool>(cluster()),
+                            .can_lead = standing(now).can_lead,
+                            .doubts_clock = follower_ && follower_->doubts_clock()});
+}
+
 void Peer::probe(Instant now) {
   const Timers& timers = context_.timers();
   const bool is_heard = hears_primary(now);
@@ -193,16 +206,19 @@ void Peer::probe(Instant now) {
   }
   // With no primary to keep the directory, everyone keeps it, slowly.
   const bool is_alone = now - heard_primary_ > 2 * timers.probe;
-  const Duration period = is_alone ? 10 * timers.probe : timers.probe;
+  // The voters that this node would rather follow must hear of it, even if the primary cannot.
+  const bool backs_standby = health_.hearing().better != 0;
+  const Duration period = is_alone && !backs_standby ? timers.lonely_probe() : timers.probe;
   last_probe_ = now;
   next_probe_ = now + period / 2 + Duration(context_.random.below(period.count() / 2));
-  if (!is_alone && !follower_) return;
+  const bool tells_all = is_alone || backs_standby;
+  if (!tells_all && !follower_) return;
   const Probe probe{report(now),
                     {context_.settings.incarnation, now.time_since_epoch().count()},
                     follower_ ? follower_->applied_in_common() : Position{},
                     catch_up_.failed_donor(),
                     catch_up_.wants_snapshot()};
-  context_.send(is_alone ? kEveryone : follower_->primary(), frame::Kind::probe, probe);
+  context_.send(tells_all ? kEveryone : follower_->primary(), frame::Kind::probe, probe);
 }
 
 void Peer::scrub(Instant now) {
@@ -288,6 +304,7 @@ Report Peer::report(Instant now) {
                 // Even one that refuses reads, for a slow link's sake, has a table worth copying.
                 .can_donate = is_whole && follower_ && follower_->is_matched() && !follower_->is_suspect() &&
                               !catch_up_.is_far_behind() && context_.log.applied().position > Position{}};
+  health_.complete(now, report);
   context_.host.complete(report);
   return report;
 }

@@ -2,6 +2,7 @@
 
 #include "frame/envelope.hpp"
 #include "replication/follower.hpp"
+#include "replication/health_check.hpp"
 #include "replication/membership.hpp"
 #include "replication/primary.hpp"
 
@@ -90,12 +91,15 @@ class Peer {
   void observe(Epoch epoch);
   void leave_epoch();
   void step_down(Instant now, std::string_view why);
-  bool hears_primary(Instant now) const;
+  // Recently enough that no other voter can have missed it for `timeout`.
+  bool hears_primary(Instant now, Duration timeout) const;
+  bool hears_primary(Instant now) const { return hears_primary(now, context_.timers().election); }
   election::Standing standing(Instant now) const;
   void run_election(Instant now);
   void request_votes(const election::VoteRequest& request);
   log::Promise promise() const { return membership_.stamp(elector_.promise()); }
   void save_promise();
+  void send_beacon(Instant now);
   void probe(Instant now);
   void scrub(Instant now);
   table::Condition condition(Instant now) const;
@@ -104,6 +108,7 @@ class Peer {
   writes::SequencerQueue sequencer_;
   election::Elector elector_;
   Membership membership_;
+  HealthCheck health_{context_};
   CatchUp& catch_up_ = context_.catch_up;
   // At most one of these two.
   std::optional<Primary> primary_;

@@ -95,6 +95,7 @@ bool Peer::dispatch(Instant now, const frame::Message& message) {
       on_probe(now, message.sender, probe);
       return true;
     }
+    case Kind::beacon: health_.on_beacon(now, message.sender, message.head<health::Beacon>()); return true;
     case Kind::vote_request:
       if (is_voter) on_vote_request(now, message, message.head<election::VoteRequest>());
       return true;
@@ -130,7 +131,7 @@ bool Peer::accept_primary(Instant now, const frame::Message& message, Epoch fram
   }
   if (follower_->primary_incarnation() != message.incarnation) return false;
   heard_primary_ = now;
-  elector_.on_primary(now);
+  elector_.on_primary(now, message.sender, context_.timers().failover);
   return true;
 }
 
@@ -139,8 +140,10 @@ void Peer::on_probe(Instant now, NodeId sender, const Probe& probe) {
   entry.report = probe.report;
   entry.heard = now;
   entry.lag_writes = std::max(context_.log.applied().sequence, probe.report.applied) - probe.report.applied;
-  if (primary_) primary_->on_probe(now, sender, probe);
   if (sender < kVoters) consider_restart(now);
+  if (!primary_) return;
+  primary_->on_probe(now, sender, probe);
+  health_.on_report(now, probe.report, *primary_);
 }
 
 void Peer::on_vote_request(Instant now, const frame::Message& message,
@@ -153,17 +156,21 @@ void Peer::on_vote_request(Instant now, const frame::Message& message,
   } else {
     context_.send(message.sender, frame::Kind::vote, vote);
   }
-  consider_restart(now);
 }
 
 // A voter without a table cannot lead, and the others may be unable to as well: their logs are lesser, they
-// have not joined, or they have no table either. Its disk holds one. Call this on hearing another voter,
-// since a restart costs the seat, and gains nothing for a voter that is only cut off.
+// have not joined, or they have no table either. Its disk holds one. A restart costs its seat, so it waits
+// until all five voters are up and have elected nobody: their election needs no seat.
 void Peer::consider_restart(Instant now) {
   const bool has_table_on_disk = context_.settings.is_voter() && context_.log.end().position > Position{};
   if (!catch_up_.wants_snapshot() || !has_table_on_disk || hears_primary(now)) return;
   if (!blocking_since_) blocking_since_ = now;
-  if (now - *blocking_since_ > 40 * context_.timers().election) {
+  const Timers& timers = context_.timers();
+  const Instant since = std::max(*blocking_since_ + 40 * timers.election, now - timers.lonely_probe());
+  std::size_t waiting = 0;
+  for (const auto& [node, entry] : context_.directory.entries())
+    waiting += node < kVoters && entry.heard > since && !entry.report.serving;
+  if (waiting == kVoters - 1) {
     context_.note(Host::Level::warning, "no primary to reload from; starting again from disk");
     blocking_since_.reset();
     context_.host.restart();

@@ -222,7 +222,7 @@ void Primary::review_limits(Instant now) {
 
 // A network that drops broadcasts for a while would drop a new primary's too, so it should cost no election.
 void Primary::call_silent_standbys(Instant now) {
-  const Duration interval = context_.timers().election / 4;
+  const Duration interval = context_.timers().failover / 4;
   next_roll_call_ = now + interval;
   for (NodeId node = 0; node < kVoters; node++) {
     if (node != context_.settings.node && quorum_[node].heard < now - interval) welcome(now, {node});

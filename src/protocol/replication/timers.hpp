@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "base/clock.hpp"
 #include "flow/constants.hpp"
 
@@ -15,16 +17,21 @@ struct Timers {
   Duration repair_retry = 600us;    // How long it waits for that repair.
   Duration repair_slot = 10us;      // The least time between repair frames of up to 4,000 bytes.
   Duration probe = 100ms;           // How often a node bounds the primary's clock.
-  Duration election = 25ms;         // The silence after which a standby may stand.
+  Duration election = 25ms;         // How long one try at an election may take.
+  Duration failover = election;     // The primary's silence after which the first standby stands.
   Duration sync_overdue = 2s;       // A sync slower than this takes a voter out.
   Duration transfer_idle = 1s;      // A catch-up that moves nothing for this long is given up.
 
   flow::Timing flow() const { return {staleness, heartbeat, frame_gap, batch_wait, repair_retry}; }
+  // Between a voter's beacons. A verdict takes 20 or more, so a stall that causes no election causes none.
+  Duration beacon() const { return std::max(probe / 10, election / 3); }
   // After which a primary gives a handover up.
   Duration longest_handover() const { return 8 * election; }
   // For how long a bound on the primary's clock is used. A clock fault that nothing reveals misleads for this
   // long, and probes that are lost for two thirds of it stop reads.
   Duration bound_life() const { return 3 * probe + staleness; }
+  // The longest time between the reports of a node that has no primary. They go to everyone.
+  Duration lonely_probe() const { return 10 * probe; }
   // For how long a node's report is taken to hold.
   Duration report_life() const { return 2 * probe; }
   // How long a replica that is far behind waits to hear whether many others are.

@@ -36,7 +36,12 @@ resp::Fields describe(NodeId node, const Report& report, std::optional<NodeId> p
           {"log_catchups", report.log_catchups},
           {"snapshot_catchups", report.snapshot_catchups},
           {"dead_networks", report.dead_networks},
-          {"catchup_bytes", report.catchup_bytes}};
+          {"catchup_bytes", report.catchup_bytes},
+          {"mtu", report.mtu},
+          {"path_mtu", report.hearing.mtu},
+          {"sync_ms", report.sync_ms},
+          {"writes_stalled_ms", report.writes_stalled_ms},
+          {"refused_permille", report.refused_permille}};
 }
 
 resp::Fields describe(const flow::Statistics& flow) {
@@ -102,6 +107,7 @@ resp::Fields Vitals::info(NodeId own) const {
                {"bytes_sent", counters.bytes_sent},
                {"stalls", counters.stalls},
                {"clock_faults", counters.clock_faults},
+               {"health_handovers", counters.health_handovers},
                {"send_drops", send_drops},
                {"frames_retransmitted", counters.frames_retransmitted},
                {"repair_requests_received", counters.repair_requests_received},

@@ -1,0 +1,140 @@
+#include "replication/health_check.hpp"
+
+#include "base/coverage.hpp"
+#include "health/constants.hpp"
+
+namespace tidecast::replication {
+namespace {
+
+constexpr std::array<std::byte, UINT16_MAX> kPadding{};
+
+std::uint32_t in_ms(Duration time) { return std::min<std::int64_t>(time / 1ms, UINT32_MAX); }
+
+}  // namespace
+
+void HealthCheck::on_beacon(Instant now, NodeId sender, const health::Beacon& beacon) {
+  listener_.on_beacon(sender, beacon);
+  if (beacon.trial_mtu == 0) voters_[sender] = {beacon, now};
+}
+
+void HealthCheck::on_report(Instant now, const Report& report, Primary& primary) {
+  if (frame_mtu_ == 0 || (report.hearing.mtu != 0 && report.hearing.mtu < frame_mtu_))
+    fit_frames(now, primary);
+}
+
+void HealthCheck::measure(Instant now, bool is_primary) {
+  refusals_.on_turn(now, context_.serves_until);
+  if (!context_.settings.is_voter()) return;
+  const Log& log = context_.log;
+  syncs_.on_turn(now, log.end().position, log.synced());
+  acknowledgements_.on_turn(now, is_primary ? log.end().position : Position{}, log.acknowledged());
+}
+
+template <class Test>
+std::size_t HealthCheck::count_nodes(Instant now, NodeId primary, Test test) const {
+  const Instant since = now - context_.timers().report_life();
+  return std::ranges::count_if(context_.directory.entries(), [&](const auto& each) {
+    const Directory::Entry& entry = each.second;
+    return entry.heard >= since && entry.report.hearing.primary == primary && test(entry.report.hearing);
+  });
+}
+
+void HealthCheck::send_beacon(Instant now, const Role& role) {
+  const Duration interval = context_.timers().beacon();
+  const std::int64_t number = now.time_since_epoch() / interval;
+  next_beacon_ = Instant((number + 1) * interval);
+  if (!role.is_member) return;
+  const NodeId node = context_.settings.node, primary = role.heard.value_or(kEveryone);
+  const std::size_t backers =
+      count_nodes(now, primary, [&](const health::Hearing& hearing) { return hearing.better >> node & 1; });
+  broadcast({.epoch = role.epoch,
+             .number = static_cast<std::uint64_t>(number),
+             .sync_ns = syncs_.lag(now).count(),
+             .primary = primary,
+             .backers = static_cast<std::uint16_t>(backers),
+             .doubts_clock = role.doubts_clock,
+             .can_lead = role.can_lead},
+            health::kBaseMtu);
+  if (!role.primary) return;
+  if (++beacons_sent_ % health::kBeaconsPerTrial == 0) try_sizes();
+  fit_frames(now, *role.primary);
+  judge(now, *role.primary);
+}
+
+void HealthCheck::broadcast(const health::Beacon& beacon, std::size_t mtu) {
+  const Bytes padding = Bytes(kPadding).first(frame::max_body(mtu) - sizeof beacon);
+  context_.send(kEveryone, frame::Kind::beacon, beacon, padding);
+}
+
+void HealthCheck::begin_reign(Epoch epoch) {
+  judge_ = health::Judge(context_.timers().beacon());
+  reign_ = epoch;
+  frame_mtu_ = 0;
+  try_sizes();
+}
+
+void HealthCheck::try_sizes() {
+  const auto try_size = [&](std::size_t mtu) {
+    broadcast(
+        {.epoch = reign_, .primary = context_.settings.node, .trial_mtu = static_cast<std::uint16_t>(mtu)},
+        mtu);
+  };
+  const std::size_t own = own_mtu_;
+  try_size(own);
+  for (const std::size_t mtu : health::kTrialMtus) {
+    if (mtu < own) try_size(mtu);
+  }
+}
+
+void HealthCheck::fit_frames(Instant now, Primary& primary) {
+  std::optional<std::pair<std::size_t, NodeId>> least;
+  for (const auto& [node, entry] : context_.directory.entries()) {
+    const health::Hearing& hearing = entry.report.hearing;
+    const bool is_known = entry.report.epoch == reign_ && hearing.mtu >= health::kBaseMtu &&
+                          entry.heard >= now - context_.timers().bound_life();
+    if (is_known && (!least || hearing.mtu < least->first)) least = {hearing.mtu, node};
+  }
+  if (!least) return;
+  const std::size_t own = own_mtu_, mtu = std::min(least->first, own);
+  if (std::exchange(frame_mtu_, mtu) == mtu) return;
+  primary.set_max_body(frame::max_body(mtu));
+  if (mtu == own) return;
+  cover<"health: smaller frames">();
+  if (now < next_size_note_) return;
+  next_size_note_ = now + 10s;
+  context_.note(Host::Level::warning,
+                "sending frames of {} bytes, though this node's MTU is {}: larger ones do not reach node {}",
+                mtu, own, least->second);
+}
+
+void HealthCheck::judge(Instant now, Primary& primary) {
+  if (primary.successor()) return;
+  const Timers& timers = context_.timers();
+  const NodeId self = context_.settings.node;
+  std::array<health::Standby, kVoters> standbys;
+  std::size_t count = 0;
+  for (NodeId node = 0; node < kVoters; node++) {
+    const auto& [beacon, when] = voters_[node];
+    const auto received = primary.received_by(node, now);
+    if (!received || when < now - timers.report_life() || beacon.primary != self) continue;
+    const auto opposes = [&](const health::Hearing& hearing) { return hearing.worse >> node & 1; };
+    standbys[count++] = {node, beacon, count_nodes(now, self, opposes), *received};
+  }
+  const auto verdict = judge_.weigh(now, syncs_, std::span(standbys).first(count),
+                                    context_.directory.plain_replicas(now - timers.report_life()));
+  if (!verdict) return;
+  cover<"health: giving way">();
+  context_.note(Host::Level::warning, "giving way to node {}: {}", verdict->successor, verdict->reason);
+  context_.counters.health_handovers++;
+  primary.give_way(now, verdict->successor);
+}
+
+void HealthCheck::complete(Instant now, Report& report) const {
+  report.hearing = listener_.hearing();
+  report.sync_ms = in_ms(syncs_.recent_lag(now, 1s));
+  report.writes_stalled_ms = in_ms(acknowledgements_.waited(now));
+  report.refused_permille = static_cast<std::uint32_t>(1000 * refusals_.share());
+  report.mtu = own_mtu_;
+}
+
+}  // namespace tidecast::replication

@@ -1,0 +1,68 @@
+#pragma once
+
+#include "health/judge.hpp"
+#include "health/listener.hpp"
+#include "health/refusal_meter.hpp"
+#include "replication/primary.hpp"
+
+namespace tidecast::replication {
+
+// One node's part in the health check. A voter sends beacons, every node listens to them, and the primary
+// fits its frames to what arrives and gives way to a voter that would do better.
+class HealthCheck {
+ public:
+  struct Role {
+    Epoch epoch;
+    Primary* primary = nullptr;   // If this node is it.
+    std::optional<NodeId> heard;  // The primary that this node hears, or is.
+    bool is_member = false;
+    bool can_lead = false;
+    bool doubts_clock = false;
+  };
+
+  explicit HealthCheck(Context& context) : context_(context), listener_(context.settings.node) {}
+
+  void on_beacon(Instant now, NodeId sender, const health::Beacon& beacon);
+  // As primary, after a report has reached the directory.
+  void on_report(Instant now, const Report& report, Primary& primary);
+  // At the start of every turn.
+  void measure(Instant now, bool is_primary);
+  Instant next_beacon() const { return next_beacon_; }
+  void send_beacon(Instant now, const Role& role);
+  // Before a new primary's first frame, so that the probes which answer it know the size.
+  void begin_reign(Epoch epoch);
+
+  health::Hearing hearing() const { return listener_.hearing(); }
+  void complete(Instant now, Report& report) const;
+
+ private:
+  struct Heard {
+    health::Beacon beacon;
+    Instant when = Instant::min();
+  };
+
+  void broadcast(const health::Beacon& beacon, std::size_t mtu);
+  void try_sizes();
+  // The nodes whose recent hearing of `primary` passes the test.
+  template <class Test>
+  std::size_t count_nodes(Instant now, NodeId primary, Test test) const;
+  void fit_frames(Instant now, Primary& primary);
+  void judge(Instant now, Primary& primary);
+
+  Context& context_;
+  const std::size_t own_mtu_ = std::min<std::size_t>(frame::mtu_for(context_.settings.max_body), UINT16_MAX);
+  health::Listener listener_;
+  health::LagTimer syncs_, acknowledgements_;
+  health::RefusalMeter refusals_;
+  std::array<Heard, kVoters> voters_;
+  Instant next_beacon_ = context_.settings.is_voter() ? Instant{} : Instant::max();
+
+  // As primary.
+  health::Judge judge_{context_.timers().beacon()};
+  Epoch reign_;
+  std::size_t frame_mtu_ = 0;
+  Instant next_size_note_{};
+  unsigned beacons_sent_ = 0;
+};
+
+}  // namespace tidecast::replication

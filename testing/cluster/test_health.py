@@ -1,0 +1,104 @@
+"""Machines that are half broken. The primary gives way to a healthier voter, and frames fit the path."""
+import json
+import time
+
+import pytest
+
+from cluster import VOTERS, Cluster, always
+from harness import eventually, run, tidecast
+from load import Load
+from resp_client import ReplyError
+
+# Beacons come every 50 ms, so a verdict takes a few seconds.
+BRISK = {"timers.scale": 10, "timers.election": "250ms", "timers.probe": "500ms"}
+LARGE = "x" * 20_000
+
+
+@pytest.fixture
+def cluster(start_lab):
+    return Cluster(start_lab(6, "--machine-faults", settings=BRISK))
+
+
+def warnings(cluster, node=0):
+    answer = tidecast("status", "--json", "--server", cluster.lab.address(node), check=False)
+    return " ".join(json.loads(answer.stdout)["warnings"])
+
+
+def set_mtu(cluster, node, mtu):
+    enter = ["nsenter", "--target", cluster.lab.node(node)["pid"], "--net"]
+    run(*enter, "ip", "link", "set", "frames0", "mtu", mtu)
+
+
+def assert_large_writes_reach_all(cluster):
+    written = cluster.call(0, "PUT", "large", LARGE)
+    for node in cluster.nodes:
+        assert cluster.lab.read(node, "large", after=written)[1].decode() == LARGE
+
+
+@pytest.mark.parametrize("narrow", ["every-other-node", "one-replica", "the-switch"])
+def test_frames_fit_what_the_path_carries(cluster, narrow):
+    if narrow == "the-switch":
+        cluster.run("fault", "--mtu", 1500)
+    for node in {"every-other-node": cluster.nodes[1:], "one-replica": [6], "the-switch": []}[narrow]:
+        set_mtu(cluster, node, 1500)
+    assert_large_writes_reach_all(cluster)
+    eventually(lambda: "1500 bytes" in warnings(cluster))
+    eventually(lambda: "sending frames of 1500 bytes" in cluster.lab.log(0))
+    transfers = cluster.total("log_catchups") + cluster.total("snapshot_catchups")
+    assert_large_writes_reach_all(cluster)
+    assert cluster.total("log_catchups") + cluster.total("snapshot_catchups") == transfers
+    assert cluster.call(0, "HANDOVER", 1) == 1
+
+
+@pytest.mark.parametrize("faults, reason", [
+    ([("disk", 0, "--sync-delay", "400ms")], "disk is slow"),
+    ([("fault", "--from", 0, "--drop", 0.3), ("fault", "--to", 0, "--drop", 0.3)], "frames arrive better"),
+    ([("fault", "--from", 0, "--to", "replicas", "--drop", 1),
+      ("fault", "--from", "replicas", "--to", 0, "--drop", 1)], "frames arrive better"),
+    ([("clock", 0, "--slow", 0.2)], "clock disagrees")],
+    ids=["slow-disk", "lossy-link", "no-replica", "drifting-clock"])
+def test_an_ailing_primary_gives_way_once(cluster, faults, reason):
+    with Load(cluster, rate=200) as load:
+        for fault in faults:
+            cluster.run(*fault)
+        successor = cluster.await_primary(VOTERS[1:])
+        load.await_writes(100)
+        load.await_reads(cluster.nodes[1:])
+        always(lambda: cluster.info(successor)["health_handovers"] == 0, 2)
+        eventually(lambda: reason in cluster.lab.log(0))
+        cluster.run("heal")
+        cluster.run("disk", 0, "--sync-delay", 0)
+        cluster.run("clock", 0, "--reset")
+
+
+def test_nobody_gives_way_when_all_voters_are_equally_bad_but_status_warns(cluster):
+    with Load(cluster, rate=200):
+        cluster.run("disk", "voters", "--sync-delay", "600ms")
+        cluster.run("fault", "--drop", 0.2)
+        eventually(lambda: "over a sync" in warnings(cluster))
+        always(lambda: cluster.total("health_handovers", VOTERS) == 0, 6)
+        cluster.run("disk", "voters", "--sync-delay", 0)
+        cluster.run("heal")
+
+
+def test_a_handover_does_not_wait_for_a_slow_disk(cluster):
+    cluster.run("disk", 0, "--sync-delay", "5s")
+    with cluster.client(0) as writer:
+        writer.send("PUT", "limit", "unsynced")
+        eventually(lambda: cluster.call(1, "READ", "limit")[1])
+        assert cluster.call(0, "HANDOVER", 2) == 2
+        reply = writer.receive()
+        assert isinstance(reply, ReplyError) and reply.code == "UNKNOWN"
+    cluster.run("disk", 0, "--sync-delay", 0)
+    assert cluster.lab.read(2, "limit")[1] == b"unsynced"
+
+
+def test_status_warns_within_a_second_while_writes_hang(start_lab):
+    cluster = Cluster(start_lab(4, "--machine-faults"))
+    cluster.run("disk", "voters", "--sync-delay", "5s")
+    with cluster.client(0) as writer:
+        writer.send("PUT", "limit", "waiting")
+        eventually(lambda: cluster.info(0)["unacknowledged_bytes"])
+        time.sleep(1)
+        assert "Writes have waited" in warnings(cluster)
+    cluster.run("disk", "voters", "--sync-delay", 0)

@@ -1,0 +1,36 @@
+#include "sim/ailments.hpp"
+
+#include "health/constants.hpp"
+
+namespace tidecast::sim {
+
+bool afflict(Cluster& cluster, Event ailment, Process& process, Duration length) {
+  const Scenario& scenario = cluster.scenario;
+  Dice& dice = cluster.world.dice;
+  const fault::NodeSet victim = fault::NodeSet().set(process.node);
+  fault::Rule rule{.from = victim};
+  if (ailment == Event::slow_disk) {
+    // Well beyond the slowest sync of a sound disk.
+    const Duration least = 8 * scenario.sync + 4 * scenario.timers.beacon();
+    if (Drive* drive = process.drive())
+      drive->slow_until(cluster.world.now() + length, dice.spread(least, 4 * least));
+    return process.drive() != nullptr;
+  }
+  if (ailment == Event::narrow_path) {
+    // What it sends, what it receives, or the whole switch.
+    if (dice.chance(0.5)) std::swap(rule.from, rule.to);
+    if (dice.chance(0.3)) rule.from = rule.to = fault::everyone();
+    rule.mtu = dice.spread(health::kBaseMtu, 9000);
+    if (rule.mtu >= scenario.mtu) return false;
+  } else if (ailment == Event::lossy_sender) {
+    rule.drop = 0.15 + 0.4 * dice.fraction();
+  } else {
+    if (process.node >= kVoters || scenario.nodes == kVoters) return false;
+    rule.to = ~fault::voters();
+    rule.drop = 1;
+  }
+  cluster.network.impose(rule, length);
+  return true;
+}
+
+}  // namespace tidecast::sim

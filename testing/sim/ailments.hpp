@@ -1,0 +1,14 @@
+#pragma once
+
+#include "sim/cluster.hpp"
+
+namespace tidecast::sim {
+
+// Faults that leave a machine half working: its heartbeats arrive, but writes or reads suffer.
+inline constexpr std::array kAilments{Event::slow_disk, Event::narrow_path, Event::lossy_sender,
+                                      Event::unheard_by_replicas};
+
+// False if it does not apply to this process.
+bool afflict(Cluster& cluster, Event ailment, Process& process, Duration length);
+
+}  // namespace tidecast::sim

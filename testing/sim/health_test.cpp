@@ -1,0 +1,120 @@
+// Primaries that are half broken, and clusters in which all voters are.
+#include "sim/test_directed.hpp"
+
+namespace tidecast::sim {
+namespace {
+
+class Health : public Directed {
+ protected:
+  void SetUp() override {
+    scenario.nodes = kVoters + 3;
+    scenario.mtu = 9000;
+    scenario.largest_value = 3000;
+    scenario.sync = 50us;
+  }
+  void slow_disk(NodeId node) { process(node).drive()->slow_until(world.now() + kForEver, 3 * kTimeout); }
+  void expect_one_handover() {
+    run_until([&] { return cluster().primary() && cluster().primary()->node != 0; });
+    trial->await_answers();
+    run(150);
+    EXPECT_EQ(cluster().oracle.newest_epoch(), Epoch{2});
+    EXPECT_EQ(process(0).peer().counters().health_handovers, 1U);
+  }
+  void expect_no_handover() {
+    run(300);
+    EXPECT_EQ(cluster().sum_over_voters(&replication::Counters::health_handovers), 0U);
+  }
+};
+
+TEST_F(Health, APrimaryWithASlowDiskGivesWay) {
+  start();
+  slow_disk(0);
+  expect_one_handover();
+}
+
+TEST_F(Health, APrimaryWhoseLinkIsLossyGivesWay) {
+  start();
+  impose(fault::Rule{.from = nodes({0}), .drop = 0.2});
+  expect_one_handover();
+}
+
+TEST_F(Health, APrimaryThatIsCutFromEveryReplicaGivesWay) {
+  start();
+  impose(fault::Rule{.from = nodes({0}), .to = ~fault::voters(), .drop = 1});
+  impose(fault::Rule{.from = ~fault::voters(), .to = nodes({0}), .drop = 1});
+  expect_one_handover();
+  EXPECT_TRUE(process(kVoters).is_serving());
+}
+
+TEST_F(Health, APrimaryWhoseLinkCarriesOnlyHeartbeatsGivesWay) {
+  start();
+  impose(fault::Rule{.from = nodes({0}), .mtu = 600});
+  expect_one_handover();
+}
+
+TEST_F(Health, APrimaryWhoseClockDriftsGivesWay) {
+  start();
+  cluster().clock_faults.drift(process(0), 50'000, kForEver);
+  expect_one_handover();
+  EXPECT_TRUE(process(kVoters).is_serving());
+}
+
+TEST_F(Health, NobodyGivesWayWhenAllAreEquallyBad) {
+  start();
+  impose(fault::Rule{.drop = 0.2});
+  for (NodeId voter = 0; voter < kVoters; voter++) slow_disk(voter);
+  expect_no_handover();
+}
+
+TEST_F(Health, ASlowDiskIsNotTradedForALossyLink) {
+  start();
+  impose(fault::Rule{.from = nodes({1, 2, 3, 4}), .to = ~fault::voters(), .drop = 0.5});
+  run(40);
+  slow_disk(0);
+  expect_no_handover();
+}
+
+TEST_F(Health, FramesShrinkToWhatOneReplicaReceivesAndGrowAgain) {
+  start();
+  const auto path_mtu = [&] {
+    return process(0).peer().directory().entries().at(kVoters).report.hearing.mtu;
+  };
+  impose(fault::Rule{.to = nodes({kVoters}), .mtu = 1500});
+  run_until([&] { return path_mtu() == 1500 && process(kVoters).is_serving(); });
+  run(20);
+  const std::uint64_t gaps = process(kVoters).peer().counters().gaps;
+  run(20);
+  EXPECT_EQ(process(kVoters).peer().counters().gaps, gaps);
+  cluster().network.heal();
+  run_until([&] { return path_mtu() == 9000; });
+  EXPECT_EQ(cluster().oracle.newest_epoch(), Epoch{1});
+}
+
+TEST_F(Health, AHandoverDoesNotWaitForAHungDisk) {
+  start();
+  hang_disk(0);
+  run(1);
+  process(0).hand_over(2);
+  run(2);
+  EXPECT_EQ(cluster().primary()->node, 2);
+  EXPECT_GT(count(Event::unknown_write), 0U);
+}
+
+// One voter is dead, so the other four can elect only while three of them keep their seats.
+TEST_F(Health, AVoterWithoutATableKeepsItsSeatWhileAnotherVoterIsAway) {
+  start();
+  kill(4);
+  impose(fault::Partition{nodes({3})});
+  damage(3);
+  run_until([&] { return !process(3).peer().table_is_whole(); });
+  kill(0);
+  cluster().network.heal();
+  impose(fault::Partition{nodes({2})});
+  run(200);
+  cluster().network.heal();
+  trial->await_answers();
+  EXPECT_EQ(count(Event::restart_for_table), 0U);
+}
+
+}  // namespace
+}  // namespace tidecast::sim
