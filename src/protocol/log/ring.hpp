@@ -14,7 +14,7 @@ namespace tidecast::log {
 // voter's holds much more than that window, so that nodes which fall behind need not wait for its disk.
 //
 // Its start is mapped again after its end, so any range of up to size() bytes is contiguous.
-class Ring {
+class Ring {  // NOLINT(clang-analyzer-optin.performance.Padding): what changes has its own cache line.
  public:
   // It holds `history` bytes, if that is more than `size`. Both are rounded up to whole pages.
   explicit Ring(std::size_t size, std::size_t history = 0);
