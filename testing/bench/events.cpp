@@ -19,6 +19,8 @@ constexpr Duration kLongestSearch = 5s;  // For a donor.
 constexpr Duration kBurstAftermath = 4ms;
 // Crowded replicas may still be working off the burst then, so refusals are watched for longer.
 constexpr Duration kBurstBacklog = 200ms;
+// For which a lost primary stays away after the others serve, so that writers get no help from its return.
+constexpr Duration kAbsence = 100ms;
 constexpr Duration kLongestRecovery = 120s;
 constexpr const char* kCounters[] = {"repair_requests_sent", "frames_retransmitted", "gaps",
                                      "ring_drops",           "log_catchups",         "snapshot_catchups",
@@ -98,6 +100,8 @@ Trial Events::play(std::size_t primary) {
     case Event::donor_pause: return pause_donor();
     case Event::rejoin_all: return rejoin_all();
     case Event::kill: return kill(primary);
+    case Event::freeze: return freeze(primary);
+    case Event::isolate: return isolate(primary);
     case Event::handover: return hand_over();
     case Event::backup: return save("backup");
     case Event::export_rows: return save("export");
@@ -180,6 +184,28 @@ Trial Events::rejoin_all() const { return recover(start_empty(plain_replicas()))
 
 Trial Events::kill(std::size_t primary) const {
   return restart_lost(recover({.window = timed([&] { lab_.kill(only(primary)); }), .lost = primary}));
+}
+
+Trial Events::freeze(std::size_t primary) const {
+  Trial trial =
+      recover({.window = timed([&] { lab_.pause(only(primary), kLongestRecovery); }), .lost = primary});
+  std::this_thread::sleep_for(options_.event_for.value_or(kAbsence));
+  lab_.resume(only(primary));
+  await_serving();
+  return trial;
+}
+
+// Only its frames: a partition also changes routes, which takes longer than the election that it causes.
+Trial Events::isolate(std::size_t primary) const {
+  const Window window = timed([&] {
+    lab_.inject(fault::Rule{.from = only(primary), .drop = 1});
+    lab_.inject(fault::Rule{.to = only(primary), .drop = 1});
+  });
+  Trial trial = recover({.window = window, .lost = primary});
+  std::this_thread::sleep_for(options_.event_for.value_or(kAbsence));
+  lab_.inject(fault::Heal{});
+  await_serving();
+  return trial;
 }
 
 Trial Events::hand_over() const {

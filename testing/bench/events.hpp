@@ -52,6 +52,8 @@ class Events {
   Trial pause_donor() const;
   Trial rejoin_all() const;
   Trial kill(std::size_t primary) const;
+  Trial freeze(std::size_t primary) const;
+  Trial isolate(std::size_t primary) const;
   Trial hand_over() const;
   Trial save(const std::string& command);
 

@@ -26,13 +26,18 @@ enum class Event : std::uint8_t {
   donor_pause,
   rejoin_all,
   kill,
+  freeze,
+  isolate,
   handover,
   backup,
   export_rows
 };
 
 constexpr bool is_burst(Event event) { return event == Event::burst || event == Event::burst_replicas; }
-constexpr bool moves_primary(Event event) { return event == Event::kill || event == Event::handover; }
+constexpr bool moves_primary(Event event) {
+  return event == Event::kill || event == Event::freeze || event == Event::isolate ||
+         event == Event::handover;
+}
 constexpr bool has_victim(Event event) {
   return event == Event::lossy || event == Event::slow || event == Event::pause || event == Event::rejoin ||
          event == Event::donor_kill || event == Event::donor_pause;

@@ -111,6 +111,8 @@ void add_events(CLI::App& app, Options& options) {
                      {"donor-pause", Event::donor_pause},
                      {"rejoin-all", Event::rejoin_all},
                      {"kill", Event::kill},
+                     {"freeze", Event::freeze},
+                     {"isolate", Event::isolate},
                      {"handover", Event::handover},
                      {"backup", Event::backup},
                      {"export", Event::export_rows}},
