@@ -38,6 +38,48 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses over 1% of reads."
 
+      - alert: TidecastTableRefusing
+        expr: sum without (reason) (rate(tidecast_refusing_seconds_total[5m])) > 0.02
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} refuses reads, local ones too, {{ $value | humanizePercentage }} of the time."
+
+      - alert: TidecastLagNearBound
+        expr: >
+          histogram_quantile(0.99, rate(tidecast_lag_seconds_bucket[5m]))
+            > on (instance) 0.8 * tidecast_staleness_seconds
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is often close to the staleness bound, beyond which it refuses reads."
+
+      - alert: TidecastWritesStuck
+        expr: tidecast_writes_stalled_seconds > 1
+        labels: {severity: page}
+        annotations:
+          summary: "The primary {{ $labels.instance }} has a write that has waited over a second. Run tidecast status."
+
+      - alert: TidecastWritesSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(tidecast_acknowledgement_seconds_bucket[5m]))) > 0.05
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: Over 1% of writes wait 50 ms for three voters to sync them. Check the voters' disks.
+
+      - alert: TidecastCertificateExpiring
+        expr: tidecast_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within two weeks. Renew it, and reload."
+
+      - alert: TidecastNodeInTrouble
+        expr: tidecast_troubles > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is stuck, has lost files, or needs new secrets. tidecast status says which."
+
       - alert: TidecastStateDiverged
         expr: increase(tidecast_hash_mismatches_total[1h]) > 0
         labels: {severity: page}

@@ -1,6 +1,8 @@
 """`tidecast status` and `tidecast handover` on a running cluster."""
 import json
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import pytest
 
@@ -31,7 +33,9 @@ def test_a_refusal_that_is_over_is_not_shown(start_lab):
 
 
 def test_65_nodes_fit_one_screen(start_lab):
-    lab = start_lab(64, memory="1MiB", settings={"retransmit_buffer": "4MiB", **STEADY, **BRISK})
+    # On two busy cores, the switch cannot copy a heartbeat to 64 nodes every 2 ms, and none of them serves.
+    slow = {"timers.scale": 500, "timers.staleness": "5s", "timers.probe": "1s", "timers.election": "3s"}
+    lab = start_lab(64, memory="1MiB", settings={"retransmit_buffer": "4MiB", **slow})
     lab.run("kill", "3,20-39")
 
     def screen():
@@ -69,6 +73,30 @@ def test_can_stop_counts_a_voter_that_has_only_just_gone(lab):
     assert can_stop(lab, 6) and not can_stop(lab, 60)
     lab.run("start", "3-4")
     eventually(lambda: can_stop(lab, 2))
+
+
+def test_only_one_of_several_callers_may_stop_a_voter_whoever_is_primary(lab):
+    with ThreadPoolExecutor() as pool:
+        answers = eventually(lambda: any(said := list(pool.map(partial(can_stop, lab), range(5)))) and said)
+    allowed = [node for node, yes in enumerate(answers) if yes]
+    assert len(allowed) == 1
+    node, other = allowed[0], (allowed[0] + 1) % 5
+    tidecast("handover", "--server", lab.address(5))
+    eventually(lambda: can_stop(lab, node))
+    assert not can_stop(lab, other)
+    lab.run("stop", node)
+    lab.run("start", node)
+    eventually(lambda: can_stop(lab, other), timeout=20)
+
+
+def test_can_stop_does_not_count_voters_that_are_stuck_in_a_gap(start_lab):
+    lab = start_lab(6, settings={**BRISK, "timers.election": "5s"})
+    with Load(Cluster(lab), watch=[]):
+        lab.run("fault", "--to", "3-4", "--drop", 0.999)
+        eventually(lambda: states(lab)[3] != "serving" != states(lab)[4])
+        assert not can_stop(lab, 2)
+        assert any("3" in warning for warning in status(lab)["warnings"])
+        lab.run("heal")
 
 
 def test_watch_outlasts_the_node_that_it_asks(lab):

@@ -59,6 +59,7 @@ struct Disk::State {
   std::uint64_t commands_before = 0;  // Those that the first command of remade parts stands for, less one.
   log::DiskProgress progress;
 
+  std::atomic<bool> is_snapshot_saved{false};  // The one received last.
   Custodian custodian;
 };
 
@@ -95,7 +96,9 @@ void Disk::truncate(Position end) {
 void Disk::install(const log::Point& end) {
   set_acknowledged({});  // It was a position in the old log.
   ++state_->commands_given;
-  if (state_->parts) state_->parts->log.install(end);
+  if (!state_->parts) return;
+  if (state_->is_snapshot_saved) return state_->parts->log.install(end);
+  state_->parts->failure.record(wal::Missing("a snapshot arrived while the folder was gone"));
 }
 
 void Disk::set_acknowledged(Position acknowledged) {
@@ -132,7 +135,15 @@ void Disk::remake(const log::Point& applied, Position end) {
 }
 
 void Disk::receive_snapshot(const std::function<void(const Sink&)>& receive) {
-  if (const auto parts = state_->custodian.current()) return parts->checkpointer.receive(receive);
+  state_->is_snapshot_saved = false;
+  try {
+    if (const auto parts = state_->custodian.current()) {
+      parts->checkpointer.receive(receive);
+      state_->is_snapshot_saved = true;
+      return;
+    }
+  } catch (const wal::Missing&) {  // NOLINT(bugprone-empty-catch): it is recorded, and no byte was taken yet.
+  }
   receive([](Bytes) {});  // remake() will save it from the table.
 }
 

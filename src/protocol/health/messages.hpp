@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/address.hpp"
 #include "base/types.hpp"
 
 namespace tidecast::health {
@@ -14,6 +15,8 @@ struct Beacon {
   std::uint8_t doubts_clock = 0;  // Its clock and the primary's disagree.
   std::uint8_t can_lead = 0;
   std::uint16_t trial_mtu = 0;  // If not zero, this is no beacon, but a frame padded to that size.
+  Address catchup;              // Where a voter that gets stuck can ask it whether the cluster still serves.
+  std::array<std::uint16_t, 3> unused{};
 };
 
 // How a node hears the voters. It is part of the node's probe.

@@ -53,7 +53,8 @@ void HealthCheck::send_beacon(Instant now, const Role& role) {
              .primary = primary,
              .backers = static_cast<std::uint16_t>(backers),
              .doubts_clock = role.doubts_clock,
-             .can_lead = role.can_lead},
+             .can_lead = role.can_lead,
+             .catchup = context_.settings.catchup},
             health::kBaseMtu);
   if (!role.primary) return;
   if (++beacons_sent_ % health::kBeaconsPerTrial == 0) try_sizes();

@@ -73,6 +73,9 @@ struct Report {
   Address catchup_b;                // On a second network.
   std::uint16_t dead_networks = 0;  // Bit 0 for A, and bit 1 for B.
   std::uint32_t unused = 0;
+  std::uint64_t uptime_ms = 0;
+  std::uint16_t troubles = 0;  // For `status` alone: a bit for each node::Trouble.
+  std::array<std::uint16_t, 3> release{};
 };
 
 // With the incarnation that sent it, a probe's time is a nonce that is never used twice.

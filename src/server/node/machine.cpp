@@ -5,7 +5,10 @@
 #include <spdlog/spdlog.h>
 #include <sys/ioctl.h>
 
+#include <charconv>
+
 #include "base/error.hpp"
+#include "node/troubles.hpp"
 
 namespace tidecast::node {
 namespace {
@@ -48,6 +51,16 @@ std::vector<link::Options> sides_of(const config::Config& config) {
     if (!interface.empty()) sides.push_back({config.link, interface, config.ring_frames, config.multicast});
   }
   return sides;
+}
+
+std::array<std::uint16_t, 3> parse_release(std::string_view text) {
+  std::array<std::uint16_t, 3> release{};
+  const char* at = text.begin();
+  for (std::uint16_t& part : release) {
+    at = std::from_chars(at, text.end(), part).ptr;
+    if (at != text.end()) ++at;
+  }
+  return release;
 }
 
 }  // namespace
@@ -110,8 +123,12 @@ replication::Peer Machine::make_peer(const Address& clients) {
 
 bool Machine::deliver(Instant now, replication::Peer& peer) {
   if (transfer_options_.keys.shared().renew(keys_)) network_.envelope().set_keys(*keys_);
-  const int frames = network_.receive(now, kFramesPerTurn,
-                                      [&](const frame::Message& message) { peer.on_message(now, message); });
+  const int frames = network_.receive(now, kFramesPerTurn, [&](const frame::Message& message) {
+    if (message.kind == frame::Kind::beacon && message.sender < kVoters) {
+      if (const Address catchup = message.head<health::Beacon>().catchup) voters_[message.sender] = catchup;
+    }
+    peer.on_message(now, message);
+  });
   if (frames > 0 && rejections().other_version > 2 * other_version_frames_) {
     other_version_frames_ = rejections().other_version;
     spdlog::error("ignoring frames from a node of an incompatible version (this one speaks {}): {} so far",
@@ -167,6 +184,11 @@ void Machine::complete(replication::Report& report) {
                                  "no network works"};
     spdlog::warn("{}", kStates.at(dead_networks_));
   }
+  report.troubles = troubles_.load(std::memory_order_relaxed) |
+                    bit(Trouble::table_lost, !table_file_.trouble().empty()) |
+                    bit(Trouble::folder_lost, disk_ && !disk_->trouble().empty());
+  report.uptime_ms = (Clock::now() - started_) / 1ms;
+  report.release = parse_release(TIDECAST_VERSION);
   report.ring_drops = network_.ring_drops();
   report.catchup_bytes = log_fetcher_.bytes_received() + snapshot_fetcher_.bytes_received();
   if (!table_file_.trouble().empty()) {

@@ -34,6 +34,8 @@ class Machine final : public replication::Host {
 
   const link::Network& network() const { return network_; }
   std::uint64_t send_drops() const { return network_.send_drops(); }
+  // The catch-up addresses of the other voters, where known.
+  const std::array<Address, kVoters>& voters() const { return voters_; }
   const table::Table& table() const { return table_; }
   const frame::Rejections& rejections() const { return network_.envelope().rejections(); }
 
@@ -96,6 +98,7 @@ class Machine final : public replication::Host {
   std::optional<transfer::Saver> saver_;
   std::jthread populator_;  // Of a voter's ring, so that its start does not wait for that.
   ClusterId cluster_;
+  std::array<Address, kVoters> voters_;
 
   const Instant started_ = Clock::now();
   std::atomic<std::uint32_t> troubles_{0};

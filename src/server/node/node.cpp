@@ -86,10 +86,8 @@ class Node final : Steward::Ward {
 
   bool do_others_serve() override {
     const Vitals last = bulletin_.read();
-    return std::ranges::any_of(last.directory, [&](const auto& each) {
-      const auto& [node, entry] = each;
-      return node < kVoters &&
-             transfer::is_serving(machine_.transfer_options(), entry.report.catchup, last.cluster);
+    return std::ranges::any_of(last.voters, [&](const Address& voter) {
+      return voter && transfer::is_serving(machine_.transfer_options(), voter, last.cluster);
     });
   }
 

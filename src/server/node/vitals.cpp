@@ -28,6 +28,10 @@ resp::Fields describe(NodeId node, const Report& report, std::optional<NodeId> p
           {"serving", report.serving},
           {"reason", std::string(reason)},
           {"joined", report.joined},
+          {"uptime_ms", report.uptime_ms},
+          {"troubles", static_cast<std::uint64_t>(std::popcount(report.troubles))},
+          {"trouble", describe_troubles(report.troubles)},
+          {"folder_lost", static_cast<std::uint64_t>((report.troubles & bit(Trouble::folder_lost)) != 0)},
           {"keys", report.keys},
           {"memory_used", report.memory_used},
           {"gaps", report.gaps},
@@ -82,11 +86,14 @@ void Vitals::take(Instant now, replication::Peer& peer, const Machine& machine, 
   state_hash.reset();
   if (peer.table_is_whole()) state_hash = {log.applied().sequence, table.hash()};
   directory.assign(peer.directory().entries().begin(), peer.directory().entries().end());
+  voters = machine.voters();
   series = meters.series();
   refusal_episodes = meters.episodes();
 }
 
 void Vitals::age(Instant now, Instant table_deadline) {
+  report.troubles |= bit(Trouble::stuck);
+  report.uptime_ms += (now - taken) / 1ms;
   primary.reset();
   primary_clients = {};
   if (now < table_deadline) return;
@@ -135,6 +142,7 @@ std::vector<resp::Fields> Vitals::nodes(NodeId own, Instant now) const {
     if (entry.heard == Instant{}) continue;
     add(nodes.emplace_back(describe(node, entry.report, primary)),
         {{"heard_ms_ago", static_cast<std::uint64_t>((now - entry.heard) / 1ms)},
+         {"version", fmt::format("{}", fmt::join(entry.report.release, "."))},
          {"lag_writes", entry.lag_writes},
          {"repair_requests_received", entry.repair_requests},
          {"frames_retransmitted", entry.frames_retransmitted}});

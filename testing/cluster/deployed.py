@@ -1,0 +1,167 @@
+"""A cluster set up as docs/guide/deploy.md says, with TLS and without the lab. Its hosts are interfaces on
+a bridge, in a network namespace that the test's thread enters too."""
+import ctypes
+import json
+import os
+import re
+import shutil
+import signal
+import socket
+import ssl
+import subprocess
+import tempfile
+import urllib.request
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+from cluster import VOTERS
+from harness import RELAXED, TIDECAST, eventually, run, tidecast
+from resp_client import Client
+
+NOBODY = 65534
+UNIT = (Path(__file__).parents[2] / "packaging/tidecast.service").read_text()
+LIBC = ctypes.CDLL(None, use_errno=True)
+CLONE_NEWNET = 0x40000000
+
+
+def as_the_unit_runs_it():
+    names = re.search(r"(?m)^AmbientCapabilities=(.*)", UNIT)[1].lower().replace("cap_", "+").split()
+    return ["setpriv", f"--reuid={NOBODY}", f"--regid={NOBODY}", "--clear-groups", "--no-new-privs",
+            *(f"--{kind}=-all,{','.join(names)}" for kind in ("inh-caps", "ambient-caps", "bounding-set")),
+            "--pdeathsig=KILL"]
+
+
+@contextmanager
+def stuck(pid):
+    """Stops the process's first thread, which is the node's, and no other."""
+    seize, interrupt, detach = 0x4206, 0x4207, 17
+    assert LIBC.ptrace(seize, pid, None, None) == LIBC.ptrace(interrupt, pid, None, None) == 0
+    os.waitpid(pid, 0)
+    try:
+        yield
+    finally:
+        LIBC.ptrace(detach, pid, None, None)
+
+
+class Deployed(ExitStack):
+    def __init__(self):
+        super().__init__()
+        self.folder = Path(self.enter_context(tempfile.TemporaryDirectory(dir="/var/tmp")))
+        self.site, self.program = self.folder / "site", self.folder / "tidecast"
+        self.processes, self._notices, self._heard = {}, {}, {}
+
+    def deploy(self, nodes=6, settings=None, watchdog=None):
+        self.nodes, self._watchdog = range(nodes), watchdog
+        self.folder.chmod(0o755)
+        shutil.copy(TIDECAST, self.program)
+        self._enter_a_network()
+        settings = {**RELAXED, "timers.probe": "100ms", "data": "../var/data", "table": "../var/table",
+                    "table_group": "nogroup", "retransmit_buffer": "4MiB", **(settings or {})}
+        (self.folder / "common.toml").write_text("".join(f"{k} = {v!r}\n" for k, v in settings.items()))
+        (self.folder / "hosts").write_text("".join(f"{self.ip(node)} nic{node}\n" for node in self.nodes))
+        self.configure()
+        for node in self.nodes:
+            self._install(node)
+            self.start(node)
+        for node in self.nodes:
+            eventually(lambda: self.info(node)["serving"])
+
+    def configure(self):
+        tidecast("configure", self.folder / "hosts", "--out", self.site, "--memory", "8MiB",
+                 "--settings", self.folder / "common.toml")
+
+    def _enter_a_network(self):
+        home = self.enter_context(open("/proc/thread-self/ns/net"))
+        assert LIBC.unshare(CLONE_NEWNET) == 0
+        self.callback(LIBC.setns, home.fileno(), CLONE_NEWNET)
+        lines = ["link set lo up", "link add segment up type bridge"]
+        for node in self.nodes:
+            lines += [f"link add nic{node} up type veth peer name port{node}",
+                      f"link set port{node} up master segment",
+                      f"address add {self.ip(node)}/24 dev nic{node}"]
+        run("ip", "-batch", "-", input="\n".join(lines))
+
+    def _install(self, node):
+        host = self.folder / f"host{node}"
+        run("install", "-d", "-m", 755, host, host / "etc")
+        run("install", "-d", "-m", 700, "-o", NOBODY, host / "var")
+        self.copy_files(node, "*")
+        with open(self.etc(node) / "node.toml", "a") as file:
+            file.write(f"\n[metrics]\nlisten = '{self.ip(node)}:7600'\n")
+        if node in VOTERS:
+            tidecast("init", "--data", host / "var/data")
+
+    def copy_files(self, node, pattern):
+        run("install", "-m", 600, "-o", NOBODY, *(self.site / f"node-{node}").glob(pattern), self.etc(node))
+
+    def start(self, node):
+        """Stands in for systemd, and returns once the node says that it is ready."""
+        notices = self.enter_context(socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM))
+        notices.bind("")
+        notices.setblocking(False)
+        self._notices[node], self._heard[node] = notices, []
+        environment = {**os.environ, "NOTIFY_SOCKET": "@" + notices.getsockname()[1:].decode()}
+        if self._watchdog:
+            environment["WATCHDOG_USEC"] = str(int(self._watchdog * 1e6))
+        with open(self.folder / f"{node}.log", "a") as log:
+            process = subprocess.Popen([*as_the_unit_runs_it(), self.program, "serve", "--config",
+                                        self.etc(node) / "node.toml"], cwd="/", env=environment, stderr=log)
+        self.processes[node] = self.enter_context(process)
+        self.callback(process.kill)
+        eventually(lambda: process.poll() is not None or "READY=1" in self.notices(node))
+        assert process.poll() is None, self.log(node)
+
+    def notices(self, node):
+        """Every line that the node has sent to systemd."""
+        try:
+            while True:
+                self._heard[node] += self._notices[node].recv(4096).decode().split()
+        except BlockingIOError:
+            return self._heard[node]
+
+    def reload(self, node):
+        """Whether it succeeded."""
+        def outcomes():
+            return re.findall("reloaded the|cannot reload", self.log(node))
+
+        before = len(outcomes())
+        self.processes[node].send_signal(signal.SIGHUP)
+        return "reloaded" in eventually(lambda: outcomes()[before:])[0]
+
+    def ip(self, node):
+        return f"10.9.0.{node + 1}"
+
+    def etc(self, node):
+        return self.folder / f"host{node}/etc"
+
+    def log(self, node):
+        return (self.folder / f"{node}.log").read_text()
+
+    def client(self, node, user="ops"):
+        client = Client(7400, self.ip(node), tls=ssl.create_default_context(cafile=self.site / "ca.pem"))
+        self.callback(client.close)
+        client.call("AUTH", user, (self.site / f"{user}.password").read_text().strip())
+        return client
+
+    def info(self, node):
+        with self.client(node) as client:
+            return client.info()
+
+    def metrics(self, node):
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with opener.open(f"http://{self.ip(node)}:7600/metrics", timeout=30) as page:
+            return page.read().decode()
+
+    def command(self, *words, **options):
+        """A `tidecast` command, with the operator's environment."""
+        return run("sh", "-c", '. "$0" && exec "$@"', self.site / "ops.env", TIDECAST, *words, **options)
+
+    def status(self, asked=0):
+        return json.loads(self.command("status", "--json", "--server", f"{self.ip(asked)}:7400").stdout)
+
+    def warns(self, words, asked=0):
+        return any(words in warning for warning in self.status(asked)["warnings"])
+
+    def check(self, node):
+        return run(*as_the_unit_runs_it(), self.program, "serve", "--check", "--config",
+                   self.etc(node) / "node.toml", check=False, cwd="/")
