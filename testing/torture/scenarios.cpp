@@ -126,6 +126,14 @@ class FailureRound : public Round {
     faults_.slow_syncs("all", 0ms);
   }
 
+  // Every node must serve while its path loses large frames, also after a change of primary.
+  void narrow_path() {
+    faults_.network(fmt::format("fault --to {} --mtu 1500", some_or_all()));
+    linger(1s);
+    if (random_.chance(0.5)) faults_.hand_over(below(kVoters));
+    faults_.await_recovery();
+  }
+
   // Every node must serve on the other network alone, even one that has to catch up.
   void one_network_left() {
     for (int times = 0; times < 2; ++times) {
@@ -292,6 +300,7 @@ constexpr std::array kScenarios{
     Scenario{"bad-clocks", play<&FailureRound::bad_clocks>, 1, &Faults::has_machine_faults},
     Scenario{"slow-disks", play<&FailureRound::slow_disks>, 1, &Faults::has_machine_faults},
     Scenario{"one-network-left", play<&FailureRound::one_network_left>, 3, &Faults::has_two_networks},
+    Scenario{"narrow-path", play<&FailureRound::narrow_path>},
     Scenario{"primary-in-minority", play<&FailureRound::primary_in_minority>},
     Scenario{"deposed-primary", play<&FailureRound::deposed_primary>},
     Scenario{"returning-primary", play<&FailureRound::returning_primary>},
