@@ -34,7 +34,6 @@ TEST(Surge, ATreeRecoversFromAWritersBacklog) { expect_recovery(kSmall); }
 TEST(Surge, ATreeOf65RecoversFromAWritersBacklog) {
   Surge surge = kSmall;
   surge.nodes = 65;
-  surge.after = 12s;  // Its paths are longer.
   expect_recovery(surge);
 }
 

@@ -51,7 +51,8 @@ struct Timing {
 
   // A frame that waits longer for a replica is late. The rest of the bound covers the age of a proof, and the
   // time that a report takes to have effect. Writers may get this far ahead of the pace.
-  Duration late() const { return staleness / 4; }
+  // Under a loose bound it is a smaller share, since a link's queue may not hold a quarter of that.
+  Duration late() const { return std::clamp(heartbeat * 5 / 2, staleness / 8, staleness / 4); }
   // Each replica reports once in a round at most, so a primary never gets over eight reports in a heartbeat.
   Duration round(std::size_t plain_replicas) const {
     return std::max<Duration>(staleness / 2, heartbeat * plain_replicas / 8);

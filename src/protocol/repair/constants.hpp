@@ -11,6 +11,8 @@ namespace tidecast::repair {
 constexpr std::size_t kMostRanges = 32;
 // Only the first gaps are asked for, or later ones would crowd them out of the primary's queue.
 constexpr std::size_t kMostAskedFor = 4 * kMostRanges;
+// With this many it sends one NACK in a hold-off. One for each gap would fill a slow link by themselves.
+constexpr std::size_t kManyGaps = 8;
 // Beyond this, new gaps join the last one, so that memory is bounded.
 constexpr std::size_t kMostGaps = 1024;
 // The hold-off is drawn so that e to this power as many receivers end it late as early (RFC 5401). About two

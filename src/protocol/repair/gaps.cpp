@@ -42,6 +42,8 @@ void Gaps::fill(Instant now, const Range& range, bool is_repair) {
   require(range.from <= known_, "bytes are expected before they are filled in");
   known_ = std::max(known_, range.to);
   auto gap = std::ranges::upper_bound(gaps_, range.from, {}, [](const Gap& each) { return each.range.to; });
+  if (is_repair && gap != gaps_.end() && gap->range.from < range.to)
+    postpone_retries(now, {gap, gaps_.end()});
   while (gap != gaps_.end() && gap->range.from < range.to) {
     Gap below{{gap->range.from, range.from}, gap->due, gap->nacks};
     Gap above{{range.to, gap->range.to}, gap->due, gap->nacks};
@@ -62,6 +64,13 @@ void Gaps::fill(Instant now, const Range& range, bool is_repair) {
       gaps_.insert(gap, below);
       return;
     }
+  }
+}
+
+// The primary repairs in order, so it has yet to reach the gaps after one that it is repairing.
+void Gaps::postpone_retries(Instant now, std::span<Gap> later) const {
+  for (Gap& gap : later.first(std::min(later.size(), kMostAskedFor))) {
+    if (gap.nacks > 0) gap.due = std::max(gap.due, now + timing_.retry);
   }
 }
 
@@ -91,6 +100,7 @@ Duration Gaps::draw_holdoff(Instant now) {
 
 std::span<Range> Gaps::due(Instant now, Position limit) {
   asking_.clear();
+  if (now < quiet_until_) return asking_;
   for (Gap& gap : std::span(gaps_).first(std::min(gaps_.size(), kMostAskedFor))) {
     if (gap.range.from >= limit || asking_.size() == kMostRanges) break;
     if (gap.due == Instant::max()) gap.due = now + draw_holdoff(now);
@@ -99,10 +109,12 @@ std::span<Range> Gaps::due(Instant now, Position limit) {
     asking_.push_back(gap.range);
     gap.due = now + timing_.retry * std::min(1 + gap.nacks++ / 2, kMostBackoff);
   }
+  if (!asking_.empty() && !is_eager_ && gaps_.size() >= kManyGaps) quiet_until_ = now + timing_.holdoff;
   return asking_;
 }
 
 Instant Gaps::next_wakeup(Instant now) const {
+  if (now < quiet_until_) return quiet_until_;
   Instant next = Instant::max();
   for (const Gap& gap : gaps_) {
     if (gap.due > now) next = std::min(next, gap.due);

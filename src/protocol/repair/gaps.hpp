@@ -53,6 +53,7 @@ class Gaps {
     int nacks = 0;
   };
 
+  void postpone_retries(Instant now, std::span<Gap> later) const;
   Duration draw_holdoff(Instant now);
 
   const Timing timing_;
@@ -61,7 +62,7 @@ class Gaps {
   Position known_;
   std::vector<Gap> gaps_;
   std::vector<Range> asking_;
-  Instant private_until_{};
+  Instant private_until_{}, quiet_until_{};
 
   int new_gaps_ = 0;        // Since the last turn.
   Instant losses_until_{};  // Each gap that it finds while refusing adds one retry time.
