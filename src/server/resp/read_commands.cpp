@@ -87,9 +87,16 @@ struct LargeRead {
   std::vector<Range> ranges;
   std::vector<std::string> keys;  // Of the ranges, whose own views do not outlive the request.
 
+  // The file is missing only while the node makes it again, when every read is refused for this reason.
+  Reader open_table() const try { return Reader::open(services.config.table); } catch (const std::system_error& error) {
+    if (error.code() != std::errc::no_such_file_or_directory) throw;
+    ++services.backend.client_counters.reads_refused;
+    fail("STALE loading 0");
+  }
+
   std::optional<std::uint64_t> operator()(const Sink& sink, const std::stop_token& /*stop*/) {
     for (std::size_t at = 0; at < ranges.size(); ++at) ranges[at].key = keys[at];
-    Reader reader = Reader::open(services.config.table);
+    Reader reader = open_table();
     reader.set_patience(std::chrono::duration_cast<std::chrono::microseconds>(patience));
     const Reading reading = reader.read_ranges_after(after, ranges);
     ClientCounters& counters = services.backend.client_counters;
