@@ -1,3 +1,5 @@
+#include <algorithm>
+#include <numeric>
 #include <tidecast/reader.hpp>
 
 #include "bench/reads.hpp"
@@ -7,8 +9,8 @@
 namespace tidecast::bench {
 namespace {
 
-// Reads that are already due are prefetched together, up to this many.
-constexpr std::size_t kBatch = 16;
+// Reads that are already due are made in one call, up to this many.
+constexpr std::size_t kBatch = 64;
 // Reads of one table before moving to the next.
 constexpr std::uint64_t kTurn = 64;
 // One read in this many is made alone, and timed.
@@ -30,46 +32,52 @@ class LocalReads {
     const std::size_t count = until_timed == 0 ? 1 : std::min({due, kBatch, until_timed});
     const std::size_t turn = done_ / kTurn % readers_.size();
     Reader& reader = readers_[turn];
-    Reader::Keys keys = draw(count);
-    if (count > 1) {
-      reader.prefetch(keys);
-      reader.prefetch({});  // The second call fetches the entries that the first one found.
-    }
-    for (const RiskCheck& check : std::span(batch_).first(count)) {
-      const Reading reading = until_timed == 0 ? timed(reader, keys) : reader.read(keys.first(check.count));
-      keys = keys.subspan(check.count);
-      if (reading) {
-        job_.check.served(job_.nodes[turn], now, {reading.sequence}, check.keys(), reading.values);
-      } else {
-        job_.check.refused(job_.nodes[turn], now);
-      }
-    }
+    const std::span<const Query> queries = draw(count);
+    judge(until_timed == 0 ? timed(reader, queries) : reader.read_batch(queries), job_.nodes[turn], now);
     done_ += count;
     return true;
   }
 
  private:
-  // Fills batch_, and returns all its keys in a row.
-  Reader::Keys draw(std::size_t count) {
+  // Also fills batch_.
+  std::span<const Query> draw(std::size_t count) {
+    const bool is_trading = job_.plan.day() != nullptr;
     std::size_t keys = 0;
-    for (RiskCheck& check : std::span(batch_).first(count)) {
-      check = checks_.next();
-      if (job_.plan.day()) {
-        for (std::size_t at = 0; at < check.count; ++at)
-          views_[keys + at] = (texts_[keys + at] = KeyText::varied(check.numbers[at])).view();
-      } else {
-        // All four, which is cheaper than a branch that cannot be predicted.
-        for (std::size_t at = 0; at < RiskCheck::kMostSimpleKeys; ++at)
-          views_[keys + at] = std::construct_at(&texts_[keys + at], check.numbers[at])->view();
+    for (std::size_t query = 0; query < count; ++query) {
+      const RiskCheck& check = batch_[query] = checks_.next();
+      // All four simple keys, which is cheaper than a branch that cannot be predicted.
+      for (std::size_t at = 0; at < (is_trading ? check.count : RiskCheck::kMostSimpleKeys); ++at) {
+        const KeyNumber key = check.numbers[at];
+        KeyText& text = texts_[keys + at];
+        const std::string_view name =
+            is_trading ? (text = KeyText::varied(key)).view() : std::construct_at(&text, key)->view();
+        ranges_[keys + at] = job_.options.ranges ? range_of(job_.plan, key, name) : Range{name};
       }
+      queries_[query].ranges = {&ranges_[keys], check.count};
       keys += check.count;
     }
-    return {views_.data(), keys};
+    return std::span(queries_).first(count);
   }
 
-  Reading timed(Reader& reader, Reader::Keys keys) {
+  // In the order of their numbers, since a read that had to try again has a later one than those after it.
+  void judge(std::span<const Reading> readings, std::size_t node, Instant began) {
+    std::array<std::uint8_t, kBatch> places;
+    const std::span order = std::span(places).first(readings.size());
+    std::iota(order.begin(), order.end(), 0);
+    const auto number = [&](std::size_t at) { return readings[at].sequence; };
+    if (!std::ranges::is_sorted(order, {}, number)) std::ranges::sort(order, {}, number);
+    for (const std::size_t at : order) {
+      if (const Reading& reading = readings[at]) {
+        job_.check.served(node, began, {reading.sequence}, batch_[at].keys(), reading.values);
+      } else {
+        job_.check.refused(node, began);
+      }
+    }
+  }
+
+  std::span<const Reading> timed(Reader& reader, std::span<const Query> queries) {
     const Instant before = Clock::now();
-    const Reading reading = reader.read(keys);
+    const std::span<const Reading> reading = reader.read_batch(queries);
     const Instant after = Clock::now();
     if (job_.schedule.measured().holds(before)) {
       job_.alone.record(after - before);
@@ -83,7 +91,8 @@ class LocalReads {
   std::vector<Reader> readers_;
   std::array<RiskCheck, kBatch> batch_;
   std::array<KeyText, kBatch * RiskCheck::kMostKeys> texts_;
-  std::array<std::string_view, kBatch * RiskCheck::kMostKeys> views_;  // Of texts_.
+  std::array<Range, kBatch * RiskCheck::kMostKeys> ranges_;  // Of texts_.
+  std::array<Query, kBatch> queries_;
   std::uint64_t done_ = 0;
 };
 

@@ -65,6 +65,7 @@ struct Options {
   Duration silence{};
   bool once = false;
   Via via = Via::local;
+  bool ranges = false;
   std::optional<std::size_t> read_from;
 
   Event event = Event::none;

@@ -28,10 +28,11 @@ void ReadCheck::served(std::size_t node, Instant began, Sequence sequence, std::
   for (std::size_t at = 0; at < keys.size(); ++at) {
     const KeyNumber key = keys[at];
     if (trading_) {
-      trading_->add(claim_, key, values[at]);
+      by_range_ ? trading_->add_range(claim_, key, values[at]) : trading_->add(claim_, key, values[at]);
       continue;
     }
-    const std::optional<Stamp> stamp = Record::verify(plan_.shape().workload, key, values[at].value_or(""));
+    const auto verify = by_range_ ? Field::verify : Record::verify;
+    const std::optional<Stamp> stamp = verify(plan_.shape().workload, key, values[at].value_or(""));
     if (!stamp) [[unlikely]] {
       findings_.add("{}: {} on node {} at {}", values[at] ? "torn" : "lost", KeyText(key).view(), node,
                     sequence.value);

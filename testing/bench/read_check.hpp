@@ -17,8 +17,9 @@ class ReadCheck {
  public:
   using Values = std::span<const std::optional<std::string_view>>;
 
-  ReadCheck(const Plan& plan, std::size_t nodes, Channel<Claim>& claims, Findings& findings)
-      : plan_(plan), claims_(claims), findings_(findings), newest_(nodes) {
+  ReadCheck(const Plan& plan, std::size_t nodes, Channel<Claim>& claims, Findings& findings,
+            bool by_range = false)
+      : plan_(plan), by_range_(by_range), claims_(claims), findings_(findings), newest_(nodes) {
     if (plan.day()) trading_.emplace(*plan.day(), nodes, findings);
   }
 
@@ -37,6 +38,7 @@ class ReadCheck {
   void narrow(Seen version);
 
   const Plan& plan_;
+  const bool by_range_;  // The values are those of range_of().
   Channel<Claim>& claims_;
   Findings& findings_;
   std::vector<Sequence> newest_;  // For each node.

@@ -37,6 +37,10 @@ class Field {
 
   Field(KeyNumber key, Stamp stamp);
   static std::size_t offset_in(KeyNumber key);
+  // What a read by range takes: the field, or with other workloads only its stamp.
+  static std::size_t size_in(Workload workload, KeyNumber key);
+  // Empty unless every byte of that range is what a write with its stamp leaves there.
+  static std::optional<Stamp> verify(Workload workload, KeyNumber key, std::string_view range);
   std::string_view view() const { return to_text(bytes_of(words_).first(size_)); }
 
  private:

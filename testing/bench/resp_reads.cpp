@@ -24,9 +24,16 @@ class Session {
   void ask(const RiskCheck& check, std::uint64_t number, Instant now) {
     if (!pipe_) return job_.check.refused(node_, now);
     asked_.push_back({check, number, now});
-    pipe_->begin(1 + check.count);
-    pipe_->word(valkey_ ? "MGET" : "READ");
-    for (const KeyNumber key : check.keys()) pipe_->word(job_.plan.name(key).view());
+    const bool by_range = job_.options.ranges;
+    pipe_->begin(1 + check.count * (by_range ? 3 : 1));
+    pipe_->word(valkey_ ? "MGET" : by_range ? "READRANGE" : "READ");
+    for (const KeyNumber key : check.keys()) {
+      pipe_->word(job_.plan.name(key).view());
+      if (!by_range) continue;
+      const Range range = range_of(job_.plan, key, {});
+      pipe_->number(range.offset);
+      pipe_->number(range.size);
+    }
   }
 
   bool exchange(Instant now) {

@@ -2,9 +2,11 @@
 
 #include <array>
 #include <span>
+#include <tidecast/reader.hpp>
 
 #include "base/random.hpp"
-#include "bench/plan.hpp"
+#include "bench/record.hpp"
+#include "bench/trading_check.hpp"
 
 namespace tidecast::bench {
 
@@ -17,6 +19,14 @@ struct RiskCheck {
 
   std::span<const KeyNumber> keys() const { return {numbers.data(), count}; }
 };
+
+// The part of a key's record that its writes change, which is all that a read by range takes.
+inline Range range_of(const Plan& plan, KeyNumber key, std::string_view name) {
+  if (plan.day())
+    return {name, static_cast<std::uint32_t>(TradingRecord::stamp_offset(key)), TradingCheck::kRangeBytes};
+  return {name, static_cast<std::uint32_t>(Field::offset_in(key)),
+          static_cast<std::uint32_t>(Field::size_in(plan.shape().workload, key))};
+}
 
 // Walks the plan's writes from a random place, so reads have the writes' keys and skew at no cost.
 class RiskChecks {

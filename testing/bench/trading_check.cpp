@@ -12,6 +12,23 @@ void TradingCheck::add(const Claim& claim, KeyNumber key, std::optional<std::str
   seen_.push_back({key, *version});
 }
 
+// Two stamps of a very hot account. Of any other, its stamp and the write that last patched it.
+void TradingCheck::add_range(const Claim& claim, KeyNumber key, std::optional<std::string_view> range) {
+  if (!range) return missing_.push_back(key);
+  if (range->size() != kRangeBytes) return report(claim, "torn", key);
+  const auto [first, second] = load<std::array<std::int64_t, 2>>(to_bytes(*range).data());
+  const std::uint64_t changed = TradingRecord::index_in(first);
+  const std::uint64_t other = TradingRecord::index_in(second);
+  const bool is_very_hot = TradingDay::is_very_hot(key);
+  const bool has_two_lanes = is_very_hot && day_.lanes() > 1;
+  if (first != TradingRecord::stamp(changed) ||
+      (is_very_hot && second != TradingRecord::stamp(has_two_lanes ? other : 0)))
+    return report(claim, "torn", key);
+  day_.prefetch(key, changed);
+  seen_.push_back({key, {changed, is_very_hot ? 0 : static_cast<std::uint64_t>(second)}, false});
+  if (has_two_lanes) seen_.push_back({key + 1, {other}});
+}
+
 bool TradingCheck::add_very_hot(KeyNumber key, std::string_view value) {
   std::array<std::int64_t, kMaxLanes> last_writes{};
   for (KeyNumber lane = 0; lane < day_.lanes(); ++lane) {
@@ -52,8 +69,10 @@ void TradingCheck::narrow(Claim& claim, const Seen& seen) const {
     return;
   }
   const TradingDay::Leg* leg = day_.find(seen.key, index);
-  if (!leg || leg->verb == TradingDay::Verb::remove || day_.version(*leg, index) != seen.version)
-    return report(claim, "lost or doubled", seen.key);
+  if (!leg || leg->verb == TradingDay::Verb::remove) return report(claim, "lost or doubled", seen.key);
+  Version expected = day_.version(*leg, index);
+  if (!seen.names_put) expected.put = 0;
+  if (expected != seen.version) return report(claim, "lost or doubled", seen.key);
   progress.least = std::max(progress.least, index);
   progress.beyond = std::min(progress.beyond, day_.next(*leg, index));
 }

@@ -13,6 +13,9 @@ class TradingCheck {
       : day_(day), findings_(findings), shown_(nodes) {}
 
   void add(const Claim& claim, KeyNumber key, std::optional<std::string_view> value);
+  // The same for the bytes at TradingRecord::stamp_offset().
+  static constexpr std::size_t kRangeBytes = 16;
+  void add_range(const Claim& claim, KeyNumber key, std::optional<std::string_view> range);
   // By all the values added since the last call.
   void narrow(Claim& claim);
 
@@ -20,6 +23,7 @@ class TradingCheck {
   struct Seen {
     KeyNumber key;
     Version version;
+    bool names_put = true;
   };
 
   bool add_very_hot(KeyNumber key, std::string_view value);

@@ -72,7 +72,7 @@ std::optional<Version> TradingRecord::version_of(KeyNumber key, std::string_view
   if (value.size() < kLeastBytes) return std::nullopt;
   const std::byte* bytes = to_bytes(value).data();
   const std::byte* field = bytes + stamp_offset(key);
-  return Version{load<std::uint64_t>(field) & ((std::uint64_t{1} << kIndexBits) - 1),
+  return Version{index_in(load<std::int64_t>(field)),
                  load<std::uint64_t>(field + 8), load<std::uint64_t>(bytes + value.size() - 8)};
 }
 

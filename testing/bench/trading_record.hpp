@@ -23,6 +23,7 @@ class TradingRecord {
   static std::int64_t stamp(std::uint64_t index) {
     return static_cast<std::int64_t>((index * kScatter >> 16 & 0x3ff) << kIndexBits | index);
   }
+  static std::uint64_t index_in(std::int64_t stamp) { return stamp & ((std::int64_t{1} << kIndexBits) - 1); }
   static std::size_t stamp_offset(KeyNumber key) {
     return 8 * (TradingDay::is_very_hot(key) ? key % kMaxLanes : (noise(key, 0) >> 20 & 0xff) * 20 / 256);
   }

@@ -28,6 +28,11 @@ def test_workloads_report_every_field(lab, workload, via, connections):
     assert lags[0]["max"] <= lags[1]["max"] <= lags[2]["max"]
 
 
+@pytest.mark.parametrize("workload, via", [("fields", "local"), ("fills", "resp"), ("trading", "local")])
+def test_reads_by_range_are_checked_too(lab, workload, via):
+    assert bench("--dir", lab.dir, "--workload", workload, "--via", via, "--ranges")["reads_per_s"] > 0
+
+
 def test_a_paced_load_is_whole_and_never_early(lab):
     began = time.monotonic()
     tidecast("bench", "--dir", lab.dir, "--keys", 2000, "--seconds", 0, "--load-rate", 2000)

@@ -41,6 +41,7 @@ void add_load(CLI::App& app, Options& options) {
   app.add_option("--reads", options.reads, "Reads a second, in all")->check(real_range(0.0, 1e10));
   add_choice<Via>(app, "--via", options.via, {{"local", Via::local}, {"resp", Via::resp}},
                   "How to read (local)");
+  app.add_flag("--ranges", options.ranges, "Read only the bytes that writes change, not whole records");
   app.add_option("--read-from", options.read_from, "Read only this replica");
   app.add_option("--seconds", options.seconds, "Time at the full rate, or before each event. 0 only loads")
       ->check(real_range(0.0, 86400.0));
