@@ -20,7 +20,8 @@ std::size_t Field::size_in(Workload workload, KeyNumber key) {
   return workload == Workload::fields ? 8 + 8 * (noise(key, 0) % 4) : sizeof(std::int64_t);
 }
 
-[[gnu::flatten]] std::optional<Stamp> Field::verify(Workload workload, KeyNumber key, std::string_view range) {
+[[gnu::flatten]] std::optional<Stamp> Field::verify(Workload workload, KeyNumber key,
+                                                    std::string_view range) {
   if (range.size() != size_in(workload, key)) return std::nullopt;
   const std::byte* bytes = to_bytes(range).data();
   const Stamp stamp = Stamp::unpack(load<std::int64_t>(bytes));

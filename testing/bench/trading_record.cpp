@@ -72,8 +72,8 @@ std::optional<Version> TradingRecord::version_of(KeyNumber key, std::string_view
   if (value.size() < kLeastBytes) return std::nullopt;
   const std::byte* bytes = to_bytes(value).data();
   const std::byte* field = bytes + stamp_offset(key);
-  return Version{index_in(load<std::int64_t>(field)),
-                 load<std::uint64_t>(field + 8), load<std::uint64_t>(bytes + value.size() - 8)};
+  return Version{index_in(load<std::int64_t>(field)), load<std::uint64_t>(field + 8),
+                 load<std::uint64_t>(bytes + value.size() - 8)};
 }
 
 }  // namespace tidecast::bench

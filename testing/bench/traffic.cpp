@@ -187,11 +187,11 @@ void Traffic::start_readers() {
   const std::vector<std::size_t> nodes =
       options_.read_from ? std::vector{*options_.read_from} : target_.replicas(options_.via);
   for (std::size_t thread = 0; thread < threads; ++thread) {
-    ReadJob& job = read_jobs_.emplace_back(
-        ReadJob{options_, target_, plan_, schedule_, share_of(nodes, thread, threads),
-                options_.reads / static_cast<double>(threads), options_.shape.seed * 1000 + thread,
-                seating_.readers[thread],
-                ReadCheck(plan_, target_.nodes.size(), auditor_.claim_channel(), findings_, options_.ranges)});
+    ReadJob& job = read_jobs_.emplace_back(ReadJob{
+        options_, target_, plan_, schedule_, share_of(nodes, thread, threads),
+        options_.reads / static_cast<double>(threads), options_.shape.seed * 1000 + thread,
+        seating_.readers[thread],
+        ReadCheck(plan_, target_.nodes.size(), auditor_.claim_channel(), findings_, options_.ranges)});
     loading_.start("bench-read", job.seat, [&job](const std::stop_token& stop) {
       job.options.via == Via::local ? read_locally(job, stop) : read_by_resp(job, stop);
     });

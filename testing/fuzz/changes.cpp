@@ -3,10 +3,38 @@
 
 #include "fuzz/input.hpp"
 #include "log/point.hpp"
+#include "table/lister.hpp"
+#include "table/viewer.hpp"
 #include "writes/applier.hpp"
 
 namespace tidecast::fuzz {
 namespace {
+
+// Lists the keys, and reads a range of each, as a client would.
+void check_reads(table::Table& table, Bytes dice) {
+  table.serve_until(Instant::max(), {});
+  table::Lister lister;
+  table::Viewer viewer(table.view());
+  std::uint64_t listed = 0, cursor = 0;
+  do {
+    const Listing page = lister.list(table.view(), {}, "", cursor);
+    require(static_cast<bool>(page), "a still table is listed");
+    for (const auto& key : page.values) {
+      const Range range{key.value_or(""), take<std::uint8_t>(dice).value_or(0),
+                        take<std::uint8_t>(dice).value_or(0)};
+      const Query query{{&range, 1}};
+      const std::string_view whole =
+          to_text(table.find({table::Space::user, range.key}).value_or(table::Entry{}).value);
+      const Reading reading = viewer.read({}, {&query, 1}).front();
+      require(reading && reading.values[0] ==
+                             whole.substr(std::min<std::size_t>(range.offset, whole.size()), range.size),
+              "a range is that part of the value");
+    }
+    listed += page.values.size();
+    cursor = page.cursor;
+  } while (cursor != 0);
+  require(listed == table.keys(), "a listing has every key once");
+}
 
 bool run(Bytes input) {
   table::Table table(kCapacity);
@@ -29,6 +57,7 @@ bool run(Bytes input) {
     require(decodes, "what applies also decodes");
   }
   require(table.verify(), "a table matches its checks");
+  check_reads(table, input);
   return table.keys() > 0;
 }
 

@@ -88,7 +88,9 @@ struct LargeRead {
   std::vector<std::string> keys;  // Of the ranges, whose own views do not outlive the request.
 
   // The file is missing only while the node makes it again, when every read is refused for this reason.
-  Reader open_table() const try { return Reader::open(services.config.table); } catch (const std::system_error& error) {
+  Reader open_table() const try {
+    return Reader::open(services.config.table);
+  } catch (const std::system_error& error) {
     if (error.code() != std::errc::no_such_file_or_directory) throw;
     ++services.backend.client_counters.reads_refused;
     fail("STALE loading 0");
