@@ -1,10 +1,11 @@
 """Machines that are half broken. The primary gives way to a healthier voter, and frames fit the path."""
 import json
+import os
 import time
 
 import pytest
 
-from cluster import VOTERS, Cluster, always
+from cluster import SMALL_BUFFER, SMALL_LOG, VOTERS, Cluster, always, names
 from harness import eventually, run, tidecast
 from load import Load
 from resp_client import ReplyError
@@ -102,3 +103,32 @@ def test_status_warns_within_a_second_while_writes_hang(start_lab):
         time.sleep(1)
         assert "Writes have waited" in warnings(cluster)
     cluster.run("disk", "voters", "--sync-delay", 0)
+
+
+def test_a_reloading_voter_keeps_its_seat_while_another_is_dead(start_lab):
+    election = 0.1
+    settings = {**SMALL_BUFFER, **SMALL_LOG, "timers.scale": 4, "timers.transfer_idle": "500ms",
+                "catchup.bytes_per_second": "2MiB"}
+    cluster = Cluster(start_lab(4, settings=settings))
+    primary = cluster.await_primary()
+    dead, reloading, cut_off, last = (voter for voter in VOTERS if voter != primary)
+    cluster.run("partition", reloading)
+
+    def has_trimmed_its_log(voter):
+        for number in range(30):
+            cluster.call(cluster.await_primary(), "PUT", f"ballast:{number}", os.urandom(200_000))
+        return cluster.info(voter)["oldest_logged_seq"] > 30
+
+    for voter in (primary, dead, cut_off, last):
+        eventually(lambda: has_trimmed_its_log(voter))
+    cluster.run("heal")
+    eventually(lambda: cluster.info(reloading)["catchup_bytes"])
+    cluster.run("partition", reloading)
+    cluster.run("kill", names([dead, primary]))
+    time.sleep(1)  # Its transfer is given up.
+    cluster.run("heal")
+    cluster.run("partition", cut_off)
+    always(lambda: cluster.info(reloading)["joined"], 50 * election)
+    cluster.run("heal")
+    assert cluster.call(cluster.await_primary([cut_off, last]), "PUT", "limit", "set")
+    cluster.await_serving([reloading])
