@@ -103,7 +103,10 @@ Report describe(const Options& options, const Results& results, const Trial& tri
   if (moves_primary(options.event))
     figures["acknowledging_ms"] = to_milliseconds(acknowledging - trial.window.from);
   if (options.event == Event::rejoin) figures.update(describe_rejoin(trial, recovery));
-  if (options.event == Event::rejoin_all) figures["most_snapshots_given"] = trial.most_snapshots_given;
+  if (options.event == Event::rejoin_all) {
+    figures["start_up_ms"] = to_milliseconds(trial.window.length());
+    figures["most_snapshots_given"] = trial.most_snapshots_given;
+  }
   if (trial.saved_bytes > 0) {
     figures.erase("all_serving_ms");  // No node has to recover.
     figures["saving_ms"] = to_milliseconds(trial.window.length());

@@ -9,6 +9,7 @@
 #include <sys/syscall.h>
 
 #include <csignal>
+#include <set>
 
 #include "base/io.hpp"
 #include "base/threads.hpp"
@@ -170,6 +171,10 @@ Json Supervisor::handle(const Json& request) {
 
 void Supervisor::act_on_nodes(const std::string& verb, const Json& request) {
   const fault::NodeSet named = decode_nodes(request.at("nodes"));
+  std::set<std::optional<int>> busy_cores{std::nullopt};
+  for (const NodeProcess& node : nodes_) {
+    if (node.state().up) busy_cores.insert(node.state().core);
+  }
   for (NodeProcess& node : nodes_) {
     if (!named[node.state().node]) continue;
     if (verb == "signal") {
@@ -178,7 +183,12 @@ void Supervisor::act_on_nodes(const std::string& verb, const Json& request) {
       if (request.contains("wake_after")) wake_times_[&node] = Clock::now() + Duration(request["wake_after"]);
     } else if (verb == "start") {
       for (const Json& setting : request.at("settings")) node.config().change(setting.get<std::string>());
+      // As on a machine of its own, it may fill its table on its own core too, where that disturbs nobody.
+      std::vector<int> cores = placement_.background_cores;
+      if (!busy_cores.contains(node.state().core)) cores.push_back(*node.state().core);
+      place_thread("tidecast-lab", cores);
       node.start();
+      place_thread("tidecast-lab", placement_.background_cores);
     } else if (verb == "wipe" && !node.state().up) {
       node.wipe();
     } else {
