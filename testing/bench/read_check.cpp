@@ -38,7 +38,6 @@ void ReadCheck::served(std::size_t node, Instant began, Sequence sequence, std::
                     sequence.value);
       continue;
     }
-    plan_.prefetch(key, stamp->index);
     versions_.push_back({key, stamp->index});
   }
 }
@@ -52,6 +51,7 @@ void ReadCheck::refused(std::size_t node, Instant began) {
 
 void ReadCheck::flush() {
   if (claim_.served + claim_.refused == 0) return;
+  for (const Seen version : versions_) plan_.prefetch(version.key, version.index);
   for (const Seen version : versions_) narrow(version);
   versions_.clear();
   if (trading_) trading_->narrow(claim_);

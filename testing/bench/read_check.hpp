@@ -43,7 +43,7 @@ class ReadCheck {
   Findings& findings_;
   std::vector<Sequence> newest_;  // For each node.
   Claim claim_;
-  // Looked up in the plan only at flush(), by when the prefetches have arrived.
+  // Looked up in the plan only at flush(), where their cache misses overlap.
   std::vector<Seen> versions_;
   std::optional<TradingCheck> trading_;
 };

@@ -8,7 +8,6 @@ void TradingCheck::add(const Claim& claim, KeyNumber key, std::optional<std::str
   if (!version) return report(claim, "torn", key);
   if (TradingDay::is_very_hot(key)) return add_very_hot(key, *value) ? void() : report(claim, "torn", key);
   if (record_.make(key, *version) != *value) return report(claim, "torn", key);
-  day_.prefetch(key, version->changed);
   seen_.push_back({key, *version});
 }
 
@@ -24,7 +23,6 @@ void TradingCheck::add_range(const Claim& claim, KeyNumber key, std::optional<st
   if (first != TradingRecord::stamp(changed) ||
       (is_very_hot && second != TradingRecord::stamp(has_two_lanes ? other : 0)))
     return report(claim, "torn", key);
-  day_.prefetch(key, changed);
   seen_.push_back({key, {changed, is_very_hot ? 0 : static_cast<std::uint64_t>(second)}, false});
   if (has_two_lanes) seen_.push_back({key + 1, {other}});
 }
@@ -40,6 +38,7 @@ bool TradingCheck::add_very_hot(KeyNumber key, std::string_view value) {
 }
 
 void TradingCheck::narrow(Claim& claim) {
+  for (const Seen& seen : seen_) day_.prefetch(seen.key, seen.version.changed);
   for (const Seen& seen : seen_)
     __builtin_prefetch(day_.write(day_.lane_of(seen.key), seen.version.changed).data());
   for (const Seen& seen : seen_) narrow(claim, seen);

@@ -33,7 +33,7 @@ class TradingCheck {
   const TradingDay& day_;
   Findings& findings_;
   TradingRecord record_;
-  // Looked up only in narrow(), by when the prefetches have arrived.
+  // Looked up only in narrow(), where their cache misses overlap.
   std::vector<Seen> seen_;
   std::vector<KeyNumber> missing_;
   // For each node and lane, the last write that a value has shown.

@@ -21,6 +21,11 @@ const Range& as_range(const Range& range) { return range; }
     racy_copy(to + at, from + at, kBlock);
 }
 
+// In a loop of its own, as in Viewer::prefetch().
+[[gnu::always_inline]] inline void prefetch_slots(const View& view, const auto& group) {
+  for (const auto& wanted : group) view.prefetch_slot(wanted.key.hash);
+}
+
 }  // namespace
 
 void Viewer::move_to(const View& view) {
@@ -34,6 +39,7 @@ void Viewer::move_to(const View& view) {
 Reading Viewer::read(Instant now, std::uint64_t after, Reader::Keys keys) {
   start(1, std::min(keys.size(), kMaxReadKeys));
   add(tried_[0], after, keys);
+  prefetch_slots(view_, std::span(wanted_).first(wanted_count_));
   prefetch(std::span(wanted_).first(wanted_count_));
   Reading reading;
   attempt(now, tried_[0], reading);
@@ -48,9 +54,11 @@ std::span<Reading> Viewer::read(Instant now, std::span<const Query> queries) {
 
   std::size_t added = 0;
   const auto add_group = [&] {
+    const std::size_t first = wanted_count_;
     for (const std::size_t end = wanted_count_ + kKeysAtOnce; added < queries.size() && wanted_count_ < end;
          ++added)
       add(tried_[added], queries[added].after, queries[added].ranges);
+    prefetch_slots(view_, std::span(wanted_).subspan(first, wanted_count_ - first));
   };
   add_group();
   for (std::size_t next = 0; next < queries.size();) {
@@ -105,10 +113,8 @@ template <class Part>
 
 // Field by field: a copy of the whole would wait for the narrow stores that have just made it.
 [[gnu::always_inline]] inline void Viewer::want(const Range& range, Wanted& wanted) const {
-  const std::uint64_t hash = hash_key(Space::user, range.key);
-  view_.prefetch_slot(hash);
   wanted.key.bytes = range.key;
-  wanted.key.hash = hash;
+  wanted.key.hash = hash_key(Space::user, range.key);
   wanted.offset = range.offset;
   wanted.size = range.size;
   wanted.copy_room = 0;
@@ -122,6 +128,7 @@ void Viewer::announce(std::span<const Part> parts) {
   announced_.clear();
   for (const Part& part : parts)
     if (as_range(part).key.size() <= kMaxKeyBytes) want(as_range(part), announced_.emplace_back());
+  prefetch_slots(view_, std::span(announced_));
 }
 template void Viewer::announce(Reader::Keys);
 template void Viewer::announce(Reader::Ranges);
@@ -129,9 +136,13 @@ template void Viewer::announce(Reader::Ranges);
 // Loops this short let the processor translate many addresses at once.
 [[gnu::always_inline]] inline void Viewer::prefetch(std::span<Wanted> group) const {
   const View view = view_;
-  for (Wanted& wanted : group) wanted.probed = view.probe(wanted.key.hash);
+  for (Wanted& wanted : group) {
+    wanted.probed = view.probe(wanted.key.hash);
+    wanted.entry = view.entry_in(wanted.probed);
+  }
+  for (const Wanted& wanted : group) __builtin_prefetch(view.at(wanted.entry));
   for (const Wanted& wanted : group)
-    view.prefetch_entry(view.entry_in(wanted.probed), wanted.key.bytes.size(), wanted.offset, wanted.size);
+    view.prefetch_entry(wanted.entry, wanted.key.bytes.size(), wanted.offset, wanted.size);
 }
 
 [[gnu::always_inline]] inline void Viewer::attempt(Instant now, Tried& tried, Reading& reading) {

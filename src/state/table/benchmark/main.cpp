@@ -1,0 +1,74 @@
+// Times local reads of a still table, on one core: table_benchmark [KEYS]
+// A check reads one to four records of 400 bytes, drawn by Zipf's law with exponent 1.
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "base/error.hpp"
+#include "base/random.hpp"
+#include "table/table.hpp"
+#include "table/viewer.hpp"
+
+namespace tidecast::table {
+namespace {
+
+constexpr std::size_t kValueBytes = 400;
+constexpr std::size_t kChecks = 1 << 20;
+constexpr std::size_t kRun = 1024;  // Checks timed together. The median run counts.
+
+std::string name_of(std::uint64_t key) { return fmt::format("account:{:08x}", key); }
+
+double time_checks(const Table& table, std::uint64_t keys, bool by_range, std::size_t batch) {
+  Random random(1);
+  Viewer viewer(table.view());
+  std::vector<double> costs;
+  while (costs.size() < kChecks / kRun) {
+    std::vector<std::string> names;
+    std::vector<Range> ranges;
+    std::vector<Query> queries;
+    names.reserve(4 * kRun);
+    ranges.reserve(4 * kRun);
+    while (queries.size() < kRun) {
+      const std::size_t count = 1 + random.below(4);
+      for (std::size_t at = 0; at < count; ++at) {
+        const auto key = static_cast<std::uint64_t>(std::pow(keys, random.fraction())) * 2654435761 % keys;
+        const std::string_view name = names.emplace_back(name_of(key));
+        ranges.push_back(by_range ? Range{name, static_cast<std::uint32_t>(key % 47 * 8), 24} : Range{name});
+      }
+      queries.push_back({std::span(ranges).last(count)});
+    }
+    const Instant start = Clock::now();
+    for (std::size_t at = 0; at < kRun; at += batch) {
+      for (const Reading& reading : viewer.read(Clock::now(), std::span(queries).subspan(at, batch)))
+        require(reading && reading.values.back(), "every key is there");
+    }
+    costs.push_back(static_cast<double>((Clock::now() - start).count()) / kRun);
+  }
+  std::ranges::sort(costs);
+  return costs[costs.size() / 2];
+}
+
+void run(std::uint64_t keys) {
+  Table table(keys * Table::cost(16, kValueBytes));
+  const Buffer value(kValueBytes);
+  for (std::uint64_t key = 0; key < keys; ++key)
+    require(table.put({Space::user, name_of(key)}, value, {}), "the keys fit");
+  table.serve_until(Instant::max(), {});
+  fmt::print("checks a call   whole   range  (ns a check)\n");
+  for (const std::size_t batch : {1, 4, 16, 64}) {
+    fmt::print("{:<13}{:>8.0f}{:>8.0f}\n", batch, time_checks(table, keys, false, batch),
+               time_checks(table, keys, true, batch));
+  }
+}
+
+}  // namespace
+}  // namespace tidecast::table
+
+int main(int argc, char** argv) {
+  const auto keys = argc > 1 ? tidecast::parse_whole<std::uint64_t>(argv[1]).value_or(0) : 1'000'000;
+  if (keys == 0) {
+    fmt::print(stderr, "usage: table_benchmark [KEYS]\n");
+    return 2;
+  }
+  tidecast::table::run(keys);
+}
