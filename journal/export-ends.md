@@ -18,3 +18,15 @@ Python's `csv` does not quote them, so the import stops and asks for `--spaces`.
 
 150 variants of three small files, as spreadsheets and Windows save them, gave no silent misreading of a CSV cell. Unicode forms and spaces inside JSON strings are stored as they are, on purpose. Title rows,
 extra columns and numbers like `1.0E+07` are refused, with the line and the cause.
+
+## Duplicate keys
+
+`import --check` on 5 million rows (520 MB), user time in three runs on a machine with four times as many busy threads as cores:
+
+| Build | Seconds | Memory |
+|---|---|---|
+| 0.3.0, which looks for none | 0.28 to 0.51 | 10 MB |
+| `absl::flat_hash_set` of 64-bit hashes | 2.56 to 2.85 | 121 MB |
+| Linear probing on huge pages, each slot prefetched 16 rows ahead | 0.77 to 1.23 | 109 MB |
+
+The set took 69% of the time. Sorting the hashes at the end would need less memory, and could not name a key or its line.

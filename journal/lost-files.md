@@ -34,6 +34,15 @@ are refused during the copy, also those of readers that had the old file mapped.
 
 A table file that is truncated in place still ends the node with SIGBUS.
 
+## Measured
+
+One run on a busy machine, with 5 million keys in 980 MB and no load. Times are from the start of `rm`.
+
+| Removed | Noticed after | Made again in a further |
+|---|---|---|
+| A voter's folder | 0.14 s | 1.32 s |
+| A table, on huge pages | 0.34 s | 0.26 s |
+
 ## A folder in memory
 
 `statfs` names tmpfs and ramfs, and both are refused. `storage.allow_volatile` is for measuring without the disk. A RAM block device, or a disk that ignores flushes, cannot be told from here.

@@ -36,3 +36,12 @@ its lock on a majority of voters and reads theirs in the same step. Any two majo
 TCP has no `SO_PEERCRED`, and a Unix socket would break every documented `redis-cli -p`. `sock_diag` finds the peer's socket by its four addresses. Two of its answers are traps: a socket that has been closed
 reads as root's, and a miss falls back to whatever listens on that port. Both are refused. The lab's nodes inherit a port of the host's network namespace, and an unprivileged lab sees root as nobody, so the lab
 opens the netlink sockets before it makes any namespace.
+
+## A 65-node test of `status` that could fail
+
+It ran 65 nodes with a heartbeat every 2 ms, and wanted 44 of them serving under a 100 ms bound in one sample. Pinned to two busy cores, the lab's switch got a tenth of a core, fell seconds
+behind, and half of the nodes never served. That is the only failure that was reproduced. The test is about the screen's layout, so it now uses a heartbeat of 50 ms.
+
+## Left open
+
+`writes_stalled_ms` starts when a write is in the log. A write that is held before that, by a stuck sequencer thread, shows in no warning, and the watchdog looks only at the node's thread.

@@ -10,6 +10,7 @@ import pytest
 from cluster import SMALL_LOG, VOTERS, Cluster, first_served, names
 from harness import eventually, tidecast
 from load import Load
+from operating import status
 
 REMADE = "has been made again from memory"
 
@@ -101,6 +102,8 @@ def test_nothing_is_acknowledged_while_three_folders_cannot_be_made_again(start_
         lab.run("resume", node)
     for node in lost:
         eventually(lambda: "other data has been put in" in lab.log(node))
+    assert status(lab)["warnings"]
+    eventually(lambda: cluster.info(2)["folder_lost"])
     with cluster.client(0) as client:
         client.socket.settimeout(1)
         client.send("PUT", "b", "2")

@@ -63,6 +63,7 @@ std::optional<Row> RowReader::next() {
     const auto line = first_row_ ? std::exchange(first_row_, std::nullopt) : next_filled_line();
     if (!line) {
       has_ended_ = true;
+      duplicates_.finish();
       check_count();
       break;
     }

@@ -223,6 +223,15 @@ TEST(Rows, ErrorsNameTheLineAndTheCause) {
   }
 }
 
+TEST(Duplicates, AreCountedAcrossGrowthAndUpToTheLastRow) {
+  Duplicates duplicates;
+  for (int line = 0; line < 500'003; ++line) duplicates.add(std::to_string(line % 500'000), line);
+  duplicates.finish();
+  ASSERT_EQ(duplicates.count(), 3);
+  EXPECT_EQ(duplicates.first_few().front().line, 500'000);
+  EXPECT_EQ(duplicates.first_few().back().key, "2");
+}
+
 TEST(RowWriter, KeepsTheOrderOfManyChunks) {
   Pairs pairs;
   for (int i = 0; i < 1000; ++i) pairs.emplace_back(std::to_string(i), std::string(i * 20, 'v'));
