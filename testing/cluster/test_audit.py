@@ -55,6 +55,29 @@ def test_a_gateway_may_reserve_exposure_and_not_raise_a_limit(connect):
     assert gateway.execute_command("READINT limit:7 0 order:1 0")[1:] == [100, None]
 
 
+def test_every_write_names_its_user(connect, login):  # noqa: F811
+    def send(user, count):
+        pipeline = connect(user).pipeline(transaction=False)
+        for number in range(count):
+            # The first write of a batch may fail, and a large one starts a batch of its own.
+            pipeline.execute_command(f"WRITE ATMOST missing 0 0 PUT order:{user} x")
+            pipeline.execute_command("PUT", f"order:{user}", "x" * (70_000 if number % 100 == 0 else number))
+        pipeline.execute(raise_on_error=False)
+
+    senders = [threading.Thread(target=send, args=(user, 1000)) for user in ("desk", "gateway", "ops")]
+    for action in (threading.Thread.start, threading.Thread.join):
+        for sender in senders:
+            action(sender)
+    switching = connect("desk").pipeline(transaction=False)
+    for command in ["PUT order:desk y", f"AUTH ops {SECRETS['ops']}", "PUT order:ops y"]:
+        switching.execute_command(command)
+    switching.execute()
+    lines = tidecast("changes", "--from", 1, "--json", *login("ops")).stdout.splitlines()
+    assert len(lines) == 3002
+    for write in map(json.loads, lines):
+        assert {change["key"] for change in write["changes"]} == {f"order:{write['user']}"}
+
+
 def test_logins_and_admin_commands_are_logged(lab, connect):  # noqa: F811
     connect("ops").execute_command("HANDOVER", 0)
     with pytest.raises(redis.RedisError):

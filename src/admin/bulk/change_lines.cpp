@@ -79,6 +79,7 @@ void append_text(std::string& to, const writes::Write& write, std::span<const Sh
 }
 
 void append_json(std::string& to, const writes::Write& write, std::span<const Shown> shown) {
+  if (!write.user.empty()) append_json_field(to += ',', "user", write.user);
   if (write.once) {
     append_json_field(to += ',', "client", write.once->client);
     to.append(R"(,"request":)").append(std::to_string(write.once->request));

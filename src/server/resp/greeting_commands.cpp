@@ -25,7 +25,8 @@ void Session::log_in(std::string_view user, std::string_view password) {
     fail("WRONGPASS invalid username-password pair");
   }
   role_ = role;
-  user_ = user;
+  context_.submitter.flush();
+  writer_.user = user;
   scope_ = passwords->scope_of(user);
   spdlog::info("user {} logged in from {}", quote(user), peer_.to_string());
 }
@@ -33,15 +34,16 @@ void Session::log_in(std::string_view user, std::string_view password) {
 void Session::log_command(Words words) const {
   std::string text(words[0]);  // It names a command, so it is plain.
   for (const std::string_view word : words.subspan(1)) text += " " + quote(word);
-  spdlog::info("{} runs {} from {}", user_.empty() ? "a local user" : "user " + quote(user_), text,
-               peer_.to_string());
+  spdlog::info("{} runs {} from {}", writer_.user.empty() ? "a local user" : "user " + quote(writer_.user),
+               text, peer_.to_string());
 }
 
 bool Session::renew_role() {
-  if (user_.empty()) return true;
+  if (writer_.user.empty()) return true;
   const Passwords& passwords = context_.credentials->passwords.value();
-  const Role role = passwords.role_of(user_);
-  return std::exchange(role_, role) <= role && role != Role::none && scope_ == passwords.scope_of(user_);
+  const Role role = passwords.role_of(writer_.user);
+  return std::exchange(role_, role) <= role && role != Role::none &&
+         scope_ == passwords.scope_of(writer_.user);
 }
 
 void Session::set_name(std::string_view name) {

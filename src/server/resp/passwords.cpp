@@ -11,9 +11,13 @@
 
 #include "base/error.hpp"
 #include "base/text.hpp"
+#include "base/types.hpp"
 
 namespace tidecast::resp {
 namespace {
+
+// Each batch of writes carries it into the log.
+constexpr std::size_t kMaxUserBytes = kMaxKeyBytes;
 
 std::string digest_of(std::string salt, std::string_view password) {
   salt += password;
@@ -76,6 +80,7 @@ void Passwords::add_user(const std::string& line) {
   if (!(fields >> name) || name.starts_with('#')) return;
   if (!(fields >> role >> secret)) fail("expected three words: USER ROLE PASSWORD");
 
+  if (name.size() > kMaxUserBytes) fail("a user's name is at most {} bytes", kMaxUserBytes);
   User user{parse_role(role)};
   for (std::string word; fields >> word;) add_limit(word, user.role, user.scope);
   // Guards and overwrites would reach keys that it may not read.

@@ -107,7 +107,6 @@ class Session {
   Context& context_;
   Replies replies_;
   Role role_;
-  std::string user_;  // Empty until it logs in.
   Scope scope_;
   const Address peer_;
   std::optional<Instant> state_wanted_;

@@ -16,6 +16,7 @@ void Submitter::open(Writer& writer) {
   spare_bytes_ -= open_->requests.capacity();
   open_->writer = &writer;
   open_->origin = &writer.origin;
+  if (!writer.user.empty()) writes::encode_user(writer.user, open_->requests);
 }
 
 // Moves the newest request, which made the batch too large, to a batch of its own.

@@ -15,6 +15,7 @@ struct Writer {
   alignas(kCacheLine) writes::Origin origin;  // The node's, so on a cache line of its own.
   alignas(kCacheLine) Connection* connection = nullptr;
   std::size_t bytes_out = 0;
+  std::string user;  // Empty until it logs in. Call flush() before changing it.
 };
 
 // Carries one server thread's writes to the node, in batches that it recycles.
@@ -33,7 +34,7 @@ class Submitter {
     if (!open_) open(writer);
     const std::size_t start = open_->requests.size();
     encode(open_->requests);
-    if (start > 0 && open_->requests.size() > WriteBatch::kBatchBytes) split_at(start);
+    if (open_->count > 0 && open_->requests.size() > WriteBatch::kBatchBytes) split_at(start);
     if (++open_->count == kBatchWrites) flush();
   }
   void flush();

@@ -109,7 +109,13 @@ template <class Handler>
       const auto item = static_cast<Item>(format::kItem.get(word));
       ended = format::kEndsWrite.get(word);
       if (item == Item::nothing) {
-        if (word != format::kEndsWrite.with(true)) return false;
+        const std::string_view user = reader.key(word);
+        const std::uint32_t expected =
+            format::kKeySize.with(user.size()) | format::kEndsWrite.with(ended || user.empty());
+        if (!reader.ok() || word != expected) return false;
+        if constexpr (requires { handler.on_user(user); }) {
+          if (!user.empty()) handler.on_user(user);
+        }
       } else if (item < Item::once) {
         reader.change(word, follows_key, change);
         if (!reader.ok()) return false;

@@ -54,6 +54,11 @@ class ChangeEncoder {
     key_.reset();
   }
 
+  void user(std::string_view name) {
+    start_keyed(format::Item::nothing, name);
+    key_.reset();
+  }
+
   // The last item of its write. `is_next`: it is the next request of the client that this encoder named last.
   void once(const Once& once, bool is_next) {
     using namespace format;

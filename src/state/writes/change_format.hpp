@@ -29,6 +29,8 @@ constexpr Field kShortLength{10, 8};
 constexpr Field kShortOffset{18, 14};
 constexpr Field kKeySize{4, 11};
 
+// An item of kind `nothing` that has a key names the user of this write, and of the later ones in its record.
+
 constexpr Field kPages{15, 17};  // forget. The highest value makes the item a claim.
 
 constexpr Field kClause{15, 11};  // once.

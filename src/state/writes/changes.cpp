@@ -12,11 +12,12 @@ class Gatherer {
   Gatherer(Sequence first, Visit visit) : write_{.sequence = first}, visit_(std::move(visit)) {}
 
   void on_change(const Change& change) { changes_.push_back(change); }
+  void on_user(std::string_view user) { write_.user = user; }
   void on_once(const Once& once) { write_.once = once; }
   void on_write_end(std::size_t end) {
     write_.changes = changes_;
     visit_(write_, end);
-    write_ = {.sequence = write_.sequence.next()};
+    write_ = {.sequence = write_.sequence.next(), .user = write_.user};
     changes_.clear();
   }
 

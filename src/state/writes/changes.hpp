@@ -49,6 +49,7 @@ struct Once {
 
 struct Write {
   Sequence sequence;
+  std::string_view user;  // Who had logged in. Empty on a cluster without passwords.
   std::optional<Once> once;
   std::span<const Change> changes;
 };

@@ -1,5 +1,6 @@
 #include "writes/request.hpp"
 
+#include "base/error.hpp"
 #include "base/short_bytes.hpp"
 #include "table/key.hpp"
 #include "writes/request_format.hpp"
@@ -53,6 +54,12 @@ void encode_write(std::span<const Clause> clauses, Buffer& requests) {
                                     : table::hash_key(table::Space::user, clause.key));
     at = next;
   }
+}
+
+void encode_user(std::string_view name, Buffer& requests) {
+  require(requests.empty(), "a batch begins with its user");
+  append(requests, bytes_of(ClauseHead{.key_size = static_cast<std::uint16_t>(name.size()), .verb = kUser}));
+  append(requests, to_bytes(name));
 }
 
 void encode_last_once(std::string_view client, Buffer& requests) {

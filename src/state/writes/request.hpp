@@ -56,6 +56,8 @@ ClientId client_id(std::string_view name);
 // keys and bytes), that once comes only first, that add comes only with it, and that forget names another
 // ClientId. Any thread.
 void encode_write(std::span<const Clause> clauses, Buffer& requests);
+// Begins a batch of requests with the user whom the log should name for them.
+void encode_user(std::string_view name, Buffer& requests);
 // Appends a question that changes nothing: the client's last request number.
 void encode_last_once(std::string_view client, Buffer& requests);
 

@@ -8,6 +8,7 @@
 namespace tidecast::writes {
 
 // Verbs that no client's clause has.
+constexpr Verb kUser{253};  // Only first in a batch, and part of no request. Its key is the name.
 constexpr Verb kNoClauses{254};
 constexpr Verb kAskLastOnce{255};
 

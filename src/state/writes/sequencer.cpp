@@ -19,6 +19,13 @@ void append(std::vector<Outcome>& outcomes, const Outcome& outcome) {
   added.number = outcome.number;
 }
 
+std::string_view take_user(Bytes& requests) {
+  const EncodedClause first(requests.data());
+  if (requests.empty() || first.verb() != kUser) return {};
+  requests = requests.subspan(first.end() - first.start());
+  return first.key();
+}
+
 std::int64_t cost(const table::Key& key, std::size_t value_size) {
   return static_cast<std::int64_t>(table::Table::cost(key.bytes.size(), value_size));
 }
@@ -71,6 +78,7 @@ Sequencer::Result Sequencer::decide(Bytes requests, MutableBytes out, std::vecto
   require(out.size() >= requests.size(), "the sequencer is given room for most_written()");
   encoder_ = ChangeEncoder(out.data());
   encoded_client_.reset();
+  unnamed_user_ = take_user(requests);
   const Sequence before = last_;
 
   Lookahead lookahead(reader_.view(), overlay_, requests, encoder_, outcomes);
@@ -257,8 +265,10 @@ bool Sequencer::grow_record(Draft& draft, std::string_view name, const NameState
     drop_changes(draft);
     if (draft.outcome.status == Status::full || !draft.once) return;
   }
+  if (!unnamed_user_.empty()) encoder_.user(unnamed_user_);
   if (draft.once && !add_once(draft)) return drop_changes(draft);
 
+  unnamed_user_ = {};
   encoder_.end_write();
   overlay_.keep();
   once_overlay_.keep();

@@ -100,6 +100,7 @@ class Sequencer {
 
   // Within one run().
   ChangeEncoder encoder_;
+  std::string_view unnamed_user_;           // The batch's, until one of its writes has named it.
   std::optional<ClientId> encoded_client_;  // Whose next request needs no name.
 };
 
