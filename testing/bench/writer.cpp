@@ -95,12 +95,9 @@ void Writer::report_acks() {
 void Writer::reconnect(std::string_view why, bool outcome_known, std::string_view successor) {
   if (!outcome_known && !repeatable_)
     fail("{}, so some writes have no known outcome. Add --once to carry on through a change of primary", why);
-  // A primary that is cut off goes on calling itself so for a while, and one that is frozen completes no
-  // login.
-  std::vector<Server> servers = setup_.servers;
-  if (!successor.empty() && Address::parse(successor) != pipe_.server().address)
-    std::erase(servers, pipe_.server());
-  pipe_ = connect_to_primary(servers);
+  const std::vector named{successor.empty() ? Server{}
+                                            : Server::at(successor, setup_.servers.front().access)};
+  pipe_ = connect_to_primary(successor.empty() ? setup_.servers : named);
   watch_primary();
   heard_ = Clock::now();
   sent_ = acknowledged_;
