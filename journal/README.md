@@ -1,32 +1,72 @@
 # Journal
 
-One entry for each design decision: the problem, the options, and what was measured. An entry's figures are from the
-commit and the machine of its day. [docs/performance.md](../docs/performance.md) has the current ones.
+One entry for each design decision: the problem, the options, and what was measured. An entry keeps the words, paths and figures
+of its day, and this index says if its mechanism has since been **superseded**. The [design pages](../docs/design/architecture.md) describe today's system, and
+[performance.md](../docs/performance.md) has today's figures.
+
+## Frames, repair and flow control
 
 | Entry | Question |
 |---|---|
 | [log-as-byte-stream.md](log-as-byte-stream.md) | Why is the log a stream of bytes, and not numbered frames? |
 | [links.md](links.md) | What is the cheapest way to send a frame, and which kernel traps lie on the way? |
 | [xdp-or-packet.md](xdp-or-packet.md) | Which kind of socket should be the default? |
+| [two-networks.md](two-networks.md) | How does a node lose one of two networks without refusing a read? |
+| [repair-suppression.md](repair-suppression.md) | How are lost frames repaired without a storm of requests? **Superseded in part:** Scouts, and the thresholds and budget for broadcasts, are removed. |
+| [flow-control.md](flow-control.md) | How does one controller slow writers to what the replicas can take? |
+| [pacing-and-shared-cores.md](pacing-and-shared-cores.md) | Why did 64 replicas on one machine collapse? **Superseded in part:** `write_gap` is replaced by [flow control](flow-control.md). |
+| [applying-faster.md](applying-faster.md) | What made 64 replicas hold 1.5 million writes a second, and what limits them now? **Superseded in part:** Its fixed gaps between frames are replaced by [flow control](flow-control.md). |
+| [bursts-and-backlogs.md](bursts-and-backlogs.md) | How do replicas that share a core keep serving after a burst? **Superseded in part:** The pace of commits is replaced by [flow control](flow-control.md). |
+| [frame-spacing.md](frame-spacing.md) | How close should frames be, when the replicas' spare time keeps changing? **Superseded:** `frame_slack` is replaced by [flow control](flow-control.md). |
+| [overrun-links.md](overrun-links.md) | Why did a backlog on slow links never clear, and what ends it? **Superseded:** The pacer is replaced by [flow control](flow-control.md). |
+
+## Commits, elections and clocks
+
+| Entry | Question |
+|---|---|
 | [apply-at-commit.md](apply-at-commit.md) | What does it cost to apply only committed writes? |
 | [confirm-from-memory.md](confirm-from-memory.md) | Should a commit wait for the disks? |
-| [repair-suppression.md](repair-suppression.md) | How are lost frames repaired without a storm of requests? |
-| [pacing-and-shared-cores.md](pacing-and-shared-cores.md) | Why did 64 replicas on one machine collapse? |
-| [applying-faster.md](applying-faster.md) | What made 64 replicas hold 1.5 million writes a second, and what limits them now? |
-| [bursts-and-backlogs.md](bursts-and-backlogs.md) | How do replicas that share a core keep serving after a burst? |
-| [frame-spacing.md](frame-spacing.md) | How close should frames be, when the replicas' spare time keeps changing? |
 | [stalls-and-elections.md](stalls-and-elections.md) | Why were healthy primaries replaced? |
-| [overrun-links.md](overrun-links.md) | Why did a backlog on slow links never clear, and what ends it? |
-| [table-layout.md](table-layout.md) | How do 30 million records fit, with patches in tens of nanoseconds? |
+| [giving-way.md](giving-way.md) | When should a primary that is alive but unwell hand over? |
+| [clock-faults.md](clock-faults.md) | How does a replica notice a clock that was held, or that jumps or drifts? |
+| [cluster-identity.md](cluster-identity.md) | How is a wrong folder kept from replacing a cluster's data? |
+
+## The table and its writes
+
+| Entry | Question |
+|---|---|
+| [table-layout.md](table-layout.md) | How do 30 million records fit, with patches in tens of nanoseconds? **Superseded in part:** Removals that move entries, and the old state hash, are replaced: see [the table](../docs/design/table.md). |
 | [overlay.md](overlay.md) | How does the primary decide a write while earlier ones are uncommitted? |
 | [changed-bytes.md](changed-bytes.md) | Should a `PUT` be sent whole, or as the bytes that differ? |
+| [text-is-not-a-number.md](text-is-not-a-number.md) | How are eight digits kept from passing for an int64, when values have no types? |
+
+## Disks and catch-up
+
+| Entry | Question |
+|---|---|
 | [log-on-disk.md](log-on-disk.md) | What do syncs, truncations and restarts cost, and what limits the bandwidth? |
 | [acknowledgement-latency.md](acknowledgement-latency.md) | Why does an acknowledgement take over 500 µs, and what was tried? |
 | [checkpoints.md](checkpoints.md) | When is a checkpoint due, and how does it finish at any write rate? |
-| [snapshots.md](snapshots.md) | How is a changing table copied with no fork or pause, and how fast? |
+| [snapshots.md](snapshots.md) | How is a changing table copied with no fork or pause, and how fast? **Superseded in part:** A transfer no longer carries the writes, and the fetcher's threads and the rate rules for donors are removed. |
+| [lost-files.md](lost-files.md) | What should a running node do when its files are removed? |
+| [archive.md](archive.md) | How is the whole log kept outside the cluster? |
+
+## Clients and operators
+
+| Entry | Question |
+|---|---|
 | [resp-server.md](resp-server.md) | How does one thread serve many clients, in order? |
 | [client-libraries.md](client-libraries.md) | What happens to a pipeline behind a refused write? |
+| [fencing-client-names.md](fencing-client-names.md) | How are two clients kept from sharing one name, and how does a full table still take overwrites? |
 | [bulk-load.md](bulk-load.md) | Where does an import keep its progress, and how fast is it? |
+| [export-ends.md](export-ends.md) | How does an import know that an export was cut short? |
+| [operating.md](operating.md) | What did systemd, an upgrade and two cores show, and where did the tests spend their time? |
+| [watching-a-node.md](watching-a-node.md) | How is a stuck node watched, stopped and restarted? |
+
+## Testing and measuring
+
+| Entry | Question |
+|---|---|
 | [switch.md](switch.md) | How does the lab deliver a broadcast to 64 nodes in time? |
 | [benchmark-method.md](benchmark-method.md) | How is every answer checked at full speed, and lag taken fairly? |
 | [election-model.md](election-model.md) | What did Spin find in the election rules? |
@@ -35,4 +75,3 @@ commit and the machine of its day. [docs/performance.md](../docs/performance.md)
 | [fuzzing.md](fuzzing.md) | Do the parsers, the log and the clock hold up to bad input and to the kernel's rules? |
 | [planted-bugs.md](planted-bugs.md) | Which check catches which bug? |
 | [separate-machines.md](separate-machines.md) | What did power cuts and the full size show on separate machines? |
-| [operating.md](operating.md) | What did systemd, an upgrade and two cores show, and where did the tests spend their time? |
