@@ -120,8 +120,8 @@ Placement place_polling(std::span<const NodeId> nodes, const CoreOptions& option
   Placement placement{.idle = idle, .cores = options.cores};
   placement.log_cores = take_cores(shares.log);
   placement.spare_cores = take_cores(shares.spare);
-  // A load generator's writer and observer take the first two spare cores, and a checkpoint would stall them.
-  const std::size_t kept_clear = shares.spare > 2 ? 2 : 0;
+  // A load generator's writers and observer take up to five spare cores, and a checkpoint would stall them.
+  const std::size_t kept_clear = shares.spare > 2 ? std::clamp<std::size_t>(shares.spare - 2, 2, 5) : 0;
   placement.background_cores.assign(placement.spare_cores.begin() + kept_clear, placement.spare_cores.end());
   // A snapshot on a log's core delays acknowledgements, so it goes there only for want of two other cores.
   if (shares.spare < 4)
