@@ -66,7 +66,9 @@ std::optional<Ticket> Primary::submit(Instant now, Bytes requests, bool is_spars
 
 void Primary::collect(Instant now) {
   Log& log = context_.log;
+  if (sequencing_.is_all_logged() || log.applied().position < tail()) sequencer_excused_ = now;
   sequencing_.collect([&](const writes::SequencerQueue::Decided& decided, Instant admitted) {
+    sequencer_excused_ = now;
     const std::size_t size = decided.changes.size();
     require(decided.numbers <= size, "a write takes at least one byte");
     // Only what reaches the log counts, or clients that give up and send again would lengthen their own
@@ -277,6 +279,7 @@ const char* Primary::diagnose(Instant now) const {
   }
   if (quorum_.reached(&Standby::reached, kConfirmations) < now - 40 * context_.timers().election)
     return "its broadcasts do not arrive";
+  if (sequencer_excused_ < now - context_.timers().sync_overdue) return "its sequencer does not answer";
   std::size_t disagreeing = 0;
   for (NodeId node = 0; node < kVoters; node++)
     disagreeing += quorum_[node].disagrees && is_active(node, now);

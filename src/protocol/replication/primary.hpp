@@ -105,6 +105,9 @@ class Primary {
   bool has_confirmations_ = false;  // Since the marks were last advanced.
   Position counted_synced_;
 
+  // When it last answered, had nothing to decide, or could have been waiting for the table.
+  Instant sequencer_excused_;
+
   Position last_record_;
   std::size_t batch_bytes_ = 0;  // Of the record being filled, with its header. Zero if there is none.
   std::uint64_t batch_numbers_ = 0;

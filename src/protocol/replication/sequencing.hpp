@@ -62,6 +62,7 @@ class Sequencing {
     }
   }
   bool is_settled(std::uint64_t index) const { return index < settled_; }
+  bool is_all_logged() const { return queue_.empty(); }
   bool is_all_settled() const { return batches_.empty(); }
 
  private:
