@@ -101,6 +101,19 @@ TEST(Elector, StandbysStandInTurnUntilOneOfThemHas) {
   EXPECT_EQ(turns, (std::set<Duration>{4ms, 5ms, 6ms, 7ms}));
 }
 
+TEST(Elector, APrimaryThatHasStalledIsGivenLongerForAWhile) {
+  Elector voter(1, incarnation_of(1), {Epoch{3}, {}, true}, 25ms, 1, kStart);
+  const auto wait_after = [&](Instant heard) {
+    voter.on_primary(heard, 0, 4ms);
+    return voter.next_wakeup() - heard;
+  };
+  const Duration usual = wait_after(kStart);
+  Instant now = kStart + 4ms;
+  EXPECT_EQ(wait_after(now), 2 * usual);
+  while (now < kStart + 3s) wait_after(now += 100us);
+  EXPECT_EQ(wait_after(now), usual);
+}
+
 TEST(Seat, JoinsOnceItsRecordIsAcknowledgedAndSyncedAndLeavesWhenSuperseded) {
   Seat seat(2, incarnation_of(2));
   log::Point log = log_of(3, 900);

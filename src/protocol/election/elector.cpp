@@ -23,7 +23,17 @@ void Elector::observe(Epoch epoch) {
   campaign_.reset();
 }
 
-void Elector::on_primary(Instant now, NodeId primary, Duration silence) {
+// A host that has lately stalled will stall again, and so would the next primary's. Like an accrual failure
+// detector, this asks for twice the longest recent silence, which fades by a millisecond a second.
+Duration Elector::tolerated_silence(Instant now, Duration least) {
+  const Duration silence = std::max(now - std::exchange(heard_, now), Duration{});
+  if (std::exchange(heard_in_, epoch()) == epoch())
+    longest_silence_ = std::min(std::max(silence, longest_silence_ - silence / 1000), timeout_ / 2);
+  return std::max(2 * longest_silence_, least);
+}
+
+void Elector::on_primary(Instant now, NodeId primary, Duration least_silence) {
+  const Duration silence = tolerated_silence(now, least_silence);
   // Each epoch draws its order, so that no series of failing primaries repeats for ever. A quarter is time
   // enough for the one before to be heard standing.
   const int place = (node_ + kVoters - primary) % kVoters;

@@ -41,8 +41,9 @@ class Elector {
   void observe(Epoch epoch);
   void on_joined() { promise_.founded = true; }
   // This epoch has a primary, which was just heard. The standbys take turns to stand, the first after
-  // `silence`, so that they do not split the vote. Later tries wait for the timeout and a random spread.
-  void on_primary(Instant now, NodeId primary, Duration silence);
+  // `least_silence` or more, so that they do not split the vote. Later tries wait for the timeout and a
+  // random spread.
+  void on_primary(Instant now, NodeId primary, Duration least_silence);
   // Starts the wait for a primary afresh: the silence so far proves nothing.
   void postpone(Instant now);
 
@@ -65,6 +66,7 @@ class Elector {
     std::bitset<kVoters> granted, joined, founded;
   };
 
+  Duration tolerated_silence(Instant now, Duration least);
   VoteRequest start(Instant now, bool trial, const Standing& self);
   void count(NodeId voter, Incarnation incarnation, bool joined, bool founded, const Standing& self);
   std::optional<Victory> tally(const Standing& self) const;
@@ -75,6 +77,9 @@ class Elector {
   Duration timeout_;
   Random random_;
   Instant due_;
+  Epoch heard_in_;
+  Instant heard_;
+  Duration longest_silence_{};    // Of a primary that then spoke again. It fades.
   std::optional<Duration> turn_;  // Until someone stands: the silence after which this voter will.
   Duration spread_;               // This voter's share of the random wait, drawn again for each round.
   std::uint32_t rounds_ = 0;
