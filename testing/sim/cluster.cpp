@@ -33,6 +33,11 @@ void Cluster::kill(Machine& machine, Duration downtime) {
   });
 }
 
+void Cluster::stop(Machine& machine, Duration downtime) {
+  if (machine.process && machine.process->keep_table()) machine.stopped = machine.process;
+  kill(machine, downtime);
+}
+
 void Cluster::retire(Machine& machine) {
   machine.is_retired = true;
   kill(machine, {});
@@ -40,14 +45,17 @@ void Cluster::retire(Machine& machine) {
 
 void Cluster::start(Machine& machine) {
   if (machine.process || machine.is_retired) return;
+  // A real node sees that its checkpoint has been written to.
+  Process* earlier = machine.is_corrupt ? nullptr : machine.stopped;
+  machine.stopped = nullptr;
   try {
-    processes_.push_back(std::make_unique<Process>(*this, machine));
+    processes_.push_back(std::make_unique<Process>(*this, machine, earlier));
   } catch (const Error& error) {
     if (!machine.is_corrupt)
       violate(kDurability, "node {} cannot read its own folder: {}", machine.node, error.what());
     world.note("node {}: refuses its folder: {}", machine.node, error.what());
     machine.folder = {};
-    processes_.push_back(std::make_unique<Process>(*this, machine));
+    processes_.push_back(std::make_unique<Process>(*this, machine, nullptr));
   }
   machine.is_corrupt = false;
   machine.process = processes_.back().get();

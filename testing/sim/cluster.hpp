@@ -11,6 +11,7 @@ struct Machine {
   Address address;
   Folder folder;
   Process* process = nullptr;  // While one is alive.
+  Process* stopped = nullptr;  // The last one, if it left its table for the next.
   Instant starts{};            // When the next will be started.
   bool is_corrupt = false;     // Its folder was damaged on purpose.
   bool is_stranger = false;    // Its folder is of another history, which the oracle does not know.
@@ -29,6 +30,8 @@ class Cluster {
   Machine& at(const Address& address) { return machines.at(address.port - 1); }
   // Ends its process, if it has one, and starts another after `downtime`.
   void kill(Machine& machine, Duration downtime);
+  // The same, as SIGTERM does it.
+  void stop(Machine& machine, Duration downtime);
   void retire(Machine& machine);
   // Starts a process at once, if it has none. A damaged folder is replaced with an empty one, as the node's
   // message asks.

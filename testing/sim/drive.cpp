@@ -45,6 +45,13 @@ bool Drive::finish_due(bool may_checkpoint) {
   return true;
 }
 
+void Drive::finish_all() {
+  while (!is_full_ && hung_until_ <= parts_.world.now() && start_next() != Instant::max()) {
+    due_ = parts_.world.now();
+    require(finish_due(false), "a disk that is not full does not fail");
+  }
+}
+
 void Drive::crash() {
   abandon_checkpoint();
   if (!due_) return;

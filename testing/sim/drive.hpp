@@ -45,6 +45,8 @@ class Drive {
     slowness_ = extra;
   }
   void set_full(bool is_full) { is_full_ = is_full; }
+  // As a clean stop does, unless the disk hangs or is full.
+  void finish_all();
   // The operation under way ends anywhere between untouched and done.
   void crash();
 

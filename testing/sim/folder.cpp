@@ -5,6 +5,22 @@
 #include "snapshot/snapshot.hpp"
 
 namespace tidecast::sim {
+namespace {
+
+disk::LogExtent extent_of(const Folder& folder) {
+  log::Point end;
+  if (!folder.checkpoint.empty()) {
+    Pipe file(folder.checkpoint);
+    snapshot::read_preamble(file.source());
+    end = snapshot::check(file.source()).point;
+  }
+  const Position checkpoint_end = end.position;
+  for (Bytes rest = folder.log_from(end.position); const auto record = log::take_record(rest);)
+    end.advance(*record);
+  return {checkpoint_end, end.position, end.epoch, end.sequence};
+}
+
+}  // namespace
 
 Bytes whole_records(Bytes records, std::size_t size) {
   const Bytes most = records.first(std::min(size, records.size()));
@@ -21,9 +37,12 @@ void Folder::trim(Position limit) {
   log_start = log_start + size;
 }
 
-log::Recovered Folder::recover(table::Table& table, log::Ring& ring) const {
-  log::Point applied;
-  if (!checkpoint.empty()) {
+log::Recovered Folder::recover(table::Table& table, log::Ring& ring,
+                               const std::optional<log::Kept>& kept) const {
+  const bool resumes = kept && disk::may_resume(*kept, promise, extent_of(*this));
+  if (kept && !resumes) table.clear();
+  log::Point applied = resumes ? kept->applied : log::Point{};
+  if (!resumes && !checkpoint.empty()) {
     Pipe file(checkpoint);
     snapshot::read_preamble(file.source());
     applied = snapshot::load(file.source(), table);
@@ -32,7 +51,9 @@ log::Recovered Folder::recover(table::Table& table, log::Ring& ring) const {
   disk::Replay replay(table, ring, applied, "its folder");
   for (Bytes rest = log_from(applied.position); const auto record = log::take_record(rest);)
     replay.add(*record);
-  return replay.finish(promise);
+  log::Recovered recovered = replay.finish(promise);
+  recovered.was_kept = resumes;
+  return recovered;
 }
 
 }  // namespace tidecast::sim

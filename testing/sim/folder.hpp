@@ -21,7 +21,7 @@ struct Folder {
   void trim(Position limit);
 
   // Does what disk::Disk does at a start. Throws an Error if the checkpoint is damaged.
-  log::Recovered recover(table::Table& table, log::Ring& ring) const;
+  log::Recovered recover(table::Table& table, log::Ring& ring, const std::optional<log::Kept>& kept) const;
 };
 
 // The records at the start of `records` that fit whole in `size` bytes.

@@ -71,6 +71,10 @@ bool Nemesis::strike_machine(Event fault, Machine& victim, Duration length) {
   if (spoils_folder(fault)) return spoil_folder(fault, victim, length);
   switch (fault) {
     case Event::kill: cluster_.kill(victim, length); return true;
+    case Event::clean_stop:
+      cluster_.stop(victim, length);
+      spoil_folder_perhaps(victim, length);
+      return true;
     case Event::kill_several: cut_power(kVoters, 0.5, length); return true;
     case Event::voters_power_cut: cut_power(kVoters, 1, length); return true;
     case Event::power_cut: cut_power(cluster_.scenario.nodes, 1, length); return true;
@@ -134,13 +138,18 @@ void Nemesis::slow_down(NodeId victim, Duration length) {
 }
 
 void Nemesis::cut_power(NodeId nodes, double share, Duration length) {
+  const bool is_clean = dice_.pick(cluster_.scenario.faults) == Event::clean_stop;
   for (Machine& machine : cluster_.machines) {
     if (machine.node >= nodes || machine.is_retired || !dice_.chance(share)) continue;
     const Duration downtime = dice_.between(length / 4, length);
-    cluster_.kill(machine, downtime);
-    if (const Event also = dice_.pick(cluster_.scenario.faults); spoils_folder(also))
-      strike(also, machine, downtime);
+    is_clean ? cluster_.stop(machine, downtime) : cluster_.kill(machine, downtime);
+    spoil_folder_perhaps(machine, downtime);
   }
+}
+
+void Nemesis::spoil_folder_perhaps(Machine& machine, Duration downtime) {
+  if (const Event also = dice_.pick(cluster_.scenario.faults); spoils_folder(also))
+    strike(also, machine, downtime);
 }
 
 bool Nemesis::start_twin(Machine& victim, Duration length) {

@@ -25,6 +25,7 @@ class Nemesis {
   bool strike_machine(Event fault, Machine& victim, Duration length);
   bool strike_process(Event fault, Process& process, Duration length);
   bool spoil_folder(Event fault, Machine& victim, Duration length);
+  void spoil_folder_perhaps(Machine& machine, Duration downtime);
   bool upgrade(Duration length);
   bool start_twin(Machine& victim, Duration length);
   void slow_down(NodeId victim, Duration length);

@@ -66,6 +66,7 @@ bool Nemesis::upgrade(Duration length) {
     return false;
   for (Machine& machine : cluster_.machines) {
     cluster_.kill(machine, length);
+    machine.stopped = nullptr;
     strip_identity(machine.folder);
   }
   for (Folder& backup : backups_) strip_identity(backup);

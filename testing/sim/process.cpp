@@ -15,27 +15,40 @@ std::size_t scale_of_settings(const Cluster& cluster) {
   return !scenario.faults.empty() && cluster.world.now() > Instant(scenario.faults_end / 2) ? 2 : 1;
 }
 
+table::Table make_table(const Cluster& cluster, Process* earlier) {
+  const std::uint64_t memory = cluster.scenario.capacity * scale_of_settings(cluster);
+  if (!earlier || earlier->table().capacity() != memory) return table::Table(memory);
+  const Buffer bookkeeping = earlier->table().bookkeeping();
+  return {std::move(earlier->table().memory()), memory, bookkeeping};
+}
+
 }  // namespace
 
-Process::Process(Cluster& cluster, Machine& machine)
+Process::Process(Cluster& cluster, Machine& machine, Process* earlier)
     : Port(machine.node, {cluster.world.dice.next(), cluster.world.dice.next()}),
       cluster_(cluster),
       world_(cluster.world),
       machine_(machine),
       clock_(world_),
-      table_(cluster.scenario.capacity * scale_of_settings(cluster)),
+      table_(make_table(cluster, earlier)),
       ring_(cluster.scenario.ring_bytes * scale_of_settings(cluster)),
       feed_(table_),
       watcher_(world_, cluster.oracle, node, table_),
       desk_(world_, cluster.oracle, node),
       last_turn_(clock_.now()) {
-  log::Recovered recovered;
+  const std::optional<log::Kept> kept = table_.was_kept() ? earlier->kept_ : std::nullopt;
+  log::Recovered recovered = log::Recovered::without_disk(kept);
   if (node < kVoters) {
-    recovered = machine.folder.recover(table_, ring_);
-    if (!machine.is_stranger) watcher_.on_loaded(recovered.applied);
+    recovered = machine.folder.recover(table_, ring_, kept);
     world_.count(Event::recovery_from_checkpoint, !machine.folder.checkpoint.empty());
     drive_.emplace(
         Drive::Parts{world_, cluster.scenario, cluster.oracle, node, machine.folder, ring_, feed_});
+  }
+  if (!machine.is_stranger) watcher_.on_loaded(recovered.applied);
+  world_.count(Event::kept_table, recovered.was_kept);
+  if (recovered.was_kept) {
+    has_flipped_bit_ = earlier->has_flipped_bit_;
+    flipped_key_ = earlier->flipped_key_;
   }
   const replication::Settings settings{node,
                                        incarnation,
@@ -52,6 +65,14 @@ Process::Process(Cluster& cluster, Machine& machine)
               peer_->log().end().sequence.value, peer_->log().end().epoch.value);
   cluster.network.attach(*this);
   wake(world_.now());
+}
+
+bool Process::keep_table() {
+  kept_ = peer_->kept();
+  feed_.abort();
+  if (drive_) drive_->finish_all();
+  if (kept_) table_.memory().keep();
+  return kept_.has_value();
 }
 
 void Process::end() {

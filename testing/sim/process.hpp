@@ -15,8 +15,8 @@ struct Machine;
 // sleep.
 class Process final : public Port, public replication::Host {
  public:
-  // Throws an Error if the machine's folder is damaged.
-  Process(Cluster& cluster, Machine& machine);
+  // Throws an Error if the machine's folder is damaged. `earlier` is null, or has kept its table.
+  Process(Cluster& cluster, Machine& machine, Process* earlier);
 
   bool is_alive() const { return peer_.has_value(); }
   bool is_paused() const;
@@ -46,6 +46,8 @@ class Process final : public Port, public replication::Host {
   void flip_bit();
   bool has_flipped_bit() const { return has_flipped_bit_; }
   bool keeps_flipping = false;  // Flips another whenever a write has replaced it, until the node notices.
+  // Just before end(), for a clean stop. False if the table is not worth keeping.
+  bool keep_table();
   // As kill -9 or a power cut. The feed remains, for transfers that have yet to notice.
   void end();
   void drop_fetch() {
@@ -106,6 +108,8 @@ class Process final : public Port, public replication::Host {
   std::optional<Drive> drive_;
   std::optional<Fetch> log_fetch_, snapshot_fetch_;
   std::optional<replication::Peer> peer_;
+
+  std::optional<log::Kept> kept_;
 
   std::deque<Arrival> inbox_;  // In order of time.
   Buffer received_;            // The snapshot that was fetched last.

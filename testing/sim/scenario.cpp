@@ -32,6 +32,7 @@ std::vector<Event> draw_theme(Dice& dice) {
       {held_clock, clock_jump, clock_drift, delay, delay, pause, partition},
       {tangle, tangle, partition, old_disk, empty_disk, kill},
       {upgrade, voters_power_cut, fresh_disk, restored_disk, foreign_disk, old_disk, tangle, kill},
+      {clean_stop, clean_stop, voters_power_cut, old_disk, empty_disk, partition, stalled_transfer, bit_flip},
       {tangle, twin, twin, pause, hung_disk, partition},
       {voters_power_cut, kill_several, hung_disk, hung_disk, old_disk, empty_disk, partition},
       {bit_flip, stray_write, partition, hung_disk, kill, stalled_transfer, broken_transfer}};

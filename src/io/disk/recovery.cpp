@@ -1,8 +1,10 @@
 #include "disk/recovery.hpp"
 
+#include "disk/log_reader.hpp"
 #include "disk/replay.hpp"
 #include "disk/snapshot_file.hpp"
 #include "disk/stored_log.hpp"
+#include "writes/bulk_applier.hpp"
 
 namespace tidecast::disk {
 namespace {
@@ -26,6 +28,20 @@ void load_checkpoint(const Folder& folder, Contents& contents, table::Table& tab
   checkpoint.load(table, &contents.catalog);
 }
 
+// The bulk of the log, up to what its last record calls committed. Replay finds out about the rest.
+void apply_committed(const Folder& folder, Contents& contents, table::Table& table, log::Point& applied) {
+  if (contents.catalog.summary().end <= applied.position) return;
+  const Position committed = last_record(contents.catalog).value().committed;
+  if (committed <= applied.position) return;
+  writes::BulkApplier applier(table);
+  LogReader reader(contents.catalog, applied.position, committed);
+  for (Bytes records = reader.next(); !records.empty(); records = reader.next()) {
+    if (applier.run(records, applied, false)) continue;
+    fail("a write up to {} in the log of {} does not fit the table: is `memory` lower than it was?",
+         applied.sequence.value, folder.path().string());
+  }
+}
+
 }  // namespace
 
 log::Recovered replay(const Folder& folder, Contents& contents, table::Table& table, log::Ring& ring,
@@ -34,7 +50,8 @@ log::Recovered replay(const Folder& folder, Contents& contents, table::Table& ta
   if (kept && !resumes) table.clear();
   if (!resumes && contents.has_checkpoint()) load_checkpoint(folder, contents, table);
 
-  const log::Point& start = resumes ? kept->applied : contents.checkpoint.end;
+  log::Point start = resumes ? kept->applied : contents.checkpoint.end;
+  apply_committed(folder, contents, table, start);
   Replay replay(table, ring, start, folder.path().string());
   contents.for_each_record(start.position, [&](const log::Record& record) { replay.add(record); });
   log::Recovered recovered = replay.finish(contents.promise);

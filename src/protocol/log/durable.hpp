@@ -16,6 +16,13 @@ struct Promise {
   bool operator==(const Promise&) const = default;
 };
 
+// Where a node stood when it stopped cleanly. Its table, left in place, holds the state at `applied`.
+struct Kept {
+  ClusterId cluster;
+  Point applied;
+  Point end;  // Of its log.
+};
+
 // What a start found. The table holds the state at `applied`, and the ring holds the whole records
 // from there to `end`, which are synced but not known to be committed.
 struct Recovered {
@@ -23,13 +30,12 @@ struct Recovered {
   Point applied;
   Position end;
   bool was_kept = false;  // The table comes from the last run, and not from the disk.
-};
 
-// Where a node stood when it stopped cleanly. Its table, left in place, holds the state at `applied`.
-struct Kept {
-  ClusterId cluster;
-  Point applied;
-  Point end;  // Of its log.
+  // For a plain replica.
+  static Recovered without_disk(const std::optional<Kept>& kept) {
+    if (!kept) return {};
+    return {{.cluster = kept->cluster}, kept->applied, kept->applied.position, true};
+  }
 };
 
 struct DiskProgress {

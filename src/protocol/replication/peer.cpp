@@ -277,6 +277,13 @@ std::vector<std::string> Peer::warnings(Instant now) const {
   return found;
 }
 
+std::optional<log::Kept> Peer::kept() const {
+  const Log& log = context_.log;
+  const bool is_suspect = context_.table.is_damaged() || (follower_ ? follower_->is_suspect() : suspect_);
+  if (!table_is_whole() || is_suspect || log.applied().position == Position{}) return std::nullopt;
+  return log::Kept{membership_.cluster(), log.applied(), log.end()};
+}
+
 std::uint64_t Peer::capacity() const {
   const std::uint64_t logged = context_.log.applied().capacity;
   return logged > 0 ? logged : context_.table.capacity();

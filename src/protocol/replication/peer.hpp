@@ -45,6 +45,9 @@ class Peer {
   // Returns the standby asked to take over, or nothing if this node is not primary or none is fit.
   std::optional<NodeId> hand_over(Instant now, std::optional<NodeId> to);
 
+  // For a clean stop, after the last poll(). Empty unless the next start can go on from this table.
+  std::optional<log::Kept> kept() const;
+
   Epoch epoch() const { return elector_.epoch(); }
   bool is_primary() const { return primary_.has_value(); }
   // The primary that this node is or hears, and where it takes clients.

@@ -28,9 +28,11 @@ void Peer::on_message(Instant now, const frame::Message& message) {
 }
 
 bool Peer::admits(Instant now, const frame::Message& message) {
-  const ClusterId before = membership_.cluster();
+  const ClusterId before = membership_.cluster(), member_of = cluster();
   if (membership_.admits(now, message)) {
     if (membership_.cluster() != before) save_promise();
+    // A kept table's epoch means something only in the cluster that it was kept from.
+    if (!member_of && cluster() == before) observe(context_.log.applied().epoch);
     return true;
   }
   membership_.report(now, hears_primary(now));

@@ -75,7 +75,8 @@ Machine::Machine(const config::Config& config, Incarnation incarnation, Doorbell
           sides_of(config), kSkewHeartbeats * config.timers.heartbeat, config.background_cores,
           [](std::string_view text) { spdlog::warn("{}", text); }, transfer_options_.keys, config.node,
           incarnation),
-      table_(config.table, config.memory, config.table_group),
+      kept_(take_note(config)),
+      table_(config.table, config.memory, config.table_group, kept_ ? kept_->bookkeeping : Bytes{}),
       table_file_(table_.memory(), config.table),
       ring_(config.retransmit_buffer, history_bytes(config)),
       feed_(table_),
@@ -86,12 +87,12 @@ Machine::Machine(const config::Config& config, Incarnation incarnation, Doorbell
   catchup_address_ = local_address(listener.get());
   if (config.node < kVoters) {
     const config::Storage& storage = config.storage;
-    disk_.emplace(
-        disk::Options{config.data, storage.checkpoint_after, storage.retain_log,
-                      storage.cores.empty() ? config.background_cores : storage.cores,
-                      config.background_cores, storage.cores.empty() ? Idle::sleep : config.idle,
-                      [](std::string_view text) { spdlog::warn("{}", text); }, storage.allow_volatile},
-        table_, ring_, feed_, bell);
+    disk_.emplace(disk::Options{config.data, storage.checkpoint_after, storage.retain_log,
+                                storage.cores.empty() ? config.background_cores : storage.cores,
+                                config.background_cores, storage.cores.empty() ? Idle::sleep : config.idle,
+                                [](std::string_view text) { spdlog::warn("{}", text); },
+                                storage.allow_volatile, kept_place()},
+                  table_, ring_, feed_, bell);
   }
   if (config.node < kVoters) trace_.emplace(trace::path_beside(config.table));
   table_.reserve_all();  // Only now, so that recovery and the page faults overlap.
@@ -106,6 +107,23 @@ Machine::Machine(const config::Config& config, Incarnation incarnation, Doorbell
 Machine::~Machine() {
   feed_.abort();
   table_.withdraw(table::Condition::stopped);
+  if (place_to_keep_) leave_table();
+}
+
+std::optional<log::Kept> Machine::kept_place() const {
+  return kept_ && table_.was_kept() ? std::optional(kept_->place) : std::nullopt;
+}
+
+void Machine::leave_table() try {
+  // The note describes the folder as these leave it.
+  saver_.reset();
+  donor_.reset();
+  disk_.reset();
+  if (!table_.memory().has_its_file()) return;
+  leave_note(config_, {*place_to_keep_, table_.bookkeeping()});
+  table_.memory().keep();
+} catch (const std::exception& error) {
+  spdlog::warn("the table is not kept for the next start: {}", error.what());
 }
 
 replication::Peer Machine::make_peer(const Address& clients) {
@@ -118,7 +136,10 @@ replication::Peer Machine::make_peer(const Address& clients) {
                                        catchup_address_,
                                        config_.cluster,
                                        config_.sequencer_core.has_value()};
-  return {settings, *this, table_, ring_, disk_ ? disk_->recovered() : log::Recovered{}, Clock::now()};
+  const log::Recovered recovered = disk_ ? disk_->recovered() : log::Recovered::without_disk(kept_place());
+  if (recovered.was_kept) spdlog::info("took its table back, at write {}", table_.applied().value);
+  kept_.reset();
+  return {settings, *this, table_, ring_, recovered, Clock::now()};
 }
 
 bool Machine::deliver(Instant now, replication::Peer& peer) {

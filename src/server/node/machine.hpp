@@ -5,6 +5,7 @@
 
 #include "config/config.hpp"
 #include "link/network.hpp"
+#include "node/kept_table.hpp"
 #include "node/table_file.hpp"
 #include "replication/peer.hpp"
 #include "trace/trace.hpp"
@@ -30,6 +31,8 @@ class Machine final : public replication::Host {
   Instant wakeup(Instant now) const;
   // Tells the other threads where the peer now stands.
   void publish(const replication::Peer& peer);
+  // Makes the destructor leave the table, if it has a `place`, for the next start.
+  void keep_table(const std::optional<log::Kept>& place) { place_to_keep_ = place; }
   bool wants_restart() const { return wants_restart_; }
 
   const link::Network& network() const { return network_; }
@@ -74,6 +77,8 @@ class Machine final : public replication::Host {
   void restart() override { wants_restart_ = true; }
 
  private:
+  std::optional<log::Kept> kept_place() const;
+  void leave_table();
   transfer::Fetcher& fetcher(log::Transfer kind) {
     return kind == log::Transfer::log ? log_fetcher_ : snapshot_fetcher_;
   }
@@ -86,6 +91,8 @@ class Machine final : public replication::Host {
   std::uint64_t other_version_frames_ = 0;
   std::uint8_t dead_networks_ = 0;
 
+  std::optional<KeptTable> kept_;  // From the last run, until the peer is made.
+  std::optional<log::Kept> place_to_keep_;
   table::Table table_;
   TableFile table_file_;
   log::Ring ring_;

@@ -62,6 +62,7 @@ class Node final : Steward::Ward {
         if (!turn()) idle();
       }
     }
+    machine_.keep_table(peer_.kept());
     return false;
   }
 

@@ -6,6 +6,10 @@
 namespace tidecast::snapshot {
 namespace {
 
+// Omitted records are put off until they make a run worth sharing among threads. Entries that get ahead of
+// their removals meanwhile take at most a quarter of the table's margin, which is a 256th of its capacity.
+constexpr std::uint64_t kRunsToFill = 1024;
+
 bool is_well_formed(const EntryHeader& header, Bytes rest) {
   const bool is_in_limits = header.space == table::Space::system ||
                             (header.space == table::Space::user && header.value_size <= kMaxValueBytes &&
@@ -20,6 +24,7 @@ std::optional<log::Point> Loader::load(const BlockReader::Block& block) {
   if ((kind == BlockKind::start) == replayed_.has_value()) {
     fail("the snapshot is malformed: its blocks are out of order");
   }
+  if (kind != BlockKind::entries && kind != BlockKind::omitted) replay_omitted();
   switch (kind) {
     case BlockKind::start:
       replayed_ = block.as_point<log::Point>();
@@ -27,7 +32,10 @@ std::optional<log::Point> Loader::load(const BlockReader::Block& block) {
       return std::nullopt;
     case BlockKind::entries: put_entries(body); return std::nullopt;
     case BlockKind::records: replay_records(body); return std::nullopt;
-    case BlockKind::omitted: replay_omitted(block.as<std::uint64_t>()); return std::nullopt;
+    case BlockKind::omitted:
+      owed_ += block.as<std::uint64_t>();
+      if (table_.used() >= used_at_replay_ + table_.capacity() / kRunsToFill) replay_omitted();
+      return std::nullopt;
     case BlockKind::end: return finish(block.as_point<End>());
   }
   fail("the snapshot is malformed: it has a block of unknown kind {}", static_cast<std::uint32_t>(kind));
@@ -66,13 +74,18 @@ void Loader::replay_records(Bytes block) {
   if (!block.empty()) fail("the snapshot is malformed: a block ends inside a record");
 }
 
-void Loader::replay_omitted(std::uint64_t size) {
-  while (size > 0) {
-    const Bytes records = omitted_ ? omitted_(size) : Bytes{};
+void Loader::replay_omitted() {
+  while (owed_ > 0) {
+    const Bytes records = omitted_ ? omitted_(owed_) : Bytes{};
     if (records.empty()) fail("the snapshot needs the log after write {}", replayed_->sequence.value);
-    replay_records(records);
-    size -= records.size();
+    if (!bulk_) bulk_.emplace(table_);
+    if (!bulk_->run(records, *replayed_, true)) {
+      fail("writes up to {} of the snapshot are malformed, or do not fit in a table of {} bytes",
+           replayed_->sequence.value, table_.capacity());
+    }
+    owed_ -= records.size();
   }
+  used_at_replay_ = table_.used();
 }
 
 log::Point Loader::finish(const End& end) {

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "snapshot/blocks.hpp"
-#include "writes/applier.hpp"
+#include "writes/bulk_applier.hpp"
 
 namespace tidecast::snapshot {
 
@@ -39,12 +39,15 @@ class Loader {
 
   void put_entries(Bytes block);
   void replay_records(Bytes block);
-  void replay_omitted(std::uint64_t size);
+  void replay_omitted();
   log::Point finish(const End& end);
 
   table::Table& table_;
   OmittedRecords omitted_;
   writes::Applier applier_;
+  std::optional<writes::BulkApplier> bulk_;  // For omitted records.
+  std::uint64_t owed_ = 0;                   // Bytes of them that have been put off.
+  std::uint64_t used_at_replay_ = 0;         // The table's, when none were.
   BlockReader blocks_;
   std::optional<log::Point> replayed_;
   std::vector<Parsed> entries_;

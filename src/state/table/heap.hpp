@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/bytes.hpp"
 #include "base/mapping.hpp"
 
 namespace tidecast::table {
@@ -36,6 +37,9 @@ class Heap {
   std::uint64_t last(SizeClass size_class) const;
   void pop(SizeClass size_class);
   void clear();
+  void save(Buffer& to) const;
+  // On a heap that is as it was made. Takes what save() wrote off the front.
+  void restore(Bytes& saved);
   // Of the cells in use.
   std::uint64_t total_cost() const { return total_cost_; }
 

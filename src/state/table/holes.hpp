@@ -41,6 +41,7 @@ class Holes {
     return true;
   }
 
+  void restore(Heap::SizeClass size_class, std::uint64_t newest) { newest_[size_class] = newest; }
   void clear() { std::ranges::fill(newest_, 0); }
 
  private:

@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 
+#include <algorithm>
 #include <vector>
 
 #include "table/clock_identity.hpp"
@@ -115,8 +116,10 @@ Memory::Memory(const Identity& identity)
   header().condition = Condition::starting;
 }
 
-Memory::Memory(const Identity& identity, const std::filesystem::path& file, const std::string& group)
+Memory::Memory(const Identity& identity, const std::filesystem::path& file, const std::string& group,
+               bool wants_kept)
     : path_(file), group_(group), lock_(lock(file)) {
+  if (wants_kept && take_kept(identity)) return;
   retire_earlier_table(file);
   const std::string draft = draft_of(file);
   file_ = create_draft(file);
@@ -134,6 +137,27 @@ Memory::Memory(const Identity& identity, const std::filesystem::path& file, cons
     ::unlink(draft.c_str());
     throw;
   }
+}
+
+bool Memory::take_kept(const Identity& identity) {
+  Fd file(::open(path_.c_str(), O_RDWR | O_NOFOLLOW | O_CLOEXEC));
+  Identity expected = identity, found{.magic = {}};
+  expected.clock = clock_identity();
+  if (!file || ::pread(file.get(), &found, sizeof found, 0) < 0 ||
+      !std::ranges::equal(bytes_of(found), bytes_of(expected)))
+    return false;
+  mapping_ = Mapping(identity.size, kReadWrite, MAP_SHARED, file.get());
+  ::madvise(data(), identity.size, MADV_HUGEPAGE);
+  // The pages are there, and a read fault maps their neighbours too.
+  prefaulter_.emplace(MutableBytes(data(), identity.size), 0, MADV_POPULATE_READ);
+  file_ = std::move(file);
+  return was_kept_ = true;
+}
+
+void Memory::keep() {
+  header().withdraw(Condition::stopped);
+  file_ = Fd();
+  was_kept_ = true;
 }
 
 bool Memory::has_its_file() const {

@@ -17,10 +17,16 @@ class Memory {
   // Private, and touched only as it fills.
   explicit Memory(const Identity& identity);
   // Replaces the table at `file`, and holds `file`.lock against other nodes. The heap is not reserved yet.
-  Memory(const Identity& identity, const std::filesystem::path& file, const std::string& group);
+  // If it `wants_kept`, it takes that table as it is, provided that it has this identity and is of this boot.
+  Memory(const Identity& identity, const std::filesystem::path& file, const std::string& group,
+         bool wants_kept = false);
   Memory(Memory&&) = default;
   // A file stays, as a header that says `stopped`.
   ~Memory();
+
+  // Leaves the table whole for the next writer. Readers are refused meanwhile.
+  void keep();
+  bool was_kept() const { return was_kept_; }
 
   std::byte* data() const { return mapping_.data(); }
   Header& header() const { return *reinterpret_cast<Header*>(data()); }
@@ -39,6 +45,7 @@ class Memory {
   bool move_to_new_file();
 
  private:
+  bool take_kept(const Identity& identity);
   void begin_move();
   void move_piece();
   [[noreturn]] void fail_to_reserve() const;
@@ -49,6 +56,7 @@ class Memory {
   Fd file_;
   Fd old_file_;  // Holds the bytes from `moved_` on, during a move.
   std::uint64_t moved_ = 0;
+  bool was_kept_ = false;
   Mapping mapping_;
   std::optional<Prefaulter> prefaulter_;
 };

@@ -14,8 +14,11 @@ constexpr std::size_t kMostThreads = 32;
 
 }  // namespace
 
-Prefaulter::Prefaulter(MutableBytes memory, std::uint64_t start)
-    : memory_(memory), threads_(std::min(allowed_cores().size(), kMostThreads)), ready_(start) {}
+Prefaulter::Prefaulter(MutableBytes memory, std::uint64_t start, int advice)
+    : memory_(memory),
+      advice_(advice),
+      threads_(std::min(allowed_cores().size(), kMostThreads)),
+      ready_(start) {}
 
 // Not fallocate(), which zeroes on one thread.
 bool Prefaulter::advance(std::uint64_t end) {
@@ -25,7 +28,7 @@ bool Prefaulter::advance(std::uint64_t end) {
     for (std::uint64_t at = ready_ + pieces_.size() * kPieceBytes; at < horizon && pieces_.size() < threads_;
          at += kPieceBytes) {
       pieces_.push_back(std::async(std::launch::async, ::madvise, &memory_[at],
-                                   std::min(kPieceBytes, memory_.size() - at), MADV_POPULATE_WRITE));
+                                   std::min(kPieceBytes, memory_.size() - at), advice_));
     }
     if (pieces_.front().get() != 0) {
       pieces_.clear();

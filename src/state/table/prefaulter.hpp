@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/mman.h>
+
 #include <deque>
 #include <future>
 
@@ -12,7 +14,7 @@ namespace tidecast::table {
 class Prefaulter {
  public:
   // Leaves alone what lies before `start`, a multiple of the page size.
-  Prefaulter(MutableBytes memory, std::uint64_t start);
+  Prefaulter(MutableBytes memory, std::uint64_t start, int advice = MADV_POPULATE_WRITE);
 
   // Waits until the memory before `end` is there. False if the system has no room for it.
   [[nodiscard]] bool reach(std::uint64_t end) { return end <= ready_ || advance(end); }
@@ -21,6 +23,7 @@ class Prefaulter {
   bool advance(std::uint64_t end);
 
   MutableBytes memory_;
+  int advice_;
   std::size_t threads_;  // The most at once.
   std::uint64_t ready_;
   std::deque<std::future<int>> pieces_;  // Under way, from `ready_` on.

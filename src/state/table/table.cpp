@@ -43,18 +43,20 @@ void write_key(std::byte* to, std::string_view key) {
 
 }  // namespace
 
-Table::Table(const std::filesystem::path& file, std::uint64_t capacity, const std::string& group)
-    : Table(Memory(identity_for(capacity), file, group), capacity) {}
+Table::Table(const std::filesystem::path& file, std::uint64_t capacity, const std::string& group, Bytes kept)
+    : Table(Memory(identity_for(capacity), file, group, !kept.empty()), capacity, kept) {}
 
 Table::Table(std::uint64_t capacity) : Table(Memory(identity_for(capacity)), capacity) {}
 
-Table::Table(Memory memory, std::uint64_t capacity)
+Table::Table(Memory memory, std::uint64_t capacity, Bytes kept)
     : memory_(std::move(memory)),
       view_(memory_.data(), slots_for(capacity), footprint(capacity)),
       capacity_(capacity),
       heap_(heap_offset(view_.slots()), pages_for(capacity)),
       scrubber_(view_, heap_),
-      holes_(memory_.data(), view_.size()) {}
+      holes_(memory_.data(), view_.size()) {
+  if (was_kept()) restore(kept);
+}
 
 std::uint64_t Table::cost(std::size_t key_size, std::size_t value_size) {
   return Heap::cost(Heap::class_of(kKeyOffset + round_up(key_size, kBlock) + round_up(value_size, kBlock)));

@@ -22,9 +22,16 @@ class Table {
 
   // An empty table that refuses reads. Readers of an earlier table at `file` move to it.
   // Only this user can read the file, and `group` if one is named.
-  Table(const std::filesystem::path& file, std::uint64_t capacity, const std::string& group = {});
+  // With the bookkeeping() of the table that was kept at `file`, it is that table again, if was_kept().
+  Table(const std::filesystem::path& file, std::uint64_t capacity, const std::string& group = {},
+        Bytes kept = {});
   // In private memory, touched only as it fills: for tools and the simulator.
   explicit Table(std::uint64_t capacity);
+  // Takes over the memory of a table of the same capacity, and its state if `kept` is its bookkeeping().
+  Table(Memory memory, std::uint64_t capacity, Bytes kept = {});
+  // What the next writer needs, beyond the table's own bytes. Its layout is part of the table's format.
+  Buffer bookkeeping() const;
+  bool was_kept() const { return memory_.was_kept(); }
   // Takes all its memory, or throws. Until then put() takes it as needed, so it may wait, and throw: the
   // table is then of no further use.
   void reserve_all() { memory_.reserve(view_.size()); }
@@ -67,7 +74,15 @@ class Table {
   // before publish(by). False if it does not fit (in memory, or in the value) or meets damage, and then
   // nothing has changed. The bytes passed must not lie in the table.
   [[nodiscard]] bool put(const Key& key, Bytes value, Sequence by);
-  [[nodiscard]] bool patch(const Key& key, std::size_t offset, Bytes bytes, Sequence by, Hint hint = {});
+  [[nodiscard, gnu::always_inline]] bool patch(const Key& key, std::size_t offset, Bytes bytes, Sequence by,
+                                               Hint hint = {}) {
+    return patch(key, offset, bytes, by, hint, hash_);
+  }
+  // Threads may run this one at once, on different keys, while nothing else changes the table. Each sums its
+  // own `hash`, for add_to_hash() afterwards.
+  [[nodiscard]] bool patch(const Key& key, std::size_t offset, Bytes bytes, Sequence by, Hint hint,
+                           std::uint64_t& hash);
+  void add_to_hash(std::uint64_t hash) { hash_ += hash; }
   // This and discard() do nothing once is_damaged(): check that before publishing them.
   void remove(const Key& key, Sequence by);
   // Marks [first, last] as numbers that READAFTER and UNCHANGED refuse. Harmless to repeat.
@@ -119,8 +134,7 @@ class Table {
   // The processor's own prefetcher takes over in a longer run.
   static constexpr std::size_t kMostPrefetchedBytes = 640;
 
-  Table(Memory memory, std::uint64_t capacity);
-
+  void restore(Bytes saved);
   std::byte* at(std::uint64_t offset) const { return memory_.data() + offset; }
   void set_slot(std::uint64_t index, Slot slot) { poke(at(View::slot_offset(index)), slot.bits); }
   // Out of line, and by value, so that patch() keeps its key in registers.
@@ -171,7 +185,7 @@ class Table {
 }
 
 [[gnu::always_inline]] inline bool Table::patch(const Key& key, std::size_t offset, Bytes bytes, Sequence by,
-                                                Hint hint) {
+                                                Hint hint, std::uint64_t& hash) {
   const bool is_hinted = hint.offset != 0 && hint.compactions == compactions_;
   View::Place place{.offset = hint.offset};
   if (!is_hinted || !view_.holds(place.offset, key, place.shape)) [[unlikely]] {
@@ -189,7 +203,7 @@ class Table {
   const Shape shape = place.shape.flipped(
       overwrite(entry + place.shape.value_offset() + offset, value_size - offset, bytes, written));
   poke(entry + kShapeOffset, shape.bits);
-  hash_ += check_term(key.hash, std::uint64_t{shape.check()} - place.shape.check());
+  hash += check_term(key.hash, std::uint64_t{shape.check()} - place.shape.check());
   return true;
 }
 

@@ -44,6 +44,13 @@ bool Applier::run(const log::Record& record, bool skip_misfits) {
   return true;
 }
 
+bool Applier::run(const log::Record& record, Plan& plan, bool skip_misfits) {
+  if (record.header.kind != log::RecordKind::writes) return run(record, skip_misfits);
+  if (!follow(plan, false, skip_misfits)) return false;
+  table_.publish(record.header.last());
+  return true;
+}
+
 Plan* Applier::take_prepared(const log::Record& record) {
   while (oldest_ != next_) {
     Plan& plan = prepared_[oldest_ % kMostPrepared];

@@ -25,6 +25,9 @@ class Applier {
   // patches that do not fit are skipped. False if a change is malformed or memory runs out.
   [[nodiscard]] bool replay(const log::Record& record);
 
+  // Either of those, with a plan made of the record already, of which some patches may have been made too.
+  [[nodiscard]] bool run(const log::Record& record, Plan& plan, bool skip_misfits);
+
  private:
   static constexpr std::size_t kMostPrepared = 16;
 

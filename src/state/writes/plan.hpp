@@ -45,6 +45,12 @@ class Plan {
   void warm(const table::Table& table, std::size_t first);
   table::Table::Hint hint(const Step& step) const { return {step.guess, compactions_}; }
 
+  // Before warm(). Leaves out the steps for which `is_taken`, which sees them in order, returns true.
+  template <class Predicate>
+  void drop_steps(const Predicate& is_taken) {
+    std::erase_if(steps_, is_taken);
+  }
+
   const log::RecordHeader& header() const { return record_.header; }
   bool is_for(const log::Record& record) const;
   std::span<const Step> steps() const { return steps_; }

@@ -1,0 +1,70 @@
+// What a table's writer knows beyond the table's own bytes, saved for the next writer.
+#include "base/error.hpp"
+#include "table/table.hpp"
+
+namespace tidecast::table {
+namespace {
+
+struct Totals {
+  std::uint64_t hash, used, keys, once_names, once_bytes;
+};
+
+template <Plain T>
+T take_saved(Bytes& saved) {
+  const std::optional<T> value = take<T>(saved);
+  require(value.has_value(), "bookkeeping is read as it was written");
+  return *value;
+}
+
+}  // namespace
+
+void Heap::save(Buffer& to) const {
+  append(to,
+         bytes_of(std::array<std::uint64_t, 4>{pages_touched_, leases_, total_cost_, free_pages_.size()}));
+  append(to, std::as_bytes(std::span(free_pages_)));
+  for (SizeClass size_class = 0; size_class < classes(); ++size_class) {
+    append(to, bytes_of(height(size_class)));
+    for (std::uint64_t level = 0; level < height(size_class); ++level)
+      append(to, bytes_of(word(size_class, level).load()));
+  }
+}
+
+void Heap::restore(Bytes& saved) {
+  pages_touched_ = take_saved<std::uint64_t>(saved);
+  leases_ = take_saved<std::uint64_t>(saved);
+  total_cost_ = take_saved<std::uint64_t>(saved);
+  free_pages_.resize(take_saved<std::uint64_t>(saved));
+  for (std::uint32_t& page : free_pages_) page = take_saved<std::uint32_t>(saved);
+  for (SizeClass size_class = 0; size_class < classes(); ++size_class) {
+    heights_[size_class] = take_saved<std::uint64_t>(saved);
+    for (std::uint64_t level = 0; level < height(size_class); ++level)
+      word(size_class, level) = take_saved<std::uint64_t>(saved);
+  }
+}
+
+Buffer Table::bookkeeping() const {
+  Buffer saved;
+  append(saved, bytes_of(Totals{hash_, used_, keys_, once_names_, once_bytes_}));
+  heap_.save(saved);
+  for (Heap::SizeClass size_class = 0; size_class < Heap::classes(); ++size_class)
+    append(saved, bytes_of(holes_.newest(size_class)));
+  return saved;
+}
+
+void Table::restore(Bytes saved) {
+  const auto totals = take_saved<Totals>(saved);
+  hash_ = totals.hash;
+  used_ = totals.used;
+  keys_ = totals.keys;
+  once_names_ = totals.once_names;
+  once_bytes_ = totals.once_bytes;
+  heap_.restore(saved);
+  for (Heap::SizeClass size_class = 0; size_class < Heap::classes(); ++size_class)
+    holes_.restore(size_class, take_saved<std::uint64_t>(saved));
+  require(saved.empty(), "bookkeeping is read as it was written");
+  applied_ = {memory_.header().applied};
+  blank_ = false;
+  withdraw(Condition::starting);
+}
+
+}  // namespace tidecast::table
