@@ -1,0 +1,28 @@
+# Failing over sooner
+
+**Problem.** After a kill, reads and writes stopped for 36 to 40 ms. After a freeze, writers waited for their 1 s of silence.
+Setting `election = 4ms` brought reads back in 11 ms, but with three extra elections in eight kills.
+
+**One timer did two jobs.** `election` was both the silence that starts an election and the time that one may take, votes'
+syncs included. Shortening it made a second candidate stand while the first was still syncing. It was also the unit of a dozen
+other times. The silence is now `failover`, and everything after the first candidacy keeps the long timer.
+
+**Standing in turn** replaces the random spread for the first try. My first order was simply the nodes after the old primary.
+The simulator found a livelock: with two tables differing from three, each new primary was condemned and reloaded from the next,
+in a cycle that random candidates had always broken. Each epoch now draws the order.
+
+**A fixed 5 ms was too eager on a crowded machine.** With a load average of about 70 on 32 cores, eight freezes drew six extra
+elections, and one benchmark lost its primary before its event began. Standbys now wait for twice the longest recent silence.
+This was not measured again.
+
+**Clients** poll `INFO` on one other node once the primary has been silent for 3 ms. A blocking command would need a thread for
+each waiting client, and a shorter timeout would abandon a primary that is only busy.
+
+**Figures.** All are from that crowded machine, before the adaptive wait, where 14% of reads were refused between the events.
+They show that the path works, and not how fast it is. 16 replicas, `trading`, median and worst in ms:
+
+| Event | Writes a second | Tries | Reads back | Writes back | Extra elections |
+|---|---|---|---|---|---|
+| `freeze` | 750,000 | 8 | 18, 84 | 24, 91 | 6 |
+| `freeze` | 300,000 | 7 | 12, 16 | 25, 34 | 0 |
+| `isolate` | 300,000 | 7 | 23, 55 | 46, 67 | 2 |
