@@ -1,0 +1,40 @@
+"""Prints the main figures of a `tidecast bench --json` report, read from standard input, on one line."""
+import json
+import sys
+
+from tidecast_cli import Result
+
+LAGS = {"send_to_serve_us": "send", "apply_to_serve_us": "apply", "idle_send_to_serve_us": "idle",
+        "each_us": "each"}
+EVENT_FIGURES = {"all_serving_ms": "serving", "acknowledging_ms": "acks", "repair_requests_sent": "nacks",
+                 "snapshot_catchups": "snapshots"}
+
+
+def period(figures: Result) -> str:
+    """Rates in millions a second, and lags in microseconds as p50/p99/p99.9."""
+    words = [f"{name[0]}={figures[name] / 1e6:.2f}M"
+             for name in ("writes_per_s", "changes_per_s", "reads_per_s") if figures.get(name)]
+    for name, short in LAGS.items():
+        if figures.get(name):
+            words.append(f"{short}=" + "/".join(f"{figures[name][at]:.0f}" for at in ("p50", "p99", "p999")))
+    if "refused_share" in figures:
+        words.append(f"refused={figures['refused_share']:.3%}")
+    return " ".join(words)
+
+
+def event(figures: Result) -> str:
+    """Each figure as its median, and then the worst."""
+    words = [f"{short}={figures[name]['median']:.1f}({figures[name]['max']:.1f})"
+             for name, short in EVENT_FIGURES.items() if figures.get(name) and figures[name]["max"]]
+    return " ".join([*words, "calm:", period(figures["calm"]), "during:", period(figures["during"])])
+
+
+def main() -> None:
+    report = json.load(sys.stdin)
+    troubles = [f"{name}={report[name]}"
+                for name in ("wrong_answers", "needless_elections") if report.get(name)]
+    print(event(report["event"]) if "event" in report else period(report), *troubles)
+
+
+if __name__ == "__main__":
+    main()
