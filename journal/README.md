@@ -27,6 +27,7 @@ of its day, and this index says if its mechanism has since been **superseded**. 
 | [apply-at-commit.md](apply-at-commit.md) | What does it cost to apply only committed writes? |
 | [confirm-from-memory.md](confirm-from-memory.md) | Should a commit wait for the disks? |
 | [stalls-and-elections.md](stalls-and-elections.md) | Why were healthy primaries replaced? |
+| [fail-over.md](fail-over.md) | How soon can a standby take over without causing needless elections? |
 | [giving-way.md](giving-way.md) | When should a primary that is alive but unwell hand over? |
 | [clock-faults.md](clock-faults.md) | How does a replica notice a clock that was held, or that jumps or drifts? |
 | [cluster-identity.md](cluster-identity.md) | How is a wrong folder kept from replacing a cluster's data? |
