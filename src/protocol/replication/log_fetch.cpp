@@ -42,7 +42,8 @@ LogFetch::Source LogFetch::choose(Instant now, const Log& log, const Backlog& ba
   // The primary may be about to say that many are behind.
   if (state_ == State::near) enter(State::far, now + context_.timers().behind_notice());
   if (is_fetching && now >= due_) on_end(now, {.cause = "it sends nothing"});
-  if (state_ == State::far && can_nack && backlog.many_are_behind) {
+  if (can_nack && backlog.many_are_behind) {
+    if (state_ == State::fetching) enter(State::far, now);
     donor_.on_needless();
     return Source::nacks;
   }
