@@ -91,10 +91,15 @@ TEST_F(Directed, AVoterWithoutATableMakesRoomForTheOpening) {
   start();
   trial->stop_writing();
   run(2);
+  submit({.steps = {{writes::Verb::put, 0, {.size = 64}}}});
+  run(2);
   kill(4);
   const Position ring_end = log(2).applied().position + scenario.ring_bytes;
   process(2).pause_until(world.now() + kForEver);
-  damage(2);
+  // The first write that it misses then does not fit.
+  process(2).table().remove({table::Space::user, kKeys[0]}, process(2).table().applied().next());
+  submit({.steps = {{writes::Verb::add, 0, {.number = 1}}}});
+  run(0.1);
   char fill = 'a';
   const auto write_to = [&](Position end) {
     for (std::size_t key = 0; log(0).end().position < end; key++) {

@@ -1,0 +1,83 @@
+# Catch-up that does not cascade
+
+## The problem
+
+With 16 replicas under whole-record writes at full rate, three were paused for 300 ms and one was wiped. A paused one refused for 20 s, four
+untouched replicas dropped out, and none came back until the writes stopped. The logs said "the snapshot fell 256 MiB behind the writes". Sixty
+replicas that were cut off for 1 s took 13 s, and sixty empty ones 88 s. A backup to a slow destination failed after writing seven times the table.
+
+There were two causes. A donor's node thread copied every record for each snapshot that it gave, into a queue whose new pages it had to fault in. And
+the log came from a standby's disk.
+
+## Leaving the writes out
+
+The joining node hears the broadcast anyway. Checkpoints already used a stream that says "so many bytes of log belong here", so transfers now use that
+too, and the joiner supplies the bytes. The other choices were reasoned about and not built:
+
+| Option | Why not |
+|---|---|
+| Apply live records at once, and let each entry's version decide | A patch to a key that has not arrived is lost, and its entry may be older. |
+| Splice on the fetcher's thread | Sixty joiners would replay the same writes on the few background cores, so the cost would still grow with the write rate. |
+| Keep the old path for voters | Two protocols, and a voter's donor would still copy. |
+| One scan, broadcast to all | It needs a second reliable multicast with its own flow control, and every healthy replica would receive it. It remains the way to fill sixty at once on few cores. |
+
+What made it tractable: safety does not depend on where the records come from. The end block names the donor's point and hash, and the joiner's replay
+must reach both. Epochs then matter only in that the start must be in the primary's history. A voter needs its old log for elections until the new
+checkpoint is synced, so it receives into a second log.
+
+The snapshot gate (rate rules, failure ranks, turns) and the log's laps went, since a snapshot now ends however slowly it moves.
+
+Wrong guesses, all caught by the simulator:
+
+- I called a gap stuck after one probe period. On slow links a crowd's first gap stands longer than that, and all then started transfers and never
+  recovered. It is now `transfer_idle`.
+- I measured lost ground from the commit mark, which is forgotten when a snapshot ends. The next frame looked like a jump, and the node loaded a second snapshot.
+
+## The log from memory
+
+With the writes out of snapshots, a paused replica was still slow. All runs use `tidecast bench --event pause --workload records` with 16 replicas and 1 million keys.
+
+| Log from | Writes held | Serves again after, each trial |
+|---|---|---|
+| The standby's disk | 0.9 to 1.0 million/s | 7,047 and 2,854 ms, both by giving up and loading a snapshot |
+| Its memory | 0.6 million/s | 359, 282 and 202 ms |
+
+Both rows are from a busy shared machine, at the most that it held just then, so the rates differ. Five voters wrote about 450 MB/s each to one disk, and a
+reader got less than that. A voter's ring now holds half a table's worth of log. The primary's does too, so a crowd is repaired by broadcast after a longer absence.
+
+## Which thread receives
+
+`benchmarks/catch-up EVENT records 700000 16 --repeat 3`, one lab each on a quiet 32-core VM. Neither build held the offer, so these are at the highest
+rate, 0.43 to 0.59 million writes a second. No other replica needed a catch-up in any of them.
+
+| Receiver | `pause`, ms | `rejoin`: the snapshot of 0.43 GB, ms |
+|---|---|---|
+| A background thread (`experiments/fetcher-thread.patch`) | 12,544, 5,227 and 49 | 3,863, 1,647 and 1,822 |
+| **The node's own** | 310, 2,755 and 24 | 2,426, 792 and 756 |
+
+The trials under 50 ms presumably fell in a stall of the writes. I expected the second thread to be faster for one transfer. It shares its cores with the
+donor and five checkpoints, while the node's own core is free.
+
+## Against the targets
+
+The same machine and build, one lab each. Lags are `apply_to_serve` of the other replicas, p50 / p99 in µs.
+
+| `benchmarks/catch-up ...` | Target | All serve after, ms | Others' lag, calm and during |
+|---|---|---|---|
+| `pause trading 750000 16` | 300 | 548, 539 and 2,998 | 13 / 78 and 13 / 83 |
+| `pause trading 300000 64 --keys 300000` | 300 | 502, 286 and 453 | 150 / 426 and 147 / 438 |
+| `cut-off trading 300000 64 --keys 500000` | 2,000 | 3,468, 5,368 and 3,953 | |
+| `rejoin-all trading 300000 64 --repeat 2` | 10,000 | No figure: the lab, its loading and two trials did not end within 55 s | |
+| `cut-off records 150000 64 --keys 300000` | No cascade | Failed: the primary changed | |
+
+**Only the others' lag meets its target.** The 64-replica labs held about 0.28 million writes a second, so those rows are at the highest rate and not at half of it,
+and a replica has little time to spare. The trials of about 3 s were not traced. They may coincide with checkpoints, which share the donors' cores.
+
+In the failed run the replicas started sixty log transfers, which share two cores with the voters' logs. The rewrite had dropped the rule that a running transfer
+gives way to the broadcast once the primary says that many are behind. It is back, but that run has not been repeated.
+
+## Backups
+
+A backup hears no broadcast, and any consistent copy to a slow destination must be held somewhere on the fast side. Keeping old values would cost the node's
+thread, and adding the log afterwards makes the file grow with the time taken. So the scan runs ahead of a slow destination into a spool file, just
+fast enough to keep records to a fifth of the stream. A lab test reads at half the log's rate, and gets under 1.4 times the table. It was not timed at full size.
