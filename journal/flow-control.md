@@ -37,6 +37,25 @@ Lab figures in this section are single runs of 64 replicas on a machine that was
 | Late meant a quarter of `staleness` always | With a 100 ms bound and 40 ms queues, every probe overflowed. | An eighth, under a loose bound. |
 | Rounds half as long on slow links | Worse: 55 to 66 transfers, against none. | Not taken. |
 
+## 64 replicas, overloaded
+
+One 32-core EPYC machine that ran nothing else, three replicas to a core, 4 s a run. Its cores took about 58 MB/s of `fields`, or 1.45 million writes/s. Each row is
+one lab, in the order run. The host held its CPUs back for less and less time meanwhile, **so the rows do not rank the variants.** Cells hold millions of writes a second and the share of reads refused.
+
+| Variant | CPU time withheld, s | `fields`, 6 million offered | `fields`, 1.5 million offered, with 20 million reads | `trading`, 3 million offered | Idle write in `trading`, p50 / p99 µs |
+|---|---|---|---|---|---|
+| Pace at 85% | 54 | The primary was deposed | 0.24, 23% | 0.14, 23% | |
+| A replica keeps its core | 39 | 1.01, 17% | 0.40, 12% | 0.23, 2.9% | 720 / 3,309 |
+| No drain | 20 | 1.24, 0.9% | 0.39, 4.8% | 0.22, 2.3% | 471 / 2,326 |
+| Late at 400 µs | 8 | 1.39, 1.1% | 0.49, 1.7% | 0.24, 0.9% | 462 / 1,949 |
+| Pace at 92% | 5 | 1.40, 0.25% | 0.48, 1.8% | 0.25, 0.08% | 364 / 1,523 |
+| Outlier at 50%, late at 333 µs, drain at 70% | 7 | 1.26, 0.6% | 0.41, 2.1% | 0.23, 0.2% | 364 / 1,228 |
+
+The readers made 9 to 12 million reads a second. Nearly every cut came from the three replicas of one core, so following the slowest does the work, and the quantile only starts it.
+With 92% and a gentler drain, the simulator's slow cores refused 2% of reads, so the pace is 90%. The table of slow links was taken at 85%.
+
+On this machine, 1.5 million `fields` writes offered were held to 1.13 to 1.36 million, with 0.25 to 3.8% refused. That is the price of leaving room to catch up.
+
 ## Slow links
 
 The simulator's surges at 65 nodes, seed 1. Cells hold the seconds that a node refused on average, and the backlog left at the end.

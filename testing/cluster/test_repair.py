@@ -15,6 +15,22 @@ SLOW_REPAIR = {"timers.repair_holdoff": "200ms", "timers.repair_retry": "300ms",
 BURST = 200
 
 
+class SinceStart(Cluster):
+    """Counts repairs from when all nodes serve. A new replica may ask for the epoch's opening record."""
+
+    def __init__(self, lab):
+        self.before = {}
+        super().__init__(lab)
+        self.await_serving()
+        self.before = {node: self.info(node) for node in self.nodes}
+
+    def info(self, node):
+        now = super().info(node)
+        for name in ("gaps", "repair_requests_sent", "repair_requests_received", "frames_retransmitted"):
+            now[name] -= self.before.get(node, {}).get(name, 0)
+        return now
+
+
 def await_burst_end(cluster):
     eventually(lambda: cluster.lab.status()["frames"]["burst_frames_left"] == 0)
 
@@ -42,7 +58,7 @@ def lose_burst(cluster, nodes):
 
 
 def test_a_burst_lost_at_all_64_replicas(start_lab):
-    cluster = Cluster(start_lab(64, "--mtu", 1500, memory="8MiB", settings=SLOW_REPAIR))
+    cluster = SinceStart(start_lab(64, "--mtu", 1500, memory="8MiB", settings=SLOW_REPAIR))
     repair = lose_burst(cluster, "all")
     assert all(cluster.counts("gaps", cluster.nodes[1:]).values())
     assert 1 <= cluster.total("repair_requests_sent") <= 8
@@ -51,7 +67,7 @@ def test_a_burst_lost_at_all_64_replicas(start_lab):
 
 
 def test_a_burst_lost_at_the_60_plain_replicas(start_lab):
-    cluster = Cluster(start_lab(64, "--mtu", 1500, memory="8MiB", settings=SLOW_REPAIR))
+    cluster = SinceStart(start_lab(64, "--mtu", 1500, memory="8MiB", settings=SLOW_REPAIR))
     repair = lose_burst(cluster, "replicas")
     assert all(cluster.counts("gaps", cluster.replicas).values())
     assert 1 <= cluster.total("repair_requests_sent") <= 16
@@ -63,10 +79,10 @@ def test_a_burst_lost_at_the_60_plain_replicas(start_lab):
 
 
 def test_a_burst_whose_last_frames_are_not_yet_committed_draws_no_more_requests(start_lab):
-    cluster = Cluster(start_lab(64, "--mtu", 1500, memory="8MiB", settings=SLOW_REPAIR))
+    cluster = SinceStart(start_lab(64, "--mtu", 1500, memory="8MiB", settings=SLOW_REPAIR))
     cluster.run("fault", "--from", "1-4", "--delay", "40ms")
     lose_burst(cluster, "replicas")
-    # One from each scout. A second round for the rest of the gap would double that.
+    # A second round for the rest of the gap would be more.
     assert 1 <= cluster.total("repair_requests_sent") <= 5
 
 
@@ -79,7 +95,7 @@ def await_only(cluster, nodes, value):
 
 @pytest.mark.parametrize("nodes", ["all", "replicas"])
 def test_a_lost_last_frame_is_repaired_in_silence(start_lab, nodes):
-    cluster = Cluster(start_lab(8))
+    cluster = SinceStart(start_lab(8))
     cluster.call(0, "PUT", "limit", "old")
     cluster.run("fault", "--to", nodes, "--drop-burst", 1)
     last = cluster.call(0, "PUT", "limit", "new")
@@ -91,7 +107,7 @@ def test_a_lost_last_frame_is_repaired_in_silence(start_lab, nodes):
 
 
 def test_lost_repairs_are_asked_for_again_in_silence(start_lab):
-    cluster = Cluster(start_lab(8, "--mtu", 1500))
+    cluster = SinceStart(start_lab(8, "--mtu", 1500))
     cluster.call(0, "PUT", "limit", "old")
     value = b"new" * 50_000
     # They hear of the gap but no request gets through, until most repairs are set to be lost.
@@ -111,7 +127,8 @@ def test_lost_repairs_are_asked_for_again_in_silence(start_lab):
 
 
 def test_the_primary_names_a_lossy_replica_and_the_others_are_spared(start_lab):
-    cluster, culprit = Cluster(start_lab(8, settings=STEADY)), 7
+    cluster, culprit = SinceStart(start_lab(8, settings=STEADY)), 7
+    before = cluster.directory()
     others = [node for node in cluster.nodes if node != culprit]
     with Load(cluster, rate=1000) as load:
         cluster.run("fault", "--to", culprit, "--drop", 0.3, "--seed", 1)
@@ -119,7 +136,8 @@ def test_the_primary_names_a_lossy_replica_and_the_others_are_spared(start_lab):
         load.await_reads(others)
     entries = cluster.directory()
     for name in ("repair_requests_received", "frames_retransmitted"):
-        blamed = {node: int(entry[name]) for node, entry in entries.items() if entry[name] != "0"}
+        blamed = {node: int(entry[name]) - int(before[node][name]) for node, entry in entries.items()
+                  if entry[name] != before[node][name]}
         # Equal to the primary's total: none of its repairs was broadcast.
         assert blamed == {culprit: cluster.info(0)[name]}
     assert cluster.total("gaps", others) == 0

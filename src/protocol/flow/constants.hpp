@@ -14,7 +14,7 @@ constexpr std::size_t tolerated(std::size_t plain_replicas) {
 }
 
 // The pace is this share of what late replicas can take. The rest lets them catch up.
-constexpr double kHeadroom = 0.85;
+constexpr double kHeadroom = 0.9;
 // A replica that can take less than this share of what the others that are late can is an outlier. Healthy
 // cores of one machine differ by less.
 constexpr double kOutlier = 0.65;
