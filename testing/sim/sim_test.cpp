@@ -12,18 +12,26 @@ constexpr std::uint64_t kRuns = 24;
 constexpr std::uint64_t kRuns = kAllRuns;
 #endif
 
+ReachedMarks marks_of_seeds;
+
+// Once every test has run. The scenarios count too, so that no mark depends on the luck of the fixed seeds.
+class EveryMarkIsReached : public testing::Environment {
+  void TearDown() override {
+    const testing::UnitTest& tests = *testing::UnitTest::GetInstance();
+    if (kRuns < kAllRuns || tests.test_to_run_count() < tests.total_test_count()) return;
+    EXPECT_EQ(marks_missing_from(marks_of_seeds | reached_marks()), std::vector<std::string_view>{});
+  }
+};
+[[maybe_unused]] const auto* const kMarksChecked = testing::AddGlobalTestEnvironment(new EveryMarkIsReached);
+
 TEST(Simulator, FixedSeedsPassAndExerciseTheProtocol) {
   Coverage totals{};
-  ReachedMarks marks;
   sweep({.first_seed = 1, .runs = kRuns, .workers = 2}, [&](const Result& result) {
     EXPECT_EQ(result.failure, "") << "replay it with: tidecast sim --verbose --seed " << result.seed;
     EXPECT_GT(result.coverage[index_of(Event::acknowledged_write)], 0U) << result.seed;
     for (std::size_t event = 0; event < totals.size(); event++) totals[event] += result.coverage[event];
-    marks |= result.marks;
+    marks_of_seeds |= result.marks;
   });
-  if (kRuns == kAllRuns) {
-    EXPECT_EQ(marks_missing_from(marks), std::vector<std::string_view>{});
-  }
   for (const Event event :
        {Event::majority_election, Event::span, Event::seating, Event::truncation, Event::reload,
         Event::log_fetch, Event::checkpoint, Event::torn_write, Event::repeated_once, Event::old_epoch_frame,
