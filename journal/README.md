@@ -38,6 +38,7 @@ of its day, and this index says if its mechanism has since been **superseded**. 
 |---|---|
 | [table-layout.md](table-layout.md) | How do 30 million records fit, with patches in tens of nanoseconds? **Superseded in part:** Removals that move entries, and the old state hash, are replaced: see [the table](../docs/design/table.md). |
 | [overlay.md](overlay.md) | How does the primary decide a write while earlier ones are uncommitted? |
+| [primary-pipeline.md](primary-pipeline.md) | How is the primary's work spread over threads, when deciding writes must be serial? |
 | [changed-bytes.md](changed-bytes.md) | Should a `PUT` be sent whole, or as the bytes that differ? |
 | [text-is-not-a-number.md](text-is-not-a-number.md) | How are eight digits kept from passing for an int64, when values have no types? |
 
@@ -48,7 +49,8 @@ of its day, and this index says if its mechanism has since been **superseded**. 
 | [log-on-disk.md](log-on-disk.md) | What do syncs, truncations and restarts cost, and what limits the bandwidth? |
 | [acknowledgement-latency.md](acknowledgement-latency.md) | Why does an acknowledgement take over 500 µs, and what was tried? |
 | [checkpoints.md](checkpoints.md) | When is a checkpoint due, and how does it finish at any write rate? |
-| [snapshots.md](snapshots.md) | How is a changing table copied with no fork or pause, and how fast? **Superseded in part:** A transfer no longer carries the writes, and the fetcher's threads and the rate rules for donors are removed. |
+| [snapshots.md](snapshots.md) | How is a changing table copied with no fork or pause, and how fast? **Superseded in part:** A transfer no longer carries the writes, and the fetcher's threads and the rate rules for donors are removed: see [catch-up](catch-up.md). |
+| [catch-up.md](catch-up.md) | How does a node catch up under heavy writes, without pulling its donors behind? |
 | [lost-files.md](lost-files.md) | What should a running node do when its files are removed? |
 | [archive.md](archive.md) | How is the whole log kept outside the cluster? |
 
@@ -70,6 +72,7 @@ of its day, and this index says if its mechanism has since been **superseded**. 
 |---|---|
 | [switch.md](switch.md) | How does the lab deliver a broadcast to 64 nodes in time? |
 | [benchmark-method.md](benchmark-method.md) | How is every answer checked at full speed, and lag taken fairly? |
+| [trading-workload.md](trading-workload.md) | How is every answer of a realistic mix of writes checked? |
 | [election-model.md](election-model.md) | What did Spin find in the election rules? |
 | [simulator.md](simulator.md) | What did the simulator find, and what does it miss? |
 | [torture.md](torture.md) | How are the promises checked from the clients' record alone? |
