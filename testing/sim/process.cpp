@@ -160,6 +160,7 @@ void Process::turn() {
   if (snapshot_fetch_) snapshot_fetch_->step();
   desk_.submit(now, *peer_);
   const bool is_deciding = run_sequencer();
+  scrub(now);
   const bool worked = peer_->poll(now) || is_deciding;
   desk_.show_decisions();
   check_snapshots();
@@ -231,6 +232,13 @@ bool Process::make_stray_write() {
   // A checkpoint under way would end with a hash that its entries lack, and so be refused at the next start.
   if (drive_) drive_->abandon_checkpoint();
   return table_.put({table::Space::user, "stray"}, bytes_of(world_.dice.next()), table_.applied());
+}
+
+// As its thread would.
+void Process::scrub(Instant now) {
+  constexpr Duration kEvery = 250us;
+  if (now < last_scrub_ + kEvery) return;
+  table_.scrubber().run_for(std::min(now - std::exchange(last_scrub_, now), 8 * kEvery));
 }
 
 // A put or a removal reads nothing of the old value, so the damage goes with it.

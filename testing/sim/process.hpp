@@ -92,6 +92,7 @@ class Process final : public Port, public replication::Host {
     return kind == log::Transfer::log ? log_fetch_ : snapshot_fetch_;
   }
   void check_snapshots();
+  void scrub(Instant now);
   bool is_flip_overwritten();
   void publish();
 
@@ -119,6 +120,7 @@ class Process final : public Port, public replication::Host {
   Instant wakes_ = Instant::max(), paused_until_{}, busy_until_{};
   Instant last_turn_;  // On its own clock.
   std::uint64_t clock_faults_ = 0;
+  Instant last_scrub_ = last_turn_;
   std::string flipped_key_;
   bool has_flipped_bit_ = false, wants_restart_ = false;
 };

@@ -8,10 +8,6 @@ namespace {
 using Level = Host::Level;
 using table::Condition;
 
-// The table is checked against its hash in slices this far apart, at 16 MB/s.
-constexpr Duration kScrubInterval = 250us;
-constexpr std::size_t kScrubBytes = 4096;
-
 }  // namespace
 
 Peer::Peer(const Settings& settings, Host& host, table::Table& table, log::Ring& ring,
@@ -24,7 +20,6 @@ Peer::Peer(const Settings& settings, Host& host, table::Table& table, log::Ring&
       membership_(context_, recovered.promise, now),
       saved_(recovered.promise),
       last_poll_(now),
-      last_scrub_(now),
       heard_primary_(now - settings.timers.election),
       next_probe_(now + settings.timers.probe) {
   catch_up_.on_log_changed = [this](bool keeps_frames) {
@@ -75,8 +70,9 @@ bool Peer::poll(Instant now) {
     probe(now);
   }
   if (now >= health_.next_beacon()) send_beacon(now);
-  if (!worked) scrub(now);
-  // After the scrub, so that no write is decided from a table that is known to be damaged.
+  if (catch_up_.is_whole() && !context_.table.check_suspect())
+    context_.on_damage("its contents do not match their checksums");
+  // After that, so that no write is decided from a table that is known to be damaged.
   if (primary_) {
     if (const char* why = disk_overdue_ ? "its disk does not answer" : primary_->failing())
       step_down(now, why);
@@ -219,15 +215,6 @@ void Peer::probe(Instant now) {
                     catch_up_.failed_donor(),
                     catch_up_.wants_snapshot()};
   context_.send(tells_all ? kEveryone : follower_->primary(), frame::Kind::probe, probe);
-}
-
-void Peer::scrub(Instant now) {
-  const std::int64_t slices = (now - last_scrub_) / kScrubInterval;
-  if (slices == 0 || !catch_up_.is_whole()) return;
-  last_scrub_ = now;
-  if (!context_.table.scrub(kScrubBytes * std::min<std::int64_t>(slices, 8))) {
-    context_.on_damage("its contents do not match its running hash");
-  }
 }
 
 Condition Peer::condition(Instant now) const {

@@ -104,7 +104,6 @@ class Peer {
   void save_promise();
   void send_beacon(Instant now);
   void probe(Instant now);
-  void scrub(Instant now);
   table::Condition condition(Instant now) const;
 
   Context context_;
@@ -126,7 +125,7 @@ class Peer {
   Address successor_;     // Where clients should go while a handover completes.
   table::Condition condition_ = table::Condition::starting;
 
-  Instant last_poll_, last_scrub_, heard_primary_;
+  Instant last_poll_, heard_primary_;
   Instant last_probe_{}, next_probe_;
   int urgent_probes_ = 0;
   Instant next_rebuke_{}, next_twin_warning_{};

@@ -96,6 +96,7 @@ Machine::Machine(const config::Config& config, Incarnation incarnation, Doorbell
   }
   if (config.node < kVoters) trace_.emplace(trace::path_beside(config.table));
   table_.reserve_all();  // Only now, so that recovery and the page faults overlap.
+  scrubbing_ = table_.scrubber().start(config.background_cores);
   donor_.emplace(transfer_options_, std::move(listener), feed_, ring_, disk());
   if (!disk_) return;
   saver_.emplace(*disk_, config.background_cores, bell);

@@ -95,6 +95,7 @@ class Machine final : public replication::Host {
   std::optional<log::Kept> place_to_keep_;
   table::Table table_;
   TableFile table_file_;
+  std::jthread scrubbing_;
   log::Ring ring_;
   snapshot::Feed feed_;
   std::optional<disk::Disk> disk_;

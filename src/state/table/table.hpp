@@ -113,11 +113,6 @@ class Table {
   Scrubber& scrubber() { return scrubber_; }
   // Looks at what the scrubber suspects. Once this or a change has met damage, it is false until clear().
   [[nodiscard]] bool check_suspect() { return !(damaged_ |= !scrubber_.clear_suspect()); }
-  // Both on the writer's thread, for about that many bytes.
-  [[nodiscard]] bool scrub(std::size_t bytes) {
-    scrubber_.run_for(bytes * 60ns);
-    return check_suspect();
-  }
   bool is_damaged() const { return damaged_; }
   // Both of those for the whole table, where no other thread runs the scrubber.
   [[nodiscard]] bool verify();
