@@ -6,6 +6,8 @@ namespace {
 // What a larger record touches would leave the cache before it is used.
 constexpr std::size_t kMostPreparedBytes = 64 * 1024;
 
+constexpr std::size_t kStepsAhead = 4;
+
 }  // namespace
 
 Applier::Applier(table::Table& table) : table_(table) {}
@@ -87,9 +89,11 @@ bool Applier::follow(Plan& plan, bool is_warm, bool skip_misfits) {
   const std::span<const Plan::Step> steps = plan.steps();
   for (std::size_t first = 0; first < steps.size(); first += Plan::kWarmSteps) {
     const std::span burst = steps.subspan(first, std::min(Plan::kWarmSteps, steps.size() - first));
-    // Other work may have pushed prepared entries out of the nearest caches.
-    is_warm ? prefetch_first_lines(table_, burst) : plan.warm(table_, first);
+    if (!is_warm) plan.warm(table_, first);
     for (const Plan::Step& step : burst) {
+      // Other work has pushed the entries out of the nearest cache since they were fetched.
+      const Plan::Step& soon = *std::min(&step + kStepsAhead, &steps.back());
+      table_.prefetch_entry(soon.guess, soon.key_size, soon.offset, 1);
       if (step.action == Plan::Action::patch) [[likely]] {
         const table::Key key(table::Space::user, step.key_text(), step.hash);
         const bool fits = table_.patch(key, step.offset, {step.bytes, step.size},
