@@ -71,7 +71,7 @@ bool Peer::poll(Instant now) {
   }
   if (now >= health_.next_beacon()) send_beacon(now);
   if (catch_up_.is_whole() && !context_.table.check_suspect())
-    context_.on_damage("its contents do not match their checksums");
+    context_.on_damage("its contents do not match its running hash");
   // After that, so that no write is decided from a table that is known to be damaged.
   if (primary_) {
     if (const char* why = disk_overdue_ ? "its disk does not answer" : primary_->failing())

@@ -12,6 +12,7 @@ namespace tidecast::replication {
 // writes and the time come in; the Host is told what to do, and the table is changed.
 //
 // A turn is any number of the on_ calls and submit(), then poll().
+// NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): its queue is aligned.
 class Peer {
  public:
   // A plain replica, or a voter's first start, passes a Recovered that is all zero but for `founded`.

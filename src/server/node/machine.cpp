@@ -106,6 +106,7 @@ Machine::Machine(const config::Config& config, Incarnation incarnation, Doorbell
 }
 
 Machine::~Machine() {
+  scrubbing_ = {};
   feed_.abort();
   table_.withdraw(table::Condition::stopped);
   if (place_to_keep_) leave_table();

@@ -14,6 +14,7 @@ namespace tidecast::table {
 //
 // What is being changed looks damaged from here. So it only names suspects, and the writer, for whom the
 // table stands still, looks at each again.
+// NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): its queue is aligned.
 class Scrubber {
  public:
   Scrubber(const View& view, const Heap& heap) : view_(view), heap_(heap) {}
