@@ -1,10 +1,33 @@
 # Planted bugs
 
-A check that has never failed proves little. `testing/planted/` holds 17 bugs, each a small patch, and
-`scripts/planted` runs the checks on each. Every bug is caught by at least one check: 14 by the simulator, 9 by the
-torture and 2 by the power-cut test.
+A check that has never failed proves little. Each patch in `testing/planted/` is a small bug, and `scripts/planted`
+runs the checks on each. Every one of the 28 is caught by at least one check.
 
-## Results
+## Results for 0.4.0
+
+Each bug was run only until one check caught it, on commits from 1ac615b to 7522e16. The sound code passed the simulator's
+seeds 1 to 800, which include every seed below.
+
+| Check | Bugs, with the first failing seed or the torture's check |
+|---|---|
+| Simulator | `one-confirmation` 1, `confirm-before-sync` 1, `trust-arrival` 1, `accept-old-epoch` 3, `retire-before-applied` 3, `vote-for-restored` 10, `resume-on-any-folder` 13, `resume-past-table` 13, `ignore-drift` 18, `skip-gap` 21, `reuse-lost-numbers` 26, `vote-by-length` 55, `vote-before-joining` 73, `answer-unvouched` 122, `vote-for-unrelated` 166, `commit-before-opening` 482, `keep-clock-bound` 497, `vote-twice` 705 |
+| A directed test | `keep-ring-full` |
+| Power-cut test | `skip-log-sync`, `skip-vote-sync` |
+| Torture | `half-write-kept` and `half-write-published` by `atomic`, `forget-once` by `once`, `share-receipts` by `fenced`, `read-past-value` by `replay`, `list-twice` by `listing`, and `trust-future-stamps` by `fresh` (with `--only bad-clocks`) |
+
+Planting showed three things about the checks themselves.
+
+- **A pinned seed does not keep a bug.** The test for `keep-ring-full` replayed one seed. New faults redrew every seed's
+  scenario, and the test then passed with the fix removed, as did seeds 1 to 2,000. It is now a directed test.
+- **A second defence can hide the failure of the first.** With `vote-for-restored` a stranger won the election, but its voters refused its
+  snapshot, so nothing was lost and the torture passed. The torture now also fails when a node of another cluster leads.
+- **A catch means nothing unless the sound code passes.** For a while one directed test failed without any bug, and seemed to catch
+  three. Run `none` first.
+
+The torture's new rounds also found two real faults within minutes. Catch-up dialled only the first of two networks, and a read
+of over 1 MiB got an error while a deleted table was being made again.
+
+## Results for the first 17
 
 Measured at 9d4ae29, on two cores of a heavily loaded machine, so times are rough. The simulator tried seeds 1 to 2,000
 in hundreds (33 to 40 s for all). The torture ran once for each bug: seed 1, 60 s, all rounds, 7 nodes, 15,000 writes a
