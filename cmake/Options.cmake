@@ -19,6 +19,11 @@ if(TIDECAST_SANITIZE)
   add_link_options(-fsanitize=${TIDECAST_SANITIZE})
   # GCC warns falsely, inside its own headers, about code that it has instrumented.
   add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
+else()
+  # Debian's hardening flags. Its compilers make position-independent programs already.
+  add_compile_options(-fstack-protector-strong -fstack-clash-protection -fcf-protection -Werror=format-security)
+  add_compile_definitions($<$<NOT:$<CONFIG:Debug>>:_FORTIFY_SOURCE=2>)
+  add_link_options(LINKER:-z,relro LINKER:-z,now)
 endif()
 
 find_package(Threads REQUIRED)
