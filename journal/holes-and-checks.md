@@ -41,7 +41,24 @@ so the versions in a row ran at the same time on one core. Compare only within a
 The first step's three parts were not measured apart. On `fills`, which has no puts and whose keys vary in size, it gave 87 → 67 and 117 → 102.
 An [earlier try](applying-faster.md) had found no gain in the loop for pages, and I do not know why it differs.
 
-QUIETFIGURES
+On a quiet 32-core EPYC, `apply_benchmark WORKLOAD KEYS`, three runs each, in ns a change. The floor for a patch was 15 to 17 ns at 1 million keys, and 26 to 31 at
+30 million. Reading 400 bytes, the nearest floor for a put, took 59 to 71.
+
+| Workload | 0.3.0's applier (2cfba50) | 46ad6aa |
+|---|---|---|
+| `fields` | 46, 48, 43 | 43, 47, 56 |
+| `fills` | 69, 57, 60 | 61, 58, 63 |
+| `records` | 239, 205, 188 | 198, 146, 149 |
+| `turnover` | 298, 270, 279 | 151, 153, 156 |
+| `trading` | 157, 103, 108 | 78, 81, 94 |
+| `fields`, 30 million keys | 64, 57, 57 | 67, 74, 71 |
+| `trading`, 30 million keys | 161, 150, 158 | 93, 93, 93 |
+
+So on that machine patches gained nothing, missed the target of 40 ns, and were slower at 30 million keys, all of it while applying (27 to 30 ns against 18).
+I suspect the last step above, which had tied on the first machine, and put the fetch four steps ahead back. That was not measured there. The other suspect
+is the CRC's long chain of dependent instructions.
+
+A round of the scrub over 30 million keys (13,742,637,056 bytes) took 45.0 s, and 13 s of a core, in one run on an overloaded machine.
 
 The longest gap in one replica's served reads, across a write that removes 300 values of 256 KiB, in five tries on a busy machine: 10.0 to 18.7 ms
 before, and 0.2 to 4.4 ms after. With no such write it was 0.2 to 6.1 ms.

@@ -27,7 +27,20 @@ Groups of 80 or 160 keys were no better than 48 for ranges, and worse for whole 
 
 Ranges gain less than their floor suggests. On this host the wait is mostly for the page walk, which a key pays once whatever its size.
 
-LABFIGURES
+On a quiet 32-core EPYC, at 46ad6aa, three runs each. `table_benchmark` gave 337 to 397 ns for one whole check alone, 233 to 254 in batches of 16, and
+130 to 141 for ranges in batches of 16. The floors for 2.5 keys there were about 155 and 47 ns.
+
+On a lab of 16 replicas with `--spare-cores 15`, with `bench --writes 1500000 --readers 13 --seconds 3` and more reads offered than fit:
+
+| Reads | Million checks/s | Refused | `send_to_serve` p50 / p99, µs |
+|---|---|---|---|
+| Whole, with `prefetch()` (2cfba50) | 20.5, 22.0, 19.7 | 0.4, 0.02, 0.7% | 176 / 2,195, 127 / 373, 223 / 5,636 |
+| Whole, batched | 21.8, 20.2, 23.1 | 0.2, 1.1, 0.003% | 174 / 7,668, 203 / 1,622, 141 / 332 |
+| Ranges, batched | 34.4, 31.8, 32.4 | 0.02, 0.6, 0.4% | 156 / 336, 176 / 672, 170 / 397 |
+
+The targets of 50 and 80 million were missed by far, and batching gained nothing clear over `prefetch()` for whole records. A check by range costs a
+reader 400 ns on the lab and 135 ns alone. In one profile, 40% of a reader's time was the benchmark drawing keys and verifying answers. The rest of the
+difference was not traced. Its likely causes are lines that the writer takes away, and cores that share their hardware.
 
 ## Listing
 
