@@ -99,7 +99,7 @@ FORMAT_2_HASHES = {"045fcbf6d56bb8f5": "3175f777dbeae525",
                    "c736112211f1e4a7": "066effa0bec7b402"}
 
 
-@pytest.mark.parametrize("release", ["0.1", "0.2", "0.3"])
+@pytest.mark.parametrize("release", ["0.1", "0.2", "0.3", "0.4"])
 def test_files_written_by_an_earlier_release_open_whole(lab, tmp_path, release):
     """The archives are never regenerated. Each folder has a checkpoint, then a log with every kind of record.
     From 0.2 on, the checkpoint omits the writes made during its scan, which only the log holds."""

@@ -1,0 +1,38 @@
+# Restarts
+
+## The problem
+
+The table is in shared memory, yet 0.3.0 threw it away at every restart. A voter that had only its disk replayed its log on one
+thread, at up to 130 ns a patch, which took 40 s at 30 million keys.
+
+## Keeping the table
+
+The writer's own state is small: the heap's page stacks, the newest hole of each class, and five totals. It could have moved into the shared
+file, but then a crash would leave a table that looks usable. So a clean stop writes it to a note, which the next start removes before anything else.
+
+Checking 12 GB at a start would take seconds, so the note holds the inode and ctime of the table and of each file in the folder, and any change means a reload.
+The scrub covers a kept table as it does a running one. Safety does not rest on ctime: a voter resumes only if its folder names the same cluster and its log ends
+at the same record as when it stopped. The price is that a warm start does not read the checkpoint, so it does not find silent damage there.
+
+## Replaying on several threads
+
+An earlier attempt handed each patch from one decoding thread to others, and gained nothing ([log-on-disk.md](log-on-disk.md)). Now each of eight threads decodes
+its own part of a 4 MiB run of log. Patches of keys that the run neither puts nor removes are then made in parallel, by key, and all else in order on one thread.
+A checkpoint's omitted records come in pieces too small for that, so the loader puts them off until the table has grown by a 1,024th.
+Puts, removals and receipts stay serial, so a trading mix will gain less than pure patches. That was not measured.
+
+## Figures
+
+8 million keys (3.2 GiB), on a quiet 32-core machine, three runs each, with no writes during the restart. Times include the lab's commands.
+
+| | 0.3.0 | 0.4.0 |
+|---|---|---|
+| A replica, from `lab start` to serving after `lab stop` | 3,774, 3,281, 3,532 ms | 176, 153, 165 ms |
+| A standby, the same | 2,191, 3,053, 2,563 ms | 221, 192, 224 ms |
+| A standby's stop | 124, 146, 133 ms | 441, 386, 393 ms |
+| A standby after a kill, from a log of puts | 2,090, 4,130, 2,706 ms | 4,076, 2,456, 2,552 ms |
+| `disk_benchmark F 8000000 16 0 12s`: a 3.5 GB checkpoint and 7 GB of log | 10.3, 9.6, 12.5 s | 8.3, 7.1, 6.0 s |
+| Reading those files with `dd iflag=direct` | 5.2, 3.9, 5.1 s | 5.3, 5.8, 6.8 s |
+
+So recovery took 1.56, 1.22 and 0.88 times the reading, against 2.0 to 2.5 before. `dd` also reads segments that recovery skips, which flatters both. The gain includes
+that of the faster table, and the two were not measured apart. Nothing was run at 30 million keys. Why a standby's stop became slower was not found.
