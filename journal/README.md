@@ -51,6 +51,7 @@ of its day, and this index says if its mechanism has since been **superseded**. 
 | [log-on-disk.md](log-on-disk.md) | What do syncs, truncations and restarts cost, and what limits the bandwidth? |
 | [acknowledgement-latency.md](acknowledgement-latency.md) | Why does an acknowledgement take over 500 µs, and what was tried? |
 | [checkpoints.md](checkpoints.md) | When is a checkpoint due, and how does it finish at any write rate? |
+| [restarts.md](restarts.md) | How can a restarted node keep its table safely, and how fast does it recover after a crash? |
 | [snapshots.md](snapshots.md) | How is a changing table copied with no fork or pause, and how fast? **Superseded in part:** A transfer no longer carries the writes, and the fetcher's threads and the rate rules for donors are removed: see [catch-up](catch-up.md). |
 | [catch-up.md](catch-up.md) | How does a node catch up under heavy writes, without pulling its donors behind? |
 | [lost-files.md](lost-files.md) | What should a running node do when its files are removed? |
