@@ -127,6 +127,15 @@ TEST_F(Directed, AVoterWithoutATableMakesRoomForTheOpening) {
   EXPECT_EQ(log(2).applied().epoch, Epoch{2});
 }
 
+TEST_F(Directed, APrimaryWhoseTableAMajorityHoldsOutlastsTwoStandbysThatDiffer) {
+  start();
+  for (const NodeId standby : {3, 4}) ASSERT_TRUE(process(standby).make_stray_write());
+  run_until([&] { return count(Event::reload) == 2; });
+  trial->settle();
+  EXPECT_EQ(count(Event::step_down), 0U);
+  EXPECT_EQ(count(Event::reload), 2U);
+}
+
 TEST_F(Loading, AGapThatNeverFillsIsFetchedFromAStandby) {
   scenario.send_gap = 500us;
   start();

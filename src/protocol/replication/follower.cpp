@@ -46,6 +46,7 @@ void Follower::match(bool keeps_frames) {
     catch_up_.want_snapshot(table::Condition::loading);
   }
   hash_check_.reset();
+  agrees_ = false;
   catch_up_.match_tail(*history_);
   const Position end = catch_up_.receiving().end().position;
   if (keeps_frames) return gaps_.skip_to(end);
@@ -139,7 +140,9 @@ bool Follower::confirm() {
                         matched_ ? log.synced() : Position{},
                         newest_stamp_,
                         log.joined(),
-                        disagrees_since_.has_value()};
+                        disagrees_since_.has_value(),
+                        agrees_ && catch_up_.is_whole()};
+  confirmed_.agrees = confirm.agrees;  // That alone can wait for the next stamp.
   if (std::ranges::equal(bytes_of(confirm), bytes_of(confirmed_))) return false;
   confirmed_ = confirm;
   context_.send(primary_, frame::Kind::confirm, confirm);
@@ -171,6 +174,7 @@ void Follower::check_hash(Instant now) {
   const HashCheck check = *std::exchange(hash_check_, std::nullopt);
   if (check.position != applied) return;
   suspect_ = check.hash != context_.table.hash();
+  agrees_ = !suspect_;
   if (!suspect_) {
     disagrees_since_.reset();
   } else if (!disagrees_since_) {

@@ -86,6 +86,7 @@ class Follower {
 
   std::optional<HashCheck> hash_check_;
   bool suspect_;
+  bool agrees_ = false;  // This table's hash was this primary's, when they were last compared.
   std::optional<Instant> disagrees_since_;
 };
 

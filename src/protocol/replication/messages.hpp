@@ -31,7 +31,9 @@ struct Confirm {
   Position synced;
   freshness::Stamp stamp;
   std::uint32_t joined = 0;
-  std::uint32_t disagrees = 0;  // Its table's hash is not the primary's.
+  // Its table's hash is not the primary's, or it is. Neither is set before they have been compared.
+  std::uint16_t disagrees = 0;
+  std::uint16_t agrees = 0;
 };
 
 // Up to repair::kMostRanges ranges follow.

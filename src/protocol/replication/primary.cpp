@@ -280,11 +280,15 @@ const char* Primary::diagnose(Instant now) const {
   if (quorum_.reached(&Standby::reached, kConfirmations) < now - 40 * context_.timers().election)
     return "its broadcasts do not arrive";
   if (sequencer_excused_ < now - context_.timers().sync_overdue) return "its sequencer does not answer";
-  std::size_t disagreeing = 0;
-  for (NodeId node = 0; node < kVoters; node++)
+  std::size_t disagreeing = 0, agreeing = 0;
+  for (NodeId node = 0; node < kVoters; node++) {
     disagreeing += quorum_[node].disagrees && is_active(node, now);
-  // Before the epoch opens, the standbys may lack the log that they need to elect one of their own.
-  if (open_ && disagreeing >= kConfirmations) context_.condemn_table("the standbys' tables differ from it");
+    agreeing += quorum_[node].agrees && is_active(node, now);
+  }
+  // Before the epoch opens, the standbys may lack the log that they need to elect one of their own. A table
+  // that a majority holds stays, or voters that are split three to two would depose every primary in turn.
+  if (open_ && disagreeing >= kConfirmations && agreeing < kConfirmations)
+    context_.condemn_table("the standbys' tables differ from it");
   return nullptr;
 }
 

@@ -20,6 +20,7 @@ void Quorum::on_confirm(Instant now, NodeId node, const Confirm& confirm, bool f
   standby.joined = true;
   standby.stamp = std::max(standby.stamp, confirm.stamp);
   standby.disagrees = confirm.disagrees;
+  standby.agrees = confirm.agrees;
 }
 
 void Quorum::reseat(Instant now, NodeId node, Incarnation incarnation, Position named_at) {

@@ -21,7 +21,7 @@ class Quorum {
     Instant reached;        // With a newer stamp, which shows that broadcasts reach it.
     freshness::Stamp seen;  // That stamp, joined or not.
     bool joined = false;
-    bool disagrees = false;
+    bool disagrees = false, agrees = false;
   };
 
   Quorum(NodeId primary, const log::Roster& roster, Instant now);
