@@ -61,8 +61,8 @@ struct Options {
   double reads = 1'000'000;
   double idle_writes = 0;
   double seconds = 5;
-  bool sudden = false;
   Duration silence{};
+  bool sudden = false;
   bool once = false;
   Via via = Via::local;
   bool ranges = false;

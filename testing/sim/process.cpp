@@ -165,7 +165,8 @@ void Process::turn() {
   desk_.show_decisions();
   check_snapshots();
   if (has_flipped_bit_) has_flipped_bit_ = !is_flip_overwritten();
-  if ((keeps_flipping &= peer_->table_is_whole())) flip_bit();
+  keeps_flipping &= peer_->table_is_whole();
+  if (keeps_flipping) flip_bit();
   if (const auto faults = peer_->counters().clock_faults; std::exchange(clock_faults_, faults) != faults)
     cluster_.clock_faults.on_noticed(node);
   if (machine_.is_stranger) {

@@ -15,7 +15,7 @@ constexpr double kLeastBytesPerSecond = 16e6;
 // A slot in use costs a cache miss, so it counts for far more than its size.
 constexpr std::size_t kUsedSlotBytes = 128;
 
-// Short enough that the work between rests takes about a millisecond at 12 GB.
+// Short enough that the work between rests takes a few milliseconds at 12 GB.
 constexpr Duration kRest = 10ms;
 // Of the time that the thread did not run.
 constexpr Duration kMostMadeUp = 500ms;

@@ -189,7 +189,8 @@ void Table::prefetch_cell(std::uint64_t offset, Heap::SizeClass size_class) cons
 // Gives up the last cell of a class, whose entry moves into a hole. It is checked on the way, since it may
 // move out of the scrubber's path.
 void Table::close_hole(Heap::SizeClass size_class, Sequence by) {
-  if ((damaged_ |= heap_.height(size_class) == 0)) return;
+  damaged_ |= heap_.height(size_class) == 0;
+  if (damaged_) return;
   ++compactions_;
   memory_.header().compacted.store(by.value, std::memory_order_relaxed);
   fence<std::memory_order_release>();

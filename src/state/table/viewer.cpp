@@ -12,7 +12,7 @@ namespace {
 constexpr std::size_t kKeysAtOnce = 48;
 
 Range as_range(std::string_view key) { return {key}; }
-const Range& as_range(const Range& range) { return range; }
+Range as_range(const Range& range) { return range; }
 
 // `size` is a multiple of a block, and not 0. A field or two takes no call and no branch on its size.
 [[gnu::always_inline]] inline void copy_blocks(std::byte* to, const std::byte* from, std::size_t size) {
@@ -100,7 +100,7 @@ template <class Part>
   if (parts.size() > kMaxReadKeys) return;
   Wanted* wanted = wanted_.data() + wanted_count_;
   for (const Part& part : parts) {
-    const Range& range = as_range(part);
+    const Range range = as_range(part);
     if (range.key.size() > kMaxKeyBytes) [[unlikely]] {
       tried.invalid = "key_too_long";
       return;
