@@ -9,7 +9,8 @@ other times. The silence is now `failover`, and everything after the first candi
 
 **Standing in turn** replaces the random spread for the first try. My first order was simply the nodes after the old primary.
 The simulator found a livelock: with two tables differing from three, each new primary was condemned and reloaded from the next,
-in a cycle that random candidates had always broken. Each epoch now draws the order.
+for ever. I blamed the fixed order and let each epoch draw its own. That was a wrong guess, which only moved the failure to
+another seed: the cause was that two disagreeing standbys could condemn a primary that two others agreed with.
 
 **A fixed 5 ms was too eager on a crowded machine.** With a load average of about 70 on 32 cores, eight freezes drew six extra
 elections, and one benchmark lost its primary before its event began. Standbys now wait for twice the longest recent silence.
