@@ -128,6 +128,7 @@ void Process::hand_over(std::optional<NodeId> to) {
 
 void Process::turn_or_exit() try { turn(); } catch (const Error& error) {
   if (table_.capacity() == cluster_.scenario.capacity * scale_of_settings(cluster_)) throw;
+  desk_.show_decisions();  // A primary may have sent writes in this last turn.
   world_.note("node {}: {}", node, error.what());
   cluster_.kill(machine_, 100us);
 }
