@@ -36,6 +36,7 @@ class Oracle {
   void on_elected(NodeId node, const log::RecordHeader& opening);
   // Returns the last version of the epoch's primary, with the write if it took a number.
   Version& on_decided(Epoch epoch, const Write& write, const writes::Outcome& outcome);
+  bool has_had_primary(Epoch epoch) const { return reigns_.contains(epoch); }
   static void on_held(NodeId voter, Version& version);
   static void on_synced(NodeId voter, Version& version);
   // Some table holds it.

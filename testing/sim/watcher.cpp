@@ -81,7 +81,9 @@ void Watcher::check_stranger(NodeId node, const replication::Peer& peer, Instant
 void Watcher::follow_role(const replication::Peer& peer) {
   const replication::Log& log = peer.log();
   const log::Point& end = log.end();
-  if (peer.is_primary() && led_ != epoch_) {
+  // A candidate may win, log its opening and step down within one turn.
+  const bool has_won = requested_votes_ == epoch_ && end.epoch == epoch_ && !oracle_.has_had_primary(epoch_);
+  if ((peer.is_primary() || has_won) && led_ != epoch_) {
     led_ = epoch_;
     roster_ = end.roster;
     const Position start = end.history.entries().back().position;
