@@ -27,8 +27,9 @@ constexpr double kFloor = 250e3;
 // Small writes on idle connections may pass the pace, by half of what the headroom leaves.
 constexpr double kReserve = (1 - kHeadroom) / 2;
 constexpr std::uint64_t kSmallWrite = 4096;
-// On links that are overrun, repairs may take this share of the pace.
-constexpr double kRepairShare = 0.5;
+// On links that are overrun, repairs may take this share of the pace. Replicas that are more than a buffer
+// behind need every write again as a repair, so with half or less they would never gain.
+constexpr double kRepairShare = 0.7;
 // Frames are spaced by this many times what they wait for replicas, which leaves those a third of their time.
 constexpr double kSpacing = 1.5;
 // The share of itself that the gap between frames keeps in a round, unless replicas ask for it again.
