@@ -39,7 +39,32 @@ I had expected stages to win this table clearly, and they do not. Deciding rises
 that it reads were last written by the other core. What stages gain is that sealing, sending, confirmations and answers run beside deciding,
 where the other design adds them to its one thread.
 
-Stages were kept: the table never holds an uncommitted write, so readers, snapshots and stepping down needed no change.
+The one comparison on a cluster settled nothing. With 16 replicas, stages held 0.51 to 1.23 million trading writes a second, the same code without its
+thread 0.63 and 0.85, and deciding in place 0.72 and 0.78. Those runs were probably [limited by their logs](trading-workload.md#a-trap-logs-in-memory).
+So stages were kept for safety, and not for a measured lead: the table never holds an uncommitted write, and readers, snapshots and
+stepping down needed no change.
+
+## On a cluster
+
+`SECONDS_EACH=3 benchmarks/targets sixteen ceilings`, with 16 replicas on a quiet 32-core EPYC (family 25, model 1), and seeds 1, 2 and 3. The old side is efae236,
+which is 0.3.0's hot path with the trading workload. The new side is 74b1f51, so it also has the new table and flow control. The figures are millions
+of writes a second. No run held what it was offered, so `send_to_serve` was 0.5 to 2.1 s at the median. No answer was wrong.
+
+| Offered | Old | New | Target |
+|---|---|---|---|
+| `trading` at 1.5, logs on disk | 0.81, 0.93, 1.13 | 1.07, 1.05, 1.16 | 1.5 |
+| `trading` at 3, logs in memory | 0.80 (one run) | 1.01, 1.12, 1.17 | 3 |
+| The same with 70% on one account | | 1.00, 0.95, 1.17 | 3 |
+| Ten adds at 2 | | 0.57, 0.50, 0.63 | 2 |
+| Creating and removing keys, in changes | | 1.27, 1.04, 1.24 | 6 |
+| `fields` at 10 | | 4.30, failed, 4.54 | 10 |
+
+The failed run was answered `UNKNOWN`, and two other runs had a needless election.
+
+Every target is missed, and the gain is far smaller than the stages' own times predict. These runs were not profiled, so their limit is not known. The median of
+`apply_to_serve` for `trading` rose from 9–33 µs to 23–160 µs, which suggests that the replicas now trail the primary and that flow control sets the rate.
+In a profile on a busy machine at 1.3 million writes a second, a standby's thread was about 90% busy and the sequencer 70%.
+Each plain replica also shares its core with a switch thread. What lies behind p99.9 was not traced.
 
 ## Each change's own gain
 
