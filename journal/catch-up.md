@@ -76,6 +76,15 @@ and a replica has little time to spare. The trials of about 3 s were not traced.
 In the failed run the replicas started sixty log transfers, which share two cores with the voters' logs. The rewrite had dropped the rule that a running transfer
 gives way to the broadcast once the primary says that many are behind. It is back, but that run has not been repeated.
 
+## A crowd behind one slow link
+
+Twelve replicas share a link of 4 MB/s, under 1.8 MB/s of writes, and are paused for 4 s. Once the primary held that much in memory they were repaired by
+broadcast, and never came back. They were further behind than their own buffers reach, so each write crossed the link twice, and repairs had half of the
+pace: exactly the rate of the writes. With 70% of it, 22 of 23 runs recovered within about 6 s. One did not end within 100 s, left no logs, and did not recur.
+
+After a pause of 12 s the primary no longer holds the bytes, and twelve log transfers share the link. In two runs they gained, but had not finished after
+30 s, and writers were held at the floor of the pace meanwhile. Transfers that take turns would do better there.
+
 ## Backups
 
 A backup hears no broadcast, and any consistent copy to a slow destination must be held somewhere on the fast side. Keeping old values would cost the node's
