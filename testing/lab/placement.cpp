@@ -74,11 +74,11 @@ Shares share_out(std::size_t voters, std::size_t plain, const CoreOptions& optio
   if (shares.voter_workers > 0) use(voters + shares.voter_workers);
   const std::size_t sharing = shares.voter_workers > 0 ? plain : voters + plain;
 
-  // The fullest core sets the lag, so a second client core and a fourth spare one are given up if that is
-  // enough to relieve it. The voters' second worker is not: one alone saturates at 40,000 frames a second.
+  // The fullest core sets the lag, so a second client core and a second worker for the voters are given up if
+  // that is enough to relieve it. The last spare core is not: the system's own threads need one that is idle.
   std::vector<std::size_t*> givers;
   if (!options.client_threads && shares.clients > 1) givers.push_back(&shares.clients);
-  if (!options.spare && shares.spare > 3) givers.push_back(&shares.spare);
+  if (!options.voter_workers && shares.voter_workers > 1) givers.push_back(&shares.voter_workers);
   const std::size_t wanted = divide_up(sharing, kReplicasThatACoreKeepsUpWith);
   if (left + givers.size() >= wanted) {
     for (auto giver = givers.begin(); left < wanted; ++left) --**giver++;

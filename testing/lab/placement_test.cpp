@@ -63,18 +63,17 @@ TEST(Placement, ASmallMachineSleeps) {
 
 TEST(Placement, ALargeMachineGivesVotersTheirOwnCoresAndWorkers) {
   const Placement placement = place(first<NodeId>(65), {.cores = first<int>(32)});
-  EXPECT_THAT(placement.workers[0].nodes, ElementsAre(1, 3, 0));
-  EXPECT_THAT(placement.workers[1].nodes, ElementsAre(2, 4));
-  EXPECT_EQ(placement.spare_cores.size(), 3);
+  EXPECT_THAT(placement.workers[0].nodes, ElementsAre(1, 2, 3, 4, 0));
+  EXPECT_EQ(placement.spare_cores.size(), 4);
   for (NodeId voter = 0; voter < kVoters; ++voter) EXPECT_EQ(placement.nodes[voter].idle, Idle::spin);
-  for (const Placement::Worker& worker : std::span(placement.workers).subspan(2)) {
+  for (const Placement::Worker& worker : std::span(placement.workers).subspan(1)) {
     EXPECT_EQ(worker.nodes.size(), 3);
     for (const NodeId node : worker.nodes) EXPECT_EQ(placement.nodes[node].core, worker.seat.core);
   }
 }
 
 TEST(Placement, CatchUpTakesTheLogsCoreOnlyWhereItIsShortOfOthers) {
-  const Placement large = place(first<NodeId>(65), {.cores = first<int>(32), .spare = 4});
+  const Placement large = place(first<NodeId>(65), {.cores = first<int>(32)});
   EXPECT_THAT(large.log_cores, ElementsAre(0));
   EXPECT_THAT(large.background_cores, ElementsAre(3, 4));
   EXPECT_THAT(place(first<NodeId>(65), {.cores = first<int>(32), .spare = 3}).background_cores,
