@@ -48,16 +48,16 @@ class TradingDay::Draws {
  private:
   void draw_write() {
     const Mix& mix = shape_.mix;
-    double kind = random_.fraction() * (mix.fills + mix.marks + mix.records + mix.turnover);
-    const bool fill = (kind -= mix.fills) < 0;
+    const double kind = random_.fraction() * (mix.fills + mix.marks + mix.records + mix.turnover);
+    const bool fill = kind < mix.fills;
     const Verb add = fill && random_.chance(mix.rejected) ? Verb::rejected_add : Verb::add;
     if (random_.chance(shape_.hot_share)) name(lane_, add);
     if (fill) {
       for (const std::size_t keys = width(2, 3.9); drawn() < keys;)
         name(random_.chance(mix.very_hot) ? very_hot_account() : account(), add);
-    } else if ((kind -= mix.marks) < 0) {
+    } else if (kind < mix.fills + mix.marks) {
       for (const std::size_t keys = drawn() + width(1, 2.3); drawn() < keys;) name(account(), Verb::patch);
-    } else if ((kind -= mix.records) < 0) {
+    } else if (kind < mix.fills + mix.marks + mix.records) {
       for (const std::size_t keys = drawn() + width(1, 1); drawn() < keys;) name(account(), Verb::put);
     } else {
       for (const std::size_t keys = drawn() + width(1, 2.5); drawn() < keys;) turn_over();

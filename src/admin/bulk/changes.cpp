@@ -19,6 +19,7 @@ struct Book {
   writes::Applier applier;
 };
 
+// NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): its table is aligned.
 class Printer {
  public:
   Printer(const ChangesOptions& options, OutputFile& output) : options_(options), output_(output) {

@@ -8,6 +8,7 @@ namespace tidecast::transfer {
 
 // Writes the snapshot that a voter is loading to its disk, ready for Disk::install(), on a thread of its own.
 // These methods are for the node's thread, and never block. A failure shows in Disk::progress().
+// NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): its queue is aligned.
 class Saver {
  public:
   // Rings `progressed` when has_room() or finish() may have changed.

@@ -9,6 +9,7 @@
 namespace tidecast::node {
 
 // Decides writes on a core of its own. It polls while this node is primary, and otherwise sleeps.
+// NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): its queue is aligned.
 class SequencerThread {
  public:
   SequencerThread(writes::SequencerQueue& queue, const int& core, Idle idle)

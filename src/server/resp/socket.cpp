@@ -51,7 +51,7 @@ TlsContext::TlsContext(const std::filesystem::path& certificate, const std::file
     fail_tls("key", key);
   }
   STACK_OF(X509)* chain = nullptr;
-  SSL_CTX_get0_chain_certs(get(), &chain);
+  SSL_CTX_get0_chain_certs(get(), static_cast<void*>(&chain));
   for (int index = -1; index < std::max(sk_X509_num(chain), 0); ++index) {
     const X509* each = index < 0 ? SSL_CTX_get0_certificate(get()) : sk_X509_value(chain, index);
     valid_from_ = std::max(valid_from_, to_time(X509_get0_notBefore(each)));

@@ -12,7 +12,7 @@ namespace tidecast::snapshot {
 class Splicer {
  public:
   // `copy`, if set, gets the same snapshot with the records in place, which loads without a log.
-  Splicer(table::Table& table, Sink copy) : table_(table), copy_(std::move(copy)), loader_(table) {}
+  Splicer(table::Table& table, Sink copy) : copy_(std::move(copy)), loader_(table) {}
 
   // Loads the first part of `stream`, and returns its size. Zero if that part is not all there, or if records
   // are owed. This and replay() throw on damage, and if the log is not the writer's.
@@ -31,7 +31,6 @@ class Splicer {
   std::size_t take_preamble(Bytes stream);
   void load(const BlockReader::Block& block);
 
-  table::Table& table_;
   Sink copy_;
   Loader loader_;
   BlockReader reader_;

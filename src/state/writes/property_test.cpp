@@ -120,6 +120,7 @@ void expect_state(const table::Table& table, const Model& model) {
   }
 }
 
+// NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): its table is aligned.
 class History {
  public:
   explicit History(std::uint64_t seed)
@@ -195,6 +196,7 @@ class History {
 };
 
 // The same writes, decided on a thread of their own while this one applies those before them.
+// NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): its table is aligned.
 class ThreadedHistory {
  public:
   explicit ThreadedHistory(std::uint64_t seed) : random_(~seed), writer_(seed) {}
