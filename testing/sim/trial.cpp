@@ -70,17 +70,21 @@ void Trial::stop_writing() {
 }
 
 bool Trial::has_quorum() {
-  std::vector<const Process*> voters;
+  std::vector<Process*> voters;
   for (const Machine& machine : cluster.machines) {
     if (machine.node < kVoters && machine.process) voters.push_back(machine.process);
   }
-  const auto counts = [&](const Process* voter) {
+  const auto counts = [&](Process* voter) {
     const auto names_it = [&](const Process* other) {
       const replication::Log& log = other->peer().log();
       return log.end().roster[voter->node] == voter->incarnation || log.end().position == Position{};
     };
+    // Otherwise it is about to exit.
+    const auto fits = [&](const Process* other) {
+      return other->peer().log().end().capacity <= voter->table().capacity();
+    };
     return voter->peer().log().joined() && voter->peer().table_is_whole() && !voter->has_flipped_bit() &&
-           std::ranges::all_of(voters, names_it);
+           std::ranges::all_of(voters, names_it) && std::ranges::all_of(voters, fits);
   };
   return !cluster.has_stray_writes && std::ranges::count_if(voters, counts) > kVoters / 2;
 }
