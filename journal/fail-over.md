@@ -14,7 +14,6 @@ another seed: the cause was that two disagreeing standbys could condemn a primar
 
 **A fixed 5 ms was too eager on a crowded machine.** With a load average of about 70 on 32 cores, eight freezes drew six extra
 elections, and one benchmark lost its primary before its event began. Standbys now wait for twice the longest recent silence.
-This was not measured again.
 
 **Clients** poll `INFO` on one other node once the primary has been silent for 3 ms. A blocking command would need a thread for
 each waiting client, and a shorter timeout would abandon a primary that is only busy.
@@ -27,3 +26,16 @@ They show that the path works, and not how fast it is. 16 replicas, `trading`, m
 | `freeze` | 750,000 | 8 | 18, 84 | 24, 91 | 6 |
 | `freeze` | 300,000 | 7 | 12, 16 | 25, 34 | 0 |
 | `isolate` | 300,000 | 7 | 23, 55 | 46, 67 | 2 |
+
+**Why 5 ms is not the default.** On a quiet 32-core machine, calm `trading` runs of 13 s (200,000 keys, two runs each) had no
+needless election with either wait, and refusals differed no more than between runs:
+
+| Replicas, writes a second | Refused with 5 ms | With 25 ms |
+|---|---|---|
+| 16, 750,000 | 0.014%, 0.070% | 0.022%, 0.015% |
+| 64, 300,000 | 0.244%, 0.156% | 0.368%, 0.116% |
+
+But with 5 ms and the adaptive wait, one run that cut 60 replicas off for a second had five needless elections. Overload runs with
+logs in memory had two, and one ended with `UNKNOWN`. They were not traced, nor repeated with 25 ms, so the short wait is the
+suspect and not the proven cause. The gain was not shown either: `benchmarks/targets fail-over` outlasted its 140 s limit, since
+each killed voter needs about 4 s to catch up at 750,000 writes a second. So `failover` defaults to `election`.

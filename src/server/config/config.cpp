@@ -92,7 +92,7 @@ void read_metrics(Section section, Metrics& metrics) {
   section.reject_unknown();
 }
 
-void read_timers(Section section, Idle idle, replication::Timers& timers) {
+void read_timers(Section section, replication::Timers& timers) {
   int scale = 1;
   section.number("scale", scale, 1, 10'000);
   section.time("staleness", timers.staleness, "10us", "1h");
@@ -108,11 +108,10 @@ void read_timers(Section section, Idle idle, replication::Timers& timers) {
   read_scaled("repair_slot", timers.repair_slot, "1us");
   read_scaled("probe", timers.probe, "100us");
   read_scaled("election", timers.election, "1ms");
-  // A thread that sleeps can wake milliseconds late, and whoever sets `election` wants no earlier one.
-  // Otherwise an election is the quicker cure for a primary that has been silent for several times the
-  // staleness bound.
-  const bool is_quick = idle != Idle::sleep && !section.has("election");
-  timers.failover = is_quick ? std::max(timers.election / 5, 5 * timers.staleness) : timers.election;
+  // A shorter wait, such as 5 ms, ends a fail-over 20 ms sooner. It is off because loaded clusters then hold
+  // needless elections. Set it where voters poll on cores of their own and `stalls` stays at zero. See
+  // journal/fail-over.md.
+  timers.failover = timers.election;
   section.time("failover", timers.failover, "1ms", "1h");
   timers.failover = std::min(timers.failover, timers.election);
   read_scaled("sync_overdue", timers.sync_overdue, "1ms");
@@ -155,7 +154,7 @@ Config load(const std::filesystem::path& file) {
   read_storage(top.section("storage"), config.storage);
   read_catchup(top.section("catchup"), config.catchup);
   read_metrics(top.section("metrics"), config.metrics);
-  read_timers(top.section("timers"), config.idle, config.timers);
+  read_timers(top.section("timers"), config.timers);
   top.reject_unknown();
 
   for (const char* key : {"node", "interface", "key_file", "table"}) {

@@ -54,9 +54,9 @@ TEST_F(Settings, ScaleLeavesStalenessAndNamedTimersAlone) {
   EXPECT_EQ(timers.election, 4 * usual.election);
   EXPECT_EQ(timers.staleness, usual.staleness);
   EXPECT_EQ(timers.probe, 1s);
-  EXPECT_EQ(load_text("idle = 'spin'\n" + required).timers.failover, 5ms);
-  EXPECT_EQ(load_text("idle = 'sleep'\n" + required).timers.failover, usual.election);
-  EXPECT_EQ(load_text("idle = 'spin'\n" + required + "[timers]\nelection = '1s'\n").timers.failover, 1s);
+  EXPECT_EQ(timers.failover, timers.election);
+  EXPECT_EQ(load_text(required + "[timers]\nfailover = '5ms'\n").timers.failover, 5ms);
+  EXPECT_EQ(load_text(required + "[timers]\nfailover = '1s'\n").timers.failover, usual.election);
 }
 
 TEST_F(Settings, MistakesNameTheirLine) {
