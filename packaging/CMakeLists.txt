@@ -4,8 +4,18 @@ install(TARGETS lab-machine LIBRARY DESTINATION lib/tidecast)
 install(FILES tidecast.service run-tidecast.mount DESTINATION lib/systemd/system)
 install(FILES node.toml xdp.conf alerts.yml ${PROJECT_SOURCE_DIR}/tools/wireshark/tidecast.lua
   DESTINATION share/tidecast)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/tidecast)
-install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/tidecast)
+
+# The manual and what it links to keep the checkout's layout, so that the links work.
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS manual.txt)
+file(STRINGS manual.txt manual)
+foreach(part IN LISTS manual)
+  cmake_path(GET part PARENT_PATH parent)
+  if(IS_DIRECTORY ${PROJECT_SOURCE_DIR}/${part})
+    install(DIRECTORY ${PROJECT_SOURCE_DIR}/${part} DESTINATION share/doc/tidecast/${parent})
+  else()
+    install(FILES ${PROJECT_SOURCE_DIR}/${part} DESTINATION share/doc/tidecast/${parent})
+  endif()
+endforeach()
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "The Tidecast project")

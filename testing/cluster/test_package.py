@@ -12,6 +12,7 @@ import pytest
 
 from cluster import VOTERS
 from harness import NEEDS_ROOT, RELAXED, TIDECAST, eventually, sock_diag
+from markdown_links import broken_links
 from resp_client import Client
 
 NOBODY = 65534
@@ -39,9 +40,16 @@ def root():
 def test_it_holds_every_part_and_names_its_libraries(root):
     for part in ["include/tidecast/reader.hpp", "lib/**/libtidecast.a", "lib/**/tidecast-config.cmake",
                  "share/tidecast/tidecast.lua", "share/tidecast/alerts.yml",
-                 "share/doc/tidecast/reference/frames.md"]:
+                 "share/doc/tidecast/docs/reference/frames.md"]:
         assert list(root.glob(f"usr/{part}")), part
     assert re.search(r"(?m)^Depends: .*libssl3.*libxdp1", (root / "DEBIAN/control").read_text())
+
+
+def test_the_links_into_and_within_its_manual_work(root):
+    manual = root / "usr/share/doc/tidecast"
+    assert not broken_links(manual, manual.rglob("*.md"))
+    for file in [root / UNITS / "tidecast.service", root / "usr/share/tidecast/node.toml"]:
+        assert (root / re.search(r"usr/share/doc/\S+", file.read_text())[0]).is_file()
 
 
 def test_systemd_accepts_the_units(root, tmp_path):
@@ -54,7 +62,7 @@ def test_systemd_accepts_the_units(root, tmp_path):
 
 
 class Segment(ExitStack):
-    """Nodes set up as docs/guide/operations.md says, on a bridge in a network namespace of their own."""
+    """Nodes set up as docs/guide/deploy.md says, on a bridge in a network namespace of their own."""
 
     def __init__(self, root, link):
         super().__init__()
