@@ -1,0 +1,95 @@
+# The figures of release 0.4.0
+
+Each line is the output of `benchmarks/targets`: `w`, `c` and `r` are writes, changes and reads a second, lags are p50/p99/p99.9 in µs, and
+times of events are the median (worst) in ms. The machine was a 32-core AMD EPYC of family 25, which is slower than the one of
+[0.3.0's figures](figures-0.3.0.md).
+
+## Old against new
+
+"start" is efae236, which is 0.3.0's hot path with the `trading` workload added. "candidate" is 74b1f51. They ran in turn.
+
+    (start: without floors, and of ceilings only trading-3M; cut off at 95 s in runs 1 and 2. 48 GB of /dev/shm touched beforehand.) Lags p50/p99/p99.9 us.
+    == start 1
+    16 trading: w=0.81M c=2.35M r=0.35M send=1174405/1862271/1929294 apply=21/1442/19661 refused=5.149%
+    64 fields: w=1.50M c=1.50M r=0.99M send=336/2916/3703 apply=166/565/2556 refused=0.970%
+    64 fields+reads: w=0.84M c=0.84M r=1.23M send=1677722/3892314/4091266 apply=721420/3925869/4091133 refused=93.242%
+    Terminated
+    == candidate 1
+    16 trading: w=1.07M c=3.08M r=0.36M send=620757/1191182/1217025 apply=86/770/2294 refused=0.235%
+    16 floor: each=13/44/104
+    64 fields: w=0.36M c=0.36M r=1.00M send=1946157/2574785/2574785 apply=174/541/3342 refused=0.311%
+    64 fields+reads: w=0.44M c=0.44M r=13.56M send=1811939/2311271/2311271 apply=223/778/2851 refused=2.408%
+    64 trading: w=0.29M c=0.85M r=0.27M send=2080375/3355443/3456106 apply=150/438/5374 refused=0.341%
+    64 floor: each=25/87/123
+    16 trading-2M: w=0.99M c=2.86M r=0.26M send=1241514/2130706/2170275 apply=113/4325/5898 refused=0.164% needless_elections=1
+    16 trading-3M: w=1.01M c=2.93M r=0.30M send=1694499/2684355/2717909 apply=70/1278/3834 refused=0.378%
+    16 one-account: w=1.00M c=3.26M r=0.26M send=1711276/2717909/2751463 apply=116/2458/3834 refused=0.173%
+    16 ten-adds: w=0.57M c=5.60M r=0.34M send=1845494/2919236/3004948 apply=95/3178/8520 refused=1.154% needless_elections=1
+    16 turnover: w=0.13M c=1.27M r=0.08M send=2030043/3355443/3428348 apply=47/140509/494928 refused=3.486%
+    16 fields-10M: w=4.30M c=4.30M r=0.98M send=1375732/2281701/2311224 apply=172/5833/322961 refused=1.910%
+    == start 2
+    16 trading: w=0.93M c=2.67M r=0.36M send=880804/1543504/1593836 apply=11/154/369 refused=0.129%
+    64 fields: w=1.50M c=1.50M r=1.00M send=279/598/967 apply=137/332/475 refused=0.058%
+    64 fields+reads: w=0.88M c=0.88M r=3.33M send=1409286/3221225/3422552 apply=87032/3221225/3456106 refused=82.059%
+    Terminated
+    == candidate 2
+    16 trading: w=1.05M c=3.04M r=0.29M send=637534/1207960/1224737 apply=23/655/1212 refused=0.095%
+    16 floor: each=13/35/78
+    64 fields: w=0.52M c=0.52M r=1.00M send=1593836/2086303/2086303 apply=158/446/672 refused=0.045%
+    64 fields+reads: w=0.47M c=0.47M r=15.46M send=1778385/2209455/2209455 apply=193/639/1343 refused=1.239%
+    64 trading: w=0.30M c=0.85M r=0.27M send=2063598/3321889/3451313 apply=143/410/836 refused=0.156%
+    64 floor: each=24/75/112
+    16 trading-2M: w=0.97M c=2.80M r=0.28M send=1308623/2415919/2617246 apply=96/499122/788529 refused=0.068%
+    16 trading-3M: w=1.12M c=3.24M r=0.30M send=1610613/2550137/2597344 apply=77/3637/5308 refused=0.149%
+    16 one-account: w=0.95M c=3.09M r=0.29M send=1761608/2785018/2840312 apply=55/3146/4588 refused=0.101%
+    16 ten-adds: w=0.50M c=4.97M r=0.36M send=1929380/3087008/3154117 apply=58/3178/4850 refused=0.007%
+    16 turnover: w=0.10M c=1.04M r=0.10M send=2130706/3590324/3707030 apply=14/122/311 refused=0.060%
+    tidecast: the primary answered "UNKNOWN applied wholly or not at all: reconnect and send it again with the same ONCE", so some writes have no known outcome. Add --once to
+    16 fields-10M: FAILED
+    == start 3
+    16 trading: w=1.13M c=3.25M r=0.37M send=553648/973079/989856 apply=33/17039/115343 refused=0.838%
+    64 fields: w=1.50M c=1.50M r=1.00M send=283/754/3244 apply=129/315/1262 refused=0.124%
+    64 fields+reads: w=1.26M c=1.26M r=3.16M send=2617246/7985955/8254390 apply=2063598/7985955/8254390 refused=83.540%
+    64 trading: w=0.35M c=1.02M r=0.25M send=1979711/3388998/3489661 apply=356/1090519/1157628 refused=35.460%
+    16 trading-3M: w=0.80M c=2.30M r=0.40M send=1879048/2952790/3019899 apply=9/86/143 refused=0.000%
+    == candidate 3
+    16 trading: w=1.16M c=3.33M r=0.29M send=494928/847249/859554 apply=58/909/2654 refused=0.183%
+    16 floor: each=12/26/74
+    64 fields: w=0.86M c=0.86M r=1.00M send=1056965/1367240/1367240 apply=154/446/729 refused=0.079%
+    64 fields+reads: w=0.48M c=0.48M r=15.54M send=1744830/2153899/2153899 apply=190/688/1819 refused=2.114%
+    64 trading: w=0.31M c=0.89M r=0.33M send=2063598/3288334/3408887 apply=141/918/3932 refused=0.081%
+    64 floor: each=23/63/101
+    16 trading-2M: w=1.20M c=3.47M r=0.27M send=1015022/1811939/1827037 apply=160/5374/7799 refused=0.079%
+    16 trading-3M: w=1.17M c=3.38M r=0.31M send=1560281/2415919/2472045 apply=88/3604/5505 refused=0.058%
+    16 one-account: w=1.17M c=3.84M r=0.30M send=1560281/2449474/2483028 apply=115/3801/5308 refused=0.113%
+    16 ten-adds: w=0.63M c=6.29M r=0.30M send=1744830/2785018/2852127 apply=110/4063/5833 refused=0.060%
+    16 turnover: w=0.12M c=1.24M r=0.08M send=2046820/3355443/3422552 apply=72/307/762 refused=0.198%
+    16 fields-10M: w=4.54M c=4.54M r=0.98M send=1308623/2248147/2263345 apply=152/4719/7602 refused=0.146%
+
+## Recovery, networks, overload and reads
+
+These ran on bff494c, once each, with `timers.failover` at 5 ms unless a line says otherwise. The group `fail-over` gave no line in 140 s: at 750,000
+writes a second each killed voter takes about 4 s to catch up, so 20 tries outlasted the limit. `outliers` gave none in 55 s, for an unknown reason.
+
+    benchmarks/targets networks:
+    16 one-network: w=0.75M r=0.39M send=274/516/639 apply=30/92/145 ref=0.010%
+    16 two-networks: w=0.73M r=0.36M send=31719/134218/155189 apply=49/319/13763 ref=0.584%
+    16 one-of-two: w=0.75M r=0.37M send=369/19661/22807 apply=52/143/2523 ref=0.161%
+    benchmarks/targets catch-up (85 s limit; rejoin-all did not finish):
+    16 pause: serving=409.0(424.1) nacks=2.0(3.0) calm: w=0.75M send=303/631/1409 ref=0.182% during: w=0.75M send=287/557/852 ref=0.031%
+    64 cut-off: serving=4526.6(4526.6) nacks=69051 calm: w=0.29M send=174064/1778385/1787568 ref=0.132% during: w=0.23M send=1610613/4563403/5637145 ref=63.003% needless_elections=5
+    benchmarks/targets overload (45 s limit; 2.4M did not finish):
+    64 offered-600000: w=0.31M r=0.22M send=1728053/3019899/3052343 apply=135/438/4850 idle=504/1688/2048 ref=0.628%
+    64 offered-1200000: w=0.32M r=0.24M send=2617246/4563403/4664812 apply=135/401/1655 idle=803/1982/2539 ref=0.131%
+    Calm: lab up --memory 256MiB --set timers.failover=F; bench --workload trading --keys 200000 --reads 100000 --seconds 13. No needless election in any.
+    16 750000 5ms: w=0.75M send=213/508/688 apply=11/80/154 ref=0.014%
+    16 750000 25ms: w=0.75M send=221/475/705 apply=14/79/197 ref=0.022%
+    16 750000 25ms: w=0.75M send=193/455/737 apply=23/88/170 ref=0.015%
+    16 750000 5ms: w=0.75M send=252/582/975 apply=27/104/295 ref=0.070%
+    64 300000 5ms: w=0.30M send=17826/165675/178258 apply=127/401/3047 ref=0.244%
+    64 300000 25ms: w=0.27M send=805306/1409286/1426063 apply=141/463/5505 ref=0.368%
+    64 300000 25ms: w=0.30M send=138412/545260/569302 apply=128/406/934 ref=0.116%
+    64 300000 5ms: w=0.30M send=6160/257950/306184 apply=124/393/901 ref=0.156%
+    benchmarks/targets reads:
+    16 whole: w=1.50M r=23.70M send=131/868/6029 apply=47/199/397 ref=0.276%
+    16 ranges: w=1.50M r=39.07M send=117/336/860 apply=32/203/352 ref=0.038%
