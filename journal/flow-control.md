@@ -32,7 +32,7 @@ Lab figures in this section are single runs of 64 replicas on a machine that was
 | Leaving out that step's time but not its bytes | The first reports were up to twice too high. | Both are left out. |
 | A replica kept a shared core until its backlog was applied | Overload looked like a series of stalls: 3 to 6 reports a round with waits of 5 ms, while the pace rose. 25 to 35% of reads were refused. | It yields after every turn, and a report holds for four rounds. |
 | A cut to 85% and no more | In the simulator, a fourfold overload left 90% of nodes refusing for over 50 ms. | Half the pace until the backlog is drained. |
-| Repairs outside the pace | On slow links they filled the link alone, and the surge never cleared. | They get half of it once links are overrun. |
+| Repairs outside the pace | On slow links they filled the link alone, and the surge never cleared. | They get 70% of it once links are overrun. With half, replicas over a buffer behind never gained. |
 | No throttle for many gaps, as the ablation advised | On a tree of 65, 13,000 NACKs a second took half of the links. | One NACK in a hold-off, and a repair postpones later gaps' retries. |
 | Late meant a quarter of `staleness` always | With a 100 ms bound and 40 ms queues, every probe overflowed. | An eighth, under a loose bound. |
 | Rounds half as long on slow links | Worse: 55 to 66 transfers, against none. | Not taken. |
@@ -55,6 +55,21 @@ The readers made 9 to 12 million reads a second. Nearly every cut came from the 
 With 92% and a gentler drain, the simulator's slow cores refused 2% of reads, so the pace is 90%. The table of slow links was taken at 85%.
 
 On this machine, 1.5 million `fields` writes offered were held to 1.13 to 1.36 million, with 0.25 to 3.8% refused. That is the price of leaving room to catch up.
+
+### Near the replicas' limit
+
+On the same kind of machine, 1.5 million `fields` writes a second are 61 MB/s, and late replicas reported 55 to 70. Runs of 3 s, one lab a row:
+
+| Variant | Million writes/s | Refused, % |
+|---|---|---|
+| Defaults, on a noisy host | 1.12, 1.19, 1.16 | 1.9, 1.8, 1.1 |
+| Defaults, on a quiet host | 1.36, 1.39 | 0.07, 0.3 |
+| Late at 500 µs | 1.42, 1.46, 1.46 | 1.3, 1.2, 1.7 |
+| No pace | 1.50, 1.50 | 5.5, 1.9 |
+| No pace, and a replica keeps its core | 1.50, 1.50, 1.50 | 2.4, 0.9, 2.7 |
+
+The hot path of 0.3.0 held this load in a separate series, with 0.06 to 1% refused, so this is a regression. The pace explains the lower rate. It does not explain
+why more is refused without it, and that has not been profiled.
 
 ## Slow links
 
