@@ -93,3 +93,22 @@ writes a second each killed voter takes about 4 s to catch up, so 20 tries outla
     benchmarks/targets reads:
     16 whole: w=1.50M r=23.70M send=131/868/6029 apply=47/199/397 ref=0.276%
     16 ranges: w=1.50M r=39.07M send=117/336/860 apply=32/203/352 ref=0.038%
+
+## A regression at 64 replicas, and how much of it was the lab
+
+The old code held 1.5 million `fields` writes a second, and the candidate 0.36 to 0.86 million. The first guess was flow control's pace.
+But the lab had given up a spare core for a second switch thread at the voters, which put background threads on the logs' core. Then the scrub
+got a thread in each of the 65 nodes, about a core's worth in all. Slow acknowledgements cap one connection at 8,192 writes in flight. That
+account is inferred, but going back to 0.3.0's placement did give back most of the loss, so the voters have one switch thread again. All the 64-replica lines above ran with the bad placement.
+
+    defaults (vcpu_wait 11.8 s):            1.12 (1.87) 1.19 (1.80) 1.16 (1.08); writers wait for `replicas`; disks 0, table 0
+    --spare-cores 3 --voter-workers 2 (5.4): 0.40 (0.25) 0.51 (0.40) 0.42 (0.16)
+    pace off (3.1):                         first run ended UNKNOWN; 1.50 (5.50) 1.50 (1.89); send p50 323-360 us
+    late at 500 us (0.7):                   1.42 (1.26) 1.46 (1.16) 1.46 (1.66); node 0 stopped being primary
+    pace off, replica keeps its core (0.8): 1.50 (2.37) 1.50 (0.94) 1.50 (2.68); send p50 294-315 us; node 0 stopped being primary
+    defaults (0.5):                         1.36 (0.07) 1.39 (0.32); trading 1.5M offered, 300k keys: 0.31 (0.13), idle write p50/p99 475/2064 us
+    Late replicas report 55-70 MB/s; 1.5M fields/s is 61 MB/s. No wrong answers in the completed runs.
+
+
+The rest is the pace. These cores take 55 to 70 MB/s of log and the load is 61, so a tenth of headroom does not fit. Without the pace the
+rate is held, but with more refusals than 0.3.0 had. A longer threshold of lateness did not hold it either. No fix was found.
