@@ -93,7 +93,7 @@ def test_recover_starts_again_from_a_survivor_that_lacks_writes(lab, tmp_path):
     assert_cluster_holds(lab, 99, lost=later[0])
 
 
-# Each archive names its state by the hash of format 1. These are the same states by the hash of format 2.
+# Archives before 0.4 name their state by the hash of format 1. These are the same states by the hash of format 2.
 FORMAT_2_HASHES = {"045fcbf6d56bb8f5": "3175f777dbeae525",
                    "648a221f88e13e0a": "2cd01d40ec798b52",
                    "c736112211f1e4a7": "066effa0bec7b402"}
@@ -105,9 +105,10 @@ def test_files_written_by_an_earlier_release_open_whole(lab, tmp_path, release):
     From 0.2 on, the checkpoint omits the writes made during its scan, which only the log holds."""
     shutil.unpack_archive(Path(__file__).parent / "data" / f"written-by-{release}.tar.gz", tmp_path)
     expected = json.loads((tmp_path / "expected.json").read_text())
+    state_hash = expected["hash"] if release == "0.4" else FORMAT_2_HASHES[expected["hash"]]
     assert f"write {expected['sequence']} in" in tidecast("inspect", tmp_path / "folder").stdout
     tidecast("restore", tmp_path / "backup", "--data", tmp_path / "restored", "--log", tmp_path / "folder")
-    assert FORMAT_2_HASHES[expected["hash"]] in tidecast("inspect", tmp_path / "restored").stdout
+    assert state_hash in tidecast("inspect", tmp_path / "restored").stdout
 
     folders = lose_voters(lab, tmp_path / "old")
     for folder in folders:
