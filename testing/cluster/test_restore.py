@@ -93,7 +93,8 @@ def test_recover_starts_again_from_a_survivor_that_lacks_writes(lab, tmp_path):
     assert_cluster_holds(lab, 99, lost=later[0])
 
 
-# Archives before 0.4 name their state by the hash of format 1. These are the same states by the hash of format 2.
+# Archives before 0.4 name their state by the hash of format 1. These are the same states
+# by the hash of format 2.
 FORMAT_2_HASHES = {"045fcbf6d56bb8f5": "3175f777dbeae525",
                    "648a221f88e13e0a": "2cd01d40ec798b52",
                    "c736112211f1e4a7": "066effa0bec7b402"}
