@@ -112,3 +112,18 @@ account is inferred, but going back to 0.3.0's placement did give back most of t
 
 The rest is the pace. These cores take 55 to 70 MB/s of log and the load is 61, so a tenth of headroom does not fit. Without the pace the
 rate is held, but with more refusals than 0.3.0 had. A longer threshold of lateness did not hold it either. No fix was found.
+
+## Refusals in an idle lab that sleeps
+
+The README's example drew `STALE silent` on a fresh clone. The first guess was load from other programs, and it was
+wrong: the refusals stayed on an idle machine. Each run below starts a lab of 8 replicas with `--idle sleep`, makes
+one write, and sends 200 reads to one replica, each from a new `redis-cli`. The versions alternated.
+
+| Version | Refused, of 200 |
+|---|---|
+| 0.3.0 | 0, 4, 7 |
+| 0.4.0 | 19, 41, 60 |
+
+Other runs of 0.4.0 refused 9% to 70%. With polling, none of 600 reads was refused, and none of 600 with sleeping and
+a 20 ms bound. The defaults of the heartbeat and the bound are the same in both versions. The cause is not traced.
+The README's example now sets the longer bound, which avoids the fault and does not mend it.
