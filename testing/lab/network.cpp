@@ -83,7 +83,7 @@ std::string Network::catchup_host(NodeId node) const {
 }
 
 std::string Network::hub_script(Fabric fabric) const {
-  std::string script = fmt::format("link set lo up\naddress add {}/32 dev lo\n", hub_host());
+  std::string script = "link set lo up\n";
   const auto add = [&]<class... Args>(fmt::format_string<Args...> format, Args&&... args) {
     script += fmt::format(format, std::forward<Args>(args)...) + '\n';
   };
@@ -105,6 +105,8 @@ std::string Network::hub_script(Fabric fabric) const {
     add("link add name {0} mtu {1} type veth peer name catchup{3} mtu {1} netns {2}", route, kCatchupMtu,
         place, side_);
     script += bring_up(route);
+    // A namespace inherits the host's arp_ignore, under which a link answers only for its own addresses.
+    add("address add {}/32 dev {}", hub_host(), route);
     add("route add {}/32 dev {}", catchup_host(node), route);
   }
   return script;
