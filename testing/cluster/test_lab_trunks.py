@@ -43,7 +43,7 @@ class Machine:
 
     def limit(self, bytes_per_second):
         """Frames and catch-up connections then reach it through one queue, which drops what does not fit."""
-        self.network.run("tc", "qdisc", "add", "dev", self.port, "root", "tbf",
+        self.network.run("tc", "qdisc", "replace", "dev", self.port, "root", "tbf",
                          "rate", f"{bytes_per_second}bps", "burst", "64kb", "latency", "40ms")
 
     def drops(self):
@@ -175,6 +175,8 @@ def test_the_recorder_follows_the_primary_to_another_machine(machines, open_labs
 
 # About 2 MB/s, so that an outage spans twice the retransmit buffer.
 WRITES, OUTAGE = 4000, 4
+# In bytes a second: the link of the plain replicas, and one that even the lowest pace overruns.
+SLOW, TOO_SLOW = 4_000_000, 100_000
 
 
 @pytest.fixture
@@ -182,7 +184,7 @@ def writer(machines, start_labs):
     """Writes to 12 plain replicas behind a link of twice that rate. After a stall, it makes up the time."""
     first, middle, last = start_labs("0", "1-4", "5-16", settings={**SMALL_BUFFER, **STEADY})
     middle.limit(10_000_000)
-    last.limit(4_000_000)
+    last.limit(SLOW)
     command = [*first.enter, TIDECAST, "bench", "--server", first.lab.address(0), "--workload", "records",
                "--keys", 1000, "--writes", WRITES, "--reads", 0, "--seconds", 600]
     with subprocess.Popen([str(word) for word in command], stdout=subprocess.DEVNULL) as process:
@@ -196,14 +198,18 @@ def writer(machines, start_labs):
 
 def test_replicas_behind_a_slow_link_recover_from_a_backlog_while_writes_go_on(machines, writer):
     first, _, last = machines
-    drops = last.drops()
     writer.send_signal(signal.SIGSTOP)
     stalled, before = time.monotonic(), first.applied(0)
     time.sleep(OUTAGE)
     writer.send_signal(signal.SIGCONT)
+    eventually(lambda: first.applied(0) - before > WRITES / 2)
+    # A pace that the primary has learnt earlier can keep the backlog from ever filling the link's queue.
+    drops = last.drops()
+    last.limit(TOO_SLOW)
+    eventually(lambda: last.drops() > drops)
+    last.limit(SLOW)
     eventually(lambda: first.applied(0) - before > WRITES * (time.monotonic() - stalled - 0.5), timeout=30)
     eventually(last.is_serving, timeout=30)
-    assert last.drops() > drops
     assert all("snapshot_catchups:0" in last.call(node, "INFO") for node in range(5, 17))
 
 
