@@ -117,7 +117,8 @@ std::string Network::node_script(NodeId node) const {
   if (is_trunked_) return frames;
   return frames + bring_up(fmt::format("catchup{}", side_)) +
          fmt::format(
-             "link set lo up\naddress add {0} peer {1} dev catchup{2}\nroute add 10.{3}.0.0/16 via {1}\n",
+             "link set lo up\naddress add {0}/32 dev catchup{2}\nroute add {1} dev catchup{2}\n"
+             "route add 10.{3}.0.0/16 via {1}\n",
              catchup_host(node), hub_host(), side_, side_ + 1);
 }
 
