@@ -1,4 +1,5 @@
 """A lab as the failure scenarios see it: cheap questions to many nodes, and both ways to read."""
+import mmap
 import socket
 import subprocess
 import time
@@ -99,6 +100,13 @@ class Cluster:
         """Whether the node refuses a read by both ways."""
         with self.reader(node, "resp") as remote, self.reader(node, "local") as local:
             return all(isinstance(reader.read("any"), ReplyError) for reader in (remote, local))
+
+    def damage(self, node, text):
+        """Flips a bit of that text in the node's table."""
+        with open(self.entries[node]["table"], "r+b") as file, mmap.mmap(file.fileno(), 0) as table:
+            offset = table.find(text)
+            assert offset >= 0
+            table[offset] ^= 1
 
     def outlast_the_bound(self):
         """Afterwards, a read that lacks a write acknowledged before is stale."""

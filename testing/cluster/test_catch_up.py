@@ -1,5 +1,4 @@
 """A replica that is too far behind for repair gets back by a standby's log or a peer's snapshot."""
-import mmap
 import os
 import re
 from pathlib import Path
@@ -234,20 +233,13 @@ def test_60_empty_replicas_start_at_once_and_become_donors(start_lab):
     assert cluster.total("snapshots_given", cluster.replicas) > 0
 
 
-def damage(cluster, node, text):
-    with open(cluster.entries[node]["table"], "r+b") as file, mmap.mmap(file.fileno(), 0) as table:
-        offset = table.find(text)
-        assert offset >= 0
-        table[offset] ^= 1
-
-
 @pytest.mark.parametrize("node", [5, 2, 0], ids=["replica", "standby", "primary"])
 def test_a_node_with_a_damaged_table_stops_serving_and_reloads(start_lab, node):
     cluster = Cluster(start_lab(6, memory="8MiB", settings={"catchup.bytes_per_second": "2MiB"}))
     fill(cluster, 2 * MIB)
     cluster.lab.converge(cluster.call(0, "PUT", "limit", "one million"))
     with Load(cluster, via="local") as load:
-        damage(cluster, node, b"one million")
+        cluster.damage(node, b"one million")
         eventually(lambda: catch_ups(cluster, node)["snapshot"])
         load.await_reads()
     assert cluster.lab.read(node, "limit")[1] == b"one million"

@@ -1,6 +1,7 @@
 """Machines that are half broken. The primary gives way to a healthier voter, and frames fit the path."""
 import json
 import os
+import signal
 import time
 
 import pytest
@@ -53,11 +54,15 @@ def test_frames_fit_what_the_path_carries(cluster, narrow):
 
 @pytest.mark.parametrize("faults, reason", [
     ([("disk", 0, "--sync-delay", "400ms")], "disk is slow"),
-    ([("fault", "--from", 0, "--drop", 0.3), ("fault", "--to", 0, "--drop", 0.3)], "frames arrive better"),
+    ([("fault", "--from", 0, "--drop", 0.3), ("fault", "--to", 0, "--drop", 0.3)],
+     "link to the other nodes is better"),
     ([("fault", "--from", 0, "--to", "replicas", "--drop", 1),
-      ("fault", "--from", "replicas", "--to", 0, "--drop", 1)], "frames arrive better"),
+      ("fault", "--from", "replicas", "--to", 0, "--drop", 1)], "link to the other nodes is better"),
+    ([("fault", "--from", "replicas", "--to", 0, "--drop", 1)], "link to the other nodes is better"),
+    ([("fault", "--to", 0, "--drop", 0.7)], "commits are late"),
     ([("clock", 0, "--slow", 0.2)], "clock disagrees")],
-    ids=["slow-disk", "lossy-link", "no-replica", "drifting-clock"])
+    ids=["slow-disk", "lossy-link", "no-replica", "hears-no-replica", "lossy-receiver",
+         "drifting-clock"])
 def test_an_ailing_primary_gives_way_once(cluster, faults, reason):
     with Load(cluster, rate=200) as load:
         for fault in faults:
@@ -70,6 +75,23 @@ def test_an_ailing_primary_gives_way_once(cluster, faults, reason):
         cluster.run("heal")
         cluster.run("disk", 0, "--sync-delay", 0)
         cluster.run("clock", 0, "--reset")
+
+
+def test_a_primary_that_is_short_of_cpu_gives_way(start_lab):
+    # Its stalls are far too short for an election, and far too long for the bound.
+    settings = {**BRISK, "timers.staleness": "20ms", "timers.election": "300ms"}
+    cluster = Cluster(start_lab(5, settings=settings))
+    pid = cluster.lab.node(0)["pid"]
+
+    def starve():
+        os.kill(pid, signal.SIGSTOP)
+        time.sleep(0.07)
+        os.kill(pid, signal.SIGCONT)
+        return "commits are late" in cluster.lab.log(0)
+
+    eventually(starve)
+    assert cluster.call(cluster.await_primary(VOTERS[1:]), "PUT", "limit", "set")
+    assert "Node 0: late in reaching" in warnings(cluster)
 
 
 def test_nobody_gives_way_when_all_voters_are_equally_bad_but_status_warns(cluster):
@@ -132,3 +154,23 @@ def test_a_reloading_voter_keeps_its_seat_while_another_is_dead(start_lab):
     cluster.run("heal")
     assert cluster.call(cluster.await_primary([cut_off, last]), "PUT", "limit", "set")
     cluster.await_serving([reloading])
+
+
+def test_three_voters_without_tables_reload_them_from_disk_and_keep_their_seats(start_lab):
+    cluster = Cluster(start_lab(4, settings={**SMALL_LOG, "timers.scale": 4}))
+    for number in range(30):
+        cluster.call(cluster.await_primary(), "PUT", f"ballast:{number % 3}", os.urandom(200_000))
+    eventually(lambda: all(cluster.counts("checkpoints").values()))
+    cluster.lab.converge(cluster.call(cluster.await_primary(), "PUT", "limit", "one million"))
+    left = [0, 1, 2]
+    cluster.run("kill", "3-4")
+    cluster.run("fault", "--drop", 1)
+    for voter in left:
+        eventually(lambda: not cluster.info(voter)["primary"])
+    for voter in left:
+        cluster.damage(voter, b"one million")
+        eventually(lambda: cluster.info(voter)["hash_mismatches"])
+    cluster.run("heal")
+    assert cluster.call(cluster.await_primary(left), "PUT", "other", "set")
+    assert all(cluster.lab.read(voter, "limit")[1] == b"one million" for voter in left)
+    assert any("from this node's disk" in cluster.lab.log(voter) for voter in left)

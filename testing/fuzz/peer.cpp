@@ -102,7 +102,7 @@ class Voter final : Host {
   void complete(Report& /*report*/) override {}
   std::int64_t unix_ns() override { return 0; }
   void note(Level /*level*/, std::string_view /*text*/) override {}
-  void restart() override {}
+  void reload_table(Position /*to*/) override { fail("there is no disk"); }
 
   NodeId node_;
   Instant now_{1000s};

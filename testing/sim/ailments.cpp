@@ -16,6 +16,12 @@ bool afflict(Cluster& cluster, Event ailment, Process& process, Duration length)
       drive->slow_until(cluster.world.now() + length, dice.spread(least, 4 * least));
     return process.drive() != nullptr;
   }
+  if (ailment == Event::short_of_cpu) {
+    Machine& machine = process.machine();
+    machine.shares_core_until = cluster.world.now() + length;
+    machine.slice = dice.between(2 * scenario.timers.staleness, 3 * scenario.timers.staleness);
+    return true;
+  }
   if (ailment == Event::narrow_path) {
     // What it sends, what it receives, or the whole switch.
     if (dice.chance(0.5)) std::swap(rule.from, rule.to);
@@ -24,10 +30,14 @@ bool afflict(Cluster& cluster, Event ailment, Process& process, Duration length)
     if (rule.mtu >= scenario.mtu) return false;
   } else if (ailment == Event::lossy_sender) {
     rule.drop = 0.15 + 0.4 * dice.fraction();
+  } else if (ailment == Event::lossy_receiver) {
+    std::swap(rule.from, rule.to);
+    rule.drop = 0.65 + 0.3 * dice.fraction();
   } else {
     if (process.node >= kVoters || scenario.nodes == kVoters) return false;
     rule.to = ~fault::voters();
     rule.drop = 1;
+    if (ailment == Event::deaf_to_replicas) std::swap(rule.from, rule.to);
   }
   cluster.network.impose(rule, length);
   return true;

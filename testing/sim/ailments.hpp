@@ -5,8 +5,9 @@
 namespace tidecast::sim {
 
 // Faults that leave a machine half working: its heartbeats arrive, but writes or reads suffer.
-inline constexpr std::array kAilments{Event::slow_disk, Event::narrow_path, Event::lossy_sender,
-                                      Event::unheard_by_replicas};
+inline constexpr std::array kAilments{
+    Event::slow_disk,        Event::narrow_path,    Event::lossy_sender, Event::unheard_by_replicas,
+    Event::deaf_to_replicas, Event::lossy_receiver, Event::short_of_cpu};
 
 // False if it does not apply to this process.
 bool afflict(Cluster& cluster, Event ailment, Process& process, Duration length);

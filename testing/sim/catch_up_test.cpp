@@ -123,7 +123,7 @@ TEST_F(Directed, AVoterWithoutATableMakesRoomForTheOpening) {
   ASSERT_GT(log(1).end().position, log(2).window().to);
   cluster().network.heal();
   run_until([&] { return count(Event::reload) == 1; });
-  EXPECT_EQ(count(Event::restart_for_table), 0U);
+  EXPECT_EQ(count(Event::table_from_disk), 0U);
   EXPECT_EQ(log(2).applied().epoch, Epoch{2});
 }
 

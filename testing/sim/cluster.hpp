@@ -17,6 +17,16 @@ struct Machine {
   bool is_stranger = false;    // Its folder is of another history, which the oracle does not know.
   bool is_retired = false;
   double slowdown = 1;  // Of its processor.
+  // Until then, another program has its core for every other slice of time.
+  Instant shares_core_until{};
+  Duration slice{};
+
+  // When it can run, at `time` or later.
+  Instant next_slice(Instant time) const {
+    if (time >= shares_core_until) return time;
+    const auto number = time.time_since_epoch() / slice;
+    return number % 2 == 0 ? time : Instant((number + 1) * slice);
+  }
 };
 
 // Every machine, and all that they share.

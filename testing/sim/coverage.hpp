@@ -15,14 +15,14 @@ namespace tidecast::sim {
   X(full_disk) X(hung_disk) X(stray_write) X(bit_flip) \
   X(partition) X(one_way_partition) X(cut_links) X(tangle) X(loss) X(reordering) X(delay) X(burst) X(replay) \
   X(broken_transfer) X(stalled_transfer) X(held_clock) X(clock_jump) X(clock_drift) \
-  X(slow_disk) X(narrow_path) X(lossy_sender) X(unheard_by_replicas)
+  X(slow_disk) X(narrow_path) X(lossy_sender) X(unheard_by_replicas) X(deaf_to_replicas) X(lossy_receiver) X(short_of_cpu)
 // Faults are aimed at these.
 #define TIDECAST_SIM_MOMENTS(X) \
   X(pre_vote) X(candidacy) X(vote) X(majority_election) X(all_five_election) X(take_over) X(step_down) X(seating) X(join) \
   X(unseating) X(truncation) X(log_fetch) X(snapshot_fetch) X(reload) X(checkpoint)
 #define TIDECAST_SIM_OUTCOMES(X) \
   X(span) X(discarded_commit) X(history_overflow) X(log_gone) X(failed_transfer) X(torn_write) \
-  X(recovery_from_checkpoint) X(kept_table) X(restart_for_table) X(hash_mismatch) X(old_epoch_frame) X(ring_overrun) \
+  X(recovery_from_checkpoint) X(kept_table) X(table_from_disk) X(hash_mismatch) X(old_epoch_frame) X(ring_overrun) \
   X(clock_fault_noticed) X(lasting_ailment) X(repair_frame) X(acknowledged_write) X(failed_guard) X(repeated_once) X(unknown_write) \
   X(served_read) X(stale_read) X(behind_read) X(discarded_read) X(progress_with_voters_down) X(turn)
 // clang-format on

@@ -133,10 +133,10 @@ TEST_F(Directed, AVoterWithoutATableHelpsToOpenAnEpoch) {
   cluster().network.heal();
   trial->await_answers();
   EXPECT_EQ(count(Event::reload), 1U);
-  EXPECT_EQ(count(Event::restart_for_table), 0U);
+  EXPECT_EQ(count(Event::table_from_disk), 0U);
 }
 
-TEST_F(Directed, VotersWithoutTablesStartAgainWhenNoneCanLead) {
+TEST_F(Directed, VotersWithoutTablesUseTheirDisksWhenNoneCanLead) {
   start();
   // With an empty log node 0 would stand, and no other does.
   process(0).hand_over(1);
@@ -146,7 +146,7 @@ TEST_F(Directed, VotersWithoutTablesStartAgainWhenNoneCanLead) {
   for (const NodeId voter : {0, 2, 3, 4}) damage(voter);
   run(5);
   trial->settle();
-  EXPECT_GT(count(Event::restart_for_table), 0U);
+  EXPECT_GT(count(Event::table_from_disk), 0U);
 }
 
 TEST_F(Directed, ThePrimaryGivesASnapshotWhenNoStandbyHasATable) {
@@ -211,9 +211,10 @@ TEST_F(Directed, AVoterRefusesASnapshotOfALostHistory) {
 
 TEST_F(Directed, AVoterTakesNoSnapshotThatIsShorterThanWhatItHasConfirmed) {
   start();
-  damage(2);
   impose(fault::Rule{nodes({1, 3, 4}), nodes({0}), 1});
   impose(fault::Rule{.from = nodes({2}), .to = nodes({0}), .delay = kTimeout / 2});
+  run_until([&] { return log(2).end().position > log(0).committed(); });
+  damage(2);
   run_until([&] { return count(Event::snapshot_fetch) == 1; });
   const Position confirmed = log(2).end().position;
   ASSERT_GT(confirmed, log(0).committed());

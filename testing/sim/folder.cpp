@@ -20,6 +20,13 @@ disk::LogExtent extent_of(const Folder& folder) {
   return {checkpoint_end, end.position, end.epoch, end.sequence};
 }
 
+log::Point load_checkpoint(const Folder& folder, table::Table& table) {
+  if (folder.checkpoint.empty()) return {};
+  Pipe file(folder.checkpoint);
+  snapshot::read_preamble(file.source());
+  return snapshot::load(file.source(), table);
+}
+
 }  // namespace
 
 Bytes whole_records(Bytes records, std::size_t size) {
@@ -41,12 +48,7 @@ log::Recovered Folder::recover(table::Table& table, log::Ring& ring,
                                const std::optional<log::Kept>& kept) const {
   const bool resumes = kept && disk::may_resume(*kept, promise, extent_of(*this));
   if (kept && !resumes) table.clear();
-  log::Point applied = resumes ? kept->applied : log::Point{};
-  if (!resumes && !checkpoint.empty()) {
-    Pipe file(checkpoint);
-    snapshot::read_preamble(file.source());
-    applied = snapshot::load(file.source(), table);
-  }
+  const log::Point applied = resumes ? kept->applied : load_checkpoint(*this, table);
 
   disk::Replay replay(table, ring, applied, "its folder");
   for (Bytes rest = log_from(applied.position); const auto record = log::take_record(rest);)
@@ -54,6 +56,19 @@ log::Recovered Folder::recover(table::Table& table, log::Ring& ring,
   log::Recovered recovered = replay.finish(promise);
   recovered.was_kept = resumes;
   return recovered;
+}
+
+log::Point Folder::reload(table::Table& table, Position to) const {
+  table.clear();
+  log::Point applied = load_checkpoint(*this, table);
+  writes::Applier applier(table);
+  for (Bytes rest = log_from(applied.position); applied.position < to;) {
+    const log::Record record = log::take_record(rest).value();
+    if (!applier.apply(record)) fail("a write of its log does not fit the table");
+    applied.advance(record);
+  }
+  require(applied.position == to, "a folder holds the state that its node had applied");
+  return applied;
 }
 
 }  // namespace tidecast::sim

@@ -22,6 +22,8 @@ struct Folder {
 
   // Does what disk::Disk does at a start. Throws an Error if the checkpoint is damaged.
   log::Recovered recover(table::Table& table, log::Ring& ring, const std::optional<log::Kept>& kept) const;
+  // The same for Disk::reload().
+  log::Point reload(table::Table& table, Position to) const;
 };
 
 // The records at the start of `records` that fit whole in `size` bytes.

@@ -13,6 +13,10 @@ class Health : public Directed {
     scenario.sync = 50us;
   }
   void slow_disk(NodeId node) { process(node).drive()->slow_until(world.now() + kForEver, 3 * kTimeout); }
+  void share_core(NodeId node) {
+    machine(node).shares_core_until = world.now() + kForEver;
+    machine(node).slice = 3100us;
+  }
   void expect_one_handover() {
     run_until([&] { return cluster().primary() && cluster().primary()->node != 0; });
     trial->await_answers();
@@ -44,6 +48,47 @@ TEST_F(Health, APrimaryThatIsCutFromEveryReplicaGivesWay) {
   impose(fault::Rule{.from = ~fault::voters(), .to = nodes({0}), .drop = 1});
   expect_one_handover();
   EXPECT_TRUE(process(kVoters).is_serving());
+}
+
+TEST_F(Health, APrimaryThatLosesWhatItReceivesGivesWay) {
+  start();
+  impose(fault::Rule{.to = nodes({0}), .drop = 0.7});
+  expect_one_handover();
+}
+
+TEST_F(Health, APrimaryThatHearsNoReplicaGivesWay) {
+  start();
+  impose(fault::Rule{.from = ~fault::voters(), .to = nodes({0}), .drop = 1});
+  expect_one_handover();
+  EXPECT_TRUE(process(kVoters).is_serving());
+}
+
+TEST_F(Health, APrimaryOnASlowLinkGivesWay) {
+  start();
+  impose(fault::Rule{.to = nodes({0}), .delay = 1100us});
+  expect_one_handover();
+}
+
+TEST_F(Health, APrimaryThatIsShortOfCpuGivesWay) {
+  scenario.timers.election = 6 * kTimeout;  // Longer than its stalls.
+  scenario.timers.failover = scenario.timers.election;
+  start();
+  share_core(0);
+  expect_one_handover();
+}
+
+TEST_F(Health, ARoleThatStarvesWhoeverHoldsItMovesOnlyOnce) {
+  scenario.timers.election = 6 * kTimeout;
+  scenario.timers.failover = scenario.timers.election;
+  start();
+  for (int round = 0; round < 1000; round++) {
+    for (NodeId voter = 0; voter < kVoters; voter++) {
+      machine(voter).shares_core_until = {};
+      if (process(voter).peer().is_primary()) share_core(voter);
+    }
+    run(1);
+  }
+  EXPECT_EQ(cluster().oracle.newest_epoch(), Epoch{2});
 }
 
 TEST_F(Health, APrimaryWhoseLinkCarriesOnlyHeartbeatsGivesWay) {
@@ -113,7 +158,22 @@ TEST_F(Health, AVoterWithoutATableKeepsItsSeatWhileAnotherVoterIsAway) {
   run(200);
   cluster().network.heal();
   trial->await_answers();
-  EXPECT_EQ(count(Event::restart_for_table), 0U);
+  EXPECT_EQ(count(Event::table_from_disk), 0U);
+}
+
+TEST_F(Health, ThreeVotersWithoutTablesReloadThemAndKeepTheirSeats) {
+  start();
+  kill(3);
+  kill(4);
+  impose(fault::Rule{.drop = 1});
+  for (const NodeId voter : {0, 1, 2}) {
+    damage(voter);
+    run_until([&] { return !process(voter).peer().table_is_whole(); });
+  }
+  cluster().network.heal();
+  trial->await_answers();
+  EXPECT_GT(count(Event::table_from_disk), 0U);
+  EXPECT_EQ(count(Event::all_five_election), 1U);
 }
 
 }  // namespace

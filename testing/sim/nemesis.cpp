@@ -105,6 +105,9 @@ bool Nemesis::strike_process(Event fault, Process& process, Duration length) {
     case Event::slow_disk:
     case Event::narrow_path:
     case Event::lossy_sender:
+    case Event::lossy_receiver:
+    case Event::short_of_cpu:
+    case Event::deaf_to_replicas:
     case Event::unheard_by_replicas: return afflict(cluster_, fault, process, length);
     case Event::bit_flip: process.flip_bit(); return process.has_flipped_bit();
     case Event::stray_write:
@@ -270,6 +273,7 @@ void Nemesis::heal() {
     empty_if_misplaced(machine);
     machine.starts = Instant::max();
     machine.slowdown = 1;
+    machine.shares_core_until = {};
     Process* process = machine.process;
     if (!process) continue;
     process->pause_until(world_.now());

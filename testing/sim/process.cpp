@@ -96,7 +96,7 @@ void Process::pause_until(Instant time) {
 }
 
 void Process::wake(Instant time) {
-  time = std::max({time, paused_until_, busy_until_, world_.now()});
+  time = machine_.next_slice(std::max({time, paused_until_, busy_until_, world_.now()}));
   if (time >= wakes_) return;
   wakes_ = time;
   world_.at(time, [this] {
@@ -179,10 +179,6 @@ void Process::turn() {
   }
   desk_.answer(*peer_);
   publish();
-  if (wants_restart_) {
-    world_.count(Event::restart_for_table);
-    return cluster_.kill(machine_, 100us);
-  }
 
   Instant next = worked ? world_.now() : clock_.true_time(peer_->next_wakeup(now));
   if (!inbox_.empty()) next = std::min(next, inbox_.front().time);
@@ -276,6 +272,15 @@ void Process::save(const log::Promise& promise) {
 void Process::truncate_log(Position end) {
   world_.mark(Event::truncation, node);
   drive_->truncate(end);
+}
+
+void Process::reload_table(Position to) {
+  world_.count(Event::table_from_disk);
+  drive_->abandon_checkpoint();
+  feed_.abort();
+  watcher_.on_loaded(machine_.folder.reload(table_, to));
+  has_flipped_bit_ = false;
+  work_for(world_.dice.spread(1us, 4 * cluster_.scenario.timers.election));
 }
 
 void Process::fetch(log::Transfer kind, const Address& donor, Epoch epoch, Position from) {

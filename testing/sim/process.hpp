@@ -26,6 +26,7 @@ class Process final : public Port, public replication::Host {
   Fetch* transfer(log::Transfer kind) { return slot(kind) ? &*slot(kind) : nullptr; }
   table::Table& table() { return table_; }
   const Version& version() const { return watcher_.version(); }
+  Machine& machine() { return machine_; }
   MachineClock& clock() { return clock_; }
   Instant last_turn() const { return last_turn_; }
   bool is_serving() const { return clock_.now() < table_.deadline(); }
@@ -68,6 +69,7 @@ class Process final : public Port, public replication::Host {
   void save(const log::Promise& promise) override;
   void truncate_log(Position end) override;
   void install_snapshot(const log::Point& end) override { drive_->install(end, std::move(received_)); }
+  void reload_table(Position to) override;
   void fetch(log::Transfer kind, const Address& donor, Epoch epoch, Position from) override;
   void cancel_fetch(log::Transfer kind) override { slot(kind).reset(); }
   log::Fetched fetched(log::Transfer kind) override { return slot(kind)->fetched(); }
@@ -79,7 +81,6 @@ class Process final : public Port, public replication::Host {
   void complete(replication::Report& report) override;
   std::int64_t unix_ns() override { return 0; }
   void note(Level level, std::string_view text) override;
-  void restart() override { wants_restart_ = true; }
 
   // One that missed a rise of the capacity exits, and starts again with its new settings.
   void turn_or_exit();
@@ -122,7 +123,7 @@ class Process final : public Port, public replication::Host {
   std::uint64_t clock_faults_ = 0;
   Instant last_scrub_ = last_turn_;
   std::string flipped_key_;
-  bool has_flipped_bit_ = false, wants_restart_ = false;
+  bool has_flipped_bit_ = false;
 };
 
 }  // namespace tidecast::sim

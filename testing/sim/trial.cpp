@@ -1,5 +1,6 @@
 #include "sim/trial.hpp"
 
+#include "health/constants.hpp"
 #include "sim/ailments.hpp"
 
 namespace tidecast::sim {
@@ -49,8 +50,13 @@ void Trial::settle() {
 // The primary falls ill for good. Clients must be answered and nodes serve all the same: by another primary,
 // unless smaller frames are the cure.
 void Trial::outlive_ailment() {
-  Process& ailing = *cluster.primary();
   const Event ailment = cluster.world.dice.pick(kAilments);
+  // Late commits that begin just as the last primary's end are taken to come from the load.
+  if (ailment == Event::lossy_receiver || ailment == Event::short_of_cpu) {
+    run_for((health::kCommitWindow + health::kProbationBeacons) * cluster.scenario.timers.beacon());
+    await([&] { return unsettled_node(false); });
+  }
+  Process& ailing = *cluster.primary();
   if (!afflict(cluster, ailment, ailing, 1h)) return;
   cluster.world.note("LASTING {}: node {}", name(ailment), ailing.node);
   cluster.world.count(Event::lasting_ailment);

@@ -19,8 +19,7 @@ const Command kServe("serve", "Run one node", [](CLI::App& app) {
       fmt::print("{} and all that it names are valid for node {}.\n", *file, config.node);
       return;
     }
-    std::array<const char*, 5> argv{"tidecast", "serve", "--config", file->c_str(), nullptr};
-    node::serve(config, const_cast<char**>(argv.data()));
+    node::serve(config);
   });
 });
 

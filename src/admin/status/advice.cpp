@@ -19,6 +19,8 @@ constexpr std::uint64_t kStalledMs = 500;
 // A busy host alone costs a healthy node up to 1%.
 constexpr std::uint64_t kOftenRefusingPermille = 20;
 constexpr std::uint64_t kMostlyRefusingPermille = 500;
+// Well over what a busy host costs.
+constexpr std::uint64_t kOftenLatePermille = 250;
 constexpr std::size_t kLongestList = 40;
 
 std::string no_primary(const Survey& survey) {
@@ -37,6 +39,13 @@ std::string no_primary(const Survey& survey) {
       fmt::join(missing, ", "));
 }
 
+std::string stalled_writes(const Survey& survey) {
+  const bool are_admitted = survey.writes_wait_for == "none";
+  return fmt::format("Writes have waited {} ms {}.", survey.writes_stalled_ms,
+                     are_admitted ? "to be decided, and synced by three voters"
+                                  : fmt::format("to be admitted, for the reason {}", survey.writes_wait_for));
+}
+
 // A node that is not heard may be cut off, and then refuses reads.
 std::vector<std::string> complaints_of(const Survey& survey, const NodeStatus& node) {
   const bool has_primary = survey.primary || survey.is_partial;
@@ -46,6 +55,8 @@ std::vector<std::string> complaints_of(const Survey& survey, const NodeStatus& n
   std::vector<std::string> found = node.troubles;
   if (node.sync_ms >= kStalledMs)
     found.push_back(fmt::format("its disk takes {} ms over a sync", node.sync_ms));
+  if (has_primary && node.missed_permille >= kOftenLatePermille)
+    found.emplace_back("late in reaching the other voters, so short of CPU or on a slow or lossy link");
   const NodeStatus* primary = survey.primary ? survey.find(*survey.primary) : nullptr;
   if (primary && node.path_mtu > 0 && node.path_mtu < primary->mtu) {
     found.push_back(fmt::format("reached only by frames of {} bytes, though the primary's MTU is {}",
@@ -113,9 +124,7 @@ const NodeStatus* repair_culprit(const Survey& survey) {
 std::vector<std::string> warnings(const Survey& survey) {
   std::vector<std::string> found;
   const std::size_t sound = std::ranges::count_if(survey.nodes, is_sound_voter);
-  if (are_writes_stalled(survey))
-    found.push_back(
-        fmt::format("Writes have waited {} ms for three voters to sync them.", survey.writes_stalled_ms));
+  if (are_writes_stalled(survey)) found.push_back(stalled_writes(survey));
   if (survey.is_partial) {
     found.push_back(unreachable_primary(survey));
   } else if (!survey.primary) {

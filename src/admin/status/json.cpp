@@ -36,6 +36,7 @@ Json describe(const Survey& survey, const NodeStatus& node) {
           {"version", node.version},
           {"uptime_ms", node.uptime_ms},
           {"troubles", node.troubles},
+          {"missed_permille", node.missed_permille},
           {"refused_permille", node.refused_permille},
           {"sync_ms", node.sync_ms},
           {"path_mtu", node.path_mtu}};

@@ -52,6 +52,7 @@ NodeStatus read_node(const client::Fields& fields, Duration unheard_after) {
           .troubles = split_phrases(fields.text("trouble")),
           .has_lost_folder = fields.number("folder_lost") != 0,
           .refused_permille = fields.number("refused_permille"),
+          .missed_permille = fields.number("missed_permille"),
           .sync_ms = fields.number("sync_ms"),
           .path_mtu = fields.number("path_mtu"),
           .mtu = fields.number("mtu")};
@@ -116,6 +117,7 @@ Survey make_survey(const client::Fields& info, const std::vector<client::Fields>
                 .memory_capacity = info.number("memory_capacity"),
                 .frames_retransmitted = info.number("frames_retransmitted"),
                 .writes_stalled_ms = info.number("writes_stalled_ms"),
+                .writes_wait_for = std::string(info.text("writes_wait_for")),
                 .other_version_frames = info.number("other_version_frames"),
                 .unauthentic_frames = info.number("unauthentic_frames"),
                 .cluster = std::string(info.text("cluster_id")),

@@ -32,6 +32,7 @@ struct NodeStatus {
   std::vector<std::string> troubles;  // Phrases, such as "its thread is stuck".
   bool has_lost_folder = false;
   std::uint64_t refused_permille = 0;  // Of the last second.
+  std::uint64_t missed_permille = 0;   // Of a voter's last trial commits.
   std::uint64_t sync_ms = 0;           // Its last sync, or the one under way.
   std::uint64_t path_mtu = 0;          // The largest of the primary's frames that reach it.
   std::uint64_t mtu = 0;
@@ -51,6 +52,7 @@ struct Survey {
   std::uint64_t memory_capacity = 0;
   std::uint64_t frames_retransmitted = 0;
   std::uint64_t writes_stalled_ms = 0;
+  std::string writes_wait_for;  // Before they are admitted.
   std::uint64_t other_version_frames = 0;
   std::uint64_t unauthentic_frames = 0;
   std::string cluster;            // Empty until the node is a member of one.

@@ -134,6 +134,12 @@ void Disk::remake(const log::Point& applied, Position end) {
   state.parts->log.remake(state.promise, applied, state.around.ring.range(applied.position, end));
 }
 
+void Disk::reload(table::Table& table, Position to) {
+  if (!state_->parts) fail("a file of its folder has gone");
+  state_->parts->checkpointer.cancel();
+  replay_to(state_->parts->folder, state_->parts->contents->catalog, table, to);
+}
+
 void Disk::receive_snapshot(const std::function<void(const Sink&)>& receive) {
   state_->is_snapshot_saved = false;
   try {

@@ -43,6 +43,8 @@ class Disk {
   // Call it on every turn in which the table holds the state at `applied`, and the ring the log from there to
   // `end`. If a file has gone, it writes the folder anew from those. It does nothing otherwise.
   void remake(const log::Point& applied, Position end);
+  // Fills the table anew with the state at `to`, which is committed and synced. This one blocks, and throws.
+  void reload(table::Table& table, Position to);
 
   // For other threads. These block, and throw.
 

@@ -28,17 +28,14 @@ void load_checkpoint(const Folder& folder, Contents& contents, table::Table& tab
   checkpoint.load(table, &contents.catalog);
 }
 
-// The bulk of the log, up to what its last record calls committed. Replay finds out about the rest.
-void apply_committed(const Folder& folder, Contents& contents, table::Table& table, log::Point& applied) {
-  if (contents.catalog.summary().end <= applied.position) return;
-  const Position committed = last_record(contents.catalog).value().committed;
-  if (committed <= applied.position) return;
+void apply_log(wal::Catalog& catalog, table::Table& table, log::Point& applied, Position to) {
+  if (to <= applied.position) return;
   writes::BulkApplier applier(table);
-  LogReader reader(contents.catalog, applied.position, committed);
+  LogReader reader(catalog, applied.position, to);
   for (Bytes records = reader.next(); !records.empty(); records = reader.next()) {
     if (applier.run(records, applied, false)) continue;
     fail("a write up to {} in the log of {} does not fit the table: is `memory` lower than it was?",
-         applied.sequence.value, folder.path().string());
+         applied.sequence.value, catalog.folder().string());
   }
 }
 
@@ -51,12 +48,23 @@ log::Recovered replay(const Folder& folder, Contents& contents, table::Table& ta
   if (!resumes && contents.has_checkpoint()) load_checkpoint(folder, contents, table);
 
   log::Point start = resumes ? kept->applied : contents.checkpoint.end;
-  apply_committed(folder, contents, table, start);
+  // The bulk of the log, up to what its last record calls committed. Replay finds out about the rest.
+  if (contents.catalog.summary().end > start.position)
+    apply_log(contents.catalog, table, start, last_record(contents.catalog).value().committed);
   Replay replay(table, ring, start, folder.path().string());
   contents.for_each_record(start.position, [&](const log::Record& record) { replay.add(record); });
   log::Recovered recovered = replay.finish(contents.promise);
   recovered.was_kept = resumes;
   return recovered;
+}
+
+void replay_to(const Folder& folder, wal::Catalog& catalog, table::Table& table, Position to) {
+  table.clear();
+  log::Point applied;
+  if (std::filesystem::exists(folder.checkpoint()))
+    applied = SnapshotFile(folder.checkpoint()).load(table, &catalog);
+  apply_log(catalog, table, applied, to);
+  if (applied.position != to) fail("{} does not hold the log up to {}", folder.path().string(), to.value);
 }
 
 }  // namespace tidecast::disk

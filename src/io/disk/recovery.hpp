@@ -11,4 +11,7 @@ namespace tidecast::disk {
 log::Recovered replay(const Folder& folder, Contents& contents, table::Table& table, log::Ring& ring,
                       const std::optional<log::Kept>& kept);
 
+// For a folder that is in use: clears the table, and loads the state at `to`, which is committed. Throws.
+void replay_to(const Folder& folder, wal::Catalog& catalog, table::Table& table, Position to);
+
 }  // namespace tidecast::disk

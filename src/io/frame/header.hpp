@@ -33,6 +33,7 @@ enum class Kind : std::uint8_t {
   take_over = 10,    // The primary tells a standby to stand now.
   flow_report = 11,  // A replica is late, or needs fewer frames.
   beacon = 12,       // A voter shows how well it would lead.
+  echo = 13,         // Another voter has heard that.
 };
 
 constexpr bool is_primarys(Kind kind) {

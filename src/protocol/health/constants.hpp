@@ -22,6 +22,19 @@ constexpr double kLateBeacons = 40;
 // The share of the time for which it may do so for ever.
 constexpr double kToleratedLateness = 0.2;
 
+// A voter's progress is the share of this many trial commits that it missed.
+constexpr unsigned kCommitWindow = 64;
+// It may miss this share for ever. A busy host, or a link that loses 30% of what it receives, costs less.
+constexpr double kToleratedMisses = 0.1;
+// More must go on for this many beacons, which is longer than one stall stays in the window.
+constexpr unsigned kMissingBeacons = 100;
+// A new primary that has kept up for this many beacons has shown that the load does not cause misses.
+constexpr unsigned kProbationBeacons = 2 * kCommitWindow;
+
+// A replica that hears the primary, and has had no answer to this many probes in a row, is not heard by it.
+// Loss of 30% each way does that once in a billion tries.
+constexpr unsigned kUnansweredProbes = 32;
+
 // Every link carries this, so beacons are this large: a path that loses only full frames loses them too.
 constexpr std::size_t kBaseMtu = 1400;
 // The primary tries its own MTU and those of these that are smaller. They lie just under the usual limits.

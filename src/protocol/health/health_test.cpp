@@ -5,6 +5,7 @@
 #include "health/judge.hpp"
 #include "health/listener.hpp"
 #include "health/refusal_meter.hpp"
+#include "health/trial_commits.hpp"
 
 namespace tidecast::health {
 namespace {
@@ -17,15 +18,18 @@ class Beacons : public testing::Test {
   void tick(double primary_loss, double standby_loss) {
     number++;
     for (NodeId voter = 0; voter < kVoters; voter++) {
-      if (!random.chance(voter == 0 ? primary_loss : standby_loss))
-        listener.on_beacon(voter, {.epoch = {1}, .number = number, .primary = 0});
+      if (!random.chance(voter == 0 ? primary_loss : standby_loss)) listener.on_beacon(voter, beacon(voter));
     }
+  }
+  Beacon beacon(NodeId voter) const {
+    const auto count = static_cast<std::uint16_t>(number - (voter == 0 ? unsent : 0));
+    return {.epoch = {1}, .number = number, .primary = 0, .count = count};
   }
   void try_size(std::uint16_t mtu) { listener.on_beacon(0, {.epoch = {1}, .primary = 0, .trial_mtu = mtu}); }
 
   Random random{1};
   Listener listener{kVoters};
-  std::uint64_t number = 1000;
+  std::uint64_t number = 1000, unsent = 0;
 };
 
 TEST_F(Beacons, EquallyLossyVotersAreNeverPreferredInAnHour) {
@@ -55,6 +59,47 @@ TEST_F(Beacons, ANewPrimaryIsJudgedAfresh) {
   EXPECT_EQ(listener.hearing().worse | listener.hearing().better, 0);
 }
 
+TEST_F(Beacons, ThoseThatWereNeverSentDoNotCountAgainstTheLink) {
+  for (int round = 0; round < 100'000; round++) {
+    const bool is_stalled = round % 4 != 0;
+    unsent += is_stalled;
+    tick(is_stalled, 0);
+    ASSERT_EQ(listener.hearing().better, 0);
+  }
+}
+
+TEST_F(Beacons, AReplicaThatThePrimaryDoesNotAnswerBacksTheStandbys) {
+  tick(0, 0);
+  for (unsigned probe = 0; probe < 10 * kUnansweredProbes; probe++) listener.on_probe();
+  EXPECT_EQ(listener.hearing().better, 0) << "it may be the one that is cut off";
+  for (unsigned probe = 0; probe < kUnansweredProbes; probe++) {
+    tick(0, 0);
+    listener.on_probe();
+  }
+  EXPECT_EQ(listener.hearing().better, 0b11110);
+  listener.on_answer();
+  EXPECT_EQ(listener.hearing().better, 0);
+}
+
+TEST(TrialCommits, EachNeedsTwoVotersEchoesInTime) {
+  TrialCommits trials(kBeacon, 1ms);
+  std::uint64_t number = 100;
+  const auto run = [&](NodeId first, NodeId second, Duration delay) {
+    for (unsigned trial = 0; trial < kCommitWindow / 2; trial++) {
+      trials.on_sent(++number);
+      for (const NodeId voter : {first, second})
+        trials.on_echo(Instant(number * kBeacon + delay), voter, number);
+    }
+    return trials.missed_share(Instant(number * kBeacon + 2ms));
+  };
+  EXPECT_EQ(run(1, 2, 900us), 0);
+  EXPECT_EQ(run(1, 1, 10us), 0.5);
+  EXPECT_EQ(run(1, 2, 1100us), 1);
+  EXPECT_EQ(run(3, 4, 10us), 0.5);
+  number += kCommitWindow / 4;
+  EXPECT_EQ(run(3, 4, 10us), 0.25);
+}
+
 TEST_F(Beacons, ASizeThatStopsArrivingIsForgotten) {
   tick(0, 0);
   EXPECT_EQ(listener.hearing().mtu, 0U);
@@ -71,7 +116,8 @@ class Verdicts : public testing::Test {
  protected:
   void SetUp() override {
     for (NodeId node = 1; node < kVoters; node++)
-      standbys.push_back({.node = node, .beacon = {.sync_ns = 200'000, .can_lead = 1}});
+      standbys.push_back(
+          {.node = node, .beacon = {.sync_ns = 200'000, .can_lead = 1}, .received = Position{}});
   }
   // Writes without a pause, on a disk whose syncs take `sync`. Returns the first verdict.
   std::optional<Verdict> run(Duration time, Duration sync) {
@@ -80,7 +126,7 @@ class Verdicts : public testing::Test {
       syncs.on_turn(now, written, synced);
       syncs.on_turn(now, written = written + 1, synced);
       if (sync < kBeacon) syncs.on_turn(now + sync, written, synced = written);
-      if (const auto verdict = judge.weigh(now + std::min(sync, 1000000ns), syncs, standbys, 64))
+      if (const auto verdict = judge.weigh(now + std::min(sync, 1000000ns), {syncs, missed}, standbys, 64))
         return verdict;
     }
     return std::nullopt;
@@ -91,10 +137,11 @@ class Verdicts : public testing::Test {
   LagTimer syncs;
   Instant now{1s};
   Position written, synced;
+  double missed = 0;
 };
 
 TEST_F(Verdicts, ASlowDiskGivesWayToTheStandbyWithTheLongestLog) {
-  standbys[2].received = {5};
+  standbys[2].received = Position{5};
   EXPECT_EQ(run(500ms, 200ms).value().successor, 3);
 }
 
@@ -117,6 +164,43 @@ TEST_F(Verdicts, AStandbyThatIsWorseInAnotherWayIsPassedOver) {
   EXPECT_EQ(run(kBeacon, 200ms).value().successor, 2);
 }
 
+TEST_F(Verdicts, LateCommitsMoveTheRoleOnlyIfTheyLast) {
+  missed = 0.3;
+  ASSERT_FALSE(run(kCommitWindow * kBeacon, 200us));
+  EXPECT_TRUE(run(500ms, 200us));
+}
+
+TEST_F(Verdicts, VotersThatMissAsManyCommitsMoveNothingInAnHour) {
+  Random random(1);
+  for (const double chance : {0.02, 0.04, 0.1, 0.3, 0.9}) {
+    std::array<std::bitset<kCommitWindow>, kVoters> misses;
+    for (int beacon = 0; beacon < 1h / kBeacon; beacon++) {
+      for (auto& each : misses) (each <<= 1)[0] = random.chance(chance);
+      for (Standby& each : standbys)
+        each.beacon.missed_permille = 1000 * misses[each.node].count() / kCommitWindow;
+      missed = static_cast<double>(misses[0].count()) / kCommitWindow;
+      ASSERT_FALSE(run(kBeacon, 200us)) << chance;
+    }
+  }
+}
+
+TEST_F(Verdicts, LateCommitsThatCameWithTheRoleDoNotPassItOn) {
+  judge = Judge(kBeacon, 1);
+  missed = 0.5;
+  ASSERT_FALSE(run(1min, 200us));
+  missed = 0;
+  ASSERT_FALSE(run(kProbationBeacons * kBeacon, 200us));
+  missed = 0.5;
+  EXPECT_TRUE(run(2s, 200us));
+}
+
+TEST_F(Verdicts, ASecondAilingPrimaryGivesWayToo) {
+  judge = Judge(kBeacon, 1);
+  standbys[0].beacon.missed_permille = 500;
+  missed = 0.5;
+  EXPECT_EQ(run(2s, 200us).value().successor, 2);
+}
+
 TEST_F(Verdicts, ALinkIsJudgedByMostReplicas) {
   standbys[3].beacon.backers = 32;
   EXPECT_FALSE(run(1s, 200us));
@@ -132,13 +216,20 @@ TEST(RefusalMeter, ShowsSteadyRefusalsAndNoSingleOutage) {
       meter.on_turn(now + 1ms, now + served_of_each_ms);
   };
   for (const Duration outage : {50ms, 390ms, 5000ms}) {
-    run(1s, 2ms);
+    run(1100ms, 2ms);
     run(outage, -1h);
     run(1ms, 2ms);
     EXPECT_EQ(meter.share(), 0);
   }
-  run(1s, 900us);
-  EXPECT_NEAR(meter.share(), 0.1, 0.01);
+  run(2s, 900us);
+  EXPECT_NEAR(meter.share(), 0.1, 0.015);
+  for (const auto& [outage, between] : {std::pair(50ms, 200ms), {300ms, 300ms}}) {
+    for (int round = 0; round < 10; round++) {
+      run(outage, -1h);
+      EXPECT_GE(meter.share(), 0.05);
+      run(between, 2ms);
+    }
+  }
 }
 
 }  // namespace

@@ -13,19 +13,23 @@ bool is_majority(std::span<const Standby> standbys, Test test) {
   return static_cast<std::size_t>(std::ranges::count_if(standbys, test)) >= kMajority;
 }
 
+double missed_share(const Standby& standby) { return standby.beacon.missed_permille / 1000.0; }
+bool misses_more(double one, double other) { return one > kMargin * other + kToleratedMisses; }
+
 }  // namespace
 
-std::optional<Verdict> Judge::weigh(Instant now, const LagTimer& syncs, std::span<const Standby> standbys,
+std::optional<Verdict> Judge::weigh(Instant now, const Self& self, std::span<const Standby> standbys,
                                     std::size_t plain_replicas) {
-  weigh_disk(now, syncs, standbys);
+  weigh_commits(self.missed_share, standbys);
+  weigh_disk(now, self.syncs, standbys);
   weigh_clock(standbys);
   std::optional<Verdict> verdict;
   Position most_received;  // Voters refuse a candidate whose log is shorter than theirs.
   for (const Standby& standby : standbys) {
-    const char* reason = advantage(standby, syncs.lag(now), plain_replicas);
-    if (!reason || (verdict && standby.received <= most_received)) continue;
+    const char* reason = advantage(now, self, standby, plain_replicas);
+    if (!reason || (verdict && *standby.received <= most_received)) continue;
     verdict = {standby.node, reason};
-    most_received = standby.received;
+    most_received = *standby.received;
   }
   return verdict;
 }
@@ -33,11 +37,24 @@ std::optional<Verdict> Judge::weigh(Instant now, const LagTimer& syncs, std::spa
 // The standbys' times are up to a beacon old.
 bool Judge::is_slower(Duration one, Duration other) const { return one > kMargin * other + beacon_; }
 
+void Judge::weigh_commits(double missed, std::span<const Standby> standbys) {
+  kept_up_ = missed > kToleratedMisses ? 0 : kept_up_ + 1;
+  if (kept_up_ >= kProbationBeacons) predecessor_.reset();
+  // Misses that left the last primary with its role, and came here with it, would go on to the next.
+  const bool came_with_role = std::ranges::any_of(standbys, [&](const Standby& each) {
+    return each.node == predecessor_ && misses_more(missed, missed_share(each));
+  });
+  const bool is_outdone =
+      is_majority(standbys, [&](const Standby& each) { return misses_more(missed, missed_share(each)); });
+  missed_commits_.add((is_outdone && !came_with_role ? 1.0 : -1.0) / kMissingBeacons);
+}
+
 void Judge::weigh_disk(Instant now, const LagTimer& syncs, std::span<const Standby> standbys) {
   // A write needs three disks, so another primary helps only if three others are faster.
   const auto holds_up_writes = [&](Duration own) {
-    return is_majority(standbys,
-                       [&](const Standby& each) { return is_slower(own, Duration(each.beacon.sync_ns)); });
+    return is_majority(standbys, [&](const Standby& each) {
+      return each.received && is_slower(own, Duration(each.beacon.sync_ns));
+    });
   };
   if (holds_up_writes(syncs.waited(now))) {
     slow_disk_.add(kLate);
@@ -48,16 +65,23 @@ void Judge::weigh_disk(Instant now, const LagTimer& syncs, std::span<const Stand
 
 void Judge::weigh_clock(std::span<const Standby> standbys) {
   const bool is_outvoted =
-      is_majority(standbys, [](const Standby& each) { return each.beacon.doubts_clock; });
+      is_majority(standbys, [](const Standby& each) { return each.received && each.beacon.doubts_clock; });
   bad_clock_.add(is_outvoted ? kLate : -kLate);
 }
 
-const char* Judge::advantage(const Standby& standby, Duration own_sync, std::size_t plain_replicas) const {
+const char* Judge::advantage(Instant now, const Self& self, const Standby& standby,
+                             std::size_t plain_replicas) const {
   const std::size_t backers = standby.beacon.backers;
-  const Duration sync(standby.beacon.sync_ns);
+  const Duration sync(standby.beacon.sync_ns), own_sync = self.syncs.lag(now);
   // One that is worse in another way would only hand back.
-  if (!standby.beacon.can_lead || standby.opponents > backers || is_slower(sync, own_sync)) return nullptr;
-  if (backers > standby.opponents + plain_replicas / 2) return "its frames arrive better than this node's";
+  if (!standby.received || !standby.beacon.can_lead || standby.opponents > backers ||
+      is_slower(sync, own_sync) || misses_more(missed_share(standby), self.missed_share)) {
+    return nullptr;
+  }
+  if (backers > standby.opponents + plain_replicas / 2)
+    return "its link to the other nodes is better than this node's";
+  if (missed_commits_.is_enough() && misses_more(self.missed_share, missed_share(standby)))
+    return "this node's commits are late: it is short of CPU, or its link is slow or lossy";
   if (slow_disk_.is_enough() && is_slower(own_sync, sync)) return "this node's disk is slow";
   if (bad_clock_.is_enough()) return "this node's clock disagrees with most voters'";
   return nullptr;

@@ -9,12 +9,19 @@
 
 namespace tidecast::health {
 
-// What the primary knows of a standby that is joined, confirms and sends beacons.
+// What the primary knows of a standby that has lately sent a beacon.
 struct Standby {
   NodeId node = 0;
   Beacon beacon;
   std::size_t opponents = 0;  // The nodes that hear it worse than they hear the primary.
-  Position received;
+  // If it is joined, and has just been heard. A primary that loses what it receives often has none such.
+  std::optional<Position> received;
+};
+
+// What it knows of itself.
+struct Self {
+  const LagTimer& syncs;
+  double missed_share = 0;  // Of its trial commits.
 };
 
 struct Verdict {
@@ -26,21 +33,27 @@ struct Verdict {
 // one is good, only whether another is clearly better, so a fault that all voters share moves nothing.
 class Judge {
  public:
-  explicit Judge(Duration beacon) : beacon_(beacon) {}
+  // `predecessor` names the last primary, if that was missing its commits.
+  explicit Judge(Duration beacon, std::optional<NodeId> predecessor = {})
+      : beacon_(beacon), predecessor_(predecessor) {}
 
   // Call once for each beacon. `plain_replicas` counts those that the primary hears.
-  std::optional<Verdict> weigh(Instant now, const LagTimer& syncs, std::span<const Standby> standbys,
+  std::optional<Verdict> weigh(Instant now, const Self& self, std::span<const Standby> standbys,
                                std::size_t plain_replicas);
 
  private:
   bool is_slower(Duration one, Duration other) const;
+  void weigh_commits(double missed, std::span<const Standby> standbys);
   void weigh_disk(Instant now, const LagTimer& syncs, std::span<const Standby> standbys);
   void weigh_clock(std::span<const Standby> standbys);
   // Why this standby would do better, if it would.
-  const char* advantage(const Standby& standby, Duration own_sync, std::size_t plain_replicas) const;
+  const char* advantage(Instant now, const Self& self, const Standby& standby,
+                        std::size_t plain_replicas) const;
 
   Duration beacon_;
-  Evidence slow_disk_, bad_clock_;
+  std::optional<NodeId> predecessor_;  // Until this primary has kept up for a while.
+  unsigned kept_up_ = 0;
+  Evidence missed_commits_, slow_disk_, bad_clock_;
 };
 
 }  // namespace tidecast::health

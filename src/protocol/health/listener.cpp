@@ -1,6 +1,6 @@
 #include "health/listener.hpp"
 
-#include <utility>
+#include <algorithm>
 
 #include "health/constants.hpp"
 
@@ -16,11 +16,14 @@ void Listener::on_beacon(NodeId sender, const Beacon& beacon) {
     return;
   }
   const std::uint64_t last = std::exchange(voters_[sender].number, beacon.number);
+  const std::uint16_t counted = beacon.count - std::exchange(voters_[sender].count, beacon.count);
   if (beacon.number == last) return;
-  const double lost = beacon.number > last ? static_cast<double>(beacon.number - last - 1) : 0;
-  // Each beacon speaks for its sender, unless the other's comes too.
+  const std::uint64_t due = beacon.number > last ? beacon.number - last : 1;
+  const auto lost = static_cast<double>(std::clamp<std::uint64_t>(counted, 1, due) - 1);
+  // Each beacon speaks for its sender, unless the other's comes too. One that was never sent says nothing
+  // of the link.
   const double for_sender = (1 - kMargin * lost) / kLostBeacons;
-  const double for_other = -(1 + kToleratedLoss) / kLostBeacons;
+  const double for_other = -(static_cast<double>(due) - lost) * (1 + kToleratedLoss) / kLostBeacons;
   if (sender == primary_) {
     beacons_++;
     std::erase_if(trials_, [&](const auto& trial) { return beacons_ - trial.second > kTrialMemory; });
@@ -36,8 +39,8 @@ void Listener::on_beacon(NodeId sender, const Beacon& beacon) {
 
 void Listener::follow(NodeId primary) {
   primary_ = primary;
-  for (Voter& voter : voters_) voter = {voter.number};
-  beacons_ = 0;
+  for (Voter& voter : voters_) voter = {voter.number, voter.count};
+  beacons_ = beacons_at_probe_ = unanswered_ = 0;
   trials_.clear();
 }
 
@@ -46,8 +49,11 @@ Hearing Listener::hearing() const {
   Hearing hearing{primary_};
   for (NodeId voter = 0; voter < kVoters; voter++) {
     if (voter == node_ || voter == primary_) continue;
-    hearing.better |= voters_[voter].is_better.is_enough() << voter;
-    hearing.worse |= voters_[voter].is_worse.is_enough() << voter;
+    const bool is_worse = voters_[voter].is_worse.is_enough();
+    // A standby counts only the backers that it hears, so an unheard node may as well back them all.
+    const bool is_unheard = node_ >= kVoters && unanswered_ >= kUnansweredProbes;
+    hearing.better |= (voters_[voter].is_better.is_enough() || (is_unheard && !is_worse)) << voter;
+    hearing.worse |= is_worse << voter;
   }
   if (!trials_.empty()) hearing.mtu = trials_.rbegin()->first;
   return hearing;

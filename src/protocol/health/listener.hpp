@@ -2,6 +2,7 @@
 
 #include <array>
 #include <map>
+#include <utility>
 
 #include "health/evidence.hpp"
 #include "health/messages.hpp"
@@ -17,11 +18,15 @@ class Listener {
   explicit Listener(NodeId node) : node_(node) {}
 
   void on_beacon(NodeId sender, const Beacon& beacon);
+  // A plain replica's probes, and the primary's answers.
+  void on_probe() { unanswered_ += std::exchange(beacons_at_probe_, beacons_) != beacons_; }
+  void on_answer() { unanswered_ = 0; }
   Hearing hearing() const;
 
  private:
   struct Voter {
     std::uint64_t number = 0;  // Of its last beacon.
+    std::uint16_t count = 0;
     Evidence is_better, is_worse;
   };
 
@@ -34,6 +39,7 @@ class Listener {
 
   std::uint64_t beacons_ = 0;                      // From the primary.
   std::map<std::uint32_t, std::uint64_t> trials_;  // For each size, that count when it last arrived.
+  std::uint64_t beacons_at_probe_ = 0, unanswered_ = 0;
 };
 
 }  // namespace tidecast::health

@@ -8,7 +8,7 @@ namespace tidecast::health {
 // Every voter broadcasts these at a steady rate, whatever its role. Padding follows.
 struct Beacon {
   Epoch epoch;
-  std::uint64_t number = 0;       // Its clock, in beacons. One that was not sent on time counts as lost.
+  std::uint64_t number = 0;       // Its clock, in beacons.
   std::int64_t sync_ns = 0;       // How long its disk took over the last sync, or has taken over this one.
   NodeId primary = kEveryone;     // The one that it hears, or is.
   std::uint16_t backers = 0;      // The nodes that hear it better than they hear that primary.
@@ -16,7 +16,15 @@ struct Beacon {
   std::uint8_t can_lead = 0;
   std::uint16_t trial_mtu = 0;  // If not zero, this is no beacon, but a frame padded to that size.
   Address catchup;              // Where a voter that gets stuck can ask it whether the cluster still serves.
-  std::array<std::uint16_t, 3> unused{};
+  std::uint16_t count = 0;      // Of its beacons so far, wrapping. It lags `number` by those never sent.
+  std::uint16_t missed_permille = 0;  // Of its trial commits.
+  std::uint16_t unused = 0;
+};
+
+// A voter's immediate answer to another's beacon.
+struct Echo {
+  Epoch epoch;
+  std::uint64_t number = 0;
 };
 
 // How a node hears the voters. It is part of the node's probe.

@@ -7,32 +7,45 @@
 
 namespace tidecast::health {
 
-// The share of the time that a node keeps refusing reads while it serves in between. A look at whether it is
-// serving would mostly miss that. One outage, short or long, reads as zero.
+// The share of the last second for which a node refused reads, leaving out its longest outage. A look at
+// whether it is serving would mostly miss a node that keeps refusing and serves in between.
 class RefusalMeter {
  public:
   // Before the turn extends `serves_until`.
   void on_turn(Instant now, Instant serves_until) {
-    if (serves_until > last_turn_) last_served_ = std::min(serves_until, now);
-    if (serves_until < now) refused_ += now - std::max(serves_until, last_turn_);
+    const std::int64_t number = now.time_since_epoch() / kPeriod;
+    for (number_ = std::max(number_, number - kPeriods); number_ < number;)
+      periods_[++number_ % kPeriods] = {};
+    if (serves_until > last_turn_) outage_ = {};
+    if (serves_until < now) {
+      const Duration refused = now - std::max(serves_until, last_turn_);
+      Period& period = periods_[number_ % kPeriods];
+      period.refused += refused;
+      period.longest = std::max(period.longest, outage_ += refused);
+    }
     last_turn_ = now;
-    if (now - last_served_ > kPeriod) shares_ = {};
-    if (now - began_ < kPeriod) return;
-    std::shift_left(shares_.begin(), shares_.end(), 1);
-    shares_.back() = to_seconds(refused_) / to_seconds(now - began_);
-    began_ = now;
-    refused_ = {};
   }
 
-  double share() const { return std::ranges::min(shares_); }
+  double share() const {
+    Duration refused{}, longest{};
+    for (const Period& period : periods_) {
+      refused += period.refused;
+      longest = std::max(longest, period.longest);
+    }
+    return std::clamp(to_seconds(refused - longest) / to_seconds(kPeriods * kPeriod), 0.0, 1.0);
+  }
 
  private:
-  // So that `status` shows it within a second.
-  static constexpr Duration kPeriod = 200ms;
+  struct Period {
+    Duration refused{}, longest{};
+  };
+  static constexpr Duration kPeriod = 100ms;
+  static constexpr std::int64_t kPeriods = 10;
 
-  std::array<double, 4> shares_{};
-  Instant began_{}, last_turn_{}, last_served_{};
-  Duration refused_{};
+  std::array<Period, kPeriods> periods_{};
+  std::int64_t number_ = 0;  // Of the period under way.
+  Instant last_turn_{};
+  Duration outage_{};  // The one under way.
 };
 
 }  // namespace tidecast::health

@@ -14,9 +14,9 @@ Log& CatchUp::receiving() { return load_ ? *load_->tail : context_.log; }
 void CatchUp::enter(State next) {
   const State last = std::exchange(state_, next);
   const bool is_onward = static_cast<int>(next) == static_cast<int>(last) + 1;
-  require(
-      is_onward || (next == State::wanted && last > next) || (next == State::whole && last == State::saving),
-      "catch-up moves one state on, or gives its snapshot up");
+  require(is_onward || (next == State::wanted && last > next) ||
+              (next == State::whole && (last == State::saving || last == State::wanted)),
+          "catch-up moves one state on, or does without its snapshot");
   require(!is_loading() || load_ != nullptr, "a snapshot under way has its tail");
   log_fetch_.reset();
   if (next == State::whole) snapshot_donor_ = {};
@@ -52,6 +52,16 @@ void CatchUp::request_snapshot(Instant now, Position least) {
                          is_voter ? [this](Bytes bytes) { host().save_snapshot(bytes); } : Sink{});
   host().fetch(Transfer::snapshot, donor, {}, least);
   enter(State::requested);
+}
+
+void CatchUp::reload_from_disk() try {
+  cover<"catch-up: a voter reloads its table from its own disk">();
+  context_.note(Host::Level::warning, "no primary to reload from; loading the table from this node's disk");
+  context_.withdraw(table::Condition::loading);
+  host().reload_table(context_.log.applied().position);
+  enter(State::whole);
+} catch (const Error& error) {
+  context_.note(Host::Level::error, "cannot load the table from this node's disk: {}", error.what());
 }
 
 void CatchUp::on_welcome(const Welcome& welcome) {

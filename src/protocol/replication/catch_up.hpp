@@ -44,6 +44,8 @@ class CatchUp {
   void want_snapshot(table::Condition condition);
   // Once one is wanted. It must not start under `least`.
   void request_snapshot(Instant now, Position least);
+  // In place of one, for a voter whose log is all on its disk.
+  void reload_from_disk();
 
   void on_welcome(const Welcome& welcome);
   void on_new_epoch();

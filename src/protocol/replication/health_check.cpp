@@ -10,11 +10,21 @@ constexpr std::array<std::byte, UINT16_MAX> kPadding{};
 
 std::uint32_t in_ms(Duration time) { return std::min<std::int64_t>(time / 1ms, UINT32_MAX); }
 
+std::uint16_t in_permille(double share) { return static_cast<std::uint16_t>(1000 * share); }
+
 }  // namespace
 
 void HealthCheck::on_beacon(Instant now, NodeId sender, const health::Beacon& beacon) {
   listener_.on_beacon(sender, beacon);
-  if (beacon.trial_mtu == 0) voters_[sender] = {beacon, now};
+  if (beacon.trial_mtu != 0) return;
+  voters_[sender] = {beacon, now};
+  if (context_.settings.is_voter())
+    context_.send(sender, frame::Kind::echo, health::Echo{beacon.epoch, beacon.number});
+}
+
+void HealthCheck::on_submit(Instant now, const std::optional<Ticket>& ticket) {
+  if (!write_) write_ = Write{now};
+  if (!write_->ticket) write_ = Write{write_->offered, now, ticket};
 }
 
 void HealthCheck::on_report(Instant now, const Report& report, Primary& primary) {
@@ -22,12 +32,15 @@ void HealthCheck::on_report(Instant now, const Report& report, Primary& primary)
     fit_frames(now, primary);
 }
 
-void HealthCheck::measure(Instant now, bool is_primary) {
+void HealthCheck::measure(Instant now, const Primary* primary) {
   refusals_.on_turn(now, context_.serves_until);
   if (!context_.settings.is_voter()) return;
   const Log& log = context_.log;
   syncs_.on_turn(now, log.end().position, log.synced());
-  acknowledgements_.on_turn(now, is_primary ? log.end().position : Position{}, log.acknowledged());
+  if (!write_) return;
+  // One that waits is offered on every turn, until its client goes away.
+  const bool is_abandoned = now - write_->last_offered > context_.timers().report_life();
+  if (!primary || (write_->ticket ? primary->is_settled(*write_->ticket) : is_abandoned)) write_.reset();
 }
 
 template <class Test>
@@ -44,6 +57,7 @@ void HealthCheck::send_beacon(Instant now, const Role& role) {
   const std::int64_t number = now.time_since_epoch() / interval;
   next_beacon_ = Instant((number + 1) * interval);
   if (!role.is_member) return;
+  trial_commits_.on_sent(number);
   const NodeId node = context_.settings.node, primary = role.heard.value_or(kEveryone);
   const std::size_t backers =
       count_nodes(now, primary, [&](const health::Hearing& hearing) { return hearing.better >> node & 1; });
@@ -54,10 +68,12 @@ void HealthCheck::send_beacon(Instant now, const Role& role) {
              .backers = static_cast<std::uint16_t>(backers),
              .doubts_clock = role.doubts_clock,
              .can_lead = role.can_lead,
-             .catchup = context_.settings.catchup},
+             .catchup = context_.settings.catchup,
+             .count = ++beacons_sent_,
+             .missed_permille = in_permille(trial_commits_.missed_share(now))},
             health::kBaseMtu);
   if (!role.primary) return;
-  if (++beacons_sent_ % health::kBeaconsPerTrial == 0) try_sizes();
+  if (beacons_sent_ % health::kBeaconsPerTrial == 0) try_sizes();
   fit_frames(now, *role.primary);
   judge(now, *role.primary);
 }
@@ -68,7 +84,11 @@ void HealthCheck::broadcast(const health::Beacon& beacon, std::size_t mtu) {
 }
 
 void HealthCheck::begin_reign(Epoch epoch) {
-  judge_ = health::Judge(context_.timers().beacon());
+  const NodeId last = listener_.hearing().primary;
+  const bool was_late =
+      last < kVoters && voters_[last].beacon.missed_permille > in_permille(health::kToleratedMisses);
+  judge_ = health::Judge(context_.timers().beacon(), was_late ? std::optional(last) : std::nullopt);
+  write_.reset();
   reign_ = epoch;
   frame_mtu_ = 0;
   try_sizes();
@@ -116,13 +136,15 @@ void HealthCheck::judge(Instant now, Primary& primary) {
   std::size_t count = 0;
   for (NodeId node = 0; node < kVoters; node++) {
     const auto& [beacon, when] = voters_[node];
-    const auto received = primary.received_by(node, now);
-    if (!received || when < now - timers.report_life() || beacon.primary != self) continue;
+    if (when < now - health::kCommitWindow * timers.beacon()) continue;
+    const bool is_current = when >= now - timers.report_life() && beacon.primary == self;
+    const auto received = is_current ? primary.received_by(node, now) : std::nullopt;
     const auto opposes = [&](const health::Hearing& hearing) { return hearing.worse >> node & 1; };
-    standbys[count++] = {node, beacon, count_nodes(now, self, opposes), *received};
+    standbys[count++] = {node, beacon, count_nodes(now, self, opposes), received};
   }
-  const auto verdict = judge_.weigh(now, syncs_, std::span(standbys).first(count),
-                                    context_.directory.plain_replicas(now - timers.report_life()));
+  const auto verdict =
+      judge_.weigh(now, {syncs_, trial_commits_.missed_share(now)}, std::span(standbys).first(count),
+                   context_.directory.plain_replicas(now - timers.report_life()));
   if (!verdict) return;
   cover<"health: giving way">();
   context_.note(Host::Level::warning, "giving way to node {}: {}", verdict->successor, verdict->reason);
@@ -133,8 +155,9 @@ void HealthCheck::judge(Instant now, Primary& primary) {
 void HealthCheck::complete(Instant now, Report& report) const {
   report.hearing = listener_.hearing();
   report.sync_ms = in_ms(syncs_.recent_lag(now, 1s));
-  report.writes_stalled_ms = in_ms(acknowledgements_.waited(now));
-  report.refused_permille = static_cast<std::uint32_t>(1000 * refusals_.share());
+  report.writes_stalled_ms = write_ ? in_ms(now - write_->offered) : 0;
+  report.missed_permille = in_permille(trial_commits_.missed_share(now));
+  report.refused_permille = in_permille(refusals_.share());
   report.mtu = own_mtu_;
 }
 

@@ -3,6 +3,7 @@
 #include "health/judge.hpp"
 #include "health/listener.hpp"
 #include "health/refusal_meter.hpp"
+#include "health/trial_commits.hpp"
 #include "replication/primary.hpp"
 
 namespace tidecast::replication {
@@ -23,10 +24,17 @@ class HealthCheck {
   explicit HealthCheck(Context& context) : context_(context), listener_(context.settings.node) {}
 
   void on_beacon(Instant now, NodeId sender, const health::Beacon& beacon);
+  void on_echo(Instant now, NodeId sender, const health::Echo& echo) {
+    trial_commits_.on_echo(now, sender, echo.number);
+  }
+  void on_probe_sent() { listener_.on_probe(); }
+  void on_welcome() { listener_.on_answer(); }
+  // As primary, for each offer of writes. There is no ticket if they must wait.
+  void on_submit(Instant now, const std::optional<Ticket>& ticket);
   // As primary, after a report has reached the directory.
   void on_report(Instant now, const Report& report, Primary& primary);
   // At the start of every turn.
-  void measure(Instant now, bool is_primary);
+  void measure(Instant now, const Primary* primary);
   Instant next_beacon() const { return next_beacon_; }
   void send_beacon(Instant now, const Role& role);
   // Before a new primary's first frame, so that the probes which answer it know the size.
@@ -41,6 +49,12 @@ class HealthCheck {
     Instant when = Instant::min();
   };
 
+  // One write at a time is followed, from its first offer to its answer.
+  struct Write {
+    Instant offered, last_offered;
+    std::optional<Ticket> ticket;
+  };
+
   void broadcast(const health::Beacon& beacon, std::size_t mtu);
   void try_sizes();
   // The nodes whose recent hearing of `primary` passes the test.
@@ -52,17 +66,19 @@ class HealthCheck {
   Context& context_;
   const std::size_t own_mtu_ = std::min<std::size_t>(frame::mtu_for(context_.settings.max_body), UINT16_MAX);
   health::Listener listener_;
-  health::LagTimer syncs_, acknowledgements_;
+  health::LagTimer syncs_;
+  health::TrialCommits trial_commits_{context_.timers().beacon(), context_.timers().staleness};
   health::RefusalMeter refusals_;
   std::array<Heard, kVoters> voters_;
   Instant next_beacon_ = context_.settings.is_voter() ? Instant{} : Instant::max();
+  std::uint16_t beacons_sent_ = 0;
 
   // As primary.
   health::Judge judge_{context_.timers().beacon()};
   Epoch reign_;
   std::size_t frame_mtu_ = 0;
   Instant next_size_note_{};
-  unsigned beacons_sent_ = 0;
+  std::optional<Write> write_;
 };
 
 }  // namespace tidecast::replication

@@ -26,6 +26,9 @@ class Host {
   virtual void truncate_log(Position end) = 0;
   virtual void install_snapshot(const log::Point& end) = 0;
 
+  // The same as in disk::Disk. It alone blocks, so it is called only while the cluster has no primary.
+  virtual void reload_table(Position to) = 0;
+
   // These mean what they do in transfer::Fetcher. A snapshot starts at `from` or later, and needs no epoch.
   virtual void fetch(log::Transfer kind, const Address& donor, Epoch epoch, Position from) = 0;
   virtual void cancel_fetch(log::Transfer kind) = 0;
@@ -46,8 +49,6 @@ class Host {
 
   enum class Level { info, warning, error };
   virtual void note(Level level, std::string_view text) = 0;
-  // Asks to be started again from disk, as a new incarnation.
-  virtual void restart() = 0;
 };
 
 }  // namespace tidecast::replication

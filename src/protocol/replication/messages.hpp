@@ -71,10 +71,10 @@ struct Report {
   table::Condition condition{};
   std::uint8_t serving = 0;
   std::uint8_t joined = 0;
-  std::uint8_t can_donate = 0;      // A snapshot.
-  Address catchup_b;                // On a second network.
-  std::uint16_t dead_networks = 0;  // Bit 0 for A, and bit 1 for B.
-  std::uint32_t unused = 0;
+  std::uint8_t can_donate = 0;        // A snapshot.
+  Address catchup_b;                  // On a second network.
+  std::uint16_t dead_networks = 0;    // Bit 0 for A, and bit 1 for B.
+  std::uint32_t missed_permille = 0;  // Of a voter's trial commits.
   std::uint64_t uptime_ms = 0;
   std::uint16_t troubles = 0;  // For `status` alone: a bit for each node::Trouble.
   std::array<std::uint16_t, 3> release{};

@@ -57,7 +57,7 @@ bool Peer::poll(Instant now) {
   }
   last_poll_ = now;
   has_polled_ = true;
-  health_.measure(now, primary_.has_value());
+  health_.measure(now, primary_ ? &*primary_ : nullptr);
   disk_overdue_ = context_.log.is_overdue(now, timers.sync_overdue);
 
   bool worked = false;
@@ -83,6 +83,7 @@ bool Peer::poll(Instant now) {
     context_.table.set_condition(current);
   }
   context_.host.flush();
+  if (catch_up_.wants_snapshot()) consider_reloading(now);
   expect_room_for(context_, context_.log.applied().capacity);
   return worked;
 }
@@ -142,7 +143,6 @@ void Peer::run_election(Instant now) {
     elector_.on_joined();
     membership_.on_joined();
   }
-  if (hears_primary(now)) blocking_since_.reset();
 
   if (primary_) {
     heard_primary_ = now;
@@ -165,6 +165,27 @@ void Peer::run_election(Instant now) {
     }
   }
   save_promise();
+}
+
+// A voter without a table cannot lead, and the others may be unable to as well: their logs are lesser, they
+// have not joined, or they have no table either. Its disk holds one. It cannot vote while it loads that, so
+// it waits until a majority has been up for a while and has elected nobody.
+void Peer::consider_reloading(Instant now) {
+  const Log& log = context_.log;
+  const Timers& timers = context_.timers();
+  const Instant patience = std::max(heard_primary_, reloaded_) + 40 * timers.election;
+  const bool is_on_disk = context_.settings.is_voter() && log.end().position > Position{} &&
+                          log.commands_done() && log.synced() >= log.end().position && !disk_overdue_;
+  if (now < patience || !is_on_disk) return;
+  const Instant since = std::max(patience, now - timers.lonely_probe());
+  std::size_t waiting = 1;
+  for (const auto& [node, entry] : context_.directory.entries())
+    waiting += node < kVoters && entry.heard > since && !entry.report.serving;
+  if (waiting < kMajority) return;
+  reloaded_ = now;
+  leave_epoch();
+  catch_up_.reload_from_disk();
+  suspect_ = false;
 }
 
 void Peer::request_votes(const election::VoteRequest& request) {
@@ -206,6 +227,7 @@ void Peer::probe(Instant now) {
   const bool backs_standby = health_.hearing().better != 0;
   const Duration period = is_alone && !backs_standby ? timers.lonely_probe() : timers.probe;
   last_probe_ = now;
+  health_.on_probe_sent();
   next_probe_ = now + period / 2 + Duration(context_.random.below(period.count() / 2));
   const bool tells_all = is_alone || backs_standby;
   if (!tells_all && !follower_) return;
@@ -231,7 +253,10 @@ Condition Peer::condition(Instant now) const {
 
 std::optional<Ticket> Peer::submit(Instant now, Bytes requests, bool is_sparse,
                                    std::vector<writes::Outcome>& outcomes) {
-  return primary_ ? primary_->submit(now, requests, is_sparse, outcomes) : std::nullopt;
+  if (!primary_) return std::nullopt;
+  const std::optional<Ticket> ticket = primary_->submit(now, requests, is_sparse, outcomes);
+  health_.on_submit(now, ticket);
+  return ticket;
 }
 
 Peer::Fate Peer::fate(const Ticket& ticket) const {

@@ -88,7 +88,6 @@ class Peer {
   bool accept_primary(Instant now, const frame::Message& message, Epoch epoch);
   void on_probe(Instant now, NodeId sender, const Probe& probe);
   void on_vote_request(Instant now, const frame::Message& message, const election::VoteRequest& vote_request);
-  void consider_restart(Instant now);
 
   // False while the clock reads earlier than it has before.
   bool keeps_time(Instant now);
@@ -100,6 +99,7 @@ class Peer {
   bool hears_primary(Instant now) const { return hears_primary(now, context_.timers().election); }
   election::Standing standing(Instant now) const;
   void run_election(Instant now);
+  void consider_reloading(Instant now);
   void request_votes(const election::VoteRequest& request);
   log::Promise promise() const { return membership_.stamp(elector_.promise()); }
   void save_promise();
@@ -130,7 +130,7 @@ class Peer {
   Instant last_probe_{}, next_probe_;
   int urgent_probes_ = 0;
   Instant next_rebuke_{}, next_twin_warning_{};
-  std::optional<Instant> blocking_since_;
+  Instant reloaded_{};
 };
 
 }  // namespace tidecast::replication

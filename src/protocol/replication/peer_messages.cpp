@@ -65,7 +65,9 @@ bool Peer::dispatch(Instant now, const frame::Message& message) {
       const auto welcome = message.head<Welcome>();
       const auto history = log::History::of(message.tail());
       if (history.size == 0 || history.entries().back().epoch != welcome.epoch) return false;
-      if (accept_primary(now, message, welcome.epoch)) follower_->on_welcome(now, welcome, history);
+      if (!accept_primary(now, message, welcome.epoch)) return true;
+      follower_->on_welcome(now, welcome, history);
+      health_.on_welcome();
       return true;
     }
     case Kind::take_over: {
@@ -98,6 +100,7 @@ bool Peer::dispatch(Instant now, const frame::Message& message) {
       return true;
     }
     case Kind::beacon: health_.on_beacon(now, message.sender, message.head<health::Beacon>()); return true;
+    case Kind::echo: health_.on_echo(now, message.sender, message.head<health::Echo>()); return true;
     case Kind::vote_request:
       if (is_voter) on_vote_request(now, message, message.head<election::VoteRequest>());
       return true;
@@ -142,7 +145,6 @@ void Peer::on_probe(Instant now, NodeId sender, const Probe& probe) {
   entry.report = probe.report;
   entry.heard = now;
   entry.lag_writes = std::max(context_.log.applied().sequence, probe.report.applied) - probe.report.applied;
-  if (sender < kVoters) consider_restart(now);
   if (!primary_) return;
   primary_->on_probe(now, sender, probe);
   health_.on_report(now, probe.report, *primary_);
@@ -157,25 +159,6 @@ void Peer::on_vote_request(Instant now, const frame::Message& message,
     held_vote_ = HeldVote{message.sender, vote};
   } else {
     context_.send(message.sender, frame::Kind::vote, vote);
-  }
-}
-
-// A voter without a table cannot lead, and the others may be unable to as well: their logs are lesser, they
-// have not joined, or they have no table either. Its disk holds one. A restart costs its seat, so it waits
-// until all five voters are up and have elected nobody: their election needs no seat.
-void Peer::consider_restart(Instant now) {
-  const bool has_table_on_disk = context_.settings.is_voter() && context_.log.end().position > Position{};
-  if (!catch_up_.wants_snapshot() || !has_table_on_disk || hears_primary(now)) return;
-  if (!blocking_since_) blocking_since_ = now;
-  const Timers& timers = context_.timers();
-  const Instant since = std::max(*blocking_since_ + 40 * timers.election, now - timers.lonely_probe());
-  std::size_t waiting = 0;
-  for (const auto& [node, entry] : context_.directory.entries())
-    waiting += node < kVoters && entry.heard > since && !entry.report.serving;
-  if (waiting == kVoters - 1) {
-    context_.note(Host::Level::warning, "no primary to reload from; starting again from disk");
-    blocking_since_.reset();
-    context_.host.restart();
   }
 }
 

@@ -181,6 +181,11 @@ void Machine::set_affiliation(const frame::Affiliation& affiliation) {
   donor_->set_cluster(cluster_ = affiliation.cluster);
 }
 
+void Machine::reload_table(Position to) {
+  feed_.abort();
+  disk_->reload(table_, to);
+}
+
 void Machine::fetch(log::Transfer kind, const Address& donor, Epoch epoch, Position from) {
   if (kind == log::Transfer::snapshot) {
     feed_.abort();

@@ -33,7 +33,6 @@ class Machine final : public replication::Host {
   void publish(const replication::Peer& peer);
   // Makes the destructor leave the table, if it has a `place`, for the next start.
   void keep_table(const std::optional<log::Kept>& place) { place_to_keep_ = place; }
-  bool wants_restart() const { return wants_restart_; }
 
   const link::Network& network() const { return network_; }
   std::uint64_t send_drops() const { return network_.send_drops(); }
@@ -62,6 +61,7 @@ class Machine final : public replication::Host {
   void save(const log::Promise& promise) override { disk_->save(promise); }
   void truncate_log(Position end) override { disk_->truncate(end); }
   void install_snapshot(const log::Point& end) override { disk_->install(end); }
+  void reload_table(Position to) override;
   void fetch(log::Transfer kind, const Address& donor, Epoch epoch, Position from) override;
   void cancel_fetch(log::Transfer kind) override;
   log::Fetched fetched(log::Transfer kind) override { return fetcher(kind).fetched(); }
@@ -74,7 +74,6 @@ class Machine final : public replication::Host {
   void complete(replication::Report& report) override;
   std::int64_t unix_ns() override;
   void note(Level level, std::string_view text) override;
-  void restart() override { wants_restart_ = true; }
 
  private:
   std::optional<log::Kept> kept_place() const;
@@ -111,7 +110,6 @@ class Machine final : public replication::Host {
   const Instant started_ = Clock::now();
   std::atomic<std::uint32_t> troubles_{0};
   std::atomic<std::uint64_t> acknowledged_{0};
-  bool wants_restart_ = false;
 };
 
 }  // namespace tidecast::node

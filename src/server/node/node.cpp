@@ -48,10 +48,8 @@ class Node final : Steward::Ward {
     machine_.feed().abort();
   }
 
-  // True if the node should start again from its disk.
-  bool run() {
+  void run() {
     while (!steward_.should_stop()) {
-      if (machine_.wants_restart()) return true;
       if (!turn() || should_give_way()) idle();
     }
     if (const auto successor = peer_.hand_over(now_, std::nullopt)) {
@@ -63,7 +61,6 @@ class Node final : Steward::Ward {
       }
     }
     machine_.keep_table(peer_.kept());
-    return false;
   }
 
  private:
@@ -161,7 +158,7 @@ struct Logging {
 
 }  // namespace
 
-void serve(const config::Config& config, char** argv) {
+void serve(const config::Config& config) {
   Steward::block_signals();
   // The default would stretch each short sleep by 50 µs.
   prctl(PR_SET_TIMERSLACK, 1000UL);
@@ -180,10 +177,7 @@ void serve(const config::Config& config, char** argv) {
   Node node(config, steward,
             inherited ? Fd(fcntl(*inherited, F_DUPFD_CLOEXEC, 0)) : listen_on(config.clients.listen));
   place_thread("tidecast", config.core ? std::vector{*config.core} : config.background_cores);
-  if (!node.run()) return;
-  place_thread("tidecast", cores);
-  execv("/proc/self/exe", argv);
-  fail_errno("cannot start again");
+  node.run();
 }
 
 }  // namespace tidecast::node

@@ -45,6 +45,7 @@ resp::Fields describe(NodeId node, const Report& report, std::optional<NodeId> p
           {"path_mtu", report.hearing.mtu},
           {"sync_ms", report.sync_ms},
           {"writes_stalled_ms", report.writes_stalled_ms},
+          {"missed_permille", report.missed_permille},
           {"refused_permille", report.refused_permille}};
 }
 
