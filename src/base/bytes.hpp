@@ -1,6 +1,7 @@
 // Views of raw bytes, and plain structs copied to and from them. Every format is little-endian.
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstddef>
 #include <cstring>
@@ -53,6 +54,9 @@ std::optional<T> take(Bytes& bytes) {
   bytes = bytes.subspan(sizeof(T));
   return value;
 }
+
+// `to` has room. GCC 12 makes std::ranges::copy of constant bytes a loop over single bytes.
+inline void copy_bytes(Bytes from, MutableBytes to) { std::copy(from.begin(), from.end(), to.begin()); }
 
 inline void append(Buffer& to, Bytes bytes) { to.insert(to.end(), bytes.begin(), bytes.end()); }
 

@@ -41,7 +41,7 @@ bool Saver::has_room() const {
 void Saver::append(Bytes bytes) {
   const MutableBytes room = current_->intake.room();
   require(bytes.size() <= room.size(), "a block is saved only when there is room");
-  std::ranges::copy(bytes, room.begin());
+  copy_bytes(bytes, room);
   current_->intake.fill(bytes.size());
 }
 

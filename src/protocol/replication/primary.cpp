@@ -1,6 +1,7 @@
 #include "replication/primary.hpp"
 
 #include "base/error.hpp"
+#include "base/prefetch.hpp"
 #include "replication/capacity.hpp"
 
 namespace tidecast::replication {
@@ -77,7 +78,10 @@ void Primary::collect(Instant now) {
     if (decided.numbers > 0) {
       if (batch_bytes_ >= kFullBatch || batch_bytes_ + size > log::kMaxRecordBytes) close_batch();
       if (batch_bytes_ == 0) batch_bytes_ = sizeof(RecordHeader);
-      std::ranges::copy(decided.changes, log.claim({tail(), tail() + size}).begin());
+      const MutableBytes room = log.claim({tail(), tail() + size});
+      copy_bytes(decided.changes, room);
+      // The ring is far larger than the caches, and a store that waits for its line holds up all later ones.
+      prefetch_lines<Intent::write>(room.data() + std::max(size, kPageBytes), std::min(size, kPageBytes));
       batch_bytes_ += size;
       batch_numbers_ += decided.numbers;
       context_.host.on_numbered(log.end().sequence + batch_numbers_, admitted);
@@ -111,7 +115,7 @@ void Primary::write_header(RecordKind kind, std::size_t size, std::uint64_t coun
 void Primary::append(RecordKind kind, Bytes body, std::uint64_t count) {
   close_batch();
   const Position start = tail() + sizeof(RecordHeader);
-  std::ranges::copy(body, context_.log.claim({start, start + body.size()}).begin());
+  copy_bytes(body, context_.log.claim({start, start + body.size()}));
   write_header(kind, sizeof(RecordHeader) + body.size(), count);
 }
 

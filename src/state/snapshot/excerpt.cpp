@@ -32,7 +32,7 @@ void ExcerptWriter::take(Bytes piece) {
   if (!std::exchange(has_preamble_, true)) {
     read_preamble([&](MutableBytes to) {
       require(to.size() <= rest.size(), "a stream's first piece holds its preamble");
-      std::ranges::copy(rest.first(to.size()), to.begin());
+      copy_bytes(rest.first(to.size()), to);
       rest = rest.subspan(to.size());
     });
   }

@@ -75,7 +75,14 @@ class Overlay {
     return {size != kRemoved, size, by, log_.newest()};
   }
 
-  bool may_hold(std::uint64_t key_hash) const { return log_.may_hold(key_hash); }
+  // Fetches what find() reads of a pending key, which the table's writer has taken to its core since. True if
+  // the key is probably pending.
+  bool fetch(std::uint64_t key_hash) const {
+    return log_.may_hold(key_hash, [](const Pending& pending) {
+      __builtin_prefetch(pending.key_start);
+      __builtin_prefetch(pending.bytes);
+    });
+  }
 
   std::size_t size() const { return log_.size(); }
   void reserve(std::size_t changes) { log_.reserve(changes); }

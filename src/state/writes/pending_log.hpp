@@ -60,10 +60,14 @@ class PendingLog {
     return added.item;
   }
 
-  // A guess at whether find() will find something. It also brings in the lines that find() reads.
-  bool may_hold(std::uint64_t hash) const {
+  // A guess at whether find() will find something, without a branch. It gives `visit` the item that find()
+  // will look at first, or else any.
+  template <class Visit>
+  bool may_hold(std::uint64_t hash, const Visit& visit) const {
     const PendingId id = buckets_[bucket(hash)];
-    return static_cast<int>(is_live(id)) & static_cast<int>(node(std::max(id, oldest_)).hash == hash);
+    const Node& first = node(std::max(id, oldest_));
+    visit(first.item);
+    return static_cast<int>(is_live(id)) & static_cast<int>(first.hash == hash);
   }
 
   PendingId newest() const { return next_ - 1; }

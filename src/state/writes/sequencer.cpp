@@ -3,7 +3,6 @@
 #include "base/error.hpp"
 #include "base/text_number.hpp"
 #include "table/spans.hpp"
-#include "writes/lookahead.hpp"
 
 namespace tidecast::writes {
 namespace {
@@ -79,12 +78,12 @@ Sequencer::Result Sequencer::decide(Bytes requests, MutableBytes out, std::vecto
   encoder_ = ChangeEncoder(out.data());
   encoded_client_.reset();
   unnamed_user_ = take_user(requests);
+  if (!unnamed_user_.empty()) lookahead_.next();
   const Sequence before = last_;
 
-  Lookahead lookahead(reader_.view(), overlay_, requests, encoder_, outcomes);
   Draft draft;
   for (const std::byte* at = requests.data(); at != requests.data() + requests.size();) {
-    const std::uint64_t probed = lookahead.advance_to(at);
+    const std::uint64_t probed = lookahead_.next();
     const EncodedClause clause(at);
     at = clause.end();
     // After a refusal, the rest of the request is passed over.

@@ -4,6 +4,7 @@
 
 #include "table/table.hpp"
 #include "writes/change_encoder.hpp"
+#include "writes/lookahead.hpp"
 #include "writes/once_overlay.hpp"
 #include "writes/overlay.hpp"
 #include "writes/request.hpp"
@@ -33,6 +34,9 @@ class Sequencer {
   // The most that run() can write for these requests. For one write at the limits, or for 64 KiB of requests,
   // it leaves room for a header within log::kMaxRecordBytes.
   static std::size_t most_written(Bytes requests);
+
+  // Optional: fetches what run() will read for these batches, which come next.
+  void look_ahead(std::span<const Bytes> batches) { lookahead_.fetch(batches); }
 
   struct Result {
     std::size_t written = 0;    // Bytes of `out`: all or part of the body of a `writes` record.
@@ -96,6 +100,7 @@ class Sequencer {
   TableReader reader_;
   Overlay overlay_;
   OnceOverlay once_overlay_;
+  Lookahead lookahead_{reader_.view(), overlay_};
   std::vector<Span> spans_;
 
   // Within one run().

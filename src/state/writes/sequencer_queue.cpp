@@ -1,17 +1,16 @@
 #include "writes/sequencer_queue.hpp"
 
 #include "base/error.hpp"
+#include "base/prefetch.hpp"
 
 namespace tidecast::writes {
 namespace {
 
 constexpr std::size_t kChunkBytes = 64 * 1024;
 
-// The processor has room for about this many bytes of misses at once.
-void prefetch_start(Bytes bytes) {
-  for (std::size_t at = 0; at < std::min<std::size_t>(bytes.size(), 2048); at += kCacheLine)
-    __builtin_prefetch(&bytes[at]);
-}
+// What one look ahead fetches for this many bytes of requests still fits the nearest cache.
+constexpr std::size_t kAheadBytes = 8 * 1024;
+constexpr std::size_t kAheadBatches = 32;
 
 }  // namespace
 
@@ -21,9 +20,7 @@ bool SequencerQueue::work(Thread thread) {
   const std::uint64_t index = next_.load(std::memory_order_relaxed);
   const Job* next = job(index);
   if (!next) return false;
-  __builtin_prefetch(next->outcomes, 1);
-  __builtin_prefetch(&jobs_[(index + 2) % kSlots]);
-  if (const Job* after = job(index + 1)) prefetch_start(after->requests);
+  if (index >= fetched_) look_ahead(index);
 
   Decided decided;
   if (!decide(*next, thread, decided)) return false;
@@ -32,6 +29,34 @@ bool SequencerQueue::work(Thread thread) {
   result.turn.store(index + 1, std::memory_order_release);
   next_.store(index + 1, std::memory_order_relaxed);
   return true;
+}
+
+// Other cores last used the inputs and the outputs, and a store that waits for its line holds up all later
+// ones.
+void SequencerQueue::look_ahead(std::uint64_t first) {
+  std::array<Bytes, kAheadBatches> batches;
+  std::size_t count = 0, bytes = 0;
+  for (; count < kAheadBatches && bytes < kAheadBytes; ++count) {
+    const Job* waiting = job(first + count);
+    if (!waiting) break;
+    batches[count] = waiting->requests;
+    bytes += waiting->requests.size();
+    prefetch_lines(waiting->requests.data(), std::min(waiting->requests.size(), kAheadBytes));
+    __builtin_prefetch(waiting->outcomes, 1);
+    __builtin_prefetch(&results_[(first + count) % kSlots], 1);
+  }
+  fetched_ = first + count;
+  sequencer_.look_ahead({batches.data(), count});
+  for (std::uint64_t index = first; index < fetched_; ++index) {
+    const Job& waiting = jobs_[index % kSlots];
+    // An outcome takes under a quarter of the bytes of a usual request, and its changes half.
+    prefetch_lines<Intent::write>(
+        waiting.outcomes->data(),
+        std::min(waiting.outcomes->capacity() * sizeof(Outcome), waiting.requests.size() / 4));
+  }
+  if (!chunks_.empty())
+    prefetch_lines<Intent::write>(chunks_.back().bytes.data() + chunks_.back().used,
+                                  std::min(bytes, kAheadBytes) / 2 + count * kCacheLine);
 }
 
 bool SequencerQueue::decide(const Job& next, Thread thread, Decided& decided) {
@@ -77,7 +102,7 @@ void SequencerQueue::stop() {
     next_.store(pushed_, std::memory_order_relaxed);
     sequencer_.interrupt(false);
   }
-  popped_ = pushed_;
+  popped_ = seen_decided_ = pushed_;
   queued_bytes_ = 0;
 }
 
@@ -100,11 +125,17 @@ void SequencerQueue::push(Bytes requests, std::vector<Outcome>& outcomes, std::u
   queued_bytes_ += Sequencer::most_written(requests);
 }
 
-const SequencerQueue::Decided* SequencerQueue::front() const {
-  const Result& result = results_[popped_ % kSlots];
-  if (empty() || result.turn.load(std::memory_order_acquire) != popped_ + 1) return nullptr;
-  __builtin_prefetch(&results_[(popped_ + 1) % kSlots]);
-  return &result.decided;
+const SequencerQueue::Decided* SequencerQueue::front() {
+  if (popped_ == seen_decided_) {
+    // Misses overlap if they are taken together.
+    for (std::size_t bytes = 0; seen_decided_ < pushed_ && bytes < kAheadBytes; ++seen_decided_) {
+      const Result& result = results_[seen_decided_ % kSlots];
+      if (result.turn.load(std::memory_order_acquire) != seen_decided_ + 1) break;
+      bytes += result.decided.changes.size();
+      prefetch_lines(result.decided.changes.data(), std::min(result.decided.changes.size(), kAheadBytes));
+    }
+  }
+  return popped_ == seen_decided_ ? nullptr : &results_[popped_ % kSlots].decided;
 }
 
 void SequencerQueue::pop() { queued_bytes_ -= Sequencer::most_written(jobs_[popped_++ % kSlots].requests); }

@@ -38,7 +38,7 @@ class SequencerQueue {
   // These writes may make the table only as full as `capacity`.
   void push(Bytes requests, std::vector<Outcome>& outcomes, std::uint64_t capacity);
   // Null until the oldest batch is decided.
-  const Decided* front() const;
+  const Decided* front();
   void pop();
 
   bool empty() const { return pushed_ == popped_; }
@@ -75,6 +75,7 @@ class SequencerQueue {
     const Job& slot = jobs_[index % kSlots];
     return slot.turn.load(std::memory_order_acquire) == index + 1 ? &slot : nullptr;
   }
+  void look_ahead(std::uint64_t first);
   bool decide(const Job& next, Thread thread, Decided& decided);
   Chunk& chunk_for(std::size_t bytes);
 
@@ -84,12 +85,14 @@ class SequencerQueue {
   // The writer's.
   alignas(2 * kCacheLine) const table::Table& table_;
   std::uint64_t pushed_ = 0;
+  std::uint64_t seen_decided_ = 0;
   std::uint64_t popped_ = 0;
   std::size_t queued_bytes_ = 0;
 
   // Whoever holds the mutex changes these.
   alignas(2 * kCacheLine) std::mutex mutex_;
   std::atomic<std::uint64_t> next_{0};
+  std::uint64_t fetched_ = 0;  // The first batch that no look ahead has covered.
   Sequencer sequencer_;
   bool interrupted_ = false;  // In mid-batch, which must not be begun again.
   std::deque<Chunk> chunks_;

@@ -148,8 +148,10 @@ Duration run_primary(const Workload& workload, table::Table& table, Log& log) {
   for (std::size_t batch = 0, start = 0; batch < kBatches; start = ends[batch++]) {
     const MutableBytes out = std::span(log.bytes).subspan(log.size);
     outcomes.clear();
+    const Bytes next = std::span(requests).subspan(start, ends[batch] - start);
     const Instant before = Clock::now();
-    const auto result = sequencer.run(std::span(requests).subspan(start, ends[batch] - start), out, outcomes);
+    sequencer.look_ahead({&next, 1});
+    const auto result = sequencer.run(next, out, outcomes);
     spent += Clock::now() - before;
     require(result.numbers == kBatchWrites && outcomes.back().status == Status::done, "the writes succeed");
     log.size += result.written;
