@@ -20,6 +20,9 @@ An ordinary election's opening record uses no number. Resuming "from the next nu
 the next record then names an epoch that the archive never saw. The tail asks again from the last number that it has, and drops
 what it already holds by epoch and number together.
 
-## Limit
+## Reading it while it grows
 
-A folder that is being written cannot be read: the check for a torn tail would take the growing end for damage.
+A bad batch with a good one after it means damage, because each is synced before the next is written. A reader that races the
+writer sees the same: it reads a blank block, and then finds a later batch. Treating every bad batch of a live archive as its end
+would let damage shorten a restore in silence. So the reader looks at the bad batch again. If a later one exists, this one
+has been written by now, and is either valid or really damaged. Segments are only appended to, so readers need no lock.

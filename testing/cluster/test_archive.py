@@ -1,6 +1,7 @@
 """`tidecast archive`, and what `restore` and `changes` do with an archive."""
 import itertools
 import json
+import re
 import subprocess
 import time
 
@@ -70,6 +71,22 @@ def test_a_backup_and_an_archive_outlive_all_five_voters(start_lab, tmp_path):
     assert load.replay.check(0, keys, lab.client().call("READ", "count", *keys)[1:]) == count
     assert lab.client().call("LASTONCE", "load") == count
     assert "is the archive of cluster" in refusal("archive", archive, "--server", lab.address(0))
+
+
+def test_an_archive_is_read_while_it_is_written(start_lab, tmp_path):
+    lab = start_lab(6)
+    archive, backup = tmp_path / "archive", tmp_path / "book.backup"
+    with Load(Cluster(lab), rate=1000, watch=[]) as load, Archiver(lab, archive) as archiver:
+        archiver.reach(1)
+        back_up(lab, backup)
+        for attempt in range(5):
+            load.await_writes(20)
+            reached = archiver.reach(load.numbers[-1])["archived_seq"]
+            assert changes("--log", archive, "--from", reached)[0]["seq"] == reached
+            restored = tidecast("restore", backup, "--data", tmp_path / str(attempt), "--log", archive)
+            assert int(re.search(r"up to (\d+)", restored.stdout)[1]) >= reached
+        assert "no damage found" in tidecast("inspect", archive).stdout
+        assert "in use by another process" in refusal("archive", archive, "--server", lab.address(0))
 
 
 @pytest.fixture

@@ -27,12 +27,12 @@ std::optional<log::RecordHeader> last_record(wal::Catalog& catalog) {
   return last;
 }
 
-StoredLog::StoredLog(const std::filesystem::path& path) : folder_(path, Folder::Access::read) {
+StoredLog::StoredLog(const std::filesystem::path& path) : path_(path) {
   if (is_archive(path)) {
     cluster_ = read_archive_label(path);
     catalog_ = &archive_.emplace(path, wal::survey(path, 0), log::Point{});
   } else {
-    catalog_ = &voter_.emplace(folder_).catalog;
+    catalog_ = &voter_.emplace(folder_.emplace(path, Folder::Access::read)).catalog;
     if (voter_->promise.is_member) cluster_ = voter_->promise.cluster;
   }
   last_ = last_record(*catalog_);

@@ -12,12 +12,13 @@ inline bool is_within(const log::RecordHeader& header, Epoch epoch, Sequence seq
 // Empty if the log has none.
 std::optional<log::RecordHeader> last_record(wal::Catalog& catalog);
 
-// The log in a stopped voter's folder or in an archive, for reading by number. Throws wal::Damage.
+// The log in a stopped voter's folder or in an archive, for reading by number. An archive may be growing, and
+// is read as far as it reached at first. Throws wal::Damage.
 class StoredLog {
  public:
   explicit StoredLog(const std::filesystem::path& path);
 
-  std::string name() const { return folder_.path().string(); }
+  std::string name() const { return path_.string(); }
   // Zero for a folder that no cluster has accepted yet.
   ClusterId cluster() const { return cluster_; }
   // Null for an archive.
@@ -30,7 +31,8 @@ class StoredLog {
   void for_each_record(Sequence from, const std::function<bool(const log::Record&)>& visit);
 
  private:
-  Folder folder_;
+  std::filesystem::path path_;
+  std::optional<Folder> folder_;  // A voter's.
   std::optional<Contents> voter_;
   std::optional<wal::Catalog> archive_;
   wal::Catalog* catalog_;

@@ -15,6 +15,13 @@ std::optional<Segment> read_start(SegmentReader& reader) {
   return segment;
 }
 
+// Whether a batch has been written at that end since it was read.
+bool has_grown(const std::filesystem::path& segment, const Extent& extent) {
+  SegmentReader again(segment);
+  const auto batch = again.header_at(extent.used);
+  return batch && (extent.batches == 0 || batch->position == extent.end) && again.records_of(*batch);
+}
+
 }  // namespace
 
 Extent check_segment(SegmentReader& reader) {
@@ -28,7 +35,7 @@ Extent check_segment(SegmentReader& reader) {
     extent.used = batch->next_offset();
     extent.end = batch->end();
   }
-  if (reader.first_header_in(extent.used + kBlock, reader.label().size)) {
+  if (reader.first_header_in(extent.used + kBlock, reader.label().size) && !has_grown(reader.path(), extent)) {
     throw Damage(reader.path(),
                  fmt::format("the batch at byte {} is not valid, and others follow it", extent.used));
   }

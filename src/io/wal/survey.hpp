@@ -37,7 +37,7 @@ struct Extent {
   bool torn = false;
 };
 // Checks every batch. Only the last can be torn, since each is synced before the next is written: a bad batch
-// with another after it throws Damage.
+// with another after it throws Damage. A segment that is being written may have grown by the return.
 Extent check_segment(SegmentReader& reader);
 
 }  // namespace tidecast::wal
