@@ -44,6 +44,10 @@ kept a deaf primary. It now compares with their last beacons, and needs only the
 With an hour of equal misses at five rates from 2% to 90%, the unit test sees no verdict. In the simulator, a role that starves
 whoever holds it moves once.
 
+Losses needed the same guards. After 60 of 64 replicas had been cut off for a second, the repairs crowded out the primary's
+beacons, and the role moved five times in 2 s. A preference now lapses after 32 beacons without a loss, must last 120, and is
+ignored by a primary whose predecessor is heard well again. That adds 1.2 s to the verdict on a lossy link.
+
 Probes that do not reach the primary escape trial commits too, since the voters hear each other. The replica backs every standby
 after 32 unanswered probes, and only standbys that hear it count it. It counts probes and not time, or replicas that wake from
 a shared pause would all back a standby at once.

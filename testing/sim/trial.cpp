@@ -51,8 +51,8 @@ void Trial::settle() {
 // unless smaller frames are the cure.
 void Trial::outlive_ailment() {
   const Event ailment = cluster.world.dice.pick(kAilments);
-  // Late commits that begin just as the last primary's end are taken to come from the load.
-  if (ailment == Event::lossy_receiver || ailment == Event::short_of_cpu) {
+  // Late commits or losses that begin just as the last primary's end are taken to come from the load.
+  if (ailment != Event::slow_disk && ailment != Event::narrow_path) {
     run_for((health::kCommitWindow + health::kProbationBeacons) * cluster.scenario.timers.beacon());
     await([&] { return unsettled_node(false); });
   }

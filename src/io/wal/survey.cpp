@@ -35,7 +35,8 @@ Extent check_segment(SegmentReader& reader) {
     extent.used = batch->next_offset();
     extent.end = batch->end();
   }
-  if (reader.first_header_in(extent.used + kBlock, reader.label().size) && !has_grown(reader.path(), extent)) {
+  if (reader.first_header_in(extent.used + kBlock, reader.label().size) &&
+      !has_grown(reader.path(), extent)) {
     throw Damage(reader.path(),
                  fmt::format("the batch at byte {} is not valid, and others follow it", extent.used));
   }

@@ -15,6 +15,8 @@ constexpr double kMargin = 4;
 constexpr double kLostBeacons = 20;
 // The share of beacons that a link may lose for ever. Repair hides that much from readers.
 constexpr double kToleratedLoss = 0.02;
+// A loss is over once this many have come in a row. A link that loses a tenth seldom manages that.
+constexpr unsigned kBeaconsToClear = 32;
 
 // A disk or a clock is worse once it has held up the cluster for this many beacons. A single slow sync, or a
 // clock that stepped twice, takes less.
@@ -26,9 +28,10 @@ constexpr double kToleratedLateness = 0.2;
 constexpr unsigned kCommitWindow = 64;
 // It may miss this share for ever. A busy host, or a link that loses 30% of what it receives, costs less.
 constexpr double kToleratedMisses = 0.1;
-// More must go on for this many beacons, which is longer than one stall stays in the window.
-constexpr unsigned kMissingBeacons = 100;
-// A new primary that has kept up for this many beacons has shown that the load does not cause misses.
+// Misses or losses may come from the primary's own traffic. So they must go on for this many beacons, which
+// is longer than one stall stays in the window, and than flow control takes to end a burst.
+constexpr unsigned kLastingBeacons = 120;
+// A new primary that has had neither for this many beacons has shown that the load does not cause them.
 constexpr unsigned kProbationBeacons = 2 * kCommitWindow;
 
 // A replica that hears the primary, and has had no answer to this many probes in a row, is not heard by it.

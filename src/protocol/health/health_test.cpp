@@ -48,6 +48,8 @@ TEST_F(Beacons, ALossyPrimaryIsFoundOutSoonerTheMoreItLoses) {
     for (int beacon = 0; beacon < most / kBeacon; beacon++) tick(loss, 0);
     EXPECT_EQ(listener.hearing().better, 0b11110) << loss;
     EXPECT_EQ(listener.hearing().worse, 0);
+    for (unsigned beacon = 0; beacon <= kBeaconsToClear; beacon++) tick(0, 0);
+    EXPECT_EQ(listener.hearing().better, 0) << loss;
   }
 }
 
@@ -126,7 +128,8 @@ class Verdicts : public testing::Test {
       syncs.on_turn(now, written, synced);
       syncs.on_turn(now, written = written + 1, synced);
       if (sync < kBeacon) syncs.on_turn(now + sync, written, synced = written);
-      if (const auto verdict = judge.weigh(now + std::min(sync, 1000000ns), {syncs, missed}, standbys, 64))
+      if (const auto verdict =
+              judge.weigh(now + std::min(sync, 1000000ns), {syncs, missed, replicas}, standbys))
         return verdict;
     }
     return std::nullopt;
@@ -138,6 +141,7 @@ class Verdicts : public testing::Test {
   Instant now{1s};
   Position written, synced;
   double missed = 0;
+  std::size_t replicas = 64;
 };
 
 TEST_F(Verdicts, ASlowDiskGivesWayToTheStandbyWithTheLongestLog) {
@@ -167,7 +171,7 @@ TEST_F(Verdicts, AStandbyThatIsWorseInAnotherWayIsPassedOver) {
 TEST_F(Verdicts, LateCommitsMoveTheRoleOnlyIfTheyLast) {
   missed = 0.3;
   ASSERT_FALSE(run(kCommitWindow * kBeacon, 200us));
-  EXPECT_TRUE(run(500ms, 200us));
+  EXPECT_TRUE(run(700ms, 200us));
 }
 
 TEST_F(Verdicts, VotersThatMissAsManyCommitsMoveNothingInAnHour) {
@@ -203,9 +207,22 @@ TEST_F(Verdicts, ASecondAilingPrimaryGivesWayToo) {
 
 TEST_F(Verdicts, ALinkIsJudgedByMostReplicas) {
   standbys[3].beacon.backers = 32;
-  EXPECT_FALSE(run(1s, 200us));
+  EXPECT_FALSE(run(10s, 200us));
   standbys[3].beacon.backers = 33;
+  EXPECT_FALSE(run(1s, 200us)) << "a burst of its own may have caused it";
+  EXPECT_EQ(run(300ms, 200us).value().successor, 4);
+}
+
+TEST_F(Verdicts, APrimaryThatIsCutOffFromTheReplicasGivesWayAtOnce) {
+  standbys[3].beacon.backers = 64;
+  replicas = 0;
   EXPECT_EQ(run(kBeacon, 200us).value().successor, 4);
+}
+
+TEST_F(Verdicts, LossThatCameWithTheRoleDoesNotPassItOn) {
+  judge = Judge(kBeacon, 1);
+  for (Standby& standby : standbys) standby.beacon.backers = 67;
+  EXPECT_FALSE(run(1min, 200us));
 }
 
 TEST(RefusalMeter, ShowsSteadyRefusalsAndNoSingleOutage) {

@@ -16,17 +16,20 @@ bool is_majority(std::span<const Standby> standbys, Test test) {
 double missed_share(const Standby& standby) { return standby.beacon.missed_permille / 1000.0; }
 bool misses_more(double one, double other) { return one > kMargin * other + kToleratedMisses; }
 
+bool is_heard_better(const Standby& standby, const Self& self) {
+  return standby.beacon.backers > standby.opponents + self.plain_replicas / 2;
+}
+
 }  // namespace
 
-std::optional<Verdict> Judge::weigh(Instant now, const Self& self, std::span<const Standby> standbys,
-                                    std::size_t plain_replicas) {
-  weigh_commits(self.missed_share, standbys);
+std::optional<Verdict> Judge::weigh(Instant now, const Self& self, std::span<const Standby> standbys) {
+  weigh_progress(self, standbys);
   weigh_disk(now, self.syncs, standbys);
   weigh_clock(standbys);
   std::optional<Verdict> verdict;
   Position most_received;  // Voters refuse a candidate whose log is shorter than theirs.
   for (const Standby& standby : standbys) {
-    const char* reason = advantage(now, self, standby, plain_replicas);
+    const char* reason = advantage(now, self, standby);
     if (!reason || (verdict && *standby.received <= most_received)) continue;
     verdict = {standby.node, reason};
     most_received = *standby.received;
@@ -37,16 +40,21 @@ std::optional<Verdict> Judge::weigh(Instant now, const Self& self, std::span<con
 // The standbys' times are up to a beacon old.
 bool Judge::is_slower(Duration one, Duration other) const { return one > kMargin * other + beacon_; }
 
-void Judge::weigh_commits(double missed, std::span<const Standby> standbys) {
-  kept_up_ = missed > kToleratedMisses ? 0 : kept_up_ + 1;
+void Judge::weigh_progress(const Self& self, std::span<const Standby> standbys) {
+  const auto commits_better = [&](const Standby& each) {
+    return misses_more(self.missed_share, missed_share(each));
+  };
+  const auto is_backed = [&](const Standby& each) { return is_heard_better(each, self); };
+  const bool loses_frames = std::ranges::any_of(standbys, is_backed);
+  kept_up_ = loses_frames || self.missed_share > kToleratedMisses ? 0 : kept_up_ + 1;
   if (kept_up_ >= kProbationBeacons) predecessor_.reset();
-  // Misses that left the last primary with its role, and came here with it, would go on to the next.
+  // A fault that left the last primary with its role, and came here with it, would go on to the next.
   const bool came_with_role = std::ranges::any_of(standbys, [&](const Standby& each) {
-    return each.node == predecessor_ && misses_more(missed, missed_share(each));
+    return each.node == predecessor_ && (commits_better(each) || is_backed(each));
   });
-  const bool is_outdone =
-      is_majority(standbys, [&](const Standby& each) { return misses_more(missed, missed_share(each)); });
-  missed_commits_.add((is_outdone && !came_with_role ? 1.0 : -1.0) / kMissingBeacons);
+  const auto weight = [&](bool is_bad) { return (is_bad && !came_with_role ? 1.0 : -1.0) / kLastingBeacons; };
+  missed_commits_.add(weight(is_majority(standbys, commits_better)));
+  lost_frames_.add(weight(loses_frames));
 }
 
 void Judge::weigh_disk(Instant now, const LagTimer& syncs, std::span<const Standby> standbys) {
@@ -69,8 +77,7 @@ void Judge::weigh_clock(std::span<const Standby> standbys) {
   bad_clock_.add(is_outvoted ? kLate : -kLate);
 }
 
-const char* Judge::advantage(Instant now, const Self& self, const Standby& standby,
-                             std::size_t plain_replicas) const {
+const char* Judge::advantage(Instant now, const Self& self, const Standby& standby) const {
   const std::size_t backers = standby.beacon.backers;
   const Duration sync(standby.beacon.sync_ns), own_sync = self.syncs.lag(now);
   // One that is worse in another way would only hand back.
@@ -78,7 +85,9 @@ const char* Judge::advantage(Instant now, const Self& self, const Standby& stand
       is_slower(sync, own_sync) || misses_more(missed_share(standby), self.missed_share)) {
     return nullptr;
   }
-  if (backers > standby.opponents + plain_replicas / 2)
+  // No traffic of its own keeps it from hearing them.
+  const bool is_cut_off = backers > self.plain_replicas + kVoters - 2;
+  if (is_heard_better(standby, self) && (lost_frames_.is_enough() || is_cut_off))
     return "its link to the other nodes is better than this node's";
   if (missed_commits_.is_enough() && misses_more(self.missed_share, missed_share(standby)))
     return "this node's commits are late: it is short of CPU, or its link is slow or lossy";

@@ -21,7 +21,8 @@ struct Standby {
 // What it knows of itself.
 struct Self {
   const LagTimer& syncs;
-  double missed_share = 0;  // Of its trial commits.
+  double missed_share = 0;         // Of its trial commits.
+  std::size_t plain_replicas = 0;  // Those that it hears.
 };
 
 struct Verdict {
@@ -33,27 +34,25 @@ struct Verdict {
 // one is good, only whether another is clearly better, so a fault that all voters share moves nothing.
 class Judge {
  public:
-  // `predecessor` names the last primary, if that was missing its commits.
+  // `predecessor` names the last primary, if its commits were late or its frames lost.
   explicit Judge(Duration beacon, std::optional<NodeId> predecessor = {})
       : beacon_(beacon), predecessor_(predecessor) {}
 
-  // Call once for each beacon. `plain_replicas` counts those that the primary hears.
-  std::optional<Verdict> weigh(Instant now, const Self& self, std::span<const Standby> standbys,
-                               std::size_t plain_replicas);
+  // Call once for each beacon.
+  std::optional<Verdict> weigh(Instant now, const Self& self, std::span<const Standby> standbys);
 
  private:
   bool is_slower(Duration one, Duration other) const;
-  void weigh_commits(double missed, std::span<const Standby> standbys);
+  void weigh_progress(const Self& self, std::span<const Standby> standbys);
   void weigh_disk(Instant now, const LagTimer& syncs, std::span<const Standby> standbys);
   void weigh_clock(std::span<const Standby> standbys);
   // Why this standby would do better, if it would.
-  const char* advantage(Instant now, const Self& self, const Standby& standby,
-                        std::size_t plain_replicas) const;
+  const char* advantage(Instant now, const Self& self, const Standby& standby) const;
 
   Duration beacon_;
   std::optional<NodeId> predecessor_;  // Until this primary has kept up for a while.
   unsigned kept_up_ = 0;
-  Evidence missed_commits_, slow_disk_, bad_clock_;
+  Evidence missed_commits_, lost_frames_, slow_disk_, bad_clock_;
 };
 
 }  // namespace tidecast::health

@@ -25,13 +25,16 @@ void Listener::on_beacon(NodeId sender, const Beacon& beacon) {
   const double for_sender = (1 - kMargin * lost) / kLostBeacons;
   const double for_other = -(static_cast<double>(due) - lost) * (1 + kToleratedLoss) / kLostBeacons;
   if (sender == primary_) {
+    if (lost > 0) beacons_at_loss_ = beacons_;
     beacons_++;
+    others_since_primary_ = 0;
     std::erase_if(trials_, [&](const auto& trial) { return beacons_ - trial.second > kTrialMemory; });
     for (Voter& voter : voters_) {
       voter.is_better.add(for_other);
       voter.is_worse.add(for_sender);
     }
   } else {
+    others_since_primary_++;
     voters_[sender].is_better.add(for_sender);
     voters_[sender].is_worse.add(for_other);
   }
@@ -40,19 +43,22 @@ void Listener::on_beacon(NodeId sender, const Beacon& beacon) {
 void Listener::follow(NodeId primary) {
   primary_ = primary;
   for (Voter& voter : voters_) voter = {voter.number, voter.count};
-  beacons_ = beacons_at_probe_ = unanswered_ = 0;
+  beacons_ = beacons_at_loss_ = beacons_at_probe_ = unanswered_ = 0;
   trials_.clear();
 }
 
 Hearing Listener::hearing() const {
   if (primary_ == kEveryone || primary_ == node_) return {};
   Hearing hearing{primary_};
+  const bool is_losing =
+      beacons_ - beacons_at_loss_ <= kBeaconsToClear || others_since_primary_ > 2 * kVoters;
+  // A standby counts only the backers that it hears, so an unheard node may as well back them all.
+  const bool is_unheard = node_ >= kVoters && unanswered_ >= kUnansweredProbes;
   for (NodeId voter = 0; voter < kVoters; voter++) {
     if (voter == node_ || voter == primary_) continue;
     const bool is_worse = voters_[voter].is_worse.is_enough();
-    // A standby counts only the backers that it hears, so an unheard node may as well back them all.
-    const bool is_unheard = node_ >= kVoters && unanswered_ >= kUnansweredProbes;
-    hearing.better |= (voters_[voter].is_better.is_enough() || (is_unheard && !is_worse)) << voter;
+    hearing.better |= ((is_losing && voters_[voter].is_better.is_enough()) || (is_unheard && !is_worse))
+                      << voter;
     hearing.worse |= is_worse << voter;
   }
   if (!trials_.empty()) hearing.mtu = trials_.rbegin()->first;

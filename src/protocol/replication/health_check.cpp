@@ -59,13 +59,13 @@ void HealthCheck::send_beacon(Instant now, const Role& role) {
   if (!role.is_member) return;
   trial_commits_.on_sent(number);
   const NodeId node = context_.settings.node, primary = role.heard.value_or(kEveryone);
-  const std::size_t backers =
+  backers_ =
       count_nodes(now, primary, [&](const health::Hearing& hearing) { return hearing.better >> node & 1; });
   broadcast({.epoch = role.epoch,
              .number = static_cast<std::uint64_t>(number),
              .sync_ns = syncs_.lag(now).count(),
              .primary = primary,
-             .backers = static_cast<std::uint16_t>(backers),
+             .backers = static_cast<std::uint16_t>(backers_),
              .doubts_clock = role.doubts_clock,
              .can_lead = role.can_lead,
              .catchup = context_.settings.catchup,
@@ -85,9 +85,9 @@ void HealthCheck::broadcast(const health::Beacon& beacon, std::size_t mtu) {
 
 void HealthCheck::begin_reign(Epoch epoch) {
   const NodeId last = listener_.hearing().primary;
-  const bool was_late =
-      last < kVoters && voters_[last].beacon.missed_permille > in_permille(health::kToleratedMisses);
-  judge_ = health::Judge(context_.timers().beacon(), was_late ? std::optional(last) : std::nullopt);
+  const bool was_ailing = last < kVoters && (backers_ > 0 || voters_[last].beacon.missed_permille >
+                                                                 in_permille(health::kToleratedMisses));
+  judge_ = health::Judge(context_.timers().beacon(), was_ailing ? std::optional(last) : std::nullopt);
   write_.reset();
   reign_ = epoch;
   frame_mtu_ = 0;
@@ -142,9 +142,9 @@ void HealthCheck::judge(Instant now, Primary& primary) {
     const auto opposes = [&](const health::Hearing& hearing) { return hearing.worse >> node & 1; };
     standbys[count++] = {node, beacon, count_nodes(now, self, opposes), received};
   }
-  const auto verdict =
-      judge_.weigh(now, {syncs_, trial_commits_.missed_share(now)}, std::span(standbys).first(count),
-                   context_.directory.plain_replicas(now - timers.report_life()));
+  const health::Self own{syncs_, trial_commits_.missed_share(now),
+                         context_.directory.plain_replicas(now - timers.report_life())};
+  const auto verdict = judge_.weigh(now, own, std::span(standbys).first(count));
   if (!verdict) return;
   cover<"health: giving way">();
   context_.note(Host::Level::warning, "giving way to node {}: {}", verdict->successor, verdict->reason);

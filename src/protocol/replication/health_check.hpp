@@ -72,6 +72,7 @@ class HealthCheck {
   std::array<Heard, kVoters> voters_;
   Instant next_beacon_ = context_.settings.is_voter() ? Instant{} : Instant::max();
   std::uint16_t beacons_sent_ = 0;
+  std::size_t backers_ = 0;  // As its last beacon said.
 
   // As primary.
   health::Judge judge_{context_.timers().beacon()};
