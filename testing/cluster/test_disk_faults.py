@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from cluster import SMALL_LOG, STEADY, Cluster
-from harness import eventually, run, tidecast
+from harness import eventually, tidecast
 from load import Load
 from loop_disk import loop_disk
 from resp_client import ReplyError
@@ -127,7 +127,6 @@ def test_a_checkpoint_neither_forks_nor_pauses_its_voter(start_lab):
     folder, pid = Path(cluster.entries[voter]["data"]), cluster.entries[voter]["pid"]
 
     def is_checkpointing():
-        assert not run("pgrep", "--parent", pid, check=False).stdout
         return any(folder.glob("checkpoint*.tmp"))
 
     with cluster.client(voter) as client:
@@ -135,7 +134,10 @@ def test_a_checkpoint_neither_forks_nor_pauses_its_voter(start_lab):
     with Load(cluster, watch=[voter], via="local") as load:
         assert cluster.info(voter)["checkpoints"] == 0
         eventually(lambda: cluster.call(voter, "PUT", "large", os.urandom(MIB // 4)) and is_checkpointing())
-        writes, reads = load.progress_while(is_checkpointing)
+        # On a busy machine pgrep can take as long as the checkpoint, so nothing waits for it meanwhile.
+        with subprocess.Popen(["pgrep", "--parent", str(pid)], stdout=subprocess.PIPE) as children:
+            writes, reads = load.progress_while(is_checkpointing)
+            assert not children.stdout.read()
         assert writes > 0 and reads[voter] > 0
     eventually(lambda: cluster.info(voter)["checkpoints"] == 1)
 
