@@ -37,11 +37,8 @@ class Unavailable : public std::runtime_error {
 
 // One for each thread. It connects on first use, and throws std::runtime_error for a wrong address, password
 // or certificate. Pending writes may or may not be applied if it is destroyed.
-class Client {
+class Client : public ReadForms<Client> {
  public:
-  using Keys = Reader::Keys;
-  using Ranges = Reader::Ranges;
-
   explicit Client(const ClientOptions& options);
   Client(Client&&) noexcept;
   Client& operator=(Client&&) noexcept;
@@ -72,22 +69,11 @@ class Client {
 
   // State no older than sequence(). If no node answers, it is refused as stale, for the reason "unreachable".
   // The views are valid until the next read.
-  [[nodiscard]] Reading read(Keys keys) { return read_after(0, keys); }
   [[nodiscard]] Reading read_after(std::uint64_t sequence, Keys keys);
-  [[nodiscard]] Reading read(std::initializer_list<std::string_view> keys) { return read_after(0, keys); }
-  [[nodiscard]] Reading read_after(std::uint64_t sequence, std::initializer_list<std::string_view> keys) {
-    return read_after(sequence, Keys(keys.begin(), keys.size()));
-  }
-
   // The same for chosen bytes of each value.
-  [[nodiscard]] Reading read_ranges(Ranges ranges) { return read_ranges_after(0, ranges); }
   [[nodiscard]] Reading read_ranges_after(std::uint64_t sequence, Ranges ranges);
-  [[nodiscard]] Reading read_ranges(std::initializer_list<Range> ranges) {
-    return read_ranges_after(0, ranges);
-  }
-  [[nodiscard]] Reading read_ranges_after(std::uint64_t sequence, std::initializer_list<Range> ranges) {
-    return read_ranges_after(sequence, Ranges(ranges.begin(), ranges.size()));
-  }
+  using ReadForms::read_after;
+  using ReadForms::read_ranges_after;
 
   // As Reader::list(), and no older than sequence().
   [[nodiscard]] Listing list(std::string_view prefix, std::uint64_t cursor);

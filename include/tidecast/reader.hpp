@@ -51,37 +51,47 @@ struct Listing : Reading {
   std::uint64_t cursor = 0;  // For the next call, on any node. Zero after the last page.
 };
 
-// One for each thread. It follows its node through restarts and reloads.
-class Reader {
+// The short forms of read_after() and read_ranges_after(), which Reader and Client share. With no keys, they
+// tell whether the node serves, and at which number.
+template <class Source>
+class ReadForms {
  public:
   using Keys = std::span<const std::string_view>;
   using Ranges = std::span<const Range>;
 
+  [[nodiscard]] Reading read(Keys keys) { return source().read_after(0, keys); }
+  [[nodiscard]] Reading read(std::initializer_list<std::string_view> keys) { return read_after(0, keys); }
+  [[nodiscard]] Reading read_after(std::uint64_t sequence, std::initializer_list<std::string_view> keys) {
+    return source().read_after(sequence, Keys(keys.begin(), keys.size()));
+  }
+
+  [[nodiscard]] Reading read_ranges(Ranges ranges) { return source().read_ranges_after(0, ranges); }
+  [[nodiscard]] Reading read_ranges(std::initializer_list<Range> ranges) {
+    return read_ranges_after(0, ranges);
+  }
+  [[nodiscard]] Reading read_ranges_after(std::uint64_t sequence, std::initializer_list<Range> ranges) {
+    return source().read_ranges_after(sequence, Ranges(ranges.begin(), ranges.size()));
+  }
+
+ private:
+  Source& source() { return static_cast<Source&>(*this); }
+};
+
+// One for each thread. It follows its node through restarts and reloads.
+class Reader : public ReadForms<Reader> {
+ public:
   // Needs only read permission. Throws std::runtime_error if the file is not a Tidecast table.
   static Reader open(const std::filesystem::path& table);
   Reader(Reader&&) noexcept;
   Reader& operator=(Reader&&) noexcept;
   ~Reader();
 
-  // With no keys, these tell whether the node serves, and at which number.
-  [[nodiscard]] Reading read(Keys keys) { return read_after(0, keys); }
+  // State no older than `sequence`.
   [[nodiscard]] Reading read_after(std::uint64_t sequence, Keys keys);
-
-  [[nodiscard]] Reading read(std::initializer_list<std::string_view> keys) { return read_after(0, keys); }
-  [[nodiscard]] Reading read_after(std::uint64_t sequence, std::initializer_list<std::string_view> keys) {
-    return read_after(sequence, Keys(keys.begin(), keys.size()));
-  }
-
-  // The same, but they copy only the bytes asked for. A key may have several ranges.
-  [[nodiscard]] Reading read_ranges(Ranges ranges) { return read_ranges_after(0, ranges); }
+  // The same, but it copies only the bytes asked for. A key may have several ranges.
   [[nodiscard]] Reading read_ranges_after(std::uint64_t sequence, Ranges ranges);
-
-  [[nodiscard]] Reading read_ranges(std::initializer_list<Range> ranges) {
-    return read_ranges_after(0, ranges);
-  }
-  [[nodiscard]] Reading read_ranges_after(std::uint64_t sequence, std::initializer_list<Range> ranges) {
-    return read_ranges_after(sequence, Ranges(ranges.begin(), ranges.size()));
-  }
+  using ReadForms::read_after;
+  using ReadForms::read_ranges_after;
 
   // Makes many reads, with their cache misses overlapped, and returns one Reading for each. Each has its own
   // number or refusal. They all begin when the call does, and share one patience.
