@@ -65,12 +65,13 @@ def test_voters_with_bad_disks_cannot_elect_a_primary_that_lacks_writes(lab, dis
         copies = {node: copy_folder(cluster, node) for node in victims}
         cluster.run("partition", "3-4")
         load.await_writes(100)
+        epochs = cluster.counts("epoch", [3, 4])  # A slow copy pauses the primary long enough to depose it.
         # Only the witnesses now hold those writes, while the others are a majority.
         cluster.run("pause", names(witnesses))
         restart_with(cluster, disk, copies)
         cluster.run("heal")
         always(lambda: none_leads(cluster, ignorant), 2.5)
-        assert set(cluster.counts("epoch", [3, 4]).values()) == {1}
+        assert cluster.counts("epoch", [3, 4]) == epochs
         assert cluster.total("joined", victims) == 0 and all(map(cluster.refuses, victims))
         cluster.run("resume", names(witnesses))
         load.await_writes()

@@ -35,7 +35,8 @@ def test_losing_either_network_or_different_frames_on_each_opens_no_gap(start_la
             lab.run("heal")
             assert_carries_on(load)
         assert (cluster.total("gaps"), cluster.total("repair_requests_sent")) == (gaps, requests)
-        assert not any(load.refused.values())
+        # A node is `busy` when it loses its core in the middle of a write, whatever the networks do.
+        assert not any(reasons.keys() - {"busy"} for reasons in load.refused.values())
         assert cluster.total("replayed_frames") == 0
 
 

@@ -66,7 +66,8 @@ def test_after_a_power_cut_status_names_the_missing_voter(lab):
     lab.run("kill", "all")
     lab.run("start", "0-2,4-5")
     eventually(lambda: warns(lab, "Start or reconnect: 3."))
-    assert status(lab)["primary"] is None and states(lab)[0] == "no_primary"
+    eventually(lambda: states(lab).get(0) == "no_primary")  # Its first report may say `starting`.
+    assert status(lab)["primary"] is None
     assert not can_stop(lab, 0)
     lab.run("start", 3)
     eventually(lambda: set(states(lab).values()) == {"serving"})
