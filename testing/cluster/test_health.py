@@ -54,8 +54,7 @@ def test_frames_fit_what_the_path_carries(cluster, narrow):
 
 @pytest.mark.parametrize("faults, reason", [
     ([("disk", 0, "--sync-delay", "400ms")], "disk is slow"),
-    ([("fault", "--from", 0, "--drop", 0.3), ("fault", "--to", 0, "--drop", 0.3)],
-     "link to the other nodes is better"),
+    ([("fault", "--from", 0, "--drop", 0.3), ("fault", "--to", 0, "--drop", 0.3)], "its link"),
     ([("fault", "--from", 0, "--to", "replicas", "--drop", 1),
       ("fault", "--from", "replicas", "--to", 0, "--drop", 1)], "link to the other nodes is better"),
     ([("fault", "--from", "replicas", "--to", 0, "--drop", 1)], "link to the other nodes is better"),
