@@ -6,7 +6,8 @@ from tidecast_cli import Result
 
 LAGS = {"send_to_serve_us": "send", "apply_to_serve_us": "apply", "idle_send_to_serve_us": "idle",
         "each_us": "each"}
-EVENT_FIGURES = {"all_serving_ms": "serving", "acknowledging_ms": "acks", "repair_requests_sent": "nacks",
+EVENT_FIGURES = {"all_serving_ms": "serving", "acknowledging_ms": "acks",
+                 "library_acknowledging_ms": "library", "repair_requests_sent": "nacks",
                  "snapshot_catchups": "snapshots"}
 
 

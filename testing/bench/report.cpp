@@ -68,6 +68,15 @@ Duration most_refusing(const Results& results, Window window) {
   return most;
 }
 
+// From an event's start to the end of the longest pause that touches it.
+Duration until_resumed(std::span<const Window> pauses, Window event) {
+  Window longest{event.from, event.from};
+  for (const Window pause : pauses) {
+    if (touch(pause, event) && pause.length() > longest.length()) longest = pause;
+  }
+  return longest.to - event.from;
+}
+
 Report describe(const Options& options, const Results& results, const Trial& trial, Window disturbance) {
   // A kill's window lasts until the process is gone, and may hold unrelated short outages and pauses.
   // After a burst it is the other way round: a short second outage is part of the recovery.
@@ -81,13 +90,8 @@ Report describe(const Options& options, const Results& results, const Trial& tri
   }
   Instant serving = trial.window.from;
   for (const auto& [node, outage] : outages) serving = std::max(serving, outage.to);
-  Instant acknowledging = trial.window.from;
-  Duration longest_pause{}, outage{};
+  Duration longest_pause{};
   for (const Window pause : results.tally.ack_pauses) {
-    if (touch(pause, trial.window) && pause.length() > outage) {
-      outage = pause.length();
-      acknowledging = pause.to;
-    }
     if (touch(pause, disturbance)) longest_pause = std::max(longest_pause, pause.length());
   }
 
@@ -100,8 +104,10 @@ Report describe(const Options& options, const Results& results, const Trial& tri
     figures["calm_refusing_ms"] =
         to_milliseconds(most_refusing(results, {disturbance.from - after.length(), disturbance.from}));
   }
-  if (moves_primary(options.event))
-    figures["acknowledging_ms"] = to_milliseconds(acknowledging - trial.window.from);
+  if (moves_primary(options.event)) {
+    figures["acknowledging_ms"] = to_milliseconds(until_resumed(results.tally.ack_pauses, trial.window));
+    figures["library_acknowledging_ms"] = to_milliseconds(until_resumed(results.library_pauses, trial.window));
+  }
   if (options.event == Event::rejoin) figures.update(describe_rejoin(trial, recovery));
   if (options.event == Event::rejoin_all) {
     figures["start_up_ms"] = to_milliseconds(trial.window.length());

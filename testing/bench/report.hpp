@@ -30,6 +30,7 @@ struct Results {
   Histogram sweep;
   Histogram idle_lag;
   std::vector<Observer::Outage> outages;
+  std::vector<Window> library_pauses;
   std::vector<Window> disturbances;
   std::vector<Trial> trials;
   std::optional<std::int64_t> epochs_risen;

@@ -52,6 +52,7 @@ void Traffic::run() {
       std::chrono::duration_cast<Duration>(std::chrono::duration<double>(options_.seconds));
   if (options_.event == Event::none) schedule_.end_at(schedule_.measured().from + seconds);
   start_writers();
+  if (moves_primary(options_.event)) start_library_writer();
   start_observers();
   start_readers();
   auditing_.start("bench-audit", seating_.auditor, [this](const std::stop_token& stop) {
@@ -115,6 +116,14 @@ void Traffic::start_writers() {
                      write(mine, seat, stop);
                    });
   }
+}
+
+void Traffic::start_library_writer() {
+  LibraryWriter& writer = library_writer_.emplace(target_);
+  loading_.start("bench-library", seating_.auditor, [this, &writer](const std::stop_token& stop) {
+    for (; !stop.stop_requested() && Clock::now() < schedule_.measured().to; std::this_thread::sleep_for(1ms))
+      writer.write();
+  });
 }
 
 std::uint64_t Traffic::due(const Writer& writer, Instant now) const {
@@ -224,6 +233,7 @@ Results Traffic::finish() {
   results.broadcast = broadcast_;
   results.trials = trials_;
   if (idle_writer_) results.idle_lag = idle_writer_->lags();
+  if (library_writer_) results.library_pauses = library_writer_->pauses();
   for (const ReadJob& job : read_jobs_) {
     results.read_from_schedule.merge(job.from_schedule);
     results.read_alone.merge(job.alone);

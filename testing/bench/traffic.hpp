@@ -1,6 +1,7 @@
 #pragma once
 
 #include "bench/idle_writer.hpp"
+#include "bench/library_writer.hpp"
 #include "bench/reads.hpp"
 #include "bench/report.hpp"
 #include "bench/writer.hpp"
@@ -25,6 +26,7 @@ class Traffic {
 
  private:
   void start_writers();
+  void start_library_writer();
   void start_observers();
   void observe(std::span<const std::size_t> nodes, const Seat& seat, bool dozes = false);
   void start_readers();
@@ -47,6 +49,7 @@ class Traffic {
   std::deque<ReadJob> read_jobs_;
   std::deque<Observer> observers_;
   std::optional<IdleWriter> idle_writer_;
+  std::optional<LibraryWriter> library_writer_;
   std::vector<Trial> trials_;
   std::optional<Broadcast> broadcast_;
   // Last, and in this order, so that each stops before what it uses or sends to.

@@ -109,9 +109,29 @@ TEST(Elector, APrimaryThatHasStalledIsGivenLongerForAWhile) {
   };
   const Duration usual = wait_after(kStart);
   Instant now = kStart + 4ms;
-  EXPECT_EQ(wait_after(now), 2 * usual);
+  EXPECT_EQ(wait_after(now), usual + 2ms);
   while (now < kStart + 3s) wait_after(now += 100us);
   EXPECT_EQ(wait_after(now), usual);
+  voter.postpone(now += 10ms);
+  EXPECT_EQ(wait_after(now), usual) << "a stall of its own says nothing of the primary";
+}
+
+TEST(Elector, NoElectionBeginsWhileItsVotesWouldWaitBehindTheLog) {
+  const log::Point log = log_of(3, 900);
+  const Standing syncing{log, true, true, false, true}, synced{log, true, true, false, false};
+  std::set<Duration> turns;
+  for (const NodeId node : {0, 1, 2, 4}) {
+    Elector voter(node, incarnation_of(node), {Epoch{3}, {}, true}, 25ms, 1, kStart);
+    voter.on_primary(kStart, 3, 4ms);
+    const VoteRequest trial{Epoch{4}, Epoch{3}, Position{900}, 1, 1};
+    const Instant drained = kStart + 100ms;
+    EXPECT_FALSE(voter.poll(drained, syncing));
+    EXPECT_FALSE(voter.on_vote_request(drained, incarnation_of(3), trial, syncing).granted);
+    EXPECT_TRUE(voter.on_vote_request(drained, incarnation_of(3), trial, synced).granted);
+    turns.insert(voter.next_wakeup() - drained);
+    EXPECT_TRUE(voter.poll(voter.next_wakeup(), synced));
+  }
+  EXPECT_EQ(turns, (std::set<Duration>{0ms, 1ms, 2ms, 3ms})) << "they still stand one after another";
 }
 
 TEST(Seat, JoinsOnceItsRecordIsAcknowledgedAndSyncedAndLeavesWhenSuperseded) {

@@ -24,12 +24,12 @@ void Elector::observe(Epoch epoch) {
 }
 
 // A host that has lately stalled will stall again, and so would the next primary's. Like an accrual failure
-// detector, this asks for twice the longest recent silence, which fades by a millisecond a second.
+// detector, this asks for half as much again as the longest recent silence, which fades by a millisecond a second.
 Duration Elector::tolerated_silence(Instant now, Duration least) {
-  const Duration silence = std::max(now - std::exchange(heard_, now), Duration{});
+  const Duration silence = std::max(now - heard_, Duration{});
   if (std::exchange(heard_in_, epoch()) == epoch())
-    longest_silence_ = std::min(std::max(silence, longest_silence_ - silence / 1000), timeout_ / 2);
-  return std::max(2 * longest_silence_, least);
+    longest_silence_ = std::min(std::max(silence, longest_silence_ - silence / 1000), timeout_ * 2 / 3);
+  return std::max(longest_silence_ * 3 / 2, least);
 }
 
 void Elector::on_primary(Instant now, NodeId primary, Duration least_silence) {
@@ -38,13 +38,15 @@ void Elector::on_primary(Instant now, NodeId primary, Duration least_silence) {
   // enough for the one before to be heard standing.
   const int place = (node_ + kVoters - primary) % kVoters;
   const int earlier = (place + static_cast<int>(Random(epoch().value).below(kVoters - 1))) % (kVoters - 1);
-  turn_ = primary == node_ ? std::nullopt : std::optional(silence + earlier * silence / 4);
+  behind_first_ = earlier * least_silence / 4;
+  turn_ = primary == node_ ? std::nullopt : std::optional(silence + behind_first_);
   campaign_.reset();
   failures_ = 0;
   postpone(now);
 }
 
 void Elector::postpone(Instant now) {
+  heard_ = now;
   due_ = now + turn_.value_or((timeout_ + spread_) * std::clamp(failures_, 1, 32));
 }
 
@@ -52,6 +54,11 @@ std::optional<VoteRequest> Elector::poll(Instant now, const Standing& self) {
   if (!self.can_lead) {
     campaign_.reset();
     if (now >= due_) postpone(now);
+    return std::nullopt;
+  }
+  // An election could not end before then, and a primary that only stalled may be back by then.
+  if (self.is_syncing && !campaign_) {
+    due_ = std::max(due_, now + behind_first_);
     return std::nullopt;
   }
   if (campaign_ && campaign_->vote_request.trial && tally(self)) return stand_now(now, self);
@@ -84,7 +91,7 @@ Vote Elector::on_vote_request(Instant now, Incarnation candidate, const VoteRequ
   const bool is_complete = vote_request.covers(self.log);
   bool granted = false;
   if (vote_request.trial) {
-    granted = is_complete && vote_request.epoch > epoch() && !self.hears_primary;
+    granted = is_complete && vote_request.epoch > epoch() && !self.hears_primary && !self.is_syncing;
   } else {
     observe(vote_request.epoch);
     // Even a candidate that this voter refuses may win, once its votes are synced.

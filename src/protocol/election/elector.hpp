@@ -16,6 +16,8 @@ struct Standing {
   bool joined;
   bool can_lead;
   bool hears_primary;  // Or is it.
+  // Its disk has yet to sync some of its log. A vote would wait behind that, and so would an opening record.
+  bool is_syncing = false;
 };
 
 struct Victory {
@@ -81,6 +83,7 @@ class Elector {
   Instant heard_;
   Duration longest_silence_{};    // Of a primary that then spoke again. It fades.
   std::optional<Duration> turn_;  // Until someone stands: the silence after which this voter will.
+  Duration behind_first_{};       // The part of that which lets others stand before it.
   Duration spread_;               // This voter's share of the random wait, drawn again for each round.
   std::uint32_t rounds_ = 0;
   int failures_ = 0;  // Elections stood in since the last primary. They lengthen the wait, for slow disks.

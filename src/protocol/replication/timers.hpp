@@ -18,9 +18,15 @@ struct Timers {
   Duration repair_slot = 10us;      // The least time between repair frames of up to 4,000 bytes.
   Duration probe = 100ms;           // How often a node bounds the primary's clock.
   Duration election = 25ms;         // How long one try at an election may take.
-  Duration failover = election;     // The primary's silence after which the first standby stands.
+  Duration failover = election;     // The primary's least silence before a standby stands. Not a setting.
   Duration sync_overdue = 2s;       // A sync slower than this takes a voter out.
   Duration transfer_idle = 1s;      // A catch-up that moves nothing for this long is given up.
+
+  // A primary that stalls has stopped all reads already, and an election takes only two syncs. So a node that
+  // polls on a core of its own waits little longer than that. Any other may be kept from running for longer.
+  void set_failover(bool has_own_core) {
+    failover = has_own_core ? std::min(std::max(election * 4 / 25, 40 * heartbeat), election) : election;
+  }
 
   flow::Timing flow() const { return {staleness, heartbeat, frame_gap, batch_wait, repair_retry}; }
   // Between a voter's beacons. A verdict takes 20 or more, so a stall that causes no election causes none.

@@ -108,12 +108,6 @@ void read_timers(Section section, replication::Timers& timers) {
   read_scaled("repair_slot", timers.repair_slot, "1us");
   read_scaled("probe", timers.probe, "100us");
   read_scaled("election", timers.election, "1ms");
-  // A shorter wait, such as 5 ms, ends a fail-over 20 ms sooner. It is off because loaded clusters then hold
-  // needless elections. Set it where voters poll on cores of their own and `stalls` stays at zero. See
-  // journal/fail-over.md.
-  timers.failover = timers.election;
-  section.time("failover", timers.failover, "1ms", "1h");
-  timers.failover = std::min(timers.failover, timers.election);
   read_scaled("sync_overdue", timers.sync_overdue, "1ms");
   read_scaled("transfer_idle", timers.transfer_idle, "1ms");
   section.reject_unknown();
@@ -126,7 +120,6 @@ void read_timers(Section section, replication::Timers& timers) {
   };
   must_outlast_heartbeat("staleness", timers.staleness);
   must_outlast_heartbeat("election", timers.election);
-  must_outlast_heartbeat("failover", timers.failover);
 }
 
 }  // namespace
@@ -155,6 +148,7 @@ Config load(const std::filesystem::path& file) {
   read_catchup(top.section("catchup"), config.catchup);
   read_metrics(top.section("metrics"), config.metrics);
   read_timers(top.section("timers"), config.timers);
+  config.timers.set_failover(config.idle == Idle::spin && config.core);
   top.reject_unknown();
 
   for (const char* key : {"node", "interface", "key_file", "table"}) {

@@ -54,9 +54,16 @@ TEST_F(Settings, ScaleLeavesStalenessAndNamedTimersAlone) {
   EXPECT_EQ(timers.election, 4 * usual.election);
   EXPECT_EQ(timers.staleness, usual.staleness);
   EXPECT_EQ(timers.probe, 1s);
-  EXPECT_EQ(timers.failover, timers.election);
-  EXPECT_EQ(load_text(required + "[timers]\nfailover = '5ms'\n").timers.failover, 5ms);
-  EXPECT_EQ(load_text(required + "[timers]\nfailover = '1s'\n").timers.failover, usual.election);
+}
+
+TEST_F(Settings, OnlyANodeThatSpinsOnACoreOfItsOwnFailsOverSoonerThanAnElectionTakes) {
+  const auto failover = [&](const std::string& more) { return load_text(required + more).timers.failover; };
+  const std::string polling = "idle = 'spin'\ncore = 0\n";
+  for (const char* other : {"", "core = 0\n", "idle = 'spin'\n", "idle = 'yield'\ncore = 0\n"})
+    EXPECT_EQ(failover(other), 25ms) << other;
+  EXPECT_EQ(failover(polling), 4ms);
+  EXPECT_EQ(failover(polling + "[timers]\nelection = '2s'\n"), 320ms);
+  EXPECT_EQ(failover(polling + "[timers]\nheartbeat = '1ms'\n"), 25ms);
 }
 
 TEST_F(Settings, MistakesNameTheirLine) {
