@@ -95,6 +95,8 @@ Trial Events::play(std::size_t primary) {
     case Event::slow: return slow_down();
     case Event::pause: return pause();
     case Event::cut_off: return cut_off();
+    case Event::restart: return restart();
+    case Event::crash: return crash();
     case Event::rejoin: return rejoin();
     case Event::donor_kill: return kill_donor();
     case Event::donor_pause: return pause_donor();
@@ -147,10 +149,25 @@ Trial Events::pause() const {
   return recover({timed([&] { lab_.resume(victims_); })});
 }
 
+// Only frames, as in isolate(). A replica that hears no primary starts no transfer.
 Trial Events::cut_off() const {
-  lab_.inject(fault::Partition{plain_replicas()});
+  lab_.inject(fault::Rule{.to = plain_replicas(), .drop = 1});
+  lab_.inject(fault::Rule{.from = plain_replicas(), .drop = 1});
   std::this_thread::sleep_for(options_.event_for.value_or(1s));
   return recover({timed([&] { lab_.inject(fault::Heal{}); })});
+}
+
+Trial Events::restart() const {
+  const auto stop_and_start = [&] {
+    lab_.stop(victims_);
+    lab_.start(victims_);
+  };
+  return recover({.window = timed(stop_and_start), .restarted = victims_});
+}
+
+Trial Events::crash() const {
+  lab_.kill(victims_);
+  return recover({.window = timed([&] { lab_.start(victims_); }), .restarted = victims_});
 }
 
 Trial Events::rejoin() const {

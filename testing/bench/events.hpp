@@ -47,6 +47,8 @@ class Events {
   Trial slow_down() const;
   Trial pause() const;
   Trial cut_off() const;
+  Trial restart() const;
+  Trial crash() const;
   Trial rejoin() const;
   Trial kill_donor() const;
   Trial pause_donor() const;

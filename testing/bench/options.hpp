@@ -21,6 +21,8 @@ enum class Event : std::uint8_t {
   slow,
   pause,
   cut_off,
+  restart,
+  crash,
   rejoin,
   donor_kill,
   donor_pause,
@@ -39,7 +41,7 @@ constexpr bool moves_primary(Event event) {
          event == Event::handover;
 }
 constexpr bool has_victim(Event event) {
-  return event == Event::lossy || event == Event::slow || event == Event::pause || event == Event::rejoin ||
+  return event == Event::lossy || event == Event::slow || event == Event::pause || event == Event::restart || event == Event::crash || event == Event::rejoin ||
          event == Event::donor_kill || event == Event::donor_pause;
 }
 

@@ -109,10 +109,9 @@ Report describe(const Options& options, const Results& results, const Trial& tri
     figures["library_acknowledging_ms"] = to_milliseconds(until_resumed(results.library_pauses, trial.window));
   }
   if (options.event == Event::rejoin) figures.update(describe_rejoin(trial, recovery));
-  if (options.event == Event::rejoin_all) {
+  if (options.event == Event::restart || options.event == Event::crash || options.event == Event::rejoin_all)
     figures["start_up_ms"] = to_milliseconds(trial.window.length());
-    figures["most_snapshots_given"] = trial.most_snapshots_given;
-  }
+  if (options.event == Event::rejoin_all) figures["most_snapshots_given"] = trial.most_snapshots_given;
   if (trial.saved_bytes > 0) {
     figures.erase("all_serving_ms");  // No node has to recover.
     figures["saving_ms"] = to_milliseconds(trial.window.length());

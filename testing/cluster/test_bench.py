@@ -43,7 +43,8 @@ def test_a_paced_load_is_whole_and_never_early(lab):
 @pytest.mark.parametrize("event, counter", [
     ("burst-replicas", "frames_retransmitted"), ("lossy", "repair_requests_sent"),
     ("pause", "all_serving_ms"), ("cut-off", "all_serving_ms"),
-    ("rejoin", "snapshot_gb_per_s"), ("kill", "acknowledging_ms"),
+    ("rejoin", "snapshot_gb_per_s"), ("kill", "library_acknowledging_ms"),
+    ("restart", "all_serving_ms"), ("crash", "all_serving_ms"),
     ("handover", "acknowledging_ms"), ("backup", "saved_bytes"), ("export", "saved_bytes")])
 def test_answers_stay_right_through_a_failure(start_lab, event, counter):
     # The keys outgrow the retransmit buffer, from which an empty node would otherwise be filled.
