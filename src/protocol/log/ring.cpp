@@ -1,8 +1,25 @@
 #include "log/ring.hpp"
 
+#include <linux/mman.h>
+
 #include "base/numbers.hpp"
 
 namespace tidecast::log {
+namespace {
+
+// Small steps keep others from waiting long for the address space.
+constexpr std::size_t kStep = 4 * kHugePageBytes;
+
+// Huge pages are taken ten times as fast, and a stop frees them forty times as fast. Most systems give shared
+// memory none by themselves, but collapse a range that has a page already.
+void take_memory(MutableBytes range) {
+  for (std::size_t at = 0; at < range.size(); at += kHugePageBytes)
+    madvise(&range[at], kPageBytes, MADV_POPULATE_WRITE);
+  madvise(range.data(), range.size(), MADV_COLLAPSE);
+  madvise(range.data(), range.size(), MADV_POPULATE_WRITE);
+}
+
+}  // namespace
 
 Ring::Ring(std::size_t size, std::size_t history)
     : size_(round_up(size, kPageBytes)),
@@ -10,22 +27,23 @@ Ring::Ring(std::size_t size, std::size_t history)
       file_(memfd_create("tidecast-ring", MFD_CLOEXEC)) {
   if (!file_ || ftruncate(file_.get(), capacity_) != 0)
     fail_errno("cannot create a buffer of {} bytes", capacity_);
-  memory_ = Mapping(capacity_ + size_, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS);
-  const int flags = MAP_SHARED | MAP_FIXED | (capacity_ == size_ ? MAP_POPULATE : 0);
+  // Linux aligns a mapping to huge pages if it is a whole number of them.
+  memory_ = Mapping(round_up(capacity_ + size_, kHugePageBytes), PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS);
+  const int flags = MAP_SHARED | MAP_FIXED;
   for (const auto& [offset, bytes] : {std::pair{std::size_t{0}, capacity_}, std::pair{capacity_, size_}}) {
     if (mmap(memory_.data() + offset, bytes, PROT_READ | PROT_WRITE, flags, file_.get(), 0) == MAP_FAILED)
       fail_errno("cannot map a buffer of {} bytes", capacity_);
   }
+  if (capacity_ == size_) populate({}, {});
 }
 
 void Ring::populate(Position from, const std::stop_token& stop) const {
-  // Small steps keep others from waiting long for the address space.
-  constexpr std::size_t kStep = 256 * 1024;
+  const MutableBytes mapped(memory_.data(), capacity_ + size_);
   const std::size_t first = from.value % capacity_ / kStep * kStep;
-  const std::size_t all = round_up(memory_.size(), kStep);
+  const std::size_t all = round_up(mapped.size(), kStep);
   for (std::size_t done = 0; done < all && !stop.stop_requested(); done += kStep) {
     const std::size_t offset = (first + done) % all;
-    madvise(memory_.data() + offset, std::min(kStep, memory_.size() - offset), MADV_POPULATE_WRITE);
+    take_memory(mapped.subspan(offset, std::min(kStep, mapped.size() - offset)));
   }
 }
 
