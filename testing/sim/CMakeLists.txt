@@ -1,1 +1,1 @@
-tidecast_layer(sim USES replication snapshot disk fault)
+tidecast_layer(sim USES replication snapshot disk link fault)

@@ -12,6 +12,7 @@ Fetch::Fetch(Cluster& cluster, Process& taker, log::Transfer kind, const Address
       taker_(taker),
       kind_(kind),
       donor_(cluster.at(donor).process),
+      side_(donor == cluster.at(donor).address ? 0 : 1),
       epoch_(epoch),
       position_(position),
       due_(cluster.world.now() + 4 * cluster.scenario.latency),
@@ -44,7 +45,7 @@ void Fetch::step() {
   if (!donor_ || (!donor_->is_alive() && !is_written_)) return break_off("the donor is down");
 
   const bool is_open = world.now() >= stalled_until_ && !donor_->is_paused() &&
-                       !cluster_.network.is_cut(taker_.node, donor_->node);
+                       !cluster_.network.is_cut(side_, taker_.node, donor_->node);
   try {
     if (is_open && (kind_ == log::Transfer::log ? give_log() : give_snapshot())) heard_ = world.now();
   } catch (const Error& error) {

@@ -40,6 +40,7 @@ class Fetch {
   Process& taker_;
   const log::Transfer kind_;
   Process* donor_;
+  const std::size_t side_;
   const Epoch epoch_;
   Position position_;
   std::optional<Tree::Flow> flow_;  // In a tree.

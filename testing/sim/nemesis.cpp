@@ -79,6 +79,7 @@ bool Nemesis::strike_machine(Event fault, Machine& victim, Duration length) {
     case Event::voters_power_cut: cut_power(kVoters, 1, length); return true;
     case Event::power_cut: cut_power(cluster_.scenario.nodes, 1, length); return true;
     case Event::slow_nodes: slow_down(victim.node, length); return true;
+    case Event::dead_switch: return cluster_.network.cut_power(dice_.below(frame::kSides), length);
     case Event::upgrade: return upgrade(length);
     case Event::twin: return start_twin(victim, length);
     case Event::handover:
@@ -207,6 +208,8 @@ void Nemesis::strike_network(Event fault, NodeId victim, Duration length) {
   Network& network = cluster_.network;
   if (fault == Event::replay) return network.replay();
   if (fault == Event::tangle) return tangle(length);
+  const Network::Sides networks = network.draw_sides();
+  if (!networks.all()) world_.note("  on network {}", networks[0] ? 'A' : 'B');
   const fault::NodeSet side = draw_side(victim);
   const auto voters_of = [](const fault::NodeSet& nodes) {
     return nodes.to_string().substr(kMaxNodes - kVoters);
@@ -214,11 +217,11 @@ void Nemesis::strike_network(Event fault, NodeId victim, Duration length) {
   if (fault == Event::partition || fault == Event::one_way_partition) {
     const fault::Partition partition{dice_.chance(0.5) ? side : ~side, fault == Event::one_way_partition};
     world_.note("  of voters 4..0: {}", voters_of(partition.nodes));
-    return network.impose(partition, length);
+    return network.impose(partition, length, networks);
   }
   if (fault == Event::burst)
     return network.impose(fault::Burst{dice_.chance(0.5) ? side : fault::everyone(), dice_.spread(1, 64)},
-                          length);
+                          length, networks);
 
   fault::Rule rule;
   if (fault == Event::cut_links || dice_.chance(0.7)) {
@@ -240,7 +243,7 @@ void Nemesis::strike_network(Event fault, NodeId victim, Duration length) {
     rule.reorder = dice_.fraction();
     rule.reorder_by = dice_.spread(20us, 8 * election);
   }
-  network.impose(rule, length);
+  network.impose(rule, length, networks);
 }
 
 void Nemesis::tangle(Duration length) {

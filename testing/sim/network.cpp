@@ -4,8 +4,9 @@
 
 namespace tidecast::sim {
 
-Network::Network(World& world, const Scenario& scenario)
-    : world_(world), latency_(scenario.latency), injector_(world.dice.next()) {
+Network::Network(World& world, const Scenario& scenario) : world_(world) {
+  switches_.push_back({fault::Injector(world.dice.next()), scenario.latency});
+  if (scenario.latency_b) switches_.push_back({fault::Injector(world.dice.next()), *scenario.latency_b});
   if (scenario.tree) tree_.emplace(world, *scenario.tree);
 }
 
@@ -27,62 +28,94 @@ void Network::send(const Port& from, NodeId to, frame::Kind kind, Bytes head, By
   const auto frame = std::make_shared<Buffer>();
   frame->reserve(sizeof header + head.size() + tail.size());
   for (const Bytes part : {bytes_of(header), head, tail}) append(*frame, part);
-
-  Sample& sample = past_.at(static_cast<std::size_t>(kind));
-  if (const std::uint64_t slot = world_.dice.below(++sample.seen); slot < sample.frames.size())
-    sample.frames[slot] = frame;
-  carry(frame);
+  send(0, frame);
 }
 
-void Network::carry(const Frame& frame) {
+void Network::send(std::size_t side, const Frame& frame) {
+  Sample& sample = past_.at(static_cast<std::size_t>(load<frame::Header>(frame->data()).kind));
+  if (const std::uint64_t slot = world_.dice.below(++sample.seen); slot < sample.frames.size())
+    sample.frames[slot] = frame;
+  carry(side, frame);
+}
+
+bool Network::is_cut(std::size_t side, NodeId one, NodeId other) const {
+  const Switch& at = switches_.at(side);
+  return world_.now() < at.dead_until || at.injector.is_cut(one, other) || at.injector.is_cut(other, one);
+}
+
+void Network::carry(std::size_t side, const Frame& frame) {
   const auto header = load<frame::Header>(frame->data());
   if (tree_) return carry_through_tree(header, frame);
-  const bool is_quiet = injector_.is_quiet();
-  if (!is_quiet) injector_.arrive(*frame, header.sender, world_.now());
+  auto& [injector, latency, dead_until] = switches_.at(side);
+  if (world_.now() < dead_until) return;
+  const bool is_quiet = injector.is_quiet();
+  if (!is_quiet) injector.arrive(*frame, header.sender, world_.now());
   std::span<Port* const> receivers = ports_;
   if (header.receiver != kEveryone)
     receivers = std::ranges::equal_range(ports_, header.receiver, {}, &Port::node);
   for (Port* port : receivers) {
     if (port->incarnation == header.incarnation) continue;
-    const fault::Fate fate = is_quiet ? fault::Fate{} : injector_.fate(port->node);
+    const fault::Fate fate = is_quiet ? fault::Fate{} : injector.fate(port->node);
+    if (fate.flipped_bit && fate.copies > 0 && switches_.size() > 1) {
+      const auto damaged = std::make_shared<Buffer>(*frame);
+      fate.damage(*damaged);
+      port->receive(world_.now() + latency + fate.delays[0], side, damaged);
+    }
     for (int copy = fate.flipped_bit ? 1 : 0; copy < fate.copies; copy++)
-      port->receive(world_.now() + latency_ + fate.delays[copy], frame);
+      port->receive(world_.now() + latency + fate.delays[copy], side, frame);
   }
 }
 
 void Network::carry_through_tree(const frame::Header& header, const Frame& frame) {
   tree_->carry(header.sender, header.receiver, frame->size(), [this, from = header.sender, frame](NodeId to) {
-    if (injector_.is_cut(from, to)) return;
+    if (switches_[0].injector.is_cut(from, to)) return;
     for (Port* port : std::ranges::equal_range(ports_, to, {}, &Port::node))
-      port->receive(world_.now(), frame);
+      port->receive(world_.now(), 0, frame);
   });
 }
 
 void Network::replay() {
   for (Sample& sample : past_) {
     for (const Frame& frame : sample.frames) {
-      if (frame && world_.dice.chance(0.3)) carry(frame);
+      if (frame && world_.dice.chance(0.3)) carry(world_.dice.below(switches_.size()), frame);
     }
   }
 }
 
-void Network::impose(const fault::Change& change, Duration length) {
-  injector_.apply(change);
-  imposed_.push_back({change, world_.now() + length});
+void Network::apply(const fault::Change& change, Sides sides) {
+  for (std::size_t side = 0; side < switches_.size(); side++) {
+    if (sides[side]) switches_[side].injector.apply(change);
+  }
+}
+
+Network::Sides Network::draw_sides() {
+  const bool is_one = switches_.size() > 1 && world_.dice.chance(0.5);
+  return is_one ? Sides().set(world_.dice.below(frame::kSides)) : Sides().set();
+}
+
+bool Network::cut_power(std::size_t side, Duration length) {
+  if (switches_.size() > 1) switches_.at(side).dead_until = world_.now() + length;
+  return switches_.size() > 1;
+}
+
+void Network::impose(const fault::Change& change, Duration length, Sides sides) {
+  apply(change, sides);
+  imposed_.push_back({change, world_.now() + length, sides});
   world_.after(length, [this] { lift_expired(); });
 }
 
 // The injector can only forget everything, so the faults that remain are imposed again.
 void Network::lift_expired() {
   if (imposed_.remove_if([&](const Imposed& each) { return each.until <= world_.now(); }) == 0) return;
-  injector_.apply(fault::Heal{});
+  apply(fault::Heal{}, Sides().set());
   imposed_.remove_if([](const Imposed& each) { return std::holds_alternative<fault::Burst>(each.change); });
-  for (const Imposed& each : imposed_) injector_.apply(each.change);
+  for (const Imposed& each : imposed_) apply(each.change, each.sides);
 }
 
 void Network::heal() {
   imposed_.clear();
-  injector_.apply(fault::Heal{});
+  apply(fault::Heal{}, Sides().set());
+  for (Switch& each : switches_) each.dead_until = {};
 }
 
 }  // namespace tidecast::sim

@@ -11,7 +11,7 @@ namespace tidecast::sim {
 
 // A frame::Header and a body, in clear. A frame that the fault layer damages is dropped, as the envelope
 // would drop it. Duplicates are let through, which the envelope allows only for an incarnation that it has
-// forgotten.
+// forgotten. On two networks, frames are sealed instead, and a real envelope judges them.
 using Frame = std::shared_ptr<const Buffer>;
 
 // One process's connection to the segment.
@@ -19,27 +19,32 @@ class Port {
  public:
   Port(NodeId number, Incarnation drawn) : node(number), incarnation(drawn) {}
   virtual ~Port() = default;
-  virtual void receive(Instant arrival, const Frame& frame) = 0;
+  virtual void receive(Instant arrival, std::size_t side, const Frame& frame) = 0;
 
   const NodeId node;
   const Incarnation incarnation;
   frame::Affiliation affiliation;
 };
 
-// The segment, behind the lab's fault layer. Of its faults, only partitions act on a tree.
+// The segment, or two of them, behind the lab's fault layer. Of its faults, only partitions act on a tree.
 class Network {
  public:
+  using Sides = std::bitset<frame::kSides>;
+
   Network(World& world, const Scenario& scenario);
 
   Tree* tree() { return tree_ ? &*tree_ : nullptr; }
   void attach(Port& port);
   void detach(const Port& port);
   void send(const Port& from, NodeId to, frame::Kind kind, Bytes head, Bytes tail);
-  bool is_cut(NodeId one, NodeId other) const {
-    return injector_.is_cut(one, other) || injector_.is_cut(other, one);
-  }
+  void send(std::size_t side, const Frame& frame);
+  bool is_cut(std::size_t side, NodeId one, NodeId other) const;
 
-  void impose(const fault::Change& change, Duration length);
+  void impose(const fault::Change& change, Duration length, Sides sides = Sides().set());
+  // Both, or one of two.
+  Sides draw_sides();
+  // That network's switch carries nothing, catch-up included. False if there is only one.
+  bool cut_power(std::size_t side, Duration length);
   // Sends some frames of the past again.
   void replay();
   void forget_past() { past_ = {}; }
@@ -49,6 +54,12 @@ class Network {
   struct Imposed {
     fault::Change change;
     Instant until;
+    Sides sides;
+  };
+  struct Switch {
+    fault::Injector injector;
+    Duration latency;
+    Instant dead_until{};
   };
   // A fair sample of one kind's frames.
   struct Sample {
@@ -56,14 +67,14 @@ class Network {
     std::array<Frame, 8> frames;
   };
 
-  void carry(const Frame& frame);
+  void apply(const fault::Change& change, Sides sides);
+  void carry(std::size_t side, const Frame& frame);
   void carry_through_tree(const frame::Header& header, const Frame& frame);
   void lift_expired();
 
   World& world_;
-  Duration latency_;
   std::optional<Tree> tree_;
-  fault::Injector injector_;
+  std::vector<Switch> switches_;
   std::list<Imposed> imposed_;
   std::vector<Port*> ports_;  // In order of node number.
   std::array<Sample, 16> past_;

@@ -50,6 +50,7 @@ Process::Process(Cluster& cluster, Machine& machine, Process* earlier)
     has_flipped_bit_ = earlier->has_flipped_bit_;
     flipped_key_ = earlier->flipped_key_;
   }
+  if (cluster.scenario.latency_b) networks_.emplace(cluster.network, cluster.scenario, *this, clock_.now());
   const replication::Settings settings{node,
                                        incarnation,
                                        world_.dice.next(),
@@ -82,6 +83,7 @@ void Process::end() {
   drop_fetch();
   drive_.reset();
   peer_.reset();
+  networks_.reset();
   inbox_.clear();
 }
 
@@ -104,13 +106,13 @@ void Process::wake(Instant time) {
   });
 }
 
-void Process::receive(Instant arrival, const Frame& frame) {
+void Process::receive(Instant arrival, std::size_t side, const Frame& frame) {
   if ((is_paused() || world_.now() < busy_until_) && inbox_.size() >= cluster_.scenario.receive_frames)
     return world_.count(Event::ring_overrun);
   if (inbox_.empty() || inbox_.back().time <= arrival) {
-    inbox_.push_back({arrival, frame});
+    inbox_.push_back({arrival, side, frame});
   } else {
-    inbox_.insert(std::ranges::upper_bound(inbox_, arrival, {}, &Arrival::time), {arrival, frame});
+    inbox_.insert(std::ranges::upper_bound(inbox_, arrival, {}, &Arrival::time), {arrival, side, frame});
   }
   if (arrival + 4us < wakes_) wake(arrival + world_.dice.between(0ns, 4us));
 }
@@ -152,7 +154,7 @@ void Process::turn() {
   const Instant earlier = world_.dice.chance(0.25) ? last_turn_ : now;
   last_turn_ = now;
 
-  deliver_frames(earlier);
+  networks_ ? arbitrate_frames(earlier) : deliver_frames(earlier);
   if (drive_) {
     const bool may_checkpoint = !has_flipped_bit_ && !snapshot_fetch_;
     if (!drive_->finish_due(may_checkpoint))
@@ -181,6 +183,9 @@ void Process::turn() {
   publish();
 
   Instant next = worked ? world_.now() : clock_.true_time(peer_->next_wakeup(now));
+  if (networks_ && networks_->is_readable()) next = world_.now();
+  if (networks_ && networks_->arbiter().wakeup() != Instant::max())
+    next = std::min(next, clock_.true_time(networks_->arbiter().wakeup()));
   if (!inbox_.empty()) next = std::min(next, inbox_.front().time);
   if (drive_) next = std::min(next, drive_->start_next());
   if (log_fetch_) next = std::min(next, log_fetch_->due());
@@ -203,6 +208,15 @@ void Process::deliver_frames(Instant now) {
     const auto header = *take<frame::Header>(body);
     watcher_.deliver(*peer_, now, {header, body});
   }
+}
+
+void Process::arbitrate_frames(Instant now) {
+  for (; !inbox_.empty() && inbox_.front().time <= world_.now(); inbox_.pop_front())
+    networks_->arrive(inbox_.front().side, std::move(inbox_.front().frame));
+  networks_->arbiter().receive(now, kFramesPerTurn, [&](const frame::Message& message) {
+    work_for(cluster_.scenario.frame_cost);
+    watcher_.deliver(*peer_, now, message);
+  });
 }
 
 void Process::check_snapshots() {
@@ -261,7 +275,13 @@ void Process::flip_bit() {
 void Process::send(NodeId to, frame::Kind kind, Bytes head, Bytes tail) {
   require(head.size() + tail.size() <= frame::max_body(cluster_.scenario.mtu), "a body fits its frame");
   watcher_.on_sent(kind, head);
+  if (networks_) return networks_->arbiter().send(to, kind, head, tail);
   cluster_.network.send(*this, to, kind, head, tail);
+}
+
+void Process::set_affiliation(const frame::Affiliation& own) {
+  affiliation = own;
+  if (networks_) networks_->arbiter().envelope().set_affiliation(own);
 }
 
 void Process::save(const log::Promise& promise) {
@@ -311,6 +331,9 @@ void Process::complete(replication::Report& report) {
   };
   if (std::ranges::count_if(cluster_.machines, is_taking) >= kMostSnapshotsGiven) report.can_donate = 0;
   report.catchup_bytes = log_fetch_ || snapshot_fetch_;
+  if (!networks_) return;
+  report.catchup_b = {.ip = {1}, .port = machine_.address.port};
+  report.dead_networks = networks_->arbiter().dead_sides();
 }
 
 void Process::note(Level /*level*/, std::string_view text) { world_.note("node {}: {}", node, text); }

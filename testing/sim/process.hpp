@@ -4,7 +4,7 @@
 #include "sim/drive.hpp"
 #include "sim/fetch.hpp"
 #include "sim/machine_clock.hpp"
-#include "sim/network.hpp"
+#include "sim/two_networks.hpp"
 #include "sim/watcher.hpp"
 
 namespace tidecast::sim {
@@ -31,7 +31,7 @@ class Process final : public Port, public replication::Host {
   Instant last_turn() const { return last_turn_; }
   bool is_serving() const { return clock_.now() < table_.deadline(); }
 
-  void receive(Instant arrival, const Frame& frame) override;
+  void receive(Instant arrival, std::size_t side, const Frame& frame) override;
   void submit(std::shared_ptr<Batch> batch);
   void hand_over(std::optional<NodeId> to);
 
@@ -59,12 +59,13 @@ class Process final : public Port, public replication::Host {
  private:
   struct Arrival {
     Instant time;
+    std::size_t side;
     Frame frame;
   };
 
   void send(NodeId to, frame::Kind kind, Bytes head, Bytes tail) override;
   void flush() override {}
-  void set_affiliation(const frame::Affiliation& own) override { affiliation = own; }
+  void set_affiliation(const frame::Affiliation& own) override;
   void write_log(Position end) override { drive_->write_to(end); }
   void save(const log::Promise& promise) override;
   void truncate_log(Position end) override;
@@ -89,6 +90,7 @@ class Process final : public Port, public replication::Host {
   // Its thread is busy for that long, on a machine that is not slowed.
   void work_for(Duration cost);
   void deliver_frames(Instant now);
+  void arbitrate_frames(Instant now);
   std::optional<Fetch>& slot(log::Transfer kind) {
     return kind == log::Transfer::log ? log_fetch_ : snapshot_fetch_;
   }
@@ -107,6 +109,7 @@ class Process final : public Port, public replication::Host {
   snapshot::Feed feed_;
   Watcher watcher_;
   Desk desk_;
+  std::optional<TwoNetworks> networks_;  // If there are two.
   std::optional<Drive> drive_;
   std::optional<Fetch> log_fetch_, snapshot_fetch_;
   std::optional<replication::Peer> peer_;

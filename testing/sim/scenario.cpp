@@ -91,6 +91,8 @@ Scenario Scenario::draw(Dice& dice, std::optional<NodeId> replicas) {
   scenario.lull_chance = dice.chance(0.3) ? 0.05 : 0;
   draw_faults(dice, scenario);
   scenario.has_sequencer_threads = dice.chance(0.5);
+  // Sealing makes a run slower, and a large one most.
+  if (scenario.nodes <= 16 && dice.chance(0.2)) scenario.latency_b = dice.spread(1us, 50us);
   return scenario;
 }
 
@@ -100,9 +102,9 @@ std::string Scenario::describe() const {
   std::ranges::sort(names);
   names.erase(std::unique(names.begin(), names.end()), names.end());
   return fmt::format(
-      "{} nodes, buffer {} bytes; in microseconds: heartbeat {}, staleness {}, election {}, probe {}, "
+      "{} nodes{}, buffer {} bytes; in microseconds: heartbeat {}, staleness {}, election {}, probe {}, "
       "latency {}, sync {}; faults: {}",
-      nodes, ring_bytes, timers.heartbeat / 1us, timers.staleness / 1us, timers.election / 1us,
+      nodes, latency_b ? " on two networks" : "", ring_bytes, timers.heartbeat / 1us, timers.staleness / 1us, timers.election / 1us,
       timers.probe / 1us, latency / 1us, sync / 1us, fmt::join(names, " "));
 }
 

@@ -23,6 +23,7 @@ struct Scenario {
 
   std::optional<Tree::Shape> tree;  // Otherwise one switch, with no limit on rates.
   Duration latency = 10us;          // Of a frame, one way.
+  std::optional<Duration> latency_b;  // The same on a second network, if there is one.
   Duration sync = 200us;            // Of a disk.
   Duration transfer_step = 50us;    // Between the pieces of a catch-up.
   std::size_t checkpoint_after = 0;

@@ -134,7 +134,7 @@ election::Standing Peer::standing(Instant now) const {
   const bool may_stand =
       (log.end().position > Position{} || context_.settings.node == 0) && membership_.may_stand(now);
   return {log.end(), log.joined(), may_stand && has_room && catch_up_.is_whole() && !disk_overdue_,
-          hears_primary(now, context_.timers().failover)};
+          hears_primary(now, context_.timers().failover), log.synced() < log.end().position};
 }
 
 void Peer::run_election(Instant now) {

@@ -31,6 +31,8 @@ struct Timers {
   flow::Timing flow() const { return {staleness, heartbeat, frame_gap, batch_wait, repair_retry}; }
   // Between a voter's beacons. A verdict takes 20 or more, so a stall that causes no election causes none.
   Duration beacon() const { return std::max(probe / 10, election / 3); }
+  // A second network is waited for this long, which leaves time for a repair within the default bound.
+  Duration most_skew() const { return 2 * heartbeat; }
   // After which a primary gives a handover up.
   Duration longest_handover() const { return 8 * election; }
   // For how long a bound on the primary's clock is used. A clock fault that nothing reveals misleads for this

@@ -63,7 +63,7 @@ TEST_F(Settings, OnlyANodeThatSpinsOnACoreOfItsOwnFailsOverSoonerThanAnElectionT
     EXPECT_EQ(failover(other), 25ms) << other;
   EXPECT_EQ(failover(polling), 4ms);
   EXPECT_EQ(failover(polling + "[timers]\nelection = '2s'\n"), 320ms);
-  EXPECT_EQ(failover(polling + "[timers]\nheartbeat = '1ms'\n"), 25ms);
+  EXPECT_EQ(failover(polling + "[timers]\nheartbeat = '500us'\n"), 20ms);
 }
 
 TEST_F(Settings, MistakesNameTheirLine) {

@@ -13,8 +13,6 @@
 namespace tidecast::node {
 namespace {
 
-// A second network is waited for this long, which leaves time for a repair within the default bound.
-constexpr int kSkewHeartbeats = 2;
 constexpr int kFramesPerTurn = 32;
 
 Address default_catchup_address(const std::string& interface) {
@@ -72,7 +70,7 @@ Machine::Machine(const config::Config& config, Incarnation incarnation, Doorbell
                         config.timers.transfer_idle, config.catchup.bytes_per_second,
                         catchup_address_b(config)},
       network_(
-          sides_of(config), kSkewHeartbeats * config.timers.heartbeat, config.background_cores,
+          sides_of(config), config.timers.most_skew(), config.background_cores,
           [](std::string_view text) { spdlog::warn("{}", text); }, transfer_options_.keys, config.node,
           incarnation),
       kept_(take_note(config)),
