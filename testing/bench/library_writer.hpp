@@ -8,7 +8,8 @@
 namespace tidecast::bench {
 
 // Makes one small write after another through the shipped client library, with its defaults, to time what an
-// application sees of a change of primary. The load's own connections share a thread, and wait for each other.
+// application sees of a change of primary. The load's own connections share a thread, and wait for each
+// other.
 class LibraryWriter {
  public:
   explicit LibraryWriter(const Target& target);

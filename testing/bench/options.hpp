@@ -41,8 +41,9 @@ constexpr bool moves_primary(Event event) {
          event == Event::handover;
 }
 constexpr bool has_victim(Event event) {
-  return event == Event::lossy || event == Event::slow || event == Event::pause || event == Event::restart || event == Event::crash || event == Event::rejoin ||
-         event == Event::donor_kill || event == Event::donor_pause;
+  return event == Event::lossy || event == Event::slow || event == Event::pause || event == Event::restart ||
+         event == Event::crash || event == Event::rejoin || event == Event::donor_kill ||
+         event == Event::donor_pause;
 }
 
 enum class Valkey : std::uint8_t { no, unconfirmed, confirmed };

@@ -106,7 +106,8 @@ Report describe(const Options& options, const Results& results, const Trial& tri
   }
   if (moves_primary(options.event)) {
     figures["acknowledging_ms"] = to_milliseconds(until_resumed(results.tally.ack_pauses, trial.window));
-    figures["library_acknowledging_ms"] = to_milliseconds(until_resumed(results.library_pauses, trial.window));
+    figures["library_acknowledging_ms"] =
+        to_milliseconds(until_resumed(results.library_pauses, trial.window));
   }
   if (options.event == Event::rejoin) figures.update(describe_rejoin(trial, recovery));
   if (options.event == Event::restart || options.event == Event::crash || options.event == Event::rejoin_all)

@@ -104,8 +104,8 @@ std::string Scenario::describe() const {
   return fmt::format(
       "{} nodes{}, buffer {} bytes; in microseconds: heartbeat {}, staleness {}, election {}, probe {}, "
       "latency {}, sync {}; faults: {}",
-      nodes, latency_b ? " on two networks" : "", ring_bytes, timers.heartbeat / 1us, timers.staleness / 1us, timers.election / 1us,
-      timers.probe / 1us, latency / 1us, sync / 1us, fmt::join(names, " "));
+      nodes, latency_b ? " on two networks" : "", ring_bytes, timers.heartbeat / 1us, timers.staleness / 1us,
+      timers.election / 1us, timers.probe / 1us, latency / 1us, sync / 1us, fmt::join(names, " "));
 }
 
 }  // namespace tidecast::sim

@@ -21,11 +21,11 @@ struct Scenario {
   Duration frame_cost{}, apply_cost{};
   bool has_sequencer_threads = false;
 
-  std::optional<Tree::Shape> tree;  // Otherwise one switch, with no limit on rates.
-  Duration latency = 10us;          // Of a frame, one way.
+  std::optional<Tree::Shape> tree;    // Otherwise one switch, with no limit on rates.
+  Duration latency = 10us;            // Of a frame, one way.
   std::optional<Duration> latency_b;  // The same on a second network, if there is one.
-  Duration sync = 200us;            // Of a disk.
-  Duration transfer_step = 50us;    // Between the pieces of a catch-up.
+  Duration sync = 200us;              // Of a disk.
+  Duration transfer_step = 50us;      // Between the pieces of a catch-up.
   std::size_t checkpoint_after = 0;
   std::size_t retain_log = 0;
 

@@ -13,7 +13,8 @@ TwoNetworks::TwoNetworks(Network& network, const Scenario& scenario, const Port&
 }
 
 bool TwoNetworks::is_readable() const {
-  return std::ranges::any_of(arbiter_.fds(), [&](int side) { return side >= 0 && !cables_[side].ring.empty(); });
+  return std::ranges::any_of(arbiter_.fds(),
+                             [&](int side) { return side >= 0 && !cables_[side].ring.empty(); });
 }
 
 Bytes TwoNetworks::Cable::receive() {

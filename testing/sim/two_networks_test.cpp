@@ -76,7 +76,8 @@ TEST_F(OnTwoNetworks, AReplicaCatchesUpOverWhicheverIsUp) {
 
 TEST_F(OnTwoNetworks, WhatBothSidesLoseIsRepaired) {
   start();
-  const replication::Counters &hit = process(kReplica).peer().counters(), &spared = process(kReplica + 1).peer().counters();
+  const replication::Counters &hit = process(kReplica).peer().counters(),
+                              &spared = process(kReplica + 1).peer().counters();
   const std::uint64_t requests = hit.repair_requests_sent, gaps = spared.gaps;
   cluster().network.impose(fault::Rule{.drop = 0.3}, 10 * kTimeout, kA);
   cluster().network.impose(fault::Rule{.to = nodes({kReplica}), .drop = 0.6}, 10 * kTimeout, kB);

@@ -25,7 +25,7 @@ Network::Network(std::span<const Options> sides, Duration most_skew, std::span<c
 }
 
 void Network::refresh() {
-  for (std::size_t side = 0; Port& port : ports_) {
+  for (std::size_t side = 0; Port & port : ports_) {
     if (port.refresh()) [[unlikely]]
       set_link(side, port.link(), port.mac());
     side++;

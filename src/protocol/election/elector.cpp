@@ -24,7 +24,8 @@ void Elector::observe(Epoch epoch) {
 }
 
 // A host that has lately stalled will stall again, and so would the next primary's. Like an accrual failure
-// detector, this asks for half as much again as the longest recent silence, which fades by a millisecond a second.
+// detector, this asks for half as much again as the longest recent silence, which fades by a millisecond a
+// second.
 Duration Elector::tolerated_silence(Instant now, Duration least) {
   const Duration silence = std::max(now - heard_, Duration{});
   if (std::exchange(heard_in_, epoch()) == epoch())
