@@ -1,6 +1,7 @@
 #include "sim/process.hpp"
 
 #include "sim/cluster.hpp"
+#include "writes/previewer.hpp"
 
 namespace tidecast::sim {
 namespace {
@@ -118,6 +119,9 @@ void Process::receive(Instant arrival, std::size_t side, const Frame& frame) {
 }
 
 void Process::submit(std::shared_ptr<Batch> batch) {
+  // A new previewer has no recent keys to pass over.
+  if (cluster_.scenario.has_sequencer_threads)
+    writes::Previewer(table_).take(batch->requests, batch->preview);
   desk_.add(std::move(batch));
   wake(world_.now());
 }

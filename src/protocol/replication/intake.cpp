@@ -36,11 +36,12 @@ bool Intake::submit(Instant now, Peer& peer) {
       batch.primary = peer.primary_clients(now);
       batch.only_severed = peer.takes_writes();
     } else {
-      ticket = peer.submit(now, batch.requests, next.is_sparse, batch.outcomes);
+      ticket = peer.submit(now, {batch.requests, batch.preview}, next.is_sparse, batch.outcomes);
       if (!ticket) break;
       listener_.on_submitted(batch, *ticket);
     }
     batch.origin->waiting--;
+    batch.origin->on_taken(batch.requests.size());
     last_tag_ = std::max(last_tag_, next.tag);
     bytes += batch.requests.size();
     held_.push_back({&batch, ticket});

@@ -251,7 +251,7 @@ Condition Peer::condition(Instant now) const {
   return follower_ && follower_->has_gaps() ? Condition::gap : Condition::silent;
 }
 
-std::optional<Ticket> Peer::submit(Instant now, Bytes requests, bool is_sparse,
+std::optional<Ticket> Peer::submit(Instant now, const writes::Requests& requests, bool is_sparse,
                                    std::vector<writes::Outcome>& outcomes) {
   if (!primary_) return std::nullopt;
   const std::optional<Ticket> ticket = primary_->submit(now, requests, is_sparse, outcomes);

@@ -38,7 +38,7 @@ class Peer {
   bool takes_writes() const { return primary_ || elector_.is_candidate(); }
   // Admits the writes, unless they must wait. `requests` and `outcomes` must stay in place while the ticket
   // is pending. The outcomes are filled in meanwhile, and stay secret unless it is settled.
-  std::optional<Ticket> submit(Instant now, Bytes requests, bool is_sparse,
+  std::optional<Ticket> submit(Instant now, const writes::Requests& requests, bool is_sparse,
                                std::vector<writes::Outcome>& outcomes);
   enum class Fate { pending, settled, unknown };
   Fate fate(const Ticket& ticket) const;

@@ -42,10 +42,10 @@ Primary::Primary(Context& context, writes::SequencerQueue& sequencer, Epoch epoc
   welcome(now, {kEveryone});
 }
 
-std::optional<Ticket> Primary::submit(Instant now, Bytes requests, bool is_sparse,
+std::optional<Ticket> Primary::submit(Instant now, const writes::Requests& requests, bool is_sparse,
                                       std::vector<writes::Outcome>& outcomes) {
   Log& log = context_.log;
-  const std::size_t most = writes::Sequencer::most_written(requests);
+  const std::size_t most = writes::Sequencer::most_written(requests.bytes);
   const Position start = tail() + sequencing_.most_to_come() + sizeof(RecordHeader);
   const Position limit =
       std::min(log.acknowledged() + std::min(ring_size_ / 2, kMostUnacknowledged), log.window().to);
@@ -57,8 +57,8 @@ std::optional<Ticket> Primary::submit(Instant now, Bytes requests, bool is_spars
       .uncommitted = tail() - log.committed(),
       .room = std::max(limit, start) - start,
       // Applying comes first, or many clients could keep the primary's own table behind for good.
-      .is_table_behind =
-          log.applied().position + Log::kApplyBudget < log.committed() || !sequencing_.has_room(requests)};
+      .is_table_behind = log.applied().position + Log::kApplyBudget < log.committed() ||
+                         !sequencing_.has_room(requests.bytes)};
   if (flow_.admit(now, demand) != flow::Wait::none) return std::nullopt;
   const std::uint64_t own = context_.table.capacity();
   const std::uint64_t capacity = log.applied().capacity > 0 ? std::min(log.applied().capacity, own) : own;

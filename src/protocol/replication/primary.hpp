@@ -21,7 +21,7 @@ class Primary {
           Instant now);
 
   // Empty if the writes must wait. They are `sparse` if their connection has no others under way.
-  std::optional<Ticket> submit(Instant now, Bytes requests, bool is_sparse,
+  std::optional<Ticket> submit(Instant now, const writes::Requests& requests, bool is_sparse,
                                std::vector<writes::Outcome>& outcomes);
   // All under the ticket is acknowledged, and this node was still primary after its writes arrived.
   bool is_settled(const Ticket& ticket) const { return sequencing_.is_settled(ticket.index); }

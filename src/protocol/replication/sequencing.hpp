@@ -36,7 +36,7 @@ class Sequencing {
   }
 
   // Returns the batch's index. Before the first, the table must have applied all the log's writes.
-  std::uint64_t admit(Instant now, Bytes requests, std::vector<writes::Outcome>& outcomes,
+  std::uint64_t admit(Instant now, const writes::Requests& requests, std::vector<writes::Outcome>& outcomes,
                       std::uint64_t capacity) {
     if (settled_ == 0 && batches_.empty()) queue_.reset();
     queue_.push(requests, outcomes, capacity);

@@ -9,20 +9,23 @@ namespace tidecast::node {
 // only, but for channel().
 class WriteQueue final : replication::Intake::Listener {
  public:
-  explicit WriteQueue(std::size_t channels) : channels_(channels) {}
+  explicit WriteQueue(std::size_t channels) : channels_(channels), has_answers_(channels) {}
 
   resp::WriteChannel& channel(std::size_t index) { return channels_[index]; }
 
   // Each is true if it moved a batch.
   bool submit(replication::Peer& peer);
-  bool answer(const replication::Peer& peer) { return intake_.answer(peer); }
+  bool answer(const replication::Peer& peer);
   // The node is stopping: whatever is not settled is unknown.
-  void abandon() { intake_.abandon(); }
+  void abandon();
 
  private:
   void on_answered(writes::Batch& batch) override;
+  void ring_bells();
 
   std::vector<resp::WriteChannel> channels_;
+  std::vector<std::uint8_t> has_answers_;                        // For which its bell has not been rung.
+  std::vector<std::pair<writes::Batch*, std::size_t>> arrived_;  // With their channels.
   replication::Intake intake_{*this};
 };
 

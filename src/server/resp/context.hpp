@@ -29,7 +29,7 @@ enum class Wait {
   input,       // Bytes from the client.
   output,      // The client to take its replies.
   answers,     // The node to answer its writes.
-  freshness,   // The table to serve its read, or the node to publish its state.
+  progress,    // The table to serve its read, or the node to publish its state or take its writes.
   memory,      // The budget to have room.
   channel,     // The channel to the node to have room.
   background,  // News from its background command.
@@ -43,7 +43,8 @@ struct Context {
         bell(shared.backend.channel(thread).answered_bell),
         reader(Reader::open(shared.config.table)),
         memory(shared.config.clients.buffer_memory / shared.config.clients.threads),
-        submitter(shared.backend.channel(thread), shared.backend.bell(), memory) {
+        submitter(shared.backend.channel(thread), shared.backend.bell(), memory,
+                  shared.config.sequencer_core ? &shared.backend.table() : nullptr) {
     reader.set_patience({});  // A read that must wait is parked instead.
   }
 

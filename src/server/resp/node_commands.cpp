@@ -26,7 +26,7 @@ bool Session::has_fresh_state() {
 }
 
 Wait Session::info(Words words) {
-  if (!has_fresh_state()) return Wait::freshness;
+  if (!has_fresh_state()) return Wait::progress;
   context_.publish_counts();
   Fields fields = gather_info(context_.services.backend);
   // Says how old a report in NODES may be before its node counts as unheard.
@@ -37,7 +37,7 @@ Wait Session::info(Words words) {
 }
 
 Wait Session::nodes(Words /*words*/) {
-  if (!has_fresh_state()) return Wait::freshness;
+  if (!has_fresh_state()) return Wait::progress;
   const std::vector<Fields> known = context_.services.backend.nodes();
   Encoder out = replies_.next();
   out.array(known.size());
@@ -46,7 +46,7 @@ Wait Session::nodes(Words /*words*/) {
 }
 
 Wait Session::state_hash(Words /*words*/) {
-  if (!has_fresh_state()) return Wait::freshness;
+  if (!has_fresh_state()) return Wait::progress;
   const auto state = context_.services.backend.state_hash();
   if (!state) fail("STALE loading 0");
   Encoder out = replies_.next();

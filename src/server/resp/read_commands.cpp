@@ -206,7 +206,7 @@ Wait Session::refuse_read(const Reading& reading, std::uint64_t wanted) {
   if (reading.refusal != Refusal::discarded) {
     const Instant now = Clock::now();
     if (!patience_ends_) patience_ends_ = now + patience_;
-    if (now < *patience_ends_) return Wait::freshness;
+    if (now < *patience_ends_) return Wait::progress;
     ++context_.reads_refused;
   }
   replies_.next().error(describe_refusal(reading, wanted));

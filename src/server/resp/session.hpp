@@ -82,7 +82,7 @@ class Session {
   Wait log(Words words);
   Wait export_keys(Words words);
 
-  Wait room_to_write() const;
+  Wait room_to_write();
   Wait room_to_queue(std::size_t bytes) const;
   void submit_write(Words clauses, std::span<const std::uint16_t> parts);
   Wait submit_for_name(const writes::Clause& clause);

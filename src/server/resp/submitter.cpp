@@ -33,10 +33,12 @@ void Submitter::split_at(std::size_t start) {
 void Submitter::flush() {
   if (!open_) return;
   Batch& batch = *std::exchange(open_, nullptr);
+  if (previewer_) previewer_->take(batch.requests, batch.preview);
   batch.outcomes.reserve(batch.count);  // So that the node's thread allocates nothing.
   batch.charged = batch.requests.capacity();
   memory_.charge(batch.charged);
   batch.writer->bytes_out += batch.charged;
+  batch.writer->submitted += batch.requests.size();
   ++out_;
   require(channel_.submitted.try_push(&batch), "the channel holds every batch that is out");
   node_bell_.ring();

@@ -5,6 +5,7 @@
 
 #include "resp/backend.hpp"
 #include "resp/memory.hpp"
+#include "writes/previewer.hpp"
 
 namespace tidecast::resp {
 
@@ -12,17 +13,31 @@ class Connection;
 
 // A connection's side of its writes.
 struct Writer {
-  alignas(kCacheLine) writes::Origin origin;  // The node's, so on a cache line of its own.
-  alignas(kCacheLine) Connection* connection = nullptr;
+  // Whether it has enough writes in the node's fair queue. The rest wait in its socket, where they delay
+  // nobody else, and their previews do not grow old.
+  bool has_backlog() {
+    constexpr std::uint64_t kEnough = 2 * WriteBatch::kBatchBytes;  // One for this turn and one for the next.
+    if (submitted - seen_taken < kEnough) return false;
+    seen_taken = origin.taken.load(std::memory_order_relaxed);
+    return submitted - seen_taken >= kEnough;
+  }
+
+  writes::Origin origin;
+  Connection* connection = nullptr;
   std::size_t bytes_out = 0;
-  std::string user;  // Empty until it logs in. Call flush() before changing it.
+  std::uint64_t submitted = 0, seen_taken = 0;  // Bytes of requests.
+  std::string user;                             // Empty until it logs in. Call flush() before changing it.
 };
 
 // Carries one server thread's writes to the node, in batches that it recycles.
 class Submitter {
  public:
-  Submitter(WriteChannel& channel, Doorbell& node_bell, Memory& memory)
-      : channel_(channel), node_bell_(node_bell), memory_(memory) {}
+  // `previewed` is the table if the sequencer has a core of its own. On the node's thread it would gain
+  // nothing from a preview, since that thread takes the same misses when it applies the changes.
+  Submitter(WriteChannel& channel, Doorbell& node_bell, Memory& memory, const table::Table* previewed)
+      : channel_(channel), node_bell_(node_bell), memory_(memory) {
+    if (previewed) previewer_.emplace(*previewed);
+  }
 
   // One request may close a batch and open another.
   bool has_room() const { return out_ + 2 <= WriteChannel::kBatches; }
@@ -68,6 +83,7 @@ class Submitter {
   WriteChannel& channel_;
   Doorbell& node_bell_;
   Memory& memory_;
+  std::optional<writes::Previewer> previewer_;
   std::vector<std::unique_ptr<Batch>> batches_;
   std::vector<Batch*> spare_;
   std::size_t spare_bytes_ = 0;

@@ -64,6 +64,7 @@ class FakeNode : public Backend {
     if (!channel.submitted.front() || holding) return false;
     WriteBatch& batch = **channel.submitted.front();
     channel.submitted.pop();
+    batch.origin->on_taken(batch.requests.size());
     std::this_thread::sleep_for(time_per_batch.load());
     EXPECT_TRUE(batch.count == 1 || batch.requests.size() <= WriteBatch::kBatchBytes);
     batch.origin->severed |= deposed;

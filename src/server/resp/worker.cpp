@@ -11,7 +11,7 @@ namespace tidecast::resp {
 namespace {
 
 constexpr Duration kStayAwake = 5ms;
-constexpr Duration kReadRetry = 20us;
+constexpr Duration kRetry = 20us;
 constexpr std::size_t kRetriesPerTurn = 32;  // So that thousands of parked reads do not lengthen every turn.
 constexpr Duration kHousekeeping = 500ms;
 constexpr Duration kLongestWithoutMemory = 2s;
@@ -76,7 +76,7 @@ void Worker::rest(const std::stop_token& stop) {
   context_.bell.arm();
   const bool called = context_.submitter.has_answers() || arrivals_.front() || context_.background_news ||
                       stop.stop_requested();
-  poll(called ? Duration{} : (for_freshness_.empty() ? kHousekeeping : kReadRetry));
+  poll(called ? Duration{} : (for_progress_.empty() ? kHousekeeping : kRetry));
   context_.bell.disarm();
 }
 
@@ -110,7 +110,7 @@ void Worker::turn() {
   while (!for_channel_.empty() && context_.submitter.has_room()) advance(for_channel_.front());
   while (!for_memory_.empty() && !context_.memory.exhausted()) advance(for_memory_.front());
   if (context_.background_news && context_.background_news.exchange(false)) advance_some(for_background_);
-  advance_some(for_freshness_, kRetriesPerTurn);
+  advance_some(for_progress_, kRetriesPerTurn);
   advance_some(ready_);
 
   context_.publish_counts();
@@ -141,7 +141,7 @@ void Worker::advance(Connection& connection) {
     case Wait::input:
     case Wait::output:
     case Wait::answers: return move(connection, for_event_);
-    case Wait::freshness: return move(connection, for_freshness_);
+    case Wait::progress: return move(connection, for_progress_);
     case Wait::memory: return move(connection, for_memory_);
     case Wait::channel: return move(connection, for_channel_);
     case Wait::background: return move(connection, for_background_);
@@ -157,7 +157,7 @@ void Worker::advance_some(Connections& connections, std::size_t most) {
 std::vector<Connection*> Worker::select(const std::function<bool(Connection&)>& wanted) {
   std::vector<Connection*> found;
   for (Connections* list :
-       {&ready_, &for_event_, &for_freshness_, &for_memory_, &for_channel_, &for_background_}) {
+       {&ready_, &for_event_, &for_progress_, &for_memory_, &for_channel_, &for_background_}) {
     for (Connection& connection : *list) {
       if (wanted(connection)) found.push_back(&connection);
     }

@@ -44,7 +44,7 @@ class Worker {
   // Each connection is in one list, by what it waits for.
   Connections ready_;
   Connections for_event_;  // On its socket, or an answer from the node.
-  Connections for_freshness_;
+  Connections for_progress_;
   Connections for_memory_;
   Connections for_channel_;
   Connections for_background_;

@@ -1,18 +1,26 @@
 #pragma once
 
+#include <atomic>
 #include <vector>
 
 #include "base/address.hpp"
-#include "writes/request.hpp"
+#include "writes/preview.hpp"
 
 namespace tidecast::writes {
 
-// What the node keeps of one connection, which must outlive its batches. Only the node's thread touches it.
+// What the node keeps of one connection, which must outlive its batches. Only the node's thread changes it.
+// NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): what another thread reads has its own line.
 struct Origin {
   // Set by the first not_primary or unknown, after which the node applies none of its writes.
   bool severed = false;
   std::size_t waiting = 0;     // Batches in the fair queue,
   std::uint64_t last_tag = 0;  // and the tag of the last.
+  // Bytes of requests that have left the fair queue. The connection's thread reads it.
+  alignas(kCacheLine) std::atomic<std::uint64_t> taken{0};
+
+  void on_taken(std::size_t bytes) {
+    taken.store(taken.load(std::memory_order_relaxed) + bytes, std::memory_order_relaxed);
+  }
 };
 
 // Consecutive writes of one connection: at most kBatchBytes of requests, or a single larger one.
@@ -23,6 +31,7 @@ struct Batch {
   static constexpr std::size_t kBatchBytes = 8 * 1024;
 
   Buffer requests;
+  Preview preview;
   std::size_t count = 0;
   Origin* origin = nullptr;
   std::size_t channel = 0;  // For the node's use: where the answer goes.

@@ -2,26 +2,49 @@
 
 #include <array>
 
-#include "writes/overlay.hpp"
+#include "table/view.hpp"
+#include "writes/request_format.hpp"
 
 namespace tidecast::writes {
 
-// Hides the sequencer's cache misses by fetching what the next clauses will read, all at once.
+// Hides cache misses by fetching the entries of many clauses' keys at once.
 //
-// A connection's batch holds only a write or two unless the primary is behind, so one fetch covers as many
-// batches as are waiting.
+// Call begin(), add() for each clause and fetch(). Then call next() for each clause, in the same order.
 class Lookahead {
  public:
-  Lookahead(const table::View& table, const Overlay& overlay) : table_(table), overlay_(overlay) {}
+  explicit Lookahead(const table::View& table) : table_(table) {}
 
-  // For the batches that are decided next, in order.
-  void fetch(std::span<const Bytes> batches);
+  void begin() { added_ = wanted_ = next_ = 0; }
 
-  // Called once for each clause. Returns the slot where its key probably is, and always one of the table's.
+  // Takes no branch on the clause.
+  [[gnu::always_inline]] void add(const EncodedClause& clause, bool is_wanted) {
+    const auto key_end =
+        static_cast<std::uint16_t>(table::kKeyOffset + round_up(clause.key().size(), table::kBlock));
+    const std::uint32_t offset = std::min<std::uint32_t>(clause.offset(), kMaxValueBytes - 1);
+    touches_[wanted_ % kMostClauses] = {clause.hash(),
+                                        (key_end + offset) & -std::uint32_t{clause.reads_number()}, key_end,
+                                        static_cast<std::uint16_t>(added_++ % kMostClauses)};
+    wanted_ += is_wanted;
+  }
+
+  // The loops are short: a prefetch holds up the processor until its address is translated, and only those
+  // issued close together overlap that wait.
+  void fetch() {
+    const std::span touches(touches_.data(), std::min(wanted_, kMostClauses));
+    for (const Touch& touch : touches) table_.prefetch_slot(touch.hash);
+    for (const Touch& touch : touches) probed_[touch.clause] = table_.probe(touch.hash);
+    for (const Touch& touch : touches) __builtin_prefetch(entry_of(touch));
+    for (const Touch& touch : touches) {
+      __builtin_prefetch(entry_of(touch) + touch.key_end - 1);
+      __builtin_prefetch(entry_of(touch) + touch.read);
+    }
+  }
+
+  // The slot where the key probably is, if it was wanted. It is always one of the table's.
   std::uint64_t next() { return probed_[next_++ % kMostClauses]; }
 
  private:
-  // Two full batches of the shortest clauses, or a write of the most. Any further clauses take their misses.
+  // Two full batches of the shortest clauses, or a write of the most. With more, some take their misses.
   static constexpr std::size_t kMostClauses = 1024;
 
   struct Touch {
@@ -31,13 +54,14 @@ class Lookahead {
     std::uint16_t clause;
   };
 
-  std::span<const Touch> list(std::span<const Bytes> batches);
+  const std::byte* entry_of(const Touch& touch) const {
+    return table_.at(table_.entry_in(probed_[touch.clause]));
+  }
 
   const table::View& table_;
-  const Overlay& overlay_;
   std::array<Touch, kMostClauses> touches_{};
   std::array<std::uint64_t, kMostClauses> probed_{};
-  std::size_t next_ = 0;
+  std::size_t added_ = 0, wanted_ = 0, next_ = 0;
 };
 
 }  // namespace tidecast::writes

@@ -49,7 +49,7 @@ Bytes applied_value(TableReader& table, const table::Key& key) {
 }  // namespace
 
 std::int64_t Overlay::pending_number_at(const table::Key& key, const Value& value, std::uint32_t offset,
-                                        std::size_t size) {
+                                        std::size_t size, const Preview::Key& seen) {
   PartialNumber number(offset, size);
   PendingId newest_kept = kNothingPending;
   std::size_t walked = 0;
@@ -64,14 +64,16 @@ std::int64_t Overlay::pending_number_at(const table::Key& key, const Value& valu
       return number.value();
     }
   }
-  number.fill_from(offset, bytes_of(table_.find_number(key, offset)));
+  // Only patches are pending, so the value had this size when it was seen.
+  const std::int64_t applied = seen.size == value.size ? seen.number : table_.find_number(key, offset);
+  number.fill_from(offset, bytes_of(applied));
   return number.value();
 }
 
 bool Overlay::equals(const table::Key& key, const Value& value, std::uint32_t offset, Bytes bytes) {
   for (std::size_t at = 0; at < bytes.size(); at += sizeof(std::int64_t)) {
     const std::size_t size = std::min(sizeof(std::int64_t), bytes.size() - at);
-    const std::int64_t found = pending_number_at(key, value, offset + at, size);
+    const std::int64_t found = pending_number_at(key, value, offset + at, size, {});
     if (std::memcmp(&found, &bytes[at], size) != 0) return false;
   }
   return true;

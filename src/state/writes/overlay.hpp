@@ -3,6 +3,7 @@
 #include "base/short_bytes.hpp"
 #include "writes/changes.hpp"
 #include "writes/pending_log.hpp"
+#include "writes/preview.hpp"
 #include "writes/table_reader.hpp"
 
 namespace tidecast::writes {
@@ -18,16 +19,17 @@ class Overlay {
   struct Value {
     bool exists = false;
     std::uint32_t size = 0;
-    Sequence written;
+    Sequence written;  // 0 if it was previewed.
     PendingId newest = kNothingPending;
-    std::uint64_t entry = 0;  // In the table, if nothing is pending.
+    std::uint64_t entry = 0;  // In the table, if nothing is pending and the key was not previewed.
   };
 
   explicit Overlay(TableReader& table, std::size_t most_image_bytes = 64 << 20)
       : table_(table), most_image_bytes_(most_image_bytes), images_(1) {}
 
-  // `probed` is a hint for TableReader::find().
-  [[gnu::always_inline]] Value find(const table::Key& key, std::uint64_t probed = 0) const {
+  // `probed` is a hint for TableReader::find(). The overlay must hold every change since `seen` was taken.
+  [[gnu::always_inline]] Value find(const table::Key& key, std::uint64_t probed = 0,
+                                    const Preview::Key& seen = {}) const {
     const PendingId id =
         log_.find(key.hash, [&](const Pending& pending) { return equal_short(pending.key(), key.bytes); });
     // Field by field: a copy of the whole would wait for the narrow stores that have just made it.
@@ -36,6 +38,9 @@ class Overlay {
       value.exists = log_[id].size != kRemoved;
       value.size = log_[id].size;
       value.written = log_.written(id);
+    } else if (seen.size != Preview::Key::kUnknown) {
+      value.exists = seen.size != Preview::Key::kMissing;
+      value.size = seen.size;
     } else {
       const table::View::Place place = table_.find(key, probed, value.written);
       value.exists = bool(place);
@@ -47,12 +52,13 @@ class Overlay {
 
   // The int64 at `offset`, which lies within the value.
   [[gnu::always_inline]] std::int64_t number_at(const table::Key& key, const Value& value,
-                                                std::uint32_t offset) {
-    if (value.newest == kNothingPending) return table_.number_at(key, value.entry, offset);
+                                                std::uint32_t offset, const Preview::Key& seen = {}) {
+    if (value.newest == kNothingPending)
+      return value.entry == 0 ? seen.number : table_.number_at(key, value.entry, offset);
     if (const Pending& newest = log_[value.newest];
         newest.offset == offset && newest.length >= sizeof(std::int64_t))
       return load<std::int64_t>(newest.bytes);
-    return pending_number_at(key, value, offset);
+    return pending_number_at(key, value, offset, sizeof(std::int64_t), seen);
   }
   // Whether the value has these bytes at `offset`. They lie within it.
   bool equals(const table::Key& key, const Value& value, std::uint32_t offset, Bytes bytes);
@@ -113,7 +119,7 @@ class Overlay {
   };
 
   std::int64_t pending_number_at(const table::Key& key, const Value& value, std::uint32_t offset,
-                                 std::size_t size = sizeof(std::int64_t));
+                                 std::size_t size, const Preview::Key& seen);
   bool has_image(PendingId id) const { return images_[log_[id].image].after == id; }
   Bytes value_after(const table::Key& key, PendingId id);
   std::uint16_t new_image(Bytes value);

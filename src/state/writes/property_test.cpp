@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "base/random.hpp"
+#include "writes/previewer.hpp"
 #include "writes/sequencer_queue.hpp"
 #include "writes/test_model.hpp"
 
@@ -208,11 +209,14 @@ class ThreadedHistory {
     });
     // Drawn beforehand, or this thread would be too slow to overlap with the other.
     while (batches_.size() < batches) draw(batches_.emplace_back());
+    const std::jthread client(
+        [&, seed = random_.next()](const std::stop_token& stop) { preview(Random(seed), stop); });
     for (std::size_t pushed = 0, popped = 0; popped < batches && !testing::Test::HasFailure();) {
       const std::size_t depth = 1 + random_.below(4);
-      for (; pushed < std::min(batches, popped + depth) && queue_.has_room(batches_[pushed].requests);
-           ++pushed)
-        queue_.push(batches_[pushed].requests, batches_[pushed].outcomes);
+      for (; pushed < std::min<std::size_t>(previewed_, popped + depth) &&
+             queue_.has_room(batches_[pushed].requests);
+           pushed_ = ++pushed)
+        queue_.push({batches_[pushed].requests, batches_[pushed].preview}, batches_[pushed].outcomes);
       if (queue_.front()) {
         apply(batches_[popped++]);
       } else {
@@ -228,8 +232,20 @@ class ThreadedHistory {
 
   struct Batch {
     Buffer requests;
+    Preview preview;
     std::vector<Outcome> outcomes, expected;
   };
+
+  // It runs ahead by a few batches, or by so many that its previews are too old to use.
+  void preview(Random random, const std::stop_token& stop) {
+    for (; previewed_ < batches_.size(); ++previewed_) {
+      const std::size_t lead = random.below(previewed_ % 100 < 70 ? 4 : 40);
+      while (previewed_ > pushed_ + lead && !stop.stop_requested()) std::this_thread::yield();
+      // A new one has no recent keys to pass over.
+      if (random.chance(0.9))
+        Previewer(table_).take(batches_[previewed_].requests, batches_[previewed_].preview);
+    }
+  }
 
   void draw(Batch& batch) {
     for (std::uint64_t n = 1 + random_.below(8); n != 0; --n) {
@@ -255,6 +271,7 @@ class ThreadedHistory {
   Applier applier_{table_};
   SequencerQueue queue_{table_};
   std::deque<Batch> batches_;
+  std::atomic<std::size_t> previewed_{0}, pushed_{0};
 };
 
 // Scans a table a little after each record, as a snapshot does, and loads a copy from that. The scan may run

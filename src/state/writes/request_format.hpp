@@ -44,6 +44,7 @@ class EncodedClause {
   std::string_view key() const { return to_text({start_ + sizeof(ClauseHead), key_size()}); }
   Bytes bytes() const { return {start_ + sizeof(ClauseHead) + key_size(), bytes_size()}; }
   bool names_client() const { return verb() >= Verb::forget; }
+  bool reads_number() const { return verb() >= Verb::add && verb() <= Verb::at_least; }
   ClientId client() const { return load<ClientId>(bytes().data()); }
   std::uint64_t claim() const { return load<std::uint64_t>(bytes().data() + offsetof(Sender, claim)); }
   const std::byte* start() const { return start_; }
@@ -54,6 +55,24 @@ class EncodedClause {
   std::size_t bytes_size() const { return load<std::uint32_t>(start_ + offsetof(ClauseHead, bytes_size)); }
 
   const std::byte* start_;
+};
+
+// The clauses of a batch, for a range-based loop.
+class EncodedClauses {
+ public:
+  struct Iterator {
+    const std::byte* at;
+    EncodedClause operator*() const { return EncodedClause(at); }
+    void operator++() { at = EncodedClause(at).end(); }
+    bool operator==(const Iterator&) const = default;
+  };
+
+  explicit EncodedClauses(Bytes requests) : requests_(requests) {}
+  Iterator begin() const { return {requests_.data()}; }
+  Iterator end() const { return {requests_.data() + requests_.size()}; }
+
+ private:
+  Bytes requests_;
 };
 
 }  // namespace tidecast::writes

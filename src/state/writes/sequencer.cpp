@@ -25,6 +25,18 @@ std::string_view take_user(Bytes& requests) {
   return first.key();
 }
 
+// A preview's keys in turn. Without a preview, each is unknown.
+class SeenKeys {
+ public:
+  explicit SeenKeys(const Preview::Key* keys) : at_(keys ? keys : &kUnknown), step_(keys ? 1 : 0) {}
+  const Preview::Key& next() { return *std::exchange(at_, at_ + step_); }
+
+ private:
+  static constexpr Preview::Key kUnknown{};
+  const Preview::Key* at_;
+  std::size_t step_;
+};
+
 std::int64_t cost(const table::Key& key, std::size_t value_size) {
   return static_cast<std::int64_t>(table::Table::cost(key.bytes.size(), value_size));
 }
@@ -39,7 +51,7 @@ Sequencer::Sequencer(const table::Table& table)
 void Sequencer::reset() {
   overlay_.clear();
   once_overlay_.clear();
-  last_ = retired_ = table_.applied();
+  last_ = began_ = applied_ = retired_ = table_.applied();
   const Bytes discarded =
       table_.find({table::Space::system, table::kSpansKey}).value_or(table::Entry{}).value;
   discarded_.assign(discarded.begin(), discarded.end());
@@ -51,43 +63,68 @@ void Sequencer::reserve() {
   once_overlay_.reserve(std::bit_ceil(kMostPending));
 }
 
-void Sequencer::retire(Sequence applied) {
+void Sequencer::retire(Sequence applied, Sequence previewed) {
   require(applied <= last_, "the sequencer is reset after the table applies others' records");
-  retired_ = std::max(retired_, applied);
+  applied_ = std::max(applied_, applied);
+  retired_ = std::max(retired_, std::min(applied_, previewed));
   overlay_.retire(retired_);
-  once_overlay_.retire(retired_);
+  once_overlay_.retire(applied_);
+}
+
+bool Sequencer::can_use_preview(const Requests& requests) const {
+  return requests.seen_at > began_ && requests.seen_at >= retired_;
+}
+
+void Sequencer::look_ahead(std::span<const Requests> batches) {
+  lookahead_.begin();
+  for (const Requests& requests : batches) {
+    SeenKeys seen(can_use_preview(requests) ? requests.seen : nullptr);
+    for (const EncodedClause clause : EncodedClauses(requests.bytes)) {
+      // A key that is probably pending is left to the table's writer, which is about to change it.
+      lookahead_.add(clause, static_cast<int>(!clause.names_client()) &
+                                 static_cast<int>(!overlay_.fetch(clause.hash())) &
+                                 static_cast<int>(seen.next().size == Preview::Key::kUnknown));
+    }
+  }
+  lookahead_.fetch();
 }
 
 // No clause's result is longer than the clause.
 std::size_t Sequencer::most_written(Bytes requests) { return requests.size(); }
 
-Sequencer::Result Sequencer::run(Bytes requests, MutableBytes out, std::vector<Outcome>& outcomes) {
+Sequencer::Result Sequencer::run(const Requests& requests, MutableBytes out, std::vector<Outcome>& outcomes) {
   retire();
-  reader_.expect(retired_, retired_);
+  reader_.expect(applied_, applied_);
   return decide(requests, out, outcomes);
 }
 
-Sequencer::Result Sequencer::run_beside_writer(Bytes requests, MutableBytes out,
+Sequencer::Result Sequencer::run_beside_writer(const Requests& requests, MutableBytes out,
                                                std::vector<Outcome>& outcomes) {
-  reader_.expect(retired_, last_);
+  reader_.expect(applied_, last_);
   return decide(requests, out, outcomes);
 }
 
-Sequencer::Result Sequencer::decide(Bytes requests, MutableBytes out, std::vector<Outcome>& outcomes) {
+Sequencer::Result Sequencer::decide(const Requests& batch, MutableBytes out, std::vector<Outcome>& outcomes) {
+  Bytes requests = batch.bytes;
+  SeenKeys seen_keys(can_use_preview(batch) ? batch.seen : nullptr);
   require(out.size() >= requests.size(), "the sequencer is given room for most_written()");
   encoder_ = ChangeEncoder(out.data());
   encoded_client_.reset();
   unnamed_user_ = take_user(requests);
-  if (!unnamed_user_.empty()) lookahead_.next();
+  if (requests.size() < batch.bytes.size()) {
+    lookahead_.next();
+    seen_keys.next();
+  }
   const Sequence before = last_;
 
   Draft draft;
   for (const std::byte* at = requests.data(); at != requests.data() + requests.size();) {
     const std::uint64_t probed = lookahead_.next();
+    const Preview::Key& seen = seen_keys.next();
     const EncodedClause clause(at);
     at = clause.end();
     // After a refusal, the rest of the request is passed over.
-    if (draft.outcome.status == Status::done && !draft.is_answered) run_clause(clause, probed, draft);
+    if (draft.outcome.status == Status::done && !draft.is_answered) run_clause(clause, probed, seen, draft);
     ++draft.clauses;
     if (clause.ends_request()) {
       if (!draft.is_answered) finish(draft);
@@ -99,11 +136,11 @@ Sequencer::Result Sequencer::decide(Bytes requests, MutableBytes out, std::vecto
 }
 
 [[gnu::always_inline]] inline void Sequencer::run_clause(const EncodedClause& clause, std::uint64_t probed,
-                                                         Draft& draft) {
+                                                         const Preview::Key& seen, Draft& draft) {
   if (clause.names_client()) return run_client_clause(clause, draft);
 
   const table::Key key(table::Space::user, clause.key(), clause.hash());
-  const Overlay::Value value = overlay_.find(key, probed);
+  const Overlay::Value value = overlay_.find(key, probed, seen);
   GuardReason reason = GuardReason::none;
   switch (clause.verb()) {
     case Verb::put: return put(key, value, clause.bytes(), draft);
@@ -113,7 +150,7 @@ Sequencer::Result Sequencer::decide(Bytes requests, MutableBytes out, std::vecto
     case Verb::absent: reason = value.exists ? GuardReason::exists : GuardReason::none; break;
     case Verb::equals: reason = check_equal(clause, key, value); break;
     case Verb::unchanged: reason = check_unchanged(value, clause.number()); break;
-    default: reason = run_on_number(clause, key, value); break;
+    default: reason = run_on_number(clause, key, value, seen); break;
   }
   if (reason != GuardReason::none) draft.outcome = {Status::guard, reason, draft.clauses};
 }
@@ -128,10 +165,11 @@ Sequencer::Result Sequencer::decide(Bytes requests, MutableBytes out, std::vecto
 
 [[gnu::always_inline]] inline GuardReason Sequencer::run_on_number(const EncodedClause& clause,
                                                                    const table::Key& key,
-                                                                   const Overlay::Value& value) {
+                                                                   const Overlay::Value& value,
+                                                                   const Preview::Key& seen) {
   if (!value.exists) return GuardReason::missing;
   if (clause.offset() + sizeof(std::int64_t) > value.size) return GuardReason::range;
-  std::int64_t number = overlay_.number_at(key, value, clause.offset());
+  std::int64_t number = overlay_.number_at(key, value, clause.offset(), seen);
   if (is_text(number)) return GuardReason::text;
   if (clause.verb() == Verb::add) {
     if (__builtin_add_overflow(number, clause.number(), &number)) return GuardReason::overflow;

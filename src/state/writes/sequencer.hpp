@@ -36,7 +36,7 @@ class Sequencer {
   static std::size_t most_written(Bytes requests);
 
   // Optional: fetches what run() will read for these batches, which come next.
-  void look_ahead(std::span<const Bytes> batches) { lookahead_.fetch(batches); }
+  void look_ahead(std::span<const Requests> batches);
 
   struct Result {
     std::size_t written = 0;    // Bytes of `out`: all or part of the body of a `writes` record.
@@ -45,15 +45,17 @@ class Sequencer {
   // Decides every request, and appends an outcome for each. The output of several runs may be joined in one
   // record. `out` stays readable until the table has applied it.
   // For the table's writer.
-  Result run(Bytes requests, MutableBytes out, std::vector<Outcome>& outcomes);
+  Result run(const Requests& requests, MutableBytes out, std::vector<Outcome>& outcomes);
   // The same for another thread, after retire(). It throws TableReader::Interrupted after interrupt(true), if
   // it has to wait for the writer, and then needs a reset().
-  Result run_beside_writer(Bytes requests, MutableBytes out, std::vector<Outcome>& outcomes);
+  Result run_beside_writer(const Requests& requests, MutableBytes out, std::vector<Outcome>& outcomes);
   void interrupt(bool interrupted) { reader_.interrupt.store(interrupted); }
 
-  // Drops what the table holds by now, or by the write given.
+  // Drops what the table holds by now, or by the write given. It keeps the changes to users' keys that come
+  // after `previewed`, since a preview is of no use without them.
   void retire() { retire(reader_.published()); }
-  void retire(Sequence applied);
+  void retire(Sequence applied) { retire(applied, applied); }
+  void retire(Sequence applied, Sequence previewed);
   Sequence retired() const { return retired_; }
   Sequence last() const { return last_; }
 
@@ -69,10 +71,12 @@ class Sequencer {
     bool is_answered = false;         // From the client's record, so it is no write.
   };
 
-  Result decide(Bytes requests, MutableBytes out, std::vector<Outcome>& outcomes);
-  void run_clause(const EncodedClause& clause, std::uint64_t probed, Draft& draft);
+  bool can_use_preview(const Requests& requests) const;
+  Result decide(const Requests& requests, MutableBytes out, std::vector<Outcome>& outcomes);
+  void run_clause(const EncodedClause& clause, std::uint64_t probed, const Preview::Key& seen, Draft& draft);
   GuardReason patch(const table::Key& key, const Overlay::Value& value, std::uint32_t offset, Bytes bytes);
-  GuardReason run_on_number(const EncodedClause& clause, const table::Key& key, const Overlay::Value& value);
+  GuardReason run_on_number(const EncodedClause& clause, const table::Key& key, const Overlay::Value& value,
+                            const Preview::Key& seen);
   GuardReason check_equal(const EncodedClause& clause, const table::Key& key, const Overlay::Value& value);
   GuardReason check_unchanged(const Overlay::Value& value, std::int64_t since) const;
   void put(const table::Key& key, const Overlay::Value& old, Bytes value, Draft& draft);
@@ -95,12 +99,14 @@ class Sequencer {
   Room room_;
   Sequence last_;           // Given out.
   std::uint64_t used_ = 0;  // The table's used(), once it has applied last_.
-  Sequence retired_;
-  Buffer discarded_;  // The table's spans. Only an opening adds one, and a reset() follows it.
+  Sequence began_;          // At the last reset(). Before that, the table may have been loading or damaged.
+  Sequence applied_;        // At least.
+  Sequence retired_;        // The overlay holds every later change.
+  Buffer discarded_;        // The table's spans. Only an opening adds one, and a reset() follows it.
   TableReader reader_;
   Overlay overlay_;
   OnceOverlay once_overlay_;
-  Lookahead lookahead_{reader_.view(), overlay_};
+  Lookahead lookahead_{reader_.view()};
   std::vector<Span> spans_;
 
   // Within one run().

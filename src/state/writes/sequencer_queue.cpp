@@ -34,14 +34,16 @@ bool SequencerQueue::work(Thread thread) {
 // Other cores last used the inputs and the outputs, and a store that waits for its line holds up all later
 // ones.
 void SequencerQueue::look_ahead(std::uint64_t first) {
-  std::array<Bytes, kAheadBatches> batches;
+  std::array<Requests, kAheadBatches> batches;
   std::size_t count = 0, bytes = 0;
   for (; count < kAheadBatches && bytes < kAheadBytes; ++count) {
     const Job* waiting = job(first + count);
     if (!waiting) break;
     batches[count] = waiting->requests;
-    bytes += waiting->requests.size();
-    prefetch_lines(waiting->requests.data(), std::min(waiting->requests.size(), kAheadBytes));
+    bytes += waiting->requests.bytes.size();
+    prefetch_lines(waiting->requests.bytes.data(), std::min(waiting->requests.bytes.size(), kAheadBytes));
+    if (waiting->requests.seen)
+      prefetch_lines(waiting->requests.seen, std::min(waiting->requests.bytes.size(), kAheadBytes) / 6);
     __builtin_prefetch(waiting->outcomes, 1);
     __builtin_prefetch(&results_[(first + count) % kSlots], 1);
   }
@@ -52,20 +54,27 @@ void SequencerQueue::look_ahead(std::uint64_t first) {
     // An outcome takes under a quarter of the bytes of a usual request, and its changes half.
     prefetch_lines<Intent::write>(
         waiting.outcomes->data(),
-        std::min(waiting.outcomes->capacity() * sizeof(Outcome), waiting.requests.size() / 4));
+        std::min(waiting.outcomes->capacity() * sizeof(Outcome), waiting.requests.bytes.size() / 4));
   }
   if (!chunks_.empty())
     prefetch_lines<Intent::write>(chunks_.back().bytes.data() + chunks_.back().used,
                                   std::min(bytes, kAheadBytes) / 2 + count * kCacheLine);
 }
 
+// Other threads previewed the batches that follow at about the same time as this one, or a little earlier.
+Sequence SequencerQueue::oldest_preview(const Job& next) {
+  if (!next.requests.seen) return next.applied;
+  const Sequence seen_at = next.requests.seen_at;
+  return std::min(seen_at, std::exchange(previewed_[previews_++ % previewed_.size()], seen_at));
+}
+
 bool SequencerQueue::decide(const Job& next, Thread thread, Decided& decided) {
   if (interrupted_) return false;
-  sequencer_.retire(next.applied);
+  sequencer_.retire(next.applied, oldest_preview(next));
   if (sequencer_.is_backed_up()) sequencer_.retire();
   if (sequencer_.is_backed_up()) return false;
   sequencer_.set_capacity(next.capacity);
-  Chunk& chunk = chunk_for(Sequencer::most_written(next.requests));
+  Chunk& chunk = chunk_for(Sequencer::most_written(next.requests.bytes));
   const MutableBytes out = std::span(chunk.bytes).subspan(chunk.used);
   try {
     const Sequencer::Result result = thread == Thread::writer
@@ -114,15 +123,16 @@ void SequencerQueue::reset() {
   for (Chunk& chunk : chunks_) chunk.last = {};
 }
 
-void SequencerQueue::push(Bytes requests, std::vector<Outcome>& outcomes, std::uint64_t capacity) {
-  require(has_room(requests), "the sequencer's queue is bounded");
+void SequencerQueue::push(const Requests& requests, std::vector<Outcome>& outcomes, std::uint64_t capacity) {
+  require(has_room(requests.bytes), "the sequencer's queue is bounded");
   Job& slot = jobs_[pushed_ % kSlots];
   slot.requests = requests;
   slot.outcomes = &outcomes;
   slot.capacity = capacity;
   slot.applied = table_.applied();
   slot.turn.store(++pushed_, std::memory_order_release);
-  queued_bytes_ += Sequencer::most_written(requests);
+  __builtin_prefetch(&jobs_[(pushed_ + 4) % kSlots], 1);  // The sequencer has it, from its last lap.
+  queued_bytes_ += Sequencer::most_written(requests.bytes);
 }
 
 const SequencerQueue::Decided* SequencerQueue::front() {
@@ -138,6 +148,8 @@ const SequencerQueue::Decided* SequencerQueue::front() {
   return popped_ == seen_decided_ ? nullptr : &results_[popped_ % kSlots].decided;
 }
 
-void SequencerQueue::pop() { queued_bytes_ -= Sequencer::most_written(jobs_[popped_++ % kSlots].requests); }
+void SequencerQueue::pop() {
+  queued_bytes_ -= Sequencer::most_written(jobs_[popped_++ % kSlots].requests.bytes);
+}
 
 }  // namespace tidecast::writes

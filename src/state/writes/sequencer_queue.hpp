@@ -34,9 +34,11 @@ class SequencerQueue {
     return empty() || (size() < kSlots && queued_bytes_ + requests.size() <= kMostQueuedBytes);
   }
   // Both must stay in place until pop() or stop(). By front(), `outcomes` has one more for each request.
-  void push(Bytes requests, std::vector<Outcome>& outcomes) { push(requests, outcomes, table_.capacity()); }
+  void push(const Requests& requests, std::vector<Outcome>& outcomes) {
+    push(requests, outcomes, table_.capacity());
+  }
   // These writes may make the table only as full as `capacity`.
-  void push(Bytes requests, std::vector<Outcome>& outcomes, std::uint64_t capacity);
+  void push(const Requests& requests, std::vector<Outcome>& outcomes, std::uint64_t capacity);
   // Null until the oldest batch is decided.
   const Decided* front();
   void pop();
@@ -55,7 +57,7 @@ class SequencerQueue {
   // `turn` is then one more than the batch's index.
   struct alignas(kCacheLine) Job {
     std::atomic<std::uint64_t> turn{0};
-    Bytes requests;
+    Requests requests;
     std::vector<Outcome>* outcomes = nullptr;
     Sequence applied;
     std::uint64_t capacity = 0;
@@ -76,6 +78,7 @@ class SequencerQueue {
     return slot.turn.load(std::memory_order_acquire) == index + 1 ? &slot : nullptr;
   }
   void look_ahead(std::uint64_t first);
+  Sequence oldest_preview(const Job& next);
   bool decide(const Job& next, Thread thread, Decided& decided);
   Chunk& chunk_for(std::size_t bytes);
 
@@ -92,7 +95,9 @@ class SequencerQueue {
   // Whoever holds the mutex changes these.
   alignas(2 * kCacheLine) std::mutex mutex_;
   std::atomic<std::uint64_t> next_{0};
-  std::uint64_t fetched_ = 0;  // The first batch that no look ahead has covered.
+  std::uint64_t fetched_ = 0;             // The first batch that no look ahead has covered.
+  std::array<Sequence, 16> previewed_{};  // When the last batches were.
+  std::size_t previews_ = 0;
   Sequencer sequencer_;
   bool interrupted_ = false;  // In mid-batch, which must not be begun again.
   std::deque<Chunk> chunks_;

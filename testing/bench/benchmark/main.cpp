@@ -9,6 +9,8 @@
 #include "resp/window.hpp"
 #include "resp/write_builder.hpp"
 #include "writes/applier.hpp"
+#include "writes/batch.hpp"
+#include "writes/previewer.hpp"
 #include "writes/sequencer_queue.hpp"
 
 namespace tidecast::bench {
@@ -107,6 +109,8 @@ class Node {
     queue.reset();
   }
 
+  const table::Table& table() const { return table_; }
+
   void log_next() {
     Logged& logged = log_[logged_++ % log_.size()];
     const writes::SequencerQueue::Decided& decided = *queue.front();
@@ -136,17 +140,12 @@ class Node {
   writes::SequencerQueue queue;
 };
 
-struct Batch {
-  Buffer requests;
-  std::vector<writes::Outcome> outcomes;
-};
-
 // Returns the batches.
-std::vector<Batch> time_on_one_core(const Plan& plan) {
+std::vector<Buffer> time_on_one_core(const Plan& plan) {
   Source source(plan);
   Node node(plan);
-  std::vector<Batch> batches(kSlices * kBatchesPerSlice);
-  Batch batch;
+  std::vector<Buffer> batches(kSlices * kBatchesPerSlice);
+  writes::Batch batch;
   Stopwatch generating, parsing, deciding, applying;
   for (std::size_t index = 0; index < batches.size(); ++index) {
     if (index % kBatchesPerSlice == 0)
@@ -157,40 +156,68 @@ std::vector<Batch> time_on_one_core(const Plan& plan) {
     node.queue.push(batch.requests, batch.outcomes);
     deciding.time([&] { node.queue.work(Thread::writer); });
     applying.time([&] { node.log_next(); });
-    batches[index] = batch;
+    batches[index] = batch.requests;
   }
   fmt::print("{:>10.0f}{:>8.0f}{:>8.0f}{:>8.0f}", generating.per_write(), parsing.per_write(),
              deciding.per_write(), applying.per_write());
   return batches;
 }
 
-void time_on_two_cores(const Plan& plan, std::vector<Batch> batches) {
-  Node node(plan);
-  Stopwatch deciding, applying, both;
-  for (Batch& batch : batches) batch.outcomes.clear();
-  std::jthread sequencer([&] {
-    for (std::size_t index = 0; index < batches.size();) {
-      if (index % kBatchesPerSlice == 0) deciding.next_slice();
-      for (bool worked = false; !worked;)
-        deciding.time([&] { return worked = node.queue.work(Thread::other); });
-      ++index;
+// A client thread, the sequencer and the node's thread, with a few batches between them.
+class Pipeline {
+ public:
+  Pipeline(const Plan& plan, const std::vector<Buffer>& requests, bool previews)
+      : node_(plan), requests_(requests), previews_(previews) {}
+
+  void time() {
+    {
+      const std::jthread client([&] { submit(); }), sequencer([&] { decide(); });
+      apply();
     }
-  });
-  for (std::size_t pushed = 0, index = 0; index < batches.size(); ++index) {
-    if (index % kBatchesPerSlice == 0)
-      for (Stopwatch* watch : {&applying, &both}) watch->next_slice();
-    both.time([&] {
-      for (;
-           pushed < batches.size() && node.queue.has_room(batches[pushed].requests) && node.queue.size() < 4;
-           ++pushed)
-        node.queue.push(batches[pushed].requests, batches[pushed].outcomes);
-      while (!node.queue.front()) _mm_pause();
-      applying.time([&] { node.log_next(); });
-    });
+    fmt::print("{:>12.0f}{:>8.0f}{:>8.0f}", previewing_.per_write(), deciding_.per_write(),
+               applying_.per_write());
   }
-  sequencer.join();
-  fmt::print("{:>18.0f}{:>8.0f}{:>8.0f}\n", deciding.per_write(), applying.per_write(), both.per_write());
-}
+
+ private:
+  writes::Batch& batch(std::size_t index) { return batches_[index % batches_.size()]; }
+
+  void submit() {
+    writes::Previewer previewer(node_.table());
+    for (std::size_t index = 0; index < requests_.size(); submitted_ = ++index) {
+      if (index % kBatchesPerSlice == 0) previewing_.next_slice();
+      while (index == applied_ + batches_.size()) _mm_pause();
+      batch(index).requests = requests_[index];
+      batch(index).outcomes.clear();
+      if (previews_) previewing_.time([&] { previewer.take(batch(index).requests, batch(index).preview); });
+    }
+  }
+
+  void decide() {
+    for (std::size_t index = 0; index < requests_.size(); ++index) {
+      if (index % kBatchesPerSlice == 0) deciding_.next_slice();
+      for (bool worked = false; !worked;)
+        deciding_.time([&] { return worked = node_.queue.work(Thread::other); });
+    }
+  }
+
+  void apply() {
+    for (std::size_t pushed = 0, index = 0; index < requests_.size(); applied_ = ++index) {
+      if (index % kBatchesPerSlice == 0) applying_.next_slice();
+      do {
+        for (; pushed < submitted_ && node_.queue.has_room(batch(pushed).requests); ++pushed)
+          node_.queue.push({batch(pushed).requests, batch(pushed).preview}, batch(pushed).outcomes);
+      } while (!node_.queue.front());
+      applying_.time([&] { node_.log_next(); });
+    }
+  }
+
+  Node node_;
+  const std::vector<Buffer>& requests_;
+  const bool previews_;
+  std::array<writes::Batch, 8> batches_;
+  std::atomic<std::size_t> submitted_{0}, applied_{0};
+  Stopwatch previewing_, deciding_, applying_;
+};
 
 void run(std::string_view only) {
   const Case cases[] = {
@@ -200,12 +227,16 @@ void run(std::string_view only) {
       {"turnover", trading({.fills = 0, .marks = 0, .records = 0, .turnover = 1, .width = 10})},
       {"fields", {}}};
   fmt::print(
-      "per write     changes  generate   parse  decide   apply  two cores: decide   apply    both  (ns)\n");
+      "ns a write           on one core                       on three cores              and with previews\n"
+      "              changes  generate   parse  decide   apply     preview  decide   apply     preview  "
+      "decide   apply\n");
   for (const Case& each : cases) {
     if (!only.empty() && each.name != only) continue;
     const Plan plan(each.shape);
     fmt::print("{:<12}{:>9.2f}", each.name, plan.averages().changes);
-    time_on_two_cores(plan, time_on_one_core(plan));
+    const std::vector<Buffer> requests = time_on_one_core(plan);
+    for (const bool previews : {false, true}) Pipeline(plan, requests, previews).time();
+    fmt::print("\n");
   }
 }
 

@@ -148,7 +148,7 @@ Duration run_primary(const Workload& workload, table::Table& table, Log& log) {
   for (std::size_t batch = 0, start = 0; batch < kBatches; start = ends[batch++]) {
     const MutableBytes out = std::span(log.bytes).subspan(log.size);
     outcomes.clear();
-    const Bytes next = std::span(requests).subspan(start, ends[batch] - start);
+    const Requests next = Bytes(requests).subspan(start, ends[batch] - start);
     const Instant before = Clock::now();
     sequencer.look_ahead({&next, 1});
     const auto result = sequencer.run(next, out, outcomes);
