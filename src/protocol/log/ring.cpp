@@ -7,16 +7,23 @@
 namespace tidecast::log {
 namespace {
 
+// A collapse first waits for every core, which takes milliseconds where they poll.
+constexpr std::size_t kStep = 16 * kHugePageBytes;
+
 // Small steps keep others from waiting long for the address space.
-constexpr std::size_t kStep = 4 * kHugePageBytes;
+void map_pages(MutableBytes range) {
+  constexpr std::size_t kAtOnce = 256 * 1024;
+  for (std::size_t at = 0; at < range.size(); at += kAtOnce)
+    madvise(&range[at], std::min(kAtOnce, range.size() - at), MADV_POPULATE_WRITE);
+}
 
 // Huge pages are taken ten times as fast, and a stop frees them forty times as fast. Most systems give shared
 // memory none by themselves, but collapse a range that has a page already.
 void take_memory(MutableBytes range) {
   for (std::size_t at = 0; at < range.size(); at += kHugePageBytes)
     madvise(&range[at], kPageBytes, MADV_POPULATE_WRITE);
-  madvise(range.data(), range.size(), MADV_COLLAPSE);
-  madvise(range.data(), range.size(), MADV_POPULATE_WRITE);
+  if (range.size() >= kHugePageBytes) madvise(range.data(), range.size(), MADV_COLLAPSE);
+  map_pages(range);
 }
 
 }  // namespace
@@ -38,13 +45,13 @@ Ring::Ring(std::size_t size, std::size_t history)
 }
 
 void Ring::populate(Position from, const std::stop_token& stop) const {
-  const MutableBytes mapped(memory_.data(), capacity_ + size_);
   const std::size_t first = from.value % capacity_ / kStep * kStep;
-  const std::size_t all = round_up(mapped.size(), kStep);
+  const std::size_t all = round_up(capacity_, kStep);
   for (std::size_t done = 0; done < all && !stop.stop_requested(); done += kStep) {
     const std::size_t offset = (first + done) % all;
-    take_memory(mapped.subspan(offset, std::min(kStep, mapped.size() - offset)));
+    take_memory({memory_.data() + offset, std::min(kStep, capacity_ - offset)});
   }
+  if (!stop.stop_requested()) map_pages({memory_.data() + capacity_, size_});
 }
 
 // The kernel makes the copy, so the writer's stores race with no load of this program's.
