@@ -44,11 +44,14 @@ std::size_t Socket::receive_some(MutableBytes room) {
   }
 }
 
+// It asks first, which takes no lock. A node that polled with recv() would keep the socket's lock from the
+// kernel's delivery.
 std::size_t Socket::receive_arrived(MutableBytes room) {
-  const ssize_t received = recv(fd_.get(), room.data(), room.size(), MSG_DONTWAIT);
+  const bool is_readable = wait_for(POLLIN, {}) != 0;
+  const ssize_t received = is_readable ? recv(fd_.get(), room.data(), room.size(), MSG_DONTWAIT) : -1;
   check_stop();
   if (received == 0) fail("the peer closed the connection");
-  if (received < 0 && errno != EAGAIN) fail_errno("cannot receive");
+  if (is_readable && received < 0 && errno != EAGAIN) fail_errno("cannot receive");
   if (received > 0) last_received_ = Clock::now();
   if (Clock::now() - last_received_ > idle_limit_) fail("nothing moved for {} ms", idle_limit_ / 1ms);
   return std::max<ssize_t>(received, 0);
