@@ -1,4 +1,6 @@
 // READ, READRANGE, their forms that take a number, READINT and LIST.
+#include <thread>
+
 #include "base/text_number.hpp"
 #include "resp/session.hpp"
 
@@ -9,8 +11,8 @@ namespace {
 constexpr std::size_t kMostBytesInTurn = 1 << 20;
 // After a reply of this size the connection lets the others have their turns.
 constexpr std::size_t kLongReply = 64 * 1024;
-// A large read spins while it waits, and the node served when it began.
-constexpr Duration kLargeReadPatience = 100ms;
+// A large read that is refused spins and sleeps for this long by turns, until its patience ends.
+constexpr Duration kLargeReadSpin = 50ms;
 
 std::uint64_t to_sequence(std::string_view word) {
   return to_number(word, "a sequence number", 0, kMaxSequence);
@@ -96,11 +98,19 @@ struct LargeRead {
     fail("STALE loading 0");
   }
 
-  std::optional<std::uint64_t> operator()(const Sink& sink, const std::stop_token& /*stop*/) {
+  Reading read_patiently(Reader& reader, const std::stop_token& stop) const {
+    reader.set_patience(std::chrono::duration_cast<std::chrono::microseconds>(std::min(patience, kLargeReadSpin)));
+    for (const Instant end = Clock::now() + patience;; std::this_thread::sleep_for(kLargeReadSpin)) {
+      const Reading reading = reader.read_ranges_after(after, ranges);
+      const bool is_final = reading || reading.refusal == Refusal::discarded;
+      if (is_final || Clock::now() >= end || stop.stop_requested()) return reading;
+    }
+  }
+
+  std::optional<std::uint64_t> operator()(const Sink& sink, const std::stop_token& stop) {
     for (std::size_t at = 0; at < ranges.size(); ++at) ranges[at].key = keys[at];
     Reader reader = open_table();
-    reader.set_patience(std::chrono::duration_cast<std::chrono::microseconds>(patience));
-    const Reading reading = reader.read_ranges_after(after, ranges);
+    const Reading reading = read_patiently(reader, stop);
     ClientCounters& counters = services.backend.client_counters;
     ++(reading ? counters.reads_served : counters.reads_refused);
     if (!reading) fail("{}", describe_refusal(reading, after));
@@ -177,7 +187,7 @@ Wait Session::start_large_read(std::uint64_t after, Reader::Ranges ranges,
                                std::span<const std::uint16_t> parts, std::size_t most_bytes) {
   LargeRead job{context_.services,
                 after,
-                std::min(patience_, kLargeReadPatience),
+                patience_,
                 replies_.resp3,
                 {parts.begin(), parts.end()},
                 {ranges.begin(), ranges.end()},
