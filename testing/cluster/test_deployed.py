@@ -190,5 +190,7 @@ def test_the_watchdog_restarts_a_voter_only_while_the_others_serve(deploy):
     cluster.processes[standby].wait()
     cluster.start(standby)  # It has seen no election, and must know whom to ask all the same.
     eventually(lambda: cluster.info(standby)["serving"])
+    for node in cluster.nodes:
+        cluster.notices(node).clear()  # The last of the three to wake may have seen the others serve.
     with stuck(pids[primary]), stuck(cluster.processes[standby].pid):
-        eventually(lambda: triggered() == {5, primary, standby})
+        eventually(lambda: triggered() == {primary, standby})

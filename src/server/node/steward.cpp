@@ -78,7 +78,8 @@ void Steward::tick() {
 }
 
 void Steward::watch(Ward& ward) {
-  const bool has_answered = ward.check_pulse() < kTick / 2;
+  const auto answers = [&] { return ward.check_pulse() < kTick / 2; };
+  const bool has_answered = answers();
   const Duration before = std::exchange(stuck_, has_answered ? Duration{} : stuck_ + kTick);
   if (before < kStuckAfter && stuck_ >= kStuckAfter)
     spdlog::error("the node's thread has been stuck for {} s", stuck_ / 1s);
@@ -88,6 +89,8 @@ void Steward::watch(Ward& ward) {
   if (stuck_ < watchdog_) {
     sd_notify(0, "WATCHDOG=1");
   } else if (!is_voter_ || ward.do_others_serve()) {
+    // Asking takes time, and the others may serve only because this voter has woken meanwhile.
+    if (is_voter_ && answers()) return;
     spdlog::error("the node's thread is still stuck: asking systemd to restart the node");
     sd_notify(0, "WATCHDOG=trigger");
     stuck_ = kStuckAfter;
