@@ -18,6 +18,7 @@ KEYS = 100_000
 TRIALS = 3
 PAUSE_MS = 300
 SMALL_RING = 16
+OVERFLOW_MS = 50
 # At this rate the usual receive ring would hold so much of a pause that the primary would resend the rest.
 FEW_WRITES = 30_000
 # Each node handles every frame twice, so they get a core each.
@@ -154,16 +155,16 @@ class Demo:
         event = self.stage("pause", "--event-for", f"{PAUSE_MS}ms")
         source = ("a peer's snapshot" if event["snapshot_catchups"]["median"] else
                   "a standby's log" if event["log_catchups"]["median"] else "the primary's buffer")
-        say(f"It refused reads, caught up from {source}, and served {median(event, 'all_serving_ms')} "
-            "after waking.")
+        say(f"It lost {median(event, 'ring_drops')} frames, refused reads, caught up from {source}, and "
+            f"served {median(event, 'all_serving_ms')} after waking.")
         say(f"The others' median lag: {median_lag(event['during'])} meanwhile, "
             f"{median_lag(event['calm'])} otherwise.")
 
     def slow_consumer(self) -> None:
-        heading(f"3. A slow replica lets its receive ring ({SMALL_RING} frames) overflow for 20 ms")
+        heading(f"3. A slow replica's receive ring ({SMALL_RING} frames) overflows for {OVERFLOW_MS} ms")
         victim = self.size.replicas
         self.restart(victim, f"ring_frames={SMALL_RING}")
-        event = self.stage("pause", "--event-for", "20ms")
+        event = self.stage("pause", "--event-for", f"{OVERFLOW_MS}ms")
         self.restart(victim, "ring_frames=")
         say(f"The kernel dropped {median(event, 'ring_drops')} frames. The replica found the gap by position "
             f"in the log, refused reads, and served again {median(event, 'all_serving_ms')} after waking.")
