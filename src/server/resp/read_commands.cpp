@@ -99,7 +99,8 @@ struct LargeRead {
   }
 
   Reading read_patiently(Reader& reader, const std::stop_token& stop) const {
-    reader.set_patience(std::chrono::duration_cast<std::chrono::microseconds>(std::min(patience, kLargeReadSpin)));
+    reader.set_patience(
+        std::chrono::duration_cast<std::chrono::microseconds>(std::min(patience, kLargeReadSpin)));
     for (const Instant end = Clock::now() + patience;; std::this_thread::sleep_for(kLargeReadSpin)) {
       const Reading reading = reader.read_ranges_after(after, ranges);
       const bool is_final = reading || reading.refusal == Refusal::discarded;
