@@ -155,8 +155,8 @@ class Demo:
         event = self.stage("pause", "--event-for", f"{PAUSE_MS}ms")
         source = ("a peer's snapshot" if event["snapshot_catchups"]["median"] else
                   "a standby's log" if event["log_catchups"]["median"] else "the primary's buffer")
-        say(f"It lost {median(event, 'ring_drops')} frames, refused reads, caught up from {source}, and "
-            f"served {median(event, 'all_serving_ms')} after waking.")
+        say(f"It lost {median(event, 'ring_drops')} frames, caught up from {source}, and refused reads "
+            f"for {median(event, 'all_serving_ms')} more.")
         say(f"The others' median lag: {median_lag(event['during'])} meanwhile, "
             f"{median_lag(event['calm'])} otherwise.")
 
