@@ -74,6 +74,9 @@ class ReadForms {
   }
 
  private:
+  friend Source;
+  ReadForms() = default;
+
   Source& source() { return static_cast<Source&>(*this); }
 };
 
