@@ -82,8 +82,8 @@ def test_a_burst_whose_last_frames_are_not_yet_committed_draws_no_more_requests(
     cluster = SinceStart(start_lab(64, "--mtu", 1500, memory="8MiB", settings=SLOW_REPAIR))
     cluster.run("fault", "--from", "1-4", "--delay", "80ms")
     lose_burst(cluster, "replicas")
-    # No more than if all were committed, and no second round for the rest of the gap.
-    assert 1 <= cluster.total("repair_requests_sent") <= 16
+    # A few replicas ask, and there is no second round for the rest of the gap.
+    assert 1 <= cluster.total("repair_requests_sent") <= 5
     assert max(cluster.counts("repair_requests_sent").values()) == 1
     assert cluster.total("frames_retransmitted") <= 220
 

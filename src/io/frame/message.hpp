@@ -14,6 +14,7 @@ struct Message {
   Message(const Header& header, Bytes clear_body)
       : kind(header.kind),
         sender(header.sender),
+        is_broadcast(header.receiver == kEveryone),
         incarnation(header.incarnation),
         affiliation{header.cluster, header.stage},
         body(clear_body),
@@ -32,6 +33,7 @@ struct Message {
 
   Kind kind;
   NodeId sender;
+  bool is_broadcast;
   Incarnation incarnation;
   Affiliation affiliation;
   Bytes body;

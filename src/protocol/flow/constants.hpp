@@ -1,4 +1,4 @@
-// Every number that flow control uses. None is a setting: its times follow from the staleness bound.
+// Every number that flow control uses. None is a setting: its times follow from the timers.
 #pragma once
 
 #include <algorithm>
@@ -13,42 +13,32 @@ constexpr std::size_t tolerated(std::size_t plain_replicas) {
   return std::max<std::size_t>(plain_replicas / 10, 2);
 }
 
-// The pace is this share of what late replicas can take. The rest lets them catch up.
-constexpr double kHeadroom = 0.9;
-// A replica that can take less than this share of what the others that are late can is an outlier. Healthy
-// cores of one machine differ by less.
-constexpr double kOutlier = 0.65;
-// After a cut the pace rises by this share in a round, and e times as fast after each so many rounds. It
-// passes the old capacity slowly enough for reports to come before refusals, and is ten times as high
-// after 96.
-constexpr double kRaise = 0.002, kRaiseRounds = 25;
+// The pace is this share of what late replicas can take. The rest lets them catch up, and is the reserve for
+// small writes on idle connections.
+constexpr double kHeadroom = 0.93;
+// A replica that works for more than this share of its time is busy, and frames begin to queue for it. One
+// that can take less than this share of what the busy ones can is an outlier: healthy cores differ by less.
+constexpr double kBusyShare = 0.7;
+// In the nth round after a cut the pace rises by n times this share. It passes the old capacity slowly enough
+// for reports to come before refusals, and is ten times as high after 96 rounds.
+constexpr double kRaise = 0.0005;
 // The lowest pace, in bytes of log a second. Any link carries it.
 constexpr double kFloor = 250e3;
-// Small writes on idle connections may pass the pace, by half of what the headroom leaves.
-constexpr double kReserve = (1 - kHeadroom) / 2;
+// The largest write that may use the reserve. A larger one would use it up for too long.
 constexpr std::uint64_t kSmallWrite = 4096;
-// On links that are overrun, repairs may take this share of the pace. Replicas that are more than a buffer
-// behind need every write again as a repair, so with half or less they would never gain.
-constexpr double kRepairShare = 0.7;
-// Frames are spaced by this many times what they wait for replicas, which leaves those a third of their time.
-constexpr double kSpacing = 1.5;
-// The share of itself that the gap between frames keeps in a round, unless replicas ask for it again.
-constexpr double kGapKept = 0.95;
-// A late replica measures its capacity over up to this many rounds, which evens out a scheduler's turns.
-constexpr int kRoundsMeasured = 16;
-// A report holds for this many rounds, since a replica that is short of CPU may not run in each.
+// Repairs or a replica's backlog may take this share of the capacity from writers. Replicas that are more
+// than a buffer behind need every write again as a repair, so with half or less they would never gain.
+constexpr double kRecoveryShare = 0.7;
+// The weight of one round in every average. It evens out a scheduler's turns.
+constexpr double kGain = 0.125;
+// A late replica may not run in every round, so its report counts for this many. Its backlog is drained over
+// as many, since a faster loop would overshoot.
 constexpr int kRoundsHeld = 4;
-// While a replica that the pace follows refuses reads, writers get this share of its capacity, to end that
-// soon.
-constexpr double kDrain = 0.5;
-// Loss is widespread when this many nodes send a NACK in one round trip of repair. A shared burst draws
-// fewer.
-constexpr std::size_t kManyNodes = 20;
 // More than this in flight would only overrun receive rings.
 constexpr std::uint64_t kMostUncommitted = 4 << 20;
 
 struct Timing {
-  Duration staleness, heartbeat, frame_gap, batch_wait, repair_retry;
+  Duration staleness, heartbeat, frame_gap, batch_wait;
 
   // A frame that waits longer for a replica is late. The rest of the bound covers the age of a proof, and the
   // time that a report takes to have effect. Writers may get this far ahead of the pace.
@@ -58,14 +48,13 @@ struct Timing {
   Duration round(std::size_t plain_replicas) const {
     return std::max<Duration>(staleness / 2, heartbeat * plain_replicas / 8);
   }
+  // A write waits up to two gaps to be served, which must leave room in the bound for a late frame.
+  Duration widest_gap() const { return heartbeat * 3 / 2; }
   // A pace that no writer reaches is kept this long, so that the next burst finds it.
   Duration memory() const { return 1000 * staleness; }
   // A replica that is further behind was paused or cut off. Draining its backlog would cost writers too much.
+  // An overload is taken to last this long after its last sign, since draining hides the signs.
   Duration longest_drain() const { return 32 * staleness; }
-  // Three heartbeats between frames still leave a proof younger than the default bound.
-  Duration gap_in_loss() const { return 3 * heartbeat; }
-  // Over which the nodes that send NACKs are counted: a few retries, so that steady loss keeps the count up.
-  Duration loss_span() const { return 6 * repair_retry; }
 };
 
 }  // namespace tidecast::flow

@@ -13,7 +13,6 @@ Control::Control(const Timing& timing, Statistics& statistics, Instant now)
       last_asked_(now),
       pace_(timing),
       reserve_(timing.staleness),
-      askers_(kManyNodes, timing.loss_span()),
       round_began_(now) {
   space_frames({});
 }
@@ -38,19 +37,20 @@ Wait Control::judge(Instant now, const Demand& demand) {
   if (wait == Wait::none || !demand.is_sparse || demand.most_bytes > kSmallWrite || !reserve_.allows(now))
     return wait;
   cover<"flow: an idle connection passes the pace">();
-  reserve_.spend(now, time_for(demand.most_bytes, kReserve * pace_.bytes_per_second().value()));
+  reserve_.spend(now, time_for(demand.most_bytes, (1 - kHeadroom) * pace_.bytes_per_second().value()));
   return Wait::none;
 }
 
 Wait Control::judge_by_pace(Instant now, const Demand& demand) {
-  const auto rate = pace_.bytes_per_second();
-  if (!rate) return Wait::none;
+  if (!pace_.allows(now)) {
+    cover<"flow: a write waits for the pace">();
+    pace_.on_reached(now);
+    return Wait::replicas;
+  }
   // What piles up behind a stall of the standbys reaches the replicas all at once.
-  const bool would_pile_up = time_for(demand.uncommitted, *rate) > 2 * timing_.late();
-  if (pace_.allows(now) && !would_pile_up) return Wait::none;
-  cover<"flow: a write waits for the pace">();
-  pace_.on_reached(now);
-  return would_pile_up ? Wait::standbys : Wait::replicas;
+  const bool would_pile_up = pace_.was_reached_since(now - timing_.longest_drain()) &&
+                             time_for(demand.uncommitted, *pace_.bytes_per_second()) > 2 * timing_.late();
+  return would_pile_up ? Wait::standbys : Wait::none;
 }
 
 void Control::on_written(Instant now, std::uint64_t bytes) { pace_.on_written(now, bytes); }
@@ -59,11 +59,6 @@ Instant Control::next_frame(Instant last_frame, Cargo cargo) const {
   Duration wait = statistics_.gap;
   if (cargo == Cargo::more_writes) wait = std::max(wait, timing_.batch_wait);
   if (cargo == Cargo::nothing) wait = std::max(wait, timing_.heartbeat);
-  // Fewer frames mean fewer losses, and leave receivers the time for their repairs.
-  if (askers_.is_reached(last_frame)) {
-    cover<"flow: fewer frames while loss is widespread">();
-    wait = std::max(wait, timing_.gap_in_loss());
-  }
   return last_frame + wait;
 }
 
@@ -80,7 +75,7 @@ void Control::poll(Instant now) {
   pace_.end_round(round_began_, now, summary);
   statistics_.pace = static_cast<std::uint64_t>(pace_.bytes_per_second().value_or(0));
   // Writers should not wait while frames cost more than they must.
-  space_frames(is_paced ? timing_.heartbeat : summary.gap);
+  space_frames(is_paced ? timing_.widest_gap() : summary.gap);
   if (summary.many_are_behind) cover<"flow: many replicas are far behind">();
   advice_.many_are_behind = summary.many_are_behind;
   round_began_ = now;
@@ -90,8 +85,8 @@ void Control::poll(Instant now) {
 // another, could have been one at no cost in lag.
 void Control::space_frames(Duration needed) {
   if (needed > statistics_.gap) cover<"flow: the gap between frames grows">();
-  const Duration gap = std::max(std::chrono::duration_cast<Duration>(kGapKept * statistics_.gap), needed);
-  statistics_.gap = std::max(std::min(gap, timing_.heartbeat), timing_.frame_gap);
+  const Duration gap = std::max(std::chrono::duration_cast<Duration>((1 - kGain) * statistics_.gap), needed);
+  statistics_.gap = std::max(std::min(gap, timing_.widest_gap()), timing_.frame_gap);
   advice_.gap_ns = static_cast<std::uint32_t>(std::min<std::int64_t>(statistics_.gap.count(), UINT32_MAX));
 }
 

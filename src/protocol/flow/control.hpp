@@ -1,6 +1,5 @@
 #pragma once
 
-#include "flow/headcount.hpp"
 #include "flow/messages.hpp"
 #include "flow/pace.hpp"
 #include "flow/reports.hpp"
@@ -41,10 +40,10 @@ class Control {
   // When the next frame may leave, if it is not full. A full one leaves at once.
   Instant next_frame(Instant last_frame, Cargo cargo) const;
   bool may_repair(Instant now) { return pace_.allows_repair(now); }
+  // Only of a broadcast, which costs every replica as much as new writes do.
   void on_repaired(Instant now, std::uint64_t bytes) { pace_.on_repaired(now, bytes); }
 
   void on_report(NodeId node, const Report& report);
-  void on_nack(Instant now, NodeId node) { askers_.add(now, node); }
   void set_plain_replicas(std::size_t count) { advice_.plain_replicas = static_cast<std::uint16_t>(count); }
   const Advice& advice() const { return advice_; }
 
@@ -66,7 +65,6 @@ class Control {
 
   Pace pace_;
   Budget reserve_;  // By which small writes on idle connections may overdraw the pace.
-  Headcount askers_;
   Reports reports_;
   Instant round_began_;
 };

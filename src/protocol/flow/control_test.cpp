@@ -9,7 +9,7 @@
 namespace tidecast::flow {
 namespace {
 
-constexpr Timing kTiming{1ms, 100us, 10us, 50us, 600us};
+constexpr Timing kTiming{1ms, 100us, 10us, 50us};
 constexpr Duration kStep = 10us;
 constexpr std::uint64_t kBatch = 2000;  // One in each step is 200 MB/s.
 
@@ -33,7 +33,7 @@ class Flow : public testing::Test {
     return static_cast<double>(admitted) / to_seconds(length);
   }
   static Report late(std::uint64_t capacity) {
-    return {.capacity = capacity, .gap_ns = 500'000, .is_late = 1};
+    return {.capacity = capacity, .gap_ns = 500'000, .wait_us = 200};
   }
 
   Instant now{1000s};
@@ -49,7 +49,7 @@ TEST_F(Flow, ATenthOfTheReplicasDelayNoWriteAndNoFrame) {
 TEST_F(Flow, MoreSetThePaceForAsLongAsTheyAreLateAndNoLonger) {
   run(5s, 7, late(20'000'000));
   EXPECT_NEAR(run(100ms, 7, late(20'000'000)), kHeadroom * 20e6, 0.3e6);
-  EXPECT_EQ(statistics.gap, kTiming.heartbeat);
+  EXPECT_EQ(statistics.gap, kTiming.widest_gap());
   run(80ms);
   EXPECT_DOUBLE_EQ(run(10ms), 200e6);
   run(1100ms);
@@ -62,9 +62,20 @@ TEST_F(Flow, ReplicasThatAreGainingDoNotCount) {
   EXPECT_EQ(statistics.pace, 0U);
 }
 
-TEST_F(Flow, OneThatKeepsStallingDoesNotLowerThePace) {
+TEST_F(Flow, TheSlowestSetsThePaceOnlyWhileManyAreBusyAndUnlessItIsAnOutlier) {
+  const auto run_beside_busy_ones = [&](const Report& slowest) {
+    double rate = 0;
+    for (int count = 0; count < 100; count++) {
+      for (NodeId node = 10; node < 30; node++) control.on_report(node, {.capacity = 20'000'000});
+      rate += run(1ms, 1, slowest) / 100;
+    }
+    return rate;
+  };
   run(1s, 7, late(20'000'000));
-  run(200ms, 1, {.capacity = 15'000'000, .is_late = 1, .is_unsteady = 1});
+  EXPECT_NEAR(run_beside_busy_ones(late(16'000'000)), 15e6, 1e6);
+  EXPECT_GT(run_beside_busy_ones(late(10'000'000)), 20e6);
+  run(10ms, 7, late(20'000'000));
+  run(200ms, 1, late(16'000'000));
   EXPECT_DOUBLE_EQ(run(10ms), 200e6);
 }
 
@@ -94,12 +105,13 @@ TEST_F(Flow, EachWaitIsCountedUnderItsReason) {
   EXPECT_EQ(statistics.waited, expected);
 }
 
-TEST_F(Flow, FramesAreFewerOnlyWhileManyNodesSendNacks) {
-  for (int count = 0; count < 100; count++) control.on_nack(now, 7);
+TEST_F(Flow, FramesAreFewerOnlyWhileManyReplicasAskForThat) {
+  run(5ms, 6, {.gap_ns = 80'000});
   EXPECT_EQ(control.next_frame(now, Cargo::news), now + kTiming.frame_gap);
-  for (NodeId node = 5; node < 35; node++) control.on_nack(now, node);
-  EXPECT_EQ(control.next_frame(now, Cargo::news), now + kTiming.gap_in_loss());
-  EXPECT_EQ(control.next_frame(now + 10ms, Cargo::news), now + 10ms + kTiming.frame_gap);
+  run(5ms, 7, {.gap_ns = 80'000});
+  EXPECT_EQ(control.next_frame(now, Cargo::news), now + 80us);
+  run(15ms);
+  EXPECT_EQ(control.next_frame(now, Cargo::news), now + kTiming.frame_gap);
 }
 
 // A replica of `replicas` that gets 1,000 bytes in each step, and applies what `speed` says. Returns its
@@ -120,8 +132,24 @@ std::vector<Report> follow(std::uint16_t replicas, const std::function<std::uint
   return reports;
 }
 
-TEST(Monitor, IsSilentWhileItKeepsUp) {
-  EXPECT_TRUE(follow(60, [](Duration) { return 1000; }).empty());
+TEST(Monitor, IsNotLateWhileItKeepsUp) {
+  for (const Report& report : follow(60, [](Duration) { return 1000; })) EXPECT_EQ(report.wait_us, 0U);
+}
+
+TEST(Monitor, IsSilentWithTimeToSpareUntilItSendsANack) {
+  Monitor monitor(kTiming);
+  const freshness::Stamper stamper(0);
+  Position sent;
+  std::vector<Report> reports;
+  for (Duration time{}; time < 10ms; time += kStep) {
+    const Instant now = Instant{1000s} + time;
+    if (time % (2 * kStep) == 0s) monitor.on_frame(stamper.at(now), {10'000, 60}, 1000, false);
+    if (time % (2 * kStep) == 0s) sent = sent + 1000;
+    if (time == 5ms) monitor.on_nack_sent();
+    if (const auto report = monitor.on_turn(now, {sent, sent, sent})) reports.push_back(*report);
+  }
+  ASSERT_EQ(reports.size(), 1U);
+  EXPECT_EQ(Duration(reports[0].gap_ns), kTiming.widest_gap());
 }
 
 TEST(Monitor, OneStallDoesNotLowerTheCapacityThatItReports) {

@@ -13,13 +13,10 @@ struct Advice {
 
 // From a replica or a standby, in a round in which it has something to say.
 struct Report {
-  std::uint64_t capacity = 0;  // If it is late: the bytes of log a second that it took meanwhile.
-  std::uint32_t gap_ns = 0;    // The gap that it needs.
-  std::uint32_t wait_us = 0;   // If it is late: for how long a frame has waited.
-  std::uint16_t is_late = 0;
-  std::uint16_t is_overrun = 0;     // Late for want of bandwidth, and losing frames.
-  std::uint16_t is_unsteady = 0;    // It stalls again and again, so that no pace would keep it serving.
-  std::uint16_t is_far_behind = 0;  // It misses more than repairs usually bring.
+  std::uint64_t capacity = 0;       // The bytes of log a second that it can take, if it is busy or late.
+  std::uint32_t gap_ns = 0;         // The gap that it needs.
+  std::uint32_t wait_us = 0;        // For how long a frame has waited, if it is late. Otherwise zero.
+  std::uint64_t is_far_behind = 0;  // It misses more than repairs usually bring.
 };
 
 }  // namespace tidecast::flow

@@ -17,7 +17,7 @@ void Monitor::on_frame(freshness::Stamp stamp, const Advice& advice, std::size_t
 }
 
 std::optional<Report> Monitor::on_turn(Instant now, const State& state) {
-  if (lateness_) (was_busy_ ? lateness_->busy : lateness_->idle) += now - last_turn_;
+  (was_busy_ ? busy_ : idle_) += now - last_turn_;
   last_turn_ = now;
   was_busy_ = state.applied > last_.applied;
   if (was_busy_ || newest_ > timed_) count_progress(now, state);
@@ -50,9 +50,7 @@ void Monitor::on_newest_frame(Instant now, const State& state) {
   const Instant due = base_arrival_ + since_base + since_base / freshness::kDriftDivisor;
   base_stamp_ = newest_;
   base_arrival_ = since_base == timing_.memory() ? now : std::min(due, now);
-  if (sample_) return;
-  sample_ = Sample{base_arrival_, state.applicable, state.applicable > sampled_};
-  sampled_ = state.applicable;
+  if (!sample_) sample_ = Sample{base_arrival_, state.applicable};
 }
 
 void Monitor::time_sample(Instant now, const State& state) {
@@ -64,49 +62,49 @@ void Monitor::time_sample(Instant now, const State& state) {
   } else if (is_done) {
     lateness_.reset();
   }
-  if (!is_done) return;
-  if (sample_->has_work) {
-    // Clipped, so that one stall does not pass for a busy processor.
-    waits_ += std::min<Duration>(wait_, 2 * Duration(advice_.gap_ns) + timing_.frame_gap);
-    samples_++;
-  }
-  sample_.reset();
+  if (is_done) sample_.reset();
 }
 
 std::optional<Report> Monitor::end_round(Instant now, const State& state) {
   const Duration round = timing_.round(advice_.plain_replicas);
   round_ends_ = now + round;
+  const double busy_share = to_seconds(busy_) / to_seconds(std::max(busy_ + idle_, 1ns));
   Report report{.is_far_behind = state.is_far_behind};
-  if (samples_ > 0) {
-    const Duration mean = std::exchange(waits_, {}) / std::exchange(samples_, 0);
-    report.gap_ns = static_cast<std::uint32_t>(std::min<double>(kSpacing * mean.count(), UINT32_MAX));
-  }
-  if (lateness_) judge_lateness(round, report);
-  const bool needs_wider_gap = report.gap_ns > advice_.gap_ns && Duration(advice_.gap_ns) < timing_.heartbeat;
-  return report.is_late || report.is_far_behind || needs_wider_gap ? std::optional(report) : std::nullopt;
+  if (busy_share > kBusyShare && state.applied > round_began_with_)
+    report.capacity = static_cast<std::uint64_t>((state.applied - round_began_with_) / to_seconds(busy_));
+  if (lateness_) judge_lateness(round, busy_share, report);
+  busy_ = idle_ = {};
+  round_began_with_ = state.applied;
+
+  // Fewer frames cost less time, and fewer of them are lost.
+  const bool is_in_trouble = std::exchange(has_asked_, false) || report.wait_us > 0;
+  const auto widest = static_cast<double>(timing_.widest_gap().count());
+  const double gap = is_in_trouble ? widest : std::min(advice_.gap_ns * busy_share / kBusyShare, widest);
+  report.gap_ns = static_cast<std::uint32_t>(std::min<double>(gap, UINT32_MAX));
+  const bool is_urgent = report.wait_us > 0 || report.is_far_behind || report.gap_ns > advice_.gap_ns;
+  if (!is_urgent && (report.capacity == 0 || now < reported_ + kRoundsHeld * round)) return std::nullopt;
+  reported_ = now;
+  return report;
 }
 
 // What it takes while late is all that it can take, unless it is late because its path is long. That does not
 // grow worse, so a replica with time to spare speaks only while it does, or while frames overflow on their
 // way.
-void Monitor::judge_lateness(Duration round, Report& report) {
+void Monitor::judge_lateness(Duration round, double busy_share, Report& report) {
   Lateness& late = *lateness_;
   if (late.sum.time < round / 2) return;
   const bool is_worse = wait_ > late.worst_wait + late.slowest.time + timing_.late() / 4;
   const bool is_losing = static_cast<double>(late.lost) > (1 - kHeadroom) * static_cast<double>(late.sent);
-  const bool has_time = late.idle > (1 - kHeadroom) * (late.idle + late.busy);
+  const bool has_time = busy_share < kHeadroom;
   if (!has_time) cover<"flow: late for want of CPU">();
   if (has_time && is_worse) cover<"flow: late for want of bandwidth">();
   if (!has_time || is_worse || is_losing) {
-    report.is_late = 1;
-    report.is_overrun = has_time && late.lost > 0;
-    report.is_unsteady = late.slowest.time > 2 * timing_.staleness;
-    report.wait_us = static_cast<std::uint32_t>(std::min<std::int64_t>(wait_ / 1us, UINT32_MAX));
-    const double taken = !has_time && late.had_backlog ? late.sum.applied : late.sum.received;
+    report.wait_us = static_cast<std::uint32_t>(std::clamp<std::int64_t>(wait_ / 1us, 1, UINT32_MAX));
+    const double taken = late.had_backlog ? late.sum.applied : std::max(late.sum.applied, late.sum.received);
     report.capacity = static_cast<std::uint64_t>(taken / to_seconds(late.sum.time));
     late.worst_wait = std::max(late.worst_wait, wait_);
   }
-  const auto fade = [by = late.sum.time > kRoundsMeasured * round ? 2 : 1](const Progress& progress) {
+  const auto fade = [by = late.sum.time > round / kGain ? 2 : 1](const Progress& progress) {
     return Progress{progress.time / by, progress.received / by, progress.applied / by};
   };
   late = {fade(late.sum), fade(late.slowest), late.worst_wait};

@@ -16,6 +16,7 @@ class Monitor {
 
   // Any frame with `bytes` of the log.
   void on_frame(freshness::Stamp stamp, const Advice& advice, std::size_t bytes, bool is_repair);
+  void on_nack_sent() { has_asked_ = true; }
   const Advice& advice() const { return advice_; }
 
   struct State {
@@ -32,7 +33,6 @@ class Monitor {
   struct Sample {
     Instant due;  // When it would have arrived, had it met no queue.
     Position applicable;
-    bool has_work = false;
   };
   struct Progress {
     Duration time{};
@@ -44,7 +44,6 @@ class Monitor {
     Progress sum, slowest;
     Duration worst_wait{};  // When it began, or was last reported.
     // Of this round.
-    Duration idle{}, busy{};  // After turns that applied nothing, and after the others.
     bool had_backlog = true;  // After every turn.
     std::int64_t lost = 0;    // Bytes that were sent and did not come,
     std::uint64_t sent = 0;   // of these.
@@ -54,7 +53,7 @@ class Monitor {
   void time_sample(Instant now, const State& state);
   std::optional<Report> end_round(Instant now, const State& state);
   void count_progress(Instant now, const State& state);
-  void judge_lateness(Duration round, Report& report);
+  void judge_lateness(Duration round, double busy_share, Report& report);
 
   const Timing timing_;
   Advice advice_;
@@ -64,17 +63,18 @@ class Monitor {
   Instant base_arrival_;
 
   std::optional<Sample> sample_;
-  Position sampled_;  // The last sample's `applicable`.
-  Duration wait_{};   // Of the last sample that ended, or of this one if that is longer already.
+  Duration wait_{};  // Of the last sample that ended, or of this one if that is longer already.
   std::optional<Lateness> lateness_;
   std::uint64_t received_ = 0;  // In this turn.
   State last_;                  // When a frame last came or bytes were applied.
   Instant last_progress_, last_turn_;
   bool was_busy_ = false;
 
-  Instant round_ends_{};
-  Duration waits_{};  // The sum over this round's samples with work,
-  int samples_ = 0;   // and their number.
+  Instant round_ends_{}, reported_{};
+  // Of this round.
+  Duration idle_{}, busy_{};  // After turns that found nothing to do, and after the others.
+  Position round_began_with_;
+  bool has_asked_ = false;
 };
 
 }  // namespace tidecast::flow

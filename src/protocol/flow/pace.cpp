@@ -8,78 +8,65 @@
 
 namespace tidecast::flow {
 
-namespace {
-
-double suiting(const Report& report) {
-  return std::max(kHeadroom * static_cast<double>(report.capacity), kFloor);
-}
-
-}  // namespace
-
 void Pace::on_written(Instant now, std::uint64_t bytes) {
   written_ += bytes;
   if (rate_) budget_.spend(now, time_for(bytes, std::min(*rate_, drain_rate_)));
 }
 
 bool Pace::allows_repair(Instant now) {
-  if (!covers_repairs_ || repairs_.allows(now)) return true;
+  if (!rate_ || repairs_.allows(now)) return true;
   cover<"flow: a repair waits for the pace">();
   on_reached(now);
   return false;
 }
 
 void Pace::on_repaired(Instant now, std::uint64_t bytes) {
-  if (!covers_repairs_) return;
-  repairs_.spend(now, time_for(bytes, kRepairShare * rate_.value()));
+  if (rate_) repairs_.spend(now, time_for(bytes, kRecoveryShare * std::min(*rate_, drain_rate_)));
   on_written(now, bytes);
 }
 
 void Pace::end_round(Instant began, Instant now, const Summary& summary) {
-  require(now > began && std::ranges::is_sorted(summary.late, {}, &Report::capacity),
+  require(now > began && std::ranges::is_sorted(summary.late, {}, &Late::capacity),
           "a round has a length, and its reports an order");
   const double written = static_cast<double>(std::exchange(written_, 0)) / to_seconds(now - began);
   const bool is_reached = was_reached_since(began);
-  if (is_reached) *rate_ *= 1 + kRaise * std::exp(++raises_ / kRaiseRounds);
+  if (is_reached) *rate_ *= 1 + kRaise * ++raises_;
   drain_rate_ = kNone;
 
-  // Replicas that take more than is written are gaining, and need no help. Repairs alone can overrun a link.
-  if (summary.many_are_late() &&
-      (is_reached || summary.many_are_overrun || written > suiting(summary.late[summary.tolerated]))) {
-    on_overload(now, summary);
+  // Replicas that take more than is written are gaining, and need no help.
+  const auto needs_help = [&](double capacity) { return is_reached || written > kHeadroom * capacity; };
+  if (summary.late_capacity && needs_help(*summary.late_capacity)) {
+    if (!rate_) {
+      cover<"flow: a pace begins">();
+      rate_ = kNone;
+      last_reached_ = now;
+    }
+    cut_to(kHeadroom * *summary.late_capacity);
   }
   if (!rate_) return;
-  const auto slowest = std::ranges::find_if(summary.late, [&](const Report& report) {
-    return !report.is_unsteady && static_cast<double>(report.capacity) >= least_capacity_;
+  if (summary.busy_capacity) {
+    least_capacity_ = kBusyShare * *summary.busy_capacity;
+    follows_slowest_until_ = now + timing_.longest_drain();
+  }
+  const auto slowest = std::ranges::find_if(summary.late, [&](const Late& late) {
+    return late.is_new && late.capacity >= least_capacity_ && late.wait < timing_.longest_drain();
   });
-  if (now <= follows_slowest_until_ && slowest != summary.late.end()) suit(*slowest);
-  if (now - last_reached_ > timing_.memory() || *rate_ > kNone) {
-    rate_.reset();
-    covers_repairs_ = false;
-  }
+  if (now < follows_slowest_until_ && slowest != summary.late.end() && needs_help(slowest->capacity))
+    follow(*slowest, now - began);
+  if (now - last_reached_ > timing_.memory() || *rate_ > kNone) rate_.reset();
 }
 
-// Whether a slow replica is healthy shows only beside the others' capacity, which shows only when they are
-// late too. So the pace follows a few for as long as the overload has lasted, and then rises to look again.
-void Pace::on_overload(Instant now, const Summary& summary) {
-  const Report& report = summary.late[summary.tolerated];
-  if (!rate_) {
-    cover<"flow: a pace begins">();
-    rate_ = suiting(report);
-    started_ = last_reached_ = now;
-  }
-  covers_repairs_ |= summary.many_are_overrun;
-  suit(report);
-  least_capacity_ = kOutlier * static_cast<double>(report.capacity);
-  follows_slowest_until_ = now + std::min(now - started_, timing_.memory());
+// The lowest of many noisy figures is too low, so it has its full effect for one round only.
+void Pace::follow(const Late& replica, Duration round) {
+  const double backlog = to_seconds(replica.wait) / to_seconds(kRoundsHeld * round);
+  drain_rate_ = std::max(replica.capacity * (1 - std::min(backlog, kRecoveryShare)), kFloor);
+  cut_to(std::lerp(*rate_, kHeadroom * replica.capacity, kGain));
 }
 
-void Pace::suit(const Report& report) {
-  const Duration wait = report.wait_us * 1us;
-  if (wait > timing_.staleness && wait < timing_.longest_drain() && !covers_repairs_)
-    drain_rate_ = std::min(drain_rate_, std::max(kDrain * static_cast<double>(report.capacity), kFloor));
-  if (suiting(report) > *rate_) return;
+void Pace::cut_to(double rate) {
+  if (rate >= *rate_) return;
   cover<"flow: the pace is cut">();
-  rate_ = suiting(report);
+  rate_ = std::max(rate, kFloor);
   raises_ = 0;
 }
 

@@ -7,8 +7,8 @@
 
 namespace tidecast::flow {
 
-// The rate at which the log may grow. There is none until more than the tolerated replicas fall behind. It
-// then follows the slowest that is no outlier, and rises whenever writers wait for it and none is late.
+// The rate at which the log may grow. There is none until more than the tolerated replicas fall behind. While
+// many are busy, it follows the slowest that is no outlier. It rises whenever writers wait for it.
 //
 // Invariant: a pace is at least kFloor.
 class Pace {
@@ -24,7 +24,6 @@ class Pace {
   void on_reached(Instant now) { last_reached_ = now; }
   bool was_reached_since(Instant time) const { return rate_ && last_reached_ >= time; }
 
-  // Repairs count against it only once links have been overrun.
   bool allows_repair(Instant now);
   void on_repaired(Instant now, std::uint64_t bytes);
 
@@ -33,17 +32,16 @@ class Pace {
  private:
   static constexpr double kNone = 1e11;  // No link carries this much.
 
-  void on_overload(Instant now, const Summary& summary);
-  void suit(const Report& report);
+  void follow(const Late& replica, Duration round);
+  void cut_to(double rate);
 
   const Timing timing_;
   std::optional<double> rate_;
   Budget budget_, repairs_;
-  bool covers_repairs_ = false;
   double drain_rate_ = kNone;  // For this round only.
   std::uint64_t written_ = 0;  // In this round.
   int raises_ = 0;             // Since the last cut.
-  Instant started_{}, last_reached_{};
+  Instant last_reached_{};
   // Until then, any one replica that can take this much may lower the pace.
   double least_capacity_ = 0;
   Instant follows_slowest_until_{};

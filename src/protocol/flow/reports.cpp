@@ -16,21 +16,26 @@ void Reports::keep_newest_of_each_node() {
 
 const Summary& Reports::end_round(std::size_t plain_replicas) {
   keep_newest_of_each_node();
-  const std::size_t few = summary_.tolerated = tolerated(plain_replicas);
-  const auto are_many = [&](std::uint16_t Report::* flag) {
-    const auto has_it = [&](const Entry& entry) { return entry.report.*flag != 0; };
-    return static_cast<std::size_t>(std::ranges::count_if(entries_, has_it)) > few;
-  };
-  summary_.many_are_overrun = are_many(&Report::is_overrun);
-  summary_.many_are_behind = are_many(&Report::is_far_behind);
-
+  const std::size_t few = tolerated(plain_replicas);
+  std::size_t behind = 0;
   summary_.late.clear();
   gaps_.clear();
-  for (Entry& entry : entries_) {
-    if (entry.report.is_late) summary_.late.push_back(entry.report);
-    if (entry.age++ == 0) gaps_.emplace_back(entry.report.gap_ns);
+  capacities_.clear();
+  for (auto& [node, age, report] : entries_) {
+    const bool is_new = age++ == 0;
+    behind += report.is_far_behind != 0;
+    if (report.wait_us > 0)
+      summary_.late.push_back({static_cast<double>(report.capacity), report.wait_us * 1us, is_new});
+    if (report.wait_us > 0 || report.capacity > 0)
+      capacities_.push_back(static_cast<double>(report.capacity));
+    if (is_new) gaps_.emplace_back(report.gap_ns);
   }
-  std::ranges::sort(summary_.late, {}, &Report::capacity);
+  summary_.many_are_behind = behind > few;
+  std::ranges::sort(summary_.late, {}, &Late::capacity);
+  summary_.late_capacity =
+      summary_.late.size() > few ? std::optional(summary_.late[few].capacity) : std::nullopt;
+  std::ranges::sort(capacities_);
+  summary_.busy_capacity = capacities_.size() > few ? std::optional(capacities_[few]) : std::nullopt;
   std::ranges::sort(gaps_, std::greater{});
   summary_.gap = gaps_.size() > few ? gaps_[few] : Duration{};
   return summary_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/types.hpp"
@@ -8,14 +9,19 @@
 
 namespace tidecast::flow {
 
+struct Late {
+  double capacity;
+  Duration wait;
+  bool is_new;  // It was reported in the last round.
+};
+
 // What the replicas say, with each counted once. "Many" are more than the tolerated few.
 struct Summary {
-  std::size_t tolerated = 0;
-  std::vector<Report> late;  // In rising order of capacity.
-  bool many_are_overrun = false, many_are_behind = false;
+  std::vector<Late> late;  // In rising order of capacity.
+  // The most that the tolerated few and one more can take: of those that are late, and of all that are busy.
+  std::optional<double> late_capacity, busy_capacity;
+  bool many_are_behind = false;
   Duration gap{};  // That many asked for in the last round.
-
-  bool many_are_late() const { return late.size() > tolerated; }
 };
 
 // The reports of the last few rounds. Their cost is in proportion to their number, not to that of the nodes.
@@ -36,6 +42,7 @@ class Reports {
 
   std::vector<Entry> entries_;  // In order of arrival.
   std::vector<Duration> gaps_;
+  std::vector<double> capacities_;
   Summary summary_;
 };
 

@@ -5,17 +5,18 @@
 
 #include "base/coverage.hpp"
 #include "base/error.hpp"
+#include "base/random.hpp"
 
 namespace tidecast::repair {
 
-Gaps::Gaps(const Timing& timing, bool eager, std::uint64_t seed)
-    : timing_(timing), is_eager_(eager), random_(seed) {
+Gaps::Gaps(const Timing& timing, NodeId node) : timing_(timing), node_(node) {
   gaps_.reserve(kMostGaps + 1);
   asking_.reserve(kMostRanges);
 }
 
 void Gaps::reset(Position end) {
   known_ = end;
+  joined_at_.reset();
   gaps_.clear();
 }
 
@@ -26,8 +27,14 @@ void Gaps::skip_to(Position end) {
 }
 
 bool Gaps::expect(Position end) {
+  if (!joined_at_) joined_at_ = end;
   if (end <= known_) return false;
-  const bool extends = !gaps_.empty() && (gaps_.back().range.to == known_ || gaps_.size() >= kMostGaps);
+  if (gaps_.empty()) {
+    ask_at_ = retry_at_ = Instant::max();
+    unanswered_ = 0;
+  }
+  const bool extends = gaps_.size() >= kMostGaps ||
+                       (!gaps_.empty() && gaps_.back().range.to == known_ && !gaps_.back().is_coming);
   if (extends) {
     gaps_.back().range.to = end;
   } else {
@@ -38,22 +45,17 @@ bool Gaps::expect(Position end) {
   return !extends;
 }
 
-void Gaps::fill(Instant now, const Range& range, bool is_repair) {
+void Gaps::fill(Instant now, const Range& range, Arrival arrival) {
+  const bool is_repair = arrival != Arrival::original;
   require(range.from <= known_, "bytes are expected before they are filled in");
   known_ = std::max(known_, range.to);
   auto gap = std::ranges::upper_bound(gaps_, range.from, {}, [](const Gap& each) { return each.range.to; });
-  if (is_repair && gap != gaps_.end() && gap->range.from < range.to)
-    postpone_retries(now, {gap, gaps_.end()});
   while (gap != gaps_.end() && gap->range.from < range.to) {
-    Gap below{{gap->range.from, range.from}, gap->due, gap->nacks};
-    Gap above{{range.to, gap->range.to}, gap->due, gap->nacks};
-    if (is_repair) {
-      if (gap->nacks == 0) cover<"repair: another's NACK spares this one">();
-      private_until_ = gap->nacks > 0 ? now + kLossMemory * timing_.retry : Instant{};
-      // Repairs come in order. So one that is under way will reach the rest, and what it skipped is lost.
-      above.due = now + timing_.retry + draw_holdoff(now);
-      if (!below.range.empty()) below = {below.range};
-    }
+    if (is_repair) on_repair(now, *gap, arrival);
+    // Repairs come in order. So one that is under way will reach the rest, and what it skipped is lost.
+    const Gap below{
+        {gap->range.from, range.from}, gap->is_coming && !is_repair, gap->was_asked && !is_repair};
+    const Gap above{{range.to, gap->range.to}, gap->is_coming || is_repair, gap->was_asked};
     if (below.range.empty() && above.range.empty()) {
       gap = gaps_.erase(gap);
     } else if (below.range.empty() || above.range.empty()) {
@@ -67,11 +69,12 @@ void Gaps::fill(Instant now, const Range& range, bool is_repair) {
   }
 }
 
-// The primary repairs in order, so it has yet to reach the gaps after one that it is repairing.
-void Gaps::postpone_retries(Instant now, std::span<Gap> later) const {
-  for (Gap& gap : later.first(std::min(later.size(), kMostAskedFor))) {
-    if (gap.nacks > 0) gap.due = std::max(gap.due, now + timing_.retry);
-  }
+void Gaps::on_repair(Instant now, const Gap& gap, Arrival arrival) {
+  if (!gap.was_asked) cover<"repair: another's NACK spares this one">();
+  const bool is_private = arrival == Arrival::unicast_repair && gap.range.from >= joined_at_;
+  private_until_ = is_private ? now + kLossMemory * timing_.retry : Instant{};
+  retry_at_ = now + timing_.retry;
+  unanswered_ = 0;
 }
 
 std::uint64_t Gaps::missing_under(Position limit) const {
@@ -83,43 +86,53 @@ std::uint64_t Gaps::missing_under(Position limit) const {
 bool Gaps::is_loss_chronic(Instant now, bool is_serving) {
   if (now >= losses_until_) is_chronic_ = false;
   const Instant most = now + kLossMemory * timing_.retry;
-  if (const int found = std::exchange(new_gaps_, 0); found > 0 && (is_chronic_ || !is_serving))
+  if (is_chronic_ || !is_serving) counts_until_ = most;
+  if (const int found = std::exchange(new_gaps_, 0); found > 0 && now < counts_until_)
     losses_until_ = std::min(std::max(losses_until_, now) + found * timing_.retry, most);
   return is_chronic_ |= losses_until_ == most;
 }
 
-Duration Gaps::draw_holdoff(Instant now) {
-  if (is_eager_) return timing_.holdoff / kShortHoldoff;
-  if (now < private_until_) {
+// Replicas that share a gap ask in turn, in an order that the gap decides. The wait grows as the logarithm of
+// the rank, as in RFC 5401, so however many of them lack it, few ask before the first repair is seen.
+Duration Gaps::holdoff(Instant now, const Gap& gap, std::size_t plain_replicas) const {
+  // This rides out reordering, and makes a receiver with many gaps ask for them together.
+  const Duration least = timing_.holdoff * std::min(gaps_.size(), kMostRanges) / kMostRanges;
+  if (node_ < kVoters || plain_replicas < 2) return least;  // A commit may be waiting for a standby.
+  if (gap.was_asked || now < private_until_) {
     cover<"repair: private loss is asked for at once">();
-    return timing_.holdoff / kShortHoldoff;
+    return least;
   }
-  const double share = std::log1p(random_.fraction() * std::expm1(kSteepness)) / kSteepness;
-  return std::chrono::duration_cast<Duration>(timing_.holdoff * share);
+  const std::size_t rank = (node_ + Random(gap.range.from.value).below(plain_replicas)) % plain_replicas;
+  const double share = std::log(std::max<std::size_t>(rank, 1)) / std::log(plain_replicas);
+  return std::max(least, std::chrono::duration_cast<Duration>(timing_.holdoff * share));
 }
 
-std::span<Range> Gaps::due(Instant now, Position limit) {
+std::span<Range> Gaps::due(Instant now, Position limit, std::size_t plain_replicas) {
+  const auto first = std::span(gaps_).first(std::min(gaps_.size(), kMostRanges));
+  const std::span open(first.begin(), std::ranges::lower_bound(
+                                          first, limit, {}, [](const Gap& gap) { return gap.range.from; }));
+  if (now >= retry_at_) {
+    retry_at_ = Instant::max();
+    unanswered_++;
+    for (Gap& gap : gaps_) gap.is_coming = false;
+  }
+  if (const auto news = std::ranges::find(open, false, &Gap::is_coming); news == open.end()) {
+    ask_at_ = Instant::max();
+  } else if (ask_at_ == Instant::max()) {
+    ask_at_ = now + holdoff(now, *news, plain_replicas);
+  }
   asking_.clear();
-  if (now < quiet_until_) return asking_;
-  for (Gap& gap : std::span(gaps_).first(std::min(gaps_.size(), kMostAskedFor))) {
-    if (gap.range.from >= limit || asking_.size() == kMostRanges) break;
-    if (gap.due == Instant::max()) gap.due = now + draw_holdoff(now);
-    if (gap.due > now) continue;
-    if (gap.nacks > 0) cover<"repair: a NACK is repeated">();
-    asking_.push_back(gap.range);
-    gap.due = now + timing_.retry * std::min(1 + gap.nacks++ / 2, kMostBackoff);
-  }
-  if (!asking_.empty() && !is_eager_ && gaps_.size() >= kManyGaps) quiet_until_ = now + timing_.holdoff;
-  return asking_;
-}
+  if (now < ask_at_) return asking_;
 
-Instant Gaps::next_wakeup(Instant now) const {
-  if (now < quiet_until_) return quiet_until_;
-  Instant next = Instant::max();
-  for (const Gap& gap : gaps_) {
-    if (gap.due > now) next = std::min(next, gap.due);
+  // It names them all. The primary knows which of them are on their way.
+  for (Gap& gap : open) {
+    asking_.push_back(gap.range);
+    gap.is_coming = gap.was_asked = true;
   }
-  return next;
+  if (unanswered_ > 0) cover<"repair: a NACK is repeated">();
+  ask_at_ = Instant::max();
+  retry_at_ = now + timing_.retry * std::min(1 + unanswered_ / 2, kMostBackoff);
+  return asking_;
 }
 
 }  // namespace tidecast::repair

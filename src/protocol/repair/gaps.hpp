@@ -1,14 +1,16 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "base/clock.hpp"
-#include "base/random.hpp"
 #include "repair/constants.hpp"
 #include "repair/range.hpp"
 
 namespace tidecast::repair {
+
+enum class Arrival { original, unicast_repair, broadcast_repair };
 
 // What a receiver is missing of the log, and when to ask for it.
 //
@@ -19,8 +21,7 @@ class Gaps {
     Duration holdoff;  // The longest wait before a first NACK.
     Duration retry;
   };
-  // An `eager` receiver, which a commit may be waiting for, does not wait for others to ask first.
-  Gaps(const Timing& timing, bool eager, std::uint64_t seed);
+  Gaps(const Timing& timing, NodeId node);
 
   // Forgets everything: the log has arrived up to `end`.
   void reset(Position end);
@@ -30,7 +31,7 @@ class Gaps {
   // The primary has sent up to `end`. True if that reveals a new gap.
   bool expect(Position end);
   // These bytes, which expect() has covered or which start at known(), have arrived.
-  void fill(Instant now, const Range& range, bool is_repair);
+  void fill(Instant now, const Range& range, Arrival arrival);
 
   bool empty() const { return gaps_.empty(); }
   Position known() const { return known_; }
@@ -42,30 +43,37 @@ class Gaps {
   bool is_loss_chronic(Instant now, bool is_serving);
 
   // The gaps that begin under `limit` to ask for now, each whole. Valid until the next call.
-  std::span<Range> due(Instant now, Position limit);
+  std::span<Range> due(Instant now, Position limit, std::size_t plain_replicas);
   // When due() may next have any.
-  Instant next_wakeup(Instant now) const;
+  Instant next_wakeup(Instant now) const {
+    const Instant next = std::min(ask_at_, retry_at_);
+    return next > now && !gaps_.empty() ? next : Instant::max();
+  }
 
  private:
   struct Gap {
     Range range;
-    Instant due = Instant::max();  // Not set until the gap is under the limit.
-    int nacks = 0;
+    bool is_coming = false;  // It has been asked for, or a repair of it is under way.
+    bool was_asked = false;  // By this node.
   };
 
-  void postpone_retries(Instant now, std::span<Gap> later) const;
-  Duration draw_holdoff(Instant now);
+  void on_repair(Instant now, const Gap& gap, Arrival arrival);
+  Duration holdoff(Instant now, const Gap& gap, std::size_t plain_replicas) const;
 
   const Timing timing_;
-  const bool is_eager_;
-  Random random_;
+  const NodeId node_;
   Position known_;
+  std::optional<Position> joined_at_;  // What was sent before it listened is missing, but was not lost.
   std::vector<Gap> gaps_;
   std::vector<Range> asking_;
-  Instant private_until_{}, quiet_until_{};
+  Instant ask_at_ = Instant::max();    // Set while a gap that may be asked for is not coming.
+  Instant retry_at_ = Instant::max();  // If no repair has come by then, none is taken to be coming.
+  int unanswered_ = 0;
+  Instant private_until_{};
 
   int new_gaps_ = 0;        // Since the last turn.
-  Instant losses_until_{};  // Each gap that it finds while refusing adds one retry time.
+  Instant counts_until_{};  // A while after it last refused.
+  Instant losses_until_{};  // Each gap that it finds until then adds one retry time.
   bool is_chronic_ = false;
 };
 

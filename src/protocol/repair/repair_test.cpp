@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/random.hpp"
 #include "repair/gaps.hpp"
 #include "repair/scheduler.hpp"
 
@@ -11,6 +12,8 @@ namespace {
 constexpr Instant kStart{1000s};
 constexpr Gaps::Timing kAsking{400us, 600us};
 constexpr Scheduler::Timing kSending{10us, 400us};
+constexpr NodeId kPlain = 7;
+constexpr std::size_t kReplicas = 60;
 constexpr Position kFar{1'000'000};
 
 Range range(std::uint64_t from, std::uint64_t to) { return {{from}, {to}}; }
@@ -27,13 +30,13 @@ std::map<NodeId, std::uint64_t> drain(Scheduler& scheduler, Instant from) {
 TEST(Gaps, AgreesWithABitmapUnderAnyOrderOfArrival) {
   for (std::uint64_t seed = 0; seed < 100; seed++) {
     Random random(seed);
-    Gaps gaps(kAsking, false, seed);
+    Gaps gaps(kAsking, kPlain);
     std::vector<bool> arrived(2100);
     for (int step = 0; step < 400; step++) {
       const std::uint64_t from = random.below(2000);
       const std::uint64_t to = from + 1 + random.below(40);
       gaps.expect({from});
-      gaps.fill(kStart, range(from, to), random.chance(0.5));
+      gaps.fill(kStart, range(from, to), static_cast<Arrival>(random.below(3)));
       std::fill(arrived.begin() + from, arrived.begin() + to, true);
       ASSERT_EQ(gaps.contiguous().value, std::find(arrived.begin(), arrived.end(), false) - arrived.begin());
       ASSERT_EQ(gaps.missing_under(kFar),
@@ -43,33 +46,69 @@ TEST(Gaps, AgreesWithABitmapUnderAnyOrderOfArrival) {
 }
 
 TEST(Gaps, AsksForAWholeGapThatBeginsUnderTheLimitAndAgainIfNothingComes) {
-  Gaps gaps(kAsking, false, 1);
+  Gaps gaps(kAsking, kPlain);
   gaps.expect({500});
-  EXPECT_TRUE(gaps.due(kStart, {0}).empty());
-  EXPECT_TRUE(gaps.due(kStart + 1s, {200}).empty());
-  EXPECT_EQ(gaps.due(kStart + 1s + 400us, {200}).front(), range(0, 500));
+  EXPECT_TRUE(gaps.due(kStart, {0}, kReplicas).empty());
+  EXPECT_TRUE(gaps.due(kStart + 1s, {200}, kReplicas).empty());
+  EXPECT_EQ(gaps.due(kStart + 1s + 400us, {200}, kReplicas).front(), range(0, 500));
   EXPECT_EQ(gaps.next_wakeup(kStart + 1s + 400us), kStart + 1s + 1ms);
-  EXPECT_TRUE(gaps.due(kStart + 1s + 900us, kFar).empty());
-  EXPECT_EQ(gaps.due(kStart + 1s + 1ms, kFar).front(), range(0, 500));
+  EXPECT_TRUE(gaps.due(kStart + 1s + 900us, kFar, kReplicas).empty());
+  EXPECT_TRUE(gaps.due(kStart + 1s + 1ms, kFar, kReplicas).empty());
+  EXPECT_EQ(gaps.due(kStart + 1s + 1013us, kFar, kReplicas).front(), range(0, 500));
+}
+
+TEST(Gaps, OfReplicasThatShareAGapTwoAskAtOnceAndFiveInAThirdOfTheHoldoff) {
+  for (const NodeId first : {5, 300}) {
+    for (std::uint64_t from = 0; from < 50; from++) {
+      std::vector<Duration> waits;
+      for (NodeId node = first; node < first + kReplicas; node++) {
+        Gaps gaps(kAsking, node);
+        gaps.reset({from});
+        gaps.expect(kFar);
+        gaps.due(kStart, kFar, kReplicas);
+        waits.push_back(gaps.next_wakeup(kStart) - kStart);
+      }
+      std::ranges::sort(waits);
+      EXPECT_EQ(waits[1], kAsking.holdoff / kMostRanges);
+      EXPECT_GT(waits[5], kAsking.holdoff / 3);
+      EXPECT_LE(waits.back(), kAsking.holdoff);
+    }
+  }
 }
 
 TEST(Gaps, SeeingARepairSuppressesTheNack) {
-  Gaps gaps(kAsking, false, 1);
+  Gaps gaps(kAsking, kPlain);
   gaps.expect({500});
-  EXPECT_TRUE(gaps.due(kStart, kFar).empty());
-  gaps.fill(kStart + 1us, range(0, 100), true);
-  EXPECT_TRUE(gaps.due(kStart + 600us, kFar).empty());
+  EXPECT_TRUE(gaps.due(kStart, kFar, kReplicas).empty());
+  gaps.fill(kStart + 1us, range(0, 100), Arrival::broadcast_repair);
+  EXPECT_TRUE(gaps.due(kStart + 600us, kFar, kReplicas).empty());
 }
 
 TEST(Gaps, WhatARepairSkipsIsAskedForWithoutWaitingForTheRetry) {
-  Gaps gaps(kAsking, true, 1);
+  Gaps gaps(kAsking, 1);
   gaps.expect({500});
-  gaps.due(kStart, kFar);
-  ASSERT_FALSE(gaps.due(kStart + 20us, kFar).empty());
-  gaps.fill(kStart + 50us, range(100, 200), true);
-  gaps.due(kStart + 50us, kFar);
-  const auto asked = gaps.due(kStart + 70us, kFar);
-  EXPECT_EQ(std::vector(asked.begin(), asked.end()), std::vector{range(0, 100)});
+  gaps.due(kStart, kFar, kReplicas);
+  ASSERT_FALSE(gaps.due(kStart + 20us, kFar, kReplicas).empty());
+  gaps.fill(kStart + 50us, range(100, 200), Arrival::unicast_repair);
+  gaps.due(kStart + 50us, kFar, kReplicas);
+  const auto asked = gaps.due(kStart + 75us, kFar, kReplicas);
+  EXPECT_EQ(std::vector(asked.begin(), asked.end()), (std::vector{range(0, 100), range(200, 500)}));
+}
+
+TEST(Gaps, OnlyAUnicastRepairOfWhatWasLostShortensTheNextHoldoff) {
+  const auto holdoff_after = [](std::uint64_t first_heard, Arrival arrival) {
+    Gaps gaps(kAsking, kPlain);
+    gaps.expect({first_heard});
+    gaps.expect({500});
+    gaps.fill(kStart, range(0, 500), arrival);
+    gaps.expect({600});
+    gaps.due(kStart, kFar, kReplicas);
+    return gaps.next_wakeup(kStart) - kStart;
+  };
+  const Duration usual = holdoff_after(0, Arrival::original);
+  EXPECT_LT(holdoff_after(0, Arrival::unicast_repair), usual);
+  EXPECT_EQ(holdoff_after(0, Arrival::broadcast_repair), usual);
+  EXPECT_EQ(holdoff_after(500, Arrival::unicast_repair), usual);
 }
 
 // Whether its loss is chronic after 100 ms of one gap in each `interval`.
@@ -78,14 +117,14 @@ bool lose(Gaps& gaps, Instant from, Duration interval, bool is_serving) {
   for (Instant now = from; now < from + 100ms; now += interval) {
     const Range lost{gaps.known(), gaps.known() + 100};
     gaps.expect(lost.to);
-    gaps.fill(now, lost, true);
+    gaps.fill(now, lost, Arrival::unicast_repair);
     is_chronic = gaps.is_loss_chronic(now, is_serving);
   }
   return is_chronic;
 }
 
 TEST(Gaps, LossIsChronicOnlyIfHeavyAndRepairsDoNotKeepItServing) {
-  Gaps gaps(kAsking, false, 1);
+  Gaps gaps(kAsking, kPlain);
   EXPECT_FALSE(lose(gaps, kStart, 200us, true));
   EXPECT_FALSE(lose(gaps, kStart + 100ms, 1ms, false));
   EXPECT_TRUE(lose(gaps, kStart + 200ms, 200us, false));
@@ -130,12 +169,14 @@ TEST(Scheduler, UnicastsPrivateLoss) {
   EXPECT_EQ(drain(scheduler, kStart), (std::map<NodeId, std::uint64_t>{{7, 50'000}, {8, 1000}}));
 }
 
-TEST(Scheduler, PutsWhatACommitWaitsForFirstAndCapsOneNode) {
+TEST(Scheduler, PutsWhatACommitWaitsForFirstAndServesNodesInTurnWithinItsBudget) {
   Scheduler scheduler(kSending, 1000);
-  ask(scheduler, kStart, 9, range(0, 10'000'000));
-  ask(scheduler, kStart + 1ms, 1, range(20'000'000, 20'001'000), true);
+  for (const NodeId node : {7, 8, 9})
+    ask(scheduler, kStart, node, range(node * 10'000'000, (node + 1) * 10'000'000));
+  ask(scheduler, kStart + 1ms, 1, range(200'000'000, 200'001'000), true);
   EXPECT_EQ(scheduler.next(kStart + 1ms, {})->to, kEveryone);
-  EXPECT_LE(drain(scheduler, kStart + 1ms)[9], 1000 * (20ms / 30us + 10));
+  const auto sent = drain(scheduler, kStart + 1ms);
+  for (const NodeId node : {7, 8, 9}) EXPECT_NEAR(sent.at(node), 1000 * (20ms / 30us), 10'000);
 }
 
 }  // namespace

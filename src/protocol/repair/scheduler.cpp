@@ -12,7 +12,7 @@ Scheduler::Scheduler(const Timing& timing, std::size_t frame_bytes)
     : timing_(timing),
       frame_bytes_(frame_bytes),
       budget_(kBurstSlots * timing.slot),
-      budget_of_node_(kMaxNodes, Budget(kNodeShare * kBurstSlots * timing.slot)) {
+      last_served_(kMaxNodes) {
   for (auto* jobs : {&jobs_, &wanted_}) jobs->reserve(2 * kMostJobs);
 }
 
@@ -69,33 +69,26 @@ bool Scheduler::find_wanted(Instant now, const Nack& nack) {
 
 // What does not fit is asked for again.
 void Scheduler::enqueue(const Job& job) {
-  const std::size_t of_node = std::ranges::count(jobs_, job.to, &Job::to);
-  if (of_node < kMostAskedFor && (job.to == kEveryone || jobs_.size() < kMostJobs)) jobs_.push_back(job);
+  if (jobs_.size() < (job.to == kEveryone ? 2 : 1) * kMostJobs) jobs_.push_back(job);
 }
 
 std::optional<Scheduler::Piece> Scheduler::next(Instant now, Position oldest) {
   if (jobs_.empty() || !budget_.allows(now)) return std::nullopt;
   cut(jobs_, {{}, oldest}, [](const Job&) { return true; });
+  if (jobs_.empty()) return std::nullopt;
 
-  const auto rank = [](const Job& job) {
-    return std::tuple(!job.is_urgent, job.to != kEveryone, job.range.from);
-  };
-  Job* best = nullptr;
-  for (Job& job : jobs_) {
-    const bool may_go = job.to == kEveryone || budget_of_node_[job.to].allows(now);
-    if (may_go && (!best || rank(job) < rank(*best))) best = &job;
-  }
-  if (!best) return std::nullopt;
-
+  const auto best = std::ranges::min_element(jobs_, {}, [&](const Job& job) {
+    const Instant served = job.to == kEveryone ? Instant::min() : last_served_[job.to];
+    return std::tuple(!job.is_urgent, served, job.range.from);
+  });
   const Piece piece{best->to, best->range.within({{}, best->range.from + frame_bytes_})};
   best->range.from = piece.range.to;
-  if (best->range.empty()) jobs_.erase(jobs_.begin() + (best - jobs_.data()));
+  if (best->range.empty()) jobs_.erase(best);
   if (sent_.size() == kMostJobs) sent_.pop_front();
   sent_.push_back({piece, now});
 
-  const Duration cost = timing_.slot * std::max(piece.range.size(), kSlotBytes) / kSlotBytes;
-  budget_.spend(now, cost);
-  if (piece.to != kEveryone) budget_of_node_[piece.to].spend(now, kNodeShare * cost);
+  budget_.spend(now, timing_.slot * std::max(piece.range.size(), kSlotBytes) / kSlotBytes);
+  if (piece.to != kEveryone) last_served_[piece.to] = now;
   return piece;
 }
 

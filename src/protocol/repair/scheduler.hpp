@@ -11,7 +11,7 @@
 namespace tidecast::repair {
 
 // Decides what the primary sends again, to whom and when. Bytes that a commit waits for, or that a second
-// node asks for, are broadcast. A budget overall, and a smaller one for each node, leave room for new frames.
+// node asks for, are broadcast. A budget leaves room for new frames, and nodes take turns at it.
 //
 // Invariant: no byte is queued twice for the same node, and sent_ is in order of time.
 class Scheduler {
@@ -63,7 +63,7 @@ class Scheduler {
   std::vector<Job> jobs_, wanted_;
   std::deque<Sent> sent_;
   Budget budget_;
-  std::vector<Budget> budget_of_node_;
+  std::vector<Instant> last_served_;  // By node.
 };
 
 }  // namespace tidecast::repair

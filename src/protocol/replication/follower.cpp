@@ -11,8 +11,7 @@ Follower::Follower(Context& context, Epoch epoch, NodeId primary, Incarnation in
       epoch_(epoch),
       primary_(primary),
       primary_incarnation_(incarnation),
-      gaps_({context.timers().repair_holdoff, context.timers().repair_retry}, context.settings.is_voter(),
-            context.random.next()),
+      gaps_({context.timers().repair_holdoff, context.timers().repair_retry}, context.settings.node),
       monitor_(context.timers().flow()),
       suspect_(suspect) {}
 
@@ -59,7 +58,7 @@ bool Follower::helps_to_open() const {
          primary_applied_ < log.end().position;
 }
 
-void Follower::on_frame(Instant now, const Marks& marks, Bytes bytes, bool is_repair) {
+void Follower::on_frame(Instant now, const Marks& marks, Bytes bytes, repair::Arrival arrival) {
   newest_stamp_ = std::max(newest_stamp_, marks.stamp);
   primary_applied_ = std::max(primary_applied_, marks.hashed);
   primary_oldest_ = std::max(primary_oldest_, marks.oldest);
@@ -72,26 +71,26 @@ void Follower::on_frame(Instant now, const Marks& marks, Bytes bytes, bool is_re
     hash_check_ = HashCheck{marks.hashed, marks.hash};
 
   context_.counters.gaps += gaps_.expect(marks.position);
-  store(now, marks.position, bytes, is_repair);
+  store(now, marks.position, bytes, arrival);
   context_.counters.gaps += gaps_.expect(marks.sent);
-  monitor_.on_frame(marks.stamp, marks.advice, bytes.size(), is_repair);
+  monitor_.on_frame(marks.stamp, marks.advice, bytes.size(), arrival != repair::Arrival::original);
 }
 
 bool Follower::take_fetched(Instant now) {
   return catch_up_.take_log(now, [&](Position position, Bytes bytes) {
     gaps_.expect(position);
     // A donor gives only committed records, so the primary's marks need not have arrived for these.
-    return std::max(store(now, position, bytes, false), position) - position;
+    return std::max(store(now, position, bytes, repair::Arrival::original), position) - position;
   });
 }
 
-Position Follower::store(Instant now, Position position, Bytes bytes, bool is_repair) {
+Position Follower::store(Instant now, Position position, Bytes bytes, repair::Arrival arrival) {
   Log& log = catch_up_.receiving();
   const Position end = position + bytes.size();
   const repair::Range range = repair::Range{position, end}.within(log.window());
   if (range.empty()) return std::min(end, log.end().position);
   std::memcpy(log.claim(range).data(), &bytes[range.from - position], range.size());
-  gaps_.fill(now, range, is_repair);
+  gaps_.fill(now, range, arrival);
   return range.to;
 }
 
@@ -217,11 +216,12 @@ void Follower::fill_gaps(Instant now) {
   const Log& log = catch_up_.receiving();
   // A plain replica asks only for a gap in what is committed: the standbys ask for the rest, for everyone.
   const Position limit = std::min(log.window().to, is_voter ? gaps_.known() : log.committed());
-  const std::span<repair::Range> ranges = gaps_.due(now, limit);
+  const std::span<repair::Range> ranges = gaps_.due(now, limit, monitor_.advice().plain_replicas);
   if (ranges.empty()) return;
   for (repair::Range& range : ranges) range = range.within(log.window());
   context_.send(primary_, frame::Kind::nack, Nack{epoch_, newest_stamp_}, std::as_bytes(ranges));
   context_.counters.repair_requests_sent++;
+  monitor_.on_nack_sent();
 }
 
 }  // namespace tidecast::replication

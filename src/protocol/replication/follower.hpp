@@ -28,7 +28,7 @@ class Follower {
   // It needs a welcome soon: for the primary's history, a tight bound on its clock, or a donor.
   bool wants_welcome() const;
 
-  void on_frame(Instant now, const Marks& marks, Bytes bytes, bool is_repair);
+  void on_frame(Instant now, const Marks& marks, Bytes bytes, repair::Arrival arrival);
   // Throws if this node's settings do not fit the cluster's.
   void on_welcome(Instant now, const Welcome& welcome, const log::History& history);
   // Compares the log, and a snapshot's tail, with the primary's history. `keeps_frames` says that the bytes
@@ -51,7 +51,7 @@ class Follower {
   // opens, which may need this voter. So it follows the log that far without a table.
   bool helps_to_open() const;
   // Returns the end of what it stored.
-  Position store(Instant now, Position position, Bytes bytes, bool is_repair);
+  Position store(Instant now, Position position, Bytes bytes, repair::Arrival arrival);
   void check_clock(Instant now);
   bool take_fetched(Instant now);
   void take_records();

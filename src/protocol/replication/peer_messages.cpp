@@ -14,6 +14,11 @@ bool is_plausible(const Marks& marks, std::size_t bytes) {
          marks.vouched <= marks.stamp;
 }
 
+repair::Arrival arrival_of(const frame::Message& message) {
+  if (message.kind != frame::Kind::repair) return repair::Arrival::original;
+  return message.is_broadcast ? repair::Arrival::broadcast_repair : repair::Arrival::unicast_repair;
+}
+
 }  // namespace
 
 void Peer::on_message(Instant now, const frame::Message& message) {
@@ -58,7 +63,7 @@ bool Peer::dispatch(Instant now, const frame::Message& message) {
       const auto marks = message.head<Marks>();
       if (!is_plausible(marks, message.tail().size())) return false;
       if (accept_primary(now, message, marks.epoch))
-        follower_->on_frame(now, marks, message.tail(), message.kind == Kind::repair);
+        follower_->on_frame(now, marks, message.tail(), arrival_of(message));
       return true;
     }
     case Kind::welcome: {

@@ -132,7 +132,6 @@ void Primary::on_confirm(Instant now, NodeId node, Incarnation incarnation, cons
 }
 
 void Primary::on_nack(Instant now, NodeId node, const Nack& nack, Bytes ranges) {
-  flow_.on_nack(now, node);
   broadcaster_.on_nack(now, node, nack, ranges);
 }
 

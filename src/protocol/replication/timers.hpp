@@ -28,7 +28,7 @@ struct Timers {
     failover = has_own_core ? std::min(std::max(election * 4 / 25, 40 * heartbeat), election) : election;
   }
 
-  flow::Timing flow() const { return {staleness, heartbeat, frame_gap, batch_wait, repair_retry}; }
+  flow::Timing flow() const { return {staleness, heartbeat, frame_gap, batch_wait}; }
   // Between a voter's beacons. A verdict takes 20 or more, so a stall that causes no election causes none.
   Duration beacon() const { return std::max(probe / 10, election / 3); }
   // A second network is waited for this long, which leaves time for a repair within the default bound.
