@@ -7,17 +7,20 @@
 namespace tidecast::bench {
 namespace {
 
+constexpr std::size_t kMostWriters = 4;  // A lab keeps no more cores clear for them.
+
 // Reads a second that one thread should be able to make and check.
 double reads_per_thread(Via via) { return via == Via::local ? 2.5e6 : 1e6; }
 
 std::size_t writing_threads(const Options& options, std::size_t cores) {
   if (options.writes == 0) return 0;
-  // Writes a second that one thread can make and send, with time to spare for its sockets.
-  const double per_thread = options.shape.workload == Workload::trading ? 1e6 : 4e6;
+  // Writes a second that one thread can make and send, with so much time to spare for its sockets that its
+  // own turns add little to the lag.
+  const double per_thread = options.shape.workload == Workload::trading ? 2e5 : 2e6;
   const std::size_t wanted = std::bit_ceil(static_cast<std::size_t>(std::ceil(options.writes / per_thread)));
   const std::size_t left = cores > 1 && options.reads > 0 && options.reader_cores.empty() ? cores - 1 : cores;
   const std::size_t room = std::bit_floor(std::max<std::size_t>(left, 1));
-  return std::min(options.writers.value_or(std::min(wanted, room)), options.shape.lanes);
+  return std::min(options.writers.value_or(std::min({wanted, room, kMostWriters})), options.shape.lanes);
 }
 
 }  // namespace

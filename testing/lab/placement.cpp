@@ -17,7 +17,8 @@ namespace {
 constexpr std::size_t kLeastCoresToPoll = 8;
 constexpr std::size_t kMostPollersOnACore = 4;
 constexpr std::size_t kReplicasThatACoreKeepsUpWith = 3;  // At 1.5 million small writes a second.
-constexpr std::size_t kNodesPerSleepingWorker = 9;
+// Waking a node can cost the worker 10 µs on a virtual machine, and each heartbeat wakes them all.
+constexpr std::size_t kNodesPerSleepingWorker = 5;
 
 std::size_t divide_up(std::size_t count, std::size_t by) { return (count + by - 1) / by; }
 
@@ -41,7 +42,8 @@ void add_workers(Placement& placement, std::span<const NodeId> nodes, std::span<
 Placement place_sleeping(std::span<const NodeId> nodes, const std::vector<int>& cores) {
   Placement placement{.cores = cores, .nodes = std::vector<Seat>(nodes.size())};
   placement.spare_cores = placement.background_cores = cores;
-  const std::size_t workers = std::min(cores.size(), divide_up(nodes.size(), kNodesPerSleepingWorker));
+  const std::size_t workers =
+      std::min(divide_up(cores.size(), 2), divide_up(nodes.size(), kNodesPerSleepingWorker));
   add_workers(placement, in_feeding_order(nodes), std::vector<Seat>(workers));
   return placement;
 }
@@ -92,8 +94,9 @@ Shares share_out(std::size_t voters, std::size_t plain, const CoreOptions& optio
     left -= more;
   };
   if (shares.voter_workers > 0 && shares.spare > 0 && left > 0) use(shares.sequencer = 1);
-  grow(shares.log, 2, options.log_cores);
   grow(shares.clients, 4, options.client_threads);
+  grow(shares.spare, 7, options.spare);  // Four writers, an observer, a reader, and one for catch-up alone.
+  grow(shares.log, 2, options.log_cores);
   grow(shares.voter_workers, std::min<std::size_t>(voters, kVoters - 1), options.voter_workers);
   shares.spare += left;
   return shares;

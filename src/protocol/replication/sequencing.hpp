@@ -47,7 +47,7 @@ class Sequencing {
   // Calls `log(decided, admitted)` for each batch that has been decided.
   template <class Log>
   void collect(Log log) {
-    while (!has_thread_ && queue_.work(writes::SequencerQueue::Thread::writer)) {
+    while (!has_thread_ && queue_.work(writes::SequencerQueue::Thread::writer) > 0) {
     }
     for (; const auto* decided = queue_.front(); queue_.pop()) {
       Batch& batch = batches_[batches_.size() - queue_.size()];

@@ -96,6 +96,7 @@ Wait Connection::run_requests() {
 }
 
 Wait Connection::run_window() {
+  if (session_.has_backlog()) return Wait::progress;
   Window& window = context_.window;
   const Parsed first = window.fill(input_.view());
   if (first.kind != Parsed::request) return handle_unusable(first);

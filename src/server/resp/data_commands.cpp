@@ -3,13 +3,12 @@
 
 namespace tidecast::resp {
 
-Wait Session::room_to_write() {
+Wait Session::room_to_write() const {
   // No more than the window, so every write that a lost connection leaves in doubt can be sent again.
   if (replies_.awaited() >= kOnceWindow || writer_.bytes_out >= context_.memory.share()) {
     return Wait::answers;
   }
   if (writer_.bytes_out > 0 && context_.submitter.is_crowded()) return Wait::answers;
-  if (writer_.has_backlog()) return Wait::progress;
   return context_.submitter.has_room() ? Wait::nothing : Wait::channel;
 }
 

@@ -33,6 +33,7 @@ class Session {
   // keys.
   bool renew_role();
 
+  bool has_backlog() { return writer_.has_backlog(); }
   Replies& replies() { return replies_; }
   bool authenticated() const { return role_ != Role::none; }
   bool quitting() const { return quitting_; }
@@ -82,7 +83,7 @@ class Session {
   Wait log(Words words);
   Wait export_keys(Words words);
 
-  Wait room_to_write();
+  Wait room_to_write() const;
   Wait room_to_queue(std::size_t bytes) const;
   void submit_write(Words clauses, std::span<const std::uint16_t> parts);
   Wait submit_for_name(const writes::Clause& clause);

@@ -14,21 +14,20 @@ constexpr std::size_t kAheadBatches = 32;
 
 }  // namespace
 
-bool SequencerQueue::work(Thread thread) {
-  if (!job(next_.load(std::memory_order_relaxed))) return false;
+// Taking or leaving the lock waits for all earlier stores, so it is done once for several batches.
+std::size_t SequencerQueue::work(Thread thread) {
+  if (!job(next_.load(std::memory_order_relaxed))) return 0;
   const std::lock_guard lock(mutex_);
-  const std::uint64_t index = next_.load(std::memory_order_relaxed);
-  const Job* next = job(index);
-  if (!next) return false;
-  if (index >= fetched_) look_ahead(index);
-
-  Decided decided;
-  if (!decide(*next, thread, decided)) return false;
-  Result& result = results_[index % kSlots];
-  result.decided = decided;
-  result.turn.store(index + 1, std::memory_order_release);
-  next_.store(index + 1, std::memory_order_relaxed);
-  return true;
+  const std::uint64_t first = next_.load(std::memory_order_relaxed);
+  if (first >= fetched_) look_ahead(first);
+  std::uint64_t index = first;
+  for (Decided decided; index < fetched_ && decide(jobs_[index % kSlots], thread, decided); ++index) {
+    Result& result = results_[index % kSlots];
+    result.decided = decided;
+    result.turn.store(index + 1, std::memory_order_release);
+  }
+  next_.store(index, std::memory_order_relaxed);
+  return index - first;
 }
 
 // Other cores last used the inputs and the outputs, and a store that waits for its line holds up all later

@@ -18,9 +18,9 @@ class SequencerQueue {
 
   explicit SequencerQueue(const table::Table& table) : table_(table), sequencer_(table) {}
 
-  // Decides the next batch. False if there is none, or too much is pending in the table.
+  // Decides the next few batches, and returns how many. None if too much is pending in the table.
   enum class Thread : std::uint8_t { writer, other };
-  bool work(Thread thread);
+  std::size_t work(Thread thread);
 
   // The rest is for the table's writer.
 

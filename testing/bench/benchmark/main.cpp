@@ -193,10 +193,16 @@ class Pipeline {
   }
 
   void decide() {
-    for (std::size_t index = 0; index < requests_.size(); ++index) {
-      if (index % kBatchesPerSlice == 0) deciding_.next_slice();
-      for (bool worked = false; !worked;)
-        deciding_.time([&] { return worked = node_.queue.work(Thread::other); });
+    for (std::size_t decided = 0, slice_end = kBatchesPerSlice; decided < requests_.size();
+         slice_end += kBatchesPerSlice) {
+      deciding_.next_slice();
+      while (decided < slice_end) {
+        deciding_.time([&] {
+          const std::size_t batches = node_.queue.work(Thread::other);
+          decided += batches;
+          return batches > 0;
+        });
+      }
     }
   }
 
