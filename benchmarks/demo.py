@@ -33,17 +33,19 @@ class Size(NamedTuple):
     writes: int
     reads: int
     bound_ms: int = 1
+    election_ms: int | None = None
 
 
 # Slow writers replace whole records, so that a pause still misses more than the primary will resend.
 # Nodes that share few cores wait milliseconds for one, and would refuse most reads at the usual bound.
+# Whatever the bound, such a wait must not pass for a dead primary.
 SIZES = [
     Size(32, 64, "fields", 500_000, 500_000),
     Size(24, 32, "fields", 500_000, 500_000),
     Size(16, 16, "fields", 500_000, 1_000_000),
     Size(8, 8, "records", 50_000, 200_000),
-    Size(4, 6, "records", 30_000, 100_000, bound_ms=10),
-    Size(1, 5, "records", 25_000, 25_000, bound_ms=10),
+    Size(4, 6, "records", 30_000, 100_000, bound_ms=10, election_ms=250),
+    Size(1, 5, "records", 25_000, 25_000, bound_ms=10, election_ms=250),
 ]
 
 
@@ -123,6 +125,8 @@ class Demo:
             say(f"Nodes take turns on these cores, so the staleness bound is {bound} ms here, and not 1 ms.")
         if bound > 1:
             options += ["--set", f"timers.staleness={bound}ms", "--set", f"timers.scale={bound}"]
+        if self.size.election_ms:
+            options += ["--set", f"timers.election={self.size.election_ms}ms"]
         if self.size.writes <= FEW_WRITES:
             options += ["--set", f"{self.size.replicas}:ring_frames=64"]
         self.lab("up", "--replicas", self.size.replicas, *options)
