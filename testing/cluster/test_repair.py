@@ -31,10 +31,6 @@ class SinceStart(Cluster):
         return now
 
 
-def await_burst_end(cluster):
-    eventually(lambda: cluster.lab.status()["frames"]["burst_frames_left"] == 0)
-
-
 def lose_burst(cluster, nodes):
     """Loses full frames under load. Returns the primary's INFO, taken again and again during the repair,
     with the number of writes that the client had seen `acknowledged`."""
@@ -45,10 +41,11 @@ def lose_burst(cluster, nodes):
 
         assert cluster.total("repair_requests_sent") == 0
         cluster.run("fault", "--to", nodes, "--drop-burst", BURST)
-        await_burst_end(cluster)
-        # Each write fills a frame, so this one comes after all that were lost.
-        beyond, last = cluster.info(0)["applied_seq"] + BURST, cluster.nodes[-1]
+        # Each write fills a frame, so this one comes well after all that were lost.
+        beyond, last = cluster.info(0)["applied_seq"] + 2 * BURST, cluster.nodes[-1]
         eventually(lambda: sample() or cluster.info(last)["applied_seq"] > beyond)
+        # Only now, since the lab asks every node, which on a busy machine can take as long as the repair.
+        assert cluster.lab.status()["frames"]["burst_frames_left"] == 0
         load.await_writes()
         load.await_reads()
     assert cluster.total("log_catchups") == cluster.total("snapshot_catchups") == 0
