@@ -13,9 +13,15 @@ from harness import TIDECAST
 DEMO = Path(__file__).parents[2] / "benchmarks" / "demo.py"
 
 
+def two_cores():
+    """Tests that run side by side get different ones."""
+    cores = sorted(os.sched_getaffinity(0))
+    worker = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+    return ",".join(str(cores[(2 * worker + offset) % len(cores)]) for offset in range(2))
+
+
 def start(folder, *options):
-    two_cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[:2]))
-    command = ["env", "--default-signal", f"TIDECAST={TIDECAST}", "taskset", "-c", two_cores,
+    command = ["env", "--default-signal", f"TIDECAST={TIDECAST}", "taskset", "-c", two_cores(),
                sys.executable, "-B", DEMO, "--seconds", "0.2", "--in", folder, *options]
     return subprocess.Popen(command, stdout=subprocess.PIPE, text=True, start_new_session=True)
 
