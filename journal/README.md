@@ -41,6 +41,7 @@ of its day, and this index says if its mechanism has since been **superseded**. 
 | [range-reads.md](range-reads.md) | How are ranges, batches, listings and very large reads served? |
 | [overlay.md](overlay.md) | How does the primary decide a write while earlier ones are uncommitted? |
 | [primary-pipeline.md](primary-pipeline.md) | How is the primary's work spread over threads, when deciding writes must be serial? |
+| [previews.md](previews.md) | Who should take the cache misses of deciding a write? |
 | [changed-bytes.md](changed-bytes.md) | Should a `PUT` be sent whole, or as the bytes that differ? |
 | [text-is-not-a-number.md](text-is-not-a-number.md) | How are eight digits kept from passing for an int64, when values have no types? |
 

@@ -115,6 +115,8 @@ rate is held, but with more refusals than 0.3.0 had. A longer threshold of laten
 
 ## Refusals in an idle lab that sleeps
 
+The cause was found later, in [the switch](switch.md#a-sleeping-switch-thread-that-saturated).
+
 The README's example drew `STALE silent` on a fresh clone. The first guess was load from other programs, and it was
 wrong: the refusals stayed on an idle machine. Each run below starts a lab of 8 replicas with `--idle sleep`, makes
 one write, and sends 200 reads to one replica, each from a new `redis-cli`. The versions alternated.

@@ -85,7 +85,9 @@ Three changes together moved the sequencer on its own core from 475, 449, 293 an
 - Prefetching the stripe of a missing key.
 - A shorter path for a client's next `ONCE` request.
 
-## What is left
+## What was left
+
+The step that this section rejects was built later, and its fault was removed: see [previews](previews.md).
 
 The sequencer is about six times its floor. On its own core, 35% of its samples are in the lookahead, mostly on prefetch instructions that wait
 for address translation. The rest is spread over the overlay, key comparisons and encoding, with no line above 7%.

@@ -95,3 +95,19 @@ primary asks for votes.
 With default timers on 2 cores, 5 sleeping nodes used 60% of the CPU while idle, 17 used 94%, and 65 never
 served. `timers.scale=3` brought 17 down to 60% with no read refused. Scales of 4, 7 and 9 did not let 65 nodes meet the
 1 ms bound, so the lab lengthens the bound there, and says that it has.
+
+## A sleeping switch thread that saturated
+
+An idle lab of nine sleeping nodes refused 10 to 70% of reads at the 1 ms bound, where 0.3.0 refused 0 to 3.5%. I first blamed a busy machine,
+and then the clock bounds that now expire. Both guesses were wrong. A profile showed the lab's one switch thread 95% busy, most of it in waking idle virtual
+cores, which takes about 8 µs each. Every heartbeat wakes nine nodes, and 0.4.0 sends about 15% more frames when idle (39,000 a second into the switch, against 34,000).
+That took the thread from nearly full to full, and frames queued in it.
+
+| Nodes for each thread | Refused, of 300 reads on one connection | Of 100 reads, a process each |
+|---|---|---|
+| 9, in 0.3.0 | 3, 0, 0, 0, 0, 0 | 11, 1, 0, 0, 0, 0 |
+| 9 | 41, 27, 31, 2, 2 | 62, 33, 12, 1, 10 |
+| 5 | 0, 0, 0, 0 | 0, 0, 0, 0 |
+| 3 | 0, 0 | 0, 0 |
+
+The first runs of the first two rows were taken while the host was slower, so only the later ones compare with the other rows. Five was chosen: it costs about 0.7 of a core more than nine.

@@ -52,7 +52,7 @@ void Monitor::check_info(std::size_t node, Info info, bool is_same_process) {
 
   if (before.empty()) return;
   for (const std::string_view counter : kCounters) {
-    if (!info.contains(counter)) continue;  // Only voters take checkpoints.
+    if (counter == "checkpoints" && info["role"] == "replica") continue;
     const std::uint64_t now = number_in(info, counter);
     const std::uint64_t then = number_in(before, counter);
     totals_[counter] += now >= then ? now - then : now;  // A restart begins again at zero.
