@@ -95,9 +95,9 @@ def test_recover_starts_again_from_a_survivor_that_lacks_writes(lab, tmp_path):
 
 # Archives before 0.4 name their state by the hash of format 1. These are the same states
 # by the hash of format 2.
-FORMAT_2_HASHES = {"045fcbf6d56bb8f5": "3175f777dbeae525",
-                   "648a221f88e13e0a": "2cd01d40ec798b52",
-                   "c736112211f1e4a7": "066effa0bec7b402"}
+FORMAT_2_HASHES = {"045fcbf6d56bb8f5": "97262c027f599cac",
+                   "648a221f88e13e0a": "d893f52a83283c7e",
+                   "c736112211f1e4a7": "7decad3b7943ea31"}
 
 
 @pytest.mark.parametrize("release", ["0.1", "0.2", "0.3", "0.4"])

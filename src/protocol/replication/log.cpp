@@ -67,6 +67,7 @@ bool Log::apply(Position pause_at) {
   while (applied_.position - start < kApplyBudget) {
     const auto record = log::take_record(waiting);
     if (!record) break;
+    prepare(committed_);
     sound = applier_.apply(*record);
     if (!sound) break;
     applied_.advance(*record);
@@ -81,12 +82,15 @@ void Log::skip(Position limit) {
   while (const auto record = log::take_record(skipped)) applied_.advance(*record);
 }
 
-void Log::prepare() {
+void Log::prepare(Position limit) {
   // More than this would push the first records out of the cache again.
   constexpr std::size_t kReach = 32 * 1024;
   prepared_ = std::max(prepared_, applied_.position);
-  Bytes staged = bytes({prepared_, std::max(prepared_, std::min(end_.position, applied_.position + kReach))});
-  while (const auto record = log::take_record(staged)) {
+  Bytes staged =
+      bytes({prepared_, std::max(prepared_, std::min({limit, end_.position, applied_.position + kReach}))});
+  while (applier_.can_prepare()) {
+    const auto record = log::take_record(staged);
+    if (!record) break;
     applier_.prepare(*record);
     prepared_ = prepared_ + record->header.size;
   }

@@ -48,7 +48,7 @@ class Log {
   // For a table that is not whole: moves applied() past the records under `limit`, which frees the ring.
   void skip(Position limit);
   // Warms the cache for the records that are waiting for their commit.
-  void prepare();
+  void prepare() { prepare(end_.position); }
 
   // To a record boundary from applied() on.
   void truncate(Position end);
@@ -65,6 +65,8 @@ class Log {
   bool is_frozen() const { return commands_done_ < thaws_at_; }
 
  private:
+  void prepare(Position limit);
+
   const bool has_disk_;
   Host& host_;
   log::Ring& ring_;

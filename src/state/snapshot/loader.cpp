@@ -51,7 +51,7 @@ void Loader::put_entries(Bytes block) {
     block = block.subspan(header->key_size + header->value_size);
   }
   // In one burst, so that the waits for their addresses' translations overlap.
-  for (const Parsed& each : entries_) table_.prefetch_slot(each.key.hash);
+  for (const Parsed& each : entries_) table_.view().prefetch_slot(each.key.hash);
   for (const auto& [key, entry] : entries_) {
     if (!table_.put(key, entry.value, entry.written)) {
       fail("the snapshot does not fit in a table of {} bytes", table_.capacity());

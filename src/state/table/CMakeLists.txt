@@ -1,5 +1,4 @@
 tidecast_layer(table USES base LIBS isal)
-target_compile_options(tidecast_table PUBLIC -mpclmul)
 
 if(TIDECAST_TESTS)
   add_executable(test_reader test_reader/main.cpp)

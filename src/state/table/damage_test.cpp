@@ -97,8 +97,22 @@ TEST_F(Damage, ADamagedListOfHolesIsNotFollowed) {
   const std::uint64_t hole = place_of(3).offset;
   table.remove(user(name_of(3)), {2});
   poke(at(hole), peek(at(hole)) | place_of(4).offset);
-  EXPECT_FALSE(table.put(user("new"), {}, {3}));
+  ASSERT_TRUE(table.put(user("takes the hole"), {}, {3}));
+  const Buffer linked(at(place_of(4).offset), at(place_of(4).offset) + Heap::kLeastCell);
+  EXPECT_FALSE(table.put(user("new"), {}, {4}));
   EXPECT_TRUE(table.is_damaged());
+  EXPECT_TRUE(std::ranges::equal(linked, Bytes(at(place_of(4).offset), linked.size())));
+}
+
+TEST_F(Damage, ARemovalDoesNotLinkItsCellToADamagedListOfHoles) {
+  fill();
+  const std::uint64_t hole = place_of(3).offset;
+  table.remove(user(name_of(3)), {2});
+  poke(at(hole), peek(at(hole)) | place_of(4).offset);
+  ASSERT_TRUE(table.put(user("takes the hole"), {}, {3}));
+  table.remove(user(name_of(5)), {4});
+  EXPECT_TRUE(table.is_damaged());
+  EXPECT_TRUE(place_of(4));
 }
 
 TEST(Scrubber, FindsNothingWrongWithAChangingTableUntilItIsDamaged) {

@@ -3,6 +3,8 @@
 
 #include <isa-l/crc.h>
 
+#include <utility>
+
 namespace tidecast::table {
 namespace {
 
@@ -44,9 +46,21 @@ constexpr std::array<std::uint32_t, kNearBytes> kNearFactors = [] {
   return factors;
 }();
 
-std::uint32_t far_factor(std::size_t distance) {
-  return _mm_crc32_u64(
+std::uint32_t overwrite(std::byte* to, std::size_t distance, Bytes bytes, std::uint64_t written) {
+  // Zeros before the first byte leave a CRC as it is, so the odd bytes come first.
+  const std::size_t odd = bytes.size() % 8;
+  std::uint64_t flipped = 0;
+  for (std::size_t at = 0; at < odd; ++at)
+    flipped = flipped >> 8 | std::to_integer<std::uint64_t>(std::exchange(to[at], bytes[at]) ^ bytes[at])
+                                 << 56;
+  std::uint64_t changed = _mm_crc32_u64(0, flipped);
+  for (std::size_t at = odd; at < bytes.size(); at += 8)
+    changed = _mm_crc32_u64(changed, overwrite_word(to + at, &bytes[at]));
+
+  distance += kWindowBytes - bytes.size();  // As for a window that ends where the patch does.
+  const std::uint32_t factor = _mm_crc32_u64(
       0, carryless_product(kNearFactors[distance % kNearBytes], kFarFactors[distance / kNearBytes]));
+  return _mm_crc32_u64(0, carryless_product(changed, factor) ^ written);
 }
 
 std::uint32_t crc(Bytes bytes) {

@@ -27,53 +27,62 @@ inline std::uint64_t hash_term(std::uint64_t key_hash, Shape shape) {
   return fold_product(key_hash, shape.sizes() ^ 0xc2b2ae3d27d4eb4f) + check_term(key_hash, shape.check());
 }
 
-// The bytes that a usual patch's CRC covers, from its offset. Those past its end count as unchanged.
+// Copies `bytes` to `to`, which is `distance` bytes before the value's end, and returns the bits that flip in
+// the entry's check. `written` has the bits that flip in its write's number.
+std::uint32_t overwrite(std::byte* to, std::size_t distance, Bytes bytes, std::uint64_t written);
+
+// The rest is overwrite() for a usual patch, with no branch, since sizes vary. Its CRC covers a window from
+// its offset, in which the bytes past its end count as unchanged.
 constexpr std::size_t kWindowBytes = 32;
+constexpr bool is_usual_patch(std::size_t size) { return size >= 8 && size <= kWindowBytes; }
 
 // Moves the CRC of a window to its place in an entry's check, by a carry-less product. It is indexed by the
 // bytes from the window's start to the value's end.
 constexpr std::size_t kNearBytes = 4096;
 extern const std::array<std::uint32_t, kNearBytes> kNearFactors;
-std::uint32_t far_factor(std::size_t distance);
 
 [[gnu::always_inline]] inline std::uint64_t carryless_product(std::uint32_t left, std::uint32_t right) {
   return _mm_cvtsi128_si64(_mm_clmulepi64_si128(_mm_cvtsi32_si128(static_cast<int>(left)),
                                                 _mm_cvtsi32_si128(static_cast<int>(right)), 0));
 }
 
-// Copies 8 to 32 bytes, and returns the CRC of the window's changed bits. It takes no branch, since sizes
-// vary: the four words overlap as much as they must, and each drops the bytes that the one before has
-// counted.
-[[gnu::always_inline]] inline std::uint32_t overwrite_window(std::byte* to, Bytes bytes) {
-  std::array<std::uint64_t, kWindowBytes / 8> words;
-  std::uint64_t changed = 0;
-#pragma GCC unroll 4
-  for (std::size_t at = 0; at < kWindowBytes; at += 8) {
-    const std::size_t from = std::min(at, bytes.size() - 8);
-    words[at / 8] = load<std::uint64_t>(bytes.data() + from);
-    const std::uint64_t bits = (words[at / 8] ^ load<std::uint64_t>(to + from)) >> (8 * (at - from) & 63);
-    changed = _mm_crc32_u64(changed, bits & -std::uint64_t{at < bytes.size()});
+// A word that would pass the patch's end is moved back to end there. The bytes that it then repeats have been
+// copied already, so they do not differ, and a shift puts the others in their place in the window.
+struct WindowWord {
+  std::uint8_t offset;
+  std::uint8_t shift;
+};
+using Window = std::array<WindowWord, kWindowBytes / 8>;
+inline constexpr auto kWindows = [] {
+  std::array<Window, kWindowBytes + 1> windows{};
+  for (std::size_t size = 8; size <= kWindowBytes; ++size) {
+    for (std::size_t at = 0; at < kWindowBytes; at += 8) {
+      const std::size_t offset = std::min(at, size - 8);
+      windows[size][at / 8] = {static_cast<std::uint8_t>(offset),
+                               static_cast<std::uint8_t>(8 * (at - offset) % 64)};
+    }
   }
-#pragma GCC unroll 4
-  for (std::size_t at = 0; at < kWindowBytes; at += 8)
-    store_at(to + std::min(at, bytes.size() - 8), words[at / 8]);
-  return changed;
+  return windows;
+}();
+
+// Returns the bits that differed.
+[[gnu::always_inline]] inline std::uint64_t overwrite_word(std::byte* to, const std::byte* from) {
+  const auto word = load<std::uint64_t>(from);
+  const std::uint64_t flipped = word ^ load<std::uint64_t>(to);
+  store_at(to, word);
+  return flipped;
 }
 
-// Copies `bytes` to `to`, which is `distance` bytes before the value's end, and returns the bits that flip in
-// the entry's check. `written` has the bits that flip in its write's number.
-[[gnu::always_inline]] inline std::uint32_t overwrite(std::byte* to, std::size_t distance, Bytes bytes,
-                                                      std::uint64_t written) {
-  std::uint32_t changed = 0;
-  if (bytes.size() >= 8 && bytes.size() <= kWindowBytes) [[likely]] {
-    changed = overwrite_window(to, bytes);
-  } else if (!bytes.empty()) {
-    changed = crc({to, bytes.size()}) ^ crc(bytes);
-    std::memcpy(to, bytes.data(), bytes.size());
-    distance += kWindowBytes - bytes.size();  // As for a window that ends where the patch does.
+// `distance` is under kNearBytes.
+[[gnu::always_inline]] inline std::uint32_t overwrite_usual(std::byte* to, std::size_t distance, Bytes bytes,
+                                                            std::uint64_t written) {
+  std::uint64_t changed = _mm_crc32_u64(0, overwrite_word(to, bytes.data()));
+#pragma GCC unroll 3
+  for (const WindowWord& word : std::span(kWindows[bytes.size()]).subspan<1>()) {
+    const std::size_t at = word.offset;
+    changed = _mm_crc32_u64(changed, overwrite_word(to + at, bytes.data() + at) >> word.shift);
   }
-  const std::uint32_t factor = distance < kNearBytes ? kNearFactors[distance] : far_factor(distance);
-  return _mm_crc32_u64(0, carryless_product(changed, factor) ^ written);
+  return _mm_crc32_u64(0, carryless_product(changed, kNearFactors[distance]) ^ written);
 }
 
 }  // namespace tidecast::table

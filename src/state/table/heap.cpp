@@ -26,16 +26,12 @@ constexpr std::size_t kClassCount = [] {
   return count;
 }();
 
-struct ClassShape {
-  std::uint32_t cell;
-  std::uint32_t per_page;
-  std::uint32_t cost;
-};
+}  // namespace
 
-constexpr auto kClasses = [] {
-  std::array<ClassShape, kClassCount> classes{};
+constexpr decltype(Heap::kClasses) Heap::kClasses = [] {
+  std::remove_const_t<decltype(kClasses)> classes{};
   std::uint32_t cell = Heap::kLeastCell;
-  for (ClassShape& shape : classes) {
+  for (ClassShape& shape : std::span(classes).first(kClassCount)) {
     shape.cell = cell;
     shape.per_page = Heap::kPageBytes / cell;
     shape.cost = (Heap::kPageBytes + shape.per_page - 1) / shape.per_page;
@@ -44,26 +40,14 @@ constexpr auto kClasses = [] {
   return classes;
 }();
 
-// By an entry's size in blocks. A search would mispredict, since sizes vary.
-constexpr auto kClassOfBlocks = [] {
+constexpr decltype(Heap::kClassOfBlocks) Heap::kClassOfBlocks = [] {
   std::array<Heap::SizeClass, Heap::kPageBytes / kBlock + 1> classes{};
   for (std::size_t blocks = 1; blocks < classes.size(); ++blocks)
     classes[blocks] = classes[blocks - 1] + (kClasses[classes[blocks - 1]].cell < blocks * kBlock ? 1 : 0);
   return classes;
 }();
 
-}  // namespace
-
 Heap::SizeClass Heap::classes() { return kClassCount; }
-
-Heap::SizeClass Heap::class_of(std::size_t entry_size) {
-  require(entry_size <= kPageBytes, "an entry is within the size limits");
-  return kClassOfBlocks[(entry_size + kBlock - 1) / kBlock];
-}
-
-std::uint64_t Heap::cost(SizeClass size_class) { return kClasses[size_class].cost; }
-
-std::uint64_t Heap::cell_size(SizeClass size_class) { return kClasses[size_class].cell; }
 
 std::uint64_t Heap::pages_for(std::uint64_t total_cost) { return total_cost / kPageBytes + kClassCount; }
 

@@ -1,11 +1,14 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 #include <vector>
 
 #include "base/bytes.hpp"
+#include "base/error.hpp"
 #include "base/mapping.hpp"
+#include "table/layout.hpp"
 
 namespace tidecast::table {
 
@@ -21,10 +24,13 @@ class Heap {
   using SizeClass = std::uint8_t;
 
   static SizeClass classes();
-  static SizeClass class_of(std::size_t entry_size);
+  static SizeClass class_of(std::size_t entry_size) {
+    require(entry_size <= kPageBytes, "an entry is within the size limits");
+    return kClassOfBlocks[(entry_size + kBlock - 1) / kBlock];
+  }
   // A cell's share of its page.
-  static std::uint64_t cost(SizeClass size_class);
-  static std::uint64_t cell_size(SizeClass size_class);
+  static std::uint64_t cost(SizeClass size_class) { return kClasses[size_class].cost; }
+  static std::uint64_t cell_size(SizeClass size_class) { return kClasses[size_class].cell; }
   // Enough for any cells whose costs sum to `total_cost`.
   static std::uint64_t pages_for(std::uint64_t total_cost);
 
@@ -60,6 +66,15 @@ class Heap {
   }
 
  private:
+  struct ClassShape {
+    std::uint32_t cell;
+    std::uint32_t per_page;
+    std::uint32_t cost;
+  };
+  static const std::array<ClassShape, 1U << 8 * sizeof(SizeClass)> kClasses;
+  // By an entry's size in blocks. A search would mispredict, since sizes vary.
+  static const std::array<SizeClass, kPageBytes / kBlock + 1> kClassOfBlocks;
+
   // A level's word is, from the lowest bit: cells in use, the page, a serial number. Zero above the top.
   static constexpr int kPageShift = 11;
   static constexpr int kSerialShift = 33;

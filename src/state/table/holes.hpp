@@ -19,23 +19,28 @@ class Holes {
   // Zero if the class has none.
   std::uint64_t newest(Heap::SizeClass size_class) const { return newest_[size_class]; }
 
-  void add(Heap::SizeClass size_class, std::uint64_t offset) {
-    const std::uint64_t older = std::exchange(newest_[size_class], offset);
+  // Both are false, with nothing changed, if a link is damaged. A link is checked just before it is used,
+  // when the cell that it names has had time to reach the cache.
+  [[nodiscard]] bool add(Heap::SizeClass size_class, std::uint64_t offset) {
+    const std::uint64_t older = newest_[size_class];
+    if (older != 0 && !is_hole(older)) return false;
+    newest_[size_class] = offset;
     set_older(offset, older);
     set_newer(offset, 0);
     if (older != 0) set_newer(older, offset);
+    return true;
   }
 
-  // The cell looks like a hole until it is filled. False, with nothing changed, if its links are damaged.
+  // The cell looks like a hole until it is filled.
   [[nodiscard]] bool take(Heap::SizeClass size_class, std::uint64_t offset) {
+    if (!is_hole(offset)) return false;
     const std::uint64_t older = peek(table_ + offset) & ~kNeverApplied;
-    if (older != 0 && !is_hole(older)) return false;
     if (offset == newest_[size_class]) {
       newest_[size_class] = older;  // Whose link to a newer one is never read.
       return true;
     }
     const std::uint64_t newer = Shape::at(table_ + offset).newer_hole();
-    if (!is_hole(newer)) return false;
+    if (!is_hole(newer) || (older != 0 && !is_hole(older))) return false;
     set_older(newer, older);
     if (older != 0) set_newer(older, newer);
     return true;

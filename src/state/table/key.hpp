@@ -1,9 +1,10 @@
 #pragma once
 
 #define XXH_INLINE_ALL
+#include <immintrin.h>
 #include <xxhash.h>
 
-#include <algorithm>
+#include <array>
 #include <cstdint>
 #include <string_view>
 
@@ -24,7 +25,11 @@ inline std::uint64_t fold_product(std::uint64_t left, std::uint64_t right) {
 // compared and copied with none: as six words, which overlap as much as they must.
 constexpr std::size_t kUsualKeyWords = 6;
 constexpr bool is_usual_key(std::size_t size) { return size >= 8 && size <= 8 * kUsualKeyWords; }
-constexpr std::size_t word_offset(std::size_t word, std::size_t size) { return std::min(8 * word, size - 8); }
+[[gnu::always_inline]] constexpr std::array<std::size_t, kUsualKeyWords> word_offsets(std::size_t size) {
+  const std::size_t last = size - 8;
+  const std::size_t step = last * 7 / 32;  // About a fifth.
+  return {0, step, 2 * step, last - 2 * step, last - step, last};
+}
 
 [[gnu::noinline]] inline std::uint64_t hash_unusual_key(std::string_view bytes, std::uint64_t seed) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
@@ -34,13 +39,19 @@ constexpr std::size_t word_offset(std::size_t word, std::size_t size) { return s
   const auto seed = static_cast<std::uint64_t>(space);
   if (!is_usual_key(bytes.size())) [[unlikely]]
     return hash_unusual_key(bytes, seed);
-  const auto word = [&](std::size_t index, std::uint64_t salt) {
-    return load<std::uint64_t>(to_bytes(bytes).data() + word_offset(index, bytes.size())) ^ salt;
+  const std::array offsets = word_offsets(bytes.size());
+  const auto block = [&](std::size_t first) {
+    return _mm_set_epi64x(load<std::int64_t>(to_bytes(bytes).data() + offsets[first + 1]),
+                          load<std::int64_t>(to_bytes(bytes).data() + offsets[first]));
   };
-  const std::uint64_t sum = fold_product(word(0, 0xa0761d6478bd642f), word(1, 0xe7037ed1a0b428db)) +
-                            fold_product(word(2, 0x8ebc6af09c88c6e3), word(3, 0x589965cc75374cc3)) +
-                            fold_product(word(4, 0x1d8e4e27c47d124f), word(5, 0xeb44accab455d165));
-  return fold_product(sum + 2 * bytes.size() + seed, 0x9e3779b97f4a7c15);
+  // Two rounds of AES spread each byte over the whole block, before the next block is added.
+  const __m128i salt = _mm_set_epi64x(0x1d8e4e27c47d124f, 0x589965cc75374cc3);
+  const auto mix = [&](__m128i state, __m128i next) {
+    return _mm_aesenc_si128(_mm_aesenc_si128(state, salt), next);
+  };
+  const __m128i sizes = _mm_cvtsi32_si128(static_cast<int>(2 * bytes.size() + seed));
+  const __m128i state = mix(mix(_mm_aesenc_si128(sizes, block(0)), block(2)), block(4));
+  return _mm_cvtsi128_si64(mix(_mm_aesenc_si128(state, salt), salt));
 }
 
 struct Key {

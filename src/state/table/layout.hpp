@@ -59,8 +59,10 @@ struct Header {
 
 constexpr std::uint64_t kIndexOffset = round_up(sizeof(Header), 4096);
 constexpr std::uint64_t kSlotBytes = 8;
+// So many slots are read at once. Zeros follow the index, so that such a read may start at its last slot.
+constexpr std::uint64_t kGroupSlots = 4;
 constexpr std::uint64_t heap_offset(std::uint64_t slots) {
-  return round_up(kIndexOffset + slots * kSlotBytes, kCacheLine);
+  return round_up(kIndexOffset + (slots + kGroupSlots - 1) * kSlotBytes, kCacheLine);
 }
 
 // Entries, keys and values start at multiples of this.

@@ -4,6 +4,7 @@
 // These are the only reads that race by design, so ThreadSanitizer is told to skip them.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <string_view>
@@ -40,6 +41,10 @@ using Word [[gnu::may_alias]] = std::uint64_t;
   return *reinterpret_cast<const Unaligned*>(word);
 }
 
+[[gnu::no_sanitize_thread]] inline __m256i peek_group(const std::byte* words) {
+  return *reinterpret_cast<const volatile __m256i_u*>(words);
+}
+
 inline void poke(std::byte* word, std::uint64_t value) {
   __atomic_store_n(reinterpret_cast<Word*>(word), value, __ATOMIC_RELEASE);
 }
@@ -53,19 +58,23 @@ inline void racy_copy(std::byte* to, const std::byte* from, std::size_t size) {
   }
 }
 
+[[gnu::always_inline]] inline bool usual_keys_equal(const std::byte* shared, std::string_view key) {
+  std::uint64_t differences = 0;
+#pragma GCC unroll 6
+  for (const std::size_t at : word_offsets(key.size()))
+    differences |= peek_unaligned(shared + at) ^ load<std::uint64_t>(to_bytes(key).data() + at);
+  return differences == 0;
+}
+
 // `shared` is aligned, and a key shorter than a word is padded there with zeros.
 [[gnu::always_inline]] inline bool racy_equal(const std::byte* shared, std::string_view key) {
+  if (is_usual_key(key.size())) [[likely]]
+    return usual_keys_equal(shared, key);
   const std::byte* own = to_bytes(key).data();
   std::uint64_t differences = 0;
-  if (is_usual_key(key.size())) [[likely]] {
-#pragma GCC unroll 6
-    for (std::size_t word = 0; word < kUsualKeyWords; ++word) {
-      const std::size_t at = word_offset(word, key.size());
-      differences |= peek_unaligned(shared + at) ^ load<std::uint64_t>(own + at);
-    }
-  } else if (key.size() >= sizeof(Word)) {
-    for (std::size_t word = 0; word * sizeof(Word) < key.size(); ++word) {
-      const std::size_t at = word_offset(word, key.size());
+  if (key.size() >= sizeof(Word)) {
+    for (std::size_t word = 0; word < key.size(); word += sizeof(Word)) {
+      const std::size_t at = std::min(word, key.size() - sizeof(Word));
       differences |= peek_unaligned(shared + at) ^ load<std::uint64_t>(own + at);
     }
   } else if (!key.empty()) {

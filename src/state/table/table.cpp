@@ -31,10 +31,8 @@ std::uint64_t charge(const Key& key, Heap::SizeClass size_class) {
 void write_key(std::byte* to, std::string_view key) {
   if (is_usual_key(key.size())) [[likely]] {
 #pragma GCC unroll 6
-    for (std::size_t word = 0; word < kUsualKeyWords; ++word) {
-      const std::size_t at = word_offset(word, key.size());
+    for (const std::size_t at : word_offsets(key.size()))
       store_at(to + at, load<std::uint64_t>(to_bytes(key).data() + at));
-    }
   } else if (!key.empty()) {
     store_at(to, std::uint64_t{0});
     std::memcpy(to, key.data(), key.size());
@@ -42,6 +40,11 @@ void write_key(std::byte* to, std::string_view key) {
 }
 
 }  // namespace
+
+[[gnu::always_inline]] inline void Table::prefetch_cell(std::uint64_t offset,
+                                                        Heap::SizeClass size_class) const {
+  view_.prefetch_record<true>(offset, offset != 0 ? Heap::cell_size(size_class) : 1);
+}
 
 Table::Table(const std::filesystem::path& file, std::uint64_t capacity, const std::string& group, Bytes kept)
     : Table(Memory(identity_for(capacity), file, group, !kept.empty()), capacity, kept) {}
@@ -71,7 +74,7 @@ std::uint64_t Table::footprint(std::uint64_t capacity) {
                   kHugePageBytes);
 }
 
-bool Table::put(const Key& key, Bytes value, Sequence by) {
+[[gnu::flatten]] bool Table::put(const Key& key, Bytes value, Sequence by) {
   if (damaged_ || key.bytes.size() > kMaxKeyBytes || value.size() > kMaxValueBytes) return false;
   const Shape shape = Shape::of(key.space, key.bytes.size(), value.size());
   const Heap::SizeClass size_class = class_of(shape);
@@ -109,10 +112,10 @@ bool Table::put(const Key& key, Bytes value, Sequence by) {
   set_slot(old.index, Slot::of(key.hash, offset).at_distance(view_.distance(home, old.index)));
   if (old) free_cell(old.offset, old_class);
   blank_ = false;
-  return true;
+  return !damaged_;
 }
 
-void Table::remove(const Key& key, Sequence by) {
+[[gnu::flatten]] void Table::remove(const Key& key, Sequence by) {
   const View::Place place = view_.locate(key);
   if (!place || damaged_) return;
   const Heap::SizeClass size_class = class_of(place.shape);
@@ -129,8 +132,11 @@ void Table::remove(const Key& key, Sequence by) {
   free_cell(place.offset, size_class);
 }
 
-std::uint64_t Table::offset_of(Space space, std::string_view key, std::uint64_t key_hash) const {
-  return view_.locate({space, key, key_hash}).offset;
+bool Table::patch(const Key& key, std::size_t offset, Bytes bytes, Sequence by) {
+  Patcher one = patcher();
+  const bool fits = one.patch(key, offset, bytes, by);
+  add_to_hash(one.hash_change());
+  return fits;
 }
 
 void Table::mark_stripe(std::uint64_t home, Sequence by) {
@@ -168,7 +174,7 @@ std::uint64_t Table::take_hole(Heap::SizeClass size_class, Sequence by) {
   return 0;
 }
 
-std::uint64_t Table::fresh_cell(Heap::SizeClass size_class) {
+[[gnu::noinline]] std::uint64_t Table::fresh_cell(Heap::SizeClass size_class) {
   const std::uint64_t offset = heap_.next(size_class);
   memory_.reserve(offset + Heap::cell_size(size_class));
   // New entries come in runs, and the processor does not fetch ahead across pages.
@@ -178,17 +184,13 @@ std::uint64_t Table::fresh_cell(Heap::SizeClass size_class) {
 
 // The next put of its class takes it.
 void Table::free_cell(std::uint64_t offset, Heap::SizeClass size_class) {
-  holes_.add(size_class, offset);
+  damaged_ |= !holes_.add(size_class, offset);
   prefetch_cell(offset, size_class);
-}
-
-void Table::prefetch_cell(std::uint64_t offset, Heap::SizeClass size_class) const {
-  view_.prefetch<true>(offset, std::min<std::size_t>(Heap::cell_size(size_class), kMostPrefetchedBytes));
 }
 
 // Gives up the last cell of a class, whose entry moves into a hole. It is checked on the way, since it may
 // move out of the scrubber's path.
-void Table::close_hole(Heap::SizeClass size_class, Sequence by) {
+[[gnu::noinline]] void Table::close_hole(Heap::SizeClass size_class, Sequence by) {
   damaged_ |= heap_.height(size_class) == 0;
   if (damaged_) return;
   ++compactions_;

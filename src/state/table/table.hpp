@@ -7,9 +7,9 @@
 #include "base/bytes.hpp"
 #include "base/clock.hpp"
 #include "base/types.hpp"
-#include "table/entry_check.hpp"
 #include "table/holes.hpp"
 #include "table/memory.hpp"
+#include "table/patcher.hpp"
 #include "table/scrubber.hpp"
 #include "table/view.hpp"
 
@@ -54,34 +54,17 @@ class Table {
   // Valid until the next change.
   std::optional<Entry> find(const Key& key) const;
 
-  // A guess(), and compactions() when it was made. One that is wrong or outdated costs a search, and nothing
-  // else.
-  struct Hint {
-    std::uint64_t offset;
-    std::uint64_t compactions;
-  };
-  // Three steps that hide find()'s two cache misses, when each is run over a batch of keys in turn.
-  // The last fetches the entry's key and `size` bytes of its value, for writing.
-  [[gnu::always_inline]] void prefetch_slot(std::uint64_t key_hash) const { view_.prefetch_slot(key_hash); }
-  [[gnu::always_inline]] std::uint64_t guess(std::uint64_t key_hash) const { return view_.guess(key_hash); }
-  void prefetch_entry(std::uint64_t guess, std::size_t key_size, std::size_t value_offset,
-                      std::size_t size) const;
-  // A cell that has left the heap keeps its old bytes, so guesses made before this number rose are not to be
-  // trusted.
+  // A cell that has left the heap keeps its old bytes, so a View::guess() made before this number rose is not
+  // to be trusted.
   std::uint64_t compactions() const { return compactions_; }
 
   // Changes by write `by`, which is above applied() unless the table is withdrawn. Readers see none of them
-  // before publish(by). False if it does not fit (in memory, or in the value) or meets damage, and then
-  // nothing has changed. The bytes passed must not lie in the table.
+  // before publish(by). False if it does not fit (in memory, or in the value), and then nothing has changed,
+  // or if it meets damage. The bytes passed must not lie in the table.
   [[nodiscard]] bool put(const Key& key, Bytes value, Sequence by);
-  [[nodiscard, gnu::always_inline]] bool patch(const Key& key, std::size_t offset, Bytes bytes, Sequence by,
-                                               Hint hint = {}) {
-    return patch(key, offset, bytes, by, hint, hash_);
-  }
-  // Threads may run this one at once, on different keys, while nothing else changes the table. Each sums its
-  // own `hash`, for add_to_hash() afterwards.
-  [[nodiscard]] bool patch(const Key& key, std::size_t offset, Bytes bytes, Sequence by, Hint hint,
-                           std::uint64_t& hash);
+  [[nodiscard]] bool patch(const Key& key, std::size_t offset, Bytes bytes, Sequence by);
+  // Makes patches faster. What it adds to the hash goes to add_to_hash(), before anyone asks for hash().
+  Patcher patcher() { return {memory_.data(), view_}; }
   void add_to_hash(std::uint64_t hash) { hash_ += hash; }
   // This and discard() do nothing once is_damaged(): check that before publishing them.
   void remove(const Key& key, Sequence by);
@@ -106,7 +89,7 @@ class Table {
   // Withdraws, and empties the table.
   void clear();
 
-  // For a Viewer, which reads as a Reader does, at a time that the caller gives.
+  // For prefetching, and for a Viewer, which reads as a Reader does, at a time that the caller gives.
   const View& view() const { return view_; }
 
   // For one other thread to run.
@@ -126,14 +109,9 @@ class Table {
   std::optional<std::uint64_t> scan(std::uint64_t cursor, std::size_t bytes, const Visitor& visit) const;
 
  private:
-  // The processor's own prefetcher takes over in a longer run.
-  static constexpr std::size_t kMostPrefetchedBytes = 640;
-
   void restore(Bytes saved);
   std::byte* at(std::uint64_t offset) const { return memory_.data() + offset; }
   void set_slot(std::uint64_t index, Slot slot) { poke(at(View::slot_offset(index)), slot.bits); }
-  // Out of line, and by value, so that patch() keeps its key in registers.
-  std::uint64_t offset_of(Space space, std::string_view key, std::uint64_t key_hash) const;
   void mark_stripe(std::uint64_t home, Sequence by);
   void write_value(std::byte* entry, const Key& key, Bytes value, Sequence by);
   std::uint64_t take_hole(Heap::SizeClass size_class, Sequence by);
@@ -169,37 +147,6 @@ class Table {
   if (!place) return std::nullopt;
   const std::byte* entry = at(place.offset);
   return Entry{{entry + place.shape.value_offset(), place.shape.value_size()}, load<Sequence>(entry)};
-}
-
-// A usual patch takes no branch here, since one that is mispredicted keeps the next key's miss from starting.
-[[gnu::always_inline]] inline void Table::prefetch_entry(std::uint64_t guess, std::size_t key_size,
-                                                         std::size_t value_offset, std::size_t size) const {
-  const std::uint64_t value = guess + kKeyOffset + round_up(key_size, kBlock);
-  view_.prefetch<true>(guess, value - guess);
-  if (size != 0) view_.prefetch<true>(value + value_offset, std::min(size, kMostPrefetchedBytes));
-}
-
-[[gnu::always_inline]] inline bool Table::patch(const Key& key, std::size_t offset, Bytes bytes, Sequence by,
-                                                Hint hint, std::uint64_t& hash) {
-  const bool is_hinted = hint.offset != 0 && hint.compactions == compactions_;
-  View::Place place{.offset = hint.offset};
-  if (!is_hinted || !view_.holds(place.offset, key, place.shape)) [[unlikely]] {
-    place.offset = offset_of(key.space, key.bytes, key.hash);
-    place.shape = Shape::at(at(place.offset));
-  }
-  const std::size_t value_size = place.shape.value_size();
-  if (!place || offset > value_size || bytes.size() > value_size - offset) [[unlikely]]
-    return false;
-
-  std::byte* entry = at(place.offset);
-  const std::uint64_t written = load<std::uint64_t>(entry) ^ by.value;
-  poke(entry, by.value);
-  fence<std::memory_order_release>();
-  const Shape shape = place.shape.flipped(
-      overwrite(entry + place.shape.value_offset() + offset, value_size - offset, bytes, written));
-  poke(entry + kShapeOffset, shape.bits);
-  hash += check_term(key.hash, std::uint64_t{shape.check()} - place.shape.check());
-  return true;
 }
 
 }  // namespace tidecast::table

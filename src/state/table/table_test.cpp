@@ -133,30 +133,66 @@ TEST(Table, HoldsItsLimitWithEveryClassPartlyUsed) {
   EXPECT_TRUE(table.verify());
 }
 
+// By the path that takes a guess.
+bool try_usual(Table& table, std::string_view key, std::uint32_t offset, Bytes bytes, Sequence by,
+               std::uint64_t guess) {
+  const auto sizes = [](auto size) { return static_cast<std::uint32_t>(size); };
+  Patcher patcher = table.patcher();
+  const bool is_done = patcher.try_usual(
+      {user(key).hash, guess, key.data(), bytes.data(), offset, sizes(bytes.size()), sizes(key.size())}, by);
+  table.add_to_hash(patcher.hash_change());
+  return is_done;
+}
+
 TEST(Table, APatchIsNotMisledByAGuess) {
   Table table(1 << 20);
-  const auto guess = [&](std::string_view key) {
-    return Table::Hint{table.guess(user(key).hash), table.compactions()};
-  };
-  for (const char* key : {"gone", "other", "moved"}) ASSERT_TRUE(table.put(user(key), to_bytes("old"), {1}));
-  ASSERT_TRUE(table.patch(user("gone"), 0, to_bytes("new"), {2}, guess("other")));
-  EXPECT_EQ(to_text(table.find(user("other")).value().value), "old");
+  const auto guess = [&](std::string_view key) { return table.view().guess(user(key).hash); };
+  const Bytes bytes = to_bytes("new bytes");
+  for (const char* key : {"account 1", "account 2"})
+    ASSERT_TRUE(table.put(user(key), to_bytes("old bytes"), {1}));
+  EXPECT_FALSE(try_usual(table, "account 1", 0, bytes, {2}, guess("account 2")));
+  EXPECT_FALSE(try_usual(table, "account 1", 0, bytes, {2}, 0));
+  EXPECT_FALSE(try_usual(table, "account 1", 1, bytes, {2}, guess("account 1")));
+  EXPECT_FALSE(try_usual(table, "account 1", 10, bytes, {2}, guess("account 1")));
 
-  const Table::Hint gone = guess("gone");
-  table.remove(user("gone"), {3});
-  EXPECT_FALSE(table.patch(user("gone"), 0, to_bytes("new"), {4}, gone));
-
-  // Filling the table with another class moves the last entry into the hole, and leaves its bytes behind.
-  const Table::Hint moved = guess("moved");
-  fill_to_limit(table, 200, {4});
-  ASSERT_EQ(guess("moved").offset, gone.offset);
-  ASSERT_TRUE(table.patch(user("moved"), 0, to_bytes("new"), {4}, moved));
-  EXPECT_EQ(to_text(table.find(user("moved")).value().value), "new");
+  const std::uint64_t gone = guess("account 1");
+  table.remove(user("account 1"), {3});
+  EXPECT_FALSE(try_usual(table, "account 1", 0, bytes, {4}, gone));
+  EXPECT_EQ(to_text(table.find(user("account 2")).value().value), "old bytes");
   EXPECT_TRUE(table.verify());
+}
 
-  const Table::Hint cleared = guess("other");
-  table.clear();
-  EXPECT_FALSE(table.patch(user("other"), 0, to_bytes("new"), {5}, cleared));
+TEST(Table, EveryByteOfAKeyCounts) {
+  for (std::size_t size = 1; size <= 8 * kUsualKeyWords + 9; ++size) {
+    const std::string key(size, 'k');
+    Table table(1 << 16);
+    ASSERT_TRUE(table.put(user(key), {}, {1}));
+    for (std::size_t at = 0; at < size; ++at) {
+      std::string other = key;
+      other[at] = 'j';
+      EXPECT_NE(user(other).hash, user(key).hash) << size << ' ' << at;
+      EXPECT_FALSE(table.find({Space::user, other, user(key).hash})) << size << ' ' << at;
+    }
+  }
+}
+
+TEST(Table, AUsualPatchGivesTheHashOfAnyOther) {
+  Random random(1);
+  Table usual(1 << 16), other(1 << 16);
+  const std::string_view key = "account 1";
+  const std::string value = random_text(random, 100);
+  for (Table* table : {&usual, &other}) ASSERT_TRUE(table->put(user(key), to_bytes(value), {1}));
+  Sequence by{1};
+  for (std::size_t size = 8; size <= kWindowBytes; ++size) {
+    for (std::uint32_t offset = 0; offset + size <= value.size(); ++offset) {
+      const std::string bytes = random_text(random, size);
+      by = by.next();
+      ASSERT_TRUE(try_usual(usual, key, offset, to_bytes(bytes), by, usual.view().guess(user(key).hash)));
+      ASSERT_TRUE(other.patch(user(key), offset, to_bytes(bytes), by));
+      ASSERT_EQ(usual.hash(), other.hash()) << size << ' ' << offset;
+    }
+  }
+  EXPECT_TRUE(usual.verify());
 }
 
 TEST(Table, APatchOfAnySizeAnywhereGivesTheHashOfAPut) {

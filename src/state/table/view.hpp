@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 
 #include "table/layout.hpp"
 
@@ -90,13 +91,18 @@ class View {
   }
 
   // The slot where locate() will most likely end, judged from the index alone.
+  // It may be one of the zeros after the index.
+  // One key in six is not in its home slot, so a group of slots is compared at once, with no branch.
   [[gnu::always_inline]] std::uint64_t probe(std::uint64_t key_hash) const {
-    constexpr int kMostProbes = 16;
-    std::uint64_t index = home(key_hash);
-    for (int probes = 0; probes < kMostProbes; ++probes, index = after(index))
-      if (const Slot candidate = slot(index); candidate.matches(key_hash) || candidate.empty()) [[likely]]
-        break;
-    return index;
+    const std::uint64_t index = home(key_hash);
+    const __m256i group = peek_group(at(slot_offset(index)));
+    const __m256i wanted =
+        _mm256_set1_epi64x(static_cast<std::int64_t>(key_hash << Slot::kHashShift >> Slot::kHashShift));
+    const __m256i ends = _mm256_cmpeq_epi64(_mm256_srli_epi64(group, Slot::kHashShift), wanted) |
+                         _mm256_cmpeq_epi64(group, _mm256_setzero_si256());
+    if (const unsigned found = _mm256_movemask_pd(_mm256_castsi256_pd(ends))) [[likely]]
+      return index + std::countr_zero(found);
+    return probe_further(key_hash, index);
   }
 
   // locate(), which first tries the slot that probe() gave at any earlier time.
@@ -117,14 +123,28 @@ class View {
   }
 
   [[gnu::always_inline]] void prefetch_slot(std::uint64_t key_hash) const {
-    __builtin_prefetch(at(slot_offset(home(key_hash))));
+    const std::byte* const group = at(slot_offset(home(key_hash)));
+    __builtin_prefetch(group);
+    __builtin_prefetch(group + (kGroupSlots - 1) * kSlotBytes);
   }
 
-  // `size` is at least 1.
+  // The start of a whole record, with no branch on its size. The processor's own prefetcher takes over in a
+  // longer run.
+  template <bool kForWriting = false>
+  [[gnu::always_inline]] void prefetch_record(std::uint64_t offset, std::size_t size) const {
+    constexpr std::size_t kSteps = 8;
+    const std::size_t last = std::min(size - 1, kSteps * kCacheLine);
+    const std::byte* line = at(offset);
+#pragma GCC unroll 8
+    for (std::size_t step = 0; step < kSteps; ++step, line += (last + kSteps - 1) / kSteps)
+      __builtin_prefetch(line, kForWriting);
+    __builtin_prefetch(at(offset + last), kForWriting);
+  }
+
   template <bool kForWriting = false>
   [[gnu::always_inline]] void prefetch(std::uint64_t offset, std::size_t size) const {
     __builtin_prefetch(at(offset), kForWriting);
-    for (std::size_t ahead = kCacheLine; ahead < size - 1; ahead += kCacheLine)
+    for (std::size_t ahead = kCacheLine; ahead + 1 < size; ahead += kCacheLine)
       __builtin_prefetch(at(offset + ahead), kForWriting);
     __builtin_prefetch(at(offset + size - 1), kForWriting);
   }
@@ -141,6 +161,13 @@ class View {
   }
 
  private:
+  [[gnu::always_inline]] std::uint64_t probe_further(std::uint64_t key_hash, std::uint64_t index) const {
+    constexpr int kMostProbes = 16;
+    for (int probes = 0; probes < kMostProbes; ++probes, index = after(index))
+      if (const Slot candidate = slot(index); candidate.empty() || candidate.matches(key_hash)) break;
+    return index;
+  }
+
   const std::byte* base_;
   std::uint64_t slots_;
   std::uint64_t last_entry_;

@@ -6,7 +6,17 @@ namespace {
 // What a larger record touches would leave the cache before it is used.
 constexpr std::size_t kMostPreparedBytes = 64 * 1024;
 
-constexpr std::size_t kStepsAhead = 4;
+// Makes the usual patches from `step` on, and returns the first step that is left.
+[[gnu::noinline]] Plan::Step* patch_run(table::Table& table, Plan::Step* step, const Plan::Step* end,
+                                        Sequence previous) {
+  table::Patcher patcher = table.patcher();
+  while (patcher.try_usual(*step, previous + step->write)) {
+    ++step;
+    if (step == end || step->action != Plan::Action::usual_patch) break;
+  }
+  table.add_to_hash(patcher.hash_change());
+  return step;
+}
 
 }  // namespace
 
@@ -15,17 +25,22 @@ Applier::Applier(table::Table& table) : table_(table) {}
 void Applier::prepare(const log::Record& record) {
   if (record.header.kind != log::RecordKind::writes || record.body.size() > kMostPreparedBytes) return;
   // Records that this one replaces were abandoned.
-  while (next_ != oldest_ &&
-         prepared_[(next_ - 1) % kMostPrepared].header().previous >= record.header.previous) {
-    --next_;
-  }
-  if (next_ == oldest_) oldest_ = next_ = 0;  // The first plans stay in the cache.
-  if (next_ - oldest_ == kMostPrepared) return;
+  while (!prepared_.empty() && prepared_.back().plan.header().previous >= record.header.previous)
+    spare_.splice(spare_.begin(), prepared_, std::prev(prepared_.end()));
+  if (!can_prepare()) return;
 
-  Plan& plan = prepared_[next_ % kMostPrepared];
-  if (!plan.make(record)) return;
-  ++next_;
-  for (std::size_t i = 0; i < plan.steps().size(); i += Plan::kWarmSteps) plan.warm(table_, i);
+  Prepared& next = spare_.empty() ? spare_.emplace_front() : spare_.front();
+  if (!next.plan.make(record)) return;
+  next.guessed.reset();
+  if (!prepared_.empty()) guess(prepared_.back());
+  prefetch_slots(table_.view(), next.plan.steps());
+  prepared_.splice(prepared_.end(), spare_, spare_.begin());
+}
+
+void Applier::guess(Prepared& prepared) {
+  if (prepared.guessed) return;
+  prepared.guessed = table_.compactions();
+  prefetch_entries(table_.view(), prepared.plan.steps());
 }
 
 bool Applier::apply(const log::Record& record) { return run(record, false); }
@@ -35,9 +50,12 @@ bool Applier::replay(const log::Record& record) { return run(record, true); }
 bool Applier::run(const log::Record& record, bool skip_misfits) {
   const log::RecordHeader& header = record.header;
   if (header.kind == log::RecordKind::writes) {
-    Plan* prepared = take_prepared(record);
-    if (!prepared && !unprepared_.make(record)) return false;
-    if (!follow(prepared ? *prepared : unprepared_, prepared != nullptr, skip_misfits)) return false;
+    if (Prepared* prepared = take_prepared(record)) {
+      guess(*prepared);
+      if (!follow(prepared->plan, prepared->plan.steps(), *prepared->guessed, skip_misfits)) return false;
+    } else if (!unprepared_.make(record) || !follow_unprepared(unprepared_, skip_misfits)) {
+      return false;
+    }
   } else if (header.kind == log::RecordKind::opening && header.count > 1) {
     table_.discard(header.first(), header.last() - 1);
     if (table_.is_damaged()) return false;
@@ -48,64 +66,66 @@ bool Applier::run(const log::Record& record, bool skip_misfits) {
 
 bool Applier::run(const log::Record& record, Plan& plan, bool skip_misfits) {
   if (record.header.kind != log::RecordKind::writes) return run(record, skip_misfits);
-  if (!follow(plan, false, skip_misfits)) return false;
+  if (!follow_unprepared(plan, skip_misfits)) return false;
   table_.publish(record.header.last());
   return true;
 }
 
-Plan* Applier::take_prepared(const log::Record& record) {
-  while (oldest_ != next_) {
-    Plan& plan = prepared_[oldest_ % kMostPrepared];
-    if (plan.header().previous > record.header.previous) break;
-    ++oldest_;
-    if (plan.is_for(record)) return &plan;
+Applier::Prepared* Applier::take_prepared(const log::Record& record) {
+  while (!prepared_.empty() && prepared_.front().plan.header().previous <= record.header.previous) {
+    spare_.splice(spare_.begin(), prepared_, prepared_.begin());
+    if (spare_.front().plan.is_for(record)) return &spare_.front();
   }
   return nullptr;
 }
 
-// All but patches.
-[[gnu::noinline]] bool Applier::perform(const Plan& plan, const Plan::Step& step, bool skip_misfits) {
+bool Applier::follow_unprepared(Plan& plan, bool skip_misfits) {
+  for (std::span rest = plan.steps(); !rest.empty();) {
+    const std::span burst = rest.first(std::min(kPrefetchBurst, rest.size()));
+    rest = rest.subspan(burst.size());
+    prefetch_slots(table_.view(), burst);
+    prefetch_entries(table_.view(), burst);
+    if (!follow(plan, burst, table_.compactions(), skip_misfits)) return false;
+  }
+  return true;
+}
+
+bool Applier::follow(const Plan& plan, std::span<Plan::Step> steps, std::uint64_t guessed,
+                     bool skip_misfits) {
+  const Plan::Step* const end = steps.data() + steps.size();
+  for (Plan::Step* step = steps.data(); step != end;) {
+    if (step->action == Plan::Action::usual_patch) {
+      const bool is_outdated = guessed != table_.compactions();
+      if (is_outdated) step->guess = table_.view().guess(step->hash);
+      Plan::Step* const left = patch_run(table_, step, is_outdated ? step + 1 : end, plan.header().previous);
+      if (std::exchange(step, left) != left) continue;
+    }
+    if (!perform(plan, *step++, skip_misfits)) return false;
+  }
+  return true;
+}
+
+bool Applier::perform(const Plan& plan, const Plan::Step& step, bool skip_misfits) {
   const Sequence by = plan.header().previous + step.write;
-  const table::Key key(table::Space::user, step.key_text(), step.hash);
+  const table::Key key = step.user_key();
   switch (step.action) {
     case Plan::Action::put: return table_.put(key, {step.bytes, step.size}, by);
+    case Plan::Action::patch:
+    case Plan::Action::usual_patch:
+      return table_.patch(key, step.offset, {step.bytes, step.size}, by) || skip_misfits;
     case Plan::Action::remove: table_.remove(key, by); return !table_.is_damaged();
     case Plan::Action::forget:
       OnceRecord(client_id(key.bytes)).forget(table_, step.offset, by);
       return !table_.is_damaged();
     case Plan::Action::claim:
       return OnceRecord(client_id(key.bytes)).claim(table_, key.bytes, load<Predecessor>(step.bytes), by);
-    case Plan::Action::patch:
+    case Plan::Action::publish: table_.publish(by); return true;
     case Plan::Action::add_receipts: break;
   }
   const Plan::ReceiptRun& run = plan.run(step);
-  const auto added = OnceRecord(run.client)
-                         .add(table_, key.bytes, run.first_request, plan.receipts(run),
-                              plan.header().previous + run.last_write);
+  const auto added =
+      OnceRecord(run.client).add(table_, key.bytes, run.first_request, plan.receipts(run), run.last_write);
   return added == OnceRecord::Added::yes || (added == OnceRecord::Added::entry_missing && skip_misfits);
-}
-
-bool Applier::follow(Plan& plan, bool is_warm, bool skip_misfits) {
-  const std::span<const Plan::Step> steps = plan.steps();
-  for (std::size_t first = 0; first < steps.size(); first += Plan::kWarmSteps) {
-    const std::span burst = steps.subspan(first, std::min(Plan::kWarmSteps, steps.size() - first));
-    if (!is_warm) plan.warm(table_, first);
-    for (const Plan::Step& step : burst) {
-      // Other work has pushed the entries out of the nearest cache since they were fetched.
-      const Plan::Step& soon = *std::min(&step + kStepsAhead, &steps.back());
-      table_.prefetch_entry(soon.guess, soon.key_size, soon.offset, 1);
-      if (step.action == Plan::Action::patch) [[likely]] {
-        const table::Key key(table::Space::user, step.key_text(), step.hash);
-        const bool fits = table_.patch(key, step.offset, {step.bytes, step.size},
-                                       plan.header().previous + step.write, plan.hint(step));
-        if (!fits && !skip_misfits) return false;
-      } else if (!perform(plan, step, skip_misfits)) {
-        return false;
-      }
-      if (step.then_publish) table_.publish(plan.header().previous + step.write);
-    }
-  }
-  return true;
 }
 
 }  // namespace tidecast::writes

@@ -1,6 +1,7 @@
 #pragma once
 
-#include <array>
+#include <list>
+#include <optional>
 
 #include "log/record.hpp"
 #include "table/table.hpp"
@@ -14,8 +15,10 @@ class Applier {
   explicit Applier(table::Table& table);
 
   // Optional: warms the cache for a record that will be applied soon. Changes nothing.
-  // Several may be prepared, in order. Any of them may be abandoned.
+  // Several may be prepared, in order, and any of them may be abandoned. A record's slots are fetched at once
+  // and its entries during the next call, so that neither call waits for memory.
   void prepare(const log::Record& record);
+  bool can_prepare() const { return prepared_.size() < kMostPrepared; }
 
   // Applies a record of any kind, and publishes its last number. False if a change is malformed or does not
   // fit, which means that the table is damaged.
@@ -29,18 +32,24 @@ class Applier {
   [[nodiscard]] bool run(const log::Record& record, Plan& plan, bool skip_misfits);
 
  private:
-  static constexpr std::size_t kMostPrepared = 16;
+  static constexpr std::size_t kMostPrepared = 64;
 
+  struct Prepared {
+    Plan plan;
+    std::optional<std::uint64_t> guessed;  // The table's compactions() when its entries were prefetched.
+  };
+
+  void guess(Prepared& prepared);
   bool run(const log::Record& record, bool skip_misfits);
-  Plan* take_prepared(const log::Record& record);
-  bool follow(Plan& plan, bool is_warm, bool skip_misfits);
+  Prepared* take_prepared(const log::Record& record);
+  bool follow_unprepared(Plan& plan, bool skip_misfits);
+  bool follow(const Plan& plan, std::span<Plan::Step> steps, std::uint64_t guessed, bool skip_misfits);
   bool perform(const Plan& plan, const Plan::Step& step, bool skip_misfits);
 
   table::Table& table_;
   Plan unprepared_;
-  std::array<Plan, kMostPrepared> prepared_;  // A queue of [oldest_, next_), in the records' order.
-  std::size_t oldest_ = 0;
-  std::size_t next_ = 0;
+  std::list<Prepared> prepared_;  // In the records' order.
+  std::list<Prepared> spare_;     // The one last used, which is still in the cache, comes first.
 };
 
 }  // namespace tidecast::writes

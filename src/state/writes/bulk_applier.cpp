@@ -77,27 +77,30 @@ void BulkApplier::decode(std::size_t record) {
 
 void BulkApplier::share_out(Plan& plan, Worker& from) {
   plan.drop_steps([&](const Plan::Step& step) {
-    if (step.action != Plan::Action::patch ||
+    if ((step.action != Plan::Action::patch && step.action != Plan::Action::usual_patch) ||
         is_moved_[step.hash % kMovedKeySlots].load(std::memory_order_relaxed))
       return false;
     const std::size_t owner = (step.hash >> 32) * workers_.size() >> 32;
-    from.patches[owner].push_back({step, step.key, step.bytes, plan.header().previous + step.write});
+    from.patches[owner].push_back(
+        {step, step.action == Plan::Action::usual_patch, plan.header().previous + step.write});
     return true;
   });
 }
 
 void BulkApplier::patch(std::span<Patch> patches, Worker& worker) {
-  for (std::size_t first = 0; first < patches.size(); first += Plan::kWarmSteps) {
-    const std::span burst = patches.subspan(first, std::min(Plan::kWarmSteps, patches.size() - first));
+  table::Patcher patcher = table_.patcher();
+  for (std::size_t first = 0; first < patches.size(); first += kPrefetchBurst) {
+    const std::span burst = patches.subspan(first, std::min(kPrefetchBurst, patches.size() - first));
     for (const Patch& patch : burst) __builtin_prefetch(patch.key);
-    prefetch(table_, burst);
+    prefetch_slots(table_.view(), burst);
+    prefetch_entries(table_.view(), burst);
     for (const Patch& patch : burst) {
-      const table::Key key(table::Space::user, {patch.key, patch.key_size}, patch.hash);
-      const bool fits = table_.patch(key, patch.offset, {patch.bytes, patch.size}, patch.by,
-                                     {patch.guess, table_.compactions()}, worker.hash_change);
+      const bool fits = (patch.is_usual && patcher.try_usual(patch, patch.by)) ||
+                        patcher.patch(patch.user_key(), patch.offset, {patch.bytes, patch.size}, patch.by);
       if (!fits && !skip_misfits_) has_failed_ = true;
     }
   }
+  worker.hash_change += patcher.hash_change();
 }
 
 }  // namespace tidecast::writes

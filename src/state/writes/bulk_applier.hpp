@@ -27,9 +27,8 @@ class BulkApplier {
   [[nodiscard]] bool run(Bytes records, log::Point& point, bool skip_misfits);
 
  private:
-  struct Patch : Touch {
-    const char* key;
-    const std::byte* bytes;
+  struct Patch : table::Touch {
+    bool is_usual;
     Sequence by;
   };
   struct alignas(kCacheLine) Worker {

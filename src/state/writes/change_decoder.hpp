@@ -1,6 +1,9 @@
-// The one parser of changes. A template, so that the applier's handler is inlined into it.
+// The one parser of changes. Its handlers are template arguments, so that the applier's is inlined.
 #pragma once
 
+#include <utility>
+
+#include "table/entry_check.hpp"
 #include "writes/change_format.hpp"
 #include "writes/changes.hpp"
 #include "writes/once_record.hpp"
@@ -35,23 +38,23 @@ class ItemReader {
     return to_text(bytes(format::kKeySize.get(word)));
   }
 
-  // `change` holds the change before, if `follows_key` says that its key may be used again.
-  [[gnu::always_inline]] void change(std::uint32_t word, bool follows_key, Change& change) {
+  // `key_before` has no data unless it may be used again.
+  [[gnu::always_inline]] Change change(std::uint32_t word, std::string_view key_before) {
     using namespace format;
     const auto item = static_cast<Item>(kItem.get(word));
+    Change change;
     std::uint32_t length = 0;
-    if (item == Item::short_patch) [[likely]] {
+    if (item == Item::short_patch) {
       const bool same_key = kShortKeySize.get(word) == kShortKeySize.most();
-      check(follows_key || !same_key);
-      if (!same_key) change.key = to_text(bytes(kShortKeySize.get(word)));
-      change.kind = ChangeKind::patch;
-      change.offset = kShortOffset.get(word);
+      check(key_before.data() || !same_key);
+      change = {.kind = ChangeKind::patch,
+                .offset = kShortOffset.get(word),
+                .key = same_key ? key_before : to_text(bytes(kShortKeySize.get(word)))};
       length = kShortLength.get(word);
     } else if (item == Item::patch) {
       const bool same_key = kKeySize.get(word) == kKeySize.most();
-      check(follows_key || !same_key);
-      if (!same_key) change.key = key(word);
-      change.kind = ChangeKind::patch;
+      check(key_before.data() || !same_key);
+      change = {.kind = ChangeKind::patch, .key = same_key ? key_before : key(word)};
       change.offset = number<std::uint32_t>();
       length = number<std::uint32_t>();
       check(std::uint64_t{change.offset} + length <= kMaxValueBytes);
@@ -69,6 +72,7 @@ class ItemReader {
       check(change.offset <= OnceRecord::kMostPages);
     }
     change.bytes = bytes(length);
+    return change;
   }
 
   // `once` holds the one before, or request 0.
@@ -94,42 +98,110 @@ class ItemReader {
   bool ok_ = true;
 };
 
-// Calls handler.on_change(Change), on_once(Once) and on_write_end(offset in the body), in the body's order.
-// False, after some of those calls, unless the body is exactly `count` well-formed writes.
-template <class Handler>
-[[nodiscard]] bool decode_changes(Bytes body, std::uint64_t count, Handler& handler) {
-  using format::Item;
-  ItemReader reader(body);
-  Change change;
-  Once once;
-  for (; count != 0; --count) {
-    bool follows_key = false;
-    for (bool ended = false; !ended;) {
-      const auto word = reader.number<std::uint32_t>();
-      const auto item = static_cast<Item>(format::kItem.get(word));
-      ended = format::kEndsWrite.get(word);
-      if (item == Item::nothing) {
-        const std::string_view user = reader.key(word);
-        const std::uint32_t expected =
-            format::kKeySize.with(user.size()) | format::kEndsWrite.with(ended || user.empty());
-        if (!reader.ok() || word != expected) return false;
-        if constexpr (requires { handler.on_user(user); }) {
-          if (!user.empty()) handler.on_user(user);
-        }
-      } else if (item < Item::once) {
-        reader.change(word, follows_key, change);
-        if (!reader.ok()) return false;
-        follows_key = !change.names_client();
-        handler.on_change(change);
+// Goes through a body, calling a handler for each item. The handler counts the writes.
+class ChangeDecoder {
+ public:
+  explicit ChangeDecoder(Bytes body) : body_(body) {}
+
+  std::size_t position() const { return position_; }
+  bool is_done() const { return position_ == body_.size() && is_between_writes_; }
+
+  // Calls handler.on_change(Change), on_once(Once) or on_user(name), and then perhaps on_write_end(position).
+  // False if the item is malformed, or missing.
+  template <class Handler>
+  [[nodiscard, gnu::always_inline]] bool take_item(Handler& handler) {
+    using namespace format;
+    ItemReader reader(body_.subspan(position_));
+    const auto word = reader.number<std::uint32_t>();
+    const auto item = static_cast<Item>(kItem.get(word));
+    if (item >= Item::once) {
+      reader.once(word, once_);
+      if (reader.ok()) handler.on_once(once_);
+    } else if (item == Item::nothing) {
+      const std::string_view user = reader.key(word);
+      reader.check(word ==
+                   (kKeySize.with(user.size()) | kEndsWrite.with(kEndsWrite.get(word) || user.empty())));
+      if (reader.ok() && !user.empty()) handler.on_user(user);
+    } else {
+      const Change change = reader.change(word, key_);
+      key_ = change.names_client() ? std::string_view() : change.key;
+      if (reader.ok()) handler.on_change(change);
+    }
+    if (!reader.ok()) return false;
+    position_ = body_.size() - reader.left();
+    is_between_writes_ = kEndsWrite.get(word);
+    if (is_between_writes_) {
+      key_ = {};
+      handler.on_write_end(position_);
+    }
+    return true;
+  }
+
+  // The same in far fewer instructions, for a run of the commonest items that lies before `limit`. It calls
+  // handler.on_usual_change(Change, ends_write), and on_next_once(body_hash) at most `onces` times. It
+  // stops before any other item.
+  template <class Handler>
+  [[gnu::always_inline]] void take_usual(std::size_t limit, std::size_t onces, Handler& handler) {
+    using namespace format;
+    const std::byte* at = body_.data() + position_;
+    const std::byte* last = nullptr;
+    onces = std::min(onces, UINT64_MAX - once_.request);
+    const std::uint64_t last_request = once_.request + onces;
+    for (std::ptrdiff_t left = std::min(limit, body_.size()) - position_; (left -= kWordBytes) >= 0;) {
+      const auto word = load<std::uint32_t>(at);
+      const std::byte* const key = at + kWordBytes;
+      const auto fits = [&](std::size_t bytes) { return (left -= static_cast<std::ptrdiff_t>(bytes)) >= 0; };
+      if (is(Item::short_patch, word)) [[likely]] {
+        const std::size_t key_size = kShortKeySize.get(word), length = kShortLength.get(word);
+        if (!table::is_usual_key(key_size) || !table::is_usual_patch(length) || !fits(key_size + length))
+            [[unlikely]]
+          break;
+        handler.on_usual_change(
+            {ChangeKind::patch, kShortOffset.get(word), to_text({key, key_size}), {key + key_size, length}},
+            kEndsWrite.get(word));
+        last = std::exchange(at, key + key_size + length);
+      } else if (is(Item::next_once, word)) {
+        if (!kEndsWrite.get(word) || onces == 0) break;
+        --onces;
+        handler.on_next_once(kBodyHash.get(word));
+        last = std::exchange(at, key);
       } else {
-        reader.once(word, once);
-        if (!reader.ok()) return false;
-        handler.on_once(once);
+        // Puts and removals alternate at random, so one path takes both.
+        const std::size_t key_size = kKeySize.get(word);
+        const std::uint32_t is_put = is(Item::put, word);
+        if ((is_put | is(Item::remove, word)) == 0 || !table::is_usual_key(key_size) ||
+            !fits(key_size + 4 * is_put))
+          break;
+        const std::byte* const value = key + key_size + 4 * is_put;
+        const std::size_t length = load<std::uint32_t>(value - 4) & -is_put;
+        if (length > kMaxValueBytes || !fits(length)) break;
+        handler.on_usual_change(
+            {is_put ? ChangeKind::put : ChangeKind::remove, 0, to_text({key, key_size}), {value, length}},
+            kEndsWrite.get(word));
+        last = std::exchange(at, value + length);
       }
     }
-    handler.on_write_end(body.size() - reader.left());
+    if (!last) return;
+    const auto word = load<std::uint32_t>(last);
+    const std::size_t key_size = (is(Item::short_patch, word) ? kShortKeySize : kKeySize).get(word);
+    position_ = at - body_.data();
+    is_between_writes_ = kEndsWrite.get(word);
+    key_ = is_between_writes_ ? std::string_view() : to_text({last + kWordBytes, key_size});
+    once_.request = last_request - onces;
   }
-  return reader.left() == 0;
-}
+
+ private:
+  static constexpr std::ptrdiff_t kWordBytes = 4;
+
+  static bool is(format::Item item, std::uint32_t word) {
+    return (word & format::kItem.with(format::kItem.most())) == format::kItem.with(item);
+  }
+
+  Bytes body_;
+  std::size_t position_ = 0;
+  bool is_between_writes_ = true;
+  std::string_view key_;  // Of the change before, in this write.
+  Once once_;
+};
 
 }  // namespace tidecast::writes

@@ -11,6 +11,7 @@ class Gatherer {
   using Visit = std::function<void(const Write&, std::size_t end)>;
   Gatherer(Sequence first, Visit visit) : write_{.sequence = first}, visit_(std::move(visit)) {}
 
+  Sequence next() const { return write_.sequence; }
   void on_change(const Change& change) { changes_.push_back(change); }
   void on_user(std::string_view user) { write_.user = user; }
   void on_once(const Once& once) { write_.once = once; }
@@ -30,7 +31,10 @@ class Gatherer {
 // Also gives the offset in the body at which each write ends.
 void gather(const log::Record& record, Gatherer::Visit visit) {
   Gatherer gatherer(record.header.first(), std::move(visit));
-  if (!decode_changes(record.body, record.header.count, gatherer)) {
+  ChangeDecoder decoder(record.body);
+  while (gatherer.next() - record.header.first() < record.header.count && decoder.take_item(gatherer))
+    continue;
+  if (gatherer.next() - record.header.first() != record.header.count || !decoder.is_done()) {
     fail("malformed changes in the log record after write {}", record.header.previous.value);
   }
 }

@@ -51,7 +51,11 @@ class OnceRecord {
   // For a record whose last request is `last`.
   static std::uint32_t pages(std::uint64_t last);
   static std::uint64_t cost(std::string_view name, const NameState& state);
-  static bool starts_page(std::uint64_t request) { return (request - 1) % kPageReceipts == 0; }
+  static bool starts_page(std::uint64_t request) { return left_in_page(request) == kPageReceipts; }
+  // With this request's own receipt.
+  static std::uint32_t left_in_page(std::uint64_t request) {
+    return kPageReceipts - (request - 1) % kPageReceipts;
+  }
 
   NameState state(TableReader& table) const;
   // `request` is within the window.

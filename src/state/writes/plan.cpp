@@ -6,100 +6,158 @@ namespace tidecast::writes {
 namespace {
 
 // A reader that meets a changed key waits for the next publish, but each publish takes a cache line away from
-// every reader. Work is counted in bytes copied; this is about a microsecond of it.
-constexpr std::size_t kWorkPerPublish = 8192;
-constexpr std::size_t kWorkPerStep = 160;
+// every reader. This much of a body takes a few microseconds to apply.
+constexpr std::size_t kBytesPerPublish = 4096;
+
+// A word, and the shortest usual key.
+constexpr std::size_t kLeastUsualBytes = 4 + 8;
+
+constexpr Plan::Action action_of(ChangeKind kind) { return static_cast<Plan::Action>(kind); }
+static_assert(action_of(ChangeKind::put) == Plan::Action::put &&
+              action_of(ChangeKind::patch) == Plan::Action::patch &&
+              action_of(ChangeKind::remove) == Plan::Action::remove &&
+              action_of(ChangeKind::forget) == Plan::Action::forget &&
+              action_of(ChangeKind::claim) == Plan::Action::claim);
+
+// Where the next step and the next receipt go. It is all that the usual items need, and stays in registers.
+struct Cursor {
+  Plan::Step* step;
+  Receipt* receipt;
+  std::uint32_t write = 1;
+  Sequence previous;
+
+  [[gnu::always_inline]] Plan::Step& add(Plan::Action action, std::string_view key, std::uint64_t hash,
+                                         std::uint32_t offset, Bytes bytes) {
+    step->hash = hash;
+    step->key = key.data();
+    step->bytes = bytes.data();
+    step->offset = offset;
+    step->size = bytes.size();
+    step->key_size = key.size();
+    step->write = write;
+    step->action = action;
+    return *step++;
+  }
+  [[gnu::always_inline]] void on_usual_change(const Change& change, std::uint32_t ends_write) {
+    const auto action = change.kind == ChangeKind::patch ? Plan::Action::usual_patch : action_of(change.kind);
+    add(action, change.key, table::hash_key(table::Space::user, change.key), change.offset, change.bytes);
+    write += ends_write;
+  }
+  [[gnu::always_inline]] void on_next_once(std::uint32_t body_hash) {
+    *receipt++ = Receipt({.body_hash = body_hash}, previous + write++);
+  }
+};
+
+[[gnu::noinline]] void take_usual(ChangeDecoder& decoder, std::size_t limit, std::size_t onces,
+                                  Cursor& cursor) {
+  Cursor local = cursor;
+  decoder.take_usual(limit, onces, local);
+  cursor = local;
+}
+
+// Makes room for `more` after `next`, which points into `all`.
+template <class T>
+void make_room(std::vector<T>& all, T*& next, std::size_t more) {
+  const std::size_t used = next - all.data();
+  if (used + more <= all.size()) [[likely]]
+    return;
+  all.resize(2 * used + more);
+  next = all.data() + used;
+}
 
 }  // namespace
 
 class Plan::Builder {
  public:
-  explicit Builder(Plan& plan) : plan_(plan) {}
+  explicit Builder(Plan& plan)
+      : plan_(plan),
+        decoder_(plan.record_.body),
+        next_{.step = plan.steps_.data(),
+              .receipt = plan.receipts_.data(),
+              .previous = plan.header().previous} {}
 
-  [[gnu::always_inline]] void on_change(const Change& change) {
+  bool build() {
+    bool is_sound = true;
+    while (is_sound && !decoder_.is_done()) {
+      const std::size_t usual_bytes =
+          std::min(publish_at_, plan_.record_.body.size()) - std::min(publish_at_, decoder_.position());
+      make_room(plan_.steps_, next_.step, usual_bytes / kLeastUsualBytes + 2);
+      if (usual_bytes != 0) take_usual_items();
+      is_sound = decoder_.is_done() || decoder_.take_item(*this);
+    }
+    plan_.step_count_ = next_.step - plan_.steps_.data();
+    return is_sound && next_.write - 1 == plan_.header().count;
+  }
+
+  void on_change(const Change& change) {
     if (change.names_client()) [[unlikely]] {
-      Step& step = add(change.kind == ChangeKind::forget ? Action::forget : Action::claim, change.key);
-      step.offset = change.offset;
-      step.bytes = change.bytes.data();
-      work_ += change.offset * kWorkPerStep;
-      run_is_open_ = false;
+      next_.add(action_of(change.kind), change.key, 0, change.offset, change.bytes);
+      publish_at_ = 0;  // A few bytes may stand for many removals.
+      run_room_ = 0;
       return;
     }
-    static_assert(Action::put == Action{static_cast<std::uint8_t>(ChangeKind::put)} &&
-                  Action::patch == Action{static_cast<std::uint8_t>(ChangeKind::patch)} &&
-                  Action::remove == Action{static_cast<std::uint8_t>(ChangeKind::remove)});
-    Step& step = add(static_cast<Action>(change.kind), change.key);
-    step.hash = table::Key(table::Space::user, change.key).hash;
-    step.bytes = change.bytes.data();
-    step.size = change.bytes.size();
-    step.offset = change.offset;
-    work_ += change.bytes.size();
-  }
-
-  [[gnu::always_inline]] void on_once(const Once& once) {
-    if (!extends_run(once)) open_run(once);
-    ReceiptRun& run = plan_.runs_.back();
-    ++run.count;
-    run.last_write = write_;
-    plan_.receipts_.emplace_back(once, plan_.header().previous + write_);
-  }
-
-  void on_write_end(std::size_t /*end*/) {
-    // The step carries the number to publish, so a write without steps leaves it to the next.
-    if (work_ >= kWorkPerPublish && plan_.steps_.back().write == write_) {
-      plan_.steps_.back().then_publish = true;
-      work_ = 0;
-      run_is_open_ = false;  // Its step would otherwise show writes that come after this publish.
-    }
-    ++write_;
-  }
-
- private:
-  [[gnu::always_inline]] Step& add(Action action, std::string_view key) {
-    work_ += kWorkPerStep;
-    Step& step = plan_.steps_.emplace_back();
-    step.key = key.data();
-    step.write = write_;
-    step.key_size = key.size();
-    step.action = action;
-    return step;
+    const bool is_usual = change.kind == ChangeKind::patch && table::is_usual_key(change.key.size()) &&
+                          table::is_usual_patch(change.bytes.size());
+    next_.add(is_usual ? Action::usual_patch : action_of(change.kind), change.key,
+              table::hash_key(table::Space::user, change.key), change.offset, change.bytes);
   }
 
   // A name that was not sent again is at the same address, and then the request is the next.
-  bool extends_run(const Once& once) const {
-    return run_is_open_ && once.client.data() == run_client_ && !OnceRecord::starts_page(once.request);
+  void on_once(const Once& once) {
+    if (run_room_ == 0 || once.client.data() != run_client_) open_run(once);
+    *next_.receipt++ = Receipt(once, next_.previous + next_.write);
+    extend_run(1, next_.previous + next_.write);
+  }
+
+  void on_user(std::string_view /*user*/) {}
+
+  void on_write_end(std::size_t position) {
+    if (position >= publish_at_ && !decoder_.is_done()) [[unlikely]] {
+      next_.add(Action::publish, {}, 0, 0, {});
+      publish_at_ = position + kBytesPerPublish;
+      run_room_ = 0;  // Its step would otherwise show writes that come after this publish.
+    }
+    ++next_.write;
+  }
+
+ private:
+  void take_usual_items() {
+    const Receipt* const first = next_.receipt;
+    take_usual(decoder_, publish_at_, run_room_, next_);
+    if (next_.receipt != first) extend_run(next_.receipt - first, {next_.receipt[-1].outcome().number});
   }
 
   void open_run(const Once& once) {
     const ClientId client = client_id(once.client);
-    Step& step = add(Action::add_receipts, once.client);
-    std::tie(step.hash, step.offset) = OnceRecord(client).place(once.request);
-    step.run = plan_.runs_.size();
+    const auto [hash, offset] = OnceRecord(client).place(once.request);
+    Step& step = next_.add(Action::add_receipts, once.client, hash, offset, {});
     step.size = 8 * sizeof(Receipt);  // A guess, for prefetching.
-    plan_.runs_.push_back({client, once.request, static_cast<std::uint32_t>(plan_.receipts_.size()), 0, 0});
+    step.run = plan_.runs_.size();
     run_client_ = once.client.data();
-    run_is_open_ = true;
+    run_room_ = OnceRecord::left_in_page(once.request);
+    make_room(plan_.receipts_, next_.receipt, run_room_);
+    plan_.runs_.push_back(
+        {client, once.request, static_cast<std::uint32_t>(next_.receipt - plan_.receipts_.data())});
+  }
+
+  void extend_run(std::size_t receipts, Sequence last_write) {
+    plan_.runs_.back().count += receipts;
+    plan_.runs_.back().last_write = last_write;
+    run_room_ -= receipts;
   }
 
   Plan& plan_;
-  std::uint32_t write_ = 1;
-  std::size_t work_ = 0;  // Since the last publish.
-  bool run_is_open_ = false;
+  ChangeDecoder decoder_;
+  Cursor next_;
+  std::size_t publish_at_ = kBytesPerPublish;  // The first write to end from here on is published.
+  std::size_t run_room_ = 0;                   // The receipts that the last run may still take.
   const char* run_client_ = nullptr;
 };
 
 [[gnu::flatten]] bool Plan::make(const log::Record& record) {
   record_ = record;
-  steps_.clear();
   runs_.clear();
-  receipts_.clear();
-  Builder builder(*this);
-  return decode_changes(record.body, record.header.count, builder);
-}
-
-void Plan::warm(const table::Table& table, std::size_t first) {
-  if (first == 0) compactions_ = table.compactions();
-  prefetch(table, std::span(steps_).subspan(first, std::min(kWarmSteps, steps_.size() - first)));
+  return Builder(*this).build();
 }
 
 bool Plan::is_for(const log::Record& record) const {

@@ -1,35 +1,41 @@
+// Hides the two cache misses of each change, when these two steps are run over a batch of them in turn.
+//
+// Short loops, not one: a prefetch holds up the processor until its address is translated, and only those
+// issued close together overlap that wait. So each entry's page is first reached by a single prefetch.
 #pragma once
 
 #include <span>
 
-#include "table/table.hpp"
+#include "table/patcher.hpp"
 
 namespace tidecast::writes {
 
-// Where a change or a clause will touch the table.
-struct Touch {
-  std::uint64_t hash;
-  std::uint64_t guess;  // Of its entry. Set by prefetch().
-  std::uint32_t offset;
-  std::uint32_t size;
-  std::uint16_t key_size;
-};
+// Changes whose entries fit in the nearest cache together.
+constexpr std::size_t kPrefetchBurst = 128;
 
-template <std::derived_from<Touch> T>
-void prefetch_first_lines(const table::Table& table, std::span<T> touches) {
-  const std::byte* const base = table.view().at(0);
-  for (const Touch& touch : touches) __builtin_prefetch(base + touch.guess, 1);
+// GCC drops the calls of a function that only prefetches, unless it is inlined.
+template <std::derived_from<table::Touch> T>
+[[gnu::always_inline]] inline void prefetch_slots(const table::View table, std::span<T> touches) {
+  for (const table::Touch& touch : touches) table.prefetch_slot(touch.hash);
 }
 
-// Short loops, not one: a prefetch holds up the processor until its address is translated, and only those
-// issued close together overlap that wait. So each entry's page is first reached by a single prefetch.
-template <std::derived_from<Touch> T>
-void prefetch(const table::Table& table, std::span<T> touches) {
-  for (const Touch& touch : touches) table.prefetch_slot(touch.hash);
-  for (Touch& touch : touches) touch.guess = table.guess(touch.hash);
-  prefetch_first_lines(table, touches);
-  for (const Touch& touch : touches)
-    table.prefetch_entry(touch.guess, touch.key_size, touch.offset, touch.size);
+// Also makes the guesses.
+template <std::derived_from<table::Touch> T>
+void prefetch_entries(const table::View table, std::span<T> touches) {
+  for (table::Touch& touch : touches) touch.guess = table.guess(touch.hash);
+#pragma GCC unroll 4
+  for (const table::Touch& touch : touches) __builtin_prefetch(table.at(touch.guess), 1);
+  for (const table::Touch& touch : touches) {
+    const std::uint64_t key_end = touch.guess + table::kKeyOffset + round_up(touch.key_size, table::kBlock);
+    __builtin_prefetch(table.at(key_end - 1), 1);
+    if (touch.size > kCacheLine) [[unlikely]] {
+      // With no entry, the guess is the table's header, which readers need.
+      table.prefetch_record<true>(key_end + touch.offset, touch.guess != 0 ? touch.size : 1);
+    } else {
+      __builtin_prefetch(table.at(key_end + touch.offset), 1);
+      __builtin_prefetch(table.at(key_end + touch.offset + touch.size - 1), 1);
+    }
+  }
 }
 
 }  // namespace tidecast::writes

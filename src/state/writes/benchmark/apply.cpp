@@ -1,5 +1,6 @@
-// Times what a replica spends on a change, on one core: apply_benchmark [WORKLOAD|all [KEYS [TABLES]]]
-// With several tables, each record goes to all of them in turn, as when replicas share a core.
+// Times what a replica spends on a change, on one core: apply_benchmark [WORKLOAD|all [KEYS [TABLES
+// [CHANGES]]]] With several tables, each record goes to all of them in turn, as when replicas share a core.
+// CHANGES is the size of a record.
 #include <fmt/format.h>
 
 #include <cmath>
@@ -14,8 +15,10 @@
 namespace tidecast::writes {
 namespace {
 
-constexpr std::size_t kChanges = 3'000'000;
-constexpr std::size_t kRecordChanges = 64;
+constexpr std::size_t kChanges = 2'000'000;
+// Records that are prepared and not yet applied, as on a node.
+constexpr std::size_t kMostPending = 4;
+constexpr std::size_t kMostPendingBytes = 32 * 1024;
 constexpr std::size_t kMostValueBytes = 600;
 constexpr std::uint64_t kScatter = 2654435761;
 
@@ -122,17 +125,18 @@ struct Replica {
 
   table::Table table;
   Applier applier{table};
-  std::array<Buffer, 2> staged;
-  log::Record next;
+  std::array<Buffer, kMostPending + 1> staged;
+  std::array<log::Record, kMostPending + 1> records;
 };
 
-std::vector<log::Record> make_records(const Workload& workload, Source& source, ChangeEncoder& log) {
+std::vector<log::Record> make_records(const Workload& workload, Source& source, ChangeEncoder& log,
+                                      std::size_t record_changes) {
   std::vector<log::Record> records;
   for (Sequence previous; source.changes() < kChanges; previous = records.back().header.last()) {
     const std::byte* const start = log.end();
     std::uint64_t count = 0;
     source.start_record();
-    for (const std::size_t end = source.changes() + kRecordChanges; source.changes() < end; ++count) {
+    for (const std::size_t end = source.changes() + record_changes; source.changes() < end; ++count) {
       (source.*workload.make)();
       log.end_write();
     }
@@ -147,7 +151,7 @@ double median(std::vector<double> samples) {
   return samples[samples.size() / 2];
 }
 
-void run(const Workload& workload, std::uint64_t keys, std::size_t tables) {
+void run(const Workload& workload, std::uint64_t keys, std::size_t tables, std::size_t record_changes) {
   const auto bytes = std::make_unique_for_overwrite<std::byte[]>((kChanges + 1024) * (kMostValueBytes + 64));
   ChangeEncoder log(bytes.get());
   Source source(keys, workload.varied, log);
@@ -159,7 +163,7 @@ void run(const Workload& workload, std::uint64_t keys, std::size_t tables) {
     for (Replica& replica : replicas)
       require(replica.table.put({table::Space::user, name}, value, {}), "the keys fit");
   }
-  const std::vector<log::Record> records = make_records(workload, source, log);
+  const std::vector<log::Record> records = make_records(workload, source, log, record_changes);
 
   // Medians of runs of records, which leaves out the times that the core was taken away.
   constexpr std::size_t kRun = 32;
@@ -170,16 +174,20 @@ void run(const Workload& workload, std::uint64_t keys, std::size_t tables) {
     for (Replica& replica : replicas) work(replica);
     costs[at / kRun] += static_cast<double>((Clock::now() - start).count()) / run_changes;
   };
-  // As on a node, a record has just been copied when it is prepared, and is applied when the next one comes.
+  const std::size_t record_bytes = (log.end() - bytes.get()) / records.size();
+  const std::size_t pending = std::clamp<std::size_t>(kMostPendingBytes / record_bytes, 1, kMostPending);
+  // As on a node, a record has just been copied when it is prepared, and is applied a few records later.
   for (std::size_t at = 0; at < records.size(); ++at) {
-    for (Replica& replica : replicas)
-      replica.staged[at % 2].assign(records[at].body.begin(), records[at].body.end());
+    const std::size_t place = at % (pending + 1);
+    for (Replica& replica : replicas) {
+      replica.staged[place].assign(records[at].body.begin(), records[at].body.end());
+      replica.records[place] = {records[at].header, replica.staged[place]};
+    }
     timed(applying, at, [&](Replica& replica) {
-      require(at == 0 || replica.applier.apply(replica.next), "the record applies");
+      require(at < pending || replica.applier.apply(replica.records[(at + 1) % (pending + 1)]),
+              "the record applies");
     });
-    timed(preparing, at, [&](Replica& replica) {
-      replica.applier.prepare(replica.next = {records[at].header, replica.staged[at % 2]});
-    });
+    timed(preparing, at, [&](Replica& replica) { replica.applier.prepare(replica.records[place]); });
   }
   fmt::print("{:<12}{:>8.1f}{:>9.1f}{:>8.1f}{:>8.1f}\n", workload.name,
              static_cast<double>(log.end() - bytes.get()) / source.changes(), median(preparing),
@@ -194,12 +202,13 @@ int main(int argc, char** argv) {
   const auto number = [&](int at, std::uint64_t usual) {
     return argc > at ? tidecast::parse_whole<std::uint64_t>(argv[at]).value_or(0) : usual;
   };
-  const std::uint64_t keys = number(2, 1'000'000), tables = number(3, 1);
-  if (keys < 100 || tables == 0) {
-    fmt::print(stderr, "usage: apply_benchmark [WORKLOAD|all [KEYS [TABLES]]], with at least 100 keys\n");
+  const std::uint64_t keys = number(2, 1'000'000), tables = number(3, 1), changes = number(4, 64);
+  if (keys < 100 || tables == 0 || changes == 0) {
+    fmt::print(stderr,
+               "usage: apply_benchmark [WORKLOAD|all [KEYS [TABLES [CHANGES]]]], with at least 100 keys\n");
     return 2;
   }
   fmt::print("per change     bytes  prepare   apply    both  (ns)\n");
   for (const auto& workload : tidecast::writes::kWorkloads)
-    if (only == "all" || only == workload.name) tidecast::writes::run(workload, keys, tables);
+    if (only == "all" || only == workload.name) tidecast::writes::run(workload, keys, tables, changes);
 }

@@ -1,0 +1,75 @@
+#pragma once
+
+#include "table/entry_check.hpp"
+#include "table/view.hpp"
+
+namespace tidecast::table {
+
+// A change of a user's key, and where it will touch the table.
+struct Touch {
+  std::uint64_t hash;
+  // Zero, or a View::guess() for any key since Table::compactions() last rose. A wrong one does no harm.
+  std::uint64_t guess;
+  const char* key;
+  const std::byte* bytes;
+  std::uint32_t offset;
+  std::uint32_t size;
+  std::uint32_t key_size;
+
+  Key user_key() const { return {Space::user, {key, key_size}, hash}; }
+};
+
+// Makes a table's patches. It is small enough to stay in registers through a run of them.
+//
+// Threads may each use their own at once, on different keys, while nothing else changes the table.
+class Patcher {
+ public:
+  Patcher(std::byte* table, const View& view) : table_(table), view_(&view) {}
+
+  // As Table::patch().
+  [[nodiscard]] bool patch(const Key& key, std::size_t offset, Bytes bytes, Sequence by);
+
+  // The same with no branch on a size, for a usual key, a usual patch, and an offset within the size limit.
+  // It gives up, with nothing changed, unless the guess is right and the patch fits near the value's end.
+  [[nodiscard, gnu::always_inline]] bool try_usual(const Touch& patch, Sequence by) {
+    std::byte* const entry = table_ + patch.guess;
+    const Shape shape = Shape::at(entry);
+    const std::size_t key_size = patch.key_size;
+    const std::size_t distance = shape.value_size() - patch.offset;
+    if (!shape.has_key_of(Shape::of(Space::user, key_size, 0)) ||
+        distance - patch.size >= kNearBytes - kWindowBytes ||
+        !usual_keys_equal(entry + kKeyOffset, {patch.key, key_size})) [[unlikely]]
+      return false;
+    std::byte* const to = entry + kKeyOffset + round_up(key_size, kBlock) + patch.offset;
+    const std::uint64_t written = begin(entry, by);
+    const std::uint32_t flipped = overwrite_usual(to, distance, {patch.bytes, patch.size}, written);
+    end(entry, patch.hash, shape, flipped);
+    return true;
+  }
+
+  std::uint64_t hash_change() const { return hash_change_; }
+
+ private:
+  // So a guess of zero needs no test of its own.
+  static_assert(offsetof(Identity, version) == kShapeOffset && !is_usual_key(Identity::kVersion));
+
+  // Returns the bits that flip in the entry's number.
+  [[gnu::always_inline]] static std::uint64_t begin(std::byte* entry, Sequence by) {
+    const std::uint64_t flipped = load<std::uint64_t>(entry) ^ by.value;
+    poke(entry, by.value);
+    fence<std::memory_order_release>();
+    return flipped;
+  }
+  [[gnu::always_inline]] void end(std::byte* entry, std::uint64_t key_hash, Shape shape,
+                                  std::uint32_t flipped) {
+    const Shape after = shape.flipped(flipped);
+    poke(entry + kShapeOffset, after.bits);
+    hash_change_ += check_term(key_hash, std::uint64_t{after.check()} - shape.check());
+  }
+
+  std::byte* table_;
+  const View* view_;
+  std::uint64_t hash_change_ = 0;
+};
+
+}  // namespace tidecast::table

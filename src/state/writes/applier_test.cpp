@@ -1,0 +1,135 @@
+// The applier takes usual items by a path of their own. These tests hold it to the plain decoder.
+#include "writes/applier.hpp"
+
+#include "base/error.hpp"
+#include "base/random.hpp"
+#include "writes/change_encoder.hpp"
+#include "writes/test_primary.hpp"
+
+namespace tidecast::writes::test {
+namespace {
+
+constexpr std::size_t kKeys = 40;
+constexpr std::size_t kLeastValue = 200;
+
+// Sizes lie on both sides of the usual ones.
+std::string name_of(std::size_t key) { return std::string(6 + key * 7 % 47, static_cast<char>('0' + key)); }
+
+// Each record starts its client afresh, and may patch a key that is missing, so it is for replay().
+OwnedRecord random_record(Random& random, Sequence previous, std::size_t writes) {
+  Buffer noise(1000), body(writes * 8000);
+  for (std::byte& byte : noise) byte = static_cast<std::byte>(random.next());
+  ChangeEncoder log(body.data());
+  std::uint64_t request = 0;
+  for (std::size_t write = 0; write < writes; ++write) {
+    std::string key = name_of(random.below(kKeys));
+    for (std::uint64_t left = random.below(5); left != 0; --left) {
+      if (random.chance(0.8)) key = name_of(random.below(kKeys));
+      const double kind = random.fraction();
+      if (kind < 0.75) {
+        log.patch(key, random.below(kLeastValue), Bytes(noise).subspan(write % 900, 6 + random.below(30)));
+      } else if (kind < 0.95) {
+        log.put(key, Bytes(noise).first(random.below(2) * kLeastValue + random.below(800)));
+      } else {
+        log.remove(key);
+      }
+    }
+    if (random.chance(0.8)) {
+      const auto hash = static_cast<std::uint32_t>(random.below(1 << 28));
+      ++request;
+      log.once({.client = "gateway", .request = request, .body_hash = hash},
+               request > 1 && random.chance(0.95));
+    }
+    log.end_write();
+  }
+  body.resize(log.end() - body.data());
+  return make_record(log::RecordKind::writes, previous, writes, std::move(body));
+}
+
+void replay_plainly(table::Table& table, const log::Record& record) {
+  for_each_write(record, [&](const Write& write) {
+    for (const Change& change : write.changes) {
+      const table::Key key(table::Space::user, change.key);
+      const OnceRecord client(client_id(change.key));
+      switch (change.kind) {
+        case ChangeKind::put: ASSERT_TRUE(table.put(key, change.bytes, write.sequence)); break;
+        case ChangeKind::patch:
+          std::ignore = table.patch(key, change.offset, change.bytes, write.sequence);
+          break;
+        case ChangeKind::remove: table.remove(key, write.sequence); break;
+        case ChangeKind::forget: client.forget(table, change.offset, write.sequence); break;
+        case ChangeKind::claim:
+          ASSERT_TRUE(
+              client.claim(table, change.key, load<Predecessor>(change.bytes.data()), write.sequence));
+      }
+    }
+    if (!write.once) return;
+    const Receipt receipt(*write.once, write.sequence);
+    OnceRecord(client_id(write.once->client))
+        .add(table, write.once->client, write.once->request, {&receipt, 1}, write.sequence);
+  });
+}
+
+TEST(Applier, PreparedRecordsGiveTheStateOfOneChangeAtATimeThoughEntriesMove) {
+  Random random(1);
+  table::Table plain(1 << 20), table(24 << 10);
+  Applier applier(table);
+  std::deque<OwnedRecord> pending;
+  for (Sequence last; last.value < 30'000;) {
+    last = pending.emplace_back(random_record(random, last, 1 + random.below(150))).header.last();
+    if (random.chance(0.9)) applier.prepare(pending.back().view());
+    for (; !pending.empty() && random.chance(0.5); pending.pop_front()) {
+      ASSERT_TRUE(applier.replay(pending.front().view()));
+      replay_plainly(plain, pending.front().view());
+      ASSERT_EQ(table.hash(), plain.hash()) << last.value;
+    }
+  }
+  EXPECT_GT(table.compactions(), 100);
+  EXPECT_TRUE(table.verify());
+}
+
+TEST(Applier, TakesADamagedOrTruncatedBodyOnlyAsThePlainDecoderDoes) {
+  Random random(2);
+  table::Table plain(16 << 20), table(16 << 20);
+  Applier applier(table);
+  int refused = 0;
+  for (int tries = 0; tries < 20'000; ++tries) {
+    OwnedRecord record = random_record(random, table.applied(), 1 + random.below(4));
+    if (random.chance(0.1)) {
+      record.body = Buffer(record.body.data(), record.body.data() + random.below(record.body.size()));
+    } else {
+      record.body[random.below(std::min<std::size_t>(record.body.size(), 64))] ^=
+          static_cast<std::byte>(1 << random.below(8));
+    }
+    if (applier.replay(record.view())) {
+      replay_plainly(plain, record.view());
+    } else {
+      ASSERT_THROW(for_each_write(record.view(), [](const Write&) {}), Error);
+      ++refused;
+    }
+    ASSERT_EQ(table.hash(), plain.hash()) << tries;
+  }
+  EXPECT_GT(refused, 2000);
+}
+
+TEST(Plan, PublishesALongRecordAsItGoesAndNothingLaterComesBefore) {
+  Random random(3);
+  const OwnedRecord record = random_record(random, {}, 2000);
+  Plan plan;
+  ASSERT_TRUE(plan.make(record.view()));
+  std::uint64_t published = 0, reached = 0, publishes = 0;
+  for (const Plan::Step& step : plan.steps()) {
+    ASSERT_GT(step.write, published);
+    reached = std::max<std::uint64_t>(reached, step.write);
+    if (step.action == Plan::Action::add_receipts)
+      reached = std::max(reached, plan.run(step).last_write.value);
+    if (step.action != Plan::Action::publish) continue;
+    ASSERT_EQ(reached, step.write);
+    published = step.write;
+    ++publishes;
+  }
+  EXPECT_GT(publishes, record.body.size() / 8192);
+}
+
+}  // namespace
+}  // namespace tidecast::writes::test
