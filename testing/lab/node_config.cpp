@@ -77,6 +77,9 @@ NodeConfig::NodeConfig(const NodeState& node, const Seat& seat, const Options& o
   set("idle", name(seat.idle));
   if (seat.core) set("core", *seat.core);
   set("background_cores", to_array(placement.background_cores));
+  // Where replicas crowd their cores, the few background cores cannot be every machine's.
+  const auto sharers = seat.core ? std::ranges::count(placement.nodes, seat.core, &Seat::core) : 0;
+  if (sharers > 1) set("catchup.cores", to_array({*seat.core}));
   if (node_ < kVoters) {
     set("data", node.data.string());
     set("storage.cores", to_array(placement.log_cores));

@@ -14,6 +14,7 @@ struct Options {
   Duration idle_limit = 1s;                     // A transfer that moves nothing for this long is given up.
   std::uint64_t bytes_per_second = 2ULL << 30;  // For each donor, over all its transfers.
   Address listen_b;                             // Where a donor also listens, once that address exists.
+  bool yields = false;  // After each message: a donor shares its core with threads that poll and yield.
 };
 
 }  // namespace tidecast::transfer

@@ -1,5 +1,7 @@
 #include "transfer/outlet.hpp"
 
+#include <thread>
+
 #include "base/error.hpp"
 
 namespace tidecast::transfer {
@@ -23,6 +25,7 @@ Outlet::Outlet(Accepted& guest, const Options& options, Throttle& throttle, cons
     : socket_(std::move(guest.socket), options.idle_limit, stop),
       messages_(guest.replies),
       throttle_(throttle),
+      yields_(options.yields),
       most_per_message_(message_size_for(options)) {
   if (guest.want == MessageKind::want_snapshot) socket_.prefer_naps();
 }
@@ -67,6 +70,7 @@ void Outlet::send(MessageKind kind, Bytes head, Bytes tail) {
   socket_.send(std::span(sealed_).first(size));
   is_broken_ = false;
   last_sent_ = Clock::now();
+  if (yields_) std::this_thread::yield();
 }
 
 }  // namespace tidecast::transfer

@@ -31,6 +31,7 @@ class Outlet {
   Socket socket_;
   Messages& messages_;
   Throttle& throttle_;
+  const bool yields_;
   std::size_t most_per_message_;
   Buffer gathered_;  // Less than a message.
   Buffer sealed_;    // Only grows: clearing it would mean zeroing it again.

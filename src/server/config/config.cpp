@@ -67,6 +67,7 @@ void read_catchup(Section section, Catchup& catchup) {
   section.address("listen", catchup.listen);
   section.address("listen_b", catchup.listen_b);
   section.size("bytes_per_second", catchup.bytes_per_second, "64KiB", "1TiB");
+  section.cores("cores", catchup.cores);
   section.reject_unknown();
   for (const auto& [key, address] : {std::pair("listen", catchup.listen), {"listen_b", catchup.listen_b}}) {
     if (address && address.is_wildcard())

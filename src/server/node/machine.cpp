@@ -43,6 +43,16 @@ Address catchup_address_b(const config::Config& config) {
   }
 }
 
+transfer::Options transfer_options_of(const config::Config& config) {
+  const std::vector<int>& cores = config.catchup.cores;
+  return {frame::Keyring::load(config.key_file),
+          cores.empty() ? config.background_cores : cores,
+          config.timers.transfer_idle,
+          config.catchup.bytes_per_second,
+          catchup_address_b(config),
+          !cores.empty() && config.idle == Idle::yield};
+}
+
 std::vector<link::Options> sides_of(const config::Config& config) {
   std::vector<link::Options> sides;
   for (const std::string& interface : {config.interface, config.interface_b}) {
@@ -66,9 +76,7 @@ std::array<std::uint16_t, 3> parse_release(std::string_view text) {
 Machine::Machine(const config::Config& config, Incarnation incarnation, Doorbell& bell)
     : config_(config),
       incarnation_(incarnation),
-      transfer_options_{frame::Keyring::load(config.key_file), config.background_cores,
-                        config.timers.transfer_idle, config.catchup.bytes_per_second,
-                        catchup_address_b(config)},
+      transfer_options_(transfer_options_of(config)),
       network_(
           sides_of(config), config.timers.most_skew(), config.background_cores,
           [](std::string_view text) { spdlog::warn("{}", text); }, transfer_options_.keys, config.node,

@@ -30,7 +30,9 @@ std::jthread Scrubber::start(std::span<const int> cores) {
   return start_thread("scrub", cores, [this](const std::stop_token& stop) {
     for (Instant last = Clock::now(); sleep_unless_stopped(kRest, stop);) {
       const Instant now = Clock::now();
-      run_for(std::min(now - std::exchange(last, now), kMostMadeUp));
+      const Duration elapsed = std::min(now - std::exchange(last, now), kMostMadeUp);
+      // Nobody reads a table that is loading, and the transfers need these cores.
+      if (view_.header().condition != Condition::loading) run_for(elapsed);
     }
   });
 }
