@@ -26,6 +26,14 @@ bool equal_in_any_case(std::string_view one, std::string_view other) {
   return absl::EqualsIgnoreCase({one.data(), one.size()}, {other.data(), other.size()});
 }
 
+// Far quicker than the validator is on a short cell.
+bool is_ascii(std::string_view text) {
+  std::uint64_t bits = 0;
+  for (; text.size() >= sizeof bits; text.remove_prefix(sizeof bits)) bits |= load<std::uint64_t>(to_bytes(text).data());
+  for (const char byte : text) bits |= static_cast<unsigned char>(byte);
+  return (bits & 0x8080808080808080) == 0;
+}
+
 class Column {
  public:
   enum class Encoding { text, escaped, base64, int64 };
@@ -60,7 +68,7 @@ class Column {
     const std::string_view text = spaces == Spaces::trim ? cell.trimmed() : cell.text;
     if (is_escaped() && text.starts_with(kBase64Prefix))
       return decode_base64(text.substr(kBase64Prefix.size()), decoded_);
-    if (!simdjson::validate_utf8(text)) {
+    if (!is_ascii(text) && !simdjson::validate_utf8(text)) {
       fail("{} is not UTF-8: save the file as UTF-8, or use a base64 column", excerpt(text));
     }
     return text.substr(is_escaped() && text.starts_with('\'') ? 1 : 0);
@@ -134,7 +142,7 @@ class CsvParser : public RowParser {
     const bool is_complete = key_.index && (value_.index || number_.index);
     std::uint64_t version = 0;
     std::uint64_t rows = 0;
-    const std::string title = absl::AsciiStrToLower(cell.text);
+    const std::string title = absl::AsciiStrToLower({cell.text.data(), cell.text.size()});
     if (is_complete && std::sscanf(title.c_str(), " tidecast_export version=%" SCNu64 " rows=%" SCNu64,
                                    &version, &rows) == 2) {
       manifest_index_ = width_;

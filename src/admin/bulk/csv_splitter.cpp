@@ -7,29 +7,34 @@ namespace {
 
 constexpr auto kNowhere = std::string_view::npos;
 
-std::string_view trim(std::string_view text) {
+}  // namespace
+
+std::string_view Splitter::trim(std::string_view text) {
   while (text.starts_with(' ') || text.starts_with('\t')) text.remove_prefix(1);
   while (text.ends_with(' ') || text.ends_with('\t')) text.remove_suffix(1);
   return text;
 }
 
-}  // namespace
-
-std::string_view Splitter::Cell::trimmed() const { return quoted ? text : trim(text); }
-
 void Splitter::split(std::string_view line, Lines& lines) {
+  const bool has_quote = line.find('"') != kNowhere;
   for (size_ = 0;; line.remove_prefix(1)) {
-    if (size_ == cells_.size()) cells_.emplace_back();
-    line = take_cell(line, lines, cells_[size_++]);
+    if (size_ == cells_.size()) {
+      cells_.emplace_back();
+      copies_.emplace_back();
+    }
+    Cell& cell = cells_[size_];
+    std::string& copy = copies_[size_++];
+    line = take_cell(line, lines, cell, copy);
+    if (has_quote && !cell.quoted) cell.text = copy.assign(cell.text);
     if (line.empty()) return;
   }
 }
 
-std::string_view Splitter::take_cell(std::string_view line, Lines& lines, Cell& cell) const {
+std::string_view Splitter::take_cell(std::string_view line, Lines& lines, Cell& cell, std::string& unquoted) const {
   const std::size_t indent = keeps_spaces_ ? 0 : std::min(line.find_first_not_of(' '), line.size());
-  cell.text.clear();
+  unquoted.clear();
   cell.quoted = line.substr(indent).starts_with('"');
-  if (cell.quoted) line = take_quoted(line.substr(indent + 1), lines, cell.text);
+  if (cell.quoted) line = take_quoted(line.substr(indent + 1), lines, unquoted);
 
   const std::size_t end = std::min(line.find(separator_), line.size());
   std::string_view bare = line.substr(0, end);
@@ -38,11 +43,9 @@ std::string_view Splitter::take_cell(std::string_view line, Lines& lines, Cell& 
     fail("{} holds another kind of line end than the first line has: use one kind, or quote it",
          excerpt(bare));
   cell.padded = (cell.quoted && indent > 0) || trim(bare).size() < bare.size();
-  if (!cell.quoted) {
-    cell.text = bare;
-  } else if (!trim(bare).empty()) {
+  cell.text = cell.quoted ? unquoted : bare;
+  if (cell.quoted && !trim(bare).empty())
     fail("{} follows a closing quote: double each quote inside a quoted cell", excerpt(bare));
-  }
   return line.substr(end);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <span>
 
 #include "bulk/lines.hpp"
@@ -10,11 +11,11 @@ namespace tidecast::bulk {
 class Splitter {
  public:
   struct Cell {
-    std::string text;
+    std::string_view text;  // Valid until the next split() or line.
     bool quoted = false;
     bool padded = false;  // With spaces or tabs, which are in `text` unless it is quoted.
 
-    std::string_view trimmed() const;
+    std::string_view trimmed() const { return padded && !quoted ? trim(text) : text; }
   };
 
   // With `keeps_spaces`, a quote after a leading space is text, as RFC 4180 has it.
@@ -25,13 +26,15 @@ class Splitter {
   std::span<const Cell> cells() const { return std::span(cells_).first(size_); }
 
  private:
+  static std::string_view trim(std::string_view text);
   // Both return what follows.
-  std::string_view take_cell(std::string_view line, Lines& lines, Cell& cell) const;
+  std::string_view take_cell(std::string_view line, Lines& lines, Cell& cell, std::string& unquoted) const;
   static std::string_view take_quoted(std::string_view line, Lines& lines, std::string& text);
 
   char separator_;
   bool keeps_spaces_;
   std::vector<Cell> cells_;
+  std::deque<std::string> copies_;  // One for each cell, since a quoted cell may outlast its line.
   std::size_t size_ = 0;
 };
 

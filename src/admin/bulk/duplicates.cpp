@@ -11,30 +11,44 @@ namespace tidecast::bulk {
 namespace {
 
 constexpr std::size_t kMostExamples = 5;
+// Enough that starting a thread for each costs little.
+constexpr std::size_t kBatchRows = 64 * 1024;
+// Rows by which a slot's cache miss is started early.
+constexpr std::size_t kAhead = 16;
 
 }  // namespace
 
 Duplicates::Duplicates() : memory_(wal::aligned_memory(kHugePageBytes)) {}
 
 void Duplicates::add(std::string_view key, std::uint64_t line) {
-  Pending& pending = pending_[added_++ % pending_.size()];
-  look_up(pending);
-  pending.hash = std::max<std::uint64_t>(XXH3_64bits(key.data(), key.size()), 1);
-  pending.row.line = line;
-  pending.row.key = key;
-  __builtin_prefetch(&slots()[home_of(pending.hash)]);
+  filling_.rows.push_back({std::max<std::uint64_t>(XXH3_64bits(key.data(), key.size()), 1), line,
+                           static_cast<std::uint32_t>(filling_.keys.size()), static_cast<std::uint32_t>(key.size())});
+  filling_.keys += key;
+  if (filling_.rows.size() == kBatchRows) hand_over();
 }
 
 void Duplicates::finish() {
-  for (std::size_t left = pending_.size(); left > 0; --left) look_up(pending_[added_++ % pending_.size()]);
+  hand_over();
+  looking_up_.get();
 }
 
-void Duplicates::look_up(Pending& pending) {
-  if (pending.hash == 0) return;
-  if (insert(std::exchange(pending.hash, 0))) {
-    if (++keys_ > slots().size() * 3 / 4) grow();
-  } else if (++count_ <= kMostExamples) {
-    first_few_.push_back(pending.row);
+void Duplicates::hand_over() {
+  if (looking_up_.valid()) looking_up_.get();
+  std::swap(filling_, handed_);
+  filling_.rows.clear();
+  filling_.keys.clear();
+  looking_up_ = std::async(std::launch::async, [this] { look_up(handed_); });
+}
+
+void Duplicates::look_up(const Batch& batch) {
+  for (std::size_t at = 0; at < batch.rows.size(); at++) {
+    if (at + kAhead < batch.rows.size()) __builtin_prefetch(&slots()[home_of(batch.rows[at + kAhead].hash)]);
+    const Batch::Row& row = batch.rows[at];
+    if (insert(row.hash)) {
+      if (++keys_ > slots().size() * 3 / 4) grow();
+    } else if (++count_ <= kMostExamples) {
+      first_few_.push_back({row.line, batch.keys.substr(row.key_at, row.key_size)});
+    }
   }
 }
 

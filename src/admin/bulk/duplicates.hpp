@@ -1,16 +1,18 @@
 #pragma once
 
-#include <array>
+#include <future>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "base/mapping.hpp"
+#include "base/types.hpp"
 
 namespace tidecast::bulk {
 
 // Finds the rows whose key an earlier row had. It keeps only a 64-bit hash of each key, so of 30 million keys
 // it wrongly reports one in about 40,000 files.
+// NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): each thread has its own cache lines.
 class Duplicates {
  public:
   struct Example {
@@ -20,7 +22,7 @@ class Duplicates {
 
   Duplicates();
 
-  // A key is looked up a few keys later, when its slot has reached the cache, or by finish().
+  // Keys are looked up in batches, on another thread. The results are valid after finish().
   void add(std::string_view key, std::uint64_t line);
   void finish();
 
@@ -28,9 +30,14 @@ class Duplicates {
   const std::vector<Example>& first_few() const { return first_few_; }
 
  private:
-  struct Pending {
-    std::uint64_t hash = 0;  // Zero marks a free place, here and in a slot.
-    Example row;
+  struct Batch {
+    struct Row {
+      std::uint64_t hash = 0;  // Never zero, which marks a free slot.
+      std::uint64_t line = 0;
+      std::uint32_t key_at = 0, key_size = 0;
+    };
+    std::vector<Row> rows;
+    std::string keys;
   };
 
   std::span<std::uint64_t> slots() const;
@@ -38,14 +45,17 @@ class Duplicates {
   // False if it was there.
   bool insert(std::uint64_t hash);
   void grow();
-  void look_up(Pending& pending);
+  void hand_over();
+  void look_up(const Batch& batch);
 
   Mapping memory_;
   std::size_t keys_ = 0;
-  std::array<Pending, 16> pending_;
-  std::size_t added_ = 0;
   std::uint64_t count_ = 0;
   std::vector<Example> first_few_;
+  Batch handed_;
+
+  alignas(kCacheLine) Batch filling_;
+  std::future<void> looking_up_;  // Last, so that its end is awaited before the rest goes.
 };
 
 }  // namespace tidecast::bulk
