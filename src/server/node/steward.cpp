@@ -28,6 +28,8 @@ Duration watchdog_limit() {
   return sd_watchdog_enabled(0, &microseconds) > 0 ? std::chrono::microseconds(microseconds) : Duration{};
 }
 
+bool has_pulse(Steward::Ward& ward) { return ward.check_pulse() < kTick / 2; }
+
 }  // namespace
 
 void Steward::block_signals() {
@@ -78,7 +80,7 @@ void Steward::tick() {
 }
 
 void Steward::watch(Ward& ward) {
-  const auto answers = [&] { return ward.check_pulse() < kTick / 2; };
+  const auto answers = [&] { return has_pulse(ward); };
   const bool has_answered = answers();
   const Duration before = std::exchange(stuck_, has_answered ? Duration{} : stuck_ + kTick);
   if (before < kStuckAfter && stuck_ >= kStuckAfter)
@@ -88,7 +90,8 @@ void Steward::watch(Ward& ward) {
 
   if (stuck_ < watchdog_) {
     sd_notify(0, "WATCHDOG=1");
-  } else if (!is_voter_ || ward.do_others_serve()) {
+  } else if (!is_voter_ || (ward.do_others_serve() && !has_pulse(ward))) {
+    // Asking takes time. The others may serve just because a stall that this voter shared has ended.
     // Asking takes time, and the others may serve only because this voter has woken meanwhile.
     if (is_voter_ && answers()) return;
     spdlog::error("the node's thread is still stuck: asking systemd to restart the node");
