@@ -6,11 +6,17 @@
 
 namespace tidecast::link {
 
+Interface find_interface(Type type, const std::string& name) {
+  Interface interface = Interface::find(name);
+  if (type == Type::xdp) expect_one_queue(interface);
+  return interface;
+}
+
 std::unique_ptr<Link> open(const Options& options) {
   constexpr std::size_t kMaxRingFrames = 1 << 18;
   if (options.ring_frames < 2 || options.ring_frames > kMaxRingFrames)
     fail("a receive ring holds 2 to {} frames, not {}", kMaxRingFrames, options.ring_frames);
-  const Interface interface = Interface::find(options.interface);
+  const Interface interface = find_interface(options.type, options.interface);
   return options.type == Type::xdp ? open_xdp(interface, options.ring_frames)
                                    : open_packet(interface, options.ring_frames);
 }

@@ -49,7 +49,9 @@ class Link {
   std::uint64_t send_drops_ = 0;
 };
 
-// Throws an Error that says what to do about an interface that is missing or down, or a missing privilege.
+// Throws an Error that says what to do about an interface that is missing, down, or unfit for that link.
+Interface find_interface(Type type, const std::string& name);
+// Throws the same, or for a missing privilege.
 std::unique_ptr<Link> open(const Options& options);
 
 }  // namespace tidecast::link

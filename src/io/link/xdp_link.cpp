@@ -168,18 +168,21 @@ class XdpLink final : public Link {
 
 }  // namespace
 
-std::unique_ptr<Link> open_xdp(const Interface& interface, std::size_t ring_frames) {
+void expect_one_queue(const Interface& interface) {
   // A socket hears one queue, and the kernel counts nowhere what arrives on the others.
   if (interface.is_bond)
     fail(
         "{} is a bond, whose frames arrive on its members' queues, and an xdp link reads one: use a packet "
-        "link, or name two members as `interface`",
+        "link, or name one member as `interface` and another as `interface_b`",
         interface.name);
   if (interface.receive_queues() > 1)
     fail(
         "{0} has {1} receive queues and an xdp link reads one: run `ethtool -L {0} combined 1` (`rx 1` on "
         "some drivers), or use a packet link",
         interface.name, interface.receive_queues());
+}
+
+std::unique_ptr<Link> open_xdp(const Interface& interface, std::size_t ring_frames) {
   return std::make_unique<XdpLink>(interface, ring_frames);
 }
 

@@ -5,7 +5,7 @@
 
 #include "disk/contents.hpp"
 #include "disk/durability.hpp"
-#include "link/interface.hpp"
+#include "link/link.hpp"
 #include "node/secrets.hpp"
 
 namespace tidecast::node {
@@ -51,8 +51,8 @@ void check(const config::Config& config) {
   // NOLINTNEXTLINE(concurrency-mt-unsafe): there is one thread.
   if (!config.table_group.empty() && ::getgrnam(config.table_group.c_str()) == nullptr)
     fail("there is no group named {:?} to read the table", config.table_group);
-  link::Interface::find(config.interface);
-  if (!config.interface_b.empty()) link::Interface::find(config.interface_b);
+  link::find_interface(config.link, config.interface);
+  if (!config.interface_b.empty()) link::find_interface(config.link, config.interface_b);
 }
 
 }  // namespace tidecast::node
