@@ -89,7 +89,7 @@ class Deployed(ExitStack):
         with open(self.etc(node) / "node.toml", "a") as file:
             file.write(f"\n[metrics]\nlisten = '{self.ip(node)}:7600'\n")
         if node in VOTERS:
-            tidecast("init", "--data", host / "var/data")
+            tidecast("init", "--data", self.data(node))
 
     def copy_files(self, node, pattern):
         run("install", "-m", 600, "-o", NOBODY, *(self.site / f"node-{node}").glob(pattern), self.etc(node))
@@ -134,14 +134,25 @@ class Deployed(ExitStack):
     def etc(self, node):
         return self.folder / f"host{node}/etc"
 
+    def data(self, node):
+        return self.folder / f"host{node}/var/data"
+
+    def print_logs(self):
+        for log in self.folder.glob("*.log"):
+            print(f"--- {log.name}", log.read_text(), sep="\n")
+
     def log(self, node):
         return (self.folder / f"{node}.log").read_text()
 
     def client(self, node, user="ops"):
         client = Client(7400, self.ip(node), tls=ssl.create_default_context(cafile=self.site / "ca.pem"))
         self.callback(client.close)
-        client.call("AUTH", user, (self.site / f"{user}.password").read_text().strip())
+        if user:
+            client.call("AUTH", user, self.password(user))
         return client
+
+    def password(self, user):
+        return (self.site / f"{user}.password").read_text().strip()
 
     def info(self, node):
         with self.client(node) as client:
@@ -152,9 +163,12 @@ class Deployed(ExitStack):
         with opener.open(f"http://{self.ip(node)}:7600/metrics", timeout=30) as page:
             return page.read().decode()
 
-    def command(self, *words, **options):
+    def as_operator(self, *words):
         """A `tidecast` command, with the operator's environment."""
-        return run("sh", "-c", '. "$0" && exec "$@"', self.site / "ops.env", TIDECAST, *words, **options)
+        return ["sh", "-c", '. "$0" && exec "$@"', self.site / "ops.env", TIDECAST, *words]
+
+    def command(self, *words, **options):
+        return run(*self.as_operator(*words), **options)
 
     def status(self, asked=0):
         return json.loads(self.command("status", "--json", "--server", f"{self.ip(asked)}:7400").stdout)

@@ -26,18 +26,26 @@ with tidecast.Reader(sys.argv[1], patience=0) as reader:
 """
 
 
-def test_c(lab, tmp_path):
-    run("cc", "-std=gnu99", "-Wall", "-Wextra", "-Werror", "-I", ROOT / "include", "-o", tmp_path / "gateway",
+def build_c(folder):
+    """Returns the command that runs the gateway."""
+    run("cc", "-std=gnu99", "-Wall", "-Wextra", "-Werror", "-I", ROOT / "include", "-o", folder / "gateway",
         ROOT / "testing/cluster/clients/gateway.c", "-L", TIDECAST.parent, "-ltidecast_c")
-    lines = run(tmp_path / "gateway", lab.address(5), lab.node(6)["table"], 5000, env=WITH_LIBRARY).stdout
+    return [folder / "gateway"]
+
+
+def build_java(folder):
+    run("javac", "-encoding", "UTF-8", "-cp", JNA, "-sourcepath", ROOT / "clients/java", "-d", folder,
+        ROOT / "testing/cluster/clients/Gateway.java")
+    return ["java", "-cp", f"{JNA}:{folder}", "Gateway"]
+
+
+def test_c(lab, tmp_path):
+    lines = run(*build_c(tmp_path), lab.address(5), lab.node(6)["table"], 5000, env=WITH_LIBRARY).stdout
     assert "/no/table" in lines.splitlines()[0] and lines.splitlines()[1] == "5000 5000"
 
 
 def test_java(lab, tmp_path):
-    run("javac", "-encoding", "UTF-8", "-cp", JNA, "-sourcepath", ROOT / "clients/java", "-d", tmp_path,
-        ROOT / "testing/cluster/clients/Gateway.java")
-    result = run("java", "-cp", f"{JNA}:{tmp_path}", "Gateway", lab.address(5), lab.node(6)["table"], 5000,
-                 env=WITH_LIBRARY)
+    result = run(*build_java(tmp_path), lab.address(5), lab.node(6)["table"], 5000, env=WITH_LIBRARY)
     assert result.stdout.splitlines() == [
         "APPLIED", "GUARD_FAILED 2 limit", "600 null 0", "600 null 0", "text is refused", "[11, 13]",
         "5000 5000", "APPLIED FENCED"]

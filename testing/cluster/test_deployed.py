@@ -18,8 +18,7 @@ pytestmark = NEEDS_ROOT
 def deploy():
     with Deployed() as cluster:
         yield lambda **options: cluster.deploy(**options) or cluster
-        for log in cluster.folder.glob("*.log"):
-            print(f"--- {log.name}", log.read_text(), sep="\n")
+        cluster.print_logs()
 
 
 def replicates(cluster, value):

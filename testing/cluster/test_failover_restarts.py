@@ -90,6 +90,7 @@ def test_a_power_cut_loses_no_acknowledged_write(start_lab, nodes):
             load.await_writes(1200)
             load.await_reads()
             assert min(cluster.counts("epoch").values()) > epoch
+    assert not any("UNSOUND" in cluster.lab.log(node) for node in cluster.nodes)
 
 
 def test_after_a_power_cut_four_voters_wait_for_the_fifth(lab):

@@ -1,12 +1,15 @@
 """Machines that are half broken. The primary gives way to a healthier voter, and frames fit the path."""
 import json
 import os
+import re
 import signal
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from cluster import SMALL_BUFFER, SMALL_LOG, VOTERS, Cluster, always, names
+from cluster import SMALL_BUFFER, SMALL_LOG, STEADY, VOTERS, Cluster, always, names
 from harness import eventually, run, tidecast
 from load import Load
 from resp_client import ReplyError
@@ -50,6 +53,12 @@ def test_frames_fit_what_the_path_carries(cluster, narrow):
     assert_large_writes_reach_all(cluster)
     assert cluster.total("log_catchups") + cluster.total("snapshot_catchups") == transfers
     assert cluster.call(0, "HANDOVER", 1) == 1
+
+
+def test_a_gap_that_no_repair_can_fill_is_fetched_over_tcp(cluster):
+    cluster.run("fault", "--to", 6, "--mtu", 600)
+    assert_large_writes_reach_all(cluster)
+    eventually(lambda: "fetching the log" in cluster.lab.log(6))
 
 
 @pytest.mark.parametrize("faults, reason", [
@@ -124,6 +133,28 @@ def test_status_warns_within_a_second_while_writes_hang(start_lab):
         time.sleep(1)
         assert "Writes have waited" in warnings(cluster)
     cluster.run("disk", "voters", "--sync-delay", 0)
+
+
+def test_status_warns_of_a_replica_that_refuses_a_fifth_of_the_time(start_lab):
+    cluster = Cluster(start_lab(5, settings={**STEADY, "timers.staleness": "20ms", "timers.probe": "100ms"}))
+    pid = cluster.lab.node(5)["pid"]
+    done = threading.Event()
+
+    def keep_pausing():
+        while not done.wait(0.18):
+            os.kill(pid, signal.SIGSTOP)
+            time.sleep(0.07)
+            os.kill(pid, signal.SIGCONT)
+
+    with ThreadPoolExecutor() as pool:
+        pool.submit(keep_pausing)
+        try:
+            eventually(lambda: cluster.info(5)["refusal_episodes"] > 5 and "5" in warnings(cluster))
+            for _ in range(3):
+                eventually(lambda: re.search(r"Nodes? [-,\d ]*5:", warnings(cluster)), timeout=1)
+                time.sleep(0.3)
+        finally:
+            done.set()
 
 
 def test_a_reloading_voter_keeps_its_seat_while_another_is_dead(start_lab):

@@ -14,8 +14,10 @@ public final class Gateway {
   private Gateway() {}
 
   public static void main(String[] arguments) {
-    List<String> servers = List.of(arguments[0]);
-    try (Client client = new Client(servers, "java");
+    String ca = System.getenv("GATEWAY_TLS_CA");
+    Client.Options options = new Client.Options(List.of(arguments[0]), "java", System.getenv("GATEWAY_USER"),
+        System.getenv("GATEWAY_PASSWORD"), ca == null ? null : Path.of(ca), null);
+    try (Client client = new Client(options);
         Reader reader = new Reader(Path.of(arguments[1]));
         Write write = new Write()) {
       reader.setPatience(java.time.Duration.ofSeconds(10));
@@ -44,7 +46,7 @@ public final class Gateway {
       System.out.println(sizes);
 
       time(client, reader, write, Integer.parseInt(arguments[2]));
-      try (Client rival = new Client(servers, "java")) {
+      try (Client rival = new Client(options)) {
         System.out.println(rival.lastOutcome().orElseThrow().status() + " " + client.write(write).status());
       }
     }

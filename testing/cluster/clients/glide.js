@@ -1,0 +1,28 @@
+// Drives Valkey GLIDE over TLS. usage: glide.js CA_FILE USER PASSWORD HOST...
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { Batch, GlideClient } from "@valkey/valkey-glide";
+
+const [caFile, username, password, ...hosts] = process.argv.slice(2);
+const client = await GlideClient.createClient({
+  addresses: hosts.map((host) => ({ host, port: 7400 })),
+  credentials: { username, password },
+  useTLS: true,
+  requestTimeout: 30000,
+  advancedConfiguration: {
+    connectionTimeout: 30000,
+    tlsAdvancedConfiguration: { rootCertificates: readFileSync(caFile) },
+  },
+});
+await client.customCommand(["PATIENCE", "30000000"]);
+
+const first = await client.customCommand(["PUT", "a", "é\r\n"]);
+assert.deepEqual(await client.customCommand(["READ", "a", "none"]), [first, "é\r\n", null]);
+const both = new Batch(true).customCommand(["PUT", "a", "1"]).customCommand(["PUT", "b", "2"]);
+assert.deepEqual(await client.exec(both, true), [first + 1, first + 1]);
+const guarded = new Batch(true).customCommand(["PUT", "a", "lost"]).customCommand(["WRITE", "ABSENT", "b"]);
+await assert.rejects(client.exec(guarded, true), /GUARD/);
+assert.deepEqual(await client.customCommand(["READ", "a", "b"]), [first + 1, "1", "2"]);
+
+client.close();
+console.log("ok");
