@@ -29,7 +29,8 @@ bool equal_in_any_case(std::string_view one, std::string_view other) {
 // Far quicker than the validator is on a short cell.
 bool is_ascii(std::string_view text) {
   std::uint64_t bits = 0;
-  for (; text.size() >= sizeof bits; text.remove_prefix(sizeof bits)) bits |= load<std::uint64_t>(to_bytes(text).data());
+  for (; text.size() >= sizeof bits; text.remove_prefix(sizeof bits))
+    bits |= load<std::uint64_t>(to_bytes(text).data());
   for (const char byte : text) bits |= static_cast<unsigned char>(byte);
   return (bits & 0x8080808080808080) == 0;
 }

@@ -30,7 +30,8 @@ void Splitter::split(std::string_view line, Lines& lines) {
   }
 }
 
-std::string_view Splitter::take_cell(std::string_view line, Lines& lines, Cell& cell, std::string& unquoted) const {
+std::string_view Splitter::take_cell(std::string_view line, Lines& lines, Cell& cell,
+                                     std::string& unquoted) const {
   const std::size_t indent = keeps_spaces_ ? 0 : std::min(line.find_first_not_of(' '), line.size());
   unquoted.clear();
   cell.quoted = line.substr(indent).starts_with('"');

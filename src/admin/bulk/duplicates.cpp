@@ -22,7 +22,8 @@ Duplicates::Duplicates() : memory_(wal::aligned_memory(kHugePageBytes)) {}
 
 void Duplicates::add(std::string_view key, std::uint64_t line) {
   filling_.rows.push_back({std::max<std::uint64_t>(XXH3_64bits(key.data(), key.size()), 1), line,
-                           static_cast<std::uint32_t>(filling_.keys.size()), static_cast<std::uint32_t>(key.size())});
+                           static_cast<std::uint32_t>(filling_.keys.size()),
+                           static_cast<std::uint32_t>(key.size())});
   filling_.keys += key;
   if (filling_.rows.size() == kBatchRows) hand_over();
 }
