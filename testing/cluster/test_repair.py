@@ -8,10 +8,10 @@ from harness import eventually
 from load import Load
 
 # A request is counted again if its repair is late, so these outlast a busy core's stalls. They keep about
-# the defaults' proportions, at 1,000 times their length.
-SLOW_REPAIR = {"timers.repair_holdoff": "400ms", "timers.repair_retry": "600ms", "timers.repair_slot": "10ms",
-               "timers.batch_wait": "50ms", "timers.heartbeat": "100ms", "timers.staleness": "1s",
-               "timers.election": "4s", **SMALL_BUFFER}
+# the defaults' proportions, at 500 times their length.
+SLOW_REPAIR = {"timers.repair_holdoff": "200ms", "timers.repair_retry": "300ms", "timers.repair_slot": "5ms",
+               "timers.batch_wait": "25ms", "timers.heartbeat": "50ms", "timers.staleness": "500ms",
+               **STEADY, **SMALL_BUFFER}
 BURST = 200
 
 
@@ -77,7 +77,7 @@ def test_a_burst_lost_at_the_60_plain_replicas(start_lab):
 
 def test_a_burst_whose_last_frames_are_not_yet_committed_draws_no_more_requests(start_lab):
     cluster = SinceStart(start_lab(64, "--mtu", 1500, memory="8MiB", settings=SLOW_REPAIR))
-    cluster.run("fault", "--from", "1-4", "--delay", "80ms")
+    cluster.run("fault", "--from", "1-4", "--delay", "40ms")
     lose_burst(cluster, "replicas")
     # A few replicas ask, and there is no second round for the rest of the gap.
     assert 1 <= cluster.total("repair_requests_sent") <= 5
