@@ -38,9 +38,9 @@ def test_it_tells_the_story_on_one_screen(tmp_path, options):
     assert demo.returncode == 0
     assert [line[:2] for line in lines if line[0].isdigit()] == ["1.", "2.", "3.", "4.", "5."]
     assert "Wrong answers: 0" in lines and len(lines) <= 24
-    # Each failure really happened. Where a replica catches up from depends on the rate that two cores reach.
+    # Each failure really happened.
     story = " ".join(line.strip() for line in lines)
-    for proof in ("Frames resent: [1-9]", "It lost [1-9]", "The kernel dropped [1-9]"):
+    for proof in ("Frames resent: [1-9]", "caught up from a standby's log", "The kernel dropped [1-9]"):
         assert re.search(proof, story), story
     assert_nothing_is_left(tmp_path)
 
