@@ -103,12 +103,16 @@ bool Address::is_wildcard() const {
                      [](std::uint8_t byte) { return byte == 0; });
 }
 
-Fd listen_on(const Address& address) {
+Fd bind_to(const Address& address) {
   Fd fd = open_socket(address);
   const SocketAddress socket = to_socket(address);
-  if (bind(fd.get(), &socket.any, sizeof socket) != 0 || listen(fd.get(), SOMAXCONN) != 0) {
-    fail_errno("cannot listen on {}", address.to_string());
-  }
+  if (bind(fd.get(), &socket.any, sizeof socket) != 0) fail_errno("cannot listen on {}", address.to_string());
+  return fd;
+}
+
+Fd listen_on(const Address& address) {
+  Fd fd = bind_to(address);
+  if (listen(fd.get(), SOMAXCONN) != 0) fail_errno("cannot listen on {}", address.to_string());
   return fd;
 }
 

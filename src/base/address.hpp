@@ -26,7 +26,8 @@ struct Address {
   bool operator==(const Address&) const = default;
 };
 
-// Both return blocking sockets with TCP_NODELAY, and throw.
+// These return blocking sockets with TCP_NODELAY, and throw.
+Fd bind_to(const Address& address);
 Fd listen_on(const Address& address);
 Fd connect_to(const Address& address, Duration timeout);
 // Returns a socket that never blocks. Its first send or receive shows whether the peer answered.

@@ -1,7 +1,6 @@
 #include "lab/node_process.hpp"
 
 #include <fcntl.h>
-#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
 
@@ -33,11 +32,8 @@ void empty_folder(const std::filesystem::path& folder) {
 }  // namespace
 
 ReservedPort::ReservedPort(const std::string& host, std::uint16_t port)
-    : address_(Address::parse(fmt::format("{}:{}", host, port))) {
-  if (port == 0) address_ = local_address(listen_on(address_).get());
-  // A socket that was bound to a port by number keeps it after it stops listening.
-  holder_ = listen_on(address_);
-  shutdown(holder_.get(), SHUT_RDWR);
+    : address_(Address::parse(fmt::format("{}:{}", host, port))), holder_(bind_to(address_)) {
+  address_ = local_address(holder_.get());
 }
 
 NodeProcess::NodeProcess(std::size_t index, const Options& options, const Placement& placement,
