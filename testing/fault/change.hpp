@@ -30,9 +30,12 @@ struct Rule {
 };
 
 // Drops every broadcast frame to `to`, from the first data frame that arrives at or after `start` until
-// `frames` data frames are gone. If it deafens most voters for so long that the primary steps down, no more
-// data can ever come, so it also ends when that node asks for votes.
+// `frames` data frames are gone. If it deafens most voters, the primary may hold its writes for them or step
+// down, and no more data can come. So it also ends when that node sends only heartbeats, or asks for votes.
 struct Burst {
+  // In a row. That is 20 ms with the default timers, which no pause between the writes of a load reaches.
+  static constexpr int kMostIdleHeartbeats = 200;
+
   NodeSet to = everyone();
   std::uint64_t frames = 0;
   Instant start;

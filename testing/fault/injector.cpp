@@ -56,8 +56,11 @@ void Injector::arrive(Bytes frame, NodeId from, Instant when) {
   const bool is_data = header->kind == frame::Kind::data;
   for (PendingBurst& burst : bursts_) {
     if (is_data && when >= burst.start) burst.primary = from;
-    if (header->kind == frame::Kind::vote_request && burst.primary == from && has_most_voters(burst.to))
-      burst.frames = 0;
+    if (burst.primary == from && has_most_voters(burst.to)) {
+      burst.idle_heartbeats = is_data ? 0 : burst.idle_heartbeats + (header->kind == frame::Kind::heartbeat);
+      if (header->kind == frame::Kind::vote_request || burst.idle_heartbeats > Burst::kMostIdleHeartbeats)
+        burst.frames = 0;
+    }
     if (!burst.primary || burst.frames == 0) continue;
     in_burst_ |= burst.to;
     if (is_data) --burst.frames;

@@ -41,6 +41,7 @@ class Injector {
  private:
   struct PendingBurst : Burst {
     std::optional<NodeId> primary;  // Set once the burst has begun.
+    int idle_heartbeats = 0;        // Since its last data frame.
   };
 
   void reseed(std::uint64_t seed);

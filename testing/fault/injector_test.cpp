@@ -116,6 +116,17 @@ TEST(Injector, ABurstThatUnseatsThePrimaryEnds) {
   EXPECT_EQ(injector.fate(5).copies, 0);
 }
 
+TEST(Injector, ABurstThatStopsTheWritesEnds) {
+  Injector injector;
+  injector.apply(Burst{.to = everyone(), .frames = 200});
+  for (int data = 0; data < 2; ++data) {
+    EXPECT_EQ(pass(injector, 0, 1).copies, 0);
+    for (int count = 0; count < Burst::kMostIdleHeartbeats; ++count)
+      ASSERT_EQ(pass(injector, 0, 1, make_frame(Kind::heartbeat)).copies, 0);
+  }
+  EXPECT_EQ(pass(injector, 0, 1, make_frame(Kind::heartbeat)).copies, 1);
+}
+
 TEST(Injector, PartitionsAddUpUntilHealed) {
   Injector injector;
   injector.apply(Partition{only(0) | only(1)});
