@@ -1,6 +1,7 @@
 // Only translates: arguments in, results out, and exceptions into errors.
 #include "tidecast/tidecast.h"
 
+#include <algorithm>
 #include <sstream>
 
 #include "tidecast/client.hpp"
@@ -103,6 +104,25 @@ struct tidecast_client : Reads<Client> {
 const char* tidecast_error() { return last_error.c_str(); }
 
 int tidecast_error_is_unavailable() { return was_unavailable; }
+
+size_t tidecast_reading_copy(const tidecast_reading* reading, char* to, size_t room) {
+  const std::span values(reading->values, reading->count);
+  std::size_t size = (5 + values.size()) * sizeof(std::uint64_t) + reading->reason.size;
+  for (const tidecast_bytes& value : values) size += value.size;
+  if (size > room) return size;
+  const auto put_number = [&](std::uint64_t number) {
+    to = std::copy_n(reinterpret_cast<const char*>(&number), sizeof number, to);
+  };
+  const auto put_bytes = [&](const tidecast_bytes& bytes) {
+    put_number(bytes.data ? bytes.size : UINT64_MAX);
+    to = std::copy_n(bytes.data, bytes.size, to);
+  };
+  for (const std::uint64_t field : {reading->refusal, reading->sequence, reading->cursor, reading->count})
+    put_number(field);
+  put_bytes(reading->reason);
+  std::ranges::for_each(values, put_bytes);
+  return size;
+}
 
 int tidecast_int64_at(const char* value, size_t size, size_t offset, int64_t* number) {
   return or_minus_one([&] { *number = int64_at({value, size}, offset); });

@@ -14,6 +14,7 @@ final class Library {
 
   static native Pointer tidecast_error();
   static native int tidecast_error_is_unavailable();
+  static native long tidecast_reading_copy(long reading, long to, long room);
   static native int tidecast_int64_at(byte[] value, long size, long offset, long[] number);
 
   static native long tidecast_reader_open(byte[] table);

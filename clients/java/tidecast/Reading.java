@@ -1,6 +1,8 @@
 package tidecast;
 
-import com.sun.jna.Pointer;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 
 /**
  * The state at {@code sequence}, or a refusal. A value is null if its key does not exist. In a listing the values
@@ -21,19 +23,39 @@ public record Reading(Refusal refusal, String reason, long sequence, long cursor
     if (!isServed() || values[index] == null) {
       throw new TidecastException(isServed() ? "the key does not exist" : "refused: " + reason, false);
     }
+    if (offset >= 0 && offset <= values[index].length - Long.BYTES) {
+      long plain = ByteBuffer.wrap(values[index]).order(ByteOrder.LITTLE_ENDIAN).getLong(offset);
+      // No text ends in a byte of 0 or 255, so only a huge number needs the library's check.
+      if (plain >> 56 == plain >> 63) {
+        return plain;
+      }
+    }
     long[] number = new long[1];
     Library.number(Library.tidecast_int64_at(values[index], values[index].length, offset, number));
     return number[0];
   }
 
-  /** Copies a tidecast_reading. */
-  static Reading at(long result) {
-    long[] fields = new Pointer(Library.address(result)).getLongArray(0, 7);
-    byte[][] values = new byte[(int) fields[6]][];
-    long[] places = values.length == 0 ? null : new Pointer(fields[5]).getLongArray(0, 2 * values.length);
+  /** Reads what tidecast_reading_copy wrote. */
+  static Reading from(ByteBuffer copy) {
+    Refusal refusal = REFUSALS[(int) copy.getLong()];
+    long sequence = copy.getLong();
+    long cursor = copy.getLong();
+    byte[][] values = new byte[(int) copy.getLong()][];
+    byte[] word = bytes(copy);
     for (int i = 0; i < values.length; i++) {
-      values[i] = Library.bytes(places[2 * i], places[2 * i + 1]);
+      values[i] = bytes(copy);
     }
-    return new Reading(REFUSALS[(int) fields[0]], Library.text(fields[3], fields[4]), fields[1], fields[2], values);
+    String reason = word == null ? "" : new String(word, StandardCharsets.UTF_8);
+    return new Reading(refusal, reason, sequence, cursor, values);
+  }
+
+  private static byte[] bytes(ByteBuffer copy) {
+    int size = (int) copy.getLong();
+    if (size < 0) {
+      return null;
+    }
+    byte[] bytes = new byte[size];
+    copy.get(bytes);
+    return bytes;
   }
 }

@@ -10,9 +10,9 @@ import java.util.Arrays;
 public abstract class Source extends Handle {
   private static final int RANGE_BYTES = 24;
 
-  // An array of tidecast_range, and then their keys.
-  private ByteBuffer request = ByteBuffer.allocate(0);
-  private long requestAddress;
+  // Holds an array of tidecast_range and their keys, and then the copy of their reading.
+  private ByteBuffer buffer = ByteBuffer.allocate(0);
+  private long bufferAddress;
 
   Source(long result) {
     super(result);
@@ -37,22 +37,35 @@ public abstract class Source extends Handle {
     for (Range range : ranges) {
       size += range.key().length;
     }
-    if (request.capacity() < size) {
-      request = ByteBuffer.allocateDirect(2 * size).order(ByteOrder.nativeOrder());
-      requestAddress = Pointer.nativeValue(Native.getDirectBufferPointer(request));
-    }
-    request.clear();
+    reserve(size);
+    buffer.clear();
     for (Range range : ranges) {
-      request.putLong(requestAddress + keyAt).putLong(range.key().length);
-      request.putInt(range.offset()).putInt(range.size()).put(keyAt, range.key());
+      buffer.putLong(bufferAddress + keyAt).putLong(range.key().length);
+      buffer.putInt(range.offset()).putInt(range.size()).put(keyAt, range.key());
       keyAt += range.key().length;
     }
-    return Reading.at(read(sequence, requestAddress, ranges.length));
+    return copy(read(sequence, bufferAddress, ranges.length));
   }
 
   /** A page of the keys that start with {@code prefix}. Start with cursor 0, and go on until it is 0 again. */
   public Reading list(String prefix, long cursor) {
     byte[] bytes = Library.utf8(prefix);
-    return Reading.at(list(bytes, bytes.length, cursor));
+    return copy(list(bytes, bytes.length, cursor));
+  }
+
+  private Reading copy(long result) {
+    long size = Library.tidecast_reading_copy(Library.address(result), bufferAddress, buffer.capacity());
+    if (size <= buffer.capacity()) {
+      return Reading.from(buffer.clear());
+    }
+    reserve((int) size);
+    return copy(result);
+  }
+
+  private void reserve(int size) {
+    if (buffer.capacity() < size) {
+      buffer = ByteBuffer.allocateDirect(size + size / 2).order(ByteOrder.nativeOrder());
+      bufferAddress = Pointer.nativeValue(Native.getDirectBufferPointer(buffer));
+    }
   }
 }
