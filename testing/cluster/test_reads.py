@@ -1,10 +1,12 @@
 """Reads of byte ranges, very large reads and listings, on a running cluster."""
 import itertools
+import os
 import threading
+from pathlib import Path
 
 import pytest
 
-from cluster import Cluster
+from cluster import STEADY, Cluster
 from harness import eventually
 from resp_client import ReplyError, int64
 
@@ -83,3 +85,22 @@ def test_the_largest_read_is_whole_and_holds_up_no_writer(start_lab):
         values[key] = int64(counts[sequence]) + values[key][8:]
     assert read == list(values.values())
     assert reader.receive() == reader.call("PING")
+
+
+@pytest.mark.parametrize("keys, size", [(300, LARGEST), (1024, 32_000)])
+def test_removing_large_values_does_not_work_through_their_bytes(start_lab, keys, size):
+    lab = start_lab(5, memory="96MiB", settings=STEADY)
+    writer, reader = lab.client(), lab.client(5, patience=10)
+    thread = Path(f"/proc/{lab.node(5)['pid']}/schedstat")
+
+    def cost_to_a_replica(writes):
+        """In time on its core, which other programs' load does not add to."""
+        before = int(thread.read_text().split()[0])
+        last = writer.pipeline(writes, depth=4)[-1]
+        eventually(lambda: reader.call("READRANGEAFTER", last, "k0", 0, 1))
+        return int(thread.read_text().split()[0]) - before
+
+    putting = cost_to_a_replica(("PUT", f"k{key}", os.urandom(size)) for key in range(keys))
+    clauses = [word for key in range(keys) for word in ("REMOVE", f"k{key}")]
+    removing = cost_to_a_replica([("WRITE", *clauses)])
+    assert removing < putting / 4
