@@ -42,6 +42,20 @@ opens the netlink sockets before it makes any namespace.
 It ran 65 nodes with a heartbeat every 2 ms, and wanted 44 of them serving under a 100 ms bound in one sample. Pinned to two busy cores, the lab's switch got a tenth of a core, fell seconds
 behind, and half of the nodes never served. That is the only failure that was reproduced. The test is about the screen's layout, so it now uses a heartbeat of 50 ms.
 
-## Left open
+## Under real systemd
 
-`writes_stalled_ms` starts when a write is in the log. A write that is held before that, by a stuck sequencer thread, shows in no warning, and the watchdog looks only at the node's thread.
+The tests stand in for systemd with a socket. So the deployment guide was also followed on six emulated Debian 12 machines (QEMU, systemd 252), from the
+package, with slow timers.
+
+| Step | Result |
+|---|---|
+| Install, `init`, `systemctl enable --now`, `status` over TLS | As the guide says |
+| The primary's thread and a replica's stopped by `ptrace` | Both were restarted after 10 s, and rejoined |
+| Two voters' threads stuck and a third voter frozen, for 18 s | None was restarted meanwhile. One that stayed stuck after the others woke was. |
+| `systemctl reload`, with a good and a bad passwords file | It succeeded, and it failed with the line's number |
+| `systemctl restart`; `kill -9` | The table was kept; the node was started again |
+| `packet` on an `active-backup` bond, and a change of its MAC | It went on serving |
+| `xdp` with `xdp.conf`, on a virtio NIC and on the bond | It served; it was refused, but `serve --check` did not look, and now does |
+
+The shared stall showed a race. Asking a frozen voter whether it serves took 7 s, and the asker acted on the pulse that it had taken before. Had
+three voters woken together meanwhile, each would have found the others serving and given up its seat. It now takes its pulse again.
