@@ -4,6 +4,7 @@
 #include <tidecast/reader.hpp>
 
 #include "bench/info.hpp"
+#include "lab/parallel.hpp"
 #include "lab/process.hpp"
 
 namespace tidecast::bench {
@@ -62,10 +63,12 @@ std::vector<std::size_t> Events::victims(const Options& options, const Target& t
 
 std::vector<Events::Counts> Events::counts() const {
   std::vector<Counts> all(target_.nodes.size());
-  for (const std::size_t node : target_.with_tables()) {
-    const Info info = Info::of(target_.nodes[node].server);
-    for (const char* name : kCounters) all[node][name] = info.number(name);
-  }
+  const std::vector<std::size_t> nodes = target_.with_tables();
+  // A node whose client thread shares a core with a spinning reader can take 0.4 s to answer.
+  lab::in_parallel(nodes.size(), [&](std::size_t at) {
+    const Info info = Info::of(target_.nodes[nodes[at]].server);
+    for (const char* name : kCounters) all[nodes[at]][name] = info.number(name);
+  });
   return all;
 }
 
