@@ -54,6 +54,10 @@ Seating::Seating(const Options& options, const Target& target, bool observed) {
   take(writers, writing);
   take(observers, observing);
   if (options.reader_cores.empty()) take(readers, reading);
+  // The lab's background threads share the readers' cores, and one that spins would starve them.
+  if (options.reads < static_cast<double>(reading) * reads_per_thread(options.via) / 2) {
+    for (Seat& seat : readers) seat.idle = shared.idle;
+  }
   for (std::size_t at = readers.size(); at < reading; ++at)
     readers.push_back(
         {{options.reader_cores[at % options.reader_cores.size()]}, options.idle.value_or(Idle::yield)});
