@@ -88,6 +88,27 @@ TEST_F(FullSize, ABurstLostEverywhereIsSentAgainOnce) {
   EXPECT_EQ(run(3ms).refusing, 0);
 }
 
+TEST_F(FullSize, AfterABurstLostEverywhereWritesAreLateByLittleMoreThanItsLength) {
+  for (const double lost_repairs : {0.0, 0.01}) {
+    const Counters& counters = process(0).peer().counters();
+    const Instant began = world.now();
+    impose(fault::Burst{fault::everyone(), 200}, 15ms);
+    for (const auto sent = counters.frames_sent; counters.frames_sent < sent + 200;) writer->write_for(20us);
+    const Duration length = world.now() - began;
+    impose(fault::Rule{.from = ~last(kNodes - 1), .drop = lost_repairs}, 5ms);
+    double most_behind = 0;
+    for (int step = 0; step < 300; step++) {
+      writer->write_for(100us);
+      for (NodeId node = 1; node < kNodes; node++) {
+        const auto applied = [&](NodeId at) { return static_cast<double>(process(at).peer().log().applied().position.value); };
+        most_behind = std::max(most_behind, writer->owed() + applied(0) - applied(node));
+      }
+    }
+    EXPECT_LT(most_behind / kRate, to_seconds(length + 2ms)) << lost_repairs;
+    EXPECT_EQ(run(3ms).refusing, 0);
+  }
+}
+
 TEST_F(FullSize, ABurstLostAtThePlainReplicasDrawsFewNacksAndDelaysNoWrite) {
   impose(fault::Burst{last(60), 200}, 15ms);
   const Phase phase = run(14ms);

@@ -42,15 +42,18 @@ Wait Control::judge(Instant now, const Demand& demand) {
 }
 
 Wait Control::judge_by_pace(Instant now, const Demand& demand) {
-  if (!pace_.allows(now)) {
-    cover<"flow: a write waits for the pace">();
-    pace_.on_reached(now);
-    return Wait::replicas;
+  const auto rate = pace_.bytes_per_second();
+  if (!rate) return Wait::none;
+  // What piles up behind a stall of the standbys reaches the replicas all at once. It is not held back for
+  // long, or a burst that loses a number of frames would never end.
+  if (time_for(demand.uncommitted, *rate) > 2 * timing_.late()) {
+    const bool may_be_stall = pace_.was_reached_since(now - timing_.longest_drain() / kRoundsHeld);
+    return may_be_stall || !pace_.allows(now) ? Wait::standbys : Wait::none;
   }
-  // What piles up behind a stall of the standbys reaches the replicas all at once.
-  const bool would_pile_up = pace_.was_reached_since(now - timing_.longest_drain()) &&
-                             time_for(demand.uncommitted, *pace_.bytes_per_second()) > 2 * timing_.late();
-  return would_pile_up ? Wait::standbys : Wait::none;
+  if (pace_.allows(now)) return Wait::none;
+  cover<"flow: a write waits for the pace">();
+  pace_.on_reached(now);
+  return Wait::replicas;
 }
 
 void Control::on_written(Instant now, std::uint64_t bytes) { pace_.on_written(now, bytes); }

@@ -20,8 +20,9 @@ bool Pace::allows_repair(Instant now) {
   return false;
 }
 
-void Pace::on_repaired(Instant now, std::uint64_t bytes) {
-  if (rate_) repairs_.spend(now, time_for(bytes, kRecoveryShare * std::min(*rate_, drain_rate_)));
+void Pace::on_repaired(Instant now, std::uint64_t bytes, bool is_urgent) {
+  // New writes are of no use before an urgent repair, so it need leave them nothing.
+  if (rate_) repairs_.spend(now, time_for(bytes, (is_urgent ? 1 : kRecoveryShare) * std::min(*rate_, drain_rate_)));
   on_written(now, bytes);
 }
 

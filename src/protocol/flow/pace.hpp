@@ -25,7 +25,7 @@ class Pace {
   bool was_reached_since(Instant time) const { return rate_ && last_reached_ >= time; }
 
   bool allows_repair(Instant now);
-  void on_repaired(Instant now, std::uint64_t bytes);
+  void on_repaired(Instant now, std::uint64_t bytes, bool is_urgent);
 
   void end_round(Instant began, Instant now, const Summary& summary);
 

@@ -77,11 +77,13 @@ std::optional<Scheduler::Piece> Scheduler::next(Instant now, Position oldest) {
   cut(jobs_, {{}, oldest}, [](const Job&) { return true; });
   if (jobs_.empty()) return std::nullopt;
 
+  // Urgent bytes get every other frame, or a node that lost one of them would wait for all the rest.
+  const bool was_urgent = !sent_.empty() && sent_.back().piece.is_urgent;
   const auto best = std::ranges::min_element(jobs_, {}, [&](const Job& job) {
     const Instant served = job.to == kEveryone ? Instant::min() : last_served_[job.to];
-    return std::tuple(!job.is_urgent, served, job.range.from);
+    return std::tuple(job.is_urgent == was_urgent, served, job.range.from);
   });
-  const Piece piece{best->to, best->range.within({{}, best->range.from + frame_bytes_})};
+  const Piece piece{best->to, best->range.within({{}, best->range.from + frame_bytes_}), best->is_urgent};
   best->range.from = piece.range.to;
   if (best->range.empty()) jobs_.erase(best);
   if (sent_.size() == kMostJobs) sent_.pop_front();

@@ -35,17 +35,14 @@ class Scheduler {
   struct Piece {
     NodeId to;  // Or kEveryone.
     Range range;
+    bool is_urgent = false;
   };
   // One frame's worth that is due, of the bytes from `oldest` on.
   std::optional<Piece> next(Instant now, Position oldest);
   bool idle() const { return jobs_.empty(); }
 
  private:
-  struct Job {
-    NodeId to;
-    Range range;
-    bool is_urgent = false;
-  };
+  using Job = Piece;  // Of any length.
   struct Sent {
     Piece piece;
     Instant time;

@@ -53,7 +53,7 @@ bool Broadcaster::send(Instant now, Position last_record, Position tail) {
     const auto piece = repairs_.next(now, log.oldest());
     if (!piece) break;
     transmit(now, piece->to, frame::Kind::repair, piece->range);
-    if (piece->to == kEveryone) flow_.on_repaired(now, piece->range.size());
+    if (piece->to == kEveryone) flow_.on_repaired(now, piece->range.size(), piece->is_urgent);
     context_.counters.frames_retransmitted++;
     if (piece->to != kEveryone) context_.directory[piece->to].frames_retransmitted++;
   }
