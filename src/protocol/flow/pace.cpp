@@ -21,9 +21,11 @@ bool Pace::allows_repair(Instant now) {
 }
 
 void Pace::on_repaired(Instant now, std::uint64_t bytes, bool is_urgent) {
+  written_ += bytes;
+  if (!rate_) return;
+  budget_.spend(now, time_for(bytes, *rate_));
   // New writes are of no use before an urgent repair, so it need leave them nothing.
-  if (rate_) repairs_.spend(now, time_for(bytes, (is_urgent ? 1 : kRecoveryShare) * std::min(*rate_, drain_rate_)));
-  on_written(now, bytes);
+  repairs_.spend(now, time_for(bytes, (is_urgent ? 1 : kRecoveryShare) * *rate_));
 }
 
 void Pace::end_round(Instant began, Instant now, const Summary& summary) {
