@@ -100,7 +100,9 @@ TEST_F(FullSize, AfterABurstLostEverywhereWritesAreLateByLittleMoreThanItsLength
     for (int step = 0; step < 300; step++) {
       writer->write_for(100us);
       for (NodeId node = 1; node < kNodes; node++) {
-        const auto applied = [&](NodeId at) { return static_cast<double>(process(at).peer().log().applied().position.value); };
+        const auto applied = [&](NodeId at) {
+          return static_cast<double>(process(at).peer().log().applied().position.value);
+        };
         most_behind = std::max(most_behind, writer->owed() + applied(0) - applied(node));
       }
     }
