@@ -1,7 +1,10 @@
 #include "torture/faults.hpp"
 
+#include <fcntl.h>
+
 #include <fstream>
 
+#include "base/mapping.hpp"
 #include "base/types.hpp"
 #include "torture/recorder.hpp"
 
@@ -11,6 +14,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::uintmax_t kLargestCopy = 256 << 20;
+constexpr Duration kLongestScrub = 60s;
 
 template <class Test>
 Nodes those(Nodes nodes, Test test) {
@@ -23,6 +27,15 @@ bool has_line_starting(const fs::path& file, std::string_view start) {
   for (std::string line; std::getline(lines, line);)
     if (line.starts_with(start)) return true;
   return false;
+}
+
+// In every copy of `value`, since one that has moved leaves its bytes behind.
+void flip_bit(const fs::path& table, std::string_view value) {
+  const Fd file(::open(table.c_str(), O_RDWR | O_CLOEXEC));
+  const Mapping memory(fs::file_size(table), PROT_READ | PROT_WRITE, MAP_SHARED, file.get());
+  const std::string_view text = to_text({memory.data(), memory.size()});
+  for (auto at = text.find(value); at != std::string_view::npos; at = text.find(value, at))
+    memory.data()[at] ^= std::byte{1};
 }
 
 }  // namespace
@@ -149,6 +162,33 @@ void Faults::remove_table(int node) {
   const Instant since = Clock::now();
   fs::remove(nodes_[node].table);
   note(Kind::fault, since, fmt::format("remove the table of {} while it runs", node));
+}
+
+void Faults::write_aside(const Command& write) {
+  Reply reply;
+  wait_for(run_, run_.options.recovery, [&] {
+    try {
+      reply = run_.connect(run_.primary).call(write);
+    } catch (const ConnectionLost&) {  // NOLINT(bugprone-empty-catch): it is sent again.
+    }
+    return reply.type == ':';
+  });
+  if (reply.type != ':') complain(Promise::recovers, fmt::format("{} was not acknowledged", write[0]));
+}
+
+void Faults::damage_tables(const Nodes& nodes, std::string_view value) {
+  pause(nodes);  // Or the value could move, and another take its place.
+  if (run_.failed) return;
+  const Instant since = Clock::now();
+  for (const int node : nodes) {
+    run_.is_damaged[node] = true;
+    flip_bit(nodes_[node].table, value);
+  }
+  note(Kind::fault, since, fmt::format("damage the tables of {}", listed(nodes)));
+  resume(nodes);
+  const auto unaware = [&] { return those(nodes, [&](int node) { return run_.is_damaged[node].load(); }); };
+  if (!wait_for(run_, kLongestScrub, [&] { return unaware().empty(); }))
+    complain(Promise::recovers, "these did not find the damage in their tables: " + listed(unaware()));
 }
 
 void Faults::put_back_copy(int node) {

@@ -40,6 +40,10 @@ class Faults {
   // These two leave the nodes running.
   void remove_folders(const Nodes& voters);
   void remove_table(int node);
+  // Sends a write that is no part of the record until it is acknowledged.
+  void write_aside(const Command& write);
+  // Flips a bit of that value in the tables of running nodes, and complains unless each notices.
+  void damage_tables(const Nodes& nodes, std::string_view value);
   // Stops the voter and gives it a folder from `restore`, of a backup taken now, or else from `init`. The
   // cluster must be healthy, and only lose_disk() brings the voter back into it.
   void misplace_folder(int voter, bool is_restored, bool gently);

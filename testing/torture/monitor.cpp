@@ -58,7 +58,8 @@ void Monitor::check_info(std::size_t node, Info info, bool is_same_process) {
     totals_[counter] += now >= then ? now - then : now;  // A restart begins again at zero.
   }
   // The node mends this by reloading, which could hide it from every read.
-  if (number_in(info, "hash_mismatches") > number_in(before, "hash_mismatches"))
+  if (number_in(info, "hash_mismatches") > number_in(before, "hash_mismatches") &&
+      !run_.is_damaged[node].exchange(false))
     lane_.add(
         complaint(Promise::replay, fmt::format("node {} found that its state was not the primary's", node)));
 }

@@ -47,6 +47,8 @@ struct Run {
   // For each node, when some RESP read that it served lately was sent.
   std::vector<std::atomic<Instant>> served_was_sent =
       std::vector<std::atomic<Instant>>(options.servers.size());
+  // For each node, whether its table was damaged on purpose, and it has yet to report that.
+  std::vector<std::atomic<bool>> is_damaged = std::vector<std::atomic<bool>>(options.servers.size());
   // Of some write that was acknowledged lately.
   std::atomic<std::uint64_t> acknowledged = 0;
   std::atomic<Instant> acknowledged_was_sent = Instant();

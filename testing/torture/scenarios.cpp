@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/types.hpp"
+#include "torture/keys.hpp"
 #include "torture/operator_round.hpp"
 #include "torture/recorder.hpp"
 
@@ -256,6 +257,29 @@ class FailureRound : public Round {
     }
   }
 
+  // The damage is in a value that no client reads, since one may be served until the scrub finds it.
+  void damaged_tables() {
+    const std::string key = run_.name + "-spare";
+    const std::string value = value_from(static_cast<std::int64_t>(random_.next()), 32);
+    faults_.write_aside({"PUT", key, value});
+    wait_for(run_, run_.staleness);
+    faults_.await_recovery();  // Whoever serves now has the value.
+    if (random_.chance(0.5)) {
+      run_.watched = random_.chance(0.5) ? primary_ : any_node();
+      faults_.damage_tables({run_.watched, any_node(), any_node()}, value);
+    } else {
+      // No voter that is left can lead or give a snapshot, so they must turn to their own folders.
+      const bool are_all_left = random_.chance(0.5);
+      if (!are_all_left) faults_.kill({standbys_[2], standbys_[3]});
+      faults_.network("fault --drop 1");
+      faults_.damage_tables(are_all_left ? first_nodes(kVoters) : Nodes{primary_, standbys_[0], standbys_[1]},
+                            value);
+      faults_.network("heal");
+    }
+    faults_.expect_acknowledgement();
+    faults_.write_aside({"REMOVE", key});
+  }
+
  private:
   void restart_together(int count) {
     run_.watched = replica_;
@@ -278,7 +302,7 @@ class FailureRound : public Round {
 struct Scenario {
   std::string_view name;
   void (*play)(Run& run, Faults& faults, std::uint64_t seed);
-  int weight = 1;
+  int weight = 1;  // With 0, it is played only when named.
   bool (Faults::*needs)() const = nullptr;  // Of the lab.
 };
 
@@ -312,6 +336,7 @@ constexpr std::array kScenarios{
     Scenario{"voters-restart", play<&FailureRound::voters_restart>},
     Scenario{"disks-in-turn", play<&FailureRound::disks_in_turn>},
     Scenario{"broken-catch-up", play<&FailureRound::broken_catch_up>},
+    Scenario{"damaged-tables", play<&FailureRound::damaged_tables>, 0},
     Scenario{"wrong-folder", play<&OperatorRound::wrong_folder, OperatorRound>},
     Scenario{"rolling-restart", play<&OperatorRound::rolling_restart, OperatorRound>},
     Scenario{"clean-restart", play<&OperatorRound::clean_restart, OperatorRound>},
@@ -334,7 +359,8 @@ void play_scenarios(Run& run, Faults& faults, const std::vector<std::string>& on
     const bool is_named = std::ranges::count(only, scenario.name) != 0;
     if (is_named && !is_possible)
       fail("this lab cannot stage {}: see its options in the manual", scenario.name);
-    if (is_named || (only.empty() && is_possible)) deck.insert(deck.end(), scenario.weight, scenario);
+    if (is_named) deck.insert(deck.end(), std::max(scenario.weight, 1), scenario);
+    if (only.empty() && is_possible) deck.insert(deck.end(), scenario.weight, scenario);
   }
 
   Random random(run.options.seed);
