@@ -1,5 +1,7 @@
 #include "sim/ailments.hpp"
 
+#include <cmath>
+
 #include "health/constants.hpp"
 
 namespace tidecast::sim {
@@ -39,6 +41,8 @@ bool afflict(Cluster& cluster, Event ailment, Process& process, Duration length)
     rule.drop = 1;
     if (ailment == Event::deaf_to_replicas) std::swap(rule.from, rule.to);
   }
+  // A frame is lost only if both its copies are.
+  if (scenario.latency_b && rule.drop) rule.drop = std::sqrt(*rule.drop);
   cluster.network.impose(rule, length);
   return true;
 }
