@@ -302,7 +302,7 @@ class FailureRound : public Round {
 struct Scenario {
   std::string_view name;
   void (*play)(Run& run, Faults& faults, std::uint64_t seed);
-  int weight = 1;  // With 0, it is played only when named.
+  int weight = 1;                           // With 0, it is played only when named.
   bool (Faults::*needs)() const = nullptr;  // Of the lab.
 };
 
