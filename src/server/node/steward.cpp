@@ -80,8 +80,7 @@ void Steward::tick() {
 }
 
 void Steward::watch(Ward& ward) {
-  const auto answers = [&] { return has_pulse(ward); };
-  const bool has_answered = answers();
+  const bool has_answered = has_pulse(ward);
   const Duration before = std::exchange(stuck_, has_answered ? Duration{} : stuck_ + kTick);
   if (before < kStuckAfter && stuck_ >= kStuckAfter)
     spdlog::error("the node's thread has been stuck for {} s", stuck_ / 1s);
@@ -92,8 +91,6 @@ void Steward::watch(Ward& ward) {
     sd_notify(0, "WATCHDOG=1");
   } else if (!is_voter_ || (ward.do_others_serve() && !has_pulse(ward))) {
     // Asking takes time. The others may serve just because a stall that this voter shared has ended.
-    // Asking takes time, and the others may serve only because this voter has woken meanwhile.
-    if (is_voter_ && answers()) return;
     spdlog::error("the node's thread is still stuck: asking systemd to restart the node");
     sd_notify(0, "WATCHDOG=trigger");
     stuck_ = kStuckAfter;
