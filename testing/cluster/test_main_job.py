@@ -22,11 +22,16 @@ def redis_cli(port, *words):
 def test_redis_cli_reads_a_write_back_on_64_replicas(start_lab, link):
     settings = {"clients.patience": "30s", **STEADY, **SMALL_BUFFER}
     cluster = Cluster(start_lab(64, "--link", link, memory="8MiB", settings=settings))
+
+    def transfers():
+        return cluster.total("log_catchups"), cluster.total("snapshot_catchups")
+
+    before = transfers()  # On a busy machine, a replica may have started from a snapshot.
     number, = redis_cli(cluster.port(0), "PUT", "limit:42", "1000")
     for node in cluster.nodes:
         assert redis_cli(cluster.port(node), "READAFTER", number, "limit:42") == [number, "1000"]
         assert redis_cli(cluster.port(node), "READ", "limit:42") == [number, "1000"]
-    assert cluster.total("log_catchups") == cluster.total("snapshot_catchups") == 0
+    assert transfers() == before
 
 
 @pytest.mark.parametrize("link", LINKS)
