@@ -12,11 +12,14 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 option(TIDECAST_TESTS "Build the unit tests" ON)
 set(TIDECAST_SANITIZE "" CACHE STRING "Sanitizers, as for -fsanitize=")
 
-add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -march=x86-64-v3 -maes -mpclmul -mprfchw)
+add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers)
+include(cmake/Processor.cmake)
 add_compile_definitions(TIDECAST_VERSION="${PROJECT_VERSION}")
 if(TIDECAST_SANITIZE)
   add_compile_options(-fsanitize=${TIDECAST_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${TIDECAST_SANITIZE})
+  # It builds in two thirds of the time, and the tests run about as fast.
+  set(CMAKE_CXX_FLAGS_RELEASE "-O1 -g1")
   # GCC warns falsely, inside its own headers, about code that it has instrumented.
   add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
 else()

@@ -8,6 +8,7 @@ if(NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE Release)
 endif()
 
+include(${root}/cmake/Processor.cmake)
 include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)
 find_package(fmt REQUIRED)
