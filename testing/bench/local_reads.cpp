@@ -1,5 +1,4 @@
 #include <algorithm>
-#include <numeric>
 #include <tidecast/reader.hpp>
 
 #include "bench/reads.hpp"
@@ -39,40 +38,67 @@ class LocalReads {
   }
 
  private:
-  // Also fills batch_.
+  // Consecutive reads with one outcome, whose keys and values are judged in one loop. A loop over those of
+  // each read would be mispredicted.
+  struct Run {
+    const Reading* first;
+    std::uint32_t reads;
+    std::size_t first_key, keys;
+  };
+
   std::span<const Query> draw(std::size_t count) {
-    const bool is_trading = job_.plan.day() != nullptr;
-    std::size_t keys = 0;
-    for (std::size_t query = 0; query < count; ++query) {
-      const RiskCheck& check = batch_[query] = checks_.next();
-      // All four simple keys, which is cheaper than a branch that cannot be predicted.
-      for (std::size_t at = 0; at < (is_trading ? check.count : RiskCheck::kMostSimpleKeys); ++at) {
-        const KeyNumber key = check.numbers[at];
-        KeyText& text = texts_[keys + at];
-        const std::string_view name =
-            is_trading ? (text = KeyText::varied(key)).view() : std::construct_at(&text, key)->view();
-        ranges_[keys + at] = job_.options.ranges ? range_of(job_.plan, key, name) : Range{name};
-      }
-      queries_[query].ranges = {&ranges_[keys], check.count};
-      keys += check.count;
+    std::size_t drawn = 0;
+    for (Query& query : std::span(queries_).first(count)) {
+      const std::size_t keys = checks_.next_count();
+      query.ranges = {&ranges_[drawn], keys};
+      drawn += keys;
+    }
+    checks_.next_keys(std::span(keys_).first(drawn));
+    const Plan& plan = job_.plan;
+    const bool by_range = job_.options.ranges;
+    for (std::size_t at = 0; at < drawn; ++at) {
+      const KeyNumber key = keys_[at];
+      KeyText& text = texts_[at];
+      const std::string_view name =
+          plan.day() ? (text = KeyText::varied(key)).view() : std::construct_at(&text, key)->view();
+      ranges_[at] = by_range ? range_of(plan, key, name) : Range{name};
     }
     return std::span(queries_).first(count);
   }
 
   // In the order of their numbers, since a read that had to try again has a later one than those after it.
   void judge(std::span<const Reading> readings, std::size_t node, Instant began) {
-    std::array<std::uint8_t, kBatch> places;
-    const std::span order = std::span(places).first(readings.size());
-    std::iota(order.begin(), order.end(), 0);
-    const auto number = [&](std::size_t at) { return readings[at].sequence; };
-    if (!std::ranges::is_sorted(order, {}, number)) std::ranges::sort(order, {}, number);
-    for (const std::size_t at : order) {
-      if (const Reading& reading = readings[at]) {
-        job_.check.served(node, began, {reading.sequence}, batch_[at].keys(), reading.values);
+    const std::span<Run> runs = find_runs(readings);
+    std::ranges::sort(runs, {}, [](const Run& run) { return run.first->sequence; });
+    for (const Run& run : runs) {
+      if (const Reading& first = *run.first) {
+        const ReadCheck::Values values =
+            run.reads == 1 ? first.values : ReadCheck::Values(first.values.data(), run.keys);
+        job_.check.served(node, began, {first.sequence}, std::span(keys_).subspan(run.first_key, run.keys),
+                          values, run.reads);
       } else {
         job_.check.refused(node, began);
       }
     }
+  }
+
+  std::span<Run> find_runs(std::span<const Reading> readings) {
+    const auto is_whole = [&](std::size_t at) {
+      return readings[at] && readings[at].values.size() == queries_[at].ranges.size();
+    };
+    std::size_t count = 0;
+    for (std::size_t at = 0, key = 0; at < readings.size(); key += runs_[count++].keys) {
+      Run run{&readings[at], 1, key, queries_[at].ranges.size()};
+      const bool may_grow = is_whole(at);
+      for (++at; may_grow && at < readings.size() && is_whole(at); ++at, ++run.reads) {
+        const Reading& next = readings[at];
+        if (next.sequence != run.first->sequence || next.values.data() != run.first->values.data() + run.keys)
+          break;
+        run.keys += next.values.size();
+      }
+      runs_[count] = run;
+    }
+    return std::span(runs_).first(count);
   }
 
   std::span<const Reading> timed(Reader& reader, std::span<const Query> queries) {
@@ -89,7 +115,8 @@ class LocalReads {
   ReadJob& job_;
   RiskChecks checks_;
   std::vector<Reader> readers_;
-  std::array<RiskCheck, kBatch> batch_;
+  std::array<Run, kBatch> runs_;
+  std::array<KeyNumber, kBatch * RiskCheck::kMostKeys> keys_;
   std::array<KeyText, kBatch * RiskCheck::kMostKeys> texts_;
   std::array<Range, kBatch * RiskCheck::kMostKeys> ranges_;  // Of texts_.
   std::array<Query, kBatch> queries_;

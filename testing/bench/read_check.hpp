@@ -23,8 +23,9 @@ class ReadCheck {
     if (plan.day()) trading_.emplace(*plan.day(), nodes, findings);
   }
 
+  // `reads` that were served at one number, with all their keys and values.
   void served(std::size_t node, Instant began, Sequence sequence, std::span<const KeyNumber> keys,
-              Values values);
+              Values values, std::uint32_t reads = 1);
   void refused(std::size_t node, Instant began);
   // Sends the claim on the reads so far.
   void flush();
@@ -35,6 +36,8 @@ class ReadCheck {
     std::uint64_t index;
   };
 
+  template <auto kVerify>
+  void add(std::span<const KeyNumber> keys, Values values);
   void narrow(Seen version);
 
   const Plan& plan_;
@@ -44,7 +47,8 @@ class ReadCheck {
   std::vector<Sequence> newest_;  // For each node.
   Claim claim_;
   // Looked up in the plan only at flush(), where their cache misses overlap.
-  std::vector<Seen> versions_;
+  std::vector<Seen> versions_;  // It only grows.
+  std::size_t version_count_ = 0;
   std::optional<TradingCheck> trading_;
 };
 

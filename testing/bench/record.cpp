@@ -6,36 +6,6 @@ std::int64_t fill_delta(const Plan& plan, std::span<const Leg> legs, std::uint64
   return Stamp{std::min<std::uint64_t>(legs[leg].since, index), plan.amount(index, leg)}.packed();
 }
 
-Field::Field(KeyNumber key, Stamp stamp) : size_(size_in(Workload::fields, key)) {
-  const std::uint64_t seed = noise(key, stamp.index);
-  words_ = {static_cast<std::uint64_t>(stamp.packed()), seed, seed * 0x9e3779b97f4a7c15, seed * seed};
-}
-
-std::size_t Field::offset_in(KeyNumber key) {
-  constexpr std::uint64_t kPlaces = (kRecordBytes - kMostBytes) / 8 + 1;
-  return 8 * (((noise(key, 0) >> 32) * kPlaces) >> 32);
-}
-
-std::size_t Field::size_in(Workload workload, KeyNumber key) {
-  return workload == Workload::fields ? 8 + 8 * (noise(key, 0) % 4) : sizeof(std::int64_t);
-}
-
-[[gnu::flatten]] std::optional<Stamp> Field::verify(Workload workload, KeyNumber key,
-                                                    std::string_view range) {
-  if (range.size() != size_in(workload, key)) return std::nullopt;
-  const std::byte* bytes = to_bytes(range).data();
-  const Stamp stamp = Stamp::unpack(load<std::int64_t>(bytes));
-  if (stamp.balance != 0 && workload != Workload::fills) return std::nullopt;
-  const Field field(key, stamp);
-  // Without a branch, since sizes differ from key to key.
-  std::uint64_t differences = 0;
-  for (std::size_t word = 1; word < field.words_.size(); ++word) {
-    const std::size_t at = std::min(word, range.size() / 8 - 1);
-    differences |= load<std::uint64_t>(bytes + 8 * at) ^ field.words_[at];
-  }
-  return differences == 0 ? std::optional(stamp) : std::nullopt;
-}
-
 Record::Record(Workload workload, KeyNumber key, Stamp stamp) {
   const std::uint64_t seed = noise(key, workload == Workload::records ? stamp.index : 0);
   const auto step = static_cast<std::uint32_t>(seed >> 32) | 1;

@@ -2,6 +2,7 @@
 // follow from that and its key, so a reader can check it alone.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <string_view>
@@ -47,6 +48,37 @@ class Field {
   std::array<std::uint64_t, kMostBytes / 8> words_;
   std::size_t size_;
 };
+
+inline Field::Field(KeyNumber key, Stamp stamp) : size_(size_in(Workload::fields, key)) {
+  const std::uint64_t seed = noise(key, stamp.index);
+  words_ = {static_cast<std::uint64_t>(stamp.packed()), seed, seed * 0x9e3779b97f4a7c15, seed * seed};
+}
+
+inline std::size_t Field::offset_in(KeyNumber key) {
+  constexpr std::uint64_t kPlaces = (kRecordBytes - kMostBytes) / 8 + 1;
+  return 8 * (((noise(key, 0) >> 32) * kPlaces) >> 32);
+}
+
+inline std::size_t Field::size_in(Workload workload, KeyNumber key) {
+  return workload == Workload::fields ? 8 + 8 * (noise(key, 0) % 4) : sizeof(std::int64_t);
+}
+
+[[gnu::always_inline]] inline std::optional<Stamp> Field::verify(Workload workload, KeyNumber key,
+                                                                 std::string_view range) {
+  if (range.size() != size_in(workload, key)) return std::nullopt;
+  const std::byte* bytes = to_bytes(range).data();
+  const Stamp stamp = Stamp::unpack(load<std::int64_t>(bytes));
+  if (stamp.balance != 0 && workload != Workload::fills) return std::nullopt;
+  const Field field(key, stamp);
+  // Without a branch, since sizes differ from key to key.
+  std::uint64_t differences = 0;
+#pragma GCC unroll 3
+  for (std::size_t word = 1; word < field.words_.size(); ++word) {
+    const std::size_t at = std::min(word, range.size() / 8 - 1);
+    differences |= load<std::uint64_t>(bytes + 8 * at) ^ field.words_[at];
+  }
+  return differences == 0 ? std::optional(stamp) : std::nullopt;
+}
 
 class Record {
  public:

@@ -3,6 +3,7 @@
 #include <array>
 #include <span>
 #include <tidecast/reader.hpp>
+#include <utility>
 
 #include "base/random.hpp"
 #include "bench/record.hpp"
@@ -35,27 +36,30 @@ class RiskChecks {
       : plan_(plan), random_(seed), position_(random_.next() >> 24) {}
 
   RiskCheck next() {
-    if (plan_.day()) return next_in(*plan_.day());
     RiskCheck check;
-    check.count = 1 + random_.below(RiskCheck::kMostSimpleKeys);
-    for (std::size_t at = 0; at < RiskCheck::kMostSimpleKeys; ++at) {
-      const std::uint64_t position = position_ + at;
-      check.numbers[at] = plan_.write(plan_.lane_of(position), position).front().key;
-    }
-    position_ += check.count;
+    check.count = next_count();
+    next_keys(std::span(check.numbers).first(check.count));
     return check;
+  }
+
+  // The same in two parts, for many checks at once. Most of trading's are small: the mean is about four keys.
+  std::size_t next_count() {
+    return 1 +
+           random_.below(plan_.day() ? 1 + random_.below(RiskCheck::kMostKeys) : RiskCheck::kMostSimpleKeys);
+  }
+  void next_keys(std::span<KeyNumber> keys) {
+    std::uint64_t position = std::exchange(position_, position_ + keys.size());
+    if (const TradingDay* day = plan_.day()) {
+      for (KeyNumber& key : keys) key = TradingDay::stored_under(day->some_key(position++));
+      return;
+    }
+    for (KeyNumber& key : keys) {
+      key = plan_.write(plan_.lane_of(position), position).front().key;
+      ++position;
+    }
   }
 
  private:
-  // Most checks are small: the mean is about four keys.
-  RiskCheck next_in(const TradingDay& day) {
-    RiskCheck check;
-    check.count = 1 + random_.below(1 + random_.below(RiskCheck::kMostKeys));
-    for (KeyNumber& key : std::span(check.numbers).first(check.count))
-      key = TradingDay::stored_under(day.some_key(position_++));
-    return check;
-  }
-
   const Plan& plan_;
   Random random_;
   std::uint64_t position_;

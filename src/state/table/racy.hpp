@@ -49,10 +49,10 @@ inline void poke(std::byte* word, std::uint64_t value) {
   __atomic_store_n(reinterpret_cast<Word*>(word), value, __ATOMIC_RELEASE);
 }
 
-// `from` and `size` are multiples of a word.
+// `size` is a multiple of a word.
 inline void racy_copy(std::byte* to, const std::byte* from, std::size_t size) {
   if constexpr (kThreadSanitizer) {
-    for (std::size_t at = 0; at < size; at += sizeof(Word)) store_at(to + at, peek(from + at));
+    for (std::size_t at = 0; at < size; at += sizeof(Word)) store_at(to + at, peek_unaligned(from + at));
   } else {
     std::memcpy(to, from, size);
   }

@@ -149,15 +149,18 @@ class View {
     __builtin_prefetch(at(offset + size - 1), kForWriting);
   }
 
-  // An entry's header and key, and `size` bytes of its value. The value's own size is one of the things not
+  // The end of an entry's key, and `size` bytes of its value. The value's own size is one of the things not
   // yet in the cache, so a longer range is taken for a usual record.
   [[gnu::always_inline]] void prefetch_entry(std::uint64_t entry, std::size_t key_size,
                                              std::size_t value_offset, std::size_t size) const {
     constexpr std::size_t kUsualValue = 400;
+    constexpr std::size_t kFieldBytes = 32;
     const std::uint64_t value = entry + kKeyOffset + round_up(key_size, kBlock);
-    prefetch(entry, value - entry);
-    prefetch(value + std::min(value_offset, kMaxValueBytes - kUsualValue),
-             std::clamp<std::size_t>(size, 1, kUsualValue));
+    const std::uint64_t start = value + std::min(value_offset, kMaxValueBytes - kUsualValue);
+    __builtin_prefetch(at(value - 1));
+    if (size > kFieldBytes) return prefetch_record(start, std::min(size, kUsualValue));
+    __builtin_prefetch(at(start));
+    __builtin_prefetch(at(start + kFieldBytes - 1));
   }
 
  private:

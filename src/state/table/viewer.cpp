@@ -14,11 +14,10 @@ constexpr std::size_t kKeysAtOnce = 48;
 Range as_range(std::string_view key) { return {key}; }
 Range as_range(const Range& range) { return range; }
 
-// `size` is a multiple of a block, and not 0. A field or two takes no call and no branch on its size.
-[[gnu::always_inline]] inline void copy_blocks(std::byte* to, const std::byte* from, std::size_t size) {
-  if (size > 3 * kBlock) return racy_copy(to, from, size);
-  for (const std::size_t at : {std::size_t{0}, size / (2 * kBlock) * kBlock, size - kBlock})
-    racy_copy(to + at, from + at, kBlock);
+// `first` unless it is null, with no branch.
+const Range* choose(const Range* first, const Range* second) {
+  const std::array both{second, first};
+  return both[first != nullptr];
 }
 
 // In a loop of its own, as in Viewer::prefetch().
@@ -37,35 +36,21 @@ void Viewer::move_to(const View& view) {
 }
 
 Reading Viewer::read(Instant now, std::uint64_t after, Reader::Keys keys) {
-  start(1, std::min(keys.size(), kMaxReadKeys));
-  add(tried_[0], after, keys);
-  prefetch_slots(view_, std::span(wanted_).first(wanted_count_));
-  prefetch(std::span(wanted_).first(wanted_count_));
-  Reading reading;
-  attempt(now, tried_[0], reading);
-  return reading;
+  whole_values_.clear();
+  for (const std::string_view key : keys.first(std::min(keys.size(), kMaxReadKeys + 1)))
+    whole_values_.push_back({key});
+  const Query query{whole_values_, after};
+  return read(now, {&query, 1}).front();
 }
 
 // Each group's slots are on their way while the group before is read.
 std::span<Reading> Viewer::read(Instant now, std::span<const Query> queries) {
-  std::size_t ranges = 0;
-  for (const Query& query : queries) ranges += std::min(query.ranges.size(), kMaxReadKeys);
-  start(queries.size(), ranges);
-
-  std::size_t added = 0;
-  const auto add_group = [&] {
-    const std::size_t first = wanted_count_;
-    for (const std::size_t end = wanted_count_ + kKeysAtOnce; added < queries.size() && wanted_count_ < end;
-         ++added)
-      add(tried_[added], queries[added].after, queries[added].ranges);
-    prefetch_slots(view_, std::span(wanted_).subspan(first, wanted_count_ - first));
-  };
-  add_group();
-  for (std::size_t next = 0; next < queries.size();) {
-    const std::size_t group_end = added;
-    prefetch(std::span(wanted_).first(wanted_count_).subspan(tried_[next].first));
-    add_group();
-    for (; next < group_end; ++next) attempt(now, tried_[next], readings_[next]);
+  start(queries);
+  for (Group next = add(queries, {}); next.first_query != queries.size();) {
+    const Group group = next;
+    prefetch(wanted_in(group));
+    next = add(queries, group);
+    attempt(now, group);
   }
   return std::span(readings_).first(queries.size());
 }
@@ -76,11 +61,13 @@ Reading Viewer::retry(Instant now, std::size_t query) {
   return reading;
 }
 
-void Viewer::start(std::size_t queries, std::size_t ranges) {
-  if (tried_.size() < queries) {
-    tried_.resize(queries);
-    readings_.resize(queries);
+void Viewer::start(std::span<const Query> queries) {
+  if (tried_.size() < queries.size()) {
+    tried_.resize(queries.size());
+    readings_.resize(queries.size());
   }
+  std::size_t ranges = 0;
+  for (const Query& query : queries) ranges += std::min(query.ranges.size(), kMaxReadKeys);
   if (wanted_.size() < ranges) {
     wanted_.resize(ranges);
     values_.resize(ranges);
@@ -90,25 +77,42 @@ void Viewer::start(std::size_t queries, std::size_t ranges) {
   copies_.clear();
 }
 
-template <class Part>
-[[gnu::always_inline]] inline void Viewer::add(Tried& tried, std::uint64_t after,
-                                               std::span<const Part> parts) {
-  tried.first = wanted_count_;
-  tried.count = 0;
-  tried.after = after;
-  tried.invalid = parts.size() > kMaxReadKeys ? "too_many_keys" : std::string_view();
-  if (parts.size() > kMaxReadKeys) return;
-  Wanted* wanted = wanted_.data() + wanted_count_;
-  for (const Part& part : parts) {
-    const Range range = as_range(part);
-    if (range.key.size() > kMaxKeyBytes) [[unlikely]] {
-      tried.invalid = "key_too_long";
-      return;
-    }
-    want(range, *wanted++);
+// The number of ranges varies from query to query, so a loop over those of each would be mispredicted. Here
+// and below, one loop takes the queries of a group, and another all their ranges.
+Viewer::Group Viewer::add(std::span<const Query> queries, const Group& before) {
+  std::array<const Range*, kKeysAtOnce> firsts{};  // Of the query that starts at each place.
+  Group group{before.end_query, before.end_query, before.end, before.end};
+  for (; group.end_query != queries.size() && group.end - group.first < kKeysAtOnce; ++group.end_query) {
+    const Query& query = queries[group.end_query];
+    const bool is_valid = query.ranges.size() <= kMaxReadKeys;
+    Tried& tried = tried_[group.end_query];
+    tried.first = group.end;
+    tried.count = is_valid ? query.ranges.size() : 0;
+    tried.after = query.after;
+    tried.invalid = is_valid ? nullptr : "too_many_keys";
+    firsts[group.end - group.first] = query.ranges.data();
+    group.end += tried.count;
   }
-  tried.count = parts.size();
-  wanted_count_ += parts.size();
+  wanted_count_ = group.end;
+
+  const Range* range = nullptr;
+  const std::span<Wanted> wanted = wanted_in(group);
+  for (std::size_t at = 0; at < wanted.size(); ++at, ++range) {
+    range = choose(at < kKeysAtOnce ? firsts[at] : nullptr, range);
+    if (range->key.size() <= kMaxKeyBytes) [[likely]] {
+      want(*range, wanted[at]);
+    } else {
+      want({}, wanted[at]);
+      refuse_key(group, group.first + at);
+    }
+  }
+  prefetch_slots(View(view_), wanted);
+  return group;
+}
+
+void Viewer::refuse_key(const Group& group, std::size_t place) {
+  for (Tried& tried : std::span(tried_).first(group.end_query).subspan(group.first_query))
+    if (place - tried.first < tried.count) tried.invalid = "key_too_long";
 }
 
 // Field by field: a copy of the whole would wait for the narrow stores that have just made it.
@@ -137,17 +141,58 @@ template void Viewer::announce(Reader::Ranges);
 [[gnu::always_inline]] inline void Viewer::prefetch(std::span<Wanted> group) const {
   const View view = view_;
   for (Wanted& wanted : group) {
-    wanted.probed = view.probe(wanted.key.hash);
-    wanted.entry = view.entry_in(wanted.probed);
+    const std::uint64_t probed = view.probe(wanted.key.hash);
+    wanted.entry = view.entry_in(probed);
+    wanted.probed = probed;
   }
+#pragma GCC unroll 4
   for (const Wanted& wanted : group) __builtin_prefetch(view.at(wanted.entry));
   for (const Wanted& wanted : group)
     view.prefetch_entry(wanted.entry, wanted.key.bytes.size(), wanted.offset, wanted.size);
 }
 
-[[gnu::always_inline]] inline void Viewer::attempt(Instant now, Tried& tried, Reading& reading) {
+// Reads the whole group at one number. A query for which that is not enough goes on from there by itself.
+void Viewer::attempt(Instant now, const Group& group) {
+  const Header& header = view_.header();
+  const std::uint64_t generation = header.generation.load(std::memory_order_acquire);
+  const bool is_fresh = now.time_since_epoch().count() < header.deadline_ns.load(std::memory_order_acquire);
+  const std::uint64_t sequence = header.applied.load(std::memory_order_acquire);
+  const bool is_whole = is_fresh && fetch_all(wanted_in(group), sequence, values_.data() + group.first);
+  const std::uint64_t last_discarded = header.last_discarded.load(std::memory_order_relaxed);
+  const bool is_served = is_whole && header.generation.load(std::memory_order_acquire) == generation;
+
+  for (std::size_t query = group.first_query; query != group.end_query; ++query) {
+    Tried& tried = tried_[query];
+    tried.generation = generation;
+    tried.sequence = sequence;
+    // Zero, which asks for nothing, wraps round to pass the second test.
+    if (is_served && tried.after <= sequence && tried.after - 1 >= last_discarded && !tried.invalid)
+        [[likely]] {
+      serve(tried, readings_[query]);
+    } else {
+      attempt(now, tried, readings_[query]);
+    }
+  }
+}
+
+[[gnu::noinline]] bool Viewer::fetch_all(std::span<Wanted> group, std::uint64_t sequence, Value* value) {
+  const View view = view_;
+  bool is_whole = true;
+  for (Wanted& wanted : group) is_whole &= fetch(view, wanted, sequence, *value++);
+  return is_whole;
+}
+
+[[gnu::always_inline]] inline void Viewer::serve(const Tried& tried, Reading& reading) const {
+  reading.refusal = Refusal::none;
+  reading.reason = {};
+  reading.age_us = 0;
+  reading.sequence = tried.sequence;
+  reading.values = {values_.data() + tried.first, tried.count};
+}
+
+[[gnu::noinline]] void Viewer::attempt(Instant now, Tried& tried, Reading& reading) {
   const auto refuse = [&](const Reading& refusal) { reading = refusal; };
-  if (!tried.invalid.empty()) [[unlikely]]
+  if (tried.invalid) [[unlikely]]
     return refuse({.refusal = Refusal::invalid, .reason = tried.invalid});
   const Header& header = view_.header();
   const std::uint64_t generation = header.generation.load(std::memory_order_acquire);
@@ -163,7 +208,7 @@ template void Viewer::announce(Reader::Ranges);
   for (std::size_t at = tried.first; at < tried.first + tried.count; ++at) {
     Wanted& wanted = wanted_[at];
     if (wanted.held && may_keep && !view_.changed_since(wanted.entry, wanted.key.hash, held_at)) continue;
-    whole &= fetch(wanted, sequence, values_[at]);
+    whole &= fetch(view_, wanted, sequence, values_[at]);
   }
   const bool may_be_discarded =
       tried.after != 0 && tried.after <= header.last_discarded.load(std::memory_order_relaxed);
@@ -172,12 +217,7 @@ template void Viewer::announce(Reader::Ranges);
     return refuse(stale(view_, now, kBusy));
   if (*discarded) [[unlikely]]
     return refuse({.refusal = Refusal::discarded, .reason = "discarded", .sequence = sequence});
-
-  reading.refusal = Refusal::none;
-  reading.reason = {};
-  reading.age_us = 0;
-  reading.sequence = sequence;
-  reading.values = {values_.data() + tried.first, tried.count};
+  serve(tried, reading);
 }
 
 Reading Viewer::stale(const View& view, Instant now, std::string_view reason) {
@@ -189,32 +229,40 @@ Reading Viewer::stale(const View& view, Instant now, std::string_view reason) {
 }
 
 // Copies the state at `sequence`. False if a later write has reached the key.
-[[gnu::always_inline]] inline bool Viewer::fetch(Wanted& wanted, std::uint64_t sequence, Value& value) {
-  const View::Place place = view_.locate(wanted.key, wanted.probed);
+[[gnu::always_inline]] inline bool Viewer::fetch(const View& view, Wanted& wanted, std::uint64_t sequence,
+                                                 Value& value) {
+  const View::Place place = view.locate(wanted.key, wanted.probed);
   wanted.entry = place.offset;
   if (place) [[likely]] {
-    value.emplace(copy(wanted, place));
+    value.emplace(copy(wanted, view.at(place.offset + place.shape.value_offset()), place.shape.value_size()));
   } else {
     value.reset();
   }
   fence<std::memory_order_acquire>();
-  return wanted.held = !view_.changed_since(wanted.entry, wanted.key.hash, sequence);
+  return wanted.held = !view.changed_since(place.offset, wanted.key.hash, sequence);
 }
 
-// Copies the whole blocks that hold the range.
-[[gnu::always_inline]] inline std::string_view Viewer::copy(Wanted& wanted, const View::Place& place) {
-  const std::size_t from = std::min<std::size_t>(wanted.offset, place.shape.value_size());
-  const std::size_t size = std::min<std::size_t>(wanted.size, place.shape.value_size() - from);
-  if (size == 0) return "";
-  const std::size_t skipped = from % kBlock;
-  const std::size_t copied = round_up(skipped + size, kBlock);
+// It may read a little past the value, which the table's tail allows. A field or two takes no call.
+[[gnu::always_inline]] inline std::string_view Viewer::copy(Wanted& wanted, const std::byte* value,
+                                                            std::size_t value_size) {
+  static_assert(Shape::of(Space::user, kMaxKeyBytes, kMaxValueBytes).entry_size() +
+                    sizeof wanted.short_copy <=
+                kTailBytes);
+  const std::size_t from = std::min<std::size_t>(wanted.offset, value_size);
+  const std::size_t size = std::min<std::size_t>(wanted.size, value_size - from);
+  if (size <= sizeof wanted.short_copy) [[likely]] {
+    const __m256i bytes = peek_group(value + from);
+    std::memcpy(wanted.short_copy.data(), &bytes, sizeof bytes);
+    return to_text({wanted.short_copy.data(), size});
+  }
+  const std::size_t copied = round_up(size, kBlock);
   if (copied > wanted.copy_room) [[likely]] {
     // Doubling bounds the room left behind by a value that grows between tries.
     wanted.copy_room = std::max<std::size_t>(copied, 2 * std::size_t{wanted.copy_room});
     wanted.copy = copies_.take(wanted.copy_room);
   }
-  copy_blocks(wanted.copy, view_.at(place.offset + place.shape.value_offset() + from - skipped), copied);
-  return to_text({wanted.copy + skipped, size});
+  racy_copy(wanted.copy, value + from, copied);
+  return to_text({wanted.copy, size});
 }
 
 // Empty if a write later than `sequence` has reached the discarded spans.
@@ -222,7 +270,7 @@ std::optional<bool> Viewer::is_discarded(std::uint64_t number, std::uint64_t seq
   spans_.key = Key(Space::system, kSpansKey);
   spans_.size = kMaxValueBytes;
   Value spans;
-  if (!fetch(spans_, sequence, spans)) return std::nullopt;
+  if (!fetch(view_, spans_, sequence, spans)) return std::nullopt;
   return covers(to_bytes(spans.value_or("")), {{number}, {number}});
 }
 

@@ -42,6 +42,7 @@ class Viewer {
     std::byte* copy = nullptr;
     std::uint32_t copy_room = 0;
     bool held = false;  // Whether its copy is the state at its query's `sequence`.
+    std::array<std::byte, sizeof(__m256i)> short_copy{};
   };
 
   struct Tried {
@@ -50,19 +51,31 @@ class Viewer {
     std::uint64_t after = 0;
     std::uint64_t sequence = 0;
     std::uint64_t generation = 0;
-    std::string_view invalid;  // Why, if it is.
+    const char* invalid = nullptr;  // Why, if it is.
   };
 
   using Value = std::optional<std::string_view>;
 
-  void start(std::size_t queries, std::size_t ranges);
-  template <class Part>
-  void add(Tried& tried, std::uint64_t after, std::span<const Part> parts);
+  // Queries whose misses are overlapped, and their places in wanted_.
+  struct Group {
+    std::size_t first_query = 0, end_query = 0;
+    std::size_t first = 0, end = 0;
+  };
+
+  std::span<Wanted> wanted_in(const Group& group) {
+    return {wanted_.data() + group.first, group.end - group.first};
+  }
+  void start(std::span<const Query> queries);
+  Group add(std::span<const Query> queries, const Group& before);
+  void refuse_key(const Group& group, std::size_t place);
   void prefetch(std::span<Wanted> group) const;
   void want(const Range& range, Wanted& wanted) const;
+  void attempt(Instant now, const Group& group);
   void attempt(Instant now, Tried& tried, Reading& reading);
-  bool fetch(Wanted& wanted, std::uint64_t sequence, Value& value);
-  std::string_view copy(Wanted& wanted, const View::Place& place);
+  void serve(const Tried& tried, Reading& reading) const;
+  bool fetch_all(std::span<Wanted> group, std::uint64_t sequence, Value* value);
+  bool fetch(const View& view, Wanted& wanted, std::uint64_t sequence, Value& value);
+  std::string_view copy(Wanted& wanted, const std::byte* value, std::size_t value_size);
   std::optional<bool> is_discarded(std::uint64_t number, std::uint64_t sequence);
 
   View view_;
@@ -72,6 +85,7 @@ class Viewer {
   std::vector<Wanted> wanted_;
   std::vector<Value> values_;
   std::size_t wanted_count_ = 0;
+  std::vector<Range> whole_values_;
   std::vector<Wanted> announced_;  // Their keys' bytes may be gone.
   Wanted spans_;
   Arena copies_;
