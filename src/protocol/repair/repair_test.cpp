@@ -169,6 +169,16 @@ TEST(Scheduler, UnicastsPrivateLoss) {
   EXPECT_EQ(drain(scheduler, kStart), (std::map<NodeId, std::uint64_t>{{7, 50'000}, {8, 1000}}));
 }
 
+TEST(Scheduler, ALongBroadcastDoesNotHoldUpPrivateLoss) {
+  Scheduler scheduler(kSending, 1000);
+  for (const NodeId node : {7, 8}) ask(scheduler, kStart, node, range(2000, 10'000'000));
+  ask(scheduler, kStart, 7, range(0, 1000));
+  ask(scheduler, kStart, 9, range(1000, 2000));
+  std::vector<NodeId> order;
+  for (int count = 0; count < 6; count++) order.push_back(scheduler.next(kStart + count * 1ms, {})->to);
+  EXPECT_EQ(order, (std::vector<NodeId>{kEveryone, 7, kEveryone, 9, kEveryone, kEveryone}));
+}
+
 TEST(Scheduler, PutsWhatACommitWaitsForFirstAndServesNodesInTurnWithinItsBudget) {
   Scheduler scheduler(kSending, 1000);
   for (const NodeId node : {7, 8, 9})

@@ -77,11 +77,13 @@ std::optional<Scheduler::Piece> Scheduler::next(Instant now, Position oldest) {
   cut(jobs_, {{}, oldest}, [](const Job&) { return true; });
   if (jobs_.empty()) return std::nullopt;
 
-  // Urgent bytes get every other frame, or a node that lost one of them would wait for all the rest.
+  // Urgent bytes get every other frame, or a node that lost one of them would wait for all the rest. So do
+  // broadcasts among the others, or a node that also lacks bytes of its own could use none of a long one.
   const bool was_urgent = !sent_.empty() && sent_.back().piece.is_urgent;
   const auto best = std::ranges::min_element(jobs_, {}, [&](const Job& job) {
-    const Instant served = job.to == kEveryone ? Instant::min() : last_served_[job.to];
-    return std::tuple(job.is_urgent == was_urgent, served, job.range.from);
+    const bool is_broadcast = job.to == kEveryone;
+    const Instant served = is_broadcast ? Instant::min() : last_served_[job.to];
+    return std::tuple(job.is_urgent == was_urgent, is_broadcast == was_broadcast_, served, job.range.from);
   });
   const Piece piece{best->to, best->range.within({{}, best->range.from + frame_bytes_}), best->is_urgent};
   best->range.from = piece.range.to;
@@ -90,6 +92,7 @@ std::optional<Scheduler::Piece> Scheduler::next(Instant now, Position oldest) {
   sent_.push_back({piece, now});
 
   budget_.spend(now, timing_.slot * std::max(piece.range.size(), kSlotBytes) / kSlotBytes);
+  if (!piece.is_urgent) was_broadcast_ = piece.to == kEveryone;
   if (piece.to != kEveryone) last_served_[piece.to] = now;
   return piece;
 }

@@ -61,6 +61,7 @@ class Scheduler {
   std::deque<Sent> sent_;
   Budget budget_;
   std::vector<Instant> last_served_;  // By node.
+  bool was_broadcast_ = false;        // The last piece that was not urgent.
 };
 
 }  // namespace tidecast::repair
