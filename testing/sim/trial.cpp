@@ -65,8 +65,10 @@ void Trial::outlive_ailment() {
     return primary && (primary != &ailing || ailment == Event::narrow_path) ? "" : "an ailing primary leads";
   });
   await_answers();
-  // A disk may be slower than the writes, and its own node then falls behind under any primary.
-  await([&] { return unsettled_node(false, ailment == Event::slow_disk ? &ailing : nullptr); });
+  // A disk may be slower than the writes, and a link may bring next to nothing. Their own node then falls
+  // behind under any primary.
+  const bool may_lag = ailment == Event::slow_disk || ailment == Event::lossy_receiver;
+  await([&] { return unsettled_node(false, may_lag ? &ailing : nullptr); });
   nemesis.heal();
 }
 
