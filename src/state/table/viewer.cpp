@@ -14,12 +14,6 @@ constexpr std::size_t kKeysAtOnce = 48;
 Range as_range(std::string_view key) { return {key}; }
 Range as_range(const Range& range) { return range; }
 
-// `first` unless it is null, with no branch.
-const Range* choose(const Range* first, const Range* second) {
-  const std::array both{second, first};
-  return both[first != nullptr];
-}
-
 // In a loop of its own, as in Viewer::prefetch().
 [[gnu::always_inline]] inline void prefetch_slots(const View& view, const auto& group) {
   for (const auto& wanted : group) view.prefetch_slot(wanted.key.hash);
@@ -80,7 +74,10 @@ void Viewer::start(std::span<const Query> queries) {
 // The number of ranges varies from query to query, so a loop over those of each would be mispredicted. Here
 // and below, one loop takes the queries of a group, and another all their ranges.
 Viewer::Group Viewer::add(std::span<const Query> queries, const Group& before) {
-  std::array<const Range*, kKeysAtOnce> firsts{};  // Of the query that starts at each place.
+  static_assert(kKeysAtOnce <= 64);
+  std::array<const Range*, kKeysAtOnce> firsts;  // Of each query that has any ranges.
+  std::size_t first_count = 0;
+  std::uint64_t starts = 0;  // A bit for the place of each of those.
   Group group{before.end_query, before.end_query, before.end, before.end};
   for (; group.end_query != queries.size() && group.end - group.first < kKeysAtOnce; ++group.end_query) {
     const Query& query = queries[group.end_query];
@@ -90,15 +87,18 @@ Viewer::Group Viewer::add(std::span<const Query> queries, const Group& before) {
     tried.count = is_valid ? query.ranges.size() : 0;
     tried.after = query.after;
     tried.invalid = is_valid ? nullptr : "too_many_keys";
-    firsts[group.end - group.first] = query.ranges.data();
+    firsts[first_count] = query.ranges.data();
+    first_count += tried.count != 0;
+    starts |= std::uint64_t{tried.count != 0} << (group.end - group.first);
     group.end += tried.count;
   }
   wanted_count_ = group.end;
 
   const Range* range = nullptr;
   const std::span<Wanted> wanted = wanted_in(group);
-  for (std::size_t at = 0; at < wanted.size(); ++at, ++range) {
-    range = choose(at < kKeysAtOnce ? firsts[at] : nullptr, range);
+  for (std::size_t at = 0, query = 0; at < wanted.size(); ++at, ++range, starts >>= 1) {
+    query += starts & 1;
+    range = std::array{range, firsts[query - 1]}[starts & 1];
     if (range->key.size() <= kMaxKeyBytes) [[likely]] {
       want(*range, wanted[at]);
     } else {
