@@ -16,6 +16,7 @@ from tidecast_cli import Result, measure, tidecast
 
 KEYS = 100_000
 TRIALS = 3
+PAUSE_MS = 300
 SMALL_RING = 16
 OVERFLOW_MS = 50
 # At this rate the usual receive ring would hold so much of a pause that the primary would resend the rest.
@@ -33,11 +34,9 @@ class Size(NamedTuple):
     reads: int
     bound_ms: int = 1
     election_ms: int | None = None
-    pause_ms: int = 300
 
 
-# Slow writers replace whole records, so that a pause still misses more than the primary will resend. On the
-# fewest cores the pause is longer too, since they may reach only a part of the rate.
+# Slow writers replace whole records, so that a pause still misses more than the primary will resend.
 # Nodes that share few cores wait milliseconds for one, and would refuse most reads at the usual bound.
 # Whatever the bound, such a wait must not pass for a dead primary.
 SIZES = [
@@ -45,8 +44,8 @@ SIZES = [
     Size(24, 32, "fields", 500_000, 500_000),
     Size(16, 16, "fields", 500_000, 1_000_000),
     Size(8, 8, "records", 50_000, 200_000),
-    Size(4, 6, "records", 30_000, 100_000, bound_ms=10, election_ms=250, pause_ms=1000),
-    Size(1, 5, "records", 25_000, 25_000, bound_ms=10, election_ms=250, pause_ms=1000),
+    Size(4, 6, "records", 30_000, 100_000, bound_ms=10, election_ms=250),
+    Size(1, 5, "records", 25_000, 25_000, bound_ms=10, election_ms=250),
 ]
 
 
@@ -155,10 +154,9 @@ class Demo:
         say(f"All served again {median(event, 'all_serving_ms')} after the last frame was lost.")
 
     def pause(self) -> None:
-        pause_ms = self.size.pause_ms
-        missed = self.size.writes * pause_ms // 1000
-        heading(f"2. A replica is frozen for {pause_ms} ms, and misses about {missed:,} writes")
-        event = self.stage("pause", "--event-for", f"{pause_ms}ms")
+        missed = self.size.writes * PAUSE_MS // 1000
+        heading(f"2. A replica is frozen for {PAUSE_MS} ms or more, and misses {missed:,} writes")
+        event = self.stage("pause", "--event-for", f"{PAUSE_MS}ms", "--miss-writes", missed)
         source = ("a peer's snapshot" if event["snapshot_catchups"]["median"] else
                   "a standby's log" if event["log_catchups"]["median"] else "the primary's buffer")
         say(f"It refused reads, caught up from {source}, and served {median(event, 'all_serving_ms')} "

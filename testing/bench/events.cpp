@@ -96,7 +96,7 @@ Trial Events::play(std::size_t primary) {
     case Event::burst_replicas: return burst(plain_replicas());
     case Event::lossy: return lose_frames();
     case Event::slow: return slow_down();
-    case Event::pause: return pause();
+    case Event::pause: return pause(primary);
     case Event::cut_off: return cut_off();
     case Event::restart: return restart();
     case Event::crash: return crash();
@@ -144,11 +144,17 @@ Trial Events::slow_down() const {
   return recover({timed([&] { lab_.resume(victims_); })});
 }
 
-Trial Events::pause() const {
+Trial Events::pause(std::size_t primary) const {
   const Duration time = options_.event_for.value_or(300ms);
+  const auto applied = [&] { return Info::of(target_.nodes[primary].server).number("applied_seq"); };
   // The lab wakes it in any case, should this process die.
-  lab_.pause(victims_, time + 1s);
-  std::this_thread::sleep_for(time);
+  lab_.pause(victims_, time + kLongestRecovery);
+  const Instant paused = Clock::now();
+  const std::int64_t goal = options_.miss_writes > 0 ? applied() + options_.miss_writes : 0;
+  std::this_thread::sleep_for(paused + time - Clock::now());
+  for (; goal > 0 && applied() < goal; std::this_thread::sleep_for(2ms)) {
+    if (Clock::now() > paused + time + kLongestRecovery) fail("too few writes came during the pause");
+  }
   return recover({timed([&] { lab_.resume(victims_); })});
 }
 

@@ -45,7 +45,7 @@ class Events {
   Trial burst(const fault::NodeSet& nodes) const;
   Trial lose_frames() const;
   Trial slow_down() const;
-  Trial pause() const;
+  Trial pause(std::size_t primary) const;
   Trial cut_off() const;
   Trial restart() const;
   Trial crash() const;

@@ -76,6 +76,7 @@ struct Options {
   std::size_t victims = 1;
   std::uint64_t burst_frames = 200;
   std::optional<Duration> event_for;
+  std::int64_t miss_writes = 0;  // The least that a pause spans.
   std::optional<std::filesystem::path> save_in;
 
   std::vector<int> cores;

@@ -125,6 +125,8 @@ void add_events(CLI::App& app, Options& options) {
       ->check(CLI::Range(1, 4096));
   app.add_option("--burst-frames", options.burst_frames, "How many frames a burst loses")
       ->check(CLI::Range(1, 1'000'000));
+  app.add_option("--miss-writes", options.miss_writes, "Lengthen a pause until it spans this many writes")
+      ->check(CLI::NonNegativeNumber);
   add_time(app, "--event-for", options.event_for,
            "How long a pause (300ms), a cut (1s) or the loss or slowness (60s) lasts");
   app.add_option("--save-in", options.save_in, "The folder for a backup or an export (the lab's)")
