@@ -44,9 +44,9 @@ typedef struct {
   size_t count;
 } tidecast_reading;
 
-/* For bindings to which every call is costly: copies a reading to one buffer, and returns its size. If that is
- * more than `room`, nothing is copied. The copy holds the refusal, sequence, cursor and count, and then the
- * reason and each value as a size (-1 for none) and its bytes. Numbers are unaligned int64_t. */
+/* For bindings to which every call is costly: copies a reading to one buffer, and returns its size. If that
+ * is more than `room`, nothing is copied. The copy holds the refusal, sequence, cursor and count, and then
+ * the reason and each value as a size (-1 for none) and its bytes. Numbers are unaligned int64_t. */
 size_t tidecast_reading_copy(const tidecast_reading* reading, char* to, size_t room);
 
 /* Fails if the value is too short, or if those eight bytes are all text. */

@@ -15,7 +15,8 @@ int main(int argc, char** argv) {
   if (argc != 4) return 2;
   const long count = atol(argv[3]);
   if (!tidecast_reader_open("/no/table")) puts(tidecast_error());
-  tidecast_client* client = tidecast_client_open(argv[1], "c", getenv("GATEWAY_USER"), getenv("GATEWAY_PASSWORD"), getenv("GATEWAY_TLS_CA"), 0, 0);
+  tidecast_client* client = tidecast_client_open(argv[1], "c", getenv("GATEWAY_USER"),
+                                                 getenv("GATEWAY_PASSWORD"), getenv("GATEWAY_TLS_CA"), 0, 0);
   tidecast_reader* reader = tidecast_reader_open(argv[2]);
   tidecast_write* write = tidecast_write_new();
   const char zero[8] = {0};
