@@ -17,6 +17,8 @@ SMALL_BUFFER = {"retransmit_buffer": "4MiB"}
 SMALL_LOG = {"storage.checkpoint_after": "2MiB", "storage.retain_log": "2MiB"}
 # For a test that counts on one epoch: a core that stalls under its load must not cause an election.
 STEADY = {"timers.election": "2s"}
+# For 64 replicas. Waking them all every 2 ms takes two cores by itself, and the switch falls seconds behind.
+CROWDED = {"timers.heartbeat": "10ms", **SMALL_BUFFER}
 
 
 def names(nodes):

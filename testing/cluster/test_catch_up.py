@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import LINKS, SMALL_BUFFER, SMALL_LOG, STEADY, VOTERS, Cluster
+from cluster import CROWDED, LINKS, SMALL_BUFFER, SMALL_LOG, STEADY, VOTERS, Cluster
 from harness import NEEDS_ROOT, eventually, run
 from load import Load
 from resp_client import encode
@@ -221,7 +221,7 @@ def test_another_donor_takes_over_a_log(start_lab, mishap):
 
 
 def test_60_empty_replicas_start_at_once_and_become_donors(start_lab):
-    cluster = Cluster(start_lab(64, settings=giving("8MiB")))
+    cluster = Cluster(start_lab(64, settings={**giving("8MiB"), **CROWDED}))
     cluster.run("wipe", "replicas")
     fill(cluster, 8 * MIB)
     with Load(cluster, rate=100) as load:

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import SMALL_BUFFER, SMALL_LOG, VOTERS, Cluster, always, names
+from cluster import CROWDED, SMALL_LOG, VOTERS, Cluster, always, names
 from harness import NEEDS_ROOT, TIDECAST, eventually, sock_diag
 from load import Load
 from resp_client import Client, ReplyError
@@ -156,7 +156,7 @@ def test_two_processes_with_one_number_do_not_both_count(lab, tmp_path):
 
 @pytest.mark.parametrize("verb", ["stop", "kill"])
 def test_a_rolling_restart_of_all_65_nodes(start_lab, verb):
-    cluster = Cluster(start_lab(64, memory="8MiB", settings=SMALL_BUFFER))
+    cluster = Cluster(start_lab(64, memory="8MiB", settings=CROWDED))
     with Load(cluster, rate=100) as load:
         for node in cluster.nodes:
             cluster.run(verb, node)

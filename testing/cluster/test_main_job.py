@@ -3,7 +3,7 @@ import time
 
 import pytest
 
-from cluster import LINKS, SMALL_BUFFER, STEADY, Cluster, always, first_served
+from cluster import CROWDED, LINKS, STEADY, Cluster, always, first_served
 from harness import run
 from load import Load
 from resp_client import ReplyError
@@ -20,7 +20,7 @@ def redis_cli(port, *words):
 
 @pytest.mark.parametrize("link", LINKS)
 def test_redis_cli_reads_a_write_back_on_64_replicas(start_lab, link):
-    settings = {"clients.patience": "30s", **STEADY, **SMALL_BUFFER}
+    settings = {"clients.patience": "30s", **STEADY, **CROWDED}
     cluster = Cluster(start_lab(64, "--link", link, memory="8MiB", settings=settings))
 
     def transfers():
@@ -36,7 +36,7 @@ def test_redis_cli_reads_a_write_back_on_64_replicas(start_lab, link):
 
 @pytest.mark.parametrize("link", LINKS)
 def test_every_read_equals_a_replay_on_a_bad_network(start_lab, link):
-    settings = {**STEADY, **SMALL_BUFFER}
+    settings = {**STEADY, **CROWDED}
     cluster = Cluster(start_lab(64, "--link", link, "--mtu", 1500, memory="8MiB", settings=settings))
     cluster.run("fault", "--drop", 0.05, "--duplicate", 0.05, "--reorder", 0.05, "--corrupt", 0.05,
                 "--reorder-by", "5ms", "--seed", 1)
