@@ -26,3 +26,17 @@ A bad batch with a good one after it means damage, because each is synced before
 writer sees the same: it reads a blank block, and then finds a later batch. Treating every bad batch of a live archive as its end
 would let damage shorten a restore in silence. So the reader looks at the bad batch again. If a later one exists, this one
 has been written by now, and is either valid or really damaged. Segments are only appended to, so readers need no lock.
+
+## At the peak rate
+
+`bench --workload trading --keys 300000 --writes 1500000 --reads 100000 --seconds 4` on a lab of six nodes, with `tidecast archive --report-every 200ms`
+beside it, over loopback without TLS. The log grows by about 290 MB/s.
+
+| The archive's folder | Writes a second | `send_to_serve` p50 | Reads refused | Most writes behind |
+|---|---|---|---|---|
+| No archive | 1.40 to 1.42 million | 117 to 184 µs | 0 to 0.12% | |
+| In memory, standing for another machine's disk | 1.43, 1.41 million | 193, 248 µs | 0.03%, 0 | 128,000, 84,000 |
+| On the disk that all five voters share | 1.34, 1.30, 1.04 million | 220, 64, 872 ms | 11%, 0.2%, 1.4% | 187,000 to 249,000 |
+
+It kept within a fifth of a second of the primary in every run, so nothing was changed. On the voters' disk it is a sixth writer to a device
+that five nearly fill, and it slows them.

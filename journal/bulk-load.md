@@ -94,3 +94,14 @@ Padding is not trimmed, because keys and values are bytes and a space may be mea
 
 A second pass had 115 variants of three samples. It added Excel's `sep=` line, and better messages for titles and extra columns. Decomposed
 accents are stored as they come, which is right for bytes, and is now documented.
+
+## What the check for duplicates cost
+
+`import --check` on 3 million short rows took 0.9 to 1.3 s as CSV, against 0.44 to 0.49 s for 0.3.0 in the same minute. A third of that went to the new table
+of keys' hashes and its page faults, and a tenth to validating UTF-8 in each cell. The table is now filled on a second thread, cells of ASCII skip the
+validator, and a line without quotes is not copied. These were not timed apart. Letting the parser run further ahead while the table grows gained nothing.
+
+| Seconds, three runs | 0.3.0 | Now |
+|---|---|---|
+| CSV | 0.35, 0.37, 0.32 | 0.34, 0.33, 0.42 |
+| JSON lines | 0.37, 0.34, 0.34 | 0.50, 0.78, 0.40 |

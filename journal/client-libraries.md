@@ -36,3 +36,20 @@ were no faster than on disk (1.9 to 3.2 M), which leaves contention for cores as
 Python is bound by its own CPU. Building a one-clause `Write` took 0.94 µs through one generic encoder, and 0.51 µs
 with an encoder for each type and cached verbs and offsets. Pipelining it takes another 2.4 µs, about a quarter of
 that in redis-py's reply parser.
+
+## The C, Java and Python interfaces
+
+`benchmarks/bindings ACCOUNTS 500000`, in nanoseconds a call from one thread, with every answer checked. A write has two clauses, and a read takes
+8 bytes of each of three keys. The two figures for a million accounts are two runs.
+
+| | Pipelined write, 1,000 accounts | A million | Local read, 1,000 accounts | A million |
+|---|---|---|---|---|
+| C | 1,570 | 748, 1,132 | 273 | 461, 527 |
+| Java | 2,205 | 1,470, 1,968 | 985 | 1,288, 1,481 |
+| Python | 6,081 | 4,921, 6,332 | 7,820 | 5,794, 7,165 |
+
+A remote read took 48 to 107 µs in all three, which is the round trip to a client thread that sleeps.
+
+The worst gap was Java's local read, at 2,363 ns against C's 318 (300,000 accounts). It crossed into C nine times: for the read, the result's fields,
+the array of values, and each value and each number. With one call that copies the whole result, and small numbers decoded in Java, it took 1,247
+against 500. Python's was left as it is.

@@ -35,4 +35,5 @@ Puts, removals and receipts stay serial, so a trading mix will gain less than pu
 | Reading those files with `dd iflag=direct` | 5.2, 3.9, 5.1 s | 5.3, 5.8, 6.8 s |
 
 So recovery took 1.56, 1.22 and 0.88 times the reading, against 2.0 to 2.5 before. `dd` also reads segments that recovery skips, which flatters both. The gain includes
-that of the faster table, and the two were not measured apart. Nothing was run at 30 million keys. Why a standby's stop became slower was not found.
+that of the faster table, and the two were not measured apart. Nothing was run at 30 million keys. Why a standby's stop became slower was not found. After the
+log's ring moved to huge pages it took 90 to 110 ms, against 107 to 122 for 0.3.0 (3 million keys, from SIGTERM to the exit).
