@@ -92,24 +92,26 @@ TEST_F(Damage, APutOrARemovalLeavesTheRightHashOnlyIfNoDamageRemains) {
   }
 }
 
-TEST_F(Damage, ADamagedListOfHolesIsNotFollowed) {
-  fill();
-  const std::uint64_t hole = place_of(3).offset;
-  table.remove(user(name_of(3)), {2});
-  poke(at(hole), peek(at(hole)) | place_of(4).offset);
-  ASSERT_TRUE(table.put(user("takes the hole"), {}, {3}));
+// Its list of holes leads to the entry of key 4.
+class DamagedHoles : public Damage {
+ protected:
+  void SetUp() override {
+    fill();
+    const std::uint64_t hole = place_of(3).offset;
+    table.remove(user(name_of(3)), {2});
+    poke(at(hole), peek(at(hole)) | place_of(4).offset);
+    ASSERT_TRUE(table.put(user("takes the hole"), {}, {3}));
+  }
+};
+
+TEST_F(DamagedHoles, APutDoesNotFollowTheList) {
   const Buffer linked(at(place_of(4).offset), at(place_of(4).offset) + Heap::kLeastCell);
   EXPECT_FALSE(table.put(user("new"), {}, {4}));
   EXPECT_TRUE(table.is_damaged());
   EXPECT_TRUE(std::ranges::equal(linked, Bytes(at(place_of(4).offset), linked.size())));
 }
 
-TEST_F(Damage, ARemovalDoesNotLinkItsCellToADamagedListOfHoles) {
-  fill();
-  const std::uint64_t hole = place_of(3).offset;
-  table.remove(user(name_of(3)), {2});
-  poke(at(hole), peek(at(hole)) | place_of(4).offset);
-  ASSERT_TRUE(table.put(user("takes the hole"), {}, {3}));
+TEST_F(DamagedHoles, ARemovalDoesNotLinkItsCellToTheList) {
   table.remove(user(name_of(5)), {4});
   EXPECT_TRUE(table.is_damaged());
   EXPECT_TRUE(place_of(4));
