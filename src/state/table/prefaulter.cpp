@@ -9,7 +9,8 @@
 namespace tidecast::table {
 namespace {
 
-constexpr std::uint64_t kPieceBytes = 16 << 20;
+// Each piece gets a thread, which costs more than mapping 16 MiB that are there already.
+constexpr std::uint64_t kFreshPieceBytes = 16 << 20, kPresentPieceBytes = 256 << 20;
 constexpr std::size_t kMostThreads = 32;
 
 }  // namespace
@@ -17,6 +18,7 @@ constexpr std::size_t kMostThreads = 32;
 Prefaulter::Prefaulter(MutableBytes memory, std::uint64_t start, int advice)
     : memory_(memory),
       advice_(advice),
+      piece_bytes_(advice == MADV_POPULATE_READ ? kPresentPieceBytes : kFreshPieceBytes),
       threads_(std::min(allowed_cores().size(), kMostThreads)),
       ready_(start) {}
 
@@ -25,17 +27,17 @@ bool Prefaulter::advance(std::uint64_t end) {
   // Memory that is taken and then not used stays in proportion to what is.
   const std::uint64_t horizon = std::min(memory_.size(), end + end / 4);
   while (ready_ < std::min(end, memory_.size())) {
-    for (std::uint64_t at = ready_ + pieces_.size() * kPieceBytes; at < horizon && pieces_.size() < threads_;
-         at += kPieceBytes) {
+    for (std::uint64_t at = ready_ + pieces_.size() * piece_bytes_; at < horizon && pieces_.size() < threads_;
+         at += piece_bytes_) {
       pieces_.push_back(std::async(std::launch::async, ::madvise, &memory_[at],
-                                   std::min(kPieceBytes, memory_.size() - at), advice_));
+                                   std::min(piece_bytes_, memory_.size() - at), advice_));
     }
     if (pieces_.front().get() != 0) {
       pieces_.clear();
       return false;
     }
     pieces_.pop_front();
-    ready_ += kPieceBytes;
+    ready_ += piece_bytes_;
   }
   return true;
 }
