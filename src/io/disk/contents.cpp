@@ -18,10 +18,10 @@ CheckpointLabel read_checkpoint(const Folder& folder) {
 
 }  // namespace
 
-Contents::Contents(const Folder& folder)
+Contents::Contents(const Folder& folder, std::optional<Position> known_end)
     : promise(read_promise(folder)),
       checkpoint(read_checkpoint(folder)),
-      log(wal::survey(folder.path(), checkpoint.first_segment)),
+      log(wal::survey(folder.path(), checkpoint.first_segment, known_end)),
       catalog(folder.path(), log, checkpoint.log_start()) {
   const auto held = catalog.summary();
   if (log.segments.empty() && checkpoint.has_log != 0) throw wal::Damage(folder.path(), "its log is missing");

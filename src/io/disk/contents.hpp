@@ -10,7 +10,8 @@ namespace tidecast::disk {
 
 // What a used folder holds. Reading it changes nothing, and throws wal::Damage if its parts do not agree.
 struct Contents {
-  explicit Contents(const Folder& folder);
+  // `known_end` is where a clean stop left its log, if one did.
+  explicit Contents(const Folder& folder, std::optional<Position> known_end = {});
   // Ignores whatever the folder holds, for a log that will start at `first_segment`.
   Contents(const Folder& folder, std::uint64_t first_segment)
       : checkpoint{.first_segment = first_segment},

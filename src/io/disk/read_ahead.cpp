@@ -2,9 +2,10 @@
 
 namespace tidecast::disk {
 
-ReadAhead::ReadAhead(std::function<Bytes(MutableBytes)> read)
+ReadAhead::ReadAhead(std::function<Bytes(MutableBytes)> read, std::size_t chunks)
     : read_(std::move(read)),
-      memory_(wal::aligned_memory(kChunks * kChunkBytes)),
+      memory_(wal::aligned_memory(chunks * kChunkBytes)),
+      chunks_(chunks),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 Bytes ReadAhead::next() {
@@ -13,13 +14,13 @@ Bytes ReadAhead::next() {
   if (taken_ == filled_ && error_) std::rethrow_exception(error_);
   if (taken_ == filled_) return {};
   changed_.notify_all();
-  return chunks_[taken_++ % kChunks];
+  return chunks_[taken_++ % chunks_.size()];
 }
 
 void ReadAhead::run(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
-  while (!ended_ && changed_.wait(lock, stop, [&] { return filled_ - taken_ < kChunks - 1; })) {
-    const std::size_t slot = filled_ % kChunks;
+  while (!ended_ && changed_.wait(lock, stop, [&] { return filled_ - taken_ < chunks_.size() - 1; })) {
+    const std::size_t slot = filled_ % chunks_.size();
     lock.unlock();
     Bytes chunk;
     try {

@@ -3,6 +3,7 @@
 #include <condition_variable>
 #include <functional>
 #include <thread>
+#include <vector>
 
 #include "wal/segment.hpp"
 
@@ -15,20 +16,19 @@ class ReadAhead {
   static_assert(kChunkBytes >= wal::kMaxBatchBytes);
 
   // `read` fills the start of an aligned chunk, and returns that part: nothing at the end.
-  explicit ReadAhead(std::function<Bytes(MutableBytes)> read);
+  explicit ReadAhead(std::function<Bytes(MutableBytes)> read, std::size_t chunks = 4);
 
   // Empty at the end. Valid until the next call. Throws what `read` threw.
   Bytes next();
 
  private:
-  static constexpr std::size_t kChunks = 4;
   void run(const std::stop_token& stop);
 
   std::function<Bytes(MutableBytes)> read_;
   Mapping memory_;
   std::mutex mutex_;
   std::condition_variable_any changed_;
-  std::array<Bytes, kChunks> chunks_;
+  std::vector<Bytes> chunks_;
   std::uint64_t filled_ = 0;
   std::uint64_t taken_ = 0;  // The last of these is still in use.
   bool ended_ = false;

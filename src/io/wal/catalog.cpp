@@ -82,6 +82,16 @@ std::optional<Segment> Catalog::take_oldest(const Retention& retention, Instant 
   return oldest.segment;
 }
 
+std::vector<Position> Catalog::split(Position from, Position to) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<Position> bounds{from};
+  for (const Place& place : places_) {
+    if (bounds.back() < place.end && place.end < to) bounds.push_back(place.end);
+  }
+  if (from < to) bounds.push_back(to);
+  return bounds;
+}
+
 std::optional<Segment> Catalog::take_abandoned() {
   const std::lock_guard lock(mutex_);
   if (abandoned_.empty()) return std::nullopt;

@@ -64,6 +64,8 @@ class Catalog {
   std::optional<Place> move(PinId pin, Position position, Instant now);
   // The last segment with a record before number `sequence`, or the record that holds it.
   std::optional<Place> find(Sequence sequence) const;
+  // `from`, the ends of the segments between them, and `to`. Only `from` if there is nothing between.
+  std::vector<Position> split(Position from, Position to) const;
 
  private:
   const std::filesystem::path folder_;

@@ -22,9 +22,7 @@ bool has_grown(const std::filesystem::path& segment, const Extent& extent) {
   return batch && (extent.batches == 0 || batch->position == extent.end) && again.records_of(*batch);
 }
 
-}  // namespace
-
-Extent check_segment(SegmentReader& reader) {
+Extent follow_batches(SegmentReader& reader) {
   reader.set_settled(reader.label().size);
   Extent extent;
   while (const auto batch = reader.header_at(extent.used)) {
@@ -35,15 +33,26 @@ Extent check_segment(SegmentReader& reader) {
     extent.used = batch->next_offset();
     extent.end = batch->end();
   }
+  return extent;
+}
+
+void expect_no_more(SegmentReader& reader, const Extent& extent) {
   if (reader.first_header_in(extent.used + kBlock, reader.label().size) &&
       !has_grown(reader.path(), extent)) {
     throw Damage(reader.path(),
                  fmt::format("the batch at byte {} is not valid, and others follow it", extent.used));
   }
+}
+
+}  // namespace
+
+Extent check_segment(SegmentReader& reader) {
+  const Extent extent = follow_batches(reader);
+  expect_no_more(reader, extent);
   return extent;
 }
 
-Survey survey(const std::filesystem::path& folder, std::uint64_t first_number) {
+Survey survey(const std::filesystem::path& folder, std::uint64_t first_number, std::optional<Position> known_end) {
   Survey found{.next_number = first_number};
   std::vector<std::uint64_t> numbers;
   for (const auto& entry : std::filesystem::directory_iterator(folder)) {
@@ -53,12 +62,12 @@ Survey survey(const std::filesystem::path& folder, std::uint64_t first_number) {
   }
   std::ranges::sort(numbers);
 
+  std::vector<std::filesystem::path> blank;
   for (const std::uint64_t number : numbers) {
     SegmentReader reader(segment_path(folder, number));
     const auto segment = read_start(reader);
     if (!segment) {
-      check_segment(reader);
-      found.unused.push_back(reader.path());
+      blank.push_back(reader.path());
       continue;
     }
     if (!found.segments.empty() && number != found.next_number)
@@ -69,10 +78,16 @@ Survey survey(const std::filesystem::path& folder, std::uint64_t first_number) {
 
   if (!found.segments.empty()) {
     SegmentReader reader(segment_path(folder, found.segments.back().number));
-    const Extent extent = check_segment(reader);
+    const Extent extent = follow_batches(reader);
+    if (extent.end != known_end) expect_no_more(reader, extent);
     found.segments.back().used = extent.used;
     found.end = extent.end;
     found.torn = extent.torn;
+  }
+  for (const std::filesystem::path& path : blank) {
+    SegmentReader reader(path);
+    if (found.end != known_end) check_segment(reader);
+    found.unused.push_back(path);
   }
   return found;
 }
