@@ -121,7 +121,7 @@ void add_events(CLI::App& app, Options& options) {
                      {"export", Event::export_rows}},
                     "A failure or a task to stage under the load");
   app.add_option("--repeat", options.repeat, "How many times")->check(CLI::Range(1, 10'000));
-  app.add_option("--victims", options.victims, "How many replicas are lossy or slow")
+  app.add_option("--victims", options.victims, "How many replicas are lossy, slow or paused")
       ->check(CLI::Range(1, 4096));
   app.add_option("--burst-frames", options.burst_frames, "How many frames a burst loses")
       ->check(CLI::Range(1, 1'000'000));

@@ -44,7 +44,8 @@ struct Disk::State {
     if (!around.options.allow_volatile) require_durable(around.options.folder);
     Folder folder = open_folder(around.options.folder);
     const std::optional<log::Kept>& kept = around.options.kept;
-    auto contents = std::make_shared<Contents>(folder, kept ? std::optional(kept->end.position) : std::nullopt);
+    auto contents =
+        std::make_shared<Contents>(folder, kept ? std::optional(kept->end.position) : std::nullopt);
     recovered = replay(folder, *contents, table, ring, kept);
     settle(folder, *contents);
     return std::make_shared<Parts>(around, std::move(folder), std::move(contents));

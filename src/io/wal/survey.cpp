@@ -52,7 +52,8 @@ Extent check_segment(SegmentReader& reader) {
   return extent;
 }
 
-Survey survey(const std::filesystem::path& folder, std::uint64_t first_number, std::optional<Position> known_end) {
+Survey survey(const std::filesystem::path& folder, std::uint64_t first_number,
+              std::optional<Position> known_end) {
   Survey found{.next_number = first_number};
   std::vector<std::uint64_t> numbers;
   for (const auto& entry : std::filesystem::directory_iterator(folder)) {

@@ -28,8 +28,8 @@ struct Survey {
 // Ignores segments below `first_number`. Reads the last segment whole and only the start of the others, whose
 // batches a Cursor checks. Throws Damage.
 //
-// It also searches the unwritten rest of that segment, and the spares, for batches that damage has cut off. That
-// is needless if the log ends at `known_end`.
+// It also searches the unwritten rest of that segment, and the spares, for batches that damage has cut off.
+// That is needless if the log ends at `known_end`.
 Survey survey(const std::filesystem::path& folder, std::uint64_t first_number,
               std::optional<Position> known_end = {});
 

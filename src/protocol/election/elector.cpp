@@ -24,13 +24,17 @@ void Elector::observe(Epoch epoch) {
 }
 
 // A host that has lately stalled will stall again, and so would the next primary's. Like an accrual failure
-// detector, this asks for half as much again as the longest recent silence, which fades by a millisecond a
-// second.
+// detector, this asks for a multiple of the longest recent silence. The multiple is large because stalls have
+// a long tail, and a needless election leaves writes with no known outcome.
 Duration Elector::tolerated_silence(Instant now, Duration least) {
-  const Duration silence = std::max(now - heard_, Duration{});
-  if (std::exchange(heard_in_, epoch()) == epoch())
-    longest_silence_ = std::min(std::max(silence, longest_silence_ - silence / 1000), timeout_ * 2 / 3);
-  return std::max(longest_silence_ * 3 / 2, least);
+  constexpr int kMultiple = 4;
+  constexpr int kTimeoutsRemembered = 200;
+  const Duration silence = std::clamp(now - heard_, Duration{}, timeout_);
+  if (std::exchange(heard_in_, epoch()) == epoch()) {
+    const double kept = 1 - to_seconds(silence) / to_seconds(kTimeoutsRemembered * timeout_);
+    longest_silence_ = std::max(silence, std::chrono::duration_cast<Duration>(kept * longest_silence_));
+  }
+  return std::max(std::min(kMultiple * longest_silence_, timeout_), least);
 }
 
 void Elector::on_primary(Instant now, NodeId primary, Duration least_silence) {
