@@ -42,8 +42,7 @@ void add_workers(Placement& placement, std::span<const NodeId> nodes, std::span<
 Placement place_sleeping(std::span<const NodeId> nodes, const std::vector<int>& cores) {
   Placement placement{.cores = cores, .nodes = std::vector<Seat>(nodes.size())};
   placement.spare_cores = placement.background_cores = cores;
-  const std::size_t workers =
-      std::min(divide_up(cores.size(), 2), divide_up(nodes.size(), kNodesPerSleepingWorker));
+  const std::size_t workers = std::min(cores.size(), divide_up(nodes.size(), kNodesPerSleepingWorker));
   add_workers(placement, in_feeding_order(nodes), std::vector<Seat>(workers));
   return placement;
 }

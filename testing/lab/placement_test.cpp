@@ -57,8 +57,9 @@ TEST(Placement, EveryLabFitsEveryMachine) {
 TEST(Placement, ASmallMachineSleeps) {
   const Placement placement = place(first<NodeId>(7), {.cores = {0, 1}});
   EXPECT_EQ(placement.idle, Idle::sleep);
-  ASSERT_EQ(placement.workers.size(), 1);
-  EXPECT_THAT(placement.workers[0].nodes, ElementsAre(1, 2, 3, 4, 0, 5, 6));
+  ASSERT_EQ(placement.workers.size(), 2);
+  EXPECT_THAT(placement.workers[0].nodes, ElementsAre(1, 3, 0, 6));
+  EXPECT_THAT(placement.workers[1].nodes, ElementsAre(2, 4, 5));
 }
 
 TEST(Placement, ALargeMachineGivesVotersTheirOwnCoresAndWorkers) {
