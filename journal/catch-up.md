@@ -76,6 +76,33 @@ and a replica has little time to spare. The trials of about 3 s were not traced.
 In the failed run the replicas started sixty log transfers, which share two cores with the voters' logs. The rewrite had dropped the rule that a running transfer
 gives way to the broadcast once the primary says that many are behind. It is back, but that run has not been repeated.
 
+## Where the time went
+
+These are from VMs with an EPYC of family 26. A fetching node logged its end, its unapplied and its unsynced bytes every 50 ms.
+
+**The trials of 3 s were a starved donor.** The fetcher had nothing to apply, both sockets' queues were empty, and the stream ran at 100 to
+200 MB/s, which is the rate of the log itself. The donor's thread got 13% of a core: the lab's two background cores also held the benchmark's
+spinning reader, its auditor, 17 scrubs and five checkpoints. With one core really free, a pause of 300 ms at 750,000 writes a second went from
+530 to 790 ms down to 170 to 260. The floor is the pause times R / (A - R), for a write rate R and the rate A at which the replica applies.
+
+I first blamed BBR, and then the socket's lock. `ss` cleared BBR. The lock was real but not the limit: a node that polled an empty socket with
+`recv()` made the donor spend a third of its samples on it. The fetcher now asks with `ppoll()` first, which takes no lock.
+
+**The cut-off's figure included the lab's own work.** Healing a partition deletes 65 routing rules, which took 0.3 s before any frame
+flowed. The event now drops frames only.
+
+**Sixty empty replicas were starved in the same way.** They need 26 GB, or about 13 core-seconds at the donors. Of two background cores, 65 scrubs
+took 89% of one and the donors 25%, so eight snapshots had ended after 30 s. Meanwhile the joiners' twenty cores had little to do.
+
+| Option | Outcome |
+|---|---|
+| One scan for all of a donor's transfers | Not built. The scan is under a third of a donor's time. Sealing and TCP are for each receiver. |
+| One scan, broadcast or relayed from joiner to joiner | Not built. It needs all to start together, and a second reliable stream. On separate machines each donor has a core anyway. |
+| No scrub while a table loads | Taken. It frees most of a core for the first round. |
+| **A replica that shares its core gives from that core, and yields after each message** | Taken, as `catchup.cores`. Donors double each round, and so now does the time that they have. |
+
+With both, the sixty were loaded after about 12 s on a busy machine. The two were not timed apart.
+
 ## A crowd behind one slow link
 
 Twelve replicas share a link of 4 MB/s, under 1.8 MB/s of writes, and are paused for 4 s. Once the primary held that much in memory they were repaired by

@@ -35,5 +35,29 @@ Puts, removals and receipts stay serial, so a trading mix will gain less than pu
 | Reading those files with `dd iflag=direct` | 5.2, 3.9, 5.1 s | 5.3, 5.8, 6.8 s |
 
 So recovery took 1.56, 1.22 and 0.88 times the reading, against 2.0 to 2.5 before. `dd` also reads segments that recovery skips, which flatters both. The gain includes
-that of the faster table, and the two were not measured apart. Nothing was run at 30 million keys. Why a standby's stop became slower was not found. After the
+that of the faster table, and the two were not measured apart. After the
 log's ring moved to huge pages it took 90 to 110 ms, against 107 to 122 for 0.3.0 (3 million keys, from SIGTERM to the exit).
+
+## Tracing a restart
+
+On an EPYC of family 26, with `strace` and then with timestamps in the code.
+
+**A standby's stop was slow because of its log in memory.** That ring is up to 1 GiB of shared memory, which most systems give small pages. Unmapping
+it took 260 ms and freeing it 305. `MADV_COLLAPSE` gives huge pages whatever the system's setting. In a test program, taking 1 GiB went from 1,197 to
+128 ms, and freeing it from 531 to 12. Each call first waits for every core, so the steps are 32 MiB.
+
+A standby's stop and start at 30 million keys then took these ms, under 500,000 `trading` writes a second:
+
+| Step | ms | Since then |
+|---|---|---|
+| Stopping, mostly the kernel's grace periods as the packet socket closes | 106 | |
+| Opening the link, the same | 51 | |
+| Surveying 200 segments, and searching three spares and the rest of the last segment for damage | 193 | The search is skipped if the log ends where the clean stop left it. |
+| Mapping the table, and reserving the sequencer's memory | 45 | |
+| Fetching and applying what it missed | 240 to 280 | It shrinks with the steps above. |
+
+**Recovery from the log was bound by its reader.** A log of 13 GB of puts took 10.6 s where `dd` took 5.0, and one of 19 GB with patches 14.5 s against 7.8.
+Both are 1.3 GB/s, whatever the records: one thread read a megabyte, checked it and copied it, and the disk idled meanwhile. Three threads now take the segments
+in turn. Puts are still applied on one thread.
+
+Under load, a voter that comes back from its disk must also fetch and apply all that was written meanwhile, on its one thread. That is not part of these ratios.

@@ -40,3 +40,15 @@ would have cost the primary 200 µs for each flush. After one wait in vain there
 
 Opening and closing a packet ring wait for the kernel's grace period, for milliseconds. With two networks the other side is
 still serving then, so a thread of each port does both, and the node's thread only swaps a pointer.
+
+## In the simulator
+
+The arbitration was part of the class that keeps the ports open, with its threads. It is now `link::Arbiter`, which has no thread and no clock. In a fifth of the
+small runs each simulated node has one, over two simulated links, with real sealing. A model of it would have tested only the model, and damaged frames need
+real tags. Faults hit either side or both, a switch can die, and a transfer uses the side whose address the primary gave. It found no fault in the product.
+
+## The cost
+
+A profile of both labs at 750,000 `trading` writes a second showed little on the nodes. A second copy is dropped by its header, whose cache miss is about 3% of a
+voter's core. The primary seals and sends twice. Most of the cost is the lab's: the second switch has no cores of its own, so each replica's core copies every
+frame twice, and the voters' two switch threads, which otherwise spin, take turns with the other network's. Nothing was changed.
