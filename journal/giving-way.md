@@ -63,3 +63,6 @@ state is rare.
 
 The meter took the least of four 200 ms periods, so that one outage would not show. A replica that is paused for 50 ms in
 every 250 has a clean period in most such windows. It now sums the last second and leaves out the longest outage.
+
+A new primary also knew nothing of a replica that had been cut off before its election. The primary's beacon now lists the replicas that it hears, in what
+was padding. Each voter remembers them for an hour, since nothing else says that a replica has been retired.

@@ -6,7 +6,7 @@ from functools import partial
 
 import pytest
 
-from cluster import STEADY, Cluster
+from cluster import STEADY, Cluster, always
 from harness import TIDECAST, eventually, tidecast
 from load import Load
 from operating import BRISK, can_stop, states, status
@@ -54,6 +54,19 @@ def test_a_frozen_primary_s_successor_is_found(start_lab):
     reports = []
     eventually(lambda: reports.append(status(lab)) or reports[-1]["primary"] not in (None, frozen))
     assert all(report["primary_address"] == lab.address(frozen) for report in reports if report["partial"])
+
+
+def test_a_replica_that_is_cut_off_is_missed_by_the_next_primary(start_lab):
+    lab = start_lab(6, settings={**BRISK, **STEADY})
+    lab.run("kill", 1)  # Before the first election, it heard every node itself.
+    lab.run("start", 1)
+    Cluster(lab).await_serving([1])
+    always(lambda: states(lab), 2)  # Time for three beacons.
+    lab.run("partition", 6)
+    eventually(lambda: lab.client().call("HANDOVER", 1) == 1)
+    eventually(lambda: "stopped or cut off: 6" in str(status(lab)["warnings"]))
+    lab.run("heal")
+    eventually(lambda: status(lab)["warnings"] == [])
 
 
 def test_a_lossy_replica_is_named(start_lab):

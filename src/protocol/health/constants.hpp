@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <chrono>
 #include <cstddef>
 
 namespace tidecast::health {
@@ -37,6 +38,9 @@ constexpr unsigned kProbationBeacons = 2 * kCommitWindow;
 // A replica that hears the primary, and has had no answer to this many probes in a row, is not heard by it.
 // Loss of 30% each way does that once in a billion tries.
 constexpr unsigned kUnansweredProbes = 32;
+
+// A replica that no primary has heard for this long is taken to have been retired.
+constexpr std::chrono::hours kRollMemory{1};
 
 // Every link carries this, so beacons are this large: a path that loses only full frames loses them too.
 constexpr std::size_t kBaseMtu = 1400;

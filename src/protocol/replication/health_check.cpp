@@ -1,12 +1,12 @@
 #include "replication/health_check.hpp"
 
+#include <fmt/ranges.h>
+
 #include "base/coverage.hpp"
 #include "health/constants.hpp"
 
 namespace tidecast::replication {
 namespace {
-
-constexpr std::array<std::byte, UINT16_MAX> kPadding{};
 
 std::uint32_t in_ms(Duration time) { return std::min<std::int64_t>(time / 1ms, UINT32_MAX); }
 
@@ -14,12 +14,14 @@ std::uint16_t in_permille(double share) { return static_cast<std::uint16_t>(1000
 
 }  // namespace
 
-void HealthCheck::on_beacon(Instant now, NodeId sender, const health::Beacon& beacon) {
+void HealthCheck::on_beacon(Instant now, NodeId sender, const health::Beacon& beacon, Bytes tail) {
   listener_.on_beacon(sender, beacon);
   if (beacon.trial_mtu != 0) return;
   voters_[sender] = {beacon, now};
-  if (context_.settings.is_voter())
-    context_.send(sender, frame::Kind::echo, health::Echo{beacon.epoch, beacon.number});
+  if (!context_.settings.is_voter()) return;
+  context_.send(sender, frame::Kind::echo, health::Echo{beacon.epoch, beacon.number});
+  const auto present = take<health::Roll::Present>(tail);
+  if (present && beacon.primary == sender) roll_.on_present(now, *present);
 }
 
 void HealthCheck::on_submit(Instant now, const std::optional<Ticket>& ticket) {
@@ -71,16 +73,35 @@ void HealthCheck::send_beacon(Instant now, const Role& role) {
              .catchup = context_.settings.catchup,
              .count = ++beacons_sent_,
              .missed_permille = in_permille(trial_commits_.missed_share(now))},
-            health::kBaseMtu);
+            health::kBaseMtu, role.primary ? bytes_of(present(now)) : Bytes{});
   if (!role.primary) return;
   if (beacons_sent_ % health::kBeaconsPerTrial == 0) try_sizes();
   fit_frames(now, *role.primary);
   judge(now, *role.primary);
 }
 
-void HealthCheck::broadcast(const health::Beacon& beacon, std::size_t mtu) {
-  const Bytes padding = Bytes(kPadding).first(frame::max_body(mtu) - sizeof beacon);
-  context_.send(kEveryone, frame::Kind::beacon, beacon, padding);
+void HealthCheck::broadcast(const health::Beacon& beacon, std::size_t mtu, Bytes tail) {
+  padded_.assign(tail.begin(), tail.end());
+  padded_.resize(frame::max_body(mtu) - sizeof beacon);
+  context_.send(kEveryone, frame::Kind::beacon, beacon, padded_);
+}
+
+health::Roll::Present HealthCheck::present(Instant now) const {
+  health::Roll::Present present;
+  for (const auto& [node, entry] : context_.directory.entries()) {
+    if (node >= kVoters && entry.heard >= now - context_.timers().report_life()) present.add(node);
+  }
+  return present;
+}
+
+std::optional<std::string> HealthCheck::warning(Instant now) const {
+  const auto& entries = context_.directory.entries();
+  const std::vector<NodeId> missing = roll_.missing(now, context_.timers().report_life(), [&](NodeId node) {
+    return entries.contains(node) && entries.at(node).heard != Instant{};
+  });
+  if (missing.empty()) return std::nullopt;
+  return fmt::format("replicas that an earlier primary heard are stopped or cut off: {}",
+                     fmt::join(missing, ", "));
 }
 
 void HealthCheck::begin_reign(Epoch epoch) {

@@ -3,6 +3,7 @@
 #include "health/judge.hpp"
 #include "health/listener.hpp"
 #include "health/refusal_meter.hpp"
+#include "health/roll.hpp"
 #include "health/trial_commits.hpp"
 #include "replication/primary.hpp"
 
@@ -23,7 +24,7 @@ class HealthCheck {
 
   explicit HealthCheck(Context& context) : context_(context), listener_(context.settings.node) {}
 
-  void on_beacon(Instant now, NodeId sender, const health::Beacon& beacon);
+  void on_beacon(Instant now, NodeId sender, const health::Beacon& beacon, Bytes tail);
   void on_echo(Instant now, NodeId sender, const health::Echo& echo) {
     trial_commits_.on_echo(now, sender, echo.number);
   }
@@ -41,6 +42,8 @@ class HealthCheck {
   void begin_reign(Epoch epoch);
 
   health::Hearing hearing() const { return listener_.hearing(); }
+  // As primary: names the replicas that an earlier primary heard, and this node never has.
+  std::optional<std::string> warning(Instant now) const;
   void complete(Instant now, Report& report) const;
 
  private:
@@ -55,7 +58,8 @@ class HealthCheck {
     std::optional<Ticket> ticket;
   };
 
-  void broadcast(const health::Beacon& beacon, std::size_t mtu);
+  void broadcast(const health::Beacon& beacon, std::size_t mtu, Bytes tail = {});
+  health::Roll::Present present(Instant now) const;
   void try_sizes();
   // The nodes whose recent hearing of `primary` passes the test.
   template <class Test>
@@ -69,6 +73,8 @@ class HealthCheck {
   health::LagTimer syncs_;
   health::TrialCommits trial_commits_{context_.timers().beacon(), context_.timers().staleness};
   health::RefusalMeter refusals_;
+  health::Roll roll_;
+  Buffer padded_;
   std::array<Heard, kVoters> voters_;
   Instant next_beacon_ = context_.settings.is_voter() ? Instant{} : Instant::max();
   std::uint16_t beacons_sent_ = 0;

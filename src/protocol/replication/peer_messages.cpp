@@ -104,7 +104,9 @@ bool Peer::dispatch(Instant now, const frame::Message& message) {
       on_probe(now, message.sender, probe);
       return true;
     }
-    case Kind::beacon: health_.on_beacon(now, message.sender, message.head<health::Beacon>()); return true;
+    case Kind::beacon:
+      health_.on_beacon(now, message.sender, message.head<health::Beacon>(), message.tail());
+      return true;
     case Kind::echo: health_.on_echo(now, message.sender, message.head<health::Echo>()); return true;
     case Kind::vote_request:
       if (is_voter) on_vote_request(now, message, message.head<election::VoteRequest>());
