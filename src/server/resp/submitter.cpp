@@ -1,11 +1,13 @@
 #include "resp/submitter.hpp"
 
 #include "base/error.hpp"
+#include "base/prefetch.hpp"
 
 namespace tidecast::resp {
 namespace {
 
 constexpr std::size_t kMostSpareBytes = std::size_t{8} << 20;
+constexpr std::size_t kSmallBatchBytes = 256;
 
 }  // namespace
 
@@ -44,12 +46,27 @@ void Submitter::flush() {
   node_bell_.ring();
 }
 
+// Other cores wrote them last, and misses overlap if they are taken together.
+std::span<Submitter::Batch* const> Submitter::take_answered() {
+  std::size_t count = 0;
+  for (; count < answered_.size() && has_answers(); channel_.answered.pop()) {
+    Batch* const batch = answered_[count++] = static_cast<Batch*>(*channel_.answered.front());
+    prefetch_lines<Intent::write>(batch, sizeof(WriteBatch));
+  }
+  const std::span taken(answered_.data(), count);
+  for (const Batch* batch : taken) __builtin_prefetch(batch->outcomes.data());
+  return taken;
+}
+
 void Submitter::recycle(Batch& batch) {
   --out_;
   memory_.refund(batch.charged);
   batch.writer->bytes_out -= batch.charged;
+  // A connection is charged for the room. After a burst, a few hundred small batches would use up its share.
+  const bool is_oversized = batch.requests.capacity() > 8 * std::max(batch.requests.size(), kSmallBatchBytes);
   batch.requests.clear();
-  if (spare_bytes_ + batch.requests.capacity() > kMostSpareBytes) batch.requests.shrink_to_fit();
+  if (is_oversized || spare_bytes_ + batch.requests.capacity() > kMostSpareBytes)
+    batch.requests.shrink_to_fit();
   batch.count = 0;
   batch.outcomes.clear();
   batch.primary = {};

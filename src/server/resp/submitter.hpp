@@ -54,14 +54,12 @@ class Submitter {
   }
   void flush();
 
-  // Calls `deliver(connection, batch)` for each answered batch.
+  // Calls `deliver(connection, batch)` for some answered batches. has_answers() says if there are more.
   template <class Deliver>
   void collect(Deliver deliver) {
-    while (WriteBatch** answered = channel_.answered.front()) {
-      auto& batch = static_cast<Batch&>(**answered);
-      channel_.answered.pop();
-      deliver(*batch.writer->connection, batch);
-      recycle(batch);
+    for (Batch* batch : take_answered()) {
+      deliver(*batch->writer->connection, *batch);
+      recycle(*batch);
     }
   }
   bool has_answers() { return channel_.answered.front() != nullptr; }
@@ -76,6 +74,7 @@ class Submitter {
     std::size_t charged = 0;
   };
 
+  std::span<Batch* const> take_answered();
   void open(Writer& writer);
   void split_at(std::size_t start);
   void recycle(Batch& batch);
@@ -87,6 +86,8 @@ class Submitter {
   std::vector<std::unique_ptr<Batch>> batches_;
   std::vector<Batch*> spare_;
   std::size_t spare_bytes_ = 0;
+  // One sync answers hundreds at once, and new writes should not wait for them all.
+  std::array<Batch*, 64> answered_{};
   Batch* open_ = nullptr;
   std::size_t out_ = 0;
 };

@@ -68,7 +68,8 @@ void Worker::run(const std::stop_token& stop) {
 // Collects socket events, sleeping for them if there is nothing else to do.
 void Worker::rest(const std::stop_token& stop) {
   const Idle idle = context_.services.config.idle;
-  const bool busy = !ready_.empty() || (!for_memory_.empty() && !context_.memory.exhausted());
+  const bool busy = !ready_.empty() || context_.submitter.has_answers() ||
+                    (!for_memory_.empty() && !context_.memory.exhausted());
   if (busy || (idle != Idle::sleep && context_.now - last_traffic_ < kStayAwake)) {
     if (!busy) sched_yield();  // Even with idle = spin: client threads may share a core.
     return poll({});
