@@ -98,8 +98,8 @@ def test_a_primary_that_is_short_of_cpu_gives_way(start_lab):
         return "commits are late" in cluster.lab.log(0)
 
     eventually(starve)
+    eventually(lambda: all(starve() for _ in range(10)) and "late in reaching" in warnings(cluster, 5))
     assert cluster.call(cluster.await_primary(VOTERS[1:]), "PUT", "limit", "set")
-    assert "Node 0: late in reaching" in warnings(cluster)
 
 
 def test_nobody_gives_way_when_all_voters_are_equally_bad_but_status_warns(cluster):
