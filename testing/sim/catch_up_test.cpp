@@ -84,6 +84,14 @@ TEST_F(Loading, SnapshotsSpliceInTheWritesOfANewEpoch) {
   trial->settle();
 }
 
+TEST_F(Loading, AVoterThatStopsCleanlyInASnapshotDoesNotKeepItsTable) {
+  start();
+  damage(3);
+  at_next(Event::snapshot_fetch, [&] { cluster().stop(machine(3), kTimeout); });
+  trial->settle();
+  EXPECT_EQ(count(Event::kept_table), 0U);
+}
+
 // Its damaged table stops applying with almost a ring of log waiting, and the new primary's log is longer
 // still.
 TEST_F(Directed, AVoterWithoutATableMakesRoomForTheOpening) {
