@@ -1,28 +1,31 @@
 # Planted bugs
 
 A check that has never failed proves little. Each patch in `testing/planted/` is a small bug, and `scripts/planted`
-runs the checks on each. Every one of the 28 is caught by at least one check.
+runs the checks on each. Every one of the 30 is caught by at least one check.
 
 ## Results for 0.4.0
 
-Each bug was run only until one check caught it, on commits from 1ac615b to 7522e16. The sound code passed the simulator's
-seeds 1 to 800, which include every seed below.
+Each bug was run against the check that was expected to catch it, on commits from c81b273 to b26a00b. At c81b273 the sound code
+passed the simulator's seeds 1 to 2,000, which include every seed below, and the other three checks.
 
 | Check | Bugs, with the first failing seed or the torture's check |
 |---|---|
-| Simulator | `one-confirmation` 1, `confirm-before-sync` 1, `trust-arrival` 1, `accept-old-epoch` 3, `retire-before-applied` 3, `vote-for-restored` 10, `resume-on-any-folder` 13, `resume-past-table` 13, `ignore-drift` 18, `skip-gap` 21, `reuse-lost-numbers` 26, `vote-by-length` 55, `vote-before-joining` 73, `answer-unvouched` 122, `vote-for-unrelated` 166, `commit-before-opening` 482, `keep-clock-bound` 497, `vote-twice` 705 |
-| A directed test | `keep-ring-full` |
+| Simulator | `confirm-before-sync` 1, `forget-once` 1, `half-write-kept` 1, `ignore-drift` 1, `one-confirmation` 1, `trust-arrival` 1, `accept-old-epoch` 3, `retire-before-applied` 3, `reuse-lost-numbers` 4, `vote-for-restored` 6, `skip-gap` 8, `resume-past-table` 10, `resume-on-any-folder` 13, `commit-before-opening` 26, `vote-by-length` 55, `vote-for-unrelated` 91, `answer-unvouched` 138, `trust-old-preview` 213, `keep-clock-bound` 231, `vote-before-joining` 417, `vote-twice` 463 |
+| A directed test | `keep-ring-full`, `keep-half-loaded-table` |
 | Power-cut test | `skip-log-sync`, `skip-vote-sync` |
-| Torture | `half-write-kept` and `half-write-published` by `atomic`, `forget-once` by `once`, `share-receipts` by `fenced`, `read-past-value` by `replay`, `list-twice` by `listing`, and `trust-future-stamps` by `fresh` (with `--only bad-clocks`) |
+| Torture | `half-write-published` and `read-past-value` by `replay`, `share-receipts` by `fenced`, `list-twice` by `listing`, and `trust-future-stamps` by `fresh` (with `--only bad-clocks`) |
 
-Planting showed three things about the checks themselves.
+Planting showed four things about the checks themselves.
 
 - **A pinned seed does not keep a bug.** The test for `keep-ring-full` replayed one seed. New faults redrew every seed's
   scenario, and the test then passed with the fix removed, as did seeds 1 to 2,000. It is now a directed test.
 - **A second defence can hide the failure of the first.** With `vote-for-restored` a stranger won the election, but its voters refused its
   snapshot, so nothing was lost and the torture passed. The torture now also fails when a node of another cluster leads.
 - **A catch means nothing unless the sound code passes.** For a while one directed test failed without any bug, and seemed to catch
-  three. Run `none` first.
+  three. Later seed 606 did the same for another four. It imposed a loss of 15% on each of two networks, which costs only 2% of the
+  frames, and expected the primary to give way. Run `none` first.
+- **Random faults seldom meet in a short window.** `keep-half-loaded-table` needs a voter to stop cleanly while it loads a snapshot. It
+  passed seeds 1 to 2,000 and every directed test, until one was written for that moment.
 
 The torture's new rounds also found two real faults within minutes. Catch-up dialled only the first of two networks, and a read
 of over 1 MiB got an error while a deleted table was being made again.
