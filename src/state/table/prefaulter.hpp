@@ -24,7 +24,6 @@ class Prefaulter {
 
   MutableBytes memory_;
   int advice_;
-  std::uint64_t piece_bytes_;
   std::size_t threads_;  // The most at once.
   std::uint64_t ready_;
   std::deque<std::future<int>> pieces_;  // Under way, from `ready_` on.
