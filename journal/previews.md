@@ -62,6 +62,39 @@ than the work of one sync, so the sequencer would have run dry.
 A client thread that reads the hottest entries takes their lines from the node thread, which is about to write them. So each thread passes over the last 128 keys that it has named.
 They are usually pending, and otherwise the sequencer finds them itself. This was chosen by reasoning, and not measured alone.
 
+## Which design won
+
+[Deciding in place](primary-pipeline.md#the-two-designs) took 342 to 390 ns a write on family 25, on a thread that must also seal and send. Stages now take 351 ns on the
+sequencer and 243 on the node thread, before sending. So the thread that sends has about 120 ns less to do, and stages now win on speed as well as on safety.
+
+## Where the limit is now
+
+Samples of one second at saturation, with 16 replicas on family 25, as nanoseconds for each of 1.07 million writes. This was before [the applier was rewritten](applying-faster.md).
+
+| Thread | Busy | Of which |
+|---|---|---|
+| A client thread, of four | About 650 for each of its writes | Parsing 300, the preview 170, and the kernel |
+| The sequencer | 490 | Deciding 200, fetching requests and the overlay 180, the lock 75 |
+| The primary's node thread | All | Applying 390, AES-GCM 110, copies 50, and the kernel's sends |
+| A plain replica | All, with its switch thread | Applying 390, AES-GCM 110, copies 30, the switch and changes of thread about 200 |
+
+Applying takes 210 ns a write on a quiet core, and nearly twice that when 17 nodes do it at once on hardware threads that share cores and memory.
+So the replicas set the rate, and the primary's node thread is just behind them. More work on the sequencer would gain nothing here.
+
+AES-GCM comes from Intel's library, which has no 256-bit vector path for that processor. On family 26 it takes a third of the time. Link-time optimisation was tried in one
+run, and gave 1.10 and 1.36 million writes a second against 1.08 and 1.07. That is within the hosts' noise, so it was not kept.
+
+## The lag before a write is numbered
+
+At 750,000 writes a second, `send_to_serve` was 242 µs at the median while `sequence_to_serve` was 72. Most of the difference was the benchmark's one writer, which took turns over eight
+connections at about 10 µs for each send. With four writers the median on family 26 went from 381 to 180 µs. **That gain is the benchmark's, and not the product's.**
+The lab now leaves them cores, which it takes from two switch threads and a log thread.
+
+Two causes of late writes were ours, and were found by reading. Neither was measured alone.
+
+- One sync answers hundreds of batches. A client thread took each one's misses in turn, and read no socket until it had done them all. It now takes 64 at a time, with their misses overlapped.
+- A connection is charged for its buffers' room. After a burst had grown them all to 16 KiB, 512 small batches used up its 8 MiB, which is under 20 ms of writes. A buffer that is eight times too large is now freed.
+
 ## Safety
 
 A preview counts only if it was taken after this primary's first write was applied. Before that the table may have been loading.
