@@ -69,11 +69,11 @@ sequencer and 243 on the node thread, before sending. So the thread that sends h
 
 ## Where the limit is now
 
-Samples of one second at saturation, with 16 replicas on family 25, as nanoseconds for each of 1.07 million writes. This was before [the applier was rewritten](applying-faster.md).
+Samples of one second at saturation, with 16 replicas on family 25, as nanoseconds for each of 1.07 million writes. This was before [the applier was rewritten](fewer-instructions.md).
 
 | Thread | Busy | Of which |
 |---|---|---|
-| A client thread, of four | About 650 for each of its writes | Parsing 300, the preview 170, and the kernel |
+| The four client threads | Mostly idle | The preview 160. Parsing takes 310 in `bench_benchmark`. |
 | The sequencer | 490 | Deciding 200, fetching requests and the overlay 180, the lock 75 |
 | The primary's node thread | All | Applying 390, AES-GCM 110, copies 50, and the kernel's sends |
 | A plain replica | All, with its switch thread | Applying 390, AES-GCM 110, copies 30, the switch and changes of thread about 200 |
@@ -81,7 +81,7 @@ Samples of one second at saturation, with 16 replicas on family 25, as nanosecon
 Applying takes 210 ns a write on a quiet core, and nearly twice that when 17 nodes do it at once on hardware threads that share cores and memory.
 So the replicas set the rate, and the primary's node thread is just behind them. More work on the sequencer would gain nothing here.
 
-AES-GCM comes from Intel's library, which has no 256-bit vector path for that processor. On family 26 it takes a third of the time. Link-time optimisation was tried in one
+AES-GCM comes from Intel's library, which has no 256-bit vector path for that processor. On family 26 it takes about a quarter of the time. Link-time optimisation was tried in one
 run, and gave 1.10 and 1.36 million writes a second against 1.08 and 1.07. That is within the hosts' noise, so it was not kept.
 
 ## The lag before a write is numbered
