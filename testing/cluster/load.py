@@ -32,7 +32,7 @@ class Replay:
         self.writes = []
         self._sizes = sizes
         self._random = random.Random(1)
-        self._versions = defaultdict(list)
+        self._versions = {key: [] for key in self.keys}
 
     def draw(self):
         """Adds the next write's changes to `writes`."""
@@ -52,12 +52,17 @@ class Replay:
         older = bisect.bisect_right(self._versions[key], n)
         return self.writes[self._versions[key][older - 1] - 1][key] if older else None
 
+    def _describe(self, key, value):
+        sources = [n for n, changes in enumerate(self.writes, 1) if changes.get(key, ...) == value]
+        return f"{key} = {value!r}, as in the writes {sources} of {self._versions[key]}"
+
     def check(self, node, keys, values):
         """Takes the values of `count` and of `keys`. Returns how many writes they reflect."""
         n = count_of(values[0])
         assert n <= len(self.writes), f"node {node} has applied {n} of {len(self.writes)} writes"
-        wrong = [key for key, value in zip(keys, values[1:]) if value != self.value(key, n)]
-        assert not wrong, f"on node {node}, {wrong} differ from the replay of {n} writes"
+        wrong = [self._describe(key, value) for key, value in zip(keys, values[1:])
+                 if value != self.value(key, n)]
+        assert not wrong, f"on node {node}, {wrong} differ from the replay of {n} writes; it read {keys}"
         return n
 
 
