@@ -174,9 +174,9 @@ TEST(Scheduler, ALongBroadcastDoesNotHoldUpPrivateLoss) {
   for (const NodeId node : {7, 8}) ask(scheduler, kStart, node, range(2000, 10'000'000));
   ask(scheduler, kStart, 7, range(0, 1000));
   ask(scheduler, kStart, 9, range(1000, 2000));
-  std::vector<NodeId> order;
-  for (int count = 0; count < 6; count++) order.push_back(scheduler.next(kStart + count * 1ms, {})->to);
-  EXPECT_EQ(order, (std::vector<NodeId>{kEveryone, 7, kEveryone, 9, kEveryone, kEveryone}));
+  Instant now = kStart;
+  for (const NodeId to : std::array<NodeId, 6>{kEveryone, 7, kEveryone, 9, kEveryone, kEveryone})
+    EXPECT_EQ(scheduler.next(now += 1ms, {})->to, to);
 }
 
 TEST(Scheduler, PutsWhatACommitWaitsForFirstAndServesNodesInTurnWithinItsBudget) {
