@@ -8,7 +8,7 @@ LAGS = {"send_to_serve_us": "send", "apply_to_serve_us": "apply", "idle_send_to_
         "each_us": "each"}
 EVENT_FIGURES = {"all_serving_ms": "serving", "acknowledging_ms": "acks",
                  "library_acknowledging_ms": "library", "repair_requests_sent": "nacks",
-                 "snapshot_catchups": "snapshots"}
+                 "longest_ack_pause_ms": "pause", "snapshot_catchups": "snapshots"}
 
 
 def period(figures: Result) -> str:
