@@ -19,8 +19,8 @@ constexpr double kHeadroom = 0.93;
 // A replica that works for more than this share of its time is busy, and frames begin to queue for it. One
 // that can take less than this share of what the busy ones can is an outlier: healthy cores differ by less.
 constexpr double kBusyShare = 0.7;
-// In the nth round after a cut the pace rises by n times this share. It passes the old capacity slowly enough
-// for reports to come before refusals, and is ten times as high after 96 rounds.
+// The pace rises by this much more in each round, and each cut halves that. It passes the old capacity slowly
+// enough for reports to come before refusals, and is ten times as high after 96 rounds.
 constexpr double kRaise = 0.0005;
 // The lowest pace, in bytes of log a second. Any link carries it.
 constexpr double kFloor = 250e3;

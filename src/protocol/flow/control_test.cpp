@@ -57,6 +57,13 @@ TEST_F(Flow, MoreSetThePaceForAsLongAsTheyAreLateAndNoLonger) {
   EXPECT_EQ(statistics.gap, kTiming.frame_gap);
 }
 
+TEST_F(Flow, OneRoundOfLowReportsIsSoonForgotten) {
+  run(500us, 60, late(50'000'000));
+  EXPECT_LT(run(2ms), 150e6);
+  run(20ms);
+  EXPECT_DOUBLE_EQ(run(10ms), 200e6);
+}
+
 TEST_F(Flow, ReplicasThatAreGainingDoNotCount) {
   run(100ms, 60, late(300'000'000));
   EXPECT_EQ(statistics.pace, 0U);

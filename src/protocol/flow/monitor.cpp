@@ -92,10 +92,11 @@ std::optional<Report> Monitor::end_round(Instant now, const State& state) {
 // way.
 void Monitor::judge_lateness(Duration round, double busy_share, Report& report) {
   Lateness& late = *lateness_;
-  if (late.sum.time < round / 2) return;
+  const bool has_time = busy_share < kHeadroom;
+  // A queue on the way takes longer to tell from a stall than its own backlog does.
+  if (late.sum.time < (has_time ? round : round / 2)) return;
   const bool is_worse = wait_ > late.worst_wait + late.slowest.time + timing_.late() / 4;
   const bool is_losing = static_cast<double>(late.lost) > (1 - kHeadroom) * static_cast<double>(late.sent);
-  const bool has_time = busy_share < kHeadroom;
   if (!has_time) cover<"flow: late for want of CPU">();
   if (has_time && is_worse) cover<"flow: late for want of bandwidth">();
   if (!has_time || is_worse || is_losing) {

@@ -33,18 +33,16 @@ void Pace::end_round(Instant began, Instant now, const Summary& summary) {
           "a round has a length, and its reports an order");
   const double written = static_cast<double>(std::exchange(written_, 0)) / to_seconds(now - began);
   const bool is_reached = was_reached_since(began);
-  if (is_reached) *rate_ *= 1 + kRaise * ++raises_;
+  if (is_reached) *rate_ *= 1 + (raise_ += kRaise);
   drain_rate_ = kNone;
 
   // Replicas that take more than is written are gaining, and need no help.
   const auto needs_help = [&](double capacity) { return is_reached || written > kHeadroom * capacity; };
-  if (summary.late_capacity && needs_help(*summary.late_capacity)) {
-    if (!rate_) {
-      cover<"flow: a pace begins">();
-      rate_ = kNone;
-      last_reached_ = now;
-    }
-    cut_to(kHeadroom * *summary.late_capacity);
+  if (!rate_ && summary.late_capacity && needs_help(*summary.late_capacity)) {
+    cover<"flow: a pace begins">();
+    rate_ = std::max(kHeadroom * *summary.late_capacity, kFloor);
+    raise_ = 1 - kHeadroom;  // One stall may have caused it, so it rises fast until cuts confirm it.
+    last_reached_ = now;
   }
   if (!rate_) return;
   if (summary.busy_capacity) {
@@ -59,18 +57,15 @@ void Pace::end_round(Instant began, Instant now, const Summary& summary) {
   if (now - last_reached_ > timing_.memory() || *rate_ > kNone) rate_.reset();
 }
 
-// The lowest of many noisy figures is too low, so it has its full effect for one round only.
+// The lowest of many figures is too low, and so is any that a stall has spoilt. So it has its full effect for
+// one round only.
 void Pace::follow(const Late& replica, Duration round) {
   const double backlog = to_seconds(replica.wait) / to_seconds(kRoundsHeld * round);
   drain_rate_ = std::max(replica.capacity * (1 - std::min(backlog, kRecoveryShare)), kFloor);
-  cut_to(std::lerp(*rate_, kHeadroom * replica.capacity, kGain));
-}
-
-void Pace::cut_to(double rate) {
-  if (rate >= *rate_) return;
+  if (kHeadroom * replica.capacity >= *rate_) return;
   cover<"flow: the pace is cut">();
-  rate_ = std::max(rate, kFloor);
-  raises_ = 0;
+  rate_ = std::max(std::lerp(*rate_, kHeadroom * replica.capacity, kGain), kFloor);
+  raise_ /= 2;
 }
 
 }  // namespace tidecast::flow

@@ -33,14 +33,13 @@ class Pace {
   static constexpr double kNone = 1e11;  // No link carries this much.
 
   void follow(const Late& replica, Duration round);
-  void cut_to(double rate);
 
   const Timing timing_;
   std::optional<double> rate_;
   Budget budget_, repairs_;
   double drain_rate_ = kNone;  // For this round only.
   std::uint64_t written_ = 0;  // In this round.
-  int raises_ = 0;             // Since the last cut.
+  double raise_ = 0;  // The share by which it last rose.
   Instant last_reached_{};
   // Until then, any one replica that can take this much may lower the pace.
   double least_capacity_ = 0;
