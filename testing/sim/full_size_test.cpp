@@ -181,7 +181,10 @@ TEST_F(FullSize, AnIdleConnectionsWritePassesAnOverload) {
     const auto batch =
         Batch::alone({.steps = {{writes::Verb::put, 1, {.size = 20}}}}, trial->cluster.oracle.newest());
     process(0).submit(batch);
-    writer->write_for(700us);
+    writer->write_for(400us);
+    ASSERT_EQ(batch->outcomes.size(), 1U);
+    EXPECT_GE(process(0).peer().log().applied().sequence.value, batch->outcomes[0].number);
+    writer->write_for(12 * scenario.sync);  // Two of the slowest syncs that a disk draws.
     EXPECT_EQ(batch->state, Batch::State::answered);
   }
   EXPECT_GT(writer->owed(), 1e6);
