@@ -53,18 +53,20 @@ void Pace::end_round(Instant began, Instant now, const Summary& summary) {
     return late.is_new && late.capacity >= least_capacity_ && late.wait < timing_.longest_drain();
   });
   if (now < follows_slowest_until_ && slowest != summary.late.end() && needs_help(slowest->capacity))
-    follow(*slowest, now - began);
+    follow(*slowest, summary.late_capacity, now - began);
   if (now - last_reached_ > timing_.memory() || *rate_ > kNone) rate_.reset();
 }
 
 // The lowest of many figures is too low, and so is any that a stall has spoilt. So it has its full effect for
-// one round only.
-void Pace::follow(const Late& replica, Duration round) {
+// one round only, and no round takes much off the pace.
+void Pace::follow(const Late& replica, std::optional<double> of_many, Duration round) {
   const double backlog = to_seconds(replica.wait) / to_seconds(kRoundsHeld * round);
   drain_rate_ = std::max(replica.capacity * (1 - std::min(backlog, kRecoveryShare)), kFloor);
   if (kHeadroom * replica.capacity >= *rate_) return;
   cover<"flow: the pace is cut">();
-  rate_ = std::max(std::lerp(*rate_, kHeadroom * replica.capacity, kGain), kFloor);
+  const double for_one = std::lerp(*rate_, kHeadroom * replica.capacity, kGain);
+  const double for_many = kHeadroom * of_many.value_or(kNone);
+  rate_ = std::max({std::min(for_one, for_many), (1 - kGain) * *rate_, kFloor});
   raise_ /= 2;
 }
 

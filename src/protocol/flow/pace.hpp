@@ -32,7 +32,7 @@ class Pace {
  private:
   static constexpr double kNone = 1e11;  // No link carries this much.
 
-  void follow(const Late& replica, Duration round);
+  void follow(const Late& replica, std::optional<double> of_many, Duration round);
 
   const Timing timing_;
   std::optional<double> rate_;
