@@ -39,7 +39,7 @@ class Pace {
   Budget budget_, repairs_;
   double drain_rate_ = kNone;  // For this round only.
   std::uint64_t written_ = 0;  // In this round.
-  double raise_ = 0;  // The share by which it last rose.
+  double raise_ = 0;           // The share by which it last rose.
   Instant last_reached_{};
   // Until then, any one replica that can take this much may lower the pace.
   double least_capacity_ = 0;
