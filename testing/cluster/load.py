@@ -10,7 +10,7 @@ import select
 import socket
 import threading
 import time
-from collections import Counter, defaultdict
+from collections import Counter
 
 from cluster import VOTERS
 from harness import eventually
@@ -76,7 +76,7 @@ class Load:
     def __init__(self, cluster, rate=300, keys=200, sizes=(0, 200), watch=None, via="resp"):
         self.numbers = []  # Of the acknowledged writes.
         self.served = Counter()  # By node.
-        self.refused = defaultdict(Counter)  # By node and reason.
+        self.refused = {node: Counter() for node in cluster.nodes}  # By node and reason.
         self._cluster, self._rate, self._via = cluster, rate, via
         self._watched = cluster.nodes if watch is None else watch
         self.replay = Replay(keys, sizes)
