@@ -74,10 +74,13 @@ void Replay::check_guarded_before(const Operation* next) {
 void Replay::check_reads_before(const Operation* next) {
   while (!reads_.empty() && (next == nullptr || reads_.begin()->first < next->sequence)) {
     const Operation& read = reads_.begin()->second;
-    const bool is_doubtful = next != nullptr && may_be_given_up(read, *next);
+    const auto is_doubtful = [&](std::uint64_t seen) {
+      return next != nullptr && read.sequence > position_ && may_be_given_up(seen, read.sent, *next);
+    };
     if (read.kind == Kind::listing) {
-      if (!is_doubtful && read.after >= after_last_span_) check_listing(read);
-    } else if (is_doubtful) {
+      // Its oldest page may lie before a span, and its newest after.
+      if (!is_doubtful(read.after) && read.after >= after_last_span_) check_listing(read);
+    } else if (is_doubtful(read.sequence)) {
       check_doubtful_read(read);
     } else {
       check_read(read);
@@ -86,10 +89,9 @@ void Replay::check_reads_before(const Operation* next) {
   }
 }
 
-bool Replay::may_be_given_up(const Operation& read, const Operation& next) const {
-  return read.sequence > position_ && next.sequence - read.sequence >= kLeastSpan &&
-         std::ranges::any_of(outages_, [&](const auto& outage) {
-           return outage.first <= next.done && read.sent <= outage.second;
+bool Replay::may_be_given_up(std::uint64_t seen, Instant sent, const Operation& next) const {
+  return next.sequence - seen >= kLeastSpan && std::ranges::any_of(outages_, [&](const auto& outage) {
+           return outage.first <= next.done && sent <= outage.second;
          });
 }
 

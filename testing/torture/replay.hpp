@@ -47,7 +47,7 @@ class Replay {
   void check_read(const Operation& read);
   void check_listing(const Operation& listing);
   void check_doubtful_read(const Operation& read);
-  bool may_be_given_up(const Operation& read, const Operation& next) const;
+  bool may_be_given_up(std::uint64_t seen, Instant sent, const Operation& next) const;
   void apply_unknown_writes(const Operation& read, const Sighting& head);
 
   Model model_;
