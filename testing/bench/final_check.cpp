@@ -33,7 +33,11 @@ void await_agreement(const Options& options, std::span<const Server> servers, Fi
   std::vector<Pipe> pipes(servers.begin(), servers.end());
   std::vector<State> states(pipes.size());
   for (const Instant deadline = Clock::now() + kLongestCatchUp;; std::this_thread::sleep_for(20ms)) {
-    std::ranges::transform(pipes, states.begin(), [&](Pipe& pipe) { return state_of(options, pipe); });
+    // Only those that refused or lag are asked again. Many nodes rarely all serve in one pass on a busy host.
+    const std::int64_t newest = std::ranges::max(states, {}, &State::number).number;
+    for (std::size_t at = 0; at < pipes.size(); ++at) {
+      if (newest < 0 || states[at].number < newest) states[at] = state_of(options, pipes[at]);
+    }
     const auto [least, most] = std::ranges::minmax_element(states, {}, &State::number);
     if (least->number == most->number && least->number >= 0) break;
     if (Clock::now() > deadline) {
