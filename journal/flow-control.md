@@ -7,6 +7,8 @@ Offered more than its replicas could apply, 0.3.0 did not slow down. With 64 rep
 and the pacer saw only slow links. This entry replaces [overrun-links](overrun-links.md), [frame-spacing](frame-spacing.md) and the pace
 in [bursts-and-backlogs](bursts-and-backlogs.md).
 
+The sections up to "Slow links" describe the first design. [The second](#the-second-design) is the one in the product.
+
 ## Options
 
 | Option | Verdict |
@@ -82,12 +84,83 @@ The simulator's surges at 65 nodes, seed 1. Cells hold the seconds that a node r
 | Full size, even links, after 10 s | 0.12, 38 MB | 1.04, 36 MB | 0.09, 37 MB |
 | Full size, uneven links, after 10 s | 1.97, 89 MB | 0.60, 40 MB | Not run again |
 
+## The second design
+
+The first design held 64 replicas to 1.1 to 1.4 million `fields` writes a second, which 0.3.0 had carried at 1.5. At 16 replicas that were 40% busy it held
+`trading` to 1 million, with frames 100 µs apart. A log of every round at the primary showed why.
+
+| Fault | Cause | Now |
+|---|---|---|
+| The gap sat at its widest with idle replicas | It followed a frame's wait, which includes the path's jitter and the frame's own work. | It follows the share of time that replicas are busy. At 16 replicas and 750,000 `trading` writes a second, its median is 12 µs. |
+| A replica that was catching up reported the write rate as its capacity | In a round in which it emptied its backlog, it reported the bytes received. | It reports the larger of received and applied. |
+| The pace only ever fell | It took the lowest of 60 noisy reports. On 2 busy cores, stalls walked a 4 MB/s link down to the floor. | A report has its full effect for one round. The pace itself moves an eighth of the way, and falls by an eighth at most. |
+| Slow cores refused during each probe | The pace had to rise until many were late, to learn whether the slowest was an outlier. | Busy replicas report their capacity before they are late, so there is no probe. |
+| A burst of 200 frames lost everywhere lasted 0.56 to 0.84 s | Writes were held back while the standbys were deaf, so the frames were never sent. | They are held for 8 ms at most. The burst then took 27 to 32 ms, which is 200 gaps. |
+
+What was tried and dropped:
+
+| Attempt | Result |
+|---|---|
+| Counting a turn that only received a heartbeat as busy | A sleeping node looked busy all the time, and the gap stayed at its widest. |
+| A widest gap of 200 µs, or of 100 | In one lab, `fields` held 1.49 million against 1.27, and `apply_to_serve` p50 was 176 µs against 143. An idle write's p50 was 877 µs against 614. The product has 150. |
+| Not pacing the repairs that a commit waits for | The simulator's backlog surge refused for 1.31 s and not 0.66, with 55 transfers. They get the whole pace instead. |
+| Pacing repairs by the drain's lower rate | They came further apart than `repair_retry`, which is probably why a burst drew over 1,200 NACKs on a busy machine. |
+| Moving the pace an eighth of the way even when many are late | The full-size surge on even links refused for 1.68 s of 5. |
+| Beginning a pace whenever many are late, gaining or not | No change in the surges, so the test of gaining stays. |
+| Other values of the headroom, the rise, the gain and the share for recovery | The host's stalls moved the results more than they did: 0.9 to 6.4% refused, in no order. |
+
+### Five NACKs
+
+A partly committed burst drew 12 to 30 NACKs on busy machines, for two reasons. A blank replica asks for the epoch's opening record, and then took its
+next loss to be private and skipped the hold-off. And a random hold-off bounds the count only on average. Now only a unicast repair of something lost marks loss as private, and
+the hold-off is the logarithm of a rank that the node number and the gap decide. Two replicas ask at once, and the sixth after 39% of `repair_holdoff`. The test allows five again.
+Node numbers that are not consecutive can share a rank, and then more ask.
+
+One timer for all of a receiver's gaps replaced the throttle and the postponed retries. With it, replicas that lose 30% of their frames served 94% of the time, but drew 50,000 repairs a
+second. So gaps count towards chronic loss for a while after any refusal.
+
+In the simulator, 200 frames lost everywhere take 10.7 ms. The slowest replica is then this far behind the writers' schedule:
+
+| Repairs lost | None | 1% | 5% | 10% | 30% |
+|---|---|---|---|---|---|
+| ms | 11.2 | 11.9 | 14.7 | 17.4 | 19.7 |
+
+At 1% it was 15.4 ms until the repairs that a commit waits for left every other frame to the rest. Beyond that, each repair that is lost again costs a hold-off or a retry.
+
+### Slow links again
+
+Seconds that a node refused, on average, with seed 1.
+
+| Surge | 0.3.0 | First design | Second design |
+|---|---|---|---|
+| Small frames, the writer stalls for 3 s | 0.83 | 1.00 | 0.80 |
+| Small frames, 60 replicas cut off for 1 s | 1.22 | 1.70 | 1.21 |
+| Full size, even links | 0.12 in 10 s | 0.09 in 10 s | 0.27 in 3 s |
+| Full size, uneven links | 1.97 in 10 s | Not run | 0.51 in 3 s |
+
+Even links are worse. The writer's window holds a queue of about 22 ms there, which does not grow and so passes for a long path, until a lost frame tips it over the bound.
+
+### What a replica's core can do
+
+Three replicas and a switch thread share each core. These are the shares of one such core under `fields`, on an EPYC of family 25 that held 1.0 to 1.2 million writes a second:
+
+| Applying | The switch's sends | Yields and context switches | Decrypting | Copies and the rest |
+|---|---|---|---|---|
+| 48% | About 14% | About 16% | 8% | 14% |
+
+That is about 150 ns a patch, or six times the floor of 25, since 60 tables share the caches and every miss also walks nested page tables. On family 26, a context switch costs 2 µs, and a frame
+needs four. The switch's sends cost about 19 µs a frame with cold caches, spread thinly over the kernel. So a frame costs a core about 35 µs before any write is applied. An `apply_to_serve` of 50 µs needs a frame every
+40 µs or so, which leaves nothing for applying. With 20 million reads a second offered, the readers took 53% of the core and made 11 to 13 million.
+
 ## Size
 
-| | 0.3.0 | Now |
-|---|---|---|
-| Mechanisms of repair and flow control | 28 | 19 |
-| Their constants | 47 | 32, in two files |
-| Settings | 2 that needed tuning | None |
+| | 0.3.0 | First design | Second design |
+|---|---|---|---|
+| Mechanisms of repair and flow control | 28 | 19 | 17 |
+| Their constants | 47 | 32 | 22, in two files |
+| Settings that needed tuning | 2 | None | None |
 
-The aim was half. Three of the rules above came back or were added because a measurement failed without them.
+Repair has ten: the hold-off, asking only under the commit mark, the short hold-off after private loss, asking again for what a repair skipped, retries with back-off, ignoring what is on its way,
+broadcasting for a second node, the budget with its turns, chronic loss, and staying with NACKs when many are behind. Flow control has seven: the pace, following the slowest, the drain, pacing repairs, the gap, the
+reserve for idle connections, and holding writes behind a stall of the standbys. The aim was 14. The many-gaps throttle, postponed retries, each node's budget, the gap under loss and the probe are gone.
+The first design's count lists no names, and by this one's rules it would have been 22.
