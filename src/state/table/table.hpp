@@ -16,6 +16,7 @@
 namespace tidecast::table {
 
 // The writing side of a node's table. One thread at a time, but for scan() and the scrubber.
+// NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): what every write changes has its own lines.
 class Table {
  public:
   static constexpr std::uint64_t kMaxCapacity = 512ULL << 30;

@@ -10,7 +10,9 @@ constexpr std::size_t kMostPreparedBytes = 64 * 1024;
 [[gnu::noinline]] Plan::Step* patch_run(table::Table& table, Plan::Step* step, const Plan::Step* end,
                                         Sequence previous) {
   table::Patcher patcher = table.patcher();
+  const std::byte* const start = table.view().at(0);
   while (patcher.try_usual(*step, previous + step->write)) {
+    prefetch_again(start, step[Plan::kStepsAhead]);
     ++step;
     if (step == end || step->action != Plan::Action::usual_patch) break;
   }
@@ -100,6 +102,7 @@ bool Applier::follow(const Plan& plan, std::span<Plan::Step> steps, std::uint64_
       Plan::Step* const left = patch_run(table_, step, is_outdated ? step + 1 : end, plan.header().previous);
       if (std::exchange(step, left) != left) continue;
     }
+    prefetch_again(table_.view().at(0), step[Plan::kStepsAhead]);
     if (!perform(plan, *step++, skip_misfits)) return false;
   }
   return true;

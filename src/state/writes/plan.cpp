@@ -81,7 +81,7 @@ class Plan::Builder {
     while (is_sound && !decoder_.is_done()) {
       const std::size_t usual_bytes =
           std::min(publish_at_, plan_.record_.body.size()) - std::min(publish_at_, decoder_.position());
-      make_room(plan_.steps_, next_.step, usual_bytes / kLeastUsualBytes + 2);
+      make_room(plan_.steps_, next_.step, usual_bytes / kLeastUsualBytes + 2 + kStepsAhead);
       if (usual_bytes != 0) take_usual_items();
       is_sound = decoder_.is_done() || decoder_.take_item(*this);
     }

@@ -31,6 +31,9 @@ class Plan {
     Sequence last_write;
   };
 
+  // So many steps after the last one may be read. They are left over from earlier records.
+  static constexpr std::size_t kStepsAhead = 4;
+
   // False if the body is malformed.
   [[nodiscard]] bool make(const log::Record& record);
 

@@ -38,4 +38,13 @@ void prefetch_entries(const table::View table, std::span<T> touches) {
   }
 }
 
+// For a change that is a few steps away. Other work may have pushed its entry out of the nearest cache.
+[[gnu::always_inline]] inline void prefetch_again(const std::byte* table, const table::Touch& touch) {
+  const std::byte* const entry = table + touch.guess;
+  const std::byte* const key_end = entry + table::kKeyOffset + round_up(touch.key_size, table::kBlock);
+  __builtin_prefetch(entry, 1);
+  __builtin_prefetch(key_end - 1, 1);
+  __builtin_prefetch(key_end + touch.offset, 1);
+}
+
 }  // namespace tidecast::writes
