@@ -57,6 +57,13 @@ TEST_F(Flow, MoreSetThePaceForAsLongAsTheyAreLateAndNoLonger) {
   EXPECT_EQ(statistics.gap, kTiming.frame_gap);
 }
 
+TEST_F(Flow, ManyThatAreFarBehindStillLowerThePace) {
+  run(10ms, 60, late(100'000'000));
+  const Report far_behind{.capacity = 20'000'000, .wait_us = 100'000};
+  run(20ms, 60, far_behind);
+  EXPECT_NEAR(run(100ms, 60, far_behind), kHeadroom * 20e6, 0.3e6);
+}
+
 TEST_F(Flow, OneRoundOfLowReportsIsSoonForgotten) {
   run(500us, 60, late(50'000'000));
   EXPECT_LT(run(2ms), 150e6);

@@ -38,7 +38,8 @@ void Pace::end_round(Instant began, Instant now, const Summary& summary) {
 
   // Replicas that take more than is written are gaining, and need no help.
   const auto needs_help = [&](double capacity) { return is_reached || written > kHeadroom * capacity; };
-  if (!rate_ && summary.late_capacity && needs_help(*summary.late_capacity)) {
+  const bool is_overload = summary.late_capacity && needs_help(*summary.late_capacity);
+  if (is_overload && !rate_) {
     cover<"flow: a pace begins">();
     rate_ = std::max(kHeadroom * *summary.late_capacity, kFloor);
     raise_ = 1 - kHeadroom;  // One stall may have caused it, so it rises fast until cuts confirm it.
@@ -52,21 +53,26 @@ void Pace::end_round(Instant began, Instant now, const Summary& summary) {
   const auto slowest = std::ranges::find_if(summary.late, [&](const Late& late) {
     return late.is_new && late.capacity >= least_capacity_ && late.wait < timing_.longest_drain();
   });
+  double suited = *rate_;
   if (now < follows_slowest_until_ && slowest != summary.late.end() && needs_help(slowest->capacity))
-    follow(*slowest, summary.late_capacity, now - began);
+    suited = follow(*slowest, now - began);
+  if (is_overload && std::ranges::any_of(summary.late, &Late::is_new))
+    suited = std::min(suited, kHeadroom * *summary.late_capacity);
+  if (suited < *rate_) cut_towards(suited);
   if (now - last_reached_ > timing_.memory() || *rate_ > kNone) rate_.reset();
 }
 
-// The lowest of many figures is too low, and so is any that a stall has spoilt. So it has its full effect for
-// one round only, and no round takes much off the pace.
-void Pace::follow(const Late& replica, std::optional<double> of_many, Duration round) {
+// The lowest of many noisy figures is too low, so it has its full effect for one round only.
+double Pace::follow(const Late& replica, Duration round) {
   const double backlog = to_seconds(replica.wait) / to_seconds(kRoundsHeld * round);
   drain_rate_ = std::max(replica.capacity * (1 - std::min(backlog, kRecoveryShare)), kFloor);
-  if (kHeadroom * replica.capacity >= *rate_) return;
+  return std::lerp(*rate_, kHeadroom * replica.capacity, kGain);
+}
+
+// A stall spoils the reports of a round or two, so no round takes much off the pace.
+void Pace::cut_towards(double rate) {
   cover<"flow: the pace is cut">();
-  const double for_one = std::lerp(*rate_, kHeadroom * replica.capacity, kGain);
-  const double for_many = kHeadroom * of_many.value_or(kNone);
-  rate_ = std::max({std::min(for_one, for_many), (1 - kGain) * *rate_, kFloor});
+  rate_ = std::max({rate, (1 - kGain) * *rate_, kFloor});
   raise_ /= 2;
 }
 

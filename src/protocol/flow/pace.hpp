@@ -32,7 +32,9 @@ class Pace {
  private:
   static constexpr double kNone = 1e11;  // No link carries this much.
 
-  void follow(const Late& replica, std::optional<double> of_many, Duration round);
+  // Returns the pace that it calls for.
+  double follow(const Late& replica, Duration round);
+  void cut_towards(double rate);
 
   const Timing timing_;
   std::optional<double> rate_;
