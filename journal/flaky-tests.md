@@ -1,0 +1,67 @@
+# Flaky tests
+
+## The problem
+
+One lab test failed in CI and held back a release, and five more had each failed once without a trace. A failure that comes once in 20 runs
+cannot be found by running the suite once, and a second run that passes says nothing.
+
+## Method
+
+The lab suite ran again and again on virtual machines of 8 and 2 cores, with two to four times as many tests on each core as CI has. A pytest hook saved each
+failure with its nodes' logs at once. A suspect test then ran alone in five loops, with a thread that sampled `INFO` twice a second. Nearly
+every cause was plain from that time series, and none was from reading the code.
+
+At over three times CI's load, several labs of 65 nodes starve each other and nothing serves. Those runs found nothing, so later ones used twice the load.
+
+## Faults of the product
+
+| Symptom | Cause | Mended by |
+|---|---|---|
+| Twelve paused replicas behind a slow link did not all recover in 180 s, or took over 100 s: 5 of 62 runs | The replica that was paused first also lacked a few bytes of its own. Their unicast waited behind the crowd's whole broadcast, so it could store none of that. After `transfer_idle` it turned to a standby, and the link had no room for the broadcast and the transfer together. | Unicasts and broadcasts take turns. None of 134 runs then took over 16 s. |
+| A shared burst drew 18 to 30 NACKs | A replica that had asked for the epoch's opening record took its loss to be private, and skipped the hold-off. | [Repair](repair-suppression.md) counts only a unicast repair of a real loss. |
+| On two cores, writers behind a 4 MB/s link were held to 0.25 to 1.4 MB/s with no loss | Each stall of 12 to 30 ms passed for a slow link. | [Flow control](flow-control.md) bounds what one stall can cut. |
+| A read of 64 MiB was refused as `busy` within 0.7 s, with 10 s of patience | A large read waited 100 ms at most. | It waits as long as any other. |
+| The watchdog restarted a voter 10 ms after it woke | It found the others serving, because that voter had just given them their majority. | The pulse is taken again after asking. |
+
+## Faults of the lab
+
+| Symptom | Cause |
+|---|---|
+| No transfer ever worked on some hosts | A new namespace inherits `arp_ignore`. Under it, Linux answers neither for an address on `lo` nor for one that has a peer. |
+| `Address already in use` | A port was free for an instant between being picked and being held, and another lab picked it too. |
+| A burst at all nodes never ended | It counted data frames, and a paced primary sends none while nothing commits. |
+| 64 replicas on two cores took 25 s to serve | The switch's one thread had the same share of the cores as each node that it woke. |
+| The demo's replica missed too little, or no primary was elected | The demo assumed its offered rate, and that no node waits 25 ms for a core. |
+
+## Faults of the tests
+
+| Test | Cause |
+|---|---|
+| A backlog on a slow link | It required drops. A pace that was learnt while the keys were loaded can avert them all, so the test now stages them. |
+| A checkpoint pauses no voter | Each poll ran `pgrep`, which took up to 1.4 s of a checkpoint's 1.5. Writes never paused. |
+| A burst at 64 replicas | Asking the lab for its status took as long as the repair that was to be sampled. |
+| Voters with bad disks | Copying the primary's folder paused it for longer than the election timeout. |
+| Two networks refuse no read | A node that loses its core inside a write is rightly `busy`. |
+| `status` after a power cut | A voter's first report can say `starting`. |
+
+## One read that differed from the replay
+
+Once, a local read of 14 keys had one value that the replay did not expect, 31 writes into a test. The message held neither value. That key had
+been written once, at write 18.
+
+The replay kept each key's versions in a `defaultdict`, which the writer and the readers shared. In Python 3.11, making the missing list can run the
+garbage collector, whose finalizers let another thread run, and the new list then replaces the one that the writer has just filled. A small
+program lost 6 versions that way in 8 s. It gives exactly this symptom, and only early in a test.
+
+That does not prove that it was the cause. So readers then read flat out through about 8,000 pauses of the primary, and through the first second of over
+1,000 new labs, and no read was wrong. The replay now uses a plain `dict`, and a failure names the value and the write that it came from.
+
+## Wrong guesses
+
+- I took the extra NACKs for delay in the switch, and doubled that test's timers. It failed as before, and they are back.
+- I took the `arp_ignore` fault for the hub's address alone, and lost ten minutes of runs to the nodes' own.
+
+## What remains
+
+- A single replica that is behind by more than its buffer gains nothing on a link of only twice the log's rate.
+- The tests of an ailing primary use an election timeout of 250 ms, so a host that stalls for longer fails them. That happened once, at four times CI's load.
