@@ -83,6 +83,7 @@ of its day, and this index says if its mechanism has since been **superseded**. 
 | [torture.md](torture.md) | How are the promises checked from the clients' record alone? |
 | [fuzzing.md](fuzzing.md) | Do the parsers, the log and the clock hold up to bad input and to the kernel's rules? |
 | [planted-bugs.md](planted-bugs.md) | Which check catches which bug? |
+| [flaky-tests.md](flaky-tests.md) | Why did tests fail once in many runs, and which of those were real faults? |
 | [figures-0.3.0.md](figures-0.3.0.md) | What did release 0.3.0 measure? |
 | [figures-0.4.0.md](figures-0.4.0.md) | What did each run for release 0.4.0 give, beside the code before it? |
 | [separate-machines.md](separate-machines.md) | What did power cuts and the full size show on separate machines? |

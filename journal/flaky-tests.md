@@ -44,6 +44,12 @@ At over three times CI's load, several labs of 65 nodes starve each other and no
 | Two networks refuse no read | A node that loses its core inside a write is rightly `busy`. |
 | `status` after a power cut | A voter's first report can say `starting`. |
 
+## 65 nodes on one screen
+
+That test failed once in 0.3.0 and left no logs. It woke 64 nodes every 2 ms and needed 44 of them to serve at one instant. With 0.3.0's own test and program, 29 of 30 runs
+took about 4 s. One, on two cores that other labs also used, took 93 s, close to its limits of 60 s for each wait. Labs of that size that were traced fell seconds
+behind in the switch, so that is the likely cause, though the failure itself did not recur. The test now has slow timers, and has not failed in these runs.
+
 ## One read that differed from the replay
 
 Once, a local read of 14 keys had one value that the replay did not expect, 31 writes into a test. The message held neither value. That key had
