@@ -91,6 +91,12 @@ bool Trial::has_quorum() {
     const auto fits = [&](const Process* other) {
       return other->peer().log().end().capacity <= voter->table().capacity();
     };
+    // The same, if a majority with more memory has yet to log the first capacity.
+    const auto has_more = [&](Process* other) {
+      return other->table().capacity() > voter->table().capacity();
+    };
+    if (voter->peer().log().end().capacity == 0 && std::ranges::count_if(voters, has_more) > kVoters / 2)
+      return false;
     return voter->peer().log().joined() && voter->peer().table_is_whole() && !voter->has_flipped_bit() &&
            std::ranges::all_of(voters, names_it) && std::ranges::all_of(voters, fits);
   };
