@@ -103,6 +103,30 @@ took 89% of one and the donors 25%, so eight snapshots had ended after 30 s. Mea
 
 With both, the sixty were loaded after about 12 s on a busy machine. The two were not timed apart.
 
+### Figures
+
+`tidecast bench --event EVENT`, with 100,000 reads a second, one lab for each row. "Refused" is the share between the events, and shows how quiet the host was.
+
+| Event | Replicas, keys | Writes a second | Commit | Refused | Target | All serve after, ms |
+|---|---|---|---|---|---|---|
+| `pause`, with a free background core | 16, 200,000 | 750,000 `trading` | 5dc1909 | 0.00% | 300 | 182, 170, 259 |
+| `pause`, with four writer threads | 16, 1 million | The same | 8ca071c | 0.08% | 300 | 642, 770, 709, 348, 364 |
+| The same | | | 4a91a43 | 19% | 300 | 314, 142, 152, 256, 285 |
+| `pause`, with two | | | bdebc70 | 4.3% | 300 | 619, 730, 1,074, 1,009, 1,066 |
+| `pause` | 64, 1 million | 200,000 | 9e59f5b | 0.7% | 300 | 311, 826, 804 |
+| `pause` | 64, 200,000 | 200,000 | bdebc70 | 64% | 300 | 715, 3,193, 769 |
+| `cut-off` | 64, 200,000 | 160,000 | 5dc1909 | 0.04% | 2,000 | 1,039, the worse of two |
+| `cut-off` | 64, 200,000 | 200,000 | bdebc70 | 69% | 2,000 | 1,674, 2,914, 3,094 |
+| `rejoin-all` | 64, 1 million | 200,000 | bdebc70 | 78% | 10,000 | 19,340 |
+| `rejoin` | 16, 1 million | `records`, overloaded: 730,000 | 8ca071c | 0.3% | No cascade | 2,544, 1,387 |
+| `pause` of three | 16, 1 million | The same: 680,000 | bdebc70 | 0.9% | No cascade | 450, 309 |
+| `cut-off` | 16, 1 million | The same: 630,000 | bdebc70 | 1.0% | No cascade | **16,839. Two standbys fell behind, and the primary gave way.** |
+
+A pause meets its target only with a small table and a free core for the donor. The slower rows were not traced. `rejoin-all` has no figure from a quiet host.
+The others' `apply_to_serve` p50 / p99 went from 36 / 103 to 36 / 114 µs in the first row, and from 19 / 141 to 30 / 197 in the second.
+
+A backup of 1 million keys, read at 60 MB/s under a log of about 125 MB/s, ended after 10.5 s with 615 MB.
+
 ## A crowd behind one slow link
 
 Twelve replicas share a link of 4 MB/s, under 1.8 MB/s of writes, and are paused for 4 s. Once the primary held that much in memory they were repaired by

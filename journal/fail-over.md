@@ -68,3 +68,24 @@ make a needless election invisible to clients, and the margin could shrink again
 
 **Writers.** The load's eight connections share a thread, which reconnects them one after another, at 0.5 to 1.5 ms each, before it
 reads any answer. So the benchmark now also times one writer that uses the client library. It is back about 2 ms after the reads.
+
+### Figures
+
+`tidecast bench --workload trading --reads 100000 --event EVENT`, one lab for each group of rows. Times are the median and the worst, in ms. The targets
+are 10 and 25 for reads, and 15 for writes.
+
+| Margin, commit | Host | Replicas, writes a second | Event, tries | Reads | The library's writes | The load's writes |
+|---|---|---|---|---|---|---|
+| 1.5, 5dc1909 | Quiet: 0.02% refused between events | 16, 750,000 | `freeze`, 12 | 5.5, 6.0 | 7.1, 7.6 | 12.0, 13.2 |
+| | | | `isolate`, 12 | 6.6, 7.0 | 7.9, 8.6 | 15.1, 21.2 |
+| | | | `kill`, 6 | 5.9, 27.7 | 7.8, 12.6 | 15.7, 17.7 |
+| 4, 9e59f5b | Noisy: 2 to 5% | 16, 750,000 | `freeze`, 20 | 14.0, 62.2 | 16.7, 30.1 | 17.7, 29.0 |
+| | | | `isolate`, 20 | 28.5, 222 | 32.5, 106 | 30.3, 62.4 |
+| 4, bdebc70 | Shared with other work: 5% | 16, 750,000 | `freeze`, 12 | 18.6, 30.8 | 23.8, 38.7 | 22.0, 34.7 |
+| | Shared with other work: 48% | 64, 200,000 | `freeze`, 8 | 77, 1,055 | 78, 147 | 107, 172 |
+
+**The margin that shipped has no figure from a quiet host, and 64 replicas have none at all.** On noisy hosts it waits longer on purpose, and misses the targets. None of those
+52 tries drew a needless election. A lab of 30 million keys drew four in 90 s with this margin, and two and none with the smaller one. They were not traced.
+
+The share refused was compared for seconds, not for ten minutes, and no run had an election. With the short wait and with 24 ms it was 0.038% and 0.192% (30 s at 750,000 writes
+a second, margin 1.5), and 0.063% and 0.023% (18 s at 500,000, margin 4).

@@ -58,6 +58,18 @@ A standby's stop and start at 30 million keys then took these ms, under 500,000 
 
 **Recovery from the log was bound by its reader.** A log of 13 GB of puts took 10.6 s where `dd` took 5.0, and one of 19 GB with patches 14.5 s against 7.8.
 Both are 1.3 GB/s, whatever the records: one thread read a megabyte, checked it and copied it, and the disk idled meanwhile. Three threads now take the segments
-in turn. Puts are still applied on one thread.
+in turn. **That has shown no gain yet.** The one run since took 12.9 s for 13 GB against 5.3 for `dd`, on a noisier host. Puts are still applied on one thread, at
+up to 300 ns each, which may be the limit now.
 
 Under load, a voter that comes back from its disk must also fetch and apply all that was written meanwhile, on its one thread. That is not part of these ratios.
+
+A standby with 30 million keys, in a lab of four running voters, two of which kept their logs in memory. `tidecast bench --workload trading --writes 500000 --event restart`
+times from the request to stop until it serves. The crash was timed without load, until the new process answered. Times are in ms.
+
+| Commit | Refused between events | Stop and start (target 500) | After a kill (target 1.3 times `dd`, and 20 s) | `dd iflag=direct` |
+|---|---|---|---|---|
+| 5dc1909 | 0.3% | 666, 559, 798 | 12,312 | 5,215 |
+| 8ca071c | 0.03% | 759, 727, 672 | 10,600 | 5,012 |
+| 9e59f5b, with the shorter survey and three readers | 0.8% | 1,102, 663, 1,206, 1,143 | 12,850 | 5,296 |
+
+Only the 20 s is met, and none of these folders had a checkpoint. A plain replica with 1 million keys served after 373, 425 and 187 ms, at 550,000 writes a second.

@@ -52,3 +52,14 @@ real tags. Faults hit either side or both, a switch can die, and a transfer uses
 A profile of both labs at 750,000 `trading` writes a second showed little on the nodes. A second copy is dropped by its header, whose cache miss is about 3% of a
 voter's core. The primary seals and sends twice. Most of the cost is the lab's: the second switch has no cores of its own, so each replica's core copies every
 frame twice, and the voters' two switch threads, which otherwise spin, take turns with the other network's. Nothing was changed.
+
+All runs offered 750,000 `trading` writes a second to 16 replicas, for 2 or 3 s. Lags are `send_to_serve` p50 in µs, each with the share refused.
+
+| Commit | One network | Two | Two, with A dead |
+|---|---|---|---|
+| 5dc1909 | 260 (0.07%) | 446 (0.30%) | |
+| 8ca071c | 186 (0.13%), 623 (0.50%) | 47,710 (2.7%, holding 670,000), 1,147 (1.2%) | |
+| 9e59f5b | 190 (0.08%), 240 (0.26%), 193 (0.25%) | 877 (0.37%), 1,573 (1.3%), 926 (0.87%) | 180 (0.06%) |
+
+The first pair held 1.13 and 0.89 million when offered more. The later labs pay several times as much as the first, which was not traced. The profile is from a busy machine,
+so it does not rule out a cost in the product, such as the wait for the other side.
