@@ -85,7 +85,7 @@ are 10 and 25 for reads, and 15 for writes.
 | | Shared with other work: 48% | 64, 200,000 | `freeze`, 8 | 77, 1,055 | 78, 147 | 107, 172 |
 
 **The margin that shipped has no figure from a quiet host, and 64 replicas have none at all.** On noisy hosts it waits longer on purpose, and misses the targets. None of those
-52 tries drew a needless election. A lab of 30 million keys drew four in 90 s with this margin, and two and none with the smaller one. They were not traced.
+60 tries drew a needless election. A lab of 30 million keys drew four in 90 s with this margin, and two and none with the smaller one. They were not traced.
 
 The share refused was compared for seconds, not for ten minutes, and no run had an election. With the short wait and with 24 ms it was 0.038% and 0.192% (30 s at 750,000 writes
 a second, margin 1.5), and 0.063% and 0.023% (18 s at 500,000, margin 4).
