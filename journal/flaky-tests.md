@@ -42,6 +42,7 @@ At over three times CI's load, several labs of 65 nodes starve each other and no
 | A burst at 64 replicas | Asking the lab for its status took as long as the repair that was to be sampled. |
 | Voters with bad disks | Copying the primary's folder paused it for longer than the election timeout. |
 | Two networks refuse no read | A node that loses its core inside a write is rightly `busy`. |
+| The switch holds frames until healed | Ports have their own rings, so the switch could meet the first frame only after the healing. |
 | `status` after a power cut | A voter's first report can say `starting`. |
 
 ## 65 nodes on one screen
@@ -70,4 +71,6 @@ That does not prove that it was the cause. So readers then read flat out through
 ## What remains
 
 - A single replica that is behind by more than its buffer gains nothing on a link of only twice the log's rate.
+- The backlog test needs over 4,000 writes a second through 17 nodes. On two cores it failed once in nine runs, while nodes waited 200 ms for a core.
+- The tests of a lost burst count NACKs against a hold-off of 200 ms, so a stall of about half that draws too many. One run drew 19, at three times CI's load.
 - The tests of an ailing primary use an election timeout of 250 ms, so a host that stalls for longer fails them. That happened once, at four times CI's load.

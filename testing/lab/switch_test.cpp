@@ -105,8 +105,10 @@ TEST_F(Segment, ABurstTakesTheSameFramesOnEveryWorker) {
 }
 
 TEST_F(Segment, HeldFramesAreOvertakenUntilHealed) {
-  fabric.inject(fault::Rule{.from = fault::NodeSet().set(0), .duplicate = 1, .delay = 1h});
+  fabric.inject(fault::Rule{
+      .from = fault::NodeSet().set(0), .to = fault::NodeSet().set(5), .duplicate = 1, .delay = 1h});
   send(0, 1);
+  receive_until(7, 1);  // From the same worker, which has therefore met the frame before it is healed.
   send(1, 2);
   EXPECT_THAT(receive_until(5, 2), IsEmpty());
   send(1, 3);
