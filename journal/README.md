@@ -38,7 +38,7 @@ of its day, and this index says if its mechanism has since been **superseded**. 
 |---|---|
 | [table-layout.md](table-layout.md) | How do 30 million records fit, with patches in tens of nanoseconds? **Superseded in part:** Removals that move entries, and the old state hash, are replaced: see [holes and checks](holes-and-checks.md). |
 | [holes-and-checks.md](holes-and-checks.md) | How are removals, patches and the search for damage kept cheap? |
-| [fewer-instructions.md](fewer-instructions.md) | What bounds applying and reading, and how were their instructions halved? |
+| [fewer-instructions.md](fewer-instructions.md) | What bounds applying and reading, and what did fewer instructions gain on two processors? |
 | [range-reads.md](range-reads.md) | How are ranges, batches, listings and very large reads served? |
 | [overlay.md](overlay.md) | How does the primary decide a write while earlier ones are uncommitted? |
 | [primary-pipeline.md](primary-pipeline.md) | How is the primary's work spread over threads, when deciding writes must be serial? |

@@ -3,7 +3,7 @@
 **Problem.** With three replicas to a core, `trading` at 1.5 million writes/s leaves under 60 ns for a change. It cost 78 to 94, and a patch had
 [not become faster](holes-and-checks.md) than in 0.3.0. Local reads were at less than half of their targets.
 
-All figures are from 32-core virtual machines on EPYC family 26, at 2.6 GHz. They have no performance counters, so instructions were counted with
+All figures are from 32-core virtual machines: EPYC family 26 at 2.6 GHz, and in the last section family 25, where the gains are much smaller. They have no performance counters, so instructions were counted with
 `valgrind --tool=callgrind --branch-sim=yes`, whose predictor is simpler than the real one. TLB misses could not be counted, only timed. On the shared machine a
 core's speed varied by a factor of two, so the versions in a row ran at once on one core, or in turns within one process. Compare only within a row.
 
@@ -38,7 +38,7 @@ It doubled the time to reserve the memory. It was not built, since it would be a
 | Step | `fields` | `trading` | `turnover` |
 |---|---|---|---|
 | Before | 436 | 536 | |
-| A key's six words at even steps, hashed by AES rounds. Patches in a loop of their own, with a table of offsets for the window. No second prefetch while applying. | 282: 70 → 58 | 398: 125 → 113 | |
+| A key's six words at even steps, hashed by AES rounds. Patches in a loop of their own, with a table of offsets for the window. No second prefetch while applying, which was [a mistake](#on-an-older-processor). | 282: 70 → 58 | 398: 125 → 113 | |
 | The commonest items decoded in a short loop. A publish is a step, after each 4 KiB. Four slots probed at once. Slots fetched a record before entries. | 247: 67 → 45, with the step above | 377: 102 → 69, the same | 881: 212 → 209, the same |
 | Puts and removals in the short loop. Cells prefetched with no branch. A hole's link checked only when it is used. An empty slot ends the probe. | 249 | 351 | 683: 277 → 196 |
 
@@ -52,6 +52,8 @@ Parts that were measured alone:
 
 With 16 changes a record, the first two steps took `fields` from 72 to 49 ns. A record that was not prepared while it waited for its commit, as on the
 primary or on a replica that is behind, is now prepared while the records before it are applied.
+
+Fetching a record's slots one record before its entries gained 3.6 ns on `fills` by itself.
 
 GCC drops every call of a function that only prefetches, unless it is inlined. That made one version no faster than the old code, and only a profile showed why.
 
@@ -92,3 +94,55 @@ is one load and one store. The benchmark draws and checks in flat loops too, and
 
 In a lab with 13 readers, a check of whole records took about 285 ns: 27 hashing, 53 probing and prefetching, 86 comparing and copying, and 20 in the rest of the reader.
 The benchmark took the other 100: 18 drawing, 53 verifying bytes, and 27 looking up which write each value names.
+
+Clearing an array of the places where queries start cost a single read about 30 ns, so they are marked in one word.
+
+## On an older processor
+
+The first comparison on EPYC family 25 showed no gain at all. `trading` took 77, 79 and 80 ns at 9249cde, against 72, 70 and 100 at 5836d15, and `fills` took 63 to 69 against 50 to 68.
+All of the loss was in applying. I had dropped the second prefetch, four steps ahead, because it did nothing on family 26, although the round before had met the same loss.
+These variants then took turns within one process on family 25, three runs each, in ns a change:
+
+| Variant | Result |
+|---|---|
+| Without the second prefetch | 12 to 17 worse on `fills`, 13 to 20 on `records`, and 18 to 26 on `trading` with three tables |
+| Entries fetched in the same call as slots | Within 4 either way |
+| Loading all four words of a patch before storing any | 1 to 3 worse |
+| A loop, not nine prefetches, over a put's value | Up to 5 better on `records` |
+
+So the second prefetch is back (004ae54), at a cost of at most 2 ns on family 26. Why family 25 needs it was not traced. Its caches are smaller, and it may drop prefetches that come too close together.
+
+`apply_benchmark WORKLOAD KEYS TABLES CHANGES`, with the same benchmark on both sides. The new side is 004ae54 with the variants' switches still in it. Eleven benchmarks ran at once on the old side
+and fifteen on the new, on a noisy host, so runs differ by more than the versions do.
+
+| ns a change | 5836d15 | 004ae54 |
+|---|---|---|
+| `fields` | 65, 77, 46 | 59, 71, 41 |
+| `fields`, 16 changes a record | 77, 69, 52 | 59, 62, 41 |
+| `fills` | 78, 84, 53 | 75, 88, 58 |
+| `trading` | 105, 134, 79 | 88, 105, 91 |
+| `trading`, 16 changes a record | 89, 122, 85 | 101, 105, 72 |
+| `trading`, three tables | 120, 140, 86 | 81, 150, 77 |
+| `records` | 218, 181, 164 | 144, 182, 136 |
+| `turnover` | 216, 217, 155 | 170, 172, 122 |
+| `fields`, 30 million keys | 66, 97, 61 | 54, 98, 86 |
+| `trading`, 30 million keys | 89, 133, 148 | 123, 109, 118 |
+| `table_benchmark`, 64 checks a call: whole | 353, 436, 316 | 223, 382, 283 |
+| The same, by range | 210, 239, 151 | 115, 215, 146 |
+
+In the first comparison, the floors were 18 to 22 ns for a patch, 62 to 85 for reading 400 bytes, and 17 to 22 for reading 32. On family 26, at its quietest, 004ae54 took 24 ns on `fields` and 44 on `trading`.
+
+Reads in a lab of 16 replicas, as in `benchmarks/targets reads` but with 60 and 100 million offered, for 3 s, beside 1.5 million `fields` writes/s:
+
+| Reads | Million checks/s | Refused, % | `send_to_serve` p50 / p99, µs |
+|---|---|---|---|
+| Whole, 5836d15 | 20.6, 20.2, 19.2 | 0.4, 0.4, 1.7 | 152 / 680, 158 / 1,008, 176 / 2,359 |
+| Whole, 9249cde | 23.8, 20.9, 19.2 | 0.5, 8.6, 10.3 | 158 / 2,884, 696 / 19,661, 4,653 / 102,760 |
+| Ranges, 5836d15 | 30.2, 29.8, 30.2 | 0.05, 0.5, 0.3 | 143 / 451, 154 / 1,229, 162 / 1,327 |
+| Ranges, 9249cde | 40.8, 40.0, 37.4 | 0.08, 1.3, 2.0 | 162 / 1,409, 178 / 17,302, 209 / 19,399 |
+
+The targets of 50 and 80 million are missed. The tails and refusals at 9249cde are worse, and the cause was not found. That commit lacks the second prefetch and has new flow control,
+and the host kept its cores waiting longer in the two bad runs (4 and 8 s in all, against 1 to 2.5). On the shared family 26 machine, single runs gave 31 and 36 million whole and 53 million by range, with 10 to 18% refused.
+
+One run of five nodes with their logs on one disk, `trading` offered at 1.5 million writes/s for 3 s, at 9249cde: 1.35 million held on 1 million keys with 3.1% refused, and 1.31 million on 30 million keys with 5.3%.
+Both were overloaded, with writes 0.15 to 0.2 s late.
