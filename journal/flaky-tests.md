@@ -72,5 +72,6 @@ That does not prove that it was the cause. So readers then read flat out through
 
 - A single replica that is behind by more than its buffer gains nothing on a link of only twice the log's rate.
 - The backlog test needs over 4,000 writes a second through 17 nodes. On two cores it failed once in nine runs, while nodes waited 200 ms for a core.
+- On the same slow host, 64 replicas on a bad network did not all serve within 60 s. That test passes on two cores only when they are not slowed.
 - The tests of a lost burst count NACKs against a hold-off of 200 ms, so a stall of about half that draws too many. One run drew 19, at three times CI's load.
 - The tests of an ailing primary use an election timeout of 250 ms, so a host that stalls for longer fails them. That happened once, at four times CI's load.
