@@ -64,6 +64,14 @@ TEST_F(Flow, ManyThatAreFarBehindStillLowerThePace) {
   EXPECT_NEAR(run(100ms, 60, far_behind), kHeadroom * 20e6, 0.3e6);
 }
 
+TEST_F(Flow, OnlyPlainReplicasCountAsManyThatAreBehind) {
+  for (NodeId standby = 1; standby < kVoters; standby++) control.on_report(standby, {.is_far_behind = 1});
+  run(1ms, 6, {.is_far_behind = 1});
+  EXPECT_EQ(control.advice().many_are_behind, 0);
+  run(1ms, 7, {.is_far_behind = 1});
+  EXPECT_EQ(control.advice().many_are_behind, 1);
+}
+
 TEST_F(Flow, OneRoundOfLowReportsIsSoonForgotten) {
   run(500us, 60, late(50'000'000));
   EXPECT_LT(run(2ms), 150e6);

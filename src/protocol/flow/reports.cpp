@@ -23,7 +23,7 @@ const Summary& Reports::end_round(std::size_t plain_replicas) {
   capacities_.clear();
   for (auto& [node, age, report] : entries_) {
     const bool is_new = age++ == 0;
-    behind += report.is_far_behind != 0;
+    behind += report.is_far_behind != 0 && node >= kVoters;  // A few standbys are better off with donors.
     if (report.wait_us > 0)
       summary_.late.push_back({static_cast<double>(report.capacity), report.wait_us * 1us, is_new});
     if (report.wait_us > 0 || report.capacity > 0)
