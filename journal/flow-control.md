@@ -152,6 +152,37 @@ That is about 150 ns a patch, or six times the floor of 25, since 60 tables shar
 needs four. The switch's sends cost about 19 µs a frame with cold caches, spread thinly over the kernel. So a frame costs a core about 35 µs before any write is applied. An `apply_to_serve` of 50 µs needs a frame every
 40 µs or so, which leaves nothing for applying. With 20 million reads a second offered, the readers took 53% of the core and made 11 to 13 million.
 
+### Figures at 64 replicas
+
+An EPYC of family 25 on a quiet host, with `benchmarks/targets`. "Old" is efae236, and "new" is c0bbc18. They ran in turn, for 4 s unless a line says otherwise.
+Lags are p50/p99/p99.9 in µs, and times of events are the median (worst) in ms. No run had a wrong answer or an election.
+
+    old fields:        w=1.50M send=291/631/2785 apply=145/360/2654 refused=0.140%
+                       w=1.50M send=254/532/983 apply=120/344/844 refused=0.103%
+                       w=1.50M send=256/532/827 apply=115/311/492 refused=0.034%
+    new fields:        w=1.28M send=222298/600888/600888 apply=184/1524/5112 refused=2.326%
+                       w=1.40M send=84935/289407/289407 apply=166/1311/6816 refused=1.490%
+                       w=1.49M send=23593/41419/42467 apply=154/918/4325 refused=1.314%
+    new fields+reads:  w=0.40M r=14.84M apply=207/1311/5112 refused=3.712%
+                       w=0.46M r=17.64M apply=186/901/4260 refused=3.278%
+                       w=0.48M r=17.80M apply=190/827/3867 refused=2.660%
+    fields, 2.5M offered:        w=1.41M apply=426/2359/4719 idle=623/2425/4784 refused=1.600%
+    fields, 5M offered, 60 s:    w=1.21M apply=406/4784/9306 idle=524/4325/8520 refused=2.383%, no catch-up
+    trading, 1.5M offered, 60 s: w=0.27M apply=422/4391/7733 idle=524/3473/6619 refused=2.034%, no catch-up
+    floor:             each=22/44/87
+    With 300,000 keys, for 3 s:
+    no-loss:           w=1.50M send=311/4588/5833 apply=145/319/934 refused=0.199%
+    0.05%-loss:        w=1.50M send=324/3244/5177 apply=150/324/680 refused=0.096%, no catch-up
+    With 300,000 keys, under 200,000 trading writes a second, which all runs held:
+    slow:              serving=302; calm send=328/623/1835 apply=104/233/369; during send=332/934/2458 apply=110/270/541
+    lossy, six:        serving=11138, one snapshot; calm send=348/1065/2687 apply=108/242/745; during send=393/5046/12059 apply=127/319/1065
+    burst, 5 tries:    serving=10.7(56.4) nacks=4(16) pause in acknowledgements=14.6(30.0)
+    burst-replicas:    serving=19.7(39.6) nacks=5(85) pause in acknowledgements=5.0(7.2)
+
+**The regression against 0.3.0 remains** at a million keys, and is gone at 300,000. On this quiet host the new code still has waits of 4 to 7 ms at p99.9, where the old has 0.5 to 2.7, so
+they are probably ours and not the host's. They were not traced. Two earlier series, of earlier commits, ran on hosts that withheld 0.5 to 3% of the CPU time. They held 0.7 to 1.2 million
+`fields` writes a second with 2 to 31% refused, and 0.22 to 0.30 million of `trading` with 1.6 to 7.3%. In the second, stalls changed the primary every few seconds through a 4 ms fail-over, which has since been lengthened.
+
 ## Size
 
 | | 0.3.0 | First design | Second design |
