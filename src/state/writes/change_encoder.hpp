@@ -16,12 +16,12 @@ class ChangeEncoder {
   Change put(std::string_view key, Bytes value) {
     start_keyed(format::Item::put, key);
     number<std::uint32_t>(value.size());
-    return {.kind = ChangeKind::put, .key = *key_, .bytes = copy(value)};
+    return {.kind = ChangeKind::put, .key = key_, .bytes = copy(value)};
   }
 
   [[gnu::always_inline]] Change patch(std::string_view key, std::uint32_t offset, Bytes bytes) {
     using namespace format;
-    const bool repeats_key = key_ && same_key(*key_, key);
+    const bool repeats_key = key_.data() != nullptr && same_key(key_, key);
     const bool is_short = (repeats_key || key.size() < kShortKeySize.most()) &&
                           offset <= kShortOffset.most() && bytes.size() <= kShortLength.most();
     if (is_short) {
@@ -35,28 +35,28 @@ class ChangeEncoder {
       number<std::uint32_t>(offset);
       number<std::uint32_t>(bytes.size());
     }
-    return {.kind = ChangeKind::patch, .offset = offset, .key = *key_, .bytes = copy(bytes)};
+    return {.kind = ChangeKind::patch, .offset = offset, .key = key_, .bytes = copy(bytes)};
   }
 
   Change remove(std::string_view key) {
     start_keyed(format::Item::remove, key);
-    return {.kind = ChangeKind::remove, .key = *key_};
+    return {.kind = ChangeKind::remove, .key = key_};
   }
 
   void forget(std::string_view client, std::uint32_t pages) {
     start_keyed(format::Item::forget, client, format::kPages.with(pages));
-    key_.reset();
+    key_ = {};
   }
 
   void claim(std::string_view client, const Predecessor& predecessor) {
     start_keyed(format::Item::forget, client, format::kPages.with(format::kPages.most()));
     number(predecessor);
-    key_.reset();
+    key_ = {};
   }
 
   void user(std::string_view name) {
     start_keyed(format::Item::nothing, name);
-    key_.reset();
+    key_ = {};
   }
 
   // The last item of its write. `is_next`: it is the next request of the client that this encoder named last.
@@ -75,13 +75,13 @@ class ChangeEncoder {
     if (at_ == write_start_) start(format::Item::nothing, 0);
     *item_ |= static_cast<std::byte>(format::kEndsWrite.with(true));
     write_start_ = at_;
-    key_.reset();
+    key_ = {};
   }
 
   // Takes back the items since the last end_write().
   void drop_write() {
     at_ = write_start_;
-    key_.reset();
+    key_ = {};
   }
 
   const std::byte* end() const { return at_; }
@@ -109,7 +109,7 @@ class ChangeEncoder {
   std::byte* write_start_ = nullptr;
   std::byte* item_ = nullptr;
   std::byte* at_ = nullptr;
-  std::optional<std::string_view> key_;  // Of the last change in this write.
+  std::string_view key_;  // Of the last change in this write, in the output. Null if there is none.
 };
 
 }  // namespace tidecast::writes
