@@ -134,8 +134,9 @@ void Process::hand_over(std::optional<NodeId> to) {
 
 void Process::turn_or_exit() try { turn(); } catch (const Error& error) {
   if (table_.capacity() == cluster_.scenario.capacity * scale_of_settings(cluster_)) throw;
-  // It may have sent or confirmed writes in this last turn.
+  // It may have sent or confirmed writes in this last turn, or loaded a snapshot.
   desk_.show_decisions();
+  check_snapshots();
   if (!machine_.is_stranger) watcher_.after_turn(*peer_, {}, false);
   world_.note("node {}: {}", node, error.what());
   cluster_.kill(machine_, 100us);

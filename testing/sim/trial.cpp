@@ -91,12 +91,11 @@ bool Trial::has_quorum() {
     const auto fits = [&](const Process* other) {
       return other->peer().log().end().capacity <= voter->table().capacity();
     };
-    // The same, if a majority with more memory has yet to log the first capacity.
+    // The same may befall it when the first capacity is logged, for which voters that have just ended count.
     const auto has_more = [&](Process* other) {
       return other->table().capacity() > voter->table().capacity();
     };
-    if (voter->peer().log().end().capacity == 0 && std::ranges::count_if(voters, has_more) > kVoters / 2)
-      return false;
+    if (voter->peer().log().end().capacity == 0 && std::ranges::any_of(voters, has_more)) return false;
     return voter->peer().log().joined() && voter->peer().table_is_whole() && !voter->has_flipped_bit() &&
            std::ranges::all_of(voters, names_it) && std::ranges::all_of(voters, fits);
   };
