@@ -3,8 +3,8 @@
 ## The problem
 
 One machine cannot hold 65 copies of 12 GB, and killing a process does not drop what it wrote without a sync. So there
-were fault runs on eight machines and full-size runs on 65: once just before 0.1.0 (commit `2c2cd13`), and again for 0.3.0.
-[docs/separate-machines.md](../docs/separate-machines.md) has the present figures, and this page the earlier ones that led to a change.
+were fault runs on eight machines and full-size runs on 65: once just before 0.1.0 (commit `2c2cd13`), and again for 0.3.0 and 0.4.0.
+[docs/separate-machines.md](../docs/separate-machines.md) has the method, and [docs/performance.md](../docs/performance.md#separate-machines) the present figures.
 
 ## A power cut on one machine
 
@@ -136,3 +136,77 @@ I started 68 machines, timed three TCP streams from each, dropped the three slow
 The fault runs on eight machines were made on `da879a3` too (1.7 million acknowledged writes, 19 power losses), and every promise held. They were
 repeated on `85405c4`, because old files are freed more slowly there and frames can be spaced. `frame_slack` was 2 ms in three of those runs, but the gap
 widened once at most, so they say little about it.
+
+## The first runs for 0.4.0
+
+On `42b05e8`, eight machines kept every key through the upgrade, and every promise through 16 power losses. On `a7c16a1`, 65 machines took 22 minutes to load, with 0.3% refused.
+An offer of 400,000 `trading` writes a second was held to 29,000, with 3% refused. The primary was then an inner node of the tree. The faults ran under
+20,000 `fields` writes a second with no readers: restarts took 0.41 to 1.43 s, ten rebuilds 67 to 280 s, and the killed primary 20 s.
+
+## The runs on 0.4.0's final design
+
+Flow control, repair, the applier, fail-over, catch-up and log recovery had changed, so everything ran again. The machines were virtual, with 4 cores, or 6 for a voter.
+Nodes ran as plain `tidecast serve` on VXLAN links and kernel bridges, where earlier full-size runs had a lab on each machine. That, the other timers and the other machines all stand between these
+figures and the earlier ones.
+
+### The upgrade and power cuts
+
+| Commit | Run | Result |
+|---|---|---|
+| `2bf90d2` | Eight nodes of 0.3.0 with 300,000 keys, a backup, three `ONCE` requests that a guard refused, and the documented upgrade, with the program swapped in place of a package install | The exports from before and after were equal, `LASTONCE` gave 3, and eight hashes were equal. |
+| `2bf90d2` | `torture record` for 125 s, with no fault | Every promise held over 1,068,686 acknowledged writes. 2.1% of its reads were refused, and I did not look at why. |
+| `505eeea` | 115 s and nine power cuts: six of all five voters, two of one, and one of the three replicas | Every promise held over 801,431. It made no checkpoint, hence the next run. |
+| `61232e3` | Five voters with `checkpoint_after` at 2 MiB, for 75 s, and four cuts of all five | Every promise held over 1,072,795. One cut left `checkpoint.tmp` on two voters. |
+
+I ran no control with the syncs removed this time.
+
+### The rehearsal found a fault
+
+Nine machines in a tree loaded a million keys at 36 MB/s, on `505eeea`. Two standbys and one plain replica sat behind a slower link.
+
+- **Those three refused reads for 47 s, of which 33 s came after the writes had stopped.** They counted as "many are behind", so they gave up their TCP transfers and stayed
+  with NACKs. But one plain replica is not enough to slow the writers, and `scale` 40 had limited repairs to 10 MB/s. `1b5c388` counts only plain replicas, and
+  I set `repair_slot` by name from then on. I did not repeat this run after the fix.
+- **Slow standbys slow nobody.** An offer of 600,000 writes a second was then held to 183,000. In those 20 s the two standbys refused for 6.1 and 6.6 s,
+  the replica for 1.2 s, and the others for 0.05 s or less.
+- **Three readers reported 12,853 wrong answers.** I had started them 5 s before the load ended. The ones that I read name keys that were not loaded yet, at
+  numbers inside the load. The writer's own check passed, and no reader that began after a load reported any.
+
+### 65 machines
+
+I timed TCP between 67 machines (22 to 385 MB/s sent), dropped the two slowest, and put the fastest where they forward. The load of 30 million keys, on `bdebc70`, took 508 s, or 24.6 MB/s.
+It drew 60,000 repair frames, 110 catch-ups from logs and no snapshot. Tables refused for 2.1% of that time, and for 8.6% of the worst 5 s.
+
+One writer then ran `trading` at 70,000 writes a second for 540 s, and each of the 60 plain replicas had a reader making 20,000 reads a second. The rolling restart took the nodes to `1b5c388`.
+
+| Step | Result | Reads refused |
+|---|---|---|
+| No fault, 40 s | | 0.43% |
+| A rolling restart, with `status --can-stop` before each stop | 56 s for all 65. Each served 0.21 to 0.95 s after its start (median 0.44), with no snapshot. | 1.2%, with each node's own restart |
+| Ten replicas killed and started empty | They served after 54, 59, 61, 98, 119, 139, 187, 189, 212 and 226 s. All but 2 s of each was the 12.65 GB transfer. | 0.27% at the other 50 |
+| The primary killed, with four rebuilds still running | The next epoch opened after 1.0 s, which is the election timeout. The slowest acknowledgement took 2.0 s. The node served 28 s after its start, from 21 GB of log. | All, for about 1 s |
+
+The writer held its rate, with acknowledgements of 18 ms at the median and 839 ms at p99. No answer was wrong, every key equalled the replay, and 65 hashes were equal.
+
+- **My first try at the ten rebuilds started only three.** My script took a zombie main thread for an ended process, and seven nodes found their port still in use. I killed
+  the three again and started all ten. Two of those three had served, after 74 and 111 s.
+- **I suspected the handover, wrongly I think.** When the primary was restarted, 31 nodes refused for 0.5 s, which is exactly `probe`. But they were the 31 machines behind one link. Three later handovers
+  of the idle cluster cost six nodes up to 12 ms, and the others nothing.
+
+### Overload
+
+These runs wrote the first million keys of the full table, on `1b5c388`, for 31 to 36 s each, with the same 1.2 million reads a second. Each began 13 to 32 s after a reload of those keys, so a pace was already in place.
+
+| Offered | Held | Refused: all readers | The median replica | The worst replica |
+|---|---|---|---|---|
+| 125,000 | 124,600 | 1.1% | 0.9% | 2.8% |
+| 250,000 | 161,800 | 2.0% | 1.0% | 38% |
+| 250,000 | 182,300 | 1.5% | 1.1% | 17% |
+| 350,000 | 151,700 | 1.1% | 1.1% | 14% |
+
+No run had an election, a snapshot or a wrong answer, and 65 hashes were equal at the end.
+
+- **Writers are slowed, but about 1% of reads are still refused, at the rate that the network carries as well as at twice that.** The pace swings between about 11 and 50 MB/s every 5 to 10 s,
+  and whole subtrees refuse together, mostly as `silent`. Some of that is the network: at 14 MB/s, with no frame lost, there were still 5 s spans with 2 to 3% refused.
+  I did not measure the tunnels' delay without Tidecast, so I cannot say how much is the pace overshooting.
+- **The worst replica was the same leaf in the three heavy runs.** One slow replica does not set the pace, by design.
