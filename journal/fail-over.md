@@ -63,6 +63,10 @@ election now cost less than the stall. It does for reads. But writes under way g
 such elections in 10 to 25 s, which ended every run whose writers did not use `ONCE`. Stalls have a long tail, so the margin is now four times,
 and the memory fades with a time constant of 5 s. A host that often stalls for over a millisecond gets most of the old 25 ms.
 
+That memory was too short. At 64 replicas on a fairly quiet host, one of 14 runs of 3 s still ended in an election and `UNKNOWN`, where 0.3.0 had none in eight. If the chance of a stall falls in
+proportion to its length, a margin of four is passed about once in four time constants, however quiet the host. So the time constant is now 100 s. The cost is that one long stall
+slows fail-over for minutes. This was chosen by reasoning, and the figures below predate it.
+
 Not built: a deposed primary could answer its pending writes exactly, by comparing their positions with the new history. That would
 make a needless election invisible to clients, and the margin could shrink again.
 

@@ -195,3 +195,24 @@ Repair has ten: the hold-off, asking only under the commit mark, the short hold-
 broadcasting for a second node, the budget with its turns, chronic loss, and staying with NACKs when many are behind. Flow control has seven: the pace, following the slowest, the drain, pacing repairs, the gap, the
 reserve for idle connections, and holding writes behind a stall of the standbys. The aim was 14. The many-gaps throttle, postponed retries, each node's budget, the gap under loss and the probe are gone.
 The first design's count lists no names, and by this one's rules it would have been 22.
+
+## The regression at 64 replicas, looked at again
+
+`fields` at 1.5 million writes a second, on 1 million keys, in runs of 3 s on an EPYC of family 26. Every run held the rate. The host's noise varied between rows.
+
+| Build | Refused, % | `apply_to_serve` p99, µs | Frames a second |
+|---|---|---|---|
+| 0.3.0, with its lab's `write_gap` and `frame_slack` | 0, 0, 0.31, 0, 0.14, 0, 0, 0.01 | 122–188 | 11,000–22,000 |
+| This release | 0.41, 0.12, 0.90, 2.6, 0.36 | 197–3,834 | 17,000–23,000 |
+| No scrub | 2.1, 0.11 | 244–705 | 21,000 |
+| A replica keeps its core for a backlog of up to 32 KiB | 0.75, 0.65 | 291–332 | 21,000 |
+| A fixed gap of 50 µs | 1.6, 0.88, 1.5 | 565–4,260 | 16,000 |
+| A fixed gap of 85 µs | 0.33, 1.3, 0.31 | 274–512 | 11,000 |
+| No pace | 2.2, 1.3, 6.1, 2.2, 0.81, 1.3 | Up to 2.6 s | 23,000 |
+| No pace, and a gap of 85 µs | 1.3, 4.8, 9.2 | Up to 2.4 s | 11,000 |
+
+None of those switches explains it. Logging each long turn and each refusal showed what the refusals are. Nearly all came from the same three or four cores, whose three replicas
+refused together, with 15 to 40 KB of committed log unapplied and turns of 100 to 250 µs each. The voters seldom stalled. So those cores fall behind, as they do not under 0.3.0, and without the pace
+they stay behind. An average core spent 78 ns on a change, half of it in `prefetch_entries`, and was about two thirds busy.
+
+What is left to try: profile a slow core under both releases, and cap the rate of a burst as `write_gap` did, since a backlog at the clients now arrives at the primary's full speed.

@@ -5,7 +5,7 @@
 
 namespace tidecast::sim {
 
-// The defaults are those of 65 machines in docs/separate-machines.md. Rates are in bytes a second.
+// The defaults are like 65 virtual machines that are joined by tunnels. Rates are in bytes a second.
 struct Surge {
   NodeId nodes = 65;
   std::size_t mtu = 9000;

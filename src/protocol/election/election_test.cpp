@@ -110,9 +110,9 @@ TEST(Elector, APrimaryThatHasStalledIsGivenLongerForAWhile) {
   const Duration usual = wait_after(kStart);
   Instant now = kStart + 4ms;
   EXPECT_EQ(wait_after(now), usual + 12ms);
-  while (now < kStart + 3s) wait_after(now += 100us);
+  while (now < kStart + 60s) wait_after(now += 100us);
   EXPECT_GT(wait_after(now), usual + 4ms);
-  while (now < kStart + 8s) wait_after(now += 100us);
+  while (now < kStart + 160s) wait_after(now += 100us);
   EXPECT_EQ(wait_after(now), usual);
   voter.postpone(now += 10ms);
   EXPECT_EQ(wait_after(now), usual) << "a stall of its own says nothing of the primary";

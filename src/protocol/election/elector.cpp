@@ -28,7 +28,7 @@ void Elector::observe(Epoch epoch) {
 // a long tail, and a needless election leaves writes with no known outcome.
 Duration Elector::tolerated_silence(Instant now, Duration least) {
   constexpr int kMultiple = 4;
-  constexpr int kTimeoutsRemembered = 200;
+  constexpr int kTimeoutsRemembered = 4000;
   const Duration silence = std::clamp(now - heard_, Duration{}, timeout_);
   if (std::exchange(heard_in_, epoch()) == epoch()) {
     const double kept = 1 - to_seconds(silence) / to_seconds(kTimeoutsRemembered * timeout_);
