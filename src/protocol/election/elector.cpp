@@ -32,9 +32,9 @@ Duration Elector::tolerated_silence(Instant now, Duration least) {
   const Duration silence = std::clamp(now - heard_, Duration{}, timeout_);
   if (std::exchange(heard_in_, epoch()) == epoch()) {
     const double kept = 1 - to_seconds(silence) / to_seconds(kTimeoutsRemembered * timeout_);
-    longest_silence_ = std::max(silence, std::chrono::duration_cast<Duration>(kept * longest_silence_));
+    longest_silence_ = std::max<Fading>(silence, kept * longest_silence_);
   }
-  return std::max(std::min(kMultiple * longest_silence_, timeout_), least);
+  return std::max(std::min(std::chrono::round<Duration>(kMultiple * longest_silence_), timeout_), least);
 }
 
 void Elector::on_primary(Instant now, NodeId primary, Duration least_silence) {

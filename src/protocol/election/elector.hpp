@@ -81,7 +81,8 @@ class Elector {
   Instant due_;
   Epoch heard_in_;
   Instant heard_;
-  Duration longest_silence_{};    // Of a primary that then spoke again. It fades.
+  using Fading = std::chrono::duration<double, std::nano>;  // A frame takes off under a nanosecond.
+  Fading longest_silence_{};                                // Of a primary that then spoke again.
   std::optional<Duration> turn_;  // Until someone stands: the silence after which this voter will.
   Duration behind_first_{};       // The part of that which lets others stand before it.
   Duration spread_;               // This voter's share of the random wait, drawn again for each round.
