@@ -129,3 +129,82 @@ one write, and sends 200 reads to one replica, each from a new `redis-cli`. The 
 Other runs of 0.4.0 refused 9% to 70%. With polling, none of 600 reads was refused, and none of 600 with sleeping and
 a 20 ms bound. The defaults of the heartbeat and the bound are the same in both versions. The cause is not traced.
 The README's example now sets the longer bound, which avoids the fault and does not mend it.
+
+## The last figures at 16 replicas
+
+"New" is 1b5c388 and "old" is efae236. Each of the three series below ran on a fresh VM of family 25, whose memory had been touched once beforehand. Figures compare only within a series.
+Rates are millions a second, and lags are p50/p99/p99.9 in µs unless marked. No answer was wrong.
+
+### Old against new
+
+The seeds were 101 to 103, and the third `trading` runs used `--mix 31,32,14,16`, drawn at random. The host withheld 19, 7 and 2 core-seconds in the three rounds, of about 2,900 each.
+Each side had its own default placement. Old has five spare cores and one or two writer threads, and new has seven and four. "Old, 4 writers" adds
+`--spare-cores 7 --log-cores 1 --voter-workers 3` and `--writers 4`.
+
+| Load | Build | Held | `send_to_serve` | Refused, % | `apply_to_serve` p99 |
+|---|---|---|---|---|---|
+| `trading` 0.75, 8 s | New | 0.75, 0.75, 0.71 | 170/516/1,884; 223/2,015/4,522; 55/461/474 ms | 0.107, 0.280, 1.571 | 113, 287, 827 |
+| | Old | 0.74, 0.75, 0.75 | 61/141/153 ms; 69/153/166 ms; 0.38/48/56 ms | 1.952, 0.109, 0.056 | 1,114, 209, 141 |
+| | Old, 4 writers | 0.74, 0.75, 0.74 | 58/111/125 ms; 62/115/124 ms; 123/264/273 ms | 0.012, 0.015, 1.591 | 197, 203, 324 |
+| `trading` 1.5, 8 s | New | 0.59, 0.65, 0.79 | Queued | 0.187, 0.278, 1.790 | 483, 492, 664 |
+| | Old | 0.62, 0.55, 0.71 | Queued | 1.310, 0.233, 3.797 | 332, 141, 147,000 |
+| `fields` 1.5, 5 s | New | All | 108/242/582; 115/238/299; 67/160/201 | 0.001, 0, 0 | 46, 39, 39 |
+| | Old | All | 72/217/446; 86/238/795; 75/211/332 | 0.004, 0, 0 | 55, 34, 26 |
+| | 7a926b4 | All | 82/215/410; 77/219/471; 71/195/332 | 0.002, 0.002, 0.003 | 56, 32, 31 |
+| | 23d945a | All | 84/295/598; 73/193/279; 85/541/3,637 | 0.019, 0, 0.291 | 74, 34, 84 |
+
+At 1.5 million, new holds 0.95 to 1.18 times what old does. Those runs followed the 750,000 runs in the same lab, so the disk's burst (below) was probably spent, and they say little about the code.
+With the fresh mix at 750,000, **new was worse than old's default**, in one run each. On `fields`, new's median is 0.9 to 1.5 times old's.
+
+Bare frames took 14/50/94, 14/48/94 and 12/30/83, and two standbys' answers 16/70/105, 18/70/109 and 16/46/79. With 17 cores at once, a bare loop patched a record through a hash index in 25, 24 and 37 ns.
+The group `reads` gave 26.5, 21.6 and 23.9 million whole checks a second, with 0.04, 6.5 and 10% refused, and 47.4, 41.9 and 39.1 million by range, with 0.37, 1.3 and 5.8%. Those six runs shared a lab, and only the first two had under 1% refused.
+The host withheld only 0.1 core-seconds, so the later refusals are probably ours. They were not traced.
+
+### A minute, and what is behind the tail
+
+A sampler read the kernel stacks of the five log threads every 50 ms, from a spare core.
+
+| Offered | Logs | Held | `send_to_serve` p50/p99, s | Refused, % | Elections | Waited for table, replicas, s | Note |
+|---|---|---|---|---|---|---|---|
+| 0.75 | Disk | 0.57 | 9.0/14.4 | 18.9 | 2 | | The host took 91 core-seconds. |
+| 0.75 | Disk | 0.68 | 4.3/6.2 | 0.60 | 0 | 4.9, 21.2 | p99 was 1 to 3 ms for 11 s. |
+| 0.75 | Disk | 0.71 | 3.9/22.0 | 2.33 | 0 | None | p99 was about 1 ms or less for 11 s. |
+| 1.5 | Disk | 0.63 | 19.3/35.4 | 1.90 | 0 | 8.5, 20.3 | |
+| 1.5 | Memory | 0.83 | 14.0/27.1 | 2.75 | 3 | | "The log waited 1577 ms in all for a checkpoint to keep up" |
+| 1.0 | Memory | 0.89 | 4.5/6.9 | 1.19 | 9 | 4.2, 13.2 | The same warning, for 162 ms |
+
+**The stall on disk is the disk's.** Five bare writers, with `O_DIRECT` and `fdatasync` on fresh reserved files of 64 MiB, were paced at 290 MB/s each. The disk took 1,470 MB/s for 8 s and then about 500, and they
+fell 10.4 s behind. At 145 MB/s each, which is the log of 750,000 writes a second without checkpoints, it slowed likewise after about 20 s, and they fell 1.8 s behind. No single sync took over 103 ms, so this looks like a cap on throughput after a burst.
+The labs' disk rates fell to 400 to 500 MB/s in the same way, and their log threads were then waiting for the device.
+
+**The stall in memory is ours.** Log threads that made no progress were sleeping, which they do when a checkpoint holds the log back. Refusals lasted up to 3.0 s, and the primary changed. The likely cause is that five checkpoints
+share the lab's two background cores with the scrubs and the benchmark's reader. That was not tested, and nor was the link between those holds and the elections.
+
+**Not explained:** in the third run a node refused for 21 s, from about 38 s, and a voter logged "catch-up will try another donor: cannot fetch the log". And after the disk's stall, the second run's
+backlog drained at only about 1 million writes a second, with most of its waiting put down to the replicas.
+
+### Ceilings
+
+Logs were in memory, with `--log-cores 2`, and runs lasted 2 s, all with seed 301. The host withheld 100, 111, 54 and 0.5 core-seconds in the four rounds, so most of these are poor.
+A time limit cut the rounds short, and the runs of Valkey and of a lower rate for a minute did not take place. Shares refused, in %, are in brackets.
+
+| Offered | New | Old | Ratio of the best |
+|---|---|---|---|
+| `trading` 3 | 1.10 (1.1), 0.98 (17), 0.82 (19), 1.24 (0.4) | 0.70 (33), 0.80 (12), 1.03 (0.01) | 1.2 |
+| One account, 3 | 1.12 (0.2), 0.74 (35), 0.75 (33), 1.15 (0.4) | 0.61 (54), 0.69 (12), 0.90 (0.08) | 1.3 |
+| Ten adds, 2 | 0.33 (27), 0.53 (0.6), 0.44 (3.7) | 0.33 (15), 0.40 (0) | 1.3 |
+| Turnover, 6 in changes | 0.89 (18), 0.74 (48), 1.31 (0.7) | 1.38 (32) | 0.95 |
+| `fields` 10 | 4.66 (1.4), 4.02 (6.0), 4.87 (1.2) | Not run | |
+
+`send_to_serve` p99 at lower rates, on the new code:
+
+| Load | Rate: p99 in ms |
+|---|---|
+| `trading` | 0.6: 5.6, 5.8. 0.45: 7.1, 7.5, 73, 6.9. 0.3: 0.30, 17. |
+| One account | 0.6: 3.4. 0.45: 111, 26. 0.3: 0.24, 10. 0.15: 0.32. |
+| Ten adds | 0.3: 755. 0.2: 157, 4.4. 0.1: 14, 12, 0.35. |
+| Turnover, in writes | 0.06: 0.39. 0.03: 0.22, 0.19, 0.21, 187, 3.6. |
+| `fields` | 2.5: 17, 0.30. 2.0: 10, 2.9. 1.5: 3.0. |
+
+The 6 to 7 ms of `trading` at 0.45 and 0.6 million also appeared in the quiet round, all of it after the primary applied. The default placement did not show it at 0.75 million in the first series.
+A second log core leaves the benchmark six spare cores, so its observer may share one with the checkpoints. That is a guess.
