@@ -101,7 +101,7 @@ But the lab had given up a spare core for a second switch thread at the voters, 
 got a thread in each of the 65 nodes, about a core's worth in all. Slow acknowledgements cap one connection at 8,192 writes in flight. That
 account is inferred, but going back to 0.3.0's placement did give back most of the loss, so the voters have one switch thread again. All the 64-replica lines above ran with the bad placement.
 
-    defaults (vcpu_wait 11.8 s):            1.12 (1.87) 1.19 (1.80) 1.16 (1.08); writers wait for `replicas`; disks 0, table 0
+    defaults (a busy host):                 1.12 (1.87) 1.19 (1.80) 1.16 (1.08); writers wait for `replicas`; disks 0, table 0
     --spare-cores 3 --voter-workers 2 (5.4): 0.40 (0.25) 0.51 (0.40) 0.42 (0.16)
     pace off (3.1):                         first run ended UNKNOWN; 1.50 (5.50) 1.50 (1.89); send p50 323-360 us
     late at 500 us (0.7):                   1.42 (1.26) 1.46 (1.16) 1.46 (1.66); node 0 stopped being primary
