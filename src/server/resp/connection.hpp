@@ -23,7 +23,7 @@ class Connection {
   // Closes at once. advance() still has to be called until it returns Wait::removal.
   void abort();
 
-  // After a reload: its user has been removed, or has a lesser role now.
+  // After a reload: its password has been revoked, or its user has other rights now.
   bool has_lost_its_role() { return !session_.renew_role(); }
   // It has taken too long to log in, or to leave.
   bool overdue() const;

@@ -27,6 +27,7 @@ void Session::log_in(std::string_view user, std::string_view password) {
   role_ = role;
   context_.submitter.flush();
   writer_.user = user;
+  password_ = password;
   scope_ = passwords->scope_of(user);
   spdlog::info("user {} logged in from {}", quote(user), peer_.to_string());
 }
@@ -41,7 +42,7 @@ void Session::log_command(Words words) const {
 bool Session::renew_role() {
   if (writer_.user.empty()) return true;
   const Passwords& passwords = context_.credentials->passwords.value();
-  const Role role = passwords.role_of(writer_.user);
+  const Role role = passwords.check(writer_.user, password_);
   return std::exchange(role_, role) <= role && role != Role::none &&
          scope_ == passwords.scope_of(writer_.user);
 }

@@ -7,7 +7,7 @@
 
 #include <array>
 #include <fstream>
-#include <sstream>
+#include <locale>
 
 #include "base/error.hpp"
 #include "base/text.hpp"
@@ -18,6 +18,7 @@ namespace {
 
 // Each batch of writes carries it into the log.
 constexpr std::size_t kMaxUserBytes = kMaxKeyBytes;
+constexpr std::size_t kMaxPasswords = 2;
 
 std::string digest_of(std::string salt, std::string_view password) {
   salt += password;
@@ -31,6 +32,10 @@ Role parse_role(std::string_view name) {
   if (name == "write") return Role::write;
   if (name == "admin") return Role::admin;
   fail("the role must be read, write or admin");
+}
+
+bool is_limit(std::string_view word) {
+  return word.starts_with("read=") || word.starts_with("write=") || word.starts_with("name=");
 }
 
 void add_limit(const std::string& word, Role role, Scope& scope) {
@@ -57,49 +62,98 @@ void require_private(const std::filesystem::path& file) {
   }
 }
 
-Passwords::Passwords(const std::filesystem::path& file) {
-  require_private(file);
-  std::ifstream stream(file);
-  if (!stream) fail_errno("cannot read {}", file.string());
-  std::string line;
-  for (int number = 1; std::getline(stream, line); ++number) {
-    try {
-      add_user(std::string(without_byte_order_mark(line)));
-    } catch (const Error& error) {
-      fail("{}:{}: {}", file.string(), number, error.what());
-    }
+Passwords::Hash Passwords::Hash::parse(const std::string& word) {
+  constexpr std::string_view kHashed = "sha256:";
+  // Each is what a template makes of an empty variable.
+  if (is_limit(word) || word == R"("")" || word == "''")
+    fail("the password is missing: expected USER ROLE PASSWORD before any prefix");
+  if (!word.starts_with(kHashed)) return {{}, digest_of({}, word)};
+
+  const std::size_t colon = word.rfind(':');
+  Hash hash;
+  if (colon <= kHashed.size() || word.size() - colon - 1 != hash.digest.size() ||
+      word.find_first_not_of("0123456789abcdef", colon + 1) != std::string::npos) {
+    fail("a hashed password is sha256:SALT:DIGEST, with 64 lower-case hex digits");
   }
-  if (users_.empty()) fail("{} names no user: add a line of the form USER ROLE PASSWORD", file.string());
+  hash = {word.substr(kHashed.size(), colon - kHashed.size()), word.substr(colon + 1)};
+  if (hash.matches("")) fail("this is the hash of an empty password");
+  return hash;
 }
 
-void Passwords::add_user(const std::string& line) {
-  std::istringstream fields(line);
-  std::string name;
-  std::string role;
-  std::string secret;
-  if (!(fields >> name) || name.starts_with('#')) return;
-  if (!(fields >> role >> secret)) fail("expected three words: USER ROLE PASSWORD");
+bool Passwords::Hash::matches(std::string_view password) const {
+  return CRYPTO_memcmp(digest_of(salt, password).data(), digest.data(), digest.size()) == 0;
+}
 
+Passwords::Passwords(const std::filesystem::path& file) {
+  require_private(file);
+  read(file);
+  if (!fault_.empty()) fail("{}", fault_);
+}
+
+Passwords::Passwords(const std::filesystem::path& file, const Passwords& before) {
+  for (const std::string& name : read(file)) {
+    users_.erase(name);
+    if (const auto old = before.users_.find(name); old != before.users_.end()) users_.insert(*old);
+  }
+  try {
+    require_private(file);
+  } catch (const Error& error) {
+    fault_ = error.what();
+    keep_only_what_is_in(before);
+  }
+}
+
+std::vector<std::string> Passwords::read(const std::filesystem::path& file) {
+  std::ifstream stream(file);
+  if (!stream) fail_errno("cannot read {}", file.string());
+  std::vector<std::string> bad;
+  std::string text;
+  for (int number = 1; std::getline(stream, text); ++number) {
+    std::istringstream line{std::string(without_byte_order_mark(text))};
+    std::string name;
+    if (!(line >> name) || name.starts_with('#')) continue;
+    try {
+      add_user(name, line);
+    } catch (const Error& error) {
+      if (bad.empty()) fault_ = fmt::format("{}:{}: {}", file.string(), number, error.what());
+      bad.push_back(name);
+    }
+  }
+  if (users_.empty() && !bad.empty()) fail("{}", fault_);
+  if (users_.empty()) fail("{} names no user: add a line of the form USER ROLE PASSWORD", file.string());
+  return bad;
+}
+
+void Passwords::add_user(const std::string& name, std::istringstream& line) {
+  std::string role;
+  std::string password;
+  if (!(line >> role >> password)) fail("expected three words: USER ROLE PASSWORD");
   if (name.size() > kMaxUserBytes) fail("a user's name is at most {} bytes", kMaxUserBytes);
   User user{parse_role(role)};
-  for (std::string word; fields >> word;) add_limit(word, user.role, user.scope);
+  const Hash hash = Hash::parse(password);
+  for (std::string word; line >> word;) add_limit(word, user.role, user.scope);
+  if (user.role != Role::admin &&
+      std::isblank(line.view()[line.view().find_last_not_of('\r')], std::locale()))
+    fail("the line ends in a space, as if a prefix were missing: add the prefix, or remove the space");
   // Guards and overwrites would reach keys that it may not read.
   if (user.role == Role::write && !user.scope.readable.empty() && user.scope.writable.empty())
     fail("a writer with read=PREFIX needs write=PREFIX too");
-  constexpr std::string_view kHashed = "sha256:";
-  if (secret.starts_with(kHashed)) {
-    const std::size_t colon = secret.rfind(':');
-    const std::string digest = secret.substr(colon + 1);
-    if (colon <= kHashed.size() || digest.size() != user.digest.size() ||
-        digest.find_first_not_of("0123456789abcdef") != std::string::npos) {
-      fail("a hashed password is sha256:SALT:DIGEST, with 64 lower-case hex digits");
-    }
-    user.salt = secret.substr(kHashed.size(), colon - kHashed.size());
-    user.digest = digest;
-  } else {
-    user.digest = digest_of({}, secret);
+
+  User& known = users_.try_emplace(name, user).first->second;
+  if (known.role != user.role || known.scope != user.scope)
+    fail("this user has another line, with a different role or different prefixes");
+  if (known.passwords.size() == kMaxPasswords) fail("a user has at most {} passwords", kMaxPasswords);
+  known.passwords.push_back(hash);
+}
+
+void Passwords::keep_only_what_is_in(const Passwords& before) {
+  for (auto& [name, user] : users_) {
+    const auto old = before.users_.find(name);
+    std::erase_if(user.passwords, [&, &user = user](const Hash& hash) {
+      return old == before.users_.end() || old->second.role < user.role || old->second.scope != user.scope ||
+             std::ranges::count(old->second.passwords, hash) == 0;
+    });
   }
-  if (!users_.emplace(name, user).second) fail("this user is named twice");
 }
 
 Role Passwords::role_of(std::string_view user) const {
@@ -111,8 +165,11 @@ Role Passwords::check(std::string_view user, std::string_view password) const {
   static const User nobody;
   const auto found = users_.find(user);
   const User& known = found == users_.end() ? nobody : found->second;
-  const std::string digest = digest_of(known.salt, password);
-  return CRYPTO_memcmp(digest.data(), known.digest.data(), digest.size()) == 0 ? known.role : Role::none;
+  static const Hash unused;
+  bool is_right = false;
+  for (std::size_t i = 0; i < kMaxPasswords; ++i)
+    is_right |= (i < known.passwords.size() ? known.passwords[i] : unused).matches(password);
+  return is_right ? known.role : Role::none;
 }
 
 }  // namespace tidecast::resp

@@ -2,7 +2,9 @@
 
 #include <filesystem>
 #include <map>
+#include <sstream>
 #include <string>
+#include <vector>
 
 #include "resp/scope.hpp"
 
@@ -16,6 +18,12 @@ class Passwords {
  public:
   // Throws an Error that names the line, but never shows it.
   explicit Passwords(const std::filesystem::path& file);
+  // For a reload, in which no fault may hold up a revocation. The sound lines apply, and a user who has a bad
+  // line stays as it was. A file that is open to others can only take passwords away. Throws if the file
+  // cannot be read, or has no sound line.
+  Passwords(const std::filesystem::path& file, const Passwords& before);
+  // The first fault that the reload passed over. Empty if there was none.
+  const std::string& fault() const { return fault_; }
 
   // Role::none for a wrong user or password. The time taken does not depend on how wrong they are.
   Role check(std::string_view user, std::string_view password) const;
@@ -25,16 +33,27 @@ class Passwords {
   const Scope& scope_of(std::string_view user) const { return users_.find(user)->second.scope; }
 
  private:
+  struct Hash {
+    std::string salt;
+    std::string digest = std::string(64, '-');  // SHA-256 of the salt and the password, in hex.
+
+    static Hash parse(const std::string& word);
+    bool matches(std::string_view password) const;
+    bool operator==(const Hash&) const = default;
+  };
   struct User {
     Role role = Role::none;
     Scope scope;
-    std::string salt;
-    std::string digest = std::string(64, '-');  // SHA-256 of the salt and the password, in hex.
+    std::vector<Hash> passwords;  // Two during a rotation.
   };
 
-  void add_user(const std::string& line);
+  // Returns the first word of each bad line.
+  std::vector<std::string> read(const std::filesystem::path& file);
+  void add_user(const std::string& name, std::istringstream& line);
+  void keep_only_what_is_in(const Passwords& before);
 
   std::map<std::string, User, std::less<>> users_;
+  std::string fault_;
 };
 
 // As a passwords file holds it.

@@ -70,7 +70,7 @@ TEST_F(Security, AByteOrderMarkIsNoPartOfTheFirstUser) {
 
 TEST_F(Security, ABadPasswordsFileNamesItsLineAndShowsNoSecret) {
   for (const char* line :
-       {"b secret read", "b secret", "b read secret more", "a read secret", "b read sha256:secret"}) {
+       {"b secret read", "b secret", "b read secret more", "a write secret", "b read sha256:secret"}) {
     EXPECT_THAT([&] { const Passwords passwords(write_passwords(fmt::format("a read x\n{}\n", line))); },
                 ThrowsMessage<Error>(AllOf(HasSubstr("passwords:2: "), Not(HasSubstr("secret")))));
   }

@@ -29,7 +29,7 @@ class Session {
   // Gives up what is unfinished. False while the background command's thread still runs.
   bool abandon();
 
-  // Takes its user's role from the present passwords. False if that is lower than it was, or covers other
+  // Checks its password again. False if that is revoked, or its role is lower than it was, or covers other
   // keys.
   bool renew_role();
 
@@ -109,6 +109,7 @@ class Session {
   Replies replies_;
   Role role_;
   Scope scope_;
+  std::string password_;  // Checked again after a reload.
   const Address peer_;
   std::optional<Instant> state_wanted_;
   Duration patience_;

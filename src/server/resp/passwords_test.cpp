@@ -1,0 +1,81 @@
+#include "resp/passwords.hpp"
+
+#include <gmock/gmock.h>
+#include <sys/stat.h>
+
+#include <fstream>
+
+#include "resp/test_server.hpp"
+
+namespace tidecast::resp {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+class PasswordsFile : public ServerTest {
+ protected:
+  std::filesystem::path holding(const std::string& text, mode_t mode = 0600) {
+    const std::filesystem::path file = folder / "passwords";
+    std::ofstream(file) << text;
+    chmod(file.c_str(), mode);
+    return file;
+  }
+};
+
+TEST_F(PasswordsFile, WhatATemplateMakesOfAnEmptyVariableIsRefused) {
+  for (const std::string& line : std::vector<std::string>{
+           "gateway write  write=exposure:", "gateway write  write=exposure: write=order:",
+           "branch read  read=account:", "gateway write  name=gateway-", "gateway write  write=",
+           R"(gateway write "")", "gateway write ''", "gateway write " + hash_password("salt", ""),
+           "gateway write sha256::", " read admin read=account:", "gateway  admin write=exposure:",
+           "gateway write pw write=", "gateway write pw ", "gateway write pw \r",
+           "gateway write pw write=exposure: "}) {
+    EXPECT_THAT([&] { const Passwords passwords(holding("ops admin a\n" + line + "\n")); },
+                ThrowsMessage<Error>(HasSubstr("passwords:2: ")))
+        << line;
+  }
+  const Passwords passwords(holding("a  write  cGFzcw==  write=k\r\nb read " + hash_password("s", "read=x")));
+  EXPECT_EQ(passwords.check("a", "cGFzcw=="), Role::write);
+  EXPECT_EQ(passwords.check("b", "read=x"), Role::read);
+}
+
+TEST_F(PasswordsFile, AUserMayHaveTwoPasswordsWithTheSameRights) {
+  const std::string two = "desk write old write=k\ndesk write " + hash_password("s", "new") + " write=k\n";
+  const Passwords passwords(holding(two));
+  EXPECT_EQ(passwords.check("desk", "old"), Role::write);
+  EXPECT_EQ(passwords.check("desk", "new"), Role::write);
+  EXPECT_EQ(passwords.check("desk", ""), Role::none);
+  for (const std::string& text :
+       {two + "desk write third write=k\n", std::string("desk write old write=k\ndesk write new\n"),
+        std::string("desk write old\ndesk admin new\n")}) {
+    EXPECT_THROW(Passwords{holding(text)}, Error) << text;
+  }
+}
+
+TEST_F(PasswordsFile, ABadLineHoldsUpOnlyItsOwnUser) {
+  const Passwords before(holding("gone write g\ndesk write old\ntypo write t write=k\n"));
+  const Passwords after(holding("desk read new\ntypo write  write=k\nhalf write h\nhalf wrote i\n"), before);
+  EXPECT_THAT(after.fault(), HasSubstr("passwords:2: "));
+  EXPECT_EQ(after.check("gone", "g"), Role::none);
+  EXPECT_EQ(after.check("desk", "old"), Role::none);
+  EXPECT_EQ(after.check("desk", "new"), Role::read);
+  EXPECT_EQ(after.check("typo", "t"), Role::write);
+  EXPECT_EQ(after.scope_of("typo"), before.scope_of("typo"));
+  EXPECT_EQ(after.check("half", "h"), Role::none);
+  for (const char* text : {"", "-----BEGIN CERTIFICATE-----\n"})
+    EXPECT_THROW(Passwords(holding(text), before), Error);
+}
+
+TEST_F(PasswordsFile, AFileThatIsOpenToOthersOnlyTakesAway) {
+  const Passwords before(holding("gone write g\ndesk write old\ndesk write new\nup read u\n"));
+  const Passwords after(holding("desk write new\ndesk write added\nup admin u\nmore read m\n", 0666), before);
+  EXPECT_THAT(after.fault(), HasSubstr("chmod 600"));
+  EXPECT_EQ(after.check("desk", "new"), Role::write);
+  for (const auto& [user, password] :
+       {std::pair{"gone", "g"}, {"desk", "old"}, {"desk", "added"}, {"up", "u"}, {"more", "m"}})
+    EXPECT_EQ(after.check(user, password), Role::none) << user;
+}
+
+}  // namespace
+}  // namespace tidecast::resp
