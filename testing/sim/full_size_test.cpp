@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "sim/steady_writer.hpp"
+#include "sim/test_seed.hpp"
 
 namespace tidecast::sim {
 namespace {
@@ -63,7 +64,7 @@ class FullSize : public testing::Test {
     }
   }
 
-  World world{1};
+  World world{test_seed()};
   const Scenario scenario{.nodes = kNodes,
                           .mtu = 9000,
                           .ring_bytes = 4 << 20,

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "sim/test_seed.hpp"
 #include "sim/trial.hpp"
 
 namespace tidecast::sim {
@@ -72,7 +73,7 @@ class Directed : public testing::Test {
       fmt::print("{:>8} us  {}\n", time.time_since_epoch() / 1us, text);
   }
 
-  World world{1};
+  World world{test_seed()};
   Scenario scenario{.timers = {.heartbeat = 200us,
                                .probe = 2 * kTimeout,
                                .election = kTimeout,
