@@ -10,13 +10,21 @@
 #define ARE_RELATED(own, other) \
   ((record[own].line & record[other].line) > 1 && ((record[own].line ^ record[other].line) & restores) == 0)
 
+/* log::is_unused_but_for_openings(), for a voter that has voted in a founding. */
+#define RESUMES_FOUNDING(r) (ME.cluster != 0 && reign[r].cluster != 0 && IS_BLANK(reign[r].end))
+#define IS_PLAIN_OPENING(r) (reign[record[r].by].opening == (r))
+#define IS_BLANK(log) \
+  (IS_UNUSED(log) || (IS_PLAIN_OPENING(log) && (IS_UNUSED(record[log].parent) || \
+   (IS_PLAIN_OPENING(record[log].parent) && IS_UNUSED(record[record[log].parent].parent)))))
+
 /* Membership::admits() and may_vote_for() */
 #define IS_OURS(r) ((ME.cluster != 0 && ME.cluster == reign[r].cluster) || !RULE(only_own_cluster))
 #define ADMITS_CANDIDATE(r) \
   (IS_OURS(r) || \
    (!ME.is_member && \
     (IS_EMPTY -> ME.cluster == 0 || !reign[r].of_member : \
-     (ME.tail == 0 -> (!reign[r].of_member && IS_UNUSED(reign[r].end)) || !RULE(init_only_founds) : \
+     (ME.tail == 0 -> \
+      (!reign[r].of_member && (IS_UNUSED(reign[r].end) || RESUMES_FOUNDING(r))) || !RULE(init_only_founds) : \
       !reign[r].of_member && (ARE_RELATED(ME.tail, reign[r].end) || !RULE(founder_is_related))))))
 #define IS_MEMBERS(r) (reign[r].of_member || IS_OPEN(r))
 #define ADMITS_PRIMARY(r) \

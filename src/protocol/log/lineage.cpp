@@ -27,6 +27,15 @@ bool is_unused(const History& history) {
   return entries.empty() || (entries.size() >= 2 && has_restore(entries.last(2)));
 }
 
+bool is_unused_but_for_openings(History history, Position end) {
+  for (; !is_unused(history); history.size--) {
+    const Position start = history.entries().back().position;
+    if (start + sizeof(RecordHeader) + sizeof(Opening) != end) return false;
+    end = start;
+  }
+  return history.size > 0 || end == Position{};
+}
+
 bool is_related(const History& own, const History& other) {
   const Entries mine = own.entries(), theirs = other.entries();
   for (std::size_t index = mine.size(); index-- > 0;) {

@@ -11,6 +11,9 @@ constexpr int kRestoreEpochBits = 20;
 // Whether the log is empty or ends with a restore, so that no primary has added to it.
 bool is_unused(const History& history);
 
+// Whether the log that ends at `end` is an unused one, with at most opening records after it.
+bool is_unused_but_for_openings(History history, Position end);
+
 // Whether `other` is a log of the same cluster as `own`, be it longer or shorter. A restore begins another
 // cluster, so an unused one is related only to restores of the same state.
 bool is_related(const History& own, const History& other);

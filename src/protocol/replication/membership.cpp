@@ -84,9 +84,12 @@ bool Membership::may_vote_for(Instant now, const frame::Message& message) const 
   if (stage() == Stage::empty)
     return is_free_to_choose(now, cluster) && (!cluster_ || their_stage != Stage::member);
   if (their_stage == Stage::member) return false;
-  // A folder from `init` says that nothing was lost with it, which can be true only of a new cluster.
   const log::History& own = context_.log.end().history;
   const auto history = log::History::of(message.tail());
+  // It has voted in a founding, and may have missed the opening record of a rival that won earlier.
+  if (own.size == 0 && cluster_ && cluster)
+    return log::is_unused_but_for_openings(history, message.head<election::VoteRequest>().end);
+  // A folder from `init` says that nothing was lost with it, which can be true only of a new cluster.
   return own.size == 0 ? log::is_unused(history) : log::is_related(own, history);
 }
 

@@ -1,0 +1,50 @@
+// Foundings whose first primary is lost before its epoch opens.
+#include "sim/test_directed.hpp"
+#include "sim/wrong_folders.hpp"
+
+namespace tidecast::sim {
+namespace {
+
+class Founding : public Directed {
+ protected:
+  // Only nodes 3 and 4 get node 0's opening record. Then node 0 loses its disk, and node 2 stops.
+  void lose_first_primary() {
+    trial.emplace(world, scenario);
+    world.on_moment = [this](Event event, NodeId voter) {
+      if (event == Event::vote && voter == 2)
+        impose(fault::Rule{.from = nodes({0}), .to = nodes({2}), .drop = 1});
+    };
+    run_until([&] { return std::min(log(3).synced(), log(4).synced()) > Position{}; });
+    world.on_moment = nullptr;
+    ASSERT_EQ(log(2).end().position, Position{});
+    kill(0);
+    kill(2);
+    machine(0).folder = {};
+    cluster().network.heal();
+  }
+  void start_again() {
+    for (const NodeId voter : {0, 2}) cluster().start(machine(voter));
+  }
+};
+
+TEST_F(Founding, EndsThoughAVoterHasSinceVotedForAnotherId) {
+  lose_first_primary();
+  // As a second node 0 would have it, whose pre-vote was granted before the first one won.
+  log::Promise& promise = machine(2).folder.promise;
+  promise.epoch = promise.epoch.next();
+  promise.cluster.value ^= 2;
+  start_again();
+  trial->await_answers();
+  trial->settle();
+}
+
+TEST_F(Founding, TakesNoVoteFromAFolderThatInitMadeAfterwards) {
+  lose_first_primary();
+  machine(2).folder = fresh_folder();
+  start_again();
+  run(200);
+  EXPECT_EQ(count(Event::all_five_election), 1U);
+}
+
+}  // namespace
+}  // namespace tidecast::sim
