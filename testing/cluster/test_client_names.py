@@ -78,7 +78,7 @@ def test_claims_on_the_wire_outlive_a_power_cut_and_refuse_late_copies(lab):
     assert lab.client().call("RECEIPT", "desk", 1) == bare
     for late in (("WRITE", "ONCE", "desk", 3, "PUT", "k", "bare"), ("CLAIM", "desk", 0),
                  ("RELEASE", "desk", 0)):
-        assert refusal(*late) == ["FENCED", str(claim), "unapplied"]
+        assert refusal(*late) == ["FENCED", str(claim), "unknown"]
     lab.client().call("RELEASE", "desk", claim)
     assert refusal("WRITE", "ONCE", "desk", 1, "CLAIM", claim, "REMOVE", "k") == ["FENCED", "0", "unknown"]
     lab.converge(lab.client().call("WRITE", "ONCE", "desk", 1, "PUT", "k", "bare again"))

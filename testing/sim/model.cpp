@@ -75,11 +75,10 @@ bool Version::skips(Sequence number) const {
 Version::Decision Version::decide(const Write& write) {
   const std::uint64_t last = last_requests[write.client];
   if (write.client == kContested && write.claim != claim.number) {
-    const Decision fenced{{.status = Status::fenced, .number = claim.number}};
-    if (write.is_claim) return fenced;
-    if (claim.number == 0 || write.claim != claim.previous)
-      return {{.status = Status::fenced_in_doubt, .number = claim.number}};
-    if (write.request > claim.inherited) return fenced;
+    const Decision in_doubt{{.status = Status::fenced_in_doubt, .number = claim.number}};
+    if (write.is_claim || claim.number == 0 || write.claim != claim.previous) return in_doubt;
+    if (write.request > claim.inherited)
+      return write.claim == 0 ? in_doubt : Decision{{.status = Status::fenced, .number = claim.number}};
   }
   if (write.request > last + 1) return {{.status = Status::out_of_order, .number = last + 1}};
   if (write.request != 0 && write.request <= last) {

@@ -85,6 +85,10 @@ TEST_F(Commands, BadRequestsNameTheCauseAndKeepTheConnection) {
       {"WRITE ONCE me 0\n", "request number"},
       {"WRITE PUT k v FLY\n", "unknown clause 'FLY' at index 1"},
       {"WRITE PATCH k 0\n", "PATCH key offset bytes"},
+      {"WRITE ATMOSTKEY k 0 j\n", "ATMOSTKEY key offset bound_key bound_offset"},
+      {"WRITE ATLEASTKEY k 0 j -1\n", "an offset"},
+      {"WRITE ATMOSTKEY k 0 j 0 FLY\n", "unknown clause 'FLY' at index 1"},
+      {request({"WRITE", "ATMOSTKEY", "k", "0", std::string(kMaxKeyBytes + 1, 'j'), "0"}), "key too long"},
       {"PATCH k -1 v\n", "offset"},
       {"PUT k v PUT j w\n", "PUT key value"},
       {"WRITE ATMOST k 0 9223372036854775808\n", "amount"},
@@ -100,7 +104,7 @@ TEST_F(Commands, BadRequestsNameTheCauseAndKeepTheConnection) {
       {request({"READ", std::string(kMaxKeyBytes + 1, 'k')}), "key too long"},
       {request({"PUT", "k", largest + "v"}), "262144"},
       {repeat("READ", kMaxReadKeys + 1, {"k"}), "too many keys"},
-      {repeat("READ", 5000, {"k"}), "too many arguments"},
+      {repeat("READ", 6000, {"k"}), "too many arguments"},
       {repeat("WRITE", kMaxClauses + 1, {"REMOVE", "k"}), "too many clauses"},
       {repeat("WRITE", 4, {"PUT", "k", largest}), "1048576"},
       {repeat("WRITE", 9, {"PUT", "k", largest}), "1048576"},
@@ -109,6 +113,8 @@ TEST_F(Commands, BadRequestsNameTheCauseAndKeepTheConnection) {
   EXPECT_EQ(client.ask(repeat("WRITE", 4, {"PUT", "k", largest.substr(1)})), ":1");
   EXPECT_EQ(client.ask(repeat("WRITE", kMaxClauses, {"PATCH", std::string(kMaxKeyBytes, 'k'), "0", ""})),
             ":2");
+  const std::string half(kMaxKeyBytes / 2, 'k');
+  EXPECT_EQ(client.ask(repeat("WRITE", kMaxClauses, {"ATMOSTKEY", half, "0", half, "0"})), ":3");
 }
 
 TEST_F(Commands, AParkedReadBlocksNobodyAndIsServedWhenItsNumberComes) {

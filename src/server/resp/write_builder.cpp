@@ -23,13 +23,15 @@ struct Grammar {
   bool is_number = false;  // Its last word is a number, which stands for its eight bytes.
 };
 
-constexpr std::array<Grammar, 15> kClauses{{
+constexpr std::array<Grammar, 17> kClauses{{
     {"PATCH", Verb::patch, 4, "key offset bytes"},
     {"PUT", Verb::put, 3, "key value"},
     {"ADD", Verb::add, 4, "key offset delta"},
     {"ONCE", Verb::once, 3, "client n [CLAIM claim]"},
     {"ATMOST", Verb::at_most, 4, "key offset n"},
     {"ATLEAST", Verb::at_least, 4, "key offset n"},
+    {"ATMOSTKEY", Verb::at_most_loaded, 5, "key offset bound_key bound_offset"},
+    {"ATLEASTKEY", Verb::at_least_loaded, 5, "key offset bound_key bound_offset"},
     {"DEFAULT", Verb::set_default, 3, "key value"},
     {"REMOVE", Verb::remove, 2, "key"},
     {"UNCHANGED", Verb::unchanged, 3, "key seq"},
@@ -69,6 +71,8 @@ void fill(writes::Clause& clause, Verb verb, Words words) {
       clause.offset = to_offset(words[2]);
       clause.number = to_number(words[3], "an amount", Limits::min(), Limits::max());
       break;
+    case Verb::at_most_loaded:
+    case Verb::at_least_loaded: clause.offset = to_offset(words[2]); break;
     case Verb::unchanged: clause.number = to_number(words[2], "a sequence number", 0, kMaxSequence); break;
     case Verb::once: clause.number = to_number(words[2], "a request number", 1, kMaxSequence); break;
     default: break;
@@ -85,7 +89,7 @@ std::int64_t to_stored_number(std::string_view word) {
 void check_scope(const writes::Clause& clause, const Scope& scope) {
   if (clause.verb <= Verb::add) {
     scope.check_write(clause.key);
-  } else if (clause.verb < Verb::forget) {
+  } else if (!writes::names_client(clause.verb)) {
     scope.check_read(clause.key);
   }
 }
@@ -110,11 +114,17 @@ void count(const writes::Clause& clause, WriteBuilder::Tally& tally) {
   if (clause.verb == Verb::add && !tally.once) {
     fail("ERR ADD needs ONCE as the first clause, or a resent write would be added twice");
   }
-  if (++tally.clauses > kMaxClauses) fail("ERR too many clauses: the limit is {} in a write", kMaxClauses);
+  if (clause.verb != Verb::load && ++tally.clauses > kMaxClauses)
+    fail("ERR too many clauses: the limit is {} in a write", kMaxClauses);
   tally.bytes += clause.key.size() + clause.bytes.size();
   if (tally.bytes > kMaxWriteBytes) {
     fail("ERR write too large: the limit is {} bytes of keys and values", kMaxWriteBytes);
   }
+}
+
+void admit(const writes::Clause& clause, WriteBuilder::Tally& tally, const Scope& scope) {
+  count(clause, tally);
+  if (!scope.writable.empty()) check_scope(clause, scope);
 }
 
 }  // namespace
@@ -128,12 +138,15 @@ std::span<const writes::Clause> WriteBuilder::parse(Words words, Tally& tally, c
     if (words.size() < grammar->words) {
       fail("ERR wrong number of arguments: the clause is {} {}", grammar->name, grammar->arguments);
     }
+    if (grammar->verb == Verb::at_most_loaded || grammar->verb == Verb::at_least_loaded) {
+      clauses_.push_back({.verb = Verb::load, .key = words[3], .offset = to_offset(words[4])});
+      admit(clauses_.back(), tally, scope);
+    }
     writes::Clause& clause = clauses_.emplace_back();
     fill(clause, grammar->verb, words);
     if (grammar->is_number)
       clause.bytes = to_text(bytes_of(numbers_.emplace_back(to_stored_number(clause.bytes))));
-    count(clause, tally);
-    if (!scope.writable.empty()) check_scope(clause, scope);
+    admit(clause, tally, scope);
     words = words.subspan(grammar->words);
     if (clause.verb == Verb::once && words.size() >= 2 && is(words[0], "CLAIM")) {
       clause.claim = to_claim(words[1]);

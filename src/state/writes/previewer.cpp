@@ -27,7 +27,8 @@ void Previewer::take(Bytes requests, Preview& preview) {
 bool Previewer::is_worth_finding(const EncodedClause& clause) {
   const auto tag = static_cast<std::uint32_t>(clause.hash() >> 32);
   const bool is_recent = std::exchange(recent_[clause.hash() % recent_.size()], tag) == tag;
-  const bool needs_more = clause.verb() == Verb::unchanged || clause.verb() >= Verb::equals;
+  const bool needs_more =
+      clause.verb() == Verb::unchanged || clause.verb() == Verb::equals || clause.names_client();
   return static_cast<int>(!is_recent) & static_cast<int>(!needs_more);
 }
 

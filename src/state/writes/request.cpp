@@ -9,7 +9,7 @@ namespace tidecast::writes {
 namespace {
 
 std::size_t bytes_size(const Clause& clause) {
-  if (clause.verb < Verb::forget) return clause.bytes.size();
+  if (!names_client(clause.verb)) return clause.bytes.size();
   return clause.verb == Verb::forget ? sizeof(ClientId) : sizeof(Sender);
 }
 
@@ -23,7 +23,7 @@ std::byte* put_clause(const Clause& clause, bool ends_request, std::byte* at) {
   store_at(at + offsetof(ClauseHead, verb), clause.verb);
   store_at<std::uint8_t>(at + offsetof(ClauseHead, ends_request), ends_request);
   at = copy_short(to_bytes(clause.key), at + sizeof(ClauseHead));
-  if (clause.verb < Verb::forget) return copy_short(to_bytes(clause.bytes), at);
+  if (!names_client(clause.verb)) return copy_short(to_bytes(clause.bytes), at);
   return copy_short(bytes_of(Sender{client_id(clause.key), clause.claim}).first(size), at);
 }
 

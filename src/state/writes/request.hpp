@@ -20,13 +20,19 @@ enum class Verb : std::uint8_t {
   unchanged,
   absent,
   equals,
-  forget,  // Receipts hash the values up to here, so those are fixed. From here on a clause names a client.
+  forget,
+  // A guard on two keys is two clauses, which count as one: a load, and then one of the next two.
+  load,  // Reads an int64, for the next clause to compare its own with.
+  at_most_loaded,
+  at_least_loaded,  // Receipts hash the values up to here, so those are fixed.
   once,
   // Each of the rest is the only clause of its request.
   claim,    // Takes a name from claim `claim`, or from whoever holds it if that is kAnyClaim.
   release,  // Forgets a name, unless it has passed from `claim` to another.
   receipt   // Asks for the outcome of request `number`, and changes nothing.
 };
+
+constexpr bool names_client(Verb verb) { return verb == Verb::forget || verb >= Verb::once; }
 
 // A claim is the sequence number of the write that took a name, so it is never used again. 0 is none.
 constexpr std::uint64_t kAnyClaim = ~0ULL;
@@ -37,9 +43,9 @@ constexpr std::size_t kMaxEqualsBytes = 64;
 
 struct Clause {
   Verb verb{};
-  std::string_view key;      // The client's name, from forget on.
+  std::string_view key;      // Or the client's name.
   std::string_view bytes;    // put, set_default, patch, equals.
-  std::uint32_t offset = 0;  // patch, add, at_most, at_least, equals.
+  std::uint32_t offset = 0;  // patch, equals, and those that read an int64.
   std::int64_t number = 0;   // The delta, the limit, the sequence number or the request number.
   std::uint64_t claim = 0;   // once, claim, release.
 };
@@ -53,8 +59,8 @@ struct ClientId {
 ClientId client_id(std::string_view name);
 
 // Appends one write to `requests`. The caller has checked the limits of base/types.hpp (kMaxWriteBytes counts
-// keys and bytes), that once comes only first, that add comes only with it, and that forget names another
-// ClientId. Any thread.
+// keys and bytes), that once comes only first, that add comes only with it, that forget names another
+// ClientId, and that each load has its comparison. Any thread.
 void encode_write(std::span<const Clause> clauses, Buffer& requests);
 // Begins a batch of requests with the user whom the log should name for them.
 void encode_user(std::string_view name, Buffer& requests);
@@ -70,8 +76,8 @@ enum class Status : std::uint8_t {
   too_old,         // The request number was used, but its outcome has left the window.
   not_primary,
   unknown,
-  fenced,           // The name is held by claim `number`, or by none. This request has never been applied.
-  fenced_in_doubt,  // The same, but the record no longer says whether an earlier copy was applied.
+  fenced,           // The name is held by claim `number`, or by none. No copy of this request was applied.
+  fenced_in_doubt,  // The same, but the record does not say whether an earlier copy was applied.
 };
 
 enum class GuardReason : std::uint8_t {

@@ -42,21 +42,26 @@ class Model {
     const auto expected = static_cast<std::int64_t>(last_once(client) + 1);
     if (const NameState held = name(client); has_once && clauses[0].claim != held.claim) {
       if (held.claim == 0 || clauses[0].claim != held.predecessor.claim) return fenced_in_doubt(held.claim);
-      if (static_cast<std::uint64_t>(request) > held.predecessor.last_request) return fenced(held.claim);
+      if (static_cast<std::uint64_t>(request) > held.predecessor.last_request)
+        return clauses[0].claim == 0 ? fenced_in_doubt(held.claim) : fenced(held.claim);
     }
     if (has_once && (request < 1 || request > expected)) return out_of_order(expected);
     if (has_once && request < expected) {
       const Answer& answer = answers_.at({client, request});
-      return answer.body == describe(clauses) ? answer.outcome : Outcome{.status = Status::different_body};
+      if (answer.body == describe(clauses)) return answer.outcome;
+      const std::uint64_t holder = name(client).claim;
+      return clauses[0].claim == 0 && holder != 0 ? fenced_in_doubt(holder)
+                                                  : Outcome{.status = Status::different_body};
     }
 
     State after = state_;
     Outcome outcome = done(last_ + 1);
-    for (std::size_t i = 0; i < clauses.size() && outcome.status == Status::done; ++i) {
+    for (std::size_t i = 0, index = 0; i < clauses.size() && outcome.status == Status::done; ++i) {
       const std::uint64_t before = after.used();
       const GuardReason reason = run(clauses[i], after);
       if (after.used() > std::max(before, room_.values)) return kFull;
-      if (reason != GuardReason::none) outcome = guard(i, reason);
+      if (reason != GuardReason::none) outcome = guard(index, reason);
+      if (clauses[i].verb != Verb::load) ++index;
     }
     if (outcome.status == Status::guard) {
       if (!has_once) return outcome;
@@ -78,6 +83,7 @@ class Model {
   struct State {
     std::map<std::string, Value> values;
     std::map<std::string, NameState> clients;
+    std::int64_t loaded = 0;
 
     std::uint64_t used() const {
       std::uint64_t sum = 0;
@@ -100,7 +106,7 @@ class Model {
     const std::string client(clause.key);
     const NameState held = name(client);
     const bool is_free = clause.verb == Verb::claim ? clause.claim == kAnyClaim : !held.is_known();
-    if (clause.claim != held.claim && !is_free) return fenced(held.claim);
+    if (clause.claim != held.claim && !is_free) return fenced_in_doubt(held.claim);
     State after = state_;
     after.clients[client] = {held.last_request, last_ + 1, {held.claim, held.last_request}};
     if (clause.verb == Verb::release) after.clients.erase(client);
@@ -127,12 +133,20 @@ class Model {
     if (clause.verb == Verb::remove) state.values.erase(key);
     if (clause.verb == Verb::forget) state.clients.erase(key);
     if (clause.verb == Verb::absent && exists) return GuardReason::exists;
-    if (clause.verb < Verb::patch || clause.verb == Verb::absent || clause.verb > Verb::equals)
+    if (clause.verb < Verb::patch || clause.verb == Verb::absent || names_client(clause.verb))
       return GuardReason::none;
-    return exists ? run_on_value(clause, state.values[key]) : GuardReason::missing;
+    return exists ? run_on_value(clause, state.values[key], state.loaded) : GuardReason::missing;
   }
 
-  GuardReason run_on_value(const Clause& clause, Value& value) const {
+  static bool holds(const Clause& clause, std::int64_t number, std::int64_t loaded) {
+    if (clause.verb == Verb::at_most) return number <= clause.number;
+    if (clause.verb == Verb::at_least) return number >= clause.number;
+    if (clause.verb == Verb::at_most_loaded) return number <= loaded;
+    if (clause.verb == Verb::at_least_loaded) return number >= loaded;
+    return true;
+  }
+
+  GuardReason run_on_value(const Clause& clause, Value& value, std::int64_t& loaded) const {
     if (clause.verb == Verb::unchanged) {
       if (clause.number > static_cast<std::int64_t>(last_)) return GuardReason::future;
       if (discarded_.contains(clause.number)) return GuardReason::discarded;
@@ -148,10 +162,9 @@ class Model {
     if (clause.verb != Verb::patch) {
       const auto number = load<std::int64_t>(to_bytes(value.bytes).data() + clause.offset);
       if (is_text(number)) return GuardReason::text;
-      if (clause.verb == Verb::at_most)
-        return number <= clause.number ? GuardReason::none : GuardReason::limit;
-      if (clause.verb == Verb::at_least)
-        return number >= clause.number ? GuardReason::none : GuardReason::limit;
+      if (clause.verb == Verb::load) loaded = number;
+      if (clause.verb != Verb::add)
+        return holds(clause, number, loaded) ? GuardReason::none : GuardReason::limit;
       const auto sum = static_cast<__int128_t>(number) + clause.number;
       if (sum != static_cast<std::int64_t>(sum)) return GuardReason::overflow;
       if (is_text(static_cast<std::int64_t>(sum))) return GuardReason::text;
