@@ -37,6 +37,9 @@ class Unavailable : public std::runtime_error {
 
 // One for each thread. It connects on first use, and throws std::runtime_error for a wrong address, password
 // or certificate. Pending writes may or may not be applied if it is destroyed.
+//
+// It belongs to the process that first uses it. In a child of that process, every call but pending() and
+// sequence() throws std::logic_error, and destroying it does nothing to the parent.
 class Client : public ReadForms<Client> {
  public:
   explicit Client(const ClientOptions& options);

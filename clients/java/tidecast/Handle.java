@@ -1,6 +1,9 @@
 package tidecast;
 
-/** Owns an object of the C library. One thread at a time may use it. */
+/**
+ * Owns an object of the C library, which one thread at a time may use. So a call holds this object's monitor from
+ * {@link #address} until it has copied the result. A Client's monitor is taken before a Write's.
+ */
 abstract class Handle implements AutoCloseable {
   private long address;
 
@@ -9,6 +12,7 @@ abstract class Handle implements AutoCloseable {
   }
 
   final long address() {
+    assert Thread.holdsLock(this);
     if (address == 0) {
       throw new IllegalStateException("it is closed");
     }
@@ -18,7 +22,7 @@ abstract class Handle implements AutoCloseable {
   abstract void free(long handle);
 
   @Override
-  public void close() {
+  public synchronized void close() {
     free(address);
     address = 0;
   }

@@ -3,14 +3,14 @@ package tidecast;
 import java.nio.file.Path;
 import java.time.Duration;
 
-/** Reads a node's table straight from shared memory. One for each thread. */
+/** Reads a node's table straight from shared memory. Threads that share one take turns. */
 public final class Reader extends Source {
   public Reader(Path table) {
     super(Library.tidecast_reader_open(Library.terminated(table)));
   }
 
   /** How long a read may spin for freshness before it is refused. The default is 1 ms. */
-  public void setPatience(Duration patience) {
+  public synchronized void setPatience(Duration patience) {
     Library.tidecast_reader_set_patience(address(), patience.toNanos() / 1000);
   }
 

@@ -31,7 +31,7 @@ public abstract class Source extends Handle {
   }
 
   /** State no older than {@code sequence}. */
-  public Reading readAfter(long sequence, Range... ranges) {
+  public synchronized Reading readAfter(long sequence, Range... ranges) {
     int keyAt = ranges.length * RANGE_BYTES;
     int size = keyAt;
     for (Range range : ranges) {
@@ -48,7 +48,7 @@ public abstract class Source extends Handle {
   }
 
   /** A page of the keys that start with {@code prefix}. Start with cursor 0, and go on until it is 0 again. */
-  public Reading list(String prefix, long cursor) {
+  public synchronized Reading list(String prefix, long cursor) {
     byte[] bytes = Library.utf8(prefix);
     return copy(list(bytes, bytes.length, cursor));
   }

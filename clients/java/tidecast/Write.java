@@ -57,12 +57,12 @@ public final class Write extends Handle {
     return clause(Verb.ABSENT, key, 0, 0, null);
   }
 
-  public Write clear() {
+  public synchronized Write clear() {
     Library.tidecast_write_clear(address());
     return this;
   }
 
-  private Write clause(Verb verb, String key, int offset, long number, byte[] bytes) {
+  private synchronized Write clause(Verb verb, String key, int offset, long number, byte[] bytes) {
     byte[] name = Library.utf8(key);
     int size = bytes == null ? 0 : bytes.length;
     Library.number(

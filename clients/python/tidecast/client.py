@@ -1,17 +1,24 @@
 from __future__ import annotations
 
+import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any
 
 from .cluster import Cluster
-from .errors import Fenced, InDoubt, NotApplied, Refused
+from .errors import Error, Fenced, InDoubt, NotApplied, Refused
 from .pipeline import WINDOW, Pipeline
+from .process import process_id
 from .replicas import Reading, Replicas
 from .write import Data, Outcome, Status, Write, encode_number, encode_word
 
+_OTHER_THREAD = "another thread has writes pending on this client"
+
 
 class Client:
-    """One for each thread. It connects on first use. Times are in seconds.
+    """It connects on first use, and then belongs to that process. Times are in seconds.
+
+    Threads may share it, and their calls take turns. While one thread has writes pending, another that
+    writes or asks for an outcome gets a RuntimeError.
 
     servers: any nodes, as "host:port". Reads prefer them in this order.
     name: needed only to write. The first write or last_request() claims it, fencing every earlier holder.
@@ -27,6 +34,9 @@ class Client:
         cluster = Cluster(servers, user, password, tls_ca, silence)
         self._pipeline = Pipeline(cluster, name, timeout)
         self._replicas = Replicas(cluster, patience, read_tries)
+        self._lock = threading.RLock()  # A signal handler may call close() in the middle of a call.
+        self._owner = 0  # The process that first used it.
+        self._submitter = threading.current_thread()  # Of the pending writes, if there are any.
 
     def __enter__(self) -> Client:
         return self
@@ -35,9 +45,11 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        """Pending writes may or may not be applied."""
-        self._pipeline.close()
-        self._replicas.close()
+        """Pending writes may or may not be applied. In a child process, it does nothing."""
+        if self._owner == process_id():
+            with self._lock:
+                self._pipeline.close()
+                self._replicas.close()
 
     @property
     def sequence(self) -> int:
@@ -47,13 +59,15 @@ class Client:
     @property
     def pending(self) -> int:
         """Writes that were submitted, and whose outcome has not been taken."""
-        return self._pipeline.pending
+        with self._turn():
+            return self._pipeline.pending
 
     def write(self, write: Write) -> int:
         """Returns the write's sequence number, or raises NotApplied."""
-        self._require_idle()
-        self.submit(write)
-        outcome = self.next()
+        with self._turn():
+            self._require_idle()
+            self.submit(write)
+            outcome = self._pipeline.next()
         if not outcome:
             raise {Status.UNKNOWN: InDoubt, Status.FENCED: Fenced}.get(outcome.status, NotApplied)(outcome)
         return outcome.sequence
@@ -64,44 +78,56 @@ class Client:
         After one that leaves its number unused it takes no more from `writes`, so that none overtakes it.
         """
         self._require_idle()
-        pipeline = self._pipeline
         for submitted, write in enumerate(writes, 1):
-            pipeline.submit(write)
+            self.submit(write)
             if submitted >= WINDOW:
-                outcome = pipeline.next()
+                outcome = self.next()
                 yield outcome
                 if outcome.status not in (Status.APPLIED, Status.GUARD_FAILED):
                     break
-        while pipeline.pending:
-            yield pipeline.next()
+        while self._has_own_pending():
+            yield self.next()
 
     def submit(self, write: Write) -> None:
         """Queues a write. They are sent in batches, and by flush() and a next() that has to wait.
 
         Waits if 8,192 writes or 16 MiB are unanswered. If it raises, the write was not queued.
         """
-        self._pipeline.submit(write)
+        with self._turn():
+            if (caller := threading.current_thread()) is not self._submitter:
+                if self._pipeline.pending:
+                    raise RuntimeError(_OTHER_THREAD)
+                self._submitter = caller
+            self._pipeline.submit(write)
 
     def flush(self) -> None:
-        self._pipeline.flush()
+        with self._turn():
+            self._pipeline.flush()
 
     def next(self) -> Outcome:
         """The outcome of the oldest pending write."""
-        return self._pipeline.next()
+        with self._turn():
+            submitter = self._submitter
+            if submitter is not threading.current_thread() and self.pending and submitter.is_alive():
+                raise RuntimeError(_OTHER_THREAD)
+            return self._pipeline.next()
 
     def last_request(self) -> int:
         """The number of the last write submitted under this name, by this Client or an earlier one."""
-        return self._pipeline.last_request()
+        with self._turn():
+            return self._pipeline.last_request()
 
     def last_outcome(self) -> Outcome | None:
         """What became of that write, or None if there was none."""
-        self._require_idle()
-        return self._pipeline.last_outcome()
+        with self._turn():
+            self._require_idle()
+            return self._pipeline.last_outcome()
 
     def forget(self) -> None:
         """Drops the cluster's record of this name, so that numbers start again at 1."""
-        self._require_idle()
-        self._pipeline.forget()
+        with self._turn():
+            self._require_idle()
+            self._pipeline.forget()
 
     def read(self, *keys: Data, after: int = 0) -> Reading:
         """State no older than `after` or `sequence`. Raises Refused."""
@@ -129,15 +155,29 @@ class Client:
                 return
 
     def _read(self, after: int, command: Callable[[bytes], list[bytes]]) -> list[Any]:
-        try:
-            reply = self._replicas.read(command(encode_number(max(after, self.sequence))))
-        except Refused as refusal:
-            # The caller is told once. Carrying a discarded number on would refuse every later read.
-            if refusal.reason == "discarded" and after <= self.sequence:
-                self._pipeline.sequence = 0
-            raise
-        self._pipeline.sequence = reply[0]
-        return reply
+        with self._turn():
+            try:
+                reply = self._replicas.read(command(encode_number(max(after, self.sequence))))
+            except Refused as refusal:
+                # The caller is told once. Carrying a discarded number on would refuse every later read.
+                if refusal.reason == "discarded" and after <= self.sequence:
+                    self._pipeline.sequence = 0
+                raise
+            self._pipeline.sequence = reply[0]
+            return reply
+
+    def _turn(self) -> threading.RLock:
+        """The lock to hold for a call. A child shares its parent's sockets, claim and request numbers, and
+        may have been forked with the lock held, so it is turned away first."""
+        if self._owner != process_id():
+            if self._owner:
+                raise Error("this client belongs to another process: make a new one after a fork")
+            self._owner = process_id()
+        return self._lock
+
+    def _has_own_pending(self) -> bool:
+        with self._turn():
+            return self._pipeline.pending > 0 and self._submitter is threading.current_thread()
 
     def _require_idle(self) -> None:
         if self.pending:

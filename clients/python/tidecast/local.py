@@ -1,12 +1,14 @@
 """Reads a node's table straight from shared memory, through the C library."""
 from __future__ import annotations
 
+import contextlib
 import ctypes
 import functools
 import os
 import struct
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from ctypes import POINTER, c_char_p, c_int64, c_size_t, c_uint64, c_void_p
+from pathlib import Path
 
 from .errors import Error, Refused
 from .replicas import Reading
@@ -17,6 +19,7 @@ _INVALID = 4
 # tidecast_range, and the fields of tidecast_reading
 _RANGE = struct.Struct("QQII")
 _ReadingFields = c_uint64 * 7
+_Result = Sequence[Sequence[int]]
 
 
 @functools.cache
@@ -43,15 +46,16 @@ def _to_bytes(key: Data) -> bytes:
 
 
 class Reader:
-    """The local reader. One for each thread. It follows its node through restarts and reloads."""
+    """The local reader. It follows its node through restarts and reloads. Threads may share it."""
 
     def __init__(self, table: str | os.PathLike[str], patience: float | None = None) -> None:
         self._library = _library()
-        self._handle = self._library.tidecast_reader_open(os.fsencode(table))
-        if not self._handle:
-            raise self._failure()
-        if patience is not None:
-            self._library.tidecast_reader_set_patience(self._handle, int(patience * 1e6))
+        self._table = Path(os.fsdecode(table)).absolute()
+        self._patience = patience
+        self._is_closed = False
+        # A call takes a C reader from here, or opens another, and has it to itself. A lock would do for
+        # threads, but a child could be forked with it held.
+        self._idle = [self._open()]
 
     def __enter__(self) -> Reader:
         return self
@@ -60,8 +64,10 @@ class Reader:
         self.close()
 
     def close(self) -> None:
-        self._library.tidecast_reader_close(self._handle)
-        self._handle = None
+        self._is_closed = True
+        with contextlib.suppress(IndexError):
+            while True:
+                self._library.tidecast_reader_close(self._idle.pop())
 
     def read(self, *keys: Data, after: int = 0) -> Reading:
         """State no older than `after`. Raises Refused."""
@@ -77,28 +83,43 @@ class Reader:
         for key, (_, offset, length) in zip(keys, ranges):
             packed.append(_RANGE.pack(address, len(key), offset, length))
             address += len(key)
-        result = self._library.tidecast_reader_read(self._open_handle(), after, b"".join(packed), len(keys))
-        return self._copy(result)[0]
+        return self._call(self._library.tidecast_reader_read, after, b"".join(packed), len(keys))[0]
 
     def keys(self, prefix: Data = b"") -> Iterator[bytes]:
         """Yields the keys that start with `prefix`, as Client.keys() does."""
         start, cursor = _to_bytes(prefix), 0
         while True:
-            page, cursor = self._copy(
-                self._library.tidecast_reader_list(self._open_handle(), start, len(start), cursor))
+            page, cursor = self._call(self._library.tidecast_reader_list, start, len(start), cursor)
             yield from (key for key in page.values if key is not None)
             if cursor == 0:
                 return
 
-    def _open_handle(self) -> object:
-        if not self._handle:
+    def _open(self) -> int:
+        if self._is_closed:
             raise ValueError("the reader is closed")
-        return self._handle
+        handle: int = self._library.tidecast_reader_open(os.fsencode(self._table))
+        if not handle:
+            raise self._failure()
+        if self._patience is not None:
+            self._library.tidecast_reader_set_patience(handle, int(self._patience * 1e6))
+        return handle
+
+    def _call(self, function: Callable[..., _Result], *arguments: object) -> tuple[Reading, int]:
+        try:
+            handle = self._idle.pop()
+        except IndexError:
+            handle = self._open()
+        try:
+            return self._copy(function(handle, *arguments))
+        finally:
+            self._idle.append(handle)
+            if self._is_closed:
+                self.close()
 
     def _failure(self) -> Error:
         return Error(self._library.tidecast_error().decode(errors="replace"))
 
-    def _copy(self, result: Sequence[Sequence[int]]) -> tuple[Reading, int]:
+    def _copy(self, result: _Result) -> tuple[Reading, int]:
         if not result:
             raise self._failure()
         refusal, sequence, cursor, reason, reason_size, values, count = result[0][:]

@@ -66,7 +66,7 @@ class Pipeline:
             self._answered.append(self._fenced)
             return
         request = self._last_request = self.last_request() + 1
-        words = write.words
+        words = write.words.copy()  # Another thread may add to it between the count and the join.
         command = b"*%d\r\n%b%b%b%b" % (6 + len(words), self._opening, encode_number(request),
                                         self._claim_words, b"".join(words))
         self._unanswered.append((request, command))

@@ -1,6 +1,7 @@
 #include "table/mapped_table.hpp"
 
 #include <fcntl.h>
+#include <pthread.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 
@@ -13,6 +14,11 @@
 
 namespace tidecast::table {
 namespace {
+
+std::mutex mapping;
+// A fork waits for it, or the child's readers could find it held by a thread that the child does not have.
+[[maybe_unused]] const int kForkHandlers =
+    pthread_atfork([] { mapping.lock(); }, [] { mapping.unlock(); }, [] { mapping.unlock(); });
 
 Identity read_identity(int fd, std::uint64_t file_size, const std::string& file) {
   Identity identity;
@@ -48,9 +54,8 @@ std::shared_ptr<const MappedTable> MappedTable::open(const std::filesystem::path
   const Identity identity = read_identity(fd.get(), status.st_size, file);
 
   // A mapping keeps its inode alive, so the number cannot come to name another file.
-  static std::mutex mutex;
   static std::map<std::pair<dev_t, ino_t>, std::weak_ptr<const MappedTable>> mapped;
-  const std::scoped_lock lock(mutex);
+  const std::scoped_lock lock(mapping);
   std::erase_if(mapped, [](const auto& entry) { return entry.second.expired(); });
   std::weak_ptr<const MappedTable>& known = mapped[{status.st_dev, status.st_ino}];
   std::shared_ptr<const MappedTable> table = known.lock();
