@@ -24,7 +24,9 @@ Contents::Contents(const Folder& folder, std::optional<Position> known_end)
       log(wal::survey(folder.path(), checkpoint.first_segment, known_end)),
       catalog(folder.path(), log, checkpoint.log_start()) {
   const auto held = catalog.summary();
-  if (log.segments.empty() && checkpoint.has_log != 0) throw wal::Damage(folder.path(), "its log is missing");
+  // A voter that has helped to open an epoch, or has joined one, has synced a record of it.
+  const bool had_log = has_checkpoint() ? checkpoint.has_log != 0 : promise.founded && promise.is_member;
+  if (log.segments.empty() && had_log) throw wal::Damage(folder.path(), "its log is missing");
   if (held.start > held.checkpoint) {
     throw wal::Damage(folder.path(),
                       fmt::format("{} is the oldest segment, and no checkpoint reaches its start",

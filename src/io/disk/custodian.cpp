@@ -87,12 +87,13 @@ void Custodian::run(const std::stop_token& stop, std::shared_ptr<Parts> parts) {
 }
 
 void Custodian::watch(const std::stop_token& stop, const std::shared_ptr<Parts>& parts) {
-  for (FileWatch files(*parts); !stop.stop_requested() && !parts->failure.happened();
-       pause(stop, kWatchInterval)) {
+  const auto is_in_use = [&] { return !stop.stop_requested() && !parts->failure.happened(); };
+  // The first command of new parts puts their promise in place.
+  while (is_in_use() && first_segment_ && parts->log.commands_done() == 0) pause(stop, kWatchInterval);
+  for (FileWatch files(*parts); is_in_use(); pause(stop, kWatchInterval)) {
     try {
       files.check();
-      if (first_segment_ && parts->log.commands_done() > 0 && !parts->checkpointer.is_demanded())
-        finish_remaking(parts->folder);
+      if (first_segment_ && !parts->checkpointer.is_demanded()) finish_remaking(parts->folder);
     } catch (const std::exception& error) {
       parts->failure.record(error);
     }
@@ -110,9 +111,9 @@ std::shared_ptr<Parts> Custodian::make_blank() {
   std::unique_lock lock(mutex_);
   const log::Promise promise = promise_;
   lock.unlock();
-  PromiseFile::create(folder, promise);
+  PromiseFile draft = PromiseFile::draft(folder, promise);
   auto contents = std::make_shared<Contents>(folder, first);
-  auto parts = std::make_shared<Parts>(around_, std::move(folder), std::move(contents));
+  auto parts = std::make_shared<Parts>(around_, std::move(folder), std::move(draft), std::move(contents));
   lock.lock();
   blank_ = parts;
   around_.progressed.ring();

@@ -48,7 +48,8 @@ struct Disk::State {
         std::make_shared<Contents>(folder, kept ? std::optional(kept->end.position) : std::nullopt);
     recovered = replay(folder, *contents, table, ring, kept);
     settle(folder, *contents);
-    return std::make_shared<Parts>(around, std::move(folder), std::move(contents));
+    PromiseFile file(folder.promise(), wal::File::Mode::update);
+    return std::make_shared<Parts>(around, std::move(folder), std::move(file), std::move(contents));
   }
 
   const Parts::Surroundings around;

@@ -141,11 +141,15 @@ void LogThread::carry_out(Command& command) {
 
 void LogThread::carry_out(const Remake& remake) {
   const Position start = remake.start.position;
+  // A start takes the files beside a promise for the voter's data. So there is none until this log is either
+  // whole, or plainly short of its checkpoint.
+  if (std::filesystem::exists(parts_.folder.promise())) wal::remove_file(parts_.folder.promise());
   parts_.promise.save(remake.promise);
   parts_.catalog.restart(remake.start);
-  writer_.mark(start);  // Or a crash before the checkpoint would leave what looks like an empty cluster.
+  writer_.mark(start);
   while (writer_.end() < start + remake.records.size())
     writer_.append(Bytes(remake.records).subspan(writer_.end() - start));
+  parts_.promise.publish(parts_.folder);
   parts_.checkpointer.demand();
 }
 

@@ -16,6 +16,7 @@ class LogThread {
   struct Parts {
     const Options& options;
     const log::Ring& ring;
+    const Folder& folder;
     wal::Catalog& catalog;
     PromiseFile& promise;
     Checkpointer& checkpointer;
@@ -31,8 +32,8 @@ class LogThread {
   void save(const log::Promise& promise);
   void truncate(Position end);
   void install(const log::Point& end);
-  // One command, for a folder that holds nothing: saves the promise, starts the log with `records` at
-  // `start`, and demands a checkpoint.
+  // One command, for a folder that holds nothing: starts the log with `records` at `start`, publishes the
+  // promise, and demands a checkpoint.
   void remake(const log::Promise& promise, const log::Point& start, Bytes records);
   log::DiskProgress progress() const;
 

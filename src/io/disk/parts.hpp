@@ -16,14 +16,14 @@ struct Parts {
     Doorbell& progressed;
   };
 
-  Parts(const Surroundings& around, Folder locked, std::shared_ptr<Contents> held)
+  Parts(const Surroundings& around, Folder locked, PromiseFile opened, std::shared_ptr<Contents> held)
       : folder(std::move(locked)),
         contents(std::move(held)),
-        promise(folder.promise(), wal::File::Mode::update),
+        promise(std::move(opened)),
         failure(around.progressed),
         checkpointer(around.options, folder, *contents, around.feed, failure),
         keeper(around.options, *contents, checkpointer, failure),
-        log({around.options, around.ring, contents->catalog, promise, checkpointer, keeper, failure,
+        log({around.options, around.ring, folder, contents->catalog, promise, checkpointer, keeper, failure,
              around.progressed}) {}
 
   const Folder folder;

@@ -21,11 +21,14 @@ void write(wal::File& file, std::uint64_t saves, const log::Promise& promise) {
 }  // namespace
 
 void PromiseFile::create(const Folder& folder, const log::Promise& promise) {
+  draft(folder, promise).publish(folder);
+}
+
+PromiseFile PromiseFile::draft(const Folder& folder, const log::Promise& promise) {
   wal::File file(folder.unfinished("promise"), wal::File::Mode::create);
   write(file, 0, promise);
   write(file, 1, promise);
-  file.sync();
-  file.rename(folder.promise());
+  return {file.path(), wal::File::Mode::update};  // Opening it syncs it.
 }
 
 PromiseFile::PromiseFile(const std::filesystem::path& path, wal::File::Mode mode) : file_(path, mode) {

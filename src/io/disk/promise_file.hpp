@@ -12,12 +12,15 @@ constexpr std::string_view kPromiseMagic = "TIDEVOTE";
 class PromiseFile {
  public:
   static void create(const Folder& folder, const log::Promise& promise);
+  // Under an unfinished name, so that it counts only after publish().
+  static PromiseFile draft(const Folder& folder, const log::Promise& promise);
 
   // Throws wal::Damage.
   PromiseFile(const std::filesystem::path& path, wal::File::Mode mode);
 
   const log::Promise& promise() const { return promise_; }
   void save(const log::Promise& promise);
+  void publish(const Folder& folder) { file_.rename(folder.promise()); }
 
  private:
   wal::File file_;

@@ -1,0 +1,108 @@
+// For tests: a hook on the calls that change files, and power cuts between them. crash_test.cpp defines those
+// calls.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <map>
+#include <mutex>
+
+#include "disk/test_voter.hpp"
+
+namespace tidecast::disk::test {
+
+struct Call {
+  enum class Kind { write, sync, name } kind;
+  int fd = -1;
+  std::uint64_t offset = 0;
+  std::size_t size = 0;
+};
+
+// Runs before each call, which then fails with the errno that it returns. Calls run one at a time.
+using Hook = std::function<int(const Call&)>;
+inline std::recursive_mutex calls_mutex;
+inline Hook hook;
+
+inline void set_hook(Hook next) {
+  const std::lock_guard lock(calls_mutex);
+  hook = std::move(next);
+}
+
+inline ino_t inode_of(const fs::path& file) {
+  struct stat status{};
+  require(::stat(file.c_str(), &status) == 0, "the file exists");
+  return status.st_ino;
+}
+
+// Makes copies of a folder as a power cut could leave it.
+class PowerCuts {
+ public:
+  PowerCuts(fs::path folder, std::uint64_t seed) : folder_(std::move(folder)), random_(seed) {
+    fs::create_directory(folder_);
+    keep_names();
+  }
+
+  void note(const Call& call) {
+    if (call.kind == Call::Kind::name) return;
+    const fs::path file = fmt::format("/proc/self/fd/{}", call.fd);
+    if (call.kind == Call::Kind::write) {
+      std::string old(call.size, '\0');
+      std::ifstream(file, std::ios::binary).seekg(call.offset).read(old.data(), old.size());
+      unsynced_[inode_of(file)].emplace_back(call.offset, std::move(old));
+    } else if (fs::equivalent(file, folder_)) {
+      keep_names();
+    } else {
+      unsynced_.erase(inode_of(file));
+    }
+  }
+
+  // With the folder's names as they are, or as they were at its last sync.
+  void copy(const fs::path& to) {
+    fs::create_directory(to);
+    for (const fs::path& file : fs::directory_iterator(random_.chance(0.5) ? folder_ : synced_names_)) {
+      const fs::path image = to / file.filename();
+      copy_sparsely(file, image);
+      for (const auto& [offset, old] : unsynced_[inode_of(file)]) tear(image, offset, old);
+    }
+  }
+
+ private:
+  static constexpr std::size_t kSector = 512;
+
+  void keep_names() {
+    synced_names_ = scratch_ / std::to_string(++folder_syncs_);
+    fs::create_directory(synced_names_);
+    fs::copy(folder_, synced_names_, fs::copy_options::create_hard_links | fs::copy_options::recursive);
+  }
+
+  static void copy_sparsely(const fs::path& from, const fs::path& to) {
+    constexpr std::size_t kMostUsed = 64 * 1024;
+    std::string start(kMostUsed, '\0');
+    std::ifstream(from, std::ios::binary).read(start.data(), start.size());
+    require(start.back() == '\0', "the test's files are blank after their start");
+    std::ofstream(to, std::ios::binary) << start;
+    fs::resize_file(to, fs::file_size(from));
+  }
+
+  // From some sector on, or here and there, the write leaves old bytes, zeros or noise.
+  void tear(const fs::path& image, std::uint64_t offset, const std::string& old) {
+    std::fstream file(image, std::ios::in | std::ios::out | std::ios::binary);
+    const std::uint64_t first = random_.below(old.size() / kSector + 1) * kSector;
+    const double share = random_.chance(0.5) ? 1 : 0.3;
+    const std::uint64_t remains = random_.below(3);
+    for (std::size_t at = random_.chance(0.3) ? 0 : first; at < old.size(); at += kSector) {
+      std::string sector = remains == 0 ? old.substr(at, kSector) : std::string(kSector, '\0');
+      if (remains == 1) std::ranges::generate(sector, [&] { return static_cast<char>(random_.next()); });
+      if (random_.chance(share)) file.seekp(offset + at) << sector;
+    }
+  }
+
+  Scratch scratch_;
+  fs::path folder_;
+  fs::path synced_names_;
+  int folder_syncs_ = 0;
+  Random random_;
+  std::map<ino_t, std::vector<std::pair<std::uint64_t, std::string>>> unsynced_;
+};
+
+}  // namespace tidecast::disk::test
