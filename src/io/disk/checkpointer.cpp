@@ -28,26 +28,27 @@ Checkpointer::Checkpointer(const Options& options, const Folder& folder, Content
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 void Checkpointer::receive(const std::function<void(const Sink&)>& receive) {
-  ++foreign_;
-  cancel();
+  abandon();
   std::unique_ptr<CheckpointWriter> writer;
-  try {
-    const auto path = folder_.unfinished(fmt::format("checkpoint-{}", ++snapshots_begun_));
-    failure_.watch([&] { writer = std::make_unique<CheckpointWriter>(path); });
-    receive([&](Bytes bytes) { failure_.watch([&] { writer->append(bytes); }); });
-    failure_.watch([&] { writer->finish(); });
-  } catch (...) {
-    --foreign_;
-    throw;
-  }
+  const auto path = folder_.unfinished(fmt::format("checkpoint-{}", ++snapshots_begun_));
+  failure_.watch([&] { writer = std::make_unique<CheckpointWriter>(path); });
+  receive([&](Bytes bytes) { failure_.watch([&] { writer->append(bytes); }); });
+  failure_.watch([&] { writer->finish(); });
   const std::lock_guard lock(received_mutex_);
   std::swap(received_, writer);
-  if (writer) --foreign_;
+}
+
+void Checkpointer::abandon() {
+  cancel();
+  std::unique_ptr<CheckpointWriter> unwanted;  // Its file is removed without the lock.
+  const std::lock_guard lock(received_mutex_);
+  std::swap(received_, unwanted);
 }
 
 std::unique_ptr<CheckpointWriter> Checkpointer::take_received() {
   const std::lock_guard lock(received_mutex_);
   require(received_ != nullptr, "an install follows a received snapshot");
+  ++installs_due_;
   return std::move(received_);
 }
 
@@ -69,7 +70,8 @@ void Checkpointer::install(CheckpointWriter& received, const log::Point& end, st
   const std::lock_guard lock(mutex_);
   publish(received, {.first_segment = first_segment, .end = end});
   catalog_.restart(end);
-  --foreign_;
+  attempt_.request_stop();
+  --installs_due_;
 }
 
 void Checkpointer::publish(CheckpointWriter& writer, const CheckpointLabel& label) {
@@ -120,7 +122,7 @@ std::optional<std::stop_source> Checkpointer::begin_attempt() {
   const std::uint64_t replay_cost =
       std::max(log.since_checkpoint, log.writes_since_checkpoint * kLeastWriteCost);
   const bool is_due = log.since_checkpoint >= options_.checkpoint_after && replay_cost >= worthwhile_bytes();
-  if (foreign_ > 0 || !(is_demanded_ || (is_due && acknowledged_ > log.checkpoint.value)))
+  if (installs_due_ > 0 || !(is_demanded_ || (is_due && acknowledged_ > log.checkpoint.value)))
     return std::nullopt;
   attempt_ = {};
   return attempt_;
@@ -150,6 +152,7 @@ void Checkpointer::attempt(const std::stop_token& stop) {
   for (; !failure_.happened(); pace.wait_for_others()) {
     const std::lock_guard lock(mutex_);
     if (stop.stop_requested()) return options_.warn(fmt::format("a checkpoint was given up: {}", kStopped));
+    if (installs_due_ > 0) continue;
     const auto log = catalog_.summary();
     // The acknowledgement may itself be waiting for a demanded checkpoint. A peer's snapshot has none either.
     if (log.end < label.end.position || (!is_demanded_ && acknowledged_ < label.end.position.value)) continue;

@@ -22,10 +22,10 @@ class Checkpointer {
   void set_acknowledged(Position position) { acknowledged_.store(position.value, std::memory_order_relaxed); }
   void set_table_bytes(std::uint64_t used) { table_bytes_.store(used, std::memory_order_relaxed); }
   std::uint64_t taken() const { return taken_; }
+  // About the size of a checkpoint.
+  std::uint64_t state_bytes() const { return std::max(stream_bytes_.load(), table_bytes_.load()); }
   // About how far the log grows between checkpoints, while the table keeps its size.
-  std::uint64_t interval_bytes() const {
-    return std::max({options_.checkpoint_after, stream_bytes_.load(), table_bytes_.load()});
-  }
+  std::uint64_t interval_bytes() const { return std::max(options_.checkpoint_after, state_bytes()); }
 
   // The folder cannot be recovered until the next checkpoint is in place.
   bool is_demanded() const { return is_demanded_; }
@@ -36,6 +36,8 @@ class Checkpointer {
   void receive(const std::function<void(const Sink&)>& receive);
   // Hands over the snapshot received last. Never waits for the disk.
   std::unique_ptr<CheckpointWriter> take_received();
+  // Gives up the checkpoint under way and the snapshot received last, if any. It may wait for the disk.
+  void abandon();
 
   // For the log's thread.
   LogLimit& log_limit() { return log_limit_; }
@@ -80,9 +82,9 @@ class Checkpointer {
   std::mutex mutex_;  // Held while the checkpoint is replaced.
   std::stop_source attempt_;
   std::uint64_t first_segment_;
-  // Snapshots on their way from a peer to install(). While there is one, the table may be of another history
-  // than the log, so no checkpoint is taken.
-  std::atomic<int> foreign_{0};
+  // Snapshots between take_received() and install(). While there is one, the table may be of another history
+  // than the log, so no checkpoint is published. Before that the table is not whole, and feeds none.
+  std::atomic<int> installs_due_{0};
   std::vector<wal::File> replaced_;   // Held open, so that the rename over them frees nothing.
   std::optional<wal::File> freeing_;  // Only for `thread_`.
 

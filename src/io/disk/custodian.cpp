@@ -36,6 +36,7 @@ void remove_segments(const Folder& folder, Predicate is_unwanted) {
 
 Custodian::Custodian(const Parts::Surroundings& around, std::shared_ptr<Parts> first)
     : around_(around), own_folder_(hold(around.options.folder)), current_(first) {
+  measure_space();
   thread_ = start_thread(
       "custodian", around.options.background_cores,
       [this, first = std::move(first)](const std::stop_token& stop) mutable { run(stop, std::move(first)); });
@@ -93,6 +94,7 @@ void Custodian::watch(const std::stop_token& stop, const std::shared_ptr<Parts>&
   for (FileWatch files(*parts); is_in_use(); pause(stop, kWatchInterval)) {
     try {
       files.check();
+      measure_space();
       if (first_segment_ && !parts->checkpointer.is_demanded()) finish_remaking(parts->folder);
     } catch (const std::exception& error) {
       parts->failure.record(error);
@@ -134,6 +136,12 @@ void Custodian::finish_remaking(const Folder& folder) {
   set_trouble({});
   around_.options.warn(fmt::format("{} has been made again from memory", folder.path().string()));
   remove_segments(folder, [&](std::uint64_t number) { return number < first; });
+}
+
+void Custodian::measure_space() {
+  std::error_code is_gone;
+  const fs::space_info space = fs::space(around_.options.folder, is_gone);
+  if (!is_gone) free_bytes_ = space.available;
 }
 
 void Custodian::set_trouble(const std::string& trouble) {

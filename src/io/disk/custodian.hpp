@@ -23,6 +23,8 @@ class Custodian {
   std::shared_ptr<Parts> current() const;
   // Why the folder could not be recovered now. Empty if it could.
   std::string trouble() const;
+  // Of the folder's file system, when its files were last looked at.
+  std::uint64_t free_bytes() const { return free_bytes_; }
 
  private:
   void run(const std::stop_token& stop, std::shared_ptr<Parts> parts);
@@ -32,6 +34,7 @@ class Custodian {
   // Throws if another voter's data has been put where the folder was.
   Folder lock_folder();
   void finish_remaking(const Folder& folder);
+  void measure_space();
   void set_trouble(const std::string& trouble);
   void pause(const std::stop_token& stop, Duration time);
 
@@ -41,6 +44,7 @@ class Custodian {
   Fd own_folder_;                               // Held, so that no other folder gets its inode number.
   std::optional<std::uint64_t> first_segment_;  // Of the new log, until its checkpoint is in place.
 
+  std::atomic<std::uint64_t> free_bytes_{0};
   mutable std::mutex mutex_;
   std::condition_variable_any stopped_;
   std::shared_ptr<Parts> current_;

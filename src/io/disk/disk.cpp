@@ -139,7 +139,7 @@ void Disk::remake(const log::Point& applied, Position end) {
 
 void Disk::reload(table::Table& table, Position to) {
   if (!state_->parts) fail("a file of its folder has gone");
-  state_->parts->checkpointer.cancel();
+  state_->parts->checkpointer.abandon();
   replay_to(state_->parts->folder, state_->parts->contents->catalog, table, to);
 }
 
@@ -179,6 +179,9 @@ Disk::Statistics Disk::statistics() const {
   return {.syncs = parts->log.syncs(),
           .checkpoints = parts->checkpointer.taken(),
           .log_bytes = log.file_bytes + parts->keeper.spare_bytes(),
+          .log_bound_bytes = parts->keeper.bound_bytes(),
+          .free_bytes = state_->custodian.free_bytes(),
+          .needed_bytes = parts->keeper.needed_bytes(),
           .oldest = log.first};
 }
 

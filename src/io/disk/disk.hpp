@@ -70,7 +70,13 @@ class Disk {
     std::uint64_t syncs = 0;
     std::uint64_t checkpoints = 0;
     std::uint64_t log_bytes = 0;  // On disk now.
-    Sequence oldest;              // The first number that the log holds.
+    std::uint64_t log_bound_bytes = 0;
+    std::uint64_t free_bytes = 0;    // Of the file system, a moment ago.
+    std::uint64_t needed_bytes = 0;  // Of those, to go on taking checkpoints.
+    Sequence oldest;                 // The first number that the log holds.
+
+    bool is_log_too_long() const { return log_bytes > log_bound_bytes; }
+    bool is_filling() const { return free_bytes < needed_bytes; }
   };
   Statistics statistics() const;
   // Which file has gone, or why the folder cannot be made again. Empty if all is well.

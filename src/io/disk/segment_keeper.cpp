@@ -8,6 +8,7 @@ namespace tidecast::disk {
 namespace {
 
 constexpr std::size_t kSpares = 3;
+constexpr std::uint64_t kSlackSegments = 8;  // Spare, part-filled, or about to be trimmed.
 constexpr std::uint64_t kMostSegmentBytes = 64 << 20;
 constexpr Duration kPollInterval = 20ms;
 constexpr Duration kPinIdleLimit = 10s;
@@ -39,6 +40,15 @@ wal::Spare SegmentKeeper::take_spare() {
   taken_bytes_ += spare.label.size;
   changed_.notify_all();
   return spare;
+}
+
+std::uint64_t SegmentKeeper::bound_bytes() const {
+  return options_.retain_log + 2 * options_.checkpoint_after + 3 * checkpointer_.state_bytes() +
+         kSlackSegments * largest_;
+}
+
+std::uint64_t SegmentKeeper::needed_bytes() const {
+  return 2 * checkpointer_.state_bytes() + kSlackSegments * largest_;
 }
 
 std::pair<std::uint64_t, std::uint64_t> SegmentKeeper::numbers_in_use() {

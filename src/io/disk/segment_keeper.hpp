@@ -21,6 +21,10 @@ class SegmentKeeper {
 
   // Any thread.
   std::uint64_t spare_bytes() const { return spare_bytes_; }
+  // The most that the log's files take while checkpoints keep up.
+  std::uint64_t bound_bytes() const;
+  // The free space that the next checkpoint takes, with the log that is written meanwhile.
+  std::uint64_t needed_bytes() const;
   // The numbers [first, end) of the log's segments and the spares. Both only rise, and `first` does so before
   // a file is removed.
   std::pair<std::uint64_t, std::uint64_t> numbers_in_use();

@@ -13,6 +13,8 @@ std::string describe_troubles(std::uint32_t bits) {
       "its TLS certificate has expired or is not valid yet",
       "its TLS certificate expires within two weeks",
       "its last reload failed, so it runs on its old secrets",
+      "its log has outgrown its bound, so its checkpoints are not keeping up",
+      "its disk is filling, and may have no room for its next checkpoint",
   });
   std::string text;
   for (std::size_t index = 0; bits != 0; ++index, bits >>= 1) {

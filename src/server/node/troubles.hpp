@@ -14,6 +14,8 @@ enum class Trouble : std::uint8_t {
   certificate_invalid,
   certificate_expiring,
   reload_failed,
+  log_too_long,
+  disk_filling,
 };
 
 constexpr std::uint32_t bit(Trouble trouble, bool holds = true) {

@@ -1,0 +1,50 @@
+#include "disk/test_voter.hpp"
+
+namespace tidecast::disk::test {
+namespace {
+
+class CheckpointerTest : public testing::Test {
+ protected:
+  CheckpointerTest() { log.open(Epoch{1}); }
+
+  // Up to `most` bytes of log, and no more once `done` holds.
+  template <class Predicate>
+  bool write_until(Voter& voter, std::uint64_t most, Predicate done) {
+    while (!done() && voter.end.value < most) {
+      log.write(4, 20'000);
+      voter.acknowledge(log);
+    }
+    return done();
+  }
+
+  Scratch scratch;
+  const Options options{.folder = scratch / "voter", .checkpoint_after = 64 << 10, .retain_log = 0};
+  Log log{1};
+};
+
+TEST_F(CheckpointerTest, GoesOnAfterASnapshotThatWasSavedAndNeverInstalled) {
+  Voter voter(options);
+  voter.acknowledge(log);
+  voter.disk.receive_snapshot([&](const Sink& sink) { log.write_snapshot(sink); });
+  voter.feed.abort();
+  voter.disk.reload(voter.table, voter.applied.position);
+  EXPECT_FALSE(fs::exists(options.folder / "checkpoint-1.tmp"));
+  EXPECT_TRUE(write_until(voter, 200 << 20, [&] { return voter.disk.statistics().checkpoints > 0; }));
+}
+
+TEST_F(CheckpointerTest, ALogThatOutgrowsItsBoundIsReportedUntilItIsTrimmed) {
+  Voter voter(options);
+  const auto is_too_long = [&] { return voter.disk.statistics().is_log_too_long(); };
+  EXPECT_FALSE(write_until(voter, 24 << 20, is_too_long));
+  while (!is_too_long() && voter.end.value < 100 << 20) {
+    log.write(4, 200'000);
+    voter.sync(log);  // No checkpoint counts before its end is acknowledged.
+    voter.apply();
+  }
+  ASSERT_TRUE(is_too_long());
+  voter.acknowledge(log);
+  voter.until([&] { return !is_too_long(); });
+}
+
+}  // namespace
+}  // namespace tidecast::disk::test
