@@ -93,11 +93,12 @@ def test_recover_starts_again_from_a_survivor_that_lacks_writes(lab, tmp_path):
     assert_cluster_holds(lab, 99, lost=later[0])
 
 
-# Archives before 0.4 name their state by the hash of format 1. These are the same states
-# by the hash of format 2.
-FORMAT_2_HASHES = {"045fcbf6d56bb8f5": "97262c027f599cac",
-                   "648a221f88e13e0a": "d893f52a83283c7e",
-                   "c736112211f1e4a7": "7decad3b7943ea31"}
+# Each archive names its state by the hash of its own format, which loading verifies. These are the same
+# states by the hash of format 3.
+FORMAT_3_HASHES = {"0.1": "68c6a9b41426ef1b",
+                   "0.2": "ddf91446bd6b5f41",
+                   "0.3": "cf4e5906aee22ecd",
+                   "0.4": "0c14c20f667b7b4f"}
 
 
 @pytest.mark.parametrize("release", ["0.1", "0.2", "0.3", "0.4"])
@@ -106,7 +107,7 @@ def test_files_written_by_an_earlier_release_open_whole(lab, tmp_path, release):
     From 0.2 on, the checkpoint omits the writes made during its scan, which only the log holds."""
     shutil.unpack_archive(Path(__file__).parent / "data" / f"written-by-{release}.tar.gz", tmp_path)
     expected = json.loads((tmp_path / "expected.json").read_text())
-    state_hash = expected["hash"] if release == "0.4" else FORMAT_2_HASHES[expected["hash"]]
+    state_hash = FORMAT_3_HASHES[release]
     assert f"write {expected['sequence']} in" in tidecast("inspect", tmp_path / "folder").stdout
     tidecast("restore", tmp_path / "backup", "--data", tmp_path / "restored", "--log", tmp_path / "folder")
     assert state_hash in tidecast("inspect", tmp_path / "restored").stdout

@@ -7,8 +7,8 @@
 namespace tidecast::wal {
 namespace {
 
-// Version 2 adds fields that are zero in version 1, and kinds of records and changes.
-constexpr std::uint32_t kVersion = 2;
+// Later versions add fields that are zero in earlier ones, and kinds of records and changes.
+constexpr std::uint32_t kVersion = 3;
 constexpr std::size_t kVersionAt = 8;
 constexpr std::size_t kFieldsAt = 16;
 constexpr std::size_t kChecksumAt = kBlock - sizeof(std::uint32_t);

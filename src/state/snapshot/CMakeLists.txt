@@ -1,1 +1,1 @@
-tidecast_layer(snapshot USES base table log writes wal)
+tidecast_layer(snapshot USES base table log writes wal LIBS isal)

@@ -7,8 +7,8 @@ namespace tidecast::snapshot {
 namespace {
 
 constexpr std::array<char, 8> kMagic{'T', 'I', 'D', 'E', 'S', 'N', 'A', 'P'};
-// Version 2 only adds to what a stream may hold.
-constexpr std::uint32_t kVersion = 2;
+// Later versions only add to what a stream may hold, and end with another hash.
+constexpr std::uint32_t kVersion = 3;
 
 struct StoredPreamble {
   std::array<char, 8> magic = kMagic;

@@ -1,7 +1,7 @@
 #include "snapshot/loader.hpp"
 
 #include "base/error.hpp"
-#include "snapshot/format1_hash.hpp"
+#include "snapshot/earlier_hashes.hpp"
 
 namespace tidecast::snapshot {
 namespace {
@@ -93,7 +93,7 @@ log::Point Loader::finish(const End& end) {
     fail("the snapshot's records end at write {}, and its state at write {}", replayed_->sequence.value,
          end.point.sequence.value);
   }
-  if (table_.hash() != end.hash && format1_hash(table_) != end.hash) {
+  if (table_.hash() != end.hash && !is_earlier_hash_of(table_, end.hash)) {
     fail("the snapshot's state at write {} has hash {:016x}, where its source had {:016x}",
          end.point.sequence.value, table_.hash(), end.hash);
   }

@@ -1,6 +1,10 @@
-// An entry's check is a CRC-32C of its value and its write's number, salted with its key and sizes. A CRC is
-// linear, so a patch adjusts it from the bytes that it changes alone. The table's hash is a sum with one term
-// for each entry's check. Both find accidents, not forgeries.
+// An entry's check is a sum with one term for each block of its key and value, which are padded with zeros,
+// and one for its sizes and its write's number. So a patch adjusts it from the blocks that it touches alone.
+// A block's term is three rounds of AES, keyed by the block's place. They are not linear, so no checksum
+// inside a value can cancel them.
+//
+// The table's hash is a sum with one term for each entry's check and sizes. Neither depends on where an entry
+// lies or on the cluster's secret. Both find accidents, not forgeries.
 #pragma once
 
 #include <immintrin.h>
@@ -11,78 +15,91 @@
 
 namespace tidecast::table {
 
-// With no inversion at either end, so that it is linear.
-std::uint32_t crc(Bytes bytes);
-
-inline std::uint32_t check_of(std::uint64_t key_hash, Shape shape, Sequence written, Bytes value) {
-  return _mm_crc32_u64(crc(value), written.value) ^
-         fold_product(key_hash, shape.sizes() ^ 0x27d4eb2f165667c5);
+inline std::uint64_t hash_term(Shape shape) {
+  return fold_product(shape.bits ^ 0xc2b2ae3d27d4eb4f, std::rotl(shape.bits, 32) ^ 0x9e3779b97f4a7c15);
 }
 
-// An entry's term in the table's hash. It is linear in the check, which is all that a patch changes.
-inline std::uint64_t check_term(std::uint64_t key_hash, std::uint64_t check) {
-  return check * (key_hash | 1);
-}
-inline std::uint64_t hash_term(std::uint64_t key_hash, Shape shape) {
-  return fold_product(key_hash, shape.sizes() ^ 0xc2b2ae3d27d4eb4f) + check_term(key_hash, shape.check());
-}
+// Adds up the terms of consecutive blocks.
+class BlockSum {
+ public:
+  // `start` is the first one's offset in its entry.
+  [[gnu::always_inline]] explicit BlockSum(std::size_t start)
+      : place_(_mm_mullo_epi32(_mm_set1_epi32(static_cast<int>(start / kBlock)), step())) {}
 
-// Copies `bytes` to `to`, which is `distance` bytes before the value's end, and returns the bits that flip in
-// the entry's check. `written` has the bits that flip in its write's number.
-std::uint32_t overwrite(std::byte* to, std::size_t distance, Bytes bytes, std::uint64_t written);
+  [[gnu::always_inline]] void add(__m128i block) {
+    sum_ ^= term(block);
+    place_ = _mm_add_epi32(place_, step());
+  }
+  [[gnu::always_inline]] void replace(__m128i before, __m128i after) {
+    sum_ ^= term(before);
+    add(after);
+  }
 
-// The rest is overwrite() for a usual patch, with no branch, since sizes vary. Its CRC covers a window from
-// its offset, in which the bytes past its end count as unchanged.
-constexpr std::size_t kWindowBytes = 32;
-constexpr bool is_usual_patch(std::size_t size) { return size >= 8 && size <= kWindowBytes; }
+  // A whole entry's check, or with only the bits that a change flips in `sizes` and `written`, those that it
+  // flips in the check.
+  [[gnu::always_inline]] std::uint32_t check(std::uint32_t sizes, std::uint64_t written) const {
+    const auto halves = static_cast<std::uint64_t>(_mm_cvtsi128_si64(sum_ ^ _mm_unpackhi_epi64(sum_, sum_)));
+    return halves ^ halves >> 32 ^ _mm_crc32_u64(sizes, written);
+  }
 
-// Moves the CRC of a window to its place in an entry's check, by a carry-less product. It is indexed by the
-// bytes from the window's start to the value's end.
-constexpr std::size_t kNearBytes = 4096;
-extern const std::array<std::uint32_t, kNearBytes> kNearFactors;
+ private:
+  [[gnu::always_inline]] static __m128i step() {
+    return _mm_set_epi32(0x2545f491, 0x61c88647, 0x7feb352d, 0x46ca68b5);
+  }
+  [[gnu::always_inline]] __m128i term(__m128i block) const {
+    return _mm_aesenc_si128(_mm_aesenc_si128(_mm_aesenc_si128(block, place_), place_), place_);
+  }
 
-[[gnu::always_inline]] inline std::uint64_t carryless_product(std::uint32_t left, std::uint32_t right) {
-  return _mm_cvtsi128_si64(_mm_clmulepi64_si128(_mm_cvtsi32_si128(static_cast<int>(left)),
-                                                _mm_cvtsi32_si128(static_cast<int>(right)), 0));
-}
-
-// A word that would pass the patch's end is moved back to end there. The bytes that it then repeats have been
-// copied already, so they do not differ, and a shift puts the others in their place in the window.
-struct WindowWord {
-  std::uint8_t offset;
-  std::uint8_t shift;
+  __m128i place_;
+  __m128i sum_ = _mm_setzero_si128();
 };
-using Window = std::array<WindowWord, kWindowBytes / 8>;
-inline constexpr auto kWindows = [] {
-  std::array<Window, kWindowBytes + 1> windows{};
-  for (std::size_t size = 8; size <= kWindowBytes; ++size) {
-    for (std::size_t at = 0; at < kWindowBytes; at += 8) {
-      const std::size_t offset = std::min(at, size - 8);
-      windows[size][at / 8] = {static_cast<std::uint8_t>(offset),
-                               static_cast<std::uint8_t>(8 * (at - offset) % 64)};
-    }
-  }
-  return windows;
-}();
 
-// Returns the bits that differed.
-[[gnu::always_inline]] inline std::uint64_t overwrite_word(std::byte* to, const std::byte* from) {
-  const auto word = load<std::uint64_t>(from);
-  const std::uint64_t flipped = word ^ load<std::uint64_t>(to);
-  store_at(to, word);
-  return flipped;
+// What the check of an entry of this shape should be. The writer may be changing it.
+std::uint32_t check_of(const std::byte* entry, Shape shape);
+
+// Copies a key and a value into an entry of their shape, and returns its check.
+std::uint32_t fill(std::byte* entry, Shape shape, Bytes key, Bytes value, Sequence written);
+
+// Copies `bytes` to offset `start` of an entry, and returns the bits that flip in its check. `written` has
+// the bits that flip in its write's number.
+std::uint32_t overwrite(std::byte* entry, std::size_t start, Bytes bytes, std::uint64_t written);
+
+// The rest is overwrite() for a usual patch, which is a few aligned fields. It has no branch, since sizes
+// vary, and never loads what it has just stored.
+constexpr std::size_t kFieldAlignment = 4;
+constexpr std::size_t kMostUsualBytes = 32;
+constexpr bool is_usual_patch(std::size_t offset, std::size_t size) {
+  return (offset | size) % kFieldAlignment == 0 && size - 1 < kMostUsualBytes;
 }
 
-// `distance` is under kNearBytes.
-[[gnu::always_inline]] inline std::uint32_t overwrite_usual(std::byte* to, std::size_t distance, Bytes bytes,
+[[gnu::always_inline]] inline std::uint32_t overwrite_usual(std::byte* entry, std::size_t start, Bytes bytes,
                                                             std::uint64_t written) {
-  std::uint64_t changed = _mm_crc32_u64(0, overwrite_word(to, bytes.data()));
+  constexpr std::size_t kBlocks = kMostUsualBytes / kBlock + 1;
+  const std::size_t lead = start % kBlock, first = start - lead;
+  const std::size_t last = (start + bytes.size() - 1) / kBlock * kBlock;
+  // As unsigned numbers, lanes before the patch's start are as far outside it as those after its end.
+  const __m128i limit = _mm_set1_epi32(static_cast<int>(INT32_MIN + bytes.size()));
+  const __m128i lanes =
+      _mm_add_epi32(_mm_set_epi32(12, 8, 4, 0), _mm_set1_epi32(static_cast<int>(INT32_MAX - lead + 1)));
+  const auto source = reinterpret_cast<std::uintptr_t>(bytes.data()) - lead;
+
+  // A block past the patch's end stands for the last one, unchanged. It is stored first, so it does no harm.
+  BlockSum sum(first);
+  std::array<std::byte*, kBlocks> places{};
+  __m128i blocks[kBlocks];
 #pragma GCC unroll 3
-  for (const WindowWord& word : std::span(kWindows[bytes.size()]).subspan<1>()) {
-    const std::size_t at = word.offset;
-    changed = _mm_crc32_u64(changed, overwrite_word(to + at, bytes.data() + at) >> word.shift);
+  for (std::size_t at = 0; at < kBlocks; ++at) {
+    const __m128i is_patched = _mm_cmpgt_epi32(limit, _mm_add_epi32(lanes, _mm_set1_epi32(at * kBlock)));
+    places[at] = entry + std::min(first + at * kBlock, last);
+    const __m128i before = _mm_load_si128(reinterpret_cast<const __m128i*>(places[at]));
+    blocks[at] = _mm_andnot_si128(is_patched, before) |
+                 _mm_maskload_epi32(reinterpret_cast<const int*>(source + at * kBlock), is_patched);
+    sum.replace(before, blocks[at]);
   }
-  return _mm_crc32_u64(0, carryless_product(changed, kNearFactors[distance]) ^ written);
+#pragma GCC unroll 3
+  for (std::size_t at = kBlocks; at-- > 0;)
+    _mm_store_si128(reinterpret_cast<__m128i*>(places[at]), blocks[at]);
+  return sum.check(0, written);
 }
 
 }  // namespace tidecast::table

@@ -45,6 +45,10 @@ using Word [[gnu::may_alias]] = std::uint64_t;
   return *reinterpret_cast<const volatile __m256i_u*>(words);
 }
 
+[[gnu::no_sanitize_thread]] inline __m128i peek_block(const std::byte* block) {
+  return *reinterpret_cast<const volatile __m128i_u*>(block);
+}
+
 inline void poke(std::byte* word, std::uint64_t value) {
   __atomic_store_n(reinterpret_cast<Word*>(word), value, __ATOMIC_RELEASE);
 }

@@ -125,10 +125,8 @@ bool Scrubber::is_sound_entry(std::uint64_t offset) const {
 std::optional<std::uint64_t> Scrubber::hash_if_whole(std::uint64_t offset) const {
   KeyCopy key;
   if (!view_.copy_key(offset, key)) return std::nullopt;
-  const std::uint64_t hash = key.key().hash;
-  const Bytes value(view_.at(offset + key.shape.value_offset()), key.shape.value_size());
-  if (key.shape.check() != check_of(hash, key.shape, {peek(view_.at(offset))}, value)) return std::nullopt;
-  return hash;
+  if (key.shape.check() != check_of(view_.at(offset), key.shape)) return std::nullopt;
+  return key.key().hash;
 }
 
 bool Scrubber::is_indexed(std::uint64_t key_hash, std::uint64_t offset) const {

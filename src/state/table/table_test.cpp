@@ -147,13 +147,13 @@ bool try_usual(Table& table, std::string_view key, std::uint32_t offset, Bytes b
 TEST(Table, APatchIsNotMisledByAGuess) {
   Table table(1 << 20);
   const auto guess = [&](std::string_view key) { return table.view().guess(user(key).hash); };
-  const Bytes bytes = to_bytes("new bytes");
+  const Bytes bytes = to_bytes("new data");
   for (const char* key : {"account 1", "account 2"})
     ASSERT_TRUE(table.put(user(key), to_bytes("old bytes"), {1}));
   EXPECT_FALSE(try_usual(table, "account 1", 0, bytes, {2}, guess("account 2")));
   EXPECT_FALSE(try_usual(table, "account 1", 0, bytes, {2}, 0));
-  EXPECT_FALSE(try_usual(table, "account 1", 1, bytes, {2}, guess("account 1")));
-  EXPECT_FALSE(try_usual(table, "account 1", 10, bytes, {2}, guess("account 1")));
+  EXPECT_FALSE(try_usual(table, "account 1", 4, bytes, {2}, guess("account 1")));
+  EXPECT_FALSE(try_usual(table, "account 1", 12, bytes, {2}, guess("account 1")));
 
   const std::uint64_t gone = guess("account 1");
   table.remove(user("account 1"), {3});
@@ -183,8 +183,9 @@ TEST(Table, AUsualPatchGivesTheHashOfAnyOther) {
   const std::string value = random_text(random, 100);
   for (Table* table : {&usual, &other}) ASSERT_TRUE(table->put(user(key), to_bytes(value), {1}));
   Sequence by{1};
-  for (std::size_t size = 8; size <= kWindowBytes; ++size) {
+  for (std::size_t size = 0; size <= value.size(); ++size) {
     for (std::uint32_t offset = 0; offset + size <= value.size(); ++offset) {
+      if (!is_usual_patch(offset, size)) continue;
       const std::string bytes = random_text(random, size);
       by = by.next();
       ASSERT_TRUE(try_usual(usual, key, offset, to_bytes(bytes), by, usual.view().guess(user(key).hash)));

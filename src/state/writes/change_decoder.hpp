@@ -153,8 +153,8 @@ class ChangeDecoder {
       const auto fits = [&](std::size_t bytes) { return (left -= static_cast<std::ptrdiff_t>(bytes)) >= 0; };
       if (is(Item::short_patch, word)) [[likely]] {
         const std::size_t key_size = kShortKeySize.get(word), length = kShortLength.get(word);
-        if (!table::is_usual_key(key_size) || !table::is_usual_patch(length) || !fits(key_size + length))
-            [[unlikely]]
+        if (!table::is_usual_key(key_size) || !table::is_usual_patch(kShortOffset.get(word), length) ||
+            !fits(key_size + length)) [[unlikely]]
           break;
         handler.on_usual_change(
             {ChangeKind::patch, kShortOffset.get(word), to_text({key, key_size}), {key + key_size, length}},

@@ -97,7 +97,7 @@ class Plan::Builder {
       return;
     }
     const bool is_usual = change.kind == ChangeKind::patch && table::is_usual_key(change.key.size()) &&
-                          table::is_usual_patch(change.bytes.size());
+                          table::is_usual_patch(change.offset, change.bytes.size());
     next_.add(is_usual ? Action::usual_patch : action_of(change.kind), change.key,
               table::hash_key(table::Space::user, change.key), change.offset, change.bytes);
   }
