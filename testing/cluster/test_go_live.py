@@ -46,7 +46,7 @@ def add_user(cluster, name, role, *prefixes):
 
 
 def test_limits_are_guarded_listed_and_audited_and_outlive_the_site(cluster):
-    add_user(cluster, "gateway", "write", "write=exposure:")
+    add_user(cluster, "gateway", "write", "write=exposure:", "name=gateway-")
     desk, gateway = cluster.client(0, "writer"), cluster.client(0, "gateway")
     archive, backup = cluster.folder / "archive", cluster.folder / "book.backup"
     archiver = cluster.enter_context(subprocess.Popen(

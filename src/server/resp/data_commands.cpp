@@ -41,6 +41,7 @@ Wait Session::write_clause(Words clauses) {
 
 Wait Session::last_once(Words words) {
   check_key(words[1]);
+  scope_.check_name(words[1]);
   if (const Wait wait = room_to_write(); wait != Wait::nothing) return wait;
   context_.submitter.add(writer_, [&](Buffer& requests) { writes::encode_last_once(words[1], requests); });
   replies_.await_answer();

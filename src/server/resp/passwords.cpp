@@ -41,11 +41,14 @@ bool is_limit(std::string_view word) {
 void add_limit(const std::string& word, Role role, Scope& scope) {
   const std::size_t equals = word.find('=');
   const std::string kind = word.substr(0, equals);
-  if (equals == std::string::npos || equals + 1 == word.size() || (kind != "read" && kind != "write"))
-    fail("expected three words, USER ROLE PASSWORD, and then only read=PREFIX or write=PREFIX");
+  if (!is_limit(word) || equals + 1 == word.size())
+    fail("expected three words, USER ROLE PASSWORD, and then only read=PREFIX, write=PREFIX or name=PREFIX");
   if (role == Role::admin) fail("an admin can copy every key, and cannot be limited to a prefix");
-  if (role == Role::read && kind == "write") fail("write=PREFIX needs the write role");
-  (kind == "read" ? scope.readable : scope.writable).push_back(word.substr(equals + 1));
+  if (role == Role::read && kind != "read") fail("{}=PREFIX needs the write role", kind);
+  (kind == "read"    ? scope.readable
+   : kind == "write" ? scope.writable
+                     : scope.names)
+      .push_back(word.substr(equals + 1));
 }
 
 }  // namespace

@@ -23,6 +23,13 @@ class PasswordsFile : public ServerTest {
   }
 };
 
+TEST_F(PasswordsFile, OnlyAWriterIsGrantedNames) {
+  for (const char* line : {"a write pw name=\n", "a read pw name=n\n", "a admin pw name=n\n"})
+    EXPECT_THROW(Passwords{holding(line)}, Error) << line;
+  EXPECT_THAT(Passwords(holding("a write pw name=n write=k name=m\n")).scope_of("a").names,
+              testing::ElementsAre("n", "m"));
+}
+
 TEST_F(PasswordsFile, WhatATemplateMakesOfAnEmptyVariableIsRefused) {
   for (const std::string& line : std::vector<std::string>{
            "gateway write  write=exposure:", "gateway write  write=exposure: write=order:",

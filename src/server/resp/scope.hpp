@@ -8,18 +8,25 @@
 
 namespace tidecast::resp {
 
-// The keys that a user's role covers, as prefixes. An empty list limits nothing.
+// The keys and client names that a user's role covers, as prefixes. An empty list of keys limits nothing.
 struct Scope {
   std::vector<std::string> writable;
   std::vector<std::string> readable;  // Besides the writable.
+  std::vector<std::string> names;
 
-  // Both throw an Error for the client. A prefix passes only if every key under it would.
+  // All throw an Error for the client. A prefix passes only if every key under it would.
   void check_write(std::string_view key) const {
     if (!writable.empty() && !covers(writable, key)) fail("NOPERM this user may not change {}", quote(key));
   }
   void check_read(std::string_view key) const {
     if (!readable.empty() && !covers(readable, key) && !covers(writable, key))
       fail("NOPERM this user may not read {}", quote(key));
+  }
+  // Whoever can use a name can fence its holder, or make it repeat its writes. So a writer that is limited at
+  // all has only the names granted.
+  void check_name(std::string_view name) const {
+    if ((!writable.empty() || !names.empty()) && !covers(names, name))
+      fail("NOPERM this user may not use the client name {}: grant it with name=PREFIX", quote(name));
   }
 
   bool operator==(const Scope&) const = default;

@@ -89,7 +89,9 @@ std::int64_t to_stored_number(std::string_view word) {
 void check_scope(const writes::Clause& clause, const Scope& scope) {
   if (clause.verb <= Verb::add) {
     scope.check_write(clause.key);
-  } else if (!writes::names_client(clause.verb)) {
+  } else if (writes::names_client(clause.verb)) {
+    scope.check_name(clause.key);
+  } else {
     scope.check_read(clause.key);
   }
 }
@@ -124,7 +126,7 @@ void count(const writes::Clause& clause, WriteBuilder::Tally& tally) {
 
 void admit(const writes::Clause& clause, WriteBuilder::Tally& tally, const Scope& scope) {
   count(clause, tally);
-  if (!scope.writable.empty()) check_scope(clause, scope);
+  check_scope(clause, scope);
 }
 
 }  // namespace
