@@ -1,32 +1,39 @@
 """Books each "ACCOUNT INSTRUMENT QUANTITY" line of a file of fills exactly once, however often it is killed.
 
-Line n is request n of the keeper's name, so the cluster itself remembers where to resume. Use one name for
-each file, and only ever append to the file.
+The key booked:NAME counts the lines, in the same write as each booking, so the cluster itself remembers where
+to resume, even if the name is forgotten. Use one name for each file, and only ever append to the file.
 """
 import itertools
 import re
 import sys
 
-from tidecast import Client, Write, encode_int64
+from tidecast import Client, Status, Write, encode_int64, int64_at
 
 
-def booking(line: str) -> Write:
+def booking(count_key: str, booked: int, line: str) -> Write:
     fill = re.fullmatch(r"(\S+) (\S+) (-?\d+)\n", line)  # A line still being written has no end yet.
     if not fill:
         sys.exit(f"not a whole ACCOUNT INSTRUMENT QUANTITY line: {line!r}")
     account, instrument, quantity = fill.groups()
     key = f"position:{account}:{instrument}"
-    return Write().put_default(key, encode_int64(0)).add(key, 0, int(quantity))
+    write = Write().equals(count_key, 0, encode_int64(booked)).add(count_key, 0, 1)
+    return write.put_default(key, encode_int64(0)).add(key, 0, int(quantity))
 
 
 def main(server: str, name: str, path: str) -> None:
-    with Client([server], name=name) as client, open(path) as fills:
-        booked = client.last_request()
+    count_key = f"booked:{name}"
+    with Client([server], name=name, patience=10) as client, open(path) as fills:
+        # A name with requests but no count has booked a line with each request.
+        client.write(Write().put_default(count_key, encode_int64(client.last_request())))
+        booked = int64_at(client.read(count_key).values[0] or b"")
         print(f"resuming after line {booked}", flush=True)
-        for outcome in client.write_all(map(booking, itertools.islice(fills, booked, None))):
+        rest = itertools.islice(enumerate(fills), booked, None)
+        for outcome in client.write_all(booking(count_key, index, line) for index, line in rest):
             if not outcome:
-                sys.exit(f"line {outcome.request} was not booked: {outcome.reason}")
-        print(f"booked up to line {client.last_request()}")
+                verdict = "may not be" if outcome.status is Status.UNKNOWN else "was not"
+                sys.exit(f"line {booked + 1} {verdict} booked: {outcome.reason}")
+            booked += 1
+        print(f"booked up to line {booked}")
 
 
 if __name__ == "__main__":

@@ -4,10 +4,11 @@ from pathlib import Path
 
 import pytest
 
-from harness import eventually
+from harness import eventually, run
 from resp_client import ReplyError
 
-sys.path.insert(0, str(Path(__file__).parents[2] / "clients/python"))
+CLIENTS = Path(__file__).parents[2] / "clients"
+sys.path.insert(0, str(CLIENTS / "python"))
 from tidecast import Client, Fenced, NotApplied, Status, Write, encode_int64, int64_at  # noqa: E402
 
 
@@ -109,3 +110,45 @@ def test_a_full_table_takes_a_kill_switch_and_its_dead_names_can_be_found(start_
     for index in range(len(dead)):
         bare.call("WRITE", "FORGET", f"dead-{index}")
     bare.call("WRITE", "ONCE", "new", 1, "PUT", "halt", "0")
+
+
+def test_a_request_that_may_have_been_applied_is_never_called_unapplied(lab):
+    call, bare = lab.client().call, ("WRITE", "ONCE", "desk", 1, "PUT", "k", "v")
+    call(*bare)
+    call("WRITE", "FORGET", "desk")
+    first = call("CLAIM", "desk", 0)
+    for resent in (bare, ("CLAIM", "desk", 0)):
+        with pytest.raises(ReplyError, match=f"FENCED {first} unknown"):
+            call(*resent)
+    call("RELEASE", "desk", first)
+    second = call("CLAIM", "desk")
+    with pytest.raises(ReplyError, match=f"FENCED {second} unknown"):
+        call("RELEASE", "desk", first)
+    third = call("CLAIM", "desk")
+    with pytest.raises(ReplyError, match=f"FENCED {third} unapplied"):
+        call("WRITE", "ONCE", "desk", 1, "CLAIM", second, "PUT", "k", "v")
+
+
+def test_a_client_doubts_a_write_whose_answer_it_lost_before_its_name_was_forgotten(lab):
+    older = connect(lab)
+    older.submit(reserve(1))
+    older.flush()
+    eventually(lambda: lab.client().call("LASTONCE", "desk") == 1)
+    older.close()
+    lab.client().call("WRITE", "FORGET", "desk")
+    connect(lab).last_request()
+    assert older.next().status is Status.UNKNOWN
+
+
+def test_the_position_keeper_books_nothing_twice_after_its_name_is_forgotten(lab, tmp_path):
+    def keep(lines):
+        (tmp_path / "fills").write_text("7 ES 1\n" * lines)
+        run("env", f"PYTHONPATH={CLIENTS / 'python'}", sys.executable,
+            CLIENTS / "examples/position_keeper.py", lab.address(5), "keeper", tmp_path / "fills")
+        return int64_at(lab.read(lab.primary(), "position:7:ES")[1])
+
+    # The first line was booked by a keeper that counted by its request numbers.
+    lab.client().call("WRITE", "ONCE", "keeper", 1, "PUTINT", "position:7:ES", 1)
+    assert keep(3) == 3
+    lab.client().call("WRITE", "FORGET", "keeper")
+    assert keep(3) == 3 and keep(5) == 5
