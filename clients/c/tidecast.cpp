@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <sstream>
+#include <utility>
 
 #include "tidecast/client.hpp"
 
@@ -76,6 +77,12 @@ struct Reads {
   std::vector<tidecast_bytes> values{};
   tidecast_reading reading{};
 };
+
+std::uint32_t to_offset(std::int64_t number) {
+  if (!std::in_range<std::uint32_t>(number))
+    throw std::invalid_argument(std::to_string(number) + " is not an offset");
+  return number;
+}
 
 }  // namespace
 
@@ -171,6 +178,8 @@ int tidecast_write_clause(tidecast_write* write, int verb, const char* key, size
       case TIDECAST_EQUALS: return write->equals(name, offset, value);
       case TIDECAST_UNCHANGED: return write->unchanged(name, number);
       case TIDECAST_ABSENT: return write->absent(name);
+      case TIDECAST_AT_MOST_KEY: return write->at_most_key(name, offset, value, to_offset(number));
+      case TIDECAST_AT_LEAST_KEY: return write->at_least_key(name, offset, value, to_offset(number));
       default: throw std::invalid_argument("there is no verb " + std::to_string(verb));
     }
   });

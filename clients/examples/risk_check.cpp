@@ -22,12 +22,12 @@ std::optional<std::string> check(tidecast::Reader& reader, tidecast::Client& cli
   const std::int64_t limit = tidecast::int64_at(*limit_value);
   if (amount > limit || tidecast::int64_at(*exposure_value) > limit - amount) return "over the limit";
 
-  // Another desk may have read the same headroom, so only the guarded write approves.
-  const tidecast::Outcome outcome = client.write(tidecast::Write()
-                                                     .unchanged(limit_key, reading.sequence)
-                                                     .add(exposure_key, 0, amount)
-                                                     .at_most(exposure_key, 0, limit));
+  // Another desk may have read the same headroom, or the limit may have been lowered since, so only the
+  // guarded write approves.
+  const tidecast::Outcome outcome =
+      client.write(tidecast::Write().add(exposure_key, 0, amount).at_most_key(exposure_key, 0, limit_key, 0));
   if (outcome.status == tidecast::Outcome::Status::fenced) throw std::runtime_error(outcome.reason);
+  if (outcome.status == tidecast::Outcome::Status::unknown) return "may be reserved: " + outcome.reason;
   if (!outcome) return "not reserved: " + outcome.reason;
   return std::nullopt;
 } catch (const std::logic_error& error) {

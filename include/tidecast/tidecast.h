@@ -75,7 +75,9 @@ enum {
   TIDECAST_AT_LEAST,  /* offset, number */
   TIDECAST_EQUALS,    /* offset, bytes */
   TIDECAST_UNCHANGED, /* number */
-  TIDECAST_ABSENT
+  TIDECAST_ABSENT,
+  TIDECAST_AT_MOST_KEY, /* offset; the bound's key in bytes, and its offset in number */
+  TIDECAST_AT_LEAST_KEY /* the same */
 };
 
 tidecast_write* tidecast_write_new(void);

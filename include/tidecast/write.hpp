@@ -25,6 +25,11 @@ class Write {
   // Guards. Each sees what the earlier clauses left.
   Write& at_most(std::string_view key, std::uint32_t offset, std::int64_t most);
   Write& at_least(std::string_view key, std::uint32_t offset, std::int64_t least);
+  // The same, against the int64 that `bound_key` holds when the write is decided.
+  Write& at_most_key(std::string_view key, std::uint32_t offset, std::string_view bound_key,
+                     std::uint32_t bound_offset);
+  Write& at_least_key(std::string_view key, std::uint32_t offset, std::string_view bound_key,
+                      std::uint32_t bound_offset);
   Write& equals(std::string_view key, std::uint32_t offset, std::string_view bytes);  // Up to 64 of them.
   Write& unchanged(std::string_view key, std::uint64_t sequence);
   Write& absent(std::string_view key);

@@ -47,8 +47,8 @@ def test_c(lab, tmp_path):
 def test_java(lab, tmp_path):
     result = run(*build_java(tmp_path), lab.address(5), lab.node(6)["table"], 5000, env=WITH_LIBRARY)
     assert result.stdout.splitlines() == [
-        "APPLIED", "GUARD_FAILED 2 limit", "600 null 0", "600 null 0", "text is refused", "[11, 13]",
-        "5000 5000", "APPLIED FENCED"]
+        "APPLIED", "GUARD_FAILED 2 limit", "2 limit", "600 null 0", "600 null 0", "text is refused",
+        "[11, 13]", "5000 5000", "APPLIED FENCED"]
 
 
 def test_python_installs_from_a_wheel_and_from_git_and_reads_locally(lab, tmp_path):

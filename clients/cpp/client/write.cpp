@@ -32,6 +32,16 @@ Write& Write::at_least(std::string_view key, std::uint32_t offset, std::int64_t 
   return word("ATLEAST").word(key).number(offset).number(least);
 }
 
+Write& Write::at_most_key(std::string_view key, std::uint32_t offset, std::string_view bound_key,
+                          std::uint32_t bound_offset) {
+  return word("ATMOSTKEY").word(key).number(offset).word(bound_key).number(bound_offset);
+}
+
+Write& Write::at_least_key(std::string_view key, std::uint32_t offset, std::string_view bound_key,
+                           std::uint32_t bound_offset) {
+  return word("ATLEASTKEY").word(key).number(offset).word(bound_key).number(bound_offset);
+}
+
 Write& Write::equals(std::string_view key, std::uint32_t offset, std::string_view bytes) {
   return word("EQUALS").word(key).number(offset).word(bytes);
 }

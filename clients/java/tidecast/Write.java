@@ -6,7 +6,9 @@ import java.util.Objects;
 
 /** Clauses that run in order, all or none. Keys are sent as UTF-8. Close it, or clear it and use it again. */
 public final class Write extends Handle {
-  private enum Verb { PUT, DEFAULT, REMOVE, PATCH, ADD, AT_MOST, AT_LEAST, EQUALS, UNCHANGED, ABSENT }
+  private enum Verb {
+    PUT, DEFAULT, REMOVE, PATCH, ADD, AT_MOST, AT_LEAST, EQUALS, UNCHANGED, ABSENT, AT_MOST_KEY, AT_LEAST_KEY
+  }
 
   public Write() {
     super(Library.tidecast_write_new());
@@ -43,6 +45,15 @@ public final class Write extends Handle {
 
   public Write atLeast(String key, int offset, long number) {
     return clause(Verb.AT_LEAST, key, offset, number, null);
+  }
+
+  /** As atMost, against the int64 that boundKey holds when the write is decided. */
+  public Write atMostKey(String key, int offset, String boundKey, int boundOffset) {
+    return clause(Verb.AT_MOST_KEY, key, offset, boundOffset, Library.utf8(boundKey));
+  }
+
+  public Write atLeastKey(String key, int offset, String boundKey, int boundOffset) {
+    return clause(Verb.AT_LEAST_KEY, key, offset, boundOffset, Library.utf8(boundKey));
   }
 
   public Write equalTo(String key, int offset, byte[] bytes) {

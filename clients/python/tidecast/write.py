@@ -47,6 +47,7 @@ def encode_number(number: int) -> bytes:
 _encode_offset = functools.lru_cache(1024, typed=True)(encode_number)
 _PUT, _DEFAULT, _REMOVE, _PATCH, _ADD, _ATMOST, _ATLEAST, _EQUALS, _UNCHANGED, _ABSENT = map(
     encode_word, "PUT DEFAULT REMOVE PATCH ADD ATMOST ATLEAST EQUALS UNCHANGED ABSENT".split())
+_ATMOSTKEY, _ATLEASTKEY = map(encode_word, ("ATMOSTKEY", "ATLEASTKEY"))
 
 
 class Write:
@@ -85,6 +86,17 @@ class Write:
 
     def at_least(self, key: Data, offset: int, least: int) -> Write:
         self.words += _ATLEAST, encode_word(key), _encode_offset(offset), encode_number(least)
+        return self
+
+    def at_most_key(self, key: Data, offset: int, bound_key: Data, bound_offset: int) -> Write:
+        """As at_most(), against the int64 that `bound_key` holds when the write is decided."""
+        self.words += (_ATMOSTKEY, encode_word(key), _encode_offset(offset),
+                       encode_word(bound_key), _encode_offset(bound_offset))
+        return self
+
+    def at_least_key(self, key: Data, offset: int, bound_key: Data, bound_offset: int) -> Write:
+        self.words += (_ATLEASTKEY, encode_word(key), _encode_offset(offset),
+                       encode_word(bound_key), _encode_offset(bound_offset))
         return self
 
     def equals(self, key: Data, offset: int, data: Data) -> Write:

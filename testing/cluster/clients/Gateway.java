@@ -25,6 +25,9 @@ public final class Gateway {
       System.out.println(client.write(write).status());
       Outcome second = client.write(write);
       System.out.println(second.status() + " " + second.clause() + " " + second.reason());
+      write.clear().put("limit", Write.int64(601)).atMostKey("exposure:é", 0, "limit", 0);
+      Outcome third = client.write(write.atLeastKey("exposure:é", 0, "limit", 0));
+      System.out.println(third.clause() + " " + third.reason());
       client.write(write.clear().put("exposure:text", "10000000".getBytes()).put("empty", new byte[0]));
 
       Range[] ranges = {Range.of("exposure:é", 0, 8), Range.whole("none"), Range.whole("empty")};

@@ -22,6 +22,12 @@ int main(int argc, char** argv) {
   const char zero[8] = {0};
   tidecast_write_clause(write, TIDECAST_DEFAULT, "total", 5, 0, 0, zero, sizeof zero);
   tidecast_write_clause(write, TIDECAST_ADD, "total", 5, 0, 1, NULL, 0);
+  const char bounds[16] = {1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1};
+  tidecast_write_clause(write, TIDECAST_DEFAULT, "bounds", 6, 0, 0, bounds, sizeof bounds);
+  tidecast_write_clause(write, TIDECAST_AT_LEAST_KEY, "total", 5, 0, 0, "bounds", 6);
+  tidecast_write_clause(write, TIDECAST_AT_MOST_KEY, "total", 5, 0, 8, "bounds", 6);
+  if (tidecast_write_clause(write, TIDECAST_AT_MOST_KEY, "total", 5, 0, 1L << 32, "bounds", 6) != -1)
+    return 1;
   tidecast_reader_set_patience(reader, 10000000);
 
   const long start = nanoseconds();

@@ -1,0 +1,50 @@
+"""Guards that compare with a stored integer."""
+import re
+import sys
+from pathlib import Path
+
+import pytest
+
+from resp_client import ReplyError
+
+ROOT = Path(__file__).parents[2]
+sys.path.insert(0, str(ROOT / "clients/python"))
+from tidecast import Client, NotApplied, Write, encode_int64  # noqa: E402
+
+
+def test_the_readmes_write_stops_approving_once_the_limit_is_lowered(lab):
+    limit, reserve = (line.split() for line in re.findall(
+        r"redis-cli -p 7400 ((?:PUTINT|WRITE) .*)", (ROOT / "README.md").read_text()))
+    client = lab.client()
+    client.call(*limit)
+    client.call(*reserve)
+    client.call("PUTINT", "limit:42", 499)
+    with pytest.raises(ReplyError, match="GUARD 3 limit"):
+        client.call(*reserve[:3], 2, *reserve[4:])
+    client.call("PUTINT", "limit:42", 500)
+    client.call(*reserve[:3], 3, *reserve[4:])
+
+
+def test_each_is_one_clause_in_a_transaction_and_in_its_receipt(lab):
+    client = lab.client()
+    client.call("WRITE", "PUTINT", "a", 5, "PUTINT", "b", 6)
+    for command in ["MULTI", "WRITE ONCE desk 1 ATMOSTKEY a 0 b 0", "WRITE ATLEASTKEY b 0 a 0 ABSENT a"]:
+        client.call(*command.split())
+    for command in ["EXEC", "RECEIPT desk 1"]:
+        with pytest.raises(ReplyError, match="GUARD 3 exists"):
+            client.call(*command.split())
+    with pytest.raises(ReplyError, match="different write"):
+        client.call(*"WRITE ONCE desk 1 ATMOSTKEY a 0 c 0 ATLEASTKEY b 0 a 0 ABSENT a".split())
+
+
+def test_python_keeps_a_number_between_two_stored_bounds(lab):
+    def move(amount):
+        return Write().add("n", 0, amount).at_least_key("n", 0, "band", 0).at_most_key("n", 0, "band", 8)
+
+    with Client([lab.address(5)], name="desk", timeout=60) as client:
+        client.write(Write().put("n", encode_int64(0)).put("band", encode_int64(-3) + encode_int64(4)))
+        for amount, clause in [(-4, 1), (5, 2)]:
+            with pytest.raises(NotApplied) as refusal:
+                client.write(move(amount))
+            assert refusal.value.outcome[3:] == (clause, "limit")
+        assert client.write(move(-3)) < client.write(move(7))
