@@ -2,6 +2,7 @@
 import re
 import subprocess
 import sys
+from itertools import takewhile
 
 import pytest
 
@@ -31,8 +32,8 @@ def socket_states(pid):
 def check_fork(*command):
     with subprocess.Popen(list(map(str, command)), env=ENVIRONMENT, text=True, stdin=subprocess.PIPE,
                           stdout=subprocess.PIPE) as parent:
-        assert [parent.stdout.readline().strip() for _ in range(4)] == [
-            "turned away 10", "local 1", "unused 1", "exited"]
+        child = takewhile(lambda line: line != "exited", map(str.strip, parent.stdout))
+        assert list(child) == ["turned away 10", "local 1", "unused 1"]
         states = socket_states(parent.pid)
         assert len(states) >= 2 and set(states) == {"ESTAB"}
         assert parent.communicate(timeout=60)[0] == "parent 1, request 3\n"
