@@ -42,3 +42,13 @@ def test_imported_integers_work_in_guards_and_duplicates_are_reported(lab):
         client.call("WRITE", "ONCE", "desk", 2, "ATMOST", "limit:42", 0, 10**7 - 1,
                     "ADD", "exposure:42", 0, 4)
     assert client.call("READ", "limit:42", "exposure:42")[1:] == [int64(10_000_000), int64(1)]
+
+
+@pytest.mark.parametrize("book, cause", [("key,value\nlimit:42\u00a0,1\n", "U+00A0"),
+                                         ('{"key":"\\u200blimit:42","value":"1"}\n', "U+200B"),
+                                         ("key,value,value_int64\nlimit:42,,\n", "has no value")])
+def test_a_look_alike_key_or_a_row_with_no_value_stores_nothing(lab, book, cause):
+    last = lab.client().call("PUT", "limit:42", int64(5))
+    result = tidecast("import", "-", "--server", lab.address(5), input=book, encoding="utf-8", check=False)
+    assert result.returncode == 1 and cause in result.stderr
+    assert lab.client().call("PUT", "next", 1) == last + 1

@@ -57,6 +57,7 @@ class Column {
   bool is_titled(const Cell& cell) const {
     return is_escaped() ? cell.text == title_.name : equal_in_any_case(cell.trimmed(), title_.name);
   }
+  bool is_text() const { return title_.encoding == Encoding::text; }
   bool is_escaped() const { return title_.encoding == Encoding::escaped; }
 
   std::string_view decode(const Cell& cell, Spaces spaces) {
@@ -125,7 +126,17 @@ class CsvParser : public RowParser {
       const bool has_both = value_.index && &column == &number_ && is_filled(cells[*value_.index]);
       fail("{}", has_both ? "both value columns are filled" : "a column with no name holds data");
     }
-    return Row{key_.decode(key, spaces_), column.decode(value, spaces_)};
+    const Row row{key_.decode(key, spaces_), column.decode(value, spaces_)};
+    const bool is_exact = spaces_ == Spaces::keep;
+    if (key_.is_text() && !is_exact) check_edges(row.key);
+    const bool looks_empty =
+        value.text.empty() || (!is_exact && (column.is_text() ? is_blank(row.value) : !is_filled(value)));
+    // A writer that quotes every cell means nothing by quoting an empty one.
+    const bool is_meant =
+        value.quoted && !(number_.index && value.text.empty() && cells[*number_.index].quoted);
+    if (looks_empty && !is_meant)
+      fail("the row has no value: to store empty text, write \"\" in that cell alone");
+    return row;
   }
 
   bool takes_part_of_a_row() const override { return true; }

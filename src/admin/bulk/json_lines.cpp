@@ -9,6 +9,8 @@ namespace {
 
 class JsonParser : public RowParser {
  public:
+  explicit JsonParser(Spaces spaces) : spaces_(spaces) {}
+
   std::optional<Row> parse(std::string_view line, Lines& /*lines*/) override {
     simdjson::dom::object object;
     if (const auto error = parser_.parse(line.data(), line.size()).get(object)) {
@@ -16,6 +18,7 @@ class JsonParser : public RowParser {
     }
     std::optional<std::string_view> key;
     std::optional<std::string_view> value;
+    bool is_key_text = false;
     for (const auto [name, element] : object) {
       if (name == "export") {
         read_manifest(element);
@@ -28,8 +31,10 @@ class JsonParser : public RowParser {
       auto& part = is_key ? key : value;
       if (part) fail("the {} is given twice", is_key ? "key" : "value");
       part = decode(name, element, is_key ? key_ : value_);
+      is_key_text |= name == "key";
     }
     if (!key || !value) fail("the row has no {}", key ? "value" : "key");
+    if (is_key_text && spaces_ != Spaces::keep && !stated_rows()) check_edges(*key);
     return Row{*key, *value};
   }
 
@@ -58,18 +63,15 @@ class JsonParser : public RowParser {
     on_manifest(version, rows);
   }
 
+  Spaces spaces_;
   simdjson::dom::parser parser_;
   std::string key_;
   std::string value_;
 };
 
-}  // namespace
-
-std::unique_ptr<RowParser> json_parser() { return std::make_unique<JsonParser>(); }
-
-void append_json_field(std::string& to, std::string_view name, std::string_view bytes) {
+void append_field(std::string& to, std::string_view name, std::string_view bytes, bool as_text) {
   to.append("\"").append(name);
-  if (is_printable(bytes)) {
+  if (as_text) {
     to += "\":\"";
     for (const char byte : bytes) {
       if (byte == '"' || byte == '\\') to += '\\';
@@ -82,9 +84,18 @@ void append_json_field(std::string& to, std::string_view name, std::string_view 
   to += '"';
 }
 
+}  // namespace
+
+std::unique_ptr<RowParser> json_parser(Spaces spaces) { return std::make_unique<JsonParser>(spaces); }
+
+void append_json_field(std::string& to, std::string_view name, std::string_view bytes) {
+  append_field(to, name, bytes, is_printable(bytes));
+}
+
 void append_json_row(std::string& to, const Row& row) {
   to += '{';
-  append_json_field(to, "key", row.key);
+  // So that the line imports even when it is taken out of its export.
+  append_field(to, "key", row.key, is_printable(row.key) && !unseen_edge(row.key));
   to += ',';
   append_json_field(to, "value", row.value);
   to += "}\n";

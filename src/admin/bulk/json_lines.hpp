@@ -5,7 +5,7 @@
 
 namespace tidecast::bulk {
 
-std::unique_ptr<RowParser> json_parser();
+std::unique_ptr<RowParser> json_parser(Spaces spaces);
 
 // "name":"text", or "name_base64":"..." if the bytes are not printable.
 void append_json_field(std::string& to, std::string_view name, std::string_view bytes);

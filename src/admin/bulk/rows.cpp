@@ -42,7 +42,7 @@ RowReader::RowReader(const std::filesystem::path& file, const ReadOptions& optio
     }
     if (first->starts_with('[')) fail("this is a JSON array: write one object a line, as `jq -c '.[]'` does");
     if (first->at(first->find_first_not_of(" \t\v\f\r")) == '{') {
-      parser_ = json_parser();
+      parser_ = json_parser(options.spaces);
       first_row_ = first;
     } else {
       parser_ = csv_parser(*first, lines_, options.spaces);

@@ -43,7 +43,7 @@ class RowParser {
 enum class Spaces {
   as_header,  // Trimmed if the header has some too. Otherwise they may be data, and are an error.
   trim,
-  keep,
+  keep,  // In either format, this also lets a key start or end with an invisible character.
 };
 
 struct ReadOptions {

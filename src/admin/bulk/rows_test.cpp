@@ -46,6 +46,8 @@ std::string awkward_text(Random& random) {
                                            "\\",
                                            "a",
                                            "é",
+                                           "\u00a0",
+                                           "\u200b",
                                            "\xff",
                                            {'\0'},
                                            "base64:",
@@ -110,6 +112,41 @@ TEST(Rows, SpacesAreTrimmedOrKeptOnRequest) {
   const std::string_view text = "key,value\na, 1 \nb,\" 2\"\n";
   EXPECT_EQ(read(text, {.spaces = Spaces::trim}), (Pairs{{"a", "1"}, {"b", " 2"}}));
   EXPECT_EQ(read(text, {.spaces = Spaces::keep}), (Pairs{{"a", " 1 "}, {"b", " 2"}}));
+}
+
+TEST(Rows, AKeyWithAnUnseenEdgeIsRefusedUnlessItIsMeant) {
+  for (const std::string unseen : {"\u00a0", "\u00ad", "\u0085", "\u2007", "\u200b", "\u200e", "\u202f",
+                                   "\u2060", "\u3000", "\u3164", "\ufeff", "\U000e0020", "\x7f"}) {
+    for (const std::string& key : {"limit:42" + unseen, unseen + "limit:42", "é" + unseen + " ", unseen}) {
+      const std::string row = fmt::format(R"("key":"{}","value":"1"}})", key);
+      for (const std::string& text : {"key,value\n\"" + key + "\",1\n", "{" + row}) {
+        for (const Spaces spaces : {Spaces::as_header, Spaces::trim}) {
+          EXPECT_THAT([&] { read(text, {.spaces = spaces}); },
+                      testing::ThrowsMessage<BadRow>(testing::HasSubstr("starts or ends with U+")));
+        }
+        EXPECT_EQ(read(text, {.spaces = Spaces::keep}), (Pairs{{key, "1"}}));
+      }
+      // As earlier releases exported it.
+      EXPECT_EQ(read(R"({"export":{"version":2,"rows":1,"seq":1},)" + row), (Pairs{{key, "1"}}));
+      EXPECT_EQ(read("key_escaped,value_escaped\n\"" + key + "\",1\n"), (Pairs{{key, "1"}}));
+    }
+    EXPECT_EQ(read(fmt::format("key,value\né{0}語,1{0}", unseen)), (Pairs{{"é" + unseen + "語", "1" + unseen}}));
+  }
+}
+
+TEST(Rows, AnEmptyValueMustBeSpelledOut) {
+  for (const char* text : {"key,value,value_int64\na,,\n", "key,value,value_int64\n\"a\",\"\",\"\"\n",
+                           "key,value,value_int64\na,,\"\"\n", "key,value,value_int64\na,\u00a0,\n",
+                           "key, value, value_int64\na, , \n", "key,value\na,\n", "value;key\n;a",
+                           "key,value_base64\na,\n", "key,value_base64\na, \n", "key,value_escaped\na,\n"}) {
+    EXPECT_THAT([&] { read(text); },
+                testing::ThrowsMessage<BadRow>(testing::HasSubstr(":2: the row has no value")))
+        << text;
+  }
+  for (const char* text :
+       {"key,value,value_int64\na,\"\",\n", "key,value\na,\"\"\n", "key,value_base64\na,\"\"\n",
+        "key,value_escaped\na,'\n", R"({"key":"a","value":""})"})
+    EXPECT_EQ(read(text), (Pairs{{"a", ""}})) << text;
 }
 
 TEST(Rows, IntegersBecomeEightBytes) {
@@ -202,6 +239,7 @@ TEST(Rows, ErrorsNameTheLineAndTheCause) {
            {"key,value\na,\"1\n2\"\n\nb,1,5\n", ":5: the row has 3 cells"},
            {"key,value\na,\"1\nb,2\n", ":2: a quote is never closed"},
            {"key,value\na,\"1\"2\n", ":2: \"2\" follows a closing quote"},
+           {"key,value\na\u00a0,1\n", ":2: the key \"a\\xc2\\xa0\" starts or ends with U+00A0"},
            {"key,value\n,1\n", ":2: the key is empty"},
            {"key,value\na ,1\n", ":2: \"a \" has spaces"},
            {"key,value,\na,1,x\n", ":2: a column with no name"},

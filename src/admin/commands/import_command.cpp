@@ -24,8 +24,10 @@ const Command kImport("import", "Load keys and values from a CSV or JSON Lines f
       app.add_flag("--restart")->description("Start at the first row, even if an import is unfinished");
   auto* rate = app.add_option("--rate", "The most rows a second")->type_name("N");
   auto* rows = app.add_option("--rows", "Fail unless the file has exactly this many rows")->type_name("N");
-  auto* spaces = app.add_option("--spaces", "What to do with spaces around CSV cells")
-                     ->check(CLI::IsMember({"trim", "keep"}));
+  auto* spaces =
+      app.add_option("--spaces",
+                     "What to do with spaces around CSV cells. keep also allows invisible ones around keys")
+          ->check(CLI::IsMember({"trim", "keep"}));
   app.callback([=] {
     if (!*check && !*server) throw CLI::RequiredError("--server or --check");
     bulk::ReadOptions reading;
