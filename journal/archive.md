@@ -40,3 +40,16 @@ beside it, over loopback without TLS. The log grows by about 290 MB/s.
 
 It kept within a fifth of a second of the primary in every run, so nothing was changed. On the voters' disk it is a sixth writer to a device
 that five nearly fill, and it slows them.
+
+## Files that go while it runs
+
+A write and a sync succeed on a file that has no name, so the archiver reported writes that no restore could find. It now looks up the
+label and the open segment after each sync and once a second, and every segment before each report.
+
+Exiting on a loss and leaving the rest to systemd looked simplest, but fails twice. A folder with no label is refused for ever, and a
+folder with no segments starts again from the oldest write that is kept: healthy in every report, and useless with the last backup. So the
+archiver reopens the folder itself, and the label records the archive's first write. A loss that the voters cannot make good then fails
+at every start, until somebody is paged.
+
+The alert compares the archive's number with the nodes' own of a minute earlier. An archiver that cannot reach the cluster does not
+know how far behind it is, so a gauge of its own lag would be silent when it matters.

@@ -1,4 +1,4 @@
-# Example Prometheus rules. They assume one cluster, scraped as the job "tidecast".
+# Example Prometheus rules. They assume one cluster, scraped as the job "tidecast", and its archives as "tidecast-archive".
 groups:
   - name: tidecast
     rules:
@@ -92,6 +92,15 @@ groups:
         labels: {severity: page}
         annotations:
           summary: The table is over 90% full. When it is full, writes that grow it are refused.
+
+      - alert: TidecastArchiveBehind
+        expr: >
+          up{job="tidecast-archive"} unless on (instance)
+            (tidecast_archived_seq >= scalar(max(tidecast_applied_seq offset 1m) or vector(0)))
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The archive {{ $labels.instance }} is down or over a minute behind. See journalctl -u tidecast-archive."
 
       - alert: TidecastElectionsRepeating
         expr: max(delta(tidecast_epoch[15m])) > 3

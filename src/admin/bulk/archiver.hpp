@@ -3,20 +3,22 @@
 #include <filesystem>
 
 #include "base/types.hpp"
-#include "client/connection.hpp"
+#include "bulk/contacts.hpp"
 
 namespace tidecast::bulk {
 
 struct ArchiveOptions {
   std::string server;
-  client::Access access;
+  Login login;
   std::filesystem::path folder;
   std::optional<Sequence> from;  // For a new archive. Default: the oldest write that the primary keeps.
   Duration report_every = 10s;
+  Address metrics;  // Where to serve them, if anywhere.
 };
 
 // Follows the cluster's log into the folder, and says on standard output how far behind it is. It waits out
-// any outage, and ends only by throwing: when the folder fails, or no voter has the next write any more.
+// any outage, and fetches again what is removed from the folder's end. It ends only by throwing: when the
+// folder fails, or no voter has the next write any more.
 [[noreturn]] void run_archive(const ArchiveOptions& options);
 
 }  // namespace tidecast::bulk

@@ -1,9 +1,8 @@
 #include "bulk/change_lines.hpp"
 
-#include <fmt/chrono.h>
-
 #include <map>
 
+#include "base/wall_time.hpp"
 #include "bulk/json_lines.hpp"
 #include "bulk/text.hpp"
 #include "writes/changes.hpp"
@@ -110,10 +109,6 @@ std::string describe_opening(const log::RecordHeader& header, bool as_json) {
 }
 
 }  // namespace
-
-std::string format_time(std::int64_t unix_ns) {
-  return fmt::format("{:%FT%T}.{:06}Z", fmt::gmtime(unix_ns / 1'000'000'000), unix_ns / 1000 % 1'000'000);
-}
 
 void append_change_lines(std::string& to, const log::Record& record, const LineStyle& style) {
   const auto [from, until, prefix, as_json, before] = style;

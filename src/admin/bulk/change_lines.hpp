@@ -17,7 +17,4 @@ struct LineStyle {
 
 void append_change_lines(std::string& to, const log::Record& record, const LineStyle& style);
 
-// In UTC, to the microsecond.
-std::string format_time(std::int64_t unix_ns);
-
 }  // namespace tidecast::bulk

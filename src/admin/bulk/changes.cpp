@@ -43,7 +43,8 @@ class Printer {
       read_cluster();
     }
     if (options_.until && reached_ < style_.until)
-      fail("the log ends before write {}", std::max(reached_.next(), style_.from).value);
+      fail("{} ends before write {}", stored_ ? stored_->describe_end() + ", so it" : "the log",
+           std::max(reached_.next(), style_.from).value);
   }
 
  private:
@@ -57,7 +58,7 @@ class Printer {
 
   void read_folder() {
     const Sequence end = stored_->last() ? stored_->last()->last() : Sequence{};
-    if (end.next() < style_.from) fail("the log in {} ends at write {}", stored_->name(), end.value);
+    if (end.next() < style_.from) fail("{}", stored_->describe_end());
     stored_->for_each_record(reached_, [&](const log::Record& record) {
       print(record);
       output_.write(std::exchange(text_, {}));
@@ -71,7 +72,8 @@ class Printer {
                            .until = style_.until,
                            .follow = options_.follow,
                            .cluster = book_ ? book_->cluster : ClusterId{}};
-    const bool is_whole = tail_log(options_.server, options_.access, tail, [&](Bytes records) {
+    Contacts contacts(options_.server, [&] { return options_.access; });
+    const bool is_whole = tail_log(contacts, tail, [&](Bytes records) {
       while (const auto record = log::take_record(records)) print(*record);
       output_.write(std::exchange(text_, {}));
     });

@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "client/connection.hpp"
+#include "bulk/contacts.hpp"
 #include "log/record.hpp"
 
 namespace tidecast::bulk {
@@ -14,14 +14,16 @@ struct TailOptions {
   bool follow = false;
   // A record that was given earlier. The first one given now must follow it, and `from` is ignored.
   std::optional<log::RecordHeader> after;
-  ClusterId cluster;        // If not zero, other clusters' voters are passed over.
-  Duration patience = 30s;  // While no voter gives the next write.
+  ClusterId cluster;  // If not zero, other clusters' voters are passed over.
+  // Waits for as long as any voter may yet give the next write, through outages and refused logins, and says
+  // why on standard error.
+  bool endures = false;
 };
 
 // Gives `take` whole records, each once and in order, but none that only seats a voter. The first may begin
-// before `from`. Throws if no voter has the next write. Returns false if it ended without reaching a primary,
-// so that newer writes may exist.
-bool tail_log(const std::string& server, const client::Access& access, const TailOptions& options,
-              const std::function<void(Bytes records)>& take);
+// before `from`. While there are none it is called with none, and can throw to end the wait. Throws if no
+// voter has the next write. Returns false if it ended without reaching a primary, so that newer writes may
+// exist.
+bool tail_log(Contacts& contacts, const TailOptions& options, const std::function<void(Bytes records)>& take);
 
 }  // namespace tidecast::bulk

@@ -130,7 +130,8 @@ TEST(Rows, AKeyWithAnUnseenEdgeIsRefusedUnlessItIsMeant) {
       EXPECT_EQ(read(R"({"export":{"version":2,"rows":1,"seq":1},)" + row), (Pairs{{key, "1"}}));
       EXPECT_EQ(read("key_escaped,value_escaped\n\"" + key + "\",1\n"), (Pairs{{key, "1"}}));
     }
-    EXPECT_EQ(read(fmt::format("key,value\né{0}語,1{0}", unseen)), (Pairs{{"é" + unseen + "語", "1" + unseen}}));
+    EXPECT_EQ(read(fmt::format("key,value\né{0}語,1{0}", unseen)),
+              (Pairs{{"é" + unseen + "語", "1" + unseen}}));
   }
 }
 

@@ -16,9 +16,13 @@ const Command kArchive("archive", "Follow the log into a folder, for restores an
                    ->type_name("SEQ");
   add_time(app, "--report-every", options->report_every,
            "How often to say how far behind it is (default 10s)");
+  auto* metrics = app.add_option("--metrics", "Serve /metrics at this address")
+                      ->type_name("HOST:PORT")
+                      ->envname("TIDECAST_ARCHIVE_METRICS");
   app.callback([=] {
     options->server = node.server();
-    options->access = node.access();
+    options->login = [node] { return node.access(); };
+    if (*metrics) options->metrics = Address::parse(metrics->as<std::string>());
     if (*from) options->from = Sequence{whole_number(*from)};
     if (options->report_every < 10ms) fail("--report-every is at least 10ms");
     bulk::run_archive(*options);

@@ -1,5 +1,7 @@
 #include "disk/archive.hpp"
 
+#include <ranges>
+
 #include "base/cluster_id.hpp"
 #include "disk/stored_log.hpp"
 
@@ -13,22 +15,32 @@ constexpr std::string_view kLabelName = "archive";
 // Small enough to read whole at each start, and large enough that a day at peak rate is a folder that lists.
 constexpr std::uint64_t kSegmentBytes = 64 << 20;
 
-void label(const Folder& folder, ClusterId cluster) {
+void save_label(const Folder& folder, const ArchiveLabel& label) {
   wal::File file(folder.unfinished("spare"), wal::File::Mode::create);
-  wal::write_label(file, 0, kMagic, bytes_of(cluster));
+  wal::write_label(file, 0, kMagic, bytes_of(label));
   file.sync();
   file.rename(folder.path() / kLabelName);
 }
 
+[[noreturn]] void report_missing(const fs::path& file) {
+  throw wal::Missing(fmt::format("{} was removed or replaced", file.string()));
+}
+
+bool has_label(const fs::path& folder, const ArchiveLabel& label) try {
+  return read_archive_label(folder) == label;
+} catch (const Error&) {
+  return false;
+}
+
 // Removes what a crash left behind, and syncs the rest.
-wal::Survey prepare(const Folder& folder, ClusterId cluster) {
+wal::Survey prepare(const Folder& folder, ClusterId cluster, const std::optional<ArchiveLabel>& earlier) {
   folder.remove_unfinished();
   if (!is_archive(folder.path())) {
-    if (!fs::is_empty(folder.path()))
+    if (!earlier && !fs::is_empty(folder.path()))
       fail("{} holds files, and is no archive: name a new folder", folder.path().string());
-    label(folder, cluster);
+    save_label(folder, earlier.value_or(ArchiveLabel{.cluster = cluster}));
   }
-  if (const ClusterId own = read_archive_label(folder.path()); own != cluster) {
+  if (const ClusterId own = read_archive_label(folder.path()).cluster; own != cluster) {
     fail("{} is the archive of cluster {}, not of {}: name a new folder", folder.path().string(),
          to_string(own), to_string(cluster));
   }
@@ -44,24 +56,71 @@ wal::Survey prepare(const Folder& folder, ClusterId cluster) {
 
 bool is_archive(const fs::path& folder) { return fs::exists(folder / kLabelName); }
 
-ClusterId read_archive_label(const fs::path& folder) {
-  return wal::read_first_label<ClusterId>(wal::File(folder / kLabelName, wal::File::Mode::read), kMagic);
+ArchiveLabel read_archive_label(const fs::path& folder) {
+  return wal::read_first_label<ArchiveLabel>(wal::File(folder / kLabelName, wal::File::Mode::read), kMagic);
 }
 
-ArchiveWriter::ArchiveWriter(const fs::path& path, ClusterId cluster)
+ArchiveWriter::ArchiveWriter(const fs::path& path, ClusterId cluster,
+                             const std::optional<ArchiveLabel>& earlier)
     : folder_(path, Folder::Access::create),
-      survey_(prepare(folder_, cluster)),
+      survey_(prepare(folder_, cluster, earlier)),
       catalog_(path, survey_, {}),
       resumes_after_(last_record(catalog_)),
-      writer_(catalog_,
-              [this] { return wal::create_spare(folder_.path(), survey_.next_number++, kSegmentBytes); }) {}
+      writer_(catalog_, [this] { return add_segment(); }),
+      label_(read_archive_label(path)) {
+  for (const wal::Segment& segment : survey_.segments)
+    segments_[segment.number] = identify(wal::segment_path(path, segment.number));
+  if (resumes_after_) start_at(catalog_.summary().first);
+}
+
+ArchiveLabel ArchiveWriter::label() const {
+  const std::lock_guard lock(mutex_);
+  return label_;
+}
+
+void ArchiveWriter::start_at(Sequence first) {
+  const std::lock_guard lock(mutex_);
+  if (label_.first != Sequence{}) return;
+  label_.first = first;
+  save_label(folder_, label_);
+}
+
+wal::Spare ArchiveWriter::add_segment() {
+  // Once it is no longer the newest, its loss could pass for the freeing of space.
+  check(1);
+  wal::Spare spare = wal::create_spare(folder_.path(), survey_.next_number++, kSegmentBytes);
+  const std::lock_guard lock(mutex_);
+  segments_[spare.label.number] = identify(spare.file.path());
+  return spare;
+}
 
 void ArchiveWriter::append(Bytes records) {
+  start_at(load<log::RecordHeader>(records.data()).first());
   while (!records.empty()) {
     const Position before = writer_.end();
     writer_.append(records);
     records = records.subspan(writer_.end() - before);
   }
+}
+
+void ArchiveWriter::check(std::size_t newest) {
+  std::unique_lock lock(mutex_);
+  if (!has_label(folder_.path(), label_)) report_missing(folder_.path() / kLabelName);
+  std::vector<decltype(segments_)::value_type> segments;
+  for (const auto& segment :
+       segments_ | std::views::reverse | std::views::take(std::min(newest, segments_.size())))
+    segments.push_back(segment);
+  lock.unlock();  // A large archive takes long to look through.
+
+  std::optional<std::uint64_t> freed;  // Newest first, so that freeing them meanwhile shows no gap.
+  for (const auto& [number, identity] : segments) {
+    const auto found = identify(wal::segment_path(folder_.path(), number));
+    if (found ? freed || found != identity : number == segments.front().first)
+      report_missing(wal::segment_path(folder_.path(), freed.value_or(number)));
+    if (!found && !freed) freed = number;
+  }
+  lock.lock();
+  if (freed) segments_.erase(segments_.begin(), segments_.upper_bound(*freed));
 }
 
 }  // namespace tidecast::disk

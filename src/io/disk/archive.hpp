@@ -1,32 +1,55 @@
 // A copy of the acknowledged log, kept away from the voters: a label, and segments like a voter's own.
 #pragma once
 
+#include <map>
+
+#include "disk/file_identity.hpp"
 #include "disk/folder.hpp"
 #include "wal/writer.hpp"
 
 namespace tidecast::disk {
 
-bool is_archive(const std::filesystem::path& folder);
-// Whose log it holds.
-ClusterId read_archive_label(const std::filesystem::path& folder);
+struct ArchiveLabel {
+  ClusterId cluster;
+  // The first write that it held, or zero. Without this, an archive that lost all its segments would look
+  // new.
+  Sequence first;
+  bool operator==(const ArchiveLabel&) const = default;
+};
 
-// Appends to an archive, and holds its lock. One thread.
+bool is_archive(const std::filesystem::path& folder);
+ArchiveLabel read_archive_label(const std::filesystem::path& folder);
+
+// Appends to an archive, and holds its lock.
 class ArchiveWriter {
  public:
-  // Makes the folder if it is missing. Throws if it holds anything but an archive of this cluster.
-  ArchiveWriter(const std::filesystem::path& path, ClusterId cluster);
+  // Makes the folder if it is missing. Throws if it holds anything but an archive of this cluster. Given the
+  // label() of an earlier writer, it puts that back if it has gone.
+  ArchiveWriter(const std::filesystem::path& path, ClusterId cluster,
+                const std::optional<ArchiveLabel>& earlier = {});
 
+  ArchiveLabel label() const;
   // The newest record that it held when it was opened.
   const std::optional<log::RecordHeader>& resumes_after() const { return resumes_after_; }
-  // Whole records. Durable on return.
+  // Whole records. Durable on return. One thread.
   void append(Bytes records);
+  // Throws wal::Missing unless a reader would find the label and the segments, or only the newest few of
+  // them. Writes and syncs cannot tell: they succeed on a file that has no name. The oldest may go. Any
+  // thread.
+  void check(std::size_t newest = SIZE_MAX);
 
  private:
+  void start_at(Sequence first);
+  wal::Spare add_segment();
+
   Folder folder_;
   wal::Survey survey_;
   wal::Catalog catalog_;
   std::optional<log::RecordHeader> resumes_after_;
   wal::SegmentWriter writer_;
+  mutable std::mutex mutex_;  // For what follows.
+  ArchiveLabel label_;
+  std::map<std::uint64_t, std::optional<FileIdentity>> segments_;  // By number, as each was first seen.
 };
 
 }  // namespace tidecast::disk

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "disk/file_identity.hpp"
 #include "disk/parts.hpp"
 
 namespace tidecast::disk {
@@ -16,17 +17,9 @@ class FileWatch {
   void check();
 
  private:
-  struct Seen {
-    dev_t device = 0;
-    ino_t inode = 0;
-    off_t size = 0;
-    bool operator==(const Seen&) const = default;
-  };
-  static std::optional<Seen> look_at(const std::filesystem::path& file);
-
   Parts& parts_;
-  const std::optional<Seen> promise_;
-  std::map<std::uint64_t, std::optional<Seen>> segments_;  // By number, as each was first seen.
+  const std::optional<FileIdentity> promise_;
+  std::map<std::uint64_t, std::optional<FileIdentity>> segments_;  // By number, as each was first seen.
 };
 
 }  // namespace tidecast::disk

@@ -1,5 +1,7 @@
 #include "disk/rebuild.hpp"
 
+#include <map>
+
 #include "base/cluster_id.hpp"
 #include "base/random.hpp"
 #include "disk/snapshot_file.hpp"
@@ -60,12 +62,34 @@ Rebuilt append(const OpeningRecord& opening, wal::Catalog& catalog, std::uint64_
   return {opening.header.previous, opening.header.last(), opening.header.epoch};
 }
 
-// A voter's log shows by its history whose it is. Returns its newest epoch.
-Epoch check_voter(const std::string& name, Contents& old, const log::Point& point) {
+// The epochs that a folder knows of, up to the first that starts at or after `position`.
+log::History history_around(Contents& old, Position position) {
+  std::map<Position, log::EpochStart> starts;
+  for (const log::EpochStart& start : old.checkpoint.end.history.entries()) starts[start.position] = start;
+  Position at = old.catalog.summary().start;
+  old.for_each_record(at, [&](const log::Record& record) {
+    if (record.header.kind == log::RecordKind::opening)
+      starts[at] = {record.header.epoch, at, load<log::Opening>(record.body.data()).tag};
+    at = at + record.header.size;
+  });
+  log::History history;
+  for (const auto& [begins, start] : starts) {
+    history.push(start);
+    if (begins >= position) break;
+  }
+  return history;
+}
+
+// A voter's log shows by its epochs whose it is. If the start of the backup's epoch is no longer among them,
+// the cluster's id does, and each record must still follow the last. Returns its newest epoch.
+Epoch check_voter(StoredLog& log, const log::Point& point, ClusterId backed_up) {
+  Contents& old = *log.voter();
   const log::Point old_end = old.find_end();
-  if (log::shared_prefix(point, old_end.history) != point.position)
+  std::optional<Position> shared = log::shared_prefix(point, old_end.history);
+  if (!shared) shared = log::shared_prefix(point, history_around(old, point.position));
+  if (shared ? *shared != point.position : !backed_up || backed_up != log.cluster())
     fail("the log of {} is not of the backup's history: name a voter of the cluster that was backed up",
-         name);
+         log.name());
   return std::max(old_end.epoch, old.promise.epoch);
 }
 
@@ -81,13 +105,20 @@ Epoch check_archive(const StoredLog& archive, ClusterId backed_up) {
   return archive.last() ? archive.last()->epoch : Epoch{};
 }
 
-// The last write before the first that is stamped after `unix_ns`.
+// The last write before the first that is stamped after `unix_ns`. A log that ends earlier cannot show
+// whether the cluster was idle or went on without it.
 Sequence last_write_by(std::int64_t unix_ns, StoredLog& log, Sequence backup) {
   std::optional<Sequence> last;
+  bool is_reached = false;
   log.for_each_record(backup, [&](const log::Record& record) {
+    is_reached |= record.header.unix_ns / 1000 >= unix_ns / 1000;  // Times are shown in microseconds.
     if (record.header.unix_ns <= unix_ns) last = record.header.last();
     return record.header.unix_ns <= unix_ns;
   });
+  if (!is_reached) {
+    fail("{}, before that time, so it may lack later writes: to keep all that it has, leave out --until-time",
+         log.describe_end());
+  }
   if (!last) fail("the backup may hold writes from after that time: use an older backup");
   return *last;
 }
@@ -96,16 +127,17 @@ Sequence last_write_by(std::int64_t unix_ns, StoredLog& log, Sequence backup) {
 Seen roll_forward(const RestoreOptions& options, StoredLog& old, ClusterId backed_up, table::Table& table,
                   log::Point& point) {
   const std::string name = old.name();
-  const Epoch epoch = old.voter() ? check_voter(name, *old.voter(), point) : check_archive(old, backed_up);
+  const Epoch epoch = old.voter() ? check_voter(old, point, backed_up) : check_archive(old, backed_up);
   if (point.sequence.next() < old.first()) {
     fail("the log of {} starts at write {}, and the backup ends at {}: use a newer backup{}", name,
          old.first().value, point.sequence.value, old.voter() ? ", or that folder's checkpoint" : "");
   }
   const Sequence end = old.last() ? old.last()->last() : Sequence{old.first().value - 1};
   if (point.sequence > end) {
-    fail("the log of {} ends at write {}, before the backup's {}: name another, or leave out --log", name,
-         end.value, point.sequence.value);
+    fail("{}, before the backup's write {}: name another, or leave out --log", old.describe_end(),
+         point.sequence.value);
   }
+  if (options.until > end) fail("{}, before write {}", old.describe_end(), options.until->value);
 
   const Sequence until = options.until_unix_ns ? last_write_by(*options.until_unix_ns, old, point.sequence)
                                                : options.until.value_or(end);
@@ -143,8 +175,8 @@ Rebuilt restore(const RestoreOptions& options) {
   const Seen seen =
       old ? roll_forward(options, *old, backup.cluster(), table, point) : Seen{point.epoch, point.sequence};
   if (options.until && *options.until > point.sequence) {
-    fail("the {} ends at write {}, before {}{}", old ? "log" : "backup", point.sequence.value,
-         options.until->value, old ? "" : ": name an archive or a voter's old folder with --log");
+    fail("the backup ends at write {}, before {}: name an archive or a voter's old folder with --log",
+         point.sequence.value, options.until->value);
   }
   point.capacity = 0;  // The new cluster's voters set their own.
   const OpeningRecord opening = make_opening(point, seen);

@@ -102,6 +102,28 @@ TEST_F(RebuildTest, RefusesALogThatDoesNotContinueTheBackup) {
   EXPECT_THAT(restore_error(), HasSubstr("history"));
 }
 
+TEST_F(RebuildTest, RollsForwardThroughMoreEpochsThanAHistoryHolds) {
+  options.log = old;
+  for (std::uint64_t epoch = 2; epoch < 2 * log::History::kMost; ++epoch) log.open(Epoch{epoch});
+  Voter({.folder = old}).sync(log);
+  expect_rebuilt(options.folder, restore(options), log.end().sequence);
+
+  options.folder = scratch / "stranger";
+  Log twin(2);  // It has the backup's epoch, number and position.
+  twin.open(Epoch{1});
+  twin.write(4, 100);
+  back_up(twin);
+  EXPECT_THAT(restore_error(), HasSubstr("history"));
+}
+
+TEST_F(RebuildTest, RefusesATimeThatTheLogDoesNotReach) {
+  options.log = old;
+  options.until_unix_ns = 1000;
+  EXPECT_THAT(restore_error(), HasSubstr("ends at write 11, stamped 1970-01-01T00:00:00.000000Z"));
+  options.until_unix_ns = 999;
+  expect_rebuilt(options.folder, restore(options), Sequence{11});
+}
+
 TEST_F(RebuildTest, ACheckpointTakenUnderWritesNeedsItsLog) {
   options.backup = old / "checkpoint";
   // Another checkpoint may follow the first, and see no write.

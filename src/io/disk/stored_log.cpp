@@ -1,5 +1,6 @@
 #include "disk/stored_log.hpp"
 
+#include "base/wall_time.hpp"
 #include "disk/archive.hpp"
 #include "disk/log_reader.hpp"
 
@@ -29,13 +30,19 @@ std::optional<log::RecordHeader> last_record(wal::Catalog& catalog) {
 
 StoredLog::StoredLog(const std::filesystem::path& path) : path_(path) {
   if (is_archive(path)) {
-    cluster_ = read_archive_label(path);
+    cluster_ = read_archive_label(path).cluster;
     catalog_ = &archive_.emplace(path, wal::survey(path, 0), log::Point{});
   } else {
     catalog_ = &voter_.emplace(folder_.emplace(path, Folder::Access::read)).catalog;
     if (voter_->promise.is_member) cluster_ = voter_->promise.cluster;
   }
   last_ = last_record(*catalog_);
+}
+
+std::string StoredLog::describe_end() const {
+  return fmt::format("the log in {} ends at write {}{}", name(),
+                     last_ ? last_->last().value : first().value - 1,
+                     last_ ? ", stamped " + format_time(last_->unix_ns) : "");
 }
 
 void StoredLog::for_each_record(Sequence from, const std::function<bool(const log::Record&)>& visit) {

@@ -25,6 +25,8 @@ class StoredLog {
   Contents* voter() { return voter_ ? &*voter_ : nullptr; }
   Sequence first() const { return catalog_->summary().first; }
   const std::optional<log::RecordHeader>& last() const { return last_; }
+  // For messages: "the log in DIR ends at write 5, stamped TIME".
+  std::string describe_end() const;
 
   // Visits the records from the one that holds `from`, until `visit` returns false. A log that starts right
   // after that one will do. Throws if it starts later.

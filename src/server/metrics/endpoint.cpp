@@ -8,7 +8,6 @@
 
 #include "base/error.hpp"
 #include "base/start_thread.hpp"
-#include "metrics/pages.hpp"
 
 namespace tidecast::metrics {
 namespace {
@@ -22,7 +21,7 @@ struct Visitor {
 };
 
 // True once there is no more to do for this visitor.
-bool attend(Visitor& visitor, resp::Backend& backend) {
+bool attend(Visitor& visitor, const Pages& pages) {
   std::array<char, kMaxRequestBytes> bytes{};
   const ssize_t got = recv(visitor.socket.get(), bytes.data(), bytes.size() - visitor.request.size(), 0);
   if (got <= 0) return got == 0 || errno != EAGAIN;
@@ -32,13 +31,13 @@ bool attend(Visitor& visitor, resp::Backend& backend) {
   // So that the whole page fits, and send() need not wait.
   const int room = 128 * 1024;
   setsockopt(visitor.socket.get(), SOL_SOCKET, SO_SNDBUF, &room, sizeof room);
-  const std::string response = respond(request.substr(0, request.find('\r')), backend);
+  const std::string response = respond(request.substr(0, request.find('\r')), pages);
   send(visitor.socket.get(), response.data(), response.size(), MSG_NOSIGNAL);
   return true;
 }
 
 // Not cpp-httplib: Debian's build uses select(), and so fails on a node that has a thousand clients.
-void serve(int listener, resp::Backend& backend, const std::stop_token& stop) {
+void serve(int listener, const Pages& pages, const std::stop_token& stop) {
   Doorbell stop_bell;
   stop_bell.arm();
   const std::stop_callback wake(stop, [&] { stop_bell.ring(); });
@@ -52,22 +51,30 @@ void serve(int listener, resp::Backend& backend, const std::stop_token& stop) {
     } else if (errno != EAGAIN) {
       stop_bell.wait(10ms);
     }
-    std::erase_if(visitors, [&](Visitor& visitor) { return attend(visitor, backend); });
+    std::erase_if(visitors, [&](Visitor& visitor) { return attend(visitor, pages); });
     if (visitors.size() > kMostVisitors) visitors.pop_front();
   }
 }
 
+Fd listener_for(const config::Metrics& metrics) {
+  if (!metrics.listen_fd) return metrics.listen ? listen_on(metrics.listen) : Fd();
+  // A copy, because a node that restarts itself inherits the original again.
+  Fd copy(fcntl(*metrics.listen_fd, F_DUPFD_CLOEXEC, 0));
+  if (!copy) fail_errno("cannot use metrics.listen_fd");
+  return copy;
+}
+
 }  // namespace
 
-Endpoint::Endpoint(const config::Config& config, resp::Backend& backend) {
-  const config::Metrics& metrics = config.metrics;
-  if (!metrics.listen && !metrics.listen_fd) return;
-  // A copy, because a node that restarts itself inherits the original again.
-  listener_ =
-      metrics.listen_fd ? Fd(fcntl(*metrics.listen_fd, F_DUPFD_CLOEXEC, 0)) : listen_on(metrics.listen);
-  if (fcntl(listener_.get(), F_SETFL, O_NONBLOCK) != 0) fail_errno("cannot use metrics.listen_fd");
-  thread_ = start_thread("metrics", config.background_cores, [this, &backend](const std::stop_token& stop) {
-    serve(listener_.get(), backend, stop);
+Endpoint::Endpoint(const config::Config& config, resp::Backend& backend)
+    : Endpoint(listener_for(config.metrics), config.background_cores,
+               [&backend](std::string_view path) { return page_at(path, backend); }) {}
+
+Endpoint::Endpoint(Fd listener, std::span<const int> cores, Pages pages) : listener_(std::move(listener)) {
+  if (!listener_) return;
+  fcntl(listener_.get(), F_SETFL, O_NONBLOCK);
+  thread_ = start_thread("metrics", cores, [this, pages = std::move(pages)](const std::stop_token& stop) {
+    serve(listener_.get(), pages, stop);
   });
 }
 

@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "config/config.hpp"
-#include "resp/backend.hpp"
+#include "metrics/pages.hpp"
 
 namespace tidecast::metrics {
 
@@ -12,6 +12,8 @@ class Endpoint {
  public:
   // Serves on metrics.listen or metrics.listen_fd from a thread of its own. Does nothing if neither is set.
   Endpoint(const config::Config& config, resp::Backend& backend);
+  // Serves other pages in the same way. Does nothing without a listener.
+  Endpoint(Fd listener, std::span<const int> cores, Pages pages);
 
  private:
   Fd listener_;

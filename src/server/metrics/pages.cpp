@@ -17,10 +17,7 @@ T value_of(const resp::Fields& fields, std::string_view name) {
   return value ? *value : T{};
 }
 
-struct Page {
-  std::string_view status;
-  std::string body;
-};
+}  // namespace
 
 Page page_at(std::string_view path, resp::Backend& backend) try {
   if (path != "/metrics" && path != "/ready") return {"404 Not Found", "try /metrics or /ready\n"};
@@ -34,13 +31,11 @@ Page page_at(std::string_view path, resp::Backend& backend) try {
   return {"503 Service Unavailable", fmt::format("{}\n", error.what())};
 }
 
-}  // namespace
-
-std::string respond(std::string_view request_line, resp::Backend& backend) {
+std::string respond(std::string_view request_line, const Pages& pages) {
   const bool head = request_line.starts_with("HEAD ");
   const std::string_view target = request_line.substr(request_line.find(' ') + 1);
   const Page page = head || request_line.starts_with("GET ")
-                        ? page_at(target.substr(0, target.find_first_of(" ?")), backend)
+                        ? pages(target.substr(0, target.find_first_of(" ?")))
                         : Page{"405 Method Not Allowed", "use GET\n"};
   return fmt::format(
       "HTTP/1.1 {}\r\nContent-Type: text/plain; version=0.0.4; charset=utf-8\r\nContent-Length: {}\r\n"

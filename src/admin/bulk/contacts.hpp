@@ -1,0 +1,47 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "client/cluster.hpp"
+
+namespace tidecast::bulk {
+
+// Reads the password anew at each call.
+using Login = std::function<client::Access()>;
+
+// The nodes that a command has learned of, and its login, which may change while it runs.
+class Contacts {
+ public:
+  // Throws unless that node answers and takes the login.
+  Contacts(const std::string& server, Login login)
+      : login_(std::move(login)),
+        access_(login_()),
+        cluster_(std::make_unique<client::Cluster>(std::vector{server}, access_)) {
+    cluster_->connect(server);
+  }
+  Contacts(const Contacts& other)
+      : login_(other.login_),
+        access_(other.access_),
+        cluster_(std::make_unique<client::Cluster>(other.cluster_->servers(), access_)) {}
+
+  client::Cluster* operator->() { return cluster_.get(); }
+
+  // For after a refusal.
+  void renew_login() {
+    try {
+      const client::Access access = login_();
+      if (access.password == access_.password) return;
+      cluster_ = std::make_unique<client::Cluster>(cluster_->servers(), access);
+      access_ = access;
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): its file may be half replaced.
+    }
+  }
+
+ private:
+  Login login_;
+  client::Access access_;
+  std::unique_ptr<client::Cluster> cluster_;
+};
+
+}  // namespace tidecast::bulk
