@@ -77,15 +77,17 @@ def test_a_bad_list_of_hosts_is_refused(tmp_path, hosts, complaint):
     assert result.returncode == 1 and complaint in result.stderr
 
 
-def test_a_reload_changes_users_and_certificates_or_nothing(deploy):
+def test_a_reload_changes_users_and_certificates(deploy):
     cluster = deploy(settings=STEADY)
     ops, writer = cluster.client(0), cluster.client(0, "writer")
-    passwords = cluster.etc(0) / "passwords"
+    passwords = cluster.site / "passwords"
     without_writer = "".join(line for line in passwords.open() if not line.startswith("writer"))
     passwords.write_text(without_writer)
+    cluster.configure()
+    cluster.copy_files(0, "passwords")
     certify(cluster, 0, -1)
     assert not cluster.reload(0) and "expired at" in cluster.log(0)
-    assert cluster.client(0, "writer").call("PUT", "k", "v")
+    assert cluster.client(0).call("PUT", "k", "v"), "the old certificate stays"
     eventually(lambda: cluster.warns("Node 0: its last reload failed", asked=5))
 
     certify(cluster, 0, 3)

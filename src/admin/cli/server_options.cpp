@@ -4,24 +4,46 @@ namespace tidecast::cli {
 namespace {
 
 constexpr Duration kTimeout = 10s;
+constexpr Duration kSilence = 2s;
+
+// The first that serves, or else the first that answers.
+std::string choose(const std::vector<std::string>& servers, const client::Access& access) {
+  std::string chosen;
+  std::string trouble;
+  for (const std::string& server : servers) {
+    try {
+      if (client::Connection(server, access, kSilence).info().number("serving") != 0) return server;
+      if (chosen.empty()) chosen = server;
+    } catch (const client::ConnectionLost& error) {
+      trouble = error.what();
+    }
+  }
+  if (chosen.empty()) throw client::ConnectionLost(fmt::format("no server answers: {}", trouble));
+  return chosen;
+}
 
 }  // namespace
 
 ServerOptions::ServerOptions(CLI::App& app)
-    : server_(app.add_option("--server", "Any node's client address")->type_name("HOST:PORT")), access_(app) {
+    : server_(app.add_option("--server", "Any node's client address, or several with commas")
+                  ->type_name("HOST:PORT")),
+      access_(app) {
   server_->envname("TIDECAST_SERVER");
 }
 
 std::string ServerOptions::server() const {
   if (!*server_) throw CLI::RequiredError("--server");
-  return server_->as<std::string>();
+  const auto list = server_->as<std::string>();
+  const std::vector<std::string> servers = CLI::detail::split(list, ',');
+  return servers.size() > 1 ? choose(servers, access()) : list;
 }
 
 client::Connection ServerOptions::connect() const { return {server(), access(), kTimeout}; }
 
 client::Connection ServerOptions::connect_to_primary() const {
-  client::Cluster cluster({server()}, access());
-  cluster.connect(server());
+  const std::string first = server();
+  client::Cluster cluster({first}, access());
+  cluster.connect(first);
   client::Connection connection = cluster.connect_to_primary(Clock::now() + kTimeout);
   connection.set_timeout(kTimeout);
   return connection;

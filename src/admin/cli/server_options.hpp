@@ -11,7 +11,7 @@ class ServerOptions {
  public:
   explicit ServerOptions(CLI::App& app);
 
-  // Throws if none was given.
+  // Throws if none was given. Of several, it is one that serves now, or at least answers.
   std::string server() const;
   client::Access access() const { return access_.access(); }
 

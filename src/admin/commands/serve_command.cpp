@@ -3,6 +3,7 @@
 #include "cli/command.hpp"
 #include "node/check.hpp"
 #include "node/node.hpp"
+#include "resp/stamp.hpp"
 
 namespace tidecast::cli {
 namespace {
@@ -16,6 +17,7 @@ const Command kServe("serve", "Run one node", [](CLI::App& app) {
     const config::Config config = config::load(*file);
     if (*check) {
       node::check(config);
+      if (!config.clients.passwords_file.empty()) resp::require_unedited(config.clients.passwords_file);
       fmt::print("{} and all that it names are valid for node {}.\n", *file, config.node);
       return;
     }

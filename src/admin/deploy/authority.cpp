@@ -4,6 +4,7 @@
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
+#include <array>
 #include <memory>
 
 #include "base/error.hpp"
@@ -77,6 +78,15 @@ Certified make_authority() {
                 {NID_key_usage, "critical,keyCertSign"},
                 {NID_subject_key_identifier, "hash"}},
                nullptr, nullptr);
+}
+
+bool is_for_another_subject(const std::string& certificate, const std::string& subject) {
+  const Certificate parsed(PEM_read_bio_X509(reading(certificate).get(), nullptr, nullptr, nullptr),
+                           X509_free);
+  if (!parsed) return false;
+  std::array<char, ub_common_name + 1> name{};
+  X509_NAME_get_text_by_NID(X509_get_subject_name(parsed.get()), NID_commonName, name.data(), name.size());
+  return !std::string_view(name.data()).starts_with(subject);
 }
 
 Certified certify(const Certified& authority, const std::string& subject, const std::string& names) {

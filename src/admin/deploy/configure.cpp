@@ -5,6 +5,7 @@
 #include <toml++/toml.h>
 
 #include <fstream>
+#include <span>
 #include <sstream>
 
 #include "base/error.hpp"
@@ -14,11 +15,17 @@
 #include "deploy/authority.hpp"
 #include "frame/keys.hpp"
 #include "resp/passwords.hpp"
+#include "resp/stamp.hpp"
 
 namespace tidecast::deploy {
 namespace {
 
 namespace fs = std::filesystem;
+
+// The login of commands that run on a node's host. Its prefix leaves it no key to read.
+constexpr std::string_view kHostUser = "host-status";
+// A node's folder links to these, so that it never holds an old copy.
+constexpr std::array kShared{"cluster.key", "passwords", "ca.pem", "host-status.password", "host-status.env"};
 
 std::string read_file(const fs::path& file) {
   std::ifstream stream(file);
@@ -34,26 +41,45 @@ std::string random_hex() {
   return fmt::format("{:02x}", fmt::join(unpredictable<std::array<std::uint8_t, 24>>(), ""));
 }
 
-void make_passwords(const fs::path& folder) {
-  std::string lines;
-  for (const auto& [user, role] : {std::pair{"ops", "admin"}, {"writer", "write"}, {"reader", "read"}}) {
-    const std::string password = random_hex();
-    write_file(folder / fmt::format("{}.password", user), password + "\n");
-    lines += fmt::format("{} {} {}\n", user, role, resp::hash_password(random_hex(), password));
+// Returns its line for the passwords file.
+std::string make_user(const fs::path& folder, std::string_view user, std::string_view role) {
+  const std::string password = random_hex();
+  write_file(folder / fmt::format("{}.password", user), password + "\n");
+  return fmt::format("{} {} {}", user, role, resp::hash_password(random_hex(), password));
+}
+
+// It is the only copy, so a failure must not leave a part of it.
+void replace_file(const fs::path& file, std::string_view text) {
+  const fs::path target = fs::weakly_canonical(file);
+  write_file(target.string() + ".new", text);
+  fs::rename(target.string() + ".new", target);
+}
+
+void complete_passwords(const fs::path& folder) {
+  const fs::path file = folder / "passwords";
+  if (!fs::exists(file)) {
+    write_file(file, fmt::format("{}\n{}\n{}\n", make_user(folder, "ops", "admin"),
+                                 make_user(folder, "writer", "write"), make_user(folder, "reader", "read")));
+    fs::remove(folder / fmt::format("{}.password", kHostUser));
   }
-  write_file(folder / "passwords", lines);
+  const resp::Passwords passwords(file);
+  // With its password still here, a missing line is a revocation.
+  if (!fs::exists(folder / fmt::format("{}.password", kHostUser)) &&
+      passwords.role_of(kHostUser) == resp::Role::none)
+    replace_file(file, fmt::format("{}{} read={}:\n", resp::stamped(file),
+                                   make_user(folder, kHostUser, "read"), kHostUser));
+  replace_file(file, resp::stamped(file));
 }
 
 void make_missing_secrets(const fs::path& folder) {
   if (!fs::exists(folder / "cluster.key")) frame::generate_key_file(folder / "cluster.key");
-  if (!fs::exists(folder / "passwords")) make_passwords(folder);
+  complete_passwords(folder);
   if (!fs::exists(folder / "ca.pem")) {
     const Certified authority = make_authority();
     write_file(folder / "ca.key", authority.key);
     write_file(folder / "ca.pem", authority.certificate);
   }
   frame::Keyring::load(folder / "cluster.key");
-  const resp::Passwords passwords(folder / "passwords");
 }
 
 void lay_over(toml::table& base, const toml::table& top) {
@@ -84,16 +110,60 @@ std::string settings_of(const Host& host, const Options& options, const toml::ta
   return (std::ostringstream() << settings << '\n').str();
 }
 
+fs::path folder_of(const fs::path& site, NodeId node) { return site / fmt::format("node-{}", node); }
+
+// The nodes' settings are the record of which host has which number.
+void require_same_numbers(const std::vector<Host>& hosts, const fs::path& site) {
+  for (NodeId node = 0; node < kMaxNodes; ++node) {
+    const fs::path folder = folder_of(site, node);
+    if (!fs::exists(folder / "node.toml")) continue;
+    const std::string address = config::parse_file(folder / "node.toml")["clients"]["listen"].value_or("");
+    const auto host =
+        std::ranges::find(hosts, address, [](const Host& each) { return each.clients.to_string(); });
+    if (host == hosts.end() || host->node == node) continue;
+    fail(
+        "{} is node {}, and this list would make it node {}. Put a new host, or `-` for a replica, in the "
+        "place of one "
+        "that has left. To renumber this host on purpose, delete {}",
+        address, node, host->node, folder.string());
+  }
+}
+
+// Also in the folders of hosts that have left the list.
+void link_shared_files(const fs::path& site) {
+  for (NodeId node = 0; node < kMaxNodes; ++node) {
+    if (!fs::exists(folder_of(site, node))) continue;
+    for (const char* name : kShared) {
+      fs::remove(folder_of(site, node) / name);
+      fs::create_symlink(fs::path("..") / name, folder_of(site, node) / name);
+    }
+  }
+}
+
+// A link would take the place of such a copy, and of any revocation in it.
+void require_no_other_copies(const fs::path& site) {
+  for (NodeId node = 0; node < kMaxNodes; ++node) {
+    for (const char* name : {"cluster.key", "passwords"}) {
+      const fs::path copy = folder_of(site, node) / name;
+      if (!fs::is_regular_file(fs::symlink_status(copy))) continue;
+      if (!fs::exists(site / name) || read_file(copy) != read_file(site / name))
+        fail("{} is not the same as {}, which is the only source: make that one right, and delete {}",
+             copy.string(), (site / name).string(), (site / "node-*" / name).string());
+    }
+  }
+}
+
 void write_node(const Host& host, const Options& options, const toml::table& common,
                 const Certified& authority) {
-  const fs::path folder = options.folder / fmt::format("node-{}", host.node);
-  fs::create_directory(folder);
+  const fs::path folder = folder_of(options.folder, host.node);
   write_file(folder / "node.toml", settings_of(host, options, common));
   config::load(folder / "node.toml");
-  for (const char* name : {"cluster.key", "passwords"})
-    write_file(folder / name, read_file(options.folder / name));
+  const std::string subject = "Tidecast node ";
+  // One from the site's own authority stays.
+  if (fs::exists(folder / "node.pem") && is_for_another_subject(read_file(folder / "node.pem"), subject))
+    return;
   const std::string names = "IP:" + host.ip() + (host.name == host.ip() ? "" : ",DNS:" + host.name);
-  const Certified own = certify(authority, fmt::format("Tidecast node {}", host.node), names);
+  const Certified own = certify(authority, subject + std::to_string(host.node), names);
   write_file(folder / "node.key", own.key);
   write_file(folder / "node.pem", own.certificate);
 }
@@ -104,6 +174,17 @@ std::string shell_word(const std::string& text) {
   return word + "'";
 }
 
+// For a shell, in which `folder` holds the authority and the user's password.
+std::string environment(const std::vector<Host>& hosts, std::string_view user, const fs::path& folder) {
+  std::vector<std::string> voters;
+  for (const Host& host : std::span(hosts).first(kVoters)) voters.push_back(host.clients.to_string());
+  return fmt::format(
+      "export TIDECAST_SERVER={}\nexport TIDECAST_TLS_CA={}\nexport TIDECAST_USER={}\n"
+      "export TIDECAST_PASSWORD_FILE={}\n",
+      shell_word(fmt::to_string(fmt::join(voters, ","))), shell_word(folder / "ca.pem"), user,
+      shell_word(folder / fmt::format("{}.password", user)));
+}
+
 }  // namespace
 
 void configure(const std::vector<Host>& hosts, const Options& options) {
@@ -111,14 +192,15 @@ void configure(const std::vector<Host>& hosts, const Options& options) {
   const fs::path folder = fs::absolute(options.folder);
   ::umask(S_IRWXG | S_IRWXO);
   fs::create_directories(folder);
+  require_same_numbers(hosts, folder);
+  require_no_other_copies(folder);
+  for (const Host& host : hosts) fs::create_directory(folder_of(folder, host.node));
+  link_shared_files(folder);
   make_missing_secrets(folder);
   const Certified authority{read_file(folder / "ca.pem"), read_file(folder / "ca.key")};
   for (const Host& host : hosts) write_node(host, options, common, authority);
-  write_file(folder / "ops.env",
-             fmt::format("export TIDECAST_SERVER={}\nexport TIDECAST_TLS_CA={}\nexport "
-                         "TIDECAST_USER=ops\nexport TIDECAST_PASSWORD_FILE={}\n",
-                         shell_word(hosts.front().clients.to_string()), shell_word(folder / "ca.pem"),
-                         shell_word(folder / "ops.password")));
+  write_file(folder / "ops.env", environment(hosts, "ops", folder));
+  write_file(folder / fmt::format("{}.env", kHostUser), environment(hosts, kHostUser, "/etc/tidecast"));
 }
 
 }  // namespace tidecast::deploy

@@ -13,7 +13,8 @@ struct Options {
 };
 
 // Keeps the cluster key, the passwords and the authority that the folder holds, and makes those that it
-// lacks. Each node's own folder is written anew, with a new certificate.
+// lacks. Each node's folder links to them, and gets its settings and a new certificate. Throws, with nothing
+// changed, if a host would get another number than it has in the folder.
 void configure(const std::vector<Host>& hosts, const Options& options);
 
 }  // namespace tidecast::deploy

@@ -6,6 +6,7 @@
 
 #include "base/error.hpp"
 #include "node/troubles.hpp"
+#include "resp/stamp.hpp"
 
 namespace tidecast::node {
 namespace {
@@ -38,22 +39,37 @@ void require_valid(const resp::TlsContext& tls, const std::filesystem::path& cer
 }
 
 void Secrets::reload() {
-  try {
-    auto keys = std::make_shared<const frame::Keyring>(frame::Keyring::load(config_.key_file));
-    auto credentials = std::make_shared<const resp::Credentials>(config_.clients);
-    // One that has expired in service must not keep a password from being changed.
-    const auto before = credentials_.get();
-    if (credentials->tls && before->tls && is_valid(*before->tls))
-      require_valid(*credentials->tls, config_.clients.tls_certificate);
-    keys_.set(std::move(keys));
-    credentials_.set(std::move(credentials));
-    has_reload_failed_ = false;
-    ++reloads_;
+  std::vector<std::string> faults;
+  const auto attempt = [&](const auto& step) {
+    try {
+      step();
+    } catch (const std::exception& error) {
+      faults.emplace_back(error.what());
+    }
+  };
+  const config::Clients& files = config_.clients;
+  const auto next = std::make_shared<resp::Credentials>(*credentials_.get());
+  attempt([&] {
+    if (!next->passwords) return;
+    next->passwords = resp::Passwords(files.passwords_file, *next->passwords);
+    if (!next->passwords->fault().empty()) fail("{}", next->passwords->fault());
+    resp::require_unedited(files.passwords_file);
+  });
+  attempt([&] {
+    if (!next->tls) return;
+    auto tls = std::make_shared<const resp::TlsContext>(files.tls_certificate, files.tls_key);
+    require_valid(*tls, files.tls_certificate);
+    next->tls = std::move(tls);
+  });
+  credentials_.set(next);
+  attempt([&] { keys_.set(std::make_shared<const frame::Keyring>(frame::Keyring::load(config_.key_file))); });
+
+  has_reload_failed_ = !faults.empty();
+  ++(has_reload_failed_ ? reload_failures_ : reloads_);
+  if (has_reload_failed_) {
+    spdlog::error("cannot reload cleanly, though all that is sound applies: {}", fmt::join(faults, "; "));
+  } else {
     spdlog::info("reloaded the cluster keys, the passwords and the certificate");
-  } catch (const std::exception& error) {
-    has_reload_failed_ = true;
-    ++reload_failures_;
-    spdlog::error("cannot reload, so nothing has changed: {}", error.what());
   }
 }
 

@@ -19,7 +19,7 @@ class Secrets {
 
   // For one thread.
 
-  // Replaces all three, or logs why and replaces none.
+  // Replaces each of the three that is sound, so that no other fault holds up a revocation. Logs the faults.
   void reload();
   // As bits of Trouble. It logs each as it begins.
   std::uint32_t troubles();

@@ -47,6 +47,12 @@ Steward::Steward(const config::Config& config)
 Steward::~Steward() {
   thread_.request_stop();
   pthread_kill(thread_.native_handle(), kWakeSignal);
+  if (std::uncaught_exceptions() == 0) return;
+  // The error is still to be printed, and a signal must be able to end that wait too.
+  thread_.join();
+  const sigset_t set = signals();
+  for (const int signal : {SIGHUP, kWakeSignal}) std::signal(signal, SIG_IGN);
+  pthread_sigmask(SIG_UNBLOCK, &set, nullptr);
 }
 
 void Steward::attend(Ward* ward) {
@@ -74,8 +80,10 @@ void Steward::tick() {
   if (ward_) watch(*ward_);
   if (should_stop_) stopping_ += kTick;
   if (stopping_ <= stop_limit_) return;
-  // As safe as a crash. Not through the log's queue, which would not be emptied.
-  std::fputs("a thread is stuck: exiting without it\n", stderr);
+  // As safe as a crash. Not through the log, which may have ended, nor on this thread, since standard error
+  // may be full.
+  std::thread([] { std::fputs("a thread is stuck: exiting without it\n", stderr); }).detach();
+  std::this_thread::sleep_for(kTick);
   _exit(0);
 }
 

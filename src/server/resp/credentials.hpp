@@ -14,11 +14,12 @@ struct Credentials {
   // node must start even so: the other voters and its local readers need it.
   explicit Credentials(const config::Clients& clients) {
     if (!clients.passwords_file.empty()) passwords.emplace(clients.passwords_file);
-    if (!clients.tls_certificate.empty()) tls.emplace(clients.tls_certificate, clients.tls_key);
+    if (!clients.tls_certificate.empty())
+      tls = std::make_shared<const TlsContext>(clients.tls_certificate, clients.tls_key);
   }
 
   std::optional<Passwords> passwords;
-  std::optional<TlsContext> tls;
+  std::shared_ptr<const TlsContext> tls;
 };
 
 }  // namespace tidecast::resp

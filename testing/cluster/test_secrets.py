@@ -1,0 +1,211 @@
+"""Revoking, rotating and deploying secrets as the guide says, with the unit's own commands."""
+import fcntl
+import os
+import re
+import shlex
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from cluster import STEADY
+from deployed import UNIT, Deployed, as_the_unit_runs_it
+from harness import NEEDS_ROOT, eventually, run, tidecast
+from resp_client import ReplyError
+
+pytestmark = NEEDS_ROOT
+
+
+@pytest.fixture
+def cluster():
+    with Deployed() as deployed:
+        deployed.deploy(settings=STEADY)
+        yield deployed
+        deployed.print_logs()
+
+
+def systemctl_reload(cluster, node):
+    """Runs the unit's commands until one fails, with no program on the path. Returns its complaint."""
+    for line in re.findall(r"(?m)^ExecReload=(.*)", UNIT):
+        line = re.sub(r"\$\{?MAINPID}?", str(cluster.processes[node].pid), line)
+        line = line.replace("/usr/bin/tidecast", str(cluster.program))
+        words = shlex.split(line.replace("/etc/tidecast", str(cluster.etc(node))))
+        result = run(*as_the_unit_runs_it(), "env", "PATH=/nowhere", *words, check=False, cwd="/")
+        if result.returncode != 0:
+            return result.stderr
+    return ""
+
+
+def revoke(passwords, start):
+    lines = passwords.read_text().splitlines(keepends=True)
+    passwords.write_text("".join(line for line in lines if not line.startswith(start)))
+
+
+def logs_in(cluster, node, user, password):
+    with cluster.client(node, user=None) as client:
+        return client.pipeline([("AUTH", user, password)]) == ["OK"]
+
+
+def is_closed(client):
+    try:
+        client.call("PING")
+    except OSError:
+        return True
+    return False
+
+
+def test_a_revocation_takes_effect_whatever_else_is_wrong(cluster):
+    revoke(cluster.site / "passwords", "writer")
+    cluster.configure()
+    faults = {"node.pem": lambda file: file.write_text("torn"),
+              "cluster.key": lambda file: file.write_text("torn"),
+              "node.toml": lambda file: file.write_text("torn"),
+              "passwords:": lambda file: run("sh", "-c", 'echo desk >> "$0"', file),
+              "passwords": lambda file: file.chmod(0o644)}
+    for node, (name, spoil) in enumerate(faults.items()):
+        writer, reader = cluster.client(node, "writer"), cluster.client(node, "reader")
+        cluster.copy_files(node, "passwords")
+        spoil(cluster.etc(node) / name.rstrip(":"))
+        assert name in systemctl_reload(cluster, node)
+        eventually(lambda: is_closed(writer))
+        assert not logs_in(cluster, node, "writer", cluster.password("writer")) and not is_closed(reader)
+        if name != "node.toml":
+            eventually(lambda: "reload failed" in str(cluster.info(node)["trouble"]))
+    cluster.copy_files(5, "passwords")
+    assert systemctl_reload(cluster, 5) == ""
+    eventually(lambda: not logs_in(cluster, 5, "writer", cluster.password("writer")))
+
+
+def test_a_rotation_keeps_both_passwords_until_the_old_one_is_revoked(cluster):
+    def deploy():
+        cluster.configure()
+        cluster.copy_files(0, "passwords")
+        assert cluster.reload(0)
+
+    old = cluster.client(0, "writer")
+    with open(cluster.site / "passwords", "a") as passwords:
+        passwords.write("writer write second\n")
+    deploy()
+    new = cluster.client(0, user=None)
+    new.call("AUTH", "writer", "second")
+    assert not is_closed(old) and logs_in(cluster, 0, "writer", cluster.password("writer"))
+    revoke(cluster.site / "passwords", "writer write sha256:")
+    deploy()
+    eventually(lambda: is_closed(old))
+    assert not is_closed(new) and not logs_in(cluster, 0, "writer", cluster.password("writer"))
+
+
+def test_an_edit_on_a_host_applies_and_is_reported_until_the_source_has_it(cluster):
+    revoke(cluster.etc(0) / "passwords", "writer")
+    assert "a deployment may undo that" in systemctl_reload(cluster, 0)
+    eventually(lambda: cluster.warns("Node 0: its last reload failed"))
+    assert not logs_in(cluster, 0, "writer", cluster.password("writer"))
+    revoke(cluster.site / "passwords", "writer")
+    cluster.configure()
+    cluster.copy_files(0, "passwords")
+    assert systemctl_reload(cluster, 0) == ""
+    eventually(lambda: not cluster.warns("reload failed"))
+
+
+def test_the_operator_s_commands_and_the_guide_s_stop_work_without_node_0(cluster):
+    guide = (Path(__file__).parents[2] / "docs/guide/operations.md").read_text()
+    steps = re.search(r"## Stop a node\n\n(.*?)\n\n", guide, re.S)[1].replace("systemctl", "echo")
+    etc = str(cluster.etc(3))
+    for file in cluster.etc(3).glob("*.env"):
+        file.write_text(file.read_text().replace("/etc/tidecast", etc))
+    cluster.processes[0].terminate()
+    cluster.processes[0].wait()
+    eventually(lambda: cluster.command("status", check=False).stdout.startswith("Primary  node"))
+    cluster.command("backup", cluster.folder / "backup")
+    eventually(lambda: run("/bin/sh", "-c", steps.replace("/etc/tidecast", etc), check=False,
+                           env={"PATH": str(cluster.folder)}).stdout.endswith("stop tidecast\n"))
+    with pytest.raises(ReplyError, match="NOPERM"):
+        cluster.client(3, "host-status").call("READ", "k")
+
+
+@pytest.mark.parametrize("starts", [True, False])
+def test_sigterm_ends_a_node_whose_standard_error_is_full(cluster, starts):
+    if starts:  # Otherwise its port is taken, and it has an error to print.
+        cluster.processes[5].kill()
+        cluster.processes[5].wait()
+    settings = cluster.etc(5) / "node.toml"  # The default timers keep the stop's limit short.
+    settings.write_text(re.sub(r"\[timers][^[]*", "", settings.read_text()))
+    unread, full = os.pipe()
+    for end in (unread, full):
+        cluster.callback(os.close, end)
+    os.write(full, bytes(fcntl.fcntl(full, fcntl.F_GETPIPE_SZ)))
+    process = cluster.enter_context(subprocess.Popen(
+        [*as_the_unit_runs_it(), cluster.program, "serve", "--config", settings], cwd="/", stderr=full))
+    cluster.callback(process.kill)
+    threads = Path(f"/proc/{process.pid}/task")
+    eventually(lambda: any("pipe_write" in (thread / "wchan").read_text() for thread in threads.iterdir()))
+    if starts:
+        eventually(lambda: cluster.info(5))
+    process.terminate()
+    assert process.wait(60) in ((0,) if starts else (0, -signal.SIGTERM))
+
+
+class Site:
+    def __init__(self, folder):
+        self.hosts, self.out = folder / "hosts", folder / "site"
+
+    def configure(self, hosts="1234567"):
+        """Each character is a line: the last digit of an address, or `-`. Returns any complaint."""
+        self.hosts.write_text("".join("-\n" if host == "-" else f"10.0.0.{host}\n" for host in hosts))
+        result = tidecast("configure", self.hosts, "--out", self.out, "--memory=1GB", "--interface=eth1",
+                          check=False)
+        return result.stderr if result.returncode != 0 else ""
+
+    def files(self):
+        return {file: file.read_bytes() for file in self.out.rglob("*") if file.is_file()}
+
+
+@pytest.fixture
+def site(tmp_path):
+    made = Site(tmp_path)
+    assert made.configure() == ""
+    return made
+
+
+@pytest.mark.parametrize("hosts", ["124567", "123457", "81234567", "2134567", "12348675"])
+def test_a_list_that_renumbers_a_host_is_refused(site, hosts):
+    before = site.files()
+    assert "this list would make it node" in site.configure(hosts)
+    assert site.files() == before
+
+
+def test_hosts_are_replaced_removed_added_and_renumbered_on_purpose(site):
+    assert site.configure("12845-79") == ""
+    assert "10.0.0.7:7400 is node 6, and this list would make it node 5" in site.configure("1284579")
+    assert "node-5" in site.configure("12645-79")
+    shutil.rmtree(site.out / "node-5")
+    assert site.configure("12645-79") == ""
+
+
+@pytest.mark.parametrize("edited", ["passwords", "node-2/passwords"])
+def test_no_node_s_folder_keeps_a_revoked_password(site, edited):
+    for user in ("writer", "host-status"):
+        revoke(site.out / edited, user)
+    for _ in range(2):
+        for node in range(7):
+            assert not re.search("writer|host-status", (site.out / f"node-{node}/passwords").read_text())
+        assert site.configure("123456") == ""
+
+
+def test_a_copy_that_differs_from_the_source_is_not_overwritten(site):
+    run("sed", "-i", "/^writer/d", site.out / "node-2/passwords")
+    assert "node-2/passwords is not the same" in site.configure()
+    revoke(site.out / "passwords", "writer")
+    assert site.configure() == ""
+
+
+def test_a_certificate_from_another_authority_is_kept(site):
+    own, renewed = site.out / "node-1", site.out / "node-2/node.pem"
+    run("openssl", "req", "-x509", "-newkey", "ed25519", "-noenc", "-subj", "/CN=alpha",
+        "-keyout", own / "node.key", "-out", own / "node.pem")
+    before = site.files()
+    assert site.configure() == ""
+    assert all(file.read_bytes() == before[file] for file in own.iterdir())
+    assert renewed.read_bytes() != before[renewed]
