@@ -1,7 +1,7 @@
-"""The cluster's capacity is in its log: a node with less memory is refused, and more raises it."""
+"""The capacity is in the log: a node with less memory is refused, and only an operator raises it."""
 import os
 
-from cluster import SMALL_BUFFER, SMALL_LOG, VOTERS, Cluster
+from cluster import SMALL_BUFFER, SMALL_LOG, VOTERS, Cluster, always
 from harness import eventually, tidecast
 from operating import BRISK, status
 
@@ -30,6 +30,17 @@ def await_refusal(lab, node, capacity):
     assert f"capacity is {capacity} bytes" in lab.log(node)
 
 
+def raise_capacity(lab, *words):
+    return tidecast("capacity", *words, "--server", lab.address(0), check=False)
+
+
+def restart_with(cluster, memory, nodes):
+    for node in nodes:
+        cluster.run("stop", node)
+        cluster.run("start", node, f"--set=memory={memory}")
+        cluster.await_serving([node])
+
+
 def test_memory_and_the_buffer_are_raised_one_node_at_a_time(start_lab):
     lab = start_lab(5, memory="4MiB", settings={**BRISK, **SMALL_LOG, **SMALL_BUFFER})
     cluster = Cluster(lab)
@@ -43,6 +54,9 @@ def test_memory_and_the_buffer_are_raised_one_node_at_a_time(start_lab):
         lab.run("start", node, "--set=memory=16MiB", "--set=retransmit_buffer=8MiB")
         cluster.await_serving()
         assert lab.read(node, *stored[-200:], after=last)[1:] == [values[key] for key in stored[-200:]]
+    eventually(lambda: f"run `tidecast capacity {16 * MIB}`" in str(status(lab)["warnings"]))
+    assert put_all(lab, values) == stored, "it does not rise by itself"
+    eventually(lambda: raise_capacity(lab, "16MiB").stdout == f"The capacity is {16 * MIB} bytes.\n")
     eventually(lambda: set(cluster.counts("memory_capacity").values()) == {16 * MIB})
     assert put_all(lab, values) == list(values)
     lab.converge()
@@ -51,6 +65,41 @@ def test_memory_and_the_buffer_are_raised_one_node_at_a_time(start_lab):
     lab.run("start", 5, "--set=memory=8MiB", check=False)
     await_refusal(lab, 5, 16 * MIB)
     cluster.await_serving(VOTERS)
+
+
+def test_replicas_that_are_cut_off_while_the_voters_grow_carry_on(start_lab):
+    lab = start_lab(6, memory="4MiB", settings=BRISK)
+    cluster = Cluster(lab)
+    lab.run("fault", "--to", "5-6", "--drop", 1)
+    lab.run("fault", "--from", "5-6", "--drop", 1)
+    restart_with(cluster, "16MiB", VOTERS)
+    always(lambda: set(cluster.counts("memory_capacity", VOTERS).values()) == {4 * MIB}, 1)
+    eventually(lambda: "bytes: node 5 is unheard, node 6 is unheard" in raise_capacity(lab, "16MiB").stderr)
+    lab.run("heal")
+    cluster.await_serving()
+    assert set(cluster.counts("memory_capacity").values()) == {4 * MIB}
+
+
+def test_it_rises_without_a_node_only_if_the_operator_names_it(start_lab):
+    lab = start_lab(6, memory="4MiB", settings=BRISK)
+    cluster = Cluster(lab)
+    restart_with(cluster, "16MiB", [0, 1])
+    eventually(lambda: lab.client().call("HANDOVER", 0) == 0)
+    assert "two standbys have room" in raise_capacity(lab, "16MiB", "--without", "1,2,3,4,5,6").stderr
+    restart_with(cluster, "16MiB", [2, 3, 4])
+    lab.run("stop", 6)
+    faults = f"bytes: node 5 has only {4 * MIB} bytes of `memory`, node 6 is unheard"
+    eventually(lambda: faults in raise_capacity(lab, "16MiB").stderr)
+    for words, why in [(["16MiB", "--without", "5"], "node 6 is unheard"), (["2MiB"], "never falls"),
+                       (["16MiB", "--without", "five"], "a node's number"), (["0"], "a number of bytes")]:
+        refused = raise_capacity(lab, *words)
+        assert refused.returncode == 1 and why in refused.stderr
+    assert lab.info(0)["memory_capacity"] == 4 * MIB
+
+    lab.may_fail.add(5)
+    eventually(lambda: raise_capacity(lab, "--without", "5,6", "16MiB").returncode == 0)
+    await_refusal(lab, 5, 16 * MIB)
+    assert raise_capacity(lab, "16MiB").returncode == 0, "it may be asked for again"
 
 
 def test_a_voter_with_more_memory_wins_a_cold_start_and_changes_nothing(start_lab):

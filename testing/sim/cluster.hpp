@@ -58,6 +58,8 @@ class Cluster {
   Network network;
   std::deque<Machine> machines;
   ClockFaults clock_faults{*this};
+  std::size_t settings_scale = 1;  // Of `memory` and `retransmit_buffer`, at each node's next start.
+  bool was_told_to_grow = false;   // Until then, no node may exit for want of memory.
   bool has_stray_writes = false;
   Duration transfer_step = scenario.transfer_step;
 

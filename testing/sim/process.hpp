@@ -34,6 +34,7 @@ class Process final : public Port, public replication::Host {
   void receive(Instant arrival, std::size_t side, const Frame& frame) override;
   void submit(std::shared_ptr<Batch> batch);
   void hand_over(std::optional<NodeId> to);
+  bool raise_capacity(const replication::Rise& rise);
 
   // For those who fetch from it.
   const Folder* folder() const;

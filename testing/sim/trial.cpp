@@ -2,6 +2,7 @@
 
 #include "health/constants.hpp"
 #include "sim/ailments.hpp"
+#include "sim/growth.hpp"
 
 namespace tidecast::sim {
 namespace {
@@ -24,6 +25,7 @@ std::string describe(Process& process) {
 
 Trial::Trial(World& world, const Scenario& scenario) : cluster(world, scenario), nemesis(cluster) {
   for (std::size_t index = 0; index < kClients.size(); index++) clients_.emplace_back(cluster, index);
+  plan_growth(cluster);
 }
 
 void Trial::settle() {
@@ -91,11 +93,6 @@ bool Trial::has_quorum() {
     const auto fits = [&](const Process* other) {
       return other->peer().log().end().capacity <= voter->table().capacity();
     };
-    // The same may befall it when the first capacity is logged, for which voters that have just ended count.
-    const auto has_more = [&](Process* other) {
-      return other->table().capacity() > voter->table().capacity();
-    };
-    if (voter->peer().log().end().capacity == 0 && std::ranges::any_of(voters, has_more)) return false;
     return voter->peer().log().joined() && voter->peer().table_is_whole() && !voter->has_flipped_bit() &&
            std::ranges::all_of(voters, names_it) && std::ranges::all_of(voters, fits);
   };

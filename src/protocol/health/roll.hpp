@@ -15,18 +15,30 @@ namespace tidecast::health {
 // successor would not miss one that is cut off.
 class Roll {
  public:
-  // A bit for each node. It follows a primary's beacon.
-  struct Present {
+  // A bit for each node.
+  struct Nodes {
     std::array<std::uint8_t, kMaxNodes / 8> bits{};
     void add(NodeId node) { bits.at(node / 8) |= 1U << node % 8; }
+
+    template <class Visit>
+    void for_each(Visit visit) const {
+      for (std::size_t at = 0; at < bits.size(); at++) {
+        for (unsigned rest = bits[at]; rest != 0; rest &= rest - 1)
+          visit(static_cast<NodeId>(8 * at + std::countr_zero(rest)));
+      }
+    }
+  };
+  // It follows a primary's beacon.
+  struct Present {
+    Nodes now;
+    Nodes ever;  // Each primary passes these on, so that they outlast a restart of every voter in turn.
   };
 
   void on_present(Instant now, const Present& present) {
-    for (std::size_t at = 0; at < present.bits.size(); at++) {
-      for (unsigned rest = present.bits[at]; rest != 0; rest &= rest - 1)
-        last_present_[static_cast<NodeId>(8 * at + std::countr_zero(rest))] = now;
-    }
+    present.now.for_each([&](NodeId node) { last_present_[node] = now; });
+    present.ever.for_each([&](NodeId node) { ever_.add(node); });
   }
+  const Nodes& ever() const { return ever_; }
 
   // Those that fail the test, and have been away for `least` or more.
   template <class IsKnown>
@@ -40,6 +52,7 @@ class Roll {
 
  private:
   std::map<NodeId, Instant> last_present_;
+  Nodes ever_;
 };
 
 }  // namespace tidecast::health

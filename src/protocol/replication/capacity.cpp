@@ -7,20 +7,17 @@
 namespace tidecast::replication {
 namespace {
 
-// A node that is down holds a rise back for this many times `probe`, a minute by default, in case it is only
-// restarting with its old setting.
-constexpr int kProbesRemembered = 600;
+// What each of the `known` nodes has. Empty for one that has not reported lately.
+using Memories = std::map<NodeId, std::optional<std::uint64_t>>;
 
-using Memories = std::map<NodeId, std::uint64_t>;
-
-// Of the nodes that belong to the cluster: one with too little has been refused.
-Memories memories_of(const Context& context, Instant now) {
-  Memories memories{{context.settings.node, context.table.capacity()}};
+Memories memories_of(const Context& context, Instant now, const std::set<NodeId>& known) {
+  Memories memories;
+  for (const NodeId node : known) memories[node] = std::nullopt;
   for (const auto& [node, entry] : context.directory.entries()) {
-    const std::uint64_t memory = entry.report.memory;
-    const bool is_recent = now - entry.heard < kProbesRemembered * context.timers().probe;
-    if (is_recent && memory > 0 && memory >= context.log.end().capacity) memories.emplace(node, memory);
+    if (entry.heard > Instant{} && now - entry.heard <= context.timers().report_life())
+      memories[node] = entry.report.memory;
   }
+  memories[context.settings.node] = context.table.capacity();
   return memories;
 }
 
@@ -32,35 +29,55 @@ void expect_room_for(const Context& context, std::uint64_t capacity) {
        context.table.capacity());
 }
 
-std::uint64_t next_capacity(const Context& context, Instant now, Instant elected) {
-  const Memories memories = memories_of(context, now);
-  std::vector<std::uint64_t> voters;
-  for (const auto& [node, memory] : memories) {
-    if (node < kVoters) voters.push_back(memory);
+std::uint64_t first_capacity(const Context& context, Instant now, Instant elected) {
+  std::vector<std::uint64_t> voters{context.table.capacity()};
+  for (const auto& [node, entry] : context.directory.entries()) {
+    if (node < kVoters && entry.report.memory > 0) voters.push_back(entry.report.memory);
   }
-  const bool has_heard_all = now - elected > context.timers().report_life();
-  const std::uint64_t current = context.log.end().capacity;
-  if (current == 0) {
-    if (voters.size() < (has_heard_all ? kMajority : kVoters)) return 0;
-    std::ranges::sort(voters, std::greater{});
-    return voters[kMajority - 1];
-  }
-  const std::uint64_t least = std::ranges::min_element(memories, {}, &Memories::value_type::second)->second;
-  return has_heard_all && voters.size() == kVoters && least > current ? least : 0;
+  const bool has_waited = now - elected > context.timers().report_life();
+  if (voters.size() < (has_waited ? kMajority : kVoters)) return 0;
+  std::ranges::sort(voters, std::greater{});
+  return voters[kMajority - 1];
 }
 
-std::optional<std::string> capacity_warning(const Context& context, Instant now) {
-  const std::uint64_t capacity = context.log.end().capacity;
-  const Memories memories = memories_of(context, now);
-  std::vector<NodeId> larger, others;
-  for (NodeId voter = 0; voter < kVoters; voter++) {
-    if (!memories.contains(voter)) others.push_back(voter);
+void check_rise(const Context& context, Instant now, const Rise& rise, const std::set<NodeId>& known) {
+  if (const std::uint64_t capacity = context.log.end().capacity; rise.capacity < capacity)
+    fail("the capacity is {} bytes, and it never falls: to shrink a cluster, restore a backup", capacity);
+  std::vector<std::string> faults;
+  std::size_t voters_with_room = 0;
+  for (const auto& [node, memory] : memories_of(context, now, known)) {
+    if (memory >= rise.capacity) {
+      voters_with_room += node < kVoters;
+    } else if (!rise.without.contains(node)) {
+      faults.push_back(memory ? fmt::format("node {} has only {} bytes of `memory`", node, *memory)
+                              : fmt::format("node {} is unheard", node));
+    }
   }
-  for (const auto& [node, memory] : memories) (memory > capacity ? larger : others).push_back(node);
-  if (capacity == 0 || larger.empty() || others.empty()) return std::nullopt;
-  std::ranges::sort(others);
-  return fmt::format("some nodes have more `memory` than the capacity, which rises once these do too: {}",
-                     fmt::join(others, ", "));
+  if (!faults.empty())
+    fail("the capacity cannot rise to {} bytes: {}", rise.capacity, fmt::join(faults, ", "));
+  if (context.table.capacity() < rise.capacity || voters_with_room < kMajority)
+    fail("the capacity cannot rise to {} bytes until the primary and two standbys have room", rise.capacity);
+}
+
+std::optional<std::string> capacity_warning(const Context& context, Instant now,
+                                            const std::set<NodeId>& known) {
+  const std::uint64_t capacity = context.log.end().capacity;
+  std::uint64_t least_larger = UINT64_MAX;
+  std::vector<NodeId> others;
+  for (const auto& [node, memory] : memories_of(context, now, known)) {
+    if (memory > capacity) {
+      least_larger = std::min(least_larger, *memory);
+    } else {
+      others.push_back(node);
+    }
+  }
+  if (capacity == 0 || least_larger == UINT64_MAX) return std::nullopt;
+  if (others.empty())
+    return fmt::format("every node has more `memory` than the capacity: run `tidecast capacity {}`",
+                       least_larger);
+  return fmt::format(
+      "some nodes have more `memory` than the capacity, which can be raised once these do too: {}",
+      fmt::join(others, ", "));
 }
 
 std::uint64_t least_ring_size(const Context& context) {

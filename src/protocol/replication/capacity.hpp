@@ -1,6 +1,7 @@
 // The cluster's capacity is in its log, so a node with less `memory` is the one that is wrong, whoever leads.
 #pragma once
 
+#include <set>
 #include <string>
 
 #include "replication/context.hpp"
@@ -10,14 +11,22 @@ namespace tidecast::replication {
 // Throws if this node's table is smaller than `capacity`.
 void expect_room_for(const Context& context, std::uint64_t capacity);
 
-// What a primary that was elected at `elected` should log as the capacity, or zero for no change.
-//
-// A new cluster takes what three of its voters have. After that the capacity only rises, to what every node
-// has, so that `memory` can be raised one node at a time.
-std::uint64_t next_capacity(const Context& context, Instant now, Instant elected);
+// What a primary that was elected at `elected` should log as a new cluster's capacity: the `memory` that
+// three voters have. Zero until it knows that.
+std::uint64_t first_capacity(const Context& context, Instant now, Instant elected);
 
-// On a primary: names the nodes that keep the capacity below what others have room for, if any do.
-std::optional<std::string> capacity_warning(const Context& context, Instant now);
+// An operator's order. A rise cannot be undone, so nothing else makes one.
+struct Rise {
+  std::uint64_t capacity = 0;
+  std::set<NodeId> without;  // These may be too small or unheard.
+};
+
+// On a primary: throws an Error for the operator, which names the nodes at fault, unless the rise is safe.
+void check_rise(const Context& context, Instant now, const Rise& rise, const std::set<NodeId>& known);
+
+// On a primary: says what the operator has left to do, if some nodes have more `memory` than the capacity.
+std::optional<std::string> capacity_warning(const Context& context, Instant now,
+                                            const std::set<NodeId>& known);
 
 // The smallest retransmit buffer among the voters, which must each be able to hold all that is
 // unacknowledged.

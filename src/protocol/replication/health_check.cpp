@@ -87,11 +87,20 @@ void HealthCheck::broadcast(const health::Beacon& beacon, std::size_t mtu, Bytes
 }
 
 health::Roll::Present HealthCheck::present(Instant now) const {
-  health::Roll::Present present;
+  health::Roll::Present present{.ever = roll_.ever()};
   for (const auto& [node, entry] : context_.directory.entries()) {
-    if (node >= kVoters && entry.heard >= now - context_.timers().report_life()) present.add(node);
+    if (node < kVoters) continue;
+    if (entry.heard >= now - context_.timers().report_life()) present.now.add(node);
+    present.ever.add(node);
   }
   return present;
+}
+
+std::set<NodeId> HealthCheck::known_nodes() const {
+  std::set<NodeId> known;
+  for (NodeId voter = 0; voter < kVoters; voter++) known.insert(voter);
+  present({}).ever.for_each([&](NodeId node) { known.insert(node); });
+  return known;
 }
 
 std::optional<std::string> HealthCheck::warning(Instant now) const {

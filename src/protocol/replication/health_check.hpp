@@ -44,6 +44,8 @@ class HealthCheck {
   health::Hearing hearing() const { return listener_.hearing(); }
   // As primary: names the replicas that an earlier primary heard, and this node never has.
   std::optional<std::string> warning(Instant now) const;
+  // The voters, and every replica that this node or an earlier primary has heard.
+  std::set<NodeId> known_nodes() const;
   void complete(Instant now, Report& report) const;
 
  private:

@@ -13,6 +13,12 @@ using replication::Report;
 // it.
 constexpr Duration kPatience = 250ms;
 
+void expect_primary(const replication::Peer& peer) {
+  if (peer.is_primary()) return;
+  const Address primary = peer.primary_clients(Clock::now());
+  fail("NOTPRIMARY{}{}", primary ? " " : "", primary ? primary.to_string() : "");
+}
+
 }  // namespace
 
 bool Front::refresh(Instant asked) {
@@ -55,10 +61,7 @@ std::vector<resp::Fields> Front::nodes() {
 NodeId Front::hand_over(std::optional<NodeId> to) {
   const Epoch epoch = mailbox_.ask([&] {
     const Instant now = Clock::now();
-    if (!peer_.is_primary()) {
-      const Address primary = peer_.primary_clients(now);
-      fail("NOTPRIMARY{}{}", primary ? " " : "", primary ? primary.to_string() : "");
-    }
+    expect_primary(peer_);
     if (to != config_.node && !peer_.hand_over(now, to)) {
       if (to) fail("ERR node {} is not a joined standby in contact with the primary", *to);
       fail("ERR no joined standby is in contact with the primary");
@@ -74,6 +77,16 @@ NodeId Front::hand_over(std::optional<NodeId> to) {
     std::this_thread::sleep_for(config_.timers.heartbeat);
   }
   fail("ERR the standby did not take over in time");
+}
+
+void Front::raise_capacity(std::uint64_t bytes, const std::set<NodeId>& without) {
+  const replication::Rise rise{bytes, without};
+  mailbox_.ask([&] { expect_primary(peer_); });
+  for (const Instant limit = Clock::now() + config_.timers.sync_overdue; Clock::now() < limit;) {
+    if (mailbox_.ask([&] { return peer_.raise_capacity(Clock::now(), rise); })) return;
+    std::this_thread::sleep_for(1ms);
+  }
+  fail("UNKNOWN the new capacity was not acknowledged in time: ask again");
 }
 
 void Front::send_snapshot(const Sink& sink, const std::stop_token& stop) {

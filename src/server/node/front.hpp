@@ -36,6 +36,7 @@ class Front final : public resp::Backend {
   std::vector<resp::Fields> nodes() override;
   std::optional<StateHash> state_hash() override { return vitals().state_hash; }
   NodeId hand_over(std::optional<NodeId> to) override;
+  void raise_capacity(std::uint64_t bytes, const std::set<NodeId>& without) override;
   void send_snapshot(const Sink& sink, const std::stop_token& stop) override;
   void send_log(Sequence from, bool follow, const Sink& sink, const std::stop_token& stop) override;
 

@@ -1,7 +1,10 @@
 // Questions and orders for the node itself.
+#include <ranges>
+
 #include "resp/info.hpp"
 #include "resp/session.hpp"
 #include "snapshot/excerpt.hpp"
+#include "table/table.hpp"
 
 namespace tidecast::resp {
 namespace {
@@ -78,6 +81,18 @@ Wait Session::hand_over(Words words) {
   });
 }
 
+Wait Session::capacity(Words words) {
+  const std::uint64_t bytes = to_number(words[1], "a number of bytes", 1, table::Table::kMaxCapacity);
+  std::set<NodeId> without;
+  for (const auto node : std::views::split(words.size() == 3 ? words[2] : std::string_view(), ','))
+    without.insert(to_number({node.begin(), node.end()}, "a node's number", 0, kMaxNodes - 1));
+  return start_background(
+      [&backend = context_.services.backend, bytes, without](const Sink&, const std::stop_token&) {
+        backend.raise_capacity(bytes, without);
+        return std::nullopt;
+      });
+}
+
 Wait Session::snapshot(Words /*words*/) {
   return start_background(
       [&backend = context_.services.backend](const Sink& sink, const std::stop_token& stop) {
@@ -116,7 +131,7 @@ Wait Session::log(Words words) {
 
 Wait Session::start_background(BackgroundCommand::Job job, BackgroundCommand::Output output) {
   if (context_.backgrounds == kMostBackgroundCommands) {
-    fail("ERR busy: {} SNAPSHOT, LOG, ONCENAMES or HANDOVER commands are already running",
+    fail("ERR busy: {} SNAPSHOT, LOG, ONCENAMES, CAPACITY or HANDOVER commands are already running",
          kMostBackgroundCommands);
   }
   launch(std::move(job), output);

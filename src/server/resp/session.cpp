@@ -102,6 +102,7 @@ const Session::Command* Session::find_command(std::string_view verb) {
       {"STOPLOCK", &Session::stop_lock, Role::read, Command::alone, 2, 3, " caller [node]"},
       {"EXPORT", &Session::export_keys, Role::read, Command::after_all, 2, 17, " prefix [prefix ...]"},
       {"HANDOVER", &Session::hand_over, Role::admin, Command::after_all, 1, 2, " [node]"},
+      {"CAPACITY", &Session::capacity, Role::admin, Command::after_all, 2, 3, " bytes [node,...]"},
       {"ONCENAMES", &Session::once_names, Role::admin, Command::after_all, 1, 1, ""},
       {"SNAPSHOT", &Session::snapshot, Role::admin, Command::after_all, 1, 1, ""},
       {"LOG", &Session::log, Role::admin, Command::after_all, 2, 3, " from [FOLLOW]"},

@@ -79,6 +79,7 @@ class Session {
   Wait state_hash(Words words);
   Wait stop_lock(Words words);
   Wait hand_over(Words words);
+  Wait capacity(Words words);
   Wait snapshot(Words words);
   Wait log(Words words);
   Wait export_keys(Words words);

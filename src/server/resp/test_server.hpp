@@ -35,6 +35,7 @@ class FakeNode : public Backend {
   std::vector<Fields> nodes() override { return {{{"node", 0UL}}, {{"node", 1UL}}}; }
   std::optional<StateHash> state_hash() override { return StateHash{{7}, 0xabc}; }
   NodeId hand_over(std::optional<NodeId> to) override { return to ? *to : throw Error("NOTPRIMARY"); }
+  void raise_capacity(std::uint64_t /*bytes*/, const std::set<NodeId>& /*without*/) override {}
   void send_snapshot(const Sink& sink, const std::stop_token& /*stop*/) override {
     sink(to_bytes("one"));
     sink(to_bytes("two"));
