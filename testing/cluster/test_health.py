@@ -204,3 +204,18 @@ def test_three_voters_without_tables_reload_them_from_disk_and_keep_their_seats(
     assert cluster.call(cluster.await_primary(left), "PUT", "other", "set")
     assert all(cluster.lab.read(voter, "limit")[1] == b"one million" for voter in left)
     assert any("from this node's disk" in cluster.lab.log(voter) for voter in left)
+
+
+def test_a_successor_that_ails_at_once_gives_way_too(start_lab):
+    cluster = Cluster(start_lab(5, settings={**BRISK, "timers.staleness": "20ms"}))
+    ailing = 0
+    for _ in range(2):
+        cluster.run("fault", "--from", ailing, "--delay", "40ms")
+        ailing = cluster.await_primary([voter for voter in VOTERS if voter != ailing])
+        cluster.run("heal")
+    cluster.await_serving()
+    assert cluster.total("health_handovers", VOTERS) >= 2
+    assert cluster.total("failovers", VOTERS) == 0
+    cluster.run("kill", ailing)
+    successor = cluster.await_primary([voter for voter in VOTERS if voter != ailing])
+    eventually(lambda: cluster.info(successor)["failovers"] >= 1)

@@ -9,7 +9,11 @@ inline constexpr std::array kAilments{
     Event::slow_disk,        Event::narrow_path,    Event::lossy_sender, Event::unheard_by_replicas,
     Event::deaf_to_replicas, Event::lossy_receiver, Event::short_of_cpu};
 
-// False if it does not apply to this process.
-bool afflict(Cluster& cluster, Event ailment, Process& process, Duration length);
+struct Affliction {
+  bool starves_node = false;  // So much that it may fall behind under any primary.
+};
+
+// Empty if it does not apply to this process.
+std::optional<Affliction> afflict(Cluster& cluster, Event ailment, Process& process, Duration length);
 
 }  // namespace tidecast::sim

@@ -23,6 +23,7 @@ class Health : public Directed {
     run(150);
     EXPECT_EQ(cluster().oracle.newest_epoch(), Epoch{2});
     EXPECT_EQ(process(0).peer().counters().health_handovers, 1U);
+    EXPECT_EQ(cluster().sum_over_voters(&replication::Counters::failovers), 0U);
   }
   void expect_no_handover() {
     run(300);
@@ -77,18 +78,55 @@ TEST_F(Health, APrimaryThatIsShortOfCpuGivesWay) {
   expect_one_handover();
 }
 
-TEST_F(Health, ARoleThatStarvesWhoeverHoldsItMovesOnlyOnce) {
+TEST_F(Health, ARoleThatStarvesWhoeverHoldsItMovesEverMoreSeldom) {
   scenario.timers.election = 6 * kTimeout;
   scenario.timers.failover = scenario.timers.election;
   start();
-  for (int round = 0; round < 1000; round++) {
+  std::vector<std::int64_t> reigns;  // Their lengths, in beacons.
+  Instant began = world.now();
+  for (int round = 0; round < 10'000 && reigns.size() < 6; round++) {
     for (NodeId voter = 0; voter < kVoters; voter++) {
       machine(voter).shares_core_until = {};
       if (process(voter).peer().is_primary()) share_core(voter);
     }
     run(1);
+    if (cluster().oracle.newest_epoch().value > reigns.size() + 1)
+      reigns.push_back((world.now() - std::exchange(began, world.now())) / scenario.timers.beacon());
   }
-  EXPECT_EQ(cluster().oracle.newest_epoch(), Epoch{2});
+  ASSERT_EQ(reigns.size(), 6U);
+  EXPECT_GT(reigns[3], 3 * reigns[2] / 2);
+  EXPECT_GT(reigns[4], 3 * reigns[3] / 2);
+  EXPECT_GT(reigns[5], 3 * reigns[4] / 2);
+}
+
+TEST_F(Health, ASuccessorThatAilsAsItsPredecessorRecoversGivesWayToo) {
+  start();
+  for (int count = 0; count < 3; count++) {
+    const NodeId ailing = cluster().primary()->node;
+    cluster().network.heal();
+    impose(fault::Rule{.to = nodes({ailing}), .delay = 1100us});
+    run_until([&] { return cluster().primary() && cluster().primary()->node != ailing; });
+  }
+  run_until([&] { return process(kVoters).is_serving(); });
+  EXPECT_EQ(cluster().sum_over_voters(&replication::Counters::health_handovers), 3U);
+}
+
+TEST_F(Health, TheWaitOutlivesAFailoverWhichIsCountedApart) {
+  start();
+  slow_disk(0);
+  run_until([&] { return cluster().primary() && cluster().primary()->node != 0; });
+  run(2);
+  process(0).drive()->slow_until({}, {});
+  const NodeId second = cluster().primary()->node;
+  cluster().primary()->pause_until(world.now() + 5 * kTimeout);
+  run_until([&] { return cluster().primary() && cluster().primary()->node != second; });
+  const Instant elected = world.now();
+  const NodeId third = cluster().primary()->node;
+  slow_disk(third);
+  run_until([&] { return cluster().primary() && cluster().primary()->node != third; });
+  EXPECT_GT(world.now() - elected, 100 * scenario.timers.beacon());
+  EXPECT_EQ(cluster().sum_over_voters(&replication::Counters::health_handovers), 2U);
+  EXPECT_EQ(cluster().sum_over_voters(&replication::Counters::failovers), 1U);
 }
 
 TEST_F(Health, APrimaryWhoseLinkCarriesOnlyHeartbeatsGivesWay) {

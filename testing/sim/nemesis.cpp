@@ -109,7 +109,7 @@ bool Nemesis::strike_process(Event fault, Process& process, Duration length) {
     case Event::lossy_receiver:
     case Event::short_of_cpu:
     case Event::deaf_to_replicas:
-    case Event::unheard_by_replicas: return afflict(cluster_, fault, process, length);
+    case Event::unheard_by_replicas: return afflict(cluster_, fault, process, length).has_value();
     case Event::bit_flip: process.flip_bit(); return process.has_flipped_bit();
     case Event::stray_write:
       // The voters' tables are judged by a majority, and a checkpoint may keep the damage.

@@ -1,6 +1,5 @@
 #include "sim/trial.hpp"
 
-#include "health/constants.hpp"
 #include "sim/ailments.hpp"
 #include "sim/growth.hpp"
 
@@ -53,13 +52,9 @@ void Trial::settle() {
 // unless smaller frames are the cure.
 void Trial::outlive_ailment() {
   const Event ailment = cluster.world.dice.pick(kAilments);
-  // Late commits or losses that begin just as the last primary's end are taken to come from the load.
-  if (ailment != Event::slow_disk && ailment != Event::narrow_path) {
-    run_for((health::kCommitWindow + health::kProbationBeacons) * cluster.scenario.timers.beacon());
-    await([&] { return unsettled_node(false); });
-  }
   Process& ailing = *cluster.primary();
-  if (!afflict(cluster, ailment, ailing, 1h)) return;
+  const std::optional<Affliction> affliction = afflict(cluster, ailment, ailing, 1h);
+  if (!affliction) return;
   cluster.world.note("LASTING {}: node {}", name(ailment), ailing.node);
   cluster.world.count(Event::lasting_ailment);
   await([&] {
@@ -67,10 +62,7 @@ void Trial::outlive_ailment() {
     return primary && (primary != &ailing || ailment == Event::narrow_path) ? "" : "an ailing primary leads";
   });
   await_answers();
-  // A disk may be slower than the writes, and a link may bring next to nothing. Their own node then falls
-  // behind under any primary.
-  const bool may_lag = ailment == Event::slow_disk || ailment == Event::lossy_receiver;
-  await([&] { return unsettled_node(false, may_lag ? &ailing : nullptr); });
+  await([&] { return unsettled_node(false, affliction->starves_node ? &ailing : nullptr); });
   nemesis.heal();
 }
 

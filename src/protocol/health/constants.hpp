@@ -32,8 +32,13 @@ constexpr double kToleratedMisses = 0.1;
 // Misses or losses may come from the primary's own traffic. So they must go on for this many beacons, which
 // is longer than one stall stays in the window, and than flow control takes to end a burst.
 constexpr unsigned kLastingBeacons = 120;
-// A new primary that has had neither for this many beacons has shown that the load does not cause them.
-constexpr unsigned kProbationBeacons = 2 * kCommitWindow;
+
+// The wait between handovers starts at about the time of one verdict, and doubles up to this cap. The cap is
+// also the longest that an ailing primary can keep its role.
+constexpr unsigned kLeastWaitBeacons = 128, kMostWaitBeacons = 2048;
+// It shrinks by a second in this many, so it grows only while handovers are under 5 s apart, or come as soon
+// as they may.
+constexpr unsigned kWaitDecay = 8;
 
 // A replica that hears the primary, and has had no answer to this many probes in a row, is not heard by it.
 // Loss of 30% each way does that once in a billion tries.

@@ -2,6 +2,7 @@
 
 #include "base/random.hpp"
 #include "health/constants.hpp"
+#include "health/handover_wait.hpp"
 #include "health/judge.hpp"
 #include "health/listener.hpp"
 #include "health/refusal_meter.hpp"
@@ -188,18 +189,7 @@ TEST_F(Verdicts, VotersThatMissAsManyCommitsMoveNothingInAnHour) {
   }
 }
 
-TEST_F(Verdicts, LateCommitsThatCameWithTheRoleDoNotPassItOn) {
-  judge = Judge(kBeacon, 1);
-  missed = 0.5;
-  ASSERT_FALSE(run(1min, 200us));
-  missed = 0;
-  ASSERT_FALSE(run(kProbationBeacons * kBeacon, 200us));
-  missed = 0.5;
-  EXPECT_TRUE(run(2s, 200us));
-}
-
-TEST_F(Verdicts, ASecondAilingPrimaryGivesWayToo) {
-  judge = Judge(kBeacon, 1);
+TEST_F(Verdicts, AStandbyWhoseCommitsAreLateTooIsPassedOver) {
   standbys[0].beacon.missed_permille = 500;
   missed = 0.5;
   EXPECT_EQ(run(2s, 200us).value().successor, 2);
@@ -219,10 +209,31 @@ TEST_F(Verdicts, APrimaryThatIsCutOffFromTheReplicasGivesWayAtOnce) {
   EXPECT_EQ(run(kBeacon, 200us).value().successor, 4);
 }
 
-TEST_F(Verdicts, LossThatCameWithTheRoleDoesNotPassItOn) {
-  judge = Judge(kBeacon, 1);
-  for (Standby& standby : standbys) standby.beacon.backers = 67;
-  EXPECT_FALSE(run(1min, 200us));
+TEST(HandoverWait, DoublesUpToItsCapAndDecays) {
+  HandoverWait wait(kBeacon);
+  Instant now{1s};
+  Epoch epoch{1};
+  wait.lead(now, epoch);
+  // Gives way after `healthy`, or as soon after that as it may. Returns the length of the reign.
+  const auto reign = [&](Duration healthy) {
+    const Instant began = now;
+    for (now += healthy; !wait.is_over(now);) now += kBeacon;
+    wait.inherit(epoch = epoch.next(), wait.for_successor(now));
+    wait.inherit(Epoch{1}, 0);  // A late beacon of an old primary.
+    wait.lead(now, epoch);
+    return now - began;
+  };
+  EXPECT_EQ(reign(0s), 0s);
+  Duration last = 1s;
+  for (int count = 0; count < 6; count++) {
+    const Duration length = reign(0s);
+    EXPECT_GT(length, std::exchange(last, length));
+  }
+  EXPECT_EQ(reign(0s), last);
+  EXPECT_GT(last, 18s);
+  EXPECT_LT(last, 19s);
+  reign(3min);
+  EXPECT_LT(reign(0s), 1200ms);
 }
 
 TEST(RefusalMeter, ShowsSteadyRefusalsAndNoSingleOutage) {

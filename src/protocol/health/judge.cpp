@@ -45,16 +45,9 @@ void Judge::weigh_progress(const Self& self, std::span<const Standby> standbys) 
     return misses_more(self.missed_share, missed_share(each));
   };
   const auto is_backed = [&](const Standby& each) { return is_heard_better(each, self); };
-  const bool loses_frames = std::ranges::any_of(standbys, is_backed);
-  kept_up_ = loses_frames || self.missed_share > kToleratedMisses ? 0 : kept_up_ + 1;
-  if (kept_up_ >= kProbationBeacons) predecessor_.reset();
-  // A fault that left the last primary with its role, and came here with it, would go on to the next.
-  const bool came_with_role = std::ranges::any_of(standbys, [&](const Standby& each) {
-    return each.node == predecessor_ && (commits_better(each) || is_backed(each));
-  });
-  const auto weight = [&](bool is_bad) { return (is_bad && !came_with_role ? 1.0 : -1.0) / kLastingBeacons; };
+  const auto weight = [](bool is_bad) { return (is_bad ? 1.0 : -1.0) / kLastingBeacons; };
   missed_commits_.add(weight(is_majority(standbys, commits_better)));
-  lost_frames_.add(weight(loses_frames));
+  lost_frames_.add(weight(std::ranges::any_of(standbys, is_backed)));
 }
 
 void Judge::weigh_disk(Instant now, const LagTimer& syncs, std::span<const Standby> standbys) {

@@ -34,9 +34,7 @@ struct Verdict {
 // one is good, only whether another is clearly better, so a fault that all voters share moves nothing.
 class Judge {
  public:
-  // `predecessor` names the last primary, if its commits were late or its frames lost.
-  explicit Judge(Duration beacon, std::optional<NodeId> predecessor = {})
-      : beacon_(beacon), predecessor_(predecessor) {}
+  explicit Judge(Duration beacon) : beacon_(beacon) {}
 
   // Call once for each beacon.
   std::optional<Verdict> weigh(Instant now, const Self& self, std::span<const Standby> standbys);
@@ -50,8 +48,6 @@ class Judge {
   const char* advantage(Instant now, const Self& self, const Standby& standby) const;
 
   Duration beacon_;
-  std::optional<NodeId> predecessor_;  // Until this primary has kept up for a while.
-  unsigned kept_up_ = 0;
   Evidence missed_commits_, lost_frames_, slow_disk_, bad_clock_;
 };
 

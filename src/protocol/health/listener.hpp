@@ -22,6 +22,7 @@ class Listener {
   void on_probe() { unanswered_ += std::exchange(beacons_at_probe_, beacons_) != beacons_; }
   void on_answer() { unanswered_ = 0; }
   Hearing hearing() const;
+  bool has_heard_primary() const { return primary_ != kEveryone; }
 
  private:
   struct Voter {

@@ -18,7 +18,7 @@ struct Beacon {
   Address catchup;              // Where a voter that gets stuck can ask it whether the cluster still serves.
   std::uint16_t count = 0;      // Of its beacons so far, wrapping. It lags `number` by those never sent.
   std::uint16_t missed_permille = 0;  // Of its trial commits.
-  std::uint16_t unused = 0;
+  std::uint16_t wait = 0;             // From the primary: the wait between handovers, in beacons.
 };
 
 // A voter's immediate answer to another's beacon.

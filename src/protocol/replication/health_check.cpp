@@ -20,8 +20,14 @@ void HealthCheck::on_beacon(Instant now, NodeId sender, const health::Beacon& be
   voters_[sender] = {beacon, now};
   if (!context_.settings.is_voter()) return;
   context_.send(sender, frame::Kind::echo, health::Echo{beacon.epoch, beacon.number});
-  const auto present = take<health::Roll::Present>(tail);
-  if (present && beacon.primary == sender) roll_.on_present(now, *present);
+  if (beacon.primary != sender) return;
+  wait_.inherit(beacon.epoch, beacon.wait);
+  if (const auto present = take<health::Roll::Present>(tail)) roll_.on_present(now, *present);
+}
+
+void HealthCheck::on_take_over(Epoch epoch, Bytes tail) {
+  handed_ = epoch.next();
+  if (const auto wait = take<std::uint16_t>(tail); wait > 0) wait_.inherit(handed_, *wait);
 }
 
 void HealthCheck::on_submit(Instant now, const std::optional<Ticket>& ticket) {
@@ -60,19 +66,21 @@ void HealthCheck::send_beacon(Instant now, const Role& role) {
   next_beacon_ = Instant((number + 1) * interval);
   if (!role.is_member) return;
   trial_commits_.on_sent(number);
+  if (role.primary) wait_.lead(now, role.epoch);
   const NodeId node = context_.settings.node, primary = role.heard.value_or(kEveryone);
-  backers_ =
+  const std::size_t backers =
       count_nodes(now, primary, [&](const health::Hearing& hearing) { return hearing.better >> node & 1; });
   broadcast({.epoch = role.epoch,
              .number = static_cast<std::uint64_t>(number),
              .sync_ns = syncs_.lag(now).count(),
              .primary = primary,
-             .backers = static_cast<std::uint16_t>(backers_),
+             .backers = static_cast<std::uint16_t>(backers),
              .doubts_clock = role.doubts_clock,
              .can_lead = role.can_lead,
              .catchup = context_.settings.catchup,
              .count = ++beacons_sent_,
-             .missed_permille = in_permille(trial_commits_.missed_share(now))},
+             .missed_permille = in_permille(trial_commits_.missed_share(now)),
+             .wait = role.primary ? wait_.current(now) : std::uint16_t{}},
             health::kBaseMtu, role.primary ? bytes_of(present(now)) : Bytes{});
   if (!role.primary) return;
   if (beacons_sent_ % health::kBeaconsPerTrial == 0) try_sizes();
@@ -114,10 +122,8 @@ std::optional<std::string> HealthCheck::warning(Instant now) const {
 }
 
 void HealthCheck::begin_reign(Epoch epoch) {
-  const NodeId last = listener_.hearing().primary;
-  const bool was_ailing = last < kVoters && (backers_ > 0 || voters_[last].beacon.missed_permille >
-                                                                 in_permille(health::kToleratedMisses));
-  judge_ = health::Judge(context_.timers().beacon(), was_ailing ? std::optional(last) : std::nullopt);
+  context_.counters.failovers += epoch != handed_ && (reign_ != Epoch{} || listener_.has_heard_primary());
+  judge_ = health::Judge(context_.timers().beacon());
   write_.reset();
   reign_ = epoch;
   frame_mtu_ = 0;
@@ -175,11 +181,11 @@ void HealthCheck::judge(Instant now, Primary& primary) {
   const health::Self own{syncs_, trial_commits_.missed_share(now),
                          context_.directory.plain_replicas(now - timers.report_life())};
   const auto verdict = judge_.weigh(now, own, std::span(standbys).first(count));
-  if (!verdict) return;
+  if (!verdict || !wait_.is_over(now)) return;
   cover<"health: giving way">();
   context_.note(Host::Level::warning, "giving way to node {}: {}", verdict->successor, verdict->reason);
   context_.counters.health_handovers++;
-  primary.give_way(now, verdict->successor);
+  primary.give_way(now, verdict->successor, wait_.for_successor(now));
 }
 
 void HealthCheck::complete(Instant now, Report& report) const {

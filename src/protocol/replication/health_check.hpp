@@ -1,5 +1,6 @@
 #pragma once
 
+#include "health/handover_wait.hpp"
 #include "health/judge.hpp"
 #include "health/listener.hpp"
 #include "health/refusal_meter.hpp"
@@ -28,6 +29,8 @@ class HealthCheck {
   void on_echo(Instant now, NodeId sender, const health::Echo& echo) {
     trial_commits_.on_echo(now, sender, echo.number);
   }
+  // As this node stands at its primary's call.
+  void on_take_over(Epoch epoch, Bytes tail);
   void on_probe_sent() { listener_.on_probe(); }
   void on_welcome() { listener_.on_answer(); }
   // As primary, for each offer of writes. There is no ticket if they must wait.
@@ -80,7 +83,8 @@ class HealthCheck {
   std::array<Heard, kVoters> voters_;
   Instant next_beacon_ = context_.settings.is_voter() ? Instant{} : Instant::max();
   std::uint16_t beacons_sent_ = 0;
-  std::size_t backers_ = 0;  // As its last beacon said.
+  health::HandoverWait wait_{context_.timers().beacon()};
+  Epoch handed_;  // The last that it was called to lead.
 
   // As primary.
   health::Judge judge_{context_.timers().beacon()};

@@ -79,6 +79,7 @@ bool Peer::dispatch(Instant now, const frame::Message& message) {
       const auto call = message.head<TakeOver>();
       if (accept_primary(now, message, call.epoch) && call.successor == context_.settings.incarnation &&
           context_.log.joined() && standing(now).can_lead) {
+        health_.on_take_over(call.epoch, message.tail());
         request_votes(elector_.stand_now(now, standing(now)));
       }
       return true;

@@ -9,7 +9,7 @@ namespace {
 constexpr std::string_view kCounters =
     " reads_served reads_refused connections_rejected connections_evicted auth_failures"
     " gaps ring_drops repair_requests_sent repair_requests_received frames_sent bytes_sent"
-    " frames_retransmitted send_drops stalls clock_faults health_handovers"
+    " frames_retransmitted send_drops stalls clock_faults health_handovers failovers"
     " flow_reports waited_for_opening_us waited_for_handover_us waited_for_standbys_us waited_for_disks_us"
     " waited_for_table_us waited_for_replicas_us"
     " probes_answered hash_mismatches old_epoch_frames malformed_frames unauthentic_frames replayed_frames"

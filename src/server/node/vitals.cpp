@@ -116,6 +116,7 @@ resp::Fields Vitals::info(NodeId own) const {
                {"stalls", counters.stalls},
                {"clock_faults", counters.clock_faults},
                {"health_handovers", counters.health_handovers},
+               {"failovers", counters.failovers},
                {"send_drops", send_drops},
                {"frames_retransmitted", counters.frames_retransmitted},
                {"repair_requests_received", counters.repair_requests_received},
