@@ -15,6 +15,7 @@ from cluster import SMALL_LOG, VOTERS, Cluster, always
 from harness import TIDECAST, eventually, tidecast
 from load import Load
 from test_archive import changes, refusal
+from test_package import UNITS, root, run  # noqa: F401 (fixtures)
 from test_restore import back_up, deposit
 from test_security import SECRETS, files  # noqa: F401 (fixtures)
 
@@ -202,6 +203,15 @@ def test_its_metric_names_the_last_write(lab, tmp_path):
         archiver.reach(last)
         with urllib.request.urlopen(f"http://{address}/metrics") as page:
             assert f"\ntidecast_archived_seq {last}\n" in page.read().decode()
+
+
+def test_the_package_has_a_unit_that_restarts_it_and_an_alert_that_pages(root, tmp_path):  # noqa: F811
+    unit = tmp_path / "tidecast-archive.service"
+    unit.write_text((root / UNITS / unit.name).read_text().replace("=/usr/bin", f"={root}/usr/bin"))
+    assert "tidecast" not in run("systemd-analyze", "verify", "--man=no", unit)
+    assert "\nRestart=always\n" in unit.read_text()
+    rules = (root / "usr/share/tidecast/alerts.yml").read_text().split("- alert:")
+    assert any("tidecast_archived_seq" in rule and "severity: page" in rule for rule in rules)
 
 
 def test_a_voters_log_restores_after_fifty_changes_of_primary(lab, tmp_path):
