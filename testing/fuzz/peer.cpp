@@ -91,6 +91,8 @@ class Voter final : Host {
   void save(const log::Promise& /*promise*/) override { disk_.commands_done++; }
   void truncate_log(Position end) override { disk_ = {end, disk_.commands_done + 1}; }
   void install_snapshot(const log::Point& end) override { truncate_log(end.position); }
+  void pause_log() override { disk_.commands_done++; }
+  void resume_log() override { disk_.commands_done++; }
   void fetch(log::Transfer /*kind*/, const Address& /*donor*/, Epoch /*epoch*/, Position /*from*/) override {}
   void cancel_fetch(log::Transfer /*kind*/) override {}
   log::Fetched fetched(log::Transfer /*kind*/) override { return {}; }

@@ -29,8 +29,10 @@ class Drive {
   void save(const log::Promise& promise) { commands_.push_back({asked_, promise}); }
   void truncate(Position end);
   void install(const log::Point& end, Buffer snapshot);
+  void pause();
+  void resume();
   void set_acknowledged(Position acknowledged) { acknowledged_ = acknowledged; }
-  log::DiskProgress progress() const { return {parts_.folder.log_end(), commands_done_}; }
+  log::DiskProgress progress() const;
   void abandon_checkpoint() { checkpoint_.reset(); }
 
   // Finishes the operation that is due. False if the disk has failed, which ends the process.
@@ -55,9 +57,10 @@ class Drive {
     log::Point end;
     Buffer snapshot;
   };
+  struct Pause {};
   struct Command {
     Position after;  // The log is written up to here first.
-    std::variant<log::Promise, Position, Install> action;
+    std::variant<log::Promise, Position, Install, Pause> action;
   };
   struct Checkpoint {
     Checkpoint(snapshot::Feed& feed, Position least_end, std::size_t chunk)
@@ -67,17 +70,26 @@ class Drive {
     bool is_written = false;
   };
 
+  // For a command after which the ring beyond `limit` may change.
+  void stop_reading_at(Position limit);
+  // What the write under way takes from the ring.
+  Bytes writing() const;
   void append_records(Bytes records);
   void carry_out(Command& command);
   void continue_checkpoint();
+  void continue_fresh_checkpoint();
 
   Parts parts_;
   Position asked_, acknowledged_;
   std::deque<Command> commands_;
   std::uint64_t commands_done_ = 0;
   std::optional<Instant> due_;
-  Position writing_to_;  // If that is beyond the log's end, the operation under way is a write.
+  Position writing_to_;           // If that is beyond the log's end, the operation under way is a write.
+  bool is_scanning_ = false;      // It is neither a write nor a command, but part of a fresh checkpoint.
+  std::optional<Buffer> staged_;  // That write's records, once the ring may have changed.
   std::optional<Checkpoint> checkpoint_;
+  bool is_paused_ = false;  // The folder's log is, by the commands that are done.
+  std::optional<Install> fresh_;
   Instant hung_until_{}, slow_until_{};
   Duration slowness_{};
   bool is_full_ = false;

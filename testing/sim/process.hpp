@@ -71,6 +71,8 @@ class Process final : public Port, public replication::Host {
   void save(const log::Promise& promise) override;
   void truncate_log(Position end) override;
   void install_snapshot(const log::Point& end) override { drive_->install(end, std::move(received_)); }
+  void pause_log() override { drive_->pause(); }
+  void resume_log() override { drive_->resume(); }
   void reload_table(Position to) override;
   void fetch(log::Transfer kind, const Address& donor, Epoch epoch, Position from) override;
   void cancel_fetch(log::Transfer kind) override { slot(kind).reset(); }
@@ -84,7 +86,8 @@ class Process final : public Port, public replication::Host {
   std::int64_t unix_ns() override { return 0; }
   void note(Level level, std::string_view text) override;
 
-  // One that missed a rise of the capacity exits, and starts again with its new settings.
+  // One that missed a rise of the capacity exits, and starts again with its new settings. So does one that
+  // loses its table while its log is paused.
   void turn_or_exit();
   bool run_sequencer();
   void turn();

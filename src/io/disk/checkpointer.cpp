@@ -12,7 +12,7 @@ constexpr std::uint64_t kLeastWriteCost = 200;
 // Freeing goes twice as fast as writing, so a third checkpoint adds nothing to the space taken.
 constexpr std::uint64_t kWrittenPerFreeingStep = 2 << 20;
 constexpr Duration kLeastHoldReported = 100ms;
-constexpr std::string_view kStopped = "its node is stopping, reloading or dropping the end of its log";
+constexpr std::string_view kStopped = "its node is stopping or reloading, or is pausing or cutting its log";
 
 }  // namespace
 
@@ -52,6 +52,26 @@ std::unique_ptr<CheckpointWriter> Checkpointer::take_received() {
   return std::move(received_);
 }
 
+void Checkpointer::start_afresh() {
+  const std::lock_guard lock(mutex_);
+  attempt_.request_stop();
+  set_fresh({});
+  wants_fresh_ = true;
+}
+
+void Checkpointer::set_fresh(Fresh fresh) {
+  const std::lock_guard lock(received_mutex_);
+  std::swap(fresh_, fresh);
+  fresh_end_ = fresh_.end.position;
+}
+
+Checkpointer::Fresh Checkpointer::take_fresh() {
+  const std::lock_guard lock(received_mutex_);
+  require(fresh_.file != nullptr, "a log resumes from a fresh checkpoint");
+  ++installs_due_;
+  return std::move(fresh_);
+}
+
 void Checkpointer::check_file() {
   const std::lock_guard lock(mutex_);
   if (stream_bytes_ == 0) return;
@@ -71,6 +91,8 @@ void Checkpointer::install(CheckpointWriter& received, const log::Point& end, st
   publish(received, {.first_segment = first_segment, .end = end});
   catalog_.restart(end);
   attempt_.request_stop();
+  wants_fresh_ = false;
+  set_fresh({});
   --installs_due_;
 }
 
@@ -88,7 +110,7 @@ void Checkpointer::run(const std::stop_token& stop) {
     while (!stop.stop_requested() && !failure_.happened()) {
       if (auto source = begin_attempt()) {
         const std::stop_callback forward(stop, [&] { source->request_stop(); });
-        attempt(source->get_token());
+        attempt(source->get_token(), wants_fresh_);
       } else {
         free_some();
         std::this_thread::sleep_for(kPollInterval);
@@ -122,20 +144,23 @@ std::optional<std::stop_source> Checkpointer::begin_attempt() {
   const std::uint64_t replay_cost =
       std::max(log.since_checkpoint, log.writes_since_checkpoint * kLeastWriteCost);
   const bool is_due = log.since_checkpoint >= options_.checkpoint_after && replay_cost >= worthwhile_bytes();
-  if (installs_due_ > 0 || !(is_demanded_ || (is_due && acknowledged_ > log.checkpoint.value)))
-    return std::nullopt;
+  const bool is_wanted = wants_fresh_ ? fresh_end() == Position{}
+                                      : is_demanded_ || (is_due && acknowledged_ > log.checkpoint.value);
+  if (installs_due_ > 0 || !is_wanted) return std::nullopt;
   attempt_ = {};
   return attempt_;
 }
 
-void Checkpointer::attempt(const std::stop_token& stop) {
-  Pace pace(log_limit_, options_.checkpoint_after, is_demanded_ ? Pace::Speed::full : Pace::Speed::quiet);
-  CheckpointWriter file(folder_.unfinished("checkpoint"));
+void Checkpointer::attempt(const std::stop_token& stop, bool is_fresh) {
+  const bool is_urgent = is_fresh || is_demanded_;
+  Pace pace(log_limit_, options_.checkpoint_after, is_urgent ? Pace::Speed::full : Pace::Speed::quiet);
+  auto writer = std::make_unique<CheckpointWriter>(folder_.unfinished("checkpoint"));
+  CheckpointWriter& file = *writer;
   CheckpointLabel label{.has_log = 1};
   const Position last = catalog_.summary().checkpoint;
   try {
-    snapshot::SnapshotWriter snapshot(feed_, is_demanded_ ? last : last.next(), snapshot::kChunkBytes,
-                                      snapshot::Records::omitted);
+    snapshot::SnapshotWriter snapshot(feed_, is_urgent ? last : last.next(), snapshot::kChunkBytes,
+                                      is_fresh ? snapshot::Records::carried : snapshot::Records::omitted);
     scan(snapshot, file, pace, stop);
     label.end = snapshot.end();
     label.omitted_bytes = label.end.position - snapshot.start().position;
@@ -153,6 +178,7 @@ void Checkpointer::attempt(const std::stop_token& stop) {
     const std::lock_guard lock(mutex_);
     if (stop.stop_requested()) return options_.warn(fmt::format("a checkpoint was given up: {}", kStopped));
     if (installs_due_ > 0) continue;
+    if (is_fresh) return set_fresh({std::move(writer), label.end});
     const auto log = catalog_.summary();
     // The acknowledgement may itself be waiting for a demanded checkpoint. A peer's snapshot has none either.
     if (log.end < label.end.position || (!is_demanded_ && acknowledged_ < label.end.position.value)) continue;

@@ -39,10 +39,21 @@ class Checkpointer {
   // Gives up the checkpoint under way and the snapshot received last, if any. It may wait for the disk.
   void abandon();
 
+  // A checkpoint that needs no log, and is not yet in place.
+  struct Fresh {
+    std::unique_ptr<CheckpointWriter> file;
+    log::Point end;
+  };
+  // Zero until start_afresh() has made one. Neither waits for the disk.
+  Position fresh_end() const { return fresh_end_; }
+  Fresh take_fresh();
+
   // For the log's thread.
   LogLimit& log_limit() { return log_limit_; }
   // Takes one at once, at full speed, and without waiting for its end to be acknowledged.
   void demand() { is_demanded_ = true; }
+  // The log has stopped. Gives up any checkpoint not yet in place, and takes a Fresh one at full speed.
+  void start_afresh();
   // Gives up the checkpoint under way, if any.
   void cancel();
   void install(CheckpointWriter& received, const log::Point& end, std::uint64_t first_segment);
@@ -55,7 +66,9 @@ class Checkpointer {
   std::uint64_t worthwhile_bytes() const;
   // Empty unless a checkpoint is due.
   std::optional<std::stop_source> begin_attempt();
-  void attempt(const std::stop_token& stop);
+  void attempt(const std::stop_token& stop, bool is_fresh);
+  // Needs mutex_.
+  void set_fresh(Fresh fresh);
   // Throws if it is stopped or aborted.
   void scan(snapshot::SnapshotWriter& snapshot, CheckpointWriter& file, Pace& pace,
             const std::stop_token& stop);
@@ -78,11 +91,14 @@ class Checkpointer {
 
   std::mutex received_mutex_;
   std::unique_ptr<CheckpointWriter> received_;
+  Fresh fresh_;
+  std::atomic<Position> fresh_end_{};
 
   std::mutex mutex_;  // Held while the checkpoint is replaced.
   std::stop_source attempt_;
   std::uint64_t first_segment_;
-  // Snapshots between take_received() and install(). While there is one, the table may be of another history
+  std::atomic<bool> wants_fresh_{false};  // From start_afresh() to install().
+  // Snapshots that have been taken for install(). While there is one, the table may be of another history
   // than the log, so no checkpoint is published. Before that the table is not whole, and feeds none.
   std::atomic<int> installs_due_{0};
   std::vector<wal::File> replaced_;   // Held open, so that the rename over them frees nothing.

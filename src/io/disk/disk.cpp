@@ -61,6 +61,7 @@ struct Disk::State {
   std::uint64_t commands_given = 0;
   std::uint64_t commands_before = 0;  // Those that the first command of remade parts stands for, less one.
   log::DiskProgress progress;
+  bool is_paused = false;
 
   std::atomic<bool> is_snapshot_saved{false};  // The one received last.
   Custodian custodian;
@@ -99,10 +100,25 @@ void Disk::truncate(Position end) {
 void Disk::install(const log::Point& end) {
   set_acknowledged({});  // It was a position in the old log.
   ++state_->commands_given;
+  state_->is_paused = false;
   if (!state_->parts) return;
   if (state_->is_snapshot_saved) return state_->parts->log.install(end);
   state_->parts->failure.record(wal::Missing("a snapshot arrived while the folder was gone"));
 }
+
+void Disk::pause() {
+  ++state_->commands_given;
+  state_->is_paused = true;
+  if (state_->parts) state_->parts->log.pause();
+}
+
+void Disk::resume() {
+  ++state_->commands_given;
+  state_->is_paused = false;
+  state_->parts->log.resume();
+}
+
+bool Disk::is_paused() const { return state_->is_paused; }
 
 void Disk::set_acknowledged(Position acknowledged) {
   if (state_->parts) state_->parts->checkpointer.set_acknowledged(acknowledged);
@@ -125,7 +141,7 @@ log::DiskProgress Disk::progress() {
   const log::DiskProgress own = state.parts->log.progress();
   if (state.progress.is_lost && own.commands_done == 0) return state.progress;
   return state.progress = {own.synced, state.commands_before + own.commands_done,
-                           state.progress.is_lost && state.parts->checkpointer.is_demanded()};
+                           state.progress.is_lost && state.parts->checkpointer.is_demanded(), own.resumable};
 }
 
 void Disk::remake(const log::Point& applied, Position end) {
@@ -133,8 +149,9 @@ void Disk::remake(const log::Point& applied, Position end) {
   if (state.parts) return;
   state.parts = state.custodian.take_blank();
   if (!state.parts) return;
-  state.commands_before = state.commands_given - 1;
+  state.commands_before = state.commands_given - (state.is_paused ? 2 : 1);
   state.parts->log.remake(state.promise, applied, state.around.ring.range(applied.position, end));
+  if (state.is_paused) state.parts->log.pause();
 }
 
 void Disk::reload(table::Table& table, Position to) {

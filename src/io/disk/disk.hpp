@@ -23,17 +23,23 @@ class Disk {
   ~Disk();
   const log::Recovered& recovered() const;
 
-  // For the node's thread. None blocks, and they take effect in the order called.
+  // For the node's thread. None waits for the disk, and they take effect in the order called.
 
-  // The ring holds whole records up to `end`, and keeps them until they are synced or truncated.
+  // The ring holds whole records up to `end`, and keeps them until they are synced, or a command drops them.
   void write_to(Position end);
   // Commands: each counts in commands_done once durable.
   void save(const log::Promise& promise);
-  // The ring beyond `end` stays unchanged until this is done.
+  // Drops the records beyond `end`.
   void truncate(Position end);
   // Makes the snapshot received last the only checkpoint, and restarts the log at its end.
-  // The ring stays unchanged, and `synced` reads 0, until this is done.
+  // `synced` reads 0 until this is done.
   void install(const log::Point& end);
+  // Drops the records that are not yet written, and leaves the folder as it is. Then takes a checkpoint that
+  // needs no log, and reports its end as `resumable`. Only an install or resume() ends the pause.
+  void pause();
+  // Installs that checkpoint.
+  void resume();
+  bool is_paused() const;
   // A checkpoint counts only once its end is acknowledged.
   void set_acknowledged(Position acknowledged);
   // Table::used(), by which it tells whether a checkpoint would be much smaller than the log.

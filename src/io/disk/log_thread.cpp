@@ -41,12 +41,20 @@ void LogThread::install(const log::Point& end) {
   push_rewind({{}, Install{parts_.checkpointer.take_received(), end}}, {}, end.position);
 }
 
+void LogThread::pause() { push_rewind({{}, Pause{}}, {}, {}); }
+
+void LogThread::resume() {
+  auto [checkpoint, end] = parts_.checkpointer.take_fresh();
+  push_rewind({{}, Install{std::move(checkpoint), end}}, {}, end.position);
+}
+
 void LogThread::remake(const log::Promise& promise, const log::Point& start, Bytes records) {
   push_rewind({{}, Remake{promise, start, Buffer(records.begin(), records.end())}}, {},
               start.position + records.size());
 }
 
 void LogThread::push_rewind(Command command, Position still_valid, Position new_end) {
+  const std::lock_guard lock(ring_mutex_);
   const bool is_rewinding = commands_done_.load(std::memory_order_acquire) < last_rewind_;
   rewind_limit_ = is_rewinding ? std::min(rewind_limit_, still_valid) : still_valid;
   asked_ = new_end;
@@ -67,7 +75,8 @@ void LogThread::push(Command command) {
 log::DiskProgress LogThread::progress() const {
   const std::uint64_t done = commands_done_.load(std::memory_order_acquire);
   const Position synced = synced_.load(std::memory_order_acquire);
-  return {done < last_rewind_ ? std::min(synced, rewind_limit_) : synced, done};
+  return {done < last_rewind_ ? std::min(synced, rewind_limit_) : synced, done, false,
+          parts_.checkpointer.fresh_end()};
 }
 
 void LogThread::run(const std::stop_token& stop) {
@@ -95,22 +104,30 @@ void LogThread::run(const std::stop_token& stop) {
 }
 
 bool LogThread::step() {
+  std::unique_lock lock(ring_mutex_);
   // Read before the queue: if that is then empty, no command was given before this position was.
   const Position wanted = wanted_.load(std::memory_order_acquire);
   const auto* command = commands_.front();
-  const Position target = command ? (*command)->after : wanted;
+  Position target = command ? (*command)->after : wanted;
+  if (commands_done_ < last_rewind_) target = std::min(target, rewind_limit_);
   LogLimit& log_limit = parts_.checkpointer.log_limit();
   // A command is never held: an election may be waiting for it.
-  if (target > writer_.end() && !command && log_limit.is_reached()) {
+  const bool is_held = target > writer_.end() && !command && log_limit.is_reached();
+  if (target > writer_.end() && !is_held)
+    writer_.stage(parts_.ring.range(writer_.end(), std::min(target, writer_.end() + parts_.ring.size())));
+  lock.unlock();
+
+  if (is_held) {
     const Instant start = Clock::now();
     std::this_thread::sleep_for(kHoldInterval);
     log_limit.note_held(Clock::now() - start);
     return true;
   }
   if (target > writer_.end()) {
-    writer_.append(parts_.ring.range(writer_.end(), target));
+    const Position before = writer_.end();
+    writer_.write_staged();
     log_limit.set_logged(writer_.footprint());
-    syncs_.fetch_add(1, std::memory_order_relaxed);
+    syncs_.fetch_add(writer_.end() > before, std::memory_order_relaxed);
     synced_.store(writer_.end(), std::memory_order_release);
   } else if (command) {
     carry_out(**command);
@@ -130,11 +147,14 @@ void LogThread::carry_out(Command& command) {
   } else if (const auto* truncate = std::get_if<Truncate>(&command.action)) {
     if (truncate->end < writer_.end()) parts_.checkpointer.cancel();
     writer_.truncate(truncate->end);
+  } else if (std::holds_alternative<Pause>(command.action)) {
+    parts_.checkpointer.start_afresh();
   } else if (const auto* remake = std::get_if<Remake>(&command.action)) {
     carry_out(*remake);
   } else {
     const Install install = std::move(std::get<Install>(command.action));
-    parts_.checkpointer.install(*install.snapshot, install.end, parts_.keeper.next_number());
+    parts_.checkpointer.install(*install.snapshot, install.end,
+                                writer_.blank_segment().value_or(parts_.keeper.next_number()));
     writer_.restart(install.end.position);
   }
 }

@@ -32,6 +32,8 @@ class LogThread {
   void save(const log::Promise& promise);
   void truncate(Position end);
   void install(const log::Point& end);
+  void pause();
+  void resume();
   // One command, for a folder that holds nothing: starts the log with `records` at `start`, publishes the
   // promise, and demands a checkpoint.
   void remake(const log::Promise& promise, const log::Point& start, Bytes records);
@@ -49,6 +51,7 @@ class LogThread {
     std::unique_ptr<CheckpointWriter> snapshot;
     log::Point end;
   };
+  struct Pause {};
   struct Remake {
     log::Promise promise;
     log::Point start;
@@ -56,11 +59,12 @@ class LogThread {
   };
   struct Command {
     Position after;  // The log is written this far first.
-    std::variant<log::Promise, Truncate, Install, Remake> action;
+    std::variant<log::Promise, Truncate, Install, Pause, Remake> action;
   };
 
   void push(Command command);
-  // For a command that moves the log's end. Until it is done, progress() reports no more than `still_valid`.
+  // For a command that moves the log's end. Until it is done, the ring is read no further than `still_valid`,
+  // and progress() reports no more.
   void push_rewind(Command command, Position still_valid, Position new_end);
 
   void run(const std::stop_token& stop);
@@ -76,7 +80,11 @@ class LogThread {
   // The node's thread only.
   alignas(kCacheLine) Position asked_;
   std::uint64_t commands_given_ = 0;
-  std::uint64_t last_rewind_ = 0;
+
+  // Held by the log's thread while it reads the ring, and never while it waits for the disk. The node's
+  // thread takes it only to change these two.
+  alignas(kCacheLine) std::mutex ring_mutex_;
+  alignas(kCacheLine) std::uint64_t last_rewind_ = 0;
   Position rewind_limit_;
 
   alignas(kCacheLine) std::atomic<Position> wanted_{};

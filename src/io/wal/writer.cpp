@@ -44,9 +44,14 @@ SegmentWriter::SegmentWriter(Catalog& catalog, std::function<Spare()> take_spare
 
 void SegmentWriter::append(Bytes records) {
   if (fitting(records) == 0) roll();
+  stage(records);
+  write_staged();
+}
+
+void SegmentWriter::stage(Bytes records) {
   const std::size_t size = fitting(records);
-  require(size > 0, "the log takes whole records");
-  write_batch(records.first(size));
+  require(size > 0 || !blank_segment(), "the log takes whole records");
+  if (size > 0) encode(records.first(size));
 }
 
 void SegmentWriter::truncate(Position end) {
@@ -56,13 +61,18 @@ void SegmentWriter::truncate(Position end) {
 }
 
 void SegmentWriter::mark(Position end) {
-  roll();
+  if (!blank_segment()) roll();
   end_ = end;
-  write_batch({});
+  encode({});
+  write_staged();
+}
+
+std::optional<std::uint64_t> SegmentWriter::blank_segment() const {
+  return segment_ && offset_ == kBlock ? std::optional(segment_->label.number) : std::nullopt;
 }
 
 void SegmentWriter::restart(Position end) {
-  segment_.reset();
+  if (!blank_segment()) segment_.reset();
   end_ = end;
 }
 
@@ -90,8 +100,14 @@ std::size_t SegmentWriter::zeros_after(const BatchHeader& batch) const {
   return std::min(kZeroedAhead, segment_->label.size - end);
 }
 
-void SegmentWriter::write_batch(Bytes records) {
-  const BatchHeader batch = encode_batch(segment_->label.salt, offset_, end_, records, memory_.data());
+void SegmentWriter::encode(Bytes records) {
+  staged_ = encode_batch(segment_->label.salt, offset_, end_, records, memory_.data());
+}
+
+void SegmentWriter::write_staged() {
+  if (!staged_) return roll();
+  const BatchHeader batch = *staged_;
+  staged_.reset();
   const std::size_t size = batch.next_offset() - offset_;
   const std::size_t zeros = zeros_after(batch);
   std::memset(memory_.data() + size, 0, zeros);

@@ -29,10 +29,16 @@ class SegmentWriter {
 
   // Writes and syncs one batch: as many of these whole records as fit, and at least one.
   void append(Bytes records);
+  // The same in two steps, of which only the first reads the records, and only the second waits for the disk.
+  // If the segment is full, they begin the next one instead.
+  void stage(Bytes records);
+  void write_staged();
   // Durable on return.
   void truncate(Position end);
   // Starts a segment at `end`, with an empty batch. Durable on return.
   void mark(Position end);
+  // The segment that it has begun, if that holds no batch yet. The next batch goes there, whatever it is.
+  std::optional<std::uint64_t> blank_segment() const;
   // Follows Catalog::restart().
   void restart(Position end);
 
@@ -40,14 +46,15 @@ class SegmentWriter {
   // How many bytes of whole records the current segment takes as its next batch.
   std::size_t fitting(Bytes records) const;
   void roll();
-  void write_batch(Bytes records);
+  void encode(Bytes records);
   // How many zeros to write behind a batch.
   std::size_t zeros_after(const BatchHeader& batch) const;
 
   Catalog& catalog_;
   std::function<Spare()> take_spare_;
   Mapping memory_;
-  std::optional<Spare> segment_;  // Never one from an earlier start, whose end may be torn.
+  std::optional<Spare> segment_;       // Never one from an earlier start, whose end may be torn.
+  std::optional<BatchHeader> staged_;  // In `memory_`.
   std::uint64_t offset_ = 0;
   std::uint64_t left_behind_ = 0;
   Position end_;

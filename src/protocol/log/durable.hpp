@@ -40,10 +40,12 @@ struct Recovered {
 
 struct DiskProgress {
   Position synced;  // Always a record boundary.
-  // How many commands (save a promise, truncate, install) have finished. They finish in order.
+  // How many commands (save a promise, truncate, install, pause, resume) have finished, in order.
   std::uint64_t commands_done = 0;
   // A file has gone, so what is synced would not survive a crash. The log is still written meanwhile.
   bool is_lost = false;
+  // Once a pause is done: the end of the new checkpoint that the log could resume from, or zero.
+  Position resumable;
 };
 
 }  // namespace tidecast::log

@@ -22,6 +22,7 @@ class Ring {  // NOLINT(clang-analyzer-optin.performance.Padding): what changes 
   void populate(Position from, const std::stop_token& stop) const;
 
   std::size_t size() const { return size_; }
+  std::size_t capacity() const { return capacity_; }  // With its history.
   MutableBytes range(Position from, Position to) const {
     return {memory_.data() + from.value % capacity_, to - from};
   }

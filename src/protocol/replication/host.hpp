@@ -25,6 +25,8 @@ class Host {
   virtual void save(const log::Promise& promise) = 0;
   virtual void truncate_log(Position end) = 0;
   virtual void install_snapshot(const log::Point& end) = 0;
+  virtual void pause_log() = 0;
+  virtual void resume_log() = 0;
 
   // The same as in disk::Disk. It alone blocks, so it is called only while the cluster has no primary.
   virtual void reload_table(Position to) = 0;

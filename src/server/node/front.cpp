@@ -48,6 +48,8 @@ resp::Fields Front::info() {
     add(fields, {{"syncs", statistics.syncs},
                  {"checkpoints", statistics.checkpoints},
                  {"log_bytes", statistics.log_bytes},
+                 {"log_bound_bytes", statistics.log_bound_bytes},
+                 {"disk_free_bytes", statistics.free_bytes},
                  {"oldest_logged_seq", statistics.oldest.value}});
   }
   return fields;

@@ -59,6 +59,8 @@ class Machine final : public replication::Host {
   void set_affiliation(const frame::Affiliation& affiliation) override;
   void write_log(Position end) override { disk_->write_to(end); }
   void save(const log::Promise& promise) override { disk_->save(promise); }
+  void pause_log() override { disk_->pause(); }
+  void resume_log() override { disk_->resume(); }
   void truncate_log(Position end) override { disk_->truncate(end); }
   void install_snapshot(const log::Point& end) override { disk_->install(end); }
   void reload_table(Position to) override;

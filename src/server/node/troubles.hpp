@@ -16,6 +16,7 @@ enum class Trouble : std::uint8_t {
   reload_failed,
   log_too_long,
   disk_filling,
+  log_paused,
 };
 
 constexpr std::uint32_t bit(Trouble trouble, bool holds = true) {

@@ -1,0 +1,31 @@
+# A standby whose disk cannot keep up
+
+**Problem.** A voter's ring kept every record until it was synced, within `retransmit_buffer`. With syncs of 1 s the log takes 2 MiB
+a second, so under 50 MB/s the 32 MiB filled in under a second. The standby then took no frames and refused every read. Its window was
+also shut for as long as the disk took over a truncation.
+
+**Options.** Only the chosen one was built, so the others were judged by argument, not by measurement.
+
+| Option | Verdict |
+|---|---|
+| Let the log's thread read from the ring's whole history, up to 1 GiB | Kept. A stall of 20 s at 50 MB/s then costs nothing. Alone, it only puts the refusals off. |
+| Stop logging, and come back by a snapshot from a peer | Loading refuses reads, and goes at the slow disk's pace. |
+| Stop logging, and make the folder again as after a deletion | That starts the new log before its checkpoint. A crash in between loses what the voter confirmed. |
+| Stop logging, take a checkpoint that carries its own records, and install it as a peer's is | Chosen. One rename moves from the old log to the new. |
+
+**Why it is safe.**
+
+- The folder is untouched until the rename, and the new checkpoint ends no earlier than anything confirmed as synced. So a crash at any step
+  leaves what an ordinary crash leaves.
+- The voter votes by the end of its log in memory, which covers all that it confirmed as received.
+- It needs no new joining record. That record exists because a restarted voter has forgotten what it confirmed, and this one has not. Asking
+  for one would also need a primary, while the paused voter may hold the longest log and so be the only one that can be elected.
+- It neither confirms nor stands until the checkpoint is in place. Taking that needs no primary.
+- A primary leaves at most half of `retransmit_buffer` unacknowledged, and a pause needs a larger lag than that. So the two standbys that
+  acknowledgements wait for never pause, and a cluster whose disks are all slow only slows its writers.
+
+**The one dead end.** A paused voter that also loses its table has no state to checkpoint, and none on disk that matches its log. A primary
+gives it a snapshot. If there is none and a majority has elected nobody, it exits, and starts again from its folder as an unjoined voter.
+
+**The ring is handed over by a lock.** The log's thread holds a mutex while it copies a batch, and a command that drops records takes it once.
+So the node reuses the ring at once, where it used to wait for the command to be durable.

@@ -1,0 +1,114 @@
+#include "disk/test_power_cuts.hpp"
+
+namespace tidecast::disk::test {
+namespace {
+
+class PauseTest : public testing::Test {
+ protected:
+  PauseTest() {
+    log.open(Epoch{1});
+    log.write(3, 100);
+  }
+  void TearDown() override { set_hook({}); }
+
+  // The table runs on, and the ring is reused.
+  void pause_and_go_on(Voter& voter) {
+    voter.disk.pause();
+    log.write(3, 100);
+    const Bytes records = log.range(voter.end, log.end().position);
+    std::ranges::fill(voter.ring.range({}, voter.end), std::byte{0xff});
+    std::ranges::copy(records, voter.ring.range(voter.end, log.end().position).begin());
+    voter.end = log.end().position;
+    voter.apply();
+    voter.await_command();
+  }
+
+  void resume(Voter& voter) {
+    voter.until([&] { return voter.progress.resumable == voter.end; });
+    voter.disk.resume();
+    voter.await_command();
+    log.write(1, 100);
+    voter.acknowledge(log);
+  }
+
+  // Returns the end of its log.
+  Position expect_prefix(const fs::path& image) const {
+    Voter voter({.folder = image, .checkpoint_after = kNever});
+    voter.apply();
+    EXPECT_EQ(voter.table.hash(), log.hash_at(voter.end)) << image;
+    return voter.end;
+  }
+
+  Scratch scratch;
+  const Options options{.folder = scratch / "voter", .checkpoint_after = kNever};
+  Log log{1};
+};
+
+TEST_F(PauseTest, APowerCutAtAnyStepKeepsWhatWasSynced) {
+  PowerCuts cuts(options.folder, 1);
+  std::vector<fs::path> images;
+  const Position synced = log.end().position;
+  {
+    Voter voter(options);
+    voter.acknowledge(log);
+    set_hook([&](const Call& call) {
+      cuts.note(call);
+      return 0;
+    });
+    wal::sync_folder(options.folder);
+    set_hook([&](const Call& call) {
+      if (call.kind != Call::Kind::write)
+        cuts.copy(images.emplace_back(scratch / std::to_string(images.size())));
+      cuts.note(call);
+      return 0;
+    });
+    pause_and_go_on(voter);
+    resume(voter);
+  }
+  set_hook({});
+  EXPECT_GT(images.size(), 4);
+  for (const fs::path& image : images) EXPECT_GE(expect_prefix(image), synced);
+  EXPECT_EQ(expect_prefix(options.folder), log.end().position);
+}
+
+TEST_F(PauseTest, AFolderThatIsRemovedMeanwhileIsMadeAgain) {
+  {
+    Voter voter(options);
+    voter.acknowledge(log);
+    pause_and_go_on(voter);
+    fs::rename(options.folder, scratch / "gone");
+    voter.until([&] { return voter.progress.is_lost; });
+    voter.until([&] {
+      voter.disk.remake(voter.applied, voter.end);
+      return voter.progress.resumable == voter.end;
+    });
+    resume(voter);
+    EXPECT_FALSE(voter.progress.is_lost);
+  }
+  EXPECT_EQ(expect_prefix(options.folder), log.end().position);
+}
+
+TEST_F(PauseTest, TheRingMayChangeAsSoonAsItIsTruncated) {
+  {
+    Voter voter(options);
+    for (std::uint64_t epoch = 2; epoch < 100; ++epoch) {
+      voter.acknowledge(log);
+      const log::Point kept = log.end();
+      log.write(8, 100'000);
+      voter.submit(log);
+      std::this_thread::sleep_for(epoch * 2us);
+      voter.disk.truncate(kept.position);
+      std::ranges::fill(voter.ring.range(kept.position, voter.end), std::byte{0xff});
+      voter.end = kept.position;
+      log.cut(kept);
+      log.open(Epoch{epoch});
+      voter.submit(log);
+      voter.await_command();
+    }
+    voter.acknowledge(log);
+  }
+  EXPECT_EQ(expect_prefix(options.folder), log.end().position);
+}
+
+}  // namespace
+}  // namespace tidecast::disk::test

@@ -1,0 +1,45 @@
+"""Voters whose disks are nearly full, or slow."""
+import os
+
+from cluster import SMALL_BUFFER, SMALL_LOG, STEADY, VOTERS, Cluster, names
+from harness import eventually, tidecast
+from loop_disk import loop_disk
+from operating import status
+from test_catch_up import MIB
+
+
+def test_a_disk_that_is_filling_shows_in_status_and_the_metrics(start_lab, tmp_path):
+    with loop_disk(tmp_path / "disk.img", tmp_path / "disk", "256M") as disk:
+        lab = start_lab(5, "--data", disk.folder, settings=SMALL_LOG)
+        cluster = Cluster(lab)
+        assert cluster.info(1)["troubles"] == 0
+        with open(disk.folder / "filler", "wb") as filler:
+            os.posix_fallocate(filler.fileno(), 0, cluster.info(1)["disk_free_bytes"] - (10 << 20))
+        eventually(lambda: "its disk is filling" in str(status(lab)["warnings"]))
+        assert cluster.info(1)["troubles"] == 1 and cluster.info(1)["disk_free_bytes"] < 11 << 20
+        (disk.folder / "filler").unlink()
+        eventually(lambda: cluster.info(1)["troubles"] == 0)
+        lab.down()
+
+
+def test_a_standby_with_a_slow_disk_serves_reads_and_confirms_again_later(start_lab):
+    lab = start_lab(5, "--machine-faults", settings={**SMALL_BUFFER, **SMALL_LOG, **STEADY})
+    cluster = Cluster(lab)
+    lab.run("disk", 3, "--sync-delay", "1s")
+    with lab.client() as client:
+        for n in range(64):
+            last = client.pipeline(("PUT", f"large{k}", bytes([n]) * (MIB // 16)) for k in range(16))[-1]
+            assert lab.read(3, "large15", after=last)[1][0] == n
+        # Its disk takes at most 2 MiB with each sync.
+        assert cluster.info(3)["syncs"] < 32
+    assert "its disk cannot keep up" in cluster.info(3)["trouble"] or "resumes" in lab.log(3)
+    assert cluster.info(3)["snapshot_catchups"] == cluster.info(3)["log_catchups"] == 0
+
+    lab.run("disk", 3, "--sync-delay", 0)
+    eventually(lambda: cluster.info(3)["troubles"] == 0)
+    lab.run("kill", names([1, 2]))
+    last = eventually(lambda: lab.client().call("PUT", "limit", "set"))
+    lab.run("kill", names([0, 3, 4]))
+    tidecast("inspect", cluster.entries[3]["data"])
+    lab.run("start", names(VOTERS))
+    assert lab.read(3, "limit", after=last)[1] == b"set"

@@ -1,0 +1,76 @@
+#include "sim/test_directed.hpp"
+
+namespace tidecast::sim {
+namespace {
+
+constexpr NodeId kSlow = 3;
+
+class SlowDisk : public Directed {
+ protected:
+  SlowDisk() {
+    scenario.ring_bytes = 32 << 10;
+    scenario.largest_value = 1000;
+    scenario.send_gap = 200us;
+  }
+
+  void pause_its_log() {
+    start();
+    hang_disk(kSlow);
+    run_until([&] { return log(kSlow).is_paused(); });
+  }
+  void mend_disk() { process(kSlow).drive()->hang_until({}); }
+};
+
+TEST_F(SlowDisk, CostsAStandbyNoReads) {
+  start();
+  hang_disk(kSlow);
+  const Position synced = log(kSlow).synced();
+  while (log(0).applied().position < synced + 8 * scenario.ring_bytes) {
+    run(0.1);
+    ASSERT_TRUE(process(kSlow).is_serving());
+  }
+  EXPECT_GE(machine(kSlow).folder.log_end(), synced);
+  mend_disk();
+  run_until([&] { return log(kSlow).synced() > synced + 8 * scenario.ring_bytes; });
+  EXPECT_EQ(count(Event::reload), 0U);
+  trial->settle();
+}
+
+TEST_F(SlowDisk, ItServesThroughAChangeOfPrimaryThatCutsItsLog) {
+  start();
+  hang_disk(kSlow);
+  impose(fault::Partition{nodes({0, kSlow})});
+  run(10);
+  const auto truncations = count(Event::truncation);
+  cluster().network.heal();
+  run_until([&] { return log(kSlow).applied().epoch > Epoch{1} && process(kSlow).is_serving(); });
+  EXPECT_EQ(count(Event::truncation), truncations + 2);
+}
+
+TEST_F(SlowDisk, APausedStandbyCommitsNothingAndDoesNotLead) {
+  pause_its_log();
+  kill(1);
+  kill(2);
+  run(0.5);
+  const Position committed = log(0).committed();
+  run(20);
+  EXPECT_EQ(log(4).applied().position, committed);
+  EXPECT_EQ(cluster().primary(), nullptr);
+
+  const auto writes = count(Event::acknowledged_write);
+  mend_disk();
+  run_until([&] { return count(Event::acknowledged_write) > writes; });
+}
+
+TEST_F(SlowDisk, APausedStandbyThatLosesItsTableDoesNotBlockAnElectionForEver) {
+  pause_its_log();
+  trial->stop_writing();
+  for (const NodeId voter : {0, 1, 2, 4}) cluster().kill(machine(voter), 4 * kTimeout);
+  damage(kSlow);
+  run_until([&] { return !process(kSlow).peer().table_is_whole(); });
+  mend_disk();
+  run_until([&] { return cluster().primary() != nullptr; });
+}
+
+}  // namespace
+}  // namespace tidecast::sim
