@@ -12,7 +12,7 @@ std::string describe_troubles(std::uint32_t bits) {
       "its table's file is gone, so it serves no read",
       "its TLS certificate has expired or is not valid yet",
       "its TLS certificate expires within two weeks",
-      "its last reload failed, so it runs on its old secrets",
+      "its last reload failed, and its log says why",
       "its log has outgrown its bound, so its checkpoints are not keeping up",
       "its disk is filling, and may have no room for its next checkpoint",
       "its disk cannot keep up, so it confirms no write",
