@@ -2,9 +2,11 @@
 
 #include <arpa/inet.h>
 #include <fcntl.h>
+#include <net/if.h>
 #include <netdb.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -103,15 +105,17 @@ bool Address::is_wildcard() const {
                      [](std::uint8_t byte) { return byte == 0; });
 }
 
-Fd bind_to(const Address& address) {
+Fd bind_to(const Address& address, bool may_come_later) {
   Fd fd = open_socket(address);
+  const int on = 1;
+  if (may_come_later) setsockopt(fd.get(), IPPROTO_IP, IP_FREEBIND, &on, sizeof on);
   const SocketAddress socket = to_socket(address);
   if (bind(fd.get(), &socket.any, sizeof socket) != 0) fail_errno("cannot listen on {}", address.to_string());
   return fd;
 }
 
-Fd listen_on(const Address& address) {
-  Fd fd = bind_to(address);
+Fd listen_on(const Address& address, bool may_come_later) {
+  Fd fd = bind_to(address, may_come_later);
   if (listen(fd.get(), SOMAXCONN) != 0) fail_errno("cannot listen on {}", address.to_string());
   return fd;
 }
@@ -134,6 +138,14 @@ Fd start_connecting(const Address& address) {
     fail_errno("cannot connect to {}", address.to_string());
   }
   return fd;
+}
+
+Address interface_address(const std::string& interface, std::uint16_t port) {
+  const Fd probe(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  ifreq request{};
+  interface.copy(request.ifr_name, IFNAMSIZ - 1);
+  if (ioctl(probe.get(), SIOCGIFADDR, &request) != 0) return {};
+  return {from_socket({.any = request.ifr_addr}).ip, port};
 }
 
 Address local_address(int socket) {

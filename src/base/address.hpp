@@ -27,12 +27,15 @@ struct Address {
 };
 
 // These return blocking sockets with TCP_NODELAY, and throw.
-Fd bind_to(const Address& address);
-Fd listen_on(const Address& address);
+// An address that `may_come_later` need not be this machine's yet.
+Fd bind_to(const Address& address, bool may_come_later = false);
+Fd listen_on(const Address& address, bool may_come_later = false);
 Fd connect_to(const Address& address, Duration timeout);
 // Returns a socket that never blocks. Its first send or receive shows whether the peer answered.
 Fd start_connecting(const Address& address);
 
+// Its IPv4 address, with that port. None if the interface is missing, or has no such address.
+Address interface_address(const std::string& interface, std::uint16_t port);
 Address local_address(int socket);
 // None if the socket is no longer connected.
 Address remote_address(int socket);

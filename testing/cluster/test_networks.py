@@ -89,6 +89,24 @@ def test_a_node_follows_its_interface_through_changes(start_lab, link):
 
 
 @NEEDS_ROOT
+def test_nodes_start_catch_up_and_give_snapshots_without_interface_a(start_lab):
+    lab = start_lab(6, "--networks", 2, settings=STEADY)
+    cluster = Cluster(lab)
+    with Load(cluster) as load:
+        for node in (2, 6):
+            for command in ["link set frames0 down", "link set frames0 name gone", "address flush dev catchup0"]:
+                in_namespace_of(lab, node, "ip", *command.split())
+            lab.run("wipe", node)
+            lab.run("start", node)
+            cluster.await_serving()
+        lab.run("wipe", 5)
+        lab.run("start", 5)
+        cluster.await_serving()
+        assert_carries_on(load)
+        assert cluster.info(6)["snapshots_given"] == 1
+
+
+@NEEDS_ROOT
 def test_a_multicast_cluster_sends_no_broadcast(start_lab):
     lab = start_lab(6, settings={"multicast": "239.192.7.9"})
     with Load(Cluster(lab)):

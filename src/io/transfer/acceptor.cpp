@@ -1,6 +1,5 @@
 #include "transfer/acceptor.hpp"
 
-#include <fcntl.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
@@ -10,25 +9,6 @@
 #include "base/error.hpp"
 
 namespace tidecast::transfer {
-namespace {
-
-Fd without_blocking(Fd listener) {
-  if (fcntl(listener.get(), F_SETFL, O_NONBLOCK) != 0) fail_errno("cannot use the catch-up listener");
-  return listener;
-}
-
-}  // namespace
-
-Acceptor::Acceptor(const Options& options, Fd listener)
-    : options_(options), listeners_{without_blocking(std::move(listener))} {}
-
-void Acceptor::listen_on_b() {
-  try {
-    listeners_.back() = without_blocking(listen_on(options_.listen_b));
-  } catch (const Error& error) {
-    warn(fmt::format("no catch-up on network B: {}", error.what()));
-  }
-}
 
 void Acceptor::warn(std::string_view text) {
   const Instant now = Clock::now();
@@ -38,12 +18,13 @@ void Acceptor::warn(std::string_view text) {
 }
 
 std::vector<Accepted> Acceptor::admit(int wake_fd) {
-  if (options_.listen_b && !listeners_.back()) listen_on_b();
+  listeners_.refresh();
+  const std::array listeners = listeners_.fds();
   std::vector<pollfd> fds;
-  fds.reserve(strangers_.size() + 1 + listeners_.size());
+  fds.reserve(strangers_.size() + 1 + listeners.size());
   for (const Stranger& stranger : strangers_) fds.push_back({stranger.socket.get(), POLLIN, 0});
   fds.push_back({wake_fd, POLLIN, 0});
-  for (const Fd& listener : listeners_) fds.push_back({listener.get(), POLLIN, 0});
+  for (const int listener : listeners) fds.push_back({listener, POLLIN, 0});
   poll(fds.data(), fds.size(), static_cast<int>(options_.idle_limit / 4ms) + 1);
 
   std::vector<Accepted> guests;
@@ -53,14 +34,14 @@ std::vector<Accepted> Acceptor::admit(int wake_fd) {
   }
   const Instant now = Clock::now();
   std::erase_if(strangers_, [&](const Stranger& each) { return !each.socket || each.deadline < now; });
-  for (std::size_t i = 0; i < listeners_.size(); ++i) {
-    if (fds[fds.size() - listeners_.size() + i].revents != 0) greet(listeners_[i]);
+  for (std::size_t i = 0; i < listeners.size(); ++i) {
+    if (fds[fds.size() - listeners.size() + i].revents != 0) greet(listeners[i]);
   }
   return guests;
 }
 
-void Acceptor::greet(const Fd& listener) {
-  Fd socket(accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+void Acceptor::greet(int listener) {
+  Fd socket(accept4(listener, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
   if (!socket) {
     // Out of descriptors or memory, the listener stays readable, and we would spin.
     if (errno != EAGAIN && errno != ECONNABORTED) std::this_thread::sleep_for(10ms);

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/doorbell.hpp"
+#include "transfer/listeners.hpp"
 #include "transfer/options.hpp"
 #include "transfer/protocol.hpp"
 
@@ -23,7 +24,7 @@ class Acceptor {
  public:
   static constexpr std::size_t kMostWaiting = 128;
 
-  Acceptor(const Options& options, Fd listener);
+  Acceptor(const Options& options, Listeners& listeners) : options_(options), listeners_(listeners) {}
 
   // Waits until something happens, `wake_fd` is readable, or a while has passed.
   std::vector<Accepted> admit(int wake_fd);
@@ -37,13 +38,12 @@ class Acceptor {
     std::size_t received = 0;
   };
 
-  void listen_on_b();
   void warn(std::string_view text);
-  void greet(const Fd& listener);
+  void greet(int listener);
   std::optional<Accepted> hear(Stranger& stranger);
 
   const Options& options_;
-  std::array<Fd, 2> listeners_;
+  Listeners& listeners_;
   std::deque<Stranger> strangers_;
   Instant quiet_until_;  // Strangers must not be able to flood the log.
 };

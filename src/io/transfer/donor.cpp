@@ -17,14 +17,14 @@ Duration nap_after(Duration silence) { return std::clamp<Duration>(silence / 4, 
 
 }  // namespace
 
-Donor::Donor(const Options& options, Fd listener, snapshot::Feed& feed, const log::Ring& ring,
+Donor::Donor(const Options& options, Listeners& listeners, snapshot::Feed& feed, const log::Ring& ring,
              disk::Disk* disk)
     : options_(options),
       feed_(feed),
       ring_(ring),
       disk_(disk),
       throttle_(options.bytes_per_second),
-      acceptor_(options_, std::move(listener)) {
+      acceptor_(options_, listeners) {
   if (options.bytes_per_second == 0) fail("the rate of catch-up transfers must be above zero");
   stopping_.arm();
   acceptor_thread_ =

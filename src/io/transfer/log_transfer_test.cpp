@@ -21,7 +21,7 @@ class LogTransfer : public testing::Test {
   }
 
   void start(const Options& options = test_options()) {
-    donor.emplace(options, std::move(listener.fd), book.feed, ring, &disk);
+    donor.emplace(options, *listener.sockets, book.feed, ring, &disk);
   }
 
   // Returns the log's end, once synced.
@@ -186,7 +186,7 @@ TEST_F(LogTransfer, VoterInstallsASnapshotAndThenLacksTheLogBeforeIt) {
     wait_until([&] { return its_disk.progress().commands_done == 1; });
 
     TestListener its_listener;
-    Donor its_donor(test_options(), std::move(its_listener.fd), voter.feed, its_ring, &its_disk);
+    Donor its_donor(test_options(), *its_listener.sockets, voter.feed, its_ring, &its_disk);
     its_donor.offer({kEpoch, end});
     TestFetcher replica(kLog);
     replica.fetcher.fetch(its_listener.address, {kEpoch, {}});

@@ -2,7 +2,6 @@
 
 #include <vector>
 
-#include "base/address.hpp"
 #include "base/clock.hpp"
 #include "frame/shared_keyring.hpp"
 
@@ -13,7 +12,6 @@ struct Options {
   std::vector<int> cores;                       // Empty: anywhere.
   Duration idle_limit = 1s;                     // A transfer that moves nothing for this long is given up.
   std::uint64_t bytes_per_second = 2ULL << 30;  // For each donor, over all its transfers.
-  Address listen_b;                             // Where a donor also listens, once that address exists.
   bool yields = false;  // After each message: a donor shares its core with threads that poll and yield.
 };
 

@@ -17,7 +17,7 @@ class SnapshotTransfer : public testing::Test {
   }
 
   void start(const Options& options = test_options()) {
-    donor.emplace(options, std::move(listener.fd), book.feed, ring, nullptr);
+    donor.emplace(options, *listener.sockets, book.feed, ring, nullptr);
   }
 
   void expect_loaded(TestFetcher& replica) {
@@ -96,6 +96,7 @@ TEST_F(SnapshotTransfer, DonorDiesMidway) {
   TestFetcher replica(kSnapshot);
   begin(replica, kNever);
   donor.reset();
+  listener.sockets.reset();
   expect_failure(replica.await_end(), "closed the connection");
   expect_failure(replica.fetch(listener.address), "refused");
 }
@@ -157,8 +158,8 @@ TEST_F(SnapshotTransfer, SilentConnectionsDoNotKeepAFetcherOut) {
 }
 
 // Passes one connection on to `donor`, and flips a bit of what the donor sends.
-Buffer relay(const Fd& listener, const Address& donor, std::size_t damaged_offset) {
-  Socket near(Fd(accept(listener.get(), nullptr, nullptr)), kPatient, {});
+Buffer relay(const TestListener& listener, const Address& donor, std::size_t damaged_offset) {
+  Socket near(listener.accept_one(), kPatient, {});
   Socket far(donor, kPatient, {});
   const auto pass = [](Socket& from, Socket& to, std::size_t size, std::byte flip = {}) {
     Buffer bytes(size);
@@ -184,7 +185,7 @@ TEST_F(SnapshotTransfer, DamageIsFoundAndARecordedRequestIsWorthless) {
   const TestListener middle;
   Buffer recorded;
   for (const std::size_t offset : {0, 4, 7, 8, 5000}) {
-    const std::jthread relaying([&, offset] { recorded = relay(middle.fd, listener.address, offset); });
+    const std::jthread relaying([&, offset] { recorded = relay(middle, listener.address, offset); });
     expect_failure(replica.fetch(middle.address), "damaged");
     wait_until([&] { return !donor->is_busy(); });
   }
@@ -198,7 +199,7 @@ TEST_F(SnapshotTransfer, DamageIsFoundAndARecordedRequestIsWorthless) {
 TEST_F(SnapshotTransfer, FetcherStopsWhileADonorSaysNothing) {
   std::optional<TestFetcher> replica(std::in_place, kSnapshot, test_options(1h));
   replica->fetcher.fetch(listener.address, {});
-  const Fd accepted(accept(listener.fd.get(), nullptr, nullptr));
+  const Fd accepted = listener.accept_one();
   replica.reset();
   char byte = 0;
   EXPECT_EQ(recv(accepted.get(), &byte, 1, 0), 0);

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <gmock/gmock.h>
+#include <poll.h>
+#include <sys/socket.h>
 
 #include "snapshot/splicer.hpp"
 #include "snapshot/test_book.hpp"
@@ -24,8 +26,14 @@ inline Options test_options(Duration idle_limit = kPatient, std::initializer_lis
 }
 
 struct TestListener {
-  Fd fd = listen_on(Address::parse("127.0.0.1:0"));
-  Address address = local_address(fd.get());
+  // For a test that plays the donor itself.
+  Fd accept_one() const {
+    await_events(sockets->fds()[0], POLLIN, kPatient);
+    return Fd(accept(sockets->fds()[0], nullptr, nullptr));
+  }
+
+  std::optional<Listeners> sockets{std::in_place, std::vector<Listeners::Locate>{[] { return Address::parse("127.0.0.1:0"); }}};
+  Address address = sockets->addresses().get()->front();
 };
 
 inline void wait_until(const std::function<bool()>& holds) {

@@ -136,7 +136,7 @@ void HealthCheck::try_sizes() {
         {.epoch = reign_, .primary = context_.settings.node, .trial_mtu = static_cast<std::uint16_t>(mtu)},
         mtu);
   };
-  const std::size_t own = own_mtu_;
+  const std::size_t own = own_mtu();
   try_size(own);
   for (const std::size_t mtu : health::kTrialMtus) {
     if (mtu < own) try_size(mtu);
@@ -152,7 +152,7 @@ void HealthCheck::fit_frames(Instant now, Primary& primary) {
     if (is_known && (!least || hearing.mtu < least->first)) least = {hearing.mtu, node};
   }
   if (!least) return;
-  const std::size_t own = own_mtu_, mtu = std::min(least->first, own);
+  const std::size_t own = own_mtu(), mtu = std::min(least->first, own);
   if (std::exchange(frame_mtu_, mtu) == mtu) return;
   primary.set_max_body(frame::max_body(mtu));
   if (mtu == own) return;
@@ -194,7 +194,7 @@ void HealthCheck::complete(Instant now, Report& report) const {
   report.writes_stalled_ms = write_ ? in_ms(now - write_->offered) : 0;
   report.missed_permille = in_permille(trial_commits_.missed_share(now));
   report.refused_permille = in_permille(refusals_.share());
-  report.mtu = own_mtu_;
+  report.mtu = own_mtu();
 }
 
 }  // namespace tidecast::replication

@@ -65,6 +65,7 @@ class HealthCheck {
 
   void broadcast(const health::Beacon& beacon, std::size_t mtu, Bytes tail = {});
   health::Roll::Present present(Instant now) const;
+  std::size_t own_mtu() const { return std::min<std::size_t>(frame::mtu_for(context_.settings.max_body), UINT16_MAX); }
   void try_sizes();
   // The nodes whose recent hearing of `primary` passes the test.
   template <class Test>
@@ -73,7 +74,6 @@ class HealthCheck {
   void judge(Instant now, Primary& primary);
 
   Context& context_;
-  const std::size_t own_mtu_ = std::min<std::size_t>(frame::mtu_for(context_.settings.max_body), UINT16_MAX);
   health::Listener listener_;
   health::LagTimer syncs_;
   health::TrialCommits trial_commits_{context_.timers().beacon(), context_.timers().staleness};

@@ -56,8 +56,9 @@ void serve(int listener, const Pages& pages, const std::stop_token& stop) {
   }
 }
 
-Fd listener_for(const config::Metrics& metrics) {
-  if (!metrics.listen_fd) return metrics.listen ? listen_on(metrics.listen) : Fd();
+Fd listener_for(const config::Config& config) {
+  const config::Metrics& metrics = config.metrics;
+  if (!metrics.listen_fd) return metrics.listen ? open_port(config, metrics.listen) : Fd();
   // A copy, because a node that restarts itself inherits the original again.
   Fd copy(fcntl(*metrics.listen_fd, F_DUPFD_CLOEXEC, 0));
   if (!copy) fail_errno("cannot use metrics.listen_fd");
@@ -67,7 +68,7 @@ Fd listener_for(const config::Metrics& metrics) {
 }  // namespace
 
 Endpoint::Endpoint(const config::Config& config, resp::Backend& backend)
-    : Endpoint(listener_for(config.metrics), config.background_cores,
+    : Endpoint(listener_for(config), config.background_cores,
                [&backend](std::string_view path) { return page_at(path, backend); }) {}
 
 Endpoint::Endpoint(Fd listener, std::span<const int> cores, Pages pages) : listener_(std::move(listener)) {

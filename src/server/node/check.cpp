@@ -40,6 +40,19 @@ void check_data(const config::Config& config) {
   if (fs::exists(config.data)) check_contents(config);
 }
 
+// Either of two is enough.
+void check_interfaces(const config::Config& config) {
+  bool has_one_failed = config.interface_b.empty();
+  for (const std::string& interface : {config.interface, config.interface_b}) {
+    try {
+      if (!interface.empty()) link::find_interface(config.link, interface);
+    } catch (const Error& error) {
+      if (std::exchange(has_one_failed, true)) throw;
+      fmt::print(stderr, "warning: {}\n", error.what());
+    }
+  }
+}
+
 }  // namespace
 
 void check(const config::Config& config) {
@@ -51,8 +64,7 @@ void check(const config::Config& config) {
   // NOLINTNEXTLINE(concurrency-mt-unsafe): there is one thread.
   if (!config.table_group.empty() && ::getgrnam(config.table_group.c_str()) == nullptr)
     fail("there is no group named {:?} to read the table", config.table_group);
-  link::find_interface(config.link, config.interface);
-  if (!config.interface_b.empty()) link::find_interface(config.link, config.interface_b);
+  check_interfaces(config);
 }
 
 }  // namespace tidecast::node

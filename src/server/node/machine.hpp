@@ -80,6 +80,8 @@ class Machine final : public replication::Host {
  private:
   std::optional<log::Kept> kept_place() const;
   void leave_table();
+  // On network B, for as long as there is none on A.
+  const Address& catchup_address() const { return (*catchup_addresses_)[catchup_addresses_->front() ? 0 : 1]; }
   transfer::Fetcher& fetcher(log::Transfer kind) {
     return kind == log::Transfer::log ? log_fetcher_ : snapshot_fetcher_;
   }
@@ -89,6 +91,8 @@ class Machine final : public replication::Host {
   const transfer::Options transfer_options_;
   std::shared_ptr<const frame::Keyring> keys_ = transfer_options_.keys.shared().get();  // Those of network_.
   link::Network network_;
+  transfer::Listeners listeners_;
+  std::shared_ptr<const transfer::Listeners::Addresses> catchup_addresses_ = listeners_.addresses().get();
   std::uint64_t other_version_frames_ = 0;
   std::uint8_t dead_networks_ = 0;
 
@@ -101,7 +105,6 @@ class Machine final : public replication::Host {
   snapshot::Feed feed_;
   std::optional<disk::Disk> disk_;
   std::optional<trace::TraceWriter> trace_;
-  Address catchup_address_;
   std::optional<transfer::Donor> donor_;
   transfer::Fetcher log_fetcher_, snapshot_fetcher_;
   std::optional<transfer::Saver> saver_;

@@ -1,0 +1,100 @@
+"""A node starts with either of its two networks, and has all of the other once that appears."""
+import socket
+import subprocess
+from contextlib import ExitStack
+
+import pytest
+
+from harness import NEEDS_ROOT, TIDECAST, eventually, run, sock_diag, tidecast
+from resp_client import Client
+
+pytestmark = NEEDS_ROOT
+
+SUBNETS = {"a": "192.0.2", "b": "198.51.100"}
+
+
+class Host(ExitStack):
+    """One replica in a network namespace of its own, with no cluster to hear."""
+
+    def __init__(self, folder):
+        super().__init__()
+        # cat echoes only once it is in the new namespace.
+        holder = self.spawn(["unshare", "--net", "cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+        holder.stdin.write(b"\n")
+        assert holder.stdout.read(1) == b"\n"
+        self.inside = ["nsenter", f"--target={holder.pid}", "--net"]
+        self.config = folder / "node.toml"
+        tidecast("keygen", folder / "key")
+        self.settings = f"""
+            node = 5
+            interface = "nic_a"
+            interface_b = "nic_b"
+            key_file = "{folder}/key"
+            table = "{folder}/table"
+            memory = "1MiB"
+            retransmit_buffer = "4MiB"
+            """
+
+    def spawn(self, command, **options):
+        process = self.enter_context(subprocess.Popen(command, **options))
+        self.callback(process.kill)
+        return process
+
+    def ip(self, command):
+        run(*self.inside, "ip", *command.split())
+
+    def plug(self, network, host=1, mtu=9000):
+        self.ip(f"link add nic_{network} mtu {mtu} up type veth peer name far_{network}")
+        self.ip(f"address add {SUBNETS[network]}.{host}/24 dev nic_{network}")
+
+    def serve(self, more=""):
+        port = self.enter_context(socket.create_server(("127.0.0.1", 0)))
+        diag = self.enter_context(sock_diag())
+        self.config.write_text(f"{self.settings}clients.listen_fd = {port.fileno()}\n"
+                               f"clients.sock_diag_fd = {diag.fileno()}\n{more}")
+        self.port = port.getsockname()[1]
+        self.node = self.spawn([*self.inside, TIDECAST, "serve", "--config", self.config],
+                               pass_fds=[port.fileno(), diag.fileno()])
+
+    def listens_on(self, address):
+        assert self.node.poll() is None
+        return address in run(*self.inside, "ss", "--listening", "--tcp", "--numeric").stdout
+
+    def info(self, field):
+        with Client(self.port) as client:
+            return client.info()[field]
+
+    def check(self):
+        return tidecast("serve", "--check", "--config", self.config, program=[*self.inside, TIDECAST], check=False)
+
+
+@pytest.fixture
+def host(tmp_path):
+    with Host(tmp_path) as made:
+        yield made
+
+
+@pytest.mark.parametrize("early, late", ["ab", "ba"])
+def test_a_network_that_comes_late_or_anew_gets_catch_up_and_its_mtu(host, early, late):
+    host.plug(early)
+    host.serve()
+    eventually(lambda: host.listens_on(f"{SUBNETS[early]}.1:7500"))
+    assert host.info("mtu") == 9000
+    for number, mtu in [(1, 1500), (2, 4000)]:
+        host.plug(late, number, mtu)
+        eventually(lambda: host.listens_on(f"{SUBNETS[late]}.{number}:7500") and host.info("mtu") == mtu, 20)
+        host.ip(f"link delete nic_{late}")
+
+
+def test_a_port_may_be_on_the_missing_network(host):
+    host.plug("b")
+    host.serve(f'metrics.listen = "{SUBNETS["a"]}.1:9400"')
+    eventually(lambda: host.listens_on(f"{SUBNETS['a']}.1:9400"))
+
+
+def test_the_check_needs_one_of_the_two(host):
+    host.config.write_text(host.settings)
+    assert host.check().returncode == 1
+    host.plug("b")
+    checked = host.check()
+    assert checked.returncode == 0 and "nic_a" in checked.stderr
