@@ -1,7 +1,7 @@
 # What the .deb holds besides the client library, whose rules are in clients/cpp.
 install(TARGETS tidecast tidecast-testing RUNTIME DESTINATION bin)
 install(TARGETS lab-machine LIBRARY DESTINATION lib/tidecast)
-install(FILES tidecast.service tidecast-archive.service run-tidecast.mount DESTINATION lib/systemd/system)
+install(FILES tidecast.service tidecast.slice tidecast-archive.service run-tidecast.mount DESTINATION lib/systemd/system)
 install(FILES node.toml xdp.conf alerts.yml ${PROJECT_SOURCE_DIR}/tools/wireshark/tidecast.lua
   DESTINATION share/tidecast)
 

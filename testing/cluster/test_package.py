@@ -53,12 +53,17 @@ def test_the_links_into_and_within_its_manual_work(root):
 
 
 def test_systemd_accepts_the_units(root, tmp_path):
-    shutil.copy(root / UNITS / "run-tidecast.mount", tmp_path)
+    others = [shutil.copy(root / UNITS / name, tmp_path) for name in ("run-tidecast.mount", "tidecast.slice")]
     unit = tmp_path / "tidecast.service"
     unit.write_text((root / UNITS / unit.name).read_text().replace("=/usr/bin", f"={root}/usr/bin"))
     (tmp_path / "tidecast.service.d").mkdir()
     shutil.copy(root / "usr/share/tidecast/xdp.conf", tmp_path / "tidecast.service.d")
-    assert "tidecast" not in run("systemd-analyze", "verify", "--man=no", unit, *tmp_path.glob("*.mount"))
+    assert "tidecast" not in run("systemd-analyze", "verify", "--man=no", unit, *others)
+
+
+def test_the_limit_on_swap_outlasts_the_service(root):
+    name = re.search(r"(?m)^Slice=(.*)", (root / UNITS / "tidecast.service").read_text())
+    assert name and "\nMemorySwapMax=0\n" in (root / UNITS / name[1]).read_text()
 
 
 class Segment(ExitStack):

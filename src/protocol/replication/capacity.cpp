@@ -23,10 +23,9 @@ Memories memories_of(const Context& context, Instant now, const std::set<NodeId>
 
 }  // namespace
 
-void expect_room_for(const Context& context, std::uint64_t capacity) {
-  if (capacity <= context.table.capacity()) return;
-  fail("the cluster's capacity is {} bytes, and this node's `memory` is only {}: raise it", capacity,
-       context.table.capacity());
+void expect_room_for(std::uint64_t memory, std::uint64_t capacity) {
+  if (capacity > memory)
+    fail("the cluster's capacity is {} bytes, and this node's `memory` is only {}: raise it", capacity, memory);
 }
 
 std::uint64_t first_capacity(const Context& context, Instant now, Instant elected) {

@@ -32,14 +32,6 @@ void check_contents(const config::Config& config) {
   if (folder->is_used()) const disk::Contents contents(*folder);
 }
 
-void check_data(const config::Config& config) {
-  fs::path existing = fs::absolute(config.data);
-  while (!fs::exists(existing)) existing = existing.parent_path();
-  if (!config.storage.allow_volatile) disk::require_durable(config.data);
-  require_writable(existing, O_DIRECT, "`data`, with direct I/O");
-  if (fs::exists(config.data)) check_contents(config);
-}
-
 // Either of two is enough.
 void check_interfaces(const config::Config& config) {
   bool has_one_failed = config.interface_b.empty();
@@ -54,6 +46,14 @@ void check_interfaces(const config::Config& config) {
 }
 
 }  // namespace
+
+void check_data(const config::Config& config) {
+  fs::path existing = fs::absolute(config.data);
+  while (!fs::exists(existing)) existing = existing.parent_path();
+  if (!config.storage.allow_volatile) disk::require_durable(config.data);
+  require_writable(existing, O_DIRECT, "`data`, with direct I/O");
+  if (fs::exists(config.data)) check_contents(config);
+}
 
 void check(const config::Config& config) {
   frame::Keyring::load(config.key_file);

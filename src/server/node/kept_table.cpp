@@ -9,6 +9,8 @@
 #include "base/error.hpp"
 #include "base/fd.hpp"
 #include "base/io.hpp"
+#include "node/check.hpp"
+#include "replication/capacity.hpp"
 #include "table/layout.hpp"
 #include "wal/label.hpp"
 
@@ -21,8 +23,10 @@ namespace fs = std::filesystem;
 struct Head {
   std::array<char, 8> magic{'T', 'I', 'D', 'E', 'K', 'E', 'P', 'T'};
   std::uint64_t version = table::Identity::kVersion;
-  std::uint32_t surroundings = 0;  // Checksums: of fingerprint(), and of what follows.
-  std::uint32_t rest = 0;
+  std::uint32_t rest = 0;  // Checksums: of what follows, of fingerprint(), and of two kinds of setting.
+  std::uint32_t files = 0;
+  std::uint32_t size = 0;
+  std::uint32_t owner = 0;
   bool operator==(const Head&) const = default;
 };
 
@@ -33,7 +37,7 @@ std::string fingerprint(const config::Config& config) {
   std::set<fs::path> files{config.table};
   std::error_code missing;
   if (config.node < kVoters) files.insert(fs::directory_iterator(config.data, missing), {});
-  std::string text = fmt::format("{} {} {}", config.node, config.memory, config.table_group);
+  std::string text;
   for (const fs::path& file : files) {
     struct stat status{};
     ::stat(file.c_str(), &status);
@@ -44,10 +48,12 @@ std::string fingerprint(const config::Config& config) {
 }
 
 Head head_for(const config::Config& config, Bytes rest) {
-  return {.surroundings = wal::checksum(to_bytes(fingerprint(config))), .rest = wal::checksum(rest)};
+  const std::string owner = fmt::format("{} {} {}", config.node, config.table_group, config.data.string());
+  return {.rest = wal::checksum(rest),
+          .files = wal::checksum(to_bytes(fingerprint(config))),
+          .size = wal::checksum(bytes_of(config.memory)),
+          .owner = wal::checksum(to_bytes(owner))};
 }
-
-}  // namespace
 
 void leave_note(const config::Config& config, const KeptTable& kept) {
   Buffer rest;
@@ -63,18 +69,48 @@ void leave_note(const config::Config& config, const KeptTable& kept) {
   if (::write(file.get(), note.data(), note.size()) != std::ssize(note)) fail_errno("cannot write {}", path);
 }
 
-std::optional<KeptTable> take_note(const config::Config& config) {
-  const std::string path = path_of_note(config);
-  const Fd file(::open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
-  if (::unlink(path.c_str()) != 0 || !file) return std::nullopt;
+}  // namespace
+
+std::optional<KeptTable> read_note(const config::Config& config) {
+  const Fd file(::open(path_of_note(config).c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  if (!file) return std::nullopt;
   const std::string note = read_to_end(file.get());
   Bytes rest = to_bytes(note);
-  const auto head = take<Head>(rest);
-  const bool is_sound = head == head_for(config, rest);
+  const Head head = take<Head>(rest).value_or(Head{});
+  Head expected = head_for(config, rest);
   const auto place = take<log::Kept>(rest);
-  if (is_sound && place) return KeptTable{*place, {rest.begin(), rest.end()}};
+  if (place && head == expected) return KeptTable{*place, {rest.begin(), rest.end()}};
+  if (config.node < kVoters) {
+    if (head.owner != expected.owner) check_data(config);
+    // With its folder unchanged, it is still of that cluster.
+    expected.size = head.size;
+    if (place && head == expected) replication::expect_room_for(config.memory, place->applied.capacity);
+  }
   spdlog::info("the kept table is not used, since it, the folder or the settings have changed");
   return std::nullopt;
+}
+
+TableKeeper::TableKeeper(const config::Config& config, table::Table& table, const std::optional<KeptTable>& kept)
+    : config_(config), table_(table) {
+  const std::string path = path_of_note(config);
+  if (::unlink(path.c_str()) != 0 && errno != ENOENT) fail_errno("cannot remove {}", path);
+  if (kept && table.was_kept()) set_place(kept->place);
+}
+
+void TableKeeper::set_place(const std::optional<log::Kept>& place) {
+  kept_ = place ? std::optional(KeptTable{*place, table_.bookkeeping()}) : std::nullopt;
+  applied_ = table_.applied();
+}
+
+TableKeeper::~TableKeeper() {
+  try {
+    if (!kept_ || applied_ != table_.applied() || kept_->bookkeeping != table_.bookkeeping()) return;
+    if (!table_.memory().has_its_file()) return;
+    leave_note(config_, *kept_);
+    table_.memory().keep();
+  } catch (const std::exception& error) {
+    spdlog::warn("the table is not kept for the next start: {}", error.what());
+  }
 }
 
 }  // namespace tidecast::node

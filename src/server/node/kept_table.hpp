@@ -6,6 +6,7 @@
 
 #include "config/config.hpp"
 #include "log/durable.hpp"
+#include "table/table.hpp"
 
 namespace tidecast::node {
 
@@ -14,10 +15,27 @@ struct KeptTable {
   Buffer bookkeeping;  // From Table::bookkeeping().
 };
 
-// Call it last, once nothing writes the table or the folder. Throws if it cannot.
-void leave_note(const config::Config& config, const KeptTable& kept);
+// Empty if there is no note, or in any doubt. It changes nothing, and throws if a changed setting would cost
+// the table and then fail the start.
+std::optional<KeptTable> read_note(const config::Config& config);
 
-// Removes the note, so that no start after a crash finds it. Empty if there is none, or in any doubt.
-std::optional<KeptTable> take_note(const config::Config& config);
+// Leaves the table and a new note behind when the node stops cleanly, or fails to start. It must outlive all
+// that writes the table or the folder.
+class TableKeeper {
+ public:
+  // Removes the note, so that no start after a crash finds it. A table that was taken back is at `kept`.
+  TableKeeper(const config::Config& config, table::Table& table, const std::optional<KeptTable>& kept);
+  TableKeeper(const TableKeeper&) = delete;
+  ~TableKeeper();
+
+  // The table is at `place` now. It is left only if it has one, and does not change again.
+  void set_place(const std::optional<log::Kept>& place);
+
+ private:
+  const config::Config& config_;
+  table::Table& table_;
+  std::optional<KeptTable> kept_;
+  Sequence applied_;
+};
 
 }  // namespace tidecast::node

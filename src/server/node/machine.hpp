@@ -31,8 +31,9 @@ class Machine final : public replication::Host {
   Instant wakeup(Instant now) const;
   // Tells the other threads where the peer now stands.
   void publish(const replication::Peer& peer);
-  // Makes the destructor leave the table, if it has a `place`, for the next start.
-  void keep_table(const std::optional<log::Kept>& place) { place_to_keep_ = place; }
+  // Makes the destructor leave the table, if it has a `place`, for the next start. At first it has the
+  // one at which it was taken back.
+  void keep_table(const std::optional<log::Kept>& place) { keeper_.set_place(place); }
 
   const link::Network& network() const { return network_; }
   std::uint64_t send_drops() const { return network_.send_drops(); }
@@ -79,7 +80,6 @@ class Machine final : public replication::Host {
 
  private:
   std::optional<log::Kept> kept_place() const;
-  void leave_table();
   // On network B, for as long as there is none on A.
   const Address& catchup_address() const { return (*catchup_addresses_)[catchup_addresses_->front() ? 0 : 1]; }
   transfer::Fetcher& fetcher(log::Transfer kind) {
@@ -97,8 +97,8 @@ class Machine final : public replication::Host {
   std::uint8_t dead_networks_ = 0;
 
   std::optional<KeptTable> kept_;  // From the last run, until the peer is made.
-  std::optional<log::Kept> place_to_keep_;
   table::Table table_;
+  TableKeeper keeper_;
   TableFile table_file_;
   std::jthread scrubbing_;
   log::Ring ring_;

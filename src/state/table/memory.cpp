@@ -94,8 +94,11 @@ Mapping map_file(int fd, std::uint64_t size, const std::string& file) {
   struct statvfs room{};
   if (::fstatvfs(fd, &room) != 0 || ::ftruncate(fd, size) != 0)
     fail_errno("cannot reserve {} bytes for the table {}", size, file);
+  struct stat earlier{};
+  ::stat(file.c_str(), &earlier);
+  const std::uint64_t freed = earlier.st_blocks * S_BLKSIZE;
   // A tmpfs without a limit reports no blocks.
-  if (room.f_blocks != 0 && room.f_bavail * room.f_frsize < size) fail("{}", no_room(size, file));
+  if (room.f_blocks != 0 && room.f_bavail * room.f_frsize + freed < size) fail("{}", no_room(size, file));
   Mapping mapping(size, kReadWrite, MAP_SHARED, fd);
   ::madvise(mapping.data(), size, MADV_HUGEPAGE);
   return mapping;
@@ -120,12 +123,12 @@ Memory::Memory(const Identity& identity, const std::filesystem::path& file, cons
                bool wants_kept)
     : path_(file), group_(group), lock_(lock(file)) {
   if (wants_kept && take_kept(identity)) return;
-  retire_earlier_table(file);
   const std::string draft = draft_of(file);
   file_ = create_draft(file);
   try {
     if (!group.empty()) share_with(file_.get(), group);
     mapping_ = map_file(file_.get(), identity.size, file);
+    retire_earlier_table(file);  // Only now, so that a bad setting costs no kept table.
     prefaulter_.emplace(MutableBytes(data(), identity.size), 0);
     reserve(heap_offset(identity.slots));
     new (data()) Header{.identity = identity};
