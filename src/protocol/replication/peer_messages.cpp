@@ -36,6 +36,7 @@ bool Peer::admits(Instant now, const frame::Message& message) {
   const ClusterId before = membership_.cluster(), member_of = cluster();
   if (membership_.admits(now, message)) {
     if (membership_.cluster() != before) save_promise();
+    if (!member_of && cluster()) claim_table();
     // A kept table's epoch means something only in the cluster that it was kept from.
     if (!member_of && cluster() == before) observe(context_.log.applied().epoch);
     return true;
@@ -46,6 +47,15 @@ bool Peer::admits(Instant now, const frame::Message& message) {
     context_.counters.malformed_messages++;
   }
   return false;
+}
+
+// A restored cluster shares epochs with its original, though not always their bytes, so histories cannot tell.
+void Peer::claim_table() {
+  const ClusterId kept_from = std::exchange(table_cluster_, {});
+  if (!kept_from || kept_from == cluster()) return;
+  context_.note(Host::Level::info, "the kept table is another cluster's; loading a snapshot");
+  catch_up_.want_snapshot(table::Condition::loading);
+  context_.log.restart_at({});
 }
 
 bool Peer::dispatch(Instant now, const frame::Message& message) {
