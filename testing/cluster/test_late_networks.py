@@ -19,7 +19,8 @@ class Host(ExitStack):
     def __init__(self, folder):
         super().__init__()
         # cat echoes only once it is in the new namespace.
-        holder = self.spawn(["unshare", "--net", "cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+        holder = self.spawn(["unshare", "--net", "cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                            bufsize=0)
         holder.stdin.write(b"\n")
         assert holder.stdout.read(1) == b"\n"
         self.inside = ["nsenter", f"--target={holder.pid}", "--net"]
@@ -65,7 +66,8 @@ class Host(ExitStack):
             return client.info()[field]
 
     def check(self):
-        return tidecast("serve", "--check", "--config", self.config, program=[*self.inside, TIDECAST], check=False)
+        return tidecast("serve", "--check", "--config", self.config, program=[*self.inside, TIDECAST],
+                        check=False)
 
 
 @pytest.fixture

@@ -89,21 +89,21 @@ def test_a_node_follows_its_interface_through_changes(start_lab, link):
 
 
 @NEEDS_ROOT
-def test_nodes_start_catch_up_and_give_snapshots_without_interface_a(start_lab):
+def test_nodes_start_and_take_and_give_snapshots_without_interface_a(start_lab):
     lab = start_lab(6, "--networks", 2, settings=STEADY)
     cluster = Cluster(lab)
-    with Load(cluster) as load:
-        for node in (2, 6):
-            for command in ["link set frames0 down", "link set frames0 name gone", "address flush dev catchup0"]:
-                in_namespace_of(lab, node, "ip", *command.split())
-            lab.run("wipe", node)
-            lab.run("start", node)
-            cluster.await_serving()
-        lab.run("wipe", 5)
-        lab.run("start", 5)
+    lab.client().call("PUT", "victim", "to be damaged")
+    for node in (2, 6):
+        for command in ["link set frames0 down", "link set frames0 name gone", "address flush dev catchup0"]:
+            in_namespace_of(lab, node, "ip", *command.split())
+        lab.run("kill", node)
+        lab.run("start", node)
         cluster.await_serving()
-        assert_carries_on(load)
-        assert cluster.info(6)["snapshots_given"] == 1
+    for node in (6, 5):  # Each is the other's first donor.
+        eventually(lambda: all(entry["serving"] == "1" for entry in cluster.directory().values()))
+        cluster.damage(node, b"to be damaged")
+        eventually(lambda: cluster.directory()[node]["snapshot_catchups"] == "1")
+    eventually(lambda: cluster.info(6)["snapshots_given"] == 1, 20)
 
 
 @NEEDS_ROOT

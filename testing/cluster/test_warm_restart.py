@@ -124,8 +124,8 @@ def test_a_replica_drops_its_kept_table_when_the_cluster_is_restored_from_an_arc
     with Archiver(lab, archive) as archiver:
         archiver.reach(1)
         back_up(lab, backup)
-        # The restore leaves out the record that seats this voter. A write of the same size makes up for it, so
-        # the restored log ends where the kept table stands.
+        # The restore leaves out the record that seats this voter. A write of the same size makes up for it,
+        # so the restored log ends where the kept table stands.
         ends = [cluster.info(0)["bytes_sent"]]
         cluster.run("kill", 4)
         cluster.run("start", 4)
@@ -160,6 +160,8 @@ def setting_of(lab, node, key):
 def test_a_start_that_fails_leaves_the_table_in_place(cluster, node):
     lab, undo = cluster.lab, []
     good = {key: setting_of(lab, node, key) for key in BAD_SETTINGS | BAD_ON_A_VOTER}
+    eventually(lambda: "capacity is now" in lab.log(0))
+    lab.converge(lab.client().call("PUT", "after", "that"))
     cluster.run("stop", node)
     lab.may_fail.add(node)
     for key, value in [*BAD_SETTINGS.items(), *(BAD_ON_A_VOTER.items() if node in VOTERS else [])]:

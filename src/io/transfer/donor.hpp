@@ -19,7 +19,8 @@ class Donor {  // NOLINT(clang-analyzer-optin.performance.Padding): the offer ha
   static constexpr std::size_t kMostLogs = 128;
 
   // `disk` is null on a plain replica, which gives only snapshots.
-  Donor(const Options& options, Listeners& listeners, snapshot::Feed& feed, const log::Ring& ring, disk::Disk* disk);
+  Donor(const Options& options, Listeners& listeners, snapshot::Feed& feed, const log::Ring& ring,
+        disk::Disk* disk);
   ~Donor();
 
   // For the node's thread; cheap enough for every turn.

@@ -32,7 +32,8 @@ struct TestListener {
     return Fd(accept(sockets->fds()[0], nullptr, nullptr));
   }
 
-  std::optional<Listeners> sockets{std::in_place, std::vector<Listeners::Locate>{[] { return Address::parse("127.0.0.1:0"); }}};
+  std::optional<Listeners> sockets{
+      std::in_place, std::vector<Listeners::Locate>{[] { return Address::parse("127.0.0.1:0"); }}};
   Address address = sockets->addresses().get()->front();
 };
 

@@ -25,7 +25,8 @@ Memories memories_of(const Context& context, Instant now, const std::set<NodeId>
 
 void expect_room_for(std::uint64_t memory, std::uint64_t capacity) {
   if (capacity > memory)
-    fail("the cluster's capacity is {} bytes, and this node's `memory` is only {}: raise it", capacity, memory);
+    fail("the cluster's capacity is {} bytes, and this node's `memory` is only {}: raise it", capacity,
+         memory);
 }
 
 std::uint64_t first_capacity(const Context& context, Instant now, Instant elected) {

@@ -10,7 +10,9 @@ namespace tidecast::replication {
 
 // Throws if this node's `memory` is less than `capacity`.
 void expect_room_for(std::uint64_t memory, std::uint64_t capacity);
-inline void expect_room_for(const Context& context, std::uint64_t capacity) { expect_room_for(context.table.capacity(), capacity); }
+inline void expect_room_for(const Context& context, std::uint64_t capacity) {
+  expect_room_for(context.table.capacity(), capacity);
+}
 
 // What a primary that was elected at `elected` should log as a new cluster's capacity: the `memory` that
 // three voters have. Zero until it knows that.

@@ -65,7 +65,9 @@ class HealthCheck {
 
   void broadcast(const health::Beacon& beacon, std::size_t mtu, Bytes tail = {});
   health::Roll::Present present(Instant now) const;
-  std::size_t own_mtu() const { return std::min<std::size_t>(frame::mtu_for(context_.settings.max_body), UINT16_MAX); }
+  std::size_t own_mtu() const {
+    return std::min<std::size_t>(frame::mtu_for(context_.settings.max_body), UINT16_MAX);
+  }
   void try_sizes();
   // The nodes whose recent hearing of `primary` passes the test.
   template <class Test>

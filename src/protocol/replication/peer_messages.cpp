@@ -49,7 +49,8 @@ bool Peer::admits(Instant now, const frame::Message& message) {
   return false;
 }
 
-// A restored cluster shares epochs with its original, though not always their bytes, so histories cannot tell.
+// A restored cluster shares epochs with its original, though not always their bytes, so histories cannot
+// tell.
 void Peer::claim_table() {
   const ClusterId kept_from = std::exchange(table_cluster_, {});
   if (!kept_from || kept_from == cluster()) return;

@@ -127,8 +127,8 @@ void read_timers(Section section, replication::Timers& timers) {
 
 Fd open_port(const Config& config, const Address& address) {
   const auto is_missing = [&](const std::string& interface) { return !interface_address(interface, 1); };
-  return listen_on(address,
-                   !config.interface_b.empty() && (is_missing(config.interface) || is_missing(config.interface_b)));
+  return listen_on(address, !config.interface_b.empty() &&
+                                (is_missing(config.interface) || is_missing(config.interface_b)));
 }
 
 Config load(const std::filesystem::path& file) {

@@ -80,8 +80,8 @@ struct Config {
   replication::Timers timers;
 };
 
-// The port for clients or metrics. While one of two networks has no address, `address` may be the one missing,
-// so it is taken on trust.
+// The port for clients or metrics. While one of two networks has no address, `address` may be the one
+// missing, so it is taken on trust.
 Fd open_port(const Config& config, const Address& address);
 
 // Throws an Error that names the file, the line and the setting.

@@ -90,7 +90,8 @@ std::optional<KeptTable> read_note(const config::Config& config) {
   return std::nullopt;
 }
 
-TableKeeper::TableKeeper(const config::Config& config, table::Table& table, const std::optional<KeptTable>& kept)
+TableKeeper::TableKeeper(const config::Config& config, table::Table& table,
+                         const std::optional<KeptTable>& kept)
     : config_(config), table_(table) {
   const std::string path = path_of_note(config);
   if (::unlink(path.c_str()) != 0 && errno != ENOENT) fail_errno("cannot remove {}", path);

@@ -81,7 +81,9 @@ class Machine final : public replication::Host {
  private:
   std::optional<log::Kept> kept_place() const;
   // On network B, for as long as there is none on A.
-  const Address& catchup_address() const { return (*catchup_addresses_)[catchup_addresses_->front() ? 0 : 1]; }
+  const Address& catchup_address() const {
+    return (*catchup_addresses_)[catchup_addresses_->front() ? 0 : 1];
+  }
   transfer::Fetcher& fetcher(log::Transfer kind) {
     return kind == log::Transfer::log ? log_fetcher_ : snapshot_fetcher_;
   }
