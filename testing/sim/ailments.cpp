@@ -16,7 +16,7 @@ std::optional<Affliction> afflict(Cluster& cluster, Event ailment, Process& proc
     const Duration least = 8 * scenario.sync + 4 * scenario.timers.beacon();
     if (!process.drive()) return std::nullopt;
     process.drive()->slow_until(cluster.world.now() + length, dice.spread(least, 4 * least));
-    return Affliction{.starves_node = true};
+    return Affliction{};
   }
   if (ailment == Event::short_of_cpu) {
     Machine& machine = process.machine();
