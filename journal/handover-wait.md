@@ -21,3 +21,18 @@ A higher cap would save handovers of a few milliseconds each, and would keep a p
 
 The call to take over carries the doubled wait, so a handover that fails does not lengthen it. Beacons carry it too, so a
 fail-over does not reset it.
+
+## Load
+
+The deleted rule was also the guard against load, so load was measured. 0.4.0 with 8 replicas on 32 cores was offered 3 million
+`trading` writes a second for 25 s, held 1.6 million, and had `checkpoint_after` at 256 MiB. In 28 samples no voter had missed a trial
+commit, and nobody gave way. Syncs rose from 1–3 ms to 20–90 ms, on all voters alike, since they shared one disk.
+
+On separate disks they would rise on one voter at a time, which the rule for slow disks takes for a fault within 0.4 s. The
+simulator shows it, with checkpoints that slow each disk in turn.
+
+| Option | Trouble |
+|---|---|
+| Ignore slow syncs during a checkpoint | A sick disk may never end its checkpoint. |
+| Compare with each standby's slowest sync of the last minute | The first voter to take a checkpoint still loses the role, and one shared stall shields a sick disk for a minute. |
+| During a checkpoint, compare with each standby's slowest sync beside its last one | Built. A standby that has taken none does not count as faster. |

@@ -52,6 +52,8 @@ class Drive {
   // The operation under way ends anywhere between untouched and done.
   void crash();
 
+  bool is_checkpoint_long = false;  // A scenario sets it to stand in for the checkpoint of a large table.
+
  private:
   struct Install {
     log::Point end;

@@ -149,6 +149,22 @@ TEST_F(Health, NobodyGivesWayWhenAllAreEquallyBad) {
   expect_no_handover();
 }
 
+TEST_F(Health, CheckpointsThatSlowEachDiskInTurnMoveNothingUnlessOneIsFarSlower) {
+  scenario.checkpoint_after = 1 << 30;  // Every checkpoint is one of those below.
+  start();
+  const auto checkpoint = [&](NodeId voter, Duration slowness) {
+    Drive& drive = *process(voter).drive();
+    drive.is_checkpoint_long = true;
+    drive.slow_until(world.now() + 100 * kTimeout, slowness);
+    run(105);
+    drive.is_checkpoint_long = false;
+  };
+  for (int turn = 0; turn < 2 * kVoters; turn++) checkpoint(turn % kVoters, kTimeout);
+  EXPECT_EQ(cluster().oracle.newest_epoch(), Epoch{1});
+  checkpoint(0, 10 * kTimeout);
+  EXPECT_EQ(process(0).peer().counters().health_handovers, 1U);
+}
+
 TEST_F(Health, ASlowDiskIsNotTradedForALossyLink) {
   start();
   impose(fault::Rule{.from = nodes({1, 2, 3, 4}), .to = ~fault::voters(), .drop = 0.5});

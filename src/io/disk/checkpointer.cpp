@@ -110,7 +110,9 @@ void Checkpointer::run(const std::stop_token& stop) {
     while (!stop.stop_requested() && !failure_.happened()) {
       if (auto source = begin_attempt()) {
         const std::stop_callback forward(stop, [&] { source->request_stop(); });
+        is_under_way_ = true;
         attempt(source->get_token(), wants_fresh_);
+        is_under_way_ = false;
       } else {
         free_some();
         std::this_thread::sleep_for(kPollInterval);

@@ -21,6 +21,7 @@ class Checkpointer {
   // Any thread; these never block.
   void set_acknowledged(Position position) { acknowledged_.store(position.value, std::memory_order_relaxed); }
   void set_table_bytes(std::uint64_t used) { table_bytes_.store(used, std::memory_order_relaxed); }
+  bool is_under_way() const { return is_under_way_; }
   std::uint64_t taken() const { return taken_; }
   // About the size of a checkpoint.
   std::uint64_t state_bytes() const { return std::max(stream_bytes_.load(), table_bytes_.load()); }
@@ -86,6 +87,7 @@ class Checkpointer {
   std::atomic<std::uint64_t> taken_{0};
   std::atomic<std::uint64_t> snapshots_begun_{0};
   std::atomic<bool> is_demanded_{false};
+  std::atomic<bool> is_under_way_{false};
 
   LogLimit log_limit_;
 

@@ -32,6 +32,13 @@ TEST_F(CheckpointerTest, GoesOnAfterASnapshotThatWasSavedAndNeverInstalled) {
   EXPECT_TRUE(write_until(voter, 200 << 20, [&] { return voter.disk.statistics().checkpoints > 0; }));
 }
 
+TEST_F(CheckpointerTest, TellsTheProtocolWhileOneIsUnderWay) {
+  Voter voter(options);
+  EXPECT_FALSE(voter.disk.progress().is_checkpointing);
+  EXPECT_TRUE(write_until(voter, 200 << 20, [&] { return voter.disk.progress().is_checkpointing; }));
+  voter.until([&] { return !voter.disk.progress().is_checkpointing; });
+}
+
 TEST_F(CheckpointerTest, ALogThatOutgrowsItsBoundIsReportedUntilItIsTrimmed) {
   Voter voter(options);
   const auto is_too_long = [&] { return voter.disk.statistics().is_log_too_long(); };

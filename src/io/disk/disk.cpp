@@ -141,7 +141,8 @@ log::DiskProgress Disk::progress() {
   const log::DiskProgress own = state.parts->log.progress();
   if (state.progress.is_lost && own.commands_done == 0) return state.progress;
   return state.progress = {own.synced, state.commands_before + own.commands_done,
-                           state.progress.is_lost && state.parts->checkpointer.is_demanded(), own.resumable};
+                           state.progress.is_lost && state.parts->checkpointer.is_demanded(), own.resumable,
+                           state.parts->checkpointer.is_under_way()};
 }
 
 void Disk::remake(const log::Point& applied, Position end) {

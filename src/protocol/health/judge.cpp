@@ -24,7 +24,7 @@ bool is_heard_better(const Standby& standby, const Self& self) {
 
 std::optional<Verdict> Judge::weigh(Instant now, const Self& self, std::span<const Standby> standbys) {
   weigh_progress(self, standbys);
-  weigh_disk(now, self.syncs, standbys);
+  weigh_disk(now, self, standbys);
   weigh_clock(standbys);
   std::optional<Verdict> verdict;
   Position most_received;  // Voters refuse a candidate whose log is shorter than theirs.
@@ -50,16 +50,20 @@ void Judge::weigh_progress(const Self& self, std::span<const Standby> standbys) 
   lost_frames_.add(weight(std::ranges::any_of(standbys, is_backed)));
 }
 
-void Judge::weigh_disk(Instant now, const LagTimer& syncs, std::span<const Standby> standbys) {
+void Judge::weigh_disk(Instant now, const Self& self, std::span<const Standby> standbys) {
   // A write needs three disks, so another primary helps only if three others are faster.
   const auto holds_up_writes = [&](Duration own) {
     return is_majority(standbys, [&](const Standby& each) {
+      // A checkpoint slows any voter's disk in its turn, so like is compared with like.
+      const Duration beside_checkpoint(each.beacon.checkpoint_sync_ns);
+      if (self.is_checkpointing && (beside_checkpoint == Duration{} || !is_slower(own, beside_checkpoint)))
+        return false;
       return each.received && is_slower(own, Duration(each.beacon.sync_ns));
     });
   };
-  if (holds_up_writes(syncs.waited(now))) {
+  if (holds_up_writes(self.syncs.waited(now))) {
     slow_disk_.add(kLate);
-  } else if (!holds_up_writes(syncs.last())) {
+  } else if (!holds_up_writes(self.syncs.last())) {
     slow_disk_.add(kOnTime);
   }
 }

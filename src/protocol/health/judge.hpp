@@ -23,6 +23,7 @@ struct Self {
   const LagTimer& syncs;
   double missed_share = 0;         // Of its trial commits.
   std::size_t plain_replicas = 0;  // Those that it hears.
+  bool is_checkpointing = false;
 };
 
 struct Verdict {
@@ -42,7 +43,7 @@ class Judge {
  private:
   bool is_slower(Duration one, Duration other) const;
   void weigh_progress(const Self& self, std::span<const Standby> standbys);
-  void weigh_disk(Instant now, const LagTimer& syncs, std::span<const Standby> standbys);
+  void weigh_disk(Instant now, const Self& self, std::span<const Standby> standbys);
   void weigh_clock(std::span<const Standby> standbys);
   // Why this standby would do better, if it would.
   const char* advantage(Instant now, const Self& self, const Standby& standby) const;

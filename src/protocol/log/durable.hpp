@@ -46,6 +46,7 @@ struct DiskProgress {
   bool is_lost = false;
   // Once a pause is done: the end of the new checkpoint that the log could resume from, or zero.
   Position resumable;
+  bool is_checkpointing = false;
 };
 
 }  // namespace tidecast::log

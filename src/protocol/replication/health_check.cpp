@@ -45,6 +45,11 @@ void HealthCheck::measure(Instant now, const Primary* primary) {
   if (!context_.settings.is_voter()) return;
   const Log& log = context_.log;
   syncs_.on_turn(now, log.end().position, log.synced());
+  if (log.is_checkpointing()) {
+    checkpoint_sync_ = std::max(checkpoint_sync_.value_or(1ns), syncs_.lag(now));
+  } else if (checkpoint_sync_) {
+    last_checkpoint_sync_ = *std::exchange(checkpoint_sync_, std::nullopt);
+  }
   if (!write_) return;
   // One that waits is offered on every turn, until its client goes away.
   const bool is_abandoned = now - write_->last_offered > context_.timers().report_life();
@@ -80,7 +85,8 @@ void HealthCheck::send_beacon(Instant now, const Role& role) {
              .catchup = context_.settings.catchup,
              .count = ++beacons_sent_,
              .missed_permille = in_permille(trial_commits_.missed_share(now)),
-             .wait = role.primary ? wait_.current(now) : std::uint16_t{}},
+             .wait = role.primary ? wait_.current(now) : std::uint16_t{},
+             .checkpoint_sync_ns = last_checkpoint_sync_.count()},
             health::kBaseMtu, role.primary ? bytes_of(present(now)) : Bytes{});
   if (!role.primary) return;
   if (beacons_sent_ % health::kBeaconsPerTrial == 0) try_sizes();
@@ -179,7 +185,8 @@ void HealthCheck::judge(Instant now, Primary& primary) {
     standbys[count++] = {node, beacon, count_nodes(now, self, opposes), received};
   }
   const health::Self own{syncs_, trial_commits_.missed_share(now),
-                         context_.directory.plain_replicas(now - timers.report_life())};
+                         context_.directory.plain_replicas(now - timers.report_life()),
+                         checkpoint_sync_.has_value()};
   const auto verdict = judge_.weigh(now, own, std::span(standbys).first(count));
   if (!verdict || !wait_.is_over(now)) return;
   cover<"health: giving way">();

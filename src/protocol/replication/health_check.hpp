@@ -78,6 +78,9 @@ class HealthCheck {
   Context& context_;
   health::Listener listener_;
   health::LagTimer syncs_;
+  // The longest sync beside the checkpoint under way, and beside the last one.
+  std::optional<Duration> checkpoint_sync_;
+  Duration last_checkpoint_sync_{};
   health::TrialCommits trial_commits_{context_.timers().beacon(), context_.timers().staleness};
   health::RefusalMeter refusals_;
   health::Roll roll_;
