@@ -29,3 +29,11 @@ gives it a snapshot. If there is none and a majority has elected nobody, it exit
 
 **The ring is handed over by a lock.** The log's thread holds a mutex while it copies a batch, and a command that drops records takes it once.
 So the node reuses the ring at once, where it used to wait for the command to be durable.
+
+**Measured.** A lab of five voters with a bound of 100 ms and `memory` of 256 MiB, on a busy 32-core host. One standby's syncs took 1 s, and one
+client wrote 32 to 33 MB/s for 10 s, reading from that standby after each megabyte. One run each:
+
+| | Reads served | Pauses |
+|---|---|---|
+| 0.4.0 | 36 of 330 | |
+| With the pause | 319 of 319 | 2, and it resumed from both |
