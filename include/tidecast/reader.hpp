@@ -18,7 +18,7 @@ enum class Refusal : std::uint8_t {
   stale,      // The node cannot prove that it is within the staleness bound.
   behind,     // The node has not reached the number passed.
   discarded,  // The number passed was given up after a power cut, a restore or a forced recovery.
-  invalid,    // Too many keys, a key that is too long, or a cursor that no listing gave.
+  invalid,    // Too many keys, a key that is too long, or a cursor that no longer holds: list again from 0.
 };
 
 // Views into the Reader that made it, valid until that Reader's next read.

@@ -47,6 +47,13 @@ struct ClusterId {
   auto operator<=>(const ClusterId&) const = default;
 };
 
+// Decides which slot of a table each key has. No client ever sees it. Zero is none.
+struct SlotSecret {
+  std::uint64_t high = 0;
+  std::uint64_t low = 0;
+  bool operator==(const SlotSecret&) const = default;
+};
+
 constexpr std::size_t kMaxKeyBytes = 1024;
 constexpr std::size_t kMaxValueBytes = 256 * 1024;
 constexpr std::size_t kMaxClauses = 1024;

@@ -69,9 +69,9 @@ class Voter final : Host {
 
  private:
   void turn(Duration pause) {
-    static const Buffer requests = sample_requests();
+    writes::hash_keys(table_.view(), requests_);
     outcomes_.clear();
-    peer_.submit(now_, requests, false, outcomes_);
+    peer_.submit(now_, requests_, false, outcomes_);
     peer_.on_disk(disk_);
     const bool lives = accepts([&] { peer_.poll(now_ += pause); });
     require(lives || peer_.capacity() > table_.capacity(), "only a larger capacity ends the node");
@@ -113,6 +113,7 @@ class Voter final : Host {
   Buffer sent_;
   table::Table table_{kCapacity};
   log::Ring ring_{64 << 10};
+  Buffer requests_ = sample_requests();
   std::vector<writes::Outcome> outcomes_;
   Peer peer_;
 };

@@ -48,6 +48,7 @@ log::Recovered Folder::recover(table::Table& table, log::Ring& ring,
                                const std::optional<log::Kept>& kept) const {
   const bool resumes = kept && disk::may_resume(*kept, promise, extent_of(*this));
   if (kept && !resumes) table.clear();
+  if (promise.secret != SlotSecret{}) table.set_secret(promise.secret);
   const log::Point applied = resumes ? kept->applied : load_checkpoint(*this, table);
 
   disk::Replay replay(table, ring, applied, "its folder");

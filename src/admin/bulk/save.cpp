@@ -85,7 +85,7 @@ std::uint64_t write_rows(const table::Table& table, Sequence end, bool as_json, 
   RowWriter writer(as_json ? append_json_row : append_csv_row, output);
   std::uint64_t rows = 0;
   std::uint64_t covered = 0;
-  const table::Table::Visitor add_row = [&](const table::Key& key, const table::Entry& entry) {
+  const table::Table::Visitor add_row = [&](const table::BareKey& key, const table::Entry& entry) {
     if (key.space != table::Space::user || key.bytes == Marker::kKey) return;
     const Row row{key.bytes, to_text(entry.value)};
     if (++rows == 1 && as_json) {

@@ -10,11 +10,12 @@ struct Fields {
   std::uint64_t founded = 0;
   ClusterId cluster;  // Version 1 has zeros from here on.
   std::uint64_t is_member = 0;
+  SlotSecret secret;  // Zero before version 3.
 };
 
 void write(wal::File& file, std::uint64_t saves, const log::Promise& promise) {
-  const Fields fields{saves,           promise.epoch,   promise.voted_for,
-                      promise.founded, promise.cluster, promise.is_member};
+  const Fields fields{saves,           promise.epoch,     promise.voted_for, promise.founded,
+                      promise.cluster, promise.is_member, promise.secret};
   wal::write_label(file, saves % 2 * wal::kBlock, kPromiseMagic, bytes_of(fields));
 }
 
@@ -41,8 +42,8 @@ PromiseFile::PromiseFile(const std::filesystem::path& path, wal::File::Mode mode
   }
   if (!newest) throw wal::Damage(path, "neither of its two copies is valid");
   saves_ = newest->saves;
-  promise_ = {newest->epoch, newest->voted_for, newest->founded != 0, newest->cluster,
-              newest->is_member != 0};
+  promise_ = {newest->epoch,   newest->voted_for,      newest->founded != 0,
+              newest->cluster, newest->is_member != 0, newest->secret};
   if (mode != wal::File::Mode::read) file_.sync();  // The last process may have died before its sync.
 }
 

@@ -45,6 +45,7 @@ log::Recovered replay(const Folder& folder, Contents& contents, table::Table& ta
                       const std::optional<log::Kept>& kept) {
   const bool resumes = kept && may_resume(*kept, contents.promise, extent_of(contents));
   if (kept && !resumes) table.clear();
+  if (contents.promise.secret != SlotSecret{}) table.set_secret(contents.promise.secret);
   if (!resumes && contents.has_checkpoint()) load_checkpoint(folder, contents, table);
 
   log::Point start = resumes ? kept->applied : contents.checkpoint.end;

@@ -13,6 +13,7 @@ struct Promise {
   bool founded = false;
   ClusterId cluster;       // Of the candidate that it last voted for, or the primary that it follows.
   bool is_member = false;  // That cluster has opened an epoch, so its id is final.
+  SlotSecret secret;       // Of a member's table, so that the next start need not change it.
   bool operator==(const Promise&) const = default;
 };
 

@@ -29,6 +29,7 @@ void Follower::on_welcome(Instant now, const Welcome& welcome, const log::Histor
   }
   if (history_) return;
   history_ = history;
+  secret_ = welcome.secret;
   match();
 }
 
@@ -96,6 +97,7 @@ Position Follower::store(Instant now, Position position, Bytes bytes, repair::Ar
 
 bool Follower::poll(Instant now, bool may_confirm) {
   check_clock(now);
+  adopt_secret();
   bool worked = take_fetched(now);
   // Where a tail's first record starts is not known before its snapshot does.
   if (takes_log() && catch_up_.state() != CatchUp::State::requested) take_records();
@@ -105,6 +107,16 @@ bool Follower::poll(Instant now, bool may_confirm) {
   if (matched_ && catch_up_.is_whole()) report_flow(now);
   fill_gaps(now);
   return worked;
+}
+
+// A table that is about to be emptied changes its secret after that, when it costs nothing.
+void Follower::adopt_secret() {
+  table::Table& table = context_.table;
+  if (!history_ || secret_ == table.secret() || catch_up_.wants_snapshot()) return;
+  if (table.keys() > 0)
+    context_.note(Host::Level::info, "indexing {} keys again, under the cluster's secret", table.keys());
+  context_.withdraw(table.condition());
+  table.set_secret(secret_);
 }
 
 void Follower::check_clock(Instant now) {

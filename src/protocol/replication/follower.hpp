@@ -52,6 +52,7 @@ class Follower {
   bool helps_to_open() const;
   // Returns the end of what it stored.
   Position store(Instant now, Position position, Bytes bytes, repair::Arrival arrival);
+  void adopt_secret();
   void check_clock(Instant now);
   bool take_fetched(Instant now);
   void take_records();
@@ -70,6 +71,7 @@ class Follower {
   Address primary_clients_;
 
   std::optional<log::History> history_;
+  SlotSecret secret_;  // The primary's, once there is a history.
   bool matched_ = false;
   std::optional<Position> shared_;  // With the primary's log, when they were last compared.
 

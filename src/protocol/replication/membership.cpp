@@ -45,6 +45,7 @@ Stage Membership::stage() const {
 log::Promise Membership::stamp(log::Promise promise) const {
   promise.cluster = cluster_;
   promise.is_member = is_member_;
+  promise.secret = is_member_ ? context_.table.secret() : SlotSecret{};
   return promise;
 }
 

@@ -105,6 +105,7 @@ struct Welcome {
   Address log_donor;
   Address snapshot_donor;
   std::uint16_t unused = 0;
+  SlotSecret secret;  // Of the primary's table, and so the cluster's.
 };
 
 struct TakeOver {

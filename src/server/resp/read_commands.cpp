@@ -257,6 +257,8 @@ Wait Session::list(Words words) {
   if (const Reading now = context_.reader.read_after(after, Words{}); !now || now.sequence < wanted)
     return refuse_read(now, wanted);
   const Listing page = context_.reader.list(words[1], cursor);
+  if (page.refusal == Refusal::invalid)
+    fail("ERR BADCURSOR that cursor is from before a power cut, or not of this cluster: list again from 0");
   if (!page) return refuse_read(page, wanted);
 
   Encoder out = replies_.next();

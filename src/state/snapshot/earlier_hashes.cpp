@@ -7,17 +7,17 @@ namespace {
 
 using table::fold_product;
 
-std::uint64_t sizes_of(const table::Key& key, const table::Entry& entry) {
+std::uint64_t sizes_of(const table::BareKey& key, const table::Entry& entry) {
   return key.bytes.size() | static_cast<std::uint64_t>(key.space) << 11 | entry.value.size() << 12;
 }
 
-std::uint64_t format1_key_hash(const table::Key& key) {
+std::uint64_t format1_key_hash(const table::BareKey& key) {
   return XXH3_64bits_withSeed(key.bytes.data(), key.bytes.size(), static_cast<std::uint64_t>(key.space));
 }
 
 // A term for the sizes, one for the write's number, and one for each 16 bytes of the value, padded with
 // zeros.
-std::uint64_t format1_term(const table::Key& key, const table::Entry& entry) {
+std::uint64_t format1_term(const table::BareKey& key, const table::Entry& entry) {
   const std::uint64_t key_hash = format1_key_hash(key), sizes = sizes_of(key, entry);
   std::uint64_t sum = fold_product(key_hash ^ 0x85ebca77c2b2ae63, sizes ^ 0x27d4eb2f165667c5) +
                       fold_product(key_hash ^ 0xc2b2ae3d27d4eb4f, entry.written.value ^ 0x165667b19e3779f9);
@@ -32,7 +32,7 @@ std::uint64_t format1_term(const table::Key& key, const table::Entry& entry) {
 }
 
 // For a key of 8 to 48 bytes, AES rounds over six words of it.
-std::uint64_t format2_key_hash(const table::Key& key) {
+std::uint64_t format2_key_hash(const table::BareKey& key) {
   const std::size_t size = key.bytes.size();
   if (size < 8 || size > 48) return format1_key_hash(key);
   const std::size_t last = size - 8, step = last * 7 / 32;
@@ -49,7 +49,7 @@ std::uint64_t format2_key_hash(const table::Key& key) {
 }
 
 // Of a CRC-32C of the value and the write's number.
-std::uint64_t format2_term(const table::Key& key, const table::Entry& entry) {
+std::uint64_t format2_term(const table::BareKey& key, const table::Entry& entry) {
   const std::uint64_t key_hash = format2_key_hash(key), sizes = sizes_of(key, entry);
   auto* value = reinterpret_cast<unsigned char*>(const_cast<std::byte*>(entry.value.data()));
   const std::uint32_t crc = crc32_iscsi(value, static_cast<int>(entry.value.size()), 0);
@@ -64,7 +64,7 @@ bool is_earlier_hash_of(const table::Table& table, std::uint64_t hash) {
   return std::ranges::any_of(std::array{format2_term, format1_term}, [&](auto term) {
     std::uint64_t sum = 0;
     table.scan(0, SIZE_MAX,
-               [&](const table::Key& key, const table::Entry& entry) { sum += term(key, entry); });
+               [&](const table::BareKey& key, const table::Entry& entry) { sum += term(key, entry); });
     return sum == hash;
   });
 }

@@ -46,7 +46,7 @@ void Loader::put_entries(Bytes block) {
   while (!block.empty()) {
     const auto header = take<EntryHeader>(block);
     if (!header || !is_well_formed(*header, block)) fail("the snapshot holds a malformed entry");
-    entries_.push_back({table::Key(header->space, to_text(block.first(header->key_size))),
+    entries_.push_back({table_.view().key(header->space, to_text(block.first(header->key_size))),
                         {block.subspan(header->key_size, header->value_size), header->written}});
     block = block.subspan(header->key_size + header->value_size);
   }

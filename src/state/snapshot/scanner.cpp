@@ -8,7 +8,7 @@ void Scanner::write_chunk(BlockWriter& blocks, const Sink& sink) {
     if (filled > 0)
       blocks.write(BlockKind::entries, std::span(entries_).first(std::exchange(filled, 0)), sink);
   };
-  cursor_ = table_.scan(*cursor_, chunk_bytes_, [&](const table::Key& key, const table::Entry& entry) {
+  cursor_ = table_.scan(*cursor_, chunk_bytes_, [&](const table::BareKey& key, const table::Entry& entry) {
     const EntryHeader header{entry.written, static_cast<std::uint32_t>(entry.value.size()),
                              static_cast<std::uint16_t>(key.bytes.size()), key.space};
     const std::size_t size = sizeof header + header.key_size + header.value_size;

@@ -46,7 +46,7 @@ class Ledger {
     const Sequence by = table.applied().next();
     for (std::size_t account = 0; account < kAccounts; ++account) {
       if (history_[by.value][account] == history_[by.value - 1][account]) continue;
-      const Key key = user(names[account]);
+      const BareKey key = user(names[account]);
       const auto next = value(by.value, account);
       const auto old = table.find(key);
       if (!next) {

@@ -138,7 +138,7 @@ TEST(Scrubber, FindsNothingWrongWithAChangingTableUntilItIsDamaged) {
 TEST_F(Damage, ScanHandsNoDamagedEntryOn) {
   fill();
   flip(place_of(7).offset + 32, 0);
-  EXPECT_THROW(scan_all(table, [](const Key& key, const Entry&) { EXPECT_NE(key.bytes, name_of(7)); }),
+  EXPECT_THROW(scan_all(table, [](const BareKey& key, const Entry&) { EXPECT_NE(key.bytes, name_of(7)); }),
                Error);
 }
 
@@ -149,7 +149,7 @@ TEST_F(Damage, ReadersAndTheWriterStayInBounds) {
     for (int key = 0; key < kKeys; ++key) {
       const View::Place place = place_of(key);
       if (!place) continue;
-      const std::uint64_t key_hash = user(name_of(key)).hash;
+      const std::uint64_t key_hash = hash_in(table, name_of(key));
       const std::uint64_t far = random.chance(0.5) ? table.view().size() - kBlock : random.below(1ULL << 40);
       if (random.chance(0.3)) poke(at(View::slot_offset(place.index)), Slot::of(key_hash, far).bits);
       if (random.chance(0.3)) poke(at(place.offset + kShapeOffset), place.shape.bits ^ random.next() << 12);

@@ -5,8 +5,15 @@
 namespace tidecast::table {
 namespace {
 
-// A cursor is kept to what a double holds exactly, as sequence numbers are.
-constexpr int kCursorShift = 64 - std::bit_width<std::uint64_t>(kMaxSequence);
+// A cursor is kept to what a double holds exactly, as sequence numbers are. It is the top of a hash, and then
+// a code that ties it to the secret and to the discarded numbers.
+constexpr int kPlaceBits = 29;  // Steps of at most seven slots, in the largest table.
+constexpr int kCodeBits = std::bit_width<std::uint64_t>(kMaxSequence) - kPlaceBits;
+constexpr int kPlaceShift = 64 - kPlaceBits;
+
+std::uint64_t cursor_at(const Header& header, std::uint64_t place, std::uint64_t last_discarded) {
+  return place == 0 ? 0 : place << kCodeBits | header.hasher.sign(place, last_discarded) >> (64 - kCodeBits);
+}
 
 // A page ends at the first of these. Each is about a fifth of a millisecond of work.
 constexpr std::uint64_t kMostSlots = 65536;
@@ -16,20 +23,26 @@ constexpr std::size_t kMostKeyBytes = 128 * 1024;
 
 constexpr std::uint64_t kSlotsAhead = 128;
 
+constexpr Reading kBadCursor{.refusal = Refusal::invalid, .reason = "bad_cursor"};
+
 }  // namespace
 
 Listing Lister::list(const View& view, Instant now, std::string_view prefix, std::uint64_t cursor) {
   if (prefix.size() > kMaxKeyBytes) return {{.refusal = Refusal::invalid, .reason = "key_too_long"}};
-  if (cursor > kMaxSequence) return {{.refusal = Refusal::invalid, .reason = "bad_cursor"}};
+  if (cursor > kMaxSequence) return {kBadCursor};
   const Header& header = view.header();
   const std::uint64_t generation = header.generation.load(std::memory_order_acquire);
   if (now.time_since_epoch().count() >= header.deadline_ns.load(std::memory_order_acquire))
     return {Viewer::stale(view, now)};
 
+  const std::uint64_t last_discarded = header.last_discarded.load(std::memory_order_acquire);
+  const std::uint64_t place = cursor >> kCodeBits;
+  const bool is_ours = cursor == cursor_at(header, place, last_discarded);
+
   keys_seen_ = 0;
   found_.clear();
   text_.clear();
-  const std::uint64_t least_hash = cursor << kCursorShift;
+  const std::uint64_t least_hash = place << kPlaceShift;
   const std::uint64_t first = view.home(least_hash) / View::kStripeSlots * View::kStripeSlots;
   std::uint64_t end = first;
   while (end < view.slots() && end - first < kMostSlots && !is_page_full() && list_run(view, end, prefix))
@@ -37,17 +50,22 @@ Listing Lister::list(const View& view, Instant now, std::string_view prefix, std
 
   // Every hash under `next` has its home before `end`.
   const bool is_last = end >= view.slots();
-  const std::uint64_t next = is_last ? 0 : (__uint128_t{end} << (64 - kCursorShift)) / view.slots();
+  const std::uint64_t next = is_last ? 0 : (__uint128_t{end} << kPlaceBits) / view.slots();
   const std::uint64_t sequence = header.applied.load(std::memory_order_acquire);
-  if ((!is_last && next <= cursor) || header.generation.load(std::memory_order_acquire) != generation)
+  const std::uint64_t next_cursor = cursor_at(header, next, last_discarded);
+  fence<std::memory_order_acquire>();
+  if ((!is_last && next <= place) || header.generation.load(std::memory_order_acquire) != generation ||
+      header.last_discarded.load(std::memory_order_acquire) != last_discarded)
     return {Viewer::stale(view, now, Viewer::kBusy)};
+  // The earlier pages may lack a key whose removal was discarded, or have been in another order.
+  if (!is_ours) return {kBadCursor};
 
   keys_.clear();
   for (const Found& key : found_) {
-    if (key.hash >= least_hash && (is_last || key.hash >> kCursorShift < next))
+    if (key.hash >= least_hash && (is_last || key.hash >> kPlaceShift < next))
       keys_.emplace_back(std::string_view(text_).substr(key.start, key.size));
   }
-  return {{.sequence = sequence, .values = keys_}, next};
+  return {{.sequence = sequence, .values = keys_}, next_cursor};
 }
 
 bool Lister::is_page_full() const {
@@ -87,7 +105,7 @@ void Lister::look_at(const View& view, Slot slot, std::uint64_t first, std::stri
   if (!view.copy_key(slot.offset(), copy) || copy.shape.space() != Space::user) return;
   const std::string_view key = copy.text();
   if (!key.starts_with(prefix)) return;
-  const std::uint64_t hash = hash_key(Space::user, key);
+  const std::uint64_t hash = view.hash(Space::user, key);
   if (!slot.matches(hash) || view.home(hash) - first >= View::kStripeSlots) return;
   found_.push_back({hash, text_.size(), key.size()});
   text_ += key;

@@ -9,8 +9,8 @@
 
 namespace tidecast::table {
 
-// Lists keys in the order of their hashes, which is the order of the index. A cursor is the top of a hash, so
-// it means the same in every table, whatever its size. One for each thread.
+// Lists keys in the order of their hashes, which is the order of the index. A cursor holds the top of a hash,
+// so it means the same in every table of a cluster, whatever its size. One for each thread.
 class Lister {
  public:
   // One try at a page. `now` was read before this call. The result is valid until the next one.

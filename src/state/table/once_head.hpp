@@ -8,7 +8,7 @@ namespace tidecast::table {
 
 constexpr std::uint8_t kOnceHead = 255;  // The last byte of its key.
 
-inline bool is_once_head(const Key& key) {
+inline bool is_once_head(const BareKey& key) {
   return key.space == Space::system && key.bytes.ends_with(static_cast<char>(kOnceHead));
 }
 

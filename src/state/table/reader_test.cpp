@@ -113,6 +113,7 @@ TEST_F(ReaderTest, EachReadOfABatchHasItsOwnFate) {
 TEST_F(ReaderTest, AListingGoesOnInATableOfAnotherSize) {
   Table small(file, 4 << 20);
   Table large(folder / "large", 64 << 20);
+  large.set_secret(small.secret());
   std::vector<std::string> expected;
   for (int number = 0; number < 15'000; ++number) {
     const std::string key = fmt::format("{}:{}", number % 3, number);

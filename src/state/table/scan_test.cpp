@@ -68,7 +68,7 @@ class Scanned {
       : done_before_(churn.done) {
     for (std::optional<std::uint64_t> cursor = 0; cursor;) {
       const std::uint64_t done = churn.done;
-      cursor = churn.table.scan(*cursor, bytes, [&](const Key& key, const Entry& entry) {
+      cursor = churn.table.scan(*cursor, bytes, [&](const BareKey& key, const Entry& entry) {
         EXPECT_TRUE(to_text(entry.value) == Churn::value(entry.written.value, entry.value.size()));
         visits_.push_back(
             {std::stoul(std::string(key.bytes)), entry.written.value, entry.value.size(), done});
@@ -143,7 +143,7 @@ TEST(Scan, VisitsEachKeyOfAStillTableOnce) {
   constexpr int kKeys = 4000;  // Three pages.
   for (int key = 0; key < kKeys; ++key) ASSERT_TRUE(table.put(user(std::to_string(key)), {}, {1}));
   std::set<std::string> seen;
-  scan_all(table, [&](const Key& key, const Entry&) { EXPECT_TRUE(seen.emplace(key.bytes).second); });
+  scan_all(table, [&](const BareKey& key, const Entry&) { EXPECT_TRUE(seen.emplace(key.bytes).second); });
   EXPECT_EQ(seen.size(), kKeys);
 }
 
@@ -161,7 +161,7 @@ TEST(Scan, TakesNoValueForAnEntryWhenAPageChangesClass) {
   for (const char* key : {"a", "b", "c"}) ASSERT_TRUE(table.put(user(key), {}, {1}));
   const std::uint64_t page = table.view().locate(user("a")).offset;
   std::vector<std::string> seen;
-  scan_all(table, [&](const Key& key, const Entry&) {
+  scan_all(table, [&](const BareKey& key, const Entry&) {
     seen.emplace_back(key.bytes);
     if (key.bytes != "c") return;
     for (const char* each : {"c", "b", "a"}) table.remove(user(each), {2});
@@ -205,7 +205,7 @@ TEST(Scan, SeesNoCellThatIsStillBeingWritten) {
   table.remove(user("gone"), {2});
   std::vector<std::string> seen;
   const Tripwire value([&] {
-    EXPECT_NO_THROW(scan_all(table, [&](const Key& key, const Entry&) { seen.emplace_back(key.bytes); }));
+    EXPECT_NO_THROW(scan_all(table, [&](const BareKey& key, const Entry&) { seen.emplace_back(key.bytes); }));
   });
   ASSERT_TRUE(table.put(user("new"), value.bytes(100), {3}));
   EXPECT_EQ(seen, std::vector<std::string>{"stays"});
@@ -213,7 +213,7 @@ TEST(Scan, SeesNoCellThatIsStillBeingWritten) {
 
 TEST(Scan, ThrowsIfTheTableIsCleared) {
   Churn churn(1);
-  EXPECT_THROW(scan_all(churn.table, [&](const Key&, const Entry&) { churn.table.clear(); }), Error);
+  EXPECT_THROW(scan_all(churn.table, [&](const BareKey&, const Entry&) { churn.table.clear(); }), Error);
 }
 
 }  // namespace

@@ -126,7 +126,7 @@ std::optional<std::uint64_t> Scrubber::hash_if_whole(std::uint64_t offset) const
   KeyCopy key;
   if (!view_.copy_key(offset, key)) return std::nullopt;
   if (key.shape.check() != check_of(view_.at(offset), key.shape)) return std::nullopt;
-  return key.key().hash;
+  return view_.key(key.key()).hash;
 }
 
 bool Scrubber::is_indexed(std::uint64_t key_hash, std::uint64_t offset) const {
@@ -144,7 +144,7 @@ bool Scrubber::is_sound_slot(std::uint64_t index) const {
   if (slot.empty()) return true;
   KeyCopy copy;
   if (slot.offset() < heap_offset(view_.slots()) || !view_.copy_key(slot.offset(), copy)) return false;
-  const Key key = copy.key();
+  const Key key = view_.key(copy.key());
   const std::uint64_t distance = view_.distance(view_.home(key.hash), index);
   return slot.bits == Slot::of(key.hash, slot.offset()).at_distance(distance).bits &&
          view_.locate(key).index == index;

@@ -14,7 +14,7 @@ struct Span {
   Sequence last;
 };
 
-inline bool is_spans_key(const Key& key) { return key.space == Space::system && key.bytes == kSpansKey; }
+inline bool is_spans_key(const BareKey& key) { return key.space == Space::system && key.bytes == kSpansKey; }
 
 // Whether one span holds all of `numbers`.
 inline bool covers(Bytes spans, Span numbers) {

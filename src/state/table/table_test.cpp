@@ -51,7 +51,7 @@ class Model {
     EXPECT_EQ(rebuilt.hash(), table.hash());
 
     auto unseen = entries;
-    scan_all(table, [&](const Key& key, const Entry& entry) {
+    scan_all(table, [&](const BareKey& key, const Entry& entry) {
       const auto expected = unseen.extract(std::string(key.bytes));
       EXPECT_TRUE(expected &&
                   expected.mapped() == std::pair(std::string(to_text(entry.value)), entry.written));
@@ -139,14 +139,15 @@ bool try_usual(Table& table, std::string_view key, std::uint32_t offset, Bytes b
   const auto sizes = [](auto size) { return static_cast<std::uint32_t>(size); };
   Patcher patcher = table.patcher();
   const bool is_done = patcher.try_usual(
-      {user(key).hash, guess, key.data(), bytes.data(), offset, sizes(bytes.size()), sizes(key.size())}, by);
+      {hash_in(table, key), guess, key.data(), bytes.data(), offset, sizes(bytes.size()), sizes(key.size())},
+      by);
   table.add_to_hash(patcher.hash_change());
   return is_done;
 }
 
 TEST(Table, APatchIsNotMisledByAGuess) {
   Table table(1 << 20);
-  const auto guess = [&](std::string_view key) { return table.view().guess(user(key).hash); };
+  const auto guess = [&](std::string_view key) { return table.view().guess(hash_in(table, key)); };
   const Bytes bytes = to_bytes("new data");
   for (const char* key : {"account 1", "account 2"})
     ASSERT_TRUE(table.put(user(key), to_bytes("old bytes"), {1}));
@@ -170,8 +171,8 @@ TEST(Table, EveryByteOfAKeyCounts) {
     for (std::size_t at = 0; at < size; ++at) {
       std::string other = key;
       other[at] = 'j';
-      EXPECT_NE(user(other).hash, user(key).hash) << size << ' ' << at;
-      EXPECT_FALSE(table.find({Space::user, other, user(key).hash})) << size << ' ' << at;
+      EXPECT_NE(hash_in(table, other), hash_in(table, key)) << size << ' ' << at;
+      EXPECT_FALSE(table.find({Space::user, other, hash_in(table, key)})) << size << ' ' << at;
     }
   }
 }
@@ -188,7 +189,8 @@ TEST(Table, AUsualPatchGivesTheHashOfAnyOther) {
       if (!is_usual_patch(offset, size)) continue;
       const std::string bytes = random_text(random, size);
       by = by.next();
-      ASSERT_TRUE(try_usual(usual, key, offset, to_bytes(bytes), by, usual.view().guess(user(key).hash)));
+      ASSERT_TRUE(
+          try_usual(usual, key, offset, to_bytes(bytes), by, usual.view().guess(hash_in(usual, key))));
       ASSERT_TRUE(other.patch(user(key), offset, to_bytes(bytes), by));
       ASSERT_EQ(usual.hash(), other.hash()) << size << ' ' << offset;
     }
@@ -217,10 +219,11 @@ TEST(Table, KeysOfEverySizeThatDifferInOneByteAreToldApart) {
       std::string key(size, 'k');
       if (at < size) key[at] = 'j';
       ASSERT_TRUE(model.put(key, key));
-      hashes.insert(user(key).hash);
+      hashes.insert(hash_in(model.table, key));
       const View::Place plain = model.table.view().locate(user(key));
       Shape shape;
-      EXPECT_EQ(model.table.view().holds(plain.offset, user(std::string(size, 'k')), shape), at == size);
+      EXPECT_EQ(model.table.view().holds(plain.offset, {Space::user, std::string(size, 'k'), 0}, shape),
+                at == size);
     }
   }
   EXPECT_EQ(hashes.size(), model.entries.size());
@@ -234,7 +237,7 @@ TEST(Table, RemovalsCloseGapsInARunLongerThanASlotCanCount) {
   for (int number = 0; keys.size() < 2 * Slot::kFar; ++number) {
     // The run starts near the index's end, and wraps round.
     const std::string key = std::to_string(number);
-    if (view.home(user(key).hash) + 30 >= view.slots() && model.put(key, "v")) keys.push_back(key);
+    if (view.home(hash_in(model.table, key)) + 30 >= view.slots() && model.put(key, "v")) keys.push_back(key);
   }
   for (std::size_t at = 0; at < keys.size(); at += 3) model.remove(keys[at]);
   model.check();
@@ -279,7 +282,7 @@ TEST(Table, ThirtyMillionRecordsFitTheMemoryBudget) {
 }
 
 TEST(Table, HashTellsStatesApart) {
-  const auto hash_of = [](const Key& key, const std::string& value, std::uint64_t by) {
+  const auto hash_of = [](const BareKey& key, const std::string& value, std::uint64_t by) {
     Table table(4096);
     EXPECT_TRUE(table.put(key, to_bytes(value), {by}));
     return table.hash();
@@ -319,7 +322,7 @@ TEST(Table, DiscardedSpansTravelInAScan) {
   EXPECT_EQ(table.used(), 0U);
 
   Table copy(4096);
-  scan_all(table, [&](const Key& key, const Entry& entry) {
+  scan_all(table, [&](const BareKey& key, const Entry& entry) {
     EXPECT_TRUE(copy.put(key, entry.value, entry.written));
   });
   copy.publish({50});

@@ -13,7 +13,11 @@
 
 namespace tidecast::table {
 
-inline Key user(std::string_view bytes) { return {Space::user, bytes}; }
+inline BareKey user(std::string_view bytes) { return {Space::user, bytes}; }
+
+inline std::uint64_t hash_in(const Table& table, std::string_view key) {
+  return table.view().hash(Space::user, key);
+}
 
 inline std::string random_text(Random& random, std::size_t size) {
   std::string text(round_up(size, 8), 0);

@@ -26,6 +26,16 @@ class View {
   std::uint64_t slots() const { return slots_; }
   std::uint64_t size() const { return last_entry_ + kTailBytes; }
 
+  // Any thread. A hash holds for as long as secrets() stays what it was before the hash was taken.
+  [[gnu::always_inline]] std::uint64_t hash(Space space, std::string_view bytes) const {
+    return header().hasher.hash(space, bytes);
+  }
+  [[gnu::always_inline]] Key key(Space space, std::string_view bytes) const {
+    return {space, bytes, hash(space, bytes)};
+  }
+  [[gnu::always_inline]] Key key(const BareKey& bare) const { return key(bare.space, bare.bytes); }
+  std::uint64_t secrets() const { return header().secrets.load(std::memory_order_acquire); }
+
   std::uint64_t home(std::uint64_t key_hash) const {
     return static_cast<__uint128_t>(key_hash) * slots_ >> 64;
   }
@@ -89,6 +99,8 @@ class View {
     } while (index != first);
     return {index, 0, {}};
   }
+
+  Place locate(const BareKey& bare) const { return locate(key(bare)); }
 
   // The slot where locate() will most likely end, judged from the index alone.
   // It may be one of the zeros after the index.

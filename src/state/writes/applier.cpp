@@ -32,7 +32,7 @@ void Applier::prepare(const log::Record& record) {
   if (!can_prepare()) return;
 
   Prepared& next = spare_.empty() ? spare_.emplace_front() : spare_.front();
-  if (!next.plan.make(record)) return;
+  if (!next.plan.make(record, table_.view())) return;
   next.guessed.reset();
   if (!prepared_.empty()) guess(prepared_.back());
   prefetch_slots(table_.view(), next.plan.steps());
@@ -55,7 +55,7 @@ bool Applier::run(const log::Record& record, bool skip_misfits) {
     if (Prepared* prepared = take_prepared(record)) {
       guess(*prepared);
       if (!follow(prepared->plan, prepared->plan.steps(), *prepared->guessed, skip_misfits)) return false;
-    } else if (!unprepared_.make(record) || !follow_unprepared(unprepared_, skip_misfits)) {
+    } else if (!unprepared_.make(record, table_.view()) || !follow_unprepared(unprepared_, skip_misfits)) {
       return false;
     }
   } else if (header.kind == log::RecordKind::opening && header.count > 1) {
@@ -76,7 +76,7 @@ bool Applier::run(const log::Record& record, Plan& plan, bool skip_misfits) {
 Applier::Prepared* Applier::take_prepared(const log::Record& record) {
   while (!prepared_.empty() && prepared_.front().plan.header().previous <= record.header.previous) {
     spare_.splice(spare_.begin(), prepared_, prepared_.begin());
-    if (spare_.front().plan.is_for(record)) return &spare_.front();
+    if (spare_.front().plan.is_for(record, table_.view())) return &spare_.front();
   }
   return nullptr;
 }

@@ -49,7 +49,7 @@ OwnedRecord random_record(Random& random, Sequence previous, std::size_t writes)
 void replay_plainly(table::Table& table, const log::Record& record) {
   for_each_write(record, [&](const Write& write) {
     for (const Change& change : write.changes) {
-      const table::Key key(table::Space::user, change.key);
+      const table::BareKey key{table::Space::user, change.key};
       const OnceRecord client(client_id(change.key));
       switch (change.kind) {
         case ChangeKind::put: ASSERT_TRUE(table.put(key, change.bytes, write.sequence)); break;
@@ -116,7 +116,7 @@ TEST(Plan, PublishesALongRecordAsItGoesAndNothingLaterComesBefore) {
   Random random(3);
   const OwnedRecord record = random_record(random, {}, 2000);
   Plan plan;
-  ASSERT_TRUE(plan.make(record.view()));
+  ASSERT_TRUE(plan.make(record.view(), table::Table(1 << 16).view()));
   std::uint64_t published = 0, reached = 0, publishes = 0;
   for (const Plan::Step& step : plan.steps()) {
     ASSERT_GT(step.write, published);

@@ -68,7 +68,7 @@ void BulkApplier::work(std::size_t worker) {
 void BulkApplier::decode(std::size_t record) {
   Plan& plan = plans_[record];
   const bool has_writes = records_[record].header.kind == log::RecordKind::writes;
-  if (!plan.make(has_writes ? records_[record] : log::Record{})) has_failed_ = true;
+  if (!plan.make(has_writes ? records_[record] : log::Record{}, table_.view())) has_failed_ = true;
   for (const Plan::Step& step : plan.steps()) {
     if (step.action == Plan::Action::put || step.action == Plan::Action::remove)
       is_moved_[step.hash % kMovedKeySlots].store(true, std::memory_order_relaxed);

@@ -25,6 +25,7 @@ struct Cursor {
   Receipt* receipt;
   std::uint32_t write = 1;
   Sequence previous;
+  const table::Hasher* hasher;
 
   [[gnu::always_inline]] Plan::Step& add(Plan::Action action, std::string_view key, std::uint64_t hash,
                                          std::uint32_t offset, Bytes bytes) {
@@ -40,7 +41,7 @@ struct Cursor {
   }
   [[gnu::always_inline]] void on_usual_change(const Change& change, std::uint32_t ends_write) {
     const auto action = change.kind == ChangeKind::patch ? Plan::Action::usual_patch : action_of(change.kind);
-    add(action, change.key, table::hash_key(table::Space::user, change.key), change.offset, change.bytes);
+    add(action, change.key, hasher->hash(table::Space::user, change.key), change.offset, change.bytes);
     write += ends_write;
   }
   [[gnu::always_inline]] void on_next_once(std::uint32_t body_hash) {
@@ -69,12 +70,13 @@ void make_room(std::vector<T>& all, T*& next, std::size_t more) {
 
 class Plan::Builder {
  public:
-  explicit Builder(Plan& plan)
+  Builder(Plan& plan, const table::Hasher& hasher)
       : plan_(plan),
         decoder_(plan.record_.body),
         next_{.step = plan.steps_.data(),
               .receipt = plan.receipts_.data(),
-              .previous = plan.header().previous} {}
+              .previous = plan.header().previous,
+              .hasher = &hasher} {}
 
   bool build() {
     bool is_sound = true;
@@ -99,7 +101,7 @@ class Plan::Builder {
     const bool is_usual = change.kind == ChangeKind::patch && table::is_usual_key(change.key.size()) &&
                           table::is_usual_patch(change.offset, change.bytes.size());
     next_.add(is_usual ? Action::usual_patch : action_of(change.kind), change.key,
-              table::hash_key(table::Space::user, change.key), change.offset, change.bytes);
+              next_.hasher->hash(table::Space::user, change.key), change.offset, change.bytes);
   }
 
   // A name that was not sent again is at the same address, and then the request is the next.
@@ -129,7 +131,7 @@ class Plan::Builder {
 
   void open_run(const Once& once) {
     const ClientId client = client_id(once.client);
-    const auto [hash, offset] = OnceRecord(client).place(once.request);
+    const auto [hash, offset] = OnceRecord(client).place(*next_.hasher, once.request);
     Step& step = next_.add(Action::add_receipts, once.client, hash, offset, {});
     step.size = 8 * sizeof(Receipt);  // A guess, for prefetching.
     step.run = plan_.runs_.size();
@@ -154,14 +156,15 @@ class Plan::Builder {
   const char* run_client_ = nullptr;
 };
 
-[[gnu::flatten]] bool Plan::make(const log::Record& record) {
+[[gnu::flatten]] bool Plan::make(const log::Record& record, const table::View& table) {
+  secrets_ = table.secrets();
   record_ = record;
   runs_.clear();
-  return Builder(*this).build();
+  return Builder(*this, table.header().hasher).build();
 }
 
-bool Plan::is_for(const log::Record& record) const {
-  return record.body.data() == record_.body.data() &&
+bool Plan::is_for(const log::Record& record, const table::View& table) const {
+  return secrets_ == table.secrets() && record.body.data() == record_.body.data() &&
          std::memcmp(&record.header, &record_.header, sizeof record.header) == 0;
 }
 

@@ -35,7 +35,7 @@ class Plan {
   static constexpr std::size_t kStepsAhead = 4;
 
   // False if the body is malformed.
-  [[nodiscard]] bool make(const log::Record& record);
+  [[nodiscard]] bool make(const log::Record& record, const table::View& table);
 
   // Leaves out the steps for which `is_taken`, which sees them in order, returns true.
   template <class Predicate>
@@ -44,7 +44,7 @@ class Plan {
   }
 
   const log::RecordHeader& header() const { return record_.header; }
-  bool is_for(const log::Record& record) const;
+  bool is_for(const log::Record& record, const table::View& table) const;
   std::span<Step> steps() { return {steps_.data(), step_count_}; }
   const ReceiptRun& run(const Step& step) const { return runs_[step.run]; }
   std::span<const Receipt> receipts(const ReceiptRun& run) const {
@@ -55,7 +55,8 @@ class Plan {
   class Builder;
 
   log::Record record_;
-  std::vector<Step> steps_;  // This and receipts_ only grow.
+  std::uint64_t secrets_ = 0;  // The table's, when the keys were hashed.
+  std::vector<Step> steps_;    // This and receipts_ only grow.
   std::size_t step_count_ = 0;
   std::vector<ReceiptRun> runs_;
   std::vector<Receipt> receipts_;

@@ -12,9 +12,10 @@ class Previews : public testing::Test {
  protected:
   Previews() { apply(decide({put("k", std::string(16, '\0'))})); }
 
-  static Buffer encode(const Clauses& clauses) {
+  Buffer encode(const Clauses& clauses) const {
     Buffer requests;
     encode_write(clauses, requests);
+    hash_keys(table.view(), requests);
     return requests;
   }
 

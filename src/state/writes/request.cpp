@@ -2,7 +2,6 @@
 
 #include "base/error.hpp"
 #include "base/short_bytes.hpp"
-#include "table/key.hpp"
 #include "writes/request_format.hpp"
 
 namespace tidecast::writes {
@@ -44,15 +43,16 @@ void encode_write(std::span<const Clause> clauses, Buffer& requests) {
   std::byte* at = end - size;
   for (const Clause& clause : clauses) at = put_clause(clause, &clause == &clauses.back(), at);
 
-  // The body's hash is kept in logs and tables. It is taken while the keys' hashes are still zero, so that
-  // the table may change how it hashes.
-  at = end - size;
-  for (const Clause& clause : clauses) {
-    std::byte* const next = at + sizeof(ClauseHead) + clause.key.size() + bytes_size(clause);
-    store_at<std::uint64_t>(at, clause.verb == Verb::once
-                                    ? XXH3_64bits(next, end - next) >> (64 - kBodyHashBits)
-                                    : table::hash_key(table::Space::user, clause.key));
-    at = next;
+  // The body's hash is kept in logs and tables. It is taken while the keys' hashes are still zero, so that it
+  // does not depend on the table's secret.
+  if (const EncodedClause first(end - size); first.verb() == Verb::once)
+    store_at<std::uint64_t>(end - size, XXH3_64bits(first.end(), end - first.end()) >> (64 - kBodyHashBits));
+}
+
+void hash_keys(const table::View& table, MutableBytes requests) {
+  for (const EncodedClause clause : EncodedClauses(requests)) {
+    if (clause.verb() != Verb::once)
+      store_at(&requests[clause.start() - requests.data()], table.hash(table::Space::user, clause.key()));
   }
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/bytes.hpp"
 #include "base/types.hpp"
+#include "table/view.hpp"
 
 namespace tidecast::writes {
 
@@ -62,6 +63,8 @@ ClientId client_id(std::string_view name);
 // keys and bytes), that once comes only first, that add comes only with it, that forget names another
 // ClientId, and that each load has its comparison. Any thread.
 void encode_write(std::span<const Clause> clauses, Buffer& requests);
+// The sequencer of this table needs it done to all the requests that it is given. Any thread.
+void hash_keys(const table::View& table, MutableBytes requests);
 // Begins a batch of requests with the user whom the log should name for them.
 void encode_user(std::string_view name, Buffer& requests);
 // Appends a question that changes nothing: the client's last request number.

@@ -26,7 +26,8 @@ std::int64_t TableReader::find_number(const table::Key& key, std::uint32_t offse
   }
 }
 
-std::optional<table::Entry> TableReader::copy(const table::Key& key) {
+std::optional<table::Entry> TableReader::copy(const table::BareKey& bare) {
+  const table::Key key = view_.key(bare);
   for (;; await_writer()) {
     const table::View::Place place = view_.locate(key);
     const std::size_t size = round_up(place.shape.value_size(), table::kBlock);

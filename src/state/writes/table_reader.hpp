@@ -50,7 +50,7 @@ class TableReader {
   std::int64_t find_number(const table::Key& key, std::uint32_t offset);
 
   // Valid until the next call.
-  std::optional<table::Entry> copy(const table::Key& key);
+  std::optional<table::Entry> copy(const table::BareKey& bare);
 
   std::atomic<bool> interrupt{false};  // Any thread.
 

@@ -20,9 +20,11 @@ constexpr std::string_view kNumberReply = ":1\r\n";
 
 class InstantNode : public Backend {
  public:
+  explicit InstantNode(const table::Table& table) : table_(table) {}
+
   WriteChannel& channel(std::size_t /*server_thread*/) override { return channel_; }
   Doorbell& bell() override { return bell_; }
-  const table::Table& table() override { fail("this node has no table of its own"); }
+  const table::Table& table() override { return table_; }
   Fields info() override { return {}; }
   std::vector<Fields> nodes() override { return {}; }
   std::optional<StateHash> state_hash() override { return {}; }
@@ -44,6 +46,7 @@ class InstantNode : public Backend {
     }
   }
 
+  const table::Table& table_;
   WriteChannel channel_;
   Doorbell bell_;
   std::jthread thread_{[this](const std::stop_token& stop) { answer_until(stop); }};
@@ -117,7 +120,7 @@ void run_all(const std::filesystem::path& file) {
   table.publish({1});
   table.serve_until(Clock::now() + 1h, Clock::now());
 
-  InstantNode node;
+  InstantNode node(table);
   Fd listener = listen_on(Address::parse("127.0.0.1:0"));
   const Address address = local_address(listener.get());
   const Server server({.table = file, .idle = Idle::spin}, std::move(listener), node);

@@ -1,0 +1,133 @@
+#include <set>
+
+#include "table/test_table.hpp"
+#include "tidecast/reader.hpp"
+
+namespace tidecast::table {
+namespace {
+
+constexpr std::uint64_t kCapacity = 8 << 20;
+constexpr int kKeys = 20'000;
+
+std::string name_of(int number) { return fmt::format("account:{}", number); }
+
+void fill(Table& table) {
+  for (int number = 0; number < kKeys; ++number)
+    ASSERT_TRUE(table.put(user(name_of(number)), bytes_of(number), {1}));
+  table.publish({1});
+  serve(table);
+}
+
+std::uint64_t longest_run(const View& view) {
+  std::uint64_t longest = 0;
+  for (std::uint64_t index = 0, run = 0; index < view.slots(); ++index) {
+    run = view.slot(index).empty() ? 0 : run + 1;
+    longest = std::max(longest, run);
+  }
+  return longest;
+}
+
+TEST(Secret, KeysChosenForOneSlotAreSpreadInAnyOtherTable) {
+  for (const std::size_t size : {4, 7, 8, 16, 31, 48, 49, 64, 250, 1024}) {
+    Table known(1 << 20), other(1 << 20);
+    std::string key(size, 'k');
+    for (std::uint32_t number = 0; known.keys() < 300; ++number) {
+      std::memcpy(key.data(), &number, sizeof number);
+      if (known.view().home(hash_in(known, key)) / 64 != 1) continue;
+      for (Table* table : {&known, &other}) ASSERT_TRUE(table->put(user(key), {}, {1}));
+    }
+    EXPECT_GE(longest_run(known.view()), 250U) << size;
+    EXPECT_LT(longest_run(other.view()), 30U) << size;
+    EXPECT_EQ(known.hash(), other.hash());
+  }
+}
+
+// Such pairs cancel in a hash that adds one input to another, or to the size, with nothing secret between.
+TEST(Secret, NoTwoChangesToAKeyCancel) {
+  const Table table(1 << 16);
+  std::set<std::uint64_t> hashes;
+  std::size_t count = 0;
+  for (std::size_t size = 0; size <= 72; ++size) {
+    for (const Space space : {Space::user, Space::system}) {
+      for (std::size_t first = 0; first <= size; ++first) {
+        for (std::size_t second = std::min(first + 1, size); second <= size; ++second, ++count) {
+          std::string key(size + 1, 0);
+          key[first] = key[second] = 1;
+          hashes.insert(table.view().hash(space, {key.data(), size}));
+        }
+      }
+    }
+  }
+  EXPECT_EQ(hashes.size(), count);
+}
+
+TEST(Secret, AnotherKeepsEveryEntryAndTheStateHash) {
+  Table table(kCapacity);
+  fill(table);
+  for (int number = 0; number < kKeys; number += 3) table.remove(user(name_of(number)), {2});
+  ASSERT_TRUE(table.put(user(""), Buffer(kMaxValueBytes), {2}));
+  table.discard({3}, {9});
+  const std::uint64_t hash = table.hash(), key_hash = hash_in(table, name_of(1));
+
+  table.set_secret({1, 2});
+  EXPECT_NE(hash_in(table, name_of(1)), key_hash);
+  EXPECT_EQ(table.hash(), hash);
+  for (int number = 0; number < kKeys; ++number)
+    EXPECT_EQ(table.find(user(name_of(number))).has_value(), number % 3 != 0) << number;
+  EXPECT_TRUE(table.find(user("")));
+  EXPECT_TRUE(table.is_discarded({5}));
+  EXPECT_TRUE(table.verify());
+}
+
+using SecretFile = TableFileTest;
+
+TEST_F(SecretFile, AReaderMissesNoKeyWhileItChanges) {
+  Table table(file, 1 << 16);
+  std::vector<std::string> names;
+  for (int number = 0; number < 100; ++number)
+    ASSERT_TRUE(table.put(user(names.emplace_back(name_of(number))), {}, {1}));
+  table.publish({1});
+  const std::vector<std::string_view> keys(names.begin(), names.end());
+  Reader reader = Reader::open(file);
+  const std::jthread writer = repeat([&] {
+    table.set_secret(unpredictable<SlotSecret>());
+    serve(table);
+    std::this_thread::sleep_for(1us);
+  });
+  for (int served = 0; served < 20'000;) {
+    const Reading reading = reader.read(keys);
+    served += reading ? 1 : 0;
+    for (const auto& value : reading.values) ASSERT_TRUE(value);
+  }
+}
+
+TEST_F(SecretFile, ACursorHoldsOnlyUnderItsOwn) {
+  Table table(file, kCapacity);
+  fill(table);
+  const SlotSecret own = table.secret();
+  Reader reader = Reader::open(file);
+  const std::uint64_t cursor = reader.list("", 0).cursor;
+  ASSERT_NE(cursor, 0U);
+  EXPECT_EQ(reader.list("", cursor ^ 1).reason, "bad_cursor");
+
+  table.set_secret({1, 2});
+  serve(table);
+  EXPECT_EQ(reader.list("", cursor).reason, "bad_cursor");
+  table.set_secret(own);
+  serve(table);
+  EXPECT_TRUE(reader.list("", cursor));
+}
+
+TEST_F(SecretFile, AListingDoesNotGoOnAfterNumbersAreDiscarded) {
+  Table table(file, kCapacity);
+  fill(table);
+  Reader reader = Reader::open(file);
+  const std::uint64_t cursor = reader.list("", 0).cursor;
+  table.discard({2}, {9});
+  table.publish({10});
+  EXPECT_EQ(reader.list("", cursor).reason, "bad_cursor");
+  EXPECT_TRUE(reader.list("", reader.list("", 0).cursor));
+}
+
+}  // namespace
+}  // namespace tidecast::table

@@ -1,0 +1,99 @@
+"""The secret that places keys in a table, as listings and their cursors show it."""
+import itertools
+import shutil
+from pathlib import Path
+
+import pytest
+
+from harness import eventually, tidecast
+from resp_client import ReplyError
+from test_restore import lose_voters, start_voters
+
+KEYS = sorted(b"position:%d" % number for number in range(5000))
+
+
+def fill(lab):
+    return lab.converge(eventually(lambda: lab.client().pipeline([("PUT", key, "v") for key in KEYS])[-1]))
+
+
+def page(lab, node, cursor):
+    with lab.client(node) as client:
+        _, cursor, *keys = eventually(lambda: client.call("LIST", "position:", cursor))
+    return cursor, keys
+
+
+def listing(lab, cursor=0):
+    """Each page comes from another node."""
+    nodes = [node["node"] for node in lab.status()["nodes"]]
+    for node in nodes:
+        page(lab, node, page(lab, nodes[0], 0)[0])
+    keys = []
+    for node in itertools.cycle(nodes):
+        cursor, more = page(lab, node, cursor)
+        keys += more
+        if cursor == 0:
+            return keys
+
+
+def assert_refuses(lab, cursor):
+    for node in lab.status()["nodes"]:
+        page(lab, node["node"], 0)
+        with pytest.raises(ReplyError, match="^ERR BADCURSOR"):
+            lab.client(node["node"], patience=10).call("LIST", "position:", cursor)
+
+
+@pytest.mark.parametrize("restored_voters", [1, 5])
+def test_a_restored_cluster_has_another_order_and_refuses_the_old_cursors(lab, tmp_path, restored_voters):
+    fill(lab)
+    order, (cursor, _) = listing(lab), page(lab, 5, 0)
+    tidecast("backup", "--server", lab.address(5), tmp_path / "backup")
+    folders = lose_voters(lab, tmp_path / "old")
+    for folder in folders[:restored_voters]:
+        tidecast("restore", tmp_path / "backup", "--data", folder)
+    start_voters(lab, folders)
+    new_order = listing(lab)
+    assert sorted(new_order) == KEYS
+    assert len(set(new_order[:500]) & set(order[:500])) < 150
+    assert_refuses(lab, cursor)
+
+
+def test_the_order_outlasts_a_new_cluster_key_and_the_loss_of_every_process(lab, tmp_path):
+    fill(lab)
+    order = listing(lab)
+    tidecast("keygen", tmp_path / "new.key")
+    lab.run("kill", "all")
+    lab.run("start", "all", "--set", f"key_file={tmp_path / 'new.key'}")
+    assert listing(lab) == order
+    assert not any("keys again" in lab.log(node) for node in range(5))
+
+
+def test_a_cursor_outlasts_restarts_and_a_new_primary(lab):
+    fill(lab)
+    cursor, first = page(lab, 5, 0)
+    nodes = f"{lab.primary()},5"
+    lab.run("kill", nodes)
+    lab.primary()
+    lab.run("start", nodes)
+    assert sorted(first + listing(lab, cursor)) == KEYS
+
+
+@pytest.mark.parametrize("release", ["0.3", "0.4"])
+def test_folders_of_an_earlier_release_come_to_one_order(lab, tmp_path, release):
+    shutil.unpack_archive(Path(__file__).parent / "data" / f"written-by-{release}.tar.gz", tmp_path)
+    folders = lose_voters(lab, tmp_path / "old")
+    for folder in folders:
+        shutil.copytree(tmp_path / "folder", folder)
+    start_voters(lab, folders)
+    fill(lab)
+    assert sorted(listing(lab)) == KEYS
+
+
+def test_a_listing_does_not_go_on_after_a_power_cut(lab):
+    """The pages that it has may lack keys whose removal is then discarded."""
+    fill(lab)
+    cursor, _ = page(lab, 5, 0)
+    lab.run("kill", "voters")
+    lab.run("start", "voters")
+    lab.converge(eventually(lambda: lab.client().call("PUT", "reopened", 1)))
+    assert_refuses(lab, cursor)
+    assert sorted(listing(lab)) == KEYS
