@@ -1,11 +1,12 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <future>
-#include <span>
 #include <string>
 #include <vector>
 
-#include "base/mapping.hpp"
+#include "base/bytes.hpp"
 #include "base/types.hpp"
 
 namespace tidecast::bulk {
@@ -20,8 +21,6 @@ class Duplicates {
     std::string key;
   };
 
-  Duplicates();
-
   // Keys are looked up in batches, on another thread. The results are valid after finish().
   void add(std::string_view key, std::uint64_t line);
   void finish();
@@ -32,7 +31,7 @@ class Duplicates {
  private:
   struct Batch {
     struct Row {
-      std::uint64_t hash = 0;  // Never zero, which marks a free slot.
+      std::uint64_t hash = 0;
       std::uint64_t line = 0;
       std::uint32_t key_at = 0, key_size = 0;
     };
@@ -40,16 +39,10 @@ class Duplicates {
     std::string keys;
   };
 
-  std::span<std::uint64_t> slots() const;
-  std::size_t home_of(std::uint64_t hash) const;
-  // False if it was there.
-  bool insert(std::uint64_t hash);
-  void grow();
   void hand_over();
   void look_up(const Batch& batch);
 
-  Mapping memory_;
-  std::size_t keys_ = 0;
+  absl::flat_hash_set<std::uint64_t> hashes_;  // It hashes them again, with a seed of this process.
   std::uint64_t count_ = 0;
   std::vector<Example> first_few_;
   Batch handed_;
