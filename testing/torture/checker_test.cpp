@@ -291,15 +291,16 @@ TEST_F(ListingTest, HasAKeyThatWasNotThere) {
   EXPECT_EQ(verdict({600, 601, 605}), Promise::listing);
 }
 
-// Its last page came after the span, but before any write that was acknowledged there.
-TEST_F(ListingTest, MayLackAKeyThatADiscardedWriteRemoved) {
-  Operation& listing = read(5000, kAfterSpan + 4, {{{601}}, {{604}}}, Kind::listing);
+TEST_F(ListingTest, MayLackAKeyThatADiscardedWriteRemovedOnlyIfItEndsBeforeTheSpan) {
+  Operation& listing = read(5000, 4, {{{601}}, {{604}}}, Kind::listing);
   listing.detail = 60;
   listing.done = at(7000);
+  const std::size_t place = history_.size() - 1;
+  history_.push_back({{.kind = Kind::outage, .sent = at(6000), .done = at(6100)}});
   write(8000, kAfterSpan + 5, {put(700, 2)});
-  EXPECT_EQ(broken(), Promise::listing);
-  history_.insert(history_.end() - 1, {{.kind = Kind::outage, .sent = at(6000), .done = at(6100)}});
   EXPECT_EQ(broken(), kSound) << report_;
+  history_[place].sequence = kAfterSpan + 4;
+  EXPECT_EQ(broken(), Promise::listing);
 }
 
 // Client 6 holds the name, and client 7 takes it as write 4.

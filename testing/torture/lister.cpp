@@ -3,6 +3,8 @@
 #include <thread>
 #include <tidecast/reader.hpp>
 
+#include "torture/replay.hpp"
+
 namespace tidecast::torture {
 namespace {
 
@@ -14,6 +16,7 @@ struct Page {
   std::uint64_t sequence = 0;
   std::uint64_t cursor = 0;
   std::vector<std::string> names;
+  bool must_start_again = false;
 };
 
 class Lister {
@@ -37,6 +40,11 @@ class Lister {
         std::this_thread::sleep_for(1ms);
         continue;
       }
+      if (page->must_start_again) {
+        abandoned_at_ = listing.sequence;
+        break;
+      }
+      check_spans(listing, *page);
       add_page(listing, prefix, *page);
       cursor = page->cursor;
       if (cursor != 0) continue;
@@ -60,7 +68,7 @@ class Lister {
                     .sent = lane_.open()}};
     std::optional<Page> page = listing.local != 0 ? fetch_locally(node, prefix, cursor)
                                                   : fetch_over_resp(node, prefix, cursor, listing.after);
-    if (!page) return page;
+    if (!page || page->must_start_again) return page;
     read.sequence = page->sequence;
     read.done = Clock::now();
     lane_.add(std::move(read));
@@ -69,8 +77,7 @@ class Lister {
 
   std::optional<Page> fetch_locally(std::uint16_t node, const std::string& prefix, std::uint64_t cursor) {
     const Listing page = readers_[node].list(prefix, cursor);
-    if (page.refusal == Refusal::invalid)
-      complain(fmt::format("node {} refused the cursor {}", node, cursor));
+    if (page.refusal == Refusal::invalid) return Page{.must_start_again = true};
     if (!page) return std::nullopt;
     std::vector<std::string> names;
     names.reserve(page.values.size());
@@ -91,6 +98,7 @@ class Lister {
       return std::nullopt;
     }
     if (reply.is_error("STALE") || reply.is_error("BEHIND")) return std::nullopt;
+    if (reply.is_error("ERR BADCURSOR")) return Page{.must_start_again = true};
     if (reply.items.size() < 2 || reply.items[0].type != ':' || reply.items[1].type != ':') {
       complain(fmt::format("node {} answered {} to LIST", node, reply.describe()));
       return std::nullopt;
@@ -100,6 +108,15 @@ class Lister {
     for (std::size_t i = 2; i < reply.items.size(); ++i)
       page.names.push_back(reply.items[i].text.value_or(""));
     return page;
+  }
+
+  // A cursor is refused if, and only if, numbers have been discarded since the listing began.
+  void check_spans(const Facts& listing, const Page& page) {
+    if (listing.sequence != 0 && page.sequence >= listing.sequence + Replay::kLeastSpan)
+      complain(fmt::format("a listing went on from {} to {}", listing.sequence, page.sequence));
+    const std::optional<std::uint64_t> abandoned = std::exchange(abandoned_at_, std::nullopt);
+    if (abandoned && page.sequence < *abandoned + Replay::kLeastSpan)
+      complain(fmt::format("a cursor was refused between {} and {}", *abandoned, page.sequence));
   }
 
   void add_page(Operation& listing, const std::string& prefix, const Page& page) {
@@ -119,6 +136,7 @@ class Lister {
   Random random_;
   std::vector<std::optional<Connection>> connections_;
   std::vector<Reader> readers_;
+  std::optional<std::uint64_t> abandoned_at_;  // The number of the last page before a refused cursor.
 };
 
 }  // namespace

@@ -48,10 +48,7 @@ void Replay::apply(const Model::Write& write) {
     throw Violation{Promise::linearizable,
                     {describe(*write), fmt::format("its clause {} (from 0) should have failed", *failed),
                      model_.explain(write->clauses[*failed].key)}};
-  if (position_ != 0 && write->sequence - position_ >= kLeastSpan) {
-    ++spans_;
-    after_last_span_ = write->sequence;
-  }
+  if (position_ != 0 && write->sequence - position_ >= kLeastSpan) ++spans_;
   position_ = write->sequence;
   doubtful_.clear();
 }
@@ -78,8 +75,7 @@ void Replay::check_reads_before(const Operation* next) {
       return next != nullptr && read.sequence > position_ && may_be_given_up(seen, read.sent, *next);
     };
     if (read.kind == Kind::listing) {
-      // Its oldest page may lie before a span, and its newest after.
-      if (!is_doubtful(read.after) && read.after >= after_last_span_) check_listing(read);
+      if (!is_doubtful(read.sequence)) check_listing(read);
     } else if (is_doubtful(read.sequence)) {
       check_doubtful_read(read);
     } else {

@@ -61,7 +61,6 @@ class Replay {
   std::map<std::pair<std::uint64_t, Part>, Sighting> doubtful_;  // Seen since the last write, by number.
   std::set<std::uint64_t> given_up_;
   Facts claim_;  // The last of the rivals' name.
-  std::uint64_t after_last_span_ = 0;
   std::uint64_t listings_ = 0;
   std::uint64_t spans_ = 0;
   std::uint64_t unknown_writes_seen_ = 0;

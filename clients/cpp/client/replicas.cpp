@@ -108,6 +108,7 @@ Reading Replicas::to_refusal(const Reply& reply) {
   if (reply.word(1) == "DISCARDED") {
     return {.refusal = Refusal::discarded, .reason = "discarded"};
   }
+  if (reply.word(1) == "BADCURSOR") return {.refusal = Refusal::invalid, .reason = "bad_cursor"};
   reason_ = reply.text;
   return {.refusal = Refusal::invalid, .reason = reason_};
 }

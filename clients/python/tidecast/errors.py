@@ -30,7 +30,10 @@ class InDoubt(Error):
 
 
 class Refused(Error):
-    """No node served a read. `reason` is one word: a STALE reason, behind, discarded or unreachable."""
+    """No node served a read. `reason` is one word: a STALE reason, behind, discarded or unreachable.
+
+    It is bad_cursor if a listing must start again.
+    """
 
     def __init__(self, reason: str) -> None:
         super().__init__(reason)

@@ -125,6 +125,6 @@ class Reader:
         refusal, sequence, cursor, reason, reason_size, values, count = result[0][:]
         if refusal:
             word = ctypes.string_at(reason, reason_size).decode()
-            raise ValueError(word) if refusal == _INVALID else Refused(word)
+            raise ValueError(word) if refusal == _INVALID and word != "bad_cursor" else Refused(word)
         places = struct.iter_unpack("QQ", ctypes.string_at(values, 16 * count))
         return Reading(sequence, [ctypes.string_at(at, size) if at else None for at, size in places]), cursor

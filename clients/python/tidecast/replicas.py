@@ -77,4 +77,6 @@ def _reason_to_try_another(error: str) -> str:
         return error.split()[1]
     if error.startswith("BEHIND"):
         return "behind"
+    if error.startswith("BADCURSOR"):
+        raise Refused("bad_cursor")
     raise Refused("discarded") if error.startswith("DISCARDED") else Error(error)
