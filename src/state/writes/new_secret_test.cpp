@@ -6,19 +6,18 @@ namespace tidecast::writes::test {
 namespace {
 
 TEST(NewSecret, ABatchIsHashedAgain) {
-  Primary primary;
-  primary.write({put("k", "v")});
-  primary.apply_all();
+  table::Table table(1 << 20);
+  ASSERT_TRUE(table.put({table::Space::user, "k"}, to_bytes("v"), {}));
   Batch batch;
   encode_write(Clauses{absent("k")}, batch.requests);
-  batch.hash_keys(primary.table.view());
-  batch.preview.keys = {{Preview::Key::kMissing}};
+  batch.prepare(table.view());
 
-  primary.table.set_secret({1, 2});
-  batch.hash_keys(primary.table.view());
-  EXPECT_TRUE(batch.preview.keys.empty());
-  Buffer body(Sequencer::most_written(batch.requests));
-  primary.sequencer.run(batch.requests, body, batch.outcomes);
+  table.set_secret({1, 2});
+  batch.prepare(table.view());
+  Sequencer sequencer(table);
+  sequencer.start();
+  Buffer spare;
+  ASSERT_TRUE(sequencer.run({batch.requests, batch.draft}, spare, batch.outcomes));
   EXPECT_EQ(batch.outcomes, std::vector{guard(0, GuardReason::exists)});
 }
 
