@@ -163,7 +163,7 @@ Wait Session::serve_read(std::uint64_t after, Reader::Ranges ranges, std::span<c
   std::vector<Range>& cut = context_.cut_ranges;
   cut.assign(ranges.begin(), ranges.end());
   for (Range& range : cut) range.size = std::min(range.size, share);
-  const Reading reading = context_.reader.read_ranges_after(after, cut);
+  const Reading reading = read_table(after, cut);
   const std::uint64_t wanted = std::max(after, replies_.last_written());
   if (!reading || reading.sequence < wanted) return refuse_read(reading, wanted);
 
@@ -212,11 +212,32 @@ Wait Session::serve_queued_reads() {
   return serve_read(highest, context_.ranges, transaction_->parts());
 }
 
+// A Reader waits for a write to its keys by spinning. That takes microseconds, except on a primary.
+Reading Session::read_table(std::uint64_t after, Reader::Ranges ranges) {
+  const bool has_waited = waiting_read_ != nullptr;
+  if (!has_waited && context_.table.header().decided == 0) return context_.reader.read_ranges_after(after, ranges);
+  end_waiting_read();
+  std::unique_ptr<WaitingRead>& read = context_.read;
+  if (!read) read = std::make_unique<WaitingRead>(context_.table);
+  const Reading reading = has_waited ? read->retry(Clock::now()) : read->begin(Clock::now(), after, ranges);
+  if (reading.reason == table::Viewer::kBusy && (has_waited || !context_.memory.exhausted())) {
+    context_.memory.charge(read->memory());
+    waiting_read_ = std::move(read);
+  }
+  return reading;
+}
+
+void Session::end_waiting_read() {
+  if (!waiting_read_) return;
+  context_.memory.refund(waiting_read_->memory());
+  context_.read = std::move(waiting_read_);
+}
+
 // Reads that arrived together share one wait, or a pipeline would be refused one patience at a time.
 Wait Session::refuse_read(const Reading& reading, std::uint64_t wanted) {
   if (reading.refusal != Refusal::discarded) {
     const Instant now = Clock::now();
-    if (!patience_ends_) patience_ends_ = now + patience_;
+    if (!patience_ends_) patience_ends_ = now + std::max(patience_, waiting_read_ ? table::Viewer::kRideOut : 0ms);
     if (now < *patience_ends_) return Wait::progress;
     ++context_.reads_refused;
   }
@@ -227,7 +248,7 @@ Wait Session::refuse_read(const Reading& reading, std::uint64_t wanted) {
 Wait Session::read_integers(Words words) {
   const Reader::Ranges ranges = parse_ranges(words.subspan(1), context_.ranges, sizeof(std::int64_t));
   check_scope(ranges);
-  const Reading reading = context_.reader.read_ranges_after(0, ranges);
+  const Reading reading = read_table(0, ranges);
   const std::uint64_t wanted = replies_.last_written();
   if (!reading || reading.sequence < wanted) return refuse_read(reading, wanted);
   renew_patience();

@@ -121,16 +121,21 @@ Session::Session(Context& context, Connection& connection, Role role, const Addr
       id_(++context.services.sessions_opened),
       writer_{.connection = &connection} {}
 
-Session::~Session() { end_background(); }
+Session::~Session() {
+  end_background();
+  end_waiting_read();
+}
 
 Wait Session::execute(Words words) {
   if (words.empty()) return Wait::nothing;
+  Wait wait = Wait::turn;  // Errors cost microseconds, so a flood of them must not hold the thread.
   try {
-    return dispatch(words);
+    wait = dispatch(words);
   } catch (const Error& error) {
     reject(with_code(error.what()));
-    return Wait::turn;  // Errors cost microseconds, so a flood of them must not hold the thread.
   }
+  if (waiting_read_ && wait != Wait::progress) end_waiting_read();
+  return wait;
 }
 
 Wait Session::dispatch(Words words) {

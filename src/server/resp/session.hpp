@@ -93,6 +93,8 @@ class Session {
   Wait start_large_read(std::uint64_t after, Reader::Ranges ranges, std::span<const std::uint16_t> parts,
                         std::size_t most_bytes);
   Wait serve_queued_reads();
+  Reading read_table(std::uint64_t after, Reader::Ranges ranges);
+  void end_waiting_read();
   Wait refuse_read(const Reading& reading, std::uint64_t wanted);
   // False while the node's thread may yet publish its state as of this request.
   bool has_fresh_state();
@@ -115,6 +117,7 @@ class Session {
   std::optional<Instant> state_wanted_;
   Duration patience_;
   std::optional<Instant> patience_ends_;
+  std::unique_ptr<WaitingRead> waiting_read_;  // Of the request that is to be offered again.
   std::optional<Transaction> transaction_;
   std::unique_ptr<BackgroundCommand> background_;
   std::size_t large_read_bytes_ = 0;  // Charged to the budget, if the background command is a read.

@@ -16,6 +16,8 @@ class Arena {
     return std::exchange(next_, next_ + size);
   }
 
+  std::size_t memory() const { return 2 * block_size_; }  // At most.
+
   // Keeps the largest block, so a steady load stops allocating.
   void clear() {
     if (blocks_.size() > 1) blocks_.erase(blocks_.begin(), blocks_.end() - 1);

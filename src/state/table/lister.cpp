@@ -15,6 +15,10 @@ std::uint64_t cursor_at(const Header& header, std::uint64_t place, std::uint64_t
   return place == 0 ? 0 : place << kCodeBits | header.hasher.sign(place, last_discarded) >> (64 - kCodeBits);
 }
 
+std::uint64_t newest_whole(const Header& header) {
+  return std::max(header.applied.load(std::memory_order_acquire), header.decided.load(std::memory_order_acquire));
+}
+
 // A page ends at the first of these. Each is about a fifth of a millisecond of work.
 constexpr std::uint64_t kMostSlots = 65536;
 constexpr std::size_t kMostKeysSeen = 4096;
@@ -28,6 +32,7 @@ constexpr Reading kBadCursor{.refusal = Refusal::invalid, .reason = "bad_cursor"
 }  // namespace
 
 Listing Lister::list(const View& view, Instant now, std::string_view prefix, std::uint64_t cursor) {
+  early_.reset();
   if (prefix.size() > kMaxKeyBytes) return {{.refusal = Refusal::invalid, .reason = "key_too_long"}};
   if (cursor > kMaxSequence) return {kBadCursor};
   const Header& header = view.header();
@@ -51,7 +56,7 @@ Listing Lister::list(const View& view, Instant now, std::string_view prefix, std
   // Every hash under `next` has its home before `end`.
   const bool is_last = end >= view.slots();
   const std::uint64_t next = is_last ? 0 : (__uint128_t{end} << kPlaceBits) / view.slots();
-  const std::uint64_t sequence = header.applied.load(std::memory_order_acquire);
+  const std::uint64_t sequence = newest_whole(header);
   const std::uint64_t next_cursor = cursor_at(header, next, last_discarded);
   fence<std::memory_order_acquire>();
   if ((!is_last && next <= place) || header.generation.load(std::memory_order_acquire) != generation ||
@@ -65,7 +70,16 @@ Listing Lister::list(const View& view, Instant now, std::string_view prefix, std
     if (key.hash >= least_hash && (is_last || key.hash >> kPlaceShift < next))
       keys_.emplace_back(std::string_view(text_).substr(key.start, key.size));
   }
-  return {{.sequence = sequence, .values = keys_}, next_cursor};
+  early_ = Early{{{.sequence = sequence, .values = keys_}, next_cursor}, generation};
+  return retry(view, now, prefix, cursor);
+}
+
+Listing Lister::retry(const View& view, Instant now, std::string_view prefix, std::uint64_t cursor) {
+  const Header& header = view.header();
+  const std::uint64_t applied = header.applied.load(std::memory_order_acquire);
+  if (!early_ || header.generation.load(std::memory_order_acquire) != early_->generation)
+    return list(view, now, prefix, cursor);
+  return early_->page.sequence <= applied ? early_->page : Listing{Viewer::stale(view, now, Viewer::kBusy)};
 }
 
 bool Lister::is_page_full() const {
@@ -75,7 +89,7 @@ bool Lister::is_page_full() const {
 // Adds the keys whose homes are in the stripe's run of slots at `first`, as they are at one number.
 // False, with none added, if a write is creating, moving or removing one of the stripe's keys.
 bool Lister::list_run(const View& view, std::uint64_t first, std::string_view prefix) {
-  const std::uint64_t sequence = view.header().applied.load(std::memory_order_acquire);
+  const std::uint64_t sequence = newest_whole(view.header());
   const std::size_t found_before = found_.size();
   const std::uint64_t run = std::min(View::kStripeSlots, view.slots() - first);
   for (std::uint64_t ahead = first + kSlotsAhead; ahead < std::min(first + kSlotsAhead + run, view.slots());

@@ -15,8 +15,15 @@ class Lister {
  public:
   // One try at a page. `now` was read before this call. The result is valid until the next one.
   Listing list(const View& view, Instant now, std::string_view prefix, std::uint64_t cursor);
+  // Another try at the same page of the same table. On a primary, that may only have to be published.
+  Listing retry(const View& view, Instant now, std::string_view prefix, std::uint64_t cursor);
 
  private:
+  // A page that shows the state at a number which was decided, but perhaps not committed.
+  struct Early {
+    Listing page;
+    std::uint64_t generation;
+  };
   struct Found {
     std::uint64_t hash;
     std::size_t start;  // In text_.
@@ -27,6 +34,7 @@ class Lister {
   void look_at(const View& view, Slot slot, std::uint64_t first, std::string_view prefix);
   bool is_page_full() const;
 
+  std::optional<Early> early_;
   std::size_t keys_seen_ = 0;
   std::vector<Found> found_;
   std::string text_;

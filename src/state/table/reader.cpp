@@ -12,8 +12,6 @@
 namespace tidecast {
 namespace {
 
-// How long even an impatient read waits for a write that is being applied to its keys.
-constexpr Duration kRideOut = 1ms;
 // A write that takes longer than this has probably lost its core, perhaps to this very reader.
 constexpr Duration kYieldAfter = 50us;
 // A refused reader looks this often for a new file. Shorter silences, the usual kind, cost no system call.
@@ -46,6 +44,7 @@ struct Reader::State {
       return false;  // The old table's refusal stands until there is a good new one.
     }
     viewer.move_to(table->view());
+    lister = {};
     return true;
   }
 
@@ -62,7 +61,7 @@ struct Reader::State {
       if (reading.refusal != Refusal::stale || !follow(now)) {
         const bool busy = reading.reason == table::Viewer::kBusy;
         if (busy && !waiting.busy_since) waiting.busy_since = now;
-        const bool rides_out = busy && (!has_retried || now - *waiting.busy_since < kRideOut);
+        const bool rides_out = busy && (!has_retried || now - *waiting.busy_since < table::Viewer::kRideOut);
         if (now - waiting.start >= patience && !rides_out) return;
         if (busy && has_retried) await_publication(now - *waiting.busy_since);
         _mm_pause();
@@ -123,12 +122,10 @@ std::span<const Reading> Reader::read_batch(std::span<const Query> queries) {
 }
 
 Listing Reader::list(std::string_view prefix, std::uint64_t cursor) {
-  const auto attempt = [&](Instant now) {
-    return state_->lister.list(state_->table->view(), now, prefix, cursor);
-  };
   Waiting waiting{Clock::now()};
-  Listing listing = attempt(waiting.start);
-  state_->persist(listing, waiting, attempt);
+  Listing listing = state_->lister.list(state_->table->view(), waiting.start, prefix, cursor);
+  state_->persist(listing, waiting,
+                  [&](Instant now) { return state_->lister.retry(state_->table->view(), now, prefix, cursor); });
   if (!listing) listing.cursor = cursor;
   return listing;
 }

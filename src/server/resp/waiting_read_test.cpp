@@ -1,0 +1,53 @@
+#include "resp/test_server.hpp"
+
+namespace tidecast::resp {
+namespace {
+
+class ReadOnPrimary : public ServerTest {
+ protected:
+  ReadOnPrimary() {
+    config.clients.threads = 1;
+    node->change([](table::Table& table) {
+      EXPECT_TRUE(table.put(table::user("cold"), to_bytes("c"), {}));
+      table.run_ahead();
+    });
+  }
+
+  void decide(std::uint64_t number, std::string_view value) {
+    node->change([&](table::Table& table) {
+      table.begin_writes({number});
+      EXPECT_TRUE(table.put(table::user("hot"), to_bytes(value), {number}));
+      table.end_writes({number});
+    });
+  }
+  void commit(std::uint64_t number) {
+    node->change([&](table::Table& table) { table.publish({number}, table.latest()); });
+  }
+  // The one thread has taken every earlier request of others by the second answer.
+  static void pass_turns(const TestClient& other) {
+    for (int turn = 0; turn < 2; ++turn) other.expect("READ cold\r\n", "*2\r\n:0\r\n$1\r\nc\r\n");
+  }
+};
+
+TEST_F(ReadOnPrimary, WaitsForOneCommitWhileOthersAreServed) {
+  const TestClient reader = connect(), other = connect();
+  reader.expect("PATIENCE 20000000\r\n", "+OK\r\n");
+  decide(1, "1");
+  reader.send("READ hot\r\n");
+  pass_turns(other);
+  decide(2, "2");
+  commit(1);
+  reader.expect("", "*2\r\n:1\r\n$1\r\n1\r\n");
+}
+
+TEST_F(ReadOnPrimary, LeavesNoCopyForTheNextReadOnceRefused) {
+  const TestClient reader = connect();
+  decide(1, "1");
+  EXPECT_TRUE(reader.ask("READ hot\r\n").starts_with("-STALE busy"));
+  decide(2, "2");
+  commit(2);
+  reader.expect("READ hot\r\n", "*2\r\n:2\r\n$1\r\n2\r\n");
+}
+
+}  // namespace
+}  // namespace tidecast::resp
