@@ -215,7 +215,8 @@ Wait Session::serve_queued_reads() {
 // A Reader waits for a write to its keys by spinning. That takes microseconds, except on a primary.
 Reading Session::read_table(std::uint64_t after, Reader::Ranges ranges) {
   const bool has_waited = waiting_read_ != nullptr;
-  if (!has_waited && context_.table.header().decided == 0) return context_.reader.read_ranges_after(after, ranges);
+  if (!has_waited && context_.table.header().decided == 0)
+    return context_.reader.read_ranges_after(after, ranges);
   end_waiting_read();
   std::unique_ptr<WaitingRead>& read = context_.read;
   if (!read) read = std::make_unique<WaitingRead>(context_.table);
@@ -237,7 +238,8 @@ void Session::end_waiting_read() {
 Wait Session::refuse_read(const Reading& reading, std::uint64_t wanted) {
   if (reading.refusal != Refusal::discarded) {
     const Instant now = Clock::now();
-    if (!patience_ends_) patience_ends_ = now + std::max(patience_, waiting_read_ ? table::Viewer::kRideOut : 0ms);
+    if (!patience_ends_)
+      patience_ends_ = now + std::max(patience_, waiting_read_ ? table::Viewer::kRideOut : 0ms);
     if (now < *patience_ends_) return Wait::progress;
     ++context_.reads_refused;
   }

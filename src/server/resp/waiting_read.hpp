@@ -25,7 +25,9 @@ class WaitingRead {
   }
   Reading retry(Instant now) { return viewer_.retry(now); }
 
-  std::size_t memory() const { return keys_.capacity() + ranges_.capacity() * sizeof(Range) + viewer_.memory(); }
+  std::size_t memory() const {
+    return keys_.capacity() + ranges_.capacity() * sizeof(Range) + viewer_.memory();
+  }
 
  private:
   table::Viewer viewer_;

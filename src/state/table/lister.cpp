@@ -16,7 +16,8 @@ std::uint64_t cursor_at(const Header& header, std::uint64_t place, std::uint64_t
 }
 
 std::uint64_t newest_whole(const Header& header) {
-  return std::max(header.applied.load(std::memory_order_acquire), header.decided.load(std::memory_order_acquire));
+  return std::max(header.applied.load(std::memory_order_acquire),
+                  header.decided.load(std::memory_order_acquire));
 }
 
 // A page ends at the first of these. Each is about a fifth of a millisecond of work.

@@ -124,8 +124,9 @@ std::span<const Reading> Reader::read_batch(std::span<const Query> queries) {
 Listing Reader::list(std::string_view prefix, std::uint64_t cursor) {
   Waiting waiting{Clock::now()};
   Listing listing = state_->lister.list(state_->table->view(), waiting.start, prefix, cursor);
-  state_->persist(listing, waiting,
-                  [&](Instant now) { return state_->lister.retry(state_->table->view(), now, prefix, cursor); });
+  state_->persist(listing, waiting, [&](Instant now) {
+    return state_->lister.retry(state_->table->view(), now, prefix, cursor);
+  });
   if (!listing) listing.cursor = cursor;
   return listing;
 }
