@@ -29,8 +29,10 @@ of its day, and this index says if its mechanism has since been **superseded**. 
 | [stalls-and-elections.md](stalls-and-elections.md) | Why were healthy primaries replaced? |
 | [fail-over.md](fail-over.md) | How soon can a standby take over without causing needless elections? |
 | [giving-way.md](giving-way.md) | When should a primary that is alive but unwell hand over? |
+| [handover-wait.md](handover-wait.md) | How is the role kept from flapping, with no guess about the cause? |
 | [clock-faults.md](clock-faults.md) | How does a replica notice a clock that was held, or that jumps or drifts? |
 | [cluster-identity.md](cluster-identity.md) | How is a wrong folder kept from replacing a cluster's data? |
+| [stuck-founding.md](stuck-founding.md) | How does a founding end when its first primary is lost? |
 
 ## The table and its writes
 
@@ -38,6 +40,7 @@ of its day, and this index says if its mechanism has since been **superseded**. 
 |---|---|
 | [table-layout.md](table-layout.md) | How do 30 million records fit, with patches in tens of nanoseconds? **Superseded in part:** Removals that move entries, and the old state hash, are replaced: see [holes and checks](holes-and-checks.md). |
 | [holes-and-checks.md](holes-and-checks.md) | How are removals, patches and the search for damage kept cheap? |
+| [slot-secret.md](slot-secret.md) | How is every choice of keys kept from making one long run of probes, and what does a cursor hold? |
 | [fewer-instructions.md](fewer-instructions.md) | What bounds applying and reading, and what did fewer instructions gain on two processors? |
 | [range-reads.md](range-reads.md) | How are ranges, batches, listings and very large reads served? |
 | [overlay.md](overlay.md) | How does the primary decide a write while earlier ones are uncommitted? |
@@ -45,6 +48,7 @@ of its day, and this index says if its mechanism has since been **superseded**. 
 | [previews.md](previews.md) | Who should take the cache misses of deciding a write? |
 | [changed-bytes.md](changed-bytes.md) | Should a `PUT` be sent whole, or as the bytes that differ? |
 | [text-is-not-a-number.md](text-is-not-a-number.md) | How are eight digits kept from passing for an int64, when values have no types? |
+| [stored-bounds-and-names.md](stored-bounds-and-names.md) | How does a guard read a second key, and what can the record of a name prove? |
 
 ## Disks and catch-up
 
@@ -53,6 +57,7 @@ of its day, and this index says if its mechanism has since been **superseded**. 
 | [log-on-disk.md](log-on-disk.md) | What do syncs, truncations and restarts cost, and what limits the bandwidth? |
 | [acknowledgement-latency.md](acknowledgement-latency.md) | Why does an acknowledgement take over 500 µs, and what was tried? |
 | [checkpoints.md](checkpoints.md) | When is a checkpoint due, and how does it finish at any write rate? |
+| [slow-standby-disk.md](slow-standby-disk.md) | What does a standby give up when its disk cannot keep up? |
 | [restarts.md](restarts.md) | How can a restarted node keep its table safely, and how fast does it recover after a crash? |
 | [snapshots.md](snapshots.md) | How is a changing table copied with no fork or pause, and how fast? **Superseded in part:** A transfer no longer carries the writes, and the fetcher's threads and the rate rules for donors are removed: see [catch-up](catch-up.md). |
 | [catch-up.md](catch-up.md) | How does a node catch up under heavy writes, without pulling its donors behind? |
@@ -65,6 +70,7 @@ of its day, and this index says if its mechanism has since been **superseded**. 
 |---|---|
 | [resp-server.md](resp-server.md) | How does one thread serve many clients, in order? |
 | [client-libraries.md](client-libraries.md) | What happens to a pipeline behind a refused write? |
+| [forks-and-threads.md](forks-and-threads.md) | Why is a forked child refused, and why does an outcome stay with its thread? |
 | [fencing-client-names.md](fencing-client-names.md) | How are two clients kept from sharing one name, and how does a full table still take overwrites? |
 | [bulk-load.md](bulk-load.md) | Where does an import keep its progress, and how fast is it? |
 | [export-ends.md](export-ends.md) | How does an import know that an export was cut short? |
