@@ -62,6 +62,10 @@ void add_fabric_options(CLI::App& command, lab::NetworkOptions& network, lab::Co
       .add_option("--voter-workers", cores.voter_workers, "How many run switch threads for the voters alone")
       ->check(count);
   command
+      .add_option("--replica-workers", cores.replica_workers,
+                  "The same for the plain replicas. With 0, the switch shares their cores")
+      ->check(count);
+  command
       .add_option("--nice", cores.nice, "A polling lab's priority over other programs. Under 0 takes root")
       ->check(CLI::Range(-20, 19))
       ->capture_default_str();

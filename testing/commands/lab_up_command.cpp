@@ -89,6 +89,11 @@ const Command kLabUp("lab up", "Start a cluster, and return once all its nodes s
       ->capture_default_str();
   command.add_option("--key-file", options.key_file, "Default: a new key in the lab's folder");
   command.add_option("--data", options.data, "Where the nodes' data folders go. Default: the lab's folder");
+  command
+      .add_option_function<std::string>(
+          "--memory-disks", [&options](const std::string& size) { options.memory_disks = parse_size(size); },
+          "Give each voter a disk of this size, like 6GiB, in memory. It is lost with the lab")
+      ->excludes("--data");
   command.add_option("--tables", options.tables, "Where the tables go. Default: a tmpfs with huge pages");
   command.add_flag("--join", options.join, "New voters start empty, to join a cluster that exists");
   command.add_flag("--machine-faults", options.clocks, "Preload what `lab clock` and `lab disk` need");

@@ -1,5 +1,6 @@
 #include "lab/memory.hpp"
 
+#include <algorithm>
 #include <fstream>
 
 #include "base/error.hpp"
@@ -25,8 +26,10 @@ std::uint64_t meminfo(std::string_view label) {
 }  // namespace
 
 std::uint64_t choose_memory(const Options& options) {
+  const auto voters = std::ranges::lower_bound(options.nodes, kVoters) - options.nodes.begin();
   const auto need = [&](std::uint64_t capacity) {
-    return static_cast<double>(options.nodes.size()) * (table::Table::footprint(capacity) + kNodeOverhead);
+    return static_cast<double>(options.nodes.size()) * (table::Table::footprint(capacity) + kNodeOverhead) +
+           static_cast<double>(voters) * options.memory_disks.value_or(0);
   };
   std::uint64_t capacity = options.memory.value_or(kMostByDefault);
   // Labs that are joined by trunks must agree, whatever their machines.
@@ -34,8 +37,8 @@ std::uint64_t choose_memory(const Options& options) {
     while (capacity > kLeastByDefault && 2 * need(capacity) > meminfo("MemTotal:")) capacity /= 2;
   }
   if (const std::uint64_t available = meminfo("MemAvailable:"); need(capacity) > available) {
-    fail("{} nodes need {:.0f} MiB, and {} MiB are free: lower --memory or --replicas", options.nodes.size(),
-         need(capacity) / kMiB, available / kMiB);
+    fail("{} nodes need {:.0f} MiB, and {} MiB are free: lower --memory or --replicas{}", options.nodes.size(),
+         need(capacity) / kMiB, available / kMiB, options.memory_disks ? ", or --memory-disks" : "");
   }
   return capacity;
 }

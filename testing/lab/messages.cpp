@@ -43,7 +43,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeState, node, up, paused, pid, ended, host
                                    data, table, log, config, role, epoch, serving)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SwitchCounts, frames_in, frames_out, dropped, overflowed,
                                    burst_frames_left, burst_ended_ns)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(State, supervisor, link, fabric, idle, mtu, memory, trunks, key_file,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(State, supervisor, link, fabric, idle, mtu, memory, memory_disks, trunks, key_file,
                                    relaxed, nice, cores, spare_cores, frames, nodes)
 
 Json encode(const State& state) { return state; }

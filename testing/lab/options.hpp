@@ -26,6 +26,7 @@ struct CoreOptions {
   std::optional<std::size_t> client_threads;  // The primary's, a core each.
   std::optional<std::size_t> log_cores;
   std::optional<std::size_t> voter_workers;  // Switch threads, a core each, that feed only the voters.
+  std::optional<std::size_t> replica_workers;  // The same for plain replicas. 0: on the replicas' cores.
   int nice = -20;  // Of a polling lab's session, against other programs on its cores.
 };
 
@@ -47,6 +48,7 @@ struct Options {
   std::filesystem::path key_file;       // Empty: the lab makes one.
   std::filesystem::path data;           // Holds the nodes' data folders. Empty: `dir`.
   std::filesystem::path tables;         // Empty: the lab's own tmpfs.
+  std::optional<std::uint64_t> memory_disks;  // In place of `data`: the size of each voter's disk in memory.
   bool join = false;                    // New voters start empty, to join a cluster that exists.
   bool clocks = false;                  // Each node has a clock that can be made to misbehave.
   std::string client_host = "127.0.0.1";

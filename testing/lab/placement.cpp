@@ -17,6 +17,8 @@ namespace {
 constexpr std::size_t kLeastCoresToPoll = 8;
 constexpr std::size_t kMostPollersOnACore = 4;
 constexpr std::size_t kReplicasThatACoreKeepsUpWith = 3;  // At 1.5 million small writes a second.
+constexpr std::size_t kPortsThatAWorkerKeepsUpWith = 2;   // At 600 MB/s.
+constexpr std::size_t kCoresToGrowInto = 7;  // A sequencer, and more for clients, load and logs.
 // Waking a node can cost the worker 10 µs on a virtual machine, and each heartbeat wakes them all.
 constexpr std::size_t kNodesPerSleepingWorker = 5;
 
@@ -51,6 +53,7 @@ Placement place_sleeping(std::span<const NodeId> nodes, const std::vector<int>& 
 struct Shares {
   std::size_t log = 0, spare = 0, clients = 0, sequencer = 0;
   std::size_t voter_workers = 0;  // If any, each voter has a core too. If none, voters sit with the replicas.
+  std::size_t replica_workers = 0;  // The same for plain replicas.
   std::size_t shared = 0;         // Each holds a worker and the nodes that it feeds.
 };
 
@@ -73,7 +76,12 @@ Shares share_out(std::size_t voters, std::size_t plain, const CoreOptions& optio
   const bool is_roomy = left >= voters + 2 + divide_up(plain, kMostPollersOnACore);
   shares.voter_workers = std::min(voters, options.voter_workers.value_or(is_roomy ? 2 : 0));
   if (shares.voter_workers > 0) use(voters + shares.voter_workers);
-  const std::size_t sharing = shares.voter_workers > 0 ? plain : voters + plain;
+  // Plain replicas and the switch keep apart if that leaves the primary and a load generator all they can use.
+  const std::size_t workers_wanted = divide_up(plain, kPortsThatAWorkerKeepsUpWith);
+  const bool is_spacious = shares.voter_workers > 0 && left >= plain + workers_wanted + kCoresToGrowInto;
+  shares.replica_workers = std::min(plain, options.replica_workers.value_or(is_spacious ? workers_wanted : 0));
+  if (shares.replica_workers > 0) use(plain + shares.replica_workers);
+  const std::size_t sharing = (shares.voter_workers > 0 ? 0 : voters) + (shares.replica_workers > 0 ? 0 : plain);
 
   // The fullest core sets the lag, so a second client core and a second worker for the voters are given up if
   // that is enough to relieve it. The last spare core is not: the system's own threads need one that is idle.
@@ -96,7 +104,7 @@ Shares share_out(std::size_t voters, std::size_t plain, const CoreOptions& optio
   grow(shares.clients, 4, options.client_threads);
   grow(shares.spare, 7, options.spare);  // Four writers, an observer, a reader, and one for catch-up alone.
   grow(shares.log, 2, options.log_cores);
-  grow(shares.voter_workers, std::min<std::size_t>(voters, kVoters - 1), options.voter_workers);
+  grow(shares.voter_workers, divide_up(voters, kPortsThatAWorkerKeepsUpWith), options.voter_workers);
   shares.spare += left;
   return shares;
 }
@@ -134,10 +142,16 @@ Placement place_polling(std::span<const NodeId> nodes, const CoreOptions& option
   if (placement.spare_cores.empty()) placement.spare_cores = placement.background_cores;
 
   std::map<NodeId, Seat> seats;
-  const std::size_t alone = shares.voter_workers > 0 ? voters : 0;
-  for (const NodeId voter : nodes.first(alone)) seats[voter] = take_seats(1, idle).front();
-  add_workers(placement, std::span(order).first(alone), take_seats(shares.voter_workers, idle));
-  add_workers(placement, std::span(order).subspan(alone), take_seats(shares.shared, Idle::yield));
+  std::vector<NodeId> sharing;
+  const auto seat_group = [&](std::size_t first, std::size_t count, std::size_t workers) {
+    const std::span<const NodeId> group = std::span(order).subspan(first, count);
+    if (workers == 0) return void(sharing.insert(sharing.end(), group.begin(), group.end()));
+    for (const NodeId node : nodes.subspan(first, count)) seats[node] = take_seats(1, idle).front();
+    add_workers(placement, group, take_seats(workers, idle));
+  };
+  seat_group(0, voters, shares.voter_workers);
+  seat_group(voters, nodes.size() - voters, shares.replica_workers);
+  add_workers(placement, sharing, take_seats(shares.shared, Idle::yield));
   for (const Placement::Worker& worker : placement.workers) {
     for (const NodeId node : worker.nodes) seats.emplace(node, worker.seat);
   }

@@ -43,6 +43,7 @@ struct State {
   std::string link, fabric, idle;
   std::size_t mtu = 0;
   std::uint64_t memory = 0;  // Each table's capacity.
+  std::optional<std::uint64_t> memory_disks;  // The size of each voter's, if memory stands in for disks.
   std::vector<std::string> trunks;
   std::filesystem::path key_file;
   std::vector<std::string> relaxed;  // Timers that the lab lengthened for want of cores, as "key=value".

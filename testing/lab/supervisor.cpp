@@ -15,6 +15,7 @@
 #include "base/threads.hpp"
 #include "lab/control.hpp"
 #include "lab/memory.hpp"
+#include "lab/memory_disks.hpp"
 #include "lab/namespaces.hpp"
 #include "lab/node_process.hpp"
 #include "lab/process.hpp"
@@ -227,6 +228,7 @@ State Supervisor::state() {
               .idle = std::string(name(placement_.idle)),
               .mtu = networks_.front().mtu(),
               .memory = *options_.memory,
+              .memory_disks = options_.memory_disks,
               .trunks = options_.network.trunks,
               .key_file = options_.key_file,
               .relaxed = relaxed_,
@@ -266,6 +268,7 @@ int supervise(Options options, int owner, Fd report) {
     std::vector<Fd> sock_diags(options.nodes.size());
     for (Fd& each : sock_diags) each = Fd(socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
     gain_privileges(options.network);
+    if (options.memory_disks) options.data = mount_memory_disks(options);
     Supervisor supervisor(options, lock.get(), watch_process(owner), sock_diags);
     report = Fd();
     supervisor.serve();
@@ -285,6 +288,7 @@ void launch(Options options) {
       fail("the nodes' ports cannot count up from {}", first);
     }
   }
+  if (options.memory_disks && geteuid() != 0) fail("--memory-disks needs root, for loop devices");
   umask(S_IRWXG | S_IRWXO);
   for (fs::path* path : {&options.dir, &options.key_file, &options.data, &options.tables}) {
     if (!path->empty()) *path = absolute(*path).lexically_normal();

@@ -1,0 +1,66 @@
+#include "lab/memory_disks.hpp"
+
+#include <fcntl.h>
+#include <linux/loop.h>
+#include <sched.h>
+#include <sys/ioctl.h>
+#include <sys/mount.h>
+
+#include "base/error.hpp"
+#include "base/mapping.hpp"
+#include "lab/namespaces.hpp"
+#include "lab/process.hpp"
+#include "table/prefaulter.hpp"
+
+namespace tidecast::lab {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::uint32_t kBlockBytes = 4096;
+
+Fd make_image(const Fd& tmpfs, std::uint64_t size) {
+  Fd image(openat(tmpfs.get(), ".", O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
+  if (!image || ftruncate(image.get(), static_cast<off_t>(size)) != 0)
+    fail_errno("cannot make a disk in memory");
+  // A journal would add a kernel thread to each sync. Formatting punches holes, so it comes first.
+  run({"/sbin/mkfs.ext4", "-q", "-b", std::to_string(kBlockBytes), "-m", "0", "-T", "largefile", "-O",
+       "^has_journal", "-E", "lazy_itable_init=0", path_of(image)});
+  const Mapping memory(size, PROT_READ | PROT_WRITE, MAP_SHARED, image.get());
+  if (!table::Prefaulter({memory.data(), size}, 0).reach(size)) fail("no memory is left for the disks");
+  return image;
+}
+
+// The device is released with its last user.
+Fd attach(const Fd& image) {
+  const Fd control(open("/dev/loop-control", O_RDWR | O_CLOEXEC));
+  const loop_config config{.fd = static_cast<std::uint32_t>(image.get()),
+                           .block_size = kBlockBytes,
+                           .info = {.lo_flags = LO_FLAGS_AUTOCLEAR}};
+  for (;;) {
+    const int number = ioctl(control.get(), LOOP_CTL_GET_FREE);
+    Fd device(open(fmt::format("/dev/loop{}", number).c_str(), O_RDWR | O_CLOEXEC));
+    if (device && ioctl(device.get(), LOOP_CONFIGURE, &config) == 0) return device;
+    if (errno != EBUSY) fail_errno("cannot get a loop device");  // Busy: another program took it first.
+  }
+}
+
+}  // namespace
+
+fs::path mount_memory_disks(const Options& options) {
+  if (unshare(CLONE_NEWNS) != 0 || mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr) != 0)
+    fail_errno("cannot make a mount namespace");
+  const Fd tmpfs = make_huge_tmpfs();
+  const fs::path disks = options.dir / "disks";
+  for (const NodeId node : options.nodes) {
+    if (node >= kVoters) break;
+    const fs::path folder = disks / fmt::format("node-{}", node);
+    create_directories(folder);
+    const Fd device = attach(make_image(tmpfs, *options.memory_disks));
+    if (mount(path_of(device).c_str(), folder.c_str(), "ext4", MS_NOATIME, "nobarrier") != 0)
+      fail_errno("cannot mount a disk on {}", folder.string());
+  }
+  return fmt::format("/proc/{}/root{}", getpid(), disks.string());
+}
+
+}  // namespace tidecast::lab
