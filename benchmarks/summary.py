@@ -1,4 +1,4 @@
-"""Prints the main figures of a `tidecast bench --json` report, read from standard input, on one line."""
+"""Prints the main figures of a `tidecast bench --json` report, read from standard input, on two lines."""
 import json
 import sys
 
@@ -30,11 +30,31 @@ def event(figures: Result) -> str:
     return " ".join([*words, "calm:", period(figures["calm"]), "during:", period(figures["during"])])
 
 
+def stages(report: Result) -> str:
+    """Each stage as its busy nanoseconds a write, the share of its time that they take, and its batch."""
+    words = [f"{name}={stage['ns']}/{stage['busy']:.0%}/{stage['batch']:.0f}"
+             for name, stage in report["stages"].items()]
+    waits = [f"{name}={share:.0%}" for name, share in report["waits"].items() if share >= 0.005]
+    return " ".join([*words, "waits:", *(waits or ["none"])])
+
+
+def setting(report: Result) -> list[str]:
+    words = [f"disks={report['run']['disks']}"] if "disks" in report.get("run", {}) else []
+    if report.get("stalled_share") is not None:
+        words.append(f"stalled={report['stalled_share']:.3%}")
+    if "stages" in report:
+        words += [f"bytes={report['per_write']['log_bytes']:.0f}", f"checkpoints={report['checkpoints']}",
+                  f"limit={report['limit']}"]
+    return words
+
+
 def main() -> None:
     report = json.load(sys.stdin)
     troubles = [f"{name}={report[name]}"
                 for name in ("wrong_answers", "needless_elections") if report.get(name)]
-    print(event(report["event"]) if "event" in report else period(report), *troubles)
+    print(event(report["event"]) if "event" in report else period(report), *setting(report), *troubles)
+    if "stages" in report:
+        print("   ", stages(report))
 
 
 if __name__ == "__main__":

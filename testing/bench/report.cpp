@@ -202,12 +202,18 @@ Report make_report(const Options& options, const Seating& seating, const Results
   report["read_us"] = quantiles(results.read_from_schedule);
   report["read_call_ns"] = quantiles(results.read_alone, 1ns);
   report["observer_sweep_us"] = quantiles(results.sweep);
-  // Another primary's frames are not counted, and a restarted one counts from zero.
-  if (results.broadcast && results.epochs_risen.value_or(0) == 0) {
-    report["primary_frames_per_s"] =
-        std::llround(static_cast<double>(results.broadcast->frames) / to_seconds(results.measured.length()));
-    const auto writes = static_cast<double>(std::max<std::uint64_t>(results.tally.measured.acknowledged, 1));
-    report["per_write"]["log_bytes"] = rounded(static_cast<double>(results.broadcast->bytes) / writes);
+  // Another primary's work is not counted, and a restarted one counts from zero.
+  if (results.before && results.after && results.epochs_risen.value_or(0) == 0) {
+    const Meters &before = *results.before, &after = *results.after;
+    const auto rise = [&](const char* field) {
+      return static_cast<double>(after.primary.number(field) - before.primary.number(field));
+    };
+    const double seconds = to_seconds(after.at - before.at);
+    const double writes = std::max(report["writes_per_s"].get<double>() * seconds, 1.0);
+    report["primary_frames_per_s"] = std::llround(rise("frames_sent") / seconds);
+    report["per_write"]["log_bytes"] = rounded(rise("bytes_sent") / writes);
+    report["checkpoints"] = std::llround(rise("checkpoints"));
+    report.update(describe_stages(before, after, writes, held("writes_per_s", options.writes)));
   }
   report["outages"] = describe_outages(results);
   if (results.epochs_risen) {
@@ -225,6 +231,7 @@ Report make_report(const Options& options, const Seating& seating, const Results
                    {"writers", seating.writers.size()},
                    {"readers", seating.readers.size()},
                    {"observers", seating.observers.size()}};
+  if (!options.dir.empty()) report["run"]["disks"] = results.memory_disks ? "memory" : "real";
   if (!results.trials.empty()) report["event"] = describe_events(options, results);
   if (options.timeline) report["timeline"] = describe_timeline(*options.timeline, results);
   if (findings.count() > 0) report["first_wrong_answers"] = findings.first();

@@ -6,22 +6,18 @@
 #include "bench/events.hpp"
 #include "bench/observer.hpp"
 #include "bench/seating.hpp"
+#include "bench/stages.hpp"
 
 namespace tidecast::bench {
 
 using Report = nlohmann::ordered_json;
-
-// What the primary sent, by its own count.
-struct Broadcast {
-  std::int64_t frames = 0;
-  std::int64_t bytes = 0;
-};
 
 struct Results {
   Instant start;
   Window measured;
   Tally tally;
   std::size_t replicas = 0;
+  bool memory_disks = false;
   Duration staleness{};
   std::uint64_t stride = 0;
   Averages averages;
@@ -34,7 +30,7 @@ struct Results {
   std::vector<Window> disturbances;
   std::vector<Trial> trials;
   std::optional<std::int64_t> epochs_risen;
-  std::optional<Broadcast> broadcast;
+  std::optional<Meters> before, after;  // The measured time.
 };
 
 Report make_report(const Options& options, const Seating& seating, const Results& results,

@@ -21,6 +21,7 @@ Target from_lab(const Options& options) {
     target.idle = Idle::yield;
   }
   target.shared_cores = state.spare_cores;
+  target.memory_disks = state.memory_disks.has_value();
   target.nice = state.nice;
   return target;
 }

@@ -20,6 +20,7 @@ struct Target {
   std::vector<int> spare_cores;        // To spin on, a thread each.
   std::vector<int> shared_cores;       // For the threads left over. Empty: anywhere.
   Idle idle = Idle::sleep;             // How those wait.
+  bool memory_disks = false;           // Whether memory stands in for the voters' disks.
   int nice = 0;                        // The lab's priority.
   Duration staleness{};                // The bound that reads are held to.
 

@@ -60,12 +60,11 @@ void Traffic::run() {
   });
 
   wait_until(schedule_.measured().from);
-  const std::optional<Broadcast> before = broadcast();
+  before_ = read_meters();
   std::optional<Events> events;
   if (options_.event != Event::none) stage(events.emplace(options_, target_), seconds);
   wait_until(schedule_.measured().to);
-  if (const std::optional<Broadcast> after = broadcast(); after && before)
-    broadcast_ = {after->frames - before->frames, after->bytes - before->bytes};
+  after_ = read_meters();
   loading_.join();
   for (const std::unique_ptr<Writer>& writer : writers_) writer->finish(target_.electable);
 }
@@ -78,11 +77,15 @@ void Traffic::stage(Events& events, Duration gap) {
   schedule_.end_at(Clock::now() + 200ms);
 }
 
-std::optional<Broadcast> Traffic::broadcast() const {
+std::optional<Meters> Traffic::read_meters() const {
   if (options_.event != Event::none || options_.valkey != Valkey::no || writers_.empty()) return std::nullopt;
+  Meters meters;
+  for (const lab::LoopMeter& meter : writing_meters_) meters.writers.push_back(meter.times());
+  for (const lab::LoopMeter& meter : observing_meters_) meters.observers.push_back(meter.times());
+  for (const std::unique_ptr<Writer>& writer : writers_) meters.windows_full.push_back(writer->window_full());
   try {
-    const Info info = Info::of(target_.primary_server);
-    return Broadcast{info.number("frames_sent"), info.number("bytes_sent")};
+    meters.ask(options_, target_);
+    return meters;
   } catch (const ConnectionLost&) {
     return std::nullopt;
   }
@@ -112,8 +115,9 @@ void Traffic::start_writers() {
   for (std::size_t thread = 0; thread < threads; ++thread) {
     const Seat& seat = seating_.writers[thread];
     loading_.start("bench-write", seat,
-                   [this, &seat, mine = share_of(all, thread, threads)](const std::stop_token& stop) {
-                     write(mine, seat, stop);
+                   [this, &seat, &meter = writing_meters_.emplace_back(seat.idle),
+                    mine = share_of(all, thread, threads)](const std::stop_token& stop) {
+                     write(mine, seat, meter, stop);
                    });
   }
 }
@@ -131,8 +135,10 @@ std::uint64_t Traffic::due(const Writer& writer, Instant now) const {
   return (schedule_.writes_due_by(now, options_.writes) + lanes - 1 - writer.lane()) / lanes;
 }
 
-void Traffic::write(std::span<Writer* const> writers, const Seat& seat, const std::stop_token& stop) const {
+void Traffic::write(std::span<Writer* const> writers, const Seat& seat, lab::LoopMeter& meter,
+                    const std::stop_token& stop) const {
   for (bool done = false; !done && !stop.stop_requested();) {
+    meter.begin_turn();
     const Instant now = Clock::now();
     const Instant end = schedule_.measured().to;
     bool worked = false;
@@ -142,6 +148,7 @@ void Traffic::write(std::span<Writer* const> writers, const Seat& seat, const st
       worked |= writer->step(now, goal);
       done &= writer->acknowledged() == goal;
     }
+    meter.end_turn(worked);
     seat.rest(worked);
   }
 }
@@ -183,10 +190,14 @@ void Traffic::observe(std::span<const std::size_t> nodes, const Seat& seat, bool
     };
   }
   IdleWriter* idle = idle_writer_ && &seat == seating_.observers.data() ? &*idle_writer_ : nullptr;
-  observing_.start("bench-observe", seat, [&seat, poll, idle](const std::stop_token& stop) {
+  lab::LoopMeter& meter = observing_meters_.emplace_back(seat.idle);
+  observing_.start("bench-observe", seat, [&seat, &meter, poll, idle](const std::stop_token& stop) {
     while (!stop.stop_requested()) {
+      meter.begin_turn();
       if (idle) idle->poll();
-      seat.rest(poll());
+      const bool worked = poll();
+      meter.end_turn(worked);
+      seat.rest(worked);
     }
   });
 }
@@ -230,7 +241,9 @@ Results Traffic::finish() {
   results.stride = stride_;
   results.averages = plan_.averages();
   results.disturbances = auditor_.disturbances();
-  results.broadcast = broadcast_;
+  results.before = before_;
+  results.after = after_;
+  results.memory_disks = target_.memory_disks;
   results.trials = trials_;
   if (idle_writer_) results.idle_lag = idle_writer_->lags();
   if (library_writer_) results.library_pauses = library_writer_->pauses();

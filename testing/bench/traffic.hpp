@@ -5,6 +5,7 @@
 #include "bench/reads.hpp"
 #include "bench/report.hpp"
 #include "bench/writer.hpp"
+#include "lab/loop_meter.hpp"
 
 namespace tidecast::bench {
 
@@ -30,12 +31,13 @@ class Traffic {
   void start_observers();
   void observe(std::span<const std::size_t> nodes, const Seat& seat, bool dozes = false);
   void start_readers();
-  void write(std::span<Writer* const> writers, const Seat& seat, const std::stop_token& stop) const;
+  void write(std::span<Writer* const> writers, const Seat& seat, lab::LoopMeter& meter,
+             const std::stop_token& stop) const;
   std::uint64_t due(const Writer& writer, Instant now) const;
   void wait_until(Instant time) const;
   void stage(Events& events, Duration gap);
-  // By the first primary's own count, so far. Empty if this run has no such figure, or that node is gone.
-  std::optional<Broadcast> broadcast() const;
+  // Empty if this run has no such figures, or a node is gone.
+  std::optional<Meters> read_meters() const;
 
   const Options& options_;
   const Target& target_;
@@ -51,7 +53,8 @@ class Traffic {
   std::optional<IdleWriter> idle_writer_;
   std::optional<LibraryWriter> library_writer_;
   std::vector<Trial> trials_;
-  std::optional<Broadcast> broadcast_;
+  std::deque<lab::LoopMeter> writing_meters_, observing_meters_;
+  std::optional<Meters> before_, after_;
   // Last, and in this order, so that each stops before what it uses or sends to.
   Crew auditing_;
   Crew observing_;

@@ -28,7 +28,7 @@ void Writer::watch_primary() {
 bool Writer::step(Instant now, std::uint64_t due) {
   try {
     if (sent_ == acknowledged_) heard_ = now;
-    const bool sent = send(due);
+    const bool sent = send(now, due);
     return (sent_ > acknowledged_ && receive(now)) || sent;
   } catch (const ConnectionLost& error) {
     reconnect(error.what(), false);
@@ -36,10 +36,15 @@ bool Writer::step(Instant now, std::uint64_t due) {
   }
 }
 
-bool Writer::send(std::uint64_t due) {
+bool Writer::send(Instant now, std::uint64_t due) {
+  if (full_since_) window_full_.add(now - *full_since_);
+  full_since_.reset();
   if (!pipe_.flush() || due <= sent_) return false;
   const std::uint64_t count = std::min(due - sent_, room(sent_ - acknowledged_));
-  if (count == 0) return false;
+  if (count == 0) {
+    full_since_ = now;
+    return false;
+  }
   request(pipe_, sent_ + 1, sent_ + count);
   sent_ += count;
   ever_sent_ = std::max(ever_sent_, sent_);

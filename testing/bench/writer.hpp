@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/duty.hpp"
 #include "bench/evidence.hpp"
 #include "bench/pipe.hpp"
 #include "client/witness.hpp"
@@ -31,6 +32,8 @@ class Writer {
   virtual void finish(std::span<const Server> /*servers*/) {}
 
   std::uint32_t lane() const { return setup_.lane; }
+  // Any thread: for how long writes that were due have waited for room().
+  Duration window_full() const { return window_full_.time(); }
   std::uint64_t ever_sent() const { return ever_sent_; }
   std::uint64_t acknowledged() const { return acknowledged_; }
 
@@ -51,12 +54,14 @@ class Writer {
   virtual bool expects(std::string_view /*error*/) const { return false; }
 
  private:
-  bool send(std::uint64_t due);
+  bool send(Instant now, std::uint64_t due);
   bool receive(Instant now);
   void watch_primary();
   void report_acks();
   void reconnect(std::string_view why, bool outcome_known, std::string_view successor = {});
 
+  Duty window_full_;
+  std::optional<Instant> full_since_;
   Setup setup_;
   bool repeatable_;
   Pipe pipe_;

@@ -37,8 +37,9 @@ std::uint64_t choose_memory(const Options& options) {
     while (capacity > kLeastByDefault && 2 * need(capacity) > meminfo("MemTotal:")) capacity /= 2;
   }
   if (const std::uint64_t available = meminfo("MemAvailable:"); need(capacity) > available) {
-    fail("{} nodes need {:.0f} MiB, and {} MiB are free: lower --memory or --replicas{}", options.nodes.size(),
-         need(capacity) / kMiB, available / kMiB, options.memory_disks ? ", or --memory-disks" : "");
+    fail("{} nodes need {:.0f} MiB, and {} MiB are free: lower --memory or --replicas{}",
+         options.nodes.size(), need(capacity) / kMiB, available / kMiB,
+         options.memory_disks ? ", or --memory-disks" : "");
   }
   return capacity;
 }

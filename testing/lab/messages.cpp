@@ -41,10 +41,11 @@ namespace tidecast::lab {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeState, node, up, paused, pid, ended, host, port, metrics_port, core,
                                    data, table, log, config, role, epoch, serving)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoopTimes, busy_us, busy_turns, idle_us, stalled_us)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SwitchCounts, frames_in, frames_out, dropped, overflowed,
-                                   burst_frames_left, burst_ended_ns)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(State, supervisor, link, fabric, idle, mtu, memory, memory_disks, trunks, key_file,
-                                   relaxed, nice, cores, spare_cores, frames, nodes)
+                                   burst_frames_left, burst_ended_ns, workers)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(State, supervisor, link, fabric, idle, mtu, memory, memory_disks, trunks,
+                                   key_file, relaxed, nice, cores, spare_cores, frames, nodes)
 
 Json encode(const State& state) { return state; }
 

@@ -25,7 +25,7 @@ struct CoreOptions {
   std::optional<std::size_t> spare;           // For load generators.
   std::optional<std::size_t> client_threads;  // The primary's, a core each.
   std::optional<std::size_t> log_cores;
-  std::optional<std::size_t> voter_workers;  // Switch threads, a core each, that feed only the voters.
+  std::optional<std::size_t> voter_workers;    // Switch threads, a core each, that feed only the voters.
   std::optional<std::size_t> replica_workers;  // The same for plain replicas. 0: on the replicas' cores.
   int nice = -20;  // Of a polling lab's session, against other programs on its cores.
 };
@@ -43,14 +43,14 @@ struct Options {
   std::vector<NodeId> nodes;  // Those that run here, in order.
   NetworkOptions network;
   CoreOptions cores;
-  std::optional<std::uint64_t> memory;  // Each table's capacity. Empty: by the machine's size.
-  std::vector<std::string> settings;    // "key=value" or "NUMBERS:key=value".
-  std::filesystem::path key_file;       // Empty: the lab makes one.
-  std::filesystem::path data;           // Holds the nodes' data folders. Empty: `dir`.
-  std::filesystem::path tables;         // Empty: the lab's own tmpfs.
+  std::optional<std::uint64_t> memory;        // Each table's capacity. Empty: by the machine's size.
+  std::vector<std::string> settings;          // "key=value" or "NUMBERS:key=value".
+  std::filesystem::path key_file;             // Empty: the lab makes one.
+  std::filesystem::path data;                 // Holds the nodes' data folders. Empty: `dir`.
+  std::filesystem::path tables;               // Empty: the lab's own tmpfs.
   std::optional<std::uint64_t> memory_disks;  // In place of `data`: the size of each voter's disk in memory.
-  bool join = false;                    // New voters start empty, to join a cluster that exists.
-  bool clocks = false;                  // Each node has a clock that can be made to misbehave.
+  bool join = false;                          // New voters start empty, to join a cluster that exists.
+  bool clocks = false;                        // Each node has a clock that can be made to misbehave.
   std::string client_host = "127.0.0.1";
   std::optional<std::uint16_t> first_port;  // Of the first node's clients. Empty: free ports.
   std::string catchup_host;                 // With trunks: this machine's address.

@@ -18,7 +18,7 @@ constexpr std::size_t kLeastCoresToPoll = 8;
 constexpr std::size_t kMostPollersOnACore = 4;
 constexpr std::size_t kReplicasThatACoreKeepsUpWith = 3;  // At 1.5 million small writes a second.
 constexpr std::size_t kPortsThatAWorkerKeepsUpWith = 2;   // At 600 MB/s.
-constexpr std::size_t kCoresToGrowInto = 7;  // A sequencer, and more for clients, load and logs.
+constexpr std::size_t kCoresToGrowInto = 7;               // A sequencer, and more for clients, load and logs.
 // Waking a node can cost the worker 10 µs on a virtual machine, and each heartbeat wakes them all.
 constexpr std::size_t kNodesPerSleepingWorker = 5;
 
@@ -54,7 +54,7 @@ struct Shares {
   std::size_t log = 0, spare = 0, clients = 0, sequencer = 0;
   std::size_t voter_workers = 0;  // If any, each voter has a core too. If none, voters sit with the replicas.
   std::size_t replica_workers = 0;  // The same for plain replicas.
-  std::size_t shared = 0;         // Each holds a worker and the nodes that it feeds.
+  std::size_t shared = 0;           // Each holds a worker and the nodes that it feeds.
 };
 
 Shares share_out(std::size_t voters, std::size_t plain, const CoreOptions& options) {
@@ -76,12 +76,15 @@ Shares share_out(std::size_t voters, std::size_t plain, const CoreOptions& optio
   const bool is_roomy = left >= voters + 2 + divide_up(plain, kMostPollersOnACore);
   shares.voter_workers = std::min(voters, options.voter_workers.value_or(is_roomy ? 2 : 0));
   if (shares.voter_workers > 0) use(voters + shares.voter_workers);
-  // Plain replicas and the switch keep apart if that leaves the primary and a load generator all they can use.
+  // Plain replicas and the switch keep apart if that leaves the primary and a load generator all they can
+  // use.
   const std::size_t workers_wanted = divide_up(plain, kPortsThatAWorkerKeepsUpWith);
   const bool is_spacious = shares.voter_workers > 0 && left >= plain + workers_wanted + kCoresToGrowInto;
-  shares.replica_workers = std::min(plain, options.replica_workers.value_or(is_spacious ? workers_wanted : 0));
+  shares.replica_workers =
+      std::min(plain, options.replica_workers.value_or(is_spacious ? workers_wanted : 0));
   if (shares.replica_workers > 0) use(plain + shares.replica_workers);
-  const std::size_t sharing = (shares.voter_workers > 0 ? 0 : voters) + (shares.replica_workers > 0 ? 0 : plain);
+  const std::size_t sharing =
+      (shares.voter_workers > 0 ? 0 : voters) + (shares.replica_workers > 0 ? 0 : plain);
 
   // The fullest core sets the lag, so a second client core and a second worker for the voters are given up if
   // that is enough to relieve it. The last spare core is not: the system's own threads need one that is idle.

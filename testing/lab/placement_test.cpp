@@ -73,6 +73,16 @@ TEST(Placement, ALargeMachineGivesVotersTheirOwnCoresAndWorkers) {
   }
 }
 
+TEST(Placement, WithEightReplicasEveryNodeAndEveryWorkerHasACore) {
+  const Placement placement = place(first<NodeId>(9), {.cores = first<int>(32)});
+  for (const Seat& seat : placement.nodes) EXPECT_EQ(seat.idle, Idle::spin);
+  for (const Placement::Worker& worker : placement.workers) {
+    EXPECT_EQ(worker.seat.idle, Idle::spin);
+    EXPECT_LE(worker.nodes.size(), 2);
+  }
+  expect_sound(placement, first<NodeId>(9));
+}
+
 TEST(Placement, CatchUpTakesTheLogsCoreOnlyWhereItIsShortOfOthers) {
   const Placement large = place(first<NodeId>(65), {.cores = first<int>(32)});
   EXPECT_THAT(large.log_cores, ElementsAre(0));

@@ -29,6 +29,14 @@ struct NodeState {
   bool serving = false;
 };
 
+// Of one thread's loop, so far.
+struct LoopTimes {
+  std::uint64_t busy_us = 0;  // In turns that did work.
+  std::uint64_t busy_turns = 0;
+  std::uint64_t idle_us = 0;     // In the other turns, if it spins,
+  std::uint64_t stalled_us = 0;  // but for the long ones.
+};
+
 struct SwitchCounts {
   std::uint64_t frames_in = 0;
   std::uint64_t frames_out = 0;
@@ -36,13 +44,14 @@ struct SwitchCounts {
   std::uint64_t overflowed = 0;  // Frames lost because the switch fell behind.
   std::uint64_t burst_frames_left = 0;
   std::uint64_t burst_ended_ns = 0;  // When the last burst dropped its last frame, by Clock.
+  std::vector<LoopTimes> workers;
 };
 
 struct State {
   int supervisor = 0;  // Its process id.
   std::string link, fabric, idle;
   std::size_t mtu = 0;
-  std::uint64_t memory = 0;  // Each table's capacity.
+  std::uint64_t memory = 0;                   // Each table's capacity.
   std::optional<std::uint64_t> memory_disks;  // The size of each voter's, if memory stands in for disks.
   std::vector<std::string> trunks;
   std::filesystem::path key_file;

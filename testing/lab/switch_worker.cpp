@@ -17,7 +17,7 @@ constexpr std::size_t kMostHeldBytes = 256 << 20;
 }  // namespace
 
 SwitchWorker::SwitchWorker(Ports& ports, std::vector<std::size_t> own, Seat seat, int hub, std::size_t number)
-    : ports_(ports), own_(std::move(own)), seat_(seat), injector_(0, number) {
+    : meter_(seat.idle), ports_(ports), own_(std::move(own)), seat_(seat), injector_(0, number) {
   for (std::size_t index = 0; index < ports.all.size(); ++index) {
     const Port& port = ports.all[index];
     const bool is_ours = std::ranges::count(own_, index) > 0;
@@ -56,6 +56,7 @@ void SwitchWorker::inject(const fault::Change& change) {
 }
 
 void SwitchWorker::add_counts_to(SwitchCounts& counts) const {
+  counts.workers.push_back(meter_.times());
   counts.frames_in += frames_in_;
   counts.frames_out += frames_out_;
   counts.dropped += dropped_;
@@ -69,10 +70,12 @@ void SwitchWorker::run() {
   place_thread("switch", seat_.cores());
   prctl(PR_SET_TIMERSLACK, 1);
   while (!is_stopping_.load(std::memory_order_relaxed)) {
+    meter_.begin_turn();
     bool has_worked = false;
     for (Source& source : sources_) has_worked |= drain(source);
     take_changes();
     if (!held_.empty()) send_held(Clock::now());
+    meter_.end_turn(has_worked);
     // On a shared core, the nodes that were just fed should run now.
     if (!has_worked || seat_.idle == Idle::yield) rest();
   }

@@ -6,6 +6,7 @@
 
 #include "fault/injector.hpp"
 #include "lab/egress.hpp"
+#include "lab/loop_meter.hpp"
 #include "lab/placement.hpp"
 #include "lab/ports.hpp"
 #include "lab/state.hpp"
@@ -53,6 +54,7 @@ class SwitchWorker {
   void take_changes();
   void send_held(Instant until);
 
+  LoopMeter meter_;
   Doorbell doorbell_;
   Ports& ports_;
   const std::vector<std::size_t> own_;

@@ -104,6 +104,7 @@ void LogThread::run(const std::stop_token& stop) {
 }
 
 bool LogThread::step() {
+  const Instant start = Clock::now();
   std::unique_lock lock(ring_mutex_);
   // Read before the queue: if that is then empty, no command was given before this position was.
   const Position wanted = wanted_.load(std::memory_order_acquire);
@@ -118,9 +119,10 @@ bool LogThread::step() {
   lock.unlock();
 
   if (is_held) {
-    const Instant start = Clock::now();
     std::this_thread::sleep_for(kHoldInterval);
-    log_limit.note_held(Clock::now() - start);
+    const Duration held = Clock::now() - start;
+    log_limit.note_held(held);
+    parts_.options.duties->held.add(held);
     return true;
   }
   if (target > writer_.end()) {
@@ -138,6 +140,7 @@ bool LogThread::step() {
     return false;
   }
   parts_.progressed.ring();
+  parts_.options.duties->writing.add(Clock::now() - start);
   return true;
 }
 

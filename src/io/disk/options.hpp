@@ -2,13 +2,21 @@
 
 #include <filesystem>
 #include <functional>
+#include <memory>
 #include <string_view>
 #include <vector>
 
 #include "base/doorbell.hpp"
+#include "base/duty.hpp"
 #include "log/durable.hpp"
 
 namespace tidecast::disk {
+
+// Where the log's thread counts its time.
+struct LogDuties {
+  Duty writing;  // Batches, with their syncs.
+  Duty held;     // Waits for a checkpoint.
+};
 
 struct Options {
   std::filesystem::path folder;
@@ -24,6 +32,7 @@ struct Options {
   std::function<void(std::string_view)> warn = [](std::string_view) {};
   bool allow_volatile = false;    // Accepts a folder on a tmpfs.
   std::optional<log::Kept> kept;  // What the table holds already, if anything.
+  std::shared_ptr<LogDuties> duties = std::make_shared<LogDuties>();
 };
 
 }  // namespace tidecast::disk

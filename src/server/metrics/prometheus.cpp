@@ -5,13 +5,12 @@
 namespace tidecast::metrics {
 namespace {
 
-// The fields that only rise while a node runs. Every other number is a gauge.
+// The fields that only rise while a node runs, besides waits and busy times. Every other number is a gauge.
 constexpr std::string_view kCounters =
     " reads_served reads_refused connections_rejected connections_evicted auth_failures"
     " gaps ring_drops repair_requests_sent repair_requests_received frames_sent bytes_sent"
     " frames_retransmitted send_drops stalls clock_faults health_handovers failovers"
-    " flow_reports waited_for_opening_us waited_for_handover_us waited_for_standbys_us waited_for_disks_us"
-    " waited_for_table_us waited_for_replicas_us"
+    " flow_reports"
     " probes_answered hash_mismatches old_epoch_frames malformed_frames unauthentic_frames replayed_frames"
     " other_version_frames log_catchups snapshot_catchups logs_given snapshots_given syncs checkpoints"
     " snapshot_catchup_bytes snapshot_catchup_us "
@@ -45,7 +44,8 @@ std::string metric_of(std::string_view field, std::uint64_t number) {
     name.replace(name.size() - 2, 2, "seconds");
     value = fmt::format("{}", static_cast<double>(number) / (field.ends_with("_us") ? 1e6 : 1e3));
   }
-  const bool is_counter = is_among(kCounters, field);
+  const bool is_counter = is_among(kCounters, field) || field.starts_with("waited_for_") ||
+                          field.find("_busy_") != std::string_view::npos;
   if (is_counter) name += "_total";
   const std::string help = fmt::format("The INFO field {}: see reference/metrics.md in the manual.", field);
   return fmt::format("{}tidecast_{} {}\n", heading(name, is_counter ? "counter" : "gauge", help), name,

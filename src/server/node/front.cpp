@@ -45,6 +45,10 @@ resp::Fields Front::info() {
   if (const Secrets* secrets = secrets_) add(fields, secrets->info());
   if (const disk::Disk* disk = machine_.disk()) {
     const auto statistics = disk->statistics();
+    const disk::LogDuties& log = machine_.log_duties();
+    add(fields, {{"log_busy_us", log.writing.microseconds()},
+                 {"log_busy_turns", log.writing.turns()},
+                 {"waited_for_checkpoint_us", log.held.microseconds()}});
     add(fields, {{"syncs", statistics.syncs},
                  {"checkpoints", statistics.checkpoints},
                  {"log_bytes", statistics.log_bytes},

@@ -44,6 +44,7 @@ class Machine final : public replication::Host {
 
   // Any thread.
   snapshot::Feed& feed() { return feed_; }
+  const disk::LogDuties& log_duties() const { return *log_duties_; }
   disk::Disk* disk() { return disk_ ? &*disk_ : nullptr; }
   const transfer::Donor& donor() const { return *donor_; }
   // Its keys may be replaced, and the frames then follow.
@@ -105,6 +106,7 @@ class Machine final : public replication::Host {
   std::jthread scrubbing_;
   log::Ring ring_;
   snapshot::Feed feed_;
+  std::shared_ptr<disk::LogDuties> log_duties_ = std::make_shared<disk::LogDuties>();
   std::optional<disk::Disk> disk_;
   std::optional<trace::TraceWriter> trace_;
   std::optional<transfer::Donor> donor_;

@@ -3,7 +3,17 @@
 
 namespace tidecast::resp {
 
-Wait Session::room_to_write() const {
+Wait Session::room_to_write() {
+  const Wait wait = obstacle_to_writing();
+  if (held_since_) [[unlikely]] {
+    context_.services.backend.client_counters.waited_for_answers_ns += (context_.now - *held_since_) / 1ns;
+    held_since_.reset();
+  }
+  if (wait != Wait::nothing) held_since_ = context_.now;
+  return wait;
+}
+
+Wait Session::obstacle_to_writing() const {
   // No more than the window, so every write that a lost connection leaves in doubt can be sent again.
   if (replies_.awaited() >= kOnceWindow || writer_.bytes_out >= context_.memory.share()) {
     return Wait::answers;

@@ -3,9 +3,30 @@
 #include <fmt/format.h>
 
 namespace tidecast::resp {
+namespace {
+
+void add_duties(Fields& fields, const Duties& duties) {
+  const auto add = [&](std::string_view thread, std::uint64_t microseconds, std::uint64_t turns) {
+    fields.push_back({fmt::format("{}_busy_us", thread), microseconds});
+    fields.push_back({fmt::format("{}_busy_turns", thread), turns});
+  };
+  add("node", duties.node.microseconds(), duties.node.turns());
+  add("receiving", duties.receiving.microseconds(), duties.receiving.turns());
+  add("sequencer", duties.sequencer.microseconds(), duties.sequencer.turns());
+  std::uint64_t microseconds = 0, turns = 0;
+  for (const Duty& thread : duties.clients) {
+    microseconds += thread.microseconds();
+    turns += thread.turns();
+  }
+  add("clients", microseconds, turns);
+  fields.push_back({"client_threads", duties.clients.size()});
+}
+
+}  // namespace
 
 Fields gather_info(Backend& backend) {
   Fields fields = backend.info();
+  add_duties(fields, backend.duties);
   const ClientCounters& counters = backend.client_counters;
   fields.insert(fields.end(), {{"reads_served", counters.reads_served.load()},
                                {"reads_refused", counters.reads_refused.load()},
@@ -13,6 +34,7 @@ Fields gather_info(Backend& backend) {
                                {"connections_rejected", counters.connections_rejected.load()},
                                {"connections_evicted", counters.connections_evicted.load()},
                                {"auth_failures", counters.auth_failures.load()},
+                               {"waited_for_answers_us", counters.waited_for_answers_ns.load() / 1000},
                                {"loading", std::uint64_t{0}},  // ioredis sends nothing until this is 0.
                                {"version", TIDECAST_VERSION}});
   return fields;

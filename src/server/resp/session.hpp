@@ -11,6 +11,7 @@ namespace tidecast::resp {
 
 // The meaning of one client's requests, apart from its socket. session.cpp dispatches them to
 // data_commands.cpp, read_commands.cpp, name_commands.cpp, greeting_commands.cpp and node_commands.cpp.
+// NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): its writer is aligned.
 class Session {
  public:
   Session(Context& context, Connection& connection, Role role, const Address& peer);
@@ -84,7 +85,8 @@ class Session {
   Wait log(Words words);
   Wait export_keys(Words words);
 
-  Wait room_to_write() const;
+  Wait room_to_write();
+  Wait obstacle_to_writing() const;
   Wait room_to_queue(std::size_t bytes) const;
   void submit_write(Words clauses, std::span<const std::uint16_t> parts);
   Wait submit_for_name(const writes::Clause& clause);
@@ -127,6 +129,7 @@ class Session {
   std::uint64_t id_;
   std::string name_;
   Writer writer_;
+  std::optional<Instant> held_since_;  // While a write waits for room.
 };
 
 }  // namespace tidecast::resp

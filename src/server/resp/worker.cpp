@@ -35,7 +35,9 @@ void block_broken_pipe_signal() {
 }  // namespace
 
 Worker::Worker(Services& services, std::size_t index)
-    : context_(services, index), epoll_(epoll_create1(EPOLL_CLOEXEC)) {
+    : context_(services, index),
+      duty_(services.backend.duties.clients.emplace_back()),
+      epoll_(epoll_create1(EPOLL_CLOEXEC)) {
   epoll_event bell{.events = EPOLLIN, .data = {.ptr = nullptr}};
   if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, context_.bell.fd(), &bell) != 0) fail_errno("cannot use epoll");
   thread_ = start_thread("clients", cores_of(services.config, index),
@@ -103,7 +105,8 @@ void Worker::turn() {
     last_answer_ = context_.now;
     move(connection, ready_);
   });
-  if (!ready_.empty()) last_traffic_ = context_.now;
+  const bool has_work = !ready_.empty();
+  if (has_work) last_traffic_ = context_.now;
 
   // Noted first, because those who waited for room get it before newcomers, and may take it all.
   if (!context_.memory.exhausted() && context_.now > last_eviction_ + kRefill)
@@ -115,6 +118,7 @@ void Worker::turn() {
   advance_some(ready_);
 
   context_.publish_counts();
+  if (has_work) duty_.add(Clock::now() - context_.now);
   if (context_.now - last_housekeeping_ >= kHousekeeping) keep_house();
 }
 

@@ -39,6 +39,7 @@ class Worker {
 
   SpscQueue<Arrival, 1024> arrivals_;
   Context context_;
+  Duty& duty_;
   Fd epoll_;
 
   // Each connection is in one list, by what it waits for.
