@@ -107,7 +107,8 @@ Shares share_out(std::size_t voters, std::size_t plain, const CoreOptions& optio
   grow(shares.clients, 4, options.client_threads);
   grow(shares.spare, 7, options.spare);  // Four writers, an observer, a reader, and one for catch-up alone.
   grow(shares.log, 2, options.log_cores);
-  grow(shares.voter_workers, divide_up(voters, kPortsThatAWorkerKeepsUpWith), options.voter_workers);
+  // A standby answers every frame, so at the highest rates it takes a worker of its own.
+  grow(shares.voter_workers, std::min<std::size_t>(voters, kVoters - 1), options.voter_workers);
   shares.spare += left;
   return shares;
 }
