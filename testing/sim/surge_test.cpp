@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "sim/test_seed.hpp"
+
 namespace tidecast::sim {
 namespace {
 
@@ -22,7 +24,7 @@ void expect_recovery(const Surge& surge) {
 #ifdef __SANITIZE_THREAD__
   GTEST_SKIP() << "it has one thread, and would take 20 s";
 #endif
-  const std::vector<SurgeSecond> seconds = measure_surge(1, surge);
+  const std::vector<SurgeSecond> seconds = measure_surge(test_seed(), surge);
   EXPECT_GT(seconds.front().refusing, 0);
   EXPECT_EQ(seconds.back().refusing, 0);
   EXPECT_EQ(seconds.back().repair_frames, 0U);

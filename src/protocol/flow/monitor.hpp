@@ -19,6 +19,9 @@ class Monitor {
   void on_nack_sent() { has_asked_ = true; }
   const Advice& advice() const { return advice_; }
 
+  // Whether the last turn left room in the bound for a longer one.
+  bool was_turn_short(Instant now) const { return now - last_turn_ < timing_.staleness / 2; }
+
   struct State {
     Position sent;        // By the primary, as far as is known.
     Position applicable;  // Both committed and here.

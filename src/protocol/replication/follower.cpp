@@ -165,7 +165,10 @@ bool Follower::apply(Instant now) {
   Log& log = context_.log;
   check_hash(now);
   const bool has_work = log.can_apply();
-  if (has_work && !log.apply(hash_check_ ? hash_check_->position : Position{})) {
+  // A plain replica confirms nothing, so it may take a burst in one turn, while its prefetches are warm.
+  const bool may_take_more = !context_.settings.is_voter() && monitor_.was_turn_short(now);
+  const std::size_t budget = (may_take_more ? 3 : 1) * Log::kApplyBudget;
+  if (has_work && !log.apply(hash_check_ ? hash_check_->position : Position{}, budget)) {
     context_.on_damage("a write does not fit it");
     return true;
   }
