@@ -48,7 +48,7 @@ void Checkpointer::abandon() {
 std::unique_ptr<CheckpointWriter> Checkpointer::take_received() {
   const std::lock_guard lock(received_mutex_);
   require(received_ != nullptr, "an install follows a received snapshot");
-  ++installs_due_;
+  ++rewinds_due_;
   return std::move(received_);
 }
 
@@ -68,7 +68,7 @@ void Checkpointer::set_fresh(Fresh fresh) {
 Checkpointer::Fresh Checkpointer::take_fresh() {
   const std::lock_guard lock(received_mutex_);
   require(fresh_.file != nullptr, "a log resumes from a fresh checkpoint");
-  ++installs_due_;
+  ++rewinds_due_;
   return std::move(fresh_);
 }
 
@@ -93,7 +93,7 @@ void Checkpointer::install(CheckpointWriter& received, const log::Point& end, st
   attempt_.request_stop();
   wants_fresh_ = false;
   set_fresh({});
-  --installs_due_;
+  --rewinds_due_;
 }
 
 void Checkpointer::publish(CheckpointWriter& writer, const CheckpointLabel& label) {
@@ -148,7 +148,7 @@ std::optional<std::stop_source> Checkpointer::begin_attempt() {
   const bool is_due = log.since_checkpoint >= options_.checkpoint_after && replay_cost >= worthwhile_bytes();
   const bool is_wanted = wants_fresh_ ? fresh_end() == Position{}
                                       : is_demanded_ || (is_due && acknowledged_ > log.checkpoint.value);
-  if (installs_due_ > 0 || !is_wanted) return std::nullopt;
+  if (rewinds_due_ > 0 || !is_wanted) return std::nullopt;
   attempt_ = {};
   return attempt_;
 }
@@ -179,7 +179,7 @@ void Checkpointer::attempt(const std::stop_token& stop, bool is_fresh) {
   for (; !failure_.happened(); pace.wait_for_others()) {
     const std::lock_guard lock(mutex_);
     if (stop.stop_requested()) return options_.warn(fmt::format("a checkpoint was given up: {}", kStopped));
-    if (installs_due_ > 0) continue;
+    if (rewinds_due_ > 0) continue;
     if (is_fresh) return set_fresh({std::move(writer), label.end});
     const auto log = catalog_.summary();
     // The acknowledgement may itself be waiting for a demanded checkpoint. A peer's snapshot has none either.

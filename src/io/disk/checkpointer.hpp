@@ -37,6 +37,8 @@ class Checkpointer {
   void receive(const std::function<void(const Sink&)>& receive);
   // Hands over the snapshot received last. Never waits for the disk.
   std::unique_ptr<CheckpointWriter> take_received();
+  // No checkpoint is published from now until on_truncated(). Never waits for the disk.
+  void expect_truncation() { ++rewinds_due_; }
   // Gives up the checkpoint under way and the snapshot received last, if any. It may wait for the disk.
   void abandon();
 
@@ -57,6 +59,7 @@ class Checkpointer {
   void start_afresh();
   // Gives up the checkpoint under way, if any.
   void cancel();
+  void on_truncated() { --rewinds_due_; }
   void install(CheckpointWriter& received, const log::Point& end, std::uint64_t first_segment);
 
  private:
@@ -100,9 +103,9 @@ class Checkpointer {
   std::stop_source attempt_;
   std::uint64_t first_segment_;
   std::atomic<bool> wants_fresh_{false};  // From start_afresh() to install().
-  // Snapshots that have been taken for install(). While there is one, the table may be of another history
-  // than the log, so no checkpoint is published. Before that the table is not whole, and feeds none.
-  std::atomic<int> installs_due_{0};
+  // Installs and truncations that are asked for and not done. While there is one, the table may be of another
+  // history than the log, so no checkpoint is published.
+  std::atomic<int> rewinds_due_{0};
   std::vector<wal::File> replaced_;   // Held open, so that the rename over them frees nothing.
   std::optional<wal::File> freeing_;  // Only for `thread_`.
 

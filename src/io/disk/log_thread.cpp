@@ -34,6 +34,7 @@ void LogThread::save(const log::Promise& promise) { push({asked_, promise}); }
 
 void LogThread::truncate(Position end) {
   const Position kept = std::min(asked_, end);
+  parts_.checkpointer.expect_truncation();
   push_rewind({kept, Truncate{end}}, kept, kept);
 }
 
@@ -58,7 +59,7 @@ void LogThread::push_rewind(Command command, Position still_valid, Position new_
   const bool is_rewinding = commands_done_.load(std::memory_order_acquire) < last_rewind_;
   rewind_limit_ = is_rewinding ? std::min(rewind_limit_, still_valid) : still_valid;
   asked_ = new_end;
-  wanted_.store({}, std::memory_order_release);  // What was wanted before must not be written after.
+  wanted_.store(new_end, std::memory_order_release);
   push(std::move(command));
   last_rewind_ = commands_given_;
 }
@@ -150,6 +151,7 @@ void LogThread::carry_out(Command& command) {
   } else if (const auto* truncate = std::get_if<Truncate>(&command.action)) {
     if (truncate->end < writer_.end()) parts_.checkpointer.cancel();
     writer_.truncate(truncate->end);
+    parts_.checkpointer.on_truncated();
   } else if (std::holds_alternative<Pause>(command.action)) {
     parts_.checkpointer.start_afresh();
   } else if (const auto* remake = std::get_if<Remake>(&command.action)) {

@@ -31,6 +31,29 @@ class PauseTest : public testing::Test {
     voter.acknowledge(log);
   }
 
+  // Until `stalls` is false, the log's thread waits in its next call. Other threads go on.
+  void stall_log_thread() {
+    stalls = true;
+    set_hook([this](const Call&) {
+      std::array<char, 16> name{};
+      pthread_getname_np(pthread_self(), name.data(), name.size());
+      if (std::string_view(name.data()) != "log") return 0;
+      calls_mutex.unlock();
+      stalls.wait(true);
+      calls_mutex.lock();
+      return 0;
+    });
+  }
+  void release_log_thread() {
+    stalls = false;
+    stalls.notify_all();
+  }
+
+  void cut(Voter& voter, const log::Point& kept) {
+    log.cut(kept);
+    voter.disk.truncate(voter.end = kept.position);
+  }
+
   // Returns the end of its log.
   Position expect_prefix(const fs::path& image) const {
     Voter voter({.folder = image, .checkpoint_after = kNever});
@@ -42,6 +65,7 @@ class PauseTest : public testing::Test {
   Scratch scratch;
   const Options options{.folder = scratch / "voter", .checkpoint_after = kNever};
   Log log{1};
+  std::atomic<bool> stalls{false};
 };
 
 TEST_F(PauseTest, APowerCutAtAnyStepKeepsWhatWasSynced) {
@@ -106,6 +130,55 @@ TEST_F(PauseTest, TheRingMayChangeAsSoonAsItIsTruncated) {
       voter.await_command();
     }
     voter.acknowledge(log);
+  }
+  EXPECT_EQ(expect_prefix(options.folder), log.end().position);
+}
+
+TEST_F(PauseTest, WhatIsKeptBetweenTwoTruncationsIsWritten) {
+  Voter voter(options);
+  voter.acknowledge(log);
+  const log::Point first = log.end();
+  stall_log_thread();
+  voter.disk.save({Epoch{2}});
+  log.write(1, 100);
+  voter.submit(log);
+  cut(voter, first);
+  log.open(Epoch{2});
+  const log::Point second = log.end();
+  log.write(1, 100);
+  voter.submit(log);
+  cut(voter, second);
+  release_log_thread();
+  const Instant limit = Clock::now() + 20s;
+  voter.until([&] { return voter.progress.synced == second.position || Clock::now() > limit; });
+  EXPECT_EQ(voter.progress.synced, second.position);
+}
+
+TEST_F(PauseTest, NoCheckpointReliesOnRecordsThatAreAboutToBeCut) {
+  {
+    Voter voter(options);
+    voter.acknowledge(log);
+    const log::Point kept = log.end();
+    log.write(8, 1000);
+    voter.sync(log);
+    fs::rename(options.folder, scratch / "gone");
+    voter.until([&] { return voter.progress.is_lost; });
+    // The feed is not polled, so the new folder's checkpoint has yet to start.
+    for (voter.disk.save({Epoch{1}}); voter.disk.progress().commands_done == 0; std::this_thread::yield())
+      voter.disk.remake(voter.applied, voter.end);
+
+    stall_log_thread();
+    voter.disk.save({Epoch{2}});
+    cut(voter, kept);
+    log.open(Epoch{2});
+    log.write(1, 100);
+    voter.submit(log);
+    voter.apply();
+    const Instant limit = Clock::now() + 300ms;
+    voter.until([&] { return Clock::now() > limit; });
+    EXPECT_FALSE(fs::exists(options.folder / "checkpoint"));
+    release_log_thread();
+    voter.until([&] { return !voter.progress.is_lost && voter.progress.synced == voter.end; });
   }
   EXPECT_EQ(expect_prefix(options.folder), log.end().position);
 }
