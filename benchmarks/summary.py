@@ -4,11 +4,12 @@ import sys
 
 from tidecast_cli import Result
 
-LAGS = {"send_to_serve_us": "send", "apply_to_serve_us": "apply", "idle_send_to_serve_us": "idle",
-        "each_us": "each"}
+LAGS = {"send_to_serve_us": "send", "apply_to_serve_us": "apply", "idle_send_to_serve_us": "idle"}
 EVENT_FIGURES = {"all_serving_ms": "serving", "acknowledging_ms": "acks",
                  "library_acknowledging_ms": "library", "repair_requests_sent": "nacks",
-                 "longest_ack_pause_ms": "pause", "snapshot_catchups": "snapshots"}
+                 "longest_ack_pause_ms": "pause", "snapshot_catchups": "snapshots",
+                 "paused_serving_ms": "paused", "frames_retransmitted": "resent"}
+TROUBLES = ("wrong_answers", "unknown_answers", "needless_elections", "health_handovers")
 
 
 def period(figures: Result) -> str:
@@ -50,8 +51,7 @@ def setting(report: Result) -> list[str]:
 
 def main() -> None:
     report = json.load(sys.stdin)
-    troubles = [f"{name}={report[name]}"
-                for name in ("wrong_answers", "needless_elections") if report.get(name)]
+    troubles = [f"{name}={report[name]}" for name in TROUBLES if report.get(name)]
     print(event(report["event"]) if "event" in report else period(report), *setting(report), *troubles)
     if "stages" in report:
         print("   ", stages(report))

@@ -106,6 +106,7 @@ Trial Events::play(std::size_t primary) {
     case Event::rejoin_all: return rejoin_all();
     case Event::kill: return kill(primary);
     case Event::freeze: return freeze(primary);
+    case Event::stall: return stall(primary);
     case Event::isolate: return isolate(primary);
     case Event::handover: return hand_over();
     case Event::backup: return save("backup");
@@ -219,6 +220,12 @@ Trial Events::freeze(std::size_t primary) const {
   lab_.resume(only(primary));
   await_serving();
   return trial;
+}
+
+Trial Events::stall(std::size_t primary) const {
+  const Duration time = options_.event_for.value_or(8ms);
+  const Window window = timed([&] { lab_.pause(only(primary), time); });
+  return recover({window}, window.to + time);
 }
 
 // Only its frames: a partition also changes routes, which takes longer than the election that it causes.

@@ -55,6 +55,7 @@ class Events {
   Trial rejoin_all() const;
   Trial kill(std::size_t primary) const;
   Trial freeze(std::size_t primary) const;
+  Trial stall(std::size_t primary) const;
   Trial isolate(std::size_t primary) const;
   Trial hand_over() const;
   Trial save(const std::string& command);

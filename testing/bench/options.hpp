@@ -29,6 +29,7 @@ enum class Event : std::uint8_t {
   rejoin_all,
   kill,
   freeze,
+  stall,
   isolate,
   handover,
   backup,
@@ -37,7 +38,7 @@ enum class Event : std::uint8_t {
 
 constexpr bool is_burst(Event event) { return event == Event::burst || event == Event::burst_replicas; }
 constexpr bool moves_primary(Event event) {
-  return event == Event::kill || event == Event::freeze || event == Event::isolate ||
+  return event == Event::kill || event == Event::freeze || event == Event::stall || event == Event::isolate ||
          event == Event::handover;
 }
 constexpr bool has_victim(Event event) {

@@ -197,6 +197,7 @@ Report make_report(const Options& options, const Seating& seating, const Results
   report["wrong_answers"] = findings.count();
   report["kept_up"] = kept_up || results.measured.length() == 0s;
   report["writes_unsent"] = results.tally.unsent;
+  report["unknown_answers"] = results.unknown_answers;
   report["samples_never_served"] = results.tally.unserved_samples;
   if (options.idle_writes > 0) report["idle_send_to_serve_us"] = quantiles(results.idle_lag);
   report["read_us"] = quantiles(results.read_from_schedule);
@@ -217,10 +218,11 @@ Report make_report(const Options& options, const Seating& seating, const Results
   }
   report["outages"] = describe_outages(results);
   if (results.epochs_risen) {
-    report["needless_elections"] =
-        *results.epochs_risen -
-        static_cast<std::int64_t>(moves_primary(options.event) ? results.trials.size() : 0);
+    const std::int64_t staged = moves_primary(options.event) ? std::ssize(results.trials) : 0;
+    report["needless_elections"] = std::max<std::int64_t>(*results.epochs_risen - staged, 0);
   }
+  if (results.before && results.after)
+    report["health_handovers"] = results.after->health_handovers() - results.before->health_handovers();
   report["run"] = {{"replicas", results.replicas},
                    {"keys", options.shape.keys},
                    {"writes", std::llround(options.writes)},

@@ -29,6 +29,7 @@ struct Results {
   std::vector<Window> library_pauses;
   std::vector<Window> disturbances;
   std::vector<Trial> trials;
+  std::uint64_t unknown_answers = 0;
   std::optional<std::int64_t> epochs_risen;
   std::optional<Meters> before, after;  // The measured time.
 };

@@ -142,6 +142,12 @@ void Meters::ask(const Options& options, const Target& target) {
   }
 }
 
+std::int64_t Meters::health_handovers() const {
+  std::int64_t count = primary.number("health_handovers");
+  for (const auto& [node, info] : standbys) count += info.number("health_handovers");
+  return count;
+}
+
 // A polling thread with time to spare takes smaller batches, so it can look nearly as busy as one without.
 // The primary's waits are therefore asked first: they say which side is slow, and only then is the busiest
 // named.

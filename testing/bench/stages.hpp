@@ -20,6 +20,7 @@ struct Meters {
 
   // Fills in the nodes' and the switch's. Throws ConnectionLost if a node does not answer.
   void ask(const Options& options, const Target& target);
+  std::int64_t health_handovers() const;
 };
 
 // The stage or wait that held a run below its offer.

@@ -241,6 +241,7 @@ Results Traffic::finish() {
   results.stride = stride_;
   results.averages = plan_.averages();
   results.disturbances = auditor_.disturbances();
+  for (const std::unique_ptr<Writer>& writer : writers_) results.unknown_answers += writer->unknown_answers();
   results.before = before_;
   results.after = after_;
   results.memory_disks = target_.memory_disks;

@@ -79,6 +79,7 @@ bool Writer::receive(Instant now) {
     fail("the primary refused a write: {:?}{}", reply->text,
          reply->text.starts_with("FULL") ? ". Use fewer --keys, or give the nodes more memory" : "");
   }
+  unknown_answers_ += !moved;
   reconnect(fmt::format("the primary answered {:?}", reply->text), moved);
   return true;
 }

@@ -34,6 +34,8 @@ class Writer {
   std::uint32_t lane() const { return setup_.lane; }
   // Any thread: for how long writes that were due have waited for room().
   Duration window_full() const { return window_full_.time(); }
+  // How often the primary has answered UNKNOWN. Each time ends the connection.
+  std::uint64_t unknown_answers() const { return unknown_answers_; }
   std::uint64_t ever_sent() const { return ever_sent_; }
   std::uint64_t acknowledged() const { return acknowledged_; }
 
@@ -70,6 +72,7 @@ class Writer {
   std::uint64_t sent_ = 0;  // On this connection.
   std::uint64_t ever_sent_ = 0;
   std::uint64_t acknowledged_ = 0;
+  std::uint64_t unknown_answers_ = 0;
   Instant heard_ = Clock::now();  // When nothing was last owed, or a reply last came.
   Acks acks_;
 };

@@ -32,6 +32,12 @@ def test_slow_disks_show_in_the_log_and_in_full_windows(start_lab):
     assert report["limit"] != "offer"
 
 
+def test_answers_stay_right_through_a_stalled_primary(lab):
+    report = bench(lab, "--event", "stall", "--event-for", "300ms")
+    assert report["event"]["longest_ack_pause_ms"]["max"] > 0
+    assert report["wrong_answers"] == 0
+
+
 @NEEDS_ROOT
 def test_disks_in_memory_outlast_nodes_and_go_with_the_lab(start_lab):
     lab = start_lab(4, "--memory-disks", "64MiB", settings={"storage.checkpoint_after": "1MiB",

@@ -115,6 +115,7 @@ void add_events(CLI::App& app, Options& options) {
                      {"rejoin-all", Event::rejoin_all},
                      {"kill", Event::kill},
                      {"freeze", Event::freeze},
+                     {"stall", Event::stall},
                      {"isolate", Event::isolate},
                      {"handover", Event::handover},
                      {"backup", Event::backup},
@@ -128,7 +129,7 @@ void add_events(CLI::App& app, Options& options) {
   app.add_option("--miss-writes", options.miss_writes, "Lengthen a pause until it spans this many writes")
       ->check(CLI::NonNegativeNumber);
   add_time(app, "--event-for", options.event_for,
-           "How long a pause (300ms), a cut (1s) or the loss or slowness (60s) lasts");
+           "How long a pause (300ms), a stall (8ms), a cut (1s) or the loss or slowness (60s) lasts");
   app.add_option("--save-in", options.save_in, "The folder for a backup or an export (the lab's)")
       ->check(CLI::ExistingDirectory);
 }
