@@ -133,10 +133,12 @@ Placement place_polling(std::span<const NodeId> nodes, const CoreOptions& option
   // there.
   Placement placement{.idle = idle, .cores = options.cores};
   placement.log_cores = take_cores(shares.log);
-  placement.spare_cores = take_cores(shares.spare);
   // A load generator's writers and observer take up to five spare cores, and a checkpoint would stall them.
   const std::size_t kept_clear = shares.spare > 2 ? std::clamp<std::size_t>(shares.spare - 2, 2, 5) : 0;
-  placement.background_cores.assign(placement.spare_cores.begin() + kept_clear, placement.spare_cores.end());
+  // The kernel runs a write's workers near the core that made it, so the logs' neighbours do not poll.
+  placement.background_cores = take_cores(shares.spare - kept_clear);
+  placement.spare_cores = take_cores(kept_clear);
+  std::ranges::copy(placement.background_cores, std::back_inserter(placement.spare_cores));
   // A snapshot on a log's core delays acknowledgements, so it goes there only for want of two other cores.
   if (shares.spare < 4)
     std::ranges::copy(placement.log_cores, std::back_inserter(placement.background_cores));
@@ -206,7 +208,8 @@ Placement place(std::span<const NodeId> nodes, const CoreOptions& options) {
   return idle == Idle::sleep ? place_sleeping(nodes, options.cores) : place_polling(nodes, options, idle);
 }
 
-ClaimedPlacement::ClaimedPlacement(std::span<const NodeId> node_ids, CoreOptions options) {
+ClaimedPlacement::ClaimedPlacement(std::span<const NodeId> node_ids, CoreOptions options,
+                                   bool has_real_disks) {
   const bool is_told = !options.cores.empty();
   const std::vector<int> wanted = is_told ? options.cores : allowed_cores();
   std::map<int, Fd> won;
@@ -217,7 +220,7 @@ ClaimedPlacement::ClaimedPlacement(std::span<const NodeId> node_ids, CoreOptions
     }
   }
   if (options.cores.empty()) options = {.cores = wanted, .idle = options.idle.value_or(Idle::sleep)};
-  put_interrupted_first(options.cores);
+  if (has_real_disks) put_interrupted_first(options.cores);
   static_cast<Placement&>(*this) = place(node_ids, options);
   for (auto& [core, lock] : won) {
     if (std::ranges::count(background_cores, core) + std::ranges::count(spare_cores, core) == 0)

@@ -38,7 +38,7 @@ Placement place(std::span<const NodeId> nodes, const CoreOptions& options);
 // on, unless they are told otherwise: two pollers on one core would each stall for milliseconds.
 class ClaimedPlacement : public Placement {
  public:
-  ClaimedPlacement(std::span<const NodeId> node_ids, CoreOptions options);
+  ClaimedPlacement(std::span<const NodeId> node_ids, CoreOptions options, bool has_real_disks = true);
 
  private:
   std::vector<Fd> claims_;

@@ -86,9 +86,10 @@ TEST(Placement, WithEightReplicasEveryNodeAndEveryWorkerHasACore) {
 TEST(Placement, CatchUpTakesTheLogsCoreOnlyWhereItIsShortOfOthers) {
   const Placement large = place(first<NodeId>(65), {.cores = first<int>(32)});
   EXPECT_THAT(large.log_cores, ElementsAre(0));
-  EXPECT_THAT(large.background_cores, ElementsAre(3, 4));
+  EXPECT_THAT(large.background_cores, ElementsAre(1, 2));
+  EXPECT_THAT(large.spare_cores, ElementsAre(3, 4, 1, 2));
   EXPECT_THAT(place(first<NodeId>(65), {.cores = first<int>(32), .spare = 3}).background_cores,
-              ElementsAre(3, 0));
+              ElementsAre(1, 0));
 }
 
 TEST(Placement, RefusesMoreCoresThanThereAre) {
