@@ -90,6 +90,7 @@ of its day, and this index says if its mechanism has since been **superseded**. 
 | [fuzzing.md](fuzzing.md) | Do the parsers, the log and the clock hold up to bad input and to the kernel's rules? |
 | [planted-bugs.md](planted-bugs.md) | Which check catches which bug? |
 | [flaky-tests.md](flaky-tests.md) | Why did tests fail once in many runs, and which of those were real faults? |
+| [lab-limits.md](lab-limits.md) | How does the lab keep its disk and switch from hiding a gain? |
 | [figures-0.3.0.md](figures-0.3.0.md) | What did release 0.3.0 measure? |
 | [figures-0.4.0.md](figures-0.4.0.md) | What did each run for release 0.4.0 give, beside the code before it? |
 | [separate-machines.md](separate-machines.md) | What did power cuts and the full size show on separate machines? |
