@@ -158,7 +158,8 @@ std::string name_limit(const Json& stages, const Json& waits) {
   if (waited(longest.data()) >= kLimitingWait) {
     if (longest == "disks") return waited("checkpoint") >= kLimitingWait ? "checkpoint" : "log";
     // A pace follows the slowest node, of either kind.
-    return std::ranges::max({"replica", "standby", "switch"}, {}, busy);
+    const char* slowest = std::ranges::max({"replica", "standby", "switch"}, {}, busy);
+    return busy(slowest) >= kSaturated ? slowest : "flow_control";
   }
   const char* busiest = std::ranges::max({"primary", "sequencer", "clients", "load"}, {}, busy);
   if (busy(busiest) >= kSaturated) return busiest;

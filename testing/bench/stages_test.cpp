@@ -16,6 +16,7 @@ Json busy(const std::map<std::string, double>& shares) {
 TEST(Limit, APrimaryThatWaitsForOthersIsNotTheLimitHoweverBusyItLooks) {
   const Json stages = busy({{"primary", 0.99}, {"replica", 0.7}, {"standby", 0.6}, {"switch", 0.95}});
   EXPECT_EQ(name_limit(stages, {{"replicas", 0.6}, {"disks", 0.3}}), "switch");
+  EXPECT_EQ(name_limit(busy({{"standby", 0.55}}), {{"replicas", 0.6}}), "flow_control");
   EXPECT_EQ(name_limit(stages, {{"disks", 0.6}}), "log");
   EXPECT_EQ(name_limit(stages, {{"disks", 0.6}, {"checkpoint", 0.5}}), "checkpoint");
   EXPECT_EQ(name_limit(stages, {{"replicas", 0.01}, {"window", 1}}), "primary");
