@@ -21,7 +21,7 @@ A thread that fed two standbys was 86% busy at 1.65 million writes/s, and one th
 only to plain replicas. So each standby has a thread, and two plain replicas share one.
 
 That puts 24 busy cores out of reach at 3 million writes/s. Nodes, sequencer, switch, clients and logs take 22, and the load 4 to 6.
-Bare loops lost 0.07 to 0.14% of their time in three runs, and 2 to 5% in five others. The cause of those was not found, so each run reports its own share.
+Bare loops lost 0.07 to 0.14% of their time in three runs, and 1.7 to 5% in six others. A compiler ran beside one of those, and the rest were not traced. Each run reports its own share.
 
 ## Busy time
 
