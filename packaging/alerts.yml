@@ -19,9 +19,16 @@ groups:
       - alert: TidecastNodeDown
         expr: up{job="tidecast"} == 0
         for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. If it is dead, its local readers refuse every read."
+
+      - alert: TidecastNetworkUnfit
+        expr: tidecast_dead_networks + tidecast_lossy_networks > 0
+        for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} does not answer."
+          summary: "A network of {{ $labels.instance }} could not carry the cluster alone. tidecast status says which."
 
       - alert: TidecastNotServing
         expr: max_over_time(tidecast_serving[1m]) == 0

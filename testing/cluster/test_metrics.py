@@ -58,6 +58,11 @@ def test_alert_rules_name_only_metrics_that_exist(lab):
     assert named and named <= {name.split("{")[0] for name in scrape(lab, lab.primary())}
 
 
+def test_a_dead_node_pages_whatever_its_role():
+    rules = (Path(__file__).parents[2] / "packaging" / "alerts.yml").read_text().split("- alert:")
+    assert any('expr: up{job="tidecast"} == 0\n' in rule and "severity: page" in rule for rule in rules)
+
+
 def test_the_manual_lists_every_metric_under_its_kind(lab):
     page = (Path(__file__).parents[2] / "docs/reference/metrics.md").read_text()
 

@@ -4,6 +4,7 @@ import pytest
 from cluster import LINKS, STEADY, Cluster
 from harness import NEEDS_ROOT, eventually, run, tidecast
 from load import Load
+from operating import status
 
 
 def in_namespace_of(lab, node, *command):
@@ -58,6 +59,24 @@ def test_status_names_a_dead_network_and_catch_up_takes_the_other(start_lab, dea
         assert_carries_on(load)
         lab.run("heal")
         eventually(lambda: "is dead" not in screen())
+
+
+@pytest.mark.parametrize("network, fault, path", [("b", ["--drop", 0.9], "from node 1 to 0"),
+                                                  ("b", ["--from", 6, "--drop", 1], "from node 6 to 0"),
+                                                  ("a", ["--from", 2, "--drop", 1], "from node 2 to 0")])
+def test_status_warns_of_a_network_that_could_not_carry_the_cluster_alone(start_lab, network, fault, path):
+    lab = start_lab(6, "--networks", 2, settings=STEADY)
+
+    def warnings():
+        return [warning for warning in status(lab)["warnings"] if warning.startswith("Network")]
+
+    with Load(Cluster(lab), rate=1000):
+        lab.run("fault", "--network", network, *fault)
+        expected = f"Network {network.upper()} could not carry the cluster alone: it loses frames {path}"
+        eventually(lambda: any(warning.startswith(expected) for warning in warnings()), 30)
+        assert lab.info(0)["lossy_networks"] & {"a": 1, "b": 2}[network]
+        lab.run("heal")
+        eventually(lambda: not warnings(), 30)
 
 
 def test_what_both_networks_lose_is_repaired(start_lab):

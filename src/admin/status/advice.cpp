@@ -94,6 +94,21 @@ void warn_of_dead_networks(const Survey& survey, std::vector<std::string>& found
   }
 }
 
+void warn_of_lossy_networks(const Survey& survey, std::vector<std::string>& found) {
+  for (const char network : {'A', 'B'}) {
+    std::map<std::string, Group> receivers;
+    for (const NodeStatus& node : survey.nodes) {
+      const std::string& sender = node.lossy_from.at(network - 'A');
+      if (node.state != State::unheard && !sender.empty()) receivers[sender].push_back(&node);
+    }
+    for (const auto& [sender, group] : receivers) {
+      found.push_back(
+          fmt::format("Network {} could not carry the cluster alone: it loses frames from node {} to {}.",
+                      network, sender, list_of(group, kLongestList)));
+    }
+  }
+}
+
 }  // namespace
 
 bool are_writes_stalled(const Survey& survey) { return survey.writes_stalled_ms >= kStalledMs; }
@@ -138,6 +153,7 @@ std::vector<std::string> warnings(const Survey& survey) {
     found.push_back(fmt::format("Node {} says: {}.", survey.asked, survey.membership));
   add_nodes_warnings(survey, found);
   warn_of_dead_networks(survey, found);
+  warn_of_lossy_networks(survey, found);
   if (survey.memory_used * 100 >= survey.memory_capacity * kNearlyFullPercent)
     found.emplace_back("The table is nearly full: writes that grow it will get FULL.");
   if (survey.other_version_frames > 0)

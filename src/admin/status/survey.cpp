@@ -47,6 +47,7 @@ NodeStatus read_node(const client::Fields& fields, Duration unheard_after) {
           .snapshot_catchups = fields.number("snapshot_catchups"),
           .catchup_bytes = fields.number("catchup_bytes"),
           .dead_networks = fields.number("dead_networks"),
+          .lossy_from = {std::string(fields.text("lossy_from_a")), std::string(fields.text("lossy_from_b"))},
           .version = std::string(fields.text("version")),
           .uptime_ms = fields.number("uptime_ms"),
           .troubles = split_phrases(fields.text("trouble")),

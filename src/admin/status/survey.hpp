@@ -26,7 +26,8 @@ struct NodeStatus {
   std::uint64_t log_catchups = 0;
   std::uint64_t snapshot_catchups = 0;
   std::uint64_t catchup_bytes = 0;
-  std::uint64_t dead_networks = 0;  // Bit 0 for A, and bit 1 for B.
+  std::uint64_t dead_networks = 0;        // Bit 0 for A, and bit 1 for B.
+  std::array<std::string, 2> lossy_from;  // For A and B: a node whose frames it keeps losing, if any.
   std::string version;
   std::uint64_t uptime_ms = 0;
   std::vector<std::string> troubles;  // Phrases, such as "its thread is stuck".

@@ -9,10 +9,6 @@ namespace tidecast::frame {
 namespace {
 
 constexpr std::size_t kMaxBodyBytes = std::numeric_limits<decltype(Header::body_size)>::max();
-// A second copy only shows that its side works, which does not take decrypting every one of a stream.
-constexpr std::uint64_t kDataCopiesPerSample = 16;
-
-std::uint64_t serial_of(const Header& header) { return (header.counter & ~kUnicastBit) / kSides; }
 
 Cipher cipher_of(const Secret& cluster_key, Incarnation incarnation) {
   return Cipher(derive(cluster_key, "frame", bytes_of(incarnation)));
@@ -172,8 +168,7 @@ std::optional<Message> Envelope::open(Bytes frame, std::size_t side) {
 
   Contact::Session* session = state.find(*header);
   const bool is_copy = session && session->window_of(header->counter).has_seen(header->counter ^ 1);
-  if (is_copy && header->kind == Kind::data && serial_of(*header) % kDataCopiesPerSample != 0)
-    return std::nullopt;
+  if (is_copy && !is_sampled(*header)) return std::nullopt;
 
   session = state.authenticate(*header, frame.first(header->body_size + kTagBytes));
   if (session == nullptr) return reject(state.rejections.unauthentic);

@@ -74,6 +74,14 @@ static_assert(sizeof(Header) == 64);
 
 // Broadcasts are counted apart, so that a receiver can tell that it has missed one.
 constexpr std::uint64_t kUnicastBit = std::uint64_t{1} << 63;
+constexpr std::uint64_t serial_of(const Header& header) { return (header.counter & ~kUnicastBit) / kSides; }
+
+// Whether a second copy is opened. It only shows how well its side works, which does not take decrypting
+// every one of a stream.
+constexpr bool is_sampled(const Header& header) {
+  constexpr std::uint64_t kDataCopiesPerSample = 16;
+  return header.kind != Kind::data || serial_of(header) % kDataCopiesPerSample == 0;
+}
 
 constexpr std::size_t kEthernetHeaderBytes = 14;
 constexpr std::size_t kTagBytes = 16;

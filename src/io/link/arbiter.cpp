@@ -16,7 +16,7 @@ constexpr std::int64_t kTimelyFrames = 32;
 
 Arbiter::Arbiter(std::size_t sides, const Times& times, const frame::Keyring& keys, NodeId node,
                  Incarnation incarnation)
-    : times_(times), envelope_(keys, node, incarnation, {}) {
+    : times_(times), envelope_(keys, node, incarnation, {}), losses_(2 * times.dead_after) {
   require(sides > 0 && sides <= frame::kSides, "a node has one interface or two");
   while (sides_.size() < sides) sides_.push_back({sides_.size()});
 }
@@ -76,7 +76,12 @@ std::optional<frame::Message> Arbiter::open(Instant now, Side& side) {
   }
   const std::uint64_t copies = envelope_.copies();
   auto message = envelope_.open(frame, side.number);
-  if (message || envelope_.copies() > copies) side.heard = now;
+  if (!message && envelope_.copies() == copies) return message;
+  side.heard = now;
+  if (sides_.size() > 1) {
+    const auto header = load<frame::Header>(frame.data());
+    if (frame::is_sampled(header)) losses_.count(now, header.sender, side.number, !message);
+  }
   return message;
 }
 
@@ -116,6 +121,16 @@ std::uint8_t Arbiter::dead_sides() const {
   for (const Side& side : sides_)
     dead |= (!side.link || side.heard < heard - times_.dead_after) << side.number;
   return dead;
+}
+
+std::array<std::uint32_t, frame::kSides> Arbiter::lossy_from() const {
+  const Instant heard = std::max(sides_.front().heard, sides_.back().heard);
+  std::array<std::uint32_t, frame::kSides> from{};
+  for (const Side& side : sides_) {
+    const std::optional<NodeId> sender = losses_.lossy_sender(heard, side.number);
+    if (sender && (dead_sides() >> side.number & 1) == 0) from[side.number] = *sender + 1;
+  }
+  return from;
 }
 
 }  // namespace tidecast::link

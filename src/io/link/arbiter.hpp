@@ -5,6 +5,7 @@
 #include "base/clock.hpp"
 #include "frame/envelope.hpp"
 #include "link/link.hpp"
+#include "link/loss_meter.hpp"
 
 namespace tidecast::link {
 
@@ -54,6 +55,8 @@ class Arbiter {
   // Bit 0 for the first side and bit 1 for the second: it cannot be opened, or is silent while the other is
   // not.
   std::uint8_t dead_sides() const;
+  // For each side that is not dead: one more than the number of a node whose frames it keeps losing, or zero.
+  std::array<std::uint32_t, frame::kSides> lossy_from() const;
   // Frames that were too large for a side.
   std::uint64_t oversized() const { return oversized_; }
   frame::Envelope& envelope() { return envelope_; }
@@ -76,6 +79,7 @@ class Arbiter {
   const Times times_;
   std::vector<Side> sides_;
   frame::Envelope envelope_;
+  LossMeter losses_;
   std::size_t mtu_ = 0;
   std::size_t last_opened_ = 0;
   std::optional<Instant> waits_until_;

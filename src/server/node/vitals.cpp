@@ -15,6 +15,10 @@ using replication::Report;
 
 std::string to_text(const Address& address) { return address ? address.to_string() : ""; }
 
+std::string lossy_sender(const Report& report, std::size_t side) {
+  return report.lossy_from[side] ? std::to_string(report.lossy_from[side] - 1) : "";
+}
+
 // The fields that INFO and NODES share.
 resp::Fields describe(NodeId node, const Report& report, std::optional<NodeId> primary) {
   const std::string_view reason = report.serving ? "" : table::name(report.condition);
@@ -40,6 +44,7 @@ resp::Fields describe(NodeId node, const Report& report, std::optional<NodeId> p
           {"log_catchups", report.log_catchups},
           {"snapshot_catchups", report.snapshot_catchups},
           {"dead_networks", report.dead_networks},
+          {"lossy_networks", (report.lossy_from[0] ? 1UL : 0UL) | (report.lossy_from[1] ? 2UL : 0UL)},
           {"catchup_bytes", report.catchup_bytes},
           {"mtu", report.mtu},
           {"path_mtu", report.hearing.mtu},
@@ -145,6 +150,8 @@ std::vector<resp::Fields> Vitals::nodes(NodeId own, Instant now) const {
     add(nodes.emplace_back(describe(node, entry.report, primary)),
         {{"heard_ms_ago", static_cast<std::uint64_t>((now - entry.heard) / 1ms)},
          {"version", fmt::format("{}", fmt::join(entry.report.release, "."))},
+         {"lossy_from_a", lossy_sender(entry.report, 0)},
+         {"lossy_from_b", lossy_sender(entry.report, 1)},
          {"lag_writes", entry.lag_writes},
          {"repair_requests_received", entry.repair_requests},
          {"frames_retransmitted", entry.frames_retransmitted}});
