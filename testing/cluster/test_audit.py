@@ -77,6 +77,8 @@ def test_every_write_names_its_user(connect, login):  # noqa: F811
     assert len(lines) == 3002
     for write in map(json.loads, lines):
         assert {change["key"] for change in write["changes"]} == {f"order:{write['user']}"}
+    text = tidecast("changes", "--from", 3002, *login("ops")).stdout
+    assert text.endswith(' - by "ops" put "order:ops" "y"\n')
 
 
 def test_logins_and_admin_commands_are_logged(lab, connect):  # noqa: F811

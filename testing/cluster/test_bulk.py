@@ -216,7 +216,7 @@ def test_changes_shows_each_write_with_its_client(lab):
     assert changes(lab, first + 1000) == []
     text = on(lab, "changes", "--from", first).stdout.splitlines()
     assert text[2] == f'{first + 2} {guard["time"]} "desk"#2 guard 1 missing'
-    assert text[0].endswith(r' - put "a\x0a" "' + r"\x00" * 8 + '"')
+    assert text[0].endswith(r' - put "a\x0a" 0')
 
     lab.converge(first + 2)
     lab.run("kill", "0-2")

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/text_number.hpp"
 #include "base/wall_time.hpp"
 #include "bulk/json_lines.hpp"
 #include "bulk/text.hpp"
@@ -22,6 +23,23 @@ bool has_bytes(const writes::Change& change) {
 }
 bool failed(const writes::Write& write) {
   return write.once && write.once->reason != writes::GuardReason::none;
+}
+
+// Values have no types. These are the ones that guards and ADD would take for an integer.
+std::optional<std::int64_t> as_int64(std::string_view bytes) {
+  if (bytes.size() != sizeof(std::int64_t)) return std::nullopt;
+  const auto number = load<std::int64_t>(to_bytes(bytes).data());
+  return is_text(number) ? std::nullopt : std::optional(number);
+}
+
+std::string readable(std::string_view bytes) {
+  const auto number = as_int64(bytes);
+  return number ? std::to_string(*number) : quote(bytes);
+}
+
+void append_json_value(std::string& to, std::string_view name, std::string_view bytes) {
+  append_json_field(to += ',', name, bytes);
+  if (const auto number = as_int64(bytes)) to += fmt::format(R"(,"{}_int64":{})", name, *number);
 }
 
 using Value = std::optional<std::string>;
@@ -64,16 +82,17 @@ void append_text(std::string& to, const writes::Write& write, std::span<const Sh
   } else {
     to += " -";
   }
+  if (!write.user.empty()) to.append(" by ").append(quote(write.user));
   if (failed(write)) to += fmt::format(" guard {} {}", write.once->clause, writes::name(write.once->reason));
   for (const auto& [change, values] : shown) {
     to.append(" ").append(name_of(change)).append(" ").append(quote(change.key));
     if (values) {
-      const auto whole = [](const Value& value) { return value ? quote(*value) : "-"; };
+      const auto whole = [](const Value& value) { return value ? readable(*value) : "-"; };
       to.append(" ").append(whole(values->first)).append(" -> ").append(whole(values->second));
       continue;
     }
     if (change.kind == ChangeKind::patch) to.append(" ").append(std::to_string(change.offset));
-    if (has_bytes(change)) to.append(" ").append(quote(to_text(change.bytes)));
+    if (has_bytes(change)) to.append(" ").append(readable(to_text(change.bytes)));
   }
 }
 
@@ -93,9 +112,9 @@ void append_json(std::string& to, const writes::Write& write, std::span<const Sh
     to.append(R"({"op":")").append(name_of(change)).append("\",");
     append_json_field(to, change.names_client() ? "client" : "key", change.key);
     if (change.kind == ChangeKind::patch) to.append(R"(,"offset":)").append(std::to_string(change.offset));
-    if (has_bytes(change)) append_json_field(to += ',', "value", to_text(change.bytes));
-    if (values && values->first) append_json_field(to += ',', "before", *values->first);
-    if (values && values->second) append_json_field(to += ',', "after", *values->second);
+    if (has_bytes(change)) append_json_value(to, "value", to_text(change.bytes));
+    if (values && values->first) append_json_value(to, "before", *values->first);
+    if (values && values->second) append_json_value(to, "after", *values->second);
     to += '}';
   }
   to += ']';
@@ -111,7 +130,7 @@ std::string describe_opening(const log::RecordHeader& header, bool as_json) {
 }  // namespace
 
 void append_change_lines(std::string& to, const log::Record& record, const LineStyle& style) {
-  const auto [from, until, prefix, as_json, before] = style;
+  const auto& [from, until, filter, as_json, before] = style;
   const log::RecordHeader& header = record.header;
   if (header.count == 0 || header.last() < from) return;
   const std::string time = format_time(header.unix_ns);
@@ -123,7 +142,7 @@ void append_change_lines(std::string& to, const log::Record& record, const LineS
     append_body();
     to += as_json ? "}\n" : "\n";
   };
-  if (header.kind == log::RecordKind::opening && prefix.empty()) {
+  if (header.kind == log::RecordKind::opening && filter.is_open()) {
     append_line(header.last(), [&] { to += describe_opening(header, as_json); });
   }
   std::optional<Values> values;
@@ -132,11 +151,11 @@ void append_change_lines(std::string& to, const log::Record& record, const LineS
   writes::for_each_write(record, [&](const writes::Write& write) {
     shown.clear();
     for (const writes::Change& change : write.changes) {
-      if (change.names_client() ? !prefix.empty() : !change.key.starts_with(prefix)) continue;
+      if (change.names_client() ? !filter.is_open() : !filter.admits(change.key)) continue;
       shown.push_back(
           {change, values && !change.names_client() ? std::optional(values->apply(change)) : std::nullopt});
     }
-    if (shown.empty() && !prefix.empty()) return;
+    if (shown.empty() && !filter.is_open()) return;
     append_line(write.sequence, [&] { (as_json ? append_json : append_text)(to, write, shown); });
   });
 }

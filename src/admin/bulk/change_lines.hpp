@@ -1,6 +1,7 @@
 // Log records as `tidecast changes` prints them: one line for each write.
 #pragma once
 
+#include <set>
 #include <string>
 
 #include "log/record.hpp"
@@ -8,9 +9,19 @@
 
 namespace tidecast::bulk {
 
+struct KeyFilter {
+  std::string prefix;
+  std::set<std::string, std::less<>> keys;  // If there are any, only these.
+
+  bool is_open() const { return prefix.empty() && keys.empty(); }
+  bool admits(std::string_view key) const {
+    return key.starts_with(prefix) && (keys.empty() || keys.contains(key));
+  }
+};
+
 struct LineStyle {
-  Sequence from, until;     // Writes outside these are left out.
-  std::string_view prefix;  // If there is one, so are other keys, and writes that change no such key.
+  Sequence from, until;  // Writes outside these are left out.
+  KeyFilter filter;      // Unless it is open, so are other keys, and writes that change none that it admits.
   bool as_json = false;
   const table::Table* before = nullptr;  // The state before the record. With it, changes show whole values.
 };

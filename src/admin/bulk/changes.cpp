@@ -1,5 +1,6 @@
 #include "bulk/changes.hpp"
 
+#include "base/wall_time.hpp"
 #include "bulk/log_tail.hpp"
 #include "disk/snapshot_file.hpp"
 #include "disk/stored_log.hpp"
@@ -19,15 +20,38 @@ struct Book {
   writes::Applier applier;
 };
 
+Sequence oldest_logged(Contacts& contacts) {
+  try {
+    contacts->connect_to_primary(Clock::now() + 2s);  // It knows every voter.
+  } catch (const client::ConnectionLost&) {  // NOLINT(bugprone-empty-catch): reading the log reports that.
+  }
+  std::optional<Sequence> oldest;
+  for (const std::string& server : std::vector(contacts->servers())) {
+    try {
+      const client::Fields info = contacts->connect(server).info();
+      const Sequence own{info.number("oldest_logged_seq")};
+      if (info.number("node") < kVoters) oldest = std::min(oldest.value_or(own), own);
+    } catch (const client::ConnectionLost&) {  // NOLINT(bugprone-empty-catch): the others will do.
+    }
+  }
+  if (!oldest) fail("no voter answers");
+  return *oldest;
+}
+
 // NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): its table is aligned.
 class Printer {
  public:
   Printer(const ChangesOptions& options, OutputFile& output) : options_(options), output_(output) {
     if (!options.log.empty()) stored_.emplace(options.log);
+    if (!stored_) contacts_.emplace(options.server, [&] { return options.access; });
     if (!options.backup.empty()) load_book();
-    style_ = {.from = std::max(options.from.value_or(reached_.next()), Sequence{1}),
+    const Sequence from = options.from ? *options.from
+                          : book_      ? reached_.next()
+                          : stored_    ? stored_->first()
+                                       : oldest_logged(*contacts_);
+    style_ = {.from = std::max(from, Sequence{1}),
               .until = options.until.value_or(Sequence{UINT64_MAX}),
-              .prefix = options.prefix,
+              .filter = options.filter,
               .as_json = options.as_json,
               .before = book_ ? &book_->table : nullptr};
     if (book_ && style_.from <= reached_)
@@ -36,7 +60,7 @@ class Printer {
     if (!book_) reached_ = {style_.from.value - 1};
   }
 
-  void run() {
+  void run() try {
     if (stored_) {
       read_folder();
     } else {
@@ -45,9 +69,13 @@ class Printer {
     if (options_.until && reached_ < style_.until)
       fail("{} ends before write {}", stored_ ? stored_->describe_end() + ", so it" : "the log",
            std::max(reached_.next(), style_.from).value);
+  } catch (const PastTheEnd&) {
+    output_.write(text_);
   }
 
  private:
+  struct PastTheEnd {};
+
   void load_book() {
     disk::SnapshotFile file(options_.backup);
     disk::Contents* voter = stored_ ? stored_->voter() : nullptr;
@@ -64,6 +92,9 @@ class Printer {
       output_.write(std::exchange(text_, {}));
       return reached_ < style_.until;
     });
+    const auto latest = std::max(options_.from_unix_us, options_.until_unix_us);
+    if (latest && (!stored_->last() || stored_->last()->unix_ns / 1000 < *latest) && reached_ < style_.until)
+      fail("{}, before that time, so it may lack later writes", stored_->describe_end());
   }
 
   void read_cluster() {
@@ -72,18 +103,30 @@ class Printer {
                            .until = style_.until,
                            .follow = options_.follow,
                            .cluster = book_ ? book_->cluster : ClusterId{}};
-    Contacts contacts(options_.server, [&] { return options_.access; });
-    const bool is_whole = tail_log(contacts, tail, [&](Bytes records) {
+    const bool is_whole = tail_log(*contacts_, tail, [&](Bytes records) {
       while (const auto record = log::take_record(records)) print(*record);
       output_.write(std::exchange(text_, {}));
     });
     if (!is_whole) fail("no primary answers, so newer writes may exist");
   }
 
+  void check_time(const log::RecordHeader& header) {
+    const std::int64_t unix_us = header.unix_ns / 1000;
+    const bool is_oldest = !std::exchange(has_seen_record_, true) && !options_.from;
+    if (is_oldest && options_.from_unix_us && unix_us >= *options_.from_unix_us &&
+        header.first() > Sequence{1}) {
+      fail("the oldest write to be had, {} at {}, is after --from-time: give --from to start there",
+           header.first().value, format_time(header.unix_ns));
+    }
+    has_begun_ |= !options_.from_unix_us || unix_us >= *options_.from_unix_us;
+    if (options_.until_unix_us && unix_us > *options_.until_unix_us) throw PastTheEnd{};
+  }
+
   void print(const log::Record& record) {
+    check_time(record.header);
     if (book_ && disk::is_within(record.header, book_->point.epoch, book_->point.sequence)) return;
     if (book_) book_->point.advance(record);
-    append_change_lines(text_, record, style_);
+    if (has_begun_) append_change_lines(text_, record, style_);
     if (book_ && !book_->applier.apply(record))
       fail("write {} does not fit the backup's table", record.header.first().value);
     reached_ = std::max(reached_, record.header.last());
@@ -92,10 +135,13 @@ class Printer {
   const ChangesOptions& options_;
   OutputFile& output_;
   std::optional<disk::StoredLog> stored_;
+  std::optional<Contacts> contacts_;
   std::optional<Book> book_;
   LineStyle style_;
   Sequence reached_;
   std::string text_;
+  bool has_seen_record_ = false;
+  bool has_begun_ = false;
 };
 
 }  // namespace

@@ -13,10 +13,12 @@ struct ChangesOptions {
   std::filesystem::path log;
   client::Access access;
   std::filesystem::path backup;  // The state to start from, for showing whole values.
-  std::optional<Sequence> from;  // Default: the write after the backup.
+  std::optional<Sequence> from;  // Default: the write after the backup, or else the oldest that is kept.
   std::optional<Sequence> until;
+  // Clocks can go back, so each of these acts once, at the first record that passes it.
+  std::optional<std::int64_t> from_unix_us, until_unix_us;
   bool follow = false;
-  std::string prefix;
+  KeyFilter filter;
   bool as_json = false;
 };
 

@@ -4,6 +4,7 @@
 #include "cli/command.hpp"
 #include "cli/option_kinds.hpp"
 #include "cli/server_options.hpp"
+#include "time_option.hpp"
 
 namespace tidecast::cli {
 namespace {
@@ -18,15 +19,26 @@ const Command kChanges("changes", "Print the ordered record of writes", [](CLI::
                      ->type_name("FILE");
   auto* from = app.add_option("--from", "The first write to print")->type_name("SEQ");
   auto* until = app.add_option("--until", "The last write to print")->type_name("SEQ");
-  app.add_option("--prefix", options->prefix, "Print only changes to keys that start with this");
+  auto* from_time =
+      app.add_option("--from-time", "The first moment, like 2027-01-05T09:30:00.25Z")->type_name("TIME");
+  auto* until_time = app.add_option("--until-time", "The last moment")->type_name("TIME")->excludes(until);
+  app.add_option("--key", options->filter.keys, "Print only changes to this key. It may be repeated")
+      ->type_name("KEY")
+      ->allow_extra_args(false);
+  app.add_option("--prefix", options->filter.prefix, "Print only changes to keys that start with this");
   app.add_flag("--follow", options->follow, "Go on printing new writes")->excludes(log);
   app.add_flag("--json", options->as_json, "Print one JSON object for each write");
   app.callback([=] {
     std::signal(SIGPIPE, SIG_DFL);  // For `| head`.
-    if (!*from && !*backup) fail("--from is required, unless --backup is given");
+    if (!*from && !*from_time && !*backup)
+      fail("--from or --from-time is required, unless --backup is given");
     if (*from) options->from = Sequence{whole_number(*from)};
     if (*until) options->until = Sequence{whole_number(*until)};
     if (*from && *until && options->until < options->from) fail("--until is before --from");
+    if (*from_time) options->from_unix_us = absl::ToUnixMicros(moment(*from_time));
+    if (*until_time) options->until_unix_us = absl::ToUnixMicros(moment(*until_time));
+    if (*until_time && options->until_unix_us < options->from_unix_us)
+      fail("--until-time is before --from-time");
     if (!*log) options->server = node.server();
     options->access = node.access();
     bulk::OutputFile output("-", false);

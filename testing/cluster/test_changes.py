@@ -1,0 +1,73 @@
+"""What `tidecast changes` shows of integers, and its filters by key and time."""
+import itertools
+import os
+import time
+
+from cluster import SMALL_LOG
+from harness import eventually, tidecast
+from test_archive import changes, refusal
+from test_restore import back_up
+
+
+def numbers(*arguments):
+    return [write["seq"] for write in changes(*arguments)]
+
+
+def test_integers_are_numbers_and_one_key_is_picked(lab, tmp_path):
+    call, server = lab.client().call, ("--server", lab.address(5))
+    lab.converge(call("WRITE", "PUTINT", "limit:4", 100, "PUTINT", "limit:42", 7))
+    back_up(lab, tmp_path / "backup")
+    call("WRITE", "ADD", "limit:4", 0, -350, "PUT", "digits", "10000000")
+    call("WRITE", "PUTINT", "limit:42", 8)
+    call("WRITE", "PUT", "", "no key")
+
+    def lines(*options):
+        return [line.split(" ", 2)[2] for line in tidecast("changes", *server, *options).stdout.splitlines()]
+
+    assert lines("--from", 1, "--key", "limit:4") == ['- put "limit:4" 100', '- patch "limit:4" 0 -250']
+    assert lines("--from", 2, "--key", "digits", "--key", "") == ['- put "digits" "10000000"',
+                                                                  '- put "" "no key"']
+    whole = ("--backup", tmp_path / "backup", "--key", "limit:4")
+    assert lines(*whole) == ['- patch "limit:4" 100 -> -250']
+    change = changes(*server, *whole)[0]["changes"][0]
+    assert (change["before_int64"], change["after_int64"], change["value_int64"]) == (100, -250, -250)
+    assert "value_base64" in change
+    assert "value_int64" not in changes(*server, "--from", 2, "--key", "digits")[0]["changes"][0]
+
+
+def test_a_range_of_times_is_whole_or_refused(lab):
+    server, client = ("--server", lab.address(5)), lab.client()
+    for value in range(5):
+        time.sleep(0.002)
+        client.call("PUT", "k", value)
+    stamp = {write["seq"]: write["time"] for write in changes(*server, "--from", 1)}
+    lab.converge()
+    lab.run("stop", 1)
+    folder = ("--log", lab.node(1)["data"])
+    for source in (server, (*server, "--follow"), folder):
+        assert numbers(*source, "--from-time", stamp[2], "--until-time", stamp[4]) == [2, 3, 4]
+    for source in (server, folder):
+        assert numbers(*source, "--from-time", "1999-01-01T00:00:00+01:00") == [1, 2, 3, 4, 5]
+        assert numbers(*source, "--from", 4, "--until-time", stamp[5]) == [4, 5]
+    future = "2200-01-01T00:00:00Z"
+    assert numbers(*server, "--from-time", future) == []
+    assert "ends at write 5" in refusal("changes", *folder, "--from-time", future)
+    assert "ends at write 5" in refusal("changes", *folder, "--from", 1, "--until-time", future)
+    assert "with a zone" in refusal("changes", *server, "--from-time", "2027-01-05 09:30")
+    assert "is before" in refusal("changes", *server, "--from-time", stamp[3], "--until-time", stamp[2])
+
+
+def test_a_time_before_the_log_that_is_kept_is_refused(start_lab):
+    lab = start_lab(5, settings=SMALL_LOG)
+    server, client = ("--server", lab.address(5)), lab.client()
+    client.call("PUT", "first", 1)
+    first = changes(*server, "--from", 1)[0]["time"]
+
+    def is_trimmed():
+        client.pipeline(("PUT", "large", os.urandom(100_000)) for _ in itertools.repeat(0, 10))
+        return all(lab.info(voter)["oldest_logged_seq"] > 2 for voter in range(5))
+
+    eventually(is_trimmed)
+    last = client.call("PUT", "last", 1)
+    eventually(lambda: "is after --from-time" in refusal("changes", *server, "--from-time", first))
+    assert numbers(*server, "--from-time", changes(*server, "--from", last)[0]["time"]) == [last]
