@@ -209,7 +209,8 @@ def test_changes_shows_each_write_with_its_client(lab):
     client.send("WRITE", "ONCE", "desk", 2, "PATCH", "a\n", 0, "x")
     eventually(lambda: len(changes(lab, first)) == 3)
     put, add, guard = changes(lab, first)
-    assert put["changes"] == [{"op": "put", "key_base64": "YQo=", "value_base64": "AAAAAAAAAAA="}]
+    assert put["changes"] == [{"op": "put", "key_base64": "YQo=", "value_base64": "AAAAAAAAAAA=",
+                               "value_int64": 0}]
     assert (add["seq"], add["client"], add["request"]) == (first + 1, "desk", 1)
     assert (guard["guard"], guard["changes"]) == ({"index": 1, "reason": "missing"}, [])
     assert changes(lab, first + 1, "--until", first + 1, node=2) == [add]

@@ -17,18 +17,18 @@ def test_integers_are_numbers_and_one_key_is_picked(lab, tmp_path):
     call, server = lab.client().call, ("--server", lab.address(5))
     lab.converge(call("WRITE", "PUTINT", "limit:4", 100, "PUTINT", "limit:42", 7))
     back_up(lab, tmp_path / "backup")
-    call("WRITE", "ADD", "limit:4", 0, -350, "PUT", "digits", "10000000")
+    call("WRITE", "ONCE", "c", 1, "ADD", "limit:4", 0, -350, "PUT", "digits", "10000000")
     call("WRITE", "PUTINT", "limit:42", 8)
     call("WRITE", "PUT", "", "no key")
 
     def lines(*options):
         return [line.split(" ", 2)[2] for line in tidecast("changes", *server, *options).stdout.splitlines()]
 
-    assert lines("--from", 1, "--key", "limit:4") == ['- put "limit:4" 100', '- patch "limit:4" 0 -250']
-    assert lines("--from", 2, "--key", "digits", "--key", "") == ['- put "digits" "10000000"',
+    assert lines("--from", 1, "--key", "limit:4") == ['- put "limit:4" 100', '"c"#1 patch "limit:4" 0 -250']
+    assert lines("--from", 2, "--key", "digits", "--key", "") == ['"c"#1 put "digits" "10000000"',
                                                                   '- put "" "no key"']
     whole = ("--backup", tmp_path / "backup", "--key", "limit:4")
-    assert lines(*whole) == ['- patch "limit:4" 100 -> -250']
+    assert lines(*whole) == ['"c"#1 patch "limit:4" 100 -> -250']
     change = changes(*server, *whole)[0]["changes"][0]
     assert (change["before_int64"], change["after_int64"], change["value_int64"]) == (100, -250, -250)
     assert "value_base64" in change

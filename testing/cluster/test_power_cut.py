@@ -1,9 +1,14 @@
 """Every node stops at once, and the voters' file system forgets what was not synced."""
+import shutil
+from pathlib import Path
+
 import pytest
 
-from cluster import SMALL_LOG, Cluster
+from cluster import SMALL_LOG, VOTERS, Cluster, always
+from harness import eventually
 from load import Load
 from loop_disk import loop_disk
+from resp_client import ReplyError
 
 
 @pytest.fixture
@@ -29,3 +34,34 @@ def test_no_acknowledged_write_is_lost(disk, start_lab, settings):
             lab.run("start", "all")
         load.await_writes()
         load.await_reads()
+
+
+def test_five_folders_that_are_being_made_again_never_start_an_empty_cluster(disk, start_lab):
+    lab = start_lab(5, "--data", disk.folder, "--machine-faults", settings=SMALL_LOG)
+    cluster = Cluster(lab)
+    lab.converge(lab.client().call("PUT", "limit", "set"))
+    folders = [Path(cluster.entries[voter]["data"]) for voter in VOTERS]
+    lab.run("disk", "voters", "--sync-delay", "300ms")  # So that the cut falls between two steps.
+    for folder in folders:
+        shutil.rmtree(folder.rename(folder.with_name("gone")))
+    eventually(lambda: all((folder / "promise").exists() for folder in folders))
+    lab.run("kill", "all")
+    disk.cut_power()
+    lab.run("disk", "voters", "--sync-delay", 0, check=False)
+    lab.may_fail.update(VOTERS)
+    lab.run("start", "all", check=False)
+
+    def has_refused(voter):
+        return lab.node(voter)["ended"] == "exit 1" and "with an empty folder" in lab.log(voter)
+
+    def is_settled():
+        """Either it cannot start, and says why, or it has all that it had."""
+        return any(map(has_refused, VOTERS)) or cluster.info(5)["serving"]
+
+    def refuses_or_is_whole():
+        with cluster.reader(5, "resp") as reader:
+            reply = reader.read("limit")
+        return isinstance(reply, ReplyError) or reply[1] == b"set"
+
+    eventually(is_settled)
+    always(refuses_or_is_whole, 2)

@@ -7,8 +7,9 @@ from pathlib import Path
 
 import pytest
 
-from harness import TIDECAST, eventually, tidecast
+from harness import TIDECAST, eventually, run, tidecast
 from resp_client import ReplyError
+from test_bindings import JNA, ROOT, WITH_LIBRARY
 from test_restore import lose_voters, start_voters
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "clients/python"))
@@ -109,3 +110,23 @@ def test_a_listing_does_not_go_on_after_a_power_cut(lab):
             list(keys)
     assert_refuses(lab, cursor)
     assert sorted(listing(lab)) == KEYS
+
+
+def test_c_and_java_are_refused_a_cursor_from_before_a_power_cut(lab, tmp_path):
+    """Both call the C++ client and reader."""
+    sources = ROOT / "testing/cluster/clients"
+    run("cc", "-I", ROOT / "include", "-o", tmp_path / "cursors", sources / "cursors.c",
+        "-L", TIDECAST.parent, "-ltidecast_c")
+    run("javac", "-cp", JNA, "-sourcepath", ROOT / "clients/java", "-d", tmp_path, sources / "Cursors.java")
+    fill(lab)
+    where = (lab.address(5), lab.node(5)["table"], page(lab, 5, 0)[0])
+
+    def fates():
+        programs = [[tmp_path / "cursors"], ["java", "-cp", f"{JNA}:{tmp_path}", "Cursors"]]
+        return [run(*program, *where, env=WITH_LIBRARY).stdout.splitlines() for program in programs]
+
+    assert fates() == [["served"] * 2] * 2
+    lab.run("kill", "voters")
+    lab.run("start", "voters")
+    lab.converge(eventually(lambda: lab.client().call("PUT", "reopened", 1)))
+    assert fates() == [["bad_cursor 0"] * 2] * 2

@@ -296,8 +296,9 @@ TEST_F(ListingTest, MayLackAKeyThatADiscardedWriteRemovedOnlyIfItEndsBeforeTheSp
   listing.detail = 60;
   listing.done = at(7000);
   const std::size_t place = history_.size() - 1;
-  history_.push_back({{.kind = Kind::outage, .sent = at(6000), .done = at(6100)}});
   write(8000, kAfterSpan + 5, {put(700, 2)});
+  EXPECT_NE(broken(), kSound) << "only an outage discards writes";
+  history_.insert(history_.end() - 1, {{.kind = Kind::outage, .sent = at(6000), .done = at(6100)}});
   EXPECT_EQ(broken(), kSound) << report_;
   history_[place].sequence = kAfterSpan + 4;
   EXPECT_EQ(broken(), Promise::listing);

@@ -195,6 +195,7 @@ TEST(Table, AUsualPatchGivesTheHashOfAnyOther) {
       ASSERT_EQ(usual.hash(), other.hash()) << size << ' ' << offset;
     }
   }
+  EXPECT_GE(by.value, value.size() / 8) << "every aligned integer is usual";
   EXPECT_TRUE(usual.verify());
 }
 
