@@ -47,6 +47,12 @@ The arbitration was part of the class that keeps the ports open, with its thread
 small runs each simulated node has one, over two simulated links, with real sealing. A model of it would have tested only the model, and damaged frames need
 real tags. Faults hit either side or both, a switch can die, and a transfer uses the side whose address the primary gave. It found no fault in the product.
 
+## A side that is alive and unfit
+
+A side counted as dead only when it was silent. One that lost 90%, or all the frames of one node, looked sound until the other failed. Every message leaves on both sides, so a
+receiver can count what each side lost with no new frame. It counts for each sender, because ten reports a second from a mute replica vanish beside the primary's stream. A verdict
+takes a second and 20 messages: with a count alone, a few milliseconds of skew between heartbeats would read as loss. The limit of a tenth is a judgement, and was not measured.
+
 ## The cost
 
 A profile of both labs at 750,000 `trading` writes a second showed little on the nodes. A second copy is dropped by its header, whose cache miss is about 3% of a
