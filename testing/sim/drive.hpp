@@ -3,11 +3,9 @@
 #include <deque>
 #include <variant>
 
-#include "sim/folder.hpp"
+#include "disk/custody.hpp"
+#include "sim/checkpoints.hpp"
 #include "sim/oracle.hpp"
-#include "sim/pipe.hpp"
-#include "sim/scenario.hpp"
-#include "snapshot/writer.hpp"
 
 namespace tidecast::sim {
 
@@ -23,21 +21,26 @@ class Drive {
     const log::Ring& ring;
     snapshot::Feed& feed;
   };
-  explicit Drive(const Parts& parts) : parts_(parts), asked_(parts.folder.log_end()) {}
+  Drive(const Parts& parts, const log::Promise& recovered);
+  Drive(const Drive&) = delete;
 
+  // These mean what Disk's do.
   void write_to(Position end) { asked_ = std::max(asked_, end); }
-  void save(const log::Promise& promise) { commands_.push_back({asked_, promise}); }
+  void save(const log::Promise& promise);
   void truncate(Position end);
   void install(const log::Point& end, Buffer snapshot);
   void pause();
   void resume();
-  void set_acknowledged(Position acknowledged) { acknowledged_ = acknowledged; }
-  log::DiskProgress progress() const;
-  void abandon_checkpoint() { checkpoint_.reset(); }
+  void set_acknowledged(Position acknowledged);
+  log::DiskProgress progress();
+  void remake(const log::Point& applied, Position end);
+  void abandon_checkpoint();
+  // What its readers see.
+  const Folder& files() const { return *files_; }
 
-  // Finishes the operation that is due. False if the disk has failed, which ends the process.
-  [[nodiscard]] bool finish_due(bool may_checkpoint);
-  // Starts the next, and returns when to come back.
+  // Finishes what is due. False if the disk has failed, which ends the process.
+  [[nodiscard]] bool finish_due(bool is_table_sound);
+  // Starts the next operation, and returns when to come back.
   Instant start_next();
 
   void hang_until(Instant time) { hung_until_ = time; }
@@ -47,6 +50,12 @@ class Drive {
     slowness_ = extra;
   }
   void set_full(bool is_full) { is_full_ = is_full; }
+  // Deletes some of the folder's files. They are written as before, until the loss is noticed at `noticed`.
+  void lose_files(Instant noticed);
+  // From lose_files() until the folder is whole again.
+  bool has_lost_files() const {
+    return files_ == &unnamed_ || custody_.state() != disk::Custody::State::whole;
+  }
   // As a clean stop does, unless the disk hangs or is full.
   void finish_all();
   // The operation under way ends anywhere between untouched and done.
@@ -60,38 +69,45 @@ class Drive {
     Buffer snapshot;
   };
   struct Pause {};
+  struct Remake {
+    log::Promise promise;
+    log::Point start;
+    Buffer records;
+    std::size_t steps_done = 0;
+  };
+  using Action = std::variant<log::Promise, Position, Install, Pause, Remake>;
   struct Command {
     Position after;  // The log is written up to here first.
-    std::variant<log::Promise, Position, Install, Pause> action;
-  };
-  struct Checkpoint {
-    Checkpoint(snapshot::Feed& feed, Position least_end, std::size_t chunk)
-        : writer(feed, least_end, chunk) {}
-    snapshot::SnapshotWriter writer;
-    Pipe file;
-    bool is_written = false;
+    Action action;
   };
 
+  bool has_files() const { return custody_.state() != disk::Custody::State::lost; }
+  void push(Action action);
   // For a command after which the ring beyond `limit` may change.
   void stop_reading_at(Position limit);
   // What the write under way takes from the ring.
   Bytes writing() const;
+  Instant next_operation();
+  void finish_operation();
   void append_records(Bytes records);
-  void carry_out(Command& command);
-  void continue_checkpoint();
-  void continue_fresh_checkpoint();
+  // False if it takes another operation.
+  bool carry_out(Action& action);
+  bool continue_remake(Remake& remake);
+  void give_up_files();
 
   Parts parts_;
-  Position asked_, acknowledged_;
+  disk::Custody custody_;
+  Folder* files_ = &parts_.folder;  // Or `unnamed_`, from a loss until there is a new log.
+  Folder unnamed_;
+  Instant notices_loss_ = Instant::max(), may_remake_{};
+  std::optional<Checkpoints> checkpoints_;  // While it has files.
+
+  Position asked_;
   std::deque<Command> commands_;
   std::uint64_t commands_done_ = 0;
   std::optional<Instant> due_;
   Position writing_to_;           // If that is beyond the log's end, the operation under way is a write.
-  bool is_scanning_ = false;      // It is neither a write nor a command, but part of a fresh checkpoint.
   std::optional<Buffer> staged_;  // That write's records, once the ring may have changed.
-  std::optional<Checkpoint> checkpoint_;
-  bool is_paused_ = false;  // The folder's log is, by the commands that are done.
-  std::optional<Install> fresh_;
   Instant hung_until_{}, slow_until_{};
   Duration slowness_{};
   bool is_full_ = false;

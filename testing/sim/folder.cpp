@@ -1,5 +1,6 @@
 #include "sim/folder.hpp"
 
+#include "disk/contents.hpp"
 #include "disk/replay.hpp"
 #include "sim/pipe.hpp"
 #include "snapshot/snapshot.hpp"
@@ -8,12 +9,7 @@ namespace tidecast::sim {
 namespace {
 
 disk::LogExtent extent_of(const Folder& folder) {
-  log::Point end;
-  if (!folder.checkpoint.empty()) {
-    Pipe file(folder.checkpoint);
-    snapshot::read_preamble(file.source());
-    end = snapshot::check(file.source()).point;
-  }
+  log::Point end = folder.label.end;
   const Position checkpoint_end = end.position;
   for (Bytes rest = folder.log_from(end.position); const auto record = log::take_record(rest);)
     end.advance(*record);
@@ -24,7 +20,12 @@ log::Point load_checkpoint(const Folder& folder, table::Table& table) {
   if (folder.checkpoint.empty()) return {};
   Pipe file(folder.checkpoint);
   snapshot::read_preamble(file.source());
-  return snapshot::load(file.source(), table);
+  Bytes omitted = folder.log_from(folder.label.log_start().position);
+  return snapshot::load(file.source(), table, [&](std::uint64_t most) {
+    const Bytes records = whole_records(omitted, most);
+    omitted = omitted.subspan(records.size());
+    return records;
+  });
 }
 
 }  // namespace
@@ -40,12 +41,38 @@ Bytes whole_records(Bytes records, std::size_t size) {
 void Folder::trim(Position limit) {
   if (limit <= log_start) return;
   const std::size_t size = whole_records(log, limit - log_start).size();
+  has_mark = true;
   log.erase(log.begin(), log.begin() + static_cast<std::ptrdiff_t>(size));
   log_start = log_start + size;
 }
 
+void Folder::delete_some(Dice& dice) {
+  const std::uint64_t which = dice.chance(0.3) ? 7 : dice.between(1, 7);
+  if (which & 1) {
+    promise = {};
+    lacks_promise = true;
+  }
+  if (which & 2) {
+    checkpoint.clear();
+    label = {};
+  }
+  if (which & 4 && dice.chance(0.2)) {
+    trim(log_start + dice.below(log.size() + 1));
+  } else if (which & 4) {
+    log.clear();
+    has_mark = has_two_logs = false;
+  }
+  if (!has_log()) log_start = label.end.position;
+}
+
+bool Folder::is_refused() const {
+  const auto span = has_log() ? std::optional(std::pair{log_start, log_end()}) : std::nullopt;
+  return lacks_promise || has_two_logs || disk::find_flaw(promise, label, span) != disk::Flaw::none;
+}
+
 log::Recovered Folder::recover(table::Table& table, log::Ring& ring,
                                const std::optional<log::Kept>& kept) const {
+  if (is_refused()) fail("its files do not belong together");
   const bool resumes = kept && disk::may_resume(*kept, promise, extent_of(*this));
   if (kept && !resumes) table.clear();
   if (promise.secret != SlotSecret{}) table.set_secret(promise.secret);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "disk/checkpoint_file.hpp"
 #include "log/durable.hpp"
 #include "log/ring.hpp"
 #include "sim/world.hpp"
@@ -11,16 +12,26 @@ namespace tidecast::sim {
 struct Folder {
   log::Promise promise;
   Buffer checkpoint;  // A snapshot's stream, or nothing.
-  Position checkpoint_end;
+  disk::CheckpointLabel label;
   Position log_start;
-  Buffer log;  // Whole records.
+  Buffer log;             // Whole records.
+  bool has_mark = false;  // The log has a segment, even if it has no record.
+  bool lacks_promise = false;
+  bool has_two_logs = false;  // What is left of a lost one lies before this one.
+
+  bool has_log() const { return has_mark || !log.empty(); }
 
   Position log_end() const { return log_start + log.size(); }
   Bytes log_from(Position from) const { return Bytes(log).subspan(from - log_start); }
   // Drops records from the start while they end at or before `limit`.
   void trim(Position limit);
 
-  // Does what disk::Disk does at a start. Throws an Error if the checkpoint is damaged.
+  // At least one of the promise, the checkpoint, and all or the start of the log.
+  void delete_some(Dice& dice);
+  // Whether a start finds that its files do not belong together.
+  bool is_refused() const;
+
+  // Does what disk::Disk does at a start. Throws an Error if it is refused or damaged.
   log::Recovered recover(table::Table& table, log::Ring& ring, const std::optional<log::Kept>& kept) const;
   // The same for Disk::reload().
   log::Point reload(table::Table& table, Position to) const;

@@ -116,6 +116,10 @@ bool Nemesis::strike_process(Event fault, Process& process, Duration length) {
       if (drive && strayed_voter_.value_or(process.node) != process.node) return false;
       if (drive) strayed_voter_ = process.node;
       return process.make_stray_write();
+    case Event::lost_files:
+      if (!drive || process.machine().is_stranger || !may_forget(process.node)) return false;
+      process.lose_files(dice_.spread(1us, length));
+      return true;
     case Event::full_disk:
       if (drive) drive->set_full(true);
       return drive;
@@ -190,7 +194,8 @@ bool Nemesis::has_rejoined(NodeId voter) {
     return false;
   return std::ranges::any_of(cluster_.machines, [&](const Machine& machine) {
     const Process* process = machine.process;
-    return process && process->incarnation == primary->peer().log().end().roster[voter] &&
+    return process && !machine.is_corrupt &&
+           process->incarnation == primary->peer().log().end().roster[voter] &&
            process->peer().log().joined() &&
            process->peer().log().applied().epoch == primary->peer().epoch() && machine.folder.promise.founded;
   });

@@ -48,6 +48,8 @@ class Process final : public Port, public replication::Host {
   void flip_bit();
   bool has_flipped_bit() const { return has_flipped_bit_; }
   bool keeps_flipping = false;  // Flips another whenever a write has replaced it, until the node notices.
+  // Deletes some of a voter's files, which it notices after `delay`.
+  void lose_files(Duration delay);
   // Just before end(), for a clean stop. False if the table is not worth keeping.
   bool keep_table();
   // As kill -9 or a power cut. The feed remains, for transfers that have yet to notice.
@@ -87,7 +89,7 @@ class Process final : public Port, public replication::Host {
   void note(Level level, std::string_view text) override;
 
   // One that missed a rise of the capacity exits, and starts again with its new settings. So does one that
-  // loses its table while its log is paused.
+  // loses its table while its log is paused or its files are gone.
   void turn_or_exit();
   bool run_sequencer();
   void turn();

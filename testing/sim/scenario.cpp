@@ -35,6 +35,7 @@ std::vector<Event> draw_theme(Dice& dice) {
       {clean_stop, clean_stop, voters_power_cut, old_disk, empty_disk, partition, stalled_transfer, bit_flip},
       {tangle, twin, twin, pause, hung_disk, partition},
       {voters_power_cut, kill_several, hung_disk, hung_disk, old_disk, empty_disk, partition},
+      {lost_files, lost_files, hung_disk, partition, handover, voters_power_cut, bit_flip},
       {bit_flip, stray_write, partition, hung_disk, kill, stalled_transfer, broken_transfer}};
   return dice.pick(themes);
 }

@@ -18,6 +18,14 @@ struct CheckpointLabel {
   std::uint64_t omitted_bytes = 0;
   std::uint64_t omitted_numbers = 0;
 
+  // For a scan between these points that omits its records.
+  static CheckpointLabel of_scan(const log::Point& start, const log::Point& end) {
+    return {.has_log = 1,
+            .end = end,
+            .omitted_bytes = end.position - start.position,
+            .omitted_numbers = end.sequence - start.sequence};
+  }
+
   // Where recovery starts to read the log. Only its position and sequence are known.
   log::Point log_start() const {
     return {.position = end.position - omitted_bytes, .sequence = end.sequence - omitted_numbers};

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/io.hpp"
+#include "disk/checkpoint_cycle.hpp"
 #include "disk/contents.hpp"
 #include "disk/failure.hpp"
 #include "disk/options.hpp"
@@ -11,8 +12,9 @@
 
 namespace tidecast::disk {
 
-// Keeps the folder's one checkpoint: takes new ones on its own thread, and swaps in those that peers send.
-// NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): threads are kept on separate cache lines.
+// Keeps the folder's one checkpoint: takes new ones on its own thread, as its CheckpointCycle says, and swaps
+// in those that peers send. NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): threads are kept on
+// separate cache lines.
 class Checkpointer {
  public:
   Checkpointer(const Options& options, const Folder& folder, Contents& contents, snapshot::Feed& feed,
@@ -54,11 +56,9 @@ class Checkpointer {
   // For the log's thread.
   LogLimit& log_limit() { return log_limit_; }
   // Takes one at once, at full speed, and without waiting for its end to be acknowledged.
-  void demand() { is_demanded_ = true; }
+  void demand();
   // The log has stopped. Gives up any checkpoint not yet in place, and takes a Fresh one at full speed.
   void start_afresh();
-  // Gives up the checkpoint under way, if any.
-  void cancel();
   void on_truncated() { --rewinds_due_; }
   void install(CheckpointWriter& received, const log::Point& end, std::uint64_t first_segment);
 
@@ -66,17 +66,17 @@ class Checkpointer {
   void run(const std::stop_token& stop);
   // One step of freeing replaced checkpoints.
   void free_some();
-  // How much log makes a start slow enough to be worth a checkpoint.
-  std::uint64_t worthwhile_bytes() const;
-  // Empty unless a checkpoint is due.
-  std::optional<std::stop_source> begin_attempt();
-  void attempt(const std::stop_token& stop, bool is_fresh);
-  // Needs mutex_.
+  // Changes the cycle under mutex_, and shows the result to the node's thread.
+  template <class Change>
+  void change(const Change& apply);
+  // Asks the cycle, and does what it says unless that is a scan. Returns its state.
+  CheckpointCycle::State advance();
+  // Stops early if the checkpoint is cancelled, or fails.
+  void write(Pace& pace, const std::stop_token& stop);
+  // False if it is cancelled. Throws if its feed is aborted.
+  bool scan(snapshot::SnapshotWriter& snapshot, Pace& pace, const std::stop_token& stop);
+  // These need mutex_.
   void set_fresh(Fresh fresh);
-  // Throws if it is stopped or aborted.
-  void scan(snapshot::SnapshotWriter& snapshot, CheckpointWriter& file, Pace& pace,
-            const std::stop_token& stop);
-  // Needs mutex_.
   void publish(CheckpointWriter& writer, const CheckpointLabel& label);
 
   const Options& options_;
@@ -91,6 +91,7 @@ class Checkpointer {
   std::atomic<std::uint64_t> snapshots_begun_{0};
   std::atomic<bool> is_demanded_{false};
   std::atomic<bool> is_under_way_{false};
+  std::atomic<int> rewinds_due_{0};  // Installs and truncations that are asked for and not done.
 
   LogLimit log_limit_;
 
@@ -100,14 +101,14 @@ class Checkpointer {
   std::atomic<Position> fresh_end_{};
 
   std::mutex mutex_;  // Held while the checkpoint is replaced.
-  std::stop_source attempt_;
+  CheckpointCycle cycle_;
   std::uint64_t first_segment_;
-  std::atomic<bool> wants_fresh_{false};  // From start_afresh() to install().
-  // Installs and truncations that are asked for and not done. While there is one, the table may be of another
-  // history than the log, so no checkpoint is published.
-  std::atomic<int> rewinds_due_{0};
-  std::vector<wal::File> replaced_;   // Held open, so that the rename over them frees nothing.
-  std::optional<wal::File> freeing_;  // Only for `thread_`.
+  std::vector<wal::File> replaced_;  // Held open, so that the rename over them frees nothing.
+
+  // Only for `thread_`.
+  std::optional<wal::File> freeing_;
+  std::unique_ptr<CheckpointWriter> file_;
+  CheckpointLabel label_;
 
   std::jthread thread_;
 };

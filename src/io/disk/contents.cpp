@@ -18,23 +18,33 @@ CheckpointLabel read_checkpoint(const Folder& folder) {
 
 }  // namespace
 
+Flaw find_flaw(const log::Promise& promise, const CheckpointLabel& checkpoint,
+               std::optional<std::pair<Position, Position>> log) {
+  // A voter that has helped to open an epoch, or has joined one, has synced a record of it.
+  const bool had_log =
+      checkpoint.stream_bytes > 0 ? checkpoint.has_log != 0 : promise.founded && promise.is_member;
+  if (!log) return had_log ? Flaw::no_log : Flaw::none;
+  if (log->first > checkpoint.log_start().position) return Flaw::log_starts_late;
+  return log->second < checkpoint.end.position ? Flaw::log_ends_early : Flaw::none;
+}
+
 Contents::Contents(const Folder& folder, std::optional<Position> known_end)
     : promise(read_promise(folder)),
       checkpoint(read_checkpoint(folder)),
       log(wal::survey(folder.path(), checkpoint.first_segment, known_end)),
       catalog(folder.path(), log, checkpoint.log_start()) {
   const auto held = catalog.summary();
-  // A voter that has helped to open an epoch, or has joined one, has synced a record of it.
-  const bool had_log = has_checkpoint() ? checkpoint.has_log != 0 : promise.founded && promise.is_member;
-  if (log.segments.empty() && had_log) throw wal::Damage(folder.path(), "its log is missing");
-  if (held.start > held.checkpoint) {
-    throw wal::Damage(folder.path(),
-                      fmt::format("{} is the oldest segment, and no checkpoint reaches its start",
-                                  wal::segment_path({}, log.segments.front().number).string()));
-  }
-  if (held.end < checkpoint.end.position) {
-    throw wal::Damage(wal::segment_path(folder.path(), log.segments.back().number),
-                      "the log ends there, before the checkpoint does");
+  const auto span = log.segments.empty() ? std::nullopt : std::optional(std::pair{held.start, held.end});
+  switch (find_flaw(promise, checkpoint, span)) {
+    case Flaw::none: break;
+    case Flaw::no_log: throw wal::Damage(folder.path(), "its log is missing");
+    case Flaw::log_starts_late:
+      throw wal::Damage(folder.path(),
+                        fmt::format("{} is the oldest segment, and no checkpoint reaches its start",
+                                    wal::segment_path({}, log.segments.front().number).string()));
+    case Flaw::log_ends_early:
+      throw wal::Damage(wal::segment_path(folder.path(), log.segments.back().number),
+                        "the log ends there, before the checkpoint does");
   }
 }
 

@@ -8,6 +8,12 @@
 
 namespace tidecast::disk {
 
+// Why a start refuses a folder whose files are each sound. No I/O, so the simulator asks too.
+enum class Flaw { none, no_log, log_starts_late, log_ends_early };
+// `log` is the first and last position of the log, if it has any segment.
+Flaw find_flaw(const log::Promise& promise, const CheckpointLabel& checkpoint,
+               std::optional<std::pair<Position, Position>> log);
+
 // What a used folder holds. Reading it changes nothing, and throws wal::Damage if its parts do not agree.
 struct Contents {
   // `known_end` is where a clean stop left its log, if one did.

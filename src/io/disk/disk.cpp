@@ -1,6 +1,7 @@
 #include "disk/disk.hpp"
 
 #include "disk/custodian.hpp"
+#include "disk/custody.hpp"
 #include "disk/durability.hpp"
 #include "disk/recovery.hpp"
 #include "wal/cursor.hpp"
@@ -37,7 +38,7 @@ struct Disk::State {
         Doorbell& progressed)
       : around{options, ring, feed, progressed},
         parts(recover(table, ring)),
-        promise(recovered.promise),
+        custody(recovered.promise),
         custodian(around, parts) {}
 
   std::shared_ptr<Parts> recover(table::Table& table, log::Ring& ring) {
@@ -57,11 +58,7 @@ struct Disk::State {
 
   // The node's thread only.
   std::shared_ptr<Parts> parts;  // Null from the loss of a file until remake().
-  log::Promise promise;
-  std::uint64_t commands_given = 0;
-  std::uint64_t commands_before = 0;  // Those that the first command of remade parts stands for, less one.
-  log::DiskProgress progress;
-  bool is_paused = false;
+  Custody custody;
 
   std::atomic<bool> is_snapshot_saved{false};  // The one received last.
   Custodian custodian;
@@ -87,38 +84,34 @@ void Disk::write_to(Position end) {
 }
 
 void Disk::save(const log::Promise& promise) {
-  state_->promise = promise;
-  ++state_->commands_given;
+  state_->custody.on_save(promise);
   if (state_->parts) state_->parts->log.save(promise);
 }
 
 void Disk::truncate(Position end) {
-  ++state_->commands_given;
+  state_->custody.on_truncate();
   if (state_->parts) state_->parts->log.truncate(end);
 }
 
 void Disk::install(const log::Point& end) {
   set_acknowledged({});  // It was a position in the old log.
-  ++state_->commands_given;
-  state_->is_paused = false;
+  state_->custody.on_install();
   if (!state_->parts) return;
   if (state_->is_snapshot_saved) return state_->parts->log.install(end);
   state_->parts->failure.record(wal::Missing("a snapshot arrived while the folder was gone"));
 }
 
 void Disk::pause() {
-  ++state_->commands_given;
-  state_->is_paused = true;
+  state_->custody.on_pause();
   if (state_->parts) state_->parts->log.pause();
 }
 
 void Disk::resume() {
-  ++state_->commands_given;
-  state_->is_paused = false;
+  state_->custody.on_install();
   state_->parts->log.resume();
 }
 
-bool Disk::is_paused() const { return state_->is_paused; }
+bool Disk::is_paused() const { return state_->custody.is_paused(); }
 
 void Disk::set_acknowledged(Position acknowledged) {
   if (state_->parts) state_->parts->checkpointer.set_acknowledged(acknowledged);
@@ -131,18 +124,18 @@ void Disk::set_table_bytes(std::uint64_t used) {
 log::DiskProgress Disk::progress() {
   State& state = *state_;
   if (state.parts && state.parts->failure.happened()) [[unlikely]] {
-    // Without its files, this node's memory may hold the last copy of a write. So no error ends it then.
-    if (!state.parts->failure.is_missing_file() && !state.progress.is_lost) state.parts->failure.check();
+    if (!state.parts->failure.is_missing_file() && !state.custody.outlives_errors())
+      state.parts->failure.check();
     state.parts.reset();
-    state.custodian.give_up(state.promise);
-    state.progress = {.commands_done = state.progress.commands_done, .is_lost = true};
+    state.custody.on_lost();
+    state.custodian.give_up(state.custody.promise());
   }
-  if (!state.parts) return state.progress;
-  const log::DiskProgress own = state.parts->log.progress();
-  if (state.progress.is_lost && own.commands_done == 0) return state.progress;
-  return state.progress = {own.synced, state.commands_before + own.commands_done,
-                           state.progress.is_lost && state.parts->checkpointer.is_demanded(), own.resumable,
-                           state.parts->checkpointer.is_under_way()};
+  if (state.parts) {
+    const log::DiskProgress own =
+        state.parts->log.progress();  // First: a remake that is done has made its demand.
+    state.custody.on_progress(own, state.parts->checkpointer.is_demanded());
+  }
+  return state.custody.progress();
 }
 
 void Disk::remake(const log::Point& applied, Position end) {
@@ -150,9 +143,9 @@ void Disk::remake(const log::Point& applied, Position end) {
   if (state.parts) return;
   state.parts = state.custodian.take_blank();
   if (!state.parts) return;
-  state.commands_before = state.commands_given - (state.is_paused ? 2 : 1);
-  state.parts->log.remake(state.promise, applied, state.around.ring.range(applied.position, end));
-  if (state.is_paused) state.parts->log.pause();
+  state.custody.on_remake();
+  state.parts->log.remake(state.custody.promise(), applied, state.around.ring.range(applied.position, end));
+  if (state.custody.is_paused()) state.parts->log.pause();
 }
 
 void Disk::reload(table::Table& table, Position to) {

@@ -1,6 +1,7 @@
 #include "disk/log_thread.hpp"
 
 #include "base/threads.hpp"
+#include "disk/custody.hpp"
 
 namespace tidecast::disk {
 namespace {
@@ -77,7 +78,7 @@ log::DiskProgress LogThread::progress() const {
   const std::uint64_t done = commands_done_.load(std::memory_order_acquire);
   const Position synced = synced_.load(std::memory_order_acquire);
   return {done < last_rewind_ ? std::min(synced, rewind_limit_) : synced, done, false,
-          parts_.checkpointer.fresh_end()};
+          parts_.checkpointer.fresh_end(), parts_.checkpointer.is_under_way()};
 }
 
 void LogThread::run(const std::stop_token& stop) {
@@ -149,7 +150,6 @@ void LogThread::carry_out(Command& command) {
   if (const auto* promise = std::get_if<log::Promise>(&command.action)) {
     parts_.promise.save(*promise);
   } else if (const auto* truncate = std::get_if<Truncate>(&command.action)) {
-    if (truncate->end < writer_.end()) parts_.checkpointer.cancel();
     writer_.truncate(truncate->end);
     parts_.checkpointer.on_truncated();
   } else if (std::holds_alternative<Pause>(command.action)) {
@@ -166,16 +166,24 @@ void LogThread::carry_out(Command& command) {
 
 void LogThread::carry_out(const Remake& remake) {
   const Position start = remake.start.position;
-  // A start takes the files beside a promise for the voter's data. So there is none until this log is either
-  // whole, or plainly short of its checkpoint.
-  if (std::filesystem::exists(parts_.folder.promise())) wal::remove_file(parts_.folder.promise());
-  parts_.promise.save(remake.promise);
-  parts_.catalog.restart(remake.start);
-  writer_.mark(start);
-  while (writer_.end() < start + remake.records.size())
-    writer_.append(Bytes(remake.records).subspan(writer_.end() - start));
-  parts_.promise.publish(parts_.folder);
-  parts_.checkpointer.demand();
+  for (const Custody::Step step : Custody::kRemakeSteps) {
+    switch (step) {
+      case Custody::Step::remove_promise:
+        if (std::filesystem::exists(parts_.folder.promise())) wal::remove_file(parts_.folder.promise());
+        break;
+      case Custody::Step::write_log:
+        parts_.catalog.restart(remake.start);
+        writer_.mark(start);
+        while (writer_.end() < start + remake.records.size())
+          writer_.append(Bytes(remake.records).subspan(writer_.end() - start));
+        break;
+      case Custody::Step::publish_promise:
+        parts_.promise.save(remake.promise);
+        parts_.promise.publish(parts_.folder);
+        break;
+      case Custody::Step::demand_checkpoint: parts_.checkpointer.demand(); break;
+    }
+  }
 }
 
 }  // namespace tidecast::disk

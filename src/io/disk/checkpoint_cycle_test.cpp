@@ -1,0 +1,67 @@
+#include "disk/checkpoint_cycle.hpp"
+
+#include <gtest/gtest.h>
+
+namespace tidecast::disk {
+namespace {
+
+using Action = CheckpointCycle::Action;
+using State = CheckpointCycle::State;
+constexpr std::uint64_t kAfter = 1000;
+
+class CheckpointCycleTest : public testing::Test {
+ protected:
+  Action poll() { return cycle.poll(facts); }
+  void write_one(Position end) {
+    poll();
+    ASSERT_EQ(cycle.state(), State::scanning);
+    cycle.on_written(end);
+  }
+
+  CheckpointCycle cycle{kAfter};
+  CheckpointCycle::Facts facts{.synced = {kAfter}, .acknowledged = {kAfter}, .log_bytes = kAfter};
+};
+
+TEST_F(CheckpointCycleTest, OneIsPublishedOnceItsEndIsSyncedAndAcknowledgedAndNoRewindIsDue) {
+  const Position end{kAfter + 1};
+  write_one(end);
+  facts.synced = end;
+  EXPECT_EQ(poll(), Action::none);
+  std::swap(facts.synced, facts.acknowledged);
+  EXPECT_EQ(poll(), Action::none);
+  facts.synced = end;
+  facts.is_rewinding = true;
+  EXPECT_EQ(poll(), Action::none);
+  facts.is_rewinding = false;
+  EXPECT_EQ(poll(), Action::publish);
+}
+
+TEST_F(CheckpointCycleTest, ADemandOutlastsAFailureAndACancellation) {
+  facts = {};
+  cycle.demand();
+  poll();
+  cycle.on_failed();
+  write_one({});
+  cycle.cancel();
+  EXPECT_EQ(poll(), Action::give_up);
+  write_one({});
+  EXPECT_TRUE(cycle.is_demanded());
+  EXPECT_EQ(poll(), Action::publish);
+  EXPECT_FALSE(cycle.is_demanded());
+}
+
+TEST_F(CheckpointCycleTest, EachPauseGetsACheckpointThatBeganAfterIt) {
+  write_one({kAfter});
+  cycle.on_paused();
+  EXPECT_EQ(poll(), Action::give_up);
+  write_one({2 * kAfter});
+  EXPECT_EQ(cycle.scope().records, snapshot::Records::carried);
+  EXPECT_EQ(poll(), Action::offer);
+  cycle.cancel();
+  EXPECT_EQ(cycle.resumable(), Position{2 * kAfter});
+  cycle.on_paused();
+  EXPECT_EQ(cycle.resumable(), Position{});
+}
+
+}  // namespace
+}  // namespace tidecast::disk

@@ -1,0 +1,54 @@
+#pragma once
+
+#include "disk/checkpoint_cycle.hpp"
+#include "sim/folder.hpp"
+#include "sim/pipe.hpp"
+#include "sim/scenario.hpp"
+#include "snapshot/writer.hpp"
+
+namespace tidecast::sim {
+
+// Stands in for the thread and the files of disk::Checkpointer. The decisions are the real cycle's.
+// NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): its writer has parts on their own cache lines.
+class Checkpoints {
+ public:
+  // Recovery would read the log from `start`, after a checkpoint of `last_bytes`.
+  Checkpoints(World& world, const Scenario& scenario, snapshot::Feed& feed, Position start,
+              std::size_t last_bytes)
+      : world_(world),
+        scenario_(scenario),
+        feed_(feed),
+        cycle_(scenario.checkpoint_after),
+        facts_{.start = start, .last_bytes = last_bytes} {}
+
+  disk::CheckpointCycle& cycle() { return cycle_; }
+  const disk::CheckpointCycle& cycle() const { return cycle_; }
+  void set_acknowledged(Position acknowledged) { facts_.acknowledged = acknowledged; }
+  void on_logged(std::uint64_t writes) { facts_.log_writes += writes; }
+
+  // A little more work, if some is due. True if it has put a checkpoint in `folder`.
+  bool step(Folder& folder, bool is_rewinding, bool is_table_sound);
+  // When it has more to do without waiting for others.
+  Instant wakeup() const { return is_working_ ? due_ : Instant::max(); }
+
+  // The checkpoint that is offered.
+  std::pair<log::Point, Buffer> take_fresh() { return {label_.end, file_.take()}; }
+  void install(Folder& folder, const log::Point& end, Buffer snapshot);
+
+ private:
+  void scan(bool is_table_sound);
+  void publish(Folder& folder, const disk::CheckpointLabel& label, Buffer snapshot);
+
+  World& world_;
+  const Scenario& scenario_;
+  snapshot::Feed& feed_;
+  disk::CheckpointCycle cycle_;
+  disk::CheckpointCycle::Facts facts_;
+  std::optional<snapshot::SnapshotWriter> writer_;
+  Pipe file_;
+  disk::CheckpointLabel label_;
+  Instant due_{};
+  bool is_working_ = false;
+};
+
+}  // namespace tidecast::sim

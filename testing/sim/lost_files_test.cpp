@@ -1,0 +1,68 @@
+#include "sim/test_directed.hpp"
+
+namespace tidecast::sim {
+namespace {
+
+constexpr NodeId kVictim = 3;
+
+class LostFiles : public Directed {
+ protected:
+  LostFiles() {
+    scenario.ring_bytes = 32 << 10;
+    scenario.largest_value = 1000;
+    scenario.send_gap = 200us;
+  }
+
+  bool is_whole(NodeId voter) { return !process(voter).drive()->has_lost_files(); }
+  void mend_disk() { process(kVictim).drive()->hang_until({}); }
+  void expect_to_start_from_its_folder() {
+    const Position synced = log(kVictim).synced();
+    kill(kVictim);
+    cluster().start(machine(kVictim));
+    EXPECT_GE(log(kVictim).synced(), synced);
+    trial->settle();
+  }
+};
+
+TEST_F(LostFiles, AllFiveMakeTheirFoldersAgainAndThenOutlastAPowerCut) {
+  start();
+  for (NodeId voter = 0; voter < kVoters; voter++) process(voter).lose_files({});
+  for (NodeId voter = 0; voter < kVoters; voter++) run_until([&] { return is_whole(voter); });
+  restart_voters();
+  trial->settle();
+}
+
+TEST_F(LostFiles, APausedStandbyResumesInANewFolder) {
+  start();
+  hang_disk(kVictim);
+  run_until([&] { return log(kVictim).is_paused(); });
+  process(kVictim).lose_files({});
+  run(3);
+  mend_disk();
+  run_until([&] { return is_whole(kVictim) && log(kVictim).synced() > Position{}; });
+  expect_to_start_from_its_folder();
+}
+
+TEST_F(LostFiles, TheyMayGoAgainWhileTheyAreMade) {
+  start();
+  hang_disk(kVictim);
+  process(kVictim).lose_files({});
+  run(3);
+  process(kVictim).lose_files({});
+  mend_disk();
+  run_until([&] { return is_whole(kVictim); });
+  expect_to_start_from_its_folder();
+}
+
+TEST_F(LostFiles, AVoterThatLosesItsTableTooDoesNotBlockAnElectionForEver) {
+  start();
+  trial->stop_writing();
+  for (const NodeId voter : {0, 1, 2, 4}) cluster().kill(machine(voter), 4 * kTimeout);
+  damage(kVictim);
+  run_until([&] { return !process(kVictim).peer().table_is_whole(); });
+  process(kVictim).lose_files({});
+  run_until([&] { return cluster().primary() != nullptr; });
+}
+
+}  // namespace
+}  // namespace tidecast::sim
