@@ -20,6 +20,7 @@ constexpr std::size_t kChanges = 2'000'000;
 constexpr std::size_t kMostPending = 4;
 constexpr std::size_t kMostPendingBytes = 32 * 1024;
 constexpr std::size_t kMostValueBytes = 600;
+constexpr std::size_t kReceiptBytes = 1 << 20;
 constexpr std::uint64_t kScatter = 2654435761;
 
 // Makes the changes of each workload. With `varied`, keys have 12 to 42 bytes and values 200 to 600, as in
@@ -63,7 +64,11 @@ class Source {
   }
   Bytes value() { return Bytes(noise_).subspan(random_.below(64), varied_ ? 200 + random_.below(401) : 400); }
   std::size_t changes() const { return changes_; }
-  void start_record() { has_named_client_ = false; }
+  // A record holds one client's batch.
+  void start_record() {
+    client_ = random_.below(requests_.size());
+    has_named_client_ = false;
+  }
 
  private:
   // Exponent 1, scattered over the table.
@@ -95,7 +100,8 @@ class Source {
     ++changes_;
   }
   void once() {
-    log_.once({.client = "gateway-1", .request = ++request_}, std::exchange(has_named_client_, true));
+    log_.once({.client = fmt::format("gateway-{}", client_), .request = ++requests_[client_]},
+              std::exchange(has_named_client_, true));
   }
 
   std::uint64_t accounts_;
@@ -105,7 +111,8 @@ class Source {
   std::array<std::byte, kMostValueBytes + 64> noise_;
   std::vector<bool> is_open_;
   std::size_t changes_ = 0;
-  std::uint64_t request_ = 0;
+  std::array<std::uint64_t, 8> requests_{};
+  std::size_t client_ = 0;
   bool has_named_client_ = false;
 };
 
@@ -156,7 +163,7 @@ void run(const Workload& workload, std::uint64_t keys, std::size_t tables, std::
   ChangeEncoder log(bytes.get());
   Source source(keys, workload.varied, log);
   std::deque<Replica> replicas;
-  while (replicas.size() < tables) replicas.emplace_back(keys * (workload.varied ? 480 : 434));
+  while (replicas.size() < tables) replicas.emplace_back(keys * (workload.varied ? 480 : 434) + kReceiptBytes);
   for (std::uint64_t key = 0; key < keys; ++key) {
     const std::string name = source.name(key);
     const Bytes value = source.value();
