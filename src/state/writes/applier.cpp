@@ -123,11 +123,11 @@ bool Applier::perform(const Plan& plan, const Plan::Step& step, bool skip_misfit
     case Plan::Action::claim:
       return OnceRecord(client_id(key.bytes)).claim(table_, key.bytes, load<Predecessor>(step.bytes), by);
     case Plan::Action::publish: table_.publish(by); return true;
+    case Plan::Action::fetch_head: return true;
     case Plan::Action::add_receipts: break;
   }
   const Plan::ReceiptRun& run = plan.run(step);
-  const auto added =
-      OnceRecord(run.client).add(table_, key.bytes, run.first_request, plan.receipts(run), run.last_write);
+  const auto added = run.add(table_, (&step)[-1].hash, step.hash, plan.receipts(run), run.last_write);
   return added == OnceRecord::Added::yes || (added == OnceRecord::Added::entry_missing && skip_misfits);
 }
 

@@ -12,6 +12,9 @@ constexpr std::size_t kBytesPerPublish = 4096;
 // A word, and the shortest usual key.
 constexpr std::size_t kLeastUsualBytes = 4 + 8;
 
+// A run of receipts takes two, and a publish may follow it.
+constexpr std::size_t kMostItemSteps = 3;
+
 constexpr Plan::Action action_of(ChangeKind kind) { return static_cast<Plan::Action>(kind); }
 static_assert(action_of(ChangeKind::put) == Plan::Action::put &&
               action_of(ChangeKind::patch) == Plan::Action::patch &&
@@ -83,10 +86,11 @@ class Plan::Builder {
     while (is_sound && !decoder_.is_done()) {
       const std::size_t usual_bytes =
           std::min(publish_at_, plan_.record_.body.size()) - std::min(publish_at_, decoder_.position());
-      make_room(plan_.steps_, next_.step, usual_bytes / kLeastUsualBytes + 2 + kStepsAhead);
+      make_room(plan_.steps_, next_.step, usual_bytes / kLeastUsualBytes + kMostItemSteps + kStepsAhead);
       if (usual_bytes != 0) take_usual_items();
       is_sound = decoder_.is_done() || decoder_.take_item(*this);
     }
+    fill_in_runs();
     plan_.step_count_ = next_.step - plan_.steps_.data();
     return is_sound && next_.write - 1 == plan_.header().count;
   }
@@ -130,16 +134,27 @@ class Plan::Builder {
   }
 
   void open_run(const Once& once) {
-    const ClientId client = client_id(once.client);
-    const auto [hash, offset] = OnceRecord(client).place(*next_.hasher, once.request);
-    Step& step = next_.add(Action::add_receipts, once.client, hash, offset, {});
-    step.size = 8 * sizeof(Receipt);  // A guess, for prefetching.
-    step.run = plan_.runs_.size();
+    if (once.client.data() != run_client_) client_ = client_id(once.client);
+    ReceiptRun& run = plan_.runs_.emplace_back(client_, once.client, once.request);
+    run.step = next_.step - plan_.steps_.data();
+    run.first_write = next_.write;
+    next_.step += 2;
     run_client_ = once.client.data();
     run_room_ = OnceRecord::left_in_page(once.request);
     make_room(plan_.receipts_, next_.receipt, run_room_);
-    plan_.runs_.push_back(
-        {client, once.request, static_cast<std::uint32_t>(next_.receipt - plan_.receipts_.data())});
+    run.start = next_.receipt - plan_.receipts_.data();
+  }
+
+  // Left to the end, when the runs are whole and no longer move.
+  void fill_in_runs() {
+    for (std::uint32_t index = 0; const ReceiptRun& run : plan_.runs_) {
+      Cursor at{.step = &plan_.steps_[run.step], .write = run.first_write};
+      const auto add = [&](Action action, std::string_view key, std::uint32_t offset, Bytes bytes) -> Step& {
+        return at.add(action, key, next_.hasher->hash(table::Space::system, key), offset, bytes);
+      };
+      add(Action::fetch_head, run.head_key(), 0, bytes_of(run.first_request));
+      add(Action::add_receipts, run.page_key(), run.offset(), std::as_bytes(plan_.receipts(run))).run = index++;
+    }
   }
 
   void extend_run(std::size_t receipts, Sequence last_write) {
@@ -154,6 +169,7 @@ class Plan::Builder {
   std::size_t publish_at_ = kBytesPerPublish;  // The first write to end from here on is published.
   std::size_t run_room_ = 0;                   // The receipts that the last run may still take.
   const char* run_client_ = nullptr;
+  ClientId client_{};  // Of that name.
 };
 
 [[gnu::flatten]] bool Plan::make(const log::Record& record, const table::View& table) {

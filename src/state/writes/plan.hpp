@@ -13,9 +13,10 @@ namespace tidecast::writes {
 // record. Reused from record to record, so that it stops allocating.
 class Plan {
  public:
-  enum class Action : std::uint8_t { put, patch, remove, forget, claim, usual_patch, add_receipts, publish };
+  enum class Action : std::uint8_t { put, patch, remove, forget, claim, usual_patch, publish, fetch_head, add_receipts };
 
-  // In forget, claim and add_receipts, `key` is the client's name. For forget, `offset` is the pages.
+  // In forget and claim, `key` is the client's name. For forget, `offset` is the pages. The last two come as a
+  // pair, and their keys are those of the entries that a run of receipts changes. The first does nothing.
   struct Step : table::Touch {
     std::uint32_t write;  // Counted from the record's `previous`.
     Action action;
@@ -23,11 +24,13 @@ class Plan {
   };
 
   // Consecutive requests of a client, which reach the table in one step.
-  struct ReceiptRun {
-    ClientId client;
-    std::uint64_t first_request;
-    std::uint32_t start;  // In receipts_.
-    std::uint32_t count;
+  struct ReceiptRun : OnceRecord::Run {
+    using Run::Run;
+
+    std::uint32_t start = 0;  // In receipts_.
+    std::uint32_t count = 0;
+    std::uint32_t step = 0;
+    std::uint32_t first_write = 0;
     Sequence last_write;
   };
 
