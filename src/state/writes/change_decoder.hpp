@@ -151,9 +151,12 @@ class ChangeDecoder {
       const auto word = load<std::uint32_t>(at);
       const std::byte* const key = at + kWordBytes;
       const auto fits = [&](std::size_t bytes) { return (left -= static_cast<std::ptrdiff_t>(bytes)) >= 0; };
-      if (is(Item::short_patch, word)) [[likely]] {
+      // Its alignment is tested with its kind. An unaligned one ends the run below.
+      constexpr std::uint32_t kAlignment =
+          kShortLength.with(table::kFieldAlignment - 1) | kShortOffset.with(table::kFieldAlignment - 1);
+      if ((word & (kItem.with(kItem.most()) | kAlignment)) == kItem.with(Item::short_patch)) [[likely]] {
         const std::size_t key_size = kShortKeySize.get(word), length = kShortLength.get(word);
-        if (!table::is_usual_key(key_size) || !table::is_usual_patch(kShortOffset.get(word), length) ||
+        if (!table::is_usual_key(key_size) || length - 1 >= table::kMostUsualBytes ||
             !fits(key_size + length)) [[unlikely]]
           break;
         handler.on_usual_change(

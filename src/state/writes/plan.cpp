@@ -38,6 +38,7 @@ struct Cursor {
     step->offset = offset;
     step->size = bytes.size();
     step->key_size = key.size();
+    step->start = table::Touch::start_of(key.size(), offset);
     step->write = write;
     step->action = action;
     return *step++;

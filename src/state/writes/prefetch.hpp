@@ -26,14 +26,14 @@ void prefetch_entries(const table::View table, std::span<T> touches) {
 #pragma GCC unroll 4
   for (const table::Touch& touch : touches) __builtin_prefetch(table.at(touch.guess), 1);
   for (const table::Touch& touch : touches) {
-    const std::uint64_t key_end = touch.guess + table::kKeyOffset + round_up(touch.key_size, table::kBlock);
-    __builtin_prefetch(table.at(key_end - 1), 1);
+    const std::byte* const entry = table.at(touch.guess);
+    __builtin_prefetch(entry + table::kKeyOffset - 1 + touch.key_size, 1);
     if (touch.size > kCacheLine) [[unlikely]] {
       // With no entry, the guess is the table's header, which readers need.
-      table.prefetch_record<true>(key_end + touch.offset, touch.guess != 0 ? touch.size : 1);
+      table.prefetch_record<true>(touch.guess + touch.start, touch.guess != 0 ? touch.size : 1);
     } else {
-      __builtin_prefetch(table.at(key_end + touch.offset), 1);
-      __builtin_prefetch(table.at(key_end + touch.offset + touch.size - 1), 1);
+      __builtin_prefetch(entry + touch.start, 1);
+      __builtin_prefetch(entry + touch.start + touch.size - 1, 1);
     }
   }
 }
@@ -41,10 +41,9 @@ void prefetch_entries(const table::View table, std::span<T> touches) {
 // For a change that is a few steps away. Other work may have pushed its entry out of the nearest cache.
 [[gnu::always_inline]] inline void prefetch_again(const std::byte* table, const table::Touch& touch) {
   const std::byte* const entry = table + touch.guess;
-  const std::byte* const key_end = entry + table::kKeyOffset + round_up(touch.key_size, table::kBlock);
   __builtin_prefetch(entry, 1);
-  __builtin_prefetch(key_end - 1, 1);
-  __builtin_prefetch(key_end + touch.offset, 1);
+  __builtin_prefetch(entry + table::kKeyOffset - 1 + touch.key_size, 1);
+  __builtin_prefetch(entry + touch.start, 1);
 }
 
 }  // namespace tidecast::writes
