@@ -15,12 +15,13 @@ constexpr std::size_t kLeastValue = 200;
 // Sizes lie on both sides of the usual ones.
 std::string name_of(std::size_t key) { return std::string(6 + key * 7 % 47, static_cast<char>('0' + key)); }
 
-// Each record starts its client afresh, and may patch a key that is missing, so it is for replay().
+// Each record starts its clients afresh, and may patch a key that is missing, so it is for replay().
 OwnedRecord random_record(Random& random, Sequence previous, std::size_t writes) {
   Buffer noise(1000), body(writes * 8000);
   for (std::byte& byte : noise) byte = static_cast<std::byte>(random.next());
   ChangeEncoder log(body.data());
-  std::uint64_t request = 0;
+  std::array<std::uint64_t, 2> requests{};
+  std::size_t client = 0;
   for (std::size_t write = 0; write < writes; ++write) {
     std::string key = name_of(random.below(kKeys));
     for (std::uint64_t left = random.below(5); left != 0; --left) {
@@ -36,9 +37,11 @@ OwnedRecord random_record(Random& random, Sequence previous, std::size_t writes)
     }
     if (random.chance(0.8)) {
       const auto hash = static_cast<std::uint32_t>(random.below(1 << 28));
-      ++request;
-      log.once({.client = "gateway", .request = request, .body_hash = hash},
-               request > 1 && random.chance(0.95));
+      const bool is_same = random.chance(0.95);
+      if (!is_same) client = random.below(requests.size());
+      const std::uint64_t request = ++requests[client];
+      log.once({.client = client == 0 ? "gateway" : "auditor", .request = request, .body_hash = hash},
+               is_same && request > 1);
     }
     log.end_write();
   }
