@@ -138,10 +138,10 @@ bool try_usual(Table& table, std::string_view key, std::uint32_t offset, Bytes b
                std::uint64_t guess) {
   const auto sizes = [](auto size) { return static_cast<std::uint32_t>(size); };
   Patcher patcher = table.patcher();
-  const bool is_done = patcher.try_usual(
-      {hash_in(table, key), guess, key.data(), bytes.data(), offset, sizes(bytes.size()), sizes(key.size()),
- sizes(Touch::start_of(key.size(), offset))},
-      by);
+  const bool is_done =
+      patcher.try_usual({hash_in(table, key), guess, key.data(), bytes.data(), offset, sizes(bytes.size()),
+                         sizes(key.size()), sizes(Touch::start_of(key.size(), offset))},
+                        by);
   table.add_to_hash(patcher.hash_change());
   return is_done;
 }

@@ -154,7 +154,8 @@ class Plan::Builder {
         return at.add(action, key, next_.hasher->hash(table::Space::system, key), offset, bytes);
       };
       add(Action::fetch_head, run.head_key(), 0, bytes_of(run.first_request));
-      add(Action::add_receipts, run.page_key(), run.offset(), std::as_bytes(plan_.receipts(run))).run = index++;
+      add(Action::add_receipts, run.page_key(), run.offset(), std::as_bytes(plan_.receipts(run))).run =
+          index++;
     }
   }
 

@@ -13,10 +13,20 @@ namespace tidecast::writes {
 // record. Reused from record to record, so that it stops allocating.
 class Plan {
  public:
-  enum class Action : std::uint8_t { put, patch, remove, forget, claim, usual_patch, publish, fetch_head, add_receipts };
+  enum class Action : std::uint8_t {
+    put,
+    patch,
+    remove,
+    forget,
+    claim,
+    usual_patch,
+    publish,
+    fetch_head,
+    add_receipts
+  };
 
-  // In forget and claim, `key` is the client's name. For forget, `offset` is the pages. The last two come as a
-  // pair, and their keys are those of the entries that a run of receipts changes. The first does nothing.
+  // In forget and claim, `key` is the client's name. For forget, `offset` is the pages. The last two come as
+  // a pair, and their keys are those of the entries that a run of receipts changes. The first does nothing.
   struct Step : table::Touch {
     std::uint32_t write;  // Counted from the record's `previous`.
     Action action;

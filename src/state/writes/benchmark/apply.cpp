@@ -163,7 +163,8 @@ void run(const Workload& workload, std::uint64_t keys, std::size_t tables, std::
   ChangeEncoder log(bytes.get());
   Source source(keys, workload.varied, log);
   std::deque<Replica> replicas;
-  while (replicas.size() < tables) replicas.emplace_back(keys * (workload.varied ? 480 : 434) + kReceiptBytes);
+  while (replicas.size() < tables)
+    replicas.emplace_back(keys * (workload.varied ? 480 : 434) + kReceiptBytes);
   for (std::uint64_t key = 0; key < keys; ++key) {
     const std::string name = source.name(key);
     const Bytes value = source.value();
