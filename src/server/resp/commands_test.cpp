@@ -15,7 +15,7 @@ TEST_F(Commands, WritesAndReadsBinaryValuesInBothProtocols) {
   const std::string value("a\r\n\0b", 5);
   client.expect(request({"put", "k", value}), ":1\r\n");
   client.expect(request({"Read", "k", "none"}), "*3\r\n:1\r\n$5\r\n" + value + "\r\n$-1\r\n");
-  EXPECT_EQ(client.ask("HELLO 3\r\nPING\r\n"), "%6");
+  EXPECT_EQ(client.ask("HELLO 3\r\nPING\r\n"), "%7");
   while (client.line() != "+PONG") continue;
   client.expect("READAFTER 1 none\n", "*2\r\n:1\r\n_\r\n");
 }

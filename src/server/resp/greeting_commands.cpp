@@ -8,6 +8,9 @@ namespace {
 
 constexpr int kMostFailedLogins = 5;
 constexpr std::size_t kMaxNameBytes = 256;
+// Clients take HELLO's version for Redis's, and this is the first that had HELLO. Below 2.8,
+// StackExchange.Redis stops asking nodes for their roles. INFO gives Tidecast's own version.
+constexpr const char* kRedisVersion = "6.0.0";
 
 }  // namespace
 
@@ -59,8 +62,10 @@ Wait Session::auth(Words words) {
 }
 
 Wait Session::hello(Words words) {
+  const bool is_resumed = state_wanted_.has_value();
   if (words.size() > 1 && words[1] != "2" && words[1] != "3") fail("NOPROTO unsupported protocol version");
-  for (Words options = words.subspan(std::min<std::size_t>(2, words.size())); !options.empty();) {
+  for (Words options = words.subspan(std::min<std::size_t>(2, words.size()));
+       !is_resumed && !options.empty();) {
     if (is(options[0], "AUTH") && options.size() >= 3) {
       log_in(options[1], options[2]);
       options = options.subspan(3);
@@ -72,15 +77,21 @@ Wait Session::hello(Words words) {
     }
   }
   if (!authenticated()) fail("NOAUTH Authentication required: send HELLO with AUTH user password");
+  if (!has_fresh_state()) return Wait::progress;
   if (words.size() > 1) replies_.resp3 = words[1] == "3";
+  const Fields info = context_.services.backend.info();
+  const bool is_primary = std::ranges::any_of(info, [](const Field& field) {
+    return field.name == "role" && std::get<std::string>(field.value) == "primary";
+  });
 
   Encoder out = replies_.next();
-  out.map(6);
-  for (const char* word : {"server", "tidecast", "version", TIDECAST_VERSION, "proto"}) out.bulk(word);
+  out.map(7);
+  for (const char* word : {"server", "tidecast", "version", kRedisVersion, "proto"}) out.bulk(word);
   out.integer(replies_.resp3 ? 3 : 2);
   out.bulk("id");
   out.integer(id_);
-  for (const char* word : {"mode", "standalone", "modules"}) out.bulk(word);
+  for (const char* word : {"mode", "standalone", "role", is_primary ? "master" : "replica", "modules"})
+    out.bulk(word);
   out.array(0);
   return Wait::turn;
 }

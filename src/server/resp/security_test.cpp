@@ -38,7 +38,7 @@ TEST_F(Security, EachRoleGetsOnlyItsCommands) {
     EXPECT_THAT(client.ask(sent), StartsWith("-NOPERM"));
   }
   client.expect("AUTH ops a\nHANDOVER 1\n", "+OK\r\n:1\r\n");
-  EXPECT_EQ(connect().ask("HELLO 3 AUTH ops a SETNAME me\n"), "%6");
+  EXPECT_EQ(connect().ask("HELLO 3 AUTH ops a SETNAME me\n"), "%7");
 }
 
 TEST_F(Security, GuessingAndLargeRequestsBeforeLoginCloseTheConnection) {
