@@ -71,6 +71,7 @@ of its day, and this index says if its mechanism has since been **superseded**. 
 | [resp-server.md](resp-server.md) | How does one thread serve many clients, in order? |
 | [client-libraries.md](client-libraries.md) | What happens to a pipeline behind a refused write? |
 | [forks-and-threads.md](forks-and-threads.md) | Why is a forked child refused, and why does an outcome stay with its thread? |
+| [gateway-client.md](gateway-client.md) | How do many threads share one name and one pipeline, and how long does a read wait for a node? |
 | [fencing-client-names.md](fencing-client-names.md) | How are two clients kept from sharing one name, and how does a full table still take overwrites? |
 | [bulk-load.md](bulk-load.md) | Where does an import keep its progress, and how fast is it? |
 | [export-ends.md](export-ends.md) | How does an import know that an export was cut short? |

@@ -25,7 +25,8 @@ Two other designs were considered and not built:
 - A queue of outcomes for each thread. One thread would collect another's `full`, and so let later writes overtake it unseen.
 - Making the second thread wait. It would hang if the first never came back for its outcomes.
 
-So the second thread gets an error. Python's reader has a list of idle C readers in place of a lock, which a child could inherit held.
+So in Python the second thread gets an error. The other libraries have since got the first design, with the overtaking solved: see
+[One client for a gateway](gateway-client.md). Python's reader has a list of idle C readers in place of a lock, which a child could inherit held.
 
 ## Cost
 

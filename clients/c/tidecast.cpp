@@ -5,6 +5,7 @@
 #include <sstream>
 #include <utility>
 
+#include "client/per_thread.hpp"
 #include "tidecast/client.hpp"
 
 namespace {
@@ -41,24 +42,15 @@ int or_minus_one(Call call) {
 // An empty view may have no address, which here would mean a missing key.
 tidecast_bytes to_c(std::string_view text) { return {text.empty() ? "" : text.data(), text.size()}; }
 
-// A Reader or a Client, with room for what its reads return.
-template <class Source>
-struct Reads {
-  const tidecast_reading* read(std::uint64_t after, const tidecast_range* asked, std::size_t count) {
-    return or_null([&] {
-      ranges.clear();
-      for (const auto& [key, offset, size] : std::span(asked, count))
-        ranges.push_back({{key.data, key.size}, offset, size});
-      return keep(source.read_ranges_after(after, ranges), 0);
-    });
+// Room for what the calls on a Reader or a Client return.
+struct Results {
+  const tidecast_reading* read(auto& source, std::uint64_t after, std::span<const tidecast_range> asked) {
+    ranges.clear();
+    for (const auto& [key, offset, size] : asked) ranges.push_back({{key.data, key.size}, offset, size});
+    return keep(source.read_ranges_after(after, ranges), 0);
   }
 
-  const tidecast_reading* list(std::string_view prefix, std::uint64_t cursor) {
-    return or_null([&] {
-      const Listing page = source.list(prefix, cursor);
-      return keep(page, page.cursor);
-    });
-  }
+  const tidecast_reading* keep(const Listing& page) { return keep(page, page.cursor); }
 
   const tidecast_reading* keep(const Reading& got, std::uint64_t cursor) {
     values.clear();
@@ -72,10 +64,20 @@ struct Reads {
     return &reading;
   }
 
-  Source source;
+  const tidecast_outcome* keep(std::optional<Outcome> got) {
+    last = std::move(got);
+    outcome = {TIDECAST_NO_OUTCOME};
+    if (last)
+      outcome = {static_cast<std::uint32_t>(last->status), last->clause, last->request, last->sequence,
+                 to_c(last->reason)};
+    return &outcome;
+  }
+
   std::vector<Range> ranges{};
   std::vector<tidecast_bytes> values{};
   tidecast_reading reading{};
+  std::optional<Outcome> last{};
+  tidecast_outcome outcome{};
 };
 
 std::uint32_t to_offset(std::int64_t number) {
@@ -87,24 +89,20 @@ std::uint32_t to_offset(std::int64_t number) {
 }  // namespace
 
 // NOLINTBEGIN(readability-identifier-naming): these are C's names.
-struct tidecast_reader : Reads<Reader> {};
+struct tidecast_reader {
+  Reader source;
+  Results results{};
+};
+
 struct tidecast_write : Write {};
 
-struct tidecast_client : Reads<Client> {
-  template <class Call>
-  const tidecast_outcome* outcome_of(Call call) {
-    return or_null([&] {
-      last = call();
-      outcome = {TIDECAST_NO_OUTCOME};
-      if (last)
-        outcome = {static_cast<std::uint32_t>(last->status), last->clause, last->request, last->sequence,
-                   to_c(last->reason)};
-      return &outcome;
-    });
+struct tidecast_client {
+  auto keep(auto call) {
+    return or_null([&] { return results.mine().keep(call()); });
   }
 
-  std::optional<Outcome> last{};
-  tidecast_outcome outcome{};
+  Client source;
+  client::PerThread<Results> results;
 };
 // NOLINTEND(readability-identifier-naming)
 
@@ -136,7 +134,7 @@ int tidecast_int64_at(const char* value, size_t size, size_t offset, int64_t* nu
 }
 
 tidecast_reader* tidecast_reader_open(const char* table) {
-  return or_null([&] { return new tidecast_reader{{Reader::open(table)}}; });
+  return or_null([&] { return new tidecast_reader{Reader::open(table)}; });
 }
 
 void tidecast_reader_close(tidecast_reader* reader) { delete reader; }
@@ -147,12 +145,12 @@ void tidecast_reader_set_patience(tidecast_reader* reader, int64_t microseconds)
 
 const tidecast_reading* tidecast_reader_read(tidecast_reader* reader, uint64_t after,
                                              const tidecast_range* ranges, size_t count) {
-  return reader->read(after, ranges, count);
+  return or_null([&] { return reader->results.read(reader->source, after, {ranges, count}); });
 }
 
 const tidecast_reading* tidecast_reader_list(tidecast_reader* reader, const char* prefix, size_t size,
                                              uint64_t cursor) {
-  return reader->list({prefix, size}, cursor);
+  return or_null([&] { return reader->results.keep(reader->source.list({prefix, size}, cursor)); });
 }
 
 tidecast_write* tidecast_write_new() {
@@ -188,6 +186,12 @@ int tidecast_write_clause(tidecast_write* write, int verb, const char* key, size
 tidecast_client* tidecast_client_open(const char* servers, const char* name, const char* user,
                                       const char* password, const char* tls_ca, int64_t timeout_ms,
                                       int64_t silence_ms) {
+  return tidecast_client_open2(servers, name, user, password, tls_ca, timeout_ms, silence_ms, 0);
+}
+
+tidecast_client* tidecast_client_open2(const char* servers, const char* name, const char* user,
+                                       const char* password, const char* tls_ca, int64_t timeout_ms,
+                                       int64_t silence_ms, int64_t read_timeout_ms) {
   return or_null([&] {
     ClientOptions options;
     std::istringstream list(servers ? servers : "");
@@ -198,14 +202,20 @@ tidecast_client* tidecast_client_open(const char* servers, const char* name, con
     if (tls_ca) options.tls_ca = tls_ca;
     if (timeout_ms > 0) options.timeout = std::chrono::milliseconds(timeout_ms);
     if (silence_ms > 0) options.silence = std::chrono::milliseconds(silence_ms);
-    return new tidecast_client{{Client(options)}};
+    if (read_timeout_ms > 0) options.read_timeout = std::chrono::milliseconds(read_timeout_ms);
+    return new tidecast_client{Client(options), client::PerThread<Results>(false)};
   });
+}
+
+tidecast_client* tidecast_client_session(tidecast_client* client) {
+  return or_null(
+      [&] { return new tidecast_client{client->source.session(), client::PerThread<Results>(true)}; });
 }
 
 void tidecast_client_close(tidecast_client* client) { delete client; }
 
 const tidecast_outcome* tidecast_client_write(tidecast_client* client, const tidecast_write* write) {
-  return client->outcome_of([&] { return client->source.write(*write); });
+  return client->keep([&] { return client->source.write(*write); });
 }
 
 int tidecast_client_submit(tidecast_client* client, const tidecast_write* write) {
@@ -217,11 +227,11 @@ int tidecast_client_flush(tidecast_client* client) {
 }
 
 const tidecast_outcome* tidecast_client_next(tidecast_client* client) {
-  return client->outcome_of([&] { return client->source.next(); });
+  return client->keep([&] { return client->source.next(); });
 }
 
 const tidecast_outcome* tidecast_client_poll(tidecast_client* client) {
-  return client->outcome_of([&] { return client->source.poll(); });
+  return client->keep([&] { return client->source.poll(); });
 }
 
 size_t tidecast_client_pending(const tidecast_client* client) { return client->source.pending(); }
@@ -231,7 +241,7 @@ int64_t tidecast_client_last_request(tidecast_client* client) {
 }
 
 const tidecast_outcome* tidecast_client_last_outcome(tidecast_client* client) {
-  return client->outcome_of([&] { return client->source.last_outcome(); });
+  return client->keep([&] { return client->source.last_outcome(); });
 }
 
 int tidecast_client_forget(tidecast_client* client) {
@@ -240,12 +250,12 @@ int tidecast_client_forget(tidecast_client* client) {
 
 const tidecast_reading* tidecast_client_read(tidecast_client* client, uint64_t after,
                                              const tidecast_range* ranges, size_t count) {
-  return client->read(after, ranges, count);
+  return or_null([&] { return client->results.mine().read(client->source, after, {ranges, count}); });
 }
 
 const tidecast_reading* tidecast_client_list(tidecast_client* client, const char* prefix, size_t size,
                                              uint64_t cursor) {
-  return client->list({prefix, size}, cursor);
+  return client->keep([&] { return client->source.list({prefix, size}, cursor); });
 }
 
 uint64_t tidecast_client_sequence(const tidecast_client* client) { return client->source.sequence(); }

@@ -38,7 +38,8 @@ add_library(tidecast_c SHARED ${root}/clients/c/tidecast.cpp)
 add_library(tidecast::c ALIAS tidecast_c)
 set_target_properties(tidecast_c PROPERTIES
   EXPORT_NAME c SOVERSION 0 LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
-target_include_directories(tidecast_c PUBLIC $<BUILD_INTERFACE:${root}/include>)
+target_include_directories(tidecast_c PUBLIC $<BUILD_INTERFACE:${root}/include>
+  PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(tidecast_c PRIVATE tidecast_library)
 target_link_options(tidecast_c PRIVATE -Wl,--version-script=${root}/clients/c/exports.map)
 

@@ -21,12 +21,15 @@ struct ClientOptions {
 
   // How long a call looks for a primary that answers before it throws Unavailable.
   std::chrono::milliseconds timeout{10'000};
-  // How long one node may be silent before another is tried.
+  // How long the primary may be silent before another node is tried.
   std::chrono::milliseconds silence{1'000};
   // How long a node may hold a read for freshness. Empty: as the node is configured.
   std::optional<std::chrono::microseconds> patience;
   // How many nodes a read tries before it is refused.
   std::size_t read_tries = 3;
+  // How long a node may be silent, beyond `patience`, before a read tries another. If none has answered, the
+  // last try waits for `silence`.
+  std::chrono::milliseconds read_timeout{50};
 };
 
 // No primary answered in time. Pending writes stay pending, and the next call tries again.
@@ -35,8 +38,11 @@ class Unavailable : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-// One for each thread. It connects on first use, and throws std::runtime_error for a wrong address, password
-// or certificate. Pending writes may or may not be applied if it is destroyed.
+// It connects on first use, and throws std::runtime_error for a wrong address, password or certificate.
+// Pending writes may or may not be applied if it is destroyed.
+//
+// Threads may share it. Their writes go through one pipeline, but "pending" means those of the calling
+// thread, which alone gets their outcomes. Destroy it only once no call is running.
 //
 // It belongs to the process that first uses it. In a child of that process, every call but pending() and
 // sequence() throws std::logic_error, and destroying it does nothing to the parent.
@@ -46,6 +52,10 @@ class Client : public ReadForms<Client> {
   Client(Client&&) noexcept;
   Client& operator=(Client&&) noexcept;
   ~Client();
+
+  // The same client, with pending writes and read results that belong to the session and not to a thread.
+  // It is for a task that moves between threads, and one at a time may use it. It may outlive this object.
+  Client session();
 
   // submit(), then next(). Throws std::logic_error if other writes are pending.
   [[nodiscard]] Outcome write(const Write& write);
@@ -71,7 +81,7 @@ class Client : public ReadForms<Client> {
   void forget();
 
   // State no older than sequence(). If no node answers, it is refused as stale, for the reason "unreachable".
-  // The views are valid until the next read.
+  // The views are valid until this thread's next read.
   [[nodiscard]] Reading read_after(std::uint64_t sequence, Keys keys);
   // The same for chosen bytes of each value.
   [[nodiscard]] Reading read_ranges_after(std::uint64_t sequence, Ranges ranges);
@@ -81,11 +91,13 @@ class Client : public ReadForms<Client> {
   // As Reader::list(), and no older than sequence().
   [[nodiscard]] Listing list(std::string_view prefix, std::uint64_t cursor);
 
-  // The highest sequence number that a write or a read has returned. Pass it to Reader::read_after().
+  // The highest sequence number that a write or a read has returned, on any thread. Pass it to
+  // Reader::read_after().
   std::uint64_t sequence() const;
 
  private:
   struct State;
+  explicit Client(std::unique_ptr<State> state);
   std::unique_ptr<State> state_;
 };
 

@@ -1,8 +1,9 @@
 /* The client and the local reader, for C and for other languages' bindings. Link with -ltidecast_c.
  *
- * Each call means what the C++ one of the same name does: see client.hpp, reader.hpp and write.hpp. One
- * thread at a time may use an object. A call that fails returns NULL or -1, and tidecast_error() says why.
- * What a call returns belongs to its object, and is valid until the next call on that object. */
+ * Each call means what the C++ one of the same name does: see client.hpp, reader.hpp and write.hpp. Threads
+ * may share a client, and one thread at a time may use any other object. A call that fails returns NULL or
+ * -1, and tidecast_error() says why. What a call returns belongs to its object, and is valid until the next
+ * call on that object. For a client, only the same thread's calls count. */
 #ifndef TIDECAST_H
 #define TIDECAST_H
 
@@ -108,10 +109,16 @@ typedef struct {
 
 typedef struct tidecast_client tidecast_client;
 
-/* `servers` is like "a:7400,b:7400". Any other text may be NULL, and either time 0, for its default. */
+/* `servers` is like "a:7400,b:7400". Any other text may be NULL, and any time 0, for its default. */
 tidecast_client* tidecast_client_open(const char* servers, const char* name, const char* user,
                                       const char* password, const char* tls_ca, int64_t timeout_ms,
                                       int64_t silence_ms);
+tidecast_client* tidecast_client_open2(const char* servers, const char* name, const char* user,
+                                       const char* password, const char* tls_ca, int64_t timeout_ms,
+                                       int64_t silence_ms, int64_t read_timeout_ms);
+/* For a task that moves between threads. Close it as a client. */
+tidecast_client* tidecast_client_session(tidecast_client* client);
+/* No call on it may be running. */
 void tidecast_client_close(tidecast_client* client);
 
 const tidecast_outcome* tidecast_client_write(tidecast_client* client, const tidecast_write* write);

@@ -78,7 +78,7 @@ class ScriptedNode {
 };
 
 ClientOptions options(std::vector<std::string> servers) {
-  return {.servers = std::move(servers), .name = "c", .timeout = 60s, .silence = 60s};
+  return {.servers = std::move(servers), .name = "c", .timeout = 60s, .silence = 60s, .read_timeout = 60s};
 }
 
 TEST(Client, ResumesItsNumbersAndSpellsEveryClause) {
@@ -224,6 +224,42 @@ TEST(Client, ReportsRefusalsAndDropsADiscardedNumber) {
   EXPECT_EQ(client.sequence(), 12);
   EXPECT_EQ(client.read({"a"}).refusal, Refusal::discarded);
   EXPECT_EQ(client.sequence(), 0);
+}
+
+TEST(Client, OneThreadReadsWhileOthersWaitForTheirWrites) {
+  ScriptedNode primary({":0", ScriptedNode::kSilence, ScriptedNode::kSilence, ":5\r\n:6\r\n:7"});
+  ScriptedNode replica({"*2\r\n:4\r\n$-1"}, "role:replica");
+  Client client(options({replica.server(), primary.server()}));
+  std::vector<std::jthread> writers;
+  for (const std::uint64_t request : {1, 2}) {
+    writers.emplace_back([&, request] { EXPECT_EQ(client.write(Write()).sequence, 4 + request); });
+    while (primary.heard().size() <= request) std::this_thread::sleep_for(1ms);
+  }
+  EXPECT_EQ(client.read({"a"}).sequence, 4);
+  Client session = client.session();
+  std::jthread([&] { session.submit(Write()); }).join();
+  EXPECT_EQ(client.pending(), 0);
+  EXPECT_EQ(session.next().sequence, 7);
+}
+
+TEST(Client, EveryWaitingThreadLearnsThatThereIsNoPrimary) {
+  ScriptedNode node({":0"});
+  Client client({.servers = {node.server()}, .name = "c", .timeout = 20ms, .silence = 60s});
+  client.last_request();
+  std::array<std::jthread, 16> writers;
+  for (std::jthread& writer : writers) {
+    writer = std::jthread([&] {
+      EXPECT_THROW((void)client.write(Write()), Unavailable);
+      EXPECT_EQ(client.pending(), 1);
+    });
+  }
+}
+
+TEST(Client, AReadsLastTryGoesToAVoter) {
+  ScriptedNode voter({"*2\r\n:4\r\n$-1"});
+  const std::string info = "role:replica\r\nprimary:" + voter.server();
+  ScriptedNode first({"-BEHIND"}, info), second({"-BEHIND"}, info), third({"-BEHIND"}, info);
+  EXPECT_TRUE(Client(options({first.server(), second.server(), third.server()})).read({"a"}));
 }
 
 TEST(Client, PassesOverANodeThatIsStopping) {

@@ -16,7 +16,7 @@ constexpr Duration kPauseBetweenTries = 2ms;
 Cluster::Cluster(const std::vector<std::string>& servers, Access access, Duration silence)
     : access_(std::move(access)), silence_(silence) {
   if (servers.empty()) fail("name at least one server, like 127.0.0.1:7400");
-  for (const std::string& server : servers) learn(server);
+  for (const std::string& server : servers) learn(server, false);
 }
 
 Connection Cluster::connect_to_primary(Instant deadline) {
@@ -25,7 +25,7 @@ Connection Cluster::connect_to_primary(Instant deadline) {
   std::string lost;                                     // Its peers go on naming a dead primary for a while.
   for (;;) {
     const bool redirected = !primary.empty() && primary != lost;
-    const std::string server = redirected ? primary : known_.front().server;
+    const std::string server = redirected ? primary : first_to_ask();
     std::string trouble;
     primary.clear();
     try {
@@ -42,18 +42,41 @@ Connection Cluster::connect_to_primary(Instant deadline) {
 }
 
 Duration Cluster::on_silence(Duration silence) {
-  const auto successor = witness_.successor(silence, servers_);
+  if (silence < Witness::kLeastSilence) return Witness::pause(silence);
+  const auto successor = witness_.successor(silence, servers());
   if (!successor) return Witness::pause(silence);
   successor_ = learn(*successor);
   throw ConnectionLost(fmt::format("{} has become primary", successor_));
 }
 
-Connection Cluster::connect(const std::string& server) {
-  Connection connection(server, access_, silence_);
+Connection Cluster::connect(const std::string& server, Duration timeout) {
+  Connection connection(server, access_, timeout);
   for (const Fields& node : connection.nodes()) {
     if (node.number("node") < kVoters && !node.text("address").empty()) learn(node.text("address"));
   }
   return connection;
+}
+
+void Cluster::find_voters(Connection& replica, Duration timeout) {
+  if (knows_voter_) return;
+  const Fields info = replica.info();
+  if (info.text("primary").empty()) return;
+  try {
+    connect(learn(info.text("primary")), timeout);
+  } catch (const Error&) {
+    return;  // The replica may still serve, and the primary is asked again if it does not.
+  }
+}
+
+std::vector<Cluster::Node> Cluster::nodes() const {
+  const std::lock_guard lock(mutex_);
+  return nodes_;
+}
+
+std::vector<std::string> Cluster::servers() const {
+  std::vector<std::string> names;
+  for (Node& node : nodes()) names.push_back(std::move(node.server));
+  return names;
 }
 
 std::optional<Connection> Cluster::ask(const std::string& server, std::string& primary) {
@@ -68,16 +91,24 @@ std::optional<Connection> Cluster::ask(const std::string& server, std::string& p
 }
 
 void Cluster::suspect(const std::string& server) {
-  const auto found = std::ranges::find(known_, server, &Known::server);
-  if (found != known_.end()) std::rotate(found, found + 1, known_.end());
+  const std::lock_guard lock(mutex_);
+  const auto found = std::ranges::find(to_ask_, server);
+  if (found != to_ask_.end()) std::rotate(found, found + 1, to_ask_.end());
 }
 
-std::string Cluster::learn(std::string_view server) {
+std::string Cluster::first_to_ask() const {
+  const std::lock_guard lock(mutex_);
+  return to_ask_.front();
+}
+
+std::string Cluster::learn(std::string_view server, bool is_voter) {
   const Address address = Address::parse(server);
-  const auto found = std::ranges::find(known_, address, &Known::address);
-  if (found != known_.end()) return found->server;
-  known_.push_back({std::string(server), address});
-  return servers_.emplace_back(server);
+  const std::lock_guard lock(mutex_);
+  auto node = std::ranges::find(nodes_, address, &Node::address);
+  if (node == nodes_.end()) node = nodes_.insert(node, {to_ask_.emplace_back(server), address});
+  if (is_voter) node->is_voter = knows_voter_ = true;
+  ++version_;
+  return node->server;
 }
 
 }  // namespace tidecast::client

@@ -1,5 +1,9 @@
 #include "client/connection.hpp"
 
+#include <poll.h>
+
+#include <array>
+
 namespace tidecast::client {
 namespace {
 
@@ -45,13 +49,21 @@ const Reply& Connection::receive(const std::function<Duration(Duration)>& on_sil
   for (;;) {
     send();
     if (const Reply* reply = try_receive()) return *reply;
-    const bool has_output = queued_bytes() > 0 || channel_.holds_output();
     const Instant since = Clock::now();
-    for (Duration silence{}; !channel_.wait(has_output, std::min(on_silence(silence), timeout_ - silence));) {
+    for (Duration silence{};
+         !channel_.wait(has_output(), std::min(on_silence(silence), timeout_ - silence));) {
       silence = Clock::now() - since;
       if (silence >= timeout_) channel_.lost(fmt::format("no answer in {} ms", timeout_ / 1ms));
     }
   }
+}
+
+void Connection::wait(int bell, Duration most) const {
+  const short events = has_output() ? POLLIN | POLLOUT : POLLIN;
+  std::array<pollfd, 2> watched{{{fd(), events, 0}, {bell, POLLIN, 0}}};
+  const timespec limit = to_timespec(most);
+  if (ppoll(watched.data(), watched.size(), &limit, nullptr) < 0 && errno != EINTR)
+    fail_errno("cannot wait for a connection");
 }
 
 const Reply& Connection::call(Words command) {

@@ -54,6 +54,8 @@ class Connection {
   // The same. Before each wait it tells `on_silence` for how long no byte has moved, and learns how soon to
   // tell it again.
   const Reply& receive(const std::function<Duration(Duration)>& on_silence);
+  // Until the socket has bytes or takes what is queued, the descriptor `bell` is readable, or `most` passes.
+  void wait(int bell, Duration most) const;
   // Queues, then receives. Throws Rejected for an error reply.
   const Reply& call(Words command);
 
@@ -66,6 +68,7 @@ class Connection {
  private:
   const Reply* take_parsed();
   bool fill();
+  bool has_output() const { return queued_bytes() > 0 || channel_.holds_output(); }
 
   Channel channel_;
   Duration timeout_;

@@ -1,36 +1,16 @@
 #include "client/pipeline.hpp"
 
-#include "base/types.hpp"
+#include <sys/eventfd.h>
 
 namespace tidecast::client {
 namespace {
 
-using Status = Outcome::Status;
-
-constexpr std::size_t kWindowBytes = 16 * 1024 * 1024;
 constexpr std::size_t kBatchBytes = 16 * 1024;
 
-void require_primary(const Reply& reply) {
+const Reply& from_primary(const Reply& reply) {
   if (reply.is_error("NOTPRIMARY") || reply.is_error("UNKNOWN"))
     throw ConnectionLost(std::string(reply.text));
-}
-
-bool left_number_unused(const Outcome& outcome) {
-  return outcome.status == Status::full || outcome.status == Status::rejected;
-}
-
-Outcome to_outcome(const Reply& reply, bool halted) {
-  if (!reply.is_error()) return {.sequence = reply.number()};
-  if (reply.is_error("GUARD")) {
-    // The node's index counts the ONCE clause.
-    return {.status = Status::guard_failed,
-            .clause = static_cast<std::uint32_t>(parse_number(reply.word(1)) - 1),
-            .reason = std::string(reply.word(2))};
-  }
-  if (halted && reply.is_error("OUTOFORDER")) return {.status = Status::skipped};
-  if (reply.is_error("FENCED")) return {.status = Status::fenced, .reason = std::string(reply.text)};
-  return {.status = reply.is_error("FULL") ? Status::full : Status::rejected,
-          .reason = std::string(reply.text)};
+  return reply;
 }
 
 std::uint64_t to_number(const Reply& reply) {
@@ -40,197 +20,245 @@ std::uint64_t to_number(const Reply& reply) {
 
 }  // namespace
 
-Pipeline::Pipeline(Cluster& cluster, std::uint64_t& sequence, const ClientOptions& options)
+Pipeline::Pipeline(Cluster& cluster, std::atomic<std::uint64_t>& sequence, const ClientOptions& options)
     : cluster_(cluster),
       sequence_(sequence),
       name_(options.name),
       timeout_(options.timeout),
-      silence_(options.silence) {
-  for (const std::string_view word : Connection::Words{"WRITE", "ONCE", name_}) append_word(opening_, word);
+      silence_(options.silence),
+      window_(name_) {}
+
+Outcome Pipeline::write(const std::shared_ptr<Lane>& lane, const Write& write) {
+  require(lane->slots.empty(), "write() was called with writes pending: take their outcomes with next()");
+  Lock lock(mutex_);
+  add(lock, lane, write);
+  return take(lock, *lane);
 }
 
-template <class Step>
-void Pipeline::with_primary(Step step) {
-  std::optional<Instant> deadline;  // Not set until needed, which saves reading the clock for each write.
-  for (;;) {
+void Pipeline::submit(const std::shared_ptr<Lane>& lane, const Write& write) {
+  Lock lock(mutex_);
+  add(lock, lane, write);
+  if (window_.unsent_bytes() < kBatchBytes) return;
+  if (turns_.has_leader()) return ring();
+  if (!primary_) return;
+  const auto send = [&] {
     try {
-      if (!primary_) {
-        if (!deadline) deadline = Clock::now() + timeout_;
-        primary_.emplace(cluster_.connect_to_primary(*deadline));
-        primary_->queue_encoded(std::string_view(commands_).substr(commands_.size() - unanswered_bytes_));
-      }
-      return step(*primary_);
+      primary_->queue_encoded(window_.take_unsent());
+      const Turns::Unlocked unlocked(lock);
+      primary_->send();
+    } catch (const ConnectionLost&) {
+      disconnect();
+    }
+  };
+  turns_.lead(lock, [] { return true; }, send);
+}
+
+void Pipeline::flush() {
+  Lock lock(mutex_);
+  flush(lock);
+}
+
+Outcome Pipeline::next(Lane& lane) {
+  require(!lane.slots.empty(), "next() was called with no write pending");
+  Lock lock(mutex_);
+  return take(lock, lane);
+}
+
+std::optional<Outcome> Pipeline::poll(Lane& lane) {
+  Lock lock(mutex_);
+  if (!lane.slots.empty() && !lane.has_outcome()) flush(lock);
+  return lane.has_outcome() ? std::optional(lane.take()) : std::nullopt;
+}
+
+std::uint64_t Pipeline::last_request() {
+  Lock lock(mutex_);
+  await(lock, [&] { return window_.last_request().has_value(); }, [&] { advance(lock); });
+  return *window_.last_request();
+}
+
+std::optional<Outcome> Pipeline::last_outcome(const Lane& lane) {
+  Lock lock(mutex_);
+  std::optional<Outcome> outcome;
+  when_idle(lock, lane, "last_outcome()", [&] {
+    if (!window_.last_request()) resume(lock);
+    const std::uint64_t request = *window_.last_request();
+    if (request == 0) return;
+    const Reply& reply = ask_primary(lock, {"RECEIPT", name_, std::to_string(request)});
+    if (reply.is_error() && !reply.is_error("GUARD")) throw Rejected(std::string(reply.text));
+    outcome = Answer(reply).outcome;
+    outcome->request = request;
+  });
+  return outcome;
+}
+
+void Pipeline::forget(const Lane& lane) {
+  Lock lock(mutex_);
+  when_idle(lock, lane, "forget()", [&] {
+    window_.stop();
+    if (claim_ == 0) {
+      take_name(lock, "RELEASE");
+    } else {
+      const Reply& reply = ask_primary(lock, {"RELEASE", name_, std::to_string(claim_)});
+      if (reply.is_error("FENCED")) window_.fence(reply.text);
+      to_number(reply);
+    }
+    claim_ = 0;
+    window_.forget();
+  });
+}
+
+void Pipeline::add(Lock& lock, const std::shared_ptr<Lane>& lane, const Write& write) {
+  if (!window_.can_add(*lane)) await(lock, [&] { return window_.can_add(*lane); }, [&] { advance(lock); });
+  window_.add(lane, {write.words_, write.encoded_});
+}
+
+Outcome Pipeline::take(Lock& lock, Lane& lane) {
+  if (!lane.has_outcome()) await(lock, [&] { return lane.has_outcome(); }, [&] { advance(lock); });
+  return lane.take();
+}
+
+// If no other thread leads, this one also takes in the answers that have arrived.
+void Pipeline::flush(Lock& lock) {
+  const auto is_sent = [&, added = window_.added()] { return window_.has_sent(added); };
+  bool must_step = !turns_.has_leader() && window_.has_unanswered();
+  const auto step = [&] {
+    advance(lock, window_.has_deferred() && !must_step);
+    must_step = false;
+  };
+  await(lock, [&] { return is_sent() && !(must_step && window_.has_unanswered()); }, step);
+}
+
+void Pipeline::when_idle(Lock& lock, const Lane& lane, std::string_view call, const Step& step) {
+  if (!lane.slots.empty()) throw std::logic_error(fmt::format("{} was called with writes pending", call));
+  if (!window_.fenced_by().empty()) throw Rejected(window_.fenced_by());
+  bool is_done = false;
+  const auto drain_first = [&] {
+    if (window_.has_unanswered() || window_.has_deferred()) return advance(lock);
+    step();
+    is_done = true;
+  };
+  await(lock, [&] { return is_done; }, drain_first);
+}
+
+void Pipeline::await(Lock& lock, const Turns::Done& done, const Step& step) {
+  if (done()) return;
+  if (name_.empty()) throw std::invalid_argument("a client that writes needs ClientOptions::name");
+  if (!bell_) bell_ = Fd(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  if (!bell_) fail_errno("cannot make an eventfd");
+
+  // Each call has the whole timeout, and no more, whichever thread does the searching.
+  const auto deadline = [&, start = Clock::now()] {
+    return std::max(start, lost_since_.value_or(Clock::now())) + timeout_;
+  };
+  const auto connect_and_step = [&] {
+    try {
+      if (primary_) return step();
+      if (!lost_since_) lost_since_ = Clock::now();
+      const Instant limit = deadline();
+      const Turns::Unlocked unlocked(lock);
+      primary_.emplace(cluster_.connect_to_primary(limit));
     } catch (const ConnectionLost& error) {
       disconnect();
-      if (deadline && Clock::now() > *deadline) throw Unavailable(error.what());
+      if (Clock::now() > deadline()) throw Unavailable(error.what());
+    }
+  };
+  while (!done()) {
+    if (!turns_.has_leader()) {
+      turns_.lead(lock, done, connect_and_step);
+    } else if (const Duration left = deadline() - Clock::now(); lost_since_ && left < Duration{}) {
+      throw Unavailable("found no primary");
+    } else {
+      ring();
+      turns_.follow(lock, done, std::max<Duration>(left, 1ms));
     }
   }
 }
 
+void Pipeline::ring() {
+  if (window_.unsent_bytes() > 0 && !std::exchange(is_rung_, true)) eventfd_write(bell_.get(), 1);
+}
+
+void Pipeline::advance(Lock& lock, bool may_wait) {
+  window_.has_unanswered() ? exchange(lock, may_wait) : resume(lock);
+}
+
+// It waits only if it had nothing new to send, so that the threads in flush() are woken first.
+void Pipeline::exchange(Lock& lock, bool may_wait) {
+  eventfd_t rings = 0;
+  if (std::exchange(is_rung_, false)) eventfd_read(bell_.get(), &rings);
+  const std::size_t stuck = primary_->queued_bytes();
+  const std::string_view unsent = window_.take_unsent();
+  primary_->queue_encoded(unsent);
+  const std::size_t in_flight = window_.in_flight();
+
+  std::exception_ptr failure;  // The answers that came before it still count.
+  try {
+    const Turns::Unlocked unlocked(lock);
+    primary_->send();
+    // A socket that was full takes more only if the node reads.
+    if (stuck > 0 && primary_->queued_bytes() < stuck + unsent.size()) quiet_since_.reset();
+    receive(in_flight, may_wait && unsent.empty());
+  } catch (const Error&) {
+    failure = std::current_exception();
+  }
+  if (!answers_.empty()) lost_since_.reset();
+  for (Answer& answer : answers_) {
+    raise_to(sequence_, answer.outcome.sequence);
+    window_.settle(std::move(answer));
+  }
+  answers_.clear();
+  if (failure) std::rethrow_exception(failure);
+}
+
+void Pipeline::receive(std::size_t most, bool may_wait) {
+  const auto take_arrived = [&] {
+    for (const Reply* reply = nullptr; answers_.size() < most && (reply = primary_->try_receive());) {
+      answers_.emplace_back(from_primary(*reply));
+      quiet_since_.reset();
+    }
+    return !answers_.empty();
+  };
+  if (take_arrived()) return;
+  if (!quiet_since_) quiet_since_ = Clock::now();
+  const Duration silence = Clock::now() - *quiet_since_;
+  if (silence >= silence_)
+    throw ConnectionLost(fmt::format("no answer from {} in {} ms", primary_->server(), silence_ / 1ms));
+  const Duration pause = std::min(cluster_.on_silence(silence), silence_ - silence);
+  if (!may_wait) return;
+  primary_->wait(bell_.get(), pause);
+  take_arrived();
+}
+
+void Pipeline::resume(Lock& lock) {
+  if (claim_ == 0) {
+    claim_ = take_name(lock, "CLAIM");
+    raise_to(sequence_, claim_);  // So that reads see all that earlier holders wrote.
+  }
+  window_.resume(claim_, to_number(ask_primary(lock, {"LASTONCE", name_})));
+  lost_since_.reset();
+}
+
 void Pipeline::disconnect() {
   if (primary_) cluster_.suspect(primary_->server());
-  if (primary_ && !unanswered_.empty())
-    last_abandoned_ = std::max(last_abandoned_, unanswered_.back().request);
+  window_.abandon();
   primary_.reset();
   quiet_since_.reset();
 }
 
-void Pipeline::submit(const Write& write) {
-  while (unanswered_.size() == kOnceWindow || unanswered_bytes_ >= kWindowBytes) await_answer();
-  if (halts_ > 0) {
-    ++held_back_;
-    return;
-  }
-  if (!fenced_by_.empty()) {
-    while (!unanswered_.empty()) await_answer();
-    answered_.push_back({.status = Status::fenced, .reason = fenced_by_});
-    return;
-  }
-  const std::uint64_t request = last_request() + 1;
-  last_request_ = request;
-  if (commands_.size() >= 2 * unanswered_bytes_) commands_.erase(0, commands_.size() - unanswered_bytes_);
-  const std::size_t start = commands_.size();
-  append_count(commands_, 6 + write.words_);
-  commands_ += opening_;
-  append_number(commands_, static_cast<std::int64_t>(request));
-  commands_ += claim_words_;
-  commands_ += write.encoded_;
-
-  const std::string_view command = std::string_view(commands_).substr(start);
-  unanswered_.push_back({request, command.size()});
-  unanswered_bytes_ += command.size();
-  if (!primary_) return;
-  const std::size_t batches = primary_->queued_bytes() / kBatchBytes;
-  primary_->queue_encoded(command);
-  try {
-    if (primary_->queued_bytes() / kBatchBytes > batches) primary_->send();
-  } catch (const ConnectionLost&) {
-    disconnect();
-  }
-}
-
-void Pipeline::flush() {
-  if (!unanswered_.empty()) with_primary([](Connection& primary) { primary.send(); });
-}
-
-Outcome Pipeline::next() {
-  require(pending() > 0, "next() was called with no write pending");
-  if (answered_.empty() && !unanswered_.empty()) await_answer();
-  return take_outcome();
-}
-
-std::optional<Outcome> Pipeline::poll() {
-  if (answered_.empty() && !unanswered_.empty()) {
-    with_primary([&](Connection& primary) {
-      primary.send();
-      if (const Reply* reply = primary.try_receive()) return settle(*reply);
-      if (!quiet_since_) quiet_since_ = Clock::now();
-      const Duration silence = Clock::now() - *quiet_since_;
-      if (silence > silence_) throw ConnectionLost("the primary is silent");
-      cluster_.on_silence(silence);
-    });
-  }
-  return answered_.empty() ? std::nullopt : std::optional(take_outcome());
-}
-
-std::uint64_t Pipeline::last_request() {
-  if (claim_ == 0) {
-    claim_ = take_name("CLAIM");
-    sequence_ = std::max(sequence_, claim_);  // So that reads see all that earlier holders wrote.
-    claim_words_.clear();
-    append_word(claim_words_, "CLAIM");
-    append_number(claim_words_, static_cast<std::int64_t>(claim_));
-  }
-  if (!last_request_) last_request_ = to_number(ask_primary({"LASTONCE", name_}));
-  return *last_request_;
-}
-
-std::optional<Outcome> Pipeline::last_outcome() {
-  require_unfenced("last_outcome()");
-  const std::uint64_t request = last_request();
-  if (request == 0) return std::nullopt;
-  const Reply& reply = ask_primary({"RECEIPT", name_, std::to_string(request)});
-  if (reply.is_error() && !reply.is_error("GUARD")) throw Rejected(std::string(reply.text));
-  Outcome outcome = to_outcome(reply, false);
-  outcome.request = request;
-  return outcome;
-}
-
-void Pipeline::forget() {
-  require_unfenced("forget()");
-  if (claim_ == 0) {
-    take_name("RELEASE");
-  } else {
-    const Reply& reply = ask_primary({"RELEASE", name_, std::to_string(claim_)});
-    if (reply.is_error("FENCED")) fenced_by_ = reply.text;
-    to_number(reply);
-  }
-  claim_ = last_abandoned_ = 0;
-  last_request_.reset();
-}
-
-void Pipeline::require_unfenced(std::string_view call) const {
-  if (pending() > 0) throw std::logic_error(fmt::format("{} was called with writes pending", call));
-  if (!fenced_by_.empty()) throw Rejected(fenced_by_);
-}
-
 // Each try names the claim that it replaces, so a copy that arrives late, from a lost connection, does
 // nothing.
-std::uint64_t Pipeline::take_name(std::string_view verb) {
+std::uint64_t Pipeline::take_name(Lock& lock, std::string_view verb) {
   for (std::string holder = "0";;) {
-    const Reply& reply = ask_primary({verb, name_, holder});
+    const Reply& reply = ask_primary(lock, {verb, name_, holder});
     if (!reply.is_error("FENCED")) return to_number(reply);
     holder = reply.word(1);
   }
 }
 
-const Reply& Pipeline::ask_primary(Connection::Words command) {
-  if (name_.empty()) throw std::invalid_argument("a client that writes needs ClientOptions::name");
-  const Reply* reply = nullptr;
-  with_primary([&](Connection& primary) {
-    primary.queue(command);
-    reply = &receive(primary);
-    require_primary(*reply);
-  });
-  return *reply;
-}
-
-const Reply& Pipeline::receive(Connection& primary) {
-  return primary.receive([&](Duration silence) { return cluster_.on_silence(silence); });
-}
-
-void Pipeline::await_answer() {
-  with_primary([&](Connection& primary) { settle(receive(primary)); });
-}
-
-void Pipeline::settle(const Reply& reply) {
-  require_primary(reply);
-  Outcome& outcome = answered_.emplace_back(to_outcome(reply, halts_ > 0));
-  outcome.request = unanswered_.front().request;
-  if (outcome.status == Status::fenced) {
-    fenced_by_ = outcome.reason;
-    if (reply.word(2) != "unapplied" && outcome.request <= last_abandoned_) outcome.status = Status::unknown;
-  }
-  unanswered_bytes_ -= unanswered_.front().size;
-  unanswered_.pop_front();
-  sequence_ = std::max(sequence_, outcome.sequence);
-  if (left_number_unused(outcome)) ++halts_;
-  quiet_since_.reset();
-}
-
-Outcome Pipeline::take_outcome() {
-  if (left_number_unused(answered_.front())) {
-    while (!unanswered_.empty()) await_answer();
-    answered_.resize(answered_.size() + std::exchange(held_back_, 0), {.status = Status::skipped});
-    --halts_;
-    if (fenced_by_.empty()) last_request_.reset();
-  }
-  Outcome outcome = std::move(answered_.front());
-  answered_.pop_front();
-  const bool is_refused = left_number_unused(outcome) || outcome.status == Status::skipped;
-  if (is_refused && outcome.request != 0 && outcome.request <= last_abandoned_)
-    outcome.status = Status::unknown;
-  return outcome;
+const Reply& Pipeline::ask_primary(Lock& lock, Connection::Words command) {
+  const Turns::Unlocked unlocked(lock);
+  primary_->queue(command);
+  return from_primary(primary_->receive([&](Duration silence) { return cluster_.on_silence(silence); }));
 }
 
 }  // namespace tidecast::client

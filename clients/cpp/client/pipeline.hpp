@@ -1,75 +1,75 @@
 #pragma once
 
-#include <deque>
+#include <atomic>
 
 #include "client/cluster.hpp"
+#include "client/turns.hpp"
+#include "client/window.hpp"
 #include "tidecast/client.hpp"
 
 namespace tidecast::client {
 
-// The writing half of a Client, which documents its calls. It numbers writes, and keeps each until it is
-// answered, so that it can send them again to the next primary.
-//
-// Invariant: a connection has been given every unanswered write, in order.
+inline void raise_to(std::atomic<std::uint64_t>& highest, std::uint64_t number) {
+  for (std::uint64_t seen = highest; seen < number && !highest.compare_exchange_weak(seen, number);) continue;
+}
+
+// The writing half of a Client, which documents its calls. It moves the Window's writes over one connection
+// to the primary. Any thread may call it, with a Lane of its own.
 class Pipeline {
  public:
   // Raises `sequence` to that of each write applied. It and `cluster` must outlive this.
-  Pipeline(Cluster& cluster, std::uint64_t& sequence, const ClientOptions& options);
+  Pipeline(Cluster& cluster, std::atomic<std::uint64_t>& sequence, const ClientOptions& options);
 
-  void submit(const Write& write);
+  Outcome write(const std::shared_ptr<Lane>& lane, const Write& write);
+  void submit(const std::shared_ptr<Lane>& lane, const Write& write);
   void flush();
-  Outcome next();
-  std::optional<Outcome> poll();
-  std::size_t pending() const { return answered_.size() + unanswered_.size() + held_back_; }
+  Outcome next(Lane& lane);
+  std::optional<Outcome> poll(Lane& lane);
 
   std::uint64_t last_request();
-  std::optional<Outcome> last_outcome();
-  void forget();
+  std::optional<Outcome> last_outcome(const Lane& lane);
+  void forget(const Lane& lane);
 
  private:
-  struct Sent {
-    std::uint64_t request;
-    std::size_t size;
-  };
+  using Lock = Turns::Lock;
+  using Step = std::function<void()>;
 
-  // Runs `step` on the primary's connection, and again on a new one for as long as that is lost.
-  template <class Step>
-  void with_primary(Step step);
+  void add(Lock& lock, const std::shared_ptr<Lane>& lane, const Write& write);
+  Outcome take(Lock& lock, Lane& lane);
+  void flush(Lock& lock);
+  // Runs `step` as the leader, once no write is unanswered.
+  void when_idle(Lock& lock, const Lane& lane, std::string_view call, const Step& step);
+  // Returns once `done`. While this thread leads, it repeats `step`, with a connection to the primary.
+  void await(Lock& lock, const Turns::Done& done, const Step& step);
+  void ring();
+
+  // The rest are the leader's. Those that take the lock release it for their I/O.
+  void advance(Lock& lock, bool may_wait = true);
+  void exchange(Lock& lock, bool may_wait);
+  void receive(std::size_t most, bool may_wait);
+  void resume(Lock& lock);
   void disconnect();
-  const Reply& ask_primary(Connection::Words command);
-  std::uint64_t take_name(std::string_view verb);
-  void require_unfenced(std::string_view call) const;
-  const Reply& receive(Connection& primary);
-  void await_answer();
-  void settle(const Reply& reply);
-  Outcome take_outcome();
+  std::uint64_t take_name(Lock& lock, std::string_view verb);
+  const Reply& ask_primary(Lock& lock, Connection::Words command);
 
   Cluster& cluster_;
-  std::uint64_t& sequence_;
+  std::atomic<std::uint64_t>& sequence_;
   const std::string name_;
   const Duration timeout_;
   const Duration silence_;
-  std::string opening_;      // The words of a write that come before its request number,
-  std::string claim_words_;  // and after it.
-  std::uint64_t claim_ = 0;  // Taken once, and kept through reconnections. 0 until then, and after forget().
-  std::string fenced_by_;    // The node's error, once it has fenced this client. Nothing is sent after that.
 
+  std::mutex mutex_;
+  Turns turns_;
+  Window window_;
+  std::optional<Instant> lost_since_;  // When the search for a primary began, until one answers.
+  Fd bell_;                            // Tells a leader that waits for the socket that there is more to send.
+  bool is_rung_ = false;
+
+  // Only the leader touches these.
   std::optional<Connection> primary_;
-  std::optional<Instant> quiet_since_;  // When poll() began to find no answer.
-  std::optional<std::uint64_t> last_request_;
-  // The highest number left unanswered on a lost connection. A node may read that connection at any later
-  // time, and only using a number up stops it from being applied then.
-  std::uint64_t last_abandoned_ = 0;
-
-  std::deque<Outcome> answered_;
-  std::deque<Sent> unanswered_;
-  std::string commands_;  // Ends with those of `unanswered_`.
-  std::size_t unanswered_bytes_ = 0;
-
-  // Outcomes in `answered_` that left their number unused, so that the node refused the writes behind them.
-  // Until the caller has seen them, new writes are held back and skipped too, or they would overtake those.
-  std::size_t halts_ = 0;
-  std::size_t held_back_ = 0;
+  std::optional<Instant> quiet_since_;
+  std::uint64_t claim_ = 0;  // Taken once, and kept through reconnections. 0 until then, and after forget().
+  std::vector<Answer> answers_;
 };
 
 }  // namespace tidecast::client

@@ -1,40 +1,56 @@
 #pragma once
 
+#include <deque>
+
 #include "client/cluster.hpp"
 #include "tidecast/client.hpp"
 
 namespace tidecast::client {
 
-// The reading half of a Client. It asks the first node that has not failed it lately.
+// The reading half of a Client. It asks the first node that has not failed it lately. Any thread may call it,
+// and each read in progress has a connection to itself.
 class Replicas {
+  struct Node;
+
  public:
+  // One thread's memory for reads. Its last Reading points into it.
+  struct Scratch {
+    std::string command;
+    std::vector<const Node*> tried;
+    std::string bytes;
+    std::vector<std::optional<std::string_view>> values;
+  };
+
   // `cluster` must outlive this.
   Replicas(Cluster& cluster, const ClientOptions& options);
 
-  Reading read_after(std::uint64_t sequence, Reader::Keys keys);
-  Reading read_ranges_after(std::uint64_t sequence, Reader::Ranges ranges);
-  Listing list(std::uint64_t sequence, std::string_view prefix, std::uint64_t cursor);
+  Reading read_after(Scratch& scratch, std::uint64_t sequence, Reader::Keys keys);
+  Reading read_ranges_after(Scratch& scratch, std::uint64_t sequence, Reader::Ranges ranges);
+  Listing list(Scratch& scratch, std::uint64_t sequence, std::string_view prefix, std::uint64_t cursor);
 
  private:
   struct Node {
     std::string server;
-    std::optional<Connection> connection;
-    Instant shunned_until;
-    std::uint64_t last_read = 0;  // The read that last tried it.
+    bool is_voter = false;
+    Instant shunned_until{};
+    std::vector<std::unique_ptr<Connection>> idle{};
+  };
+  struct Try {
+    Node* node;
+    bool is_last;
+    std::unique_ptr<Connection> connection{};
   };
 
-  void begin(std::string_view verb, std::size_t arguments);
-  Reading ask_any();
-  Node* choose();
-  Reading ask(Node& node);
-  Reading to_refusal(const Reply& reply);
+  Reading ask_any(Scratch& scratch);
+  std::optional<Try> choose(std::vector<const Node*>& tried);
+  const Reply& ask(Try& attempt, Duration timeout, std::string_view command);
+  void finish(Try attempt, Duration shun);
 
   Cluster& cluster_;
   const ClientOptions options_;
-  std::vector<Node> nodes_;
-  std::uint64_t reads_ = 0;
-  std::string command_;
-  std::string reason_;
+  std::mutex mutex_;  // Never held during I/O.
+  std::deque<Node> nodes_;
+  std::uint64_t version_ = 0;  // Of the cluster's list, when `nodes_` last took it.
 };
 
 }  // namespace tidecast::client

@@ -3,20 +3,30 @@ package tidecast;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongFunction;
 
 /**
  * Writes that are applied exactly once, and reads that never go back in time.
  *
- * <p>Threads may share it, and their calls take turns. While one thread has writes pending, another that writes or
- * asks for an outcome gets a TidecastException.
+ * <p>Threads may share it. Their writes go through one pipeline, but "pending" means those of the calling thread,
+ * which alone gets their outcomes.
  */
-public final class Client extends Source {
-  /** Null means the default: no name, no login, plain TCP, and a timeout of 10 s. */
+public final class Client extends Session {
+  /** Null means the default: no name, no login, plain TCP, a timeout of 10 s, and 50 ms for each node a read tries. */
   public record Options(
-      List<String> servers, String name, String user, String password, Path tlsCa, Duration timeout) {}
+      List<String> servers, String name, String user, String password, Path tlsCa, Duration timeout,
+      Duration readTimeout) {
+    public Options(List<String> servers, String name, String user, String password, Path tlsCa, Duration timeout) {
+      this(servers, name, user, password, tlsCa, timeout, null);
+    }
+  }
 
-  private Thread submitter = Thread.currentThread(); // Of the pending writes, if there are any.
+  // The C library would tell threads apart by itself, but not the virtual threads that take turns on one.
+  private final Map<Thread, Session> sessions = new ConcurrentHashMap<>();
+  private int sweepAbove;
 
   public Client(List<String> servers, String name) {
     this(new Options(servers, name, null, null, null, null));
@@ -24,102 +34,115 @@ public final class Client extends Source {
 
   public Client(Options options) {
     super(
-        Library.tidecast_client_open(
+        Library.tidecast_client_open2(
             Library.terminated(String.join(",", options.servers())),
             Library.terminated(options.name()),
             Library.terminated(options.user()),
             Library.terminated(options.password()),
             Library.terminated(options.tlsCa()),
-            options.timeout() == null ? 0 : options.timeout().toMillis(),
-            0));
+            millis(options.timeout()),
+            0,
+            millis(options.readTimeout())));
   }
 
   /** Submits, and waits for the outcome. No other write may be pending. */
-  public synchronized Outcome write(Write write) {
-    becomeSubmitter();
-    synchronized (write) {
-      return Outcome.at(Library.tidecast_client_write(address(), write.address()));
-    }
+  public Outcome write(Write write) {
+    return call(session -> {
+      synchronized (write) {
+        return Outcome.at(Library.tidecast_client_write(session, write.address()));
+      }
+    });
   }
 
   /** Queues a copy of the write. */
-  public synchronized void submit(Write write) {
-    becomeSubmitter();
-    synchronized (write) {
-      Library.number(Library.tidecast_client_submit(address(), write.address()));
-    }
+  public void submit(Write write) {
+    call(session -> {
+      synchronized (write) {
+        return Library.number(Library.tidecast_client_submit(session, write.address()));
+      }
+    });
   }
 
-  public synchronized void flush() {
-    Library.number(Library.tidecast_client_flush(address()));
+  public void flush() {
+    call(session -> Library.number(Library.tidecast_client_flush(session)));
   }
 
   /** The outcome of the oldest pending write. */
-  public synchronized Outcome next() {
-    requireOwnOutcomes();
-    return Outcome.at(Library.tidecast_client_next(address()));
+  public Outcome next() {
+    return call(session -> Outcome.at(Library.tidecast_client_next(session)));
   }
 
   /** The same, if it has arrived. */
-  public synchronized Optional<Outcome> poll() {
-    requireOwnOutcomes();
-    return Optional.ofNullable(Outcome.at(Library.tidecast_client_poll(address())));
+  public Optional<Outcome> poll() {
+    return Optional.ofNullable(call(session -> Outcome.at(Library.tidecast_client_poll(session))));
   }
 
-  public synchronized long pending() {
-    return Library.tidecast_client_pending(address());
+  public long pending() {
+    return call(Library::tidecast_client_pending);
   }
 
   /** The number of the last write under this name, by this client or an earlier one. */
-  public synchronized long lastRequest() {
-    return Library.number(Library.tidecast_client_last_request(address()));
+  public long lastRequest() {
+    return call(session -> Library.number(Library.tidecast_client_last_request(session)));
   }
 
   /** What became of that write. */
-  public synchronized Optional<Outcome> lastOutcome() {
-    return Optional.ofNullable(Outcome.at(Library.tidecast_client_last_outcome(address())));
+  public Optional<Outcome> lastOutcome() {
+    return Optional.ofNullable(call(session -> Outcome.at(Library.tidecast_client_last_outcome(session))));
   }
 
   /** Drops the cluster's record of this name. */
-  public synchronized void forget() {
-    Library.number(Library.tidecast_client_forget(address()));
+  public void forget() {
+    call(session -> Library.number(Library.tidecast_client_forget(session)));
   }
 
-  /** The highest sequence number seen. Pass it to a Reader's readAfter. */
-  public synchronized long sequence() {
-    return Library.tidecast_client_sequence(address());
+  /** The highest sequence number seen, by any thread. Pass it to a Reader's readAfter. */
+  public long sequence() {
+    return call(Library::tidecast_client_sequence);
   }
 
-  private void becomeSubmitter() {
-    requireNoneOfOthers();
-    submitter = Thread.currentThread();
+  @Override
+  public Reading readAfter(long sequence, Range... ranges) {
+    return session().readAfter(sequence, ranges);
   }
 
-  /** Any thread may take the outcomes of one that has ended. */
-  private void requireOwnOutcomes() {
-    if (submitter != Thread.currentThread() && submitter.isAlive()) {
-      requireNoneOfOthers();
+  @Override
+  public Reading list(String prefix, long cursor) {
+    return session().list(prefix, cursor);
+  }
+
+  /** Waits for the calls that are running. Later ones throw IllegalStateException. */
+  @Override
+  public synchronized void close() {
+    super.close();
+    List<Session> open = List.copyOf(sessions.values());
+    sessions.clear();
+    open.forEach(Session::close);
+  }
+
+  private <T> T call(LongFunction<T> call) {
+    Session session = session();
+    synchronized (session) {
+      return call.apply(session.address());
     }
   }
 
-  private void requireNoneOfOthers() {
-    if (submitter != Thread.currentThread() && pending() > 0) {
-      throw new TidecastException("another thread has writes pending on this client", false);
+  private Session session() {
+    Session session = sessions.get(Thread.currentThread());
+    return session == null ? openSession() : session;
+  }
+
+  private synchronized Session openSession() {
+    if (sessions.size() > sweepAbove) {
+      sessions.keySet().stream().filter(thread -> !thread.isAlive()).forEach(ended -> sessions.remove(ended).close());
+      sweepAbove = 2 * sessions.size();
     }
+    Session session = new Session(Library.tidecast_client_session(address()));
+    sessions.put(Thread.currentThread(), session);
+    return session;
   }
 
-  @Override
-  long read(long after, long ranges, int count) {
-    return Library.tidecast_client_read(address(), after, ranges, count);
-  }
-
-  @Override
-  long list(byte[] prefix, int size, long cursor) {
-    return Library.tidecast_client_list(address(), prefix, size, cursor);
-  }
-
-  @Override
-  void free(long handle) {
-    Library.tidecast_client_close(handle);
+  private static long millis(Duration time) {
+    return time == null ? 0 : time.toMillis();
   }
 }

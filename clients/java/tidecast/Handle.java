@@ -2,7 +2,7 @@ package tidecast;
 
 /**
  * Owns an object of the C library, which one thread at a time may use. So a call holds this object's monitor from
- * {@link #address} until it has copied the result. A Client's monitor is taken before a Write's.
+ * {@link #address} until it has copied the result. A Session's monitor is taken before a Write's.
  */
 abstract class Handle implements AutoCloseable {
   private long address;

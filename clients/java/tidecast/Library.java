@@ -29,8 +29,10 @@ final class Library {
   static native int tidecast_write_clause(
       long write, int verb, byte[] key, long keySize, int offset, long number, byte[] bytes, long size);
 
-  static native long tidecast_client_open(
-      byte[] servers, byte[] name, byte[] user, byte[] password, byte[] tlsCa, long timeoutMs, long silenceMs);
+  static native long tidecast_client_open2(
+      byte[] servers, byte[] name, byte[] user, byte[] password, byte[] tlsCa, long timeoutMs, long silenceMs,
+      long readTimeoutMs);
+  static native long tidecast_client_session(long client);
   static native void tidecast_client_close(long client);
   static native long tidecast_client_write(long client, long write);
   static native int tidecast_client_submit(long client, long write);

@@ -23,17 +23,20 @@ class Client:
     servers: any nodes, as "host:port". Reads prefer them in this order.
     name: needed only to write. The first write or last_request() claims it, fencing every earlier holder.
     timeout: how long a call looks for a primary that answers before it raises Unavailable.
-    silence: how long one node may be silent before another is tried.
+    silence: how long the primary may be silent before another node is tried.
     patience: how long a node may hold a read for freshness. None: as the node is configured.
     read_tries: how many nodes a read tries before it is refused.
+    read_timeout: how long a node may be silent, beyond `patience`, before a read tries another. If none has
+        answered, the last try waits for `silence`.
     """
 
     def __init__(self, servers: Sequence[str], *, name: str = "", user: str = "default",
                  password: str | None = None, tls_ca: str | None = None, timeout: float = 10,
-                 silence: float = 1, patience: float | None = None, read_tries: int = 3) -> None:
+                 silence: float = 1, patience: float | None = None, read_tries: int = 3,
+                 read_timeout: float = 0.05) -> None:
         cluster = Cluster(servers, user, password, tls_ca, silence)
         self._pipeline = Pipeline(cluster, name, timeout)
-        self._replicas = Replicas(cluster, patience, read_tries)
+        self._replicas = Replicas(cluster, patience, read_tries, read_timeout)
         self._lock = threading.RLock()  # A signal handler may call close() in the middle of a call.
         self._owner = 0  # The process that first used it.
         self._submitter = threading.current_thread()  # Of the pending writes, if there are any.

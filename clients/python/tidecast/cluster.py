@@ -6,6 +6,7 @@ import socket
 import ssl
 import time
 from collections.abc import Sequence
+from contextlib import suppress
 from typing import Any
 
 import redis
@@ -77,6 +78,10 @@ class Connection:
         except redis.RedisError as error:
             raise self._translate(error) from error
 
+    def expect(self, seconds: float) -> None:
+        if not self.wait(seconds):
+            raise ConnectionLost(f"{self.server}: no answer in {seconds} s")
+
     def receive(self) -> Any:
         """An error reply is returned, as a redis.ResponseError."""
         try:
@@ -125,6 +130,7 @@ class Cluster:
             raise ValueError('name the servers in a list, like ["127.0.0.1:7400"]')
         self.silence = silence
         self.servers: list[str] = []  # Those named, then the voters that they have told of.
+        self.voters: set[str] = set()
         self._to_ask: list[str] = []
         self._names: dict[tuple[Any, ...], str] = {}
         self._login = {"username": user, "password": password} if password else {}
@@ -136,19 +142,28 @@ class Cluster:
         for server in servers:
             self._learn(server)
 
-    def connect(self, server: str, patience: float = 0) -> Connection:
-        connection = self._open(server, self.silence, patience)
+    def connect(self, server: str, timeout: float) -> Connection:
+        connection = self._open(server, timeout)
         for node in map(_fields, connection.require("NODES")):
             if int(node["node"]) < _VOTERS and node["address"]:
-                self._learn(node["address"])
+                self.voters.add(self._learn(node["address"]))
         return connection
 
-    def _open(self, server: str, timeout: float, patience: float = 0) -> Connection:
+    def find_voters(self, replica: Connection, timeout: float) -> None:
+        """A plain replica knows only the primary. Asks it for that, and that for the rest."""
+        if primary := _fields(replica.require("INFO")).get("primary"):
+            primary = self._learn(primary)
+            self.voters.add(primary)
+            # The replica may still serve, and the primary is asked again if it does not.
+            with suppress(ConnectionLost, Error):
+                self.connect(primary, timeout).close()
+
+    def _open(self, server: str, timeout: float) -> Connection:
         if self._login and not self._tls:
             if not all(ipaddress.ip_address(host).is_loopback for host, _ in _resolve(server)):
                 raise Error(f"a password is sent to {server} only over TLS: give tls_ca")
         host, port = _split(server)
-        options: dict[str, Any] = {"host": host, "port": port, "socket_timeout": timeout + patience,
+        options: dict[str, Any] = {"host": host, "port": port, "socket_timeout": timeout,
                                    "socket_connect_timeout": timeout, **self._login}
         link = _TlsConnection(self._tls, **options) if self._tls else redis.Connection(**options)
         return Connection(server, link)
@@ -161,7 +176,7 @@ class Cluster:
             server = primary if redirected else self._to_ask[0]
             primary, trouble = "", f"{server} is not primary"
             try:
-                connection = self.connect(server)
+                connection = self.connect(server, self.silence)
                 info = _fields(connection.require("INFO"))
                 if info["role"] == "primary":
                     self._epoch = int(info["epoch"])

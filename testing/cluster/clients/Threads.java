@@ -91,14 +91,15 @@ public final class Threads {
   private static void checkOutcomesStayWithTheirThread(Client client) throws InterruptedException {
     try (Write write = new Write()) {
       client.submit(write.absent("k0"));
-      for (Runnable call : List.<Runnable>of(client::next, client::poll, () -> client.submit(write))) {
-        expectFailure(CompletableFuture.runAsync(call, NEW_THREAD), "another thread");
+      expectFailure(CompletableFuture.runAsync(client::next, NEW_THREAD), "no write pending");
+      for (int ended = 0; ended < 100; ended++) {
+        CompletableFuture.runAsync(() -> {
+          assert client.poll().isEmpty() && client.pending() == 0;
+          assert client.write(write.clear()).isApplied();
+          client.submit(write);
+        }, NEW_THREAD).join();
       }
-      assert !client.next().isApplied();
-      Thread ended = new Thread(() -> client.submit(write.clear()));
-      ended.start();
-      ended.join();
-      assert client.next().isApplied();
+      assert !client.next().isApplied() && client.pending() == 0;
     }
   }
 

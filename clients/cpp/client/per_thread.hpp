@@ -1,0 +1,91 @@
+// State that belongs to one process, or to one of its threads.
+#pragma once
+
+#include <pthread.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <cerrno>
+#include <csignal>
+#include <memory>
+#include <mutex>
+#include <stdexcept>
+#include <unordered_map>
+
+namespace tidecast::client {
+
+// The process that first uses an object. A child shares that one's sockets, claim and request numbers, and
+// may have been forked while another thread held a lock or was changing the object. So it must not use its
+// copy, or even destroy it.
+class Owner {
+ public:
+  void claim() {
+    if (generation_ == 0) generation_ = current;
+    if (is_another())
+      throw std::logic_error("this client belongs to another process: make a new one after a fork");
+  }
+  bool is_this() const { return generation_ == current; }
+  bool is_another() const { return generation_ != 0 && generation_ != current; }
+
+ private:
+  // Higher in a child than in its parent. Unlike getpid(), it costs no system call.
+  static inline std::uint64_t current = 1;
+  [[maybe_unused]] static inline const int kForkHandler = pthread_atfork(nullptr, nullptr, [] { ++current; });
+
+  std::atomic<std::uint64_t> generation_ = 0;
+};
+
+// Deletes an object that has an `owner`, except in another process.
+struct DeleteIfOwned {
+  void operator()(auto* object) const {
+    if (!object->owner.is_another()) delete object;
+  }
+};
+
+// A T for each thread that asks, kept for as long as that thread lives. A session has one T for all threads.
+template <class T>
+class PerThread {
+ public:
+  explicit PerThread(bool is_session) : is_session_(is_session) {}
+
+  T& mine() {
+    // Unlike a thread's id or an object's address, these numbers are never used again.
+    thread_local const std::uint64_t thread = ++numbers;
+    thread_local std::pair<std::uint64_t, T*> last_used;
+    all_->owner.claim();
+    if (!last_used.second || last_used.first != number_)
+      last_used = {number_, &find(is_session_ ? 0 : thread)};
+    return *last_used.second;
+  }
+
+ private:
+  struct Entry {
+    pid_t thread = gettid();
+    T value{};
+  };
+  struct All {
+    Owner owner;
+    std::mutex mutex;
+    std::unordered_map<std::uint64_t, Entry> entries;
+    std::size_t sweep_above = 1;
+  };
+
+  T& find(std::uint64_t thread) {
+    const std::lock_guard lock(all_->mutex);
+    if (all_->entries.size() > all_->sweep_above) {
+      std::erase_if(all_->entries, [](auto& each) {
+        return tgkill(getpid(), each.second.thread, 0) != 0 && errno == ESRCH;
+      });
+      all_->sweep_above = 2 * all_->entries.size() + 1;
+    }
+    return all_->entries[thread].value;
+  }
+
+  static inline std::atomic<std::uint64_t> numbers = 0;
+
+  bool is_session_;
+  std::uint64_t number_ = ++numbers;
+  std::unique_ptr<All, DeleteIfOwned> all_{new All};
+};
+
+}  // namespace tidecast::client

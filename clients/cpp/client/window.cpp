@@ -1,0 +1,142 @@
+#include "client/window.hpp"
+
+#include <utility>
+
+#include "base/types.hpp"
+
+namespace tidecast::client {
+namespace {
+
+using Status = Outcome::Status;
+
+constexpr std::size_t kWindowBytes = 16 * 1024 * 1024;
+
+bool is_refusal(Status status) {
+  return status == Status::full || status == Status::rejected || status == Status::skipped;
+}
+
+}  // namespace
+
+Outcome Lane::take() {
+  Outcome outcome = std::move(*slots.front().outcome);
+  if (slots.front().halts) --halts;
+  slots.pop_front();
+  return outcome;
+}
+
+Answer::Answer(const Reply& reply) {
+  if (!reply.is_error()) {
+    outcome.sequence = reply.number();
+  } else if (reply.is_error("GUARD")) {
+    // The node's index counts the ONCE clause.
+    outcome = {.status = Status::guard_failed,
+               .clause = static_cast<std::uint32_t>(parse_number(reply.word(1)) - 1),
+               .reason = std::string(reply.word(2))};
+  } else {
+    outcome = {.status = Status::rejected, .reason = std::string(reply.text)};
+    if (reply.is_error("FULL")) outcome.status = Status::full;
+    if (reply.is_error("OUTOFORDER")) outcome.status = Status::skipped;
+    if (reply.is_error("FENCED")) outcome.status = Status::fenced;
+    is_unapplied = outcome.status != Status::fenced || reply.word(2) == "unapplied";
+  }
+}
+
+Window::Window(std::string_view name) {
+  for (const std::string_view word : {std::string_view("WRITE"), {"ONCE"}, name}) append_word(opening_, word);
+}
+
+void Window::resume(std::uint64_t claim, std::uint64_t last_request) {
+  last_request_ = last_request;
+  claim_words_.clear();
+  append_word(claim_words_, "CLAIM");
+  append_number(claim_words_, static_cast<std::int64_t>(claim));
+  for (const Deferred& write : std::exchange(deferred_, {})) number(write, write.clauses);
+}
+
+bool Window::can_add(const Lane& lane) const {
+  if (lane.halts > 0 || !fenced_by_.empty()) return true;
+  return last_request_ && unanswered_.size() < kOnceWindow && unanswered_bytes_ < kWindowBytes;
+}
+
+void Window::add(const std::shared_ptr<Lane>& lane, Clauses clauses) {
+  Lane::Slot& slot = lane->slots.emplace_back();
+  if (lane->halts > 0) {
+    slot.outcome = {.status = Status::skipped};
+  } else {
+    number({lane, &slot, clauses.words, added_++}, clauses.encoded);
+  }
+}
+
+void Window::number(Ticket ticket, std::string_view clauses) {
+  if (!fenced_by_.empty()) {
+    ticket.slot->outcome = {.status = Status::fenced, .reason = fenced_by_};
+    return;
+  }
+  if (commands_.size() >= 2 * unanswered_bytes_) commands_.erase(0, commands_.size() - unanswered_bytes_);
+  const std::size_t start = commands_.size();
+  append_count(commands_, 6 + ticket.words);
+  commands_ += opening_;
+  append_number(commands_, static_cast<std::int64_t>(++*last_request_));
+  commands_ += claim_words_;
+  commands_ += clauses;
+
+  const std::size_t size = commands_.size() - start;
+  unanswered_.push_back({std::move(ticket), *last_request_, size, clauses.size()});
+  unanswered_bytes_ += size;
+  unsent_bytes_ += size;
+}
+
+void Window::settle(Answer answer) {
+  const Numbered& write = unanswered_.front();
+  Outcome& outcome = answer.outcome;
+  const bool is_refused = is_refusal(outcome.status);
+  const bool is_behind_gap = !last_request_;
+  unanswered_bytes_ -= write.size;
+  if (is_refused && is_behind_gap && !write.slot->is_behind_halt && !write.was_abandoned) {
+    const std::size_t end = commands_.size() - unanswered_bytes_;
+    deferred_.push_back({write, commands_.substr(end - write.clause_bytes, write.clause_bytes)});
+  } else {
+    if (outcome.status == Status::skipped && !is_behind_gap) outcome.status = Status::rejected;
+    conclude(write, std::move(answer));
+  }
+  if (is_refused) stop();
+  unanswered_.pop_front();
+  --in_flight_;
+}
+
+void Window::conclude(const Numbered& write, Answer answer) {
+  Lane::Slot& slot = *write.slot;
+  Outcome& outcome = slot.outcome.emplace(std::move(answer.outcome));
+  outcome.request = write.request;
+  if (outcome.status == Status::fenced) fence(outcome.reason);
+  if (outcome.status == Status::skipped) outcome.reason.clear();
+  const bool is_refused = is_refusal(outcome.status);
+  slot.halts = is_refused && !(outcome.status == Status::skipped && slot.is_behind_halt);
+  if (slot.halts) ++write.lane->halts;
+  if (slot.halts && !slot.is_behind_halt) {
+    for (Lane::Slot& each : write.lane->slots) each.is_behind_halt = true;
+  }
+  if ((is_refused || !answer.is_unapplied) && write.request <= last_abandoned_)
+    outcome.status = Status::unknown;
+}
+
+std::string_view Window::take_unsent() {
+  in_flight_ = unanswered_.size();
+  return std::string_view(commands_).substr(commands_.size() - std::exchange(unsent_bytes_, 0));
+}
+
+bool Window::has_sent(std::uint64_t added) const {
+  return (deferred_.empty() || deferred_.front().index >= added) &&
+         (in_flight_ == unanswered_.size() || unanswered_[in_flight_].index >= added);
+}
+
+void Window::abandon() {
+  for (; in_flight_ > 0; --in_flight_) {
+    Numbered& write = unanswered_[in_flight_ - 1];
+    write.was_abandoned = true;
+    last_abandoned_ = std::max(last_abandoned_, write.request);
+  }
+  unsent_bytes_ = unanswered_bytes_;
+}
+
+}  // namespace tidecast::client

@@ -1,0 +1,89 @@
+#include "client/window.hpp"
+
+#include <gmock/gmock.h>
+
+namespace tidecast::client {
+namespace {
+
+using Status = Outcome::Status;
+using testing::ElementsAre;
+
+class WindowTest : public testing::Test {
+ protected:
+  WindowTest() { window_.resume(2, 0); }
+
+  void add(const std::shared_ptr<Lane>& lane, std::string_view word) {
+    std::string encoded;
+    append_word(encoded, word);
+    ASSERT_TRUE(window_.can_add(*lane));
+    window_.add(lane, {1, encoded});
+  }
+
+  // The number and the last word of each write.
+  std::vector<std::string> send() {
+    std::vector<std::string> sent;
+    Reply command;
+    for (std::string_view bytes = window_.take_unsent(); !bytes.empty();) {
+      bytes.remove_prefix(parse_reply(bytes, command));
+      sent.push_back(std::string(*command.items[3]) + std::string(*command.items.back()));
+    }
+    return sent;
+  }
+
+  void answer(std::initializer_list<std::string> lines) {
+    for (std::string line : lines) {
+      Reply reply;
+      parse_reply(line += "\r\n", reply);
+      window_.settle(Answer(reply));
+    }
+  }
+
+  static std::vector<Status> take(Lane& lane) {
+    std::vector<Status> statuses;
+    while (lane.has_outcome()) statuses.push_back(lane.take().status);
+    return statuses;
+  }
+
+  Window window_{"c"};
+  std::shared_ptr<Lane> a_ = std::make_shared<Lane>(), b_ = std::make_shared<Lane>();
+};
+
+TEST_F(WindowTest, ARefusalSkipsOnlyItsOwnThreadsWrites) {
+  add(a_, "a"), add(b_, "x"), add(a_, "b"), add(b_, "y");
+  EXPECT_THAT(send(), ElementsAre("1a", "2x", "3b", "4y"));
+  answer({"-FULL", "-OUTOFORDER 1", "-OUTOFORDER 1", "-ERR too long"});
+  EXPECT_FALSE(window_.can_add(*b_));
+  EXPECT_FALSE(window_.has_sent(window_.added()));
+  add(a_, "c");
+  window_.resume(2, 0);
+  EXPECT_THAT(send(), ElementsAre("1x", "2y"));
+  answer({":5", "-ERR too long"});
+  EXPECT_THAT(take(*a_), ElementsAre(Status::full, Status::skipped, Status::skipped));
+  EXPECT_THAT(take(*b_), ElementsAre(Status::applied, Status::rejected));
+}
+
+TEST_F(WindowTest, AWriteThatALostConnectionMayDeliverNeverGetsANewNumber) {
+  const auto c = std::make_shared<Lane>();
+  add(a_, "a"), add(b_, "x");
+  send();
+  window_.abandon();
+  add(b_, "y"), add(c, "z");
+  EXPECT_THAT(send(), ElementsAre("1a", "2x", "3y", "4z"));
+  answer({"-FULL", "-OUTOFORDER 1", "-OUTOFORDER 1", "-OUTOFORDER 1"});
+  window_.resume(2, 0);
+  EXPECT_THAT(send(), ElementsAre("1z"));
+  EXPECT_THAT(take(*a_), ElementsAre(Status::unknown));
+  EXPECT_THAT(take(*b_), ElementsAre(Status::unknown, Status::skipped));
+}
+
+TEST_F(WindowTest, WritesThatAwaitANewNumberAreFencedWithTheRest) {
+  add(a_, "a"), add(b_, "x"), add(b_, "y");
+  send();
+  answer({"-FULL", "-OUTOFORDER 1", "-FENCED 9 unapplied"});
+  window_.resume(2, 7);
+  EXPECT_THAT(send(), ElementsAre());
+  EXPECT_THAT(take(*b_), ElementsAre(Status::fenced, Status::fenced));
+}
+
+}  // namespace
+}  // namespace tidecast::client

@@ -1,0 +1,23 @@
+package tidecast;
+
+/** A tidecast_client. */
+class Session extends Source {
+  Session(long result) {
+    super(result);
+  }
+
+  @Override
+  long read(long after, long ranges, int count) {
+    return Library.tidecast_client_read(address(), after, ranges, count);
+  }
+
+  @Override
+  long list(byte[] prefix, int size, long cursor) {
+    return Library.tidecast_client_list(address(), prefix, size, cursor);
+  }
+
+  @Override
+  void free(long handle) {
+    Library.tidecast_client_close(handle);
+  }
+}
