@@ -2,12 +2,23 @@
 
 The key booked:NAME counts the lines, in the same write as each booking, so the cluster itself remembers where
 to resume, even if the name is forgotten. Use one name for each file, and only ever append to the file.
+
+It logs in as `tidecast` commands do, with TIDECAST_USER, TIDECAST_PASSWORD_FILE and TIDECAST_TLS_CA.
 """
 import itertools
+import os
 import re
 import sys
+from pathlib import Path
 
 from tidecast import Client, Status, Write, encode_int64, int64_at
+
+
+def connect(server: str, name: str) -> Client:
+    password_file = os.environ.get("TIDECAST_PASSWORD_FILE")
+    return Client([server], name=name, patience=10, user=os.environ.get("TIDECAST_USER", "default"),
+                  password=Path(password_file).read_text().partition("\n")[0] if password_file else None,
+                  tls_ca=os.environ.get("TIDECAST_TLS_CA"))
 
 
 def booking(count_key: str, booked: int, line: str) -> Write:
@@ -22,7 +33,7 @@ def booking(count_key: str, booked: int, line: str) -> Write:
 
 def main(server: str, name: str, path: str) -> None:
     count_key = f"booked:{name}"
-    with Client([server], name=name, patience=10) as client, open(path) as fills:
+    with connect(server, name) as client, open(path) as fills:
         # A name with requests but no count has booked a line with each request.
         client.write(Write().put_default(count_key, encode_int64(client.last_request())))
         booked = int64_at(client.read(count_key).values[0] or b"")

@@ -1,10 +1,27 @@
 // A pre-trade risk check. It reads "ACCOUNT AMOUNT" lines, and prints APPROVE or BLOCK for each.
 // Any doubt blocks the trade. The values of limit:ACCOUNT and exposure:ACCOUNT are int64s, not text: store
 // them with `PUTINT limit:42 10000000`, or import them from a `value_int64` column.
+//
+// It logs in as `tidecast` commands do, with TIDECAST_USER, TIDECAST_PASSWORD_FILE and TIDECAST_TLS_CA.
+#include <cstdlib>
+#include <fstream>
 #include <iostream>
 #include <tidecast/client.hpp>
 
 namespace {
+
+tidecast::ClientOptions options_for(const std::string& server, const std::string& desk) {
+  tidecast::ClientOptions options{.servers = {server}, .name = desk};
+  if (const char* user = std::getenv("TIDECAST_USER")) options.user = user;
+  if (const char* authority = std::getenv("TIDECAST_TLS_CA")) options.tls_ca = authority;
+  if (const char* path = std::getenv("TIDECAST_PASSWORD_FILE")) {
+    std::ifstream file(path);
+    if (!std::getline(file, options.password))
+      throw std::runtime_error(std::string("cannot read a password from ") + path);
+  }
+  options.patience = std::chrono::milliseconds(100);
+  return options;
+}
 
 // Returns why the trade is blocked, or nothing once its headroom is reserved.
 std::optional<std::string> check(tidecast::Reader& reader, tidecast::Client& client,
@@ -14,7 +31,10 @@ std::optional<std::string> check(tidecast::Reader& reader, tidecast::Client& cli
   const std::string exposure_key = "exposure:" + account;
 
   // The local read turns most bad trades away without a round trip.
-  const tidecast::Reading reading = reader.read_after(client.sequence(), {limit_key, exposure_key});
+  tidecast::Reading reading = reader.read_after(client.sequence(), {limit_key, exposure_key});
+  // A refusal says nothing about the account, only that this node cannot prove that it is fresh. Never use an
+  // earlier value instead. Ask the other nodes, which costs a round trip, and block if they refuse too.
+  if (!reading) reading = client.read({limit_key, exposure_key});
   if (!reading) return "refused: " + std::string(reading.reason);
   const auto limit_value = reading.values[0];
   const auto exposure_value = reading.values[1];
@@ -39,8 +59,7 @@ std::optional<std::string> check(tidecast::Reader& reader, tidecast::Client& cli
 int main(int argc, char** argv) try {
   if (argc != 4) throw std::invalid_argument("usage: risk_check TABLE_FILE HOST:PORT DESK");
   auto reader = tidecast::Reader::open(argv[1]);
-  reader.set_patience(std::chrono::milliseconds(100));
-  tidecast::Client client({.servers = {argv[2]}, .name = argv[3]});
+  tidecast::Client client(options_for(argv[2], argv[3]));
 
   std::string account;
   std::int64_t amount = 0;

@@ -176,9 +176,11 @@ def test_risk_checks_never_approve_past_the_limit_and_block_when_refused(lab, cp
 
     lab.run("partition", 6)
     eventually(lambda: str(lab.info(6)["serving"]) == "0")
-    assert desk(6, "late").communicate("7 1\n", timeout=60)[0].startswith("BLOCK refused: ")
     lab.read(5, "k", after=number)
-    assert desk(5, "late").communicate("7 6\n7 1\n", timeout=60)[0] == "APPROVE\nBLOCK over the limit\n"
+    elsewhere = spawn(cpp / "examples/build/risk_check", lab.node(6)["table"], lab.address(5), "late")
+    assert elsewhere.communicate("7 6\n7 1\n", timeout=60)[0] == "APPROVE\nBLOCK over the limit\n"
+    lab.run("kill", "voters")
+    assert desk(6, "late").communicate("7 1\n", timeout=60)[0].startswith("BLOCK refused: ")
 
 
 def test_a_risk_check_blocks_on_a_limit_that_is_text_and_stops_once_fenced(lab, cpp, spawn):
