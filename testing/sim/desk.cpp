@@ -35,11 +35,18 @@ void Desk::show(Held& held) {
     const Write& write = batch.writes[i];
     const bool is_repeat =
         write.request && write.request <= oracle_.last_of(ticket.epoch).last_requests[write.client];
+    const Version* before = &oracle_.last_of(ticket.epoch);
     batch.decided = &oracle_.on_decided(ticket.epoch, write, batch.outcomes.at(i));
+    if (!held.first && batch.decided != before) held.first = batch.decided;
     (is_repeat                                          ? held.repeats
      : batch.outcomes[i].status == writes::Status::done ? held.numbered
                                                         : held.failed_guards)++;
   }
+}
+
+void Desk::answer(const replication::Peer& peer) {
+  reign_ = peer.is_primary() ? peer.epoch() : Epoch{};
+  intake_.answer(peer);
 }
 
 void Desk::on_answered(writes::Batch& answered) {
@@ -49,9 +56,17 @@ void Desk::on_answered(writes::Batch& answered) {
   const writes::Status status = batch.outcomes.front().status;
   if (status == writes::Status::unknown || status == writes::Status::not_primary) {
     if (status == writes::Status::unknown) world_.count(Event::unknown_write, batch.count);
+    if (status == writes::Status::not_primary && batch.ticket.epoch != Epoch{}) {
+      oracle_.on_denied(node_, batch.ticket.epoch, held.first);
+      world_.count(Event::absent_write, batch.count);
+    }
     batch.state = Batch::State::failed;
+    failed_.insert(batch.connection);
     return;
   }
+  if (failed_.contains(batch.connection))
+    violate(kRefusals, "node {} answered a write behind one that had failed", node_);
+  if (batch.ticket.epoch != reign_) world_.count(Event::inherited_write, batch.count);
   oracle_.on_answered(node_, *batch.decided, *batch.known);
   batch.state = Batch::State::answered;
   world_.count(Event::acknowledged_write, held.numbered);

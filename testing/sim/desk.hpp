@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "replication/intake.hpp"
 #include "sim/oracle.hpp"
@@ -35,12 +36,13 @@ class Desk final : replication::Intake::Listener {
   bool submit(Instant now, replication::Peer& peer) { return intake_.submit(now, peer); }
   // Call before the table can have applied what the sequencer has decided.
   void show_decisions();
-  void answer(const replication::Peer& peer) { intake_.answer(peer); }
+  void answer(const replication::Peer& peer);
 
  private:
   struct Held {
     std::shared_ptr<Batch> batch;
     std::uint64_t numbered = 0, failed_guards = 0, repeats = 0;
+    Version* first = nullptr;  // That its writes made.
   };
 
   void on_submitted(writes::Batch& submitted, const replication::Ticket& ticket) override;
@@ -52,6 +54,8 @@ class Desk final : replication::Intake::Listener {
   NodeId node_;
   std::map<const writes::Batch*, Held> held_;
   std::deque<Held*> undecided_;
+  std::set<Batch::Connection> failed_;
+  Epoch reign_;  // Zero unless the node is primary.
   replication::Intake intake_{*this};
 };
 

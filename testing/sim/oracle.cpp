@@ -109,6 +109,7 @@ void Oracle::on_applied(Version& version) {
 
 void Oracle::commit(Version& version) {
   for (Version* each = &version; !each->fate.committed; each = each->parent) {
+    if (each->fate.is_denied) violate(kRefusals, "{} was committed after it was refused", describe(*each));
     each->fate.committed = world_.now();
     if (each->last_span == each) world_.count(Event::span);
     if (each->sequence == each->parent->sequence) continue;
@@ -129,9 +130,25 @@ void Oracle::check_discard(const Version& lost, const Version& winner) {
   }
 }
 
+const Version* Oracle::durable_opening_after(Epoch epoch) const {
+  for (auto reign = reigns_.rbegin(); reign != reigns_.rend() && reign->first > epoch; ++reign) {
+    if (reign->second.front()->fate.synced_by.count() >= kMajority) return reign->second.front();
+  }
+  return nullptr;
+}
+
+void Oracle::on_denied(NodeId primary, Epoch epoch, Version* first) {
+  if (!durable_opening_after(epoch))
+    violate(kRefusals, "node {} refused writes of epoch {} before a later one opened", primary, epoch.value);
+  if (!first) return;
+  if (first->fate.committed) violate(kRefusals, "node {} refused the committed {}", primary, describe(*first));
+  first->fate.is_denied = true;
+}
+
 void Oracle::on_answered(NodeId primary, Version& version, const Version& known) {
   const auto& synced = version.fate.synced_by;
-  if (!synced[primary] || synced.count() < kMajority)
+  // A later primary's disk may stand in for that of a deposed one.
+  if ((!synced[primary] && !durable_opening_after(version.epoch)) || synced.count() < kMajority)
     violate(kDurability, "node {} revealed {} when only voters {} had synced it", primary, describe(version),
             synced.to_string());
   on_applied(version);

@@ -18,6 +18,7 @@ constexpr std::string_view kFreshness = "invariant 3 (reads are fresh)";
 constexpr std::string_view kNumbers = "invariant 4 (a number names one state)";
 constexpr std::string_view kEpochs = "invariant 5 (epochs only rise)";
 constexpr std::string_view kSecrecy = "invariant 6 (only commits are revealed)";
+constexpr std::string_view kRefusals = "refusals (NOTPRIMARY means not applied, and ends its connection's writes)";
 
 // Sees all that every node does, and throws a Violation at the first broken promise.
 //
@@ -43,6 +44,9 @@ class Oracle {
   void on_applied(Version& version);
   // `primary` has revealed outcomes that rest on `version`, for writes sent when `known` was the newest.
   void on_answered(NodeId primary, Version& version, const Version& known);
+  // `primary` has said that writes which it admitted in `epoch` were not applied. `first` is the first version
+  // that they made, if any.
+  void on_denied(NodeId primary, Epoch epoch, Version* first);
 
   // `node` would serve `version` until `deadline`, even if it never ran again.
   void check_deadline(NodeId node, const Version& version, Instant deadline) const;
@@ -55,6 +59,8 @@ class Oracle {
   }
   const Version& trunk_ancestor(const Version& version) const;
   bool descends(const Version& version, const Version& ancestor) const;
+  // The newest opening that enough voters have synced for it to be acknowledged, if it is after `epoch`.
+  const Version* durable_opening_after(Epoch epoch) const;
   Version& keep(const Version& version);
   void commit(Version& version);
   void check_discard(const Version& lost, const Version& winner);

@@ -16,6 +16,7 @@ class Follower {
   Incarnation primary_incarnation() const { return primary_incarnation_; }
   const Address& primary_clients() const { return primary_clients_; }
   bool has_history() const { return history_.has_value(); }
+  const log::History& history() const { return *history_; }
   // This log is a prefix of the primary's.
   bool is_matched() const { return matched_; }
   bool is_suspect() const { return suspect_; }

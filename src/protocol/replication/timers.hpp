@@ -35,6 +35,8 @@ struct Timers {
   Duration most_skew() const { return 2 * heartbeat; }
   // After which a primary gives a handover up.
   Duration longest_handover() const { return 8 * election; }
+  // How long a deposed primary waits to learn what became of its writes: the silence, and two tries.
+  Duration longest_doubt() const { return 3 * election; }
   // For how long a bound on the primary's clock is used. A clock fault that nothing reveals misleads for this
   // long, and probes that are lost for two thirds of it stop reads.
   Duration bound_life() const { return 3 * probe + staleness; }

@@ -1,0 +1,39 @@
+#include "replication/in_doubt.hpp"
+
+#include "base/coverage.hpp"
+#include "base/error.hpp"
+
+namespace tidecast::replication {
+
+void InDoubt::on_marks(const log::History& history, Position acknowledged) {
+  const log::EpochStart& opening = history.entries().back();
+  require(is_waiting_, "a batch's fate never changes");
+  if (opening.epoch <= end_.epoch || acknowledged <= opening.position) return;
+  kept_ = log::shared_prefix(end_, history);
+  is_waiting_ = false;
+}
+
+bool InDoubt::has_waited(Instant now, Duration patience) {
+  if (!since_) since_ = now;
+  return now - *since_ >= patience;
+}
+
+Fate InDoubt::fate(const Ticket& ticket) const {
+  if (ticket.epoch != end_.epoch) return Fate::unknown;
+  if (ticket.index < first_) return Fate::settled;
+  if (is_waiting_) return Fate::pending;
+  const Position start = starts_.at(ticket.index - first_);
+  if (kept_ && start < *kept_) {
+    cover<"election: a deposed primary's write is in the new history">();
+    return Fate::settled;
+  }
+  // Readers may have seen a committed write, even if the loss of three voters has since discarded it.
+  if (kept_ && start >= committed_) {
+    cover<"election: a deposed primary's write is absent">();
+    return Fate::absent;
+  }
+  cover<"election: a deposed primary cannot tell what became of a write">();
+  return Fate::unknown;
+}
+
+}  // namespace tidecast::replication

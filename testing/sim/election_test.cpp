@@ -1,0 +1,125 @@
+// What a change of primary costs, and what the deposed primary tells its clients.
+#include "sim/test_directed.hpp"
+
+namespace tidecast::sim {
+namespace {
+
+using writes::Status;
+
+class Deposed : public Directed {
+ protected:
+  void SetUp() override {
+    scenario.timers.failover = kTimeout / 2;
+    start();
+    trial->stop_writing();
+    run(5);
+  }
+  std::shared_ptr<Batch> send(const Write& write) {
+    auto batch = Batch::alone(write, cluster().oracle.newest(), connection);
+    process(0).submit(batch);
+    trial->run_for(2 * scenario.timers.heartbeat);
+    return batch;
+  }
+  std::shared_ptr<Batch> put() { return send({.steps = {{writes::Verb::put, 0, {.size = 16, .fill = 'a'}}}}); }
+  std::shared_ptr<Batch> fail_guard() { return send({.steps = {{writes::Verb::at_most, 0, {.number = -1}}}}); }
+  Status answer_to(const Batch& batch) {
+    run_until([&] { return batch.state != Batch::State::sent; });
+    return batch.outcomes.at(0).status;
+  }
+  void deafen() { impose(fault::Rule{.to = nodes({0}), .drop = 1}); }
+  void silence() { impose(fault::Rule{.from = nodes({0}), .drop = 1}); }
+  // Node 0 sleeps through the election, and wakes to a whole network.
+  void stall(double timeouts) {
+    process(0).pause_until(world.now() + kForEver);
+    cluster().network.heal();
+    run(timeouts);
+    process(0).pause_until(world.now());
+  }
+
+  Batch::Connection connection = std::make_shared<writes::Origin>();
+};
+
+TEST_F(Deposed, APrimaryAnswersWhatTheNewHistoryKeepsAndRefusesTheRest) {
+  deafen();
+  const auto fresh_guard = fail_guard(), kept = put();
+  silence();
+  const auto stale_guard = fail_guard(), lost = put();
+  ASSERT_EQ(fresh_guard->state, Batch::State::sent);
+  stall(3);
+  EXPECT_EQ(answer_to(*fresh_guard), Status::guard);
+  EXPECT_EQ(answer_to(*kept), Status::done);
+  EXPECT_EQ(answer_to(*stale_guard), Status::not_primary);
+  EXPECT_EQ(answer_to(*lost), Status::not_primary);
+  EXPECT_EQ(lost->primary, machine(cluster().primary()->node).address);
+}
+
+TEST_F(Deposed, AWriteIsAbsentThoughTheNextPrimaryHasUsedItsNumber) {
+  silence();
+  const auto lost = put();
+  const std::uint64_t number = lost->outcomes.at(0).number;
+  stall(3);
+  process(0).pause_until(world.now() + kForEver);
+  const auto other = Batch::alone(lost->writes.at(0), cluster().oracle.newest());
+  cluster().primary()->submit(other);
+  ASSERT_EQ(answer_to(*other), Status::done);
+  ASSERT_EQ(other->outcomes.at(0).number, number);
+  process(0).pause_until(world.now());
+  EXPECT_EQ(answer_to(*lost), Status::not_primary);
+}
+
+// The write is on one standby's disk, and that standby may yet be elected.
+TEST_F(Deposed, AHistoryWhoseOpeningIsNotAcknowledgedDecidesNothing) {
+  deafen();
+  impose(fault::Rule{nodes({0}), nodes({1, 2, 3}), 1});
+  const auto doubtful = put();
+  impose(fault::Partition{nodes({4})});
+  process(0).pause_until(world.now() + kForEver);
+  world.on_moment = [&](Event event, NodeId) {
+    if (event != Event::majority_election) return;
+    for (const NodeId voter : {1, 2, 3}) hang_disk(voter);
+  };
+  run_until([&] { return count(Event::majority_election) > 0; });
+  stall(0);
+  EXPECT_EQ(answer_to(*doubtful), Status::unknown);
+  EXPECT_GT(log(0).end().epoch, Epoch{1});
+}
+
+TEST_F(Deposed, APrimaryThatIsElectedAgainAnswersFromItsOwnLog) {
+  kill(3);
+  kill(4);
+  silence();
+  const auto kept = put();
+  run_until([&] { return !process(0).peer().is_primary(); });
+  cluster().network.heal();
+  EXPECT_EQ(answer_to(*kept), Status::done);
+  EXPECT_EQ(cluster().primary(), &process(0));
+}
+
+TEST_F(Deposed, APrimaryThatStaysCutOffSaysUnknown) {
+  impose(fault::Partition{nodes({0})});
+  const Instant cut = world.now();
+  EXPECT_EQ(answer_to(*put()), Status::unknown);
+  EXPECT_LT(world.now(), cut + 8 * kTimeout);
+}
+
+TEST_F(Directed, StallsOfThePrimaryLeaveNoWriteUnknownAndNeverLengthenTheWait) {
+  scenario.timers.failover = kTimeout / 2;
+  scenario.send_gap = 100us;
+  start();
+  for (std::uint64_t stalls = 1; stalls <= 20; stalls++) {
+    Process& primary = *cluster().primary();
+    primary.pause_until(world.now() + scenario.timers.failover / 2);
+    run(2);
+    const std::uint64_t before = count(Event::candidacy);
+    primary.pause_until(world.now() + 2 * scenario.timers.failover);
+    run(1);
+    EXPECT_GT(count(Event::candidacy), before);
+    run(5);
+    trial->await_answers();
+  }
+  EXPECT_EQ(count(Event::unknown_write), 0U);
+  EXPECT_GT(count(Event::inherited_write), 0U);
+}
+
+}  // namespace
+}  // namespace tidecast::sim
