@@ -121,5 +121,25 @@ TEST_F(Directed, StallsOfThePrimaryLeaveNoWriteUnknownAndNeverLengthenTheWait) {
   EXPECT_GT(count(Event::inherited_write), 0U);
 }
 
+TEST_F(Directed, TheLogRunsOnlyAFewMillisecondsAheadOfTheStandbysDisks) {
+  scenario.ring_bytes = 32 << 20;
+  scenario.checkpoint_after = SIZE_MAX;
+  scenario.timers.sync_overdue = kForEver;
+  start();
+  trial->stop_writing();
+  for (const NodeId voter : {1, 2, 3}) process(voter).drive()->hang_until(world.now() + 150 * kTimeout);
+  const auto connection = std::make_shared<writes::Origin>();
+  std::shared_ptr<Batch> last;
+  for (int index = 0; index < 3000; index++) {
+    const Write write{.steps = {{writes::Verb::put, 0, {.size = index % 2 ? 2000U : 2100U, .fill = 'a'}}}};
+    process(0).submit(last = Batch::alone(write, cluster().oracle.newest(), connection));
+  }
+  run(140);
+  const std::uint64_t ahead = log(0).end().position - log(1).synced();
+  EXPECT_LE(ahead, 4U << 20);
+  EXPECT_GT(ahead, 3U << 20);
+  run_until([&] { return last->state == Batch::State::answered; });
+}
+
 }  // namespace
 }  // namespace tidecast::sim

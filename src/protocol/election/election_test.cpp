@@ -101,22 +101,15 @@ TEST(Elector, StandbysStandInTurnUntilOneOfThemHas) {
   EXPECT_EQ(turns, (std::set<Duration>{4ms, 5ms, 6ms, 7ms}));
 }
 
-TEST(Elector, APrimaryThatHasStalledIsGivenLongerForAWhile) {
+TEST(Elector, TheWaitIsTheSameAfterThePrimaryHasStalled) {
   Elector voter(1, incarnation_of(1), {Epoch{3}, {}, true}, 25ms, 1, kStart);
   const auto wait_after = [&](Instant heard) {
     voter.on_primary(heard, 0, 4ms);
     return voter.next_wakeup() - heard;
   };
   const Duration usual = wait_after(kStart);
-  Instant now = kStart + 4ms;
-  EXPECT_EQ(wait_after(now), usual + 12ms);
-  while (now < kStart + 60s) wait_after(now += 100us);
-  EXPECT_GT(wait_after(now), usual + 4ms);
-  while (now < kStart + 160s) wait_after(now += 100us);
-  EXPECT_EQ(wait_after(now), usual);
-  voter.postpone(now += 10ms);
-  EXPECT_EQ(wait_after(now), usual) << "a stall of its own says nothing of the primary";
-  EXPECT_EQ(wait_after(now += 20ms), usual + 21ms) << "never longer than the timeout";
+  EXPECT_EQ(wait_after(kStart + 3ms), usual);
+  EXPECT_EQ(wait_after(kStart + 23ms), usual);
 }
 
 TEST(Elector, NoElectionBeginsWhileItsVotesWouldWaitBehindTheLog) {

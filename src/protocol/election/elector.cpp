@@ -23,27 +23,12 @@ void Elector::observe(Epoch epoch) {
   campaign_.reset();
 }
 
-// A host that has lately stalled will stall again, and so would the next primary's. Like an accrual failure
-// detector, this asks for a multiple of the longest recent silence. The multiple is large because stalls have
-// a long tail, and a needless election leaves writes with no known outcome.
-Duration Elector::tolerated_silence(Instant now, Duration least) {
-  constexpr int kMultiple = 4;
-  constexpr int kTimeoutsRemembered = 4000;
-  const Duration silence = std::clamp(now - heard_, Duration{}, timeout_);
-  if (std::exchange(heard_in_, epoch()) == epoch()) {
-    const double kept = 1 - to_seconds(silence) / to_seconds(kTimeoutsRemembered * timeout_);
-    longest_silence_ = std::max<Fading>(silence, kept * longest_silence_);
-  }
-  return std::max(std::min(std::chrono::round<Duration>(kMultiple * longest_silence_), timeout_), least);
-}
-
-void Elector::on_primary(Instant now, NodeId primary, Duration least_silence) {
-  const Duration silence = tolerated_silence(now, least_silence);
+void Elector::on_primary(Instant now, NodeId primary, Duration silence) {
   // Each epoch draws its order, so that no series of failing primaries repeats for ever. A quarter is time
   // enough for the one before to be heard standing.
   const int place = (node_ + kVoters - primary) % kVoters;
   const int earlier = (place + static_cast<int>(Random(epoch().value).below(kVoters - 1))) % (kVoters - 1);
-  behind_first_ = earlier * least_silence / 4;
+  behind_first_ = earlier * silence / 4;
   turn_ = primary == node_ ? std::nullopt : std::optional(silence + behind_first_);
   campaign_.reset();
   failures_ = 0;
@@ -51,7 +36,6 @@ void Elector::on_primary(Instant now, NodeId primary, Duration least_silence) {
 }
 
 void Elector::postpone(Instant now) {
-  heard_ = now;
   due_ = now + turn_.value_or((timeout_ + spread_) * std::clamp(failures_, 1, 32));
 }
 

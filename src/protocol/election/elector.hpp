@@ -43,9 +43,8 @@ class Elector {
   void observe(Epoch epoch);
   void on_joined() { promise_.founded = true; }
   // This epoch has a primary, which was just heard. The standbys take turns to stand, the first after
-  // `least_silence` or more, so that they do not split the vote. Later tries wait for the timeout and a
-  // random spread.
-  void on_primary(Instant now, NodeId primary, Duration least_silence);
+  // `silence`, so that they do not split the vote. Later tries wait for the timeout and a random spread.
+  void on_primary(Instant now, NodeId primary, Duration silence);
   // Starts the wait for a primary afresh: the silence so far proves nothing.
   void postpone(Instant now);
 
@@ -68,7 +67,6 @@ class Elector {
     std::bitset<kVoters> granted, joined, founded;
   };
 
-  Duration tolerated_silence(Instant now, Duration least);
   VoteRequest start(Instant now, bool trial, const Standing& self);
   void count(NodeId voter, Incarnation incarnation, bool joined, bool founded, const Standing& self);
   std::optional<Victory> tally(const Standing& self) const;
@@ -79,10 +77,6 @@ class Elector {
   Duration timeout_;
   Random random_;
   Instant due_;
-  Epoch heard_in_;
-  Instant heard_;
-  using Fading = std::chrono::duration<double, std::nano>;  // A frame takes off under a nanosecond.
-  Fading longest_silence_{};                                // Of a primary that then spoke again.
   std::optional<Duration> turn_;  // Until someone stands: the silence after which this voter will.
   Duration behind_first_{};       // The part of that which lets others stand before it.
   Duration spread_;               // This voter's share of the random wait, drawn again for each round.

@@ -18,7 +18,7 @@ struct Timers {
   Duration repair_slot = 10us;      // The least time between repair frames of up to 4,000 bytes.
   Duration probe = 100ms;           // How often a node bounds the primary's clock.
   Duration election = 25ms;         // How long one try at an election may take.
-  Duration failover = election;     // The primary's least silence before a standby stands. Not a setting.
+  Duration failover = election;     // The primary's silence before the first standby stands. Not a setting.
   Duration sync_overdue = 2s;       // A sync slower than this takes a voter out.
   Duration transfer_idle = 1s;      // A catch-up that moves nothing for this long is given up.
 
@@ -27,6 +27,10 @@ struct Timers {
   void set_failover(bool has_own_core) {
     failover = has_own_core ? std::min(std::max(election * 4 / 25, 40 * heartbeat), election) : election;
   }
+
+  // How far the log may run ahead of the standbys' disks. An opening waits behind that, so it is what a disk
+  // writes during the silence, at a byte a nanosecond. It leaves room for all that may be uncommitted.
+  std::uint64_t most_unsynced() const { return std::max<std::uint64_t>(failover / 1ns, flow::kMostUncommitted); }
 
   flow::Timing flow() const { return {staleness, heartbeat, frame_gap, batch_wait}; }
   // Between a voter's beacons. A verdict takes 20 or more, so a stall that causes no election causes none.
