@@ -20,6 +20,8 @@ void LogFetch::enter(State next, Instant due) {
   require(next != State::fetching || state_ == State::far, "only a node that is far behind fetches the log");
   if (state_ == State::fetching) context_.host.cancel_fetch(log::Transfer::log);
   if (next == State::near) {
+    // A node that loses most frames needs it again at once, and the log may be gone before a welcome arrives.
+    if (state_ == State::fetching) donor_.on_success();
     donor_.on_needless();
     tries_ = {};
     first_gap_.reset();

@@ -6,7 +6,8 @@
 
 namespace tidecast::replication {
 
-// The donor that the primary last named for one kind of transfer. Each naming is good for one try.
+// The donor that the primary last named for one kind of transfer. Each naming is good for one try,
+// unless that succeeds.
 class NamedDonor {
  public:
   void on_named(const Address& donor) { named_ = donor; }
@@ -22,6 +23,10 @@ class NamedDonor {
     named_ = {};
     failed_ = taken_;
     retry_at_ = retry_at;
+  }
+  // The try has ended well, so its donor is good for another.
+  void on_success() {
+    if (!named_) named_ = taken_;
   }
   void on_needless() {
     failed_ = {};
