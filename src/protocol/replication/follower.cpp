@@ -151,7 +151,7 @@ bool Follower::confirm() {
                         matched_ ? log.synced() : Position{},
                         newest_stamp_,
                         log.joined(),
-                        disagrees_since_.has_value(),
+                        disagrees_since_ && catch_up_.is_whole(),
                         agrees_ && catch_up_.is_whole()};
   confirmed_.agrees = confirm.agrees;  // That alone can wait for the next stamp.
   if (std::ranges::equal(bytes_of(confirm), bytes_of(confirmed_))) return false;
