@@ -209,9 +209,9 @@ def test_a_hung_disk_moves_the_primary(own_disk):
     lab, folder = own_disk
     before = write_some(lab)
     with frozen(folder):
-        with pytest.raises((ReplyError, ConnectionError), match="UNKNOWN|closed"):
-            lab.client(0).call("PUT", "unlogged", 1)
-        eventually(lambda: lab.primary() != 0)
+        # The next primary has it, and three other disks stand in for this one.
+        assert lab.client(0).call("PUT", "unlogged", 1) == before + 1
+        assert lab.primary() != 0
         last = write_some(lab)
         assert last > before
     wait_until_serving(lab, 0, last)

@@ -41,7 +41,7 @@ def test_a_paused_primary_wakes_deposed(lab):
         client.send("PUT", "limit", "deposed")
         reader.send("READ", "limit")
         cluster.run("resume", 0)
-        assert client.receive().code in ("UNKNOWN", "NOTPRIMARY")
+        assert client.receive().code == "NOTPRIMARY"
         reply = reader.receive()
         assert isinstance(reply, ReplyError) or reply[1] == b"new"
         assert_rejoins_without_reloading(cluster, load, 0)
@@ -91,7 +91,7 @@ def test_frames_of_an_old_epoch_are_rejected_and_counted(lab):
         assert cluster.info(0)["role"] == "primary" and cluster.refuses(0)
 
         cluster.run("heal")
-        assert [client.receive().code for _ in range(2)] == ["UNKNOWN", "UNKNOWN"]
+        assert [client.receive().code for _ in range(2)] == ["NOTPRIMARY", "NOTPRIMARY"]
         assert_rejoins_without_reloading(cluster, load, 0)
         assert set(cluster.counts("epoch").values()) == {epoch}
     assert lab.read(0, "tail")[1] is None

@@ -12,7 +12,6 @@ import pytest
 from cluster import SMALL_BUFFER, SMALL_LOG, STEADY, VOTERS, Cluster, always, names
 from harness import eventually, run, tidecast
 from load import Load
-from resp_client import ReplyError
 
 # Beacons come every 50 ms, so a verdict takes a few seconds.
 BRISK = {"timers.scale": 10, "timers.election": "250ms", "timers.probe": "500ms"}
@@ -118,8 +117,7 @@ def test_a_handover_does_not_wait_for_a_slow_disk(cluster):
         writer.send("PUT", "limit", "unsynced")
         eventually(lambda: cluster.call(1, "READ", "limit")[1])
         assert cluster.call(0, "HANDOVER", 2) == 2
-        reply = writer.receive()
-        assert isinstance(reply, ReplyError) and reply.code == "UNKNOWN"
+        assert writer.receive() == cluster.call(2, "READ", "limit")[0]
     cluster.run("disk", 0, "--sync-delay", 0)
     assert cluster.lab.read(2, "limit")[1] == b"unsynced"
 

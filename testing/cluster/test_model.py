@@ -38,6 +38,7 @@ RULES = {
     "seat_after_unseating": ("CAMPAIGNS=1 TWINS=1 SEATINGS=3", "deposed_primary_is_silent"),
     "all_five_sync": ("CAMPAIGNS=2 BAD_DISKS=1 NEW_CLUSTER", "acknowledged_write_survives"),
     "commit_in_own_epoch": ("CAMPAIGNS=3 WRITES=1 IN_TURN", "committed_write_survives"),
+    "answer_when_open": ("CAMPAIGNS=2 WRITES=1", "deposed_primary_is_exact"),
     "one_vote_an_epoch": ("CAMPAIGNS=2", "one_primary_an_epoch"),
     "vote_for_complete_log": ("CAMPAIGNS=1 WRITES=1", "acknowledged_write_survives"),
     "vote_is_saved": ("CAMPAIGNS=2 POWER_CUTS=1", "one_primary_an_epoch"),

@@ -6,6 +6,7 @@ hidden byte number_is_never_reused;      /* Invariant 4. */
 hidden byte epochs_only_rise;            /* Invariant 5. */
 hidden byte committed_write_survives;    /* Invariants 2 and 6: every later log extends a committed one. */
 hidden byte deposed_primary_is_silent;   /* Invariant 6: it cannot get a stamp confirmed, so cannot answer. */
+hidden byte deposed_primary_is_exact;    /* No primary contradicts what it has told its clients. */
 hidden byte one_cluster_opens;           /* So no two members differ in their cluster. */
 
 hidden byte earlier, later;
@@ -59,6 +60,17 @@ inline check_pair() {
   fi
 }
 
+/* Whatever `earlier` decides of an older reign's write, `later` agrees. */
+inline check_answers() {
+  for (k : 1 .. records) {
+    if
+    :: record[k].is_write && EPOCH_OF(k) < reign[earlier].epoch && DECIDES_DOUBTS(earlier) ->
+      check(deposed_primary_is_exact, IS_KEPT(k, earlier) == IS_KEPT(k, later))
+    :: else
+    fi
+  }
+}
+
 inline check_invariants() {
   count = 0;
   for (i : 0 .. SEATS - 1) { count = count + (!seat[i].life[0].joined || HAS_TWIN(i)) }
@@ -73,7 +85,8 @@ inline check_invariants() {
         if
         :: later != earlier && reign[later].opening != 0 && reign[later].epoch >= reign[earlier].epoch ->
           check(one_primary_an_epoch, reign[later].epoch != reign[earlier].epoch);
-          check_pair()
+          check_pair();
+          check_answers()
         :: else
         fi
       }

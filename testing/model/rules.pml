@@ -23,6 +23,7 @@
 #define only_own_cluster 21
 #define founder_is_related 22
 #define init_only_founds 23
+#define answer_when_open 24
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -233,6 +234,10 @@ inline advance_marks() {
     fi
   }
 }
+
+/* InDoubt::on_marks() and fate(): what a deposed primary may say of its write, from reign r's history. */
+#define DECIDES_DOUBTS(r) (reign[r].opening != 0 && (IS_OPEN(r) || !RULE(answer_when_open)))
+#define IS_KEPT(write, r) HOLDS(reign[r].opening, write)
 
 /* A new life, from what is on disk. An epoch that was only heard of may not have been saved yet. */
 inline restart() {

@@ -96,6 +96,7 @@ TEST_F(Loading, AVoterThatStopsCleanlyInASnapshotDoesNotKeepItsTable) {
 // still.
 TEST_F(Directed, AVoterWithoutATableMakesRoomForTheOpening) {
   scenario.ring_bytes = 16384;
+  scenario.mtu = 9000;  // So that the voter reads all its frames in the turn before it finds the damage.
   start();
   trial->stop_writing();
   run(2);
@@ -114,7 +115,7 @@ TEST_F(Directed, AVoterWithoutATableMakesRoomForTheOpening) {
       const Position before = log(0).end().position;
       submit({.steps = {{writes::Verb::put,
                          static_cast<std::uint8_t>(key % kKeys.size()),
-                         {.size = 900, .fill = fill++}}}});
+                         {.size = 1800, .fill = fill++}}}});
       while (log(0).end().position == before) trial->run_for(1us);
     }
   };

@@ -82,6 +82,21 @@ TEST_F(Directed, ReplicasThatAreBehindAsThePrimaryChangesLeaveTheNewOneAlone) {
     EXPECT_THAT(text, testing::Not(testing::EndsWith(from_primary)));
 }
 
+// The log is kept for less time than one of its welcomes takes to arrive.
+TEST_F(Directed, AVoterThatLosesMostFramesFollowsAStandbysLogAndDoesNotKeepReloading) {
+  scenario.send_gap = 100us;
+  scenario.largest_value = 2000;
+  scenario.ring_bytes = 32 * 1024;
+  scenario.checkpoint_after = scenario.retain_log = scenario.history_bytes = 16 * 1024;
+  start();
+  impose(fault::Rule{.to = nodes({4}), .drop = 0.89});
+  run(60);
+  const std::uint64_t reloads = count(Event::reload);
+  run(100);
+  EXPECT_LE(count(Event::reload), reloads + 1);
+  run_until([&] { return process(4).is_serving(); });
+}
+
 TEST_F(Directed, AFlappingVoterAndATwinDoNotUnseatThePrimary) {
   start();
   trial->nemesis.strike(Event::twin, machine(0), 20 * kTimeout);
@@ -128,7 +143,7 @@ TEST_F(Directed, AVoterWithoutATableHelpsToOpenAnEpoch) {
   impose(fault::Rule{.to = nodes({0}), .drop = 1});
   run(1);
   ASSERT_GT(log(2).end().position, log(1).applied().position);
-  damage(2);
+  lose_table(2);
   kill(0);
   cluster().network.heal();
   trial->await_answers();
@@ -230,7 +245,7 @@ TEST_F(Directed, ACutOffPrimaryDoesNotAnswerAFailedGuard) {
   impose(fault::Partition{nodes({0})});
   run(0.5);
   const auto batch = submit({.steps = {{writes::Verb::at_most, 0, {.number = -1}}}});
-  run(5);
+  run(8);
   ASSERT_NE(batch->decided, nullptr);
   EXPECT_EQ(batch->state, Batch::State::failed);
 }

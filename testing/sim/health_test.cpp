@@ -196,7 +196,8 @@ TEST_F(Health, AHandoverDoesNotWaitForAHungDisk) {
   process(0).hand_over(2);
   run(2);
   EXPECT_EQ(cluster().primary()->node, 2);
-  EXPECT_GT(count(Event::unknown_write), 0U);
+  EXPECT_GT(count(Event::inherited_write), 0U);
+  EXPECT_EQ(count(Event::unknown_write), 0U);
 }
 
 // One voter is dead, so the other four can elect only while three of them keep their seats.

@@ -60,6 +60,14 @@ class Directed : public testing::Test {
     while (!process(node).has_flipped_bit()) process(node).flip_bit();
     process(node).keeps_flipping = true;
   }
+  // The same, and the node finds it at once.
+  void lose_table(NodeId node) {
+    damage(node);
+    while (process(node).peer().table_is_whole()) {
+      process(node).table().scrubber().run_for(kTimeout);
+      trial->run_for(scenario.latency);
+    }
+  }
   std::shared_ptr<Batch> submit(const Write& write) {
     auto batch = Batch::alone(write, cluster().oracle.newest());
     process(0).submit(batch);
