@@ -120,7 +120,7 @@ TEST_F(Directed, AVoterWithoutATableMakesRoomForTheOpening) {
     }
   };
   write_to(ring_end - 4000);
-  run(0.2);
+  while (log(0).acknowledged() < log(0).end().position) trial->run_for(1us);
   impose(fault::Rule{.to = nodes({0}), .drop = 1});
   write_to(ring_end + 1);
   run(0.1);

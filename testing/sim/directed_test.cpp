@@ -82,19 +82,22 @@ TEST_F(Directed, ReplicasThatAreBehindAsThePrimaryChangesLeaveTheNewOneAlone) {
     EXPECT_THAT(text, testing::Not(testing::EndsWith(from_primary)));
 }
 
-// The log is kept for less time than one of its welcomes takes to arrive.
-TEST_F(Directed, AVoterThatLosesMostFramesFollowsAStandbysLogAndDoesNotKeepReloading) {
+// A node that loses most frames seldom gets a welcome, and falls behind again as soon as a transfer ends.
+TEST_F(Directed, ANodeThatGetsNoWelcomeGoesBackToTheDonorThatServedIt) {
+  scenario.nodes = kVoters + 1;
   scenario.send_gap = 100us;
-  scenario.largest_value = 2000;
-  scenario.ring_bytes = 32 * 1024;
-  scenario.checkpoint_after = scenario.retain_log = scenario.history_bytes = 16 * 1024;
+  scenario.ring_bytes = 64 * 1024;
+  scenario.checkpoint_after = SIZE_MAX;
   start();
-  impose(fault::Rule{.to = nodes({4}), .drop = 0.89});
-  run(60);
-  const std::uint64_t reloads = count(Event::reload);
-  run(100);
-  EXPECT_LE(count(Event::reload), reloads + 1);
-  run_until([&] { return process(4).is_serving(); });
+  impose(fault::Rule{.from = nodes({5}), .drop = 1});
+  for (int outage = 0; outage < 3; outage++) {
+    cluster().network.impose(fault::Rule{.to = nodes({5}), .drop = 1}, 5 * kTimeout);
+    run(5);
+    const Position missed = log(0).committed();
+    run_until([&] { return log(5).applied().position > missed; });
+  }
+  EXPECT_GE(count(Event::log_fetch), 3U);
+  EXPECT_EQ(count(Event::reload), 0U);
 }
 
 TEST_F(Directed, AFlappingVoterAndATwinDoNotUnseatThePrimary) {
@@ -167,7 +170,7 @@ TEST_F(Directed, VotersWithoutTablesUseTheirDisksWhenNoneCanLead) {
 TEST_F(Directed, ThePrimaryGivesASnapshotWhenNoStandbyHasATable) {
   start();
   impose(fault::Partition{nodes({0})});
-  for (NodeId voter = 1; voter < kVoters; voter++) damage(voter);
+  for (NodeId voter = 1; voter < kVoters; voter++) lose_table(voter);
   run(0.5);
   trial->settle();
   EXPECT_EQ(cluster().primary(), &process(0));
@@ -175,8 +178,9 @@ TEST_F(Directed, ThePrimaryGivesASnapshotWhenNoStandbyHasATable) {
 }
 
 TEST_F(Directed, APrimaryWithAWrongTableOpensItsEpochBeforeItStepsDown) {
-  scenario.sync = kTimeout / 3;
   start();
+  for (NodeId voter = 0; voter < kVoters; voter++)
+    process(voter).drive()->slow_until(world.now() + kForEver, kTimeout / 4);
   process(0).hand_over(1);
   at_next(Event::candidacy, [&] { ASSERT_TRUE(process(1).make_stray_write()); });
   run_until([&] { return !process(1).peer().table_is_whole(); });

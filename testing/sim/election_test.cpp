@@ -135,7 +135,8 @@ TEST_F(Directed, TheLogRunsOnlyAFewMillisecondsAheadOfTheStandbysDisks) {
     process(0).submit(last = Batch::alone(write, cluster().oracle.newest(), connection));
   }
   run(140);
-  const std::uint64_t ahead = log(0).end().position - log(1).synced();
+  const std::uint64_t ahead = 
+      log(0).end().position - std::max({log(1).synced(), log(2).synced(), log(3).synced()});
   EXPECT_LE(ahead, 4U << 20);
   EXPECT_GT(ahead, 3U << 20);
   run_until([&] { return last->state == Batch::State::answered; });
