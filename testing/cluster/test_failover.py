@@ -56,7 +56,8 @@ def test_a_primary_cut_off_with_a_replica_acknowledges_and_serves_nothing(lab, c
     with Load(cluster, via="local") as load, cluster.client(0) as client:
         cluster.run(*cut)
         client.send("PUT", "tail", "uncommitted")
-        assert client.receive().code == "UNKNOWN"
+        # Only one that hears the new primary can learn that its write is lost.
+        assert client.receive().code == ("NOTPRIMARY" if "--one-way" in cut else "UNKNOWN")
         cluster.await_primary(VOTERS[1:])
         load.await_writes(100)
         # Cut one way, they still hear the new primary, but cannot bound its clock.

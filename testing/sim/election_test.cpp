@@ -20,8 +20,12 @@ class Deposed : public Directed {
     trial->run_for(2 * scenario.timers.heartbeat);
     return batch;
   }
-  std::shared_ptr<Batch> put() { return send({.steps = {{writes::Verb::put, 0, {.size = 16, .fill = 'a'}}}}); }
-  std::shared_ptr<Batch> fail_guard() { return send({.steps = {{writes::Verb::at_most, 0, {.number = -1}}}}); }
+  std::shared_ptr<Batch> put() {
+    return send({.steps = {{writes::Verb::put, 0, {.size = 16, .fill = 'a'}}}});
+  }
+  std::shared_ptr<Batch> fail_guard() {
+    return send({.steps = {{writes::Verb::at_most, 0, {.number = -1}}}});
+  }
   Status answer_to(const Batch& batch) {
     run_until([&] { return batch.state != Batch::State::sent; });
     return batch.outcomes.at(0).status;
@@ -135,7 +139,7 @@ TEST_F(Directed, TheLogRunsOnlyAFewMillisecondsAheadOfTheStandbysDisks) {
     process(0).submit(last = Batch::alone(write, cluster().oracle.newest(), connection));
   }
   run(140);
-  const std::uint64_t ahead = 
+  const std::uint64_t ahead =
       log(0).end().position - std::max({log(1).synced(), log(2).synced(), log(3).synced()});
   EXPECT_LE(ahead, 4U << 20);
   EXPECT_GT(ahead, 3U << 20);

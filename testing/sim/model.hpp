@@ -67,7 +67,7 @@ struct Version {
     std::bitset<kVoters> held_by, synced_by;  // At any time.
     std::optional<Instant> committed;
     bool is_acknowledged = false;
-    bool is_denied = false;  // Its client was told that it was not applied.
+    bool is_denied = false;             // Its client was told that it was not applied.
     std::optional<std::uint64_t> hash;  // Of a table that was found to hold it.
   } fate;
 

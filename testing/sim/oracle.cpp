@@ -141,7 +141,8 @@ void Oracle::on_denied(NodeId primary, Epoch epoch, Version* first) {
   if (!durable_opening_after(epoch))
     violate(kRefusals, "node {} refused writes of epoch {} before a later one opened", primary, epoch.value);
   if (!first) return;
-  if (first->fate.committed) violate(kRefusals, "node {} refused the committed {}", primary, describe(*first));
+  if (first->fate.committed)
+    violate(kRefusals, "node {} refused the committed {}", primary, describe(*first));
   first->fate.is_denied = true;
 }
 

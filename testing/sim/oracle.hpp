@@ -18,7 +18,8 @@ constexpr std::string_view kFreshness = "invariant 3 (reads are fresh)";
 constexpr std::string_view kNumbers = "invariant 4 (a number names one state)";
 constexpr std::string_view kEpochs = "invariant 5 (epochs only rise)";
 constexpr std::string_view kSecrecy = "invariant 6 (only commits are revealed)";
-constexpr std::string_view kRefusals = "refusals (NOTPRIMARY means not applied, and ends its connection's writes)";
+constexpr std::string_view kRefusals =
+    "refusals (NOTPRIMARY means not applied, and ends its connection's writes)";
 
 // Sees all that every node does, and throws a Violation at the first broken promise.
 //
@@ -44,8 +45,8 @@ class Oracle {
   void on_applied(Version& version);
   // `primary` has revealed outcomes that rest on `version`, for writes sent when `known` was the newest.
   void on_answered(NodeId primary, Version& version, const Version& known);
-  // `primary` has said that writes which it admitted in `epoch` were not applied. `first` is the first version
-  // that they made, if any.
+  // `primary` has said that writes which it admitted in `epoch` were not applied. `first` is the first
+  // version that they made, if any.
   void on_denied(NodeId primary, Epoch epoch, Version* first);
 
   // `node` would serve `version` until `deadline`, even if it never ran again.

@@ -30,7 +30,9 @@ struct Timers {
 
   // How far the log may run ahead of the standbys' disks. An opening waits behind that, so it is what a disk
   // writes during the silence, at a byte a nanosecond. It leaves room for all that may be uncommitted.
-  std::uint64_t most_unsynced() const { return std::max<std::uint64_t>(failover / 1ns, flow::kMostUncommitted); }
+  std::uint64_t most_unsynced() const {
+    return std::max<std::uint64_t>(failover / 1ns, flow::kMostUncommitted);
+  }
 
   flow::Timing flow() const { return {staleness, heartbeat, frame_gap, batch_wait}; }
   // Between a voter's beacons. A verdict takes 20 or more, so a stall that causes no election causes none.
