@@ -9,7 +9,8 @@
 namespace tidecast::client {
 namespace {
 
-constexpr Duration kPauseBetweenTries = 2ms;
+// Between tries, it pauses for an eighth of the search so far, within these bounds.
+constexpr Duration kLeastPause = 250us, kMostPause = 2ms;
 
 }  // namespace
 
@@ -23,7 +24,7 @@ Connection Cluster::connect_to_primary(Instant deadline) {
   witness_.dismiss();
   std::string primary = std::exchange(successor_, {});  // As the last node named it.
   std::string lost;                                     // Its peers go on naming a dead primary for a while.
-  for (;;) {
+  for (const Instant began = Clock::now();;) {
     const bool redirected = !primary.empty() && primary != lost;
     const std::string server = redirected ? primary : first_to_ask();
     std::string trouble;
@@ -37,7 +38,8 @@ Connection Cluster::connect_to_primary(Instant deadline) {
     }
     suspect(server);
     if (Clock::now() > deadline) throw ConnectionLost(fmt::format("found no primary: {}", trouble));
-    if (redirected || primary.empty() || primary == lost) std::this_thread::sleep_for(kPauseBetweenTries);
+    if (redirected || primary.empty() || primary == lost)
+      std::this_thread::sleep_for(std::clamp((Clock::now() - began) / 8, kLeastPause, kMostPause));
   }
 }
 

@@ -21,7 +21,7 @@ class Witness {
   // Call every pause(), from kLeastSilence on. Returns the address of a later epoch's primary, once one
   // of `servers` names it. It blocks only to connect, and then briefly.
   std::optional<std::string> successor(Duration silence, std::span<const std::string> servers);
-  static Duration pause(Duration silence) { return std::max(kLeastSilence - silence, silence / 8); }
+  static Duration pause(Duration silence) { return std::max(kLeastSilence - silence, silence / 32); }
 
  private:
   void connect(std::span<const std::string> servers);

@@ -14,7 +14,7 @@ import redis
 from .errors import Error
 
 _VOTERS = 5
-_PAUSE_BETWEEN_TRIES = 0.002
+_LEAST_PAUSE, _MOST_PAUSE = 0.00025, 0.002  # Between tries, around an eighth of the search so far.
 _LEAST_SILENCE = 0.003  # A primary that has been silent for less is not asked about. No election ends sooner.
 _WITNESS_TIMEOUT = 0.02  # The primary's answers wait while a witness is asked.
 _WITNESS_BACK_OFF = 10  # One that fails is followed by a pause this many times as long as it took.
@@ -171,6 +171,7 @@ class Cluster:
     def connect_to_primary(self, deadline: float) -> Connection:
         primary, self._successor = self._successor, ""
         lost = ""  # Its peers go on naming a dead primary for a while.
+        began = time.monotonic()
         while True:
             redirected = primary not in ("", lost)
             server = primary if redirected else self._to_ask[0]
@@ -189,7 +190,7 @@ class Cluster:
             if time.monotonic() > deadline:
                 raise ConnectionLost(f"found no primary: {trouble}")
             if redirected or primary in ("", lost):
-                time.sleep(_PAUSE_BETWEEN_TRIES)
+                time.sleep(min(max((time.monotonic() - began) / 8, _LEAST_PAUSE), _MOST_PAUSE))
 
     def receive(self, primary: Connection) -> Any:
         """The primary's next reply. One that is frozen or cut off sends no reset, so while it is silent,
@@ -202,7 +203,7 @@ class Cluster:
             self._successor = self._ask_witness(primary.server, silence)
             if self._successor:
                 raise ConnectionLost(f"{self._successor} has become primary")
-            pause = silence / 8
+            pause = silence / 32
         return primary.receive()
 
     def dismiss_witness(self) -> None:
