@@ -24,3 +24,19 @@ its copy of a client, because another thread may have been changing it.
 
 A strict 50 ms for every try would refuse all reads of a client that is distant or short of a core. A full `silence` for every last try would hold a
 read for 1 s just when a frozen primary has made the replicas stale. So the last try is long only if no node has answered.
+
+## Speed
+
+Writes a second, lowest and highest of three runs of about a second, from `testing/cluster/clients/{threads.cpp,Counters.java}`, which check every outcome.
+The lab had six nodes with `--idle sleep` and `timers.scale=20`, where a commit took about 1.1 ms, on an otherwise idle 32-core machine.
+
+| Each thread waits for its write | 1 thread | 8 | 64 |
+|---|---|---|---|
+| C++ before, one client under a lock | 853–987 | 860–999 | 734–799 |
+| C++ before, a client and a name for each thread | 897–990 | 6,472–6,807 | 32,850–34,269 |
+| C++ now, one client | 877–988 | 6,297–6,617 | 33,942–38,704 |
+| Java before, one client | 880–1,098 | 747–802 | 781–959 |
+| Java now, one client | 776–988 | 5,855–6,393 | 29,435–38,703 |
+
+With 4,096 writes pending from one C++ thread, the rate fell by 6%, from 1.47–1.55 to 1.39–1.44 million. The same number pending from 8 threads gave
+0.68–0.69 million, and from 64 threads 0.30–0.36 million. The likely cause is the one lock, which every `submit` and `next` takes. That was not profiled.

@@ -7,10 +7,9 @@ namespace {
 
 constexpr std::size_t kBatchBytes = 16 * 1024;
 
-const Reply& from_primary(const Reply& reply) {
+void require_primary(const Reply& reply) {
   if (reply.is_error("NOTPRIMARY") || reply.is_error("UNKNOWN"))
     throw ConnectionLost(std::string(reply.text));
-  return reply;
 }
 
 std::uint64_t to_number(const Reply& reply) {
@@ -213,7 +212,8 @@ void Pipeline::exchange(Lock& lock, bool may_wait) {
 void Pipeline::receive(std::size_t most, bool may_wait) {
   const auto take_arrived = [&] {
     for (const Reply* reply = nullptr; answers_.size() < most && (reply = primary_->try_receive());) {
-      answers_.emplace_back(from_primary(*reply));
+      require_primary(*reply);
+      answers_.emplace_back(*reply);
       quiet_since_.reset();
     }
     return !answers_.empty();
@@ -258,7 +258,9 @@ std::uint64_t Pipeline::take_name(Lock& lock, std::string_view verb) {
 const Reply& Pipeline::ask_primary(Lock& lock, Connection::Words command) {
   const Turns::Unlocked unlocked(lock);
   primary_->queue(command);
-  return from_primary(primary_->receive([&](Duration silence) { return cluster_.on_silence(silence); }));
+  const Reply& reply = primary_->receive([&](Duration silence) { return cluster_.on_silence(silence); });
+  require_primary(reply);
+  return reply;
 }
 
 }  // namespace tidecast::client
