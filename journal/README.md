@@ -28,6 +28,7 @@ of its day, and this index says if its mechanism has since been **superseded**. 
 | [confirm-from-memory.md](confirm-from-memory.md) | Should a commit wait for the disks? |
 | [stalls-and-elections.md](stalls-and-elections.md) | Why were healthy primaries replaced? |
 | [fail-over.md](fail-over.md) | How soon can a standby take over without causing needless elections? |
+| [cheap-elections.md](cheap-elections.md) | How does a deposed primary answer exactly, and which fixed wait does that allow? |
 | [giving-way.md](giving-way.md) | When should a primary that is alive but unwell hand over? |
 | [handover-wait.md](handover-wait.md) | How is the role kept from flapping, with no guess about the cause? |
 | [clock-faults.md](clock-faults.md) | How does a replica notice a clock that was held, or that jumps or drifts? |

@@ -67,7 +67,7 @@ That memory was too short. At 64 replicas on a fairly quiet host, one of 14 runs
 proportion to its length, a margin of four is passed about once in four time constants, however quiet the host. So the time constant is now 100 s. The cost is that one long stall
 slows fail-over for minutes. This was chosen by reasoning, and the figures below predate it.
 
-Not built: a deposed primary could answer its pending writes exactly, by comparing their positions with the new history. That would
+Built [later](cheap-elections.md), in place of the margin: a deposed primary could answer its pending writes exactly, by comparing their positions with the new history. That would
 make a needless election invisible to clients, and the margin could shrink again.
 
 **Writers.** The load's eight connections share a thread, which reconnects them one after another, at 0.5 to 1.5 ms each, before it

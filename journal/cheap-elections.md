@@ -1,0 +1,91 @@
+# Making an election too cheap to fear
+
+**Problem.** After a kill, reads returned in 19 ms and writes in 22, where a fixed wait had reached 5.5 and 7.1. The
+[learned wait](fail-over.md) existed only because a needless election gave clients `UNKNOWN`, and it did not prevent those: 12 stalls of 8 ms caused 12.
+
+## Exact answers
+
+The deposed primary keeps the log position at which each unsettled batch was decided. Once a later opening is acknowledged, the prefix that
+the two histories share decides them all. Other designs fell to argument, and were not built:
+
+| Design | Why not |
+|---|---|
+| Compare sequence numbers | The next primary uses the lost numbers again. |
+| Decide at the first welcome | That primary may die before its opening is synced, and a standby that holds the write may be next. The model finds this (`answer_when_open`), and it is a planted bug. |
+| Compare the batch's end | A failed guard logs nothing, so its end is in the history even if it was decided after the election, from stale state. Its start is kept only if something was logged after it. |
+| Wait for the opening in its own log | After a long freeze that takes a catch-up. The welcome and one frame's marks say the same. |
+
+A committed write that a power cut discards stays `UNKNOWN`, since a reader may have seen it. So do the writes of a primary whose table is damaged.
+
+In 600 seeds of the simulator, 8,084 writes got their outcome from a deposed primary, 6,444 were refused and 10,273 stayed unknown, since most faults there outlast its wait.
+In the lab, 151 elections under `trading` left no primary without an answer. This gains no time by itself. It is what allows the fixed wait.
+
+## The unsynced log
+
+A bound on the age of the oldest unsynced write looked right. But a primary admits at its highest rate until that age is reached, so it too is a bound in
+bytes, and it would also throttle a disk that is only far away. So the bound is in bytes: what 1 GB/s writes during the wait. It follows the two standbys that
+an acknowledgement needs, and not the primary's own disk, which no opening waits for. It was 64 MiB, and is 4 MiB with the short wait.
+
+**Its gain was not measured.** Every run below has its disks in memory, where there is no backlog. The price is that a stall of three standbys' disks now holds up
+writes after 14 ms at 1.5 million a second, where replicas used to go on seeing them.
+
+## Figures
+
+16 replicas, `trading` on 100,000 keys, disks in memory, checkpoints running, on a shared 32-core virtual machine that refused 1 to 12% of reads between events.
+One run each. Times are the median and the worst, in ms. The targets are 10 and 25 for reads, and 12 for writes.
+
+| Writes a second | Event, tries | Reads | The library's writes | Refused between events |
+|---|---|---|---|---|
+| 750,000 | `freeze`, 20 | 7.8, 19.9 | 10.4, 41.5 | 1.7% |
+| | `freeze`, 20, with the library's shorter pauses | 7.5, 108 | 10.6, 15.3 | 3.1% |
+| | `isolate`, 20 | 12.4, 38.5 | 12.7, 28.5 | 0.8% |
+| 1.5 million | `freeze`, 20, of which 1.34 million were held | 10.4, 3,956 | 10.6, 119 | 12% |
+| | `isolate`, 20 | 11.1, 55 | 19.0, 42 | 8% |
+| | `kill`, 10 | 66, 257 | 15.4, 194 | 9% |
+
+**The targets at 1.5 million are missed, and the election is not where the time goes.** The voters' logs time 102 elections:
+
+| From the primary's last frame | Least | Median | 90th percentile | Worst |
+|---|---|---|---|---|
+| Until a candidate asks for votes | 4.0 | 4.1 | 4.2 | 6.1 |
+| Then until it is elected | 0.3 | 0.5 | 0.7 to 1.0 | 2.6 |
+| Then until its epoch is open | 0.3 | 0.5 | 1.8 | 12.1 |
+| In all | 4.7 | 5.2 | 6.9 to 7.5 | 16.7 |
+
+The figure for reads is the longest refusal of the slowest of 16 replicas. At 1.5 million, one replica refused in up to 400 episodes a second between events, so the likely
+cause is that it has no time to spare for the writes that piled up. That was not traced further. `isolate` also counts the two calls that make the cut.
+
+**Stalls of 8 ms, once a second,** at 750,000: each caused one election, and cost the other voters 4.0 to 4.3 ms of refusals and the stalled one 8 to 9. Over all replicas, the
+refusals rose from about 5 ms a second to 14 to 28, with one replica of the 16 at 90 to 250. That one was not traced either. No run had a handover by the judge.
+
+**The libraries** asked their witness every eighth of the silence, and read its answer one pause later: up to 1.3 ms at this wait. With a 32nd, their writes follow the reads by a median of
+1.8 ms, against 2.3. That is one noisy run each. The pause between tries at finding a primary now starts at 250 µs and not 2 ms, which was not timed apart.
+
+## The wait
+
+With the wait at 25 ms, a standby logged each silence of over 1 ms for 15 s at 750,000 writes a second. There were 28, and the longest was 12 ms. A silence costs its length less the
+staleness bound. One that outlasts the wait costs the wait plus 0.1 ms instead, by the medians above, and so does a kill. Scaled to ten minutes with two kills:
+
+| Wait, ms | 2 | 3 | 4 | 6 | 8 | 25 |
+|---|---|---|---|---|---|---|
+| Needless elections | 560 | 400 | 240 | 40 | 40 | 0 |
+| Refused, s | 1.42 | 1.71 | 1.87 | 1.82 | 1.90 | 2.06 |
+
+The host's stalls are nearly all of that, and the kills 4 to 50 ms. The sum favours 2 ms, but it leaves out the election's tail, the writers' reconnection and the deposed node's recovery. If those cost over
+1.4 ms an election, 4 ms beats 2, and the tail and the reconnection each come near that. They would favour 6 ms in turn, which leaves too little of the target of 10. So the wait stays at 4 ms.
+Another standby saw half as many silences, and a second record, in which the primary seems to have shared its core, had 976 of over 4 ms in 25 s. So this choice is weakly founded.
+`ELECTION=25ms benchmarks/targets two-kills` takes the real figure, and 37.5ms gives a wait of 6.
+
+## What other seeds found
+
+The directed scenarios had run with one seed. Thirty found three faults of the product:
+
+- A refusal named no primary after a stall, because the frames that brought the news were dated before it.
+- Standbys that had given their own damaged tables up still counted as disagreeing, and condemned the primary's sound one.
+- A voter without a table began to reload, and so stopped voting, the moment that a majority came back. It now leaves them four timeouts to elect.
+
+Four more scenarios set their scene by luck: they assumed that a scrub had found some damage, that no sync was slow, or that all frames fitted one turn.
+
+**A node that lost 89% of its frames loaded one snapshot after another** (seed 104237 at 6b84d58). A transfer of the log ends when the known gap is closed, and used up the naming of its donor.
+The node fell behind again at once, and waited about 14 ms for a welcome to get through, by when the log was gone. A donor that served well now stays named, and the seed passes with one snapshot.
+With a log that is kept for only about a millisecond, such a node still reloads now and then.
