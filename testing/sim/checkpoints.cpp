@@ -12,7 +12,7 @@ bool Checkpoints::step(Folder& folder, bool is_rewinding, bool is_table_sound) {
   facts_.log_bytes = std::max(facts_.synced, facts_.start) - facts_.start;
   facts_.table_bytes = feed_.table().used();
   facts_.is_rewinding = is_rewinding;
-  const Action action = cycle_.poll(facts_);
+  const Action action = cycle_.poll(world_.now(), facts_);
   if (action == Action::give_up) writer_.reset();
   if (cycle_.state() == State::scanning) scan(is_table_sound);
   if (action != Action::publish) return false;

@@ -13,12 +13,12 @@ namespace tidecast::sim {
 class Checkpoints {
  public:
   // Recovery would read the log from `start`, after a checkpoint of `last_bytes`.
-  Checkpoints(World& world, const Scenario& scenario, snapshot::Feed& feed, Position start,
+  Checkpoints(World& world, const Scenario& scenario, NodeId voter, snapshot::Feed& feed, Position start,
               std::size_t last_bytes)
       : world_(world),
         scenario_(scenario),
         feed_(feed),
-        cycle_(scenario.checkpoint_after),
+        cycle_(voter, scenario.checkpoint_after),
         facts_{.start = start, .last_bytes = last_bytes} {}
 
   disk::CheckpointCycle& cycle() { return cycle_; }

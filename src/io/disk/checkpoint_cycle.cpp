@@ -1,6 +1,7 @@
 #include "disk/checkpoint_cycle.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/coverage.hpp"
 #include "base/error.hpp"
@@ -10,6 +11,8 @@ namespace {
 
 // Replaying even the smallest write misses the cache, and takes as long as loading this much of a checkpoint.
 constexpr std::uint64_t kLeastWriteCost = 200;
+// A log that stands still has no syncs to slow, and would never reach a voter's turn.
+constexpr Duration kStillLog = 100ms;
 
 }  // namespace
 
@@ -20,9 +23,10 @@ void CheckpointCycle::enter(State next) {
   state_ = next;
 }
 
-CheckpointCycle::Action CheckpointCycle::poll(const Facts& facts) {
+CheckpointCycle::Action CheckpointCycle::poll(Instant now, const Facts& facts) {
   switch (state_) {
-    case State::idle: begin(facts); return Action::none;
+    case State::idle:
+    case State::due: begin(now, facts); return Action::none;
     case State::written: return finish(facts);
     case State::cancelled:
       cover<"checkpoint: one is cancelled">();
@@ -32,9 +36,13 @@ CheckpointCycle::Action CheckpointCycle::poll(const Facts& facts) {
   }
 }
 
-void CheckpointCycle::begin(const Facts& facts) {
+void CheckpointCycle::begin(Instant now, const Facts& facts) {
   const bool is_urgent = is_paused_ || is_demanded_;
-  if (facts.is_rewinding || !(is_urgent || is_due(facts))) return;
+  if (state_ == State::idle && (is_urgent || is_due(facts))) {
+    enter(State::due);
+    most_log_bytes_ = facts.log_bytes + checkpoint_after_ / 2;
+  }
+  if (state_ != State::due || facts.is_rewinding || !(is_urgent || has_turn(now, facts))) return;
   scope_ = {is_urgent ? facts.start : facts.start.next(),
             is_paused_ ? snapshot::Records::carried : snapshot::Records::omitted, is_urgent};
   enter(State::scanning);
@@ -47,6 +55,15 @@ bool CheckpointCycle::is_due(const Facts& facts) const {
   const std::uint64_t worthwhile =
       std::max(2 * facts.last_bytes, facts.table_bytes * 9 / 8) - facts.last_bytes;
   return facts.log_bytes >= checkpoint_after_ && cost >= worthwhile && facts.acknowledged > facts.start;
+}
+
+// All voters have the same log, so their checkpoints fall due together, and every sync would be slowed at
+// once. Positions are the same on all of them too, so they take turns by those, with no message.
+bool CheckpointCycle::has_turn(Instant now, const Facts& facts) {
+  if (std::exchange(synced_, facts.synced) != facts.synced) moved_ = now;
+  const std::uint64_t stretch = std::max<std::uint64_t>(checkpoint_after_ / kVoters, 1);
+  return facts.synced.value / stretch % kVoters == voter_ || facts.log_bytes >= most_log_bytes_ ||
+         now - moved_ >= kStillLog;
 }
 
 void CheckpointCycle::on_written(Position end) {
@@ -91,6 +108,9 @@ void CheckpointCycle::on_installed() {
   start_over();
 }
 
-void CheckpointCycle::start_over() { state_ == State::offered ? enter(State::idle) : cancel(); }
+void CheckpointCycle::start_over() {
+  if (state_ == State::due || state_ == State::offered) enter(State::idle);
+  cancel();
+}
 
 }  // namespace tidecast::disk

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/clock.hpp"
 #include "snapshot/feed.hpp"
 
 namespace tidecast::disk {
@@ -10,6 +11,7 @@ class CheckpointCycle {
  public:
   enum class State {
     idle,
+    due,  // It waits for this voter's turn.
     scanning,
     written,    // It is synced, and waits for the log and the acknowledgement to reach its end.
     offered,    // It needs no log, and a paused log may resume from it.
@@ -31,7 +33,8 @@ class CheckpointCycle {
     bool is_rewinding = false;
   };
 
-  explicit CheckpointCycle(std::uint64_t checkpoint_after) : checkpoint_after_(checkpoint_after) {}
+  CheckpointCycle(NodeId voter, std::uint64_t checkpoint_after)
+      : voter_(voter), checkpoint_after_(checkpoint_after) {}
 
   State state() const { return state_; }
   // Of the checkpoint under way. Only poll() changes them.
@@ -47,7 +50,7 @@ class CheckpointCycle {
   Position resumable() const { return state_ == State::offered ? end_ : Position{}; }
 
   // For the writer. It does what poll() says before anything else is called, and scans if that is the state.
-  Action poll(const Facts& facts);
+  Action poll(Instant now, const Facts& facts);
   void on_written(Position end);
   void on_failed();
 
@@ -63,15 +66,21 @@ class CheckpointCycle {
  private:
   // The only place where the state changes.
   void enter(State next);
-  void begin(const Facts& facts);
+  void begin(Instant now, const Facts& facts);
   Action finish(const Facts& facts);
   bool is_due(const Facts& facts) const;
+  bool has_turn(Instant now, const Facts& facts);
   void start_over();
 
+  const NodeId voter_;
   const std::uint64_t checkpoint_after_;
   State state_ = State::idle;
   Scope scope_;
   Position end_;
+  // While one is due.
+  std::uint64_t most_log_bytes_ = 0;
+  Position synced_;
+  Instant moved_;
   bool is_demanded_ = false, is_paused_ = false;
 };
 

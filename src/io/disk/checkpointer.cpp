@@ -23,7 +23,7 @@ Checkpointer::Checkpointer(const Options& options, const Folder& folder, Content
       feed_(feed),
       failure_(failure),
       stream_bytes_(contents.checkpoint.stream_bytes),
-      cycle_(options.checkpoint_after),
+      cycle_(options.voter, options.checkpoint_after),
       first_segment_(contents.checkpoint.first_segment),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
@@ -119,7 +119,7 @@ void Checkpointer::run(const std::stop_token& stop) {
         std::this_thread::sleep_for(kPollInterval);
         continue;
       }
-      Pace pace(log_limit_, options_.checkpoint_after,
+      Pace pace(log_limit_, options_.checkpoint_after / 2,
                 cycle_.scope().is_urgent ? Pace::Speed::full : Pace::Speed::quiet);
       write(pace, stop);
       while (!stop.stop_requested() && !failure_.happened() && advance() == State::written)
@@ -147,14 +147,15 @@ State Checkpointer::advance() {
     // First, so that the rest is read after any rewind that it leaves out.
     const bool is_rewinding = rewinds_due_ > 0;
     const auto log = catalog_.summary();
-    switch (cycle_.poll({log.checkpoint,
-                         log.end,
-                         {acknowledged_},
-                         log.since_checkpoint,
-                         log.writes_since_checkpoint,
-                         stream_bytes_,
-                         table_bytes_,
-                         is_rewinding})) {
+    const CheckpointCycle::Facts facts{.start = log.checkpoint,
+                                       .synced = log.end,
+                                       .acknowledged = {acknowledged_},
+                                       .log_bytes = log.since_checkpoint,
+                                       .log_writes = log.writes_since_checkpoint,
+                                       .last_bytes = stream_bytes_,
+                                       .table_bytes = table_bytes_,
+                                       .is_rewinding = is_rewinding};
+    switch (cycle_.poll(Clock::now(), facts)) {
       case Action::publish:
         label_.first_segment = first_segment_;
         publish(*std::exchange(file_, {}), label_);

@@ -13,8 +13,8 @@
 namespace tidecast::disk {
 
 // Keeps the folder's one checkpoint: takes new ones on its own thread, as its CheckpointCycle says, and swaps
-// in those that peers send. NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): threads are kept on
-// separate cache lines.
+// in those that peers send.
+// NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): threads are kept on separate cache lines.
 class Checkpointer {
  public:
   Checkpointer(const Options& options, const Folder& folder, Contents& contents, snapshot::Feed& feed,

@@ -33,6 +33,7 @@ struct Options {
   bool allow_volatile = false;    // Accepts a folder on a tmpfs.
   std::optional<log::Kept> kept;  // What the table holds already, if anything.
   std::shared_ptr<LogDuties> duties = std::make_shared<LogDuties>();
+  NodeId voter = 0;  // Voters take turns at checkpoints.
 };
 
 }  // namespace tidecast::disk
