@@ -61,3 +61,37 @@ large as the log that it replaced, and together about as many bytes as the log i
 and the log together must also exceed the table by an eighth. My first rule asked for twice the table, and a fault test, which rewrites half
 of a small table, then waited for ever for its checkpoint. The timings were taken with that first rule; for an import the two are the same. An import of 30 million rows takes
 none, and leaves 61 GB on five voters. The bound on disk space is the same, since the longer log stands where the old checkpoint did.
+
+## Decisions that the simulator runs
+
+The simulator had its own checkpoint policy, and never lost a folder. `CheckpointCycle` and `Custody` now hold those decisions, with no I/O, and the
+threads and the simulator both carry them out. Two of the first 400 seeds stuck on one fault: a voter with neither files nor a table cannot save a vote, and
+so blocked an election of all five for ever. It now exits. The queue of commands in the log's thread is still written twice.
+
+## Taking turns
+
+All five voters began each checkpoint within 20 ms. They now take turns by log position, which needs no message. An offset for the first checkpoint was
+dropped on paper, since each voter pads its batches differently and the offsets would drift. At 1.5 million `trading` writes a second a scan takes 1.2 s, one
+begins every 3.6 s, and after two rounds the voters' starts were spread over that period.
+
+| 8 replicas, one run each | Together | In turns |
+|---|---|---|
+| One shared disk, 500,000 writes/s for 14 s, `checkpoint_after` of 512 MiB: acknowledgements, p99 / p99.9 in ms | 16.1 / 31.7 | 13.5 / 21.5 |
+| The same: `send_to_serve`, p50 / p99 in µs | 93 / 467 | 79 / 356 |
+| Disks in memory, 1.5 million writes/s for 11 to 16 s: reads refused | 2.0% | 0.66%, 0.11% |
+
+The gain is small, and these runs are too few to be sure of it. The last row shows chance more than turns, as the next section explains.
+
+## The pauses of 100 to 400 ms
+
+I expected checkpoints. So every file operation, every wait of the log and every part of a node's turn was timed, and each node's backlog was sampled.
+With disks in memory, no file operation took 8 ms, and the log never waited for a checkpoint.
+
+| Pause | Cause |
+|---|---|
+| 470 ms, among many shorter ones | One standby ran 1 to 5 MB behind for seconds, during checkpoints and between them. Standbys are 68 to 87% busy at this rate, against 39 to 51% for a plain replica. Flow control did not slow the writers for one. |
+| 400 to 1,000 ms, while the keys were loaded | One or two standbys fell up to 160 MB behind, for the same reason. |
+| 4 ms and an election, once | The primary's turn took 4.0 ms, during its checkpoint. Why was not found. |
+| 8 to 18 ms in each log, on the real disk | Most coincide with a step of freeing an old checkpoint or segment, which that disk discards. |
+
+One voter on the real disk logged 570 MB/s through five checkpoints, with a worst wait of 7 ms, before there were turns.

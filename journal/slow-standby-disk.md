@@ -37,3 +37,9 @@ client wrote 32 to 33 MB/s for 10 s, reading from that standby after each megaby
 |---|---|---|
 | 0.4.0 | 36 of 330 | |
 | With the pause | 319 of 319 | 2, and it resumed from both |
+
+**Two races, found in review.** Both came from taking records while a truncation waits for the disk, and both now have a test.
+
+- After a second truncation, the records between the two were not written until more arrived. If none did, the voter could neither confirm nor stand.
+- The checkpoint of a remade folder waits for no acknowledgement, so it could be published over the records that were about to be cut. The folder was then
+  one that no start accepts. Now no checkpoint is published while a truncation or an install is due.
