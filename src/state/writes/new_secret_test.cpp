@@ -10,10 +10,10 @@ TEST(NewSecret, ABatchIsHashedAgain) {
   ASSERT_TRUE(table.put({table::Space::user, "k"}, to_bytes("v"), {}));
   Batch batch;
   encode_write(Clauses{absent("k")}, batch.requests);
-  batch.prepare(table.view());
+  batch.prepare(table);
 
   table.set_secret({1, 2});
-  batch.prepare(table.view());
+  batch.prepare(table);
   Sequencer sequencer(table);
   sequencer.start();
   Buffer spare;
