@@ -48,6 +48,8 @@ of its day, and this index says if its mechanism has since been **superseded**. 
 | [overlay.md](overlay.md) | How does the primary decide a write while earlier ones are uncommitted? |
 | [primary-pipeline.md](primary-pipeline.md) | How is the primary's work spread over threads, when deciding writes must be serial? |
 | [previews.md](previews.md) | Who should take the cache misses of deciding a write? |
+| [deciding-in-place.md](deciding-in-place.md) | Can the primary touch each key once, and what must it then be able to take back? |
+| [entry-check.md](entry-check.md) | What check can a patch adjust cheaply, and no checksum inside a value cancel? |
 | [changed-bytes.md](changed-bytes.md) | Should a `PUT` be sent whole, or as the bytes that differ? |
 | [text-is-not-a-number.md](text-is-not-a-number.md) | How are eight digits kept from passing for an int64, when values have no types? |
 | [stored-bounds-and-names.md](stored-bounds-and-names.md) | How does a guard read a second key, and what can the record of a name prove? |

@@ -17,7 +17,7 @@ therefore costs at least 72 ns in each stage that touches the table. Three milli
 replica's plus sending. I first thought of moving the applier away instead, but the state hash, snapshots and stepping down all belong to the
 table's writer, and would have had to move with it.
 
-**Deciding in place** (`experiments/decide-in-place.patch`). One thread changes the table at once and keeps an undo log, with no overlay and no
+**Deciding in place**, which [later won](deciding-in-place.md). One thread changes the table at once and keeps an undo log, with no overlay and no
 second pass. It was built far enough to run the benchmark with right answers on the replicas: failed guards are undone, and each record has its
 state hash. It does not roll back to the commit mark, so the primary's own reads of hot keys, its checkpoints and stepping down do not work.
 Its figures are therefore an upper bound on its speed.
