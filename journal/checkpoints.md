@@ -95,3 +95,20 @@ With disks in memory, no file operation took 8 ms, and the log never waited for 
 | 8 to 18 ms in each log, on the real disk | Most coincide with a step of freeing an old checkpoint or segment, which that disk discards. |
 
 One voter on the real disk logged 570 MB/s through five checkpoints, with a worst wait of 7 ms, before there were turns.
+
+With turns, one run of 60 s at 8 replicas, with disks in memory, held 1.5 million writes a second through 16 checkpoints. It **missed the target**:
+`send_to_serve` was 112 / 69,000 µs, and 1.6% of reads were refused. The log never waited for a checkpoint, and the longest refusal, of 1.7 s, was again a
+standby's. The one reader made only 370,000 of the million reads a second that were asked for. That run also had the change below.
+
+## Writing over the checkpoint before the last: not taken
+
+Freeing is what slowed syncs on the shared disk, so I kept the replaced checkpoint and wrote the next over it, and kept more segments for reuse.
+That also removes the code that frees in steps. It showed no gain. These are `disk_benchmark FOLDER 1000000 400 570MB` on the real disk, with turns only in the second column:
+
+| Wait p99, and the worst, in ms | Freeing | Reusing |
+|---|---|---|
+| Two runs of 6 s, in turn | 3.0 and 6.5; 1.6 and 6.9 | 3.4 and 7.1; 2.4 and 5.8 |
+| One run of 11 s, beside other work | 2.9 and 7.0 | 545 and 575, for no cause that I found |
+| Five voters on one disk, 500,000 writes/s, beside other work: acknowledgements | 9.7 and 18 | 9.8 and 45 |
+
+It might gain with a 12 GB table, where it was not run.
