@@ -22,8 +22,8 @@ void refuse_contradictions(const Options& options) {
   if (options.idle_writes > 0 && (options.dir.empty() || options.writes == 0 || moves_primary(options.event)))
     fail("--idle-writes needs a lab (--dir), writes, and a primary that stays");
   if (options.victims > 1 && options.event != Event::lossy && options.event != Event::slow &&
-      options.event != Event::pause)
-    fail("--victims is for the events lossy, slow and pause");
+      options.event != Event::pause && options.event != Event::pause_rejoin)
+    fail("--victims is for the events lossy, slow, pause and pause-rejoin");
   if (options.valkey != Valkey::no &&
       (!options.dir.empty() || !options.tables.empty() || options.once ||
        options.shape.workload == Workload::fills || options.shape.workload == Workload::trading))

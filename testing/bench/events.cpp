@@ -97,6 +97,7 @@ Trial Events::play(std::size_t primary) {
     case Event::lossy: return lose_frames();
     case Event::slow: return slow_down();
     case Event::pause: return pause(primary);
+    case Event::pause_rejoin: return pause_and_rejoin();
     case Event::cut_off: return cut_off();
     case Event::restart: return restart();
     case Event::crash: return crash();
@@ -157,6 +158,20 @@ Trial Events::pause(std::size_t primary) const {
     if (Clock::now() > paused + time + kLongestRecovery) fail("too few writes came during the pause");
   }
   return recover({timed([&] { lab_.resume(victims_); })});
+}
+
+Trial Events::pause_and_rejoin() const {
+  const fault::NodeSet wiped = only(last_replica(target_)), paused = victims_ & ~wiped;
+  if (paused.none()) fail("this event needs --victims 2 or more");
+  const Duration time = options_.event_for.value_or(300ms);
+  lab_.wipe(wiped);
+  lab_.pause(paused, time + kLongestRecovery);
+  std::this_thread::sleep_for(time);
+  const auto bring_back = [&] {
+    lab_.resume(paused);
+    lab_.start(wiped);
+  };
+  return recover({.window = timed(bring_back), .restarted = wiped});
 }
 
 // Only frames, as in isolate(). A replica that hears no primary starts no transfer.

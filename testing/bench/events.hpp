@@ -46,6 +46,7 @@ class Events {
   Trial lose_frames() const;
   Trial slow_down() const;
   Trial pause(std::size_t primary) const;
+  Trial pause_and_rejoin() const;
   Trial cut_off() const;
   Trial restart() const;
   Trial crash() const;

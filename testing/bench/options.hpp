@@ -20,6 +20,7 @@ enum class Event : std::uint8_t {
   lossy,
   slow,
   pause,
+  pause_rejoin,
   cut_off,
   restart,
   crash,
@@ -44,7 +45,7 @@ constexpr bool moves_primary(Event event) {
 constexpr bool has_victim(Event event) {
   return event == Event::lossy || event == Event::slow || event == Event::pause || event == Event::restart ||
          event == Event::crash || event == Event::rejoin || event == Event::donor_kill ||
-         event == Event::donor_pause;
+         event == Event::donor_pause || event == Event::pause_rejoin;
 }
 
 enum class Valkey : std::uint8_t { no, unconfirmed, confirmed };

@@ -88,8 +88,11 @@ Report describe(const Options& options, const Results& results, const Trial& tri
     if (counts_last ? outage.window.to > counted.to : outage.window.length() > counted.length())
       counted = outage.window;
   }
-  Instant serving = trial.window.from;
-  for (const auto& [node, outage] : outages) serving = std::max(serving, outage.to);
+  Instant serving = trial.window.from, paused_serving = serving;
+  for (const auto& [node, outage] : outages) {
+    serving = std::max(serving, outage.to);
+    if (!trial.restarted[node]) paused_serving = std::max(paused_serving, outage.to);
+  }
   Duration longest_pause{};
   for (const Window pause : results.tally.ack_pauses) {
     if (touch(pause, disturbance)) longest_pause = std::max(longest_pause, pause.length());
@@ -109,6 +112,8 @@ Report describe(const Options& options, const Results& results, const Trial& tri
     figures["library_acknowledging_ms"] =
         to_milliseconds(until_resumed(results.library_pauses, trial.window));
   }
+  if (options.event == Event::pause_rejoin)
+    figures["paused_serving_ms"] = to_milliseconds(paused_serving - trial.window.from);
   if (options.event == Event::rejoin) figures.update(describe_rejoin(trial, recovery));
   if (options.event == Event::restart || options.event == Event::crash || options.event == Event::rejoin_all)
     figures["start_up_ms"] = to_milliseconds(trial.window.length());

@@ -106,6 +106,7 @@ void add_events(CLI::App& app, Options& options) {
                      {"lossy", Event::lossy},
                      {"slow", Event::slow},
                      {"pause", Event::pause},
+                     {"pause-rejoin", Event::pause_rejoin},
                      {"cut-off", Event::cut_off},
                      {"restart", Event::restart},
                      {"crash", Event::crash},
