@@ -13,6 +13,7 @@ constexpr std::uint64_t kMiB = 1 << 20;
 constexpr std::uint64_t kMostByDefault = 512 * kMiB;
 constexpr std::uint64_t kLeastByDefault = 16 * kMiB;
 constexpr std::uint64_t kNodeOverhead = 48 * kMiB;  // Its retransmit buffer and rings, at their defaults.
+constexpr std::uint64_t kMostKeptFrames = 256 * kMiB;
 
 std::uint64_t meminfo(std::string_view label) {
   std::ifstream file("/proc/meminfo");
@@ -28,7 +29,8 @@ std::uint64_t meminfo(std::string_view label) {
 std::uint64_t choose_memory(const Options& options) {
   const auto voters = std::ranges::lower_bound(options.nodes, kVoters) - options.nodes.begin();
   const auto need = [&](std::uint64_t capacity) {
-    return static_cast<double>(options.nodes.size()) * (table::Table::footprint(capacity) + kNodeOverhead) +
+    return static_cast<double>(options.nodes.size()) *
+               (table::Table::footprint(capacity) + std::min(capacity / 4, kMostKeptFrames) + kNodeOverhead) +
            static_cast<double>(voters) * options.memory_disks.value_or(0);
   };
   std::uint64_t capacity = options.memory.value_or(kMostByDefault);

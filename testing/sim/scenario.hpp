@@ -14,7 +14,7 @@ struct Scenario {
   std::size_t mtu = 1500;
   std::uint64_t capacity = 640 * 1024;  // Holds every key and full ONCE windows: the model knows no FULL.
   std::size_t ring_bytes = 0;
-  std::size_t history_bytes = 0;      // Of a voter's ring.
+  std::size_t history_bytes = 0;      // Of each node's ring.
   std::size_t receive_frames = 4096;  // What a node's receive ring holds.
 
   // What a node's thread spends on receiving a frame, and on applying 1,000 bytes of log.

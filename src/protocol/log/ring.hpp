@@ -10,8 +10,9 @@
 
 namespace tidecast::log {
 
-// Memory for the newest part of the log: the retransmit buffer on a primary, the staging area elsewhere. A
-// voter's holds much more than that window, so that nodes which fall behind need not wait for its disk.
+// Memory for the newest part of the log: the retransmit buffer on a primary, the staging area elsewhere. It
+// holds much more than that window. A node that is behind keeps the live frames in the rest, and a voter that
+// is not keeps old log there, so that others need not wait for its disk.
 //
 // Its start is mapped again after its end, so any range of up to size() bytes is contiguous.
 class Ring {  // NOLINT(clang-analyzer-optin.performance.Padding): what changes has its own cache line.

@@ -98,7 +98,7 @@ bool CatchUp::take_log(Instant now, const Store& store) {
     if (end) log_fetch_.on_end(now, *end);
     return end != nullptr;
   }
-  log_fetch_.on_progress(now);
+  log_fetch_.on_progress(now, position + bytes.size());
   const std::size_t taken = store(position, bytes.first(std::min(bytes.size(), kBytesPerTurn)));
   host().consume(log::Transfer::log, taken);
   return taken > 0;

@@ -88,7 +88,7 @@ bool Follower::take_fetched(Instant now) {
 Position Follower::store(Instant now, Position position, Bytes bytes, repair::Arrival arrival) {
   Log& log = catch_up_.receiving();
   const Position end = position + bytes.size();
-  const repair::Range range = repair::Range{position, end}.within(log.window());
+  const repair::Range range = repair::Range{position, end}.within(log.reach());
   if (range.empty()) return std::min(end, log.end().position);
   std::memcpy(log.claim(range).data(), &bytes[range.from - position], range.size());
   gaps_.fill(now, range, arrival);
@@ -230,10 +230,10 @@ void Follower::fill_gaps(Instant now) {
   if (!catch_up_.choose_source(now, backlog) || gaps_.empty()) return;
   const Log& log = catch_up_.receiving();
   // A plain replica asks only for a gap in what is committed: the standbys ask for the rest, for everyone.
-  const Position limit = std::min(log.window().to, is_voter ? gaps_.known() : log.committed());
+  const Position limit = std::min(log.reach().to, is_voter ? gaps_.known() : log.committed());
   const std::span<repair::Range> ranges = gaps_.due(now, limit, monitor_.advice().plain_replicas);
   if (ranges.empty()) return;
-  for (repair::Range& range : ranges) range = range.within(log.window());
+  for (repair::Range& range : ranges) range = range.within(log.reach());
   context_.send(primary_, frame::Kind::nack, Nack{epoch_, newest_stamp_}, std::as_bytes(ranges));
   context_.counters.repair_requests_sent++;
   monitor_.on_nack_sent();

@@ -44,6 +44,10 @@ LogFetch::Source LogFetch::choose(Instant now, const Log& log, const Backlog& ba
   // The primary may be about to say that many are behind.
   if (state_ == State::near) enter(State::far, now + context_.timers().behind_notice());
   if (is_fetching && now >= due_) on_end(now, {.cause = "it sends nothing"});
+  if (state_ == State::fetching && backlog.gaps.contiguous() > reached_ + log.ring_size() / 2) {
+    cover<"catch-up: a transfer reaches the frames that were kept">();
+    enter(State::far, now);
+  }
   if (can_nack && backlog.many_are_behind) {
     if (state_ == State::fetching) enter(State::far, now);
     donor_.on_needless();
@@ -54,19 +58,22 @@ LogFetch::Source LogFetch::choose(Instant now, const Log& log, const Backlog& ba
     return Source::snapshot;
   if (state_ == State::fetching || (now < due_ && can_nack && !context_.settings.is_voter()))
     return Source::standby;
+  // A transfer starts at the log's end, so it would bring what the node has kept beyond that.
+  if (backlog.gaps.contiguous() > log.window().to) return Source::standby;
 
   if (const Address donor = donor_.take(now)) {
     context_.note(Host::Level::info, "fetching the log after write {} from {}", log.end().sequence.value,
                   donor.to_string());
     context_.host.fetch(log::Transfer::log, donor, backlog.epoch, log.end().position);
     enter(State::fetching, {});
-    on_progress(now);
+    on_progress(now, log.end().position);
   }
   return is_held && tries_.failures > 0 ? Source::nacks : Source::standby;
 }
 
 // On a full link every donor seems stalled, and each new start wastes what was on its way.
-void LogFetch::on_progress(Instant now) {
+void LogFetch::on_progress(Instant now, Position reached) {
+  reached_ = reached;
   due_ = now + context_.timers().transfer_idle / 4 * (1 + std::min(tries_.failures, 7));
 }
 
@@ -84,7 +91,7 @@ void LogFetch::on_end(Instant now, const log::FetchEnd& end) {
 // too.
 bool LogFetch::is_stuck(Instant now, const Log& log, const repair::Gaps& gaps) {
   const Position first = gaps.contiguous();
-  if (gaps.empty() || first >= std::min(log.committed(), log.window().to)) {
+  if (gaps.empty() || first >= std::min(log.committed(), log.reach().to)) {
     first_gap_.reset();
   } else if (first_gap_ && now - first_gap_->second > context_.timers().transfer_idle) {
     cover<"catch-up: a gap never fills">();
@@ -98,7 +105,7 @@ bool LogFetch::is_stuck(Instant now, const Log& log, const repair::Gaps& gaps) {
 // It has lost more ground than a snapshot would cost. If it is this node that cannot apply as fast, a
 // snapshot would not help.
 bool LogFetch::is_outrun(const Log& log, const repair::Gaps& gaps) {
-  const std::uint64_t lag = gaps.known() - gaps.contiguous();
+  const std::uint64_t lag = gaps.missing_under(gaps.known());
   tries_.least_lag = std::min(tries_.least_lag, lag);
   return context_.catch_up.is_whole() && log.window().size() >= log.ring_size() / 2 &&
          lag - tries_.least_lag > context_.table.used() + log.ring_size();

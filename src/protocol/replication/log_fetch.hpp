@@ -18,7 +18,7 @@ struct Backlog {
   bool many_are_behind = false;  // One broadcast serves them all, where transfers would share the network.
 };
 
-// CatchUp's part for the log: whether its gaps are left to NACKs, or filled from a standby's disk.
+// CatchUp's part for the log: whether its gaps are left to NACKs, or filled by a standby.
 class LogFetch {
  public:
   enum class State {
@@ -39,7 +39,7 @@ class LogFetch {
   // Call it on every turn. Starts and ends transfers, and says where the missing bytes must come from.
   Source choose(Instant now, const Log& log, const Backlog& backlog);
   // Bytes have arrived, or the transfer has ended.
-  void on_progress(Instant now);
+  void on_progress(Instant now, Position reached);
   void on_end(Instant now, const log::FetchEnd& end);
 
  private:
@@ -58,6 +58,7 @@ class LogFetch {
   Context& context_;
   State state_ = State::near;
   Instant due_{};
+  Position reached_;  // By the transfer under way.
   NamedDonor donor_;
   Tries tries_;
   // The first gap under the commit mark, and since when it has started there.
