@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 #include <pthread.h>
 #include <sched.h>
+#include <unistd.h>
 
 #include "base/error.hpp"
 
@@ -17,6 +18,9 @@ void place_thread(const char* name, std::span<const int> cores) {
   if (sched_setaffinity(0, sizeof set, &set) != 0)
     fail_errno("cannot run on cores {}", fmt::join(cores, ","));
 }
+
+// On Linux, a nice value belongs to one thread. Raising it cannot fail.
+void lower_priority() { std::ignore = nice(5); }
 
 std::vector<int> allowed_cores() {
   cpu_set_t allowed;

@@ -113,6 +113,7 @@ void Checkpointer::publish(CheckpointWriter& writer, const CheckpointLabel& labe
 void Checkpointer::run(const std::stop_token& stop) {
   try {
     place_thread("checkpoint", options_.background_cores);
+    lower_priority();
     while (!stop.stop_requested() && !failure_.happened()) {
       if (advance() != State::scanning) {
         free_some();

@@ -28,6 +28,7 @@ constexpr std::size_t kSlotsAtOnce = 64;
 
 std::jthread Scrubber::start(std::span<const int> cores) {
   return start_thread("scrub", cores, [this](const std::stop_token& stop) {
+    lower_priority();
     for (Instant last = Clock::now(); sleep_unless_stopped(kRest, stop);) {
       const Instant now = Clock::now();
       const Duration elapsed = std::min(now - std::exchange(last, now), kMostMadeUp);
