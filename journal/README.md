@@ -65,6 +65,7 @@ of its day, and this index says if its mechanism has since been **superseded**. 
 | [restarts.md](restarts.md) | How can a restarted node keep its table safely, and how fast does it recover after a crash? |
 | [snapshots.md](snapshots.md) | How is a changing table copied with no fork or pause, and how fast? **Superseded in part:** A transfer no longer carries the writes, and the fetcher's threads and the rate rules for donors are removed: see [catch-up](catch-up.md). |
 | [catch-up.md](catch-up.md) | How does a node catch up under heavy writes, without pulling its donors behind? |
+| [returning-replica.md](returning-replica.md) | Why did a paused replica not come back during a burst, and what limits it now? |
 | [lost-files.md](lost-files.md) | What should a running node do when its files are removed? |
 | [archive.md](archive.md) | How is the whole log kept outside the cluster? |
 

@@ -40,10 +40,11 @@ reader and auditor, 17 scrubs, five checkpoints and the kernel's disk workers ra
 Each variant had three or four trials. For the batches and the reads, its trials differ by more than the variants do.
 
 Keeping frames adds no state. The log still grows only `retransmit_buffer` beyond what is applied, so a standby confirms no more than before, and the ring's
-other bytes just wait. Two things went wrong at first:
+other bytes just wait. Three things went wrong at first:
 
 - A second gap made the transfer stream through all the kept frames to reach it. A transfer now ends when it meets them, and the next starts when the log has
   come to the next gap.
+- A piece of a transfer could be longer than the part of the ring that is mapped twice. Three of the simulator's 400 seeds crashed on it.
 - Touching a plain replica's ring before it started took up to 1.6 s on cold memory. A thread now does that beside the start.
 
 ## Against the targets

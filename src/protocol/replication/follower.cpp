@@ -88,7 +88,8 @@ bool Follower::take_fetched(Instant now) {
 Position Follower::store(Instant now, Position position, Bytes bytes, repair::Arrival arrival) {
   Log& log = catch_up_.receiving();
   const Position end = position + bytes.size();
-  const repair::Range range = repair::Range{position, end}.within(log.reach());
+  repair::Range range = repair::Range{position, end}.within(log.reach());
+  range.to = std::min(range.to, range.from + log.ring_size());
   if (range.empty()) return std::min(end, log.end().position);
   std::memcpy(log.claim(range).data(), &bytes[range.from - position], range.size());
   gaps_.fill(now, range, arrival);
