@@ -12,10 +12,11 @@ using replication::Counters;
 
 constexpr NodeId kNodes = 65;
 constexpr double kRate = 50e6;  // Bytes a second. A node at full speed applies four times that.
+constexpr std::uint32_t kValueBytes = 1000;
 
 fault::NodeSet last(NodeId count) { return fault::everyone() << (kNodes - count); }
 
-class FullSize : public testing::Test {
+class FullSize : public testing::TestWithParam<std::uint64_t> {
  protected:
   void SetUp() override {
 #if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
@@ -25,7 +26,7 @@ class FullSize : public testing::Test {
     trial->await_answers();
     trial->stop_writing();
     trial->run_for(10ms);
-    writer.emplace(trial->cluster, SteadyWriter::Load{kRate, 1000, 20us});
+    writer.emplace(trial->cluster, SteadyWriter::Load{kRate, kValueBytes, 20us});
     run(3ms);
   }
 
@@ -38,11 +39,11 @@ class FullSize : public testing::Test {
   Phase run(Duration length, const fault::NodeSet& watched = fault::everyone()) {
     const Counters& counters = process(0).peer().counters();
     const Counters before = counters;
-    const double written_before = writer->written();
+    const double written_before = written();
     const std::uint64_t transfers_before = transfers();
     const double refusing = writer->write_for(length, watched);
     const auto pace = static_cast<std::size_t>(flow::Wait::replicas);
-    const Phase phase{(writer->written() - written_before) / to_seconds(length) / kRate,
+    const Phase phase{(written() - written_before) / to_seconds(length) / kRate,
                       refusing,
                       counters.flow.waited[pace] - before.flow.waited[pace],
                       counters.repair_requests_received - before.repair_requests_received,
@@ -52,6 +53,8 @@ class FullSize : public testing::Test {
     return phase;
   }
 
+  // What is committed. Acknowledgements would add the chance of a slow sync.
+  double written() { return kValueBytes * static_cast<double>(process(0).peer().log().applied().sequence.value); }
   std::uint64_t transfers() const {
     return world.coverage[index_of(Event::log_fetch)] + world.coverage[index_of(Event::snapshot_fetch)];
   }
@@ -64,7 +67,7 @@ class FullSize : public testing::Test {
     }
   }
 
-  World world{test_seed()};
+  World world{GetParam()};
   const Scenario scenario{.nodes = kNodes,
                           .mtu = 9000,
                           .ring_bytes = 4 << 20,
@@ -78,8 +81,9 @@ class FullSize : public testing::Test {
   std::optional<Trial> trial;
   std::optional<SteadyWriter> writer;
 };
+INSTANTIATE_TEST_SUITE_P(Seeds, FullSize, testing::Range(test_seed(), test_seed() + 2));
 
-TEST_F(FullSize, ABurstLostEverywhereIsSentAgainOnce) {
+TEST_P(FullSize, ABurstLostEverywhereIsSentAgainOnce) {
   impose(fault::Burst{fault::everyone(), 200}, 15ms);
   const Phase phase = run(18ms);
   EXPECT_LE(phase.nacks, 8U);
@@ -89,7 +93,7 @@ TEST_F(FullSize, ABurstLostEverywhereIsSentAgainOnce) {
   EXPECT_EQ(run(3ms).refusing, 0);
 }
 
-TEST_F(FullSize, AfterABurstLostEverywhereWritesAreLateByLittleMoreThanItsLength) {
+TEST_P(FullSize, AfterABurstLostEverywhereWritesAreLateByLittleMoreThanItsLength) {
   for (const double lost_repairs : {0.0, 0.01}) {
     const Counters& counters = process(0).peer().counters();
     const Instant began = world.now();
@@ -112,7 +116,7 @@ TEST_F(FullSize, AfterABurstLostEverywhereWritesAreLateByLittleMoreThanItsLength
   }
 }
 
-TEST_F(FullSize, ABurstLostAtThePlainReplicasDrawsFewNacksAndDelaysNoWrite) {
+TEST_P(FullSize, ABurstLostAtThePlainReplicasDrawsFewNacksAndDelaysNoWrite) {
   impose(fault::Burst{last(60), 200}, 15ms);
   const Phase phase = run(14ms);
   EXPECT_LE(phase.nacks, 16U);
@@ -122,7 +126,7 @@ TEST_F(FullSize, ABurstLostAtThePlainReplicasDrawsFewNacksAndDelaysNoWrite) {
   EXPECT_EQ(run(3ms).refusing, 0);
 }
 
-TEST_F(FullSize, AReplicaPausedForLongerThanTheBufferLastsCatchesUpAlone) {
+TEST_P(FullSize, AReplicaPausedForLongerThanTheBufferLastsCatchesUpAlone) {
   process(kNodes - 1).pause_until(world.now() + 300ms);
   run(300ms);
   const Phase phase = run(150ms, ~last(1));
@@ -132,7 +136,7 @@ TEST_F(FullSize, AReplicaPausedForLongerThanTheBufferLastsCatchesUpAlone) {
   EXPECT_EQ(run(3ms).refusing, 0);
 }
 
-TEST_F(FullSize, ASlowConsumerWhoseRingRunsDryFindsItsGapsAndSlowsNobody) {
+TEST_P(FullSize, ASlowConsumerWhoseRingRunsDryFindsItsGapsAndSlowsNobody) {
   slow(last(1), 0.01);
   const Phase phase = run(60ms, ~last(1));
   EXPECT_GT(world.coverage[index_of(Event::ring_overrun)], 0U);
@@ -145,14 +149,14 @@ TEST_F(FullSize, ASlowConsumerWhoseRingRunsDryFindsItsGapsAndSlowsNobody) {
   EXPECT_EQ(run(3ms).refusing, 0);
 }
 
-TEST_F(FullSize, ATenthOfTheReplicasMayBeSlow) {
+TEST_P(FullSize, ATenthOfTheReplicasMayBeSlow) {
   slow(last(6), 0.7);
   const Phase phase = run(30ms, ~last(6));
   EXPECT_EQ(phase.paced, 0s);
   EXPECT_EQ(phase.refusing, 0);
 }
 
-TEST_F(FullSize, ThePaceSuitsSlowCoresButNoOutlierAndEndsWithItsCause) {
+TEST_P(FullSize, ThePaceSuitsSlowCoresButNoOutlierAndEndsWithItsCause) {
   slow(last(60), 0.6);
   slow(last(4), 0.5);
   slow(last(1), 0.2);
@@ -167,7 +171,38 @@ TEST_F(FullSize, ThePaceSuitsSlowCoresButNoOutlierAndEndsWithItsCause) {
   EXPECT_GT(run(10ms).written, 1);
 }
 
-TEST_F(FullSize, TwoThatStaySlowAfterABriefOverloadDoNotKeepThePace) {
+TEST_P(FullSize, FourTimesWhatIsHeldIsRefusedToNoReader) {
+  slow(last(64), 2.5);
+  run(10ms);
+  writer.emplace(trial->cluster, SteadyWriter::Load{4 * 2.5 * kRate, kValueBytes, 20us});
+  run(15ms);
+  const Phase phase = run(20ms);
+  EXPECT_GT(phase.written, 0.8 * 2.5);
+  EXPECT_LT(phase.refusing, 0.005);
+  EXPECT_EQ(phase.transfers, 0U);
+}
+
+TEST_P(FullSize, SlowStandbysSetThePaceButTwoDoNot) {
+  const fault::NodeSet standbys = last(64) & ~last(60), two = last(62) & ~last(60);
+  slow(two, 0.8);
+  EXPECT_EQ(run(15ms).paced, 0s);
+  slow(standbys, 0.8);
+  run(25ms);
+  const Phase phase = run(20ms, standbys);
+  EXPECT_GT(phase.written, 0.8 * 0.8);
+  EXPECT_LT(phase.refusing, 0.005);
+}
+
+TEST_P(FullSize, StallsDelayNoWriteWhileThereIsTimeToSpare) {
+  slow(last(64), 1.8);
+  run(10ms);
+  for (NodeId first = kVoters; first < 45; first += 10) {
+    for (NodeId node = first; node < first + 10; node++) process(node).pause_until(world.now() + 3ms);
+    EXPECT_EQ(run(10ms).paced, 0s);
+  }
+}
+
+TEST_P(FullSize, TwoThatStaySlowAfterABriefOverloadDoNotKeepThePace) {
   slow(last(17), 0.5);
   EXPECT_GT(run(30ms).paced, 0s);
   slow(last(17) & ~last(2), 4);
@@ -175,7 +210,7 @@ TEST_F(FullSize, TwoThatStaySlowAfterABriefOverloadDoNotKeepThePace) {
   EXPECT_GT(run(10ms).written, 0.98);
 }
 
-TEST_F(FullSize, AnIdleConnectionsWritePassesAnOverload) {
+TEST_P(FullSize, AnIdleConnectionsWritePassesAnOverload) {
   slow(last(60), 0.25);
   run(50ms);
   for (int count = 0; count < 20; count++) {
@@ -191,7 +226,7 @@ TEST_F(FullSize, AnIdleConnectionsWritePassesAnOverload) {
   EXPECT_GT(writer->owed(), 1e6);
 }
 
-TEST_F(FullSize, RandomLossIsNotCongestion) {
+TEST_P(FullSize, RandomLossIsNotCongestion) {
   for (const double share : {0.0005, 0.05, 0.3}) {
     impose(fault::Rule{.to = last(60), .drop = share}, 30ms);
     const Phase phase = run(30ms);
@@ -203,16 +238,33 @@ TEST_F(FullSize, RandomLossIsNotCongestion) {
   }
 }
 
-TEST_F(FullSize, SixThatKeepLosingFramesStopDrawingRepairs) {
+TEST_P(FullSize, SixThatKeepLosingFramesStopDrawingRepairs) {
   impose(fault::Rule{.to = last(6), .drop = 0.3}, 1s);
-  EXPECT_EQ(run(100ms, ~last(6)).paced, 0s);
+  // One that repairs keep serving has no reason to stop.
+  fault::NodeSet have_refused;
+  for (Duration time{}; time < 70ms; time += 100us) {
+    writer->write_for(100us);
+    for (NodeId node = kNodes - 6; node < kNodes; node++) {
+      if (!process(node).is_serving()) have_refused[node] = true;
+    }
+  }
+  run(30ms);
+  const auto nacks = [&] {
+    std::uint64_t sum = 0;
+    for (NodeId node = 0; node < kNodes; node++)
+      sum += have_refused[node] ? process(node).peer().counters().repair_requests_sent : 0;
+    return sum;
+  };
+  const std::uint64_t before = nacks();
   const Phase phase = run(30ms, ~last(6));
-  EXPECT_LT(phase.repairs, 30U);
+  EXPECT_TRUE(have_refused.any());
+  EXPECT_EQ(nacks(), before);
+  EXPECT_EQ(process(0).peer().counters().flow.waited[static_cast<std::size_t>(flow::Wait::replicas)], 0s);
   EXPECT_GT(phase.written, 0.98);
   EXPECT_EQ(phase.refusing, 0);
 }
 
-TEST_F(FullSize, WhileThereIsAPaceLittlePilesUpBehindDeafStandbys) {
+TEST_P(FullSize, WhileThereIsAPaceLittlePilesUpBehindDeafStandbys) {
   slow(last(60), 0.5);
   run(30ms);
   impose(fault::Rule{.to = ~last(60), .drop = 1}, 5ms);
@@ -223,7 +275,7 @@ TEST_F(FullSize, WhileThereIsAPaceLittlePilesUpBehindDeafStandbys) {
   EXPECT_GT(run(10ms).written, 0.3);
 }
 
-TEST_F(FullSize, ALongerPathIsNotCongestion) {
+TEST_P(FullSize, ALongerPathIsNotCongestion) {
   impose(fault::Rule{.to = last(60), .delay = 2ms}, 30ms);
   EXPECT_EQ(run(30ms).paced, 0s);
 }

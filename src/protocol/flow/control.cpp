@@ -37,7 +37,7 @@ Wait Control::judge(Instant now, const Demand& demand) {
   if (wait == Wait::none || !demand.is_sparse || demand.most_bytes > kSmallWrite || !reserve_.allows(now))
     return wait;
   cover<"flow: an idle connection passes the pace">();
-  reserve_.spend(now, time_for(demand.most_bytes, (1 - kHeadroom) * pace_.bytes_per_second().value()));
+  reserve_.spend(now, time_for(demand.most_bytes, kReserve * pace_.bytes_per_second().value()));
   return Wait::none;
 }
 
@@ -47,7 +47,7 @@ Wait Control::judge_by_pace(Instant now, const Demand& demand) {
   // What piles up behind a stall of the standbys reaches the replicas all at once. It is not held back for
   // long, or a burst that loses a number of frames would never end.
   if (time_for(demand.uncommitted, *rate) > 2 * timing_.late()) {
-    const bool may_be_stall = pace_.was_reached_since(now - timing_.longest_drain() / kRoundsHeld);
+    const bool may_be_stall = pace_.was_reached_since(now - timing_.longest_stall());
     return may_be_stall || !pace_.allows(now) ? Wait::standbys : Wait::none;
   }
   if (pace_.allows(now)) return Wait::none;
@@ -73,9 +73,9 @@ void Control::on_report(NodeId node, const Report& report) {
 
 void Control::poll(Instant now) {
   if (now < round_began_ + timing_.round(advice_.plain_replicas)) return;
-  const Summary& summary = reports_.end_round(advice_.plain_replicas);
+  Summary& summary = reports_.end_round(advice_.plain_replicas);
   const bool is_paced = pace_.was_reached_since(round_began_);
-  pace_.end_round(round_began_, now, summary);
+  pace_.end_round(now, is_paced, summary.loads, advice_.plain_replicas);
   statistics_.pace = static_cast<std::uint64_t>(pace_.bytes_per_second().value_or(0));
   // Writers should not wait while frames cost more than they must.
   space_frames(is_paced ? timing_.widest_gap() : summary.gap);

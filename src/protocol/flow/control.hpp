@@ -26,8 +26,8 @@ enum class Cargo {
   nothing,
 };
 
-// The primary's half of flow control, and the only thing that delays a write or a frame. It works in rounds.
-// Each round's reports set the pace of writes and the gap between frames for the next.
+// The primary's half of flow control. It works in rounds. Each round's reports set the pace of writes and the
+// gap between frames for the next.
 class Control {
  public:
   Control(const Timing& timing, Statistics& statistics, Instant now);

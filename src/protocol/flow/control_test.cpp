@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <functional>
 
 #include "flow/monitor.hpp"
@@ -33,7 +34,17 @@ class Flow : public testing::Test {
     return static_cast<double>(admitted) / to_seconds(length);
   }
   static Report late(std::uint64_t capacity) {
-    return {.capacity = capacity, .gap_ns = 500'000, .wait_us = 200};
+    return {.capacity = capacity, .gap_ns = 500'000, .wait_us = 300};  // A tenth of four rounds.
+  }
+  // The rate that is admitted while one replica sends `slowest`, and twenty can take 20 MB/s.
+  double run_beside_busy_ones(const Report& slowest) {
+    double rate = 0;
+    for (int count = 0; count < 110; count++) {
+      for (NodeId node = 10; node < 30; node++) control.on_report(node, {.capacity = 20'000'000});
+      const double admitted = run(1ms, 1, slowest);
+      if (count >= 10) rate += admitted / 100;
+    }
+    return rate;
   }
 
   Instant now{1000s};
@@ -48,9 +59,9 @@ TEST_F(Flow, ATenthOfTheReplicasDelayNoWriteAndNoFrame) {
 
 TEST_F(Flow, MoreSetThePaceForAsLongAsTheyAreLateAndNoLonger) {
   run(5s, 7, late(20'000'000));
-  EXPECT_NEAR(run(100ms, 7, late(20'000'000)), kHeadroom * 20e6, 0.3e6);
+  EXPECT_NEAR(run(100ms, 7, late(20'000'000)), 0.9 * 20e6, 0.3e6);
   EXPECT_EQ(statistics.gap, kTiming.widest_gap());
-  run(80ms);
+  run(15ms);
   EXPECT_DOUBLE_EQ(run(10ms), 200e6);
   run(1100ms);
   EXPECT_EQ(statistics.pace, 0U);
@@ -61,7 +72,7 @@ TEST_F(Flow, ManyThatAreFarBehindStillLowerThePace) {
   run(10ms, 60, late(100'000'000));
   const Report far_behind{.capacity = 20'000'000, .wait_us = 100'000};
   run(20ms, 60, far_behind);
-  EXPECT_NEAR(run(100ms, 60, far_behind), kHeadroom * 20e6, 0.3e6);
+  EXPECT_NEAR(run(100ms, 60, far_behind), kLeastShare * 20e6, 0.3e6);
 }
 
 TEST_F(Flow, OnlyPlainReplicasCountAsManyThatAreBehind) {
@@ -75,35 +86,72 @@ TEST_F(Flow, OnlyPlainReplicasCountAsManyThatAreBehind) {
 TEST_F(Flow, OneRoundOfLowReportsIsSoonForgotten) {
   run(500us, 60, late(50'000'000));
   EXPECT_LT(run(2ms), 150e6);
-  run(20ms);
+  run(10ms);
   EXPECT_DOUBLE_EQ(run(10ms), 200e6);
 }
 
-TEST_F(Flow, ReplicasThatAreGainingDoNotCount) {
-  run(100ms, 60, late(300'000'000));
-  EXPECT_EQ(statistics.pace, 0U);
+TEST_F(Flow, NoBacklogHoldsBackALoadOfTwoThirdsOfTheCapacity) {
+  EXPECT_DOUBLE_EQ(run(100ms, 60, {.capacity = 300'000'000, .wait_us = 100'000}), 200e6);
 }
 
 TEST_F(Flow, TheSlowestSetsThePaceOnlyWhileManyAreBusyAndUnlessItIsAnOutlier) {
-  const auto run_beside_busy_ones = [&](const Report& slowest) {
-    double rate = 0;
-    for (int count = 0; count < 100; count++) {
-      for (NodeId node = 10; node < 30; node++) control.on_report(node, {.capacity = 20'000'000});
-      rate += run(1ms, 1, slowest) / 100;
+  EXPECT_NEAR(run_beside_busy_ones(late(16'000'000)), 0.9 * 16e6, 0.3e6);
+  EXPECT_NEAR(run_beside_busy_ones(late(9'000'000)), 20e6, 0.3e6);
+  run(20ms, 1, late(16'000'000));
+  EXPECT_DOUBLE_EQ(run(10ms, 1, late(16'000'000)), 200e6);
+}
+
+TEST_F(Flow, WritersMakeWayForAReplicaThatStalledButNotForOneThatIsFarBehind) {
+  EXPECT_NEAR(run_beside_busy_ones({.capacity = 20'000'000, .wait_us = 5000}), kLeastShare * 20e6, 0.3e6);
+  EXPECT_NEAR(run_beside_busy_ones({.capacity = 20'000'000, .wait_us = 5000, .is_far_behind = 1}), 20e6, 0.3e6);
+}
+
+TEST_F(Flow, ThreeStandbysAreManyAmongAnyNumberOfReplicas) {
+  for (const NodeId standby : {1, 2}) control.on_report(standby, late(20'000'000));
+  run(1ms);
+  EXPECT_EQ(statistics.pace, 0U);
+  control.on_report(3, late(20'000'000));
+  run(1ms);
+  EXPECT_NEAR(statistics.pace, 0.9 * 20e6, 1);
+}
+
+// The whole loop, for any speed and with reports that take up to two rounds to come back.
+TEST(Loop, SettlesNearTheCapacityWithAWaitInsideTheBound) {
+  for (const double capacity : {2e6, 30e6, 1e9}) {
+    for (const Duration delay : {0us, 500us, 1000us}) {
+      const Instant start{1000s};
+      Statistics statistics;
+      Control control(kTiming, statistics, start);
+      Monitor monitor(kTiming);
+      const freshness::Stamper stamper(0);
+      const auto step_bytes = static_cast<std::uint64_t>(capacity * to_seconds(kStep));
+      std::deque<std::pair<Instant, Report>> on_their_way;
+      Position sent, applied, settled;
+      std::uint64_t most_backlog = 0;
+      for (Instant now = start; now < start + 200ms; now += kStep) {
+        for (; !on_their_way.empty() && on_their_way.front().first <= now; on_their_way.pop_front()) {
+          for (NodeId node = 1; node < kVoters; node++) control.on_report(node, on_their_way.front().second);
+        }
+        control.poll(now);
+        const std::uint64_t bytes = control.admit(now, {}) == Wait::none ? 4 * step_bytes : 0;
+        control.on_written(now, bytes);
+        sent = sent + bytes;
+        monitor.on_frame(stamper.at(now), control.advice(), bytes, false);
+        applied = std::min(sent, applied + step_bytes);
+        if (const auto report = monitor.on_turn(now, {sent, sent, applied}))
+          on_their_way.emplace_back(now + delay, *report);
+        if (now == start + 100ms) settled = applied;
+        if (now > start + 100ms) most_backlog = std::max(most_backlog, sent - applied);
+      }
+      EXPECT_GT(applied - settled, 0.9 * capacity * 0.1) << capacity << " " << delay.count();
+      EXPECT_LT(time_for(most_backlog, capacity), kTiming.late()) << capacity << " " << delay.count();
     }
-    return rate;
-  };
-  run(1s, 7, late(20'000'000));
-  EXPECT_NEAR(run_beside_busy_ones(late(16'000'000)), 15e6, 1e6);
-  EXPECT_GT(run_beside_busy_ones(late(10'000'000)), 20e6);
-  run(10ms, 7, late(20'000'000));
-  run(200ms, 1, late(16'000'000));
-  EXPECT_DOUBLE_EQ(run(10ms), 200e6);
+  }
 }
 
 TEST_F(Flow, ThePaceHasAFloorAndAnIdleConnectionPassesIt) {
-  run(10ms, 60, late(0));
-  EXPECT_NEAR(run(1s, 60, late(0)), kFloor, kFloor / 20);
+  run(10ms, 60, late(1));
+  EXPECT_NEAR(run(1s, 60, late(1)), kFloor, kFloor / 20);
   EXPECT_EQ(control.admit(now, {.most_bytes = 100, .room = 100}), Wait::replicas);
   EXPECT_EQ(control.admit(now, {.most_bytes = 100, .is_sparse = true, .room = 100}), Wait::none);
 }
@@ -155,7 +203,7 @@ std::vector<Report> follow(std::uint16_t replicas, const std::function<std::uint
 }
 
 TEST(Monitor, IsNotLateWhileItKeepsUp) {
-  for (const Report& report : follow(60, [](Duration) { return 1000; })) EXPECT_EQ(report.wait_us, 0U);
+  for (const Report& report : follow(60, [](Duration) { return 1000; })) EXPECT_LE(report.wait_us * 1us, kStep);
 }
 
 TEST(Monitor, IsSilentWithTimeToSpareUntilItSendsANack) {
@@ -165,8 +213,8 @@ TEST(Monitor, IsSilentWithTimeToSpareUntilItSendsANack) {
   std::vector<Report> reports;
   for (Duration time{}; time < 10ms; time += kStep) {
     const Instant now = Instant{1000s} + time;
-    if (time % (2 * kStep) == 0s) monitor.on_frame(stamper.at(now), {10'000, 60}, 1000, false);
-    if (time % (2 * kStep) == 0s) sent = sent + 1000;
+    if (time % (3 * kStep) == 0s) monitor.on_frame(stamper.at(now), {10'000, 60}, 1000, false);
+    if (time % (3 * kStep) == 0s) sent = sent + 1000;
     if (time == 5ms) monitor.on_nack_sent();
     if (const auto report = monitor.on_turn(now, {sent, sent, sent})) reports.push_back(*report);
   }

@@ -2,17 +2,19 @@
 
 #include <optional>
 
-#include "flow/constants.hpp"
 #include "flow/messages.hpp"
-#include "freshness/stamp.hpp"
+#include "flow/path.hpp"
 
 namespace tidecast::flow {
 
-// A replica's half of flow control. It times how long frames wait, in the network and for the table, beyond
-// the least that any has taken. A wait for a lost frame is not counted, since loss is not congestion.
+// A follower's half of flow control. It measures two things for the pace:
+//
+// - Its capacity: the bytes that it applies in a second of work, or what its link carries if that is less.
+// - Its wait: how late the newest frame was, plus the time that its backlog takes to apply. Bytes behind a
+//   lost frame are no backlog, since loss is not congestion.
 class Monitor {
  public:
-  explicit Monitor(const Timing& timing) : timing_(timing) {}
+  explicit Monitor(const Timing& timing) : timing_(timing), path_(timing) {}
 
   // Any frame with `bytes` of the log.
   void on_frame(freshness::Stamp stamp, const Advice& advice, std::size_t bytes, bool is_repair);
@@ -28,56 +30,33 @@ class Monitor {
     Position applied;
     bool is_far_behind = false;
   };
-  // After each turn's applying. Returns what to tell the primary, if anything.
+  // After each turn's applying, with the time at which the turn began. Returns what to tell the primary, if
+  // anything.
   std::optional<Report> on_turn(Instant now, const State& state);
 
  private:
-  // A frame that is being timed, until what it made applicable is applied.
-  struct Sample {
-    Instant due;  // When it would have arrived, had it met no queue.
-    Position applicable;
-  };
-  struct Progress {
-    Duration time{};
-    double received = 0, applied = 0;
-  };
-  // While no frame has been on time.
-  struct Lateness {
-    // The step that took longest is kept out of the sum: one stall says nothing of its speed.
-    Progress sum, slowest;
-    Duration worst_wait{};  // When it began, or was last reported.
-    // Of this round.
-    bool had_backlog = true;  // After every turn.
-    std::int64_t lost = 0;    // Bytes that were sent and did not come,
-    std::uint64_t sent = 0;   // of these.
+  struct Round {
+    Duration time{}, busy{};  // It is busy in the turns that apply something.
+    std::uint64_t applied = 0, received = 0;
   };
 
-  void on_newest_frame(Instant now, const State& state);
-  void time_sample(Instant now, const State& state);
-  std::optional<Report> end_round(Instant now, const State& state);
-  void count_progress(Instant now, const State& state);
-  void judge_lateness(Duration round, double busy_share, Report& report);
+  std::optional<Report> end_round(Instant now, bool is_far_behind);
+  void measure_load(Report& report) const;
 
   const Timing timing_;
   Advice advice_;
-  freshness::Stamp newest_, timed_;
-  // A frame that met no queue, whose pair of times relates the two clocks.
-  freshness::Stamp base_stamp_;
-  Instant base_arrival_;
+  freshness::Stamp advised_;
+  Path path_;
+  Meter work_;
 
-  std::optional<Sample> sample_;
-  Duration wait_{};  // Of the last sample that ended, or of this one if that is longer already.
-  std::optional<Lateness> lateness_;
-  std::uint64_t received_ = 0;  // In this turn.
-  State last_;                  // When a frame last came or bytes were applied.
-  Instant last_progress_, last_turn_;
-  bool was_busy_ = false;
+  Instant last_turn_;
+  Position applied_;
+  std::uint64_t last_applied_ = 0;  // By the last turn.
+  std::uint64_t backlog_ = 0;       // What the last busy turn found to apply.
 
+  Round round_;
   Instant round_ends_{}, reported_{};
-  // Of this round.
-  Duration idle_{}, busy_{};  // After turns that found nothing to do, and after the others.
-  Position round_began_with_;
-  bool has_asked_ = false;
+  bool has_asked_ = false, was_late_ = false;
 };
 
 }  // namespace tidecast::flow

@@ -1,14 +1,25 @@
 #pragma once
 
 #include <optional>
+#include <span>
 
 #include "base/budget.hpp"
 #include "flow/reports.hpp"
 
 namespace tidecast::flow {
 
-// The rate at which the log may grow. There is none until more than the tolerated replicas fall behind. While
-// many are busy, it follows the slowest that is no outlier. It rises whenever writers wait for it.
+// The rate at which the log may grow. Each round sets it afresh, by one law:
+//
+//     pace = capacity * max(1 - wait / T, kLeastShare)
+//
+// for the follower that gives the lowest figure, where T is kRoundsHeld rounds.
+//
+// Why it is stable: a follower's wait grows by (pace / capacity - 1) each second, which under this law is
+// -wait / T. So the wait decays, whatever the capacity is. Reports take D, under two rounds, to have effect,
+// and such a loop converges while D < T * pi / 2. If a capacity is too high by a share e, the wait settles at
+// about e * T. The pace does not depend on its own past, so a wrong report is forgotten when it expires.
+//
+// The tolerated few are passed over if they are outliers, or are fetching what they missed.
 //
 // Invariant: a pace is at least kFloor.
 class Pace {
@@ -27,25 +38,17 @@ class Pace {
   bool allows_repair(Instant now);
   void on_repaired(Instant now, std::uint64_t bytes, bool is_urgent);
 
-  void end_round(Instant began, Instant now, const Summary& summary);
+  // Reorders `loads`.
+  void end_round(Instant now, bool was_reached, std::span<Load> loads, std::size_t plain_replicas);
 
  private:
-  static constexpr double kNone = 1e11;  // No link carries this much.
-
-  // Returns the pace that it calls for.
-  double follow(const Late& replica, Duration round);
-  void cut_towards(double rate);
+  // None unless many followers report a load.
+  std::optional<double> law(std::span<Load> loads, std::size_t plain_replicas) const;
 
   const Timing timing_;
   std::optional<double> rate_;
   Budget budget_, repairs_;
-  double drain_rate_ = kNone;  // For this round only.
-  std::uint64_t written_ = 0;  // In this round.
-  double raise_ = 0;           // The share by which it last rose.
-  Instant last_reached_{};
-  // Until then, any one replica that can take this much may lower the pace.
-  double least_capacity_ = 0;
-  Instant follows_slowest_until_{};
+  Instant last_reached_{}, last_set_{};
 };
 
 inline Duration time_for(std::uint64_t bytes, double bytes_per_second) {

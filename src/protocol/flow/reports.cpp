@@ -14,28 +14,20 @@ void Reports::keep_newest_of_each_node() {
   std::erase_if(entries_, [](const Entry& entry) { return entry.age >= kRoundsHeld; });
 }
 
-const Summary& Reports::end_round(std::size_t plain_replicas) {
+Summary& Reports::end_round(std::size_t plain_replicas) {
   keep_newest_of_each_node();
   const std::size_t few = tolerated(plain_replicas);
   std::size_t behind = 0;
-  summary_.late.clear();
+  summary_.loads.clear();
   gaps_.clear();
-  capacities_.clear();
   for (auto& [node, age, report] : entries_) {
-    const bool is_new = age++ == 0;
     behind += report.is_far_behind != 0 && node >= kVoters;  // A few standbys are better off with donors.
-    if (report.wait_us > 0)
-      summary_.late.push_back({static_cast<double>(report.capacity), report.wait_us * 1us, is_new});
-    if (report.wait_us > 0 || report.capacity > 0)
-      capacities_.push_back(static_cast<double>(report.capacity));
-    if (is_new) gaps_.emplace_back(report.gap_ns);
+    if (report.capacity > 0) {
+      summary_.loads.push_back({node, static_cast<double>(report.capacity), report.wait_us * 1us, report.is_far_behind != 0});
+    }
+    if (age++ == 0) gaps_.emplace_back(report.gap_ns);
   }
   summary_.many_are_behind = behind > few;
-  std::ranges::sort(summary_.late, {}, &Late::capacity);
-  summary_.late_capacity =
-      summary_.late.size() > few ? std::optional(summary_.late[few].capacity) : std::nullopt;
-  std::ranges::sort(capacities_);
-  summary_.busy_capacity = capacities_.size() > few ? std::optional(capacities_[few]) : std::nullopt;
   std::ranges::sort(gaps_, std::greater{});
   summary_.gap = gaps_.size() > few ? gaps_[few] : Duration{};
   return summary_;

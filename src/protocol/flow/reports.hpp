@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "base/types.hpp"
@@ -9,17 +8,17 @@
 
 namespace tidecast::flow {
 
-struct Late {
-  double capacity;
+// Of a follower that uses much of its capacity.
+struct Load {
+  NodeId node;
+  double capacity;  // In bytes of log a second.
   Duration wait;
-  bool is_new;  // It was reported in the last round.
+  bool is_far_behind;
 };
 
-// What the replicas say, with each counted once. "Many" are more than the tolerated few.
+// What the followers say, with each counted once. "Many" are more than the tolerated few.
 struct Summary {
-  std::vector<Late> late;  // In rising order of capacity.
-  // The most that the tolerated few and one more can take: of those that are late, and of all that are busy.
-  std::optional<double> late_capacity, busy_capacity;
+  std::vector<Load> loads;
   bool many_are_behind = false;
   Duration gap{};  // That many asked for in the last round.
 };
@@ -29,7 +28,7 @@ class Reports {
  public:
   void add(NodeId node, const Report& report) { entries_.push_back({node, 0, report}); }
   // Valid until the next call.
-  const Summary& end_round(std::size_t plain_replicas);
+  Summary& end_round(std::size_t plain_replicas);
 
  private:
   struct Entry {
@@ -42,7 +41,6 @@ class Reports {
 
   std::vector<Entry> entries_;  // In order of arrival.
   std::vector<Duration> gaps_;
-  std::vector<double> capacities_;
   Summary summary_;
 };
 

@@ -1,0 +1,57 @@
+#include "flow/path.hpp"
+
+#include "base/coverage.hpp"
+#include "freshness/proof.hpp"
+
+namespace tidecast::flow {
+namespace {
+
+constexpr double kBoundless = 1e11;  // No link carries this many bytes a second.
+
+}  // namespace
+
+void Path::on_frame(freshness::Stamp stamp, std::size_t bytes, bool is_repair) {
+  newest_ = std::max(newest_, stamp);
+  bytes_ += bytes;
+  if (queue_ && !is_repair) queue_->arrived += static_cast<double>(bytes);
+}
+
+void Path::on_turn(Instant now, Position sent) {
+  if (newest_ == timed_) return;
+  const Duration since(std::min<std::uint64_t>(newest_ - timed_, timing_.memory().count()));
+  // This clock may run faster than the primary's, which would otherwise pass for a growing queue.
+  due_ = since == timing_.memory() ? now : std::min(due_ + since + since / freshness::kDriftDivisor, now);
+  wait_ = now - due_;
+  if (wait_ <= timing_.late()) {
+    queue_.reset();
+  } else if (!queue_) {
+    queue_ = Queue{wait_};
+  } else {
+    queue_->delivered.add(now - read_, bytes_);
+    queue_->sent += static_cast<double>(std::max(sent, sent_) - sent_);
+  }
+  timed_ = newest_;
+  read_ = now;
+  sent_ = sent;
+  bytes_ = 0;
+}
+
+void Path::end_round(Duration round, bool has_time) {
+  if (capacity_ && (*capacity_ *= 1 + (rise_ += kLinkRise)) > kBoundless) capacity_.reset();
+  if (!has_time) queue_.reset();
+  // Most of a round will do, since the meter leaves out one step.
+  if (!queue_ || queue_->delivered.seconds() < to_seconds(round * 3 / 4)) return;
+  // A stall on the way adds its own length to the wait, once.
+  const bool is_growing =
+      to_seconds(wait_ - queue_->first_wait - timing_.late() / 4) > queue_->delivered.longest_seconds();
+  const bool overflows = queue_->arrived < (1 - kMargin) * queue_->sent;
+  if (is_growing || overflows) {
+    cover<"flow: a link is full">();
+    // The first finding may be false, so the figure rises fast until more confirm it.
+    rise_ = capacity_ ? rise_ / 2 : kGain / 2;
+    capacity_ = std::max(queue_->delivered.bytes_per_second(), kFloor);
+  }
+  queue_ = Queue{is_growing ? wait_ : std::min(wait_, queue_->first_wait)};
+}
+
+}  // namespace tidecast::flow
