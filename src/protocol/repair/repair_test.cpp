@@ -57,6 +57,19 @@ TEST(Gaps, AsksForAWholeGapThatBeginsUnderTheLimitAndAgainIfNothingComes) {
   EXPECT_EQ(gaps.due(kStart + 1s + 1013us, kFar, kReplicas).front(), range(0, 500));
 }
 
+TEST(Gaps, RepairsOfALaterGapDoNotPutOffTheRetryForTheFirst) {
+  Gaps gaps(kAsking, 1);
+  gaps.expect(kFar);
+  gaps.fill(kStart, range(100, 200), Arrival::original);
+  std::size_t nacks = 0;
+  for (std::uint64_t step = 0; step < 100; step++) {
+    const Instant now = kStart + step * 10us;
+    nacks += !gaps.due(now, kFar, kReplicas).empty();
+    gaps.fill(now, range(200 + step, 201 + step), Arrival::broadcast_repair);
+  }
+  EXPECT_EQ(nacks, 2U);
+}
+
 TEST(Gaps, OfReplicasThatShareAGapTwoAskAtOnceAndFiveInAThirdOfTheHoldoff) {
   for (const NodeId first : {5, 300}) {
     for (std::uint64_t from = 0; from < 50; from++) {
