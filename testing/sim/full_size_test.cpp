@@ -54,7 +54,9 @@ class FullSize : public testing::TestWithParam<std::uint64_t> {
   }
 
   // What is committed. Acknowledgements would add the chance of a slow sync.
-  double written() { return kValueBytes * static_cast<double>(process(0).peer().log().applied().sequence.value); }
+  double written() {
+    return kValueBytes * static_cast<double>(process(0).peer().log().applied().sequence.value);
+  }
   std::uint64_t transfers() const {
     return world.coverage[index_of(Event::log_fetch)] + world.coverage[index_of(Event::snapshot_fetch)];
   }

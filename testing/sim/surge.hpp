@@ -30,7 +30,9 @@ struct SurgeSecond {
   double refusing = 0;           // The share of nodes, on average.
   std::uint64_t requests = 0, repair_frames = 0, transfers = 0;
 
-  bool is_calm(const Surge& surge) const { return refusing == 0 && repair_frames == 0 && owed < surge.writes / 10; }
+  bool is_calm(const Surge& surge) const {
+    return refusing == 0 && repair_frames == 0 && owed < surge.writes / 10;
+  }
 };
 
 // Returns the seconds after the stall, up to the first calm one. Throws if a promise breaks.

@@ -103,7 +103,8 @@ TEST_F(Flow, TheSlowestSetsThePaceOnlyWhileManyAreBusyAndUnlessItIsAnOutlier) {
 
 TEST_F(Flow, WritersMakeWayForAReplicaThatStalledButNotForOneThatIsFarBehind) {
   EXPECT_NEAR(run_beside_busy_ones({.capacity = 20'000'000, .wait_us = 5000}), kLeastShare * 20e6, 0.3e6);
-  EXPECT_NEAR(run_beside_busy_ones({.capacity = 20'000'000, .wait_us = 5000, .is_far_behind = 1}), 20e6, 0.3e6);
+  EXPECT_NEAR(run_beside_busy_ones({.capacity = 20'000'000, .wait_us = 5000, .is_far_behind = 1}), 20e6,
+              0.3e6);
 }
 
 TEST_F(Flow, ThreeStandbysAreManyAmongAnyNumberOfReplicas) {
@@ -203,7 +204,8 @@ std::vector<Report> follow(std::uint16_t replicas, const std::function<std::uint
 }
 
 TEST(Monitor, IsNotLateWhileItKeepsUp) {
-  for (const Report& report : follow(60, [](Duration) { return 1000; })) EXPECT_LE(report.wait_us * 1us, kStep);
+  for (const Report& report : follow(60, [](Duration) { return 1000; }))
+    EXPECT_LE(report.wait_us * 1us, kStep);
 }
 
 TEST(Monitor, IsSilentWithTimeToSpareUntilItSendsANack) {

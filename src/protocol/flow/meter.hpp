@@ -6,7 +6,8 @@
 
 namespace tidecast::flow {
 
-// Measures a rate from steps of work. It leaves out the longest step, since one stall says nothing of a speed.
+// Measures a rate from steps of work. It leaves out the longest step, since one stall says nothing of a
+// speed.
 class Meter {
  public:
   void add(Duration time, std::uint64_t bytes) {

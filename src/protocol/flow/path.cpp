@@ -37,7 +37,9 @@ void Path::on_turn(Instant now, Position sent) {
 }
 
 void Path::end_round(Duration round, bool has_time) {
-  if (capacity_ && (*capacity_ *= 1 + (rise_ += kLinkRise)) > kBoundless) capacity_.reset();
+  rise_ += kLinkRise;
+  if (capacity_) *capacity_ *= 1 + rise_;
+  if (capacity_ > kBoundless) capacity_.reset();
   if (!has_time) queue_.reset();
   // Most of a round will do, since the meter leaves out one step.
   if (!queue_ || queue_->delivered.seconds() < to_seconds(round * 3 / 4)) return;
