@@ -7,7 +7,7 @@ Offered more than its replicas could apply, 0.3.0 did not slow down. With 64 rep
 and the pacer saw only slow links. This entry replaces [overrun-links](overrun-links.md), [frame-spacing](frame-spacing.md) and the pace
 in [bursts-and-backlogs](bursts-and-backlogs.md).
 
-The sections up to "Slow links" describe the first design. [The second](#the-second-design) is the one in the product.
+The sections up to "Slow links" describe the first design. [The second](#the-second-design) followed, and [one law](#one-law-for-the-pace) has replaced its pace.
 
 ## Options
 
@@ -216,3 +216,88 @@ refused together, with 15 to 40 KB of committed log unapplied and turns of 100 t
 they stay behind. An average core spent 78 ns on a change, half of it in `prefetch_entries`, and was about two thirds busy.
 
 What is left to try: profile a slow core under both releases, and cap the rate of a burst as `write_gap` did, since a backlog at the clients now arrives at the primary's full speed.
+
+## One law for the pace
+
+### Why again
+
+The second design's pace was a number that rules pushed up and down: one started it, others raised it, followed the slowest, drained a backlog,
+bounded a cut or forgot it. Nobody could say why it settled. A faster primary then left standbys behind, and seven seeds of eight broke a scenario.
+
+Lab figures are `trading` on 300,000 keys, with disks in memory, in runs of 1 s on a shared 32-core EPYC. Its cores' speeds varied threefold within a run,
+so only large differences mean anything. Cells hold millions of writes a second, and the share of reads refused.
+
+### Wasted freshness
+
+These came first. One run of 24 replicas on eight cores switched between them every 250 ms.
+
+| Change | MB/s | Time refusing |
+|---|---|---|
+| None | 77 | 2.3% |
+| A proof keeps 64 marks, not two | 77 | 1.6% |
+| A plain replica applies 48 KiB in a turn, not 16 | 88 | 1.6% |
+| Both | 87 | 1.5% |
+| Both, and a widest gap of 100 µs, not 150 | 81 | 1.0% |
+| The same with a gap of 70 µs | 70 | 0.6% |
+
+The longer turn kept a starved replica from its frames for 96 ms, and broke the test of a slow consumer. Now only a short turn may be followed by a long one.
+
+A window in place of the pace ([window.patch](../experiments/window.patch)) refused less on eight cores. At 64 replicas it held 0.30 to 0.34 million with 4.5 to 10% refused,
+against 0.40 to 0.52 with 1.0 to 3.4%.
+
+### The law
+
+`pace = capacity * max(1 - wait / T, 2/3)`, for the follower that gives the lowest figure. The [design page](../docs/design/repair-and-flow.md#the-law) says why it is stable.
+It needs no share for headroom, since a frame's ordinary wait of 100 to 200 µs leaves 5 to 10%.
+
+| Option | Verdict |
+|---|---|
+| Raise and cut the pace by the wait alone | The wait is the integral of the error, so the loop needs a second term to damp it. Not built. |
+| Use the rate applied in place of the capacity | After a cut it would take many rounds to return. Not built. |
+| **Report the capacity before being late** | The pace needs no memory, and returns in one round. |
+
+A link has no such measure, so the search for its capacity remains. It moved to the replica, as `flow::Path`.
+
+### What failed this time
+
+| Attempt | Result | Now |
+|---|---|---|
+| One share, two thirds of the common capacity, as the least pace and as the test for an outlier. A wait of over 16 ms was passed over too. | With 8 replicas, 3.0 / 29% and 4.0 / 19%. A node with a backlog ran at under half of the others' speed, was passed over, and stayed behind. | The least pace is relative to the follower's own capacity. An outlier has under half, or a quarter if it is a standby. No wait is too long. |
+| Capacities averaged over eight rounds | A node whose turns outlast a round forgot its old speed too slowly. | They fade by the time worked. |
+| T of 2.4 rounds, not 4 | 0.88 / 0.09%, between runs of 0.90 / 0.15% and 1.09 / 0.23% | Four, for the margin of stability. |
+| A widest gap of 70 µs | 1.04 / 0.36% | 100 µs. |
+| Judging on the real disk | One core stalled for 5 to 10 ms in every 40, and both paces refused about 4%. | Disks in memory. |
+
+### Overload
+
+| Replicas | Before | One law |
+|---|---|---|
+| 28, three to a core, with the first attempt's outliers | 0.98 / 0.54%, 0.75 / 1.7%, 0.91 / 0.49% | 0.90 / 0.15%, 1.09 / 0.23% |
+| 8, with standbys' turns of 48 KiB | 4.0 / 0.71%, 2.8 / 9.7% | 3.3 / 0.84%, 3.2 / 0.29% |
+| 16, the same | Not run | 1.3 / 5.1%, 1.9 / 1.9% |
+
+The host stalled more during the runs before, in the first row. The longer turns for standbys were not measured alone, and are not in the product. No node of the 8 or 16 needed a catch-up. An idle connection's write took 0.2 to 0.3 ms at the median, and 0.9 to 1.1 at p99, but 3 and 79 ms with 16.
+
+**Sixteen replicas miss the aim of 0.5%.** A log of each round shows single replicas at a quarter to a half of the common capacity for tens of milliseconds. They are then
+outliers, and refuse. Heeding them would break the promise that a few slow replicas slow no writer.
+
+A load that can be held is not always left alone: 350,000 writes a second, on eight cores that could take 550,000, waited for the pace for 1% of the time.
+
+With 64 replicas the host withheld 12 to 21% of the time, so those runs rank nothing. One law held 0.33 / 7.5% and 0.53 / 1.7%, against 0.41 / 1.7% before.
+Its first runs in that lab, at 200,000 and 400,000 writes a second, refused over 60%, against 3 to 4% before. An earlier lab on such a host had refused 51 to 74% before, and 88 to 91% with
+the first attempt. They should be taken again on a quiet host.
+
+### A burst of 200 lost frames
+
+Under 200,000 writes a second, with 28 replicas and the real disk, no node refused for more than 2.7 ms after any of five bursts. Each drew four NACKs and 52 to 56 repairs, since repairs fill their frames.
+With 64 on the stalling host, bursts drew 53 to 229 repairs, and their times were lost among the stalls.
+
+### Other seeds
+
+| Failure | Cause | Now |
+|---|---|---|
+| Six lossy replicas went on drawing repairs, in 3 seeds of 6 | One that repairs keep serving does not turn to a donor, by design. The test was wrong. | It requires no NACK at all from each that has refused. |
+| A rate was 2% short | The test counted acknowledgements, and so the luck of the last sync. | It counts commits. |
+| After a burst with 1% of repairs lost, a replica was 2.5 to 3.7 ms later than allowed, in 3 seeds of 18 | It lost one repair twice, and each repair of a later gap put off its retry until the burst was repaired. | Only repairs of the first gap do that. |
+
+That scenario still fails seeds 10, 15 and 20 of the first 30, by 0.5 to 0.9 ms. That is about one retry, so they are probably repairs lost twice. They were not traced.
