@@ -45,7 +45,8 @@ def test_no_promise_breaks_under_faults(start_lab, link, seed):
     lab = start_lab(5, "--link", link, "--machine-faults", settings=SMALL)
     report = lab.run("torture", "--seconds", 30, "--seed", seed, *LOAD, timeout=300).stdout
     assert "Every promise held" in report
-    for checked in ("by the local reader", "reads of ranges", "listings", "claims of one name"):
+    for checked in ("by the local reader", "reads of ranges", "listings", "claims of one name",
+                    "reads on the primary", "listings on the primary", "exports", "backups"):
         assert int(re.search(rf"(\d+) {checked}", report)[1]) > 0
     assert int(re.search(r"(\d+) primaries", report)[1]) > 1
     lab.converge()

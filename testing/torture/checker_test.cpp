@@ -100,6 +100,19 @@ TEST_F(CheckerTest, EveryClauseMeansWhatTheDocumentsSay) {
   EXPECT_EQ(broken(), kSound) << report_;
 }
 
+TEST_F(CheckerTest, StoredBoundIsTheOneThatTheWriteMeets) {
+  const Clause at_most{Verb::at_most_key, kKey, 0, 0, kKey + 1};
+  const Clause at_least{Verb::at_least_key, kKey, 0, 0, kKey + 1};
+  refuse(0, 1, {put(kKey, 5), at_most});
+  write(100, 1, {put(kKey, 5), put(kKey + 1, 5), at_most, at_least});
+  refuse(200, 1, {put(kKey + 1, 4), at_most});
+  refuse(300, 1, {put(kKey + 1, 6), at_least});
+  refuse(400, 0, {{Verb::at_most_key, kKey, 0, 1, kKey + 1}});
+  EXPECT_EQ(broken(), kSound) << report_;
+  write(500, 2, {put(kKey, 6), at_most});
+  EXPECT_EQ(broken(), Promise::linearizable);
+}
+
 TEST_F(CheckerTest, AcknowledgedWriteIsLost) {
   write(0, 1, {put(kKey, 5)});
   read(5000, 1, {Sighting{{kKey}}}, Kind::final_read);

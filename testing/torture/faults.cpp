@@ -180,6 +180,7 @@ void Faults::damage_tables(const Nodes& nodes, std::string_view value) {
   pause(nodes);  // Or the value could move, and another take its place.
   if (run_.failed) return;
   const Instant since = Clock::now();
+  run_.has_damaged_tables = true;
   for (const int node : nodes) {
     run_.is_damaged[node] = true;
     flip_bit(nodes_[node].table, value);

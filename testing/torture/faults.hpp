@@ -29,6 +29,8 @@ class Faults {
   void clock(int node, std::string_view change) { command(fmt::format("clock {} {}", node, change)); }
   void pause(const Nodes& nodes);
   void resume(const Nodes& nodes);
+  // Pauses a node that is running, for about that long.
+  void stall(int node, Duration time) { command(fmt::format("pause {} --for {}ms", node, time / 1ms)); }
   // Those that are down already are left out, here and in pause().
   void kill(const Nodes& nodes, bool gently = false);
   void start(const Nodes& nodes);

@@ -32,6 +32,7 @@ class Lister {
          .local = static_cast<std::uint16_t>(!readers_.empty() && random_.chance(0.5)),
          .detail = static_cast<std::uint32_t>(1 + random_.below(random_.chance(0.8) ? 8 : 80))}};
     if (listing.local == 0 && random_.chance(0.7)) listing.after = run_.acknowledged;
+    stays_on_primary_ = random_.chance(0.4);
     listing.sent = lane_.open();
     const std::string prefix = fmt::format("{}:{}", run_.name, listing.detail);
     for (std::uint64_t cursor = 0; Clock::now() < listing.sent + kLongestListing && !run_.failed;) {
@@ -50,17 +51,22 @@ class Lister {
       if (cursor != 0) continue;
       listing.done = Clock::now();
       lane_.add(std::move(listing));
+      if (stays_on_primary_) ++run_.tally.listings_on_primary;
       break;
     }
     lane_.settle();
   }
 
  private:
+  std::uint16_t next_node() {
+    if (stays_on_primary_) return run_.primary;
+    const int watched = run_.watched;
+    return watched != Run::kNobody && random_.chance(0.3) ? watched : random_.below(connections_.size());
+  }
+
   // A page also counts as a read of no keys, so its number is checked as any read's is.
   std::optional<Page> fetch(const Facts& listing, const std::string& prefix, std::uint64_t cursor) {
-    const int watched = run_.watched;
-    const std::uint16_t node =
-        watched != Run::kNobody && random_.chance(0.3) ? watched : random_.below(connections_.size());
+    const std::uint16_t node = next_node();
     Operation read{{.kind = Kind::read,
                     .node = node,
                     .local = listing.local,
@@ -136,6 +142,7 @@ class Lister {
   Random random_;
   std::vector<std::optional<Connection>> connections_;
   std::vector<Reader> readers_;
+  bool stays_on_primary_ = false;
   std::optional<std::uint64_t> abandoned_at_;  // The number of the last page before a refused cursor.
 };
 

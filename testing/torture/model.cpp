@@ -24,22 +24,28 @@ bool is_text(std::int64_t number) {
   return true;
 }
 
+std::optional<std::int64_t> number_at(const std::optional<std::string>& value, std::size_t offset) {
+  std::int64_t number = 0;
+  if (!value || offset + sizeof number > value->size()) return std::nullopt;
+  std::memcpy(&number, value->data() + offset, sizeof number);
+  return is_text(number) ? std::nullopt : std::optional(number);
+}
+
 }  // namespace
 
-bool Model::run(const Clause& clause, Changes& changes) const {
+const Model::Value& Model::value_of(Key key, const Changes& changes) const {
   static const Value kNothing;
-  const auto changed = changes.find(clause.key);
-  const auto entry = entries_.find(clause.key);
-  const Value& value = changed != changes.end()  ? changed->second
-                       : entry != entries_.end() ? entry->second.value
-                                                 : kNothing;
+  const auto changed = changes.find(key);
+  const auto entry = entries_.find(key);
+  return changed != changes.end()  ? changed->second
+         : entry != entries_.end() ? entry->second.value
+                                   : kNothing;
+}
+
+bool Model::run(const Clause& clause, Changes& changes) const {
+  const Value& value = value_of(clause.key, changes);
   const auto holds = [&](std::size_t size) { return value && clause.offset + size <= value->size(); };
-  const auto field = [&] {
-    std::int64_t number = 0;
-    std::memcpy(&number, value->data() + clause.offset, sizeof number);
-    return number;
-  };
-  const auto has_number = [&] { return holds(sizeof(std::int64_t)) && !is_text(field()); };
+  const std::optional<std::int64_t> field = number_at(value, clause.offset);
   const auto overwrite = [&](const std::string& bytes) {
     changes.try_emplace(clause.key, value).first->second->replace(clause.offset, bytes.size(), bytes);
     return true;
@@ -54,13 +60,18 @@ bool Model::run(const Clause& clause, Changes& changes) const {
     case Verb::remove: changes[clause.key].reset(); return true;
     case Verb::patch: return holds(clause.size) && overwrite(value_from(clause.number, clause.size));
     case Verb::add:
-      return has_number() && !__builtin_add_overflow(field(), clause.number, &sum) && !is_text(sum) &&
+      return field && !__builtin_add_overflow(*field, clause.number, &sum) && !is_text(sum) &&
              overwrite(value_from(sum, sizeof sum));
-    case Verb::at_most: return has_number() && field() <= clause.number;
-    case Verb::at_least: return has_number() && field() >= clause.number;
+    case Verb::at_most: return field && *field <= clause.number;
+    case Verb::at_least: return field && *field >= clause.number;
+    case Verb::at_most_key:
+    case Verb::at_least_key: {
+      const auto bound = number_at(value_of(clause.number, changes), clause.size);
+      return field && bound && (clause.verb == Verb::at_most_key ? *field <= *bound : *field >= *bound);
+    }
     case Verb::unchanged:
-      return value && changed == changes.end() &&
-             entry->second.write->sequence <= static_cast<std::uint64_t>(clause.number);
+      return value && !changes.contains(clause.key) &&
+             entries_.at(clause.key).write->sequence <= static_cast<std::uint64_t>(clause.number);
     case Verb::absent: return !value;
     case Verb::equals:
       return holds(clause.size) &&

@@ -36,6 +36,7 @@ class Model {
   };
 
   std::optional<std::uint32_t> run(const Operation& write, Changes& changes) const;
+  const Value& value_of(Key key, const Changes& changes) const;
   bool run(const Clause& clause, Changes& changes) const;
 
   std::unordered_map<Key, Entry> entries_;

@@ -67,7 +67,8 @@ void Monitor::check_info(std::size_t node, Info info, bool is_same_process) {
 void Monitor::check_hash(std::size_t node, const Reply& reply) {
   if (reply.items.size() != 2 || !reply.items[1].text) return;
   const std::int64_t sequence = reply.items[0].number;
-  const auto& [other, hash] = hashes_.try_emplace(sequence, node, *reply.items[1].text).first->second;
+  const std::pair state{sequence, nodes_[node].info["version"]};
+  const auto& [other, hash] = hashes_.try_emplace(state, node, *reply.items[1].text).first->second;
   if (hash != *reply.items[1].text)
     lane_.add(complaint(Promise::unique_numbers,
                         fmt::format("at {}, node {} has the hash {:?} and node {} has {}", sequence, other,

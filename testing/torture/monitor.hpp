@@ -29,7 +29,8 @@ class Monitor {
   std::vector<Node> nodes_;
   std::string cluster_;                               // The id of the first node that was seen serving.
   std::map<std::uint64_t, std::uint64_t> primaries_;  // By epoch.
-  std::map<std::int64_t, std::pair<std::size_t, std::string>> hashes_;  // Node and hash, by recent number.
+  // By number and release, since each release may hash in its own way.
+  std::map<std::pair<std::int64_t, std::string>, std::pair<std::size_t, std::string>> hashes_;
   std::map<std::string_view, std::uint64_t> totals_;
 };
 

@@ -25,6 +25,9 @@ std::string describe(const Clause& clause) {
     case Verb::add:
     case Verb::at_most:
     case Verb::at_least: return fmt::format("{} {} {}", start, clause.offset, clause.number);
+    case Verb::at_most_key:
+    case Verb::at_least_key:
+      return fmt::format("{} {} k{} {}", start, clause.offset, clause.number, clause.size);
     case Verb::unchanged: return fmt::format("{} {}", start, clause.number);
     default: return start;
   }
@@ -59,8 +62,8 @@ std::string summary(const Facts& facts) {
 }  // namespace
 
 const char* name_of(Verb verb) {
-  constexpr std::array kNames{"PUT",    "DEFAULT", "REMOVE",    "PATCH",  "ADD",
-                              "ATMOST", "ATLEAST", "UNCHANGED", "ABSENT", "EQUALS"};
+  constexpr std::array kNames{"PUT",     "DEFAULT",   "REMOVE", "PATCH",  "ADD",       "ATMOST",
+                              "ATLEAST", "UNCHANGED", "ABSENT", "EQUALS", "ATMOSTKEY", "ATLEASTKEY"};
   return kNames.at(static_cast<std::size_t>(verb));
 }
 

@@ -22,6 +22,9 @@ enum class Verb : std::uint32_t {
   unchanged,
   absent,
   equals,
+  // These compare with the int64 of the key `number`, at the offset `size`.
+  at_most_key,
+  at_least_key,
 };
 
 const char* name_of(Verb verb);

@@ -1,6 +1,7 @@
 #include "torture/readers.hpp"
 
 #include <algorithm>
+#include <array>
 #include <deque>
 #include <thread>
 #include <tidecast/reader.hpp>
@@ -12,6 +13,7 @@ namespace tidecast::torture {
 namespace {
 
 constexpr std::size_t kBatch = 16;
+constexpr std::array kHaunts{Haunt::any_node, Haunt::watched_node, Haunt::primary};
 constexpr Key kFinalBatch = 32;
 static_assert(kFirstSession % kSessionKeys == 0 && kFinalBatch % kSessionKeys == 0,
               "a head is read with its keys");
@@ -29,15 +31,21 @@ class Habits {
  public:
   Habits(Run& run, std::uint64_t seed) : run_(run), random_(seed) {}
 
-  std::uint16_t node(bool watchful) {
+  std::uint16_t node(Haunt haunt) {
+    haunt_ = haunt;
+    if (haunt == Haunt::primary) return run_.primary;
     const int watched = run_.watched;
-    return watchful && watched != Run::kNobody ? watched : random_.below(run_.options.servers.size());
+    return haunt == Haunt::watched_node && watched != Run::kNobody
+               ? watched
+               : random_.below(run_.options.servers.size());
   }
   std::chrono::microseconds patience() {
     return random_.chance(0.6) ? 0us : random_.chance(0.9) ? 200us : 3ms;
   }
   bool chance(double probability) { return random_.chance(probability); }
   Question question(bool over_resp) {
+    if (haunt_ == Haunt::primary && chance(0.7))
+      return {Question::Form::keys, after(), draw_hottest(random_)};
     if (over_resp && chance(0.05)) return {Question::Form::integers, 0, draw_integers(random_)};
     const bool with_ranges = chance(0.4);
     return {with_ranges ? Question::Form::ranges : Question::Form::keys, after(),
@@ -51,6 +59,7 @@ class Habits {
     return dice < 0.95 ? last_seen_ : before_jump_;
   }
   void saw(std::uint64_t sequence) {
+    if (haunt_ == Haunt::primary) ++run_.tally.reads_on_primary;
     if (sequence > last_seen_ + 1'000'000) before_jump_ = last_seen_;
     last_seen_ = std::max(last_seen_, sequence);
   }
@@ -58,6 +67,7 @@ class Habits {
  private:
   Run& run_;
   Random random_;
+  Haunt haunt_ = Haunt::any_node;
   std::uint64_t last_seen_ = 0;
   std::uint64_t before_jump_ = 0;  // May name a write that was given up.
 };
@@ -174,16 +184,16 @@ void read_batch(Run& run, Lane& lane, Habits& habits, std::uint16_t node, Reader
 
 }  // namespace
 
-void read_over_resp(Run& run, std::uint64_t seed, bool watchful, const std::stop_token& stop) {
+void read_over_resp(Run& run, std::uint64_t seed, Haunt haunt, const std::stop_token& stop) {
   Lane& lane = run.history.new_lane();
   Habits habits(run, seed);
   std::vector<std::optional<Connection>> connections(run.options.servers.size());
   std::vector<Instant> shunned_until(connections.size());
   while (!stop.stop_requested()) {
     std::this_thread::sleep_for(1ms);
-    const std::uint16_t node = habits.node(watchful);
-    // The watchful reader keeps a fresh read queued at a paused node, for the moment when it wakes.
-    if (!watchful && Clock::now() < shunned_until[node]) continue;
+    const std::uint16_t node = habits.node(haunt);
+    // A reader with a haunt keeps a fresh read queued at a paused node, for the moment when it wakes.
+    if (haunt == Haunt::any_node && Clock::now() < shunned_until[node]) continue;
     try {
       if (!connections[node]) connections[node] = run.connect(node);
       read_batch(run, lane, habits, node, *connections[node]);
@@ -202,8 +212,8 @@ void read_locally(Run& run, std::uint64_t seed, const std::stop_token& stop) {
   readers.reserve(run.options.tables.size());
   for (const auto& table : run.options.tables) readers.push_back(Reader::open(table));
 
-  for (bool watchful = false; !stop.stop_requested(); watchful = !watchful) {
-    const std::uint16_t node = habits.node(watchful);
+  for (std::size_t turn = 0; !stop.stop_requested(); ++turn) {
+    const std::uint16_t node = habits.node(kHaunts.at(turn % kHaunts.size()));
     readers[node].set_patience(std::min(habits.patience(), 200us));
     read_batch(run, lane, habits, node, readers[node]);
     lane.settle();

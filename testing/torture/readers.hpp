@@ -7,9 +7,15 @@
 
 namespace tidecast::torture {
 
-// Each goes from node to node, with and without a number and patience, until it is stopped. One that is
-// `watchful` stays on the run's watched node while there is one.
-void read_over_resp(Run& run, std::uint64_t seed, bool watchful, const std::stop_token& stop);
+enum class Haunt {
+  any_node,
+  watched_node,  // While the run has one.
+  primary,       // There it favours the hottest keys, which nearly always have an uncommitted write.
+};
+
+// Each reads with and without a number and patience, until it is stopped. A local one takes each haunt in
+// turn.
+void read_over_resp(Run& run, std::uint64_t seed, Haunt haunt, const std::stop_token& stop);
 void read_locally(Run& run, std::uint64_t seed, const std::stop_token& stop);
 
 // Reads every key of the run from one node, in state no older than `after`.

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/types.hpp"
+#include "torture/copier.hpp"
 #include "torture/lister.hpp"
 #include "torture/monitor.hpp"
 #include "torture/readers.hpp"
@@ -16,7 +17,6 @@ namespace {
 constexpr std::uint32_t kOnceWriters = 4;
 constexpr std::uint32_t kWriters = kOnceWriters + 2;
 constexpr std::uint32_t kFirstRival = kWriters;
-constexpr int kRespReaders = 3;
 constexpr int kLocalReaders = 2;
 
 // Starts threads whose errors end the run, and keeps the first for the caller.
@@ -64,9 +64,9 @@ void apply_load(Run& run, Crew& crew, const std::function<void()>& meanwhile) {
       const auto style = client < kOnceWriters ? Writer::Style::once : Writer::Style::sessions;
       Writer(run, style, client, seed, run.options.writes_per_second / kWriters).work(stop);
     }));
-  for (int i = 0; i < kRespReaders; ++i)
-    clients.push_back(crew.start([&run, i, seed = seeds.next()](const std::stop_token& stop) {
-      read_over_resp(run, seed, i == 0, stop);
+  for (const Haunt haunt : {Haunt::watched_node, Haunt::any_node, Haunt::any_node, Haunt::primary})
+    clients.push_back(crew.start([&run, haunt, seed = seeds.next()](const std::stop_token& stop) {
+      read_over_resp(run, seed, haunt, stop);
     }));
   for (int i = 0; i < kLocalReaders && !run.options.tables.empty(); ++i)
     clients.push_back(crew.start(
@@ -76,6 +76,9 @@ void apply_load(Run& run, Crew& crew, const std::function<void()>& meanwhile) {
   }));
   clients.push_back(
       crew.start([&run, seed = seeds.next()](const std::stop_token& stop) { list_keys(run, seed, stop); }));
+  if (!run.options.scratch.empty())
+    clients.push_back(crew.start(
+        [&run, seed = seeds.next()](const std::stop_token& stop) { take_copies(run, seed, stop); }));
   crew.attempt(meanwhile);
   for (std::jthread& client : clients) client.request_stop();
 }
@@ -154,7 +157,7 @@ void record(Run& run, const OperationSink& sink, const std::function<void()>& me
   }
   crew.rethrow();
   run.history.drain(sink);
-  end.text = monitor.summary();
+  end.text = run.tally.summary() + "\n  " + monitor.summary();
   if (!run.failed) sink(std::move(end));
 }
 

@@ -12,6 +12,7 @@ namespace tidecast::torture {
 struct Options {
   std::vector<Server> servers;
   std::vector<std::filesystem::path> tables;  // Of the same nodes, or none.
+  std::filesystem::path scratch;              // For backups and exports. Without it, none are taken.
   Access access;
   std::uint64_t seed = 0;
   double seconds = 60;
@@ -21,6 +22,26 @@ struct Options {
   bool prints_faults = false;
 
   Duration length() const { return Duration(static_cast<std::int64_t>(seconds * 1e9)); }
+};
+
+// What the report would not show otherwise, so that no check passes for want of cases.
+struct Tally {
+  using Count = std::atomic<std::uint64_t>;
+
+  std::string summary() const {
+    return fmt::format(
+        "{} reads on the primary, {} listings on the primary, {} exports, {} backups\n"
+        "  {} writes were answered NOTPRIMARY, and {} UNKNOWN",
+        reads_on_primary.load(), listings_on_primary.load(), exports.load(), backups.load(),
+        told_not_primary.load(), told_unknown.load());
+  }
+
+  Count reads_on_primary = 0;
+  Count listings_on_primary = 0;
+  Count exports = 0;
+  Count backups = 0;
+  Count told_not_primary = 0;
+  Count told_unknown = 0;
 };
 
 struct Run {
@@ -37,6 +58,7 @@ struct Run {
   // Begins the name of every key and client.
   const std::string name = fmt::format("torture-{:08x}", unpredictable<std::uint32_t>());
   History history;
+  Tally tally;
   Duration staleness{};  // The longest bound of any node.
 
   std::atomic<bool> failed = false;    // Everything stops at once.
@@ -49,6 +71,7 @@ struct Run {
       std::vector<std::atomic<Instant>>(options.servers.size());
   // For each node, whether its table was damaged on purpose, and it has yet to report that.
   std::vector<std::atomic<bool>> is_damaged = std::vector<std::atomic<bool>>(options.servers.size());
+  std::atomic<bool> has_damaged_tables = false;  // At any time in the run.
   // Of some write that was acknowledged lately.
   std::atomic<std::uint64_t> acknowledged = 0;
   std::atomic<Instant> acknowledged_was_sent = Instant();

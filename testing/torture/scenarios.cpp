@@ -6,6 +6,7 @@
 #include "base/types.hpp"
 #include "torture/keys.hpp"
 #include "torture/operator_round.hpp"
+#include "torture/primary_round.hpp"
 #include "torture/recorder.hpp"
 
 namespace tidecast::torture {
@@ -125,6 +126,20 @@ class FailureRound : public Round {
       linger(300ms);
     }
     faults_.slow_syncs("all", 0ms);
+  }
+
+  // Their logs fall further behind than their memory holds, and they must serve all the same.
+  void crawling_disks() {
+    const Nodes slow{standbys_[0], standbys_[below(2)]};
+    run_.watched = standbys_[0];
+    faults_.slow_syncs(listed(slow), 1s * (1 + below(4)));
+    wait_for(run_, 1s * (3 + below(6)));
+    faults_.await_recovery();
+    if (random_.chance(0.3)) faults_.hand_over(standbys_[0]);
+    if (random_.chance(0.5)) faults_.kill(random_.chance(0.5) ? Nodes{run_.primary} : first_nodes(kVoters));
+    faults_.slow_syncs("all", 0ms);
+    linger(1s);
+    if (random_.chance(0.5)) faults_.kill(slow);
   }
 
   // Every node must serve while its path loses large frames, also after a change of primary.
@@ -323,6 +338,7 @@ constexpr std::array kScenarios{
     Scenario{"stale-replica", play<&FailureRound::stale_replica>},
     Scenario{"bad-clocks", play<&FailureRound::bad_clocks>, 1, &Faults::has_machine_faults},
     Scenario{"slow-disks", play<&FailureRound::slow_disks>, 1, &Faults::has_machine_faults},
+    Scenario{"crawling-disks", play<&FailureRound::crawling_disks>, 1, &Faults::has_machine_faults},
     Scenario{"one-network-left", play<&FailureRound::one_network_left>, 3, &Faults::has_two_networks},
     Scenario{"narrow-path", play<&FailureRound::narrow_path>},
     Scenario{"primary-in-minority", play<&FailureRound::primary_in_minority>},
@@ -337,6 +353,9 @@ constexpr std::array kScenarios{
     Scenario{"disks-in-turn", play<&FailureRound::disks_in_turn>},
     Scenario{"broken-catch-up", play<&FailureRound::broken_catch_up>},
     Scenario{"damaged-tables", play<&FailureRound::damaged_tables>, 0},
+    Scenario{"stalls", play<&PrimaryRound::stalls, PrimaryRound>, 2},
+    Scenario{"lost-tail", play<&PrimaryRound::lost_tail, PrimaryRound>, 2},
+    Scenario{"last-donor", play<&PrimaryRound::last_donor, PrimaryRound>},
     Scenario{"wrong-folder", play<&OperatorRound::wrong_folder, OperatorRound>},
     Scenario{"rolling-restart", play<&OperatorRound::rolling_restart, OperatorRound>},
     Scenario{"clean-restart", play<&OperatorRound::clean_restart, OperatorRound>},

@@ -41,6 +41,7 @@ bool torture_lab(const std::filesystem::path& dir, Options options,
     options.servers.emplace_back(node.address);
     options.tables.push_back(node.table);
   }
+  options.scratch = dir;
   Run run(std::move(options));
   Checker checker;
   Faults faults(run, lab);

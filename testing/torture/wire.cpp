@@ -19,6 +19,11 @@ void append_clause(Command& command, const std::string& run, const Clause& claus
     case Verb::at_most:
     case Verb::at_least: command.push_back(std::to_string(clause.offset)); [[fallthrough]];
     case Verb::unchanged: return command.push_back(std::to_string(clause.number));
+    case Verb::at_most_key:
+    case Verb::at_least_key:
+      command.insert(command.end(), {std::to_string(clause.offset), key_name(run, clause.number),
+                                     std::to_string(clause.size)});
+      return;
     case Verb::remove:
     case Verb::absent: return;
   }

@@ -67,6 +67,26 @@ Clauses reserve_or_release(Random& random) {
           reserves ? Clause{Verb::at_most, key, 0, 0, kLimit} : Clause{Verb::at_least, key, 0, 0, 0}};
 }
 
+// The bound is another limit, so other clients move it meanwhile, and at times this write does.
+Clauses reserve_under_stored_bound(Random& random) {
+  const Key key = kFirstLimit + skewed(random, kLimits);
+  const Key bound = kFirstLimit + skewed(random, kLimits);
+  const std::int64_t amount = 1 + below(random, kLimit / 3);
+  const bool reserves = random.chance(0.5);
+  Clauses clauses{{Verb::add, key, 0, 0, reserves ? amount : -amount}};
+  if (random.chance(0.1)) clauses.push_back({Verb::put, bound, 0, sizeof amount, below(random, kLimit)});
+  if (random.chance(0.01)) clauses.push_back({Verb::remove, bound});
+  clauses.push_back({reserves ? Verb::at_most_key : Verb::at_least_key, key, 0, 0, bound});
+  return clauses;
+}
+
+// Either may be missing, too short, text, or just changed.
+Clauses compare_records(Random& random) {
+  const Verb verb = random.chance(0.5) ? Verb::at_most_key : Verb::at_least_key;
+  return {change_record(random),
+          {verb, any_record(random), skewed(random, 400), skewed(random, 400), any_record(random)}};
+}
+
 Clauses many_small_puts(Random& random) {
   Clauses clauses(kMaxClauses - 6);  // The transfer around them and ONCE make up the limit.
   for (Clause& clause : clauses)
@@ -106,6 +126,7 @@ Clauses draw_write(Random& random, std::uint64_t recent) {
   if (dice < 0.0006) return transfer(random, {change_blob(random)});
   if (dice < 0.3) return transfer(random);
   if (dice < 0.4) return transfer(random, {change_record(random), change_record(random)});
+  if (dice < 0.44) return reserve_under_stored_bound(random);
   if (dice < 0.55) return reserve_or_release(random);
   const Key key = any_record(random);
   if (dice < 0.62)
@@ -113,6 +134,7 @@ Clauses draw_write(Random& random, std::uint64_t recent) {
   if (dice < 0.67) return {change_record(random), {Verb::absent, key}, put_record(random, key)};
   if (dice < 0.68) return mistake_text(random);
   if (dice < 0.7) return compare_and_put(random);
+  if (dice < 0.72) return compare_records(random);
   return {change_record(random)};
 }
 
@@ -145,6 +167,13 @@ std::vector<Part> draw_read(Random& random, std::uint32_t sessions, bool with_ra
   const std::size_t records = dice > 0.999 ? kMaxReadKeys : below(random, 3) + (parts.empty() ? 1 : 0);
   for (std::size_t i = 0; i < records; ++i)
     add_any_part(i > 0 && random.chance(0.2) ? parts.back().key : any_record(random));
+  return parts;
+}
+
+std::vector<Part> draw_hottest(Random& random) {
+  std::vector<Part> parts{{kFirstLimit}, {kFirstRecord}};
+  if (random.chance(0.5)) return {parts[below(random, 2)]};
+  for (Key key = 0; key < kBookAccounts; ++key) parts.push_back({key});
   return parts;
 }
 

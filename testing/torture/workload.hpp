@@ -11,6 +11,8 @@ std::vector<Clause> draw_write(Random& random, std::uint64_t recent);
 std::vector<Clause> draw_session_write(Random& random, Key head, std::uint64_t request);
 // `sessions` is how many have begun.
 std::vector<Part> draw_read(Random& random, std::uint32_t sessions, bool with_ranges);
+// Some of the keys that are written most.
+std::vector<Part> draw_hottest(Random& random);
 // The int64s of a book or a limit.
 std::vector<Part> draw_integers(Random& random);
 

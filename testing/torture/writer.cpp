@@ -151,6 +151,7 @@ void Writer::hear_out(Connection& connection, Reply reply) {
     if (&request != &unanswered_.front()) reply = receive(connection, request);
     if (!severs(reply)) return complain(Promise::protocol, request, reply);
     if (reply.is_error("NOTPRIMARY")) --request.live_tries;
+    ++(reply.is_error("NOTPRIMARY") ? run_.tally.told_not_primary : run_.tally.told_unknown);
   }
 }
 
