@@ -51,10 +51,7 @@ void Cluster::start(Machine& machine) {
   try {
     processes_.push_back(std::make_unique<Process>(*this, machine, earlier));
   } catch (const Error& error) {
-    // Such a folder may take the cluster's id from an old frame, and then looks like one that has lost its
-    // log.
-    const bool is_blank = !machine.folder.has_log() && machine.folder.checkpoint.empty();
-    if (!machine.is_corrupt && !(machine.was_initialized_late && is_blank))
+    if (!machine.is_corrupt)
       violate(kDurability, "node {} cannot read its own folder: {}", machine.node, error.what());
     world.note("node {}: refuses its folder: {}", machine.node, error.what());
     machine.folder = {};

@@ -10,12 +10,11 @@ struct Machine {
   NodeId node = 0;
   Address address;
   Folder folder;
-  Process* process = nullptr;         // While one is alive.
-  Process* stopped = nullptr;         // The last one, if it left its table for the next.
-  Instant starts{};                   // When the next will be started.
-  bool is_corrupt = false;            // Its folder was damaged on purpose.
-  bool was_initialized_late = false;  // It got a folder from `init` when the cluster had begun.
-  bool is_stranger = false;           // Its folder is of another history, which the oracle does not know.
+  Process* process = nullptr;  // While one is alive.
+  Process* stopped = nullptr;  // The last one, if it left its table for the next.
+  Instant starts{};            // When the next will be started.
+  bool is_corrupt = false;     // Its folder was damaged on purpose.
+  bool is_stranger = false;    // Its folder is of another history, which the oracle does not know.
   bool is_retired = false;
   double slowdown = 1;  // Of its processor.
   // Until then, another program has its core for every other slice of time.

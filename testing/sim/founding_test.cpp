@@ -46,5 +46,19 @@ TEST_F(Founding, TakesNoVoteFromAFolderThatInitMadeAfterwards) {
   EXPECT_EQ(count(Event::all_five_election), 1U);
 }
 
+TEST_F(Founding, LeavesAVoterAbleToStartFromACopyMadeJustAfterItsVote) {
+  start();
+  kill(2);
+  machine(2).folder = {.promise = machine(2).folder.promise};
+  machine(2).folder.promise.is_member = false;
+  impose(fault::Rule{.from = nodes({0}), .to = nodes({2}), .drop = 1});
+  cluster().start(machine(2));
+  run_until([&] { return machine(2).folder.promise.is_member; });
+  kill(2);
+  ASSERT_FALSE(machine(2).folder.has_log());
+  cluster().start(machine(2));
+  trial->settle();
+}
+
 }  // namespace
 }  // namespace tidecast::sim

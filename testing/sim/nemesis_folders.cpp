@@ -21,7 +21,6 @@ bool Nemesis::spoil_folder(Event fault, Machine& victim, Duration length) {
   }
   victim.folder = wrong_folder(fault, victim.node);
   victim.is_stranger = is_stranger;
-  victim.was_initialized_late |= fault == Event::fresh_disk;
   world_.after(4 * length, [this, &victim] {
     if (is_active_) empty_if_misplaced(victim);
   });

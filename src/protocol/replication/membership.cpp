@@ -45,6 +45,7 @@ Stage Membership::stage() const {
 log::Promise Membership::stamp(log::Promise promise) const {
   promise.cluster = cluster_;
   promise.is_member = is_member_;
+  if (is_newcomer_) promise.founded = false;  // Or a start would take its log for lost.
   promise.secret = is_member_ ? context_.table.secret() : SlotSecret{};
   return promise;
 }
@@ -112,12 +113,18 @@ void Membership::on_standing() {
   if (!cluster_) settle({context_.random.next() | 1}, false);
 }
 
+void Membership::on_joined() {
+  settle(cluster_, true);
+  is_newcomer_ = false;
+}
+
 void Membership::settle(ClusterId cluster, bool is_member) {
   if (cluster == cluster_ && is_member == is_member_) return;
   require(!is_member_, "a member keeps its cluster");
   cluster_ = cluster;
   is_member_ = is_member;
   if (is_member) context_.note(Host::Level::info, "this node is a member of cluster {}", to_string(cluster));
+  is_newcomer_ = is_member && context_.log.end().position == Position{};
   context_.host.set_affiliation({cluster_, stage()});
 }
 

@@ -28,7 +28,7 @@ class Membership {
   bool may_stand(Instant now) const;
   void on_standing();
   void on_granted(ClusterId candidates) { settle(candidates, is_member_); }
-  void on_joined() { settle(cluster_, true); }
+  void on_joined();
 
   // What is wrong, and what an operator can do about it.
   std::vector<std::string> warnings(Instant now, bool hears_primary) const;
@@ -45,6 +45,9 @@ class Membership {
   ClusterId cluster_;
   bool is_member_;
   const bool was_founded_;
+  // It became a member with no log, so until it joins its folder is as good as an empty one, whatever made
+  // it.
+  bool is_newcomer_ = false;
   const Instant listens_until_;
   // The first two running clusters that it heard while it had none.
   std::array<ClusterId, 2> offers_{};
