@@ -64,5 +64,19 @@ TEST_F(LostFiles, AVoterThatLosesItsTableTooDoesNotBlockAnElectionForEver) {
   run_until([&] { return cluster().primary() != nullptr; });
 }
 
+TEST_F(LostFiles, AVoterThatCannotFinishItsFolderDoesNotKeepAnEpochFromOpening) {
+  start();
+  trial->stop_writing();
+  for (const NodeId voter : {0, 1, 2, 4}) cluster().kill(machine(voter), 20 * kTimeout);
+  hang_disk(kVictim);
+  process(kVictim).lose_files({});
+  run(4);
+  damage(kVictim);
+  run_until([&] { return !process(kVictim).peer().table_is_whole(); });
+  mend_disk();
+  run_until(
+      [&] { return cluster().primary() && log(cluster().primary()->node).acknowledged() > Position{}; });
+}
+
 }  // namespace
 }  // namespace tidecast::sim

@@ -36,6 +36,10 @@ class Follower {
   // received beyond the end are still in place.
   void match(bool keeps_frames = false);
 
+  // A voter's snapshot must hold all of its log. If the primary has applied less, none can until the epoch
+  // opens, which may need this voter. So it follows the log that far without a table.
+  bool helps_to_open() const;
+
   // True if it did any work.
   bool poll(Instant now, bool may_confirm);
 
@@ -48,9 +52,6 @@ class Follower {
   bool takes_log() const {
     return catch_up_.is_loading() ? has_history() : matched_ && (catch_up_.is_whole() || helps_to_open());
   }
-  // A voter's snapshot must hold all of its log. If the primary has applied less, none can until the epoch
-  // opens, which may need this voter. So it follows the log that far without a table.
-  bool helps_to_open() const;
   // Returns the end of what it stored.
   Position store(Instant now, Position position, Bytes bytes, repair::Arrival arrival);
   void adopt_secret();
