@@ -66,8 +66,9 @@ void Desk::on_answered(writes::Batch& answered) {
   }
   if (failed_.contains(batch.connection))
     violate(kRefusals, "node {} answered a write behind one that had failed", node_);
-  if (batch.ticket.epoch != reign_) world_.count(Event::inherited_write, batch.count);
-  oracle_.on_answered(node_, *batch.decided, *batch.known);
+  const bool is_inherited = batch.ticket.epoch != reign_;
+  if (is_inherited) world_.count(Event::inherited_write, batch.count);
+  oracle_.on_answered(node_, *batch.decided, *batch.known, is_inherited);
   batch.state = Batch::State::answered;
   world_.count(Event::acknowledged_write, held.numbered);
   world_.count(Event::failed_guard, held.failed_guards);

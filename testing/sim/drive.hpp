@@ -97,7 +97,8 @@ class Drive {
 
   Parts parts_;
   disk::Custody custody_;
-  Folder* files_ = &parts_.folder;  // Or `unnamed_`, from a loss until there is a new log.
+  std::optional<Sequence> spoiled_at_;  // What the table had decided at the last abandon_checkpoint().
+  Folder* files_ = &parts_.folder;      // Or `unnamed_`, from a loss until there is a new log.
   Folder unnamed_;
   Instant notices_loss_ = Instant::max(), may_remake_{};
   std::optional<Checkpoints> checkpoints_;  // While it has files.

@@ -27,7 +27,6 @@ Oracle::Oracle(World& world, Duration staleness) : world_(world), staleness_(sta
   Version& empty = keep({});
   empty.fate.committed = world.now();
   trunk_.push_back(&empty);
-  acknowledged_ = &empty;
 }
 
 Version& Oracle::keep(const Version& version) {
@@ -63,9 +62,10 @@ void Oracle::on_elected(NodeId node, const log::RecordHeader& opening) {
   if (reigns_.contains(opening.epoch))
     violate(kEpochs, "node {} is the second primary of epoch {}", node, opening.epoch.value);
   Version& last = find(opening.previous_epoch, opening.previous);
-  if (opening.epoch > acknowledged_->epoch && !descends(last, *acknowledged_)) {
-    violate(kDurability, "node {} was elected with {}, which lacks {}", node, describe(last),
-            describe(*acknowledged_));
+  for (const auto& [epoch, acknowledged] : acknowledged_) {
+    if (opening.epoch > epoch && !descends(last, *acknowledged))
+      violate(kDurability, "node {} was elected with {}, which lacks {}", node, describe(last),
+              describe(*acknowledged));
   }
   Version opened = last.child();
   opened.epoch = opening.epoch;
@@ -137,6 +137,15 @@ const Version* Oracle::durable_opening_after(Epoch epoch) const {
   return nullptr;
 }
 
+// As in Raft, such a write is safe from that epoch on. A late winner of an earlier one can commit nothing.
+Epoch Oracle::first_to_inherit(const Version& version) const {
+  for (auto reign = reigns_.upper_bound(version.epoch); reign != reigns_.end(); ++reign) {
+    const Version& opening = *reign->second.front();
+    if (opening.fate.committed && descends(opening, version)) return reign->first;
+  }
+  return version.epoch;
+}
+
 void Oracle::on_denied(NodeId primary, Epoch epoch, Version* first) {
   if (!durable_opening_after(epoch))
     violate(kRefusals, "node {} refused writes of epoch {} before a later one opened", primary, epoch.value);
@@ -146,7 +155,7 @@ void Oracle::on_denied(NodeId primary, Epoch epoch, Version* first) {
   first->fate.is_denied = true;
 }
 
-void Oracle::on_answered(NodeId primary, Version& version, const Version& known) {
+void Oracle::on_answered(NodeId primary, Version& version, const Version& known, bool is_inherited) {
   const auto& synced = version.fate.synced_by;
   // A later primary's disk may stand in for that of a deposed one.
   if ((!synced[primary] && !durable_opening_after(version.epoch)) || synced.count() < kMajority)
@@ -161,7 +170,8 @@ void Oracle::on_answered(NodeId primary, Version& version, const Version& known)
   }
   for (Version* each = &version; each && !each->fate.is_acknowledged; each = each->parent)
     each->fate.is_acknowledged = true;
-  if (version.depth > acknowledged_->depth) acknowledged_ = &version;
+  const Version*& newest = acknowledged_[is_inherited ? first_to_inherit(version) : version.epoch];
+  if (!newest || version.depth > newest->depth) newest = &version;
 }
 
 void Oracle::check_deadline(NodeId node, const Version& version, Instant deadline) const {

@@ -44,7 +44,7 @@ class Oracle {
   // Some table holds it.
   void on_applied(Version& version);
   // `primary` has revealed outcomes that rest on `version`, for writes sent when `known` was the newest.
-  void on_answered(NodeId primary, Version& version, const Version& known);
+  void on_answered(NodeId primary, Version& version, const Version& known, bool is_inherited);
   // `primary` has said that writes which it admitted in `epoch` were not applied. `first` is the first
   // version that they made, if any.
   void on_denied(NodeId primary, Epoch epoch, Version* first);
@@ -62,6 +62,7 @@ class Oracle {
   bool descends(const Version& version, const Version& ancestor) const;
   // The newest opening that enough voters have synced for it to be acknowledged, if it is after `epoch`.
   const Version* durable_opening_after(Epoch epoch) const;
+  Epoch first_to_inherit(const Version& version) const;
   Version& keep(const Version& version);
   void commit(Version& version);
   void check_discard(const Version& lost, const Version& winner);
@@ -72,7 +73,8 @@ class Oracle {
   std::map<Epoch, std::vector<Version*>> reigns_;  // Each starts with its opening.
   std::vector<Version*> trunk_;
   std::unordered_map<std::uint64_t, const Version*> named_;  // By every committed number.
-  const Version* acknowledged_;                              // The newest.
+  // The newest that each epoch acknowledged. It binds the primaries of later epochs.
+  std::map<Epoch, const Version*> acknowledged_;
   std::uint64_t voters_lost_ = 0;
 };
 
