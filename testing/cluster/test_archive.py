@@ -14,8 +14,8 @@ from test_restore import back_up, deposit, lose_voters, start_voters
 
 
 class Archiver:
-    def __init__(self, lab, folder):
-        command = [TIDECAST, "archive", folder, "--server", lab.address(5), "--report-every", "20ms"]
+    def __init__(self, lab, folder, program=TIDECAST):
+        command = [program, "archive", folder, "--server", lab.address(5), "--report-every", "20ms"]
         self.process = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
 
     def __enter__(self):

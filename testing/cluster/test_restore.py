@@ -101,13 +101,13 @@ FORMAT_3_HASHES = {"0.1": "68c6a9b41426ef1b",
                    "0.4": "0c14c20f667b7b4f"}
 
 
-@pytest.mark.parametrize("release", ["0.1", "0.2", "0.3", "0.4"])
+@pytest.mark.parametrize("release", ["0.1", "0.2", "0.3", "0.4", "0.5"])
 def test_files_written_by_an_earlier_release_open_whole(lab, tmp_path, release):
     """The archives are never regenerated. Each folder has a checkpoint, then a log with every kind of record.
     From 0.2 on, the checkpoint omits the writes made during its scan, which only the log holds."""
     shutil.unpack_archive(Path(__file__).parent / "data" / f"written-by-{release}.tar.gz", tmp_path)
     expected = json.loads((tmp_path / "expected.json").read_text())
-    state_hash = FORMAT_3_HASHES[release]
+    state_hash = FORMAT_3_HASHES.get(release, expected["hash"])
     assert f"write {expected['sequence']} in" in tidecast("inspect", tmp_path / "folder").stdout
     tidecast("restore", tmp_path / "backup", "--data", tmp_path / "restored", "--log", tmp_path / "folder")
     assert state_hash in tidecast("inspect", tmp_path / "restored").stdout

@@ -1,4 +1,4 @@
-"""The upgrade runbook from 0.3.0, whose program $OLDER_TIDECAST names. scripts/try-upgrade runs this."""
+"""The upgrade runbook from 0.4.0, whose program $OLDER_TIDECAST names. scripts/try-upgrade runs this."""
 import os
 import shutil
 from pathlib import Path
@@ -10,6 +10,7 @@ from harness import TIDECAST, eventually, run, tidecast
 from load import Load
 from operating import BRISK
 from resp_client import ReplyError
+from test_archive import Archiver
 
 OLDER = Path(os.environ["OLDER_TIDECAST"])
 
@@ -71,13 +72,13 @@ def test_the_way_back_is_a_backup_since_the_older_release_refuses_the_folders(cl
     lab = cluster.lab
     lab.converge(lab.client().call("PUT", "k", "after"))
     tidecast("backup", "--server", lab.address(5), tmp_path / "new.backup")
-    assert "format version 2" in older("inspect", tmp_path / "new.backup", check=False).stderr
+    assert "format version 3" in older("inspect", tmp_path / "new.backup", check=False).stderr
 
     cluster.take_down()
     folders = [Path(cluster.entries[node]["data"]) for node in VOTERS]
     files = {file: file.read_bytes() for file in folders[0].iterdir()}
     cluster.bring_up(OLDER, "--no-wait")
-    eventually(lambda: all("has format version 2" in lab.log(node) for node in VOTERS))
+    eventually(lambda: all("has format version 3" in lab.log(node) for node in VOTERS))
     assert files == {file: file.read_bytes() for file in folders[0].iterdir()}
 
     cluster.lab.down()
@@ -102,6 +103,22 @@ def test_the_older_release_s_files_and_commands_work_on_this_one(cluster, tmp_pa
     assert tidecast("changes", "--from", 1, *server).stdout.count('"k"') == 3
     assert "Primary  node" in older("status", *server).stdout
     tidecast("restore", tmp_path / "backup", "--data", tmp_path / "restored")
+
+
+def test_an_archive_goes_on_through_the_upgrade(cluster, tmp_path):
+    archive, backup, restored = tmp_path / "archive", tmp_path / "backup", tmp_path / "restored"
+    with Archiver(cluster.lab, archive, program=OLDER) as archiver:
+        cluster.lab.converge(cluster.lab.client().call("PUT", "k", "backed up"))
+        older("backup", "--server", cluster.lab.address(5), backup)
+        archiver.reach(cluster.lab.client().call("PUT", "old", "archived"))
+    cluster.lab.client().call("PUT", "old", "not yet archived")
+    cluster.upgrade()
+    with Archiver(cluster.lab, archive) as archiver:
+        last = eventually(lambda: cluster.lab.client().call("PUT", "k", "new"))
+        state_hash = cluster.lab.converge(last)[1]
+        archiver.reach(last)
+    tidecast("restore", backup, "--data", restored, "--log", archive)
+    assert state_hash.decode() in tidecast("inspect", restored).stdout
 
 
 def test_an_older_local_reader_follows_its_node_or_refuses(cluster):

@@ -1,0 +1,31 @@
+"""Archives of each format version, as write_stored_files.py left them. test_restore.py opens the folders."""
+import json
+import shutil
+from pathlib import Path
+
+import pytest
+
+from harness import eventually, tidecast
+from test_archive import changes
+from test_restore import lose_voters, start_voters
+
+
+@pytest.mark.parametrize("name", ["archived-by-0.4", "written-by-0.5"])
+def test_a_backup_and_an_archive_of_a_release_give_its_last_state(lab, tmp_path, name):
+    """The archive holds every kind of record, and a power cut."""
+    shutil.unpack_archive(Path(__file__).parent / "data" / f"{name}.tar.gz", tmp_path)
+    expected = json.loads((tmp_path / "expected.json").read_text())
+    assert "no damage found" in tidecast("inspect", tmp_path / "archive").stdout
+    writes = changes("--log", tmp_path / "archive", "--from", 1)
+    assert writes[-1]["seq"] == expected["sequence"]
+    assert {change["op"] for write in writes for change in write.get("changes", [])} == {
+        "put", "patch", "remove", "forget", "claim"}
+
+    folders = lose_voters(lab, tmp_path / "old")
+    restored = tidecast("restore", tmp_path / "backup", "--data", folders[0], "--log", tmp_path / "archive")
+    assert f"up to {expected['sequence']}." in restored.stdout
+    start_voters(lab, folders)
+    next_request = ("WRITE", "ONCE", "desk", expected["once"] + 1, "PUT", "new", 1)
+    last = eventually(lambda: lab.client().call(*next_request))
+    values = lab.read(0, *expected["values"], after=last)[1:]
+    assert [None if value is None else value.hex() for value in values] == list(expected["values"].values())
