@@ -57,6 +57,9 @@ void Monitor::check_info(std::size_t node, Info info, bool is_same_process) {
     const std::uint64_t then = number_in(before, counter);
     totals_[counter] += now >= then ? now - then : now;  // A restart begins again at zero.
   }
+  if (is_same_process && info["role"] == "primary" && before.at("role") == "primary")
+    totals_["snapshots from a primary"] +=
+        number_in(info, "snapshots_given") - number_in(before, "snapshots_given");
   // The node mends this by reloading, which could hide it from every read.
   if (number_in(info, "hash_mismatches") > number_in(before, "hash_mismatches") &&
       !run_.is_damaged[node].exchange(false))

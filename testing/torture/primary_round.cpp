@@ -36,15 +36,19 @@ void PrimaryRound::lost_tail() {
 
 void PrimaryRound::last_donor() {
   run_.watched = standbys_[0];
-  Nodes replicas = first_nodes(nodes());
-  replicas.erase(replicas.begin(), replicas.lower_bound(kVoters));
-  faults_.kill(replicas);
-  faults_.lose_disk(standbys_[0], false);
-  faults_.lose_disk(standbys_[1], false);
-  faults_.await_acknowledgement(kLongestFailOver);
-  faults_.pause({standbys_[2], standbys_[3]});
-  faults_.start({standbys_[0], standbys_[1]});
-  linger(2s);
+  Nodes emptied = first_nodes(nodes());
+  emptied.erase(emptied.begin(), emptied.lower_bound(kVoters));
+  emptied.insert({standbys_[0], standbys_[1]});
+  for (int times = 0; times < 3; ++times) {
+    faults_.kill(emptied);
+    for (const int node : emptied) faults_.lose_disk(node, false);
+    faults_.await_acknowledgement(kLongestFailOver);
+    // So the others ask first, and take the two donors that are left.
+    faults_.network(fmt::format("fault --from {} --delay {}ms", standbys_[0], 1 + below(10)));
+    faults_.start(emptied);
+    if (random_.chance(0.5)) faults_.stall(run_.primary, any_stall());
+    recover();
+  }
 }
 
 }  // namespace tidecast::torture

@@ -12,7 +12,7 @@ class PrimaryRound : public Round {
   void stalls();
   // It hears of its successor while it holds writes that reached all of the standbys, some, or none.
   void lost_tail();
-  // No other node can give a snapshot, and its own commits stand still.
+  // So many nodes want a snapshot at once that it must give one itself.
   void last_donor();
 
  private:
