@@ -97,8 +97,7 @@ class Drive {
 
   Parts parts_;
   disk::Custody custody_;
-  std::optional<Sequence> spoiled_at_;  // What the table had decided at the last abandon_checkpoint().
-  Folder* files_ = &parts_.folder;      // Or `unnamed_`, from a loss until there is a new log.
+  Folder* files_ = &parts_.folder;  // Or `unnamed_`, from a loss until there is a new log.
   Folder unnamed_;
   Instant notices_loss_ = Instant::max(), may_remake_{};
   std::optional<Checkpoints> checkpoints_;  // While it has files.
@@ -111,6 +110,7 @@ class Drive {
   std::optional<Buffer> staged_;  // That write's records, once the ring may have changed.
   Instant hung_until_{}, slow_until_{};
   Duration slowness_{};
+  Sequence sound_from_;  // The first write decided after the last abandon_checkpoint().
   bool is_full_ = false;
 };
 
