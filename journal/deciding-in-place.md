@@ -71,3 +71,6 @@ in every run above a standby was saturated first.
 A read that meets an uncommitted write copies the newest decided state and waits for its commit. Over RESP it first spun its client thread for that time. The connection now keeps
 the copy and is parked. Starting again at each try would have been simpler, but a hot key is never clean, so such a read would starve. A listing ended its page at the first
 uncommitted creation, after 26 keys on average. It now lists the decided state and waits in the same way.
+
+At first such a read waited only for its patience, 1 ms by default. A test whose commits take 40 ms, under a bound of 500 ms, then found the primary refusing a hot key for ever. A commit and a proof of freshness
+take the same round trip, so the read now waits for as long as the staleness bound.

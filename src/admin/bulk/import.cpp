@@ -53,11 +53,11 @@ class Importer {
         client_(client_for(options, marker_.run)) {}
 
   Imported run() {
+    // Read first, so that a file that is wrong from the start changes nothing.
+    std::optional<Row> first = reader_.next();
     const std::optional<Marker> earlier = read_marker();
-    if (earlier && !earlier->done && !options_.restart) skip_loaded(*earlier);
+    if (earlier && !earlier->done && !options_.restart) skip_loaded(*earlier, first);
     const std::uint64_t resumed_after = marker_.rows;
-    // Read first, so that a file that is wrong from the start leaves the marker alone.
-    const std::optional<Row> first = reader_.next();
     submit();
     settle(0);
     if (earlier) client_for(options_, earlier->run).forget();
@@ -100,11 +100,9 @@ class Importer {
     }
   }
 
-  void skip_loaded(const Marker& loaded) {
+  void skip_loaded(const Marker& loaded, std::optional<Row>& row) {
     Progress progress("Comparing", reader_.lines().size());
-    while (marker_.rows < loaded.rows) {
-      const auto row = reader_.next();
-      if (!row) break;
+    for (; row && marker_.rows < loaded.rows; row = reader_.next()) {
       marker_.count(*row);
       progress.show(reader_.lines().offset());
     }

@@ -239,7 +239,8 @@ Wait Session::refuse_read(const Reading& reading, std::uint64_t wanted) {
   if (reading.refusal != Refusal::discarded) {
     const Instant now = Clock::now();
     if (!patience_ends_)
-      patience_ends_ = now + std::max(patience_, waiting_read_ ? table::Viewer::kRideOut : 0ms);
+      patience_ends_ =
+          now + std::max(patience_, waiting_read_ ? table::Viewer::ride_out(context_.table) : 0ms);
     if (now < *patience_ends_) return Wait::progress;
     ++context_.reads_refused;
   }

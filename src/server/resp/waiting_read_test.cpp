@@ -31,10 +31,11 @@ class ReadOnPrimary : public ServerTest {
 
 TEST_F(ReadOnPrimary, WaitsForOneCommitWhileOthersAreServed) {
   const TestClient reader = connect(), other = connect();
-  reader.expect("PATIENCE 20000000\r\n", "+OK\r\n");
+  reader.expect("PATIENCE 0\r\n", "+OK\r\n");
   decide(1, "1");
   reader.send("READ hot\r\n");
   pass_turns(other);
+  std::this_thread::sleep_for(5ms);  // Far less than the staleness bound.
   decide(2, "2");
   commit(1);
   reader.expect("", "*2\r\n:1\r\n$1\r\n1\r\n");
@@ -42,6 +43,7 @@ TEST_F(ReadOnPrimary, WaitsForOneCommitWhileOthersAreServed) {
 
 TEST_F(ReadOnPrimary, LeavesNoCopyForTheNextReadOnceRefused) {
   const TestClient reader = connect();
+  node->change([](table::Table& table) { table.serve_until(table.deadline(), table.deadline() - 2ms); });
   decide(1, "1");
   EXPECT_TRUE(reader.ask("READ hot\r\n").starts_with("-STALE busy"));
   decide(2, "2");

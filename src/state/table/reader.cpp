@@ -61,7 +61,8 @@ struct Reader::State {
       if (reading.refusal != Refusal::stale || !follow(now)) {
         const bool busy = reading.reason == table::Viewer::kBusy;
         if (busy && !waiting.busy_since) waiting.busy_since = now;
-        const bool rides_out = busy && (!has_retried || now - *waiting.busy_since < table::Viewer::kRideOut);
+        const bool rides_out =
+            busy && (!has_retried || now - *waiting.busy_since < table::Viewer::ride_out(table->view()));
         if (now - waiting.start >= patience && !rides_out) return;
         if (busy && has_retried) await_publication(now - *waiting.busy_since);
         _mm_pause();
