@@ -48,5 +48,22 @@ TEST(BackupStream, StopEndsOneThatNobodyPolls) {
   EXPECT_THROW(sending.get(), Error);
 }
 
+TEST(BackupStream, NeverSendsAWriteThatIsTakenBack) {
+  snapshot::TestBook book(1 << 20);
+  book.holds_commits = true;
+  book.put("key", "uncommitted");
+  Buffer sent;
+  auto sending = std::async(std::launch::async,
+                            [&] { send_backup(book.feed, [&](Bytes bytes) { append(sent, bytes); }, {}); });
+  for (int turn = 0; turn < 100; turn++) {
+    book.feed.poll(book.applied);
+    EXPECT_EQ(sending.wait_for(1ms), std::future_status::timeout);
+  }
+  book.step_down();
+  // On a busy machine it may start only now, and then it succeeds.
+  while (sending.wait_for(1ms) == std::future_status::timeout) book.feed.poll(book.applied);
+  EXPECT_THAT(std::string(to_text(sent)), testing::Not(HasSubstr("uncommitted")));
+}
+
 }  // namespace
 }  // namespace tidecast::disk
