@@ -42,7 +42,8 @@ void count_through_compactions(bool in_one_write) {
   Primary primary;
   const std::string small(8000, 0), large(20'000, 'x');
   std::deque<std::string> keys;
-  while (primary.write({put(keys.emplace_back(std::to_string(keys.size())), small)}) != kFull) {}
+  while (primary.write({put(keys.emplace_back(std::to_string(keys.size())), small)}) != kFull) {
+  }
   keys.pop_back();
   for (; keys.size() > 40; keys.pop_front()) primary.write({remove(keys.front())});
 
