@@ -1,7 +1,29 @@
 # Planted bugs
 
 A check that has never failed proves little. Each patch in `testing/planted/` is a small bug, and `scripts/planted`
-runs the checks on each. Every one of the 30 is caught by at least one check.
+runs the checks on each. Every one of the 42 is caught by at least one check.
+
+## Results for 0.5.0
+
+Each bug was run against the check that was expected to catch it, on b7cd311 and the commits just after it. The sound code passed the unit
+and directed tests, seeds 1 to 2,000, the power-cut test and the torture. Twelve bugs are new, and are in bold. `trust-old-preview` and
+`retire-before-applied` are gone, with the previews and the overlay of pending writes.
+
+| Check | Bugs, with the first failing seed or the torture's check |
+|---|---|
+| A unit test | **`undo-skips-removal`**, **`undo-keeps-wrong-number`**, **`undo-retires-early`**, **`read-unpublished`**, **`list-unpublished`**, **`snapshot-ends-early`**, **`stream-uncommitted`**, **`draft-ignores-add`**, **`trust-old-guess`**, **`trust-moved-entry`**, **`ignore-key-end`**, `half-write-kept`, `forget-once`, `list-twice`, `share-receipts`, `read-past-value` |
+| Simulator | `confirm-before-sync` 1, `forget-once` 1, `ignore-drift` 1, `one-confirmation` 1, **`read-unpublished`** 1, `reuse-lost-numbers` 1, `skip-gap` 1, `trust-arrival` 1, **`draft-ignores-add`** 2, `vote-for-restored` 6, `accept-old-epoch` 7, **`snapshot-ends-early`** 13, `vote-twice` 21, `resume-past-table` 24, `resume-on-any-folder` 29, `vote-by-length` 35, `keep-clock-bound` 75, `vote-for-unrelated` 125, `vote-before-joining` 152, `commit-before-opening` 706 |
+| A directed test | `answer-before-opening`, `answer-lost-write`, `answer-unvouched`, `commit-before-opening`, **`forget-good-donor`**, `keep-half-loaded-table`, `keep-ring-full` |
+| Power-cut test | `skip-log-sync`, `skip-vote-sync` |
+| Torture | `half-write-published` by `atomic`; **`read-unpublished`**, **`list-unpublished`** and `trust-future-stamps` (with `--only bad-clocks`) by `fresh` |
+
+- **Three of the new bugs needed new tests.** `trust-moved-entry` needs a compaction between two clauses of one write. `ignore-key-end` needs
+  a wrong guess that names a key with the same first 32 bytes, which random keys never give. `stream-uncommitted` needs a primary to step
+  down while a client takes its snapshot, and it passed a minute of the torture.
+- **The unit tests became a check, since the simulator sees little of the table's inside.** Seeds 1 to 500 pass the three bugs in the undo log, the two about
+  compactions and `list-unpublished`. The likely reason for the first three is a second defence: a node that finds wrong totals after
+  taking writes back loads its table again.
+- **`commit-before-opening` has become rare**: its first seed was 26, and is now 706.
 
 ## Results for 0.4.0
 
