@@ -1,0 +1,53 @@
+# Checking release 0.5.0 from outside
+
+**Problem.** The primary's table now runs ahead of its commits, a deposed primary gives exact answers, and a standby may pause its log. The
+torture hardly reached any of that, and CI runs too few simulator seeds to meet a fault that strikes one in 2,000.
+
+## What is checked
+
+The [promises](../docs/reference/promises.md) that were already in the [torture](torture.md) keep their checks. These are new:
+
+| Promise | Load or round | Judged by |
+|---|---|---|
+| No reply shows an uncommitted write | Readers, over RESP and local, that stay on the primary's hottest keys | The replay at the read's number |
+| A listing is complete | Two listings in five take every page from the primary | `listing` |
+| An export or a backup is one state | One of them every half second, four in five from the primary | An export is a read of every key. A backup must restore, which works its hash out again. |
+| A snapshot from the primary is sound | `last-donor` | The replay, and the taker's hash |
+| `NOTPRIMARY` means absent, and an inherited outcome lasts | `stalls`, `lost-tail`, `handovers` | The replay does without each refused write, and holds each acknowledged one. |
+| `ATMOSTKEY` and `ATLEASTKEY` are linearizable | Bounds that other clients, and the write itself, move or remove | The model |
+| A standby with a very slow disk serves | `crawling-disks` | `recovers`, while the disk is still slow |
+
+The report counts these cases, so that no check passes for want of them. The first `last-donor` paused the other standbys, but a primary steps down
+75 ms after that, and paused standbys are still named as donors. Emptying two voters and all plain replicas at once gave 15 snapshots from a primary in a minute.
+
+Not checked: that a deposed primary never says `UNKNOWN` when it could know better, since that depends on timing; a backup's contents against the replay; `FULL`.
+
+## What the simulator found
+
+| Seeds that failed | Cause | Fixed in |
+|---|---|---|
+| About 1 in 5,000 | A voter with neither a table nor a whole folder votes, and confirms nothing. After a power cut, all five elected one primary after another. Each put off the exit that would have ended this. | The product |
+| About 1 in 2,500 | A folder from `init`, or a copy from just after the founding vote, became a member before it had a log. Its next start took the log for lost. | The product |
+| 3 in 56,000 | A deposed primary acknowledged a write of epoch 2 once epoch 4 had opened. Then a late vote elected a primary of epoch 3, which lacked it. That is safe, as in Raft, since it can commit nothing. | The oracle, which now binds only the epochs after the one that inherited a write |
+| 4 in 56,000 | A stray write on a primary spoiled a checkpoint that began just after it. The simulator meant to abandon those. | The simulator |
+| About 1 in 2,000 | The simulated operator looked at a misplaced folder only once, while it had lost files. | The simulator |
+
+These remain. None gives a wrong answer.
+
+- A voter that loses most of what it receives, for good, may trail and refuse reads. Eight such seeds all lost 80 to 89%. The simulator of 0.4.0 excused
+  that node at any rate of loss, and this one does only above 90%. Letting voters follow a donor's log, as plain replicas do, cured two seeds of four, and was not kept.
+- With two voters down, a third that pauses its log and then needs a snapshot [exits](slow-standby-disk.md), so writes wait until all five run. One seed in 56,000 met that.
+- The simulated operator never moves a misplaced folder whose voter has lost both its files and its table. One seed in 100,000 met that.
+
+## Results
+
+All are of commit 263f427, on AMD EPYC virtual machines with 8 cores each.
+
+**The simulator.** `tidecast sim --seed 20000000 --runs 100000`, in eight parts: 99,994 passed, and no safety invariant broke. Seeds 20009829, 20035329, 20070592,
+20081507 and 20098960 are the lossy voter, and 20036555 is the misplaced folder.
+
+**The upgrade.** Eight machines in a [mesh](../docs/separate-machines.md), with round trips of 2 ms, TLS, `scale = 20`, a 50 ms bound and
+`checkpoint_after = "2MiB"`, ran 0.4.0 with an archiver. A ninth recorded as a writer limited by prefix, without the two guards that 0.4.0 lacks.
+They were upgraded by the changelog's steps 1 to 8 while it recorded, with programs copied into place and started by hand, not by the package and systemd.
+Every promise held over 323,816 acknowledged writes and 1.28 million reads. A first try compared the two releases' state hashes, which differ by design,
+so the recorder now compares them within one release. `scripts/try-upgrade`'s six tests pass too.
