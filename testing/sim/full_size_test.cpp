@@ -259,7 +259,8 @@ TEST_P(FullSize, SixThatKeepLosingFramesStopDrawingRepairs) {
   };
   const std::uint64_t before = nacks();
   const Phase phase = run(30ms, ~last(6));
-  EXPECT_TRUE(have_refused.any());
+  EXPECT_GT(have_refused.count(), 3U);
+  EXPECT_TRUE(have_refused.count() < 6 || phase.repairs < 30) << phase.repairs;
   EXPECT_EQ(nacks(), before);
   EXPECT_EQ(process(0).peer().counters().flow.waited[static_cast<std::size_t>(flow::Wait::replicas)], 0s);
   EXPECT_GT(phase.written, 0.98);

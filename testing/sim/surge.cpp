@@ -69,10 +69,8 @@ std::vector<SurgeSecond> measure_surge(std::uint64_t seed, const Surge& surge) {
   } else {
     trial.run_for(surge.stall);
   }
-  std::vector<SurgeSecond> seconds;
-  do {
-    seconds.push_back(measure_second(trial, writer));
-  } while (std::ssize(seconds) < surge.after / 1s && !seconds.back().is_calm(surge));
+  std::vector<SurgeSecond> seconds(surge.after / 1s);
+  for (SurgeSecond& second : seconds) second = measure_second(trial, writer);
   return seconds;
 }
 

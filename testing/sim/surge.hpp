@@ -29,13 +29,9 @@ struct SurgeSecond {
   double written = 0, owed = 0;  // Bytes that were acknowledged, and that were overdue at its end.
   double refusing = 0;           // The share of nodes, on average.
   std::uint64_t requests = 0, repair_frames = 0, transfers = 0;
-
-  bool is_calm(const Surge& surge) const {
-    return refusing == 0 && repair_frames == 0 && owed < surge.writes / 10;
-  }
 };
 
-// Returns the seconds after the stall, up to the first calm one. Throws if a promise breaks.
+// Returns the seconds after the stall. Throws if a promise breaks.
 std::vector<SurgeSecond> measure_surge(std::uint64_t seed, const Surge& surge);
 
 }  // namespace tidecast::sim
