@@ -70,18 +70,28 @@ class PerThread {
     std::size_t sweep_above = 1;
   };
 
+  // Only the kernel knows that a thread has run its last destructor. This orders what the thread did before
+  // another's sweep, in a way that the language and its race detectors know of.
+  struct Farewell {
+    ~Farewell() { ++farewells; }
+  };
+  static bool has_ended(pid_t thread) {
+    const bool is_gone = tgkill(getpid(), thread, 0) != 0 && errno == ESRCH;
+    farewells.load();
+    return is_gone;
+  }
+
   T& find(std::uint64_t thread) {
+    thread_local const Farewell farewell;
     const std::lock_guard lock(all_->mutex);
     if (all_->entries.size() > all_->sweep_above) {
-      std::erase_if(all_->entries, [](auto& each) {
-        return tgkill(getpid(), each.second.thread, 0) != 0 && errno == ESRCH;
-      });
+      std::erase_if(all_->entries, [](auto& each) { return has_ended(each.second.thread); });
       all_->sweep_above = 2 * all_->entries.size() + 1;
     }
     return all_->entries[thread].value;
   }
 
-  static inline std::atomic<std::uint64_t> numbers = 0;
+  static inline std::atomic<std::uint64_t> numbers = 0, farewells = 0;
 
   bool is_session_;
   std::uint64_t number_ = ++numbers;
