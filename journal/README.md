@@ -99,5 +99,6 @@ of its day, and this index says if its mechanism has since been **superseded**. 
 | [lab-limits.md](lab-limits.md) | How does the lab keep its disk and switch from hiding a gain? |
 | [figures-0.3.0.md](figures-0.3.0.md) | What did release 0.3.0 measure? |
 | [figures-0.4.0.md](figures-0.4.0.md) | What did each run for release 0.4.0 give, beside the code before it? |
+| [figures-0.5.0.md](figures-0.5.0.md) | What did each run for release 0.5.0 give, beside the code before it? |
 | [outside-check-0.5.0.md](outside-check-0.5.0.md) | What did the torture, the simulator, an upgrade and power cuts show of release 0.5.0? |
 | [separate-machines.md](separate-machines.md) | What did power cuts and the full size show on separate machines? |

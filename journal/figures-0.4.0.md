@@ -208,3 +208,184 @@ A time limit cut the rounds short, and the runs of Valkey and of a lower rate fo
 
 The 6 to 7 ms of `trading` at 0.45 and 0.6 million also appeared in the quiet round, all of it after the primary applied. The default placement did not show it at 0.75 million in the first series.
 A second log core leaves the benchmark six spare cores, so its observer may share one with the checkpoints. That is a guess.
+
+## The summary that the release published
+
+These are the figures of release 0.4.0. [The benchmark](../docs/testing/benchmark.md) defines each field.
+**Nothing here was measured on a hardware switch or a real NIC.**
+
+### Method
+
+Unless a section says otherwise, every node, the software switch and the load run on one 32-core AMD EPYC virtual machine (family 25, without
+AVX-512) that has one virtual disk and shares its host. The defaults are on: encryption, synced logs, the 1 ms bound and AF_PACKET. There are 1 million
+keys. Every answer is checked, and none was wrong. A section's group is run with:
+
+    scripts/build && benchmarks/targets GROUP
+
+`send_to_serve` runs from the moment that a write is due at its client until a replica serves it. `apply_to_serve` starts when the primary
+applies it. Lags are p50 / p99 in µs, and "refused" is the share of reads. A range is the best and the worst of three runs, unless a row says otherwise.
+When more is offered than is held, writes queue at their clients, and `send_to_serve` grows with the length of the run. Those cells say "queued".
+
+The hosts' stalls vary widely, and account for much of each range. Valkey has not been measured beside this release. `benchmarks/run` makes that comparison.
+
+### 16 replicas, a core each
+
+Group `sixteen`, with `SECONDS_EACH=8` for `trading` and 5 for `fields`. A `trading` write makes about three changes, and a `fields` write one. The floor is
+`tidecast lab floor --replicas 16 --frames 50000 --bytes 6000 --confirm`, run in turn with the other rows.
+
+| Offered, writes/s | `send_to_serve` | Refused | Held | `apply_to_serve` |
+|---|---|---|---|---|
+| The floor: bare frames, one way | | | | 12–14 / 30–50 |
+| `fields`, 1.5 million | 67–115 / 160–242 | Up to 0.001% | All | 11–13 / 39–46 |
+| `trading`, 750,000, two runs | 170–223 / 516–2,015 | 0.11–0.28% | All | 17–26 / 113–287 |
+| The same with `--mix 31,32,14,16`, one run | Queued | 1.6% | 710,000 | 79 / 827 |
+| `trading`, 1.5 million, straight after each of those | Queued | 0.19–1.8% | 590,000–790,000 | 67–85 / 483–664 |
+
+#### For a minute, with checkpoints
+
+These are `tidecast bench --workload trading --seconds 60 --writes RATE`, each in a fresh lab. **None held its rate.** Lower rates were not tried.
+
+| Offered, writes/s | Logs | `send_to_serve` | Refused | Held | Needless elections |
+|---|---|---|---|---|---|
+| 750,000 | On the disk | Queued | 0.6–19% | 570,000–710,000 | 0–2 |
+| 1.5 million, one run | On the disk | Queued | 1.9% | 630,000 | 0 |
+| 1 million, one run | In memory | Queued | 1.2% | 890,000 | 9 |
+| 1.5 million, one run | In memory | Queued | 2.7% | 830,000 | 3 |
+
+Five voters share the lab's disk, which takes 1.5 GB/s for about 8 s and then drops to 0.5 GB/s, with or without Tidecast. At 750,000 writes a second,
+writes began to queue after 11 s in two of the runs. In one of them, a node also fell behind and refused reads for 21 s.
+With logs in memory, writes waited for the replicas and the primary's table, and at times for a checkpoint to keep up.
+
+#### The most that is held
+
+Group `ceilings`, with `SECONDS_EACH=2`. The logs are in memory. These are three or four runs, most of them on a host that stalled often. The last column
+is the highest rate at which any run had a `send_to_serve` p99 under 1 ms. Except for creating and removing keys, another run at that rate missed it.
+
+| Offered, writes/s | Refused | Held, writes/s | Changes/s | With p99 under 1 ms |
+|---|---|---|---|---|
+| `trading`, 3 million | 0.4–19% | 0.82–1.24 million | 2.4–3.6 million | 300,000 |
+| The same, 70% on one account | 0.2–35% | 0.74–1.15 million | 2.4–3.8 million | 300,000 |
+| Fills of ten adds, 2 million | 0.6–27% | 0.33–0.53 million | 3.3–5.2 million | 100,000 |
+| Creating and removing ten keys, 600,000 | 0.7–48% | 0.07–0.13 million | 0.7–1.3 million | 60,000, in one run |
+| `fields`, 10 million | 1.2–6.0% | 4.0–4.9 million | The same | 2.5 million |
+
+### 64 replicas, three to a core
+
+Groups `sixty-four` and `overload`, for 4 s unless a row says otherwise. The replicas' cores set these limits, and flow control slows the writers to suit them.
+
+| Offered, writes/s | `send_to_serve` | Refused | Held | `apply_to_serve` |
+|---|---|---|---|---|
+| The floor, one run | | | | 22 / 44 |
+| `fields`, 1.5 million | Queued | 1.3–2.3% | 1.28–1.49 million | 154–184 / 918–1,524 |
+| The same with 20 million reads/s on the replicas' cores | Queued | 2.7–3.7% | 0.40–0.48 million, and 15–18 million reads | 186–207 / 827–1,311 |
+| `fields`, 5 million, one run of 60 s | Queued; 524 / 4,325 on an idle connection | 2.4% | 1.21 million | 406 / 4,784 |
+| `trading`, 1.5 million, one run of 60 s | Queued; 524 / 3,473 on an idle connection | 2.0% | 0.27 million | 422 / 4,391 |
+
+Group `outliers` uses 300,000 keys. Each row is one run, and held its rate.
+
+| Load and fault | `send_to_serve` | Refused |
+|---|---|---|
+| `fields`, 1.5 million | 311 / 4,588 | 0.20% |
+| The same, with each replica losing 0.05% of its frames | 324 / 3,244 | 0.10% |
+| `trading`, 200,000, with one slow replica | The others: 332 / 934, against 328 / 623 without it | |
+| The same, with six replicas losing 30% of their frames | The others: 393 / 5,046, against 348 / 1,065 without them | |
+
+### Local reads
+
+Group `reads`, with `SECONDS_EACH=3` and all keys loaded: 16 replicas, 13 reader cores, and 1.5 million `fields` writes a second, which were held. A check reads one to four keys.
+
+| A check reads | `send_to_serve` | Refused | Checks/s |
+|---|---|---|---|
+| Whole records | 96–160 / 266–134,000 | 0.04–10% | 22–27 million |
+| 8 to 32 bytes of each | 145–258 / 336–9,961 | 0.4–5.8% | 39–47 million |
+
+### A replica's cost
+
+`build/apply_benchmark WORKLOAD KEYS` gives the nanoseconds that a change takes. Fifteen of these ran at once, on a busy host. The floor is a bare loop over the same memory.
+
+| Workload | 1 million keys | Its floor | 30 million keys |
+|---|---|---|---|
+| `fields` | 41–71 | 18–22 | 54–98 |
+| `trading` | 88–105 | | 109–123 |
+| `records` | 136–182 | 62–85 | |
+| `turnover` | 122–172 | | |
+
+In one run of 3 s with five nodes and 1.5 million `trading` writes a second offered, 30 million keys held 1.31 million and refused 5.3%. A million keys held 1.35 million and refused 3.1%.
+
+### Recovery
+
+These ran under `trading`, on EPYCs of family 26 unless a row says otherwise. "Refused" is the share between the events, and shows how busy the host was.
+Fail-over waits longer on a host that stalls. It has no figure from a quiet host with the timers of this release, which remember a stall for longer than those that were measured.
+
+| Group | Event | Refused | All serve again after |
+|---|---|---|---|
+| `fail-over` | The primary of 16 replicas is frozen, at 750,000 writes/s, 32 tries | 2–5% | 14 to 19 ms as the median, and 62 at worst |
+| | It is cut off instead, 20 tries | 2–5% | 29 ms as the median, and 222 at worst |
+| | The primary of 64 replicas is frozen, at 200,000 writes/s, 8 tries | 48% | 77 ms as the median, and 1,055 at worst |
+| `loss` | All 65 nodes lose 200 frames, at 200,000 writes/s, 5 tries on family 25 | | 11 ms as the median, and 56 at worst |
+| `catch-up` | One of 16 replicas is paused for 300 ms, at 750,000 writes/s, 15 tries | 0.08–19% | 142 to 1,074 ms |
+| | 60 of 64 replicas are cut off for 1 s, with 200,000 keys, at 160,000 to 200,000 writes/s | 0.04–69% | 1.0 to 3.1 s |
+| | 60 of 64 replicas start empty, at 200,000 writes/s, one try | 78% | 19 s |
+| `cascade` | The plain replicas of 16 are cut off for 1 s, under more `records` writes than are held | 1.0% | 17 s, with a change of primary |
+| `restarts` | A standby with 30 million keys is stopped and started, at 500,000 writes/s, 10 tries | 0.03–0.8% | 0.56 to 1.2 s |
+| | It is killed without load, and reads its log, which `dd` does in 5.0 to 5.3 s | | 10.6 to 12.9 s |
+
+### Two networks
+
+Group `networks`: 16 replicas and 750,000 `trading` writes a second, for 2 or 3 s. The lab's second switch has no cores of its own.
+
+| Networks | `send_to_serve` p50 | Refused |
+|---|---|---|
+| One | 190–240 | 0.08–0.26% |
+| Two | 877–1,573 | 0.37–1.3% |
+| Two, of which one is dead, one run | 180 | 0.06% |
+
+### The archive
+
+`tidecast archive` ran beside six nodes on family 26, under `tidecast bench --workload trading --keys 300000 --writes 1500000 --reads 100000 --seconds 4`.
+It stayed within a fifth of a second of the primary.
+
+| The archive's folder | `send_to_serve` p50 | Refused | Held, writes/s |
+|---|---|---|---|
+| No archive | 117–184 | Up to 0.12% | 1.40–1.42 million |
+| In memory, two runs | 193–248 | Up to 0.03% | 1.41–1.43 million |
+| On the disk that the voters share | Queued | 0.2–11% | 1.04–1.34 million |
+
+### C, Java and Python
+
+`benchmarks/bindings 1000000 500000` gives the nanoseconds that a call takes from one thread. These are two runs on family 26. A write has two clauses, and a read takes
+8 bytes of each of three keys. A remote read took 48 to 107 µs in all three languages.
+
+| Language | Pipelined write | Local read |
+|---|---|---|
+| C | 748–1,132 | 461–527 |
+| Java | 1,470–1,968 | 1,288–1,481 |
+| Python | 4,921–6,332 | 5,794–7,165 |
+
+### Separate machines
+
+These ran on AMD EPYC virtual machines with 4 to 6 cores, [joined by tunnels](../docs/separate-machines.md), with round trips of 2 ms or more on each link. That page has the commands and settings.
+The tunnels are much slower than a real network, their speeds vary, and the processors differ by up to a factor of two. Each figure is from one run.
+
+**Eight machines** were set up by `tidecast configure`, with TLS and a 50 ms bound. They were upgraded from 0.3.0 by the documented steps, and exports from before and after were equal.
+`tidecast torture record` then ran through nine power cuts, six of them at all five voters. A second run, on the voters alone and with frequent checkpoints, had four more cuts of all five.
+Every promise held over 1.87 million acknowledged writes.
+
+**65 machines** each held the `trading` table of 30 million keys, of which 28.5 million exist at a time and use 13.3 GB. They formed a binary tree, with a 100 ms bound, a 1 s election timeout and
+no checkpoints. Loading took 8.5 minutes, and tables refused reads for 2.1% of that time. In the tests below, local readers on the 60 plain replicas made 1.2 million checked reads a second in all.
+No answer was wrong, no write was lost, and all 65 hashes were equal at the end.
+
+| Writes offered a second | Writes held | Reads refused | At the worst replica |
+|---|---|---|---|
+| 70,000 | 70,000 | 0.4% | 1.0% |
+| 125,000, about what the network carries | 124,600 | 1.1% | 2.8% |
+| 250,000, in two runs | 161,800 and 182,300 | 2.0% and 1.5% | 38% and 17% |
+| 350,000 | 151,700 | 1.1% | 14% |
+
+Each of those lasted 30 to 40 s, and wrote about a million of the keys. These faults were staged during nine minutes of 70,000 writes a second:
+
+| Fault | Result |
+|---|---|
+| A rolling restart of all 65 | It took 56 s. Each node served 0.21 to 0.95 s after its start, with a median of 0.44 s. None needed a snapshot. |
+| Ten empty replicas at once | They served after 54 to 226 s, at the speed of their links. The other replicas refused 0.3% of reads meanwhile. |
+| The primary killed | Reads were refused for about 1 s, and the slowest acknowledgement took 2.0 s. The node served again 28 s after its start, from 21 GB of log. |
