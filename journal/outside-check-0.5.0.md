@@ -51,3 +51,20 @@ All are of commit 263f427, on AMD EPYC virtual machines with 8 cores each.
 They were upgraded by the changelog's steps 1 to 8 while it recorded, with programs copied into place and started by hand, not by the package and systemd.
 Every promise held over 323,816 acknowledged writes and 1.28 million reads. A first try compared the two releases' state hashes, which differ by design,
 so the recorder now compares them within one release. `scripts/try-upgrade`'s six tests pass too.
+
+**Power cuts.** The upgraded machines were then recorded for 25 minutes. In the first ten, all eight lost power 17 times and single ones 5 times, among
+pauses and partitions. Every promise held over 4.83 million acknowledged writes and 18.0 million reads.
+
+**The torture.** Seven labs ran for 30 minutes each, with the settings of the [manual's example](../docs/testing/torture.md) and the 1 ms bound. Polling labs had
+`--idle yield --cores 0-4 --set 0-4:sequencer_core=5`. Every promise held in all seven. "Primary" rounds are `stalls`, `lost-tail`, `last-donor`,
+`crawling-disks`, `handovers` and `storm`. "Damage" rounds are `damaged-tables`, `lost-files`, `stalls`, `clean-restart` and `voters-restart`.
+
+| Seed | Lab | Rounds | Writes, millions | Reads served, millions | Exports | Backups | Primaries | Longest recovery, s |
+|---|---|---|---|---|---|---|---|---|
+| 4801 | Sleeping | Default | 69.6 | 85.1 | 1,384 | 962 | 1,353 | 1.5 |
+| 4902 | Sleeping | Primary | 74.0 | 75.5 | 1,441 | 979 | 1,675 | 3.7 |
+| 4103 | Sleeping, two networks | Default | 70.1 | 59.3 | 1,393 | 950 | 1,077 | 8.4 |
+| 4114 | Polling | Primary | 76.7 | 86.7 | 1,157 | 751 | 1,503 | 0.9 |
+| 4125 | Polling | Default | 68.0 | 76.9 | 1,037 | 730 | 1,204 | 0.5 |
+| 4136 | Polling, voters only | Default | 68.9 | 94.0 | 1,172 | 778 | 1,384 | 0.3 |
+| 4147 | Polling | Damage | 55.5 | 75.1 | 918 | 604 | 2,368 | 1.2 |
