@@ -51,7 +51,7 @@ real tags. Faults hit either side or both, a switch can die, and a transfer uses
 
 A side counted as dead only when it was silent. One that lost 90%, or all the frames of one node, looked sound until the other failed. Every message leaves on both sides, so a
 receiver can count what each side lost with no new frame. It counts for each sender, because ten reports a second from a mute replica vanish beside the primary's stream. A verdict
-takes a second and 20 messages: with a count alone, a few milliseconds of skew between heartbeats would read as loss. The limit of a tenth is a judgement, and was not measured.
+takes a second, and ten messages or two losses. With 20 messages, a calm replica on slow timers took half a minute to be cleared. With a count alone, a few milliseconds of skew between heartbeats would read as loss. The limit of a tenth is a judgement, and was not measured.
 
 ## The cost
 

@@ -1,5 +1,6 @@
 """Voters whose disks are nearly full, or slow."""
 import os
+import shutil
 
 from cluster import SMALL_BUFFER, SMALL_LOG, STEADY, VOTERS, Cluster, names
 from harness import eventually, tidecast
@@ -13,6 +14,8 @@ def test_a_disk_that_is_filling_shows_in_status_and_the_metrics(start_lab, tmp_p
         lab = start_lab(5, "--data", disk.folder, settings=SMALL_LOG)
         cluster = Cluster(lab)
         assert cluster.info(1)["troubles"] == 0
+        # The figure is measured at intervals, and its first may predate the other voters' files.
+        eventually(lambda: cluster.info(1)["disk_free_bytes"] == shutil.disk_usage(disk.folder).free)
         with open(disk.folder / "filler", "wb") as filler:
             os.posix_fallocate(filler.fileno(), 0, cluster.info(1)["disk_free_bytes"] - (10 << 20))
         eventually(lambda: "its disk is filling" in str(status(lab)["warnings"]))

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -23,11 +24,12 @@ class LossMeter {
     if (is_silent(now, sender)) sender = {.tally = {.began = now}};
     sender.heard = now;
     Tally& tally = sender.tally;
-    if (!is_copy && tally.messages >= kLeastMessages && now - tally.began >= window_) {
-      for (std::size_t each = 0; each < frame::kSides; each++)
-        sender.is_lossy[each] =
-            100 * (tally.messages - tally.arrived[each]) > kMostLostPercent * tally.messages;
-      tally = {.began = now};
+    if (!is_copy && now - tally.began >= window_) {
+      const std::array is_lossy{tally.is_lossy(0), tally.is_lossy(1)};
+      if (tally.messages >= kLeastMessages || is_lossy[0] || is_lossy[1]) {
+        sender.is_lossy = is_lossy;
+        tally = {.began = now};
+      }
     }
     tally.messages += !is_copy;
     tally.arrived[side]++;
@@ -42,8 +44,9 @@ class LossMeter {
   }
 
  private:
-  // Two seconds of a replica's reports. One or two stray losses then stay within the limit.
-  static constexpr std::int64_t kLeastMessages = 20;
+  // A calm replica sends only its probes, so this is under a second's worth. A stray loss stays within the
+  // limit.
+  static constexpr std::int64_t kLeastMessages = 10;
   // With one side left, a tenth of the repairs would be lost too, and reads be refused.
   static constexpr std::int64_t kMostLostPercent = 10;
 
@@ -51,6 +54,10 @@ class LossMeter {
     Instant began{};
     std::int64_t messages = 0;
     std::array<std::int64_t, frame::kSides> arrived{};
+
+    bool is_lossy(std::size_t side) const {
+      return 100 * (messages - arrived[side]) > kMostLostPercent * std::max(messages, kLeastMessages);
+    }
   };
   struct Sender {
     Tally tally;
