@@ -23,6 +23,19 @@ only to plain replicas. So each standby has a thread, and two plain replicas sha
 That puts 24 busy cores out of reach at 3 million writes/s. Nodes, sequencer, switch, clients and logs take 22, and the load 4 to 6.
 Bare loops lost 0.07 to 0.14% of their time in three runs, and 1.7 to 5% in six others. A compiler ran beside one of those, and the rest were not traced. Each run reports its own share.
 
+The lab of 0.5.0 deals the cores out like this:
+
+| Job, on 32 cores | 8 replicas | 16 replicas | 64 replicas |
+|---|---|---|---|
+| Voters' own threads | 5 | 5 | 5 |
+| Their log threads | 2 | 1 | 1 |
+| Their client threads | 4 | 4 | 1 |
+| Their switch threads | 4 | 2 | 1 |
+| The sequencer | 1 | 1 | None |
+| Plain replicas | 4 | 12 | 20 |
+| Their switch threads | 2 | Shared | Shared |
+| Load, checkpoints and catch-up | 10 | 7 | 4 |
+
 ## Busy time
 
 A poller with time to spare shrinks its batches until it looks busy. At 1 million writes/s the primary's thread was 97% busy, with 15 writes a turn at 972 ns each.
