@@ -70,7 +70,7 @@ so blocked an election of all five for ever. It now exits. The queue of commands
 
 ## Taking turns
 
-All five voters began each checkpoint within 20 ms. They now take turns by log position, which needs no message. An offset for the first checkpoint was
+All five voters began each checkpoint within 20 ms. They now take turns by log position, which needs no message: positions are dealt round the five in stretches of a fifth of `checkpoint_after`, and a voter stops waiting for its stretch if the log stands still for 100 ms. An offset for the first checkpoint was
 dropped on paper, since each voter pads its batches differently and the offsets would drift. At 1.5 million `trading` writes a second a scan takes 1.2 s, one
 begins every 3.6 s, and after two rounds the voters' starts were spread over that period.
 
