@@ -47,7 +47,8 @@ std::optional<Duration> ClockBound::check(Instant now, Stamp newest) {
   if (const auto sample = std::exchange(offered_, std::nullopt)) keep({sample->asked, now, sample->answer});
   while (is_known() && samples_.front().asked + timing_.life < now) samples_.erase(samples_.begin());
   if (displaced_ && displaced_->asked + timing_.life < now) displaced_.reset();
-  wants_probe_ = !is_known() || now >= renew_at_;
+  // A probe in the turn that finds a fault could not be told from one that was sent before a hold.
+  wants_probe_ = !error && (!is_known() || now >= renew_at_);
   if (is_known() && now >= trusted_from_) is_in_doubt_ = false;
   return error;
 }

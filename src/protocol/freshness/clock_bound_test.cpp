@@ -57,6 +57,8 @@ TEST_F(Clocks, AHeldClockIsFoundByTheNextStampAndOneProbeMendsIt) {
   probe();
   remote += 1s;
   EXPECT_NEAR(to_seconds(hear().value()), -1, 0.001);
+  EXPECT_FALSE(bound.wants_probe());  // Its answer would be taken for one from before the fault.
+  hear();
   EXPECT_TRUE(bound.is_in_doubt() && bound.wants_probe() && !bound.is_known());
   EXPECT_FALSE(probe());
   EXPECT_FALSE(bound.is_in_doubt());
