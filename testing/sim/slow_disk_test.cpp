@@ -62,6 +62,23 @@ TEST_F(SlowDisk, APausedStandbyCommitsNothingAndDoesNotLead) {
   run_until([&] { return count(Event::acknowledged_write) > writes; });
 }
 
+TEST_F(SlowDisk, APausedStandbyThatLosesItsTableReloadsWhileTwoVotersAreDown) {
+  pause_its_log();
+  run(2);
+  // It ends with the longest log, though it has confirmed none of the excess.
+  impose(fault::Rule{.to = nodes({1, 2, 4}), .drop = 1});
+  run_until([&] { return log(kSlow).end().position > log(4).end().position; });
+  kill(0);
+  kill(1);
+  cluster().network.heal();
+  lose_table(kSlow);
+  const Incarnation life = process(kSlow).incarnation;
+  mend_disk();
+  trial->await_answers();
+  EXPECT_EQ(process(kSlow).incarnation, life);
+  trial->settle();
+}
+
 TEST_F(SlowDisk, APausedStandbyThatLosesItsTableDoesNotBlockAnElectionForEver) {
   pause_its_log();
   trial->stop_writing();

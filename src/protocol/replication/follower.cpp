@@ -56,7 +56,7 @@ void Follower::match(bool keeps_frames) {
 bool Follower::helps_to_open() const {
   const Log& log = context_.log;
   return context_.settings.is_voter() && log.acknowledged() == Position{} &&
-         primary_applied_ < log.end().position;
+         primary_applied_ < log.confirmed().position;
 }
 
 void Follower::on_frame(Instant now, const Marks& marks, Bytes bytes, repair::Arrival arrival) {
@@ -216,8 +216,8 @@ void Follower::report_flow(Instant now) {
 // A voter's snapshot replaces its log, so it must hold all that the voter has confirmed. Starting no earlier
 // than the primary's table also lets the tail begin with the frames that arrive now.
 void Follower::request_snapshot(Instant now) {
-  const Position confirmed =
-      matched_ ? context_.log.end().position : shared_.value_or(history_->entries().front().position);
+  Position confirmed = context_.log.confirmed().position;
+  if (!matched_) confirmed = std::min(confirmed, shared_.value_or(history_->entries().front().position));
   catch_up_.request_snapshot(
       now, std::max(context_.settings.is_voter() ? confirmed : Position{}, primary_applied_));
 }
