@@ -35,6 +35,8 @@ class Drive {
   log::DiskProgress progress();
   void remake(const log::Point& applied, Position end);
   void abandon_checkpoint();
+  // The last that it was asked to save, which outlasts its files.
+  const log::Promise& promise() const { return custody_.promise(); }
   // What its readers see.
   const Folder& files() const { return *files_; }
 

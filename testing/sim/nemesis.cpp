@@ -269,12 +269,6 @@ void Nemesis::tangle(Duration length) {
   world_.note("  cut (x) and slow (~):{}", links);
 }
 
-void Nemesis::empty_once_whole_if_misplaced(Machine& machine) {
-  if (!machine.is_corrupt || machine.is_retired) return empty_if_misplaced(machine);
-  world_.after(cluster_.scenario.timers.election,
-               [this, &machine] { empty_once_whole_if_misplaced(machine); });
-}
-
 void Nemesis::heal() {
   is_active_ = false;
   world_.note("HEAL");
@@ -284,7 +278,7 @@ void Nemesis::heal() {
   cluster_.transfer_step = std::min<Duration>(cluster_.transfer_step, 200us);
   while (!twins_.empty()) end_twin(twins_.begin()->first);
   for (Machine& machine : cluster_.machines) {
-    empty_once_whole_if_misplaced(machine);
+    empty_if_misplaced(machine);
     machine.starts = Instant::max();
     machine.slowdown = 1;
     machine.shares_core_until = {};

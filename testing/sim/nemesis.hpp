@@ -37,8 +37,6 @@ class Nemesis {
   Folder wrong_folder(Event fault, NodeId voter);
   // Does what a node's log advises when the cluster does not take its folder.
   void empty_if_misplaced(Machine& machine);
-  // A folder that has lost files shows what it is only once it is whole again.
-  void empty_once_whole_if_misplaced(Machine& machine);
 
   void end_twin(NodeId node);
   void note_rejoined();

@@ -39,9 +39,10 @@ Folder Nemesis::wrong_folder(Event fault, NodeId voter) {
 
 void Nemesis::empty_if_misplaced(Machine& machine) {
   note_rejoined();
-  if (machine.node >= kVoters || !forgetful_[machine.node] || machine.is_retired || machine.is_corrupt)
-    return;
-  const log::Promise& promise = machine.folder.promise;
+  if (machine.node >= kVoters || !forgetful_[machine.node] || machine.is_retired) return;
+  // A node that has lost its files still says whose it is.
+  const log::Promise& promise =
+      machine.is_corrupt && machine.process ? machine.process->drive()->promise() : machine.folder.promise;
   const bool belongs = std::ranges::any_of(cluster_.machines, [&](const Machine& other) {
     return other.node < kVoters && !forgetful_[other.node] && !other.is_retired &&
            other.folder.promise.cluster == promise.cluster && other.folder.promise.is_member;
@@ -50,7 +51,7 @@ void Nemesis::empty_if_misplaced(Machine& machine) {
   world_.note("node {}: its folder is moved away", machine.node);
   cluster_.kill(machine, cluster_.scenario.timers.election);
   machine.folder = {};
-  machine.is_stranger = false;
+  machine.is_stranger = machine.is_corrupt = false;
 }
 
 // Every node stops, and starts again as it would after an upgrade from release 0.3.0.
