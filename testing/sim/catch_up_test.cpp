@@ -145,6 +145,19 @@ TEST_F(Directed, APrimaryWhoseTableAMajorityHoldsOutlastsTwoStandbysThatDiffer) 
   EXPECT_EQ(count(Event::reload), 2U);
 }
 
+TEST_F(Directed, AStandbyThatLosesMostFramesOfALightLoadServesOften) {
+  start();
+  impose(fault::Rule{.to = nodes({4}), .drop = 0.85});
+  run(100);
+  int serving = 0;
+  for (int step = 0; step < 400; step++) {
+    run(0.25);
+    serving += process(4).is_serving();
+  }
+  EXPECT_GT(serving, 200);
+  trial->settle();
+}
+
 TEST_F(Loading, AGapThatNeverFillsIsFetchedFromAStandby) {
   scenario.send_gap = 500us;
   start();

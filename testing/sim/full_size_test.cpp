@@ -26,6 +26,7 @@ class FullSize : public testing::TestWithParam<std::uint64_t> {
     trial->await_answers();
     trial->stop_writing();
     trial->run_for(10ms);
+    written_at_start = written();
     writer.emplace(trial->cluster, SteadyWriter::Load{kRate, kValueBytes, 20us});
     run(3ms);
   }
@@ -54,8 +55,8 @@ class FullSize : public testing::TestWithParam<std::uint64_t> {
   }
 
   // What is committed. Acknowledgements would add the chance of a slow sync.
-  double written() {
-    return kValueBytes * static_cast<double>(process(0).peer().log().applied().sequence.value);
+  double written(NodeId node = 0) {
+    return kValueBytes * static_cast<double>(process(node).peer().log().applied().sequence.value);
   }
   std::uint64_t transfers() const {
     return world.coverage[index_of(Event::log_fetch)] + world.coverage[index_of(Event::snapshot_fetch)];
@@ -82,6 +83,7 @@ class FullSize : public testing::TestWithParam<std::uint64_t> {
                           .send_gap = 5ms};
   std::optional<Trial> trial;
   std::optional<SteadyWriter> writer;
+  double written_at_start = 0;
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, FullSize, testing::Range(test_seed(), test_seed() + 2));
 
@@ -96,7 +98,8 @@ TEST_P(FullSize, ABurstLostEverywhereIsSentAgainOnce) {
 }
 
 TEST_P(FullSize, AfterABurstLostEverywhereWritesAreLateByLittleMoreThanItsLength) {
-  for (const double lost_repairs : {0.0, 0.01}) {
+  // A repair that is lost, and lost again, costs a hold-off and a retry.
+  for (const auto& [lost_repairs, allowed] : {std::pair{0.0, 500us}, std::pair{0.01, 1750us}}) {
     const Counters& counters = process(0).peer().counters();
     const Instant began = world.now();
     impose(fault::Burst{fault::everyone(), 200}, 15ms);
@@ -106,14 +109,10 @@ TEST_P(FullSize, AfterABurstLostEverywhereWritesAreLateByLittleMoreThanItsLength
     double most_behind = 0;
     for (int step = 0; step < 300; step++) {
       writer->write_for(100us);
-      for (NodeId node = 1; node < kNodes; node++) {
-        const auto applied = [&](NodeId at) {
-          return static_cast<double>(process(at).peer().log().applied().position.value);
-        };
-        most_behind = std::max(most_behind, writer->owed() + applied(0) - applied(node));
-      }
+      for (NodeId node = 1; node < kNodes; node++)
+        most_behind = std::max(most_behind, writer->due() - (written(node) - written_at_start));
     }
-    EXPECT_LT(most_behind / kRate, to_seconds(length + 2ms)) << lost_repairs;
+    EXPECT_LT(most_behind / kRate, to_seconds(length + allowed)) << lost_repairs;
     EXPECT_EQ(run(3ms).refusing, 0);
   }
 }
@@ -265,6 +264,20 @@ TEST_P(FullSize, SixThatKeepLosingFramesStopDrawingRepairs) {
   EXPECT_EQ(process(0).peer().counters().flow.waited[static_cast<std::size_t>(flow::Wait::replicas)], 0s);
   EXPECT_GT(phase.written, 0.98);
   EXPECT_EQ(phase.refusing, 0);
+}
+
+TEST_P(FullSize, AStandbyThatLosesMostFramesServesAndStillHelpsToCommit) {
+  constexpr NodeId kLossy = 4;
+  const auto standby = fault::NodeSet().set(kLossy);
+  impose(fault::Rule{.to = standby, .drop = 0.8}, 1s);
+  run(60ms);
+  const Phase phase = run(30ms, standby);
+  EXPECT_LT(phase.refusing, 0.05);
+  EXPECT_GT(phase.written, 0.98);
+
+  for (const NodeId node : {1, 2}) process(node).pause_until(world.now() + 1s);
+  run(1ms);
+  EXPECT_GT(run(15ms).written, 0.1);
 }
 
 TEST_P(FullSize, WhileThereIsAPaceLittlePilesUpBehindDeafStandbys) {

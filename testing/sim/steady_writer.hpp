@@ -15,11 +15,10 @@ class SteadyWriter {
   SteadyWriter(Cluster& cluster, const Load& load)
       : cluster_(cluster), load_(load), start_(cluster.world.now()) {}
 
-  // Bytes of values that were acknowledged, and that are overdue.
+  // Bytes of values that its schedule has reached, that were acknowledged, and that are overdue.
+  double due() const { return load_.bytes_per_second * to_seconds(cluster_.world.now() - start_); }
   double written() const { return static_cast<double>(answered_ * load_.value_bytes); }
-  double owed() const {
-    return load_.bytes_per_second * to_seconds(cluster_.world.now() - start_) - written();
-  }
+  double owed() const { return due() - written(); }
 
   // Runs the world. Returns the share of the nodes watched that refused reads meanwhile.
   double write_for(Duration length, const fault::NodeSet& watched = fault::everyone());

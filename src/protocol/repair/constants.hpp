@@ -12,6 +12,8 @@ constexpr std::size_t kMostGaps = 1024;
 // A receiver takes its loss to be private for this many retry times after a repair that it alone was sent.
 // Loss that lasts as long, at over one gap in each, is chronic.
 constexpr int kLossMemory = 50;
+// So are as many gaps at over one in this many frames, however few frames arrive.
+constexpr int kChronicFrames = 6;
 // Retries back off to this many times the first wait, so that a dead path costs the primary little.
 constexpr int kMostBackoff = 8;
 // Ranges that the primary queues, and frames that it remembers. It searches both for each range asked for.

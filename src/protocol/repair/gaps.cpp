@@ -85,13 +85,18 @@ std::uint64_t Gaps::missing_under(Position limit) const {
   return missing;
 }
 
+// Frames that are lost in a row make one gap. So a silence counts for little, or heavy loss would look light.
+void Gaps::on_frame(Instant now) {
+  losses_ -= std::min({losses_, now - std::exchange(last_frame_, now), timing_.retry / kChronicFrames});
+}
+
 bool Gaps::is_loss_chronic(Instant now, bool is_serving) {
-  if (now >= losses_until_) is_chronic_ = false;
-  const Instant most = now + kLossMemory * timing_.retry;
-  if (is_chronic_ || !is_serving) counts_until_ = most;
-  if (const int found = std::exchange(new_gaps_, 0); found > 0 && now < counts_until_)
-    losses_until_ = std::min(std::max(losses_until_, now) + found * timing_.retry, most);
-  return is_chronic_ |= losses_until_ == most;
+  if (losses_ == Duration{}) is_chronic_ = false;
+  const Duration most = kLossMemory * timing_.retry;
+  if (is_chronic_ || !is_serving) counts_until_ = now + most;
+  if (const int found = std::exchange(new_gaps_, 0); now < counts_until_)
+    losses_ = std::min(losses_ + found * timing_.retry, most);
+  return is_chronic_ |= losses_ == most;
 }
 
 // Replicas that share a gap ask in turn, in an order that the gap decides. The wait grows as the logarithm of
@@ -113,15 +118,16 @@ std::span<Range> Gaps::due(Instant now, Position limit, std::size_t plain_replic
   const auto first = std::span(gaps_).first(std::min(gaps_.size(), kMostRanges));
   const std::span open(first.begin(), std::ranges::lower_bound(
                                           first, limit, {}, [](const Gap& gap) { return gap.range.from; }));
-  if (now >= retry_at_) {
+  const bool is_retry = now >= retry_at_;
+  if (is_retry) {
     retry_at_ = Instant::max();
     unanswered_++;
     for (Gap& gap : gaps_) gap.is_coming = false;
   }
   if (const auto news = std::ranges::find(open, false, &Gap::is_coming); news == open.end()) {
     ask_at_ = Instant::max();
-  } else if (ask_at_ == Instant::max()) {
-    ask_at_ = now + holdoff(now, *news, plain_replicas);
+  } else if (is_retry || ask_at_ == Instant::max()) {
+    ask_at_ = std::min(ask_at_, now + holdoff(now, *news, plain_replicas));
   }
   asking_.clear();
   if (now < ask_at_) return asking_;

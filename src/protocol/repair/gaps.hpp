@@ -38,6 +38,8 @@ class Gaps {
   Position contiguous() const { return gaps_.empty() ? known_ : gaps_.front().range.from; }
   std::uint64_t missing_under(Position limit) const;
 
+  // Any frame of the primary's has arrived.
+  void on_frame(Instant now);
   // Whether it loses so many frames, for so long, that repairs cost the primary much and still leave it
   // refusing reads. Call it on every turn.
   bool is_loss_chronic(Instant now, bool is_serving);
@@ -73,7 +75,8 @@ class Gaps {
 
   int new_gaps_ = 0;        // Since the last turn.
   Instant counts_until_{};  // A while after it last refused.
-  Instant losses_until_{};  // Each gap that it finds until then adds one retry time.
+  Duration losses_{};       // Each gap that it finds until then adds one retry time, and frames wear it down.
+  Instant last_frame_{};
   bool is_chronic_ = false;
 };
 

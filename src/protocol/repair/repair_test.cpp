@@ -70,6 +70,21 @@ TEST(Gaps, RepairsOfALaterGapDoNotPutOffTheRetryForTheFirst) {
   EXPECT_EQ(nacks, 2U);
 }
 
+TEST(Gaps, ARetryDoesNotWaitForTheHoldoffOfALaterGap) {
+  for (NodeId node = kVoters; node < kVoters + kReplicas; node++) {
+    Gaps gaps(kAsking, node);
+    gaps.expect({100});
+    gaps.due(kStart, kFar, kReplicas);
+    const Instant asked = gaps.next_wakeup(kStart), retry = asked + kAsking.retry;
+    ASSERT_FALSE(gaps.due(asked, kFar, kReplicas).empty());
+    gaps.fill(asked, range(100, 200), Arrival::original);
+    gaps.expect({300});
+    gaps.due(retry - 1us, kFar, kReplicas);
+    gaps.due(retry, kFar, kReplicas);
+    EXPECT_EQ(gaps.due(retry + kAsking.holdoff / 16, kFar, kReplicas).size(), 2U) << node;
+  }
+}
+
 TEST(Gaps, OfReplicasThatShareAGapTwoAskAtOnceAndFiveInAThirdOfTheHoldoff) {
   for (const NodeId first : {5, 300}) {
     for (std::uint64_t from = 0; from < 50; from++) {
@@ -124,10 +139,11 @@ TEST(Gaps, OnlyAUnicastRepairOfWhatWasLostShortensTheNextHoldoff) {
   EXPECT_EQ(holdoff_after(500, Arrival::unicast_repair), usual);
 }
 
-// Whether its loss is chronic after 100 ms of one gap in each `interval`.
-bool lose(Gaps& gaps, Instant from, Duration interval, bool is_serving) {
+// Whether its loss is chronic after 100 ms of one gap in each `interval`, in which `frames` arrive.
+bool lose(Gaps& gaps, Instant from, Duration interval, bool is_serving, int frames = 50) {
   bool is_chronic = false;
   for (Instant now = from; now < from + 100ms; now += interval) {
+    for (int frame = frames - 1; frame >= 0; frame--) gaps.on_frame(now - interval * frame / frames);
     const Range lost{gaps.known(), gaps.known() + 100};
     gaps.expect(lost.to);
     gaps.fill(now, lost, Arrival::unicast_repair);
@@ -142,6 +158,12 @@ TEST(Gaps, LossIsChronicOnlyIfHeavyAndRepairsDoNotKeepItServing) {
   EXPECT_FALSE(lose(gaps, kStart + 100ms, 1ms, false));
   EXPECT_TRUE(lose(gaps, kStart + 200ms, 200us, false));
   EXPECT_FALSE(lose(gaps, kStart + 300ms, 5ms, false));
+}
+
+TEST(Gaps, LossIsChronicIfFewFramesArriveAndManyOfThemRevealAGap) {
+  Gaps gaps(kAsking, kPlain);
+  EXPECT_FALSE(lose(gaps, kStart, 1ms, false, 10));
+  EXPECT_TRUE(lose(gaps, kStart + 100ms, 1ms, false, 2));
 }
 
 // From a node that has had every frame so far.

@@ -74,6 +74,7 @@ void Follower::on_frame(Instant now, const Marks& marks, Bytes bytes, repair::Ar
   context_.counters.gaps += gaps_.expect(marks.position);
   store(now, marks.position, bytes, arrival);
   context_.counters.gaps += gaps_.expect(marks.sent);
+  gaps_.on_frame(now);
   monitor_.on_frame(marks.stamp, marks.advice, bytes.size(), arrival != repair::Arrival::original);
 }
 
@@ -226,7 +227,7 @@ void Follower::fill_gaps(Instant now) {
   if (!history_) return;
   if (!takes_log()) return request_snapshot(now);
   const bool is_voter = context_.settings.is_voter();
-  const bool is_lossy = !is_voter && gaps_.is_loss_chronic(now, now < context_.serves_until);
+  const bool is_lossy = gaps_.is_loss_chronic(now, now < context_.serves_until);
   const Backlog backlog{epoch_, gaps_, primary_oldest_, is_lossy, monitor_.advice().many_are_behind != 0};
   if (!catch_up_.choose_source(now, backlog) || gaps_.empty()) return;
   const Log& log = catch_up_.receiving();

@@ -34,8 +34,9 @@ LogFetch::Source LogFetch::choose(Instant now, const Log& log, const Backlog& ba
   const bool is_fetching = state_ == State::fetching;
   const bool is_held = backlog.gaps.contiguous() >= backlog.oldest;
   const bool can_nack = !is_stuck(now, log, backlog.gaps) && is_held;
-  const std::uint64_t most = std::min(kMostRepaired, log.ring_size() / 4) / (is_fetching ? kHysteresis : 1);
-  if (can_nack && !backlog.is_lossy && backlog.gaps.missing_under(log.committed()) <= most) {
+  const std::uint64_t most = std::min(kMostRepaired, log.ring_size() / 4);
+  const std::uint64_t missing = backlog.gaps.missing_under(log.committed());
+  if (can_nack && !backlog.is_lossy && missing <= most / (is_fetching ? kHysteresis : 1)) {
     context_.counters.log_catchups += is_fetching;
     if (state_ != State::near) reset();
     return Source::nacks;
@@ -56,10 +57,14 @@ LogFetch::Source LogFetch::choose(Instant now, const Log& log, const Backlog& ba
   if (log.end().position == Position{} || tries_.logs_gone >= kLogDonorsTried ||
       (!is_held && is_outrun(log, backlog.gaps)))
     return Source::snapshot;
-  if (state_ == State::fetching || (now < due_ && can_nack && !context_.settings.is_voter()))
-    return Source::standby;
+  // A donor gives only what is committed, and a commit may be waiting for a voter. So one that is merely
+  // lossy sends NACKs too.
+  const bool is_voter = context_.settings.is_voter();
+  const Source source =
+      is_voter && backlog.is_lossy && can_nack && missing <= most ? Source::nacks : Source::standby;
+  if (state_ == State::fetching || (now < due_ && can_nack && !is_voter)) return source;
   // A transfer starts at the log's end, so it would bring what the node has kept beyond that.
-  if (backlog.gaps.contiguous() > log.window().to) return Source::standby;
+  if (backlog.gaps.contiguous() > log.window().to) return source;
 
   if (const Address donor = donor_.take(now)) {
     context_.note(Host::Level::info, "fetching the log after write {} from {}", log.end().sequence.value,
@@ -68,7 +73,7 @@ LogFetch::Source LogFetch::choose(Instant now, const Log& log, const Backlog& ba
     enter(State::fetching, {});
     on_progress(now, log.end().position);
   }
-  return is_held && tries_.failures > 0 ? Source::nacks : Source::standby;
+  return is_held && tries_.failures > 0 ? Source::nacks : source;
 }
 
 // On a full link every donor seems stalled, and each new start wastes what was on its way.
