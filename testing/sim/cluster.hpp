@@ -47,6 +47,8 @@ class Cluster {
   // message asks.
   void start(Machine& machine);
 
+  // Of `memory` and `retransmit_buffer`, at the node's next start.
+  std::size_t settings_scale(NodeId node) const { return doubled[node] ? 2 : 1; }
   // The live primary of the newest epoch that has had one.
   Process* primary();
   // For the counters that only a primary raises.
@@ -58,8 +60,9 @@ class Cluster {
   Network network;
   std::deque<Machine> machines;
   ClockFaults clock_faults{*this};
-  std::size_t settings_scale = 1;  // Of `memory` and `retransmit_buffer`, at each node's next start.
-  bool was_told_to_grow = false;   // Until then, no node may exit for want of memory.
+  fault::NodeSet doubled = scenario.doubled;  // At each node's next start.
+  // By founding or by an operator's order. Until then, no node may exit for want of memory.
+  bool may_have_double_capacity = (doubled & fault::voters()).count() >= kMajority;
   bool has_stray_writes = false;
   Duration transfer_step = scenario.transfer_step;
 

@@ -24,9 +24,8 @@ void attend(Cluster& cluster) {
   const Scenario& scenario = cluster.scenario;
   if (cluster.world.now() >= Instant(scenario.faults_end)) return;
   if (Process* primary = cluster.primary()) {
-    if (cluster.settings_scale == 1 && ask_for(cluster, *primary, scenario.capacity))
-      cluster.settings_scale = 2;
-    if (cluster.settings_scale == 2 && ask_for(cluster, *primary, 2 * scenario.capacity))
+    if (!cluster.doubled.all() && ask_for(cluster, *primary, scenario.capacity)) cluster.doubled.set();
+    if (cluster.doubled.all() && ask_for(cluster, *primary, 2 * scenario.capacity))
       return cluster.world.count(Event::capacity_raised);
   }
   cluster.world.after(scenario.timers.election, [&cluster] { attend(cluster); });

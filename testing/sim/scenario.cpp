@@ -94,6 +94,9 @@ Scenario Scenario::draw(Dice& dice, std::optional<NodeId> replicas) {
   scenario.has_sequencer_threads = dice.chance(0.5);
   // Sealing makes a run slower, and a large one most.
   if (scenario.nodes <= 16 && dice.chance(0.2)) scenario.latency_b = dice.spread(1us, 50us);
+  if (scenario.faults_start == Duration{} && dice.chance(0.5)) {
+    for (NodeId node = 0; node < scenario.nodes; node++) scenario.doubled[node] = dice.chance(0.5);
+  }
   return scenario;
 }
 

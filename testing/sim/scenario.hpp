@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "fault/change.hpp"
 #include "replication/timers.hpp"
 #include "sim/tree.hpp"
 
@@ -14,6 +15,7 @@ struct Scenario {
   std::size_t mtu = 1500;
   std::uint64_t capacity = 640 * 1024;  // Holds every key and full ONCE windows: the model knows no FULL.
   std::size_t ring_bytes = 0;
+  fault::NodeSet doubled;             // These start with twice the `memory` and `retransmit_buffer`.
   std::size_t history_bytes = 0;      // Of each node's ring.
   std::size_t receive_frames = 4096;  // What a node's receive ring holds.
 

@@ -85,6 +85,10 @@ bool Trial::has_quorum() {
     const auto fits = [&](const Process* other) {
       return other->peer().log().end().capacity <= voter->table().capacity();
     };
+    // The same may befall it when the first capacity is logged.
+    if (voter->peer().log().applied().capacity == 0 && cluster.may_have_double_capacity &&
+        voter->table().capacity() == cluster.scenario.capacity)
+      return false;
     return voter->peer().log().joined() && voter->peer().table_is_whole() && !voter->has_flipped_bit() &&
            std::ranges::all_of(voters, names_it) && std::ranges::all_of(voters, fits);
   };
