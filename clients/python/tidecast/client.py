@@ -172,8 +172,9 @@ class Client:
     def _turn(self) -> threading.RLock:
         """The lock to hold for a call. A child shares its parent's sockets, claim and request numbers, and
         may have been forked with the lock held, so it is turned away first."""
-        if self._owner != process_id():
-            if self._owner:
+        owner = self._owner  # Read once, since another thread may be making its first call too.
+        if owner != process_id():
+            if owner:
                 raise Error("this client belongs to another process: make a new one after a fork")
             self._owner = process_id()
         return self._lock
