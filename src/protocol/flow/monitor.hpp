@@ -19,6 +19,8 @@ class Monitor {
   // Any frame with `bytes` of the log.
   void on_frame(freshness::Stamp stamp, const Advice& advice, std::size_t bytes, bool is_repair);
   void on_nack_sent() { has_asked_ = true; }
+  // Frames wait in a queue on their way, so those that are lost have probably overflowed it.
+  bool is_congested() const { return path_.wait() > timing_.late(); }
   const Advice& advice() const { return advice_; }
 
   // Whether the last turn left room in the bound for a longer one.

@@ -41,8 +41,9 @@ class Gaps {
   // Any frame of the primary's has arrived.
   void on_frame(Instant now);
   // Whether it loses so many frames, for so long, that repairs cost the primary much and still leave it
-  // refusing reads. Call it on every turn.
-  bool is_loss_chronic(Instant now, bool is_serving);
+  // refusing reads. Loss from congestion does not count, since a transfer would add to it. Call it on every
+  // turn.
+  bool is_loss_chronic(Instant now, bool is_serving, bool is_congested);
 
   // The gaps that begin under `limit` to ask for now, each whole. Valid until the next call.
   std::span<Range> due(Instant now, Position limit, std::size_t plain_replicas);

@@ -140,14 +140,15 @@ TEST(Gaps, OnlyAUnicastRepairOfWhatWasLostShortensTheNextHoldoff) {
 }
 
 // Whether its loss is chronic after 100 ms of one gap in each `interval`, in which `frames` arrive.
-bool lose(Gaps& gaps, Instant from, Duration interval, bool is_serving, int frames = 50) {
+bool lose(Gaps& gaps, Instant from, Duration interval, bool is_serving, int frames = 50,
+          bool is_congested = false) {
   bool is_chronic = false;
   for (Instant now = from; now < from + 100ms; now += interval) {
     for (int frame = frames - 1; frame >= 0; frame--) gaps.on_frame(now - interval * frame / frames);
     const Range lost{gaps.known(), gaps.known() + 100};
     gaps.expect(lost.to);
     gaps.fill(now, lost, Arrival::unicast_repair);
-    is_chronic = gaps.is_loss_chronic(now, is_serving);
+    is_chronic = gaps.is_loss_chronic(now, is_serving, is_congested);
   }
   return is_chronic;
 }
@@ -164,6 +165,11 @@ TEST(Gaps, LossIsChronicIfFewFramesArriveAndManyOfThemRevealAGap) {
   Gaps gaps(kAsking, kPlain);
   EXPECT_FALSE(lose(gaps, kStart, 1ms, false, 10));
   EXPECT_TRUE(lose(gaps, kStart + 100ms, 1ms, false, 2));
+}
+
+TEST(Gaps, LossFromCongestionIsNotChronic) {
+  Gaps gaps(kAsking, kPlain);
+  EXPECT_FALSE(lose(gaps, kStart, 200us, false, 2, true));
 }
 
 // From a node that has had every frame so far.

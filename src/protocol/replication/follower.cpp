@@ -227,7 +227,7 @@ void Follower::fill_gaps(Instant now) {
   if (!history_) return;
   if (!takes_log()) return request_snapshot(now);
   const bool is_voter = context_.settings.is_voter();
-  const bool is_lossy = gaps_.is_loss_chronic(now, now < context_.serves_until);
+  const bool is_lossy = gaps_.is_loss_chronic(now, now < context_.serves_until, monitor_.is_congested());
   const Backlog backlog{epoch_, gaps_, primary_oldest_, is_lossy, monitor_.advice().many_are_behind != 0};
   if (!catch_up_.choose_source(now, backlog) || gaps_.empty()) return;
   const Log& log = catch_up_.receiving();
