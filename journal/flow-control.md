@@ -300,4 +300,12 @@ With 64 on the stalling host, bursts drew 53 to 229 repairs, and their times wer
 | A rate was 2% short | The test counted acknowledgements, and so the luck of the last sync. | It counts commits. |
 | After a burst with 1% of repairs lost, a replica was 2.5 to 3.7 ms later than allowed, in 3 seeds of 18 | It lost one repair twice, and each repair of a later gap put off its retry until the burst was repaired. | Only repairs of the first gap do that. |
 
-That scenario still fails seeds 10, 15 and 20 of the first 30, by 0.5 to 0.9 ms. That is about one retry, so they are probably repairs lost twice. They were not traced.
+That scenario still failed four of the first 30 seeds, by up to 0.6 ms. A trace of seed 10 showed a replica that lost one repair twice. It did not wait behind the standbys' repairs, as had been guessed.
+
+| Cause | Now |
+|---|---|
+| The test added what the writer was owed to what the replica had not applied. That counted twice every write that was applied and not yet acknowledged, which was up to 1 ms. It also took 1,023 bytes of log for 1,000 of values. | It measures a replica against the writer's schedule. It allows 0.5 ms with no repair lost and 1.75 ms with 1%, where it allowed 2 ms for both. |
+| A retry could wait for the hold-off of a later gap, for up to 0.4 ms. | It waits only for its own. |
+
+Over 30 seeds, the slowest replica is late by the burst's length and 0.12 to 0.34 ms, or 0.2 to 1.3 ms with 1% of repairs lost. The test's correction alone made every seed pass: the retry's left the worst figure as it was.
+One seed of a surge on slow links failed too, because [congestion passed for chronic loss](lossy-standby.md).

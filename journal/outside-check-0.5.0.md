@@ -32,7 +32,7 @@ Not checked: that a deposed primary never says `UNKNOWN` when it could know bett
 | 4 in 56,000 | A stray write on a primary spoiled a checkpoint that began just after it. The simulator meant to abandon those. | The simulator |
 | About 1 in 2,000 | The simulated operator looked at a misplaced folder only once, while it had lost files. | The simulator |
 
-These remain. None gives a wrong answer.
+These remained, and none gave a wrong answer. [The first](lossy-standby.md) and the third have since been fixed, and [the second](slow-standby-disk.md) narrowed.
 
 - A voter that loses most of what it receives, for good, may trail and refuse reads. Eight such seeds all lost 80 to 89%. The simulator of 0.4.0 excused
   that node at any rate of loss, and this one does only above 90%. Letting voters follow a donor's log, as plain replicas do, cured two seeds of four, and was not kept.

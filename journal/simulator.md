@@ -83,3 +83,11 @@ do the requests for private loss. Only the repairs have a cap, of 100,000 frames
 Seeds 1 to 100,000 passed on commit 9fe1a50, at 19 ms of CPU a run on a busy machine. They held 296,690 elections by a
 majority, 257,761 by all five, 155,485 spans, 40,808 truncations, 336,787 reloads, 95,254 twins and 30.8 million acknowledged
 writes. Seeds 100,001 to 120,000 passed on 1052734.
+
+## Scenarios over many seeds
+
+Before release 0.5.0, every directed, full-size and surge scenario passed seeds 1 to 30, and so did random seeds 40,000,000 to 40,015,999. Getting there changed
+[chronic loss](lossy-standby.md), [a retry and one test](flow-control.md#other-seeds), and the probe after a clock fault. That probe left in the turn that found the fault, so it carried the
+reading at which the bounds were dropped, and its answer was ignored. Accepting it would be unsound, since a probe from before a hold may carry the same reading. So it now leaves a turn later.
+
+One run in twenty founds its cluster under faults with uneven `memory`. A further 7,000 runs that all did so passed.
