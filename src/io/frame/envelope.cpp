@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "base/error.hpp"
+#include "base/prefetch.hpp"
 #include "frame/contact.hpp"
 
 namespace tidecast::frame {
@@ -170,6 +171,8 @@ std::optional<Message> Envelope::open(Bytes frame, std::size_t side) {
   const bool is_copy = session && session->window_of(header->counter).has_seen(header->counter ^ 1);
   if (is_copy && !is_sampled(*header)) return std::nullopt;
 
+  // Another core or a device wrote the frame, and the cipher would wait for each line in turn.
+  prefetch_lines(frame.data(), header->body_size + kTagBytes);
   session = state.authenticate(*header, frame.first(header->body_size + kTagBytes));
   if (session == nullptr) return reject(state.rejections.unauthentic);
   if (!session->window_of(header->counter).admit(header->counter)) return reject(state.rejections.replayed);

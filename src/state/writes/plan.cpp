@@ -1,5 +1,6 @@
 #include "writes/plan.hpp"
 
+#include "base/prefetch.hpp"
 #include "writes/change_decoder.hpp"
 
 namespace tidecast::writes {
@@ -8,6 +9,8 @@ namespace {
 // A reader that meets a changed key waits for the next publish, but each publish takes a cache line away from
 // every reader. This much of a body takes a few microseconds to apply.
 constexpr std::size_t kBytesPerPublish = 4096;
+
+constexpr std::size_t kMostPrefetched = 16 * 1024;  // Half of the nearest cache.
 
 // A word, and the shortest usual key.
 constexpr std::size_t kLeastUsualBytes = 4 + 8;
@@ -175,6 +178,8 @@ class Plan::Builder {
 };
 
 [[gnu::flatten]] bool Plan::make(const log::Record& record, const table::View& table) {
+  // On a voter, the log's thread may have taken these lines to its own core.
+  prefetch_lines(record.body.data(), std::min(record.body.size(), kMostPrefetched));
   secrets_ = table.secrets();
   record_ = record;
   runs_.clear();
