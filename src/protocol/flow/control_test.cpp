@@ -12,6 +12,7 @@ namespace {
 
 constexpr Timing kTiming{1ms, 100us, 10us, 50us};
 constexpr Duration kStep = 10us;
+constexpr std::uint32_t kAimUs = 125;
 constexpr std::uint64_t kBatch = 2000;  // One in each step is 200 MB/s.
 
 // A primary of 60 plain replicas, whose writers always have more.
@@ -34,13 +35,15 @@ class Flow : public testing::Test {
     return static_cast<double>(admitted) / to_seconds(length);
   }
   static Report late(std::uint64_t capacity) {
-    return {.capacity = capacity, .gap_ns = 500'000, .wait_us = 300};  // A tenth of four rounds.
+    return {
+        .capacity = capacity, .gap_ns = 500'000, .wait_us = kAimUs + 300};  // A tenth of four rounds over.
   }
   // The rate that is admitted while one replica sends `slowest`, and twenty can take 20 MB/s.
   double run_beside_busy_ones(const Report& slowest) {
     double rate = 0;
     for (int count = 0; count < 110; count++) {
-      for (NodeId node = 10; node < 30; node++) control.on_report(node, {.capacity = 20'000'000});
+      for (NodeId node = 10; node < 30; node++)
+        control.on_report(node, {.capacity = 20'000'000, .wait_us = kAimUs});
       const double admitted = run(1ms, 1, slowest);
       if (count >= 10) rate += admitted / 100;
     }
@@ -66,6 +69,12 @@ TEST_F(Flow, MoreSetThePaceForAsLongAsTheyAreLateAndNoLonger) {
   run(1100ms);
   EXPECT_EQ(statistics.pace, 0U);
   EXPECT_EQ(statistics.gap, kTiming.frame_gap);
+}
+
+TEST_F(Flow, FollowersThatWaitForLessThanTheAimAreGivenMoreThanTheirCapacity) {
+  const Report prompt{.capacity = 20'000'000, .wait_us = kAimUs - 60};  // A fiftieth of four rounds.
+  run(2ms, 7, prompt);
+  EXPECT_NEAR(statistics.pace, 1.02 * 20e6, 1);
 }
 
 TEST_F(Flow, ManyThatAreFarBehindStillLowerThePace) {

@@ -19,6 +19,7 @@ std::optional<Report> Monitor::on_turn(Instant now, const State& state) {
   round_.time += length;
   if (last_applied_ > 0) {
     work_.add(length, last_applied_);
+    busy_turn_ = length;
     round_.busy += length;
     round_.applied += last_applied_;
   }

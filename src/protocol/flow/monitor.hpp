@@ -23,6 +23,11 @@ class Monitor {
   bool is_congested() const { return path_.wait() > timing_.late(); }
   const Advice& advice() const { return advice_; }
 
+  // How long a standby lets pass after a confirmation. Full frames ignore the gap, and answering each of them
+  // would cost a busy standby a fifth of its time. It still confirms in every half of a gap, though the next
+  // chance may come only after a turn of applying.
+  Duration confirm_gap() const { return Duration(advice_.gap_ns) / 2 - busy_turn_; }
+
   // Whether the last turn left room in the bound for a longer one.
   bool was_turn_short(Instant now) const { return now - last_turn_ < timing_.staleness / 2; }
 
@@ -52,6 +57,7 @@ class Monitor {
   Meter work_;
 
   Instant last_turn_;
+  Duration busy_turn_{};  // The length of the last turn that applied something.
   Position applied_;
   std::uint64_t last_applied_ = 0;  // By the last turn.
   std::uint64_t backlog_ = 0;       // What the last busy turn found to apply.

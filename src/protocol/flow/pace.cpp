@@ -42,7 +42,7 @@ std::optional<double> Pace::law(std::span<Load> loads, std::size_t plain_replica
 
   const double drain_time = to_seconds(kRoundsHeld * timing_.round(plain_replicas));
   const auto rate = [&](const Load& load) {
-    return load.capacity * std::max(1 - to_seconds(load.wait) / drain_time, kLeastShare);
+    return load.capacity * std::max(1 - to_seconds(load.wait - timing_.aim()) / drain_time, kLeastShare);
   };
   const auto is_heeded = [&](const Load& load) {
     const double least = load.node < kVoters ? kOutlyingStandby : kOutlyingReplica;

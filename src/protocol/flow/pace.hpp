@@ -10,14 +10,15 @@ namespace tidecast::flow {
 
 // The rate at which the log may grow. Each round sets it afresh, by one law:
 //
-//     pace = capacity * max(1 - wait / T, kLeastShare)
+//     pace = capacity * max(1 - (wait - aim) / T, kLeastShare)
 //
 // for the follower that gives the lowest figure, where T is kRoundsHeld rounds.
 //
 // Why it is stable: a follower's wait grows by (pace / capacity - 1) each second, which under this law is
-// -wait / T. So the wait decays, whatever the capacity is. Reports take D, under two rounds, to have effect,
-// and such a loop converges while D < T * pi / 2. If a capacity is too high by a share e, the wait settles at
-// about e * T. The pace does not depend on its own past, so a wrong report is forgotten when it expires.
+// (aim - wait) / T. So the wait tends to the aim, whatever the capacity is. Reports take D, under two rounds,
+// to have effect, and such a loop converges while D < T * pi / 2. If a capacity is too high by a share e, the
+// wait settles about e * T higher. The pace does not depend on its own past, so a wrong report is forgotten
+// when it expires.
 //
 // The tolerated few are passed over if they are outliers, or are fetching what they missed.
 //

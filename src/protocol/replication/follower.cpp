@@ -104,7 +104,8 @@ bool Follower::poll(Instant now, bool may_confirm) {
   // Where a tail's first record starts is not known before its snapshot does.
   if (takes_log() && catch_up_.state() != CatchUp::State::requested) take_records();
   if (takes_log() && catch_up_.wants_snapshot()) context_.log.skip(context_.log.committed());
-  worked |= may_confirm && confirm();
+  owes_confirm_ = false;
+  worked |= may_confirm && confirm(now);
   if (matched_ && catch_up_.is_whole()) worked |= apply(now);
   if (matched_ && catch_up_.is_whole()) report_flow(now);
   fill_gaps(now);
@@ -146,7 +147,7 @@ void Follower::take_records() {
   }
 }
 
-bool Follower::confirm() {
+bool Follower::confirm(Instant now) {
   const Log& log = context_.log;
   const Confirm confirm{epoch_,
                         matched_ ? log.end().position : Position{},
@@ -157,6 +158,9 @@ bool Follower::confirm() {
                         agrees_ && catch_up_.is_whole()};
   confirmed_.agrees = confirm.agrees;  // That alone can wait for the next stamp.
   if (std::ranges::equal(bytes_of(confirm), bytes_of(confirmed_))) return false;
+  owes_confirm_ = now < next_confirm_;
+  if (owes_confirm_) return false;
+  next_confirm_ = now + monitor_.confirm_gap();
   confirmed_ = confirm;
   context_.send(primary_, frame::Kind::confirm, confirm);
   context_.host.flush();

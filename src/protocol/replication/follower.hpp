@@ -25,7 +25,9 @@ class Follower {
   bool doubts_clock() const { return clock_.is_in_doubt(); }
   void distrust_clock(Instant latest_reading) { clock_.distrust(latest_reading); }
   bool has_gaps() const { return !gaps_.empty(); }
-  Instant next_request(Instant now) const { return gaps_.next_wakeup(now); }
+  Instant next_wakeup(Instant now) const {
+    return std::min(gaps_.next_wakeup(now), owes_confirm_ ? next_confirm_ : Instant::max());
+  }
   // It needs a welcome soon: for the primary's history, a tight bound on its clock, or a donor.
   bool wants_welcome() const;
 
@@ -58,7 +60,7 @@ class Follower {
   void check_clock(Instant now);
   bool take_fetched(Instant now);
   void take_records();
-  bool confirm();
+  bool confirm(Instant now);
   bool apply(Instant now);
   void check_hash(Instant now);
   void report_flow(Instant now);
@@ -86,6 +88,8 @@ class Follower {
   Instant next_clock_note_{};
 
   Confirm confirmed_;
+  Instant next_confirm_{};
+  bool owes_confirm_ = false;  // The last turn had news, but it was too soon.
   freshness::Stamp newest_stamp_;
 
   std::optional<HashCheck> hash_check_;
