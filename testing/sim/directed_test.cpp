@@ -257,15 +257,16 @@ TEST_F(Directed, ACutOffPrimaryDoesNotAnswerAFailedGuard) {
 TEST_F(Directed, AVoterThatIsSeatedButHasNotJoinedCommitsNothing) {
   start();
   cluster().kill(machine(4), {});
+  Position confirmed;  // By the two that die. Their last confirmations may still be on their way.
   at_next(Event::seating, [&] {
+    confirmed = std::max(log(2).end().position, log(3).end().position);
     hang_disk(4);
     kill(2);
     kill(3);
   });
-  const Position committed = log(0).committed();
   run(2);
-  ASSERT_GT(log(4).end().position, committed);
-  EXPECT_EQ(log(0).committed(), committed);
+  ASSERT_GT(log(4).end().position, confirmed);
+  EXPECT_LE(log(0).committed(), confirmed);
 }
 
 TEST_F(Directed, TheVoteOfAReplacedIncarnationDoesNotCount) {
