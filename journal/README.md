@@ -15,6 +15,7 @@ of its day, and this index says if its mechanism has since been **superseded**. 
 | [repair-suppression.md](repair-suppression.md) | How are lost frames repaired without a storm of requests? **Superseded in part:** Scouts, and the thresholds and budget for broadcasts, are removed. |
 | [lossy-standby.md](lossy-standby.md) | How does a standby that loses most frames go on serving, and still help to commit? |
 | [flow-control.md](flow-control.md) | How does one controller slow writers to what the replicas can take? |
+| [spacing-confirmations.md](spacing-confirmations.md) | Why did a standby cost more than a plain replica, and why did one pace law hold less at 64 replicas? |
 | [pacing-and-shared-cores.md](pacing-and-shared-cores.md) | Why did 64 replicas on one machine collapse? **Superseded in part:** `write_gap` is replaced by [flow control](flow-control.md). |
 | [applying-faster.md](applying-faster.md) | What made 64 replicas hold 1.5 million writes a second, and what limits them now? **Superseded in part:** Its fixed gaps between frames are replaced by [flow control](flow-control.md). |
 | [bursts-and-backlogs.md](bursts-and-backlogs.md) | How do replicas that share a core keep serving after a burst? **Superseded in part:** The pace of commits is replaced by [flow control](flow-control.md). |

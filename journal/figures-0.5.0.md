@@ -26,7 +26,7 @@ Old is the hot path of 0.4.0 with this release's lab and meters, and new is 9ae9
 | Of a standby | 565, 586, 570 | 575, 541, 445 |
 | Of a replica | 458, 422, 404 | 456, 420, 347 |
 
-At 64 replicas the new code holds 10 to 25% less, with flow control as the limit. The cause was not traced.
+At 64 replicas the new code holds 10 to 25% less, with flow control as the limit. [The cause](spacing-confirmations.md) was found later.
 `first-working` (23d945a), with its logs on the real disk, gave 80/227, 60/168 and 75/207 for `fields` at 16 replicas, and 9/36, 10/39 and 9/36 from applying.
 
 ## The new code alone

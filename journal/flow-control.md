@@ -247,7 +247,7 @@ against 0.40 to 0.52 with 1.0 to 3.4%.
 
 ### The law
 
-`pace = capacity * max(1 - wait / T, 2/3)`, for the follower that gives the lowest figure. The [design page](../docs/design/repair-and-flow.md#the-law) says why it is stable.
+`pace = capacity * max(1 - wait / T, 2/3)`, for the follower that gives the lowest figure. It later [gained an aim](spacing-confirmations.md), and the widest gap went back to 150 µs. The [design page](../docs/design/repair-and-flow.md#the-law) says why it is stable.
 It needs no share for headroom, since a frame's ordinary wait of 100 to 200 µs leaves 5 to 10%.
 
 | Option | Verdict |
