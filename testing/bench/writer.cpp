@@ -55,7 +55,8 @@ bool Writer::send(Instant now, std::uint64_t due) {
 bool Writer::receive(Instant now) {
   if (!pipe_.receive()) {
     if (now - heard_ > kLongestSilence) throw ConnectionLost("the primary did not answer for 5 s");
-    if (const auto successor = witness_.successor(now - heard_, voters_)) {
+    // Only the deposed primary can say what became of writes that may not be sent again.
+    if (const auto successor = repeatable_ ? witness_.successor(now - heard_, voters_) : std::nullopt) {
       reconnect(fmt::format("{} has become primary", *successor), false, *successor);
       return true;
     }
