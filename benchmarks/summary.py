@@ -28,6 +28,7 @@ def event(figures: Result) -> str:
     """Each figure as its median, and then the worst."""
     words = [f"{short}={figures[name]['median']:.1f}({figures[name]['max']:.1f})"
              for name, short in EVENT_FIGURES.items() if figures.get(name) and figures[name]["max"]]
+    words.append(f"refusing={figures['mean_refusing_ms']:.0f}")
     return " ".join([*words, "calm:", period(figures["calm"]), "during:", period(figures["during"])])
 
 

@@ -22,7 +22,7 @@ Report describe(const Period& period, Duration length, const LagHistograms& slow
   const auto rate = [&](std::uint64_t count) {
     return length > 0s ? std::llround(static_cast<double>(count) / to_seconds(length)) : 0;
   };
-  const auto lag = [&](Histogram LagHistograms::* which) {
+  const auto lag = [&](Histogram LagHistograms::*which) {
     Report figures = quantiles(period.lags.*which);
     if (const Report last = quantiles(slowest.*which); !last.is_null()) {
       figures["slowest_p50"] = last["p50"];
@@ -41,6 +41,10 @@ Report describe(const Period& period, Duration length, const LagHistograms& slow
 }
 
 bool touch(Window one, Window other) { return one.from <= other.to && other.from <= one.to; }
+
+Duration overlap(Window one, Window other) {
+  return std::min(one.to, other.to) - std::max(one.from, other.from);
+}
 
 Report describe_rejoin(const Trial& trial, Duration recovery) {
   const auto gb_per_s = [](std::int64_t bytes, Duration time) {
@@ -62,10 +66,26 @@ Duration most_refusing(const Results& results, Window window) {
   Duration most{};
   for (const Observer::Outage& outage : results.outages) {
     if (!touch(outage.window, window)) continue;
-    most = std::max(most, refusing[outage.node] +=
-                          std::min(outage.window.to, window.to) - std::max(outage.window.from, window.from));
+    most = std::max(most, refusing[outage.node] += overlap(outage.window, window));
   }
   return most;
+}
+
+// All that the average node refused in the run. A lost node's own absence is left out.
+Duration mean_refusing(const Results& results) {
+  const auto is_absence = [&](const Observer::Outage& outage) {
+    for (std::size_t at = 0; at < results.trials.size(); ++at) {
+      if (outage.node == results.trials[at].lost && touch(outage.window, results.disturbances[at]))
+        return true;
+    }
+    return false;
+  };
+  Duration total{};
+  for (const Observer::Outage& outage : results.outages) {
+    if (touch(outage.window, results.measured) && !is_absence(outage))
+      total += overlap(outage.window, results.measured);
+  }
+  return total / (results.replicas + 1);
 }
 
 // From an event's start to the end of the longest pause that touches it.
@@ -143,6 +163,7 @@ Report describe_events(const Options& options, const Results& results) {
   }
   summary["calm"] = describe(results.tally.calm, results.measured.length() - disturbed);
   summary["during"] = describe(results.tally.disturbed, disturbed);
+  summary["mean_refusing_ms"] = to_milliseconds(mean_refusing(results));
   summary["trials"] = trials;
   return summary;
 }
@@ -156,8 +177,7 @@ Report describe_outages(const Results& results) {
   };
   std::map<std::string, Total> by_reason;
   for (const Observer::Outage& outage : results.outages) {
-    const Duration time =
-        std::min(outage.window.to, results.measured.to) - std::max(outage.window.from, results.measured.from);
+    const Duration time = overlap(outage.window, results.measured);
     if (time <= 0s) continue;
     Total& total = by_reason[outage.reason];
     ++total.count;
