@@ -69,7 +69,15 @@ PlanWriter::PlanWriter(Setup setup, const Plan& plan, bool once)
       encoder_(plan, lane(), client_) {}
 
 void PlanWriter::finish(std::span<const Server> servers) {
-  if (!client_.empty()) connect_to_primary(servers).call({"WRITE", "FORGET", client_});
+  if (client_.empty()) return;
+  for (;;) {
+    Pipe pipe = connect_to_primary(servers);
+    pipe.command({"WRITE", "FORGET", client_});
+    const Reply& reply = pipe.await();
+    if (!reply.is_error()) return;
+    if (!reply.text.starts_with("NOTPRIMARY") && !reply.text.starts_with("UNKNOWN"))
+      fail("the primary refused to forget {}: {:?}", client_, reply.text);
+  }
 }
 
 std::uint64_t PlanWriter::room(std::uint64_t in_flight) const {
