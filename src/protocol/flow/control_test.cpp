@@ -147,8 +147,8 @@ TEST(Loop, SettlesNearTheCapacityWithAWaitInsideTheBound) {
         control.on_written(now, bytes);
         sent = sent + bytes;
         monitor.on_frame(stamper.at(now), control.advice(), bytes, false);
-        applied = std::min(sent, applied + step_bytes);
-        if (const auto report = monitor.on_turn(now, {sent, sent, applied}))
+        const Position before = std::exchange(applied, std::min(sent, applied + step_bytes));
+        if (const auto report = monitor.on_turn(now, {sent, sent, before, applied}))
           on_their_way.emplace_back(now + delay, *report);
         if (now == start + 100ms) settled = applied;
         if (now > start + 100ms) most_backlog = std::max(most_backlog, sent - applied);
@@ -196,18 +196,19 @@ TEST_F(Flow, FramesAreFewerOnlyWhileManyReplicasAskForThat) {
 
 // A replica of `replicas` that gets 1,000 bytes in each step, and applies what `speed` says. Returns its
 // reports.
-std::vector<Report> follow(std::uint16_t replicas, const std::function<std::uint64_t(Duration)>& speed) {
+std::vector<Report> follow(std::uint16_t replicas, const std::function<std::uint64_t(Duration)>& speed,
+                           Position start = {}) {
   Monitor monitor(kTiming);
   const freshness::Stamper stamper(0);
   std::vector<Report> reports;
-  Position sent, applied;
+  Position sent = start, applied = start;
   for (Duration time{}; time < 100ms; time += kStep) {
     const Instant now = Instant{1000s} + time;
     sent = sent + 1000;
     monitor.on_frame(stamper.at(now), {100'000, replicas}, 1000, false);
     if (speed(time) == 0) continue;  // It does not run.
-    applied = std::min(sent, applied + speed(time));
-    if (const auto report = monitor.on_turn(now, {sent, sent, applied})) reports.push_back(*report);
+    const Position before = std::exchange(applied, std::min(sent, applied + speed(time)));
+    if (const auto report = monitor.on_turn(now, {sent, sent, before, applied})) reports.push_back(*report);
   }
   return reports;
 }
@@ -225,9 +226,10 @@ TEST(Monitor, IsSilentWithTimeToSpareUntilItSendsANack) {
   for (Duration time{}; time < 10ms; time += kStep) {
     const Instant now = Instant{1000s} + time;
     if (time % (3 * kStep) == 0s) monitor.on_frame(stamper.at(now), {10'000, 60}, 1000, false);
+    const Position before = sent;
     if (time % (3 * kStep) == 0s) sent = sent + 1000;
     if (time == 5ms) monitor.on_nack_sent();
-    if (const auto report = monitor.on_turn(now, {sent, sent, sent})) reports.push_back(*report);
+    if (const auto report = monitor.on_turn(now, {sent, sent, before, sent})) reports.push_back(*report);
   }
   ASSERT_EQ(reports.size(), 1U);
   EXPECT_EQ(Duration(reports[0].gap_ns), kTiming.widest_gap());
@@ -235,6 +237,13 @@ TEST(Monitor, IsSilentWithTimeToSpareUntilItSendsANack) {
 
 TEST(Monitor, OneStallDoesNotLowerTheCapacityThatItReports) {
   const auto reports = follow(60, [](Duration time) { return time > 50ms && time < 53ms ? 0 : 500; });
+  ASSERT_GT(reports.size(), 100U);
+  for (const Report& report : reports) EXPECT_NEAR(report.capacity, 50e6, 1e6);
+}
+
+TEST(Monitor, WhatWasAppliedInEarlierEpochsIsNotTakenForItsCapacity) {
+  const auto reports = follow(
+      60, [](Duration) { return 500; }, Position{1'000'000'000});
   ASSERT_GT(reports.size(), 100U);
   for (const Report& report : reports) EXPECT_NEAR(report.capacity, 50e6, 1e6);
 }

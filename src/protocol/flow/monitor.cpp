@@ -23,9 +23,8 @@ std::optional<Report> Monitor::on_turn(Instant now, const State& state) {
     round_.busy += length;
     round_.applied += last_applied_;
   }
-  const Position before = std::min(std::exchange(applied_, state.applied), state.applied);
-  last_applied_ = state.applied - before;
-  if (last_applied_ > 0) backlog_ = std::max(state.applicable, state.applied) - before;
+  last_applied_ = state.applied - state.before;
+  if (last_applied_ > 0) backlog_ = std::max(state.applicable, state.applied) - state.before;
   path_.on_turn(now, state.sent);
   return now < round_ends_ ? std::nullopt : end_round(now, state.is_far_behind);
 }

@@ -34,6 +34,7 @@ class Monitor {
   struct State {
     Position sent;        // By the primary, as far as is known.
     Position applicable;  // Both committed and here.
+    Position before;      // What was applied as the turn began.
     Position applied;
     bool is_far_behind = false;
   };
@@ -58,7 +59,6 @@ class Monitor {
 
   Instant last_turn_;
   Duration busy_turn_{};  // The length of the last turn that applied something.
-  Position applied_;
   std::uint64_t last_applied_ = 0;  // By the last turn.
   std::uint64_t backlog_ = 0;       // What the last busy turn found to apply.
 

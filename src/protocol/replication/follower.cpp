@@ -106,8 +106,9 @@ bool Follower::poll(Instant now, bool may_confirm) {
   if (takes_log() && catch_up_.wants_snapshot()) context_.log.skip(context_.log.committed());
   owes_confirm_ = false;
   worked |= may_confirm && confirm(now);
+  const Position before = context_.log.applied().position;
   if (matched_ && catch_up_.is_whole()) worked |= apply(now);
-  if (matched_ && catch_up_.is_whole()) report_flow(now);
+  if (matched_ && catch_up_.is_whole()) report_flow(now, before);
   fill_gaps(now);
   return worked;
 }
@@ -210,9 +211,9 @@ void Follower::check_hash(Instant now) {
   }
 }
 
-void Follower::report_flow(Instant now) {
+void Follower::report_flow(Instant now, Position before) {
   const Log& log = context_.log;
-  const flow::Monitor::State state{gaps_.known(), std::min(log.committed(), log.end().position),
+  const flow::Monitor::State state{gaps_.known(), std::min(log.committed(), log.end().position), before,
                                    log.applied().position, catch_up_.is_far_behind()};
   if (const auto report = monitor_.on_turn(now, state))
     context_.send(primary_, frame::Kind::flow_report, FlowReport{epoch_, *report});

@@ -63,7 +63,7 @@ class Follower {
   bool confirm(Instant now);
   bool apply(Instant now);
   void check_hash(Instant now);
-  void report_flow(Instant now);
+  void report_flow(Instant now, Position before);
   void request_snapshot(Instant now);
   void fill_gaps(Instant now);
 
