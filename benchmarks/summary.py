@@ -5,7 +5,8 @@ import sys
 from tidecast_cli import Result
 
 LAGS = {"send_to_serve_us": "send", "apply_to_serve_us": "apply", "idle_send_to_serve_us": "idle"}
-EVENT_FIGURES = {"all_serving_ms": "serving", "acknowledging_ms": "acks",
+EVENT_FIGURES = {"all_serving_ms": "serving", "most_refusing_ms": "most_refusing",
+                 "calm_refusing_ms": "calm_refusing", "acknowledging_ms": "acks",
                  "library_acknowledging_ms": "library", "repair_requests_sent": "nacks",
                  "longest_ack_pause_ms": "pause", "snapshot_catchups": "snapshots",
                  "paused_serving_ms": "paused", "frames_retransmitted": "resent"}
@@ -28,7 +29,7 @@ def event(figures: Result) -> str:
     """Each figure as its median, and then the worst."""
     words = [f"{short}={figures[name]['median']:.1f}({figures[name]['max']:.1f})"
              for name, short in EVENT_FIGURES.items() if figures.get(name) and figures[name]["max"]]
-    words.append(f"refusing={figures['mean_refusing_ms']:.0f}")
+    words.append(f"mean_refusing={figures['mean_refusing_ms']:.0f}")
     return " ".join([*words, "calm:", period(figures["calm"]), "during:", period(figures["during"])])
 
 

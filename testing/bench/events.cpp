@@ -35,6 +35,12 @@ Window timed(const std::function<void()>& action) {
   return {began, Clock::now()};
 }
 
+// The lab's own signals come milliseconds late on a busy machine.
+void signal(std::span<const pid_t> pids, int number, Duration then_wait) {
+  for (const pid_t pid : pids) ::kill(pid, number);
+  std::this_thread::sleep_for(then_wait);
+}
+
 std::size_t last_replica(const Target& target) {
   const std::vector<std::size_t> replicas = target.replicas(Via::local);
   if (replicas.empty()) fail("this event needs a node besides the primary in the lab");
@@ -130,18 +136,12 @@ Trial Events::lose_frames() const {
 
 Trial Events::slow_down() const {
   const Duration time = options_.event_for.value_or(60s);
-  // The lab wakes them in any case, should this process die. Its own signals would take too long.
+  // The lab wakes them in any case, should this process die.
   lab_.pause(victims_, time + 1s);
-  const std::vector<lab::NodeState> nodes = lab_.state().nodes;
-  const auto signal = [&](int number, Duration then_wait) {
-    for (const lab::NodeState& node : nodes) {
-      if (victims_[node.node] && node.pid) ::kill(*node.pid, number);
-    }
-    std::this_thread::sleep_for(then_wait);
-  };
+  const std::vector<pid_t> pids = pids_of(victims_);
   for (const Instant end = Clock::now() + time; Clock::now() < end;) {
-    signal(SIGCONT, kSlowRuns);
-    signal(SIGSTOP, kSlowRests);
+    signal(pids, SIGCONT, kSlowRuns);
+    signal(pids, SIGSTOP, kSlowRests);
   }
   return recover({timed([&] { lab_.resume(victims_); })});
 }
@@ -238,9 +238,10 @@ Trial Events::freeze(std::size_t primary) const {
 }
 
 Trial Events::stall(std::size_t primary) const {
-  const Duration time = options_.event_for.value_or(8ms);
-  const Window window = timed([&] { lab_.pause(only(primary), time); });
-  return recover({window}, window.to + time);
+  return recover({timed([&, pids = pids_of(only(primary))] {
+    signal(pids, SIGSTOP, options_.event_for.value_or(8ms));
+    signal(pids, SIGCONT, 0s);
+  })});
 }
 
 // Only its frames: a partition also changes routes, which takes longer than the election that it causes.
@@ -271,6 +272,14 @@ Trial Events::save(const std::string& command) {
   const Window window = timed([&] { lab::run(words); });
   saved_.push_back(file);
   return recover({.window = window, .saved_bytes = std::filesystem::file_size(file)});
+}
+
+std::vector<pid_t> Events::pids_of(const fault::NodeSet& nodes) const {
+  std::vector<pid_t> pids;
+  for (const lab::NodeState& node : lab_.state().nodes) {
+    if (nodes[node.node] && node.pid) pids.push_back(*node.pid);
+  }
+  return pids;
 }
 
 fault::NodeSet Events::plain_replicas() const {

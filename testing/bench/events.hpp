@@ -61,6 +61,7 @@ class Events {
   Trial hand_over() const;
   Trial save(const std::string& command);
 
+  std::vector<pid_t> pids_of(const fault::NodeSet& nodes) const;
   fault::NodeSet plain_replicas() const;
   // Returns when the last was dropped.
   Instant drop_frames(const fault::NodeSet& nodes) const;

@@ -6,6 +6,9 @@
 namespace tidecast::bench {
 namespace {
 
+// Replicas that serve again after an election may yet fall behind, as the writes that waited arrive.
+constexpr Duration kElectionBacklog = 100ms;
+
 double rounded(double value) { return std::round(value * 1000) / 1000; }
 double to_milliseconds(Duration time) { return rounded(to_seconds(time) * 1e3); }
 
@@ -61,11 +64,11 @@ Report describe_rejoin(const Trial& trial, Duration recovery) {
 }
 
 // The most that one node refused in `window`, in however many outages.
-Duration most_refusing(const Results& results, Window window) {
+Duration most_refusing(const Results& results, Window window, std::optional<std::size_t> but) {
   std::map<std::size_t, Duration> refusing;
   Duration most{};
   for (const Observer::Outage& outage : results.outages) {
-    if (!touch(outage.window, window)) continue;
+    if (outage.node == but || !touch(outage.window, window)) continue;
     most = std::max(most, refusing[outage.node] += overlap(outage.window, window));
   }
   return most;
@@ -121,11 +124,12 @@ Report describe(const Options& options, const Results& results, const Trial& tri
   const Duration recovery = serving - trial.window.from;
   Report figures = {{"all_serving_ms", to_milliseconds(recovery)},
                     {"longest_ack_pause_ms", to_milliseconds(longest_pause)}};
-  if (is_burst(options.event)) {
-    const Window after{trial.window.from, disturbance.to};
-    figures["most_refusing_ms"] = to_milliseconds(most_refusing(results, after));
-    figures["calm_refusing_ms"] =
-        to_milliseconds(most_refusing(results, {disturbance.from - after.length(), disturbance.from}));
+  if (is_burst(options.event) || moves_primary(options.event)) {
+    const Window after{trial.window.from,
+                       is_burst(options.event) ? disturbance.to : serving + kElectionBacklog};
+    figures["most_refusing_ms"] = to_milliseconds(most_refusing(results, after, trial.lost));
+    figures["calm_refusing_ms"] = to_milliseconds(
+        most_refusing(results, {disturbance.from - after.length(), disturbance.from}, trial.lost));
   }
   if (moves_primary(options.event)) {
     figures["acknowledging_ms"] = to_milliseconds(until_resumed(results.tally.ack_pauses, trial.window));
