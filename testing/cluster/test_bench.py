@@ -4,7 +4,8 @@ import subprocess
 import time
 
 import pytest
-from harness import TIDECAST, tidecast
+from cluster import VOTERS, Cluster
+from harness import TIDECAST, eventually, tidecast
 
 LOAD = ["--keys", 20000, "--writes", 2000, "--reads", 2000, "--seconds", 0.3, "--json"]
 
@@ -45,7 +46,8 @@ def test_a_paced_load_is_whole_and_never_early(lab):
     ("pause", "all_serving_ms"), ("cut-off", "all_serving_ms"),
     ("rejoin", "snapshot_gb_per_s"), ("kill", "library_acknowledging_ms"),
     ("restart", "all_serving_ms"), ("crash", "all_serving_ms"),
-    ("handover", "acknowledging_ms"), ("backup", "saved_bytes"), ("export", "saved_bytes")])
+    ("handover", "acknowledging_ms"), ("stall", "library_acknowledging_ms"),
+    ("backup", "saved_bytes"), ("export", "saved_bytes")])
 def test_answers_stay_right_through_a_failure(start_lab, event, counter):
     # The keys outgrow the retransmit buffer, from which an empty node would otherwise be filled.
     lab = start_lab(6, settings={"retransmit_buffer": "4MiB"})
@@ -69,6 +71,19 @@ def test_answers_stay_right_while_donors_are_lost_or_busy(start_lab, event, snap
 def test_an_event_with_no_node_to_strike_gives_no_figure(start_lab, event):
     result = tidecast("bench", "--dir", start_lab(4).dir, *LOAD, "--event", event, check=False)
     assert (result.returncode, result.stdout) == (1, "") and "more than 4 replicas" in result.stderr
+
+
+def test_a_run_without_once_outlasts_a_primary_that_is_deposed_alive(lab):
+    cluster = Cluster(lab)
+    shape = ["--keys", "100", "--writes", "2000", "--reads", "0", "--seconds", "5", "--json"]
+    with subprocess.Popen([TIDECAST, "bench", "--dir", lab.dir, *shape], stdout=subprocess.PIPE) as run:
+        eventually(lambda: cluster.info(0)["applied_seq"] > 200)
+        cluster.run("pause", 0)
+        cluster.await_primary(VOTERS[1:])
+        cluster.run("resume", 0)
+        output = run.communicate()[0]
+    assert run.returncode == 0
+    assert json.loads(output)["needless_elections"] > 0
 
 
 def test_a_short_burst_costs_a_few_frames(start_lab):

@@ -111,6 +111,15 @@ def test_nobody_gives_way_when_all_voters_are_equally_bad_but_status_warns(clust
         cluster.run("heal")
 
 
+def test_nobody_gives_way_while_checkpoints_run(start_lab):
+    cluster = Cluster(start_lab(6, settings={**BRISK, **SMALL_LOG}))
+    with Load(cluster, rate=100, sizes=(5000, 10_000)):
+        # The slowest verdict takes 120 beacons, which are 10 s.
+        always(lambda: cluster.total("health_handovers", VOTERS) == 0, 12)
+        eventually(lambda: all(cluster.info(voter)["checkpoints"] >= 3 for voter in VOTERS))
+    assert cluster.total("health_handovers", VOTERS) == 0
+
+
 def test_a_handover_does_not_wait_for_a_slow_disk(cluster):
     cluster.run("disk", 0, "--sync-delay", "5s")
     with cluster.client(0) as writer:
