@@ -25,7 +25,7 @@ Report describe(const Period& period, Duration length, const LagHistograms& slow
   const auto rate = [&](std::uint64_t count) {
     return length > 0s ? std::llround(static_cast<double>(count) / to_seconds(length)) : 0;
   };
-  const auto lag = [&](Histogram LagHistograms::*which) {
+  const auto lag = [&](Histogram LagHistograms::* which) {
     Report figures = quantiles(period.lags.*which);
     if (const Report last = quantiles(slowest.*which); !last.is_null()) {
       figures["slowest_p50"] = last["p50"];

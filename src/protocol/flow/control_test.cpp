@@ -242,8 +242,7 @@ TEST(Monitor, OneStallDoesNotLowerTheCapacityThatItReports) {
 }
 
 TEST(Monitor, WhatWasAppliedInEarlierEpochsIsNotTakenForItsCapacity) {
-  const auto reports = follow(
-      60, [](Duration) { return 500; }, Position{1'000'000'000});
+  const auto reports = follow(60, [](Duration) { return 500; }, Position{1'000'000'000});
   ASSERT_GT(reports.size(), 100U);
   for (const Report& report : reports) EXPECT_NEAR(report.capacity, 50e6, 1e6);
 }
