@@ -76,6 +76,57 @@ The host's stalls are nearly all of that, and the kills 4 to 50 ms. The sum favo
 Another standby saw half as many silences, and a second record, in which the primary seems to have shared its core, had 976 of over 4 ms in 25 s. So this choice is weakly founded.
 `ELECTION=25ms benchmarks/targets two-kills` takes the real figure, and 37.5ms gives a wait of 6.
 
+## The pace after an election
+
+Stalls of 8 ms cost 30 ms of refusals. A trace made every node log its backlog, and the primary its pace, every 2 ms after an election, in a lab of 16 replicas.
+Most plain replicas served again after 5 ms, and then refused until 30 to 90 ms. The new primary's pace began at up to 4,000,000 MB/s, and took 20 ms to fall to the real 200.
+Each epoch gives a follower a new `Monitor`, which took the whole log so far for the work of its first turn. It is now told where each turn began.
+
+The other suspects were cleared. The deposed primary followed within 1 ms of waking, its undo included. The pace is still forgotten, but is back with the first busy reports.
+`all_serving_ms` counts only a node's longest refusal, which hid the second one. So these events now also report `most_refusing_ms`, and the benchmark sends a stall's
+signals itself, since the lab's came up to 14 ms late.
+
+Times are the median and the worst of 20 stalls, in ms. The rows before the fix have 10, and their sums are read from the traces of the first six to eight.
+
+| | Offered, and held | All serve | The worst node's refusals in all | The same between stalls |
+|---|---|---|---|---|
+| Before | 1.5 and 1.12 million | 10.9, 38 | 19 to 67 | |
+| After | 1.5 and 1.03 million | 9.3, 333 | 14.8, 334 | 5.6, 370 |
+| After | 1 million | 9.8, 12.1 | 10.2, 37 | 1.9, 15 |
+| Before | 750,000 | 9.5, 11.0 | 11 to 19 | |
+| After | 750,000 | 9.5, 11.4 | 9.2, 13.3 | 0, 6.6 |
+| After, on a busy host | 750,000 | 10.7, 659 | 23, 659 | 10.7, 443 |
+
+So the target of 12 is met at the median for rates that are held, and missed at worst and under saturation. The 333 is one standby that was refusing before the stall began.
+
+## Kills
+
+Twenty kills looked like a hang, and are only slow. Each try waits for the killed voter, which takes 1 to 4 s to start, and 2 to 13 s more to apply up to 950 MB that it missed
+while the cluster is saturated. Before the fix, all served after 42 to 80 ms at 1.5 million, in four tries. After it, five tries took 5.3 to 5.5 ms.
+**The figure for twenty kills on a quiet host is still missing.** On a busy one, the group had not ended after 480 s at 1.5 million. At 750,000, with 3 to 5% of reads refused between events,
+all served after 9.0 and 21 ms (freeze), 10 and 171 (isolate), and 61 and 177 (kill). A library's writes after a kill took 7 to 9 ms at the median of two runs, but 31 to 49 at worst in three quiet ones. That was not explained.
+
+## Runs that an election ended
+
+The benchmark left a silent primary as soon as a witness named its successor. Without `ONCE` it could not send its writes again, so it ended. It now waits for the deposed primary's answer,
+and a `fields` run on the real disk outlasted 25 elections with no `UNKNOWN`. Its last write, `FORGET`, could also meet an election, and is now sent again.
+One `UNKNOWN` was seen, on a host that withheld a third of the processor time. The likely cause is that no epoch opened within the 75 ms for which a deposed primary waits.
+
+## Two waits, measured
+
+Each row is one run of `two-kills`, in this order. The judge handed over in none.
+
+| Wait, ms | Writes held | Seconds | The host | The average node refused, ms | Needless elections |
+|---|---|---|---|---|---|
+| 4 | 750,000 | 323 | Busy | 11,395 | 26 |
+| 8 | 750,000 | 310 | Slightly busy | 657 | 0 |
+| 8 | 750,000 | 306 | Quiet | 44 | 0 |
+| 4 | 750,000 | 306 | Quiet | 36 | 0 |
+| 4 | 1.46 million | 118 | Quiet | 251 | 0 |
+| 8 | 1.41 million | 113 | Quiet | 278 | 0 |
+
+The wait stays at 4 ms. On a quiet host it saves 4 ms a kill and causes no election. The first two rows compare hosts and not waits: at 5 to 10 ms each, 26 elections are about 2% of that run's refusals.
+
 ## What other seeds found
 
 The directed scenarios had run with one seed. Thirty found three faults of the product:
