@@ -58,7 +58,7 @@ class Monitor {
   Meter work_;
 
   Instant last_turn_;
-  Duration busy_turn_{};  // The length of the last turn that applied something.
+  Duration busy_turn_{};            // The length of the last turn that applied something.
   std::uint64_t last_applied_ = 0;  // By the last turn.
   std::uint64_t backlog_ = 0;       // What the last busy turn found to apply.
 
