@@ -96,7 +96,8 @@ TEST_F(Loading, AVoterThatStopsCleanlyInASnapshotDoesNotKeepItsTable) {
 // still.
 TEST_F(Directed, AVoterWithoutATableMakesRoomForTheOpening) {
   scenario.ring_bytes = 16384;
-  scenario.mtu = 9000;  // So that the voter reads all its frames in the turn before it finds the damage.
+  scenario.mtu = 9000;
+  scenario.frames_per_turn = 1000;  // The voter reads all its frames in the turn before it finds the damage.
   start();
   trial->stop_writing();
   run(2);

@@ -18,6 +18,7 @@ struct Scenario {
   fault::NodeSet doubled;             // These start with twice the `memory` and `retransmit_buffer`.
   std::size_t history_bytes = 0;      // Of each node's ring.
   std::size_t receive_frames = 4096;  // What a node's receive ring holds.
+  int frames_per_turn = 32;
 
   // What a node's thread spends on receiving a frame, and on applying 1,000 bytes of log.
   Duration frame_cost{}, apply_cost{};
