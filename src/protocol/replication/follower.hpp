@@ -87,14 +87,14 @@ class Follower {
       {context_.timers().probe, context_.timers().bound_life(), context_.timers().staleness / 4}};
   Instant next_clock_note_{};
 
+  freshness::Stamp newest_stamp_;
   Confirm confirmed_;
   Instant next_confirm_{};
   bool owes_confirm_ = false;  // The last turn had news, but it was too soon.
-  freshness::Stamp newest_stamp_;
 
-  std::optional<HashCheck> hash_check_;
   bool suspect_;
   bool agrees_ = false;  // This table's hash was this primary's, when they were last compared.
+  std::optional<HashCheck> hash_check_;
   std::optional<Instant> disagrees_since_;
 };
 
