@@ -104,7 +104,8 @@ So the target of 12 is met at the median for rates that are held, and missed at 
 Twenty kills looked like a hang, and are only slow. Each try waits for the killed voter, which takes 1 to 4 s to start, and 2 to 13 s more to apply up to 950 MB that it missed
 while the cluster is saturated. Before the fix, all served after 42 to 80 ms at 1.5 million, in four tries. After it, five tries took 5.3 to 5.5 ms.
 **The figure for twenty kills on a quiet host is still missing.** On a busy one, the group had not ended after 480 s at 1.5 million. At 750,000, with 3 to 5% of reads refused between events,
-all served after 9.0 and 21 ms (freeze), 10 and 171 (isolate), and 61 and 177 (kill). A library's writes after a kill took 7 to 9 ms at the median of two runs, but 31 to 49 at worst in three quiet ones. That was not explained.
+all served after 9.0 and 21 ms (freeze), 10 and 171 (isolate), and 61 and 177 (kill). A library's writes after a kill took 7 to 9 ms at the median of two runs, but 31 to 49 at worst in three quiet ones. The likely cause is the lab's. In a profile, the killed
+process's last thread spent 16 to 25 ms freeing its memory, on a background core that all five voters share, or on their shared log core. That would hold up acknowledgements and no read.
 
 ## Runs that an election ended
 
