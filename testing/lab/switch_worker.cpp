@@ -3,6 +3,7 @@
 #include <immintrin.h>
 #include <sys/epoll.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 
@@ -69,6 +70,8 @@ void SwitchWorker::add_counts_to(SwitchCounts& counts) const {
 void SwitchWorker::run() {
   place_thread("switch", seat_.cores());
   prctl(PR_SET_TIMERSLACK, 1);
+  // With an equal share beside each node that it wakes, it would fall seconds behind. Only root may do this.
+  if (seat_.idle == Idle::sleep) setpriority(PRIO_PROCESS, gettid(), PRIO_MIN);
   while (!is_stopping_.load(std::memory_order_relaxed)) {
     meter_.begin_turn();
     bool has_worked = false;
