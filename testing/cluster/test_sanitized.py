@@ -9,6 +9,7 @@ from load import Load
 @pytest.mark.parametrize("link", ["packet", "xdp"])
 def test_loss_catch_up_checkpoints_and_fail_over(start_lab, link):
     settings = {**SMALL_BUFFER, "storage.checkpoint_after": "4MiB", "timers.staleness": "500ms"}
+    settings["5:ring_frames"] = 64  # Or its ring could hold most of what it misses while paused.
     lab = start_lab(6, "--link", link, settings=settings)
     cluster = Cluster(lab)
     with Load(cluster, rate=200, sizes=(0, 20_000)) as load:
