@@ -111,3 +111,9 @@ That took the thread from nearly full to full, and frames queued in it.
 | 3 | 0, 0 | 0, 0 |
 
 The first runs of the first two rows were taken while the host was slower, so only the later ones compare with the other rows. Five was chosen: it costs about 0.7 of a core more than nine.
+
+## A switch that the nodes starved
+
+On 2 cores, 65 sleeping nodes on a bad network never served, in three runs of three with 0.4.0 and in most with 0.5.0. The switch's two threads had the same share of the processor as each of some hundred others, under 5% in all.
+Frames reached the nodes seconds late, and the NACKs that this drew kept them so. A real switch does not compete with its nodes, so a sleeping switch thread now takes the highest `nice` priority.
+Seven runs of eight then passed, on a machine that other work kept busy. In the eighth, most replicas turned to donors at once, which had no time to answer.
