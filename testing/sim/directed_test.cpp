@@ -189,6 +189,23 @@ TEST_F(Directed, APrimaryWithAWrongTableOpensItsEpochBeforeItStepsDown) {
   EXPECT_EQ(count(Event::reload), 1U);
 }
 
+TEST_F(Directed, ANewPrimaryCommitsNothingBeforeItsOpeningIsSynced) {
+  start();
+  for (NodeId voter = 0; voter < kVoters; voter++)
+    process(voter).drive()->slow_until(world.now() + kForEver, kTimeout / 4);
+  process(0).hand_over(1);
+  Position committed;
+  at_next(Event::majority_election, [&] {
+    committed = log(1).committed();
+    for (NodeId voter = 0; voter < kVoters; voter++) hang_disk(voter);
+  });
+  run(1);
+  ASSERT_TRUE(process(1).peer().is_primary());
+  for (const NodeId standby : {2, 3}) ASSERT_EQ(log(standby).end().epoch, Epoch{2});
+  EXPECT_EQ(log(1).committed(), committed);
+  EXPECT_EQ(log(1).applied().epoch, Epoch{1});
+}
+
 TEST_F(Directed, AVoterWhoseDiskHoldsALostHistoryDoesNotBlockTheOpening) {
   start();
   for (const NodeId voter : {0, 1, 2, 4}) hang_disk(voter);

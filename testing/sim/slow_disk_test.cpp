@@ -79,6 +79,34 @@ TEST_F(SlowDisk, APausedStandbyThatLosesItsTableReloadsWhileTwoVotersAreDown) {
   trial->settle();
 }
 
+TEST_F(SlowDisk, APausedStandbyThatLosesItsTableElectsNobodyWhoLacksWhatItConfirmed) {
+  start();
+  hang_disk(kSlow);
+  trial->stop_writing();
+  run(2);
+  char fill = 'a';
+  const auto write = [&] {
+    submit({.steps = {{writes::Verb::put, 0, {.size = 1000, .fill = fill++}}}});
+    run(0.1);
+  };
+  const Position pauses_at = log(kSlow).synced() + (log(kSlow).ring().capacity() - scenario.ring_bytes / 2);
+  while (log(0).end().position + 3000 < pauses_at) write();
+  // The last writes before the pause commit only with its help.
+  impose(fault::Partition{nodes({2, 4})});
+  for (int count = 0; count < 8 && !log(kSlow).is_paused(); count++) write();
+  ASSERT_TRUE(log(kSlow).is_paused());
+  ASSERT_GT(log(0).committed(), std::max(log(2).end().position, log(4).end().position));
+  kill(0);
+  kill(1);
+  lose_table(kSlow);
+  mend_disk();
+  cluster().network.heal();
+  run(20);
+  EXPECT_EQ(count(Event::majority_election), 0U);
+  for (const NodeId voter : {0, 1}) cluster().start(machine(voter));
+  run_until([&] { return process(2).is_serving(); });
+}
+
 TEST_F(SlowDisk, APausedStandbyThatLosesItsTableDoesNotBlockAnElectionForEver) {
   pause_its_log();
   trial->stop_writing();

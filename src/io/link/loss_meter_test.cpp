@@ -29,6 +29,14 @@ TEST_F(Losses, AFifthIsReportedUntilItEndsAndATwentiethIsNot) {
   }
 }
 
+TEST_F(Losses, OfARareSenderOneLostMessageIsNotReportedAndTwoAreAtOnce) {
+  hear(3, 500ms, 1500ms, 3);
+  hear(3, 500ms, 1s);
+  EXPECT_FALSE(meter.lossy_sender(now, 1));
+  hear(3, 500ms, 1s, 1);
+  EXPECT_EQ(meter.lossy_sender(now, 1), 3);
+}
+
 TEST_F(Losses, ABusySenderDoesNotHideAMuteOneWhichIsForgottenOnceItStops) {
   for (int report = 0; report < 30; report++) {
     hear(0, 100us, 100ms);
