@@ -10,7 +10,7 @@ namespace tidecast::replication {
 // The defaults suit a segment with round trips of tens of microseconds. Only `staleness` bears on answers.
 struct Timers {
   Duration staleness = 1ms;         // A read reflects every write applied longer ago than this.
-  Duration heartbeat = 100us;       // The primary's longest silence.
+  Duration heartbeat = 100us;       // The primary's usual longest silence. Flow control may add half.
   Duration frame_gap = 10us;        // The least time between frames that are not full.
   Duration batch_wait = 50us;       // How long a batch waits for the last one to be confirmed.
   Duration repair_holdoff = 400us;  // The longest that a replica waits before asking for a repair.
