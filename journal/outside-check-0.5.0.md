@@ -68,3 +68,38 @@ pauses and partitions. Every promise held over 4.83 million acknowledged writes 
 | 4125 | Polling | Default | 68.0 | 76.9 | 1,037 | 730 | 1,204 | 0.5 |
 | 4136 | Polling, voters only | Default | 68.9 | 94.0 | 1,172 | 778 | 1,384 | 0.3 |
 | 4147 | Polling | Damage | 55.5 | 75.1 | 918 | 604 | 2,368 | 1.2 |
+
+## Again, after the last fixes
+
+All of this is of commit b79a8fd, run in the same way. The promises and the checker had not changed.
+
+**The simulator and the model.** All 100,000 seeds from 30000000 passed, and so did the model's 40 searches.
+
+**The upgrade and the power cuts.** Every promise held over 799,122 acknowledged writes through the upgrade, and `scripts/try-upgrade`'s six tests pass. In the next 22 minutes all five
+voters lost power 22 times, 6 of them with the replicas, and single voters 9 times. Pauses, partitions and slow disks came among the cuts. Every promise held over 9.85 million
+acknowledged writes and 14.7 million reads.
+
+**The torture.** Every promise held in each lab, for 30 minutes. "Mixed" rounds are `damaged-tables`, `crawling-disks`, `slow-disks`, `bad-network`, `lost-files`, `fail-overs`,
+`handovers`, `last-donor`, `voters-restart` and `quiet-storm`.
+
+| Seed | Lab | Rounds | Writes, millions | Reads served, millions | Of those, on the primary | Snapshots from a primary | Primaries | Longest recovery, s |
+|---|---|---|---|---|---|---|---|---|
+| 5209 | Sleeping | Default | 68.5 | 73.5 | 27.5 | 18 | 1,274 | 3.8 |
+| 5310 | Polling | Primary | 74.9 | 92.2 | 33.1 | 21 | 1,279 | 0.7 |
+| 5411 | Polling | Mixed | 65.1 | 85.7 | 30.9 | 25 | 736 | 2.2 |
+| 5512 | Sleeping, two networks | Default | 71.3 | 86.7 | 31.2 | 29 | 1,251 | 2.3 |
+
+**The paused voter.** It may vote by its log at the pause, because it confirms nothing later. A trial build asserted that no voter votes by, or installs a snapshot of, less than it has
+confirmed, and passed 15,000 seeds. But no test held that rule: a voter that voted as if it had confirmed nothing passed 2,000 seeds. That is now the planted bug `pause-forgets-confirmed`, with a scenario.
+
+**Planted bugs.** All 43 are caught. The scenarios had stopped catching `commit-before-opening`, which seed 227 still did, so it has one of its own. `resume-on-any-folder` crashes the simulator at
+seed 26, and `scripts/planted` now counts a crash.
+
+**Edited tests.** Each failed on a bug made for it: a seated voter that counts before it has joined, NACKs that are 600 us late, loss that is never chronic, a pace with no aim or four times
+the aim, a capacity that counts earlier epochs, and a filling disk that is not reported. The loss meter's rule for rare senders had no test, and now has one.
+
+These bugs passed the tests that were tried:
+
+- A paused log that resumes while its snapshot loads, or whose point of pause is not cut back with the log, or is what it had applied. Each passed the slow-disk scenarios and 2,000 seeds.
+- A retry that waits four times as long after a partial repair passed the scenario of writes that are late after a burst.
+- A judge that ignores checkpoints passed `test_nobody_gives_way_while_checkpoints_run`. The simulator's scenario of checkpoints catches it.
