@@ -69,7 +69,8 @@ The floor is the pause times R / (A - R). R is the rate held during the event. A
 That A assumes a whole core, and among 16 replicas the switch shares it. Those labs held at most 1.27 and 1.20 of `trading`, and 0.83 of `records`.
 Taking these for A, it is about R in `pause` and before a cut, so there is no finite floor unless the writers slow.
 
-**`pause` and `rejoin` are slower than they were at df453b6**, whose figures are below. The machines differed and the two did not run in turn, so the cause is not known.
+`pause` and `rejoin` are slower than they were at df453b6, whose figures are below, but the machines differed. Run in turn on one machine, `pause` showed no regression in the median.
+It took 1,053 (1,321), 1,046 (1,125) and 824 (942) at a44cec1, before confirmations were spaced, and 747 (2,808), 934 (1,037) and 813 (1,237) at efaaba7, with the worst in brackets. `rejoin` was not compared.
 During a pause the others' `apply_to_serve` p50 went from 135 to 135 and from 139 to 141 among 16, and from 60 to 67 among 8.
 
 At 0.2 a replica receives about 20 writes in a turn, which is taken here for one frame. So 200 frames hold about 4,000 writes. That lab held 0.35 ‡, which makes **the floor 11 ms**, or 27 with the writes that keep coming.
