@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "client/connection.hpp"
+#include "client/witness.hpp"
 
 namespace tidecast::client {
 namespace {
@@ -126,6 +127,20 @@ TEST(Client, AnotherNodeTellsOfASilentPrimarysSuccessor) {
     EXPECT_EQ(outcome->sequence, 6);
     EXPECT_LT(Clock::now() - start, 30s) << "half of its limit on silence";
   }
+}
+
+TEST(Witness, AsksNobodyAboutAShortSilence) {
+  ScriptedNode standby({}, "role:standby\r\nepoch:2\r\nprimary:127.0.0.1:2");
+  const std::vector servers{standby.server()};
+  Witness witness({});
+  witness.watch(Address::parse("127.0.0.1:1"), 1);
+  const auto learns = [&](Duration silence, Duration within) {
+    for (const Instant end = Clock::now() + within; Clock::now() < end; std::this_thread::sleep_for(1ms))
+      if (witness.successor(silence, servers)) return true;
+    return false;
+  };
+  EXPECT_FALSE(learns(Witness::kLeastSilence - 1us, 100ms));
+  EXPECT_TRUE(learns(Witness::kLeastSilence, 10s));
 }
 
 TEST(Client, PollingLeavesASilentPrimary) {

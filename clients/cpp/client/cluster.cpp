@@ -44,7 +44,6 @@ Connection Cluster::connect_to_primary(Instant deadline) {
 }
 
 Duration Cluster::on_silence(Duration silence) {
-  if (silence < Witness::kLeastSilence) return Witness::pause(silence);
   const auto successor = witness_.successor(silence, servers());
   if (!successor) return Witness::pause(silence);
   successor_ = learn(*successor);

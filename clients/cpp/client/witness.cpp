@@ -19,6 +19,7 @@ void Witness::watch(const Address& primary, std::uint64_t epoch) {
 }
 
 std::optional<std::string> Witness::successor(Duration silence, std::span<const std::string> servers) {
+  if (silence < kLeastSilence) return std::nullopt;
   const Instant now = Clock::now();
   if (now < next_try_) return std::nullopt;
   next_try_ = now + pause(silence);

@@ -18,8 +18,8 @@ class Witness {
 
   void watch(const Address& primary, std::uint64_t epoch);
   void dismiss() { connection_.reset(); }
-  // Call every pause(), from kLeastSilence on. Returns the address of a later epoch's primary, once one
-  // of `servers` names it. It blocks only to connect, and then briefly.
+  // Call every pause(), or more often. Returns the address of a later epoch's primary, once one of `servers`
+  // names it. It blocks only to connect, and then briefly.
   std::optional<std::string> successor(Duration silence, std::span<const std::string> servers);
   static Duration pause(Duration silence) { return std::max(kLeastSilence - silence, silence / 32); }
 
