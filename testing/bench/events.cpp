@@ -238,8 +238,11 @@ Trial Events::freeze(std::size_t primary) const {
 }
 
 Trial Events::stall(std::size_t primary) const {
-  return recover({timed([&, pids = pids_of(only(primary))] {
-    signal(pids, SIGSTOP, options_.event_for.value_or(8ms));
+  const Duration time = options_.event_for.value_or(8ms);
+  const std::vector<pid_t> pids = pids_of(only(primary));
+  lab_.wake_after(only(primary), time + 1s);  // Should this process die.
+  return recover({timed([&] {
+    signal(pids, SIGSTOP, time);
     signal(pids, SIGCONT, 0s);
   })});
 }

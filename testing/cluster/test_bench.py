@@ -86,6 +86,15 @@ def test_a_run_without_once_outlasts_a_primary_that_is_deposed_alive(lab):
     assert json.loads(output)["needless_elections"] > 0
 
 
+def test_a_run_that_is_killed_in_a_stall_leaves_no_node_stopped(lab):
+    primary = lab.primary()
+    words = [TIDECAST, "bench", "--dir", lab.dir, *map(str, LOAD), "--event", "stall", "--event-for", "5s"]
+    with subprocess.Popen(words) as run:
+        eventually(lambda: lab.node(primary)["paused"])
+        run.kill()
+    eventually(lambda: not lab.node(primary)["paused"])
+
+
 def test_a_short_burst_costs_a_few_frames(start_lab):
     lab = start_lab(6)
     trial, = bench("--dir", lab.dir, "--event", "burst", "--burst-frames", 1)["event"]["trials"]

@@ -151,6 +151,12 @@ void Lab::pause(const fault::NodeSet& nodes, std::optional<Duration> time) const
 
 void Lab::resume(const fault::NodeSet& nodes) const { request(dir_, signal_request(nodes, SIGCONT)); }
 
+void Lab::wake_after(const fault::NodeSet& nodes, Duration time) const {
+  Json message = signal_request(nodes, 0);
+  message["wake_after"] = time.count();
+  request(dir_, message);
+}
+
 void Lab::wait_until_serving(const fault::NodeSet& nodes, Duration timeout) const {
   wait_for(*this, nodes, Asking::nodes, timeout, "serving", [](const NodeState& node) {
     expect_up(node);

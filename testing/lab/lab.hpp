@@ -37,6 +37,8 @@ class Lab {
   // Returns once they are stopped. The supervisor wakes them after `time`, if there is one.
   void pause(const fault::NodeSet& nodes, std::optional<Duration> time) const;
   void resume(const fault::NodeSet& nodes) const;
+  // For a caller that is about to stop them itself: the supervisor wakes them after `time`.
+  void wake_after(const fault::NodeSet& nodes, Duration time) const;
 
   // Throws if one of them is dead, or is not seen serving within `timeout`.
   void wait_until_serving(const fault::NodeSet& nodes, Duration timeout) const;
