@@ -117,3 +117,4 @@ The first runs of the first two rows were taken while the host was slower, so on
 On 2 cores, 65 sleeping nodes on a bad network never served, in three runs of three with 0.4.0 and in most with 0.5.0. The switch's two threads had the same share of the processor as each of some hundred others, under 5% in all.
 Frames reached the nodes seconds late, and the NACKs that this drew kept them so. A real switch does not compete with its nodes, so a sleeping switch thread now takes the highest `nice` priority.
 Seven runs of eight then passed, on a machine that other work kept busy. In the eighth, most replicas turned to donors at once, which had no time to answer.
+That was [a fault of the product](starved-primary.md).

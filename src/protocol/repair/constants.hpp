@@ -16,11 +16,14 @@ constexpr int kLossMemory = 50;
 constexpr int kChronicFrames = 6;
 // Retries back off to this many times the first wait, so that a dead path costs the primary little.
 constexpr int kMostBackoff = 8;
+// A plain replica whose repairs are late sends no NACK for up to this many retry times.
+constexpr int kLongestQuiet = 50;
 // Ranges that the primary queues, and frames that it remembers. It searches both for each range asked for.
 constexpr std::size_t kMostJobs = 256;
 // A larger frame takes more than one slot of the budget.
 constexpr std::size_t kSlotBytes = 4000;
-// Slots that can be saved up, so that a primary which sleeps between turns keeps the rate.
-constexpr int kBurstSlots = 8;
+// Slots that can be saved up, which bounds one turn's repairs. A turn may read as many NACKs, so with fewer a
+// primary that is short of time would spend it on requests that it never answers.
+constexpr int kBurstSlots = 32;
 
 }  // namespace tidecast::repair

@@ -56,11 +56,13 @@ class Gaps {
  private:
   struct Gap {
     Range range;
-    bool is_coming = false;  // It has been asked for, or a repair of it is under way.
-    bool was_asked = false;  // By this node.
+    bool is_coming = false;                  // It has been asked for, or a repair of it is under way.
+    bool was_asked = false;                  // By this node.
+    Instant waiting_since = Instant::max();  // Its first NACK, unless a part of it has arrived since.
   };
 
   void on_repair(Instant now, const Gap& gap, Arrival arrival);
+  Duration quiet_time(Instant now) const;
   Duration holdoff(Instant now, const Gap& gap, std::size_t plain_replicas) const;
 
   const Timing timing_;
@@ -72,6 +74,8 @@ class Gaps {
   Instant ask_at_ = Instant::max();    // Set while a gap that may be asked for is not coming.
   Instant retry_at_ = Instant::max();  // If no repair has come by then, none is taken to be coming.
   int unanswered_ = 0;
+  Duration last_wait_{};  // For a repair that it asked for, since it last had no gap.
+  Instant quiet_until_{};
   Instant private_until_{};
 
   int new_gaps_ = 0;        // Since the last turn.

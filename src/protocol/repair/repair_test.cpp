@@ -85,6 +85,30 @@ TEST(Gaps, ARetryDoesNotWaitForTheHoldoffOfALaterGap) {
   }
 }
 
+// The NACKs in 100 ms of a node that finds a gap in each 500 us, and has each answered after `round_trip`.
+std::size_t nacks_of(NodeId node, Duration round_trip) {
+  Gaps gaps(kAsking, node);
+  std::multimap<Instant, Range> answers;
+  std::size_t nacks = 0;
+  for (Instant now = kStart; now < kStart + 100ms; now += 10us) {
+    if ((now - kStart) % 500us == 0s) gaps.expect(gaps.known() + 100);
+    gaps.fill(now, {gaps.known(), gaps.known() + 1}, Arrival::original);
+    for (; !answers.empty() && answers.begin()->first <= now; answers.erase(answers.begin()))
+      gaps.fill(now, answers.begin()->second, Arrival::unicast_repair);
+    const auto asked = gaps.due(now, kFar, kReplicas);
+    for (const Range& each : asked) answers.emplace(now + round_trip, each);
+    nacks += !asked.empty();
+  }
+  return nacks;
+}
+
+TEST(Gaps, APlainReplicaWhoseRepairsAreLateAsksAboutOnceInARoundTrip) {
+  EXPECT_EQ(nacks_of(kPlain, 50us), 200U);
+  EXPECT_LE(nacks_of(kPlain, 10ms), 20U);
+  EXPECT_GE(nacks_of(kPlain, 10ms), 10U);
+  EXPECT_GE(nacks_of(1, 10ms), 100U);
+}
+
 TEST(Gaps, OfReplicasThatShareAGapTwoAskAtOnceAndFiveInAThirdOfTheHoldoff) {
   for (const NodeId first : {5, 300}) {
     for (std::uint64_t from = 0; from < 50; from++) {
@@ -227,7 +251,8 @@ TEST(Scheduler, PutsWhatACommitWaitsForFirstAndServesNodesInTurnWithinItsBudget)
   ask(scheduler, kStart + 1ms, 1, range(200'000'000, 200'001'000), true);
   EXPECT_EQ(scheduler.next(kStart + 1ms, {})->to, kEveryone);
   const auto sent = drain(scheduler, kStart + 1ms);
-  for (const NodeId node : {7, 8, 9}) EXPECT_NEAR(sent.at(node), 1000 * (20ms / 30us), 10'000);
+  for (const NodeId node : {7, 8, 9})
+    EXPECT_NEAR(sent.at(node), 1000 * (20ms / 10us + kBurstSlots) / 3, 2000);
 }
 
 }  // namespace

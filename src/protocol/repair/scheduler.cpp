@@ -82,7 +82,7 @@ std::optional<Scheduler::Piece> Scheduler::next(Instant now, Position oldest) {
   const bool was_urgent = !sent_.empty() && sent_.back().piece.is_urgent;
   const auto best = std::ranges::min_element(jobs_, {}, [&](const Job& job) {
     const bool is_broadcast = job.to == kEveryone;
-    const Instant served = is_broadcast ? Instant::min() : last_served_[job.to];
+    const std::uint64_t served = is_broadcast ? 0 : last_served_[job.to];
     return std::tuple(job.is_urgent == was_urgent, is_broadcast == was_broadcast_, served, job.range.from);
   });
   const Piece piece{best->to, best->range.within({{}, best->range.from + frame_bytes_}), best->is_urgent};
@@ -93,7 +93,7 @@ std::optional<Scheduler::Piece> Scheduler::next(Instant now, Position oldest) {
 
   budget_.spend(now, timing_.slot * std::max(piece.range.size(), kSlotBytes) / kSlotBytes);
   if (!piece.is_urgent) was_broadcast_ = piece.to == kEveryone;
-  if (piece.to != kEveryone) last_served_[piece.to] = now;
+  if (piece.to != kEveryone) last_served_[piece.to] = ++unicasts_;
   return piece;
 }
 

@@ -60,8 +60,9 @@ class Scheduler {
   std::vector<Job> jobs_, wanted_;
   std::deque<Sent> sent_;
   Budget budget_;
-  std::vector<Instant> last_served_;  // By node.
-  bool was_broadcast_ = false;        // The last piece that was not urgent.
+  std::uint64_t unicasts_ = 0;
+  std::vector<std::uint64_t> last_served_;  // By node: the number of its last unicast.
+  bool was_broadcast_ = false;              // The last piece that was not urgent.
 };
 
 }  // namespace tidecast::repair

@@ -5,7 +5,6 @@ namespace {
 
 // Bounds one turn, so that confirmations are read and repairs alternate with new frames.
 constexpr int kDataFramesPerTurn = 8;
-constexpr int kRepairFramesPerTurn = 4;
 
 }  // namespace
 
@@ -48,8 +47,7 @@ bool Broadcaster::send(Instant now, Position last_record, Position tail) {
     frames++;
   }
 
-  for (int repaired = 0; repaired < kRepairFramesPerTurn && !repairs_.idle() && flow_.may_repair(now);
-       repaired++, frames++) {
+  for (; !repairs_.idle() && flow_.may_repair(now); frames++) {
     const auto piece = repairs_.next(now, log.oldest());
     if (!piece) break;
     transmit(now, piece->to, frame::Kind::repair, piece->range);

@@ -1,0 +1,67 @@
+// 65 nodes on a network that loses a tenth of all frames, under a primary that needs half its time to read
+// what they send. Once its ring is full, the NACKs must not keep it so.
+#include <gtest/gtest.h>
+
+#include "sim/steady_writer.hpp"
+#include "sim/test_seed.hpp"
+
+namespace tidecast::sim {
+namespace {
+
+class StarvedPrimary : public testing::Test {
+ protected:
+  void SetUp() override {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+    GTEST_SKIP() << "it has one thread, and would take minutes";
+#endif
+    trial.emplace(world, scenario);
+    trial->await_answers();
+    trial->stop_writing();
+    trial->run_for(5ms);
+    trial->cluster.network.impose(fault::Rule{.drop = 0.1, .reorder = 0.05}, 1h);
+    primary().slowdown = kSlowdown;
+    ASSERT_LT(refusing(25ms), 0.02);
+  }
+
+  // A writer that was held up does not make up for it.
+  double refusing(Duration length) {
+    return SteadyWriter(trial->cluster, {.bytes_per_second = 5.4e6, .value_bytes = 900, .tick = 150us})
+        .write_for(length);
+  }
+  void expect_recovery() {
+    refusing(450ms);  // For the backlog, and for the pace to rise again.
+    EXPECT_LT(refusing(50ms), 0.02);
+  }
+  Machine& primary() { return trial->cluster.machines[0]; }
+
+  static constexpr double kSlowdown = 35;
+  World world{test_seed()};
+  const Scenario scenario{
+      .nodes = 65,
+      .timers = {.staleness = 5ms, .heartbeat = 500us, .election = 100ms, .transfer_idle = 150ms},
+      .ring_bytes = 4 << 20,
+      .receive_frames = 1024,
+      .frame_cost = 500ns,
+      .latency = 25us,
+      .transfer_step = 1ms,
+      .checkpoint_after = SIZE_MAX,
+      .retain_log = 64 << 20,
+      .send_gap = 25ms};
+  std::optional<Trial> trial;
+};
+
+TEST_F(StarvedPrimary, AllServeAgainAfterItWasSlowerStill) {
+  primary().slowdown = 3 * kSlowdown;
+  EXPECT_GT(refusing(150ms), 0.5);
+  primary().slowdown = kSlowdown;
+  expect_recovery();
+}
+
+TEST_F(StarvedPrimary, AllServeAgainAfterTheSwitchHeldFramesForTenTimesTheBound) {
+  trial->cluster.network.impose(fault::Rule{.delay = 50ms}, 150ms);
+  EXPECT_GT(refusing(150ms), 0.5);
+  expect_recovery();
+}
+
+}  // namespace
+}  // namespace tidecast::sim
