@@ -15,6 +15,7 @@ class Budget {
   bool allows(Instant now) const { return now >= free_at_; }
   Instant free_at() const { return free_at_; }
   void spend(Instant now, Duration cost) { free_at_ = std::max(free_at_, now - burst_) + cost; }
+  void keep_at_most(Instant now, Duration saved) { free_at_ = std::max(free_at_, now - saved); }
 
  private:
   Duration burst_;

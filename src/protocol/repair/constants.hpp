@@ -22,8 +22,10 @@ constexpr int kLongestQuiet = 50;
 constexpr std::size_t kMostJobs = 256;
 // A larger frame takes more than one slot of the budget.
 constexpr std::size_t kSlotBytes = 4000;
-// Slots that can be saved up, which bounds one turn's repairs. A turn may read as many NACKs, so with fewer a
+// Slots that can be saved up, so that a primary which sleeps between turns keeps the rate.
+constexpr int kBurstSlots = 8;
+// The same while repairs are waiting, which bounds one turn's. A turn may read as many NACKs, so with fewer a
 // primary that is short of time would spend it on requests that it never answers.
-constexpr int kBurstSlots = 32;
+constexpr int kOverdueSlots = 32;
 
 }  // namespace tidecast::repair

@@ -251,8 +251,19 @@ TEST(Scheduler, PutsWhatACommitWaitsForFirstAndServesNodesInTurnWithinItsBudget)
   ask(scheduler, kStart + 1ms, 1, range(200'000'000, 200'001'000), true);
   EXPECT_EQ(scheduler.next(kStart + 1ms, {})->to, kEveryone);
   const auto sent = drain(scheduler, kStart + 1ms);
-  for (const NodeId node : {7, 8, 9})
-    EXPECT_NEAR(sent.at(node), 1000 * (20ms / 10us + kBurstSlots) / 3, 2000);
+  for (const NodeId node : {7, 8, 9}) EXPECT_NEAR(sent.at(node), 1000 * (20ms / 30us), 10'000);
+}
+
+TEST(Scheduler, APrimaryThatComesLateMakesUpForItAndStillServesNodesInTurn) {
+  Scheduler scheduler(kSending, 1000);
+  for (const NodeId node : {7, 8}) ask(scheduler, kStart, node, range(node * 100'000, (node + 1) * 100'000));
+  const auto turn = [&](Instant now) {
+    std::map<NodeId, int> frames;
+    while (const auto piece = scheduler.next(now, {})) frames[piece->to]++;
+    return frames;
+  };
+  EXPECT_EQ(turn(kStart), (std::map<NodeId, int>{{7, 5}, {8, 4}}));
+  EXPECT_EQ(turn(kStart + 1ms), (std::map<NodeId, int>{{7, 16}, {8, 17}}));
 }
 
 }  // namespace

@@ -11,7 +11,7 @@ namespace tidecast::repair {
 Scheduler::Scheduler(const Timing& timing, std::size_t frame_bytes)
     : timing_(timing),
       frame_bytes_(frame_bytes),
-      budget_(kBurstSlots * timing.slot),
+      budget_(kOverdueSlots * timing.slot),
       last_served_(kMaxNodes) {
   for (auto* jobs : {&jobs_, &wanted_}) jobs->reserve(2 * kMostJobs);
 }
@@ -30,6 +30,7 @@ void Scheduler::cut(std::vector<Job>& jobs, const Range& range, Filter filter) {
 
 void Scheduler::on_nack(Instant now, const Nack& nack) {
   require(nack.node < kMaxNodes && !nack.range.empty(), "a NACK names a node and some bytes");
+  if (jobs_.empty()) budget_.keep_at_most(now, kBurstSlots * timing_.slot);
   const bool is_shared = find_wanted(now, nack);
   if (wanted_.empty()) cover<"repair: a NACK crosses its repair">();
   for (Job& job : wanted_) {
