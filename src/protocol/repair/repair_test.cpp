@@ -251,7 +251,8 @@ TEST(Scheduler, PutsWhatACommitWaitsForFirstAndServesNodesInTurnWithinItsBudget)
   ask(scheduler, kStart + 1ms, 1, range(200'000'000, 200'001'000), true);
   EXPECT_EQ(scheduler.next(kStart + 1ms, {})->to, kEveryone);
   const auto sent = drain(scheduler, kStart + 1ms);
-  for (const NodeId node : {7, 8, 9}) EXPECT_NEAR(sent.at(node), 1000 * (20ms / 30us), 10'000);
+  for (const NodeId node : {7, 8, 9})
+    EXPECT_NEAR(sent.at(node), 1000 * (20ms / 10us + kOverdueSlots) / 3, 2000);
 }
 
 TEST(Scheduler, APrimaryThatComesLateMakesUpForItAndStillServesNodesInTurn) {
