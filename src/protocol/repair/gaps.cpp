@@ -108,7 +108,7 @@ bool Gaps::is_loss_chronic(Instant now, bool is_serving, bool is_congested) {
 Duration Gaps::quiet_time(Instant now) const {
   if (node_ < kVoters) return {};
   const Duration round_trip = std::max(last_wait_, now - gaps_.front().waiting_since);
-  return std::min(round_trip - timing_.retry, kLongestQuiet * timing_.retry);
+  return std::min(round_trip - kRetriesOfLoss * timing_.retry, kLongestQuiet * timing_.retry);
 }
 
 // Replicas that share a gap ask in turn, in an order that the gap decides. The wait grows as the logarithm of

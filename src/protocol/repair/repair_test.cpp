@@ -104,7 +104,7 @@ std::size_t nacks_of(NodeId node, Duration round_trip) {
 
 TEST(Gaps, APlainReplicaWhoseRepairsAreLateAsksAboutOnceInARoundTrip) {
   EXPECT_EQ(nacks_of(kPlain, 50us), 200U);
-  EXPECT_LE(nacks_of(kPlain, 10ms), 20U);
+  EXPECT_LE(nacks_of(kPlain, 10ms), 25U);
   EXPECT_GE(nacks_of(kPlain, 10ms), 10U);
   EXPECT_GE(nacks_of(1, 10ms), 100U);
 }
