@@ -64,6 +64,19 @@ TEST_F(LostFiles, AVoterThatLosesItsTableTooDoesNotBlockAnElectionForEver) {
   run_until([&] { return cluster().primary() != nullptr; });
 }
 
+TEST_F(LostFiles, AVoterThatLosesItsTableTooOutwaitsTwoThatAreCutOff) {
+  start();
+  trial->stop_writing();
+  impose(fault::Partition{nodes({0, 1})});
+  process(kVictim).lose_files({});
+  lose_table(kVictim);
+  const Incarnation life = process(kVictim).incarnation;
+  run(100);
+  cluster().network.heal();
+  run_until([&] { return machine(kVictim).process && is_whole(kVictim) && process(kVictim).is_serving(); });
+  EXPECT_EQ(process(kVictim).incarnation, life);
+}
+
 TEST_F(LostFiles, AVoterThatCannotFinishItsFolderDoesNotKeepAnEpochFromOpening) {
   start();
   trial->stop_writing();

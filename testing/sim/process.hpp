@@ -22,6 +22,7 @@ class Process final : public Port, public replication::Host {
   bool is_paused() const;
   // While it is alive.
   const replication::Peer& peer() const { return *peer_; }
+  replication::Peer& peer() { return *peer_; }
   Drive* drive() { return drive_ ? &*drive_ : nullptr; }
   Fetch* transfer(log::Transfer kind) { return slot(kind) ? &*slot(kind) : nullptr; }
   table::Table& table() { return table_; }

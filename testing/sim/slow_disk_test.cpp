@@ -19,6 +19,39 @@ class SlowDisk : public Directed {
     run_until([&] { return log(kSlow).is_paused(); });
   }
   void mend_disk() { process(kSlow).drive()->hang_until({}); }
+
+  // Its log pauses in a turn in which it confirms a write that it has not applied. Only it and the standbys
+  // outside `cut_off` receive that write.
+  void pause_with_a_write_waiting(const fault::NodeSet& cut_off) {
+    start();
+    hang_disk(kSlow);
+    trial->stop_writing();
+    run(2);
+    char fill = 'a';
+    const auto write = [&] {
+      submit({.steps = {{writes::Verb::put, 0, {.size = 1000, .fill = fill++}}}});
+      run(0.1);
+    };
+    const Position limit = log(kSlow).synced() + (log(kSlow).ring().capacity() - scenario.ring_bytes / 2);
+    while (log(0).end().position + 3000 < limit) write();
+    process(kSlow).pause_until(world.now() + kForEver);
+    while (log(0).committed() <= limit) write();
+    impose(fault::Partition{cut_off});
+    write();
+    process(kSlow).pause_until(world.now());
+    run(0.1);
+    ASSERT_TRUE(log(kSlow).is_paused());
+  }
+  // It also loses its table, and the only other voters that hold that write go down.
+  void strand_it() {
+    pause_with_a_write_waiting(nodes({2, 4}));
+    ASSERT_GT(log(0).committed(), std::max(log(2).end().position, log(4).end().position));
+    kill(0);
+    kill(1);
+    lose_table(kSlow);
+    mend_disk();
+    cluster().network.heal();
+  }
 };
 
 TEST_F(SlowDisk, CostsAStandbyNoReads) {
@@ -105,6 +138,54 @@ TEST_F(SlowDisk, APausedStandbyThatLosesItsTableElectsNobodyWhoLacksWhatItConfir
   EXPECT_EQ(count(Event::majority_election), 0U);
   for (const NodeId voter : {0, 1}) cluster().start(machine(voter));
   run_until([&] { return process(2).is_serving(); });
+}
+
+TEST_F(SlowDisk, ItsVoteCoversAWriteThatItConfirmedAndHadNotAppliedAtThePause) {
+  strand_it();
+  run(20);
+  EXPECT_EQ(count(Event::majority_election), 0U);
+}
+
+TEST_F(SlowDisk, AStrandedStandbyWaitsUntilAllFiveAreUp) {
+  strand_it();
+  const Incarnation life = process(kSlow).incarnation;
+  run(100);
+  cluster().start(machine(1));
+  run(100);
+  ASSERT_EQ(process(kSlow).incarnation, life);
+  EXPECT_FALSE(process(kSlow).is_serving());
+  cluster().start(machine(0));
+  run_until([&] { return machine(kSlow).process && process(kSlow).is_serving(); });
+}
+
+TEST_F(SlowDisk, ItsSnapshotNeedNotHoldAWriteThatANewPrimaryHasCutFromItsLog) {
+  pause_with_a_write_waiting(nodes({1, 2, 4}));
+  const Position end = log(kSlow).end().position;
+  kill(0);
+  run(10);
+  cluster().network.heal();
+  run_until([&] { return log(kSlow).applied().epoch > Epoch{1}; });
+  ASSERT_LT(log(kSlow).end().position, end);
+  lose_table(kSlow);
+  mend_disk();
+  run_until([&] { return count(Event::reload) == 1; });
+}
+
+TEST_F(SlowDisk, ACheckpointThatEndsWhileASnapshotLoadsResumesNothing) {
+  scenario.transfer_step = kTimeout;
+  pause_its_log();
+  trial->stop_writing();
+  run(2);
+  lose_table(kSlow);
+  mend_disk();
+  run_until([&] { return log(kSlow).commands_done() && count(Event::snapshot_fetch) == 1; });
+  ASSERT_EQ(count(Event::reload), 0U);
+  // As its thread would report it, if it had ended just before it was abandoned.
+  log::DiskProgress progress = process(kSlow).drive()->progress();
+  progress.resumable = log(kSlow).applied().position;
+  process(kSlow).peer().on_disk(progress);
+  EXPECT_TRUE(log(kSlow).is_paused());
+  run_until([&] { return process(kSlow).is_serving() && !log(kSlow).is_paused(); });
 }
 
 TEST_F(SlowDisk, APausedStandbyThatLosesItsTableDoesNotBlockAnElectionForEver) {

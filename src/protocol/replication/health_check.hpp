@@ -44,6 +44,7 @@ class HealthCheck {
   // Before a new primary's first frame, so that the probes which answer it know the size.
   void begin_reign(Epoch epoch);
 
+  Instant last_beacon(NodeId voter) const { return voters_[voter].when; }
   health::Hearing hearing() const { return listener_.hearing(); }
   // As primary: names the replicas that an earlier primary heard, and this node never has.
   std::optional<std::string> warning(Instant now) const;
