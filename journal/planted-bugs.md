@@ -1,7 +1,7 @@
 # Planted bugs
 
 A check that has never failed proves little. Each patch in `testing/planted/` is a small bug, and `scripts/planted`
-runs the checks on each. Every one of the 43 is caught by at least one check.
+runs the checks on each. Every one of the 46 is caught by at least one check.
 
 ## Results for 0.5.0
 
@@ -25,6 +25,7 @@ and directed tests, seeds 1 to 2,000, the power-cut test and the torture. Twelve
   taking writes back loads its table again.
 - **`commit-before-opening` has become rare**: its first seed was 26, and is now 706.
 - **The 43rd bug, `pause-forgets-confirmed`, came from [the second outside check](outside-check-0.5.0.md#again-after-the-last-fixes).** A directed test catches it.
+  `pause-at-applied`, `pause-outlasts-truncation` and `pause-ends-in-snapshot` passed that check's tests, and now have a scenario each.
 
 ## Results for 0.4.0
 

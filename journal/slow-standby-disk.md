@@ -34,6 +34,10 @@ that, and needs no more of a snapshot. It does not resume while a snapshot loads
 It still exits if no primary can apply that much without it, as when the old primary dies within a round trip of the pause. The simulator passed 7,000 runs with
 small rings, hung disks and damaged tables. In 300 of them, paused voters asked for 61 snapshots, and one exited.
 
+**Since 0.5.1 it exits only once all five voters are up.** A start costs it its seat, so it can help no election but one by all five. Until then it waits and refuses, and a
+primary that returns gives it a snapshot. It cannot wait for ever. If the two that hold its last writes have restarted, it and the other two are three joined voters.
+That rules out an election by all five, and it cannot vote for the other two. The same rule now spares a voter that has lost its files and its table.
+
 **The ring is handed over by a lock.** The log's thread holds a mutex while it copies a batch, and a command that drops records takes it once.
 So the node reuses the ring at once, where it used to wait for the command to be durable.
 

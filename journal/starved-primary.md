@@ -1,0 +1,40 @@
+# NACKs that kept a primary overloaded
+
+## The problem
+
+On two cores, the lab test of 64 replicas on a bad network failed about one run in eight. Most replicas had turned to donors, so the donors were suspected first.
+
+The primary's counters said otherwise. Its thread was always ready to run and got 3% of a core, as each of the other 64 nodes did. Its receive ring was full, and it
+dropped about 1,000 frames a second. Each turn read 32 frames, mostly NACKs, and sent two to four repairs. Confirmations waited in the same ring, so even the primary refused reads.
+Gaps then stood for `transfer_idle`, which is what sent the replicas to donors.
+
+## In the simulator
+
+`StarvedPrimary` has 65 nodes that lose a tenth of all frames, and a primary that needs about half its time to read what they send. With the lab's timers it got 590 NACKs a second, and every node served.
+After three seconds at a third of its speed, or of frames that were a second late, it got 1,700 to 2,100 a second for as long as it was watched, and no node served. A replica repeats
+its NACK after `repair_retry`, and sends one for each new gap, so a long round trip made more NACKs than the primary could read.
+
+## Options
+
+Each cell is the share of nodes that refused, three to five seconds after the primary had its speed back. The columns are its cost for a frame, with the lab's timers.
+
+| Design | 350 µs | 500 µs |
+|---|---|---|
+| 0.5.0 | 100% | 100% |
+| Up to 32 repairs in a turn | 100% | 100% |
+| NACKs spaced by half the first gap's wait | 0% | 81% |
+| The same, with 32 repairs in a turn | 100% | 100% |
+| NACKs spaced by that wait or the last repair's, whichever is longer | 0% | 35% |
+
+The first gap's wait alone was not enough, since commits come in bunches, and the first gap is then young again. So a plain replica also remembers how long its last repair took, until it has no gap.
+Standbys are left alone, since commits wait for them. At 500 µs the primary is near its limit with no backlog at all, and no design recovered reliably.
+
+In the lab the spacing alone still let one run of four start 103 transfers, because the primary sent so few repairs in each turn. So both are used. The limit of four repairs in a turn is gone,
+and the budget of slots bounds a turn instead.
+
+## Two versions that did harm
+
+- **Saving up 32 slots at all times** made writes 0.2 ms later after a burst at every node, and drew 9 to 11 NACKs where the test allows 8. Now an idle primary saves up 8, as before, and more only while repairs wait.
+- **Spacing NACKs once a wait passed one `repair_retry`** took lost repairs for a late primary. With 30% loss at 60 replicas, 4.9% refused where 3.8% had, and one run in 36 slowed the writers. With four retry times allowed, 4.0% refuse.
+
+Larger turns also showed that nodes took turns by the time of their last repair, which is the same for a whole turn. They now go by a count.
