@@ -16,7 +16,7 @@ its NACK after `repair_retry`, and sends one for each new gap, so a long round t
 
 ## Options
 
-Each cell is the share of nodes that refused, three to five seconds after the primary had its speed back. The columns are its cost for a frame, with the lab's timers.
+Each cell is the share of nodes that refused, three to five seconds after the primary had its speed back, in one run. The columns are its cost for a frame, with the lab's timers.
 
 | Design | 350 µs | 500 µs |
 |---|---|---|
@@ -25,16 +25,15 @@ Each cell is the share of nodes that refused, three to five seconds after the pr
 | NACKs spaced by half the first gap's wait | 0% | 81% |
 | The same, with 32 repairs in a turn | 100% | 100% |
 | NACKs spaced by that wait or the last repair's, whichever is longer | 0% | 35% |
+| NACKs spaced by the primary's delay, with 32 repairs in a turn | 0% | 99% |
+| **The same, with twice that delay** | 0% | 55% |
 
-The first gap's wait alone was not enough, since commits come in bunches, and the first gap is then young again. So a plain replica also remembers how long its last repair took, until it has no gap.
-Standbys are left alone, since commits wait for them. At 500 µs the primary is near its limit with no backlog at all, and no design recovered reliably.
+A replica's own waits cannot tell a late primary from lost repairs. Spacing by them made 4.9% of nodes refuse under 30% loss, where 3.8% had. Under 60% loss it sent replicas to donors, which a lab test forbids.
+But every frame already carries its own stamp and the newest that two standbys have confirmed. Those confirmations wait in the same ring as the NACKs, so the difference is the primary's delay, whatever
+the replica itself loses. Standbys are not held back, since commits wait for them. At 500 µs the primary is near its limit with no backlog at all, and no design recovered reliably.
 
-In the lab the spacing alone still let one run of four start 103 transfers, because the primary sent so few repairs in each turn. So both are used. The limit of four repairs in a turn is gone,
-and the budget of slots bounds a turn instead.
-
-## Two versions that did harm
-
-- **Saving up 32 slots at all times** made writes 0.2 ms later after a burst at every node, and drew 9 to 11 NACKs where the test allows 8. Now an idle primary saves up 8, as before, and more only while repairs wait.
-- **Spacing NACKs once a wait passed one `repair_retry`** took lost repairs for a late primary. With 30% loss at 60 replicas, 4.9% refused where 3.8% had, and one run in 36 slowed the writers. With four retry times allowed, 4.0% refuse.
+In the lab, spacing alone still let one run of four start 103 transfers, because the primary sent so few repairs in each turn. So the limit of four repairs in a turn is gone too,
+and the budget of slots bounds a turn instead. Saving up 32 slots at all times made writes later after a burst at every node, and drew 9 to 11 NACKs where the test allows 8.
+So an idle primary saves up 8, as before, and more only while repairs wait.
 
 Larger turns also showed that nodes took turns by the time of their last repair, which is the same for a whole turn. They now go by a count.

@@ -29,7 +29,7 @@ class StarvedPrimary : public testing::Test {
         .write_for(length);
   }
   void expect_recovery() {
-    refusing(450ms);  // For the backlog, and for the pace to rise again.
+    refusing(300ms);  // For the backlog, and for the pace to rise again.
     EXPECT_LT(refusing(50ms), 0.02);
   }
   Machine& primary() { return trial->cluster.machines[0]; }

@@ -16,9 +16,7 @@ constexpr int kLossMemory = 50;
 constexpr int kChronicFrames = 6;
 // Retries back off to this many times the first wait, so that a dead path costs the primary little.
 constexpr int kMostBackoff = 8;
-// Repairs that are lost may explain a wait of this many retry times. Beyond that, the primary is late.
-constexpr int kRetriesOfLoss = 4;
-// A plain replica then sends no NACK for up to this many.
+// While the primary is late, a plain replica sends no NACK for up to this many retry times.
 constexpr int kLongestQuiet = 50;
 // Ranges that the primary queues, and frames that it remembers. It searches both for each range asked for.
 constexpr std::size_t kMostJobs = 256;

@@ -32,8 +32,6 @@ bool Gaps::expect(Position end) {
   if (gaps_.empty()) {
     ask_at_ = retry_at_ = Instant::max();
     unanswered_ = 0;
-    last_wait_ = {};
-    quiet_until_ = {};
   }
   const bool extends = gaps_.size() >= kMostGaps ||
                        (!gaps_.empty() && gaps_.back().range.to == known_ && !gaps_.back().is_coming);
@@ -73,7 +71,6 @@ void Gaps::fill(Instant now, const Range& range, Arrival arrival) {
 
 void Gaps::on_repair(Instant now, const Gap& gap, Arrival arrival) {
   if (!gap.was_asked) cover<"repair: another's NACK spares this one">();
-  if (gap.waiting_since <= now) last_wait_ = now - gap.waiting_since;
   const bool is_private = arrival == Arrival::unicast_repair && gap.range.from >= joined_at_;
   private_until_ = is_private ? now + kLossMemory * timing_.retry : Instant{};
   // Repairs of later gaps must not put off the retry for the first, which holds up everything.
@@ -100,15 +97,6 @@ bool Gaps::is_loss_chronic(Instant now, bool is_serving, bool is_congested) {
   if (const int found = std::exchange(new_gaps_, 0); now < counts_until_ && !is_congested)
     losses_ = std::min(losses_ + found * timing_.retry, most);
   return is_chronic_ |= losses_ == most;
-}
-
-// Late repairs mean that NACKs queue at the primary. Retries and the NACKs for new gaps would keep that queue
-// full for ever, and confirmations wait in it too. So a plain replica then sends one NACK for each round
-// trip.
-Duration Gaps::quiet_time(Instant now) const {
-  if (node_ < kVoters) return {};
-  const Duration round_trip = std::max(last_wait_, now - gaps_.front().waiting_since);
-  return std::min(round_trip - kRetriesOfLoss * timing_.retry, kLongestQuiet * timing_.retry);
 }
 
 // Replicas that share a gap ask in turn, in an order that the gap decides. The wait grows as the logarithm of
@@ -139,18 +127,17 @@ std::span<Range> Gaps::due(Instant now, Position limit, std::size_t plain_replic
   if (const auto news = std::ranges::find(open, false, &Gap::is_coming); news == open.end()) {
     ask_at_ = Instant::max();
   } else if (is_retry || ask_at_ == Instant::max()) {
-    ask_at_ = std::min(ask_at_, std::max(now + holdoff(now, *news, plain_replicas), quiet_until_));
+    ask_at_ = std::min(ask_at_, now + holdoff(now, *news, plain_replicas));
   }
   asking_.clear();
-  if (now < ask_at_) return asking_;
+  if (now < ask_at_ || (node_ >= kVoters && now < last_asked_ + quiet_)) return asking_;
+  last_asked_ = now;
 
   // It names them all. The primary knows which of them are on their way.
   for (Gap& gap : open) {
     asking_.push_back(gap.range);
     gap.is_coming = gap.was_asked = true;
-    gap.waiting_since = std::min(gap.waiting_since, now);
   }
-  quiet_until_ = now + quiet_time(now);
   if (unanswered_ > 0) cover<"repair: a NACK is repeated">();
   ask_at_ = Instant::max();
   retry_at_ = now + timing_.retry * std::min(1 + unanswered_ / 2, kMostBackoff);

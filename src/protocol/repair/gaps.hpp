@@ -40,6 +40,10 @@ class Gaps {
 
   // Any frame of the primary's has arrived.
   void on_frame(Instant now);
+  // How long messages wait before the primary reads them. Retries and the NACKs for new gaps would keep such
+  // a queue full for ever, and confirmations wait in it too. So a plain replica leaves twice that between its
+  // own.
+  void set_primary_delay(Duration delay) { quiet_ = 2 * std::min(delay, kLongestQuiet * timing_.retry / 2); }
   // Whether it loses so many frames, for so long, that repairs cost the primary much and still leave it
   // refusing reads. Loss from congestion does not count, since a transfer would add to it. Call it on every
   // turn.
@@ -56,13 +60,11 @@ class Gaps {
  private:
   struct Gap {
     Range range;
-    bool is_coming = false;                  // It has been asked for, or a repair of it is under way.
-    bool was_asked = false;                  // By this node.
-    Instant waiting_since = Instant::max();  // Its first NACK, unless a part of it has arrived since.
+    bool is_coming = false;  // It has been asked for, or a repair of it is under way.
+    bool was_asked = false;  // By this node.
   };
 
   void on_repair(Instant now, const Gap& gap, Arrival arrival);
-  Duration quiet_time(Instant now) const;
   Duration holdoff(Instant now, const Gap& gap, std::size_t plain_replicas) const;
 
   const Timing timing_;
@@ -74,8 +76,8 @@ class Gaps {
   Instant ask_at_ = Instant::max();    // Set while a gap that may be asked for is not coming.
   Instant retry_at_ = Instant::max();  // If no repair has come by then, none is taken to be coming.
   int unanswered_ = 0;
-  Duration last_wait_{};  // For a repair that it asked for, since it last had no gap.
-  Instant quiet_until_{};
+  Instant last_asked_{};
+  Duration quiet_{};  // After that.
   Instant private_until_{};
 
   int new_gaps_ = 0;        // Since the last turn.

@@ -85,28 +85,23 @@ TEST(Gaps, ARetryDoesNotWaitForTheHoldoffOfALaterGap) {
   }
 }
 
-// The NACKs in 100 ms of a node that finds a gap in each 500 us, and has each answered after `round_trip`.
-std::size_t nacks_of(NodeId node, Duration round_trip) {
-  Gaps gaps(kAsking, node);
-  std::multimap<Instant, Range> answers;
-  std::size_t nacks = 0;
-  for (Instant now = kStart; now < kStart + 100ms; now += 10us) {
-    if ((now - kStart) % 500us == 0s) gaps.expect(gaps.known() + 100);
-    gaps.fill(now, {gaps.known(), gaps.known() + 1}, Arrival::original);
-    for (; !answers.empty() && answers.begin()->first <= now; answers.erase(answers.begin()))
-      gaps.fill(now, answers.begin()->second, Arrival::unicast_repair);
-    const auto asked = gaps.due(now, kFar, kReplicas);
-    for (const Range& each : asked) answers.emplace(now + round_trip, each);
-    nacks += !asked.empty();
-  }
-  return nacks;
-}
-
-TEST(Gaps, APlainReplicaWhoseRepairsAreLateAsksAboutOnceInARoundTrip) {
-  EXPECT_EQ(nacks_of(kPlain, 50us), 200U);
-  EXPECT_LE(nacks_of(kPlain, 10ms), 25U);
-  EXPECT_GE(nacks_of(kPlain, 10ms), 10U);
-  EXPECT_GE(nacks_of(1, 10ms), 100U);
+TEST(Gaps, OnlyAPlainReplicaSpacesItsNacksByThePrimarysDelay) {
+  // In 100 ms, with a new gap in each 500 us.
+  const auto nacks = [](NodeId node, Duration delay) {
+    Gaps gaps(kAsking, node);
+    gaps.set_primary_delay(delay);
+    std::size_t count = 0;
+    for (Instant now = kStart; now < kStart + 100ms; now += 10us) {
+      if ((now - kStart) % 500us == 0s) gaps.expect(gaps.known() + 100);
+      gaps.fill(now, {gaps.known(), gaps.known() + 1}, Arrival::original);
+      count += !gaps.due(now, kFar, kReplicas).empty();
+    }
+    return count;
+  };
+  EXPECT_GT(nacks(kPlain, 0ms), 40U);
+  EXPECT_EQ(nacks(kPlain, 10ms), 5U);
+  EXPECT_EQ(nacks(kPlain, 1h), 4U);
+  EXPECT_EQ(nacks(1, 10ms), nacks(1, 0ms));
 }
 
 TEST(Gaps, OfReplicasThatShareAGapTwoAskAtOnceAndFiveInAThirdOfTheHoldoff) {
@@ -252,7 +247,7 @@ TEST(Scheduler, PutsWhatACommitWaitsForFirstAndServesNodesInTurnWithinItsBudget)
   EXPECT_EQ(scheduler.next(kStart + 1ms, {})->to, kEveryone);
   const auto sent = drain(scheduler, kStart + 1ms);
   for (const NodeId node : {7, 8, 9})
-    EXPECT_NEAR(sent.at(node), 1000 * (20ms / 10us + kOverdueSlots) / 3, 2000);
+    EXPECT_NEAR(sent.at(node), 1000 * (20ms / 10us + kOverdueSlots) / 3.0, 2000);
 }
 
 TEST(Scheduler, APrimaryThatComesLateMakesUpForItAndStillServesNodesInTurn) {

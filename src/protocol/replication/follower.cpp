@@ -75,6 +75,9 @@ void Follower::on_frame(Instant now, const Marks& marks, Bytes bytes, repair::Ar
   store(now, marks.position, bytes, arrival);
   context_.counters.gaps += gaps_.expect(marks.sent);
   gaps_.on_frame(now);
+  // The standbys' last confirmations are that old, and even a prompt one is of the frame before.
+  const Duration unvouched(std::min<std::uint64_t>(marks.stamp - marks.vouched, INT64_MAX));
+  gaps_.set_primary_delay(unvouched - 2 * context_.timers().heartbeat);
   monitor_.on_frame(marks.stamp, marks.advice, bytes.size(), arrival != repair::Arrival::original);
 }
 
