@@ -37,3 +37,8 @@ and the budget of slots bounds a turn instead. Saving up 32 slots at all times m
 So an idle primary saves up 8, as before, and more only while repairs wait.
 
 Larger turns also showed that nodes took turns by the time of their last repair, which is the same for a whole turn. They now go by a count.
+
+## In the lab
+
+The bad-network test ran in up to fourteen labs at once, each on its own two cores, which is slower than one lab alone. All 12 runs of the final code passed, in 35 to 70 s, with at most 10 transfers.
+Of seven runs of 0.5.0, three had not ended after 50 to 80 s, and had started about 300 to 400 transfers. The primary still gets no more of a core than any replica, so that test stays close to what two cores can do.
