@@ -44,8 +44,9 @@ class Plan {
     Sequence last_write;
   };
 
-  // So many steps after the last one may be read. They are left over from earlier records.
-  static constexpr std::size_t kStepsAhead = 4;
+  // So many steps after the last one may be read. They are left over from earlier records. Applying them
+  // takes as long as a line takes to come from memory.
+  static constexpr std::size_t kStepsAhead = 20;
 
   // False if the body is malformed.
   [[nodiscard]] bool make(const log::Record& record, const table::View& table);

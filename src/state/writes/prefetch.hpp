@@ -38,7 +38,7 @@ void prefetch_entries(const table::View table, std::span<T> touches) {
   }
 }
 
-// For a change that is a few steps away. Other work may have pushed its entry out of the nearest cache.
+// For a change that is a few steps away. The processor may have dropped the first prefetch, or lost its line.
 [[gnu::always_inline]] inline void prefetch_again(const std::byte* table, const table::Touch& touch) {
   const std::byte* const entry = table + touch.guess;
   __builtin_prefetch(entry, 1);
