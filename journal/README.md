@@ -47,6 +47,7 @@ of its day, and this index says if its mechanism has since been **superseded**. 
 | [slot-secret.md](slot-secret.md) | How is every choice of keys kept from making one long run of probes, and what does a cursor hold? |
 | [fewer-instructions.md](fewer-instructions.md) | What bounds applying and reading, and what did fewer instructions gain on two processors? |
 | [cost-of-a-replica.md](cost-of-a-replica.md) | What does a write cost a replica, and would a log of addresses lower that? |
+| [where-writes-stop.md](where-writes-stop.md) | What limits each load and size of lab, and where does a write's lag go? |
 | [range-reads.md](range-reads.md) | How are ranges, batches, listings and very large reads served? |
 | [overlay.md](overlay.md) | How does the primary decide a write while earlier ones are uncommitted? |
 | [primary-pipeline.md](primary-pipeline.md) | How is the primary's work spread over threads, when deciding writes must be serial? |
