@@ -29,16 +29,15 @@ struct Rule {
   std::optional<std::uint64_t> seed;  // Restarts the random draws.
 };
 
-// Drops every broadcast frame to `to`, from the first data frame that arrives at or after `start` until
-// `frames` data frames are gone. If it deafens most voters, the primary may hold its writes for them or step
-// down, and no more data can come. So it also ends when that node sends only heartbeats, or asks for votes.
+// Drops every broadcast frame to `to`, from the next data frame until `frames` data frames are gone. If it
+// deafens most voters, the primary may hold its writes for them or step down, and no more data can come. So
+// it also ends when that node sends only heartbeats, or asks for votes.
 struct Burst {
   // In a row. That is 20 ms with the default timers, which no pause between the writes of a load reaches.
   static constexpr int kMostIdleHeartbeats = 200;
 
   NodeSet to = everyone();
   std::uint64_t frames = 0;
-  Instant start;
 };
 
 // Drops everything that `nodes` send to the rest and, unless it is one-way, everything that they are sent.

@@ -46,7 +46,7 @@ std::uint64_t Injector::burst_frames_left() const {
   return most;
 }
 
-void Injector::arrive(Bytes frame, NodeId from, Instant when) {
+void Injector::arrive(Bytes frame, NodeId from, bool may_start_burst) {
   from_ = from;
   size_ = frame.size();
   in_burst_.reset();
@@ -55,7 +55,7 @@ void Injector::arrive(Bytes frame, NodeId from, Instant when) {
 
   const bool is_data = header->kind == frame::Kind::data;
   for (PendingBurst& burst : bursts_) {
-    if (is_data && when >= burst.start) burst.primary = from;
+    if (is_data && may_start_burst) burst.primary = from;
     if (burst.primary == from && has_most_voters(burst.to)) {
       burst.idle_heartbeats = is_data ? 0 : burst.idle_heartbeats + (header->kind == frame::Kind::heartbeat);
       if (header->kind == frame::Kind::vote_request || burst.idle_heartbeats > Burst::kMostIdleHeartbeats)

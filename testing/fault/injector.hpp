@@ -35,7 +35,8 @@ class Injector {
   // Data frames that the longest burst has yet to drop.
   std::uint64_t burst_frames_left() const;
 
-  void arrive(Bytes frame, NodeId from, Instant when);
+  // Injectors that see the same frames use `may_start_burst` to begin a burst with the same one.
+  void arrive(Bytes frame, NodeId from, bool may_start_burst = true);
   Fate fate(NodeId to);
 
  private:

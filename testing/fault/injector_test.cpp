@@ -19,8 +19,8 @@ Buffer make_frame(Kind kind, frame::Mac destination = frame::kBroadcast) {
 NodeSet only(NodeId node) { return NodeSet().set(node); }
 
 Fate pass(Injector& injector, NodeId from, NodeId to, const Buffer& frame = make_frame(Kind::data),
-          Instant when = {}) {
-  injector.arrive(frame, from, when);
+          bool may_start_burst = true) {
+  injector.arrive(frame, from, may_start_burst);
   return injector.fate(to);
 }
 
@@ -89,10 +89,9 @@ TEST(Injector, TheLastMatchingRuleDecidesEachKind) {
 
 TEST(Injector, ABurstRunsFromItsFirstDataFrameToItsLast) {
   Injector injector;
-  const Instant start(1s);
-  injector.apply(Burst{.to = only(5), .frames = 2, .start = start});
-  const auto copies = [&](const Buffer& frame) { return pass(injector, 0, 5, frame, start).copies; };
-  EXPECT_EQ(pass(injector, 0, 5, make_frame(Kind::data), start - 1ns).copies, 1);
+  injector.apply(Burst{.to = only(5), .frames = 2});
+  const auto copies = [&](const Buffer& frame) { return pass(injector, 0, 5, frame).copies; };
+  EXPECT_EQ(pass(injector, 0, 5, make_frame(Kind::data), false).copies, 1);
   EXPECT_EQ(copies(make_frame(Kind::heartbeat)), 1);
   EXPECT_EQ(copies(make_frame(Kind::data)), 0);
   EXPECT_EQ(injector.fate(6).copies, 1);

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/clock.hpp"
 #include "frame/header.hpp"
 #include "lab/ingress.hpp"
 
@@ -52,6 +53,8 @@ class AddressTable {
 struct Ports {
   std::vector<Port> all;
   AddressTable addresses;
+  // No burst starts with a frame that arrived earlier, by the wall clock.
+  std::atomic<Instant> bursts_from;
 };
 
 }  // namespace tidecast::lab

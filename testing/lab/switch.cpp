@@ -67,13 +67,17 @@ Switch::~Switch() {
   in_parallel(ports_.all.size(), [&](std::size_t index) { ports_.all[index] = {}; });
 }
 
-void Switch::inject(std::span<Switch* const> switches, fault::Change change) {
-  auto* burst = std::get_if<fault::Burst>(&change);
-  if (burst) burst->start = wall_clock() + kBurstNotice;
-  for (const Switch* each : switches) {
+void Switch::inject(std::span<Switch* const> switches, const fault::Change& change) {
+  // Telling the workers can take any time, so a burst's start is chosen once they all know of it.
+  const bool is_burst = std::holds_alternative<fault::Burst>(change);
+  for (Switch* each : switches) {
+    if (is_burst) each->ports_.bursts_from = Instant::max();
     for (const auto& worker : each->workers_) worker->inject(change);
   }
-  if (burst) std::this_thread::sleep_for(kBurstNotice);
+  if (!is_burst) return;
+  const Instant start = wall_clock() + kBurstNotice;
+  for (Switch* each : switches) each->ports_.bursts_from = start;
+  std::this_thread::sleep_for(kBurstNotice);
 }
 
 SwitchCounts Switch::counts() {

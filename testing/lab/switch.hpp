@@ -14,7 +14,7 @@ class Switch {
   // In force when it returns.
   void inject(const fault::Change& change) { inject(std::array{this}, change); }
   // A burst takes the same frames from all of them.
-  static void inject(std::span<Switch* const> switches, fault::Change change);
+  static void inject(std::span<Switch* const> switches, const fault::Change& change);
   SwitchCounts counts();
 
  private:

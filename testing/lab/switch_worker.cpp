@@ -125,7 +125,8 @@ void SwitchWorker::forward(const Source& source, const Arrival& arrival) {
 
   has_faults_ = !injector_.is_quiet();
   if (has_faults_) {
-    injector_.arrive(frame, ports_.all[source.port].node.value_or(header.sender % kMaxNodes), arrival.when);
+    injector_.arrive(frame, ports_.all[source.port].node.value_or(header.sender % kMaxNodes),
+                     arrival.when >= ports_.bursts_from.load());
     const std::uint64_t left = injector_.burst_frames_left();
     if (left == 0 && burst_frames_left_ > 0) burst_ended_ns_.store(Clock::now().time_since_epoch().count());
     burst_frames_left_.store(left, std::memory_order_relaxed);

@@ -49,7 +49,7 @@ void Network::carry(std::size_t side, const Frame& frame) {
   auto& [injector, latency, dead_until] = switches_.at(side);
   if (world_.now() < dead_until) return;
   const bool is_quiet = injector.is_quiet();
-  if (!is_quiet) injector.arrive(*frame, header.sender, world_.now());
+  if (!is_quiet) injector.arrive(*frame, header.sender);
   std::span<Port* const> receivers = ports_;
   if (header.receiver != kEveryone)
     receivers = std::ranges::equal_range(ports_, header.receiver, {}, &Port::node);
