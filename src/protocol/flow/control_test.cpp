@@ -10,7 +10,7 @@
 namespace tidecast::flow {
 namespace {
 
-constexpr Timing kTiming{1ms, 100us, 10us, 50us};
+constexpr Timing kTiming{1ms, 100us, 10us, 50us, 400e6};
 constexpr Duration kStep = 10us;
 constexpr std::uint32_t kAimUs = 125;
 constexpr std::uint64_t kBatch = 2000;  // One in each step is 200 MB/s.

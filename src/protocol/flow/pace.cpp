@@ -22,7 +22,7 @@ void Pace::on_written(Instant now, std::uint64_t bytes) {
 }
 
 bool Pace::allows_repair(Instant now) {
-  if (!rate_ || repairs_.allows(now)) return true;
+  if (!rate_ || (repairs_.allows(now) && urgent_repairs_.allows(now))) return true;
   cover<"flow: a repair waits for the pace">();
   on_reached(now);
   return false;
@@ -30,8 +30,10 @@ bool Pace::allows_repair(Instant now) {
 
 void Pace::on_repaired(Instant now, std::uint64_t bytes, bool is_urgent) {
   on_written(now, bytes);
+  if (!rate_) return;
   // New writes are of no use before an urgent repair, so it need leave them nothing.
-  if (rate_) repairs_.spend(now, time_for(bytes, (is_urgent ? 1 : kRepairShare) * *rate_));
+  if (is_urgent) return urgent_repairs_.spend(now, time_for(bytes, *rate_));
+  repairs_.spend(now, time_for(bytes, kRepairShare * *rate_));
 }
 
 std::optional<double> Pace::law(std::span<Load> loads, std::size_t plain_replicas) const {
@@ -66,6 +68,11 @@ void Pace::end_round(Instant now, bool was_reached, std::span<Load> loads, std::
     cover<"flow: the pace rises while followers are silent">();
     *rate_ *= 1 + kRise;
   }
+}
+
+void Pace::limit_to(Instant now, double bytes_per_second) {
+  rate_ = std::max(std::min(rate_.value_or(bytes_per_second), bytes_per_second), kFloor);
+  last_set_ = now;
 }
 
 }  // namespace tidecast::flow

@@ -25,7 +25,11 @@ namespace tidecast::flow {
 // Invariant: a pace is at least kFloor.
 class Pace {
  public:
-  explicit Pace(const Timing& timing) : timing_(timing), budget_(timing.late()), repairs_(timing.heartbeat) {}
+  explicit Pace(const Timing& timing)
+      : timing_(timing),
+        budget_(timing.late()),
+        repairs_(timing.repair_burst()),
+        urgent_repairs_(timing.heartbeat) {}
 
   std::optional<double> bytes_per_second() const { return rate_; }
   bool allows(Instant now) const { return !rate_ || budget_.allows(now); }
@@ -41,6 +45,8 @@ class Pace {
 
   // Reorders `loads`.
   void end_round(Instant now, bool was_reached, std::span<Load> loads, std::size_t plain_replicas);
+  // For the round that begins, even if no follower needs a pace.
+  void limit_to(Instant now, double bytes_per_second);
 
  private:
   // None unless many followers report a load.
@@ -48,7 +54,7 @@ class Pace {
 
   const Timing timing_;
   std::optional<double> rate_;
-  Budget budget_, repairs_;
+  Budget budget_, repairs_, urgent_repairs_;
   Instant last_reached_{}, last_set_{};
 };
 

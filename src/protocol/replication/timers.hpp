@@ -4,6 +4,7 @@
 
 #include "base/clock.hpp"
 #include "flow/constants.hpp"
+#include "repair/constants.hpp"
 
 namespace tidecast::replication {
 
@@ -34,7 +35,10 @@ struct Timers {
     return std::max<std::uint64_t>(failover / 1ns, flow::kMostUncommitted);
   }
 
-  flow::Timing flow() const { return {staleness, heartbeat, frame_gap, batch_wait}; }
+  flow::Timing flow() const {
+    return {staleness, heartbeat, frame_gap, batch_wait,
+            repair::kSlotBytes / to_seconds(std::max(repair_slot, 1ns))};
+  }
   // Between a voter's beacons. A verdict takes 20 or more, so a stall that causes no election causes none.
   Duration beacon() const { return std::max(probe / 10, election / 3); }
   // A second network is waited for this long, which leaves time for a repair within the default bound.
