@@ -229,6 +229,13 @@ TEST(Scheduler, UnicastsPrivateLoss) {
   EXPECT_EQ(drain(scheduler, kStart), (std::map<NodeId, std::uint64_t>{{7, 50'000}, {8, 1000}}));
 }
 
+TEST(Scheduler, BroadcastsWhatOneOfACrowdIsFirstToAskFor) {
+  Scheduler scheduler(kSending, 1000);
+  for (const NodeId node : {7, 8}) ask(scheduler, kStart, node, range(5000, 100'000));
+  ask(scheduler, kStart, 8, range(4000, 150'000));
+  EXPECT_EQ(drain(scheduler, kStart), (std::map<NodeId, std::uint64_t>{{8, 1000}, {kEveryone, 145'000}}));
+}
+
 TEST(Scheduler, ALongBroadcastDoesNotHoldUpPrivateLoss) {
   Scheduler scheduler(kSending, 1000);
   for (const NodeId node : {7, 8}) ask(scheduler, kStart, node, range(2000, 10'000'000));

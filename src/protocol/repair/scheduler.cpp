@@ -34,7 +34,7 @@ void Scheduler::on_nack(Instant now, const Nack& nack) {
   const bool is_shared = find_wanted(now, nack);
   if (wanted_.empty()) cover<"repair: a NACK crosses its repair">();
   for (Job& job : wanted_) {
-    if (nack.is_urgent || is_shared) {
+    if (nack.is_urgent || is_shared || follows_broadcast(job.range)) {
       cover<"repair: broadcast">();
       job.to = kEveryone;
       cut(jobs_, job.range, [](const Job& other) { return other.to != kEveryone; });
@@ -66,6 +66,12 @@ bool Scheduler::find_wanted(Instant now, const Nack& nack) {
     if (piece.range.overlaps(nack.range)) consider(piece.to, piece.range, time >= nack.heard);
   }
   return is_shared;
+}
+
+// Nodes ask for no more than their rings reach. So those that a long broadcast serves will want what follows.
+bool Scheduler::follows_broadcast(const Range& range) const {
+  return std::ranges::any_of(
+      jobs_, [&](const Job& job) { return job.to == kEveryone && job.range.to == range.from; });
 }
 
 // What does not fit is asked for again.

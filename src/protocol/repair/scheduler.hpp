@@ -53,6 +53,7 @@ class Scheduler {
   static void cut(std::vector<Job>& jobs, const Range& range, Filter filter);
   // Leaves in wanted_ what is neither queued for the node nor on its way. True if others lack it too.
   bool find_wanted(Instant now, const Nack& nack);
+  bool follows_broadcast(const Range& range) const;
   void enqueue(const Job& job);
 
   const Timing timing_;
