@@ -52,6 +52,12 @@ void Loader::put_entries(Bytes block) {
   }
   // In one burst, so that the waits for their addresses' translations overlap.
   for (const Parsed& each : entries_) table_.view().prefetch_slot(each.key.hash);
+  // Records that were replayed may have brought a key already.
+  for (const auto& [key, entry] : entries_) {
+    if (const std::uint64_t place = table_.view().guess(key.hash))
+      table_.view().prefetch_record<true>(place,
+                                          table::Touch::start_of(key.bytes.size(), entry.value.size()));
+  }
   for (const auto& [key, entry] : entries_) {
     if (!table_.put(key, entry.value, entry.written)) {
       fail("the snapshot does not fit in a table of {} bytes", table_.capacity());
