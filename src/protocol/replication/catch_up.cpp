@@ -102,7 +102,11 @@ bool CatchUp::choose_source(Instant now, const Backlog& backlog) {
 
 bool CatchUp::poll(Instant now, bool is_matched) {
   if (!is_loading()) return false;
-  bool worked = state_ != State::saving && step(now, is_matched);
+  // It has no readers to keep fresh, and on a shared core each turn costs as much as a small step.
+  constexpr int kStepsPerTurn = 4;
+  int steps = 0;
+  while (steps < kStepsPerTurn && is_loading() && state_ != State::saving && step(now, is_matched)) steps++;
+  bool worked = steps > 0;
   if (state_ == State::saving && (!context_.settings.is_voter() || host().sync_snapshot())) {
     finish(now);
     worked = true;
