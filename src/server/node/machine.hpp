@@ -112,7 +112,7 @@ class Machine final : public replication::Host {
   std::optional<transfer::Donor> donor_;
   transfer::Fetcher log_fetcher_, snapshot_fetcher_;
   std::optional<transfer::Saver> saver_;
-  std::jthread populator_;  // Of a voter's ring, so that its start does not wait for that.
+  std::jthread populator_;  // Of the ring, so that a restart does not wait for that.
   ClusterId cluster_;
   std::array<Address, kVoters> voters_;
 
