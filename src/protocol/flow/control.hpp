@@ -40,8 +40,8 @@ class Control {
   // When the next frame may leave, if it is not full. A full one leaves at once.
   Instant next_frame(Instant last_frame, Cargo cargo) const;
   bool may_repair(Instant now) { return pace_.allows_repair(now); }
-  // Only of a broadcast, which costs every replica as much as new writes do. A commit waits for an urgent
-  // one.
+  // Of a broadcast, which costs every replica as much as new writes do. While many are behind, also of a
+  // unicast, which takes a broadcast's turn. A commit waits for an urgent one.
   void on_repaired(Instant now, std::uint64_t bytes, bool is_urgent) {
     pace_.on_repaired(now, bytes, is_urgent);
   }

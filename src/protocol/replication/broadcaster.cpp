@@ -51,7 +51,8 @@ bool Broadcaster::send(Instant now, Position last_record, Position tail) {
     const auto piece = repairs_.next(now, log.oldest());
     if (!piece) break;
     transmit(now, piece->to, frame::Kind::repair, piece->range);
-    if (piece->to == kEveryone) flow_.on_repaired(now, piece->range.size(), piece->is_urgent);
+    if (piece->to == kEveryone || flow_.advice().many_are_behind)
+      flow_.on_repaired(now, piece->range.size(), piece->is_urgent);
     context_.counters.frames_retransmitted++;
     if (piece->to != kEveryone) context_.directory[piece->to].frames_retransmitted++;
   }
