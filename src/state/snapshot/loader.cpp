@@ -66,15 +66,11 @@ void Loader::put_entries(Bytes block) {
 }
 
 void Loader::replay_records(Bytes block) {
-  auto next = log::take_record(block);
-  while (next) {
-    const log::Record record = *next;
-    next = log::take_record(block);
-    if (next) applier_.prepare(*next);
-    replayed_->advance(record);
-    if (!applier_.replay(record)) {
+  while (const auto record = log::take_record(block)) {
+    replayed_->advance(*record);
+    if (!applier_.replay(*record)) {
       fail("writes {} to {} of the snapshot are malformed, or do not fit in a table of {} bytes",
-           record.header.first().value, record.header.last().value, table_.capacity());
+           record->header.first().value, record->header.last().value, table_.capacity());
     }
   }
   if (!block.empty()) fail("the snapshot is malformed: a block ends inside a record");
