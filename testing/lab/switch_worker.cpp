@@ -74,13 +74,14 @@ void SwitchWorker::run() {
   if (seat_.idle == Idle::sleep) setpriority(PRIO_PROCESS, gettid(), PRIO_MIN);
   while (!is_stopping_.load(std::memory_order_relaxed)) {
     meter_.begin_turn();
-    bool has_worked = false;
-    for (Source& source : sources_) has_worked |= drain(source);
+    std::size_t most = 0;
+    for (Source& source : sources_) most = std::max(most, drain(source));
     take_changes();
     if (!held_.empty()) send_held(Clock::now());
-    meter_.end_turn(has_worked);
-    // On a shared core, the nodes that were just fed should run now.
-    if (!has_worked || seat_.idle == Idle::yield) rest();
+    meter_.end_turn(most > 0);
+    // On a shared core, the nodes that were just fed should run now. But it first catches up, as a card
+    // would, or a node that takes long turns would lose frames with its own ring empty.
+    if (most == 0 || (seat_.idle == Idle::yield && most < Ingress::kMostUnreleased)) rest();
   }
 }
 
@@ -99,7 +100,7 @@ void SwitchWorker::rest() {
   }
 }
 
-bool SwitchWorker::drain(Source& source) {
+std::size_t SwitchWorker::drain(Source& source) {
   std::size_t count = 0;
   for (; count < Ingress::kMostUnreleased; ++count) {
     const std::optional<Arrival> arrival = source.ring->read(source.cursor);
@@ -110,11 +111,11 @@ bool SwitchWorker::drain(Source& source) {
     if (count == 0) flush();
   }
   source.ring->release(source.cursor);
-  if (count == 0) return false;
+  if (count == 0) return 0;
   flush();
   if (source.is_ours) frames_in_.add(count);
   overflowed_.add(std::exchange(source.cursor.lost, 0));
-  return true;
+  return count;
 }
 
 void SwitchWorker::forward(const Source& source, const Arrival& arrival) {

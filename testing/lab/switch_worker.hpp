@@ -43,7 +43,8 @@ class SwitchWorker {
 
   void run();
   void rest();
-  bool drain(Source& source);
+  // Returns how many frames it forwarded.
+  std::size_t drain(Source& source);
   void forward(const Source& source, const Arrival& arrival);
   fault::Fate fate(std::size_t from, std::size_t to);
   void broadcast(std::size_t from, Bytes frame);
