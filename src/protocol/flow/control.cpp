@@ -79,8 +79,10 @@ void Control::poll(Instant now) {
   // With a higher pace, writers would take what repairs cannot, and the replicas might never gain.
   if (summary.many_are_behind) pace_.limit_to(now, timing_.repair_rate / kRepairShare);
   statistics_.pace = static_cast<std::uint64_t>(pace_.bytes_per_second().value_or(0));
-  // Writers should not wait while frames cost more than they must.
-  space_frames(is_paced ? timing_.widest_gap() : summary.gap);
+  // Writers should not wait while frames cost more than they must. Nor should confirmations, whose queue no
+  // follower can see.
+  const bool are_confirmations_late = std::exchange(confirm_delay_, {}) > 2 * timing_.late();
+  space_frames(is_paced || are_confirmations_late ? timing_.widest_gap() : summary.gap);
   if (summary.many_are_behind) cover<"flow: many replicas are far behind">();
   advice_.many_are_behind = summary.many_are_behind;
   round_began_ = now;

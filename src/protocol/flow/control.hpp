@@ -46,6 +46,8 @@ class Control {
     pace_.on_repaired(now, bytes, is_urgent);
   }
 
+  // Enough standbys have confirmed a newer frame, this long after it left.
+  void on_confirmed(Duration delay) { confirm_delay_ = delay; }
   void on_report(NodeId node, const Report& report);
   void set_plain_replicas(std::size_t count) { advice_.plain_replicas = static_cast<std::uint16_t>(count); }
   const Advice& advice() const { return advice_; }
@@ -70,6 +72,7 @@ class Control {
   Budget reserve_;  // By which small writes on idle connections may overdraw the pace.
   Reports reports_;
   Instant round_began_;
+  Duration confirm_delay_{};  // The last of this round.
 };
 
 }  // namespace tidecast::flow

@@ -27,6 +27,7 @@ class Flow : public testing::Test {
       if (now.time_since_epoch() % 500us == 0s) {
         for (NodeId node = 0; node < count; node++) control.on_report(kVoters + node, report);
       }
+      if (confirm_delay) control.on_confirmed(*confirm_delay);
       control.poll(now);
       if (control.admit(now, {.most_bytes = kBatch, .room = kBatch}) != Wait::none) continue;
       control.on_written(now, written);
@@ -51,6 +52,7 @@ class Flow : public testing::Test {
   }
 
   Instant now{1000s};
+  std::optional<Duration> confirm_delay;
   Statistics statistics;
   Control control{kTiming, statistics, now};
 };
@@ -69,6 +71,42 @@ TEST_F(Flow, MoreSetThePaceForAsLongAsTheyAreLateAndNoLonger) {
   run(1100ms);
   EXPECT_EQ(statistics.pace, 0U);
   EXPECT_EQ(statistics.gap, kTiming.frame_gap);
+}
+
+TEST_F(Flow, LateConfirmationsSpaceFramesAndDelayNoWrite) {
+  confirm_delay = 400us;
+  run(10ms);
+  EXPECT_EQ(statistics.gap, kTiming.frame_gap);
+  confirm_delay = 600us;
+  EXPECT_DOUBLE_EQ(run(10ms), 200e6);
+  EXPECT_EQ(statistics.gap, kTiming.widest_gap());
+  confirm_delay.reset();  // Standbys that hear nothing are not helped by fewer frames.
+  run(30ms);
+  EXPECT_EQ(statistics.gap, kTiming.frame_gap);
+}
+
+TEST_F(Flow, OnlyRepairsOfCommittedBytesGetAheadOfThePaceAndWritersMakeItUp) {
+  const Report busy{.capacity = 20'000'000, .wait_us = kAimUs};
+  const auto repair_at_once = [&](bool is_urgent) {
+    double bytes = 0;
+    for (; control.may_repair(now); bytes += kBatch) control.on_repaired(now, kBatch, is_urgent);
+    return bytes;
+  };
+  run(100ms, 7, busy);
+  EXPECT_LE(repair_at_once(true), 2 * kBatch);
+  run(100ms, 7, busy);
+  EXPECT_NEAR(repair_at_once(false), 460'000, 2 * kBatch);
+  EXPECT_EQ(run(22ms, 7, busy), 0);
+  EXPECT_GT(run(5ms, 7, busy), 0);
+}
+
+TEST_F(Flow, ACrowdThatIsFarBehindHoldsThePaceToWhatRepairsCanOutrun) {
+  run(10ms, 6, {.is_far_behind = 1});
+  EXPECT_EQ(statistics.pace, 0U);
+  run(10ms, 7, {.is_far_behind = 1});
+  EXPECT_NEAR(statistics.pace, 444e6, 1e6);
+  run(10ms, 7, {.capacity = 1'000'000'000, .is_far_behind = 1});
+  EXPECT_NEAR(statistics.pace, 444e6, 1e6);
 }
 
 TEST_F(Flow, FollowersThatWaitForLessThanTheAimAreGivenMoreThanTheirCapacity) {
