@@ -132,9 +132,11 @@ Report describe(const Options& options, const Results& results, const Trial& tri
         most_refusing(results, {disturbance.from - after.length(), disturbance.from}, trial.lost));
   }
   if (moves_primary(options.event)) {
-    figures["acknowledging_ms"] = to_milliseconds(until_resumed(results.tally.ack_pauses, trial.window));
-    figures["library_acknowledging_ms"] =
-        to_milliseconds(until_resumed(results.library_pauses, trial.window));
+    // A killed process may last 100 ms. A write that queues for the new primary meanwhile is no outage.
+    Window event = trial.window;
+    if (options.event == Event::kill && recovery > 0s) event.to = std::min(event.to, serving);
+    figures["acknowledging_ms"] = to_milliseconds(until_resumed(results.tally.ack_pauses, event));
+    figures["library_acknowledging_ms"] = to_milliseconds(until_resumed(results.library_pauses, event));
   }
   if (options.event == Event::pause_rejoin)
     figures["paused_serving_ms"] = to_milliseconds(paused_serving - trial.window.from);
