@@ -109,6 +109,14 @@ TEST_F(Flow, ACrowdThatIsFarBehindHoldsThePaceToWhatRepairsCanOutrun) {
   EXPECT_NEAR(statistics.pace, 444e6, 1e6);
 }
 
+TEST_F(Flow, TheSlowestOfACrowdThatIsFarBehindSetsThePace) {
+  for (int count = 0; count < 10; count++) {
+    control.on_report(40, {.capacity = 15'000'000, .wait_us = kAimUs, .is_far_behind = 1});
+    run(1ms, 7, {.capacity = 20'000'000, .wait_us = kAimUs, .is_far_behind = 1});
+  }
+  EXPECT_EQ(statistics.pace, 15'000'000U);
+}
+
 TEST_F(Flow, FollowersThatWaitForLessThanTheAimAreGivenMoreThanTheirCapacity) {
   const Report prompt{.capacity = 20'000'000, .wait_us = kAimUs - 60};  // A fiftieth of four rounds.
   run(2ms, 7, prompt);

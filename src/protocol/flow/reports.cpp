@@ -29,6 +29,9 @@ Summary& Reports::end_round(std::size_t plain_replicas) {
     if (age++ == 0) gaps_.emplace_back(report.gap_ns);
   }
   summary_.many_are_behind = behind > few;
+  // One that a crowd left behind could not gain once the others serve, if writers then take all that they
+  // can.
+  for (Load& load : summary_.loads) load.is_far_behind &= !summary_.many_are_behind;
   std::ranges::sort(gaps_, std::greater{});
   summary_.gap = gaps_.size() > few ? gaps_[few] : Duration{};
   return summary_;
