@@ -10,8 +10,9 @@
 
 namespace tidecast::repair {
 
-// Decides what the primary sends again, to whom and when. Bytes that a commit waits for, or that a second
-// node asks for, are broadcast. A budget leaves room for new frames, and nodes take turns at it.
+// Decides what the primary sends again, to whom and when. Bytes that a commit waits for, that a second node
+// asks for, or that continue a broadcast, are broadcast. A budget leaves room for new frames, and nodes take
+// turns at it.
 //
 // Invariant: no byte is queued twice for the same node, and sent_ is in order of time.
 class Scheduler {
