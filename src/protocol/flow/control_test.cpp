@@ -85,7 +85,7 @@ TEST_F(Flow, LateConfirmationsSpaceFramesAndDelayNoWrite) {
   EXPECT_EQ(statistics.gap, kTiming.frame_gap);
 }
 
-TEST_F(Flow, OnlyRepairsOfCommittedBytesGetAheadOfThePaceAndWritersMakeItUp) {
+TEST_F(Flow, OnlyShortRepairsOfCommittedBytesGetAheadOfThePaceAndWritersMakeItUp) {
   const Report busy{.capacity = 20'000'000, .wait_us = kAimUs};
   const auto repair_at_once = [&](bool is_urgent) {
     double bytes = 0;
@@ -98,6 +98,8 @@ TEST_F(Flow, OnlyRepairsOfCommittedBytesGetAheadOfThePaceAndWritersMakeItUp) {
   EXPECT_NEAR(repair_at_once(false), 460'000, 2 * kBatch);
   EXPECT_EQ(run(22ms, 7, busy), 0);
   EXPECT_GT(run(5ms, 7, busy), 0);
+  run(100ms, 7, {.capacity = busy.capacity, .wait_us = kAimUs, .is_far_behind = 1});
+  EXPECT_LE(repair_at_once(false), 2 * kBatch);
 }
 
 TEST_F(Flow, ACrowdThatIsFarBehindHoldsThePaceToWhatRepairsCanOutrun) {

@@ -28,8 +28,8 @@ class Pace {
   explicit Pace(const Timing& timing)
       : timing_(timing),
         budget_(timing.late()),
-        repairs_(timing.repair_burst()),
-        urgent_repairs_(timing.heartbeat) {}
+        short_repairs_(timing.repair_burst()),
+        repairs_(timing.heartbeat) {}
 
   std::optional<double> bytes_per_second() const { return rate_; }
   bool allows(Instant now) const { return !rate_ || budget_.allows(now); }
@@ -41,7 +41,7 @@ class Pace {
   bool was_reached_since(Instant time) const { return rate_ && last_reached_ >= time; }
 
   bool allows_repair(Instant now);
-  void on_repaired(Instant now, std::uint64_t bytes, bool is_urgent);
+  void on_repaired(Instant now, std::uint64_t bytes, bool is_urgent, bool is_long);
 
   // Reorders `loads`.
   void end_round(Instant now, bool was_reached, std::span<Load> loads, std::size_t plain_replicas);
@@ -54,7 +54,7 @@ class Pace {
 
   const Timing timing_;
   std::optional<double> rate_;
-  Budget budget_, repairs_, urgent_repairs_;
+  Budget budget_, short_repairs_, repairs_;
   Instant last_reached_{}, last_set_{};
 };
 
