@@ -91,6 +91,20 @@ On crowded cores, with `fields` and 52 replicas:
 I had suspected the pace of holding these cores back, since one run with a 15 µs gap held 1.41 million with `apply_to_serve` p50 49 µs, just after one with the usual gap held 1.24 with 174.
 That was the host. In turns, no higher pace gains anything, so the slowest core is full. **At 1.5 million writes a second it needs the wide gap, and that is why the 50 µs are missed.**
 
+## Readers on the replicas' cores
+
+With readers on the crowded cores, the writes fell to a fifth and 13 to 18% of reads were refused. I had blamed the pace, for taking a reader's turn for a backlog. No aim or gain changed it, nor did shorter turns for the readers.
+
+The time between each node's turns showed the cause. On most cores it was 30 to 50 µs, but on two to four it was 100 to 1,300, and the reader had half of every core. The lab and the benchmark were in different sessions, and
+the kernel's `autogroup` splits a core equally between sessions, whoever yields. On a fast core the replicas spun away what they did not need of their half. On a slow one they needed more than half, and never caught up.
+
+| 52 replicas, 16 million reads/s offered | Million writes/s | Million reads/s | Refused | The longest mean time between turns |
+|---|---|---|---|---|
+| Two sessions, five runs | 0.24 to 0.34 | 10.2 to 11.6 | 13 to 18% | 240 to 1,308 µs |
+| **One session**, one run | 1.11 | 8.8 | 0.17% | 91 µs |
+
+This was the lab's fault, and the product gains nothing. `lab up --share-session` now keeps the lab in its caller's session, and the benchmark stays there too. The cores are full either way, so reads make room for the writes.
+
 ## The median of `send_to_serve`
 
 With 8 replicas and four writers on 28 cores, in µs at p50. The parts are differences of medians.

@@ -1,5 +1,7 @@
 #include "bench/target.hpp"
 
+#include <unistd.h>
+
 #include "bench/info.hpp"
 #include "lab/lab.hpp"
 
@@ -22,7 +24,7 @@ Target from_lab(const Options& options) {
   }
   target.shared_cores = state.spare_cores;
   target.memory_disks = state.memory_disks.has_value();
-  target.nice = state.nice;
+  if (getsid(state.supervisor) != getsid(0)) target.nice = state.nice;
   return target;
 }
 

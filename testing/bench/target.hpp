@@ -21,7 +21,7 @@ struct Target {
   std::vector<int> shared_cores;       // For the threads left over. Empty: anywhere.
   Idle idle = Idle::sleep;             // How those wait.
   bool memory_disks = false;           // Whether memory stands in for the voters' disks.
-  int nice = 0;                        // The lab's priority.
+  int nice = 0;                        // The lab's priority, unless this session is the lab's.
   Duration staleness{};                // The bound that reads are held to.
 
   static Target find(const Options& options);

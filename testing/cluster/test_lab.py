@@ -71,6 +71,15 @@ def test_each_kind_of_lab_replicates(start_lab, options):
     assert lab.read(5, "large", after=sequence)[1] == b"x" * 100_000
 
 
+@pytest.mark.parametrize("options", [(), ("--share-session",)])
+def test_a_lab_leaves_the_callers_session_unless_told_to_share_it(start_lab, options):
+    lab = start_lab(5, *options)
+    assert_replicates(lab)
+    node = lab.status()["nodes"][5]["pid"]
+    assert (os.getsid(node) == os.getsid(0)) == bool(options)
+    assert os.getpgid(node) != os.getpgid(0)
+
+
 def test_sixty_four_replicas(start_lab):
     settings = {"timers.scale": 100, "timers.staleness": "1s",
                 "retransmit_buffer": "4MiB", "ring_frames": 128}

@@ -51,6 +51,10 @@ struct Options {
   std::optional<std::uint64_t> memory_disks;  // In place of `data`: the size of each voter's disk in memory.
   bool join = false;                          // New voters start empty, to join a cluster that exists.
   bool clocks = false;                        // Each node has a clock that can be made to misbehave.
+  // The kernel splits a core equally between sessions, however their threads yield. So readers on the
+  // replicas' cores need this: it gives three times the writes there. It is off because the caller's other
+  // programs get the lab's priority too. See journal/where-writes-stop.md.
+  bool shares_session = false;
   std::string client_host = "127.0.0.1";
   std::optional<std::uint16_t> first_port;  // Of the first node's clients. Empty: free ports.
   std::string catchup_host;                 // With trunks: this machine's address.

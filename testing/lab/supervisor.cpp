@@ -116,6 +116,7 @@ Supervisor::Supervisor(Options options, int lock, Fd owner, std::span<const Fd> 
 }
 
 Supervisor::~Supervisor() {
+  if (nice_ != 0) set_session_nice(0);  // It may be the caller's.
   for (const NodeProcess& node : nodes_) node.signal(SIGKILL);
   switches_.clear();
   for (NodeProcess& node : nodes_) {
@@ -242,8 +243,8 @@ State Supervisor::state() {
 
 // Leaves the terminal and every descriptor of the caller but `kept`, so that nothing waits on the lab by
 // accident.
-void detach(int kept, const fs::path& log) {
-  setsid();
+void detach(int kept, const fs::path& log, bool shares_session) {
+  shares_session ? setpgid(0, 0) : setsid();
   close_range(STDERR_FILENO + 1, kept - 1, 0);
   close_range(kept + 1, ~0U, 0);
   const Fd input(open("/dev/null", O_RDONLY));
@@ -259,7 +260,7 @@ int supervise(Options options, int owner, Fd report) {
   Fd lock;
   int status = 0;
   try {
-    detach(report.get(), options.dir / "supervisor.log");
+    detach(report.get(), options.dir / "supervisor.log", options.shares_session);
     lock = lock_folder(options.dir, false);
     if (!lock) fail("a lab is already running in {}: end it with `tidecast lab down`", options.dir.string());
     remove_leftovers(options.dir);
