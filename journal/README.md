@@ -13,6 +13,7 @@ of its day, and this index says if its mechanism has since been **superseded**. 
 | [xdp-or-packet.md](xdp-or-packet.md) | Which kind of socket should be the default? |
 | [two-networks.md](two-networks.md) | How does a node lose one of two networks without refusing a read? |
 | [repair-suppression.md](repair-suppression.md) | How are lost frames repaired without a storm of requests? **Superseded in part:** Scouts, and the thresholds and budget for broadcasts, are removed. |
+| [repairs-and-the-pace.md](repairs-and-the-pace.md) | Why were replicas slow to serve after a burst or a cut, and why did they refuse between bursts? |
 | [starved-primary.md](starved-primary.md) | Why did NACKs keep a primary overloaded after the cause had gone? |
 | [lossy-standby.md](lossy-standby.md) | How does a standby that loses most frames go on serving, and still help to commit? |
 | [flow-control.md](flow-control.md) | How does one controller slow writers to what the replicas can take? |

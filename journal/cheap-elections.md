@@ -141,3 +141,40 @@ Four more scenarios set their scene by luck: they assumed that a scrub had found
 **A node that lost 89% of its frames loaded one snapshot after another** (seed 104237 at 6b84d58). A transfer of the log ends when the known gap is closed, and used up the naming of its donor.
 The node fell behind again at once, and waited about 14 ms for a welcome to get through, by when the log was gone. A donor that served well now stays named, and the seed passes with one snapshot.
 With a log that is kept for only about a millisecond, such a node still reloads now and then.
+
+## The tails
+
+These runs have the trace and the set-up of [repairs-and-the-pace.md](repairs-and-the-pace.md). Times are the median and the worst, in ms.
+
+**Stalls.** Every try that cost a node over 12 ms had made node 2 or node 4 primary. The lab's switch had two workers for the voters, so one of them then fed three standbys, and fell behind while the waiting writes arrived.
+With three workers, none feeds more than two, and `benchmarks/targets` now asks for three when it strikes a primary.
+
+| Workers | Writes held, of 1.5 million | Event, tries | All serve | The worst node's refusals in all | The library's writes |
+|---|---|---|---|---|---|
+| Two | 1.36 | `stall`, 20 | 9.9, 13.5 | 9.4, 28.3 | 7.2, 19.9 |
+| Three | 1.38 | `stall`, 20 | 9.4, 10.6 | 8.5, 9.7 | 8.1, 19.0 |
+| Three | 1.30 | `freeze`, 20 | 7.0, 495 | 6.8, 428 | 8.3, 16.1 |
+| Three | 1.33 | `isolate`, 20 | 8.7, 535 | 11.5, 537 | 24.5, 545 |
+| Three | 0.75, as offered | `kill`, 5 | 11.1, 12.2 | 9.3, 10.9 | 13.7, 13.8 |
+
+The 495 is the first try, before which the standbys were already refusing. The next worst is 9.4.
+
+**Kills.** The library's 27 to 45 ms were probably no outages. A killed process takes over 100 ms to go, and the benchmark took the longest pause in that time. In one traced try, writes were back after 11.8 ms,
+and a later write that queued from 33 to 42 ms came within 1 ms of being reported. Only pauses that begin before the nodes serve again count now.
+
+What remains is real. In 3 of 24 kills, the opening waited 5 to 7 ms for the voters' logs, which share a core in the lab. Moving the dying process to its own core was tried: the opening
+waited 4 to 7 ms in 4 of 15 kills. So the guess that its last thread takes the logs' core is not borne out, and the cause is not known.
+
+**Two slow disks hold up an election.** Two tries of `isolate` had no primary for 343 and 535 ms, and their writes got `UNKNOWN`. In both, two of the four standbys had 90 to 190 MB of log unsynced, since starved checkpoints were holding their logs back.
+The bound on the unsynced log follows only the two standbys that an acknowledgement needs, but an election needs three, and a voter does not vote while it syncs. **This is not mended.** Three designs were considered, and none was built:
+
+| Design | Its price |
+|---|---|
+| Bound the third standby's log too | A second slow disk would slow every write. |
+| Lift a checkpoint's limit on the log while there is no primary | It still has 100 MB or more to write first. |
+| Let a voter vote ahead of its log | It needs a new argument for safety, and a change to the model. |
+
+That run's other tries were slow for the library too. The lab took 5 to 34 ms to make each cut, which counts, but writes also began up to 28 ms after the opening. That was not traced.
+
+**Needless elections** at 52 replicas came when the primary's thread did not run, for 4.7 and 11 ms in the two that were traced. It has a core of its own, so the likely cause is the host, which in one run also stopped many cores at once for 3 ms, at multiples of 100 ms.
+Others come while a lab starts and its nodes fill their tables on every core. They do no harm, except that node 0 may then not be primary.

@@ -69,3 +69,56 @@ core for up to four times as long as it ran, or the new process lost frames whil
 
 **The cut-off** resent 800 MB for a gap of 520, since a ring of 160 MiB keeps live frames only towards the end. A crowd that misses more than the
 primary holds is still slow. Loading replicas would have to report their load, so that writers make way for them.
+
+## A second round
+
+These runs have the trace and the set-up of [repairs-and-the-pace.md](repairs-and-the-pace.md), which also has the cut-off.
+
+### The wiped replica
+
+**Its core is the limit, and little of it is free.** At 325 MB/s of `records`, the lab's switch takes 40% of that core, receiving 10% and replaying 25 to 45%, by the speed of the core.
+The snapshot costs about half a second, and gets the 5 to 25% that is left. So a small change in any cost moves the time by seconds.
+
+| What the trace showed | Change | Its own gain |
+|---|---|---|
+| Loading slowed as it went on. By then replaying had brought most keys, and replacing an entry missed the cache. | A block's entries are prefetched, as its slots were. | From 0.67 to 0.31 s a GB of entries, in alternate blocks. |
+| It took 17,000 turns a second, and gave its core up after each. | Four steps to a turn. | With five, in alternate 50 ms: from 91 to 122 MB/s loaded, and from 275 to 415 replayed. |
+| Replaying prepared the next record, and fetched its entries at once. | It prepares nothing. | 13 to 40% less time in four of five replays of a real log, and 22% more in one. With `trading`, 5% less. |
+| The thread that touches the ring shared the node's core for 0.7 s or more. The node lost most frames, fetched them, and lost its snapshot meanwhile. | An empty replica touches its ring beside its table, and starts after both. | Seen in two of seven tries before, and not since. On cold memory, one start took 1.4 s. |
+| The lab's switch gave a node eight frames a turn, so with longer turns it overflowed while the node's own ring was empty. | The switch catches up before it yields. | From up to 60 transfers of the log in a try to none in five. |
+
+| Lab | Code | The wiped one serves after, ms | The three paused |
+|---|---|---|---|
+| The switch shares each replica's core | 0.5.0 | 6,043, 3,781, 4,763 | 346 to 547 |
+| | Without the third and the fifth change | 4,163, 3,042, 2,233, 2,156 | 263 to 424 |
+| | Without the third, and partly under a profiler. The snapshot alone: | 6,340, 5,003, 5,851, 4,046, 879 | |
+| | All five | 3,678, 1,420, 1,769, 1,480; and 4,684, 6,505, 1,877, 2,095 | 262 to 518 |
+| 9 replicas, each with a core of its own | 0.5.0 | 1,138, 2,002, 1,210, 1,468 | 375 to 870 |
+| | All five | 2,098, 937, 1,015, 896 | 262 to 747 |
+
+The target of 2 s is met on a core of its own, but for the slow start above, and in half of the tries on a shared one. In the try of 6.5 s the core was full throughout. It replayed at 1.2 s a GB, which left 30 MB/s for the snapshot.
+
+### One pause
+
+Here A is the rate at which the replica applied its backlog once the gap was filled, in the same try. The floor is the gap over A − R. Nothing was changed for this event.
+
+| Lab | Served after, ms | Floor, ms | The transfer's part of the node's thread, ms |
+|---|---|---|---|
+| 1.3 million writes a second, with the switch on its core | 549, 517, 810, 961, 451 | 322, 380, 493, 458, 270 | 46, 48, 62, 75, 50 |
+| 1.5 million, 8 replicas with cores of their own | 336, 735, 404, 1,158, 272 | 145, 365, 190, 470, 158 | 76, 137, 107, 122, 60 |
+
+**The target is missed, at 1.4 to 2.5 times the floor, because that floor takes the gap to arrive for nothing.** A fetched byte costs 0.6 to 0.9 s a GB, and applying it 1.3 to 1.6. Both come out of the core's spare third, so the transfer adds about half.
+In a profile, its cost is spread over the kernel's copy, decrypting, the copy into the ring, and TCP's own work, which the lab runs on the receiver's core. A live frame costs the node only 0.25 s a GB, but the switch another 1.2.
+To reach 1.25 times the floor, the transfer would have to cost half as much. Decrypting straight into the ring could save a fifth at most, and would write bytes there before they are authenticated, so it was not built.
+
+With a core of its own, the replica was idle for up to 40% of the transfer, which then ran at 190 to 300 MB/s. Its donor shares two cores with five voters' checkpoints. That waiting is part of the last column.
+
+**Skipping overwritten changes cannot pay.** A real `trading` log was replayed on one core, with the variants in turn, and with the changes to skip worked out beforehand for nothing.
+
+| Backlog | Changes that are overwritten | Applying all, s a GB | With those skipped | Decoding and hashing alone |
+|---|---|---|---|---|
+| 75 MB, or one pause | 55% | 1.81 | 1.64 | 0.45 |
+| 250 MB | 63% | 1.52 | 1.29 | 0.39 |
+
+So the most that it could save is 9 to 16%, since the overwritten changes are the cached ones. Finding them takes a second pass, which costs 25% before any set of keys is kept.
+In the same replay, prefetching 24 or 48 KiB ahead in place of 12 was 6 to 15% slower. Prefetching the log's own bytes gained 4%, of at most 9%, and was not taken.
