@@ -72,8 +72,8 @@ TEST_F(Loading, SnapshotsSpliceInTheWritesOfANewEpoch) {
   damage(3);
   at_next(Event::snapshot_fetch, [] {});
   run_until([&] {
-    return process(3).transfer(log::Transfer::snapshot)->fetched().position >
-           log(3).end().position + sizeof(log::Point);
+    const Fetch* fetch = process(3).transfer(log::Transfer::snapshot);
+    return fetch && fetch->fetched().position > log(3).end().position + sizeof(log::Point);
   });
   process(0).hand_over(1);
   run_until([&] { return count(Event::reload) == 1; });
