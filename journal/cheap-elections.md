@@ -174,7 +174,9 @@ The bound on the unsynced log follows only the two standbys that an acknowledgem
 | Lift a checkpoint's limit on the log while there is no primary | It still has 100 MB or more to write first. |
 | Let a voter vote ahead of its log | It needs a new argument for safety, and a change to the model. |
 
-That run's other tries were slow for the library too. The lab took 5 to 34 ms to make each cut, which counts, but writes also began up to 28 ms after the opening. That was not traced.
+That run's other tries were slow for the library too. The lab took 5 to 34 ms to make each cut, which counts, but writes also began up to 28 ms after the opening. That was not traced in that lab, whose background cores were starved. With time to spare (8 replicas on 32 cores, 1 million writes/s, 12 tries),
+every opening followed its election within 3.5 ms, reads were back after 7.6 and 10.5 ms, and the library's writes after 10.0 and 12.8. One of those tries was counted as 1.6 ms, since the old primary acknowledged
+a write after the cut. The benchmark now looks for the pause up to the moment that the nodes serve again, whatever the event.
 
 **Needless elections** at 52 replicas came when the primary's thread did not run, for 4.7 and 11 ms in the two that were traced. It has a core of its own, so the likely cause is the host, which in one run also stopped many cores at once for 3 ms, at multiples of 100 ms.
 Others come while a lab starts and its nodes fill their tables on every core. They do no harm, except that node 0 may then not be primary.

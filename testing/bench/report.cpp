@@ -132,9 +132,9 @@ Report describe(const Options& options, const Results& results, const Trial& tri
         most_refusing(results, {disturbance.from - after.length(), disturbance.from}, trial.lost));
   }
   if (moves_primary(options.event)) {
-    // A killed process may last 100 ms. A write that queues for the new primary meanwhile is no outage.
-    Window event = trial.window;
-    if (options.event == Event::kill && recovery > 0s) event.to = std::min(event.to, serving);
+    // The outage is a pause that begins before the nodes serve again. A killed process may last far longer,
+    // and a primary that is cut off may still acknowledge a write after the cut.
+    const Window event{trial.window.from, recovery > 0s ? serving : trial.window.to};
     figures["acknowledging_ms"] = to_milliseconds(until_resumed(results.tally.ack_pauses, event));
     figures["library_acknowledging_ms"] = to_milliseconds(until_resumed(results.library_pauses, event));
   }
