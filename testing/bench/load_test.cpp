@@ -52,6 +52,23 @@ TEST(Seating, ReadersNeverShareWithTheWriterOrObserverWhileCoresLast) {
   EXPECT_EQ(seating.readers.at(2).idle, Idle::yield);
 }
 
+TEST(Seating, TheObserverKeepsOffTheLabsBackgroundCores) {
+  const Target target{.spare_cores = {3, 4, 1, 2}, .background_cores = {1, 2}, .idle = Idle::yield};
+  const Seating seating({.shape = {.workload = Workload::trading}, .writes = 1.5e6}, target, true);
+  ASSERT_EQ(seating.writers.size(), 1);
+  EXPECT_THAT(seating.observers.at(0).cores, ElementsAre(4));
+  EXPECT_EQ(seating.readers.size(), 1);
+}
+
+TEST(Seating, AMillionTradingReadsTakeThreeThreadsIfThatLeavesTwoBackgroundCores) {
+  const Options options{
+      .shape = {.workload = Workload::trading}, .writes = 1.5e6, .reads = 1e6, .writers = 2};
+  const Target roomy{.spare_cores = {4, 5, 6, 7, 8, 1, 2, 3}, .background_cores = {1, 2, 3}};
+  EXPECT_EQ(Seating(options, roomy, true).readers.size(), 3);
+  const Target tight{.spare_cores = {3, 4, 5, 6, 7, 1, 2}, .background_cores = {1, 2}};
+  EXPECT_EQ(Seating(options, tight, true).readers.size(), 2);
+}
+
 TEST(Seating, NothingSpinsOnTooFewCores) {
   const Seating seating({}, {.spare_cores = {1, 2}, .shared_cores = {1, 2}, .idle = Idle::yield}, true);
   EXPECT_THAT(seating.writers.at(0).cores, ElementsAre(1, 2));

@@ -8,18 +8,28 @@ namespace tidecast::bench {
 namespace {
 
 constexpr std::size_t kMostWriters = 4;  // A lab keeps no more cores clear for them.
+// Left without a reader. On fewer, checkpoints fall behind and hold the logs back.
+constexpr std::size_t kLeastBackgroundCores = 2;
 
-// Reads a second that one thread should be able to make and check.
-double reads_per_thread(Via via) { return via == Via::local ? 2.5e6 : 1e6; }
+// Reads a second that one thread should be able to make and check. Those of `trading` take twice the keys,
+// and their checks miss the cache far more often.
+double reads_per_thread(const Options& options) {
+  if (options.shape.workload == Workload::trading) return 3.5e5;
+  return options.via == Via::local ? 2.5e6 : 1e6;
+}
 
-std::size_t writing_threads(const Options& options, std::size_t cores) {
+std::size_t room_among(std::size_t cores, std::size_t taken) { return cores > taken ? cores - taken : 1; }
+
+// Of `cores`, the last `background` are not for a writer: its waits there would count as lag, and as stalls.
+std::size_t writing_threads(const Options& options, std::size_t cores, std::size_t background) {
   if (options.writes == 0) return 0;
   // Writes a second that one thread can make and send, with so much time to spare for its sockets that its
   // own turns add little to the lag.
   const double per_thread = options.shape.workload == Workload::trading ? 2e5 : 2e6;
   const std::size_t wanted = std::bit_ceil(static_cast<std::size_t>(std::ceil(options.writes / per_thread)));
-  const std::size_t left = cores > 1 && options.reads > 0 && options.reader_cores.empty() ? cores - 1 : cores;
-  const std::size_t room = std::bit_floor(std::max<std::size_t>(left, 1));
+  const bool readers_need_core = options.reads > 0 && options.reader_cores.empty();
+  const std::size_t room =
+      std::bit_floor(room_among(cores, std::max<std::size_t>(background, readers_need_core)));
   return std::min(options.writers.value_or(std::min({wanted, room, kMostWriters})), options.shape.lanes);
 }
 
@@ -31,9 +41,13 @@ Seating::Seating(const Options& options, const Target& target, bool observed) {
   const Seat shared{told ? options.cores : target.shared_cores,
                     options.idle.value_or(told ? Idle::yield : target.idle)};
   const std::size_t observing = observed ? options.observers : 0;
-  const std::size_t writing = writing_threads(options, free.size() - std::min(free.size(), observing));
-  std::size_t reading = std::ceil(options.reads / reads_per_thread(options.via));
-  const std::size_t room = free.size() > writing + observing ? free.size() - writing - observing : 1;
+  const auto is_background = [&](int core) { return std::ranges::count(target.background_cores, core) > 0; };
+  const std::size_t background = told ? 0 : std::ranges::count_if(free, is_background);
+  const std::size_t writing =
+      writing_threads(options, free.size() - std::min(free.size(), observing), background);
+  std::size_t reading = std::ceil(options.reads / reads_per_thread(options));
+  const std::size_t room =
+      room_among(free.size(), writing + observing + std::min(background, kLeastBackgroundCores));
   if (reading > 0)
     reading = options.readers.value_or(options.reader_cores.empty() ? std::min(reading, room)
                                                                     : options.reader_cores.size());
@@ -55,7 +69,7 @@ Seating::Seating(const Options& options, const Target& target, bool observed) {
   take(observers, observing);
   if (options.reader_cores.empty()) take(readers, reading);
   // The lab's background threads share the readers' cores, and one that spins would starve them.
-  if (options.reads < static_cast<double>(reading) * reads_per_thread(options.via) / 2) {
+  if (options.reads < static_cast<double>(reading) * reads_per_thread(options) / 2) {
     for (Seat& seat : readers) seat.idle = shared.idle;
   }
   for (std::size_t at = readers.size(); at < reading; ++at)

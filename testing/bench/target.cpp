@@ -20,6 +20,7 @@ Target from_lab(const Options& options) {
   }
   if (state.idle != "sleep") {
     target.spare_cores = state.spare_cores;
+    target.background_cores = state.background_cores;
     target.idle = Idle::yield;
   }
   target.shared_cores = state.spare_cores;

@@ -18,6 +18,7 @@ struct Target {
   Server primary_server;               // At the start.
   std::optional<std::size_t> primary;  // If it is among the nodes.
   std::vector<int> spare_cores;        // To spin on, a thread each.
+  std::vector<int> background_cores;   // The lab's checkpoints and scrubs run on these.
   std::vector<int> shared_cores;       // For the threads left over. Empty: anywhere.
   Idle idle = Idle::sleep;             // How those wait.
   bool memory_disks = false;           // Whether memory stands in for the voters' disks.

@@ -59,6 +59,8 @@ struct State {
   int nice = 0;                      // Of the lab's session.
   std::vector<int> cores;            // All that the lab was given.
   std::vector<int> spare_cores;      // Those left for load generators.
+  std::vector<int>
+      background_cores;  // For checkpoints, scrubs and catch-up. The last spare cores are among them.
   SwitchCounts frames;
   std::vector<NodeState> nodes;  // In order of number.
 };

@@ -236,6 +236,7 @@ State Supervisor::state() {
               .nice = nice_,
               .cores = placement_.cores,
               .spare_cores = placement_.spare_cores,
+              .background_cores = placement_.background_cores,
               .frames = switches_.empty() ? SwitchCounts() : switches_.front().counts()};
   for (const NodeProcess& node : nodes_) state.nodes.push_back(node.state());
   return state;
