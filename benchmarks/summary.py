@@ -45,6 +45,8 @@ def setting(report: Result) -> list[str]:
     words = [f"disks={report['run']['disks']}"] if "disks" in report.get("run", {}) else []
     if report.get("stalled_share") is not None:
         words.append(f"stalled={report['stalled_share']:.3%}")
+    if "stolen_share" in report:
+        words.append(f"stolen={report['stolen_share']:.2%}")
     if "stages" in report:
         words += [f"bytes={report['per_write']['log_bytes']:.0f}", f"checkpoints={report['checkpoints']}",
                   f"limit={report['limit']}"]

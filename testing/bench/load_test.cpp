@@ -2,10 +2,12 @@
 #include <gmock/gmock.h>
 
 #include <cmath>
+#include <sstream>
 
 #include "bench/record.hpp"
 #include "bench/schedule.hpp"
 #include "bench/seating.hpp"
+#include "bench/steal.hpp"
 
 namespace tidecast::bench {
 namespace {
@@ -42,6 +44,15 @@ TEST(Schedule, StartsSilentAndARequestIsDueAtItsTime) {
   }
 }
 
+TEST(Steal, IsAShareOfAllTimeButTheGuestsWhichIsCountedTwice) {
+  const Steal before =
+      Steal::read(std::istringstream("cpu  10 0 10 70 0 0 0 10 0 0\ncpu0 1 1 1 1 1 1 1 1 1 1"));
+  const Steal after =
+      Steal::read(std::istringstream("cpu  50 5 20 85 1 2 2 35 30 0\ncpu0 1 1 1 1 1 1 1 1 1 1"));
+  EXPECT_DOUBLE_EQ(after.share_since(before), 0.25);
+  EXPECT_EQ(after.share_since(after), 0);
+}
+
 TEST(Seating, ReadersNeverShareWithTheWriterOrObserverWhileCoresLast) {
   const Target target{.spare_cores = {1, 2, 3, 4}, .shared_cores = {1, 2, 3, 4}, .idle = Idle::yield};
   const Seating seating({.readers = 3}, target, true);
@@ -54,7 +65,8 @@ TEST(Seating, ReadersNeverShareWithTheWriterOrObserverWhileCoresLast) {
 
 TEST(Seating, TheObserverKeepsOffTheLabsBackgroundCores) {
   const Target target{.spare_cores = {3, 4, 1, 2}, .background_cores = {1, 2}, .idle = Idle::yield};
-  const Seating seating({.shape = {.workload = Workload::trading}, .writes = 1.5e6}, target, true);
+  const Seating seating({.shape = {.workload = Workload::trading, .lanes = 8}, .writes = 1.5e6}, target,
+                        true);
   ASSERT_EQ(seating.writers.size(), 1);
   EXPECT_THAT(seating.observers.at(0).cores, ElementsAre(4));
   EXPECT_EQ(seating.readers.size(), 1);
@@ -62,7 +74,7 @@ TEST(Seating, TheObserverKeepsOffTheLabsBackgroundCores) {
 
 TEST(Seating, AMillionTradingReadsTakeThreeThreadsIfThatLeavesTwoBackgroundCores) {
   const Options options{
-      .shape = {.workload = Workload::trading}, .writes = 1.5e6, .reads = 1e6, .writers = 2};
+      .shape = {.workload = Workload::trading, .lanes = 8}, .writes = 1.5e6, .reads = 1e6, .writers = 2};
   const Target roomy{.spare_cores = {4, 5, 6, 7, 8, 1, 2, 3}, .background_cores = {1, 2, 3}};
   EXPECT_EQ(Seating(options, roomy, true).readers.size(), 3);
   const Target tight{.spare_cores = {3, 4, 5, 6, 7, 1, 2}, .background_cores = {1, 2}};

@@ -252,8 +252,10 @@ Report make_report(const Options& options, const Seating& seating, const Results
     const std::int64_t staged = moves_primary(options.event) ? std::ssize(results.trials) : 0;
     report["needless_elections"] = std::max<std::int64_t>(*results.epochs_risen - staged, 0);
   }
-  if (results.before && results.after)
+  if (results.before && results.after) {
     report["health_handovers"] = results.after->health_handovers() - results.before->health_handovers();
+    report["stolen_share"] = results.after->steal.share_since(results.before->steal);
+  }
   report["run"] = {{"replicas", results.replicas},
                    {"keys", options.shape.keys},
                    {"writes", std::llround(options.writes)},

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <fstream>
 
 #include "lab/lab.hpp"
 
@@ -134,6 +135,7 @@ class Interval {
 void Meters::ask(const Options& options, const Target& target) {
   primary = Info::of(target.primary_server);
   at = Clock::now();
+  steal = Steal::read(std::ifstream("/proc/stat"));
   if (!options.dir.empty()) switches = lab::Lab(options.dir).state().frames.workers;
   for (std::size_t node = 0; node < target.nodes.size(); ++node) {
     if (node == target.primary || !target.nodes[node].server) continue;

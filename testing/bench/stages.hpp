@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "bench/info.hpp"
+#include "bench/steal.hpp"
 #include "bench/target.hpp"
 #include "lab/state.hpp"
 
@@ -13,6 +14,7 @@ namespace tidecast::bench {
 // Every meter, at one time.
 struct Meters {
   Instant at;
+  Steal steal;
   Info primary{""};
   std::map<std::size_t, Info> standbys, replicas;  // By their places among the target's nodes.
   std::vector<lab::LoopTimes> switches, writers, observers;

@@ -20,6 +20,7 @@ def test_a_run_reports_every_stage(start_lab):
     assert all(stage["ns"] > 0 and stage["batch"] > 0 for stage in report["stages"].values())
     assert report["stages"]["receiving"]["ns"] < report["stages"]["replica"]["ns"]
     assert report["run"]["disks"] == "real"
+    assert 0 <= report["stolen_share"] < 1
     assert int(lab.info(5)["sequencer_busy_turns"]) == 0
 
 
