@@ -102,6 +102,7 @@ of its day, and this index says if its mechanism has since been **superseded**. 
 | [planted-bugs.md](planted-bugs.md) | Which check catches which bug? |
 | [flaky-tests.md](flaky-tests.md) | Why did tests fail once in many runs, and which of those were real faults? |
 | [lab-limits.md](lab-limits.md) | How does the lab keep its disk and switch from hiding a gain? |
+| [long-pauses.md](long-pauses.md) | What causes the long lags of a minute under load, and what limits 30 million keys? |
 | [figures-0.3.0.md](figures-0.3.0.md) | What did release 0.3.0 measure? |
 | [figures-0.4.0.md](figures-0.4.0.md) | What did each run for release 0.4.0 give, beside the code before it? |
 | [figures-0.5.0.md](figures-0.5.0.md) | What did each run for release 0.5.0 give, beside the code before it? |

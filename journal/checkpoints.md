@@ -98,7 +98,7 @@ One voter on the real disk logged 570 MB/s through five checkpoints, with a wors
 
 With turns, one run of 60 s at 8 replicas, with disks in memory, held 1.5 million writes a second through 16 checkpoints. It **missed the target**:
 `send_to_serve` was 112 / 69,000 µs, and 1.6% of reads were refused. The log never waited for a checkpoint, and the longest refusal, of 1.7 s, was again a
-standby's. The one reader made only 370,000 of the million reads a second that were asked for. That run also had the change below.
+standby's. The one reader made only 370,000 of the million reads a second that were asked for. That run also had the change below. The remaining pauses were [traced later](long-pauses.md).
 
 ## Writing over the checkpoint before the last: not taken
 

@@ -50,7 +50,7 @@ Old is the hot path of 0.4.0 with this release's lab and meters. They ran in tur
 | Its `apply_to_serve` | 18/63, 18/65, 17/66 |
 | Whole reads; range reads | 23.1 (0.29); 41.2 (0.09) |
 
-The host was busy during the first `minute`. Why its reader falls so far short of the offer was not traced. `large` fitted in `memory = "13700MB"`, but a node's resident size was not measured.
+The host was busy during the first `minute`. Why its reader falls so far short of the offer was not traced. `large` fitted in `memory = "13700MB"`, but a node's resident size was not measured. Both, and the stalls marked ‡, were [traced later](long-pauses.md).
 
 ## Catching up, and its floor
 
