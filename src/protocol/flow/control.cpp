@@ -77,7 +77,7 @@ void Control::poll(Instant now) {
   const bool is_paced = pace_.was_reached_since(round_began_);
   pace_.end_round(now, is_paced, summary.loads, advice_.plain_replicas);
   // With a higher pace, writers would take what repairs cannot, and the replicas might never gain.
-  if (summary.many_are_behind) pace_.limit_to(now, timing_.repair_rate / kRepairShare);
+  if (summary.many_are_behind) pace_.limit_to(now, timing_.repair_rate / kCrowdRepairShare);
   statistics_.pace = static_cast<std::uint64_t>(pace_.bytes_per_second().value_or(0));
   // Writers should not wait while frames cost more than they must. Nor should confirmations, whose queue no
   // follower can see.

@@ -43,7 +43,9 @@ class Control {
   // Of a broadcast, which costs every replica as much as new writes do. While many are behind, also of a
   // unicast, which takes a broadcast's turn. A commit waits for an urgent one.
   void on_repaired(Instant now, std::uint64_t bytes, bool is_urgent) {
-    pace_.on_repaired(now, bytes, is_urgent, advice_.many_are_behind != 0);
+    const double share = advice_.many_are_behind ? kCrowdRepairShare : kRepairShare;
+    // New writes are of no use before an urgent repair, so it need leave them nothing.
+    pace_.on_repaired(now, bytes, is_urgent ? 1 : share);
   }
 
   // Enough standbys have confirmed a newer frame, this long after it left.

@@ -85,21 +85,18 @@ TEST_F(Flow, LateConfirmationsSpaceFramesAndDelayNoWrite) {
   EXPECT_EQ(statistics.gap, kTiming.frame_gap);
 }
 
-TEST_F(Flow, OnlyShortRepairsOfCommittedBytesGetAheadOfThePaceAndWritersMakeItUp) {
-  const Report busy{.capacity = 20'000'000, .wait_us = kAimUs};
-  const auto repair_at_once = [&](bool is_urgent) {
+TEST_F(Flow, RepairsTakeMoreOfThePaceForACrowdAndAllOfItForACommit) {
+  const auto repaired_share = [&](bool is_far_behind, bool is_urgent) {
+    run(10ms, 7, {.capacity = 20'000'000, .wait_us = kAimUs, .is_far_behind = is_far_behind});
     double bytes = 0;
-    for (; control.may_repair(now); bytes += kBatch) control.on_repaired(now, kBatch, is_urgent);
-    return bytes;
+    for (const Instant end = now + 100ms; now < end; now += 10us) {
+      for (; control.may_repair(now); bytes += kBatch) control.on_repaired(now, kBatch, is_urgent);
+    }
+    return bytes / 2e6;
   };
-  run(100ms, 7, busy);
-  EXPECT_LE(repair_at_once(true), 2 * kBatch);
-  run(100ms, 7, busy);
-  EXPECT_NEAR(repair_at_once(false), 460'000, 2 * kBatch);
-  EXPECT_EQ(run(22ms, 7, busy), 0);
-  EXPECT_GT(run(5ms, 7, busy), 0);
-  run(100ms, 7, {.capacity = busy.capacity, .wait_us = kAimUs, .is_far_behind = 1});
-  EXPECT_LE(repair_at_once(false), 2 * kBatch);
+  EXPECT_NEAR(repaired_share(false, false), 0.7, 0.01);
+  EXPECT_NEAR(repaired_share(true, false), 0.9, 0.01);
+  EXPECT_NEAR(repaired_share(false, true), 1, 0.01);
 }
 
 TEST_F(Flow, ACrowdThatIsFarBehindHoldsThePaceToWhatRepairsCanOutrun) {

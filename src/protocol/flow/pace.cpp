@@ -22,18 +22,15 @@ void Pace::on_written(Instant now, std::uint64_t bytes) {
 }
 
 bool Pace::allows_repair(Instant now) {
-  if (!rate_ || (short_repairs_.allows(now) && repairs_.allows(now))) return true;
+  if (!rate_ || repairs_.allows(now)) return true;
   cover<"flow: a repair waits for the pace">();
   on_reached(now);
   return false;
 }
 
-void Pace::on_repaired(Instant now, std::uint64_t bytes, bool is_urgent, bool is_long) {
+void Pace::on_repaired(Instant now, std::uint64_t bytes, double share) {
   on_written(now, bytes);
-  // A long repair would leave writers only their share to make its lead up from.
-  Budget& budget = is_urgent || is_long ? repairs_ : short_repairs_;
-  // New writes are of no use before an urgent repair, so it need leave them nothing.
-  if (rate_) budget.spend(now, time_for(bytes, (is_urgent ? 1 : kRepairShare) * *rate_));
+  if (rate_) repairs_.spend(now, time_for(bytes, share * *rate_));
 }
 
 std::optional<double> Pace::law(std::span<Load> loads, std::size_t plain_replicas) const {

@@ -25,11 +25,7 @@ namespace tidecast::flow {
 // Invariant: a pace is at least kFloor.
 class Pace {
  public:
-  explicit Pace(const Timing& timing)
-      : timing_(timing),
-        budget_(timing.late()),
-        short_repairs_(timing.repair_burst()),
-        repairs_(timing.heartbeat) {}
+  explicit Pace(const Timing& timing) : timing_(timing), budget_(timing.late()), repairs_(timing.heartbeat) {}
 
   std::optional<double> bytes_per_second() const { return rate_; }
   bool allows(Instant now) const { return !rate_ || budget_.allows(now); }
@@ -41,7 +37,8 @@ class Pace {
   bool was_reached_since(Instant time) const { return rate_ && last_reached_ >= time; }
 
   bool allows_repair(Instant now);
-  void on_repaired(Instant now, std::uint64_t bytes, bool is_urgent, bool is_long);
+  // Repairs may take `share` of the pace.
+  void on_repaired(Instant now, std::uint64_t bytes, double share);
 
   // Reorders `loads`.
   void end_round(Instant now, bool was_reached, std::span<Load> loads, std::size_t plain_replicas);
@@ -54,7 +51,7 @@ class Pace {
 
   const Timing timing_;
   std::optional<double> rate_;
-  Budget budget_, short_repairs_, repairs_;
+  Budget budget_, repairs_;
   Instant last_reached_{}, last_set_{};
 };
 

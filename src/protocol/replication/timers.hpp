@@ -35,9 +35,10 @@ struct Timers {
     return std::max<std::uint64_t>(failover / 1ns, flow::kMostUncommitted);
   }
 
-  flow::Timing flow() const {
-    return {staleness, heartbeat, frame_gap, batch_wait,
-            repair::kSlotBytes / to_seconds(std::max(repair_slot, 1ns))};
+  // A repair slot carries no more than a frame's bytes.
+  flow::Timing flow(std::size_t frame_bytes = repair::kSlotBytes) const {
+    const auto slot_bytes = static_cast<double>(std::min(frame_bytes, repair::kSlotBytes));
+    return {staleness, heartbeat, frame_gap, batch_wait, slot_bytes / to_seconds(std::max(repair_slot, 1ns))};
   }
   // Between a voter's beacons. A verdict takes 20 or more, so a stall that causes no election causes none.
   Duration beacon() const { return std::max(probe / 10, election / 3); }
