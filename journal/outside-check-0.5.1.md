@@ -60,7 +60,7 @@ In a longer loss, the repairs' larger share also counts. These are 32 seeds each
 | | 0.5.1 | 10 | 76% |
 
 So writers pay, and readers gain little. At 30%, all nodes served again within about 50 ms of the loss's end. At 15%, in four seeds, the releases did not differ.
-No promise is broken, since only a tenth of the replicas may be lossy without slowing a writer. This is not mended.
+No promise is broken, since only a tenth of the replicas may be lossy without slowing a writer. It [was then mended](repairs-and-the-pace.md#the-lead-was-taken-out-again).
 
 Other scenarios failed rarely in 24 seeds. `AllServeAgainAfterTheSwitchHeldFramesForTenTimesTheBound` refused 2.8% of reads with seed 147, where 2% is allowed.
 `SnapshotsSpliceInTheWritesOfANewEpoch` and `ANodeThatGetsNoWelcomeGoesBackToTheDonorThatServedIt` fail with a few seeds on both releases.
@@ -76,4 +76,4 @@ so the limit is three times too high, and writers do not make way. In the simula
 | 1,500 | 1.8 s | 59,922 |
 | 1,500, with the limit scaled to the frame | 0.3 s | 13 |
 
-0.5.0 had no such limit, and was no better at 250 MB/s. This is not mended either. `Timers::flow()` would have to know the size of a frame.
+0.5.0 had no such limit, and was no better at 250 MB/s. The limit was then scaled to the frame.

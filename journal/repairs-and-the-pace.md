@@ -35,6 +35,19 @@ Two limits on that lead were needed:
 **The lab also made bursts too long.** It chose the burst's start, 5 ms ahead, before it told the switch's workers. Its thread was often kept from finishing that for longer, so some workers began late, and ended up to 26 ms after the first.
 That spoiled 5 of 7 tries in one run. The start is now chosen afterwards.
 
+### The lead was taken out again
+
+[The outside check](outside-check-0.5.1.md#heavy-loss-at-every-replica-now-slows-writers) ran the simulator's scenarios with other seeds, and found that random loss at all replicas now held writers back. Flow control promises that it does not.
+The lead was the main cause, and the share of 90% (below) the other. So repairs have no lead, and take 90% only while many replicas are far behind.
+
+| Design | A burst at the plain replicas, ms | Seeds with which `RandomLossIsNotCongestion` fails |
+|---|---|---|
+| A lead, and 90% always (`experiments/repairs-ahead-of-the-pace.patch`) | 9.9, 11.5 | 30 of 48 |
+| No lead, and 90% always | | 3 of 24 |
+| **No lead, and 90% only for a crowd** | 16.7, 24.5, as the first row above | None of 64 |
+
+Neither meets the 5 ms on shared cores. A lead that writers do not pay for might keep both, and was not built.
+
 ## Refusals between bursts
 
 One run refused 42% of reads between tries, at all nodes, while they were 20% busy. Standbys had each frame at once, but **their confirmations took 3 to 4 ms to come back**, through the one worker of the switch that serves all voters.
@@ -79,6 +92,8 @@ With a share s of a pace P, a gap M closes in up to M / ((2s − 1) P). So the s
 | The same at 90% | One replica not after 25 s; and in another lab 1,880, 1,651, 2,097, 2,042 |
 | Passing none over | 1,719, 1,412, 2,409, 1,249 |
 | **No lead for a long repair** | 1,248, 2,731, 1,658, 2,716 |
+
+That limit on the pace at first took every slot to carry 4,000 bytes, which is three times too much at an MTU of 1,500. It now follows the frame's size.
 
 The gaps were 350 to 600 MB, so the floor at 400 MB/s is 0.9 to 1.5 s. These are few tries on a noisy host, and the rows differ by little more than their tries do. The changes rest on the traces.
 In the slower try that was traced, one replica lost repairs and had 136 MB unicast, and then the slowest core held the pace to about 300 MB/s.
