@@ -77,3 +77,35 @@ so the limit is three times too high, and writers do not make way. In the simula
 | 1,500, with the limit scaled to the frame | 0.3 s | 13 |
 
 0.5.0 had no such limit, and was no better at 250 MB/s. The limit was then scaled to the frame.
+
+## Again, after those two changes
+
+**Every promise held** at commit 443c969, whose last change of `src/` is 356454d. Four labs ran for 8 minutes each, and the simulator passed 20,000 seeds: 5,000 each from 73400000, 73500000, 73600000 and 73700000.
+The upgrade, the power cuts and the planted bugs were not repeated. Here, "Mixed" also has `bad-network`.
+
+| Seed | Lab | Rounds | Writes, millions | Reads served, millions | Primaries | Longest recovery, s |
+|---|---|---|---|---|---|---|
+| 8121 | Sleeping | Default | 18.6 | 32.0 | 409 | 0.6 |
+| 8222 | Polling | Mixed | 20.0 | 27.1 | 313 | 0.7 |
+| 8323 | Sleeping, two networks | Default | 15.8 | 11.1 | 232 | 3.9 |
+| 8424 | Sleeping, 13 nodes, MTU 1,500 | Default | 14.3 | 10.5 | 278 | 2.5 |
+
+**The scenarios.** `FullSize` ran with the seeds 9001 to 9096, and `StarvedPrimary` with the odd ones. Five of the 1,920 runs failed. Their four scenarios, and that of random loss, then ran up to seed 9200 on three commits.
+Random loss now holds writers back as rarely as on 0.5.0.
+
+| Scenario | Seeds | Fail on 0.5.0 | On 18ac9f3 | On 443c969 | The worst miss now |
+|---|---|---|---|---|---|
+| `RandomLossIsNotCongestion` | 200 | 1 | 113 | 1 | Writes wait 0.24 ms in 30 (seed 9121). |
+| `FourTimesWhatIsHeld…` | 200 | 3 | 3 | 3 | 1.0% of reads are refused, and 0.5% allowed (9008). |
+| `ASlowConsumerWhoseRingRunsDry…` | 200 | 1 | 1 | 1 | 1.5% are still refused at the end, which is one node's share (9059). |
+| `AfterABurstLostEverywhere…` | 200 | 0 | 0 | 1 | Writes are 12.6 ms late, and 12.4 allowed (9089). |
+| `AllServeAgainAfterTheSwitchHeld…` | 100 | Not there | 8 | 1 | 2.4% of reads are refused, and 2% allowed. |
+
+**The replaced test is stricter about the shares, and looser about two things that remain.** `Flow.RepairsTakeMoreOfThePace…` took the place of `Flow.OnlyShortRepairs…`.
+
+| Bug | The old test | The new test | The rest of `flow_test`, and `sim_test` |
+|---|---|---|---|
+| Repairs always take 90%, or urgent ones only the usual share, or they lead by 256 heartbeats. | Not tried | Fails | Not tried in full |
+| Repairs take nothing from the writers' pace. | Fails | **Passes** | Seven scenarios fail. |
+| Repairs lead by 7 heartbeats, not 1. | Fails | **Passes** | **All pass.** |
+| The crowd's limit ignores the frame's size. | Not there | Passes | **All pass.** |
