@@ -109,3 +109,5 @@ Random loss now holds writers back as rarely as on 0.5.0.
 | Repairs take nothing from the writers' pace. | Fails | **Passes** | Seven scenarios fail. |
 | Repairs lead by 7 heartbeats, not 1. | Fails | **Passes** | **All pass.** |
 | The crowd's limit ignores the frame's size. | Not there | Passes | **All pass.** |
+
+`Flow.ARepairHasNoLeadAndWritersMakeItUp` was then added, and catches the second and third. The last has no test.

@@ -99,6 +99,17 @@ TEST_F(Flow, RepairsTakeMoreOfThePaceForACrowdAndAllOfItForACommit) {
   EXPECT_NEAR(repaired_share(false, true), 1, 0.01);
 }
 
+TEST_F(Flow, ARepairHasNoLeadAndWritersMakeItUp) {
+  const Report busy{.capacity = 20'000'000, .wait_us = kAimUs};
+  run(100ms, 7, busy);
+  double bytes = 0;
+  for (; control.may_repair(now); bytes += kBatch) control.on_repaired(now, kBatch, true);
+  EXPECT_LE(bytes, 2 * kBatch);
+  control.on_repaired(now, 460'000, false);
+  EXPECT_EQ(run(22ms, 7, busy), 0);
+  EXPECT_GT(run(5ms, 7, busy), 0);
+}
+
 TEST_F(Flow, ACrowdThatIsFarBehindHoldsThePaceToWhatRepairsCanOutrun) {
   run(10ms, 6, {.is_far_behind = 1});
   EXPECT_EQ(statistics.pace, 0U);
