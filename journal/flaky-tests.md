@@ -75,3 +75,9 @@ That does not prove that it was the cause. So readers then read flat out through
 - On the same slow host, 64 replicas on a bad network did not all serve within 60 s. That test passes on two cores only when they are not slowed.
 - The tests of a lost burst count NACKs against a hold-off of 200 ms, so a stall of about half that draws too many. One run drew 19, at three times CI's load.
 - The tests of an ailing primary use an election timeout of 250 ms, so a host that stalls for longer fails them. That happened once, at four times CI's load.
+
+## A listing's order, on a replica that loaded a snapshot
+
+`test_the_order_outlasts_a_new_cluster_key…` failed once, in the last three of 5,000 keys. It took each page from another node, and expected the same order after a restart. Keys that collide lie in the order of their arrival,
+which differs on a replica that loads a snapshot, and `LIST` promises no order. Such a replica served only the sixth page, of 4 to 7 keys, so the test usually passed. In eight runs of eight, the voters' whole order
+was the same and the plain replicas' was not. The test now takes every page from every node. It expects the same order of each voter, and the same keys in each page of all seven.

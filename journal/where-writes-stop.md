@@ -121,6 +121,12 @@ and any slow spell of its core becomes a queue. Narrower gaps made that worse: 1
 On 28 cores, two standbys share a switch thread, which is 97 to 99% busy at any rate, since frames come as fast as they are confirmed. Those two once refused for 700 ms at 100,000 writes a second.
 Two late standbys are tolerated, so the gap did not widen. This probably explains the 17% that one earlier run of 30 s refused on such a lab. On 32 cores each standby has its own thread.
 
+## Overload
+
+Each saturated run above is an overload, so those profiles hold for it. What it misses are tails: the share refused, and a write on an idle connection within 1 ms. In three overloads of 52 replicas with `fields`, that write took
+836/7,143, 455/2,064 and 492/4,391 µs, and `apply_to_serve` alone took 356/3,867, 215/4,588 and 236/3,572. So most of its tail comes after the primary, where a full core has no time to make up a stall.
+The first and third runs still had [the observer on a scrub's core](long-pauses.md#the-stalls-at-64-replicas). Of the variants in the table above, a longer average and a narrower gap refused less, in one run. The second costs an eighth of the rate, and the first was not confirmed.
+
 ## What is left
 
 Nothing in these profiles is large and avoidable. The first touch of each page is the host's 4 KiB pages, and the [log of addresses](cost-of-a-replica.md#a-log-without-keys) bounds what decoding, hashing and the index can give.

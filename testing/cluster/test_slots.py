@@ -28,6 +28,14 @@ def page(lab, node, cursor):
     return cursor, keys
 
 
+def pages(lab, node):
+    found, cursor = [], 0
+    while not found or cursor != 0:
+        cursor, keys = page(lab, node, cursor)
+        found.append(keys)
+    return found
+
+
 def listing(lab, cursor=0):
     """Each page comes from another node."""
     nodes = [node["node"] for node in lab.status()["nodes"]]
@@ -65,11 +73,15 @@ def test_a_restored_cluster_has_another_order_and_refuses_the_old_cursors(lab, t
 
 def test_the_order_outlasts_a_new_cluster_key_and_the_loss_of_every_process(lab, tmp_path):
     fill(lab)
-    order = listing(lab)
+    before = [pages(lab, node) for node in range(7)]
     tidecast("keygen", tmp_path / "new.key")
     lab.run("kill", "all")
     lab.run("start", "all", "--set", f"key_file={tmp_path / 'new.key'}")
-    assert listing(lab) == order
+    after = [pages(lab, node) for node in range(7)]
+    assert after[:5] == before[:5]
+    # Keys that collide lie in the order of their arrival, and a plain replica's now came in a snapshot.
+    assert [list(map(sorted, each)) for each in after] == [list(map(sorted, before[0]))] * 7
+    assert sorted(listing(lab)) == KEYS
     assert not any("keys again" in lab.log(node) for node in range(5))
 
 
