@@ -20,20 +20,24 @@ class SlowDisk : public Directed {
   }
   void mend_disk() { process(kSlow).drive()->hang_until({}); }
 
-  // Its log pauses in a turn in which it confirms a write that it has not applied. Only it and the standbys
-  // outside `cut_off` receive that write.
-  void pause_with_a_write_waiting(const fault::NodeSet& cut_off) {
+  void write() {
+    submit({.steps = {{writes::Verb::put, 0, {.size = 1000, .fill = fill++}}}});
+    run(0.1);
+  }
+  // Stops a few writes short of the position at which its log pauses, and returns that.
+  Position approach_pause() {
     start();
     hang_disk(kSlow);
     trial->stop_writing();
     run(2);
-    char fill = 'a';
-    const auto write = [&] {
-      submit({.steps = {{writes::Verb::put, 0, {.size = 1000, .fill = fill++}}}});
-      run(0.1);
-    };
     const Position limit = log(kSlow).synced() + (log(kSlow).ring().capacity() - scenario.ring_bytes / 2);
     while (log(0).end().position + 3000 < limit) write();
+    return limit;
+  }
+  // Its log pauses in a turn in which it confirms a write that it has not applied. Only it and the standbys
+  // outside `cut_off` receive that write.
+  void pause_with_a_write_waiting(const fault::NodeSet& cut_off) {
+    const Position limit = approach_pause();
     process(kSlow).pause_until(world.now() + kForEver);
     while (log(0).committed() <= limit) write();
     impose(fault::Partition{cut_off});
@@ -42,9 +46,8 @@ class SlowDisk : public Directed {
     run(0.1);
     ASSERT_TRUE(log(kSlow).is_paused());
   }
-  // It also loses its table, and the only other voters that hold that write go down.
+  // It also loses its table, and the only other voters that hold the last committed write go down.
   void strand_it() {
-    pause_with_a_write_waiting(nodes({2, 4}));
     ASSERT_GT(log(0).committed(), std::max(log(2).end().position, log(4).end().position));
     kill(0);
     kill(1);
@@ -52,6 +55,8 @@ class SlowDisk : public Directed {
     mend_disk();
     cluster().network.heal();
   }
+
+  char fill = 'a';
 };
 
 TEST_F(SlowDisk, CostsAStandbyNoReads) {
@@ -113,27 +118,12 @@ TEST_F(SlowDisk, APausedStandbyThatLosesItsTableReloadsWhileTwoVotersAreDown) {
 }
 
 TEST_F(SlowDisk, APausedStandbyThatLosesItsTableElectsNobodyWhoLacksWhatItConfirmed) {
-  start();
-  hang_disk(kSlow);
-  trial->stop_writing();
-  run(2);
-  char fill = 'a';
-  const auto write = [&] {
-    submit({.steps = {{writes::Verb::put, 0, {.size = 1000, .fill = fill++}}}});
-    run(0.1);
-  };
-  const Position pauses_at = log(kSlow).synced() + (log(kSlow).ring().capacity() - scenario.ring_bytes / 2);
-  while (log(0).end().position + 3000 < pauses_at) write();
+  approach_pause();
   // The last writes before the pause commit only with its help.
   impose(fault::Partition{nodes({2, 4})});
   for (int count = 0; count < 8 && !log(kSlow).is_paused(); count++) write();
   ASSERT_TRUE(log(kSlow).is_paused());
-  ASSERT_GT(log(0).committed(), std::max(log(2).end().position, log(4).end().position));
-  kill(0);
-  kill(1);
-  lose_table(kSlow);
-  mend_disk();
-  cluster().network.heal();
+  ASSERT_NO_FATAL_FAILURE(strand_it());
   run(20);
   EXPECT_EQ(count(Event::majority_election), 0U);
   for (const NodeId voter : {0, 1}) cluster().start(machine(voter));
@@ -141,12 +131,14 @@ TEST_F(SlowDisk, APausedStandbyThatLosesItsTableElectsNobodyWhoLacksWhatItConfir
 }
 
 TEST_F(SlowDisk, ItsVoteCoversAWriteThatItConfirmedAndHadNotAppliedAtThePause) {
+  pause_with_a_write_waiting(nodes({2, 4}));
   strand_it();
   run(20);
   EXPECT_EQ(count(Event::majority_election), 0U);
 }
 
 TEST_F(SlowDisk, AStrandedStandbyWaitsUntilAllFiveAreUp) {
+  pause_with_a_write_waiting(nodes({2, 4}));
   strand_it();
   const Incarnation life = process(kSlow).incarnation;
   run(100);
