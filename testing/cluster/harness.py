@@ -17,6 +17,11 @@ NEEDS_ROOT = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 RELAXED = {"timers.scale": 20, "timers.staleness": "100ms", "timers.transfer_idle": "3s"}
 
 
+def open_bug(bug, always=True):
+    """Marks a test of the right behaviour, which a known issue of the README breaks, always or at times."""
+    return pytest.mark.xfail(reason=f"{bug} is open", strict=always)
+
+
 def run(*words, check=True, timeout=600, **options):
     """Runs a program to its end. Unless `check` is false, a failure fails the test with its output."""
     command = [str(word) for word in words]

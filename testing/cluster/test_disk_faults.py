@@ -117,7 +117,7 @@ def test_a_file_of_a_later_version_stops_the_voter_and_is_left_alone(start_lab, 
     file.write_bytes(contents)
     lab.run("start", 2, check=False)
     eventually(lambda: lab.node(2)["ended"] == "exit 1")
-    assert f"{file.name} has format version 4" in lab.log(2)
+    assert f"{file.name} has format version 5" in lab.log(2)
     assert file.read_bytes() == contents
 
 

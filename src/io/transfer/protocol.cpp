@@ -7,7 +7,7 @@ namespace tidecast::transfer {
 namespace {
 
 constexpr std::array<char, 8> kMagic{'T', 'I', 'D', 'E', 'X', 'F', 'E', 'R'};
-constexpr std::uint16_t kVersion = 3;
+constexpr std::uint16_t kVersion = 4;
 
 // Both hellos go into the key, so neither end accepts a recording of an earlier connection.
 frame::Secret key_of(const frame::Keyring& keys, const Hellos& hellos, Side sender) {
