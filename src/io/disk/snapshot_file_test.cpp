@@ -26,6 +26,9 @@ TEST(SnapshotFile, IsNotCalledDamagedWhenTheTableFindsNoRoom) {
   fs::resize_file(scratch / "table", kCapacity);  // Pages past the end fail as they do on a full tmpfs.
   EXPECT_THAT([&] { SnapshotFile(scratch / "backup").load(cramped, nullptr); },
               testing::ThrowsMessage<std::exception>(AllOf(HasSubstr("no room"), Not(HasSubstr("damaged")))));
+  table::Table small(1 << 20);
+  EXPECT_THAT([&] { SnapshotFile(scratch / "backup").load(small, nullptr); },
+              testing::ThrowsMessage<Error>(AllOf(HasSubstr("raise `memory`"), Not(HasSubstr("damaged")))));
 }
 
 }  // namespace

@@ -20,6 +20,8 @@ void Feed::for_each_tap(const Visit& visit) {
 }
 
 void Feed::copy_to_taps(Bytes records) {
+  Sequence last;
+  for (Bytes rest = records; const auto record = log::take_record(rest);) last = record->header.last();
   for_each_tap([&](Tap& tap, State state) {
     if (state != State::flowing) return;
     if (tap.omits_) {
@@ -27,6 +29,7 @@ void Feed::copy_to_taps(Bytes records) {
     } else if (!tap.records_.push(records)) {
       tap.state_ = State::overflowed;
     }
+    tap.reached_.store(std::max(last, tap.reached()), std::memory_order_release);
   });
 }
 
@@ -34,6 +37,7 @@ void Feed::poll_taps(const log::Point& applied) {
   for_each_tap([&](Tap& tap, State state) {
     if (state == State::waiting && applied.position >= tap.least_start_) {
       tap.start_ = applied;
+      tap.reached_ = applied.sequence;
       tap.state_ = State::flowing;
     } else if (state == State::flowing && tap.is_closing_.load(std::memory_order_acquire)) {
       tap.end_ = applied;

@@ -69,6 +69,8 @@ class Feed::Tap {
   RecordQueue& records() { return records_; }
   // Bytes of records that have passed, if it omits them.
   std::uint64_t omitted() const { return omitted_.load(std::memory_order_acquire); }
+  // The last write that has passed, or that came before the start. Read it before the records.
+  Sequence reached() const { return reached_.load(std::memory_order_acquire); }
 
   // Ends it at the next poll().
   void close() { is_closing_.store(true, std::memory_order_release); }
@@ -83,6 +85,7 @@ class Feed::Tap {
   const bool omits_;
   const Position least_start_;
   std::atomic<std::uint64_t> omitted_{0};
+  std::atomic<Sequence> reached_{};
   Feed& feed_;
   std::atomic<Tap*>* slot_ = nullptr;
   std::atomic<State> state_{State::waiting};  // Only the table's thread changes it.

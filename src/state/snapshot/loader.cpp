@@ -6,8 +6,8 @@
 namespace tidecast::snapshot {
 namespace {
 
-// Omitted records are put off until they make a run worth sharing among threads. Entries that get ahead of
-// their removals meanwhile take at most a quarter of the table's margin, which is a 256th of its capacity.
+// Omitted records are put off until they make a run worth sharing among threads. That is once this share of
+// the capacity has come in entries, which bounds those that are early meanwhile.
 constexpr std::uint64_t kRunsToFill = 1024;
 
 bool is_well_formed(const EntryHeader& header, Bytes rest) {
@@ -30,12 +30,13 @@ std::optional<log::Point> Loader::load(const BlockReader::Block& block) {
       replayed_ = block.as_point<log::Point>();
       table_.clear();
       return std::nullopt;
-    case BlockKind::entries: put_entries(body); return std::nullopt;
-    case BlockKind::records: replay_records(body); return std::nullopt;
-    case BlockKind::omitted:
-      owed_ += block.as<std::uint64_t>();
-      if (table_.used() >= used_at_replay_ + table_.capacity() / kRunsToFill) replay_omitted();
+    case BlockKind::entries:
+      if (loaded_since_replay_ >= table_.capacity() / kRunsToFill) replay_omitted();
+      put_entries(body);
+      loaded_since_replay_ += body.size();
       return std::nullopt;
+    case BlockKind::records: replay_records(body); return std::nullopt;
+    case BlockKind::omitted: owed_ += block.as<std::uint64_t>(); return std::nullopt;
     case BlockKind::end: return finish(block.as_point<End>());
   }
   fail("the snapshot is malformed: it has a block of unknown kind {}", static_cast<std::uint32_t>(kind));
@@ -58,20 +59,24 @@ void Loader::put_entries(Bytes block) {
       table_.view().prefetch_record<true>(place,
                                           table::Touch::start_of(key.bytes.size(), entry.value.size()));
   }
-  for (const auto& [key, entry] : entries_) {
-    if (!table_.put(key, entry.value, entry.written)) {
-      fail("the snapshot does not fit in a table of {} bytes", table_.capacity());
-    }
-  }
+  for (const auto& [key, entry] : entries_)
+    entry.written > replayed_->sequence ? early_.hold(key, entry) : put(key, entry);
+}
+
+void Loader::put(const table::Key& key, const table::Entry& entry) {
+  if (!table_.put(key, entry.value, entry.written)) fail_to_fit();
+}
+
+table::Table::Visitor Loader::putter() {
+  return [this](const table::BareKey& key, const table::Entry& entry) { put(table_.view().key(key), entry); };
 }
 
 void Loader::replay_records(Bytes block) {
+  const Bytes records = block;
+  early_.make_way(records, putter());
   while (const auto record = log::take_record(block)) {
     replayed_->advance(*record);
-    if (!applier_.replay(*record)) {
-      fail("writes {} to {} of the snapshot are malformed, or do not fit in a table of {} bytes",
-           record->header.first().value, record->header.last().value, table_.capacity());
-    }
+    if (!applier_.replay(*record)) fail_to_replay(records);
   }
   if (!block.empty()) fail("the snapshot is malformed: a block ends inside a record");
 }
@@ -81,13 +86,23 @@ void Loader::replay_omitted() {
     const Bytes records = omitted_ ? omitted_(owed_) : Bytes{};
     if (records.empty()) fail("the snapshot needs the log after write {}", replayed_->sequence.value);
     if (!bulk_) bulk_.emplace(table_);
-    if (!bulk_->run(records, *replayed_, true)) {
-      fail("writes up to {} of the snapshot are malformed, or do not fit in a table of {} bytes",
-           replayed_->sequence.value, table_.capacity());
-    }
+    early_.make_way(records, putter());
+    if (!bulk_->run(records, *replayed_, true)) fail_to_replay(records);
     owed_ -= records.size();
   }
-  used_at_replay_ = table_.used();
+  loaded_since_replay_ = 0;
+}
+
+void Loader::fail_to_replay(Bytes records) const {
+  // Decoding throws if the records are at fault.
+  while (const auto record = log::take_record(records)) writes::for_each_write(*record, [](const auto&) {});
+  fail_to_fit();
+}
+
+void Loader::fail_to_fit() const {
+  if (table_.is_damaged()) throw TableError("the table's memory changed while the snapshot was loading");
+  throw TableError(
+      fmt::format("the snapshot does not fit in a table of {} bytes: raise `memory`", table_.capacity()));
 }
 
 log::Point Loader::finish(const End& end) {
@@ -95,6 +110,7 @@ log::Point Loader::finish(const End& end) {
     fail("the snapshot's records end at write {}, and its state at write {}", replayed_->sequence.value,
          end.point.sequence.value);
   }
+  early_.release({UINT64_MAX}, putter());
   if (table_.hash() != end.hash && !is_earlier_hash_of(table_, end.hash)) {
     fail("the snapshot's state at write {} has hash {:016x}, where its source had {:016x}",
          end.point.sequence.value, table_.hash(), end.hash);

@@ -15,11 +15,14 @@ class Scanner {
   bool is_done() const { return !cursor_; }
   // Holds nothing back: an entry must not come after a record that was applied after it was read.
   void write_chunk(BlockWriter& blocks, const Sink& sink);
+  // The latest write that any of its entries shows.
+  Sequence newest() const { return newest_; }
 
  private:
   const table::Table& table_;
   std::size_t chunk_bytes_;
   std::optional<std::uint64_t> cursor_ = 0;
+  Sequence newest_;
   Buffer entries_;  // Only grows: clearing it would mean zeroing it again.
 };
 
