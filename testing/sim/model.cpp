@@ -46,7 +46,7 @@ void Write::encode(Buffer& requests) const {
   std::vector<std::string> values;
   values.reserve(steps.size());
   const std::string_view name = client == kContested ? kContestedName : kClients[client];
-  if (is_claim) clauses.push_back({.verb = Verb::claim, .key = name, .claim = claim});
+  if (is_claim) clauses.push_back({.verb = Verb::claim, .key = name, .number = token, .claim = claim});
   if (request)
     clauses.push_back(
         {.verb = Verb::once, .key = name, .number = static_cast<std::int64_t>(request), .claim = claim});
@@ -74,7 +74,11 @@ bool Version::skips(Sequence number) const {
 
 Version::Decision Version::decide(const Write& write) {
   const std::uint64_t last = last_requests[write.client];
+  const bool is_holder = write.token != 0 && write.token == claim.token;
   if (write.client == kContested && write.claim != claim.number) {
+    if (is_holder) return {{.status = Status::done, .number = claim.number}};
+    if (write.is_claim && claim.first <= write.claim && write.claim < claim.number)
+      return {{.status = Status::fenced, .number = claim.number}};
     const Decision in_doubt{{.status = Status::fenced_in_doubt, .number = claim.number}};
     if (write.is_claim || claim.number == 0 || write.claim != claim.previous) return in_doubt;
     if (write.request > claim.inherited)
@@ -90,7 +94,8 @@ Version::Decision Version::decide(const Write& write) {
   Version next = child();
   next.sequence = sequence.next();
   next.outcome = {.status = Status::done, .number = next.sequence.value};
-  if (write.is_claim) next.claim = {next.sequence.value, claim.number, last};
+  if (write.is_claim && !is_holder) next.claim = {0, claim.number, last, write.token, next.sequence.value};
+  if (write.is_claim) next.claim.number = next.sequence.value;
   std::uint16_t clause = write.request ? 1 : 0;
   for (const Write::Step& step : write.steps) {
     if (const GuardReason reason = run_step(step, next); reason != GuardReason::none) {

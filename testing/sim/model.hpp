@@ -41,6 +41,7 @@ struct Write {
   std::vector<Step> steps;
   std::uint64_t claim = 0;  // That it is made under, or that it replaces.
   bool is_claim = false;
+  std::int64_t token = 0;  // Of a claim.
 
   void encode(Buffer& requests) const;
 };
@@ -58,8 +59,10 @@ struct Version {
     std::uint64_t number = 0;
     std::uint64_t previous = 0;
     std::uint64_t inherited = 0;  // The requests made before it.
-  } claim;                        // Of the contested name.
-  writes::Outcome outcome;        // Of the write that made it.
+    std::int64_t token = 0;
+    std::uint64_t first = 0;  // Its holder's first claim, which the later ones renewed.
+  } claim;                    // Of the contested name.
+  writes::Outcome outcome;    // Of the write that made it.
 
   // What has become of it.
   struct Fate {

@@ -27,7 +27,8 @@ Write Rivals::draw_write() {
   const Version& newest = cluster_.oracle.newest();
   if (newest.claim.number != claims_[0]) claims_ = {newest.claim.number, claims_[0], claims_[1]};
   const std::uint64_t claim = dice.chance(0.5) ? claims_[0] : dice.pick(claims_);
-  if (dice.chance(0.15)) return {.client = kContested, .claim = claim, .is_claim = true};
+  if (dice.chance(0.15))
+    return {.client = kContested, .claim = claim, .is_claim = true, .token = ++claims_sent_ / 2 % 3};
   const std::uint64_t next = newest.last_requests[kContested] + 1;
   const std::uint64_t request = dice.chance(0.5) ? next : next - dice.below(std::min<std::uint64_t>(next, 3));
   return {kContested, request, {{writes::Verb::add, 0, {.number = 1}}}, claim};

@@ -19,6 +19,7 @@ class Rivals {
 
   Cluster& cluster_;
   std::array<std::uint64_t, 3> claims_{};  // The last ones committed, newest first.
+  std::int64_t claims_sent_ = 0;           // Two in a row share a token, or both have none.
   std::shared_ptr<Batch> sent_;
   Instant sent_at_;
   bool is_writing_ = true;

@@ -121,7 +121,8 @@ bool Applier::perform(const Plan& plan, const Plan::Step& step, bool skip_misfit
       OnceRecord(client_id(key.bytes)).forget(table_, step.offset, by);
       return !table_.is_damaged();
     case Plan::Action::claim:
-      return OnceRecord(client_id(key.bytes)).claim(table_, key.bytes, load<Predecessor>(step.bytes), by);
+      return OnceRecord(client_id(key.bytes))
+          .claim(table_, key.bytes, Tenure::from({step.bytes, step.size}), by);
     case Plan::Action::publish: table_.publish(by); return true;
     case Plan::Action::fetch_head: return true;
     case Plan::Action::add_receipts: break;

@@ -62,8 +62,7 @@ void replay_plainly(table::Table& table, const log::Record& record) {
         case ChangeKind::remove: table.remove(key, write.sequence); break;
         case ChangeKind::forget: client.forget(table, change.offset, write.sequence); break;
         case ChangeKind::claim:
-          ASSERT_TRUE(
-              client.claim(table, change.key, load<Predecessor>(change.bytes.data()), write.sequence));
+          ASSERT_TRUE(client.claim(table, change.key, Tenure::from(change.bytes), write.sequence));
       }
     }
     if (!write.once) return;

@@ -64,9 +64,9 @@ class ItemReader {
       check(length <= kMaxValueBytes);
     } else if (item == Item::remove) {
       change = {.kind = ChangeKind::remove, .key = key(word)};
-    } else if (kPages.get(word) == kPages.most()) {
+    } else if (kPages.get(word) >= kClaimWithToken) {
       change = {.kind = ChangeKind::claim, .key = key(word)};
-      length = sizeof(Predecessor);
+      length = kPages.get(word) == kClaim ? sizeof(Predecessor) : sizeof(Tenure);
     } else {
       change = {.kind = ChangeKind::forget, .offset = kPages.get(word), .key = key(word)};
       check(change.offset <= OnceRecord::kMostPages);

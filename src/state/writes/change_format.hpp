@@ -31,7 +31,8 @@ constexpr Field kKeySize{4, 11};
 
 // An item of kind `nothing` that has a key names the user of this write, and of the later ones in its record.
 
-constexpr Field kPages{15, 17};  // forget. The highest value makes the item a claim.
+constexpr Field kPages{15, 17};  // forget. The two highest values make the item a claim.
+constexpr std::uint32_t kClaim = kPages.most(), kClaimWithToken = kClaim - 1;
 
 constexpr Field kClause{15, 11};  // once.
 constexpr Field kReason{26, 6};

@@ -47,7 +47,7 @@ struct Clause {
   std::string_view key;      // Or the client's name.
   std::string_view bytes;    // put, set_default, patch, equals.
   std::uint32_t offset = 0;  // patch, equals, and those that read an int64.
-  std::int64_t number = 0;   // The delta, the limit, the sequence number or the request number.
+  std::int64_t number = 0;   // The delta, the limit, the sequence number, the request number or a token.
   std::uint64_t claim = 0;   // once, claim, release.
 };
 

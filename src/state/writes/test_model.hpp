@@ -41,8 +41,9 @@ class Model {
     const std::int64_t request = has_once ? clauses[0].number : 0;
     const auto expected = static_cast<std::int64_t>(last_once(client) + 1);
     if (const NameState held = name(client); has_once && clauses[0].claim != held.claim) {
-      if (held.claim == 0 || clauses[0].claim != held.predecessor.claim) return fenced_in_doubt(held.claim);
-      if (static_cast<std::uint64_t>(request) > held.predecessor.last_request)
+      if (held.claim == 0 || clauses[0].claim != held.tenure.predecessor.claim)
+        return fenced_in_doubt(held.claim);
+      if (static_cast<std::uint64_t>(request) > held.tenure.predecessor.last_request)
         return clauses[0].claim == 0 ? fenced_in_doubt(held.claim) : fenced(held.claim);
     }
     if (has_once && (request < 1 || request > expected)) return out_of_order(expected);
@@ -105,10 +106,18 @@ class Model {
   Outcome run_on_name(const Clause& clause) {
     const std::string client(clause.key);
     const NameState held = name(client);
-    const bool is_free = clause.verb == Verb::claim ? clause.claim == kAnyClaim : !held.is_known();
-    if (clause.claim != held.claim && !is_free) return fenced_in_doubt(held.claim);
+    const auto token = static_cast<std::uint64_t>(clause.number);
+    const bool is_holder = token != 0 && token == held.tenure.token;
+    const std::uint64_t first = held.tenure.first_claim != 0 ? held.tenure.first_claim : held.claim;
+    if (clause.verb == Verb::release && !held.is_known()) return done(last_);
+    if (clause.claim != held.claim && clause.claim != kAnyClaim) {
+      if (is_holder) return done(held.claim);
+      return first <= clause.claim && clause.claim < held.claim ? fenced(held.claim)
+                                                                : fenced_in_doubt(held.claim);
+    }
     State after = state_;
-    after.clients[client] = {held.last_request, last_ + 1, {held.claim, held.last_request}};
+    after.clients[client] = {held.last_request, last_ + 1, {{held.claim, held.last_request}, token}};
+    if (is_holder) after.clients[client].tenure = {held.tenure.predecessor, token, first};
     if (clause.verb == Verb::release) after.clients.erase(client);
     if (after.used() > std::max(used(), limit_for(client))) return kFull;
     state_ = after;
