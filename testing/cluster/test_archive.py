@@ -14,8 +14,8 @@ from test_restore import back_up, deposit, lose_voters, start_voters
 
 
 class Archiver:
-    def __init__(self, lab, folder, program=TIDECAST):
-        command = [program, "archive", folder, "--server", lab.address(5), "--report-every", "20ms"]
+    def __init__(self, lab, folder, *options, program=TIDECAST):
+        command = [program, "archive", folder, "--server", lab.address(5), "--report-every", "20ms", *options]
         self.process = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
 
     def __enter__(self):
@@ -87,6 +87,23 @@ def test_an_archive_is_read_while_it_is_written(start_lab, tmp_path):
             assert int(re.search(r"up to (\d+)", restored.stdout)[1]) >= reached
         assert "no damage found" in tidecast("inspect", archive).stdout
         assert "in use by another process" in refusal("archive", archive, "--server", lab.address(0))
+
+
+def test_the_primary_may_change_before_an_archives_first_write(lab, tmp_path):
+    last = 0
+    for name in ("new cluster", "from"):
+        archive, backup = tmp_path / name, tmp_path / f"{name}.backup"
+        with Archiver(lab, archive, *(["--from", str(last + 1)] if last else [])) as archiver:
+            archiver.reach(0)
+            back_up(lab, backup)
+            successor = (lab.primary() + 1) % 5
+            eventually(lambda: lab.client().call("HANDOVER", successor) == successor)
+            last = deposit(lab, [name])[-1]
+            archiver.reach(last)
+        restored = tidecast("restore", backup, "--data", tmp_path / str(last), "--log", archive)
+        assert f"up to {last}." in restored.stdout
+        for source in (("--log", archive), ("--server", lab.address(5))):
+            assert [write["changes"][0]["after"] for write in changes(*source, "--backup", backup)] == [name]
 
 
 @pytest.fixture

@@ -11,7 +11,7 @@ from datetime import datetime, timezone
 
 import pytest
 
-from cluster import SMALL_LOG, VOTERS, Cluster, always
+from cluster import SMALL_LOG, STEADY, VOTERS, Cluster, always
 from harness import TIDECAST, eventually, tidecast
 from load import Load
 from test_archive import changes, refusal
@@ -23,8 +23,9 @@ from test_security import SECRETS, files  # noqa: F401 (fixtures)
 class Archiver:
     """Keeps every report, so that the archiver never waits to print one."""
 
-    def __init__(self, lab, folder, *options):
-        command = [TIDECAST, "archive", folder, "--server", lab.address(5), "--report-every=50ms", *options]
+    def __init__(self, lab, folder, *options, server=5):
+        command = [TIDECAST, "archive", folder, "--server", lab.address(server), "--report-every=50ms",
+                   *options]
         self.process = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
         self.reports = []
         self.reader = threading.Thread(target=lambda: [self.reports.append(json.loads(line))
@@ -156,6 +157,34 @@ def test_it_outlasts_handovers_restarts_and_a_rebuilt_voter(lab, tmp_path):
         archiver.reach(last)
     restored = tidecast("restore", backup, "--data", tmp_path / "new", "--log", archive)
     assert f"up to {last}." in restored.stdout
+
+
+def test_it_leaves_a_standby_whose_disk_lags(start_lab, tmp_path):
+    lab = start_lab(5, "--machine-faults", memory="128MiB",
+                    settings={**STEADY, "retransmit_buffer": "128MiB"})
+    standby, client = (lab.primary() + 1) % 5, lab.client()
+
+    def write_50_megabytes():
+        return client.pipeline(("PUT", "large", bytes([n]) * 200_000) for n in range(250))[-1]
+
+    first = write_50_megabytes() + 1  # Segments have their full size by now.
+    lab.run("disk", standby, "--sync-delay", "400ms")
+    syncs = lab.info(standby)["syncs"]
+    last = write_50_megabytes()
+    with Archiver(lab, tmp_path / "archive", f"--from={first}", server=standby) as archiver:
+        archiver.reach(last)
+    assert lab.info(standby)["syncs"] - syncs < 23  # Too few for those writes, at 2 MiB each.
+    lab.run("disk", standby, "--sync-delay", 0)
+
+
+def test_it_resumes_while_the_server_that_it_names_is_down(lab, tmp_path):
+    standby = (lab.primary() + 1) % 5
+    with Archiver(lab, tmp_path / "archive", server=standby) as archiver:
+        archiver.reach(deposit(lab, [0])[-1])
+    lab.run("kill", standby)
+    with Archiver(lab, tmp_path / "archive", server=standby) as archiver:
+        archiver.reach(deposit(lab, [1])[-1])
+    assert "refused" in refusal("archive", tmp_path / "new", "--server", lab.address(standby))
 
 
 def test_it_outlasts_a_new_password_and_a_new_authority(start_lab, files, tmp_path):  # noqa: F811

@@ -1,9 +1,10 @@
 """What `tidecast changes` shows of integers, and its filters by key and time."""
 import itertools
+import json
 import os
 import time
 
-from cluster import SMALL_LOG
+from cluster import SMALL_LOG, STEADY, VOTERS
 from harness import eventually, tidecast
 from test_archive import changes, refusal
 from test_restore import back_up
@@ -53,6 +54,7 @@ def test_a_range_of_times_is_whole_or_refused(lab):
     assert numbers(*server, "--from-time", future) == []
     assert "ends at write 5" in refusal("changes", *folder, "--from-time", future)
     assert "ends at write 5" in refusal("changes", *folder, "--from", 1, "--until-time", future)
+    assert "has not passed" in refusal("changes", *server, "--from", 1, "--until-time", future)
     assert "with a zone" in refusal("changes", *server, "--from-time", "2027-01-05 09:30")
     assert "is before" in refusal("changes", *server, "--from-time", stamp[3], "--until-time", stamp[2])
 
@@ -71,3 +73,41 @@ def test_a_time_before_the_log_that_is_kept_is_refused(start_lab):
     last = client.call("PUT", "last", 1)
     eventually(lambda: "is after --from-time" in refusal("changes", *server, "--from-time", first))
     assert numbers(*server, "--from-time", changes(*server, "--from", last)[0]["time"]) == [last]
+
+
+def test_a_time_is_refused_when_no_log_holds_a_record(start_lab):
+    lab = start_lab(5, settings={**SMALL_LOG, "retransmit_buffer": "4MiB"})
+    server, client = ("--server", lab.address(5)), lab.client()
+
+    def is_trimmed():  # So that an empty voter loads a snapshot.
+        client.pipeline(("PUT", "large", os.urandom(100_000)) for _ in range(60))
+        return all(lab.info(voter)["oldest_logged_seq"] > 2 for voter in VOTERS)
+
+    eventually(is_trimmed)
+    last = client.call("PUT", "trade", 1)
+    morning = changes(*server, "--from", last)[0]["time"]
+    for voter in VOTERS:
+        for verb in ("stop", "wipe", "start"):
+            lab.run(verb, voter)
+        lab.run("wait", "all")
+    assert "after --from-time" in refusal("changes", *server, "--from-time", morning)
+
+
+def test_a_write_that_only_the_dead_primary_knew_to_be_acknowledged_is_shown(start_lab):
+    lab = start_lab(5, "--machine-faults", settings=STEADY)
+    primary, client = lab.primary(), lab.client()
+    standby = (primary + 1) % 5
+    last = client.call("PUT", "limit", 1) + 1
+    lab.run("disk", "voters", "--sync-delay", "300ms")
+    lab.run("disk", primary, "--sync-delay", "1s")
+    client.send("PUT", "limit", 2)
+    lab.read(standby, "limit", after=last)
+    lab.run("partition", primary, "--one-way")
+    client.receive()
+    lab.run("kill", primary)
+
+    def printed():
+        done = tidecast("changes", "--json", "--from", 1, "--server", lab.address(standby), check=False)
+        return done.returncode == 0 and done.stdout
+
+    assert json.loads(eventually(printed).splitlines()[-1])["seq"] == last

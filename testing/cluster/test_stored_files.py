@@ -29,3 +29,13 @@ def test_a_backup_and_an_archive_of_a_release_give_its_last_state(lab, tmp_path,
     last = eventually(lambda: lab.client().call(*next_request))
     values = lab.read(0, *expected["values"], after=last)[1:]
     assert [None if value is None else value.hex() for value in values] == list(expected["values"].values())
+
+
+def test_an_archive_that_lacks_an_opening_before_its_first_write_is_rolled_forward(tmp_path):
+    """0.5.1 made it: the archiver started, a backup of write 0, two handovers, and three writes."""
+    shutil.unpack_archive(Path(__file__).parent / "data/archived-by-0.5.1-after-handovers.tar.gz", tmp_path)
+    backup, archive = tmp_path / "backup", tmp_path / "archive"
+    assert "up to 3." in tidecast("restore", backup, "--data", tmp_path / "new", "--log", archive).stdout
+    assert (tmp_path / "hash").read_text() in tidecast("inspect", tmp_path / "new").stdout
+    writes = changes("--log", archive, "--backup", backup)
+    assert [write["changes"][0]["after"] for write in writes] == ["100", "200", "300"]

@@ -31,6 +31,16 @@ class Store {
     appender_.emplace(writer_.emplace(folder_, label.cluster, label));
   }
 
+  void note_voters(client::Connection& primary) {
+    std::array<Address, kVoters> voters{};
+    for (const client::Fields& node : primary.nodes()) {
+      if (node.number("node") < kVoters && !node.text("address").empty())
+        voters[node.number("node")] = Address::parse(node.text("address"));
+    }
+    const std::lock_guard lock(mutex_);
+    if (writer_) writer_->note_voters(voters);
+  }
+
   std::optional<log::RecordHeader> archived() {
     const std::lock_guard lock(mutex_);
     return appender_ ? appender_->archived() : std::nullopt;
@@ -43,11 +53,27 @@ class Store {
   std::optional<Appender> appender_;
 };
 
-// By the primary's count. Empty if none of this cluster answers.
-std::optional<Sequence> newest_write(Contacts& contacts, ClusterId id) {
+// An archive that knows its voters waits for any of them. Otherwise silence may well mean a mistyped address.
+Contacts first_contacts(const ArchiveOptions& options) {
+  std::vector<std::string> servers = options.servers;
+  if (disk::is_archive(options.folder)) {
+    for (const Address& voter : disk::read_archive_label(options.folder).voters) {
+      if (voter) servers.push_back(voter.to_string());
+    }
+  }
+  Contacts contacts(servers, options.login);
+  if (servers.size() == options.servers.size()) contacts.expect_answer();
+  return contacts;
+}
+
+// Tells the store of the voters, and returns the newest write. Empty if no primary of this cluster answers.
+std::optional<Sequence> ask_primary(Contacts& contacts, ClusterId id, Store& store) {
   try {
-    const client::Fields info = contacts->connect_to_primary(Clock::now() + kElectionWait).info();
-    if (parse_cluster_id(info.text("cluster_id")) == id) return Sequence{info.number("applied_seq")};
+    client::Connection primary = contacts->connect_to_primary(Clock::now() + kElectionWait);
+    const client::Fields info = primary.info();
+    if (parse_cluster_id(info.text("cluster_id")) != id) return std::nullopt;
+    store.note_voters(primary);
+    return Sequence{info.number("applied_seq")};
   } catch (const client::Rejected&) {
     contacts.renew_login();
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the report says so.
@@ -78,18 +104,19 @@ metrics::Page page_at(std::string_view path, Store& store) {
 
 void run_archive(const ArchiveOptions& options) {
   Fd listener = options.metrics ? listen_on(options.metrics) : Fd();
-  Contacts contacts(options.server, options.login);
+  Contacts contacts = first_contacts(options);
   const client::Fields info = contacts->connect_to_primary(Clock::now() + kForEver).info();
   const ClusterId id = parse_cluster_id(info.text("cluster_id")).value_or(ClusterId{});
   Store store(options.folder, id);
   if (options.from && store.writer().label().first != Sequence{})
     fail("{} resumes where it was: leave out --from", options.folder.string());
+  ask_primary(contacts, id, store);
 
   const metrics::Endpoint endpoint(std::move(listener), {},
                                    [&](std::string_view path) { return page_at(path, store); });
   const std::jthread reporter([&, own = contacts](const std::stop_token& stop) mutable {
     while (sleep_unless_stopped(options.report_every, stop)) {
-      const std::optional<Sequence> newest = newest_write(own, id);
+      const std::optional<Sequence> newest = ask_primary(own, id, store);
       report(store.archived(), newest);
     }
   });

@@ -8,7 +8,7 @@
 namespace tidecast::bulk {
 
 struct ArchiveOptions {
-  std::string server;
+  std::vector<std::string> servers;
   Login login;
   std::filesystem::path folder;
   std::optional<Sequence> from;  // For a new archive. Default: the oldest write that the primary keeps.

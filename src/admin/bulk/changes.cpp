@@ -43,7 +43,7 @@ class Printer {
  public:
   Printer(const ChangesOptions& options, OutputFile& output) : options_(options), output_(output) {
     if (!options.log.empty()) stored_.emplace(options.log);
-    if (!stored_) contacts_.emplace(options.server, [&] { return options.access; });
+    if (!stored_) contacts_.emplace(options.servers, [&] { return options.access; }).expect_answer();
     if (!options.backup.empty()) load_book();
     const Sequence from = options.from ? *options.from
                           : book_      ? reached_.next()
@@ -98,16 +98,23 @@ class Printer {
   }
 
   void read_cluster() {
-    // An opening that uses no number may stand right after the backup's last write.
-    const TailOptions tail{.from = book_ ? reached_ : style_.from,
+    // The time of the backup's last write shows whether --from-time is covered.
+    const bool looks_back = book_ && options_.from_unix_us && oldest_logged(*contacts_) <= reached_;
+    const TailOptions tail{.from = looks_back ? reached_ : reached_.next(),
                            .until = style_.until,
                            .follow = options_.follow,
                            .cluster = book_ ? book_->cluster : ClusterId{}};
-    const bool is_whole = tail_log(*contacts_, tail, [&](Bytes records) {
+    const std::optional<std::int64_t> whole_before = tail_log(*contacts_, tail, [&](Bytes records) {
       while (const auto record = log::take_record(records)) print(*record);
       output_.write(std::exchange(text_, {}));
     });
-    if (!is_whole) fail("no primary answers, so newer writes may exist");
+    if (!whole_before) fail("no primary answers, so newer writes may exist");
+    if (options_.from_unix_us && !options_.from && !has_seen_record_ && reached_ > Sequence{})
+      fail("no voter has write {} any more, which may be after --from-time", reached_.value);
+    if (options_.until_unix_us >= whole_before) {
+      fail("--until-time has not passed on the primary, whose clock shows {}: give --follow to wait for it",
+           format_time(*whole_before * 1000));
+    }
   }
 
   void check_time(const log::RecordHeader& header) {
@@ -125,6 +132,7 @@ class Printer {
   void print(const log::Record& record) {
     check_time(record.header);
     if (book_ && disk::is_within(record.header, book_->point.epoch, book_->point.sequence)) return;
+    if (book_ && book_->cluster) disk::pass_idle_epochs(book_->point, record.header);
     if (book_) book_->point.advance(record);
     if (has_begun_) append_change_lines(text_, record, style_);
     if (book_ && !book_->applier.apply(record))

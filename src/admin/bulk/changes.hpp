@@ -9,7 +9,7 @@
 namespace tidecast::bulk {
 
 struct ChangesOptions {
-  std::string server;  // One of these two.
+  std::vector<std::string> servers;  // One of these two.
   std::filesystem::path log;
   client::Access access;
   std::filesystem::path backup;  // The state to start from, for showing whole values.

@@ -13,19 +13,29 @@ using Login = std::function<client::Access()>;
 // The nodes that a command has learned of, and its login, which may change while it runs.
 class Contacts {
  public:
-  // Throws unless that node answers and takes the login.
-  Contacts(const std::string& server, Login login)
+  Contacts(const std::vector<std::string>& servers, Login login)
       : login_(std::move(login)),
         access_(login_()),
-        cluster_(std::make_unique<client::Cluster>(std::vector{server}, access_)) {
-    cluster_->connect(server);
-  }
+        cluster_(std::make_unique<client::Cluster>(servers, access_)) {}
   Contacts(const Contacts& other)
       : login_(other.login_),
         access_(other.access_),
         cluster_(std::make_unique<client::Cluster>(other.cluster_->servers(), access_)) {}
 
   client::Cluster* operator->() { return cluster_.get(); }
+
+  // Throws unless one of the nodes answers and takes the login.
+  void expect_answer() {
+    const std::vector<std::string> servers = cluster_->servers();
+    for (const std::string& server : servers) {
+      try {
+        cluster_->connect(server);
+        return;
+      } catch (const client::ConnectionLost&) {
+        if (&server == &servers.back()) throw;
+      }
+    }
+  }
 
   // For after a refusal.
   void renew_login() {

@@ -11,9 +11,11 @@ namespace tidecast::bulk {
 namespace {
 
 constexpr Duration kElectionWait = 2s;
-constexpr Duration kPatience = 30s;  // While no voter gives the next write.
+constexpr Duration kPatience = 30s;   // While no voter gives the next write.
+constexpr Duration kMostLag = 250ms;  // The voters keep only a second or two of their log at full rate.
 
-// A voter that is cut off cannot be told from an idle cluster, so a silent one is left for the next.
+// A voter that is cut off cannot be told from an idle cluster, so a silent one is left for the next. So is a
+// standby that keeps the tail waiting while the primary goes ahead.
 class Tail {
  public:
   Tail(Contacts& contacts, const TailOptions& options, const std::function<void(Bytes)>& take)
@@ -21,21 +23,24 @@ class Tail {
         options_(options),
         take_(take),
         last_(options.after),
+        source_(options.cluster),
         next_(last_ ? last_->last().next() : std::max(options.from, Sequence{1})) {}
 
-  bool run() {
+  std::optional<std::int64_t> run() {
     Instant deadline = Clock::now() + kPatience;
     for (;; std::this_thread::sleep_for(20ms)) {
       const Sequence before = next_;
       Round round;
       // The primary comes last: it has the most to do, and only its log is sure to be complete.
-      const std::optional<std::string> primary = find_primary();
+      find_primary();
+      const std::string primary = primary_ ? primary_->server() : "";
       std::vector<std::string> servers = contacts_->servers();
       std::ranges::partition(servers, [&](const std::string& server) { return server != primary; });
       for (const std::string& server : servers) {
         take_({});
-        const bool ended = read_from(server, round);
-        if (next_ > options_.until || (ended && server == primary)) return true;
+        const std::optional<std::int64_t> whole_before = read_from(server, server == primary, round);
+        if (next_ > options_.until) return INT64_MAX;
+        if (whole_before) return whole_before;
       }
       if (round.has_stranger && !round.reached) fail("{}", round.trouble);
       // A voter that was rebuilt starts late, and one that is down may have more.
@@ -46,7 +51,7 @@ class Tail {
             "is kept",
             next_.value, round.oldest->value);
       }
-      if (!options_.follow && !primary && round.reached) return false;
+      if (!options_.follow && primary.empty() && round.reached) return std::nullopt;
       const bool is_idle = options_.follow && round.reached && !round.oldest;
       if (next_ > before || is_idle) deadline = Clock::now() + kPatience;
       if (Clock::now() > deadline) {
@@ -78,15 +83,43 @@ class Tail {
     }
   };
 
-  std::optional<std::string> find_primary() {
+  // A stretch of reading from one standby.
+  struct Lap {
+    Instant began = Clock::now();
+    Duration waited{};  // For that standby.
+    Sequence goal;      // The primary's newest write as it began.
+  };
+
+  void find_primary() {
+    primary_.reset();
     try {
-      return contacts_->connect_to_primary(Clock::now() + kElectionWait).server();
-    } catch (const client::ConnectionLost&) {
-      return std::nullopt;
+      primary_.emplace(contacts_->connect_to_primary(Clock::now() + kElectionWait));
+    } catch (const client::ConnectionLost&) {  // NOLINT(bugprone-empty-catch): there is none.
     } catch (const Error&) {
       if (!options_.endures) throw;
-      return std::nullopt;
     }
+  }
+
+  std::optional<client::Fields> ask_primary() {
+    try {
+      if (primary_) {
+        if (client::Fields info = primary_->info(); info.text("role") == "primary") return info;
+      }
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): it has gone, or has closed this login.
+    }
+    find_primary();
+    return std::nullopt;
+  }
+
+  // Whether to leave the standby. A stream keeps its voter from dropping what it has yet to read, so one that
+  // is slow by itself stays, as does one whose place the primary no longer has.
+  bool holds_us_back(Lap& lap) {
+    const Duration length = Clock::now() - lap.began;
+    if (length < kMostLag) return false;
+    const bool lags = next_ <= lap.goal && lap.waited > length / 2;
+    const std::optional<client::Fields> primary = ask_primary();
+    lap = {.goal = Sequence{primary ? primary->number("applied_seq") : 0}};
+    return lags && primary && Sequence{primary->number("oldest_logged_seq")} <= next_;
   }
 
   // Nodes get new passwords and certificates one by one, so what one refuses another may take.
@@ -103,31 +136,32 @@ class Tail {
     }
   }
 
-  // True if it read that node's log to the end.
-  bool read_from(const std::string& server, Round& round) {
+  // If it read the primary's log to the end, returns that node's time from before it did.
+  std::optional<std::int64_t> read_from(const std::string& server, bool is_primary, Round& round) {
     try {
       std::optional<client::Connection> voter = connect(server, round);
-      if (!voter) return false;
+      if (!voter) return std::nullopt;
       const client::Fields info = voter->info();
-      if (info.number("node") >= kVoters) return false;
-      if (options_.cluster && parse_cluster_id(info.text("cluster_id")) != options_.cluster) {
+      if (info.number("node") >= kVoters) return std::nullopt;
+      const ClusterId cluster = parse_cluster_id(info.text("cluster_id")).value_or(ClusterId{});
+      if (options_.cluster && cluster != options_.cluster) {
         round.trouble = fmt::format("{} is not of cluster {}", server, to_string(options_.cluster));
         round.has_stranger |= info.text("role") == "primary";
-        return false;
+        return std::nullopt;
       }
       const Sequence oldest{info.number("oldest_logged_seq")};
       if (oldest > next_) {
         round.note_late_start(info.number("node"), oldest);
-        return false;
+        return std::nullopt;
       }
       const bool had_reached = std::exchange(round.reached, true);
-      // An opening that uses no number may stand in the batch before the next write's.
-      const Sequence again{last_ ? std::max(next_.value - 1, oldest.value) : next_.value};
-      const std::string from = std::to_string(again.value);
+      const bool is_final = is_primary && !options_.follow;
+      if (is_final) await_acknowledgements(*voter);
+      const std::string from = std::to_string(next_.value);
       if (read(options_.follow ? client::BulkStream(*voter, {"LOG", from, "FOLLOW"})
-                               : client::BulkStream(*voter, {"LOG", from})))
-        return true;
-      // It was rebuilt from a snapshot that came after such an opening.
+                               : client::BulkStream(*voter, {"LOG", from}),
+               cluster, is_primary))
+        return is_final ? std::optional<std::int64_t>(info.number("unix_us")) : std::nullopt;
       round.reached = had_reached;
       round.note_late_start(info.number("node"), std::max(oldest, next_.next()));
     } catch (const client::ConnectionLost& error) {
@@ -139,24 +173,36 @@ class Tail {
       }
       round.trouble = fmt::format("{}: {}", server, refusal.what());
     }
-    return false;
+    return std::nullopt;
+  }
+
+  // A node calls itself primary before it knows all that was acknowledged, and after it has been deposed.
+  // Only one that is neither answers this.
+  static void await_acknowledgements(client::Connection& primary) {
+    primary.set_timeout(kPatience / 3);
+    primary.call({"LASTONCE", "changes"});
   }
 
   // False if this log does not go on from the last record.
-  bool read(client::BulkStream stream) {
+  bool read(client::BulkStream stream, ClusterId cluster, bool is_primary) {
     Buffer held;
+    Lap lap;
     while (next_ <= options_.until) {
+      if (!is_primary && holds_us_back(lap)) throw client::ConnectionLost("a standby's log lags");
+      const Instant asked = Clock::now();
       const Bytes piece = stream.next();
+      lap.waited += Clock::now() - asked;
       if (piece.empty()) break;
       was_served_ = true;
       append(held, piece);
       Bytes rest = held;
       while (const auto record = log::take_record(rest)) {
         if (!is_new(record->header)) continue;
-        if (!is_next(record->header)) return false;
+        if (!is_next(record->header, cluster)) return false;
         append(fresh_, bytes_of(record->header));
         append(fresh_, record->body);
         last_ = record->header;
+        source_ = cluster;
         next_ = last_->last().next();
       }
       held.erase(held.begin(), held.end() - std::ssize(rest));
@@ -168,25 +214,34 @@ class Tail {
 
   bool is_new(const log::RecordHeader& header) const {
     if (header.count == 0 && header.kind != log::RecordKind::opening) return false;
-    return last_ ? !disk::is_within(header, last_->epoch, last_->last()) : header.last() >= next_;
+    if (last_) return !disk::is_within(header, last_->epoch, last_->last());
+    return header.first() >= next_ || header.last() >= next_;  // An opening may use no number.
   }
 
-  bool is_next(const log::RecordHeader& header) const {
-    return last_ ? header.first() == next_ && header.previous_epoch == last_->epoch : header.first() <= next_;
+  // A rebuilt voter lacks the openings before its snapshot. In one cluster, the numbers show that no write is
+  // missing.
+  bool is_next(const log::RecordHeader& header, ClusterId cluster) const {
+    if (!last_) return header.first() <= next_;
+    return header.first() == next_ &&
+           (header.previous_epoch == last_->epoch ||
+            (cluster && cluster == source_ && header.previous_epoch > last_->epoch));
   }
 
   Contacts& contacts_;
   const TailOptions& options_;
   const std::function<void(Bytes)>& take_;
   std::optional<log::RecordHeader> last_;
+  ClusterId source_;  // Of `last_`.
   Sequence next_;
+  std::optional<client::Connection> primary_;
   Buffer fresh_;
   bool was_served_ = false;
 };
 
 }  // namespace
 
-bool tail_log(Contacts& contacts, const TailOptions& options, const std::function<void(Bytes)>& take) {
+std::optional<std::int64_t> tail_log(Contacts& contacts, const TailOptions& options,
+                                     const std::function<void(Bytes)>& take) {
   return Tail(contacts, options, take).run();
 }
 

@@ -22,8 +22,11 @@ struct TailOptions {
 
 // Gives `take` whole records, each once and in order, but none that only seats a voter. The first may begin
 // before `from`. While there are none it is called with none, and can throw to end the wait. Throws if no
-// voter has the next write. Returns false if it ended without reaching a primary, so that newer writes may
-// exist.
-bool tail_log(Contacts& contacts, const TailOptions& options, const std::function<void(Bytes records)>& take);
+// voter has the next write.
+//
+// Returns the primary's time, in microseconds since 1970, before which it has given every write, or the
+// latest of times if it reached `until`. Empty if it ended without a primary, so that newer writes may exist.
+std::optional<std::int64_t> tail_log(Contacts& contacts, const TailOptions& options,
+                                     const std::function<void(Bytes records)>& take);
 
 }  // namespace tidecast::bulk

@@ -31,11 +31,14 @@ ServerOptions::ServerOptions(CLI::App& app)
   server_->envname("TIDECAST_SERVER");
 }
 
-std::string ServerOptions::server() const {
+std::vector<std::string> ServerOptions::servers() const {
   if (!*server_) throw CLI::RequiredError("--server");
-  const auto list = server_->as<std::string>();
-  const std::vector<std::string> servers = CLI::detail::split(list, ',');
-  return servers.size() > 1 ? choose(servers, access()) : list;
+  return CLI::detail::split(server_->as<std::string>(), ',');
+}
+
+std::string ServerOptions::server() const {
+  const std::vector<std::string> named = servers();
+  return named.size() > 1 ? choose(named, access()) : named.front();
 }
 
 client::Connection ServerOptions::connect() const { return {server(), access(), kTimeout}; }

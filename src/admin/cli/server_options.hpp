@@ -11,7 +11,9 @@ class ServerOptions {
  public:
   explicit ServerOptions(CLI::App& app);
 
-  // Throws if none was given. Of several, it is one that serves now, or at least answers.
+  // Throws if none was given.
+  std::vector<std::string> servers() const;
+  // Of several, it is one that serves now, or at least answers.
   std::string server() const;
   client::Access access() const { return access_.access(); }
 

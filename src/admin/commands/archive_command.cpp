@@ -20,7 +20,7 @@ const Command kArchive("archive", "Follow the log into a folder, for restores an
                       ->type_name("HOST:PORT")
                       ->envname("TIDECAST_ARCHIVE_METRICS");
   app.callback([=] {
-    options->server = node.server();
+    options->servers = node.servers();
     options->login = [node] { return node.access(); };
     if (*metrics) options->metrics = Address::parse(metrics->as<std::string>());
     if (*from) options->from = Sequence{whole_number(*from)};

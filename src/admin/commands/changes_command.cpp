@@ -39,7 +39,7 @@ const Command kChanges("changes", "Print the ordered record of writes", [](CLI::
     if (*until_time) options->until_unix_us = absl::ToUnixMicros(moment(*until_time));
     if (*until_time && options->until_unix_us < options->from_unix_us)
       fail("--until-time is before --from-time");
-    if (!*log) options->server = node.server();
+    if (!*log) options->servers = node.servers();
     options->access = node.access();
     bulk::OutputFile output("-", false);
     bulk::print_changes(*options, output);

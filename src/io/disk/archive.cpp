@@ -16,7 +16,7 @@ constexpr std::string_view kLabelName = "archive";
 constexpr std::uint64_t kSegmentBytes = 64 << 20;
 
 void save_label(const Folder& folder, const ArchiveLabel& label) {
-  wal::File file(folder.unfinished("spare"), wal::File::Mode::create);
+  wal::File file(folder.unfinished("spare-label"), wal::File::Mode::create);
   wal::write_label(file, 0, kMagic, bytes_of(label));
   file.sync();
   file.rename(folder.path() / kLabelName);
@@ -83,6 +83,17 @@ void ArchiveWriter::start_at(Sequence first) {
   if (label_.first != Sequence{}) return;
   label_.first = first;
   save_label(folder_, label_);
+}
+
+void ArchiveWriter::note_voters(const std::array<Address, kVoters>& voters) {
+  const std::lock_guard lock(mutex_);
+  ArchiveLabel label = label_;
+  for (std::size_t voter = 0; voter < kVoters; ++voter) {
+    if (voters[voter]) label.voters[voter] = voters[voter];
+  }
+  if (label == label_ || !has_label(folder_.path(), label_)) return;  // check() reports a lost label.
+  save_label(folder_, label);
+  label_ = label;
 }
 
 wal::Spare ArchiveWriter::add_segment() {

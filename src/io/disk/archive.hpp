@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "base/address.hpp"
 #include "disk/file_identity.hpp"
 #include "disk/folder.hpp"
 #include "wal/writer.hpp"
@@ -14,6 +15,9 @@ struct ArchiveLabel {
   // The first write that it held, or zero. Without this, an archive that lost all its segments would look
   // new.
   Sequence first;
+  // Their client addresses, as far as they are known, so that an archiver can resume while any one is down.
+  std::array<Address, kVoters> voters{};
+  std::array<std::byte, 6> unused{};
   bool operator==(const ArchiveLabel&) const = default;
 };
 
@@ -31,6 +35,8 @@ class ArchiveWriter {
   ArchiveLabel label() const;
   // The newest record that it held when it was opened.
   const std::optional<log::RecordHeader>& resumes_after() const { return resumes_after_; }
+  // Keeps those that are not empty in the label. Any thread.
+  void note_voters(const std::array<Address, kVoters>& voters);
   // Whole records. Durable on return. One thread.
   void append(Bytes records);
   // Throws wal::Missing unless a reader would find the label and the segments, or only the newest few of

@@ -146,6 +146,7 @@ Seen roll_forward(const RestoreOptions& options, StoredLog& old, ClusterId backe
     if (point.sequence >= until) return false;
     if (is_within(whole.header, point.epoch, point.sequence)) return true;
     const log::Record record = writes::cut_after(whole, until);
+    pass_idle_epochs(point, record.header);
     point.advance(record);
     if (!applier.apply(record))
       fail(

@@ -116,6 +116,28 @@ TEST_F(RebuildTest, RollsForwardThroughMoreEpochsThanAHistoryHolds) {
   EXPECT_THAT(restore_error(), HasSubstr("history"));
 }
 
+TEST_F(RebuildTest, RollsForwardThroughOpeningsThatUseNoNumber) {
+  back_up(log);
+  log.open(Epoch{2}, 0);  // The voter's log starts after this one.
+  log.commit();
+  {
+    Voter voter({.folder = old});
+    voter.install(log);
+    log.open(Epoch{3}, 0);
+    voter.sync(log);
+    log.write(2, 100);
+    voter.sync(log);
+    EXPECT_EQ(voter.disk.read_from(Sequence{12})->position(), log.committed());
+  }
+  options.log = old;
+  for (const fs::path& start : {fs::path(options.backup), old / "checkpoint"}) {
+    options.backup = start;
+    fs::remove_all(options.folder);
+    expect_rebuilt(options.folder, restore(options), Sequence{13});
+    EXPECT_EQ(facts(options.folder)["state hash"], fmt::format("{:016x}", log.hash_at(log.end().position)));
+  }
+}
+
 TEST_F(RebuildTest, RefusesATimeThatTheLogDoesNotReach) {
   options.log = old;
   options.until_unix_ns = 1000;

@@ -18,6 +18,17 @@ void visit_from(wal::Catalog& catalog, Position from, const std::function<bool(c
 
 }  // namespace
 
+void pass_idle_epochs(log::Point& point, const log::RecordHeader& next) {
+  if (next.previous != point.sequence || next.previous_epoch <= point.epoch) return;
+  const log::Opening body;
+  point.advance({{.size = sizeof(log::RecordHeader) + sizeof body,
+                  .kind = log::RecordKind::opening,
+                  .epoch = next.previous_epoch,
+                  .previous_epoch = point.epoch,
+                  .previous = point.sequence},
+                 bytes_of(body)});
+}
+
 std::optional<log::RecordHeader> last_record(wal::Catalog& catalog) {
   std::optional<log::RecordHeader> last;
   visit_from(catalog, wal::find_position(catalog, Sequence{kMaxSequence}).value(),
@@ -46,8 +57,7 @@ std::string StoredLog::describe_end() const {
 }
 
 void StoredLog::for_each_record(Sequence from, const std::function<bool(const log::Record&)>& visit) {
-  const std::optional<Position> start =
-      wal::find_position(*catalog_, first() == from.next() ? first() : from);
+  const std::optional<Position> start = wal::find_position(*catalog_, from.next());
   if (!start) fail("the log in {} starts at write {}, after {}", name(), first().value, from.next().value);
   visit_from(*catalog_, *start,
              [&](const log::Record& record) { return record.header.last() < from || visit(record); });

@@ -9,6 +9,10 @@ inline bool is_within(const log::RecordHeader& header, Epoch epoch, Sequence seq
   return header.epoch <= epoch && header.last() <= sequence;
 }
 
+// Moves `point` into the epoch that `next` follows, if only openings that use no number lie between them.
+// Only for an acknowledged state and a log of the same cluster, in which a number names one write.
+void pass_idle_epochs(log::Point& point, const log::RecordHeader& next);
+
 // Empty if the log has none.
 std::optional<log::RecordHeader> last_record(wal::Catalog& catalog);
 

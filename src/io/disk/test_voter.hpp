@@ -48,8 +48,8 @@ class Log {
   void commit() { committed_ = end_.position; }
   Position committed() const { return committed_; }
 
-  void open(Epoch epoch) {
-    add(log::RecordKind::opening, epoch, 1, bytes_of(log::Opening{.tag = random_.next()}));
+  void open(Epoch epoch, std::uint64_t numbers = 1) {
+    add(log::RecordKind::opening, epoch, numbers, bytes_of(log::Opening{.tag = random_.next()}));
   }
 
   void write(std::size_t count, std::size_t value_bytes) {

@@ -86,14 +86,15 @@ Bytes Cursor::rest_of_batch(const Catalog::Place& place) {
 
 std::optional<Position> find_position(const Catalog& catalog, Sequence sequence) {
   sequence = std::max(sequence, Sequence{1});
-  const auto place = catalog.find(sequence);
+  const Sequence before{sequence.value - 1};
+  const auto place = catalog.find(before);
   if (!place) {
     const auto log = catalog.summary();
     return sequence < log.first ? std::nullopt : std::optional(log.start);
   }
   SegmentReader reader(segment_path(catalog.folder(), place->segment.number));
   const auto batch = last_batch(reader, place->segment.used, [&](const BatchHeader& candidate) {
-    return candidate.position < place->end && candidate.previous < sequence;
+    return candidate.position < place->end && candidate.previous < before;
   });
   return batch ? batch->position : place->segment.start;
 }

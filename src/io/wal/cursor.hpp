@@ -32,7 +32,8 @@ class Cursor {
   Bytes rest_;                // Checked records from position_ on, in reader_'s memory.
 };
 
-// The start of the batch that holds this number, or of the last. Empty if the log begins after it.
+// Where to start reading for this number and the records that use none before it, such as openings: at the
+// batch that holds the number before, or the last batch, or the log's start. Empty if that is after it.
 std::optional<Position> find_position(const Catalog& catalog, Sequence sequence);
 
 }  // namespace tidecast::wal

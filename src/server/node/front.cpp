@@ -38,10 +38,12 @@ Vitals Front::vitals() const {
 
 resp::Fields Front::info() {
   resp::Fields fields = vitals().info(config_.node);
-  add(fields, {{"staleness_us", static_cast<std::uint64_t>(config_.timers.staleness / 1us)},
-               {"snapshots_running", machine_.donor().snapshots_running()},
-               {"snapshots_given", machine_.donor().snapshots_given()},
-               {"logs_given", machine_.donor().logs_given()}});
+  add(fields,
+      {{"staleness_us", static_cast<std::uint64_t>(config_.timers.staleness / 1us)},
+       {"unix_us", static_cast<std::uint64_t>(std::chrono::system_clock::now().time_since_epoch() / 1us)},
+       {"snapshots_running", machine_.donor().snapshots_running()},
+       {"snapshots_given", machine_.donor().snapshots_given()},
+       {"logs_given", machine_.donor().logs_given()}});
   if (const Secrets* secrets = secrets_) add(fields, secrets->info());
   if (const disk::Disk* disk = machine_.disk()) {
     const auto statistics = disk->statistics();
@@ -108,7 +110,8 @@ void Front::send_snapshot(const Sink& sink, const std::stop_token& stop) {
 void Front::send_log(Sequence from, bool follow, const Sink& sink, const std::stop_token& stop) {
   disk::Disk* disk = machine_.disk();
   if (!disk) fail("ERR only voters (nodes 0 to {}) keep a log", kVoters - 1);
-  const Position end = machine_.acknowledged();
+  // Asked of the node's thread, which answers clients before it publishes this.
+  const Position end = mailbox_.ask([&] { return machine_.acknowledged(); });
   if (end == Position{}) fail("STALE starting 0");
   const auto cursor = disk->read_from(from);
   if (!cursor) fail("ERR this node's log starts at write {}", disk->statistics().oldest.value);
