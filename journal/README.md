@@ -4,6 +4,8 @@ One entry for each design decision: the problem, the options, and what was measu
 of its day, and this index says if its mechanism has since been **superseded**. The [design pages](../docs/design/architecture.md) describe today's system, and
 [performance.md](../docs/performance.md) has today's figures.
 
+Each bug has a file of its own in [bugs](bugs), named by its id: who found it, how it showed, its cause, its fix with the test and the cost, and what was tried in vain.
+
 ## Frames, repair and flow control
 
 | Entry | Question |

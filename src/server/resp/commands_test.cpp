@@ -67,6 +67,17 @@ TEST_F(Commands, TransactionsAreAllOrNothing) {
                 "+OK\r\n+QUEUED\r\n+QUEUED\r\n*2\r\n*2\r\n:1\r\n$-1\r\n*3\r\n:1\r\n$-1\r\n$-1\r\n");
 }
 
+TEST_F(Commands, ALargeReadInMultiGivesTheRepliesAfterItsLastValue) {
+  const TestClient client = connect();
+  const std::string value(kMaxValueBytes, 'v');
+  client.expect(request({"PUT", "k", value}), ":1\r\n");
+  client.expect("MULTI\nREAD a b c d k\nSELECT 0\nEXEC\nPING\n",
+                "+OK\r\n+QUEUED\r\n+QUEUED\r\n*2\r\n*6\r\n:1\r\n$-1\r\n$-1\r\n$-1\r\n$-1\r\n$262144\r\n");
+  EXPECT_TRUE(client.receive(value.size() + 2) == value + "\r\n");
+  ASSERT_EQ(client.line(), "+OK");
+  EXPECT_EQ(client.line(), "+PONG");
+}
+
 TEST_F(Commands, BadRequestsNameTheCauseAndKeepTheConnection) {
   const TestClient client = connect();
   const auto repeat = [](const std::string& verb, std::size_t times, const std::vector<std::string>& part) {

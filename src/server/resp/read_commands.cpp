@@ -63,20 +63,22 @@ std::string describe_refusal(const Reading& reading, std::uint64_t wanted) {
   return fmt::format("BEHIND this node has not reached {}", wanted);
 }
 
-// `parts` divides the values among the commands of a transaction, and is empty for a lone read.
-void encode(const Reading& reading, std::span<const std::uint16_t> parts, Encoder out, auto after_value) {
+// `parts` divides the values among the commands of a transaction, and is empty for a lone read. It calls
+// `flush` after each value, and at the end.
+void encode(const Reading& reading, std::span<const std::uint16_t> parts, Encoder out, auto flush) {
   auto values = reading.values;
   const auto encode_part = [&](std::size_t count) {
     out.array(1 + count);
     out.integer(reading.sequence);
     for (const auto& value : values.first(count)) {
       value ? out.bulk(*value) : out.nil();
-      after_value();
+      flush();
     }
     values = values.subspan(count);
   };
   parts.empty() ? encode_part(values.size()) : out.array(parts.size());
   for (const std::size_t count : parts) count == 0 ? out.status("OK") : encode_part(count);
+  flush();
 }
 
 // A read that is made, and encoded a value at a time, on a thread of its own.
