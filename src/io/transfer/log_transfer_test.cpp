@@ -66,6 +66,39 @@ TEST_F(LogTransfer, FollowsTheCommittedEndAndNoFurther) {
   EXPECT_EQ(donor->logs_given(), 1);
 }
 
+class KeyRotation : public LogTransfer {
+ protected:
+  // Follows a log, replaces the keys of one end, and expects that nothing written later arrives.
+  void expect_end_once_revoked(const Options& donors, const Options& fetchers, const Options& rotated) {
+    start(donors);
+    const Position before = write(10);
+    donor->offer({kEpoch, before});
+    TestFetcher replica(kLog, fetchers);
+    replica.fetcher.fetch(listener.address, {kEpoch, {}});
+    expect_log(replica, {}, before);
+
+    rotated.keys.shared().set(test_options(kPatient, {2}).keys.shared().get());
+    donor->offer({kEpoch, write(10)});
+    wait_until([&] { return replica.take() || replica.bytes.size() > before.value; });
+    EXPECT_EQ(replica.bytes.size(), before.value);
+  }
+};
+
+TEST_F(KeyRotation, ADonorStopsSealingWithTheOldKey) {
+  const Options donors = test_options(kPatient, {1, 2});
+  expect_end_once_revoked(donors, test_options(kPatient, {2, 1}), donors);
+}
+
+TEST_F(KeyRotation, ADonorStopsGivingToAFetcherThatShowedTheOldKey) {
+  const Options donors = test_options(kPatient, {2, 1});
+  expect_end_once_revoked(donors, test_options(kPatient, {1, 2}), donors);
+}
+
+TEST_F(KeyRotation, AFetcherStopsTrustingADonorWithTheOldKey) {
+  const Options fetchers = test_options(kPatient, {1, 2});
+  expect_end_once_revoked(test_options(kPatient, {1}), fetchers, fetchers);
+}
+
 TEST_F(LogTransfer, LargeValuesPassThroughAFullBuffer) {
   start();
   for (int i = 0; i < 40; ++i) book.put("large", book.text(kMaxValueBytes));

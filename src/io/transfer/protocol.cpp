@@ -1,5 +1,7 @@
 #include "transfer/protocol.hpp"
 
+#include <algorithm>
+
 #include "base/error.hpp"
 #include "base/random.hpp"
 
@@ -9,16 +11,14 @@ namespace {
 constexpr std::array<char, 8> kMagic{'T', 'I', 'D', 'E', 'X', 'F', 'E', 'R'};
 constexpr std::uint16_t kVersion = 4;
 
-// Both hellos go into the key, so neither end accepts a recording of an earlier connection.
-frame::Secret key_of(const frame::Keyring& keys, const Hellos& hellos, Side sender) {
-  const Hello& hello = sender == Side::donor ? hellos.donor : hellos.fetcher;
+frame::Secret key_of(const frame::Keyring& keys, const Hello& hello) {
   if (hello.magic != kMagic) fail("the peer does not speak Tidecast's catch-up protocol");
   if (hello.version != kVersion) {
     fail("the peer speaks catch-up version {}, and this node version {}", hello.version, kVersion);
   }
   const frame::Secret* key = keys.find(hello.key_id);
   if (!key) fail("the peer uses a cluster key that is not in this node's key file");
-  return frame::derive(*key, sender == Side::donor ? "transfer donor" : "transfer fetcher", bytes_of(hellos));
+  return *key;
 }
 
 }  // namespace
@@ -29,16 +29,32 @@ Hello Hello::draw(const frame::Keyring& keys) {
   return hello;
 }
 
-Messages::Messages(const frame::Keyring& keys, const Hellos& hellos, Side sender)
-    : cipher_(key_of(keys, hellos, sender)) {}
+// Both hellos go into the cipher's key, so neither end accepts a recording of an earlier connection.
+Messages::Messages(const frame::SharedKeyring& keys, const Hellos& hellos, Side sender)
+    : keys_(keys),
+      checked_(keys.shared().get()),
+      donors_key_(key_of(*checked_, hellos.donor)),
+      fetchers_key_(key_of(*checked_, hellos.fetcher)),
+      cipher_(sender == Side::donor ? frame::derive(donors_key_, "transfer donor", bytes_of(hellos))
+                                    : frame::derive(fetchers_key_, "transfer fetcher", bytes_of(hellos))) {}
+
+void Messages::require_keys() {
+  keys_.shared().renew(checked_);
+  for (const frame::Secret& key : {donors_key_, fetchers_key_}) {
+    if (std::ranges::count(checked_->keys, key) == 0)
+      fail("the connection was opened with a cluster key that has since been removed");
+  }
+}
 
 void Messages::seal(MessageKind kind, Bytes head, Bytes tail, std::byte* out) {
+  require_keys();
   const MessageHeader header{kind, static_cast<std::uint32_t>(head.size() + tail.size())};
   store_at(out, header);
   cipher_.seal(count_++, bytes_of(header), {head, tail}, out + sizeof header);
 }
 
 void Messages::open(const MessageHeader& header, Bytes sealed, std::byte* out) {
+  require_keys();
   if (!cipher_.open(count_++, bytes_of(header), sealed, out)) {
     fail("a message is not authentic: it was damaged on the way, or comes from another cluster");
   }

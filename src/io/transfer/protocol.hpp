@@ -6,6 +6,7 @@
 #include "base/types.hpp"
 #include "frame/cipher.hpp"
 #include "frame/header.hpp"
+#include "frame/shared_keyring.hpp"
 
 namespace tidecast::transfer {
 
@@ -57,11 +58,12 @@ struct Approach {
 
 enum class Side { donor, fetcher };
 
-// The messages of one side of one connection, in order: that side seals them, and the other opens them.
+// The messages of one side of one connection, in order: that side seals them, and the other opens them. Both
+// throw once a reload has removed the key of either hello, so no connection outlives a revocation.
 class Messages {
  public:
-  // Throws if that side's hello is of another protocol or version, or names a key that `keys` lacks.
-  Messages(const frame::Keyring& keys, const Hellos& hellos, Side sender);
+  // Throws if a hello is of another protocol or version, or names a key that `keys` lacks.
+  Messages(const frame::SharedKeyring& keys, const Hellos& hellos, Side sender);
 
   // Writes the header, the encrypted body and the tag. The body is `head`, then `tail`.
   void seal(MessageKind kind, Bytes head, Bytes tail, std::byte* out);
@@ -72,6 +74,12 @@ class Messages {
   void open(const MessageHeader& header, Bytes sealed, std::byte* out);
 
  private:
+  void require_keys();
+
+  frame::SharedKeyring keys_;
+  std::shared_ptr<const frame::Keyring> checked_;
+  frame::Secret donors_key_;
+  frame::Secret fetchers_key_;
   frame::Cipher cipher_;
   std::uint64_t count_ = 0;
 };
