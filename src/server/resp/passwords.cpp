@@ -8,6 +8,7 @@
 #include <array>
 #include <fstream>
 #include <locale>
+#include <utility>
 
 #include "base/error.hpp"
 #include "base/text.hpp"
@@ -94,46 +95,52 @@ Passwords::Passwords(const std::filesystem::path& file) {
 }
 
 Passwords::Passwords(const std::filesystem::path& file, const Passwords& before) {
-  for (const std::string& name : read(file)) {
-    users_.erase(name);
-    if (const auto old = before.users_.find(name); old != before.users_.end()) users_.insert(*old);
+  for (const auto& [name, passwords] : read(file)) {
+    const auto old = before.users_.find(name);
+    const User rights = old == before.users_.end() ? User{} : User{old->second.role, old->second.scope};
+    User& user = users_.try_emplace(name, rights).first->second;
+    user.role = std::min(user.role, rights.role);
+    user.passwords.insert(user.passwords.end(), passwords.begin(), passwords.end());
+    keep_only_what_is_in(before, name);
   }
   try {
     require_private(file);
   } catch (const Error& error) {
     fault_ = error.what();
-    keep_only_what_is_in(before);
+    for (const auto& [name, user] : users_) keep_only_what_is_in(before, name);
   }
 }
 
-std::vector<std::string> Passwords::read(const std::filesystem::path& file) {
+Passwords::BadLines Passwords::read(const std::filesystem::path& file) {
   std::ifstream stream(file);
-  if (!stream) fail_errno("cannot read {}", file.string());
-  std::vector<std::string> bad;
+  BadLines bad;
   std::string text;
   for (int number = 1; std::getline(stream, text); ++number) {
     std::istringstream line{std::string(without_byte_order_mark(text))};
     std::string name;
     if (!(line >> name) || name.starts_with('#')) continue;
+    std::optional<Hash> password;
     try {
-      add_user(name, line);
+      add_user(name, line, password);
     } catch (const Error& error) {
       if (bad.empty()) fault_ = fmt::format("{}:{}: {}", file.string(), number, error.what());
-      bad.push_back(name);
+      std::vector<Hash>& held = bad[name];
+      if (password) held.push_back(*password);
     }
   }
-  if (users_.empty() && !bad.empty()) fail("{}", fault_);
-  if (users_.empty()) fail("{} names no user: add a line of the form USER ROLE PASSWORD", file.string());
+  if (!stream.eof()) fail_errno("cannot read {}", file.string());
+  if (users_.empty() && bad.empty())
+    fault_ = fmt::format("{} names no user: add a line of the form USER ROLE PASSWORD", file.string());
   return bad;
 }
 
-void Passwords::add_user(const std::string& name, std::istringstream& line) {
+void Passwords::add_user(const std::string& name, std::istringstream& line, std::optional<Hash>& hash) {
   std::string role;
   std::string password;
   if (!(line >> role >> password)) fail("expected three words: USER ROLE PASSWORD");
+  hash = Hash::parse(password);
   if (name.size() > kMaxUserBytes) fail("a user's name is at most {} bytes", kMaxUserBytes);
   User user{parse_role(role)};
-  const Hash hash = Hash::parse(password);
   for (std::string word; line >> word;) add_limit(word, user.role, user.scope);
   if (user.role != Role::admin &&
       std::isblank(line.view()[line.view().find_last_not_of('\r')], std::locale()))
@@ -146,16 +153,16 @@ void Passwords::add_user(const std::string& name, std::istringstream& line) {
   if (known.role != user.role || known.scope != user.scope)
     fail("this user has another line, with a different role or different prefixes");
   if (known.passwords.size() == kMaxPasswords) fail("a user has at most {} passwords", kMaxPasswords);
-  known.passwords.push_back(hash);
+  known.passwords.push_back(*hash);
 }
 
-void Passwords::keep_only_what_is_in(const Passwords& before) {
-  for (auto& [name, user] : users_) {
-    const auto old = before.users_.find(name);
-    std::erase_if(user.passwords, [&, &user = user](const Hash& hash) {
-      return old == before.users_.end() || old->second.role < user.role || old->second.scope != user.scope ||
-             std::ranges::count(old->second.passwords, hash) == 0;
-    });
+void Passwords::keep_only_what_is_in(const Passwords& before, const std::string& name) {
+  User& user = users_.at(name);
+  const std::vector<Hash> listed = std::exchange(user.passwords, {});
+  const auto old = before.users_.find(name);
+  if (old == before.users_.end() || old->second.role < user.role || old->second.scope != user.scope) return;
+  for (const Hash& hash : old->second.passwords) {
+    if (std::ranges::count(listed, hash) > 0) user.passwords.push_back(hash);
   }
 }
 

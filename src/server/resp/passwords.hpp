@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <sstream>
 #include <string>
 #include <vector>
@@ -18,9 +19,9 @@ class Passwords {
  public:
   // Throws an Error that names the line, but never shows it.
   explicit Passwords(const std::filesystem::path& file);
-  // For a reload, in which no fault may hold up a revocation. The sound lines apply, and a user who has a bad
-  // line stays as it was. A file that is open to others can only take passwords away. Throws if the file
-  // cannot be read, or has no sound line.
+  // For a reload, in which no fault may hold up a revocation: a password that no line holds is gone. A user
+  // who has a bad line gains nothing, and nor does anyone from a file that is open to others. Throws if the
+  // file cannot be read.
   Passwords(const std::filesystem::path& file, const Passwords& before);
   // The first fault that the reload passed over. Empty if there was none.
   const std::string& fault() const { return fault_; }
@@ -47,10 +48,13 @@ class Passwords {
     std::vector<Hash> passwords;  // Two during a rotation.
   };
 
-  // Returns the first word of each bad line.
-  std::vector<std::string> read(const std::filesystem::path& file);
-  void add_user(const std::string& name, std::istringstream& line);
-  void keep_only_what_is_in(const Passwords& before);
+  // For each user with a bad line, the passwords that such lines hold.
+  using BadLines = std::map<std::string, std::vector<Hash>>;
+
+  BadLines read(const std::filesystem::path& file);
+  // Sets `hash` to the line's password, if it has one, even if it then throws.
+  void add_user(const std::string& name, std::istringstream& line, std::optional<Hash>& hash);
+  void keep_only_what_is_in(const Passwords& before, const std::string& name);
 
   std::map<std::string, User, std::less<>> users_;
   std::string fault_;

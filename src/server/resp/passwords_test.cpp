@@ -62,7 +62,7 @@ TEST_F(PasswordsFile, AUserMayHaveTwoPasswordsWithTheSameRights) {
 
 TEST_F(PasswordsFile, ABadLineHoldsUpOnlyItsOwnUser) {
   const Passwords before(holding("gone write g\ndesk write old\ntypo write t write=k\n"));
-  const Passwords after(holding("desk read new\ntypo write  write=k\nhalf write h\nhalf wrote i\n"), before);
+  const Passwords after(holding("desk read new\ntypo write t write=\nhalf write h\nhalf wrote i\n"), before);
   EXPECT_THAT(after.fault(), HasSubstr("passwords:2: "));
   EXPECT_EQ(after.check("gone", "g"), Role::none);
   EXPECT_EQ(after.check("desk", "old"), Role::none);
@@ -70,8 +70,34 @@ TEST_F(PasswordsFile, ABadLineHoldsUpOnlyItsOwnUser) {
   EXPECT_EQ(after.check("typo", "t"), Role::write);
   EXPECT_EQ(after.scope_of("typo"), before.scope_of("typo"));
   EXPECT_EQ(after.check("half", "h"), Role::none);
-  for (const char* text : {"", "-----BEGIN CERTIFICATE-----\n"})
-    EXPECT_THROW(Passwords(holding(text), before), Error);
+}
+
+TEST_F(PasswordsFile, ADeletedPasswordIsRevokedWhateverElseIsBad) {
+  const Passwords before(holding("desk write leaked\ndesk write kept\n"));
+  for (const char* text : {"desk write kept \n", "desk write kept\ndesk write new \n", "desk wrote kept\n",
+                           "desk write kept # not leaked\n"}) {
+    const Passwords after(holding(text), before);
+    EXPECT_NE(after.fault(), "");
+    EXPECT_EQ(after.check("desk", "leaked"), Role::none) << text;
+    EXPECT_EQ(after.check("desk", "kept"), Role::write) << text;
+  }
+  for (const char* text : {"", "-----BEGIN CERTIFICATE-----\n", "ops read o \n", "desk write new \n"}) {
+    const Passwords after(holding(text), before);
+    EXPECT_NE(after.fault(), "");
+    EXPECT_EQ(after.check("desk", "leaked"), Role::none) << text;
+  }
+  EXPECT_THROW(Passwords(folder, before), Error);
+}
+
+TEST_F(PasswordsFile, AUserWithABadLineLosesRightsAndGainsNone) {
+  const Passwords before(holding("desk write a\ndesk write b\n"));
+  const auto role_after = [&](const char* text, const char* password) {
+    return Passwords(holding(text), before).check("desk", password);
+  };
+  EXPECT_EQ(role_after("desk read a\ndesk write b \n", "a"), Role::read);
+  EXPECT_EQ(role_after("desk admin a\ndesk write b\n", "a"), Role::write);
+  EXPECT_EQ(role_after("desk write a write=k\ndesk write b write=k \n", "a"), Role::none);
+  EXPECT_EQ(role_after("desk write a write=k\ndesk write b write=k \n", "b"), Role::none);
 }
 
 TEST_F(PasswordsFile, AFileThatIsOpenToOthersOnlyTakesAway) {
