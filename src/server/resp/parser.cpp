@@ -8,6 +8,7 @@ namespace tidecast::resp {
 namespace {
 
 constexpr std::string_view kBlanks = " \t\r";
+constexpr std::string_view kNotHttp = "ERR Protocol error: this port does not speak HTTP";
 
 enum class Scan { found, incomplete, malformed };
 
@@ -79,9 +80,20 @@ bool take_quoted(std::string_view& line, std::string& word) {
   return false;
 }
 
+// A web page can make a browser send one to a loopback port, and "PUT /key HTTP/1.1" is also a write.
+bool starts_http_request(std::string_view line) {
+  if (line.ends_with('\r')) line.remove_suffix(1);
+  return line.ends_with(" HTTP/1.1") || line.ends_with(" HTTP/1.0");
+}
+
 }  // namespace
 
 std::optional<std::size_t> Remainder::pass_over(std::string_view input) {
+  if (line) {
+    const std::size_t end = input.find('\n');
+    line = end == std::string_view::npos;
+    return line ? input.size() : end + 1;
+  }
   const char* at = input.begin();
   while (true) {
     const std::uint64_t passed = std::min<std::uint64_t>(bytes, input.end() - at);
@@ -159,9 +171,14 @@ Parsed Parser::parse_inline(std::string_view input) {
   const std::size_t end = input.substr(0, kMaxInlineBytes).find('\n');
   if (end == std::string_view::npos) {
     if (input.size() < kMaxInlineBytes) return {Parsed::incomplete, input.size() + 1};
-    return {Parsed::malformed, 0, "ERR Protocol error: an inline request is limited to 65536 bytes"};
+    if (input.starts_with("POST ")) return {Parsed::malformed, 0, kNotHttp};
+    return {Parsed::oversized,
+            kMaxInlineBytes,
+            "ERR an inline request is limited to 65536 bytes",
+            {.line = true}};
   }
   std::string_view line = input.substr(0, end);
+  if (starts_http_request(line)) return {Parsed::malformed, 0, kNotHttp};
   while (true) {
     line.remove_prefix(std::min(line.find_first_not_of(kBlanks), line.size()));
     if (line.empty()) return {Parsed::request, end + 1};

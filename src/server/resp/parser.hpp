@@ -20,8 +20,9 @@ constexpr std::size_t kMaxInlineBytes = 64 * 1024;
 struct Remainder {
   std::uint64_t bytes = 0;  // Of the current word.
   std::uint64_t words = 0;  // After that one.
+  bool line = false;        // In their place: the rest of an inline request's line.
 
-  explicit operator bool() const { return bytes > 0 || words > 0; }
+  explicit operator bool() const { return bytes > 0 || words > 0 || line; }
   // Returns how much of `input` belonged to the request, or nothing if its framing is broken.
   std::optional<std::size_t> pass_over(std::string_view input);
 };

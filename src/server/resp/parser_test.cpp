@@ -37,7 +37,6 @@ TEST(Parser, BrokenFramingIsMalformed) {
                           "*1\r\n$1\r\nab\r\n", "*1\r\n$99999999999\r\n", "PUT \"k\n", "PUT 'k'v\n"}) {
     EXPECT_EQ(Parser().parse(bad).kind, Parsed::malformed) << bad;
   }
-  EXPECT_EQ(Parser().parse(std::string(kMaxInlineBytes, 'x')).kind, Parsed::malformed);
 }
 
 TEST(Parser, AnOversizedRequestIsPassedOverInAnyPieces) {

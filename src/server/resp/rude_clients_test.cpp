@@ -1,10 +1,12 @@
 #include <gmock/gmock.h>
 
+#include "resp/parser.hpp"
 #include "resp/test_server.hpp"
 
 namespace tidecast::resp {
 namespace {
 
+using testing::HasSubstr;
 using testing::StartsWith;
 using RudeClients = ServerTest;
 
@@ -45,10 +47,22 @@ TEST_F(RudeClients, ABackgroundCommandThatGetsNoThreadIsRefused) {
   client.expect("HANDOVER 1\n", ":1\r\n");
 }
 
-TEST_F(RudeClients, AnHttpPostWritesNothing) {
-  const TestClient browser = connect();
-  EXPECT_THAT(browser.ask("POST / HTTP/1.1\r\n\r\nPUT k v\r\n"), StartsWith("-ERR"));
-  EXPECT_EQ(browser.line(), "<closed>");
+TEST_F(RudeClients, AnHttpRequestWritesNothing) {
+  for (const std::string& start : {std::string("POST /"), std::string("PUT /k"), std::string("DELETE /k"),
+                                   "POST /" + std::string(kMaxInlineBytes, 'x')}) {
+    const TestClient browser = connect();
+    ASSERT_THAT(browser.ask(start + " HTTP/1.1\r\n\r\nPUT k v\r\n"), StartsWith("-ERR"));
+    EXPECT_EQ(browser.line(), "<closed>");
+  }
+  connect().expect("PUT /k 'HTTP/1.1'\r\n", ":1\r\n");
+}
+
+TEST_F(RudeClients, AnInlineRequestPastItsLimitIsPassedOver) {
+  const TestClient client = connect();
+  for (const std::size_t size : {kMaxInlineBytes, 5 * kMaxInlineBytes}) {
+    EXPECT_THAT(client.ask("PUT k " + std::string(size, ' ') + "PUT k v\nPING\n"), HasSubstr("65536"));
+    EXPECT_EQ(client.line(), "+PONG");
+  }
 }
 
 TEST_F(RudeClients, OneThatDoesNotReadIsHeldBackAndLosesNothing) {
