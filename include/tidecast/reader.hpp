@@ -21,7 +21,7 @@ enum class Refusal : std::uint8_t {
   invalid,    // Too many keys, a key that is too long, or a cursor that no longer holds: list again from 0.
 };
 
-// Views into the Reader that made it, valid until that Reader's next read.
+// Views into the Reader that made it, valid until that Reader's next read returns. So they may be its keys.
 struct Reading {
   Refusal refusal = Refusal::none;
   std::string_view reason;   // One word that says why it was refused.

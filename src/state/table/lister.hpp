@@ -17,6 +17,8 @@ class Lister {
   Listing list(const View& view, Instant now, std::string_view prefix, std::uint64_t cursor);
   // Another try at the same page of the same table. On a primary, that may only have to be published.
   Listing retry(const View& view, Instant now, std::string_view prefix, std::uint64_t cursor);
+  // The next retry() is in another table. The last result stays valid.
+  void leave_table() { early_.reset(); }
 
  private:
   // A page that shows the state at a number which was decided, but perhaps not committed.

@@ -29,7 +29,12 @@ struct Waiting {
 
 struct Reader::State {
   explicit State(const std::filesystem::path& path)
-      : file(std::filesystem::absolute(path)), table(table::MappedTable::open(file)), viewer(table->view()) {}
+      : file(std::filesystem::absolute(path)),
+        table(table::MappedTable::open(file)),
+        viewers{table::Viewer(table->view()), table::Viewer(table->view())} {}
+
+  // Reads take turns with two viewers, since a read's keys may lie in the result of the one before.
+  table::Viewer& next_viewer() { return viewers[++reads % viewers.size()]; }
 
   // True if it moved to a new file.
   bool follow(Instant now) {
@@ -43,8 +48,8 @@ struct Reader::State {
     } catch (const std::runtime_error&) {
       return false;  // The old table's refusal stands until there is a good new one.
     }
-    viewer.move_to(table->view());
-    lister = {};
+    for (table::Viewer& viewer : viewers) viewer.move_to(table->view());
+    lister.leave_table();
     return true;
   }
 
@@ -83,8 +88,10 @@ struct Reader::State {
 
   std::filesystem::path file;
   std::shared_ptr<const table::MappedTable> table;
-  table::Viewer viewer;
+  std::array<table::Viewer, 2> viewers;
+  std::size_t reads = 0;
   table::Lister lister;
+  std::string prefix;  // A copy, since the caller's may lie in the last page.
   Duration patience = 1ms;
   Instant next_look;
 };
@@ -98,9 +105,10 @@ Reader Reader::open(const std::filesystem::path& table) { return Reader(std::mak
 
 Reading Reader::read_after(std::uint64_t sequence, Keys keys) {
   Waiting waiting{Clock::now()};
-  Reading reading = state_->viewer.read(waiting.start, sequence, keys);
+  table::Viewer& viewer = state_->next_viewer();
+  Reading reading = viewer.read(waiting.start, sequence, keys);
   if (!state_->is_served(reading)) [[unlikely]]
-    state_->persist(reading, waiting, [&](Instant now) { return state_->viewer.retry(now); });
+    state_->persist(reading, waiting, [&](Instant now) { return viewer.retry(now); });
   return reading;
 }
 
@@ -111,19 +119,21 @@ Reading Reader::read_ranges_after(std::uint64_t sequence, Ranges ranges) {
 
 std::span<const Reading> Reader::read_batch(std::span<const Query> queries) {
   Waiting waiting{Clock::now()};
-  const std::span<Reading> readings = state_->viewer.read(waiting.start, queries);
+  table::Viewer& viewer = state_->next_viewer();
+  const std::span<Reading> readings = viewer.read(waiting.start, queries);
   // Before any wait, since a move to another table would leave these looking served.
   if (!state_->table->shares_our_clock()) [[unlikely]]
     std::ranges::fill(readings, kOtherClock);
   for (std::size_t at = 0; at < readings.size(); ++at) {
     if (!readings[at]) [[unlikely]]
-      state_->persist(readings[at], waiting, [&](Instant now) { return state_->viewer.retry(now, at); });
+      state_->persist(readings[at], waiting, [&](Instant now) { return viewer.retry(now, at); });
   }
   return readings;
 }
 
 Listing Reader::list(std::string_view prefix, std::uint64_t cursor) {
   Waiting waiting{Clock::now()};
+  prefix = state_->prefix.assign(prefix.substr(0, kMaxKeyBytes + 1));
   Listing listing = state_->lister.list(state_->table->view(), waiting.start, prefix, cursor);
   state_->persist(listing, waiting, [&](Instant now) {
     return state_->lister.retry(state_->table->view(), now, prefix, cursor);
@@ -132,8 +142,8 @@ Listing Reader::list(std::string_view prefix, std::uint64_t cursor) {
   return listing;
 }
 
-void Reader::prefetch(Keys keys) { state_->viewer.announce(keys); }
-void Reader::prefetch_ranges(Ranges ranges) { state_->viewer.announce(ranges); }
+void Reader::prefetch(Keys keys) { state_->viewers[0].announce(keys); }
+void Reader::prefetch_ranges(Ranges ranges) { state_->viewers[0].announce(ranges); }
 
 void Reader::set_patience(std::chrono::microseconds patience) {
   state_->patience = std::clamp<std::chrono::microseconds>(patience, 0us, 24h);

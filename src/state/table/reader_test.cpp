@@ -237,6 +237,40 @@ TEST_F(ReaderTest, FollowsARestart) {
   expect_new_life_is_read(reader);
 }
 
+TEST_F(ReaderTest, AResultMayNameTheNextReadsKeys) {
+  Table table(file, kCapacity);
+  const std::string long_key(100, 'k');
+  write(table, "short", "account:7");
+  write(table, "long", long_key);
+  write(table, "account:7", "seven");
+  write(table, long_key, "hundred");
+  const std::string filler(100, '.');
+  write(table, "filler", filler);
+  serve(table);
+  Reader reader = Reader::open(file);
+  for (int round = 0; round < 3; ++round) {
+    const Reading names = reader.read({"short", "long"});
+    EXPECT_THAT(reader.read({"account:7", "filler", *names.values[0], *names.values[1]}).values,
+                ElementsAre("seven", filler, "seven", "hundred"));
+  }
+}
+
+TEST_F(ReaderTest, AListedKeyMayBeReadOrListedAfterARestart) {
+  auto table = std::make_unique<Table>(file, kCapacity);
+  write(*table, "k", "old life");
+  serve(*table);
+  Reader reader = Reader::open(file);
+  reader.set_patience(10s);
+  const std::string_view listed = *reader.list("", 0).values.front();
+  table.reset();
+  table = std::make_unique<Table>(file, kCapacity);
+  write(*table, "k", "new life");
+  write(*table, "other", "");
+  serve(*table);
+  EXPECT_THAT(reader.read({listed}).values, ElementsAre("new life"));
+  EXPECT_THAT(reader.list(*reader.list("k", 0).values.front(), 0).values, ElementsAre("k"));
+}
+
 TEST_F(ReaderTest, FollowsAKilledNode) {
   for (const bool file_deleted : {false, true}) {
     EXPECT_EXIT(
