@@ -2,6 +2,7 @@
 import csv
 import json
 import random
+import select
 import shutil
 import signal
 import subprocess
@@ -9,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from cluster import STEADY
 from harness import TIDECAST, eventually, tidecast
 
 MARKER = "tidecast:import"
@@ -106,6 +108,36 @@ def test_a_killed_import_resumes_with_the_same_rows_only(lab, tmp_path, spawn):
     assert exported(lab) == book | {"account:0": "newer"}
     operations = [change["op"] for write in changes(lab, last) for change in write["changes"]]
     assert operations.count("forget") == 2  # Neither run leaves its ONCE record behind.
+
+
+def test_an_import_that_was_killed_before_its_report_loads_nothing_again(start_lab, tmp_path, spawn):
+    lab, file = start_lab(6, "--machine-faults", settings=STEADY), tmp_path / "book.csv"
+    write_book(file, 300)
+    lab.run("disk", "voters", "--sync-delay", "400ms")
+    process = spawn("import", file, "--server", lab.address(5), stdout=subprocess.DEVNULL)
+    with lab.client(6) as reader:
+        eventually(lambda: (reader.call("READ", MARKER)[1] or b"").startswith(b"done"))
+    process.kill()
+    lab.run("disk", "voters", "--sync-delay", 0)
+    client = lab.client()
+    last = client.call("PUT", "account:7", "traded")
+    assert "Resumed after row 300." in on(lab, "import", file).stdout
+    assert client.call("READ", "account:7")[1] == b"traded"
+    assert "loading" not in str(changes(lab, last))
+    assert "Resumed" not in on(lab, "import", file).stdout  # That one has reported.
+    assert client.call("READ", "account:7")[1] == b"v7"
+
+
+def test_an_export_of_a_prefix_waits_until_its_writes_are_acknowledged(start_lab):
+    lab = start_lab(5, "--machine-faults", settings=STEADY)
+    client, primary = lab.client(), lab.primary()
+    last = client.call("PUT", "limit:7", "100") + 1
+    lab.run("disk", primary, "--sync-delay", "2s")
+    client.send("PUT", "limit:7", "900")
+    lab.read(5, "limit:7", after=last)
+    assert exported(lab, "--prefix", "limit:") == {"limit:7": "900"}
+    assert select.select([client.socket], [], [], 0.5)[0]
+    lab.run("disk", primary, "--sync-delay", 0)
 
 
 def test_an_import_outlives_the_primary_that_it_was_given(lab, tmp_path, spawn):

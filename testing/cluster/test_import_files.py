@@ -29,6 +29,23 @@ def test_an_export_that_was_cut_short_is_never_done(lab, tmp_path, name):
     assert marker.startswith(b"done") and set(values) == {b"9500000"}
 
 
+@pytest.mark.parametrize("name", ["book.csv", "book.jsonl"])
+def test_an_export_with_a_changed_byte_is_never_done(lab, tmp_path, name):
+    server, client, file = ["--server", lab.address(5)], lab.client(), tmp_path / name
+    lab.converge(client.call("PUT", "state:7", "limit=10000000"))
+    tidecast("export", file, *server)
+    client.call("REMOVE", "state:7")
+    file.write_text(file.read_text().replace("limit=1", "limit=9"))
+    with file.open() as redirected:
+        for source, options in ((file, {}), ("-", {"stdin": redirected})):
+            assert "damaged" in tidecast("import", source, *server, check=False, **options).stderr
+    assert client.call("READ", MARKER, "state:7")[1:] == [None, None]
+    assert "damaged" in tidecast("import", "-", *server, input=file.read_text(), check=False).stderr
+    assert client.call("READ", MARKER)[1].startswith(b"loading")
+    tidecast("import", file, "--rows", 1, *server)
+    assert client.call("READ", "state:7")[1] == b"limit=90000000"
+
+
 def test_imported_integers_work_in_guards_and_duplicates_are_reported(lab):
     book = "key, value_int64\rlimit:42, 5\rexposure:42, -3\rlimit:42, 10000000\r"
     server = ["--server", lab.address(5)]

@@ -67,7 +67,7 @@ Contacts first_contacts(const ArchiveOptions& options) {
 }
 
 // Tells the store of the voters, and returns the newest write. Empty if no primary of this cluster answers.
-std::optional<Sequence> ask_primary(Contacts& contacts, ClusterId id, Store& store) {
+std::optional<Sequence> poll_primary(Contacts& contacts, ClusterId id, Store& store) {
   try {
     client::Connection primary = contacts->connect_to_primary(Clock::now() + kElectionWait);
     const client::Fields info = primary.info();
@@ -110,13 +110,13 @@ void run_archive(const ArchiveOptions& options) {
   Store store(options.folder, id);
   if (options.from && store.writer().label().first != Sequence{})
     fail("{} resumes where it was: leave out --from", options.folder.string());
-  ask_primary(contacts, id, store);
+  poll_primary(contacts, id, store);
 
   const metrics::Endpoint endpoint(std::move(listener), {},
                                    [&](std::string_view path) { return page_at(path, store); });
   const std::jthread reporter([&, own = contacts](const std::stop_token& stop) mutable {
     while (sleep_unless_stopped(options.report_every, stop)) {
-      const std::optional<Sequence> newest = ask_primary(own, id, store);
+      const std::optional<Sequence> newest = poll_primary(own, id, store);
       report(store.archived(), newest);
     }
   });

@@ -15,9 +15,15 @@ namespace tidecast::bulk {
 namespace {
 
 constexpr std::string_view kBase64Prefix = "base64:";
-constexpr std::string_view kFormulaStarts = "=+-@ ";  // A spreadsheet may trim the space.
+constexpr std::string_view kDigest = " digest=";
+// Spreadsheets in East Asian locales take the full-width and small forms for the plain signs.
+constexpr auto kFormulaStarts =
+    std::to_array<std::string_view>({"=", "+", "-", "@", "\uff1d", "\uff0b", "\uff0d", "\uff20", "\ufe66",
+                                     "\ufe62", "\ufe63", "\ufe6b", "\u2212"});
 constexpr std::string_view kHeaderFirst =
     "the first line must be a header like key,value or a JSON object, with no title or comment above it";
+constexpr std::string_view kSecondHeader =
+    "the header is repeated: a file has one, which names all its columns";
 constexpr auto kNowhere = std::string_view::npos;
 
 using Cell = Splitter::Cell;
@@ -35,28 +41,53 @@ bool is_ascii(std::string_view text) {
   return (bits & 0x8080808080808080) == 0;
 }
 
+enum class Encoding { text, escaped, base64, int64 };
+struct Title {
+  std::string_view name;
+  Encoding encoding;
+};
+constexpr Title kKeyTitles[] = {
+    {"key", Encoding::text}, {"key_escaped", Encoding::escaped}, {"key_base64", Encoding::base64}};
+constexpr Title kValueTitles[] = {
+    {"value", Encoding::text}, {"value_escaped", Encoding::escaped}, {"value_base64", Encoding::base64}};
+constexpr Title kNumberTitles[] = {{"value_int64", Encoding::int64}};
+
+const Title* find_title(std::span<const Title> titles, std::string_view text) {
+  const auto title =
+      std::ranges::find_if(titles, [&](const Title& each) { return equal_in_any_case(each.name, text); });
+  return title == titles.end() ? nullptr : &*title;
+}
+
+bool is_value_title(std::string_view text) {
+  return find_title(kValueTitles, text) || find_title(kNumberTitles, text);
+}
+
+// Whether a row is the header of any file that could be imported.
+bool is_header(std::span<const Cell> cells) {
+  bool has_key = false;
+  bool has_value = false;
+  for (const Cell& cell : cells) {
+    std::string_view text = without_byte_order_mark(cell.trimmed());
+    const bool hides_quotes = !cell.quoted && text.size() > 1 && text.starts_with('"');  // That mark does.
+    if (hides_quotes) text = text.substr(1, text.size() - 2);
+    has_key |= find_title(kKeyTitles, text) != nullptr;
+    has_value |= is_value_title(text);
+  }
+  return has_key && has_value;
+}
+
 class Column {
  public:
-  enum class Encoding { text, escaped, base64, int64 };
-  struct Title {
-    std::string_view name;
-    Encoding encoding;
-  };
-
   // False unless the cell is one of the titles, or if this column was found already.
-  bool claim(std::initializer_list<Title> titles, const Cell& cell, std::size_t at) {
-    const auto* title = std::ranges::find_if(
-        titles, [&](const Title& each) { return equal_in_any_case(each.name, cell.trimmed()); });
-    if (index || title == titles.end()) return false;
+  bool claim(std::span<const Title> titles, const Cell& cell, std::size_t at) {
+    const Title* title = find_title(titles, cell.trimmed());
+    if (index || !title) return false;
     index = at;
     title_ = *title;
     return true;
   }
 
-  // An export can hold its own titles as data, in another letter case.
-  bool is_titled(const Cell& cell) const {
-    return is_escaped() ? cell.text == title_.name : equal_in_any_case(cell.trimmed(), title_.name);
-  }
+  bool is_titled(const Cell& cell) const { return cell.text == title_.name; }
   bool is_text() const { return title_.encoding == Encoding::text; }
   bool is_escaped() const { return title_.encoding == Encoding::escaped; }
 
@@ -92,7 +123,7 @@ char separator_of(std::string_view header) {
 class CsvParser : public RowParser {
  public:
   CsvParser(std::string_view header, char separator, Lines& lines, Spaces spaces)
-      : header_(header), splitter_(separator, spaces == Spaces::keep), spaces_(spaces) {
+      : splitter_(separator, spaces == Spaces::keep), spaces_(spaces) {
     if (lines.is_unterminated() && header.starts_with("key_escaped"))
       fail("the file is cut short, inside its header");
     splitter_.split(header, lines);
@@ -105,22 +136,19 @@ class CsvParser : public RowParser {
   }
 
   std::optional<Row> parse(std::string_view line, Lines& lines) override {
-    const std::string_view unmarked = without_byte_order_mark(line);
-    const bool starts_another_file = unmarked.size() < line.size() && equal_in_any_case(unmarked, header_);
-    if (starts_another_file && !key_.is_escaped()) fail("the header is repeated");
     splitter_.split(line, lines);
     const auto cells = splitter_.cells();
     const auto filled = std::ranges::count_if(cells, is_filled);
     if (filled == 0) return std::nullopt;
+    // An export with no digest is older, and can hold other titles than its own as data.
+    if ((!key_.is_escaped() || stated_digest()) && is_header(cells)) fail("{}", kSecondHeader);
     if (cells.size() != width_ && cells.size() != manifest_index_)
       fail("the row has {} cells, and the header has {}", cells.size(), manifest_index_.value_or(width_));
 
     const Cell& key = cells[*key_.index];
     Column& column = !value_.index || (number_.index && is_filled(cells[*number_.index])) ? number_ : value_;
     const Cell& value = cells[*column.index];
-    if ((key_.is_titled(key) && column.is_titled(value)) ||
-        (!key_.is_escaped() && key_.is_titled(value) && column.is_titled(key)))
-      fail("the header is repeated");
+    if (key_.is_titled(key) && column.is_titled(value)) fail("{}", kSecondHeader);
     if (!is_filled(key)) fail("the key is empty");
     if (filled > (is_filled(value) ? 2 : 1)) {
       const bool has_both = value_.index && &column == &number_ && is_filled(cells[*value_.index]);
@@ -145,11 +173,9 @@ class CsvParser : public RowParser {
   static bool is_filled(const Cell& cell) { return !cell.trimmed().empty(); }
 
   void add_column(const Cell& cell) {
-    using enum Column::Encoding;
     if (manifest_index_) fail("unexpected column {}: remove it", excerpt(cell.text));
-    if (key_.claim({{"key", text}, {"key_escaped", escaped}, {"key_base64", base64}}, cell, width_) ||
-        value_.claim({{"value", text}, {"value_escaped", escaped}, {"value_base64", base64}}, cell, width_) ||
-        number_.claim({{"value_int64", int64}}, cell, width_))
+    if (key_.claim(kKeyTitles, cell, width_) || value_.claim(kValueTitles, cell, width_) ||
+        number_.claim(kNumberTitles, cell, width_))
       return;
     const bool is_complete = key_.index && (value_.index || number_.index);
     std::uint64_t version = 0;
@@ -158,13 +184,14 @@ class CsvParser : public RowParser {
     if (is_complete && std::sscanf(title.c_str(), " tidecast_export version=%" SCNu64 " rows=%" SCNu64,
                                    &version, &rows) == 2) {
       manifest_index_ = width_;
-      return on_manifest(version, rows);
+      const std::size_t digest = title.find(kDigest);
+      if (digest == kNowhere) return on_manifest(version, rows, std::nullopt);
+      return on_manifest(version, rows, std::string_view(title).substr(digest + kDigest.size()));
     }
     fail("unexpected column {}: {}", excerpt(cell.text),
          is_complete ? "remove it, since a row is only a key and a value" : kHeaderFirst);
   }
 
-  std::string header_;
   Splitter splitter_;
   Spaces spaces_;
   Column key_;
@@ -174,10 +201,16 @@ class CsvParser : public RowParser {
   std::optional<std::size_t> manifest_index_;  // Rows may end before it.
 };
 
+// A spreadsheet may trim spaces and unseen characters from before the sign.
+bool starts_like_formula(std::string_view text) {
+  return starts_unseen(text) ||
+         std::ranges::any_of(kFormulaStarts, [&](std::string_view sign) { return text.starts_with(sign); });
+}
+
 // Where the list separator is a semicolon, a spreadsheet starts a cell after each one, quoted or not.
 bool hides_formula(std::string_view text) {
   for (std::size_t at = text.find(';'); at < text.size() - 1; at = text.find(';', at + 1)) {
-    if (text[at + 1] == '"' || kFormulaStarts.find(text[at + 1]) != kNowhere) return true;
+    if (text[at + 1] == '"' || starts_like_formula(text.substr(at + 1))) return true;
   }
   return false;
 }
@@ -191,8 +224,8 @@ void append_cell(std::string& to, std::string_view bytes) {
   const bool quoted = bytes.find(',') != kNowhere || bytes.find('"') != kNowhere || bytes.ends_with(' ');
   if (quoted) to += '"';
   // The last case keeps a row from reading as a repeated header.
-  if (bytes.empty() || kFormulaStarts.find(bytes.front()) != kNowhere || bytes.starts_with('\'') ||
-      bytes.starts_with(kBase64Prefix) || bytes == "value_escaped") {
+  if (bytes.empty() || starts_like_formula(bytes) || bytes.starts_with('\'') ||
+      bytes.starts_with(kBase64Prefix) || is_value_title(bytes)) {
     to += '\'';
   }
   for (std::size_t quote = bytes.find('"'); quote != kNowhere; quote = bytes.find('"')) {
@@ -216,8 +249,9 @@ std::unique_ptr<RowParser> csv_parser(std::string_view header, Lines& lines, Spa
 }
 
 std::string csv_header(const Manifest& manifest) {
-  return fmt::format("key_escaped,value_escaped,tidecast_export version={} rows={} seq={}\n",
-                     Manifest::kVersion, manifest.rows, manifest.sequence);
+  return fmt::format("key_escaped,value_escaped,tidecast_export version={} rows={} seq={}{}\n",
+                     Manifest::kVersion, manifest.rows, manifest.sequence,
+                     manifest.digest ? fmt::format("{}{:016x}", kDigest, *manifest.digest) : "");
 }
 
 void append_csv_row(std::string& to, const Row& row) {

@@ -32,7 +32,8 @@ void Splitter::split(std::string_view line, Lines& lines) {
 
 std::string_view Splitter::take_cell(std::string_view line, Lines& lines, Cell& cell,
                                      std::string& unquoted) const {
-  const std::size_t indent = keeps_spaces_ ? 0 : std::min(line.find_first_not_of(' '), line.size());
+  const std::string_view padding = keeps_spaces_ ? "" : separator_ == '\t' ? " " : " \t";
+  const std::size_t indent = std::min(line.find_first_not_of(padding), line.size());
   unquoted.clear();
   cell.quoted = line.substr(indent).starts_with('"');
   if (cell.quoted) line = take_quoted(line.substr(indent + 1), lines, unquoted);

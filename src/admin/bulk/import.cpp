@@ -5,6 +5,7 @@
 
 #include "base/random.hpp"
 #include "bulk/marker.hpp"
+#include "bulk/primary.hpp"
 #include "bulk/progress.hpp"
 #include "tidecast/client.hpp"
 
@@ -18,9 +19,11 @@ constexpr std::size_t kBatchBytes = 32 * 1024;
 constexpr std::size_t kMostPendingBatches = 256;
 constexpr auto kTimeout = 30s;
 
+std::string name_of(std::uint32_t run) { return fmt::format("import-{:08x}", run); }
+
 Client client_for(const ImportOptions& options, std::uint32_t run) {
   return Client({.servers = {options.server},
-                 .name = fmt::format("import-{:08x}", run),
+                 .name = name_of(run),
                  .user = options.access.user,
                  .password = options.access.password,
                  .tls_ca = options.access.tls_ca,
@@ -52,16 +55,39 @@ class Importer {
         fence_(fmt::format("{:08x}", marker_.run)),
         client_(client_for(options, marker_.run)) {}
 
-  Imported run() {
+  void run(const std::function<void(const Imported&)>& report) {
     // Read first, so that a file that is wrong from the start changes nothing.
     std::optional<Row> first = reader_.next();
+    reader_.verify_export();
     const std::optional<Marker> earlier = read_marker();
-    if (earlier && !earlier->done && !options_.restart) skip_loaded(*earlier, first);
+    if (earlier && !options_.restart && !has_reported(*earlier)) skip_loaded(*earlier, first);
     const std::uint64_t resumed_after = marker_.rows;
+    marker_.done = !first;
     submit();
     settle(0);
     if (earlier) client_for(options_, earlier->run).forget();
+    if (first) finish_from(*first);
 
+    report({marker_.rows, resumed_after, client_.sequence()});
+    try {
+      client_.forget();
+    } catch (const Unavailable& error) {
+      fmt::print(stderr, "tidecast: {}. The import is whole, but the next may ask for --restart\n",
+                 error.what());
+    }
+  }
+
+ private:
+  // A run gives up its name only after its report. Until then, its operator may take it to have stopped.
+  bool has_reported(const Marker& earlier) {
+    if (!earlier.done) return false;
+    client::Cluster cluster({options_.server}, options_.access, kTimeout / 3);
+    return ask_primary(cluster, Clock::now() + kTimeout, [&](client::Connection& primary) {
+      return primary.call({"LASTONCE", name_of(earlier.run)}).text == "0";
+    });
+  }
+
+  void finish_from(const Row& first) {
     try {
       load_from(first);
     } catch (const BadRow& bad) {
@@ -70,18 +96,11 @@ class Importer {
       fail("{}\nThe {} rows before it are loaded. Mend it, and run this again to go on from there.",
            bad.what(), marker_.rows);
     }
-    if (reader_.lines().was_modified()) {
-      fail("{} changed while it was being read: run this again", reader_.lines().name());
-    }
     marker_.done = true;
     submit();
     settle(0);
-    const std::uint64_t sequence = client_.sequence();
-    client_.forget();
-    return {marker_.rows, resumed_after, sequence};
   }
 
- private:
   // Also guards the first write, so that it fails if the marker has moved since.
   std::optional<Marker> read_marker() {
     for (const Instant deadline = Clock::now() + kTimeout;; std::this_thread::sleep_for(10ms)) {
@@ -110,7 +129,7 @@ class Importer {
     fail(
         "an unfinished import has loaded {} rows, and {} does not start with them: it has changed, or is "
         "another file. Give the first file to resume, or --restart to load this one from its "
-        "first row",
+        "first row, over any later writes to its keys",
         loaded.rows, reader_.lines().name());
   }
 
@@ -159,9 +178,10 @@ class Importer {
 
 }  // namespace
 
-Imported import_rows(RowReader& reader, const ImportOptions& options) {
+void import_rows(RowReader& reader, const ImportOptions& options,
+                 const std::function<void(const Imported&)>& report) {
   try {
-    return Importer(reader, options).run();
+    Importer(reader, options).run(report);
   } catch (const Unavailable& error) {
     fail("{}. Run this again to resume", error.what());
   }

@@ -11,7 +11,7 @@ namespace tidecast::bulk {
 struct ImportOptions {
   std::string server;
   client::Access access;
-  bool restart = false;    // Start at the first row even if an import is unfinished.
+  bool restart = false;    // Start at the first row even if an import is unfinished, or has not reported.
   std::uint64_t rate = 0;  // The most rows a second. 0: no limit.
 };
 
@@ -21,8 +21,10 @@ struct Imported {
   std::uint64_t sequence = 0;       // Of the write that marked it done.
 };
 
-// If it throws, the cluster holds some first rows of the file, and a later call goes on after them.
-Imported import_rows(RowReader& reader, const ImportOptions& options);
+// Until it has called `report`, the cluster holds some first rows of the file, and a later call goes on after
+// them.
+void import_rows(RowReader& reader, const ImportOptions& options,
+                 const std::function<void(const Imported&)>& report);
 
 // Returns the number of rows. Reports the first 20 bad rows, and throws if there was any.
 std::uint64_t check_rows(RowReader& reader, const std::function<void(const BadRow&)>& report);

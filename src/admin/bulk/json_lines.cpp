@@ -60,7 +60,8 @@ class JsonParser : public RowParser {
     std::uint64_t rows = 0;
     if (manifest["version"].get(version) || manifest["rows"].get(rows))
       fail("\"export\" must give a version and rows");
-    on_manifest(version, rows);
+    std::string_view digest;
+    on_manifest(version, rows, manifest["digest"].get(digest) ? std::nullopt : std::optional(digest));
   }
 
   Spaces spaces_;
@@ -102,8 +103,10 @@ void append_json_row(std::string& to, const Row& row) {
 }
 
 void append_first_json_row(std::string& to, const Manifest& manifest, const Row& row) {
-  to += fmt::format(R"({{"export":{{"version":{},"rows":{},"seq":{}}})", Manifest::kVersion, manifest.rows,
+  to += fmt::format(R"({{"export":{{"version":{},"rows":{},"seq":{})", Manifest::kVersion, manifest.rows,
                     manifest.sequence);
+  if (manifest.digest) to += fmt::format(R"(,"digest":"{:016x}")", *manifest.digest);
+  to += '}';
   const std::size_t brace = to.size();
   append_json_row(to, row);
   to[brace] = ',';

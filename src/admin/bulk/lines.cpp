@@ -18,15 +18,27 @@ Lines::Lines(const std::filesystem::path& file)
     : name_(file.string()),
       fd_(file == "-" ? ::dup(STDIN_FILENO) : ::open(file.c_str(), O_RDONLY | O_CLOEXEC)) {
   if (!fd_) fail_errno("cannot open {}", name_);
-  opened_ = examine();
+  if (const std::optional<Version> version = examine()) {
+    opened_ = *version;
+    start_ = ::lseek(fd_.get(), 0, SEEK_CUR);
+  }
 }
 
-Lines::Version Lines::examine() const {
+Lines Lines::again() const {
+  Lines lines;
+  lines.name_ = name_;
+  lines.fd_ = Fd(::dup(fd_.get()));
+  lines.opened_ = opened_;
+  lines.start_ = start_;
+  return lines;
+}
+
+std::optional<Lines::Version> Lines::examine() const {
   struct stat status{};
   if (::fstat(fd_.get(), &status) != 0) fail_errno("cannot examine {}", name_);
-  if (!S_ISREG(status.st_mode)) return {};
-  return {static_cast<std::uint64_t>(status.st_size),
-          status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec};
+  if (!S_ISREG(status.st_mode)) return std::nullopt;
+  return Version{static_cast<std::uint64_t>(status.st_size),
+                 status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec};
 }
 
 std::optional<std::string_view> Lines::next() {
@@ -64,8 +76,13 @@ bool Lines::refill() {
     throw BadRow(name_, number_, "the line is longer than 2 MiB: all lines must end as the first does");
   }
   std::memmove(buffer_.data(), rest_.data(), kept);
-  const ssize_t got = ::read(fd_.get(), buffer_.data() + kept, std::min(kReadBytes, kMostBytes - kept));
+  rest_ = "";
+  char* to = buffer_.data() + kept;
+  const std::size_t most = std::min(kReadBytes, kMostBytes - kept);
+  const ssize_t got = start_ ? ::pread(fd_.get(), to, most, *start_ + read_) : ::read(fd_.get(), to, most);
   if (got < 0) fail_errno("cannot read {}", name_);
+  // After the read, since a writer sets the file's time before it changes its bytes.
+  if (is_file() && examine() != opened_) fail("{} changed while it was being read: run this again", name_);
   read_ += got;
   rest_ = {buffer_.data(), kept + got};
   return got > 0;

@@ -28,7 +28,8 @@ class Lines {
   explicit Lines(const std::filesystem::path& file);
 
   // Without its terminator(), but with any CR before an LF. Empty at the end. Valid until the next call.
-  // Throws BadRow for a line that is too long.
+  // Throws BadRow for a line that is too long, and an Error, before it gives any new byte, if the file
+  // changes.
   std::optional<std::string_view> next();
 
   char terminator() const { return terminator_; }
@@ -38,8 +39,9 @@ class Lines {
   std::uint64_t number() const { return number_; }  // Of the last line given, from 1.
   std::uint64_t offset() const { return read_ - rest_.size(); }
   std::uint64_t size() const { return opened_.size; }  // 0 for a pipe.
-  // Since it was opened.
-  bool was_modified() const { return examine() != opened_; }
+  bool is_file() const { return start_.has_value(); }
+  // The same version of the same file, from its start. Only if is_file().
+  Lines again() const;
 
  private:
   struct Version {
@@ -48,7 +50,8 @@ class Lines {
     bool operator==(const Version&) const = default;
   };
 
-  Version examine() const;
+  Lines() = default;
+  std::optional<Version> examine() const;  // Empty for a pipe.
   void find_terminator();
   void skip_line();
   bool refill();
@@ -56,6 +59,7 @@ class Lines {
   std::string name_;
   Fd fd_;
   Version opened_;
+  std::optional<off_t> start_;  // In a file, which standard input may be part of the way through.
   std::vector<char> buffer_ = std::vector<char>(kMostBytes);
   std::string_view rest_ = "";  // Never null, which memmove forbids.
   std::uint64_t read_ = 0;

@@ -100,7 +100,7 @@ class Tail {
     }
   }
 
-  std::optional<client::Fields> ask_primary() {
+  std::optional<client::Fields> primary_info() {
     try {
       if (primary_) {
         if (client::Fields info = primary_->info(); info.text("role") == "primary") return info;
@@ -117,7 +117,7 @@ class Tail {
     const Duration length = Clock::now() - lap.began;
     if (length < kMostLag) return false;
     const bool lags = next_ <= lap.goal && lap.waited > length / 2;
-    const std::optional<client::Fields> primary = ask_primary();
+    const std::optional<client::Fields> primary = primary_info();
     lap = {.goal = Sequence{primary ? primary->number("applied_seq") : 0}};
     return lags && primary && Sequence{primary->number("oldest_logged_seq")} <= next_;
   }

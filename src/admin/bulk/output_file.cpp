@@ -2,11 +2,23 @@
 
 #include <fcntl.h>
 
+#include <cstdio>
+
 #include "wal/file.hpp"
 
 namespace tidecast::bulk {
 
 namespace fs = std::filesystem;
+
+namespace {
+
+// NFS lacks the flag, and FAT lacks links.
+bool rename_unless_taken(const fs::path& from, const fs::path& to) {
+  if (::renameat2(AT_FDCWD, from.c_str(), AT_FDCWD, to.c_str(), RENAME_NOREPLACE) == 0) return true;
+  return errno == EINVAL && ::link(from.c_str(), to.c_str()) == 0 && ::unlink(from.c_str()) == 0;
+}
+
+}  // namespace
 
 OutputFile::OutputFile(fs::path path, bool replace) : path_(std::move(path)), may_replace_(replace) {
   if (path_ == "-") {
@@ -57,7 +69,12 @@ void OutputFile::commit() {
   if (partial_.empty()) return;
   if (::fsync(fd_.get()) != 0) fail_errno("cannot sync {}", path_.string());
   require_free_name();  // Minutes may have passed.
-  fs::rename(partial_, path_);
+  if (may_replace_) {
+    fs::rename(partial_, path_);
+  } else if (!rename_unless_taken(partial_, path_)) {
+    if (errno == EEXIST) require_free_name();
+    fail_errno("cannot create {}", path_.string());
+  }
   partial_.clear();
   wal::sync_folder(fs::absolute(path_).parent_path());
 }

@@ -1,6 +1,7 @@
 #include "bulk/rows.hpp"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 
 #include <algorithm>
 
@@ -8,6 +9,8 @@
 #include "bulk/csv.hpp"
 #include "bulk/json_lines.hpp"
 #include "bulk/marker.hpp"
+#include "bulk/progress.hpp"
+#include "bulk/text.hpp"
 
 namespace tidecast::bulk {
 namespace {
@@ -23,14 +26,26 @@ void check_limits(const Row& row) {
 
 }  // namespace
 
-void RowParser::on_manifest(std::uint64_t version, std::uint64_t rows) {
+std::uint64_t digest_of(const Row& row) {
+  Marker marker;
+  marker.count(row);
+  marker.count({});  // Mixes the two, or a sum would not tell which key has which value.
+  return marker.digest;
+}
+
+void RowParser::on_manifest(std::uint64_t version, std::uint64_t rows,
+                            std::optional<std::string_view> digest) {
   if (version != Manifest::kVersion)
     fail("this is an export of version {}, which needs a later Tidecast", version);
+  std::uint64_t number = 0;
+  if (digest && !absl::SimpleHexAtoi({digest->data(), digest->size()}, &number))
+    fail("the export's digest {} is not a hexadecimal number", excerpt(*digest));
+  const bool has_each_one = digest && (stated_digest_ || !stated_rows_);
+  stated_digest_ = has_each_one ? std::optional(stated_digest_.value_or(0) + number) : std::nullopt;
   stated_rows_ = stated_rows_.value_or(0) + rows;
 }
 
-RowReader::RowReader(const std::filesystem::path& file, const ReadOptions& options)
-    : options_(options), lines_(file) {
+RowReader::RowReader(Lines lines, const ReadOptions& options) : options_(options), lines_(std::move(lines)) {
   const auto first = next_filled_line();
   if (!first) fail("{} is empty", lines_.name());
   try {
@@ -65,6 +80,7 @@ std::optional<Row> RowReader::next() {
       has_ended_ = true;
       duplicates_.finish();
       check_count();
+      check_digest();
       break;
     }
     const std::uint64_t number = lines_.number();
@@ -72,15 +88,23 @@ std::optional<Row> RowReader::next() {
       const auto row = parse(*line);
       if (!row) continue;
       ++rows_;
+      digest_ += digest_of(*row);
       duplicates_.add(row->key, number);
       return row;
     } catch (const Error& error) {
       ++rows_;
+      has_bad_row_ = true;
       has_ended_ = is_cut_short();
       throw BadRow(lines_.name(), number, has_ended_ ? cut_short() : error.what());
     }
   }
   return std::nullopt;
+}
+
+void RowReader::verify_export() const {
+  if (!parser_->stated_digest() || options_.rows || !lines_.is_file()) return;
+  RowReader ahead(lines_.again(), options_);
+  for (Progress progress("Checking", lines_.size()); ahead.next();) progress.show(ahead.lines().offset());
 }
 
 std::optional<Row> RowReader::parse(std::string_view line) {
@@ -113,6 +137,13 @@ void RowReader::check_count() const {
                fmt::format("the file {}: it should have {} rows, and it has {}{}",
                            rows_ < expected ? "is cut short" : "is too long", expected, rows_,
                            options_.rows ? "" : ". If this export was edited on purpose, give --rows"));
+}
+
+void RowReader::check_digest() const {
+  if (options_.rows || has_bad_row_ || parser_->stated_digest().value_or(digest_) == digest_) return;
+  fail(
+      "{} does not hold the rows that were exported: it is damaged. If it was edited on purpose, give --rows",
+      lines_.name());
 }
 
 }  // namespace tidecast::bulk

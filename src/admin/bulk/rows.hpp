@@ -18,7 +18,10 @@ struct Manifest {
   static constexpr std::uint64_t kVersion = 2;  // Version 1 had none.
   std::uint64_t rows = 0;
   std::uint64_t sequence = 0;
+  std::optional<std::uint64_t> digest;  // The sum of digest_of() its rows. Exports before 0.6.0 have none.
 };
+
+std::uint64_t digest_of(const Row& row);
 
 class RowParser {
  public:
@@ -31,12 +34,14 @@ class RowParser {
 
   // The sum over the manifests met so far. Empty unless this is an export.
   std::optional<std::uint64_t> stated_rows() const { return stated_rows_; }
+  // The same for their digests. Empty unless each has one.
+  std::optional<std::uint64_t> stated_digest() const { return stated_digest_; }
 
  protected:
-  void on_manifest(std::uint64_t version, std::uint64_t rows);
+  void on_manifest(std::uint64_t version, std::uint64_t rows, std::optional<std::string_view> digest);
 
  private:
-  std::optional<std::uint64_t> stated_rows_;
+  std::optional<std::uint64_t> stated_rows_, stated_digest_;
 };
 
 // What becomes of spaces around a CSV cell of text, outside any quotes.
@@ -47,7 +52,8 @@ enum class Spaces {
 };
 
 struct ReadOptions {
-  std::optional<std::uint64_t> rows;  // How many the file must hold. It overrides an export's own count.
+  // How many the file must hold. It overrides an export's own count and digest.
+  std::optional<std::uint64_t> rows;
   Spaces spaces = Spaces::as_header;
 };
 
@@ -55,11 +61,18 @@ struct ReadOptions {
 class RowReader {
  public:
   // Throws if there is no such line, or if it is neither a JSON object nor a CSV header.
-  explicit RowReader(const std::filesystem::path& file, const ReadOptions& options = {});
+  explicit RowReader(const std::filesystem::path& file, const ReadOptions& options = {})
+      : RowReader(Lines(file), options) {}
+  RowReader(Lines lines, const ReadOptions& options);
 
   // Empty at the end. Valid until the next call. Throws BadRow, also once at the end of a file that has not
-  // as many rows as it should.
+  // as many rows as it should, or an Error if they are not those that were exported.
   std::optional<Row> next();
+  // Call after the first row. Throws what next() would in the end, if this is an export with a digest, in a
+  // file that can be read twice.
+  void verify_export() const;
+  // At the end: whether the last row may have been cut short, unseen.
+  bool ends_in_doubt() const { return lines_.is_unterminated() && parser_->takes_part_of_a_row(); }
   const Lines& lines() const { return lines_; }
   const Duplicates& duplicates() const { return duplicates_; }
 
@@ -71,12 +84,15 @@ class RowReader {
   bool is_cut_short() const;
   std::string cut_short() const;
   void check_count() const;
+  void check_digest() const;
 
   const ReadOptions options_;
   Lines lines_;
   std::unique_ptr<RowParser> parser_;
   std::optional<std::string_view> first_row_;
   std::uint64_t rows_ = 0;  // Bad ones too.
+  std::uint64_t digest_ = 0;
+  bool has_bad_row_ = false;
   bool has_ended_ = false;
   Duplicates duplicates_;
 };

@@ -3,9 +3,11 @@
 #include <gmock/gmock.h>
 #include <sys/mman.h>
 
+#include <barrier>
 #include <fstream>
 
 #include "base/random.hpp"
+#include "base/test_open_bug.hpp"
 #include "base/test_scratch.hpp"
 #include "base/types.hpp"
 #include "bulk/csv.hpp"
@@ -29,6 +31,23 @@ Pairs read(std::string_view text, const ReadOptions& options = {}) {
   const Fd file(::memfd_create("rows", 0));
   EXPECT_EQ(::write(file.get(), text.data(), text.size()), std::ssize(text));
   return read_file(fmt::format("/proc/self/fd/{}", file.get()), options);
+}
+
+Manifest manifest_of(const Pairs& pairs) {
+  std::uint64_t digest = 0;
+  for (const auto& [key, value] : pairs) digest += digest_of({key, value});
+  return {.rows = pairs.size(), .digest = digest};
+}
+
+std::array<std::string, 2> exports_of(const Pairs& pairs) {
+  std::string csv = csv_header(manifest_of(pairs));
+  std::string json;
+  for (const auto& [key, value] : pairs) {
+    append_csv_row(csv, {key, value});
+    json.empty() ? append_first_json_row(json, manifest_of(pairs), {key, value})
+                 : append_json_row(json, {key, value});
+  }
+  return {csv, json};
 }
 
 // Strung together from pieces that mean something to one of the formats.
@@ -66,14 +85,7 @@ TEST(Rows, AnyBytesComeBackFromBothFormats) {
   Random random(1);
   Pairs pairs{{std::string(kMaxKeyBytes, '"'), std::string(kMaxValueBytes, '"')}};
   for (int i = 0; i < 50'000; ++i) pairs.emplace_back(awkward_text(random), awkward_text(random));
-  std::string csv = csv_header({.rows = pairs.size()});
-  std::string json;
-  for (const auto& [key, value] : pairs) {
-    append_csv_row(csv, {key, value});
-    append_json_row(json, {key, value});
-  }
-  EXPECT_TRUE(read(csv) == pairs);
-  EXPECT_TRUE(read(json) == pairs);
+  for (const std::string& text : exports_of(pairs)) EXPECT_TRUE(read(text) == pairs);
 }
 
 TEST(Rows, NoCellIsAFormula) {
@@ -82,6 +94,14 @@ TEST(Rows, NoCellIsAFormula) {
   append_csv_row(csv, {"a;=1", "\t=1"});
   append_csv_row(csv, {" +1", "-5"});
   EXPECT_EQ(csv, "'=1+1,\"'@SUM(A1,A2)\"\nbase64:YTs9MQ==,base64:CT0x\n' +1,'-5\n");
+}
+
+TEST(Rows, NorIsOneWithAWideSignOrAnUnseenStart) {
+  for (const std::string start : {"\uff1d", "\uff0b", "\uff0d", "\uff20", "\u00a0=", "\u3000=", "\ufeff="}) {
+    std::string csv;
+    append_csv_row(csv, {start + "1", "a;" + start + "1"});
+    EXPECT_THAT(csv, testing::StartsWith("'" + start + "1,base64:"));
+  }
 }
 
 TEST(Rows, UntidyFilesReadLikeCleanOnes) {
@@ -95,6 +115,8 @@ TEST(Rows, UntidyFilesReadLikeCleanOnes) {
            "key,value \r\na,1 \r\nb,2\t\r\n",
            "{\"key\":\"a\",\"value\":\"1\"}\r{\"key\":\"b\",\"value\":\"2\"}",
            "value\tkey\n1\ta\n2\tb\n",
+           "key,\tvalue\na,\t1\nb, \t\"2\"\n",
+           "key\t\tvalue\na\t\t\"1\"\nb\t\t2\n",
            "\"key\",\"value\",\n\"a\",\"1\",\n\"b\",\"2\",\r\n",
            "key,value_base64\na,MQ==\nb,Mg\n",
            "\xef\xbb\xbf{\"key\":\"a\",\"value\":\"1\"}\r\n\r\n{\"value\": \"2\", \"key_base64\": \"Yg==\"}",
@@ -176,13 +198,7 @@ std::optional<Pairs> rows_before_failure(std::string_view text, const ReadOption
 
 TEST(Rows, AnExportCutAtAnyByteFailsAndYieldsOnlyWholeRows) {
   const Pairs pairs{{"a", "9500000"}, {"b", "x,y"}, {"c", "\xff\xfe\xfd\xfc"}, {"d", "9500000"}};
-  std::string csv = csv_header({.rows = pairs.size()});
-  std::string json;
-  for (const auto& [key, value] : pairs) {
-    append_csv_row(csv, {key, value});
-    json.empty() ? append_first_json_row(json, {.rows = pairs.size()}, {key, value})
-                 : append_json_row(json, {key, value});
-  }
+  auto [csv, json] = exports_of(pairs);
   json.pop_back();  // A closing brace is proof enough.
   for (const std::string& text : {csv, json}) {
     EXPECT_EQ(read(text), pairs);
@@ -195,6 +211,57 @@ TEST(Rows, AnExportCutAtAnyByteFailsAndYieldsOnlyWholeRows) {
   EXPECT_EQ(read(json + "\n" + json).size(), 8);
   EXPECT_TRUE(rows_before_failure(csv + "e,1\n", {}));
   EXPECT_EQ(read(csv + "e,1\n", {.rows = 5}).size(), 5);
+}
+
+TEST(Rows, AnExportWithAnyByteChangedFailsOrGivesItsRows) {
+  const Pairs pairs{{"a", "9500000"}, {"b", "x,y"}, {"c", "\xff\xfe\xfd\xfc"}};
+  for (const std::string& whole : exports_of(pairs)) {
+    for (std::size_t at = 0; at < whole.size(); ++at) {
+      std::string text = whole;
+      text[at] ^= 1;
+      EXPECT_TRUE(rows_before_failure(text, {}) || read(text) == pairs) << text;
+    }
+    std::string edited = whole;
+    edited.replace(edited.find("9500000"), 1, "1");
+    EXPECT_EQ(read(edited, {.rows = 3}).front().second, "1500000");
+  }
+  EXPECT_NE(manifest_of({{"a", "1"}, {"b", "2"}}).digest, manifest_of({{"a", "2"}, {"b", "1"}}).digest);
+  EXPECT_EQ(digest_of({"limit:7", "open"}), 12002655212735499755U);  // Stored exports depend on it.
+}
+
+TEST(Rows, AnotherProgramsFileCutInsideItsLastRowFails) {
+  expect_open_bug("K15",
+                  [] { EXPECT_TRUE(rows_before_failure("key,value_int64\nexposure:7,950", {.rows = 1})); });
+}
+
+TEST(Rows, AFileThatIsWrittenAgainGivesNoByteOfItsNewVersion) {
+  const Scratch scratch;
+  const auto save = [&](int first) {
+    std::ofstream file(scratch / "rows");
+    file << "key,value\n";
+    for (int row = first; row < 100'000; ++row) file << row << ',' << row << '\n';
+  };
+  save(0);
+  RowReader reader(scratch / "rows");
+  save(1);
+  const auto read_all = [&] {
+    for (int row = 0; const auto next = reader.next(); ++row) {
+      ASSERT_EQ(next->key, std::to_string(row));
+      ASSERT_EQ(next->value, next->key);
+    }
+  };
+  EXPECT_THAT(read_all, testing::ThrowsMessage<Error>(testing::HasSubstr("changed while")));
+}
+
+TEST(Rows, TheHeaderOfAnyOtherFileIsNoRow) {
+  const std::string exported = exports_of({{"a", "1"}})[0];
+  for (const std::string& first : {std::string("key,value\na,1\n"), exported}) {
+    for (const char* second :
+         {"key,value_int64\n", "Value_Base64,key_base64\n", "\xef\xbb\xbf\"value_int64\",\"key\"\n"})
+      EXPECT_EQ(rows_before_failure(first + second + "b,2\n", {.rows = 3}), (Pairs{{"a", "1"}})) << second;
+  }
+  // As an earlier release exported it.
+  EXPECT_EQ(read("key_escaped,value_escaped\nkey,value\n"), (Pairs{{"key", "value"}}));
 }
 
 TEST(Rows, AnyFileCanBeHeldToACountOfRows) {
@@ -300,6 +367,28 @@ TEST(OutputFile, LeavesAFileThatAppearedWhileItWasWritten) {
   quick.commit();
   EXPECT_THAT([&] { slow.commit(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("--force")));
   EXPECT_EQ(read_file(scratch / "rows"), (Pairs{{"a", "1"}}));
+}
+
+TEST(OutputFile, OfSeveralThatEndAtOnceOneGetsTheName) {
+  constexpr int kRivals = 4;
+  const Scratch scratch;
+  for (int round = 0; round < 200; ++round) {
+    std::barrier ready(kRivals);
+    std::array<std::future<bool>, kRivals> rivals;
+    for (auto& rival : rivals) {
+      rival = std::async(std::launch::async, [&] {
+        OutputFile output(scratch / std::to_string(round), false);
+        ready.arrive_and_wait();
+        try {
+          output.commit();
+          return true;
+        } catch (const Error&) {
+          return false;
+        }
+      });
+    }
+    ASSERT_EQ(std::ranges::count_if(rivals, [](auto& rival) { return rival.get(); }), 1);
+  }
 }
 
 TEST(Marker, ItsDigestTellsRowsAndTheirOrderApart) {

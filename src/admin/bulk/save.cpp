@@ -6,6 +6,7 @@
 #include "bulk/csv.hpp"
 #include "bulk/json_lines.hpp"
 #include "bulk/marker.hpp"
+#include "bulk/primary.hpp"
 #include "bulk/progress.hpp"
 #include "bulk/row_writer.hpp"
 #include "client/cluster.hpp"
@@ -18,6 +19,32 @@ namespace {
 
 constexpr Duration kTimeout = 30s;
 constexpr std::size_t kChunkBytes = 256 * 1024;
+
+// A node applies a write before it is on any disk, so a power cut could still take back a snapshot's end.
+// `await` returns once all that the primary has applied is acknowledged. The user may read `key`.
+void confirm(client::Cluster& cluster, Sequence end, std::string_view key, auto await) try {
+  ask_primary(cluster, Clock::now() + kTimeout, [&](client::Connection& primary) {
+    await(primary);
+    primary.call({"READAFTER", std::to_string(end.value), key});  // It refuses a discarded number.
+  });
+} catch (const Error& error) {
+  fail("the snapshot ends at write {}, which the cluster has not acknowledged: {}", end.value, error.what());
+}
+
+// For a user who may not send LASTONCE.
+void watch_acknowledgements(client::Connection& primary, Sequence end) {
+  const client::Fields first = primary.info();
+  const std::uint64_t log_end = first.number("acknowledged_bytes") + first.number("unacknowledged_bytes");
+  if (first.number("acknowledged_bytes") == 0 || first.number("applied_seq") < end.value)
+    fail("the primary has not reached it");
+  for (const Instant limit = Clock::now() + kTimeout / 3; Clock::now() < limit;
+       std::this_thread::sleep_for(1ms)) {
+    const client::Fields now = primary.info();
+    if (now.number("epoch") != first.number("epoch")) fail("the primary has changed");
+    if (now.number("acknowledged_bytes") >= log_end) return;
+  }
+  fail("three voters have not synced it");
+}
 
 // A node's snapshot stream, as it arrives.
 class Download {
@@ -42,24 +69,11 @@ class Download {
     progress_->show(bytes_ += to.size());
   }
 
-  // A node applies a write before it is on any disk, so a power cut could still take back the snapshot's end.
   void finish(Sequence end) {
     progress_.reset();
     if (!stream_.next().empty()) fail("other bytes follow the snapshot's end");
-    for (const Instant deadline = Clock::now() + kTimeout;; std::this_thread::sleep_for(10ms)) {
-      try {
-        client::Connection primary = cluster_.connect_to_primary(deadline);
-        // This is answered only when all writes before it are acknowledged.
-        primary.call({"LASTONCE", "backup"});
-        primary.call({"READAFTER", std::to_string(end.value), Marker::kKey});
-        return;
-      } catch (const Error& error) {
-        const bool is_final = std::string_view(error.what()).starts_with("ERR");
-        if (!is_final && Clock::now() < deadline) continue;
-        fail("the snapshot ends at write {}, which the cluster has not acknowledged: {}", end.value,
-             error.what());
-      }
-    }
+    confirm(cluster_, end, Marker::kKey,
+            [](client::Connection& primary) { primary.call({"LASTONCE", "backup"}); });
   }
 
  private:
@@ -78,16 +92,27 @@ void require_whole(const table::Table& table) {
   }
 }
 
+void for_each_row(const table::Table& table, const char* step, auto visit) {
+  Progress progress(step, table.used());
+  std::uint64_t covered = 0;
+  const table::Table::Visitor visit_row = [&](const table::BareKey& key, const table::Entry& entry) {
+    if (key.space != table::Space::user || key.bytes == Marker::kKey) return;
+    visit(Row{key.bytes, to_text(entry.value)});
+    covered += table::Table::cost(key.bytes.size(), entry.value.size());
+  };
+  for (std::optional<std::uint64_t> cursor = 0; cursor; progress.show(covered))
+    cursor = table.scan(*cursor, kChunkBytes, visit_row);
+}
+
 std::uint64_t write_rows(const table::Table& table, Sequence end, bool as_json, OutputFile& output) {
-  Progress progress("Writing", table.used());
-  const Manifest manifest{table.keys() - (table.find({table::Space::user, Marker::kKey}) ? 1 : 0), end.value};
+  std::uint64_t digest = 0;
+  for_each_row(table, "Summing", [&](const Row& row) { digest += digest_of(row); });
+  const Manifest manifest{table.keys() - (table.find({table::Space::user, Marker::kKey}) ? 1 : 0), end.value,
+                          digest};
   if (!as_json) output.write(csv_header(manifest));
   RowWriter writer(as_json ? append_json_row : append_csv_row, output);
   std::uint64_t rows = 0;
-  std::uint64_t covered = 0;
-  const table::Table::Visitor add_row = [&](const table::BareKey& key, const table::Entry& entry) {
-    if (key.space != table::Space::user || key.bytes == Marker::kKey) return;
-    const Row row{key.bytes, to_text(entry.value)};
+  for_each_row(table, "Writing", [&](const Row& row) {
     if (++rows == 1 && as_json) {
       std::string line;
       append_first_json_row(line, manifest, row);
@@ -95,10 +120,7 @@ std::uint64_t write_rows(const table::Table& table, Sequence end, bool as_json, 
     } else {
       writer.add(row);
     }
-    covered += table::Table::cost(key.bytes.size(), entry.value.size());
-  };
-  for (std::optional<std::uint64_t> cursor = 0; cursor; progress.show(covered))
-    cursor = table.scan(*cursor, kChunkBytes, add_row);
+  });
   writer.finish();
   require(rows == manifest.rows, "a scan of a table at rest meets each key once");
   return rows;
@@ -113,6 +135,9 @@ snapshot::Excerpt fetch_excerpt(const std::string& server, const client::Access&
   snapshot::Excerpt excerpt = snapshot::load_excerpt(stream.source());
   std::erase_if(excerpt.values,
                 [&](const auto& row) { return !row.first.starts_with(prefix) && row.first != Marker::kKey; });
+  client::Cluster cluster({server}, access);
+  confirm(cluster, excerpt.sequence, prefix,
+          [&](client::Connection& primary) { watch_acknowledgements(primary, excerpt.sequence); });
   return excerpt;
 }
 

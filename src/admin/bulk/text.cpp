@@ -63,6 +63,8 @@ std::optional<char32_t> unseen_edge(std::string_view text) {
   return std::nullopt;
 }
 
+bool starts_unseen(std::string_view text) { return !text.empty() && is_unseen(take_character(text)); }
+
 void check_edges(std::string_view key) {
   if (const auto character = unseen_edge(key)) {
     fail(

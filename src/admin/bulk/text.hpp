@@ -9,11 +9,12 @@ namespace tidecast::bulk {
 
 // UTF-8 with no ASCII control characters, so it fits on one line.
 bool is_printable(std::string_view bytes);
-// These two take UTF-8. Unseen characters are Unicode's spaces, controls, format characters and others that
+// These three take UTF-8. Unseen characters are Unicode's spaces, controls, format characters and others that
 // it says to draw as nothing.
 bool is_blank(std::string_view text);
 // The unseen character that the text starts or ends with, apart from plain spaces.
 std::optional<char32_t> unseen_edge(std::string_view text);
+bool starts_unseen(std::string_view text);
 // Throws if a key has one, since it would look like another key.
 void check_edges(std::string_view key);
 

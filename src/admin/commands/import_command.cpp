@@ -7,7 +7,11 @@
 namespace tidecast::cli {
 namespace {
 
-void report_duplicates(const bulk::RowReader& reader) {
+void report_doubts(const bulk::RowReader& reader) {
+  if (reader.ends_in_doubt()) {
+    fmt::print(stderr, "{}:{}: the last row has no line end, so check that the file was not cut short\n",
+               reader.lines().name(), reader.lines().number());
+  }
   const bulk::Duplicates& duplicates = reader.duplicates();
   for (const auto& [line, key] : duplicates.first_few())
     fmt::print(stderr, "{}:{}: duplicate key {}\n", reader.lines().name(), line, bulk::excerpt(key));
@@ -38,16 +42,19 @@ const Command kImport("import", "Load keys and values from a CSV or JSON Lines f
     if (*check) {
       const auto report = [](const bulk::BadRow& row) { fmt::print(stderr, "{}\n", row.what()); };
       fmt::print("{} rows can be imported.\n", bulk::check_rows(reader, report));
-      return report_duplicates(reader);
+      return report_doubts(reader);
     }
     node.connect();  // A wrong address fails now, and not after the wait for a primary.
-    const bulk::Imported done = bulk::import_rows(reader, {.server = node.server(),
-                                                           .access = node.access(),
-                                                           .restart = restart->count() > 0,
-                                                           .rate = *rate ? whole_number(*rate) : 0});
-    if (done.resumed_after > 0) fmt::print("Resumed after row {}.\n", done.resumed_after);
-    fmt::print("Imported {} rows, up to write {}.\n", done.rows, done.sequence);
-    report_duplicates(reader);
+    const bulk::ImportOptions options{.server = node.server(),
+                                      .access = node.access(),
+                                      .restart = restart->count() > 0,
+                                      .rate = *rate ? whole_number(*rate) : 0};
+    bulk::import_rows(reader, options, [&](const bulk::Imported& done) {
+      if (done.resumed_after > 0) fmt::print("Resumed after row {}.\n", done.resumed_after);
+      fmt::print("Imported {} rows, up to write {}.\n", done.rows, done.sequence);
+      std::fflush(stdout);
+      report_doubts(reader);
+    });
   });
 });
 

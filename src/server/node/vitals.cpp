@@ -85,6 +85,7 @@ void Vitals::take(Instant now, replication::Peer& peer, const Machine& machine, 
   counters = peer.counters();
   rejections = machine.rejections();
   send_drops = machine.send_drops();
+  acknowledged_bytes = peer.is_primary() ? log.acknowledged().value : 0;
   unacknowledged_bytes =
       peer.is_primary() && log.acknowledged() > Position{} ? log.end().position - log.acknowledged() : 0;
   once_names = table.once_names();
@@ -115,6 +116,7 @@ resp::Fields Vitals::info(NodeId own) const {
                {"memory_capacity", capacity},
                {"once_names", once_names},
                {"once_bytes", once_bytes},
+               {"acknowledged_bytes", acknowledged_bytes},
                {"unacknowledged_bytes", unacknowledged_bytes},
                {"frames_sent", counters.frames_sent},
                {"bytes_sent", counters.bytes_sent},

@@ -1,0 +1,35 @@
+# K15: a changed export, or a file cut inside its last row, was imported as done
+
+## Found by
+
+The project's own documents.
+
+## How it showed
+
+One flipped bit in an export turned 10000000 into 90000000. Another program's CSV file that ended inside `9500000` stored 950, even with `--rows`.
+
+## Cause
+
+An export stated only its number of rows. Other files state nothing.
+
+## Fix
+
+An export's first line has a digest: the sum of a hash of each row, so that sorted or joined exports still pass. `import` reads such a file through
+before it writes, and checks a pipe before `done`. `--rows` marks an export as edited, and replaces the check.
+
+The cut row of another program's file stays open, because no fix is possible. `exposure:7,950` with no line end is, byte for byte, also a whole and
+ordinary file, which RFC 4180 allows. `import` warns of it.
+
+## Test
+
+`Rows.AnExportWithAnyByteChangedFailsOrGivesItsRows` and `test_an_export_with_a_changed_byte_is_never_done`.
+`Rows.AnotherProgramsFileCutInsideItsLastRowFails` is expected to fail.
+
+## Cost
+
+`export` scans its table twice, and `import` parses an export twice. An edited export now needs the `--rows` that the guide asks for, even if it has
+as many rows as before.
+
+## Tries and wrong guesses
+
+None.
