@@ -19,6 +19,7 @@ file(GLOB sources CONFIGURE_DEPENDS ${root}/clients/cpp/client/*.cpp)
 list(FILTER sources EXCLUDE REGEX "_test\\.cpp$")
 add_library(tidecast_library STATIC ${sources}
   ${root}/src/base/address.cpp
+  ${root}/src/state/table/bus_guard.cpp
   ${root}/src/state/table/lister.cpp
   ${root}/src/state/table/mapped_table.cpp
   ${root}/src/state/table/reader.cpp

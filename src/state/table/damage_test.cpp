@@ -92,7 +92,18 @@ TEST_F(Damage, APutOrARemovalLeavesTheRightHashOnlyIfNoDamageRemains) {
   }
 }
 
-// Its list of holes leads to the entry of key 4.
+TEST_F(Damage, ScrubFindsAnyFlippedBitOfAHolesLinks) {
+  for (std::size_t bit = 0; bit < 8 * kKeyOffset; ++bit) {
+    fill();
+    const std::uint64_t hole = place_of(4).offset;
+    for (int key = 3; key <= 5; ++key) table.remove(user(name_of(key)), {2});
+    ASSERT_TRUE(table.verify());
+    flip(hole, bit);
+    EXPECT_FALSE(table.verify()) << bit;
+  }
+}
+
+// The link from its newest hole leads to the entry of key 4.
 class DamagedHoles : public Damage {
  protected:
   void SetUp() override {
@@ -100,13 +111,12 @@ class DamagedHoles : public Damage {
     const std::uint64_t hole = place_of(3).offset;
     table.remove(user(name_of(3)), {2});
     poke(at(hole), peek(at(hole)) | place_of(4).offset);
-    ASSERT_TRUE(table.put(user("takes the hole"), {}, {3}));
   }
 };
 
 TEST_F(DamagedHoles, APutDoesNotFollowTheList) {
   const Buffer linked(at(place_of(4).offset), at(place_of(4).offset) + Heap::kLeastCell);
-  EXPECT_FALSE(table.put(user("new"), {}, {4}));
+  for (const char* key : {"takes the hole", "new"}) EXPECT_FALSE(table.put(user(key), {}, {4}));
   EXPECT_TRUE(table.is_damaged());
   EXPECT_TRUE(std::ranges::equal(linked, Bytes(at(place_of(4).offset), linked.size())));
 }
@@ -115,6 +125,48 @@ TEST_F(DamagedHoles, ARemovalDoesNotLinkItsCellToTheList) {
   table.remove(user(name_of(5)), {4});
   EXPECT_TRUE(table.is_damaged());
   EXPECT_TRUE(place_of(4));
+}
+
+TEST_F(Damage, AnyFieldOfTheHeaderThatCanMisleadIsFoundAndWrittenAgain) {
+  const std::pair<std::size_t, std::size_t> fields[] = {{offsetof(Header, identity), sizeof(Identity)},
+                                                        {offsetof(Header, hasher), sizeof(Hasher)},
+                                                        {offsetof(Header, deadline_ns), 8},
+                                                        {offsetof(Header, applied), 8},
+                                                        {offsetof(Header, last_discarded), 8},
+                                                        {offsetof(Header, condition), 1},
+                                                        {offsetof(Header, compacted), 8},
+                                                        {offsetof(Header, stripes) + 800, 8},
+                                                        {offsetof(Header, decided), 16}};
+  const std::uint64_t key_hash = hash_in(table, name_of(1));
+  for (const auto& [offset, size] : fields) {
+    for (std::size_t byte = offset; byte < offset + size; ++byte) {
+      fill();
+      ASSERT_TRUE(table.verify()) << byte;
+      ASSERT_EQ(hash_in(table, name_of(1)), key_hash) << byte;
+      flip(byte, 6);
+      EXPECT_FALSE(table.verify()) << byte;
+    }
+  }
+}
+
+TEST_F(Damage, AKeptTablesHeaderIsWrittenAgain) {
+  fill();
+  const Buffer bookkeeping = table.bookkeeping();
+  table.memory().keep();
+  for (const std::size_t byte :
+       {offsetof(Header, hasher) + 20, offsetof(Header, applied), offsetof(Header, stripes)})
+    flip(byte, 6);
+  Table again(std::move(table.memory()), table.capacity(), bookkeeping);
+  EXPECT_EQ(again.applied(), Sequence{1});
+  EXPECT_TRUE(again.verify());
+}
+
+TEST_F(Damage, ScanDoesNotTakeADamagedEntryForAHoleOrForAnEmptyOne) {
+  for (const auto& [offset, size, byte] : {std::tuple{kShapeOffset, 4, 0xff}, std::tuple{0UL, 16, 0}}) {
+    fill();
+    std::memset(at(place_of(7).offset + offset), byte, size);
+    EXPECT_THROW(scan_all(table, [](const BareKey&, const Entry&) {}), Error);
+  }
 }
 
 TEST(Scrubber, FindsNothingWrongWithAChangingTableUntilItIsDamaged) {

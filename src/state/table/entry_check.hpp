@@ -57,6 +57,11 @@ class BlockSum {
 // What the check of an entry of this shape should be. The writer may be changing it.
 std::uint32_t check_of(const std::byte* entry, Shape shape);
 
+// Whether it agrees with its check. Zeros would, but no write has the number 0.
+inline bool is_whole(const std::byte* entry, Shape shape) {
+  return shape.check() == check_of(entry, shape) && (shape.bits != 0 || peek(entry) != 0);
+}
+
 // Copies a key and a value into an entry of their shape, and returns its check.
 std::uint32_t fill(std::byte* entry, Shape shape, Bytes key, Bytes value, Sequence written);
 

@@ -10,6 +10,7 @@ namespace tidecast::table {
 // table's header. A hash that is taken while the secret changes is of no meaning.
 class Hasher {
  public:
+  bool operator==(const Hasher&) const = default;
   SlotSecret secret() const { return secret_; }
   void set_secret(SlotSecret secret) {
     secret_ = secret;

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "table/heap.hpp"
-#include "table/layout.hpp"
+#include "table/hole.hpp"
 
 namespace tidecast::table {
 
@@ -25,8 +25,7 @@ class Holes {
     const std::uint64_t older = newest_[size_class];
     if (older != 0 && !is_hole(older)) return false;
     newest_[size_class] = offset;
-    set_older(offset, older);
-    set_newer(offset, 0);
+    Hole{.older = older}.store(table_, offset);
     if (older != 0) set_newer(older, offset);
     return true;
   }
@@ -34,12 +33,11 @@ class Holes {
   // The cell looks like a hole until it is filled.
   [[nodiscard]] bool take(Heap::SizeClass size_class, std::uint64_t offset) {
     if (!is_hole(offset)) return false;
-    const std::uint64_t older = peek(table_ + offset) & ~kNeverApplied;
+    const auto [older, newer] = Hole::at(table_ + offset);
     if (offset == newest_[size_class]) {
-      newest_[size_class] = older;  // Whose link to a newer one is never read.
+      newest_[size_class] = older;  // Whose link to a newer one is never followed.
       return true;
     }
-    const std::uint64_t newer = Shape::at(table_ + offset).newer_hole();
     if (!is_hole(newer) || (older != 0 && !is_hole(older))) return false;
     set_older(newer, older);
     if (older != 0) set_newer(older, newer);
@@ -50,15 +48,14 @@ class Holes {
   void clear() { std::ranges::fill(newest_, 0); }
 
  private:
-  // In place of a write's number, so that a reader who still holds the cell's address tries again.
-  static constexpr std::uint64_t kNeverApplied = 1ULL << 63;
-
   bool is_hole(std::uint64_t offset) const {
-    return offset <= last_entry_ && offset % kBlock == 0 && Shape::at(table_ + offset).is_hole();
+    return offset <= last_entry_ && offset % kBlock == 0 && Hole::is_at(table_, offset);
   }
-  void set_older(std::uint64_t offset, std::uint64_t older) { poke(table_ + offset, kNeverApplied | older); }
+  void set_older(std::uint64_t offset, std::uint64_t older) {
+    Hole{older, Hole::at(table_ + offset).newer}.store(table_, offset);
+  }
   void set_newer(std::uint64_t offset, std::uint64_t newer) {
-    poke(table_ + offset + kShapeOffset, Shape::hole(newer).bits);
+    Hole{Hole::at(table_ + offset).older, newer}.store(table_, offset);
   }
 
   std::byte* table_;

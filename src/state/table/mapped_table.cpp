@@ -16,9 +16,24 @@ namespace tidecast::table {
 namespace {
 
 std::mutex mapping;
-// A fork waits for it, or the child's readers could find it held by a thread that the child does not have.
+// By their files. A mapping keeps its inode alive until it lets go, so the number cannot come to name
+// another. It is never destroyed, since other threads may read while the process exits.
+auto& mapped() {
+  static auto& tables = *new std::map<std::pair<dev_t, ino_t>, std::weak_ptr<const MappedTable>>;
+  return tables;
+}
+
+void resume_in_child() {
+  for (const auto& [file, known] : mapped()) {
+    if (const auto table = known.lock()) table->compare_clocks();
+  }
+  mapping.unlock();
+}
+
+// A fork waits for the mutex, or the child's readers could find it held by a thread that the child does not
+// have.
 [[maybe_unused]] const int kForkHandlers =
-    pthread_atfork([] { mapping.lock(); }, [] { mapping.unlock(); }, [] { mapping.unlock(); });
+    pthread_atfork([] { mapping.lock(); }, [] { mapping.unlock(); }, resume_in_child);
 
 Identity read_identity(int fd, std::uint64_t file_size, const std::string& file) {
   Identity identity;
@@ -53,20 +68,43 @@ std::shared_ptr<const MappedTable> MappedTable::open(const std::filesystem::path
   }
   const Identity identity = read_identity(fd.get(), status.st_size, file);
 
-  // A mapping keeps its inode alive, so the number cannot come to name another file.
-  static std::map<std::pair<dev_t, ino_t>, std::weak_ptr<const MappedTable>> mapped;
   const std::scoped_lock lock(mapping);
-  std::erase_if(mapped, [](const auto& entry) { return entry.second.expired(); });
-  std::weak_ptr<const MappedTable>& known = mapped[{status.st_dev, status.st_ino}];
+  std::erase_if(mapped(), [](const auto& entry) { return entry.second.expired(); });
+  std::weak_ptr<const MappedTable>& known = mapped()[{status.st_dev, status.st_ino}];
   std::shared_ptr<const MappedTable> table = known.lock();
-  if (!table) known = table = std::make_shared<const MappedTable>(fd.get(), identity);
+  if (!table || table->has_let_go_) known = table = std::make_shared<const MappedTable>(fd.get(), identity);
   return table;
 }
 
 MappedTable::MappedTable(int fd, const Identity& identity)
-    : shares_our_clock_(identity.clock == clock_identity()),
-      view_(map(fd, identity.size), identity.slots, identity.size) {}
+    : clock_(identity.clock),
+      shares_our_clock_(clock_ == clock_identity()),
+      view_(map(fd, identity.size), identity.slots, identity.size) {
+  guard_.emplace(Bytes(view_.at(0), view_.size()), [this](void*) { return let_go(Condition::damaged); });
+}
 
-MappedTable::~MappedTable() { ::munmap(const_cast<std::byte*>(view_.at(0)), view_.size()); }
+MappedTable::~MappedTable() {
+  guard_.reset();
+  ::munmap(const_cast<std::byte*>(view_.at(0)), view_.size());
+}
+
+void MappedTable::compare_clocks() const noexcept {
+  try {
+    shares_our_clock_ = clock_ == clock_identity();
+  } catch (const std::exception&) {
+    return;  // A process that has given up /proc keeps what it knew.
+  }
+}
+
+// Zeros have no deadline, and a generation that no live table has.
+bool MappedTable::let_go(Condition reason) const noexcept {
+  if (has_let_go_.exchange(true)) return true;
+  void* const start = const_cast<std::byte*>(view_.at(0));
+  if (::mmap(start, view_.size(), PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0) == MAP_FAILED)
+    return has_let_go_ = false;
+  if (::mprotect(start, kIndexOffset, PROT_READ | PROT_WRITE) == 0)
+    static_cast<Header*>(start)->condition = reason;
+  return true;
+}
 
 }  // namespace tidecast::table

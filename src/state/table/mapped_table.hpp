@@ -2,7 +2,9 @@
 
 #include <filesystem>
 #include <memory>
+#include <optional>
 
+#include "table/bus_guard.hpp"
 #include "table/view.hpp"
 
 namespace tidecast::table {
@@ -20,11 +22,20 @@ class MappedTable {
 
   const View& view() const { return view_; }
   // False if it was made before a reboot or in another time namespace, so that its deadline means nothing.
-  bool shares_our_clock() const { return shares_our_clock_; }
+  bool shares_our_clock() const { return shares_our_clock_.load(std::memory_order_relaxed); }
+  // A forked child may be on another clock than its parent.
+  void compare_clocks() const noexcept;
+
+  // Gives the file's memory up for good. The view then shows an empty table that refuses reads for this
+  // reason, and those under way fail. The same happens by itself if the file cannot give a page.
+  bool let_go(Condition reason) const noexcept;
 
  private:
-  bool shares_our_clock_;
+  std::uint64_t clock_;
+  mutable std::atomic<bool> shares_our_clock_;
+  mutable std::atomic<bool> has_let_go_ = false;
   View view_;
+  std::optional<BusGuard> guard_;
 };
 
 }  // namespace tidecast::table

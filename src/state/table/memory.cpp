@@ -25,16 +25,29 @@ Fd lock(const std::string& file) {
   fail_errno("cannot lock {}", path);
 }
 
+void punch(int fd, std::uint64_t from, std::uint64_t to) {
+  ::fallocate(fd, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, from, to - from);
+}
+
 // Readers may keep a dead table mapped for ever, so its memory is given back without waiting for them.
 // The file keeps its size, since a read past the end would be a SIGBUS.
 void retire(int fd, Header& header, std::uint64_t size) {
   header.withdraw(Condition::stopped);
-  ::fallocate(fd, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, kIndexOffset, size - kIndexOffset);
+  punch(fd, kIndexOffset, size);
 }
 
-void retire_earlier_table(const std::string& file) {
-  const Fd fd(::open(file.c_str(), O_RDWR | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
-  if (!fd && errno == ENOENT) return;
+// The header goes before the file grows, or a reader could take the zeros for missing keys.
+void regrow(int fd, const Identity& identity) {
+  struct stat status{};
+  if (::fstat(fd, &status) != 0 || std::cmp_greater_equal(status.st_size, identity.size)) return;
+  punch(fd, 0, identity.size);
+  if (::ftruncate(fd, identity.size) == 0) std::ignore = ::pwrite(fd, &identity, sizeof identity, 0);
+}
+
+// Returns its file, if it had memory to give back.
+Fd retire_earlier_table(const std::string& file) {
+  Fd fd(::open(file.c_str(), O_RDWR | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  if (!fd && errno == ENOENT) return {};
   struct stat status{};
   if (!fd || ::fstat(fd.get(), &status) != 0) fail_errno("cannot replace the table {}", file);
 
@@ -42,9 +55,10 @@ void retire_earlier_table(const std::string& file) {
   if (!S_ISREG(status.st_mode) || ::pread(fd.get(), &earlier, sizeof earlier, 0) < 0 ||
       earlier.magic != Identity::kMagic)
     fail("{} is not a Tidecast table: remove it, or choose another path", file);
-  if (earlier.version != Identity::kVersion || std::cmp_less(status.st_size, kIndexOffset)) return;
+  if (earlier.version != Identity::kVersion || std::cmp_less(status.st_size, kIndexOffset)) return {};
   const Mapping header(kIndexOffset, kReadWrite, MAP_SHARED, fd.get());
   retire(fd.get(), *reinterpret_cast<Header*>(header.data()), status.st_size);
+  return fd;
 }
 
 void share_with(int fd, const std::string& group_name) {
@@ -121,44 +135,60 @@ Memory::Memory(const Identity& identity)
 
 Memory::Memory(const Identity& identity, const std::filesystem::path& file, const std::string& group,
                bool wants_kept)
-    : path_(file), group_(group), lock_(lock(file)) {
-  if (wants_kept && take_kept(identity)) return;
+    : path_(file), group_(group), lock_(lock(file)), identity_(identity) {
+  identity_.clock = clock_identity();
+  if (wants_kept && take_kept()) return;
   const std::string draft = draft_of(file);
   file_ = create_draft(file);
   try {
     if (!group.empty()) share_with(file_.get(), group);
     mapping_ = map_file(file_.get(), identity.size, file);
-    retire_earlier_table(file);  // Only now, so that a bad setting costs no kept table.
+    const Fd earlier = retire_earlier_table(file);  // Only now, so that a bad setting costs no kept table.
     prefaulter_.emplace(MutableBytes(data(), identity.size), 0);
     reserve(heap_offset(identity.slots));
-    new (data()) Header{.identity = identity};
-    header().identity.clock = clock_identity();
+    new (data()) Header{.identity = identity_};
     // On a disk, the next start must recognise the file even after a power cut.
     if (::msync(data(), kIndexOffset, MS_SYNC) != 0 || ::rename(draft.c_str(), file.c_str()) != 0)
       fail_errno("cannot create the table {}", file.string());
+    // Reads that were under way have brought pages back, which no later start could reach.
+    if (earlier) punch(earlier.get(), kIndexOffset, ::lseek(earlier.get(), 0, SEEK_END));
+    guard_file();
   } catch (...) {
     ::unlink(draft.c_str());
     throw;
   }
 }
 
-bool Memory::take_kept(const Identity& identity) {
+bool Memory::take_kept() {
   Fd file(::open(path_.c_str(), O_RDWR | O_NOFOLLOW | O_CLOEXEC));
-  Identity expected = identity, found{.magic = {}};
-  expected.clock = clock_identity();
-  if (!file || ::pread(file.get(), &found, sizeof found, 0) < 0 ||
-      !std::ranges::equal(bytes_of(found), bytes_of(expected)))
+  Identity found{.magic = {}};
+  struct stat status{};
+  if (!file || ::pread(file.get(), &found, sizeof found, 0) < 0 || found != identity_ ||
+      ::fstat(file.get(), &status) != 0 || std::cmp_less(status.st_size, identity_.size))
     return false;
-  mapping_ = Mapping(identity.size, kReadWrite, MAP_SHARED, file.get());
-  ::madvise(data(), identity.size, MADV_HUGEPAGE);
+  mapping_ = Mapping(identity_.size, kReadWrite, MAP_SHARED, file.get());
+  ::madvise(data(), identity_.size, MADV_HUGEPAGE);
   // The pages are there, and a read fault maps their neighbours too.
-  prefaulter_.emplace(MutableBytes(data(), identity.size), 0, MADV_POPULATE_READ);
+  prefaulter_.emplace(MutableBytes(data(), identity_.size), 0, MADV_POPULATE_READ);
   file_ = std::move(file);
+  guard_file();
   return was_kept_ = true;
 }
 
+void Memory::guard_file() {
+  guard_.reset();
+  guard_ = std::make_unique<BusGuard>(Bytes(data(), mapping_.size()),
+                                      [fd = file_.get(), identity = identity_](void* page) {
+                                        regrow(fd, identity);
+                                        return ::madvise(page, kPageBytes, MADV_POPULATE_WRITE) == 0;
+                                      });
+}
+
+void Memory::mend_truncation() { regrow(file_.get(), identity_); }
+
 void Memory::keep() {
   header().withdraw(Condition::stopped);
+  guard_.reset();
   file_ = Fd();
   was_kept_ = true;
 }
@@ -177,6 +207,7 @@ bool Memory::move_to_new_file() {
   if (!old_file_) begin_move();
   if (moved_ < mapping_.size()) move_piece();
   if (moved_ < mapping_.size()) return false;
+  punch(old_file_.get(), kIndexOffset, mapping_.size());  // Again, for reads that were under way.
   old_file_ = Fd();
   if (::msync(data(), kIndexOffset, MS_SYNC) != 0 || ::rename(draft_of(path_).c_str(), path_.c_str()) != 0)
     fail_errno("cannot create the table {}", path_);
@@ -190,6 +221,7 @@ void Memory::begin_move() {
   if (::ftruncate(draft.get(), mapping_.size()) != 0) fail_errno("cannot create the table {}", path_);
   old_file_ = std::exchange(file_, std::move(draft));
   moved_ = 0;
+  guard_file();
 }
 
 void Memory::move_piece() {
@@ -205,7 +237,7 @@ void Memory::move_piece() {
   if (moved_ == 0) reinterpret_cast<Header*>(old_header.data())->withdraw(Condition::loading);
   const std::uint64_t from = std::max(moved_, kIndexOffset);
   moved_ += size;
-  ::fallocate(old_file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, from, moved_ - from);
+  punch(old_file_.get(), from, moved_);
 }
 
 // Not an Error, which whoever is filling the table would blame on the file that it reads.

@@ -1,17 +1,20 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 #include <optional>
 #include <string>
 
 #include "base/fd.hpp"
 #include "base/mapping.hpp"
+#include "table/bus_guard.hpp"
 #include "table/layout.hpp"
 #include "table/prefaulter.hpp"
 
 namespace tidecast::table {
 
-// The writer's mapping of a table: a fresh Header, then zeros.
+// The writer's mapping of a table: a fresh Header, then zeros. If its file is truncated, it gets its size
+// back and holds only its identity, which the writer takes for damage.
 class Memory {
  public:
   // Private, and touched only as it fills.
@@ -37,6 +40,8 @@ class Memory {
       fail_to_reserve();
   }
 
+  // Does not wait for the lost part of a truncated file to be touched. It makes a system call.
+  void mend_truncation();
   // False if new readers would not find this table under its name. It makes system calls.
   bool has_its_file() const;
   // One step of moving to a new file of that name, which takes no more memory and moves no address. Readers
@@ -45,7 +50,8 @@ class Memory {
   bool move_to_new_file();
 
  private:
-  bool take_kept(const Identity& identity);
+  bool take_kept();
+  void guard_file();
   void begin_move();
   void move_piece();
   [[noreturn]] void fail_to_reserve() const;
@@ -57,7 +63,9 @@ class Memory {
   Fd old_file_;  // Holds the bytes from `moved_` on, during a move.
   std::uint64_t moved_ = 0;
   bool was_kept_ = false;
+  Identity identity_;
   Mapping mapping_;
+  std::unique_ptr<BusGuard> guard_;
   std::optional<Prefaulter> prefaulter_;
 };
 

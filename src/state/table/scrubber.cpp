@@ -3,7 +3,8 @@
 #include <algorithm>
 
 #include "base/start_thread.hpp"
-#include "table/entry_check.hpp"
+#include "table/hole.hpp"
+#include "table/verify.hpp"
 
 namespace tidecast::table {
 namespace {
@@ -80,12 +81,12 @@ std::size_t Scrubber::check_entries() {
     // The processor does not fetch ahead across pages.
     constexpr std::uint64_t kBytesAhead = 4096;
     view_.prefetch(cells.at(next_.index + at) + kBytesAhead, std::min(cells.size, kBytesAhead));
-    hashes[at] = hash_if_whole(cells.at(next_.index + at));
+    hashes[at] = hash_if_whole(view_, cells.at(next_.index + at));
     view_.prefetch_slot(hashes[at].value_or(0));
   }
   for (const std::optional<std::uint64_t>& hash : std::span(hashes).first(count)) {
     const std::uint64_t offset = cells.at(next_.index);
-    const bool is_sound = hash ? is_indexed(*hash, offset) : Shape::at(view_.at(offset)).is_hole();
+    const bool is_sound = hash ? is_indexed(*hash, offset) : Hole::is_at(view_.at(0), offset);
     if (!is_sound && !suspects_.try_push(next_)) return 0;
     ++next_.index;
   }
@@ -94,7 +95,7 @@ std::size_t Scrubber::check_entries() {
 
 std::size_t Scrubber::check_slots() {
   const std::uint64_t end = std::min(next_.index + kSlotsAtOnce, view_.slots());
-  std::size_t bytes = 0;
+  std::size_t bytes = kBlock;
   for (std::uint64_t index = next_.index; index < end; ++index) {
     const std::uint64_t entry = view_.entry_in(index);
     view_.prefetch(entry, kKeyOffset + kBlock);
@@ -103,6 +104,7 @@ std::size_t Scrubber::check_slots() {
   for (; next_.index < end; ++next_.index)
     if (!is_sound_slot(next_.index) && !suspects_.try_push(next_)) return 0;
   if (end == view_.slots()) {
+    if (!suspects_.try_push({.is_marks = true})) return 0;
     next_ = {};
     ++rounds_;
   }
@@ -110,24 +112,17 @@ std::size_t Scrubber::check_slots() {
 }
 
 bool Scrubber::is_sound(const Suspect& suspect) const {
+  if (suspect.is_marks) return marks_.agrees_with(view_.header());
   if (suspect.is_slot) return is_sound_slot(suspect.index);
   const Heap::Cells cells = heap_.cells_in(suspect.size_class, suspect.level);
   if (suspect.index >= cells.count) return true;
   const std::uint64_t offset = cells.at(suspect.index);
-  return Shape::at(view_.at(offset)).is_hole() || is_sound_entry(offset);
+  return Hole::is_at(view_.at(0), offset) || is_sound_entry(offset);
 }
 
 bool Scrubber::is_sound_entry(std::uint64_t offset) const {
-  const std::optional<std::uint64_t> hash = hash_if_whole(offset);
+  const std::optional<std::uint64_t> hash = hash_if_whole(view_, offset);
   return hash && is_indexed(*hash, offset);
-}
-
-// Its key's hash, if the entry agrees with its check.
-std::optional<std::uint64_t> Scrubber::hash_if_whole(std::uint64_t offset) const {
-  KeyCopy key;
-  if (!view_.copy_key(offset, key)) return std::nullopt;
-  if (key.shape.check() != check_of(view_.at(offset), key.shape)) return std::nullopt;
-  return view_.key(key.key()).hash;
 }
 
 bool Scrubber::is_indexed(std::uint64_t key_hash, std::uint64_t offset) const {

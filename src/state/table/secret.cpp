@@ -7,7 +7,8 @@ void Table::set_secret(SlotSecret secret) {
   if (secret == this->secret()) return;
   Header& header = memory_.header();
   withdraw(condition());
-  header.hasher.set_secret(secret);
+  fixtures_.hasher.set_secret(secret);
+  header.hasher = fixtures_.hasher;
   header.secrets.fetch_add(1, std::memory_order_release);
   if (!blank_) std::memset(at(kIndexOffset), 0, view_.slots() * kSlotBytes);
   for (Heap::SizeClass size_class = 0; size_class < Heap::classes(); ++size_class) {

@@ -51,7 +51,7 @@ struct Clause {
   std::uint64_t claim = 0;   // once, claim, release.
 };
 
-// A client's name, hashed: it keys the client's ONCE record.
+// A client's name, hashed: it keys the client's ONCE record. Two names can be made to have the same.
 struct ClientId {
   std::uint64_t low = 0;
   std::uint64_t high = 0;
@@ -81,6 +81,7 @@ enum class Status : std::uint8_t {
   unknown,
   fenced,           // The name is held by claim `number`, or by none. No copy of this request was applied.
   fenced_in_doubt,  // The same, but the record does not say whether an earlier copy was applied.
+  shadowed,         // The name cannot get a record, since another with the same ClientId has one.
 };
 
 enum class GuardReason : std::uint8_t {

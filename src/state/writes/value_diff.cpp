@@ -19,7 +19,7 @@ std::uint32_t differences(Bytes left, Bytes right, std::size_t offset) {
 
 }  // namespace
 
-bool find_changed_spans(Bytes old_value, Bytes new_value, std::vector<Span>& spans) {
+bool find_changed_spans(std::size_t key_size, Bytes old_value, Bytes new_value, std::vector<Span>& spans) {
   if (new_value.size() <= kSpanCost) return false;
   spans.clear();
   std::size_t cost = 0;
@@ -30,6 +30,7 @@ bool find_changed_spans(Bytes old_value, Bytes new_value, std::vector<Span>& spa
     const std::uint32_t from = offset + std::countr_zero(changed);
     const std::uint32_t to = offset + std::bit_width(changed);
     if (spans.empty() || from - covered > kSpanCost) {
+      if (spans.size() == kMostSpans || spans.size() * key_size > new_value.size()) return false;
       spans.push_back({from, 0});
       cost += kSpanCost;
       covered = from;

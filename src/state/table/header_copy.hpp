@@ -1,0 +1,43 @@
+// The writer's own copies of what it has stored in the header. It goes by these, finds damage by comparing
+// them, and writes a damaged header again from them.
+#pragma once
+
+#include "table/layout.hpp"
+
+namespace tidecast::table {
+
+// What stays the same while writes are decided.
+struct Fixtures {
+  Identity identity;
+  Hasher hasher;
+
+  bool agrees_with(const Header& header) const {
+    return header.identity == identity && header.hasher == hasher;
+  }
+};
+
+// What the publishing thread stores.
+struct Publication {
+  Sequence applied, last_discarded;
+  std::int64_t deadline_ns = 0;
+  Condition condition = Condition::starting;
+
+  bool agrees_with(const Header& header) const {
+    return header.applied == applied.value && header.last_discarded == last_discarded.value &&
+           header.deadline_ns == deadline_ns && header.condition == condition;
+  }
+};
+
+// What the thread that makes the changes stores.
+struct Marks {
+  Sequence highest;  // Of the stripes and `compacted`.
+  Sequence decided, begun;
+
+  bool agrees_with(const Header& header) const {
+    const auto is_known = [&](const std::atomic<std::uint64_t>& mark) { return mark <= highest.value; };
+    return std::ranges::all_of(header.stripes, is_known) && is_known(header.compacted) &&
+           header.decided == decided.value && header.begun == begun.value;
+  }
+};
+
+}  // namespace tidecast::table

@@ -1,0 +1,21 @@
+// Whether what a lookup found can be believed. While the writer runs, what it is changing looks damaged too.
+#pragma once
+
+#include <optional>
+
+#include "table/view.hpp"
+
+namespace tidecast::table {
+
+// Verifying or copying an entry of up to this size takes about as long as finding it. Work on larger ones is
+// rationed.
+constexpr std::size_t kSmallEntryBytes = 4096;
+
+// The hash of the key at `offset`, if its entry is whole.
+std::optional<std::uint64_t> hash_if_whole(const View& view, std::uint64_t offset);
+
+// For a key that View::locate() did not find. False if damage to its slot or to its entry may have hidden it.
+// A slot that has become zero leaves no such trace.
+bool is_truly_missing(const View& view, const Key& key);
+
+}  // namespace tidecast::table

@@ -1,0 +1,100 @@
+// The thread that decides writes may also be the one that sends heartbeats. So the work of one call must be
+// in proportion to the size of its requests, however many bytes they name.
+#include <malloc.h>
+
+#include "writes/sequencer_queue.hpp"
+#include "writes/test_primary.hpp"
+
+namespace tidecast::writes::test {
+namespace {
+
+std::size_t allocated() {
+  const struct mallinfo2 info = mallinfo2();
+  return info.uordblks + info.hblkhd;
+}
+
+// NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): its table is aligned.
+class LargeValues : public testing::Test {
+ protected:
+  static constexpr std::size_t kValues = 64;
+
+  LargeValues() {
+    for (std::size_t key = 0; key < kValues; ++key) {
+      keys.push_back(std::to_string(key));
+      EXPECT_TRUE(table.put({table::Space::user, keys.back()}, to_bytes(value_of(key)), {1}));
+    }
+    table.publish({1});
+    queue.start();
+  }
+
+  static std::string value_of(std::size_t key) { return std::string(kMaxValueBytes, static_cast<char>(key)); }
+
+  // Returns how many turns it took.
+  std::size_t decide(const Clauses& clauses) {
+    Buffer requests;
+    encode_write(clauses, requests);
+    hash_keys(table.view(), requests);
+    std::vector<Outcome> outcomes;
+    queue.push(requests, outcomes);
+    std::size_t turns = 1;
+    for (; queue.work() == 0 && queue.is_preparing(); ++turns) continue;
+    EXPECT_TRUE(queue.front() && outcomes.at(0).status == Status::done);
+    queue.pop();
+    return turns;
+  }
+  Clauses for_each_key(const std::function<Clause(std::string_view)>& make) const {
+    Clauses clauses;
+    std::ranges::transform(keys, std::back_inserter(clauses), make);
+    return clauses;
+  }
+
+  std::vector<std::string> keys;
+  table::Table table{kValues * table::Heap::kPageBytes * 11 / 10};
+  SequencerQueue queue{table};
+};
+
+TEST_F(LargeValues, AreVerifiedAMegabyteAtATime) {
+  EXPECT_GE(decide(for_each_key([](auto key) { return unchanged(key, 1); })), kValues * kMaxValueBytes >> 20);
+}
+
+TEST_F(LargeValues, AreVerifiedOnceForAllTheClausesThatNameThem) {
+  EXPECT_EQ(decide(Clauses(kMaxClauses, unchanged(keys[0], 1))), 1);
+}
+
+TEST_F(LargeValues, AreNotCopiedWhenTheyAreRemovedOrShrunk) {
+  const std::size_t before = allocated();
+  decide(for_each_key([](auto key) { return key.size() == 1 ? put(key, "short") : remove(key); }));
+  EXPECT_LT(allocated(), before + kMaxValueBytes);
+}
+
+TEST_F(LargeValues, ComeBackAlthoughTheirCellsWereUsedAgainOrGivenUp) {
+  const std::uint64_t hash = table.hash();
+  decide(for_each_key(remove));
+  for (std::size_t key = 0; key < kValues / 4; ++key) decide({put("large" + keys[key], value_of(99))});
+  const std::string small(60'000, 's');
+  for (std::size_t key = 0; table.latest().used < table.capacity() * 9 / 10; ++key)
+    decide({put("small" + std::to_string(key), small)});
+  ASSERT_GT(table.compactions(), 0);
+  queue.stop();
+  ASSERT_TRUE(table.rewind());
+  EXPECT_EQ(table.hash(), hash);
+  for (std::size_t key = 0; key < kValues; ++key)
+    EXPECT_TRUE(to_text(table.find({table::Space::user, keys[key]}).value().value) == value_of(key));
+}
+
+TEST(Sequencer, APutThatChangesManyPlacesIsOneChange) {
+  for (const auto& [key_size, value_size] :
+       {std::pair{4UL, kMaxValueBytes}, std::pair{kMaxKeyBytes, 1000UL}}) {
+    Primary primary;
+    const std::string key(key_size, 'k');
+    std::string value(value_size, '.');
+    primary.write({put(key, value)});
+    for (std::size_t at = 0; at < value.size(); at += 40) value[at] = '!';
+    primary.write({put(key, value)});
+    for_each_write(primary.pending.back().view(),
+                   [](const Write& write) { EXPECT_EQ(write.changes.size(), 1); });
+  }
+}
+
+}  // namespace
+}  // namespace tidecast::writes::test

@@ -1,0 +1,79 @@
+// Damage to the primary's table decides no write.
+#include "writes/test_primary.hpp"
+
+namespace tidecast::writes::test {
+namespace {
+
+const std::string kRecord = std::string(8, '\0') + std::string(56, '.');
+
+// A primary that holds `limit`, with one receipt for `desk`.
+struct Struck : Deciding {
+  explicit Struck(bool drafts, std::size_t more_bytes = 0) : Deciding(1 << 20, drafts) {
+    EXPECT_TRUE(decide({once("desk", 1), put("limit", kRecord + std::string(more_bytes, '.'))}));
+  }
+
+  bool decide(const Clauses& clauses) {
+    Buffer bytes, spare;
+    encode_write(clauses, bytes);
+    Draft draft;
+    has_drafts ? draft.make(table, bytes) : hash_keys(table.view(), bytes);
+    std::vector<Outcome> outcomes;
+    return sequencer.run(Requests(bytes, draft), spare, outcomes).has_value();
+  }
+
+  table::View::Place place() const { return table.view().locate({table::Space::user, "limit"}); }
+  void flip(std::uint64_t offset, std::size_t bit) const {
+    *const_cast<std::byte*>(table.view().at(offset + bit / 8)) ^= std::byte{1} << bit % 8;
+  }
+};
+
+class Damage : public testing::TestWithParam<bool> {
+ protected:
+  const std::vector<Clause> clauses{
+      at_most("limit", 0, 5),      add("limit", 0, 1),    put("limit", kRecord),
+      set_default("limit", "new"), absent("limit"),       remove("limit"),
+      equals("limit", 8, "."),     unchanged("limit", 1), patch("limit", 60, "more")};
+};
+
+TEST_P(Damage, AnyBitOfAnEntryStopsAClauseOfAnyKind) {
+  for (std::size_t bit = 0; bit < 8 * (32 + kRecord.size()); ++bit) {
+    Struck primary(GetParam());
+    primary.flip(primary.place().offset, bit);
+    EXPECT_FALSE(primary.decide({clauses[bit % clauses.size()]})) << bit;
+  }
+}
+
+TEST_P(Damage, SoDoesABitOfALargeEntryThatAnEarlierBatchUsed) {
+  Struck primary(GetParam(), 100'000);
+  ASSERT_TRUE(primary.decide({at_most("limit", 0, 5)}));
+  primary.flip(primary.place().offset + 32, 20);
+  EXPECT_FALSE(primary.decide({at_most("limit", 0, 5)}));
+}
+
+TEST_P(Damage, NoBitOfASlotMakesItsKeyLookMissing) {
+  for (std::size_t bit = 0; bit < 64; ++bit) {
+    Struck primary(GetParam());
+    primary.flip(table::View::slot_offset(primary.place().index), bit);
+    EXPECT_TRUE(primary.place() || !primary.decide({set_default("limit", "new")})) << bit;
+  }
+}
+
+TEST_P(Damage, NorDoesABitOfTheHasher) {
+  Struck primary(GetParam());
+  primary.flip(offsetof(table::Header, hasher) + 20, 0);
+  EXPECT_FALSE(primary.decide({set_default("limit", "new")}));
+}
+
+TEST_P(Damage, ADamagedRecordAnswersNoRequest) {
+  for (const char part : {'\0', '\xff'}) {  // Its page of receipts, and its head.
+    Struck primary(GetParam());
+    const std::string key = std::string(to_text(bytes_of(client_id("desk")))) + part;
+    primary.flip(primary.table.view().locate({table::Space::system, key}).offset + 48, 0);
+    EXPECT_FALSE(primary.decide({once("desk", 1), put("limit", kRecord)}));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutDrafts, Damage, testing::Bool());
+
+}  // namespace
+}  // namespace tidecast::writes::test

@@ -1,0 +1,44 @@
+#include "writes/verifier.hpp"
+
+#include "writes/request_format.hpp"
+
+namespace tidecast::writes {
+
+bool Verifier::prepare(Bytes requests) {
+  if (!table_.has_large_entries()) return true;
+  for (const EncodedClause clause : EncodedClauses(requests.subspan(prepared_))) {
+    if (spent_ >= kSliceBytes) {
+      spent_ = 0;
+      return false;
+    }
+    prepared_ = clause.end() - requests.data();
+    if (clause.names_client()) continue;
+    const table::Key key(table::Space::user, clause.key(), clause.hash());
+    const table::View::Place place = table_.view().locate(key);
+    if (place.shape.entry_size() > table::kSmallEntryBytes && !verify(key, place.offset)) break;
+  }
+  return true;
+}
+
+void Verifier::end_batch() {
+  if (!large_.empty()) large_ = {};
+  latest_ = prepared_ = 0;
+}
+
+bool Verifier::verify(const table::Key& key, std::uint64_t place) {
+  if (place == 0) return table_.verify(key, place);
+  if (std::exchange(latest_, place) == place) return !table_.is_damaged();
+  if (const std::size_t size = size_at(place); size > table::kSmallEntryBytes) [[unlikely]] {
+    if (!large_.insert(place).second) return !table_.is_damaged();
+    spent_ += size;
+  }
+  return table_.verify(key, place);
+}
+
+std::optional<table::Entry> Verifier::find(const table::Key& key) {
+  const std::uint64_t place = table_.view().locate(key).offset;
+  if (!verify(key, place) || place == 0) return std::nullopt;
+  return table_.entry_at(place);
+}
+
+}  // namespace tidecast::writes
