@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import SMALL_LOG, STEADY, Cluster
+from cluster import SMALL_LOG, STEADY, Cluster, names
 from harness import eventually, tidecast
 from load import Load
 from loop_disk import loop_disk
@@ -188,21 +188,24 @@ def frozen(mount_point):
         yield
 
 
-def test_a_full_disk_moves_the_primary(own_disk):
-    lab, _ = own_disk
-    lab.may_fail.add(0)
+def test_a_full_disk_moves_the_primary_and_its_voter_carries_on_once_there_is_room(own_disk):
+    lab, folder = own_disk
+    with open(folder / "ballast", "wb", buffering=0) as ballast, suppress(OSError):
+        while True:
+            ballast.write(bytes(MIB))
     client, acknowledged = lab.client(0), {}
-    with pytest.raises((ReplyError, ConnectionError)):
+    with pytest.raises(ReplyError):
         for i in range(1000):
             value = os.urandom(100_000)
             last = client.call("WRITE", "PUT", f"key{i}", i, "PUT", "filler", value)
             acknowledged[f"key{i}"] = str(i).encode()
-    eventually(lambda: lab.node(0)["ended"] == "exit 1")
     assert "No space left on device" in lab.log(0)
     assert lab.primary() != 0
-    for key, value in acknowledged.items():
-        assert lab.read(1, key, after=last)[1] == value
-    lab.converge(write_some(lab))
+    for node in (0, 1):
+        assert lab.read(node, *acknowledged, after=last)[1:] == list(acknowledged.values())
+    (folder / "ballast").unlink()
+    lab.run("kill", names([node for node in range(1, 5) if node != lab.primary()][:2]))
+    lab.converge(eventually(lambda: write_some(lab)))
 
 
 def test_a_hung_disk_moves_the_primary(own_disk):

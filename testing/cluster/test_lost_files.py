@@ -1,6 +1,8 @@
 """Files removed under running nodes, and folders that a power cut would empty."""
+import json
 import os
 import shutil
+import signal
 import socket
 import tempfile
 from pathlib import Path
@@ -8,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from cluster import SMALL_LOG, VOTERS, Cluster, first_served, names
-from harness import eventually, tidecast
+from harness import TIDECAST, eventually, tidecast
 from load import Load
 from operating import status
 
@@ -116,6 +118,64 @@ def test_nothing_is_acknowledged_while_three_folders_cannot_be_made_again(start_
         empty(folder_of(cluster, node))
     await_remade(cluster, lost)
     assert eventually(lambda: lab.client().call("PUT", "c", "3")) > before
+
+
+def test_a_wrong_mode_for_a_moment_costs_no_file(new_lab):
+    as_any_user = ("setpriv", "--bounding-set=-dac_override,-dac_read_search") if os.geteuid() == 0 else ()
+    lab = new_lab(program=(*as_any_user, TIDECAST))
+    lab.up(4)
+    cluster = Cluster(lab)
+    lab.converge(lab.client().call("PUT", "a", "1"))
+    for node in VOTERS:
+        folder_of(cluster, node).chmod(0o600)
+    try:
+        for node in VOTERS:
+            eventually(lambda: cluster.info(node)["folder_lost"])
+    finally:
+        for node in VOTERS:
+            folder_of(cluster, node).chmod(0o700)
+    for node in VOTERS:
+        eventually(lambda: not cluster.info(node)["folder_lost"])
+        assert (folder_of(cluster, node) / "log-000000000001").exists() and REMADE not in lab.log(node)
+    eventually(lambda: lab.client().call("PUT", "b", "2"))
+    assert_survives_a_crash(cluster)
+
+
+def test_folders_that_0_5_1_had_begun_to_make_again_start(start_lab, tmp_path):
+    """write_half_made_folders.py wrote them."""
+    shutil.unpack_archive(Path(__file__).parent / "data" / "half-made-by-0.5.tar.xz", tmp_path)
+    expected = json.loads((tmp_path / "expected.json").read_text())
+    cluster = Cluster(start_lab(4))
+    cluster.run("kill", "all")
+    for node in VOTERS:
+        shutil.rmtree(folder_of(cluster, node))
+        shutil.move(tmp_path / str(node), folder_of(cluster, node))
+        tidecast("inspect", folder_of(cluster, node))
+    cluster.run("start", "all")
+    values = cluster.lab.read(0, *expected["values"], after=expected["sequence"])[1:]
+    assert values == [value.encode() for value in expected["values"].values()]
+    assert_survives_a_crash(cluster)
+
+
+def test_a_stop_makes_a_removed_folder_again_or_fails(start_lab, tmp_path):
+    cluster = Cluster(start_lab(4))
+    lab = cluster.lab
+    lab.may_fail = {4}
+    last = lab.converge(lab.client().call("PUT", "a", "1"))[0]
+    lab.run("pause", "all")
+    for node in VOTERS:
+        shutil.rmtree(folder_of(cluster, node))
+    tidecast("init", "--data", folder_of(cluster, 4))
+    for entry in cluster.entries:
+        os.kill(entry["pid"], signal.SIGTERM)
+    for entry in cluster.entries:
+        os.kill(entry["pid"], signal.SIGCONT)
+    eventually(lambda: not any(node["up"] for node in lab.status()["nodes"]))
+    assert [node["ended"] for node in lab.status()["nodes"]] == ["exit 0"] * 4 + ["exit 1"]
+    assert "may lack writes that it confirmed" in lab.log(4)
+    empty(folder_of(cluster, 4))
+    lab.run("start", "all")
+    assert lab.read(0, "a", after=last)[1] == b"1"
 
 
 @pytest.mark.parametrize("node", [0, 5])

@@ -55,7 +55,6 @@ void Checkpoints::publish(Folder& folder, const disk::CheckpointLabel& label, Bu
   folder.checkpoint = std::move(snapshot);
   folder.label = label;
   facts_.last_bytes = folder.label.stream_bytes = folder.checkpoint.size();
-  folder.has_two_logs = false;
   facts_.start = label.log_start().position;
   facts_.log_writes = label.omitted_numbers;
 }

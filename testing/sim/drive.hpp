@@ -53,10 +53,11 @@ class Drive {
   }
   void set_full(bool is_full) { is_full_ = is_full; }
   // Deletes some of the folder's files. They are written as before, until the loss is noticed at `noticed`.
-  void lose_files(Instant noticed);
+  // If it is only a spare, a start would still take the rest.
+  void lose_files(Instant noticed, bool is_only_a_spare = false);
   // From lose_files() until the folder is whole again.
   bool has_lost_files() const {
-    return files_ == &unnamed_ || custody_.state() != disk::Custody::State::whole;
+    return notices_loss_ != Instant::max() || custody_.state() != disk::Custody::State::whole;
   }
   // As a clean stop does, unless the disk hangs or is full.
   void finish_all();
@@ -95,12 +96,14 @@ class Drive {
   // False if it takes another operation.
   bool carry_out(Action& action);
   bool continue_remake(Remake& remake);
+  void finish_remake_if_due();
   void give_up_files();
 
   Parts parts_;
   disk::Custody custody_;
-  Folder* files_ = &parts_.folder;  // Or `unnamed_`, from a loss until there is a new log.
-  Folder unnamed_;
+  // Or `unnamed_`, from a loss until there is a new log. Then `remade_`, until that has its checkpoint.
+  Folder* files_ = &parts_.folder;
+  Folder unnamed_, remade_;
   Instant notices_loss_ = Instant::max(), may_remake_{};
   std::optional<Checkpoints> checkpoints_;  // While it has files.
 

@@ -59,15 +59,16 @@ void Folder::delete_some(Dice& dice) {
   if (which & 4 && dice.chance(0.2)) {
     trim(log_start + dice.below(log.size() + 1));
   } else if (which & 4) {
+    lacks_log |= has_log();
     log.clear();
-    has_mark = has_two_logs = false;
+    has_mark = false;
   }
   if (!has_log()) log_start = label.end.position;
 }
 
 bool Folder::is_refused() const {
   const auto span = has_log() ? std::optional(std::pair{log_start, log_end()}) : std::nullopt;
-  return lacks_promise || has_two_logs || disk::find_flaw(promise, label, span) != disk::Flaw::none;
+  return lacks_promise || lacks_log || disk::find_flaw(promise, label, span) != disk::Flaw::none;
 }
 
 log::Recovered Folder::recover(table::Table& table, log::Ring& ring,

@@ -17,7 +17,7 @@ struct Folder {
   Buffer log;             // Whole records.
   bool has_mark = false;  // The log has a segment, even if it has no record.
   bool lacks_promise = false;
-  bool has_two_logs = false;  // What is left of a lost one lies before this one.
+  bool lacks_log = false;  // Its promise names a segment that has gone.
 
   bool has_log() const { return has_mark || !log.empty(); }
 

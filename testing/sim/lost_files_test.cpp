@@ -32,6 +32,19 @@ TEST_F(LostFiles, AllFiveMakeTheirFoldersAgainAndThenOutlastAPowerCut) {
   trial->settle();
 }
 
+TEST_F(LostFiles, APowerCutWhileAllFiveMakeSoundFoldersAgainLosesNothing) {
+  start();
+  for (const double elapsed : {0.01, 0.1, 0.3, 0.6, 1.0, 1.5, 2.0}) {
+    for (NodeId voter = 0; voter < kVoters; voter++) process(voter).drive()->lose_files(world.now(), true);
+    run(elapsed);
+    for (NodeId voter = 0; voter < kVoters; voter++) ASSERT_FALSE(machine(voter).folder.is_refused());
+    restart_voters();
+    run(20);
+    trial->await_answers();
+  }
+  trial->settle();
+}
+
 TEST_F(LostFiles, APausedStandbyResumesInANewFolder) {
   start();
   hang_disk(kVictim);

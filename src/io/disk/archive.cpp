@@ -10,24 +10,23 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kMagic = "TIDE-ARC";
 constexpr std::string_view kLabelName = "archive";
 // Small enough to read whole at each start, and large enough that a day at peak rate is a folder that lists.
 constexpr std::uint64_t kSegmentBytes = 64 << 20;
 
 void save_label(const Folder& folder, const ArchiveLabel& label) {
   wal::File file(folder.unfinished("spare-label"), wal::File::Mode::create);
-  wal::write_label(file, 0, kMagic, bytes_of(label));
+  wal::write_label(file, 0, kArchiveMagic, bytes_of(label));
   file.sync();
-  file.rename(folder.path() / kLabelName);
+  file.rename(kLabelName);
 }
 
-[[noreturn]] void report_missing(const fs::path& file) {
-  throw wal::Missing(fmt::format("{} was removed or replaced", file.string()));
-}
+std::optional<wal::Identity> identify(const fs::path& file) { return wal::identify(AT_FDCWD, file); }
 
 bool has_label(const fs::path& folder, const ArchiveLabel& label) try {
   return read_archive_label(folder) == label;
+} catch (const wal::Blocked&) {
+  throw;
 } catch (const Error&) {
   return false;
 }
@@ -57,14 +56,15 @@ wal::Survey prepare(const Folder& folder, ClusterId cluster, const std::optional
 bool is_archive(const fs::path& folder) { return fs::exists(folder / kLabelName); }
 
 ArchiveLabel read_archive_label(const fs::path& folder) {
-  return wal::read_first_label<ArchiveLabel>(wal::File(folder / kLabelName, wal::File::Mode::read), kMagic);
+  return wal::read_first_label<ArchiveLabel>(wal::File(folder / kLabelName, wal::File::Mode::read),
+                                             kArchiveMagic);
 }
 
 ArchiveWriter::ArchiveWriter(const fs::path& path, ClusterId cluster,
                              const std::optional<ArchiveLabel>& earlier)
     : folder_(path, Folder::Access::create),
       survey_(prepare(folder_, cluster, earlier)),
-      catalog_(path, survey_, {}),
+      catalog_(folder_.directory(), survey_, {}),
       resumes_after_(last_record(catalog_)),
       writer_(catalog_, [this] { return add_segment(); }),
       label_(read_archive_label(path)) {
@@ -99,7 +99,7 @@ void ArchiveWriter::note_voters(const std::array<Address, kVoters>& voters) {
 wal::Spare ArchiveWriter::add_segment() {
   // Once it is no longer the newest, its loss could pass for the freeing of space.
   check(1);
-  wal::Spare spare = wal::create_spare(folder_.path(), survey_.next_number++, kSegmentBytes);
+  wal::Spare spare = wal::create_spare(folder_.directory(), survey_.next_number++, kSegmentBytes);
   const std::lock_guard lock(mutex_);
   segments_[spare.label.number] = identify(spare.file.path());
   return spare;
@@ -116,7 +116,7 @@ void ArchiveWriter::append(Bytes records) {
 
 void ArchiveWriter::check(std::size_t newest) {
   std::unique_lock lock(mutex_);
-  if (!has_label(folder_.path(), label_)) report_missing(folder_.path() / kLabelName);
+  if (!has_label(folder_.path(), label_)) wal::report_missing(folder_.path() / kLabelName);
   std::vector<decltype(segments_)::value_type> segments;
   for (const auto& segment :
        segments_ | std::views::reverse | std::views::take(std::min(newest, segments_.size())))
@@ -126,8 +126,8 @@ void ArchiveWriter::check(std::size_t newest) {
   std::optional<std::uint64_t> freed;  // Newest first, so that freeing them meanwhile shows no gap.
   for (const auto& [number, identity] : segments) {
     const auto found = identify(wal::segment_path(folder_.path(), number));
-    if (found ? freed || found != identity : number == segments.front().first)
-      report_missing(wal::segment_path(folder_.path(), freed.value_or(number)));
+    if (found ? freed || !identity || !found->is_like(*identity) : number == segments.front().first)
+      wal::report_missing(wal::segment_path(folder_.path(), freed.value_or(number)));
     if (!found && !freed) freed = number;
   }
   lock.lock();

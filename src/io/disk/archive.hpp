@@ -4,11 +4,12 @@
 #include <map>
 
 #include "base/address.hpp"
-#include "disk/file_identity.hpp"
 #include "disk/folder.hpp"
 #include "wal/writer.hpp"
 
 namespace tidecast::disk {
+
+constexpr std::string_view kArchiveMagic = "TIDE-ARC";
 
 struct ArchiveLabel {
   ClusterId cluster;
@@ -55,7 +56,7 @@ class ArchiveWriter {
   wal::SegmentWriter writer_;
   mutable std::mutex mutex_;  // For what follows.
   ArchiveLabel label_;
-  std::map<std::uint64_t, std::optional<FileIdentity>> segments_;  // By number, as each was first seen.
+  std::map<std::uint64_t, std::optional<wal::Identity>> segments_;  // By number, as each was first seen.
 };
 
 }  // namespace tidecast::disk

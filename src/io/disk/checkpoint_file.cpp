@@ -8,11 +8,14 @@ constexpr std::size_t kWriteBytes = 512 * 1024;
 
 }  // namespace
 
-CheckpointWriter::CheckpointWriter(const std::filesystem::path& unfinished)
+CheckpointWriter::CheckpointWriter(const wal::Entry& unfinished)
     : file_(unfinished, wal::File::Mode::create), memory_(wal::aligned_memory(kWriteBytes)) {}
 
 CheckpointWriter::~CheckpointWriter() {
-  if (!published_) ::unlink(file_.path().c_str());
+  try {
+    if (!published_ && !file_.is_removed()) file_.remove();
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the next start removes it.
+  }
 }
 
 void CheckpointWriter::append(Bytes bytes) {
@@ -29,21 +32,31 @@ void CheckpointWriter::append(Bytes bytes) {
 void CheckpointWriter::flush() {
   const std::size_t padded = wal::whole_blocks(buffered_);
   std::memset(memory_.data() + buffered_, 0, padded - buffered_);
-  file_.write(wal::kBlock + stream_bytes_ - buffered_, {memory_.data(), padded});
+  const std::uint64_t offset = wal::kBlock + stream_bytes_ - buffered_;
+  // A reservation that fails harms nothing, unlike a write. It ends a block beyond the write, which would
+  // otherwise restore the size of a file that was cut short.
+  file_.expect_whole(file_bytes_);
+  const std::uint64_t reserved = offset + padded + wal::kBlock;
+  if (reserved > file_bytes_) file_.allocate(file_bytes_, reserved - file_bytes_);
+  file_bytes_ = reserved;
+  file_.write(offset, {memory_.data(), padded});
   buffered_ = 0;
 }
 
 void CheckpointWriter::finish() {
   flush();
+  file_.expect_whole(file_bytes_);
+  file_.resize(file_bytes_ -= wal::kBlock);
   file_.sync();
 }
 
-void CheckpointWriter::publish(const std::filesystem::path& path, CheckpointLabel label) {
+void CheckpointWriter::publish(const wal::Entry& entry, CheckpointLabel label) {
   label.stream_bytes = stream_bytes_;
   wal::write_label(file_, 0, kCheckpointMagic, bytes_of(label));
   file_.sync();
+  file_.expect_whole(file_bytes_);
   published_ = true;  // Before the rename, which can fail after taking effect.
-  file_.rename(path);
+  file_.rename(entry.name());
 }
 
 CheckpointLabel read_checkpoint_label(const wal::File& file) {
@@ -54,6 +67,11 @@ CheckpointLabel read_checkpoint_label(const wal::File& file) {
   if (file.size() != size)
     throw wal::Damage(file.path(), fmt::format("it has {} bytes, not {}", file.size(), size));
   return label;
+}
+
+CheckpointLabel read_checkpoint_label(const Folder& folder) {
+  if (!folder.holds(folder.checkpoint())) return {};
+  return read_checkpoint_label(wal::File(folder.checkpoint(), wal::File::Mode::read));
 }
 
 }  // namespace tidecast::disk

@@ -1,6 +1,7 @@
 // A checkpoint is a label, then one snapshot stream, padded to whole blocks.
 #pragma once
 
+#include "disk/folder.hpp"
 #include "log/point.hpp"
 #include "wal/label.hpp"
 
@@ -35,17 +36,18 @@ struct CheckpointLabel {
 // Removes its file unless it was published.
 class CheckpointWriter {
  public:
-  explicit CheckpointWriter(const std::filesystem::path& unfinished);
+  explicit CheckpointWriter(const wal::Entry& unfinished);
   CheckpointWriter(const CheckpointWriter&) = delete;
   CheckpointWriter& operator=(const CheckpointWriter&) = delete;
   ~CheckpointWriter();
 
+  // These two throw wal::Blocked if the disk is full, and wal::Missing if the file was removed or cut short.
   void append(Bytes bytes);
   std::uint64_t stream_bytes() const { return stream_bytes_; }
   // Ends the stream, and syncs it.
   void finish();
-  // Atomically makes it the file `path`. Durable on return.
-  void publish(const std::filesystem::path& path, CheckpointLabel label);
+  // Atomically makes it that file. Durable on return.
+  void publish(const wal::Entry& entry, CheckpointLabel label);
 
  private:
   void flush();
@@ -54,10 +56,13 @@ class CheckpointWriter {
   Mapping memory_;
   std::size_t buffered_ = 0;
   std::uint64_t stream_bytes_ = 0;
+  std::uint64_t file_bytes_ = 0;
   bool published_ = false;
 };
 
 // Throws wal::Damage.
 CheckpointLabel read_checkpoint_label(const wal::File& file);
+// Blank if it has no checkpoint.
+CheckpointLabel read_checkpoint_label(const Folder& folder);
 
 }  // namespace tidecast::disk

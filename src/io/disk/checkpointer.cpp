@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kPollInterval = 10ms;
 // Freeing goes twice as fast as writing, so a third checkpoint adds nothing to the space taken.
 constexpr std::uint64_t kWrittenPerFreeingStep = 2 << 20;
+constexpr Duration kRetryInterval = 1s;
 constexpr Duration kLeastHoldReported = 100ms;
 
 using Action = CheckpointCycle::Action;
@@ -31,20 +32,30 @@ template <class Change>
 void Checkpointer::change(const Change& apply) {
   const std::lock_guard lock(mutex_);
   apply();
-  is_demanded_ = cycle_.is_demanded();
   is_under_way_ = cycle_.is_under_way();
   fresh_end_ = cycle_.resumable();
 }
 
-void Checkpointer::receive(const std::function<void(const Sink&)>& receive) {
+bool Checkpointer::receive(const std::function<void(const Sink&)>& receive) {
   abandon();
   std::unique_ptr<CheckpointWriter> writer;
-  const auto path = folder_.unfinished(fmt::format("checkpoint-{}", ++snapshots_begun_));
-  failure_.watch([&] { writer = std::make_unique<CheckpointWriter>(path); });
-  receive([&](Bytes bytes) { failure_.watch([&] { writer->append(bytes); }); });
-  failure_.watch([&] { writer->finish(); });
+  const auto save = [&](const auto& work) {
+    try {
+      failure_.watch(work);
+    } catch (const Error&) {
+      if (!failure_.is_mendable()) throw;
+      writer.reset();
+    }
+  };
+  const wal::Entry file = folder_.unfinished(fmt::format("checkpoint-{}", ++snapshots_begun_));
+  save([&] { writer = std::make_unique<CheckpointWriter>(file); });
+  receive([&](Bytes bytes) {
+    if (writer) save([&] { writer->append(bytes); });
+  });
+  if (writer) save([&] { writer->finish(); });
   const std::lock_guard lock(received_mutex_);
   std::swap(received_, writer);
+  return received_ != nullptr;
 }
 
 void Checkpointer::abandon() {
@@ -62,7 +73,10 @@ std::unique_ptr<CheckpointWriter> Checkpointer::take_received() {
 }
 
 void Checkpointer::demand() {
-  change([&] { cycle_.demand(); });
+  change([&] {
+    cycle_.demand();
+    is_demanded_ = true;
+  });
 }
 
 void Checkpointer::start_afresh() {
@@ -84,15 +98,6 @@ Checkpointer::Fresh Checkpointer::take_fresh() {
   return std::move(fresh_);
 }
 
-void Checkpointer::check_file() {
-  const std::lock_guard lock(mutex_);
-  if (stream_bytes_ == 0) return;
-  std::error_code ignored;  // The size is then -1.
-  if (std::filesystem::file_size(folder_.checkpoint(), ignored) !=
-      wal::kBlock + wal::whole_blocks(stream_bytes_))
-    throw wal::Missing(fmt::format("{} was removed or replaced", folder_.checkpoint().string()));
-}
-
 void Checkpointer::install(CheckpointWriter& received, const log::Point& end, std::uint64_t first_segment) {
   change([&] {
     publish(received, {.first_segment = first_segment, .end = end});
@@ -108,6 +113,7 @@ void Checkpointer::publish(CheckpointWriter& writer, const CheckpointLabel& labe
   writer.publish(folder_.checkpoint(), label);
   first_segment_ = label.first_segment;
   stream_bytes_ = writer.stream_bytes();
+  is_demanded_ = false;
 }
 
 void Checkpointer::run(const std::stop_token& stop) {
@@ -115,7 +121,7 @@ void Checkpointer::run(const std::stop_token& stop) {
     place_thread("checkpoint", options_.background_cores);
     lower_priority();
     while (!stop.stop_requested() && !failure_.happened()) {
-      if (advance() != State::scanning) {
+      if (Clock::now() < not_before_ || advance() != State::scanning) {
         free_some();
         std::this_thread::sleep_for(kPollInterval);
         continue;
@@ -176,27 +182,41 @@ State Checkpointer::advance() {
 }
 
 void Checkpointer::write(Pace& pace, const std::stop_token& stop) {
-  file_ = std::make_unique<CheckpointWriter>(folder_.unfinished("checkpoint"));
   try {
+    on_own_file([&] { file_ = std::make_unique<CheckpointWriter>(folder_.unfinished("checkpoint")); });
     const auto scope = cycle_.scope();
     snapshot::SnapshotWriter snapshot(feed_, scope.least_start, snapshot::kChunkBytes, scope.records);
     if (!scan(snapshot, pace, stop)) return;
     label_ = CheckpointLabel::of_scan(snapshot.start(), snapshot.end());
+    on_own_file([&] { file_->finish(); });
   } catch (const Error& error) {
     // An error of the disk has been recorded, and ends the node.
     if (!failure_.happened()) options_.warn(fmt::format("a checkpoint was given up: {}", error.what()));
     file_.reset();
+    if (dynamic_cast<const wal::Blocked*>(&error)) not_before_ = Clock::now() + kRetryInterval;
     return change([&] { cycle_.on_failed(); });
   }
   if (const Duration held = log_limit_.take_held(); held >= kLeastHoldReported)
     options_.warn(fmt::format("the log waited {} ms in all for a checkpoint to keep up", held / 1ms));
-  file_->finish();
   change([&] { cycle_.on_written(label_.end.position); });
+}
+
+void Checkpointer::on_own_file(const std::function<void()>& work) {
+  try {
+    work();
+  } catch (const wal::Blocked&) {
+    throw;
+  } catch (const wal::Missing&) {
+    throw;
+  } catch (const std::exception& error) {
+    failure_.record(error);
+    throw;
+  }
 }
 
 bool Checkpointer::scan(snapshot::SnapshotWriter& snapshot, Pace& pace, const std::stop_token& stop) {
   using Step = snapshot::SnapshotWriter::Step;
-  const Sink sink = [&](Bytes bytes) { failure_.watch([&] { file_->append(bytes); }); };
+  const Sink sink = [&](Bytes bytes) { on_own_file([&] { file_->append(bytes); }); };
   for (std::uint64_t next_freeing = 0; is_under_way_ && !stop.stop_requested();) {
     const std::uint64_t before = file_->stream_bytes();
     const Step step = snapshot.step(sink);

@@ -32,11 +32,9 @@ class Checkpointer {
 
   // The folder cannot be recovered until the next checkpoint is in place.
   bool is_demanded() const { return is_demanded_; }
-  // Throws wal::Missing unless the last checkpoint is still there. It may wait for the disk.
-  void check_file();
 
-  // As Disk::receive_snapshot().
-  void receive(const std::function<void(const Sink&)>& receive);
+  // As Disk::receive_snapshot(). False if the bytes were dropped, for a Failure that is mendable.
+  bool receive(const std::function<void(const Sink&)>& receive);
   // Hands over the snapshot received last. Never waits for the disk.
   std::unique_ptr<CheckpointWriter> take_received();
   // No checkpoint is published from now until on_truncated(). Never waits for the disk.
@@ -73,6 +71,8 @@ class Checkpointer {
   CheckpointCycle::State advance();
   // Stops early if the checkpoint is cancelled, or fails.
   void write(Pace& pace, const std::stop_token& stop);
+  // Records what `work` throws as a failure, unless that harms only the checkpoint under way.
+  void on_own_file(const std::function<void()>& work);
   // False if it is cancelled. Throws if its feed is aborted.
   bool scan(snapshot::SnapshotWriter& snapshot, Pace& pace, const std::stop_token& stop);
   // These need mutex_.
@@ -109,6 +109,7 @@ class Checkpointer {
   std::optional<wal::File> freeing_;
   std::unique_ptr<CheckpointWriter> file_;
   CheckpointLabel label_;
+  Instant not_before_;  // After one was blocked.
 
   std::jthread thread_;
 };

@@ -1,19 +1,25 @@
 #include "disk/contents.hpp"
 
+#include <ranges>
+
 #include "disk/log_reader.hpp"
+#include "disk/old_folders.hpp"
 
 namespace tidecast::disk {
 namespace {
 
-log::Promise read_promise(const Folder& folder) {
+PromiseFile read_promise(const Folder& folder) {
+  folder.expect_no_restore();
   if (!folder.is_used()) fail("{} holds no voter's data", folder.path().string());
-  if (!std::filesystem::exists(folder.promise())) throw wal::Damage(folder.promise(), "it is missing");
-  return PromiseFile(folder.promise(), wal::File::Mode::read).promise();
+  if (folder.holds(folder.promise())) return {folder.promise(), wal::File::Mode::read};
+  if (auto draft = find_old_draft(folder)) return std::move(*draft);
+  throw wal::Damage(folder.promise(), "it is missing");
 }
 
-CheckpointLabel read_checkpoint(const Folder& folder) {
-  if (!std::filesystem::exists(folder.checkpoint())) return {};
-  return read_checkpoint_label(wal::File(folder.checkpoint(), wal::File::Mode::read));
+// The number before which the checkpoint's log ends.
+std::uint64_t end_number(const Folder& folder, const Manifest& manifest, const CheckpointLabel& checkpoint) {
+  if (manifest.folder_id == 0) return find_old_remake(folder, checkpoint.first_segment).value_or(UINT64_MAX);
+  return manifest.is_remaking(checkpoint.first_segment) ? manifest.remade_from : UINT64_MAX;
 }
 
 }  // namespace
@@ -29,10 +35,15 @@ Flaw find_flaw(const log::Promise& promise, const CheckpointLabel& checkpoint,
 }
 
 Contents::Contents(const Folder& folder, std::optional<Position> known_end)
-    : promise(read_promise(folder)),
-      checkpoint(read_checkpoint(folder)),
-      log(wal::survey(folder.path(), checkpoint.first_segment, known_end)),
-      catalog(folder.path(), log, checkpoint.log_start()) {
+    : Contents(folder, read_promise(folder), known_end) {}
+
+Contents::Contents(const Folder& folder, const PromiseFile& file, std::optional<Position> known_end)
+    : promise(file.promise()),
+      manifest(file.manifest()),
+      checkpoint(read_checkpoint_label(folder)),
+      log(wal::survey(folder.path(), checkpoint.first_segment, known_end,
+                      end_number(folder, manifest, checkpoint))),
+      catalog(folder.directory(), log, checkpoint.log_start()) {
   const auto held = catalog.summary();
   const auto span = log.segments.empty() ? std::nullopt : std::optional(std::pair{held.start, held.end});
   switch (find_flaw(promise, checkpoint, span)) {
@@ -41,18 +52,32 @@ Contents::Contents(const Folder& folder, std::optional<Position> known_end)
     case Flaw::log_starts_late:
       throw wal::Damage(folder.path(),
                         fmt::format("{} is the oldest segment, and no checkpoint reaches its start",
-                                    wal::segment_path({}, log.segments.front().number).string()));
+                                    wal::segment_name(log.segments.front().number)));
     case Flaw::log_ends_early:
       throw wal::Damage(wal::segment_path(folder.path(), log.segments.back().number),
                         "the log ends there, before the checkpoint does");
   }
+  expect_newest_segment(folder);
+}
+
+void Contents::expect_newest_segment(const Folder& folder) const {
+  wal::LogEnd expected = manifest.is_remaking(checkpoint.first_segment) ? manifest.old_log : manifest.log;
+  if (manifest.folder_id == 0) expected = guess_old_end(folder, log);
+  if (expected.segment < checkpoint.first_segment) return;
+  const wal::LogEnd found = catalog.end();
+  const wal::Entry file = wal::segment_path(folder.directory(), expected.segment);
+  if (found.segment < expected.segment)
+    throw wal::Damage(file, "it is missing or blank, and held the log's end");
+  if (found.segment == expected.segment && found.position < expected.position)
+    throw wal::Damage(file, "it holds less of the log than it did");
 }
 
 void Contents::for_each_record(Position from, const Visit& visit) {
   LogReader reader(catalog, from, catalog.summary().end);
   for (Bytes records = reader.next(); !records.empty(); records = reader.next()) {
     while (const auto record = log::take_record(records)) visit(*record);
-    if (!records.empty()) throw wal::Damage(catalog.folder(), "a batch of its log ends inside a record");
+    if (!records.empty())
+      throw wal::Damage(catalog.folder().path(), "a batch of its log ends inside a record");
   }
 }
 
@@ -71,14 +96,21 @@ log::Point Contents::find_end(Position from, const Visit& visit) {
   return end;
 }
 
-void settle(const Folder& folder, const Contents& contents) {
+PromiseFile settle(const Folder& folder, const Contents& contents) {
+  const wal::Directory& directory = folder.directory();
   // First, so that no removal can outlive the rename that allowed it.
-  wal::sync_folder(folder.path());
+  directory.sync();
   if (!contents.log.segments.empty())
-    wal::File(wal::segment_path(folder.path(), contents.log.segments.back().number), wal::File::Mode::update)
+    wal::File(wal::segment_path(directory, contents.log.segments.back().number), wal::File::Mode::update)
         .sync();
+  if (!folder.holds(folder.promise()))
+    PromiseFile(folder.unfinished("promise"), wal::File::Mode::update).publish(folder);
   folder.remove_unfinished();
-  for (const auto& file : contents.log.unused) wal::remove_file(file);
+  // From the last, since a gap before a spare would look like a loss in a folder without a manifest.
+  for (const auto& file : contents.log.unused | std::views::reverse) directory.remove(file.filename());
+  PromiseFile promise(folder.promise(), wal::File::Mode::update);
+  promise.settle(contents.catalog.end());
+  return promise;
 }
 
 }  // namespace tidecast::disk

@@ -22,7 +22,7 @@ struct Contents {
   Contents(const Folder& folder, std::uint64_t first_segment)
       : checkpoint{.first_segment = first_segment},
         log{.next_number = first_segment},
-        catalog(folder.path(), log, {}) {}
+        catalog(folder.directory(), log, {}) {}
 
   using Visit = std::function<void(const log::Record&)>;
   // Checks and visits the records from `from` to the end of the log.
@@ -35,12 +35,17 @@ struct Contents {
   bool has_checkpoint() const { return checkpoint.stream_bytes > 0; }
 
   log::Promise promise;
+  Manifest manifest;
   CheckpointLabel checkpoint;  // Without one, it ends at the empty state.
   wal::Survey log;
   wal::Catalog catalog;
+
+ private:
+  Contents(const Folder& folder, const PromiseFile& file, std::optional<Position> known_end);
+  void expect_newest_segment(const Folder& folder) const;
 };
 
-// Removes what crashes left behind, and syncs the rest.
-void settle(const Folder& folder, const Contents& contents);
+// Removes what crashes left behind, and syncs the rest. Returns the promise, open for saving.
+PromiseFile settle(const Folder& folder, const Contents& contents);
 
 }  // namespace tidecast::disk

@@ -244,10 +244,12 @@ ssize_t pwrite(int fd, const void* data, std::size_t size, off_t offset) {
 }
 int fdatasync(int fd) { return hooked({Call::Kind::sync, fd}, SYS_fdatasync, fd); }
 int fsync(int fd) { return hooked({Call::Kind::sync, fd}, SYS_fsync, fd); }
-int rename(const char* from, const char* to) noexcept {
-  return hooked({Call::Kind::name}, SYS_rename, from, to);
+int renameat(int from_folder, const char* from, int to_folder, const char* to) noexcept {
+  return hooked({Call::Kind::name}, SYS_renameat2, from_folder, from, to_folder, to, 0);
 }
-int unlink(const char* path) noexcept { return hooked({Call::Kind::name}, SYS_unlink, path); }
+int unlinkat(int folder, const char* name, int flags) noexcept {
+  return hooked({Call::Kind::name}, SYS_unlinkat, folder, name, flags);
+}
 }
 
 }  // namespace tidecast::disk::test

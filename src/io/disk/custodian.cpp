@@ -1,42 +1,31 @@
 #include "disk/custodian.hpp"
 
-#include <fcntl.h>
-#include <sys/stat.h>
-
 #include "base/start_thread.hpp"
 #include "disk/durability.hpp"
-#include "disk/file_watch.hpp"
 
 namespace tidecast::disk {
 namespace {
 
-namespace fs = std::filesystem;
-
-// Writes go on being confirmed for this long after a file is removed. A look costs one stat() a segment.
+// Writes go on being confirmed for this long after any file but their own is removed.
+// A look costs one stat() a segment.
 constexpr Duration kWatchInterval = 100ms;
 constexpr Duration kRetryInterval = 1s;
 
-Fd hold(const fs::path& folder) { return Fd(::open(folder.c_str(), O_PATH | O_CLOEXEC)); }
-
-bool is_same(const Fd& one, const Fd& other) {
-  struct stat first{};
-  struct stat second{};
-  return ::fstat(one.get(), &first) == 0 && ::fstat(other.get(), &second) == 0 &&
-         first.st_dev == second.st_dev && first.st_ino == second.st_ino;
-}
-
 template <class Predicate>
-void remove_segments(const Folder& folder, Predicate is_unwanted) {
-  for (const fs::path& file : fs::directory_iterator(folder.path())) {
-    if (const auto number = wal::segment_number(file); number && is_unwanted(*number)) wal::remove_file(file);
+void remove_segments(const wal::Directory& folder, Predicate is_unwanted) {
+  for (const std::string& name : folder.names()) {
+    if (const auto number = wal::segment_number(name); number && is_unwanted(*number)) folder.remove(name);
   }
 }
 
 }  // namespace
 
 Custodian::Custodian(const Parts::Surroundings& around, std::shared_ptr<Parts> first)
-    : around_(around), own_folder_(hold(around.options.folder)), current_(first) {
-  measure_space();
+    : around_(around),
+      folder_(first->folder),
+      folder_id_(first->promise.manifest().folder_id),
+      free_bytes_(folder_.directory().free_bytes()),
+      current_(first) {
   thread_ = start_thread(
       "custodian", around.options.background_cores,
       [this, first = std::move(first)](const std::stop_token& stop) mutable { run(stop, std::move(first)); });
@@ -64,38 +53,44 @@ std::string Custodian::trouble() const {
   return trouble_;
 }
 
+std::string Custodian::obstacle() const {
+  const std::lock_guard lock(mutex_);
+  return obstacle_;
+}
+
 void Custodian::run(const std::stop_token& stop, std::shared_ptr<Parts> parts) {
   while (!stop.stop_requested()) {
     try {
       if (!parts) parts = make_blank();
       watch(stop, parts);
       if (stop.stop_requested()) return;
-      if (first_segment_) {
-        const std::string cause = std::exchange(parts, {})->failure.cause();
-        fail("{}", cause);
-      }
-      // One number is skipped. So a start that finds both logs calls the folder damaged, and joins none.
-      first_segment_ = parts->keeper.numbers_in_use().second + 2;
-      set_trouble(parts->failure.cause() +
-                  ": this voter confirms no write until it has made its folder again");
+      successor_ = {.folder_id = folder_id_,
+                    .remade_from = parts->keeper.unused_number(),
+                    .old_log = parts->contents->catalog.end()};
+      const std::string cause = parts->failure.cause();
+      if (!remake_) set_trouble(cause + ": this voter confirms no write until it has made its folder again");
       parts.reset();
+      is_blind_ = false;
+      if (remake_) fail("{}", cause);
     } catch (const std::exception& error) {
       set_trouble(fmt::format("this voter confirms no write, because it cannot make its folder again: {}",
-                              error.what()));
+                              error.what()),
+                  error.what());
       pause(stop, kRetryInterval);
     }
   }
 }
 
 void Custodian::watch(const std::stop_token& stop, const std::shared_ptr<Parts>& parts) {
-  const auto is_in_use = [&] { return !stop.stop_requested() && !parts->failure.happened(); };
-  // The first command of new parts puts their promise in place.
-  while (is_in_use() && first_segment_ && parts->log.commands_done() == 0) pause(stop, kWatchInterval);
-  for (FileWatch files(*parts); is_in_use(); pause(stop, kWatchInterval)) {
+  for (; !stop.stop_requested() && !parts->failure.happened(); pause(stop, kWatchInterval)) {
     try {
-      files.check();
-      measure_space();
-      if (first_segment_ && !parts->checkpointer.is_demanded()) finish_remaking(parts->folder);
+      look(*parts);
+    } catch (const wal::Blocked& error) {
+      is_blind_ = true;
+      set_trouble(
+          fmt::format("this voter confirms no write until it can look at its files: {}", error.what()),
+          error.what());
+      around_.progressed.ring();
     } catch (const std::exception& error) {
       parts->failure.record(error);
     }
@@ -103,49 +98,87 @@ void Custodian::watch(const std::stop_token& stop, const std::shared_ptr<Parts>&
   while (!stop.stop_requested() && parts.use_count() > 1) pause(stop, 10ms);
 }
 
+void Custodian::look(Parts& parts) {
+  folder_.directory().check();
+  free_bytes_ = folder_.directory().free_bytes();
+  if (is_blind_.exchange(false)) {
+    set_trouble(remake_ ? "this voter confirms no write until it has made its folder again" : "");
+    around_.options.warn(fmt::format("the files in {} are as they were", folder_.path().string()));
+    around_.progressed.ring();
+  }
+  // The first command of new parts demands their checkpoint.
+  if (remake_ && parts.log.commands_done() > 0 && !parts.checkpointer.is_demanded()) finish_remaking();
+}
+
 std::shared_ptr<Parts> Custodian::make_blank() {
-  Folder folder = lock_folder();
-  if (!around_.options.allow_volatile) require_durable(folder.path());
-  folder.remove_unfinished();
-  const std::uint64_t first = first_segment_.value_or(0);
-  remove_segments(folder, [&](std::uint64_t number) { return number >= first; });  // Of a try that failed.
+  take_folder();
+  if (!around_.options.allow_volatile) require_durable(folder_.path());
+  if (folder_.directory().retire_files()) {
+    around_.options.warn(fmt::format("files that others have put in {} will be kept there, as foreign-*",
+                                     folder_.path().string()));
+  }
+  folder_.remove_unfinished();
+  const Manifest manifest = !remake_ || has_remake_stood() ? successor_ : *remake_;
+  remake_ = successor_ = manifest;
+  // Of a try that failed.
+  remove_segments(folder_.directory(), [&](std::uint64_t number) { return number >= manifest.remade_from; });
 
   std::unique_lock lock(mutex_);
   const log::Promise promise = promise_;
   lock.unlock();
-  PromiseFile draft = PromiseFile::draft(folder, promise);
-  auto contents = std::make_shared<Contents>(folder, first);
-  auto parts = std::make_shared<Parts>(around_, std::move(folder), std::move(draft), std::move(contents));
+  PromiseFile draft = PromiseFile::draft(folder_, promise, manifest);
+  auto contents = std::make_shared<Contents>(folder_, manifest.remade_from);
+  auto parts = std::make_shared<Parts>(around_, folder_, std::move(draft), std::move(contents));
   lock.lock();
   blank_ = parts;
+  obstacle_.clear();
   around_.progressed.ring();
   return parts;
 }
 
-Folder Custodian::lock_folder() {
-  Folder folder(around_.options.folder, Folder::Access::create);
-  Fd found = hold(folder.path());
-  if (!is_same(found, own_folder_) && folder.is_used())
-    fail("other data has been put in {}: move it away", folder.path().string());
-  own_folder_ = std::move(found);
-  return folder;
+void Custodian::take_folder() {
+  const auto refuse = [&] {
+    fail("other data has been put in {}: move that elsewhere, and keep this voter running",
+         folder_.path().string());
+  };
+  if (folder_.directory().is_at_its_path()) {
+    if (has_others_promise()) refuse();
+    return;
+  }
+  const Folder found(around_.options.folder, Folder::Access::create);
+  if (found.is_used()) refuse();
+  found.guard();
+  folder_ = found;
 }
 
-void Custodian::finish_remaking(const Folder& folder) {
-  const std::uint64_t first = std::exchange(first_segment_, {}).value_or(0);
+bool Custodian::has_others_promise() const try {
+  return folder_.holds(folder_.promise()) &&
+         PromiseFile(folder_.promise(), wal::File::Mode::read).manifest().folder_id != folder_id_;
+} catch (const wal::Blocked&) {
+  throw;
+} catch (const Error&) {
+  return false;
+}
+
+bool Custodian::has_remake_stood() const try {
+  return !remake_.value().is_remaking(read_checkpoint_label(folder_).first_segment);
+} catch (const wal::Blocked&) {
+  throw;
+} catch (const Error&) {
+  return false;
+}
+
+void Custodian::finish_remaking() {
+  const std::uint64_t first = remake_.value().remade_from;
+  remove_segments(folder_.directory(), [&](std::uint64_t number) { return number < first; });
+  remake_.reset();
   set_trouble({});
-  around_.options.warn(fmt::format("{} has been made again from memory", folder.path().string()));
-  remove_segments(folder, [&](std::uint64_t number) { return number < first; });
+  around_.options.warn(fmt::format("{} has been made again from memory", folder_.path().string()));
 }
 
-void Custodian::measure_space() {
-  std::error_code is_gone;
-  const fs::space_info space = fs::space(around_.options.folder, is_gone);
-  if (!is_gone) free_bytes_ = space.available;
-}
-
-void Custodian::set_trouble(const std::string& trouble) {
+void Custodian::set_trouble(const std::string& trouble, const std::string& obstacle) {
   std::unique_lock lock(mutex_);
+  obstacle_ = obstacle;
   if (std::exchange(trouble_, trouble) == trouble || trouble.empty()) return;
   lock.unlock();
   around_.options.warn(trouble);

@@ -23,6 +23,10 @@ class Custodian {
   std::shared_ptr<Parts> current() const;
   // Why the folder could not be recovered now. Empty if it could.
   std::string trouble() const;
+  // The last look was refused, so the files may be as they were or not.
+  bool is_blind() const { return is_blind_; }
+  // Why the last try to make the folder again failed. Empty if it did not.
+  std::string obstacle() const;
   // Of the folder's file system, when its files were last looked at.
   std::uint64_t free_bytes() const { return free_bytes_; }
 
@@ -31,26 +35,32 @@ class Custodian {
   // Returns once the parts are given up and nobody else holds them.
   void watch(const std::stop_token& stop, const std::shared_ptr<Parts>& parts);
   std::shared_ptr<Parts> make_blank();
-  // Throws if another voter's data has been put where the folder was.
-  Folder lock_folder();
-  void finish_remaking(const Folder& folder);
-  void measure_space();
-  void set_trouble(const std::string& trouble);
+  void look(Parts& parts);
+  // Throws if another voter's data has been put where the folder was, or in it.
+  void take_folder();
+  bool has_others_promise() const;
+  // Whether the checkpoint on disk is of the log that `remake_` begins.
+  bool has_remake_stood() const;
+  void finish_remaking();
+  void set_trouble(const std::string& trouble, const std::string& obstacle = {});
   void pause(const std::stop_token& stop, Duration time);
 
   const Parts::Surroundings& around_;
 
   // Its own thread only.
-  Fd own_folder_;                               // Held, so that no other folder gets its inode number.
-  std::optional<std::uint64_t> first_segment_;  // Of the new log, until its checkpoint is in place.
+  Folder folder_;
+  const std::uint64_t folder_id_;
+  std::optional<Manifest> remake_;  // Of the new files, until their checkpoint is in place.
+  Manifest successor_;              // For files that would replace the last ones given up.
 
   std::atomic<std::uint64_t> free_bytes_{0};
+  std::atomic<bool> is_blind_{false};
   mutable std::mutex mutex_;
   std::condition_variable_any stopped_;
   std::shared_ptr<Parts> current_;
   std::shared_ptr<Parts> blank_;
   log::Promise promise_;
-  std::string trouble_;
+  std::string trouble_, obstacle_;
   std::jthread thread_;
 };
 

@@ -1,3 +1,4 @@
+#include "disk/checkpoint_file.hpp"
 #include "disk/test_power_cuts.hpp"
 
 namespace tidecast::disk::test {
@@ -6,6 +7,7 @@ namespace {
 struct Loss {
   std::vector<std::string> prefixes;  // Of the files that are removed.
   bool is_applied = true;
+  bool is_harmless = false;  // A start would have taken what is left.
 };
 
 class RemakeTest : public testing::TestWithParam<Loss> {
@@ -43,8 +45,13 @@ TEST_P(RemakeTest, APowerCutLeavesAFolderThatIsWholeOrRefusedOrOfNoCluster) {
     log.open(Epoch{1});
     log.write(3, 100);
     GetParam().is_applied ? voter.acknowledge(log) : voter.sync(log);
+    voter.until([&] { return fs::exists(wal::segment_path(folder, 4)); });
     remove_files();
     voter.until([&] { return voter.progress.is_lost; });
+    set_hook([this](const Call& call) {
+      cuts.note(call);
+      return 0;
+    });
     wal::sync_folder(folder);
     cut_power_at_every_call();
     voter.until([&] {
@@ -67,12 +74,246 @@ TEST_P(RemakeTest, APowerCutLeavesAFolderThatIsWholeOrRefusedOrOfNoCluster) {
                 testing::AnyOf("no error", testing::HasSubstr("start this voter with an empty folder")));
   }
   EXPECT_GT(whole, 0);
-  EXPECT_LT(whole, images.size());
+  EXPECT_EQ(whole == images.size(), GetParam().is_harmless);
 }
 
 INSTANTIATE_TEST_SUITE_P(Losses, RemakeTest,
                          testing::Values(Loss{{""}}, Loss{{""}, false}, Loss{{"log"}}, Loss{{"log"}, false},
-                                         Loss{{"promise", "log-000000000001"}}));
+                                         Loss{{"promise", "log-000000000001"}},
+                                         Loss{{"log-000000000002"}, true, true},
+                                         Loss{{"log-000000000004"}, false, true}));
+
+std::string bytes_in(const fs::path& file) {
+  std::ostringstream bytes;
+  bytes << std::ifstream(file, std::ios::binary).rdbuf();
+  return bytes.str();
+}
+
+std::map<std::string, std::size_t> hashes_in(const fs::path& folder) {
+  std::map<std::string, std::size_t> hashes;
+  for (const fs::path& file : fs::directory_iterator(folder))
+    hashes[file.filename()] = std::hash<std::string>()(bytes_in(file));
+  return hashes;
+}
+
+class WatchTest : public testing::Test {
+ protected:
+  WatchTest() { log.open(Epoch{1}); }
+  void TearDown() override { set_hook({}); }
+
+  void write(Voter& voter, int batches, std::size_t value_bytes = 100) {
+    for (int batch = 0; batch < batches; ++batch) {
+      log.write(2, value_bytes);
+      voter.acknowledge(log);
+    }
+  }
+  // False if it has not noticed in a long time.
+  static bool notices(Voter& voter) {
+    const Instant limit = Clock::now() + 20s;
+    voter.until([&] { return voter.progress.is_lost || Clock::now() > limit; });
+    return voter.progress.is_lost;
+  }
+  static void remake(Voter& voter) {
+    voter.until([&] {
+      voter.disk.remake(voter.applied, voter.end);
+      return !voter.progress.is_lost && voter.disk.trouble().empty();
+    });
+  }
+  // Whether one more write is reported as synced.
+  bool syncs_a_write(Voter& voter, std::size_t value_bytes = 100) {
+    log.write(1, value_bytes);
+    voter.submit(log);
+    voter.until([&] { return voter.progress.is_lost || voter.progress.synced == voter.end; });
+    return !voter.progress.is_lost;
+  }
+  void expect_to_start() {
+    Voter voter(options);
+    ASSERT_EQ(voter.end, log.end().position);
+    voter.apply();
+    EXPECT_EQ(voter.table.hash(), log.hash_at(voter.end));
+  }
+  // Another voter's stopped folder, with its own segments 1 to 5 at least.
+  fs::path other_folder() {
+    Log other(2);
+    other.open(Epoch{1});
+    Voter voter({.folder = scratch / "other", .checkpoint_after = kNever});
+    while (!fs::exists(wal::segment_path(scratch / "other", 8))) {
+      other.write(2, 200'000);
+      voter.acknowledge(other);
+    }
+    return scratch / "other";
+  }
+  fs::path segment(std::uint64_t number) const { return wal::segment_path(options.folder, number); }
+
+  Scratch scratch;
+  Options options{.folder = scratch / "voter", .checkpoint_after = kNever};
+  const fs::path checkpoint = options.folder / "checkpoint";
+  Log log{1};
+};
+
+TEST_F(WatchTest, AReaderOfALogThatWasGivenUpGetsNoRecordThatIsCutLater) {
+  Voter voter(options);
+  write(voter, 1);
+  const log::Point kept = log.end();
+  const auto cursor = voter.disk.read_from(kept.position);
+  ASSERT_TRUE(syncs_a_write(voter));
+  fs::remove(options.folder / "promise");
+  ASSERT_TRUE(notices(voter));
+  voter.disk.truncate(kept.position);
+  EXPECT_THAT(error_of([&] { cursor->read(log.end().position); }), testing::HasSubstr("given up"));
+}
+
+TEST_F(WatchTest, NothingIsSyncedIntoASegmentWithoutAName) {
+  Voter voter(options);
+  write(voter, 1);
+  fs::remove(segment(1));
+  EXPECT_FALSE(syncs_a_write(voter));
+}
+
+TEST_F(WatchTest, NothingIsSyncedIntoASegmentThatWasCutThoughTheWriteWouldRestoreItsSize) {
+  Voter voter(options);
+  write(voter, 1);
+  write(voter, 2, 250'000);
+  fs::resize_file(segment(1), 0);
+  EXPECT_FALSE(syncs_a_write(voter, 100'000));
+}
+
+TEST_F(WatchTest, ACheckpointThatIsReplacedByOneOfItsSizeIsMadeAgain) {
+  {
+    Voter voter(options);
+    log.write(40, 100);
+    voter.install(log);
+    fs::copy_file(checkpoint, scratch / "earlier");
+    write(voter, 1);
+    voter.install(log);
+    ASSERT_EQ(fs::file_size(checkpoint), fs::file_size(scratch / "earlier"));
+    fs::rename(scratch / "earlier", checkpoint);
+    ASSERT_TRUE(notices(voter));
+    remake(voter);
+  }
+  expect_to_start();
+}
+
+TEST_F(WatchTest, AFullSegmentThatIsOverwrittenByAnEarlierCopyIsMadeAgain) {
+  {
+    Voter voter(options);
+    write(voter, 1);
+    const std::string earlier = bytes_in(segment(1));
+    write(voter, 6, 250'000);
+    std::fstream(segment(1), std::ios::in | std::ios::out | std::ios::binary) << earlier;
+    ASSERT_TRUE(notices(voter));
+    remake(voter);
+  }
+  expect_to_start();
+}
+
+TEST_F(WatchTest, ACheckpointThatIsCutWhileItIsWrittenReplacesNothing) {
+  options.checkpoint_after = 1;
+  int writes = 0;
+  {
+    Voter voter(options);
+    set_hook([&](const Call& call) {
+      const fs::path file = fmt::format("/proc/self/fd/{}", call.fd);
+      if (call.kind == Call::Kind::write && fs::read_symlink(file).filename() == "checkpoint.tmp" &&
+          ++writes == 2)
+        fs::resize_file(file, 0);
+      return 0;
+    });
+    for (int record = 0; record < 10; ++record) log.write(1, 250'000);
+    voter.acknowledge(log);
+    voter.until([&] { return voter.disk.statistics().checkpoints > 0; });
+  }
+  ASSERT_GT(writes, 2);
+  expect_to_start();
+}
+
+TEST_F(WatchTest, RotThatChangesNoTimeIsFoundAndMended) {
+  options.proofread_rest = 10ms;
+  for (const bool is_in_log : {false, true}) {
+    {
+      Voter voter(options);
+      log.write(8, 1000);
+      voter.install(log);
+      write(voter, 3, 1000);
+    }
+    const auto label = read_checkpoint_label(wal::File(checkpoint, wal::File::Mode::read));
+    const fs::path file = is_in_log ? segment(label.first_segment) : checkpoint;
+    {
+      // After the start has read it.
+      set_hook([&, is_due = true](const Call&) mutable {
+        if (std::exchange(is_due, false)) {
+          const auto written = fs::last_write_time(file);
+          flip_byte(file, 5000);
+          fs::last_write_time(file, written);
+        }
+        return 0;
+      });
+      Voter voter(options);
+      ASSERT_TRUE(notices(voter));
+      voter.until([&] { return !voter.disk.trouble().empty(); });
+      EXPECT_THAT(voter.disk.trouble(), testing::HasSubstr(file.string() + " is damaged"));
+      remake(voter);
+    }
+    expect_to_start();
+  }
+}
+
+TEST_F(WatchTest, AnotherFolderAtItsPathIsLeftAlone) {
+  const fs::path other = other_folder();
+  const auto before = hashes_in(other);
+  {
+    Voter voter(options);
+    write(voter, 1);
+    write(voter, 4, 250'000);
+    voter.until([&] { return fs::exists(segment(4)); });
+    fs::rename(options.folder, scratch / "moved");
+    fs::rename(other, options.folder);
+    // Its next segments are made before it has looked.
+    while (syncs_a_write(voter, 250'000)) log.commit();
+    voter.until([&] { return voter.disk.trouble().find("other data") != std::string::npos; });
+    EXPECT_THAT(error_of([&] { voter.disk.could_start(); }), testing::HasSubstr("other data"));
+  }
+  EXPECT_EQ(hashes_in(options.folder), before);
+}
+
+TEST_F(WatchTest, AnotherVotersFilesInItsFolderAreLeftAlone) {
+  const fs::path other = other_folder();
+  const auto before = hashes_in(other);
+  Voter voter(options);
+  write(voter, 1);
+  voter.until([&] { return fs::exists(segment(4)); });
+  fs::rename(other / "promise", options.folder / "promise");
+  for (const fs::path& file : fs::directory_iterator(other))
+    fs::rename(file, options.folder / file.filename());
+  ASSERT_TRUE(notices(voter));
+  const Instant limit = Clock::now() + 20s;
+  voter.until([&] {
+    voter.disk.remake(voter.applied, voter.end);
+    return voter.disk.trouble().find("other data") != std::string::npos || Clock::now() > limit;
+  });
+  EXPECT_EQ(hashes_in(options.folder), before);
+}
+
+TEST_F(WatchTest, OtherFilesWithoutAPromiseAreKeptUnderOtherNames) {
+  const fs::path other = other_folder();
+  fs::remove(other / "promise");
+  const auto before = hashes_in(other);
+  {
+    Voter voter(options);
+    write(voter, 1);
+    voter.until([&] { return fs::exists(segment(4)); });
+    for (const auto& [name, hash] : before) fs::rename(other / name, options.folder / name);
+    ASSERT_TRUE(notices(voter));
+    remake(voter);
+  }
+  const auto after = hashes_in(options.folder);
+  for (const auto& [name, hash] : before) {
+    if (wal::segment_number(name)) {
+      EXPECT_THAT(after, testing::Contains(testing::Pair(testing::StartsWith("foreign-" + name), hash)));
+    }
+  }
+  expect_to_start();
+}
 
 }  // namespace
 }  // namespace tidecast::disk::test

@@ -14,14 +14,13 @@ class Custody {
     whole,
     lost,           // There are no files. Commands are only counted, and none is done.
     logging,        // New files are going through kRemakeSteps, as one command that stands for all of those.
-    checkpointing,  // They take commands again, but a start would refuse them.
+    checkpointing,  // They take commands again, but a start would ignore their log.
   };
 
-  // A start takes the files beside a promise for the voter's data. So there is none until the new log is
-  // either whole, or plainly short of its checkpoint.
-  enum class Step { remove_promise, write_log, publish_promise, demand_checkpoint };
-  static constexpr std::array kRemakeSteps{Step::remove_promise, Step::write_log, Step::publish_promise,
-                                           Step::demand_checkpoint};
+  // The promise comes first, since its Manifest tells a start to ignore the new log. So what is left of the
+  // old files stays as good as it was, until the new checkpoint replaces it all with one rename.
+  enum class Step { publish_promise, write_log, demand_checkpoint };
+  static constexpr std::array kRemakeSteps{Step::publish_promise, Step::write_log, Step::demand_checkpoint};
 
   explicit Custody(const log::Promise& promise) : promise_(promise) {}
 

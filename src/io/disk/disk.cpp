@@ -27,6 +27,7 @@ class LogCursor final : public Disk::Cursor {
 
 Folder open_folder(const std::filesystem::path& path) {
   Folder folder(path, Folder::Access::create);
+  folder.guard();
   if (!folder.is_used()) PromiseFile::create(folder, {});
   return folder;
 }
@@ -48,8 +49,7 @@ struct Disk::State {
     auto contents =
         std::make_shared<Contents>(folder, kept ? std::optional(kept->end.position) : std::nullopt);
     recovered = replay(folder, *contents, table, ring, kept);
-    settle(folder, *contents);
-    PromiseFile file(folder.promise(), wal::File::Mode::update);
+    PromiseFile file = settle(folder, *contents);
     return std::make_shared<Parts>(around, std::move(folder), std::move(file), std::move(contents));
   }
 
@@ -70,7 +70,8 @@ Disk::Disk(const Options& options, table::Table& table, log::Ring& ring, snapsho
     state_ = std::make_unique<State>(options, table, ring, feed, progressed);
   } catch (const wal::Damage& damage) {
     fail(
-        "{}. Move {} away and start this voter with an empty folder: it will fetch everything from its peers",
+        "{}. Keep {}: it may hold the last copy of a write. Only if the cluster takes writes without this "
+        "voter, move that aside and start this voter with an empty folder, which it fills from its peers",
         damage.what(), options.folder.string());
   }
 }
@@ -124,8 +125,8 @@ void Disk::set_table_bytes(std::uint64_t used) {
 log::DiskProgress Disk::progress() {
   State& state = *state_;
   if (state.parts && state.parts->failure.happened()) [[unlikely]] {
-    if (!state.parts->failure.is_missing_file() && !state.custody.outlives_errors())
-      state.parts->failure.check();
+    if (!state.parts->failure.is_mendable() && !state.custody.outlives_errors()) state.parts->failure.check();
+    state.parts->contents->catalog.close();
     state.parts.reset();
     state.custody.on_lost();
     state.custodian.give_up(state.custody.promise());
@@ -135,7 +136,23 @@ log::DiskProgress Disk::progress() {
         state.parts->log.progress();  // First: a remake that is done has made its demand.
     state.custody.on_progress(own, state.parts->checkpointer.is_demanded());
   }
-  return state.custody.progress();
+  log::DiskProgress progress = state.custody.progress();
+  progress.is_lost |= state.custodian.is_blind();
+  return progress;
+}
+
+bool Disk::could_start() {
+  State& state = *state_;
+  if (state.parts && state.custody.state() == Custody::State::whole) {
+    try {
+      state.parts->folder.directory().check();
+      if (!state.parts->failure.happened()) return true;
+    } catch (const wal::Missing& loss) {
+      state.parts->failure.record(loss);
+    }
+  }
+  if (const std::string obstacle = state.custodian.obstacle(); !obstacle.empty()) fail("{}", obstacle);
+  return false;
 }
 
 void Disk::remake(const log::Point& applied, Position end) {
@@ -152,19 +169,17 @@ void Disk::reload(table::Table& table, Position to) {
   if (!state_->parts) fail("a file of its folder has gone");
   state_->parts->checkpointer.abandon();
   replay_to(state_->parts->folder, state_->parts->contents->catalog, table, to);
+  state_->parts->folder.directory().check();  // Or it may have read another's files.
 }
 
 void Disk::receive_snapshot(const std::function<void(const Sink&)>& receive) {
   state_->is_snapshot_saved = false;
-  try {
-    if (const auto parts = state_->custodian.current()) {
-      parts->checkpointer.receive(receive);
-      state_->is_snapshot_saved = true;
-      return;
-    }
-  } catch (const wal::Missing&) {  // NOLINT(bugprone-empty-catch): it is recorded, and no byte was taken yet.
+  // If it is not saved, remake() will save it from the table.
+  if (const auto parts = state_->custodian.current()) {
+    state_->is_snapshot_saved = parts->checkpointer.receive(receive);
+  } else {
+    receive([](Bytes) {});
   }
-  receive([](Bytes) {});  // remake() will save it from the table.
 }
 
 std::unique_ptr<Disk::Cursor> Disk::read_from(Position from) {

@@ -49,6 +49,9 @@ class Disk {
   // Call it on every turn in which the table holds the state at `applied`, and the ring the log from there to
   // `end`. If a file has gone, it writes the folder anew from those. It does nothing otherwise.
   void remake(const log::Point& applied, Position end);
+  // For a stop: looks at the files now, and says whether a start would find all that was synced. If not,
+  // remake() is still at work. Throws if that has failed. It may wait for the disk.
+  bool could_start();
   // Fills the table anew with the state at `to`, which is committed and synced. This one blocks, and throws.
   void reload(table::Table& table, Position to);
 

@@ -144,6 +144,31 @@ TEST_F(DiskTest, AMissingOrShortFileStopsTheStart) {
   EXPECT_THAT(start_error(), HasSubstr(segment(2).string()));
 }
 
+TEST_F(DiskTest, AMissingOrOlderNewestSegmentStopsTheStart) {
+  {
+    Voter voter(options);
+    fill(voter, 1, 10);
+    voter.until([&] { return fs::exists(segment(2)); });
+    fs::copy_file(segment(2), scratch / "spare");
+    fill(voter, 6, 250'000);
+  }
+  for (std::uint64_t spare = 3; fs::remove(segment(spare));) ++spare;
+  fs::remove(segment(2));
+  EXPECT_THAT(start_error(), HasSubstr(segment(2).string()));
+  fs::rename(scratch / "spare", segment(2));
+  EXPECT_THAT(start_error(), HasSubstr(segment(2).string()));
+}
+
+TEST_F(DiskTest, AMissingLogStopsTheStartAfterASnapshotToo) {
+  {
+    Voter voter(options);
+    voter.install(log);
+    fill(voter, 1, 10);
+  }
+  for (std::uint64_t number = 1; fs::remove(segment(number));) ++number;
+  EXPECT_THAT(start_error(), HasSubstr(segment(1).string()));
+}
+
 TEST_F(DiskTest, DamageInACheckpointStopsTheStart) {
   log.write(8, 3000);
   Voter(options).install(log);

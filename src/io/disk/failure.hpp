@@ -28,7 +28,7 @@ class Failure {
   void record(const std::exception& error) {
     std::call_once(first_, [&] {
       cause_ = error.what();
-      is_missing_file_ = dynamic_cast<const wal::Missing*>(&error) != nullptr;
+      is_mendable_ = is<wal::Missing>(error) || is<wal::Damage>(error) || is<wal::Blocked>(error);
     });
     happened_.store(true, std::memory_order_release);
     noticed_.ring();
@@ -37,17 +37,23 @@ class Failure {
   bool happened() const { return happened_.load(std::memory_order_acquire); }
   // Once it has happened.
   const std::string& cause() const { return cause_; }
-  bool is_missing_file() const { return is_missing_file_; }
+  // The disk itself has not failed, so new files would do.
+  bool is_mendable() const { return is_mendable_; }
   void check() const {
     if (happened()) [[unlikely]]
       throw Error(cause_);
   }
 
  private:
+  template <class Kind>
+  static bool is(const std::exception& error) {
+    return dynamic_cast<const Kind*>(&error) != nullptr;
+  }
+
   Doorbell& noticed_;
   std::once_flag first_;
   std::string cause_;
-  bool is_missing_file_ = false;
+  bool is_mendable_ = false;
   std::atomic<bool> happened_{false};
 };
 

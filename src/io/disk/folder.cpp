@@ -13,6 +13,7 @@ namespace {
 
 namespace fs = std::filesystem;
 constexpr std::string_view kUnfinished = ".tmp";
+constexpr const char* kRestoring = "restoring";
 
 void create_durably(const fs::path& folder) {
   if (fs::exists(folder)) return;
@@ -21,39 +22,61 @@ void create_durably(const fs::path& folder) {
   wal::sync_folder(folder.parent_path());
 }
 
+fs::path prepare(const fs::path& path, Folder::Access access) {
+  if (path.empty()) fail("the name of the data folder is empty");
+  if (access == Folder::Access::create) create_durably(fs::absolute(path));
+  return path;
+}
+
 }  // namespace
 
-Folder::Folder(const fs::path& path, Access access) : path_(path) {
-  if (path.empty()) fail("the name of the data folder is empty");
-  if (access == Access::create) create_durably(fs::absolute(path));
-  lock_ = Fd(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!lock_) fail_errno("cannot open the folder {}", path.string());
-  if (::flock(lock_.get(), (access == Access::read ? LOCK_SH : LOCK_EX) | LOCK_NB) == 0) return;
+Folder::Folder(const fs::path& path, Access access)
+    : directory_(prepare(path, access)), lock_(std::make_shared<Fd>(directory_.open(".", O_RDONLY))) {
+  if (*lock_ && ::flock(lock_->get(), (access == Access::read ? LOCK_SH : LOCK_EX) | LOCK_NB) == 0) return;
   if (errno == EWOULDBLOCK) fail("{} is in use by another process: stop that one first", path.string());
   fail_errno("cannot lock {}", path.string());
 }
 
-fs::path Folder::unfinished(std::string_view stem) const {
-  return path_ / fmt::format("{}{}", stem, kUnfinished);
+wal::Entry Folder::unfinished(std::string_view stem) const {
+  return directory_ / fmt::format("{}{}", stem, kUnfinished);
+}
+
+bool Folder::is_data(const std::string& name) {
+  return name == kPromise || name == kCheckpoint || wal::segment_number(name);
 }
 
 bool Folder::is_used() const {
-  return std::ranges::any_of(fs::directory_iterator(path_), [&](const fs::path& file) {
-    return file == promise() || file == checkpoint() || wal::segment_number(file);
-  });
+  return directory_.holds(kRestoring) || std::ranges::any_of(directory_.names(), is_data);
+}
+
+void Folder::expect_no_data() const {
+  if (std::ranges::any_of(directory_.names(), is_data))
+    fail("{} already holds a voter's data: name a new folder", path().string());
 }
 
 void Folder::expect_unused() const {
-  if (is_used())
-    fail("{} already holds a voter's data: name a new folder, or move this one away", path_.string());
+  expect_no_data();
+  expect_no_restore();
+}
+
+void Folder::begin_restore() const {
+  expect_no_data();
+  wal::File(directory_ / kRestoring, wal::File::Mode::create).sync();
+  directory_.sync();
+}
+
+void Folder::end_restore() const { directory_.remove(kRestoring); }
+
+void Folder::expect_no_restore() const {
+  if (directory_.holds(kRestoring))
+    fail("a restore into {} has not finished: run `tidecast restore` again", path().string());
 }
 
 void Folder::remove_unfinished() const {
-  for (const fs::path& file : fs::directory_iterator(path_)) {
-    const std::string name = file.filename();
+  for (const std::string& name : directory_.names()) {
     const bool is_ours =
-        name.starts_with("checkpoint") || name.starts_with("promise") || name.starts_with("spare");
-    if (is_ours && name.ends_with(kUnfinished)) wal::remove_file(file);
+        name.starts_with(kCheckpoint) || name.starts_with(kPromise) || name.starts_with("spare");
+    if (is_ours && name.ends_with(kUnfinished)) directory_.remove(name);
   }
 }
 

@@ -122,6 +122,11 @@ void inspect_file(const fs::path& path, const Report& report) {
   } else if (magic == kPromiseMagic || path.filename() == "promise") {  // Its first copy may be torn.
     report("kind", "promise");
     report_promise(PromiseFile(path, wal::File::Mode::read).promise(), report);
+  } else if (magic == kArchiveMagic) {
+    report("kind", "archive's label");
+    const auto label =
+        wal::read_first_label<ArchiveLabel>(wal::File(path, wal::File::Mode::read), kArchiveMagic);
+    report("cluster", tidecast::to_string(label.cluster));
   } else if (std::ranges::equal(magic, table::Identity::kMagic)) {
     report("kind", "table");
     inspect_table(path, report);

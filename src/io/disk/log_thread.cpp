@@ -130,11 +130,13 @@ bool LogThread::step() {
   if (target > writer_.end()) {
     const Position before = writer_.end();
     writer_.write_staged();
+    note_end();
     log_limit.set_logged(writer_.footprint());
     syncs_.fetch_add(writer_.end() > before, std::memory_order_relaxed);
     synced_.store(writer_.end(), std::memory_order_release);
   } else if (command) {
     carry_out(**command);
+    note_end();
     commands_.pop();
     synced_.store(writer_.end(), std::memory_order_release);
     commands_done_.fetch_add(1, std::memory_order_release);
@@ -145,6 +147,8 @@ bool LogThread::step() {
   parts_.options.duties->writing.add(Clock::now() - start);
   return true;
 }
+
+void LogThread::note_end() { parts_.promise.note(parts_.catalog.end(), parts_.checkpointer.is_demanded()); }
 
 void LogThread::carry_out(Command& command) {
   if (const auto* promise = std::get_if<log::Promise>(&command.action)) {
@@ -168,9 +172,6 @@ void LogThread::carry_out(const Remake& remake) {
   const Position start = remake.start.position;
   for (const Custody::Step step : Custody::kRemakeSteps) {
     switch (step) {
-      case Custody::Step::remove_promise:
-        if (std::filesystem::exists(parts_.folder.promise())) wal::remove_file(parts_.folder.promise());
-        break;
       case Custody::Step::write_log:
         parts_.catalog.restart(remake.start);
         writer_.mark(start);

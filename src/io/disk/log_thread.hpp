@@ -34,8 +34,8 @@ class LogThread {
   void install(const log::Point& end);
   void pause();
   void resume();
-  // One command, for a folder that holds nothing: starts the log with `records` at `start`, publishes the
-  // promise, and demands a checkpoint.
+  // One command, for blank parts: publishes the promise, starts the log with `records` at `start`, and
+  // demands a checkpoint.
   void remake(const log::Promise& promise, const log::Point& start, Bytes records);
   log::DiskProgress progress() const;
 
@@ -69,6 +69,8 @@ class LogThread {
 
   void run(const std::stop_token& stop);
   bool step();
+  // Before any progress is reported, so that a start misses the segment if it has gone.
+  void note_end();
   void carry_out(Command& command);
   void carry_out(const Remake& remake);
 

@@ -33,7 +33,8 @@ struct Options {
   bool allow_volatile = false;    // Accepts a folder on a tmpfs.
   std::optional<log::Kept> kept;  // What the table holds already, if anything.
   std::shared_ptr<LogDuties> duties = std::make_shared<LogDuties>();
-  NodeId voter = 0;  // Voters take turns at checkpoints.
+  NodeId voter = 0;               // Voters take turns at checkpoints.
+  Duration proofread_rest = 10s;  // The least time between two readings of the whole folder.
 };
 
 }  // namespace tidecast::disk

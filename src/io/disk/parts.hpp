@@ -1,6 +1,7 @@
 #pragma once
 
 #include "disk/log_thread.hpp"
+#include "disk/proofreader.hpp"
 
 namespace tidecast::disk {
 
@@ -23,6 +24,7 @@ struct Parts {
         failure(around.progressed),
         checkpointer(around.options, folder, *contents, around.feed, failure),
         keeper(around.options, *contents, checkpointer, failure),
+        proofreader(around.options, folder, contents->catalog, failure),
         log({around.options, around.ring, folder, contents->catalog, promise, checkpointer, keeper, failure,
              around.progressed}) {}
 
@@ -32,6 +34,7 @@ struct Parts {
   Failure failure;
   Checkpointer checkpointer;
   SegmentKeeper keeper;
+  Proofreader proofreader;
   LogThread log;
 };
 

@@ -1,5 +1,7 @@
 #include "disk/promise_file.hpp"
 
+#include "base/random.hpp"
+
 namespace tidecast::disk {
 namespace {
 
@@ -11,28 +13,31 @@ struct Fields {
   ClusterId cluster;  // Version 1 has zeros from here on.
   std::uint64_t is_member = 0;
   SlotSecret secret;  // Zero before version 3.
+  Manifest manifest;  // Zero before version 4.
 };
 
-void write(wal::File& file, std::uint64_t saves, const log::Promise& promise) {
+std::uint64_t new_folder_id() { return unpredictable<std::uint64_t>() | 1; }
+
+void write(wal::File& file, std::uint64_t saves, const log::Promise& promise, const Manifest& manifest) {
   const Fields fields{saves,           promise.epoch,     promise.voted_for, promise.founded,
-                      promise.cluster, promise.is_member, promise.secret};
+                      promise.cluster, promise.is_member, promise.secret,    manifest};
   wal::write_label(file, saves % 2 * wal::kBlock, kPromiseMagic, bytes_of(fields));
 }
 
 }  // namespace
 
-void PromiseFile::create(const Folder& folder, const log::Promise& promise) {
-  draft(folder, promise).publish(folder);
+void PromiseFile::create(const Folder& folder, const log::Promise& promise, const wal::LogEnd& log) {
+  draft(folder, promise, {new_folder_id(), log}).publish(folder);
 }
 
-PromiseFile PromiseFile::draft(const Folder& folder, const log::Promise& promise) {
+PromiseFile PromiseFile::draft(const Folder& folder, const log::Promise& promise, const Manifest& manifest) {
   wal::File file(folder.unfinished("promise"), wal::File::Mode::create);
-  write(file, 0, promise);
-  write(file, 1, promise);
-  return {file.path(), wal::File::Mode::update};  // Opening it syncs it.
+  write(file, 0, promise, manifest);
+  write(file, 1, promise, manifest);
+  return {folder.unfinished("promise"), wal::File::Mode::update};  // Opening it syncs it.
 }
 
-PromiseFile::PromiseFile(const std::filesystem::path& path, wal::File::Mode mode) : file_(path, mode) {
+PromiseFile::PromiseFile(const wal::Entry& entry, wal::File::Mode mode) : file_(entry, mode) {
   std::optional<Fields> newest;
   for (const std::uint64_t offset : {0UL, wal::kBlock}) {
     const auto label = wal::read_label(file_, offset, kPromiseMagic);
@@ -40,17 +45,34 @@ PromiseFile::PromiseFile(const std::filesystem::path& path, wal::File::Mode mode
     const auto fields = load<Fields>(label->data());
     if (!newest || fields.saves > newest->saves) newest = fields;
   }
-  if (!newest) throw wal::Damage(path, "neither of its two copies is valid");
+  if (!newest) throw wal::Damage(entry, "neither of its two copies is valid");
   saves_ = newest->saves;
   promise_ = {newest->epoch,   newest->voted_for,      newest->founded != 0,
               newest->cluster, newest->is_member != 0, newest->secret};
+  manifest_ = newest->manifest;
   if (mode != wal::File::Mode::read) file_.sync();  // The last process may have died before its sync.
 }
 
-void PromiseFile::save(const log::Promise& promise) {
-  write(file_, ++saves_, promise);
+void PromiseFile::note(const wal::LogEnd& log, bool is_remaking) {
+  if (!is_remaking && manifest_.remade_from != 0) return settle(log);
+  if (log.segment <= manifest_.log.segment) return;
+  Manifest manifest = manifest_;
+  manifest.log = log;
+  save(promise_, manifest);
+}
+
+void PromiseFile::settle(const wal::LogEnd& log) {
+  const Manifest manifest{manifest_.folder_id != 0 ? manifest_.folder_id : new_folder_id(), log};
+  if (manifest != manifest_) save(promise_, manifest);
+}
+
+void PromiseFile::save(const log::Promise& promise, const Manifest& manifest) {
+  write(file_, ++saves_, promise, manifest);
   file_.sync();
+  file_.expect_whole(2 * wal::kBlock);
+  file_.put_to_rest();
   promise_ = promise;
+  manifest_ = manifest;
 }
 
 void found(const std::filesystem::path& folder) {

@@ -2,30 +2,53 @@
 
 #include "disk/folder.hpp"
 #include "log/durable.hpp"
-#include "wal/label.hpp"
+#include "wal/survey.hpp"
 
 namespace tidecast::disk {
 
 constexpr std::string_view kPromiseMagic = "TIDEVOTE";
 
+// What a folder should hold, so that a start does not take a part of it for the whole.
+struct Manifest {
+  std::uint64_t folder_id = 0;  // Random, and kept when the folder is made again. Zero before version 4.
+  wal::LogEnd log;              // Saved before anything in that segment is confirmed.
+  // If the folder has been made again: the first segment of the new log, and where the old one ended. The old
+  // log stands until a checkpoint names the new one.
+  std::uint64_t remade_from = 0;
+  wal::LogEnd old_log;
+
+  bool is_remaking(std::uint64_t checkpoints_first_segment) const {
+    return checkpoints_first_segment < remade_from;
+  }
+  bool operator==(const Manifest&) const = default;
+};
+
 // Two labels, written in turn: a save costs one sync, and a torn one leaves the last promise whole.
 class PromiseFile {
  public:
-  static void create(const Folder& folder, const log::Promise& promise);
+  static void create(const Folder& folder, const log::Promise& promise, const wal::LogEnd& log = {});
   // Under an unfinished name, so that it counts only after publish().
-  static PromiseFile draft(const Folder& folder, const log::Promise& promise);
+  static PromiseFile draft(const Folder& folder, const log::Promise& promise, const Manifest& manifest);
 
   // Throws wal::Damage.
-  PromiseFile(const std::filesystem::path& path, wal::File::Mode mode);
+  PromiseFile(const wal::Entry& entry, wal::File::Mode mode);
 
   const log::Promise& promise() const { return promise_; }
-  void save(const log::Promise& promise);
-  void publish(const Folder& folder) { file_.rename(folder.promise()); }
+  const Manifest& manifest() const { return manifest_; }
+  void save(const log::Promise& promise) { save(promise, manifest_); }
+  // Saves that end if it lies in another segment than the last, or if a remake has just ended.
+  void note(const wal::LogEnd& log, bool is_remaking = false);
+  // Saves that the folder holds this log and no other, unless it says so already.
+  void settle(const wal::LogEnd& log);
+  void publish(const Folder& folder) { file_.rename(folder.promise().name()); }
 
  private:
+  void save(const log::Promise& promise, const Manifest& manifest);
+
   wal::File file_;
   std::uint64_t saves_ = 0;
   log::Promise promise_;
+  Manifest manifest_;
 };
 
 // Makes an unused folder one of the five that a new cluster starts from.

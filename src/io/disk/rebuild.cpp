@@ -163,7 +163,7 @@ Seen roll_forward(const RestoreOptions& options, StoredLog& old, ClusterId backe
 Rebuilt restore(const RestoreOptions& options) {
   SnapshotFile backup(options.backup);
   const Folder folder(options.folder, Folder::Access::create);
-  folder.expect_unused();
+  folder.begin_restore();
   std::optional<StoredLog> old;
   if (!options.log.empty()) old.emplace(options.log);
 
@@ -187,10 +187,10 @@ Rebuilt restore(const RestoreOptions& options) {
   checkpoint.finish();
   const CheckpointLabel label{.has_log = 1, .end = point};
   checkpoint.publish(folder.checkpoint(), label);
-  wal::Catalog catalog(folder.path(), {}, point);
+  wal::Catalog catalog(folder.directory(), {}, point);
   const Rebuilt rebuilt = append(opening, catalog, label.first_segment);
-  // Last, so that no node starts from a restore that was interrupted.
-  PromiseFile::create(folder, {.epoch = rebuilt.epoch, .founded = true});
+  PromiseFile::create(folder, {.epoch = rebuilt.epoch, .founded = true}, catalog.end());
+  folder.end_restore();
   return rebuilt;
 }
 
@@ -203,11 +203,12 @@ Rebuilt recover_accepting_loss(const std::filesystem::path& path) {
   const OpeningRecord opening =
       make_opening(end, {std::max(end.epoch, contents.promise.epoch), end.sequence});
 
-  settle(folder, contents);
+  PromiseFile promise = settle(folder, contents);
   // First, so that the old cluster never takes a folder with this opening for one of its own.
-  PromiseFile(folder.promise(), wal::File::Mode::update)
-      .save({.epoch = opening.header.epoch, .founded = true});
-  return append(opening, contents.catalog, contents.log.next_number);
+  promise.save({.epoch = opening.header.epoch, .founded = true});
+  const Rebuilt rebuilt = append(opening, contents.catalog, contents.log.next_number);
+  promise.note(contents.catalog.end());
+  return rebuilt;
 }
 
 std::string describe(const Rebuilt& rebuilt) {

@@ -24,7 +24,7 @@ struct RestoreOptions {
   std::optional<std::uint64_t> memory;  // The new cluster's. Default: that of the node that gave the backup.
   std::optional<std::int64_t> until_unix_ns;  // Stops before the first write that is stamped later.
 };
-// Writes nothing to the folder unless its inputs are good.
+// Unless its inputs are good, it leaves only the mark that keeps a node from starting there.
 Rebuilt restore(const RestoreOptions& options);
 
 // Keeps the whole log of a stopped voter, committed or not.

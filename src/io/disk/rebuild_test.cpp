@@ -2,7 +2,9 @@
 
 #include <map>
 
+#include "disk/archive.hpp"
 #include "disk/inspect.hpp"
+#include "disk/promise_file.hpp"
 #include "disk/test_voter.hpp"
 #include "frame/keys.hpp"
 
@@ -29,7 +31,9 @@ class RebuildTest : public testing::Test {
   }
   std::string restore_error() const {
     const std::string error = error_of([&] { restore(options); });
-    EXPECT_TRUE(!fs::exists(options.folder) || fs::is_empty(options.folder));
+    if (fs::exists(options.folder)) {
+      EXPECT_THAT(wal::Directory(options.folder).names(), testing::ElementsAre("restoring"));
+    }
     return error;
   }
   void expect_rebuilt(const fs::path& folder, const Rebuilt& rebuilt, Sequence kept) const {
@@ -60,6 +64,22 @@ TEST_F(RebuildTest, RestoresABackupOnce) {
   expect_rebuilt(options.folder, restore(options), Sequence{5});
   EXPECT_EQ(facts(options.folder)["state hash"], fmt::format("{:016x}", log.hash_at(log.committed())));
   EXPECT_THAT(error_of([&] { restore(options); }), HasSubstr("already holds"));
+}
+
+TEST_F(RebuildTest, NothingStartsFromARestoreThatDidNotFinishUntilItIsRunAgain) {
+  options.until = Sequence{6};
+  EXPECT_THAT(error_of([&] { restore(options); }), HasSubstr("--log"));
+  EXPECT_THAT(error_of([&] { const Voter voter({.folder = options.folder}); }),
+              HasSubstr("has not finished"));
+  EXPECT_THAT(error_of([&] { found(options.folder); }), HasSubstr("has not finished"));
+  EXPECT_THAT(error_of([&] { facts(options.folder); }), HasSubstr("has not finished"));
+  options.until.reset();
+  expect_rebuilt(options.folder, restore(options), Sequence{5});
+}
+
+TEST_F(RebuildTest, InspectKnowsAnArchivesLabel) {
+  const ArchiveWriter archive(scratch / "archive", ClusterId{7});
+  EXPECT_EQ(facts(scratch / "archive" / "archive")["kind"], "archive's label");
 }
 
 TEST_F(RebuildTest, RollsForwardToTheEndOfALog) {

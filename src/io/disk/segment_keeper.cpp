@@ -27,7 +27,7 @@ SegmentKeeper::SegmentKeeper(const Options& options, Contents& contents, const C
       failure_(failure),
       largest_(segment_size_near(options.checkpoint_after / 16)),
       next_made_(contents.log.next_number),
-      next_taken_(next_made_),
+      next_taken_(contents.log.next_number),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 wal::Spare SegmentKeeper::take_spare() {
@@ -51,43 +51,53 @@ std::uint64_t SegmentKeeper::needed_bytes() const {
   return 2 * checkpointer_.state_bytes() + kSlackSegments * largest_;
 }
 
-std::pair<std::uint64_t, std::uint64_t> SegmentKeeper::numbers_in_use() {
-  const std::lock_guard lock(mutex_);
-  return {catalog_.summary().oldest_segment.value_or(next_taken_), next_taken_ + spares_.size()};
-}
-
 void SegmentKeeper::run(const std::stop_token& stop) {
   try {
     place_thread("segments", options_.background_cores);
-    while (!stop.stop_requested() && !failure_.happened()) {
-      std::unique_lock lock(mutex_);
-      // Freeing slows the log's syncs. It is urgent only for segments that the log cannot reuse meanwhile.
-      const Duration pause = is_freeing_abandoned_ ? 1ms : kPollInterval;
-      const bool is_short = changed_.wait_for(lock, stop, pause, [&] { return spares_.size() < kSpares; });
-      lock.unlock();
-      if (!is_short) {
-        free_some();
-        continue;
+    for (bool was_blocked = false; !stop.stop_requested() && !failure_.happened();) {
+      try {
+        if (was_blocked && doomed_ && !catalog_.folder().holds(wal::segment_name(doomed_->number)))
+          doomed_.reset();
+        step(stop);
+        was_blocked = false;
+      } catch (const wal::Blocked& error) {
+        if (!std::exchange(was_blocked, true))
+          options_.warn(fmt::format("the log may have to wait for a segment: {}", error.what()));
+        std::this_thread::sleep_for(kPollInterval);
       }
-      wal::Spare spare = make_spare();
-      lock.lock();
-      spare_bytes_ += spare.label.size;
-      spares_.push_back(std::move(spare));
-      changed_.notify_all();
     }
   } catch (const std::exception& error) {
     failure_.record(error);
   }
 }
 
+void SegmentKeeper::step(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  // Freeing slows the log's syncs. It is urgent only for segments that the log cannot reuse meanwhile.
+  const Duration pause = is_freeing_abandoned_ ? 1ms : kPollInterval;
+  const bool is_short = changed_.wait_for(lock, stop, pause, [&] { return spares_.size() < kSpares; });
+  lock.unlock();
+  if (failure_.happened()) return;
+  if (!is_short) return free_some();
+  wal::Spare spare = make_spare();
+  ++next_made_;
+  lock.lock();
+  spare_bytes_ += spare.label.size;
+  spares_.push_back(std::move(spare));
+  changed_.notify_all();
+}
+
 wal::Spare SegmentKeeper::make_spare() {
   // Segments grow with use, so that an idle voter takes little room.
   const std::uint64_t size = std::min(segment_size_near(taken_bytes_ / 2), largest_);
-  if (const auto trimmed = trim()) {
-    if (trimmed->size >= size) return wal::recycle_spare(catalog_.folder(), next_made_++, *trimmed);
-    remove(*trimmed);
+  if (!doomed_) doomed_ = trim();
+  if (doomed_ && doomed_->size >= size) {
+    wal::Spare spare = wal::recycle_spare(catalog_.folder(), next_made_, *doomed_);
+    doomed_.reset();
+    return spare;
   }
-  return wal::create_spare(catalog_.folder(), next_made_++, size);
+  remove_doomed();
+  return wal::create_spare(catalog_.folder(), next_made_, size);
 }
 
 void SegmentKeeper::free_some() {
@@ -95,17 +105,20 @@ void SegmentKeeper::free_some() {
     if (removed_.back().shrink_if_removed()) return;
     removed_.pop_back();
   }
-  auto segment = catalog_.take_abandoned();
-  is_freeing_abandoned_ = segment.has_value();
+  if (!doomed_) doomed_ = catalog_.take_abandoned();
+  is_freeing_abandoned_ = doomed_.has_value();
   // What the log will fill again before the next checkpoint stays, to be recycled.
   const std::uint64_t reusable = options_.retain_log + checkpointer_.interval_bytes() + largest_;
-  if (!segment && catalog_.summary().file_bytes > reusable) segment = trim();
-  if (segment) remove(*segment);
+  if (!doomed_ && catalog_.summary().file_bytes > reusable) doomed_ = trim();
+  remove_doomed();
 }
 
-void SegmentKeeper::remove(const wal::Segment& segment) {
-  removed_.emplace_back(wal::segment_path(catalog_.folder(), segment.number), wal::File::Mode::update);
-  wal::remove_file(removed_.back().path());
+void SegmentKeeper::remove_doomed() {
+  if (!doomed_) return;
+  wal::File file(wal::segment_path(catalog_.folder(), doomed_->number), wal::File::Mode::update);
+  file.remove();
+  removed_.push_back(std::move(file));
+  doomed_.reset();
 }
 
 std::optional<wal::Segment> SegmentKeeper::trim() {

@@ -25,16 +25,16 @@ class SegmentKeeper {
   std::uint64_t bound_bytes() const;
   // The free space that the next checkpoint takes, with the log that is written meanwhile.
   std::uint64_t needed_bytes() const;
-  // The numbers [first, end) of the log's segments and the spares. Both only rise, and `first` does so before
-  // a file is removed.
-  std::pair<std::uint64_t, std::uint64_t> numbers_in_use();
+  // Once it has failed, it makes no segment with this number or a higher one.
+  std::uint64_t unused_number() const { return next_made_ + 1; }
 
  private:
   void run(const std::stop_token& stop);
+  void step(const std::stop_token& stop);
   wal::Spare make_spare();
   // One step of giving space back.
   void free_some();
-  void remove(const wal::Segment& segment);
+  void remove_doomed();
   std::optional<wal::Segment> trim();
 
   const Options& options_;
@@ -42,8 +42,10 @@ class SegmentKeeper {
   const Checkpointer& checkpointer_;
   Failure& failure_;
   const std::uint64_t largest_;
-  std::uint64_t next_made_;
+  std::atomic<std::uint64_t> next_made_;
   std::uint64_t next_taken_;
+  // Out of the log, and still on disk. It must go before any later one, or a start would find a gap.
+  std::optional<wal::Segment> doomed_;
   std::vector<wal::File> removed_;
   bool is_freeing_abandoned_ = false;
   std::atomic<std::uint64_t> spare_bytes_{0};

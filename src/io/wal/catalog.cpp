@@ -15,7 +15,7 @@ bool holds_records(const Catalog::Place& place) { return place.segment.start < p
 
 }  // namespace
 
-Catalog::Catalog(std::filesystem::path folder, const Survey& survey, const log::Point& checkpoint)
+Catalog::Catalog(Directory folder, const Survey& survey, const log::Point& checkpoint)
     : folder_(std::move(folder)),
       checkpoint_(checkpoint.position),
       checkpoint_sequence_(checkpoint.sequence) {
@@ -49,6 +49,21 @@ void Catalog::restart(const log::Point& checkpoint) {
   checkpoint_sequence_ = checkpoint.sequence;
 }
 
+void Catalog::close() {
+  const std::lock_guard lock(mutex_);
+  is_closed_ = true;
+}
+
+LogEnd Catalog::end() const {
+  const std::lock_guard lock(mutex_);
+  return places_.empty() ? LogEnd{} : LogEnd{places_.back().segment.number, places_.back().end};
+}
+
+std::deque<Catalog::Place> Catalog::places() const {
+  const std::lock_guard lock(mutex_);
+  return places_;
+}
+
 Catalog::Summary Catalog::summary() const {
   const std::lock_guard lock(mutex_);
   const Position end = places_.empty() ? checkpoint_ : places_.back().end;
@@ -57,7 +72,6 @@ Catalog::Summary Catalog::summary() const {
     summary.start = oldest->segment.start;
     summary.first = oldest->segment.previous.value_or(checkpoint_sequence_).next();
   }
-  if (!places_.empty()) summary.oldest_segment = places_.front().segment.number;
   for (const auto& [segment, segment_end] : places_) {
     summary.file_bytes += segment.size;
     if (segment.start >= checkpoint_)
@@ -114,6 +128,7 @@ std::optional<Catalog::Place> Catalog::move(PinId pin, Position position, Instan
   const std::lock_guard lock(mutex_);
   pin->position = position;
   pin->used = now;
+  if (is_closed_) fail("the log was given up, because a file of its folder has gone");
   if (pin->broken) fail("the log was replaced by a snapshot");
   if (position >= (places_.empty() ? checkpoint_ : places_.back().end)) return std::nullopt;
   const auto place = std::ranges::upper_bound(places_, position, {}, &Place::end);

@@ -14,9 +14,9 @@ namespace tidecast::wal {
 class Catalog {
  public:
   // `checkpoint` is where recovery starts.
-  Catalog(std::filesystem::path folder, const Survey& survey, const log::Point& checkpoint);
+  Catalog(Directory folder, const Survey& survey, const log::Point& checkpoint);
 
-  const std::filesystem::path& folder() const { return folder_; }
+  const Directory& folder() const { return folder_; }
 
   // For the writer, once a batch is synced. The first batch of a segment adds that segment.
   void note_batch(const SegmentLabel& label, const BatchHeader& batch);
@@ -24,18 +24,20 @@ class Catalog {
   void note_checkpoint(const log::Point& checkpoint);
   // Abandons the whole log for one that starts at `checkpoint`. Pins on the old log break.
   void restart(const log::Point& checkpoint);
+  // Its voter has given this log up, so it hears of no truncation any more. Every pin breaks, now and later.
+  void close();
 
   struct Summary {
     Position start;
     Position end;
     Position checkpoint;
     Sequence first;
-    std::optional<std::uint64_t> oldest_segment;
     std::uint64_t file_bytes = 0;
     std::uint64_t since_checkpoint = 0;         // Bytes, with the padding of batches.
     std::uint64_t writes_since_checkpoint = 0;  // Roughly.
   };
   Summary summary() const;
+  LogEnd end() const;
 
   struct Retention {
     std::uint64_t least_bytes = 0;   // Kept even if nobody needs it.
@@ -64,15 +66,17 @@ class Catalog {
   std::optional<Place> move(PinId pin, Position position, Instant now);
   // The last segment with a record before number `sequence`, or the record that holds it.
   std::optional<Place> find(Sequence sequence) const;
+  std::deque<Place> places() const;
   // `from`, the ends of the segments between them, and `to`. Only `from` if there is nothing between.
   std::vector<Position> split(Position from, Position to) const;
 
  private:
-  const std::filesystem::path folder_;
+  const Directory folder_;
   mutable std::mutex mutex_;
   std::deque<Place> places_;  // Their ends never fall. One that a truncation voided ends before it starts.
   std::vector<Segment> abandoned_;
   std::list<Pin> pins_;
+  bool is_closed_ = false;
   Position checkpoint_;
   Sequence checkpoint_sequence_;
   Sequence before_last_batch_;

@@ -3,21 +3,15 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
-#include <cstdio>
-
 namespace tidecast::wal {
 namespace {
 
-struct stat status_of(const Fd& fd, const std::filesystem::path& path) {
-  struct stat status{};
-  if (::fstat(fd.get(), &status) != 0) fail_errno("cannot examine {}", path.string());
+// It asks for no time, which would make the next write change the file's metadata.
+struct statx status_of(const Fd& fd, const std::filesystem::path& path) {
+  struct statx status{};
+  if (::statx(fd.get(), "", AT_EMPTY_PATH, STATX_NLINK | STATX_SIZE, &status) != 0)
+    fail_errno("cannot examine {}", path.string());
   return status;
-}
-
-// For calls that find a file by its name.
-[[noreturn]] void fail_on_name(const std::string& what) {
-  if (errno == ENOENT) throw Missing(what + ": it does not exist");
-  fail_errno("{}", what);
 }
 
 }  // namespace
@@ -28,58 +22,76 @@ Mapping aligned_memory(std::size_t bytes) {
   return memory;
 }
 
-File::File(std::filesystem::path path, Mode mode) : path_(std::move(path)) {
+File::File(Entry entry, Mode mode) : entry_(std::move(entry)) {
   const int access = mode == Mode::read || mode == Mode::read_shared ? O_RDONLY : O_RDWR;
   const int direct = mode == Mode::read_shared ? 0 : O_DIRECT;
   const int creation = mode == Mode::create ? O_CREAT | O_TRUNC : 0;
-  fd_ = Fd(::open(path_.c_str(), access | creation | direct | O_CLOEXEC, 0600));
-  if (!fd_) fail_on_name(fmt::format("cannot open {}{}", path_.string(), direct ? " for direct I/O" : ""));
+  const int flags = access | creation | direct | O_CLOEXEC;
+  fd_ = entry_.directory() ? directory().open(entry_.name(), flags) : Fd(::open(path().c_str(), flags, 0600));
+  if (!fd_) fail_on_name(fmt::format("cannot open {}{}", path().string(), direct ? " for direct I/O" : ""));
   if (mode == Mode::read_shared) ::posix_fadvise(fd_.get(), 0, 0, POSIX_FADV_RANDOM);
 }
 
-std::uint64_t File::size() const { return status_of(fd_, path_).st_size; }
+std::uint64_t File::size() const { return status_of(fd_, path()).stx_size; }
+
+bool File::is_removed() const { return status_of(fd_, path()).stx_nlink == 0; }
+
+void File::expect_whole(std::uint64_t size) const {
+  const struct statx status = status_of(fd_, path());
+  if (status.stx_nlink == 0 || status.stx_size != size) report_missing(path());
+}
 
 void File::read(std::uint64_t offset, MutableBytes to) const {
   const ssize_t done = ::pread(fd_.get(), to.data(), to.size(), offset);
-  if (done < 0) fail_errno("cannot read {}", path_.string());
-  if (static_cast<std::size_t>(done) < to.size()) fail("{} is cut short", path_.string());
+  if (done < 0) fail_errno("cannot read {}", path().string());
+  if (static_cast<std::size_t>(done) < to.size()) fail("{} is cut short", path().string());
 }
 
 void File::write(std::uint64_t offset, Bytes bytes) {
+  if (std::exchange(is_at_rest_, false) && entry_.directory()) directory().begin_writing(fd_, entry_.name());
   while (!bytes.empty()) {
     const ssize_t done = ::pwrite(fd_.get(), bytes.data(), bytes.size(), offset);
-    if (done < 0) fail_errno("cannot write {}", path_.string());
+    if (done < 0) fail_errno("cannot write {}", path().string());
     offset += done;
     bytes = bytes.subspan(done);
   }
 }
 
-void File::allocate(std::uint64_t size) {
-  errno = ::posix_fallocate(fd_.get(), 0, size);
-  if (errno != 0) fail_errno("cannot reserve {} bytes for {}", size, path_.string());
+void File::allocate(std::uint64_t offset, std::uint64_t size) {
+  errno = ::posix_fallocate(fd_.get(), offset, size);
+  if (errno != 0) fail_on_name(fmt::format("cannot reserve {} bytes for {}", size, path().string()));
+}
+
+void File::resize(std::uint64_t size) {
+  if (::ftruncate(fd_.get(), static_cast<off_t>(size)) != 0) fail_errno("cannot shorten {}", path().string());
 }
 
 void File::sync() {
-  if (::fdatasync(fd_.get()) != 0) fail_errno("cannot sync {}", path_.string());
+  if (::fdatasync(fd_.get()) != 0) fail_errno("cannot sync {}", path().string());
+}
+
+void File::put_to_rest() {
+  if (!std::exchange(is_at_rest_, true)) directory().end_writing(fd_, entry_.name());
 }
 
 void File::evict() { ::posix_fadvise(fd_.get(), 0, 0, POSIX_FADV_DONTNEED); }
 
 bool File::shrink_if_removed() {
   constexpr std::uint64_t kStep = 4 << 20;
-  const struct stat status = status_of(fd_, path_);
-  const std::uint64_t size = status.st_size;
-  if (status.st_nlink > 0 || size == 0) return false;
-  if (::ftruncate(fd_.get(), size - std::min(size, kStep)) != 0)
-    fail_errno("cannot free the old {}", path_.string());
+  const struct statx status = status_of(fd_, path());
+  const std::uint64_t size = status.stx_size;
+  if (status.stx_nlink > 0 || size == 0) return false;
+  resize(size - std::min(size, kStep));
   return true;
 }
 
 void File::rename(const std::filesystem::path& to) {
-  if (::rename(path_.c_str(), to.c_str()) != 0) fail_on_name("cannot rename " + path_.string());
-  path_ = to;
-  sync_folder(to.parent_path());
+  directory().rename(fd_, entry_.name(), to.filename());
+  entry_ = directory() / to.filename().string();
+  is_at_rest_ = true;
 }
+
+void File::remove() { directory().remove(entry_.name()); }
 
 void sync_folder(const std::filesystem::path& folder) {
   const Fd fd(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));

@@ -4,9 +4,9 @@
 
 #include <filesystem>
 
-#include "base/fd.hpp"
 #include "base/mapping.hpp"
 #include "base/numbers.hpp"
+#include "wal/directory.hpp"
 
 namespace tidecast::wal {
 
@@ -19,38 +19,45 @@ constexpr std::uint64_t whole_blocks(std::uint64_t bytes) { return round_up(byte
 // because a disk takes a request as a list of contiguous pieces, and pays for each.
 Mapping aligned_memory(std::size_t bytes);
 
-// A file or its folder is not there.
-class Missing : public Error {
- public:
-  using Error::Error;
-};
-
 class File {
  public:
   // `read_shared` goes through the page cache, so many readers cost the disk one read. It reads nothing
   // ahead, and so caches no block that is still to be written.
   enum class Mode { read, read_shared, update, create };
-  File(std::filesystem::path path, Mode mode);
+  File(Entry entry, Mode mode);
 
-  const std::filesystem::path& path() const { return path_; }
+  const std::filesystem::path& path() const { return entry_; }
   std::uint64_t size() const;
+  bool is_removed() const;
+  // Throws Missing unless it still has a name, and this size.
+  void expect_whole(std::uint64_t size) const;
 
   // Offsets, sizes and addresses are multiples of kBlock.
   void read(std::uint64_t offset, MutableBytes to) const;
   void write(std::uint64_t offset, Bytes bytes);
-  void allocate(std::uint64_t size);
+  // Throws Blocked if the disk is full.
+  void allocate(std::uint64_t offset, std::uint64_t size);
+  void resize(std::uint64_t size);
   void sync();
+  // No write follows for now, so its Directory takes any change for somebody else's.
+  void put_to_rest();
   // Drops its pages from the page cache, which each direct write would otherwise have to do.
   void evict();
   // Frees a few megabytes of a file that has no name left. False if there is nothing to free. Closing a large
   // one frees it at once, which can hold up the disk's other writes for tens of milliseconds.
   bool shrink_if_removed();
+  // These are for a file of a Directory.
   // Replaces any file of that name in the same folder. Durable on return.
   void rename(const std::filesystem::path& to);
+  // Takes its name away, and keeps it open. Durable on return.
+  void remove();
 
  private:
-  std::filesystem::path path_;
+  const Directory& directory() const { return entry_.directory().value(); }
+
+  Entry entry_;
   Fd fd_;
+  bool is_at_rest_ = true;
 };
 
 void sync_folder(const std::filesystem::path& folder);

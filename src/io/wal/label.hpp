@@ -5,13 +5,6 @@
 
 namespace tidecast::wal {
 
-// The bytes of a file are not what was written.
-class Damage : public Error {
- public:
-  Damage(const std::filesystem::path& file, std::string_view what)
-      : Error(fmt::format("{} is damaged: {}", file.string(), what)) {}
-};
-
 // CRC32C, continued from `seed`.
 std::uint32_t checksum(Bytes bytes, std::uint32_t seed = 0);
 

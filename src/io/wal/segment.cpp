@@ -15,16 +15,20 @@ std::uint32_t checksum_of(const BatchHeader& header) {
 
 }  // namespace
 
+std::string segment_name(std::uint64_t number) { return fmt::format("{}{:012}", kPrefix, number); }
+
 std::filesystem::path segment_path(const std::filesystem::path& folder, std::uint64_t number) {
-  return folder / fmt::format("{}{:012}", kPrefix, number);
+  return folder / segment_name(number);
 }
+
+Entry segment_path(const Directory& folder, std::uint64_t number) { return folder / segment_name(number); }
 
 std::optional<std::uint64_t> segment_number(const std::filesystem::path& file) {
   const std::string name = file.filename();
   if (!name.starts_with(kPrefix)) return std::nullopt;
   std::uint64_t number = 0;
   std::from_chars(name.data() + kPrefix.size(), name.data() + name.size(), number);
-  return segment_path({}, number) == name ? std::optional(number) : std::nullopt;
+  return segment_name(number) == name ? std::optional(number) : std::nullopt;
 }
 
 BatchHeader encode_batch(std::uint64_t salt, std::uint64_t offset, Position position, Bytes records,
@@ -42,14 +46,14 @@ BatchHeader encode_batch(std::uint64_t salt, std::uint64_t offset, Position posi
   return header;
 }
 
-SegmentReader::SegmentReader(const std::filesystem::path& path, File::Mode mode)
-    : file_(path, mode),
+SegmentReader::SegmentReader(const Entry& entry, File::Mode mode)
+    : file_(entry, mode),
       label_(read_first_label<SegmentLabel>(file_, kSegmentMagic)),
       memory_(aligned_memory(kMaxBatchBytes + kReadAhead)) {
-  if (segment_number(path).value_or(label_.number) != label_.number)
-    throw Damage(path, fmt::format("it was written as segment {}", label_.number));
+  if (segment_number(entry).value_or(label_.number) != label_.number)
+    throw Damage(entry, fmt::format("it was written as segment {}", label_.number));
   if (file_.size() != label_.size)
-    throw Damage(path, fmt::format("it has {} bytes, not {}", file_.size(), label_.size));
+    throw Damage(entry, fmt::format("it has {} bytes, not {}", file_.size(), label_.size));
 }
 
 std::optional<BatchHeader> SegmentReader::header_at(std::uint64_t offset) {

@@ -33,7 +33,9 @@ struct BatchHeader {
 };
 static_assert(sizeof(BatchHeader) + log::kMaxRecordBytes <= kMaxBatchBytes);
 
+std::string segment_name(std::uint64_t number);
 std::filesystem::path segment_path(const std::filesystem::path& folder, std::uint64_t number);
+Entry segment_path(const Directory& folder, std::uint64_t number);
 // Empty unless `file` is named as a segment.
 std::optional<std::uint64_t> segment_number(const std::filesystem::path& file);
 
@@ -43,7 +45,7 @@ BatchHeader encode_batch(std::uint64_t salt, std::uint64_t offset, Position posi
 
 class SegmentReader {
  public:
-  explicit SegmentReader(const std::filesystem::path& path, File::Mode mode = File::Mode::read);
+  explicit SegmentReader(const Entry& entry, File::Mode mode = File::Mode::read);
 
   const SegmentLabel& label() const { return label_; }
   const std::filesystem::path& path() const { return file_.path(); }

@@ -52,19 +52,24 @@ Extent check_segment(SegmentReader& reader) {
   return extent;
 }
 
-Survey survey(const std::filesystem::path& folder, std::uint64_t first_number,
-              std::optional<Position> known_end) {
-  Survey found{.next_number = first_number};
+std::vector<std::uint64_t> segment_numbers(const std::filesystem::path& folder) {
   std::vector<std::uint64_t> numbers;
   for (const auto& entry : std::filesystem::directory_iterator(folder)) {
-    const auto number = segment_number(entry.path());
-    if (number && *number < first_number) found.unused.push_back(entry.path());
-    if (number && *number >= first_number) numbers.push_back(*number);
+    if (const auto number = segment_number(entry.path())) numbers.push_back(*number);
   }
   std::ranges::sort(numbers);
+  return numbers;
+}
 
+Survey survey(const std::filesystem::path& folder, std::uint64_t first_number,
+              std::optional<Position> known_end, std::uint64_t end_number) {
+  Survey found{.next_number = first_number};
   std::vector<std::filesystem::path> blank;
-  for (const std::uint64_t number : numbers) {
+  for (const std::uint64_t number : segment_numbers(folder)) {
+    if (number < first_number || number >= end_number) {
+      found.unused.push_back(segment_path(folder, number));
+      continue;
+    }
     SegmentReader reader(segment_path(folder, number));
     const auto segment = read_start(reader);
     if (!segment) {
@@ -90,6 +95,7 @@ Survey survey(const std::filesystem::path& folder, std::uint64_t first_number,
     if (found.end != known_end) check_segment(reader);
     found.unused.push_back(path);
   }
+  std::ranges::sort(found.unused);
   return found;
 }
 

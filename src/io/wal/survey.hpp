@@ -17,21 +17,31 @@ struct Segment {
   std::optional<Sequence> previous;  // Of its first record, if it has one.
 };
 
+// The newest segment that has been written to, or zero, and how far the log reached in it.
+struct LogEnd {
+  std::uint64_t segment = 0;
+  Position position;
+  bool operator==(const LogEnd&) const = default;
+};
+
 struct Survey {
   std::vector<Segment> segments;  // Numbered without a gap.
   Position end;                   // Meaningless without segments.
   bool torn = false;              // A batch was being written after `end`.
   std::uint64_t next_number = 0;
-  std::vector<std::filesystem::path> unused;  // Spares, and segments of an abandoned log.
+  std::vector<std::filesystem::path> unused;  // Spares, and segments of other logs. In order.
 };
 
-// Ignores segments below `first_number`. Reads the last segment whole and only the start of the others, whose
-// batches a Cursor checks. Throws Damage.
+// Ignores segments outside [first_number, end_number). Reads the last segment whole and only the start of the
+// others, whose batches a Cursor checks. Throws Damage.
 //
 // It also searches the unwritten rest of that segment, and the spares, for batches that damage has cut off.
 // That is needless if the log ends at `known_end`.
 Survey survey(const std::filesystem::path& folder, std::uint64_t first_number,
-              std::optional<Position> known_end = {});
+              std::optional<Position> known_end = {}, std::uint64_t end_number = UINT64_MAX);
+
+// In order.
+std::vector<std::uint64_t> segment_numbers(const std::filesystem::path& folder);
 
 struct Extent {
   std::uint64_t batches = 0;

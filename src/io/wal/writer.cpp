@@ -15,21 +15,21 @@ Spare publish(File file, std::uint64_t number, std::uint64_t size, std::uint64_t
   const SegmentLabel label{.number = number, .size = size, .salt = unpredictable<std::uint64_t>()};
   write_label(file, 0, kSegmentMagic, bytes_of(label));
   file.sync();
-  file.rename(segment_path(file.path().parent_path(), number));
+  file.rename(segment_name(number));
   return {label, std::move(file), written};
 }
 
 }  // namespace
 
-Spare create_spare(const std::filesystem::path& folder, std::uint64_t number, std::uint64_t size) {
+Spare create_spare(const Directory& folder, std::uint64_t number, std::uint64_t size) {
   File file(folder / kUnfinished, File::Mode::create);
-  file.allocate(size);
+  file.allocate(0, size);
   return publish(std::move(file), number, size, kBlock);
 }
 
-Spare recycle_spare(const std::filesystem::path& folder, std::uint64_t number, const Segment& trimmed) {
+Spare recycle_spare(const Directory& folder, std::uint64_t number, const Segment& trimmed) {
   File file(segment_path(folder, trimmed.number), File::Mode::update);
-  file.rename(folder / kUnfinished);  // Or a crash could leave the new label under the old name.
+  file.rename(kUnfinished);  // Or a crash could leave the new label under the old name.
   file.evict();
   return publish(std::move(file), number, trimmed.size, trimmed.used);
 }
@@ -88,6 +88,7 @@ std::size_t SegmentWriter::fitting(Bytes records) const {
 
 void SegmentWriter::roll() {
   left_behind_ += segment_ ? segment_->label.size : offset_;
+  if (segment_) segment_->file.put_to_rest();
   segment_ = take_spare_();
   offset_ = kBlock;
 }
@@ -111,9 +112,12 @@ void SegmentWriter::write_staged() {
   const std::size_t size = batch.next_offset() - offset_;
   const std::size_t zeros = zeros_after(batch);
   std::memset(memory_.data() + size, 0, zeros);
+  // A write up to its end would hide that it was cut short.
+  if (offset_ + size + zeros == segment_->label.size) segment_->file.expect_whole(segment_->label.size);
   segment_->file.write(offset_, {memory_.data(), size + zeros});
   segment_->written = std::max(segment_->written, batch.next_offset() + zeros);
   segment_->file.sync();
+  segment_->file.expect_whole(segment_->label.size);
   catalog_.note_batch(segment_->label, batch);
   offset_ = batch.next_offset();
   end_ = batch.end();

@@ -13,9 +13,9 @@ struct Spare {
   std::uint64_t written = 0;  // Blocks from this offset on are only reserved.
 };
 
-Spare create_spare(const std::filesystem::path& folder, std::uint64_t number, std::uint64_t size);
+Spare create_spare(const Directory& folder, std::uint64_t number, std::uint64_t size);
 // Reuses the blocks of a trimmed segment, so that writing to them changes no file system metadata.
-Spare recycle_spare(const std::filesystem::path& folder, std::uint64_t number, const Segment& trimmed);
+Spare recycle_spare(const Directory& folder, std::uint64_t number, const Segment& trimmed);
 
 // Appends to the log. One thread. After it has thrown, nothing more may be written.
 class SegmentWriter {

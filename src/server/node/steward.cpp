@@ -79,6 +79,10 @@ void Steward::tick() {
   if (ward_ && std::exchange(wants_reload_, false)) ward_->reload();
   if (ward_) watch(*ward_);
   if (should_stop_) stopping_ += kTick;
+  if (is_prolonged_.exchange(false)) {
+    stopping_ = {};
+    sd_notifyf(0, "EXTEND_TIMEOUT_USEC=%ld", 2 * stop_limit_ / 1us);
+  }
   if (stopping_ <= stop_limit_) return;
   // As safe as a crash. Not through the log, which may have ended, nor on this thread, since standard error
   // may be full.

@@ -34,6 +34,8 @@ class Steward {
   // Tells systemd that the node is ready. Null, before the ward ends, gives it up.
   void attend(Ward* ward);
   bool should_stop() const { return should_stop_.load(std::memory_order_relaxed); }
+  // The stop is still at work, so its time limit starts again.
+  void prolong_stop() { is_prolonged_.store(true, std::memory_order_relaxed); }
 
  private:
   void run(const std::stop_token& stop);
@@ -44,6 +46,7 @@ class Steward {
   const Duration stop_limit_;
   const Duration watchdog_;  // Zero if systemd has none for this process.
   std::atomic<bool> should_stop_{false};
+  std::atomic<bool> is_prolonged_{false};
 
   // Its own thread only. Both are counted in ticks, so that a pause of the whole process adds nothing.
   Duration stopping_{};

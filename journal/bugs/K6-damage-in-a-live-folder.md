@@ -1,0 +1,30 @@
+# K6: damage inside a live folder was never noticed
+
+## Found by
+
+The project's own documents.
+
+## How it showed
+
+With one byte overwritten in three checkpoints, all three voters passed a rolling restart. After a power cut the cluster stayed down.
+
+## Cause
+
+Only a start that loads the checkpoint read it.
+
+## Fix
+
+A write by somebody else changes the file's time, which the watch now compares. For rot that changes no time, `Proofreader` rereads the promise, the checkpoint
+and the log, at once after a start with a kept table. Either makes the voter write its folder again.
+
+## Test
+
+`WatchTest.RotThatChangesNoTimeIsFoundAndMended`.
+
+## Cost
+
+A voter reads 32 MB/s for a tenth of the time. Rot in a folder of 12 GB is found within about an hour.
+
+## Tries and wrong guesses
+
+None.

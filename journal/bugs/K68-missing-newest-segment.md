@@ -1,0 +1,31 @@
+# K68: a voter started without its newest segment, or without any log
+
+## Found by
+
+The outside checks of 0.5.1, on storage, bad input and the data tools.
+
+## How it showed
+
+With the newest written segment gone on all five, the cluster served without 131 of 300 acknowledged writes, and `inspect` passed the folders.
+`inspect` also disowned the label of an archive.
+
+## Cause
+
+Nothing recorded where the log should end, or that a log had begun after a snapshot from a peer.
+
+## Fix
+
+The promise names the newest written segment before anything in it is reported as synced, and every reader of a folder checks that. In a folder of an earlier
+version the gap before the spares stands in for it, until the first start.
+
+## Test
+
+`DiskTest.AMissingOrOlderNewestSegmentStopsTheStart`, `AMissingLogStopsTheStartAfterASnapshotToo` and `RebuildTest.InspectKnowsAnArchivesLabel`.
+
+## Cost
+
+One more sync on the log's thread for each segment, and for each start or truncation. A folder that 0.5.1 left in the middle of removing its spares is refused.
+
+## Tries and wrong guesses
+
+None.

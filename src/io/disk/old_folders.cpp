@@ -1,0 +1,45 @@
+#include "disk/old_folders.hpp"
+
+#include <algorithm>
+
+#include "disk/checkpoint_file.hpp"
+
+namespace tidecast::disk {
+namespace {
+
+std::optional<wal::BatchHeader> first_batch(const Folder& folder, std::uint64_t number) {
+  return wal::SegmentReader(wal::segment_path(folder.directory(), number)).header_at(wal::kBlock);
+}
+
+}  // namespace
+
+std::optional<std::uint64_t> find_old_remake(const Folder& folder, std::uint64_t first_segment) {
+  const std::vector<std::uint64_t> numbers = wal::segment_numbers(folder.path());
+  const auto last = std::adjacent_find(std::ranges::lower_bound(numbers, first_segment), numbers.end(),
+                                       [](std::uint64_t one, std::uint64_t next) { return next != one + 1; });
+  if (last == numbers.end() || first_batch(folder, *last)) return std::nullopt;
+  const auto batch = first_batch(folder, last[1]);
+  return !batch || batch->size == 0 ? std::optional(last[1]) : std::nullopt;
+}
+
+std::optional<PromiseFile> find_old_draft(const Folder& folder) {
+  const wal::Entry file = folder.unfinished("promise");
+  if (!folder.holds(file)) return std::nullopt;
+  PromiseFile draft(file, wal::File::Mode::read);
+  if (draft.manifest().folder_id != 0 || !draft.promise().is_member) return std::nullopt;
+  const std::uint64_t first = read_checkpoint_label(folder).first_segment;
+  if (find_old_remake(folder, first)) return draft;
+  // A log that starts with an empty batch may be the new one, and half written.
+  const std::vector<std::uint64_t> numbers = wal::segment_numbers(folder.path());
+  const auto oldest = std::ranges::lower_bound(numbers, first);
+  const auto batch = oldest == numbers.end() ? std::nullopt : first_batch(folder, *oldest);
+  return batch && batch->size > 0 ? std::optional(std::move(draft)) : std::nullopt;
+}
+
+wal::LogEnd guess_old_end(const Folder& folder, const wal::Survey& log) {
+  const std::vector<std::uint64_t> numbers = wal::segment_numbers(folder.path());
+  const auto spare = std::ranges::lower_bound(numbers, log.next_number);
+  return spare == numbers.end() ? wal::LogEnd{} : wal::LogEnd{.segment = *spare - 1};
+}
+
+}  // namespace tidecast::disk

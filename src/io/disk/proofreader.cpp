@@ -1,0 +1,119 @@
+#include "disk/proofreader.hpp"
+
+#include "base/threads.hpp"
+#include "disk/checkpoint_file.hpp"
+#include "disk/promise_file.hpp"
+#include "snapshot/snapshot.hpp"
+
+namespace tidecast::disk {
+namespace {
+
+// About 32 MB/s, in reads that are small enough for a sync of the log to queue behind.
+constexpr std::uint64_t kStepBytes = 512 * 1024;
+constexpr Duration kStepTime = 16ms;
+// It reads for a tenth of the time.
+constexpr int kRestPerRound = 9;
+
+}  // namespace
+
+Proofreader::Proofreader(const Options& options, const Folder& folder, const wal::Catalog& catalog,
+                         Failure& failure)
+    : options_(options),
+      folder_(folder),
+      catalog_(catalog),
+      failure_(failure),
+      thread_([this](const std::stop_token& stop) { run(stop); }) {}
+
+void Proofreader::run(const std::stop_token& stop) {
+  stop_ = stop;
+  try {
+    place_thread("proofreader", options_.background_cores);
+    // A start with a kept table has read next to nothing.
+    for (Duration rest = options_.kept ? Duration{} : options_.proofread_rest;;) {
+      pause(rest);
+      const Instant began = Clock::now();
+      const auto places = catalog_.places();
+      try {
+        if (folder_.directory().watches(folder_.promise().name()))
+          const PromiseFile promise(folder_.promise(), wal::File::Mode::read);
+        read_checkpoint();
+        for (const wal::Catalog::Place& place : places) read_segment(place);
+      } catch (const wal::Blocked&) {  // NOLINT(bugprone-empty-catch): the next round tries again.
+      }
+      rest = std::max(options_.proofread_rest, kRestPerRound * (Clock::now() - began));
+    }
+  } catch (const Stopped&) {  // NOLINT(bugprone-empty-catch)
+  } catch (const std::exception& error) {
+    failure_.record(error);
+  }
+}
+
+void Proofreader::read_checkpoint() {
+  if (!folder_.directory().watches(folder_.checkpoint().name())) return;
+  const wal::File file(folder_.checkpoint(), wal::File::Mode::read);
+  const Mapping memory = wal::aligned_memory(kStepBytes);
+  std::uint64_t offset = wal::kBlock;
+  Bytes chunk;
+  const Source source = [&](MutableBytes to) {
+    while (!to.empty()) {
+      if (chunk.empty()) {
+        if (offset >= file.size()) fail("it is cut short");
+        const MutableBytes next{memory.data(), std::min(kStepBytes, file.size() - offset)};
+        file.read(offset, next);
+        offset += next.size();
+        pace(next.size());
+        chunk = next;
+      }
+      const std::size_t size = std::min(to.size(), chunk.size());
+      std::memcpy(to.data(), chunk.data(), size);
+      to = to.subspan(size);
+      chunk = chunk.subspan(size);
+    }
+  };
+  try {
+    read_checkpoint_label(file);
+    snapshot::read_preamble(source);
+    snapshot::check(source);
+  } catch (const Error& error) {
+    if (file.is_removed()) return;  // It was replaced, and is being freed.
+    if (dynamic_cast<const wal::Damage*>(&error)) throw;
+    throw wal::Damage(file.path(), error.what());
+  }
+}
+
+void Proofreader::read_segment(const wal::Catalog::Place& place) {
+  const wal::Entry file = wal::segment_path(folder_.directory(), place.segment.number);
+  try {
+    wal::SegmentReader reader(file);
+    reader.set_settled(place.segment.used);
+    for (std::uint64_t offset = wal::kBlock;;) {
+      const auto batch = reader.header_at(offset);
+      if (!batch || !reader.records_of(*batch))
+        throw wal::Damage(file, fmt::format("the batch at byte {} is not valid", offset));
+      if (batch->end() >= place.end) return;
+      pace(batch->next_offset() - offset);
+      offset = batch->next_offset();
+    }
+  } catch (const wal::Blocked&) {
+    throw;
+  } catch (const Error& error) {
+    const auto places = catalog_.places();
+    if (places.empty() || places.front().segment.number > place.segment.number) return;  // It was trimmed.
+    if (dynamic_cast<const wal::Damage*>(&error) || dynamic_cast<const wal::Missing*>(&error)) throw;
+    throw wal::Damage(file, error.what());
+  }
+}
+
+void Proofreader::pace(std::uint64_t bytes_read) {
+  for (unpaced_bytes_ += bytes_read; unpaced_bytes_ >= kStepBytes; unpaced_bytes_ -= kStepBytes)
+    pause(kStepTime);
+}
+
+void Proofreader::pause(Duration time) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_for(lock, stop_, time, [] { return false; });
+  if (stop_.stop_requested() || failure_.happened()) throw Stopped{};
+}
+
+}  // namespace tidecast::disk

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <condition_variable>
+#include <thread>
+
+#include "disk/failure.hpp"
+#include "disk/folder.hpp"
+#include "disk/options.hpp"
+#include "wal/catalog.hpp"
+
+namespace tidecast::disk {
+
+// Reads a voter's files again and again, slowly and on a thread of its own, so that damage is found while
+// memory can still replace them. It records what it finds as a Failure.
+class Proofreader {
+ public:
+  Proofreader(const Options& options, const Folder& folder, const wal::Catalog& catalog, Failure& failure);
+
+ private:
+  struct Stopped {};
+
+  void run(const std::stop_token& stop);
+  void read_checkpoint();
+  void read_segment(const wal::Catalog::Place& place);
+  // Both throw Stopped.
+  void pace(std::uint64_t bytes_read);
+  void pause(Duration time);
+
+  const Options& options_;
+  const Folder& folder_;
+  const wal::Catalog& catalog_;
+  Failure& failure_;
+  std::stop_token stop_;
+  std::uint64_t unpaced_bytes_ = 0;
+  std::jthread thread_;
+};
+
+}  // namespace tidecast::disk

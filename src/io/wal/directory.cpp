@@ -1,0 +1,212 @@
+#include "wal/directory.hpp"
+
+#include <dirent.h>
+#include <sys/statvfs.h>
+
+#include <map>
+#include <mutex>
+#include <set>
+#include <span>
+
+namespace tidecast::wal {
+namespace {
+
+struct Known {
+  enum class Use { at_rest, written, retired, foreign };
+  Identity identity;
+  Use use = Use::at_rest;
+
+  bool matches(const std::optional<Identity>& found) const {
+    if (use == Use::at_rest) return found == identity;
+    if (use == Use::written) return found && found->is_like(identity);
+    return !found || found->birth == identity.birth;
+  }
+};
+
+}  // namespace
+
+struct Directory::State {
+  std::optional<Identity> identify(const std::string& name) const try {
+    return wal::identify(fd.get(), name);
+  } catch (const Blocked& error) {
+    throw Blocked(fmt::format("in {}, {}", path.string(), error.what()));
+  }
+
+  std::optional<Known> recall(const std::string& name) {
+    const std::lock_guard lock(known_mutex);
+    const auto file = known.find(name);
+    return file == known.end() ? std::nullopt : std::optional(file->second);
+  }
+
+  void note(const std::string& name, const std::optional<Identity>& identity, Known::Use use = {}) {
+    if (!is_guarded(name)) return;
+    const std::lock_guard lock(known_mutex);
+    if (identity) {
+      known[name] = {*identity, use};
+    } else {
+      known.erase(name);
+    }
+  }
+
+  // Without names_mutex, it may be wrong about a name that is being changed.
+  bool is_as_left(const std::string& name) {
+    if (!is_guarded(name)) return true;
+    const std::optional<Known> before = recall(name);
+    const std::optional<Identity> found = identify(name);
+    if (!before) return !found;
+    if (before->matches(found)) return true;
+    // Its writer may have begun meanwhile.
+    const std::optional<Known> after = recall(name);
+    return after && (after->use != before->use || after->identity != before->identity);
+  }
+
+  // These need names_mutex.
+  void expect_as_left(const std::string& name) {
+    if (!is_as_left(name)) report_missing(path / name);
+  }
+  // Before a name is removed or replaced. True if it has been freed already.
+  bool spare_if_foreign(const std::string& name) {
+    expect_as_left(name);
+    const std::optional<Known> file = recall(name);
+    if (!file || file->use != Known::Use::foreign) return false;
+    move(name, fmt::format("foreign-{}-{}", name, file->identity.birth.inode));
+    return true;
+  }
+  void move(const std::string& from, const std::string& to) {
+    if (::renameat(fd.get(), from.c_str(), fd.get(), to.c_str()) != 0)
+      fail_on_name("cannot rename " + (path / from).string());
+    note(from, {});
+  }
+
+  std::filesystem::path path;
+  Fd fd;
+  std::function<bool(const std::string&)> is_guarded = [](const std::string&) { return false; };
+  std::mutex names_mutex;  // Held while a name and what is known of it differ.
+  std::mutex known_mutex;  // Never held during I/O, since the log's thread takes it.
+  std::map<std::string, Known> known;
+};
+
+Directory::Directory(const std::filesystem::path& path) : state_(std::make_shared<State>()) {
+  state_->path = path;
+  state_->fd = Fd(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!state_->fd) fail_errno("cannot open the folder {}", path.string());
+}
+
+const std::filesystem::path& Directory::path() const { return state_->path; }
+
+Entry Directory::operator/(std::string_view name) const { return {*this, name}; }
+
+Fd Directory::open(const std::string& name, int flags) const {
+  return Fd(::openat(state_->fd.get(), name.c_str(), flags | O_CLOEXEC, 0600));
+}
+
+std::vector<std::string> Directory::names() const {
+  dirent** entries = nullptr;
+  const int count = ::scandirat(state_->fd.get(), ".", &entries, nullptr, nullptr);
+  if (count < 0) fail_on_name("cannot list " + string());
+  std::vector<std::string> names;
+  for (dirent* entry : std::span(entries, count)) {
+    if (const std::string_view name = entry->d_name; name != "." && name != "..") names.emplace_back(name);
+    std::free(entry);
+  }
+  std::free(static_cast<void*>(entries));
+  return names;
+}
+
+bool Directory::holds(const std::string& name) const { return state_->identify(name).has_value(); }
+
+bool Directory::is_at_its_path() const {
+  const auto found = identify(AT_FDCWD, path());
+  const auto own = state_->identify("");
+  return found && own && found->birth == own->birth;
+}
+
+std::uint64_t Directory::free_bytes() const {
+  struct statvfs system{};
+  if (::fstatvfs(state_->fd.get(), &system) != 0) fail_on_name("cannot examine " + string());
+  return system.f_bavail * system.f_frsize;
+}
+
+void Directory::sync() const {
+  if (::fsync(state_->fd.get()) != 0) fail_errno("cannot sync {}", string());
+}
+
+void Directory::remove(const std::string& name) const {
+  std::unique_lock lock(state_->names_mutex);
+  if (!state_->spare_if_foreign(name) && ::unlinkat(state_->fd.get(), name.c_str(), 0) != 0)
+    fail_on_name("cannot remove " + (path() / name).string());
+  state_->note(name, {});
+  lock.unlock();
+  sync();
+}
+
+void Directory::rename(const Fd& file, const std::string& from, const std::string& to) const {
+  std::unique_lock lock(state_->names_mutex);
+  const std::optional<Identity> identity = identify(file.get(), "");
+  state_->expect_as_left(from);
+  if (state_->identify(from) != identity) report_missing(path() / from);
+  state_->spare_if_foreign(to);
+  state_->move(from, to);
+  state_->note(to, identity);
+  lock.unlock();
+  sync();
+}
+
+void Directory::guard(std::function<bool(const std::string&)> is_guarded) const {
+  state_->is_guarded = std::move(is_guarded);
+  for (const std::string& name : names()) state_->note(name, state_->identify(name));
+}
+
+bool Directory::retire_files() const {
+  const std::lock_guard lock(state_->names_mutex);
+  std::map<std::string, Known> found;
+  bool has_foreign = false;
+  for (const std::string& name : names()) {
+    const auto identity = state_->is_guarded(name) ? state_->identify(name) : std::nullopt;
+    if (!identity) continue;
+    const std::optional<Known> file = state_->recall(name);
+    const bool is_own = file && file->use != Known::Use::foreign && file->identity.birth == identity->birth;
+    found[name] = {*identity, is_own ? Known::Use::retired : Known::Use::foreign};
+    has_foreign |= !is_own;
+  }
+  const std::lock_guard known_lock(state_->known_mutex);
+  state_->known = std::move(found);
+  return has_foreign;
+}
+
+void Directory::check() const {
+  if (!is_at_its_path()) report_missing(path());
+  const std::vector<std::string> present = names();
+  // The promise first, since it says most about what has happened.
+  std::set<std::string, std::greater<>> all(present.begin(), present.end());
+  std::unique_lock lock(state_->known_mutex);
+  for (const auto& [name, file] : state_->known) all.insert(name);
+  lock.unlock();
+  for (const std::string& name : all) {
+    if (state_->is_as_left(name)) continue;
+    const std::lock_guard names_lock(state_->names_mutex);
+    state_->expect_as_left(name);
+  }
+}
+
+bool Directory::watches(const std::string& name) const {
+  const std::optional<Known> file = state_->recall(name);
+  return file && (file->use == Known::Use::at_rest || file->use == Known::Use::written);
+}
+
+void Directory::begin_writing(const Fd& file, const std::string& name) const {
+  const std::optional<Known> known = state_->recall(name);
+  if (!known) return;
+  if (!known->matches(identify(file.get(), ""))) report_missing(path() / name);
+  state_->note(name, known->identity, Known::Use::written);
+}
+
+void Directory::end_writing(const Fd& file, const std::string& name) const {
+  const std::optional<Known> known = state_->recall(name);
+  if (!known) return;
+  const std::optional<Identity> identity = identify(file.get(), "");
+  if (!known->matches(identity)) report_missing(path() / name);
+  state_->note(name, identity);
+}
+
+}  // namespace tidecast::wal

@@ -1,0 +1,44 @@
+// The ways in which a file fails that a caller may get over. Any other is a plain Error.
+#pragma once
+
+#include <filesystem>
+
+#include "base/error.hpp"
+
+namespace tidecast::wal {
+
+// A file or its folder is not there, or is no longer the one that was written.
+class Missing : public Error {
+ public:
+  using Error::Error;
+};
+
+// The bytes of a file are not what was written.
+class Damage : public Error {
+ public:
+  Damage(const std::filesystem::path& file, std::string_view what)
+      : Error(fmt::format("{} is damaged: {}", file.string(), what)) {}
+};
+
+// A call was refused for want of permission, room or descriptors. It harmed nothing, and may be tried again.
+class Blocked : public Error {
+ public:
+  using Error::Error;
+};
+
+// Throws what errno calls for. Not for writes and syncs, whose failures are final.
+[[noreturn]] inline void fail_on_name(const std::string& what) {
+  const int code = errno;
+  if (code == ENOENT) throw Missing(what + ": it does not exist");
+  const std::string text = fmt::format("{}: {}", what, std::generic_category().message(code));
+  for (const int passing : {EACCES, EPERM, ENOSPC, EDQUOT, EMFILE, ENFILE, ENOMEM}) {
+    if (code == passing) throw Blocked(text);
+  }
+  throw Error(text);
+}
+
+[[noreturn]] inline void report_missing(const std::filesystem::path& file) {
+  throw Missing(fmt::format("{} was removed or replaced", file.string()));
+}
+
+}  // namespace tidecast::wal
