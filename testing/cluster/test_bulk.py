@@ -152,6 +152,17 @@ def test_an_import_outlives_the_primary_that_it_was_given(lab, tmp_path, spawn):
     assert exported(lab) == book
 
 
+def test_a_resumed_import_outlives_the_node_that_it_was_given(lab):
+    rows = ["key,value\n", *(f"account:{row},{'v' * 1000}\n" for row in range(2000))]
+    assert on(lab, "import", "-", input="".join(rows[:1500]) + "bad\n", check=False).returncode == 1
+    primary = lab.primary()
+    with subprocess.Popen([TIDECAST, "import", "-", "--server", lab.address(primary)], stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE, text=True) as process:
+        process.stdin.write("".join(rows[:1000]))  # More than a pipe holds, so it is comparing them.
+        lab.run("kill", primary)
+        assert "Resumed after row 1499." in process.communicate("".join(rows[1000:]))[0]
+
+
 def test_an_import_that_was_taken_over_writes_no_more(lab, tmp_path, spawn):
     write_book(tmp_path / "old.csv", 60_000)
     old = start_slow_import(lab, spawn, tmp_path / "old.csv")

@@ -36,6 +36,22 @@ def test_integers_are_numbers_and_one_key_is_picked(lab, tmp_path):
     assert "value_int64" not in changes(*server, "--from", 2, "--key", "digits")[0]["changes"][0]
 
 
+def test_whole_values_are_shown_after_the_capacity_has_risen(start_lab, tmp_path):
+    lab = start_lab(5, memory="2MiB", settings={"storage.retain_log": "64MiB"})
+    server = ("--server", lab.address(5))
+    lab.converge(lab.client().call("WRITE", "ONCE", "desk", 1, "PUTINT", "limit:7", 0))
+    back_up(lab, tmp_path / "backup")
+    for node in range(6):
+        lab.run("stop", node)
+        lab.run("start", node, "--set=memory=16MiB")
+        lab.run("wait", "all")
+    eventually(lambda: tidecast("capacity", "16MiB", *server, check=False).returncode == 0)
+    lab.client().pipeline(("WRITE", "ONCE", "desk", n + 1, "ADD", "limit:7", 0, 1, "PUT", n, bytes(100_000))
+                          for n in range(1, 101))
+    writes = changes(*server, "--backup", tmp_path / "backup", "--key", "limit:7")
+    assert [write["changes"][0]["before_int64"] for write in writes] == list(range(100))
+
+
 def test_a_range_of_times_is_whole_or_refused(lab):
     server, client = ("--server", lab.address(5)), lab.client()
     for value in range(5):

@@ -9,6 +9,7 @@ from cluster import Cluster
 from harness import NEEDS_ROOT, eventually, tidecast
 from load import Load
 from operating import BRISK, can_stop, states, status
+from test_restore import back_up, deposit, lose_voters, start_voters
 
 
 @pytest.fixture
@@ -88,3 +89,17 @@ def test_frames_of_another_version_are_reported(lab):
                    check=True)
     eventually(lambda: warns(lab, "incompatible version"))
     eventually(lambda: "incompatible version" in lab.log(0))
+
+
+def test_voters_with_less_memory_than_the_restored_one_start_again(start_lab, tmp_path):
+    lab = start_lab(5, "--set", "0:memory=48MiB")
+    deposit(lab, [7])
+    back_up(lab, tmp_path / "backup")
+    folders = lose_voters(lab, tmp_path / "old")
+    tidecast("restore", tmp_path / "backup", "--data", folders[0])
+    start_voters(lab, folders)
+    last = eventually(lambda: lab.client().call("PUT", "balance", 8))
+    lab.converge(last)
+    lab.run("kill", "voters")
+    lab.run("start", "voters")
+    assert lab.read(4, "balance", after=last)[1] == b"8"

@@ -209,3 +209,31 @@ def test_a_certificate_from_another_authority_is_kept(site):
     assert site.configure() == ""
     assert all(file.read_bytes() == before[file] for file in own.iterdir())
     assert renewed.read_bytes() != before[renewed]
+
+
+def test_it_is_kept_even_with_the_subject_of_the_one_that_it_replaced(site):
+    own = site.out / "node-1"
+    run("openssl", "req", "-x509", "-key", own / "node.key", "-subj", "/CN=Tidecast node 1",
+        "-out", own / "node.pem")
+    before = site.files()
+    assert site.configure() == ""
+    assert all(file.read_bytes() == before[file] for file in own.iterdir())
+
+    for name in ("ca.pem", "ca.key"):
+        (site.out / name).unlink()
+    assert site.configure() == ""
+    run("openssl", "verify", "-CAfile", site.out / "ca.pem", site.out / "node-2/node.pem")
+
+
+def test_a_new_port_renumbers_no_host_and_its_cores_are_not_this_machine_s(tmp_path):
+    def configure(hosts, settings=""):
+        (tmp_path / "hosts").write_text("".join(f"10.0.0.{host}\n" for host in hosts))
+        (tmp_path / "more.toml").write_text(settings)
+        return tidecast("configure", tmp_path / "hosts", "--out", tmp_path / "site", "--interface=eth1",
+                        "--memory=1GB", "--settings", tmp_path / "more.toml", check=False)
+
+    assert configure([1, 2, 3, 4, 5, 6, "6:7402"]).returncode == 0
+    assert "would make it node 0" in configure([f"{host}:7401" for host in range(2, 7)]).stderr
+    assert configure([*(f"{host}:7401" for host in range(1, 7)), "6:7403"], "core = 1000").returncode == 0
+    assert "core: must be" in configure([1, 2, 3, 4, 5], "core = -1").stderr
+    assert "core = 1000" in (tmp_path / "site/node-0/node.toml").read_text()

@@ -12,12 +12,35 @@ namespace {
 // A backup's state, kept in step with the log.
 struct Book {
   explicit Book(disk::SnapshotFile& file, wal::Catalog* log)
-      : table(file.capacity()), point(file.load(table, log)), cluster(file.cluster()), applier(table) {}
+      : table(std::make_unique<table::Table>(file.capacity())),
+        point(file.load(*table, log)),
+        cluster(file.cluster()),
+        applier(std::in_place, *table) {}
 
-  table::Table table;
+  // The cluster's capacity may have risen since the backup, so a table that is full moves to a larger one.
+  void apply(const log::Record& record) {
+    if (applier->apply(record)) return;
+    if (table->used() < table->capacity()) fail_to_fit(record);
+    constexpr std::uint64_t kRoomForARecord = 128 * log::kMaxRecordBytes;
+    auto larger = std::make_unique<table::Table>(
+        std::min(2 * table->capacity() + kRoomForARecord, table::Table::kMaxCapacity));
+    const table::Table::Visitor copy = [&](const table::BareKey& key, const table::Entry& entry) {
+      require(larger->put(key, entry.value, entry.written), "a table fits in a larger one");
+    };
+    for (std::optional<std::uint64_t> cursor = 0; cursor;) cursor = table->scan(*cursor, 1 << 20, copy);
+    applier.emplace(*larger);
+    table = std::move(larger);
+    if (!applier->replay(record)) fail_to_fit(record);
+  }
+
+  [[noreturn]] static void fail_to_fit(const log::Record& record) {
+    fail("write {} does not fit the backup's table", record.header.first().value);
+  }
+
+  std::unique_ptr<table::Table> table;
   log::Point point;
   ClusterId cluster;
-  writes::Applier applier;
+  std::optional<writes::Applier> applier;
 };
 
 Sequence oldest_logged(Contacts& contacts) {
@@ -38,7 +61,6 @@ Sequence oldest_logged(Contacts& contacts) {
   return *oldest;
 }
 
-// NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): its table is aligned.
 class Printer {
  public:
   Printer(const ChangesOptions& options, OutputFile& output) : options_(options), output_(output) {
@@ -52,8 +74,7 @@ class Printer {
     style_ = {.from = std::max(from, Sequence{1}),
               .until = options.until.value_or(Sequence{UINT64_MAX}),
               .filter = options.filter,
-              .as_json = options.as_json,
-              .before = book_ ? &book_->table : nullptr};
+              .as_json = options.as_json};
     if (book_ && style_.from <= reached_)
       fail("the backup ends at write {}, so whole values can be shown only after that", reached_.value);
     if (style_.until < style_.from) fail("--until is before the first write to print, {}", style_.from.value);
@@ -134,9 +155,9 @@ class Printer {
     if (book_ && disk::is_within(record.header, book_->point.epoch, book_->point.sequence)) return;
     if (book_ && book_->cluster) disk::pass_idle_epochs(book_->point, record.header);
     if (book_) book_->point.advance(record);
+    if (book_) style_.before = book_->table.get();
     if (has_begun_) append_change_lines(text_, record, style_);
-    if (book_ && !book_->applier.apply(record))
-      fail("write {} does not fit the backup's table", record.header.first().value);
+    if (book_) book_->apply(record);
     reached_ = std::max(reached_, record.header.last());
   }
 

@@ -21,8 +21,16 @@ constexpr auto kTimeout = 30s;
 
 std::string name_of(std::uint32_t run) { return fmt::format("import-{:08x}", run); }
 
+// Those named may all be gone by the time that a large file has been read.
+ImportOptions with_voters(ImportOptions options) {
+  client::Cluster cluster(options.servers, options.access);
+  cluster.connect_to_primary(Clock::now() + kTimeout);
+  options.servers = cluster.servers();
+  return options;
+}
+
 Client client_for(const ImportOptions& options, std::uint32_t run) {
-  return Client({.servers = {options.server},
+  return Client({.servers = options.servers,
                  .name = name_of(run),
                  .user = options.access.user,
                  .password = options.access.password,
@@ -81,7 +89,7 @@ class Importer {
   // A run gives up its name only after its report. Until then, its operator may take it to have stopped.
   bool has_reported(const Marker& earlier) {
     if (!earlier.done) return false;
-    client::Cluster cluster({options_.server}, options_.access, kTimeout / 3);
+    client::Cluster cluster(options_.servers, options_.access);
     return ask_primary(cluster, Clock::now() + kTimeout, [&](client::Connection& primary) {
       return primary.call({"LASTONCE", name_of(earlier.run)}).text == "0";
     });
@@ -181,7 +189,7 @@ class Importer {
 void import_rows(RowReader& reader, const ImportOptions& options,
                  const std::function<void(const Imported&)>& report) {
   try {
-    Importer(reader, options).run(report);
+    Importer(reader, with_voters(options)).run(report);
   } catch (const Unavailable& error) {
     fail("{}. Run this again to resume", error.what());
   }

@@ -9,7 +9,7 @@
 namespace tidecast::bulk {
 
 struct ImportOptions {
-  std::string server;
+  std::vector<std::string> servers;
   client::Access access;
   bool restart = false;    // Start at the first row even if an import is unfinished, or has not reported.
   std::uint64_t rate = 0;  // The most rows a second. 0: no limit.

@@ -11,6 +11,7 @@ auto ask_primary(client::Cluster& cluster, Instant deadline, auto question) {
   for (;; std::this_thread::sleep_for(10ms)) {
     try {
       client::Connection primary = cluster.connect_to_primary(deadline);
+      primary.set_timeout(10s);  // An answer may wait for slow disks.
       return question(primary);
     } catch (const Error& error) {
       const std::string_view cause = error.what();

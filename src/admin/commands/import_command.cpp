@@ -45,7 +45,7 @@ const Command kImport("import", "Load keys and values from a CSV or JSON Lines f
       return report_doubts(reader);
     }
     node.connect();  // A wrong address fails now, and not after the wait for a primary.
-    const bulk::ImportOptions options{.server = node.server(),
+    const bulk::ImportOptions options{.servers = node.servers(),
                                       .access = node.access(),
                                       .restart = restart->count() > 0,
                                       .rate = *rate ? whole_number(*rate) : 0};

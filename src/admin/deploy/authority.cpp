@@ -13,6 +13,7 @@
 namespace tidecast::deploy {
 namespace {
 
+constexpr const char* kAuthorityName = "Tidecast authority";
 constexpr int kAuthorityDays = 3650;
 constexpr int kNodeDays = 365;
 
@@ -29,6 +30,16 @@ void check(bool succeeded) {
 
 Stream reading(const std::string& pem) {
   return {BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())), BIO_free};
+}
+
+Certificate parse(const std::string& pem) {
+  return {PEM_read_bio_X509(reading(pem).get(), nullptr, nullptr, nullptr), X509_free};
+}
+
+std::string common_name(X509_NAME* name) {
+  std::array<char, ub_common_name + 1> text{};
+  X509_NAME_get_text_by_NID(name, NID_commonName, text.data(), text.size());
+  return text.data();
 }
 
 template <class Write>
@@ -73,25 +84,23 @@ Certified issue(const std::string& subject, int days, Extensions extensions, X50
 }  // namespace
 
 Certified make_authority() {
-  return issue("Tidecast authority", kAuthorityDays,
+  return issue(kAuthorityName, kAuthorityDays,
                {{NID_basic_constraints, "critical,CA:TRUE"},
                 {NID_key_usage, "critical,keyCertSign"},
                 {NID_subject_key_identifier, "hash"}},
                nullptr, nullptr);
 }
 
-bool is_for_another_subject(const std::string& certificate, const std::string& subject) {
-  const Certificate parsed(PEM_read_bio_X509(reading(certificate).get(), nullptr, nullptr, nullptr),
-                           X509_free);
-  if (!parsed) return false;
-  std::array<char, ub_common_name + 1> name{};
-  X509_NAME_get_text_by_NID(X509_get_subject_name(parsed.get()), NID_commonName, name.data(), name.size());
-  return !std::string_view(name.data()).starts_with(subject);
+bool is_own(const std::string& certificate, const Certified& authority, const std::string& subject) {
+  const Certificate parsed = parse(certificate);
+  if (!parsed || !common_name(X509_get_subject_name(parsed.get())).starts_with(subject)) return false;
+  const Certificate issuer = parse(authority.certificate);
+  return common_name(X509_get_issuer_name(parsed.get())) == kAuthorityName ||
+         (issuer && X509_verify(parsed.get(), X509_get0_pubkey(issuer.get())) == 1);
 }
 
 Certified certify(const Certified& authority, const std::string& subject, const std::string& names) {
-  const Certificate issuer(PEM_read_bio_X509(reading(authority.certificate).get(), nullptr, nullptr, nullptr),
-                           X509_free);
+  const Certificate issuer = parse(authority.certificate);
   const Key key(PEM_read_bio_PrivateKey(reading(authority.key).get(), nullptr, nullptr, nullptr),
                 EVP_PKEY_free);
   if (!issuer || !key || X509_check_private_key(issuer.get(), key.get()) != 1)

@@ -12,8 +12,8 @@ struct Certified {
 
 // Valid for ten years.
 Certified make_authority();
-// Whether it is a certificate, and its common name does not start with `subject`.
-bool is_for_another_subject(const std::string& certificate, const std::string& subject);
+// Whether certify() made it for a subject that starts so, under this authority or any from make_authority().
+bool is_own(const std::string& certificate, const Certified& authority, const std::string& subject);
 // Valid for a year. `names` are its subjectAltName as openssl writes it, like "IP:10.0.0.5,DNS:alpha".
 Certified certify(const Certified& authority, const std::string& subject, const std::string& names);
 

@@ -1,10 +1,12 @@
 #include "deploy/configure.hpp"
 
 #include <fmt/ranges.h>
+#include <sched.h>
 #include <sys/stat.h>
 #include <toml++/toml.h>
 
 #include <fstream>
+#include <map>
 #include <span>
 #include <sstream>
 
@@ -113,19 +115,42 @@ std::string settings_of(const Host& host, const Options& options, const toml::ta
 fs::path folder_of(const fs::path& site, NodeId node) { return site / fmt::format("node-{}", node); }
 
 // The nodes' settings are the record of which host has which number.
-void require_same_numbers(const std::vector<Host>& hosts, const fs::path& site) {
+std::map<NodeId, Address> numbered_addresses(const fs::path& site) {
+  std::map<NodeId, Address> addresses;
   for (NodeId node = 0; node < kMaxNodes; ++node) {
-    const fs::path folder = folder_of(site, node);
-    if (!fs::exists(folder / "node.toml")) continue;
-    const std::string address = config::parse_file(folder / "node.toml")["clients"]["listen"].value_or("");
-    const auto host =
-        std::ranges::find(hosts, address, [](const Host& each) { return each.clients.to_string(); });
-    if (host == hosts.end() || host->node == node) continue;
+    const fs::path file = folder_of(site, node) / "node.toml";
+    if (!fs::exists(file)) continue;
+    if (const auto listen = config::parse_file(file)["clients"]["listen"].value<std::string>())
+      addresses[node] = Address::parse(*listen);
+  }
+  return addresses;
+}
+
+// The entry of the list that an earlier node has become: by its address, or else by its host with a new port.
+const Host* successor_of(NodeId node, const std::map<NodeId, Address>& earlier,
+                         const std::vector<Host>& hosts) {
+  const Host* found = nullptr;
+  for (const Host& host : hosts) {
+    if (host.clients == earlier.at(node)) return &host;
+    const auto before = earlier.find(host.node);
+    const bool stays_another =
+        host.node != node && before != earlier.end() && before->second.ip == host.clients.ip;
+    if (host.clients.ip == earlier.at(node).ip && !stays_another && (!found || host.node == node))
+      found = &host;
+  }
+  return found;
+}
+
+void require_same_numbers(const std::vector<Host>& hosts, const fs::path& site) {
+  const std::map<NodeId, Address> earlier = numbered_addresses(site);
+  for (const auto& [node, address] : earlier) {
+    const Host* host = successor_of(node, earlier, hosts);
+    if (!host || host->node == node) continue;
     fail(
         "{} is node {}, and this list would make it node {}. Put a new host, or `-` for a replica, in the "
         "place of one "
         "that has left. To renumber this host on purpose, delete {}",
-        address, node, host->node, folder.string());
+        address.to_string(), node, host->node, folder_of(site, node).string());
   }
 }
 
@@ -156,12 +181,16 @@ void require_no_other_copies(const fs::path& site) {
 void write_node(const Host& host, const Options& options, const toml::table& common,
                 const Certified& authority) {
   const fs::path folder = folder_of(options.folder, host.node);
-  write_file(folder / "node.toml", settings_of(host, options, common));
-  config::load(folder / "node.toml");
+  // Settings that are refused leave the old ones. Which cores the host has, only `serve --check` can tell.
+  write_file(folder / "node.toml.new", settings_of(host, options, common));
+  config::load(folder / "node.toml.new", CPU_SETSIZE);
+  fs::rename(folder / "node.toml.new", folder / "node.toml");
   const std::string subject = "Tidecast node ";
-  // One from the site's own authority stays.
-  if (fs::exists(folder / "node.pem") && is_for_another_subject(read_file(folder / "node.pem"), subject))
+  if (fs::exists(folder / "node.pem") && !is_own(read_file(folder / "node.pem"), authority, subject)) {
+    fmt::print(stderr, "{} is not from this command, so it is kept and not renewed.\n",
+               (folder / "node.pem").string());
     return;
+  }
   const std::string names = "IP:" + host.ip() + (host.name == host.ip() ? "" : ",DNS:" + host.name);
   const Certified own = certify(authority, subject + std::to_string(host.node), names);
   write_file(folder / "node.key", own.key);

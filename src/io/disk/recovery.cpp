@@ -19,13 +19,17 @@ LogExtent extent_of(Contents& contents) {
 
 void load_checkpoint(const Folder& folder, Contents& contents, table::Table& table) {
   SnapshotFile checkpoint(folder.checkpoint());
-  const std::uint64_t logged = contents.checkpoint.end.capacity;
-  const std::uint64_t capacity = logged > 0 ? logged : checkpoint.capacity();
+  const std::uint64_t capacity = contents.checkpoint.end.capacity;
   if (capacity > table.capacity()) {
     fail("{} is of a cluster whose capacity is {} bytes, and `memory` is only {}: raise it",
          folder.checkpoint().string(), capacity, table.capacity());
   }
   checkpoint.load(table, &contents.catalog);
+  // Before the log sets a capacity, a snapshot tells only the `memory` of the node that gave it.
+  if (capacity == 0 && std::min(checkpoint.capacity(), table.used()) > table.capacity()) {
+    fail("{} holds {} bytes, and `memory` is only {}: raise it", folder.checkpoint().string(), table.used(),
+         table.capacity());
+  }
 }
 
 void apply_log(wal::Catalog& catalog, table::Table& table, log::Point& applied, Position to) {

@@ -1,6 +1,7 @@
 #include "config/config.hpp"
 
 #include <arpa/inet.h>
+#include <sys/sysinfo.h>
 
 #include <bit>
 #include <limits>
@@ -131,9 +132,9 @@ Fd open_port(const Config& config, const Address& address) {
                                 (is_missing(config.interface) || is_missing(config.interface_b)));
 }
 
-Config load(const std::filesystem::path& file) {
+Config load(const std::filesystem::path& file, std::optional<int> cores) {
   const toml::table document = parse_file(file);
-  Section top(document, file);
+  Section top(document, file, cores.value_or(get_nprocs_conf()));
   Config config;
   top.number("node", config.node, 0, kMaxNodes - 1);
   read_network(top, config);

@@ -84,7 +84,8 @@ struct Config {
 // missing, so it is taken on trust.
 Fd open_port(const Config& config, const Address& address);
 
-// Throws an Error that names the file, the line and the setting.
-Config load(const std::filesystem::path& file);
+// Throws an Error that names the file, the line and the setting. `cores` is how many its host has, if that is
+// not this machine.
+Config load(const std::filesystem::path& file, std::optional<int> cores = {});
 
 }  // namespace tidecast::config

@@ -1,7 +1,6 @@
 #include "config/section.hpp"
 
 #include <fmt/ranges.h>
-#include <sys/sysinfo.h>
 
 #include <algorithm>
 #include <fstream>
@@ -21,8 +20,8 @@ toml::table parse_file(const std::filesystem::path& file) {
   }
 }
 
-Section::Section(const toml::table& table, std::filesystem::path file, std::string prefix)
-    : table_(table), file_(std::move(file)), prefix_(std::move(prefix)) {}
+Section::Section(const toml::table& table, std::filesystem::path file, int cores, std::string prefix)
+    : table_(table), file_(std::move(file)), cores_(cores), prefix_(std::move(prefix)) {}
 
 const toml::node* Section::find(std::string_view key) {
   known_.push_back(key);
@@ -47,7 +46,7 @@ Section Section::section(std::string_view key) {
   static const toml::table empty;
   const toml::node* node = find(key);
   if (node && !node->is_table()) reject(key, fmt::format("must be a table, opened by [{}]", key));
-  return {node ? *node->as_table() : empty, file_, fmt::format("{}.", key)};
+  return {node ? *node->as_table() : empty, file_, cores_, fmt::format("{}.", key)};
 }
 
 std::int64_t Section::whole_number(std::string_view key, const toml::node& node, std::int64_t least,
@@ -116,16 +115,14 @@ void Section::time(std::string_view key, Duration& target, std::string_view leas
   }
 }
 
-void Section::core(std::string_view key, std::optional<int>& target) {
-  number(key, target, 0, get_nprocs_conf() - 1);
-}
+void Section::core(std::string_view key, std::optional<int>& target) { number(key, target, 0, cores_ - 1); }
 
 void Section::cores(std::string_view key, std::vector<int>& target) {
   const toml::node* node = find(key);
   if (!node) return;
   if (!node->is_array()) reject(key, "must be a list of cores, like [2, 3]");
   for (const toml::node& core : *node->as_array()) {
-    target.push_back(static_cast<int>(whole_number(key, core, 0, get_nprocs_conf() - 1)));
+    target.push_back(static_cast<int>(whole_number(key, core, 0, cores_ - 1)));
   }
 }
 

@@ -20,7 +20,8 @@ toml::table parse_file(const std::filesystem::path& file);
 // Each reader leaves its target alone when the setting is absent.
 class Section {
  public:
-  Section(const toml::table& table, std::filesystem::path file, std::string prefix = {});
+  // `cores` is how many the node's host has.
+  Section(const toml::table& table, std::filesystem::path file, int cores, std::string prefix = {});
 
   Section section(std::string_view key);
   bool has(std::string_view key) const { return table_.contains(key); }
@@ -67,6 +68,7 @@ class Section {
 
   const toml::table& table_;
   std::filesystem::path file_;
+  int cores_;
   std::string prefix_;
   std::vector<std::string_view> known_;
 };
