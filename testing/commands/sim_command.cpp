@@ -39,7 +39,7 @@ void print_load(std::uint64_t seed, NodeId replicas) {
 
 void run(Options& options) {
   if (options.load) return print_load(options.sweep.first_seed, options.replicas);
-  if (options.replicas) options.sweep.replicas = options.replicas;
+  if (options.replicas) options.sweep.fixed.replicas = options.replicas;
   options.sweep.keeps_diaries = options.verbose;
   sim::Coverage totals{}, runs_with{};
   std::uint64_t failures = 0;
@@ -77,6 +77,9 @@ const Command kSim("sim", "Run the protocol on simulated machines, under seeded 
   app.add_option("--replicas", options->replicas,
                  "Nodes besides the primary (default: each run draws 4 to 7)")
       ->check(CLI::Range(kVoters - 1, kMaxNodes - 1));
+  app.add_option("--history", options->sweep.fixed.history_length, "How many epochs a history holds")
+      ->check(CLI::Range(std::size_t{3}, log::History::kMost))
+      ->capture_default_str();
   app.add_option("--threads", options->sweep.workers, "Runs at a time (default: one for each core)")
       ->check(CLI::Range(1, 1024));
   app.add_flag("--verbose", options->verbose, "Print all of each run's events");
@@ -85,7 +88,7 @@ const Command kSim("sim", "Run the protocol on simulated machines, under seeded 
       ->needs("--replicas")
       ->excludes("--runs")
       ->excludes("--verbose");
-  app.footer("A seed replays exactly, with the same build and --replicas. Exits with 1 if any run fails.");
+  app.footer("A seed replays exactly, with the same build and options. Exits with 1 if any run fails.");
   app.callback([options] { run(*options); });
 });
 

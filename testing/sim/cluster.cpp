@@ -7,6 +7,7 @@ Cluster::Cluster(World& the_world, const Scenario& the_scenario)
       scenario(the_scenario),
       oracle(world, scenario.timers.staleness),
       network(world, scenario) {
+  log::History::length = scenario.history_length;
   for (NodeId node = 0; node < scenario.nodes; node++)
     start(add_machine(node, {.promise = {.founded = true}}));
 }

@@ -90,6 +90,16 @@ void Oracle::on_synced(NodeId voter, Version& version) {
   mark_line(version, &Version::Fate::synced_by, voter);
 }
 
+// A write that only a later epoch acknowledged may still be cut off for a late winner of one between them.
+void Oracle::on_rewound(NodeId voter, const Version& before, const Version& after) const {
+  for (const Version* each = &before; !descends(after, *each); each = each->parent) {
+    const auto acknowledged = acknowledged_.find(each->epoch);
+    if (acknowledged != acknowledged_.end() && descends(*acknowledged->second, *each))
+      violate(kDurability, "node {} gave up {}, for a log that ends at {}", voter, describe(*each),
+              describe(after));
+  }
+}
+
 void Oracle::on_applied(Version& version) {
   if (version.fate.committed) return;
   if (version.fate.held_by.count() < kMajority)

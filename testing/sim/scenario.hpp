@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "fault/change.hpp"
+#include "log/point.hpp"
 #include "replication/timers.hpp"
 #include "sim/tree.hpp"
 
@@ -17,6 +18,7 @@ struct Scenario {
   std::size_t ring_bytes = 0;
   fault::NodeSet doubled;             // These start with twice the `memory` and `retransmit_buffer`.
   std::size_t history_bytes = 0;      // Of each node's ring.
+  std::size_t history_length = log::History::kMost;  // In epochs.
   std::size_t receive_frames = 4096;  // What a node's receive ring holds.
   int frames_per_turn = 32;
 

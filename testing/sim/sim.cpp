@@ -21,7 +21,7 @@ static_assert(sizeof(Summary) <= PIPE_BUF, "workers' writes to one pipe must not
 
 [[noreturn]] void work(const Sweep& seeds, std::uint64_t worker, int pipe) {
   for (std::uint64_t run = worker; run < seeds.runs; run += seeds.workers) {
-    const Result result = simulate(seeds.first_seed + run, seeds.replicas);
+    const Result result = simulate(seeds.first_seed + run, seeds.fixed);
     const Summary summary{result.seed, !result.failure.empty(), result.coverage, result.marks};
     if (write(pipe, &summary, sizeof summary) < 0) break;
   }
@@ -30,9 +30,10 @@ static_assert(sizeof(Summary) <= PIPE_BUF, "workers' writes to one pipe must not
 
 }  // namespace
 
-Result simulate(std::uint64_t seed, std::optional<NodeId> replicas) {
+Result simulate(std::uint64_t seed, const Fixed& fixed) {
   World world(seed);
-  const Scenario scenario = Scenario::draw(world.dice, replicas);
+  Scenario scenario = Scenario::draw(world.dice, fixed.replicas);
+  scenario.history_length = fixed.history_length;
   world.note("{}", scenario.describe());
   std::string failure;
   try {
@@ -67,7 +68,7 @@ void sweep(const Sweep& seeds, const std::function<void(const Result&)>& report)
   std::uint64_t reported = 0;
   for (Summary summary; read(reader.get(), &summary, sizeof summary) == sizeof summary; reported++) {
     const bool is_run_again = summary.has_failed || seeds.keeps_diaries;
-    const Result result = is_run_again ? simulate(summary.seed, seeds.replicas)
+    const Result result = is_run_again ? simulate(summary.seed, seeds.fixed)
                                        : Result{summary.seed, "", summary.coverage, {}, summary.marks};
     if (summary.has_failed && result.failure.empty())
       fail("seed {} failed, but not when replayed", result.seed);

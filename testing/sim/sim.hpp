@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "log/point.hpp"
 #include "sim/marks.hpp"
 #include "sim/world.hpp"
 
@@ -16,13 +17,19 @@ struct Result {
   ReachedMarks marks;              // By this run, or an earlier one in the same process.
 };
 
+// What is the same in every run of a sweep.
+struct Fixed {
+  std::optional<NodeId> replicas;
+  std::size_t history_length = log::History::kMost;
+};
+
 // Draws a scenario, runs its faults, and then demands progress.
-Result simulate(std::uint64_t seed, std::optional<NodeId> replicas = std::nullopt);
+Result simulate(std::uint64_t seed, const Fixed& fixed = {});
 
 struct Sweep {
   std::uint64_t first_seed = 1;
   std::uint64_t runs = 1;
-  std::optional<NodeId> replicas;
+  Fixed fixed;
   unsigned workers = 1;
   bool keeps_diaries = false;  // Of runs that pass, too.
 };

@@ -35,6 +35,7 @@ class Watcher {
 
   Version* version_;
   const Version* checked_ = nullptr;
+  const Version* confirmed_ = nullptr;  // On a voter, after the last turn.
   Epoch epoch_, led_, sounded_, requested_votes_, handed_over_;
   log::Roster roster_{};
   bool is_primary_ = false, is_joined_ = false;

@@ -14,9 +14,9 @@ History History::of(Bytes entries) {
 }
 
 void History::push(const EpochStart& start) {
-  if (size >= kMost) {
+  if (size >= length) {
     std::shift_left(starts.begin(), starts.end(), 1);
-    size = kMost - 1;
+    size = length - 1;
   }
   starts[size++] = start;
 }

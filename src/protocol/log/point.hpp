@@ -18,6 +18,9 @@ struct EpochStart {
 // A log's newest epochs, oldest first. Two logs that share an entry are equal as far as both stay in it.
 struct History {
   static constexpr std::size_t kMost = 48;  // Fits in a frame.
+  // How many are kept. Only the simulator lowers it, so that short runs outgrow it.
+  static inline std::size_t length = kMost;
+
   std::uint64_t size = 0;
   std::array<EpochStart, kMost> starts{};
 
