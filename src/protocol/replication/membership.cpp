@@ -10,6 +10,11 @@ namespace tidecast::replication {
 using frame::Kind;
 using frame::Stage;
 
+constexpr std::string_view kOrElse =
+    "Only if the named cluster is serving, and this voter is meant for it, move the folder away, keep it, "
+    "and "
+    "start with none";
+
 Membership::Membership(Context& context, const log::Promise& promise, Instant now)
     : context_(context),
       cluster_(promise.cluster),
@@ -22,15 +27,15 @@ Membership::Membership(Context& context, const log::Promise& promise, Instant no
   if (!context.settings.is_voter() && named && named != cluster_) cluster_ = {};
   if (named && cluster_ && named != cluster_) {
     fail(
-        "the `cluster` setting names {}, and this voter's folder belongs to cluster {}: correct the setting, "
-        "or move the folder away and start with none",
-        to_string(named), to_string(cluster_));
+        "the `cluster` setting names {}, and this voter's folder belongs to cluster {}: correct the setting. "
+        "{}",
+        to_string(named), to_string(cluster_), kOrElse);
   }
   if (named && !cluster_ && stage() != Stage::empty) {
     fail(
-        "the `cluster` setting names {}, and this voter's folder is for a new cluster: remove the setting, "
-        "or move the folder away and start with none",
-        to_string(named));
+        "the `cluster` setting names {}, and this voter's folder is for a new cluster: remove the setting. "
+        "{}",
+        to_string(named), kOrElse);
   }
   context_.host.set_affiliation({cluster_, stage()});
 }
@@ -53,7 +58,9 @@ log::Promise Membership::stamp(log::Promise promise) const {
 bool Membership::admits(Instant now, const frame::Message& message) {
   const auto [cluster, their_stage] = message.affiliation;
   if (cluster_ && cluster == cluster_) [[likely]] {
-    if (their_stage == Stage::member && message.sender < kVoters) settle(cluster_, true);
+    if (their_stage != Stage::member || message.sender >= kVoters) return true;
+    settle(cluster_, true);
+    if (message.sender != context_.settings.node) strangers_.hear_member(now, message.sender);
     return true;
   }
   // A voter answers only a request that it admits, and takes the candidate's id only with a real vote.

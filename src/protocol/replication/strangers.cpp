@@ -17,7 +17,8 @@ using Listener = Strangers::Listener;
 constexpr int kProbesRemembered = 25;
 
 constexpr std::string_view kHowToEmpty =
-    "stop it, move its folder away and start it with none, without `init`";
+    "stop it, move its folder away and start it with none, without `init`. Keep the old folder: its writes "
+    "are not carried over";
 
 std::string origin(const Affiliation& affiliation) {
   if (affiliation.stage == Stage::member) return "belongs to cluster " + to_string(affiliation.cluster);
@@ -32,12 +33,18 @@ std::string as_outsider(const Listener& listener, const Affiliation& theirs) {
   if (stage == Stage::empty)
     return fmt::format("this node waits for cluster {}, and hears only {}. Check its `cluster` setting",
                        to_string(own), others);
-  return fmt::format("this node {}, and hears {}. To make it one of them, {}", origin(listener.affiliation),
-                     others, listener.is_voter ? kHowToEmpty : "restart it");
+  return fmt::format("this node {}, and hears {}. Only if it is meant to be one of those, {}",
+                     origin(listener.affiliation), others, listener.is_voter ? kHowToEmpty : "restart it");
 }
 
-std::string about_node(NodeId node, const Affiliation& theirs) {
+std::string about_node(NodeId node, const Affiliation& theirs, bool is_dispensable) {
   if (theirs.stage == Stage::empty) return fmt::format("node {} follows no cluster: see its log", node);
+  if (!is_dispensable) {
+    return fmt::format(
+        "node {} {}, unlike this node, and the two ignore each other. Either folder may hold writes that no "
+        "other has: compare all five with `tidecast inspect`, and keep them",
+        node, origin(theirs));
+  }
   return fmt::format("node {} {}, and is ignored. If it should be one of this cluster, {}", node,
                      origin(theirs), kHowToEmpty);
 }
@@ -51,16 +58,23 @@ std::string about_replicas(const std::vector<NodeId>& nodes, const Affiliation& 
 
 }  // namespace
 
-bool Strangers::is_recent(Instant now, const Heard& heard) const {
-  return now - heard.last < kProbesRemembered * timers_.probe;
+bool Strangers::is_recent(Instant now, Instant heard) const {
+  return now - heard < kProbesRemembered * timers_.probe;
+}
+
+bool Strangers::hears_majority(Instant now) const {
+  const auto is_up = [&](const std::optional<Instant>& heard) { return heard && is_recent(now, *heard); };
+  return std::cmp_greater_equal(1 + std::ranges::count_if(members_, is_up), kMajority);
 }
 
 void Strangers::hear(Instant now, const Affiliation& affiliation, NodeId node, bool is_primary) {
   Heard& heard = groups_[affiliation].try_emplace(node, Heard{now, now}).first->second;
-  if (!is_recent(now, heard)) heard = {now, now};
+  if (!is_recent(now, heard.last)) heard = {now, now};
   heard.last = now;
   heard.is_primary |= is_primary;
   if (now - heard.first > 4 * timers_.election && !std::exchange(heard.is_lasting, true)) has_news_ = true;
+  const bool has_majority = hears_majority(now);
+  has_news_ |= heard.is_lasting && std::exchange(had_majority_, has_majority) != has_majority;
 }
 
 std::vector<std::string> Strangers::describe(Instant now, const Listener& listener) const {
@@ -69,13 +83,15 @@ std::vector<std::string> Strangers::describe(Instant now, const Listener& listen
     std::vector<NodeId> voters, replicas;
     bool has_primary = false;
     for (const auto& [node, heard] : nodes) {
-      if (!heard.is_lasting || !is_recent(now, heard)) continue;
+      if (!heard.is_lasting || !is_recent(now, heard.last)) continue;
       (node < kVoters ? voters : replicas).push_back(node);
       has_primary |= heard.is_primary;
     }
     // Three blank folders must not talk the last two that hold the data out of it.
     const bool is_peer_or_more = theirs.stage >= std::max(listener.affiliation.stage, Stage::founding);
     const bool is_cluster = has_primary || (voters.size() >= kMajority && is_peer_or_more);
+    // An empty voter has yet to learn which cluster is its own.
+    const bool is_either_empty = theirs.stage == Stage::empty || listener.affiliation.stage == Stage::empty;
     if (is_cluster && !listener.hears_primary) {
       if (listener.affiliation.cluster || listener.affiliation.stage != Stage::empty)
         found.push_back(as_outsider(listener, theirs));
@@ -84,8 +100,9 @@ std::vector<std::string> Strangers::describe(Instant now, const Listener& listen
           fmt::format("cluster {} shares this segment and key, and is ignored. A node that starts "
                       "empty needs the `cluster` setting to choose",
                       to_string(theirs.cluster)));
-    } else if (listener.is_voter && (listener.hears_primary || theirs.stage != Stage::empty)) {
-      for (const NodeId voter : voters) found.push_back(about_node(voter, theirs));
+    } else if (listener.is_voter && (listener.hears_primary || !is_either_empty)) {
+      const bool is_dispensable = listener.hears_primary || hears_majority(now);
+      for (const NodeId voter : voters) found.push_back(about_node(voter, theirs, is_dispensable));
       if (!replicas.empty()) found.push_back(about_replicas(replicas, theirs));
     }
   }

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <array>
 #include <map>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -16,7 +18,9 @@ class Strangers {
   explicit Strangers(const Timers& timers) : timers_(timers) {}
 
   void hear(Instant now, const frame::Affiliation& affiliation, NodeId node, bool is_primary);
-  // Whether one has been added to what describe() tells since the last call.
+  // Another voter that is a member of this node's own cluster.
+  void hear_member(Instant now, NodeId voter) { members_.at(voter) = now; }
+  // Whether describe() tells of another one, or has other advice, since the last call.
   bool take_news() { return std::exchange(has_news_, false); }
 
   struct Listener {
@@ -24,7 +28,8 @@ class Strangers {
     bool is_voter;
     bool hears_primary;
   };
-  // One sentence for each group of them, with advice.
+  // One sentence for each group of them, with advice. A voter is told to give its folder up only for a
+  // cluster that is known to hold all of its own acknowledged writes without it.
   std::vector<std::string> describe(Instant now, const Listener& listener) const;
 
  private:
@@ -34,11 +39,14 @@ class Strangers {
     bool is_lasting = false;  // So not the late frames of an election that made it a member.
   };
 
-  bool is_recent(Instant now, const Heard& heard) const;
+  bool is_recent(Instant now, Instant heard) const;
+  // With this node, which is then a member too.
+  bool hears_majority(Instant now) const;
 
   const Timers& timers_;
   std::map<frame::Affiliation, std::map<NodeId, Heard>> groups_;
-  bool has_news_ = false;
+  std::array<std::optional<Instant>, kVoters> members_;
+  bool has_news_ = false, had_majority_ = false;
 };
 
 }  // namespace tidecast::replication
