@@ -123,6 +123,17 @@ def test_a_new_cluster_takes_what_most_voters_have_and_refuses_only_the_odd_one(
     assert lab.info(5)["memory_capacity"] == 8 * MIB
 
 
+def test_a_new_clusters_first_writes_are_held_to_what_most_voters_have(start_lab):
+    lab = start_lab(4, "--no-wait", memory="2MiB", settings={"timers.scale": 40, "0:memory": "32MiB"})
+    client = eventually(lambda: lab.client(0))
+    while client.info()["role"] != "primary":
+        pass
+    replies = client.pipeline((("PUT", f"key{i}", bytes(100_000)) for i in range(40)), 40)
+    stored = [reply for reply in replies if isinstance(reply, int)]
+    assert 0 < len(stored) < 2 * MIB / 100_000
+    lab.converge(max(stored))
+
+
 def test_a_restore_may_choose_less_memory(lab, tmp_path):
     lab.converge(lab.client().call("PUT", "key", "kept"))
     tidecast("backup", "--server", lab.address(5), tmp_path / "backup")

@@ -93,6 +93,22 @@ def test_a_power_cut_loses_no_acknowledged_write(start_lab, nodes):
     assert not any("UNSOUND" in cluster.lab.log(node) for node in cluster.nodes)
 
 
+def test_folders_with_more_unopened_epochs_than_a_history_holds_start(start_lab):
+    """write_stuck_folders.py made them, with a release that could not."""
+    lab = start_lab(4)
+    lab.run("kill", "all")
+    shutil.unpack_archive(Path(__file__).parent / "data" / "stuck-by-0.5.tar.gz", lab.dir / "stuck")
+    for voter in VOTERS:
+        folder = lab.node(voter)["data"]
+        shutil.rmtree(folder)
+        shutil.move(lab.dir / "stuck" / str(voter), folder)
+    lab.run("start", "all")
+    last = eventually(lambda: lab.client().call("PUT", "new", 1))
+    for voter in VOTERS:
+        values = lab.read(voter, *(f"account:{number}" for number in range(10)), after=last)[1:]
+        assert list(map(int, values)) == list(range(10))
+
+
 def test_after_a_power_cut_four_voters_wait_for_the_fifth(lab):
     cluster = Cluster(lab)
     with Load(cluster, via="local") as load:

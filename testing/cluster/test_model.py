@@ -15,6 +15,9 @@ MODEL = Path(__file__).resolve().parents[1] / "model"
 
 # Each is searched exhaustively.
 BOUNDS = [
+    "CAMPAIGNS=1 BAD_DISKS=5 SEATINGS=2",
+    "HISTORY=2 CAMPAIGNS=3 WRITES=1 IN_TURN",
+    "HISTORY=1 CAMPAIGNS=2 BAD_DISKS=1 SEATINGS=1",
     "CAMPAIGNS=3 WRITES=1",
     "CAMPAIGNS=1 TWINS=1 SEATINGS=3",
     "CAMPAIGNS=2 BAD_DISKS=1 SEATINGS=1",
@@ -34,6 +37,13 @@ BOUNDS = [
 
 # For each rule: bounds within which the model breaks without it, and the invariant that it breaks first.
 RULES = {
+    "unknown_is_not_zero": (
+        "ALSO_WITHOUT=unapplied_epochs_are_known MAY_STALL HISTORY=2 CAMPAIGNS=3 WRITES=1 IN_TURN",
+        "snapshot_holds_what_is_shared"),
+    "unapplied_epochs_are_known": ("HISTORY=3 CAMPAIGNS=3 IN_TURN", "voter_gets_its_snapshot"),
+    "no_epoch_is_left_out": (
+        "MAY_STALL HISTORY=2 CAMPAIGNS=3 WRITES=1 IN_TURN", "snapshot_holds_what_is_shared"),
+    "all_five_vote_again": ("CAMPAIGNS=1 BAD_DISKS=5 SEATINGS=2", "acknowledged_write_survives"),
     "opening_is_synced": ("CAMPAIGNS=2 WRITES=2 POWER_CUTS=1 IN_TURN", "number_is_never_reused"),
     "seat_after_unseating": ("CAMPAIGNS=1 TWINS=1 SEATINGS=3", "deposed_primary_is_silent"),
     "all_five_sync": ("CAMPAIGNS=2 BAD_DISKS=1 NEW_CLUSTER", "acknowledged_write_survives"),
@@ -61,7 +71,7 @@ RULES = {
 }
 
 
-def search(bounds, compile_options=("-O1", "-DMEMLIM=512"), search_options=("-w22",)):
+def search(bounds, compile_options=("-O1", "-DMEMLIM=2048"), search_options=("-w22",)):
     """Returns the verifier's report, followed by the steps of the counter-example if it found one."""
     with tempfile.TemporaryDirectory() as folder:
         def run(*command):

@@ -3,9 +3,11 @@
 #include "state.pml"
 #include "rules.pml"
 #include "invariants.pml"
+#include "history.pml"
 
 mtype = { STANDS, VOTES_IN, WINS, WRITES_ONE, FOLLOWS, SYNCS, IS_SEATED, JOINS, RESTARTS_INTACT, LOSES_DISK,
-          GETS_TWIN, CUTS_POWER, GETS_RESTORED_OR_OLD_FOREIGN_DISK, GETS_FOREIGN_DISK, GETS_INIT };
+          GETS_TWIN, CUTS_POWER, GETS_RESTORED_OR_OLD_FOREIGN_DISK, GETS_FOREIGN_DISK, GETS_INIT, VOTES_AGAIN,
+          MATCHES, LOADS_SNAPSHOT };
 mtype step;
 
 /* Offers a step for each reign that allows it. */
@@ -60,6 +62,10 @@ inline choose_other_step() {
   :: campaigns < MOST_CAMPAIGNS -> choose_epoch(); step = STANDS
   :: CAN_WRITE -> step = WRITES_ONE
   FOR_REIGNS(CAN_FOLLOW, FOLLOWS)
+#ifdef HISTORY
+  FOR_REIGNS(CAN_COMPARE, MATCHES)
+  FOR_REIGNS(CAN_COMPARE, LOADS_SNAPSHOT)
+#endif
   :: ME.disk != ME.tail -> step = SYNCS
   FOR_REIGNS(CAN_BE_SEATED, IS_SEATED)
   FOR_REIGNS(CAN_JOIN, JOINS)
@@ -74,7 +80,15 @@ inline choose_other_step() {
   :: inits < INITS && MAY_SPOIL -> step = GETS_INIT
   :: power_cuts < POWER_CUTS && s + l == 0 -> step = CUTS_POWER
   :: else
+  fi;
+#ifdef HISTORY
+  if
+  :: step == MATCHES || step == LOADS_SNAPSHOT ->
+    choose_applied(ME.tail, choice);
+    choose_applied(reign[c].end, primary_applied)
+  :: else
   fi
+#endif
 }
 
 inline choose_step() {
@@ -82,6 +96,7 @@ inline choose_step() {
   if :: l = 0 :: HAS_TWIN(s) -> l = 1 fi;
   if
   FOR_REIGNS(CAN_VOTE, VOTES_IN)
+  FOR_REIGNS(CAN_VOTE_AGAIN, VOTES_AGAIN)
   :: CAN_WIN -> step = WINS
   :: !AWAITS_VOTES -> choose_other_step()
   :: else
@@ -92,9 +107,14 @@ inline take_step() {
   if
   :: step == STANDS -> campaigns++; stand()
   :: step == VOTES_IN -> vote()
+  :: step == VOTES_AGAIN -> BALLOT(s, c) = BALLOT(s, c) | AGAIN
   :: step == WINS -> win()
   :: step == WRITES_ONE -> write()
   :: step == FOLLOWS -> follow()
+#ifdef HISTORY
+  :: step == MATCHES -> match()
+  :: step == LOADS_SNAPSHOT -> load_snapshot()
+#endif
   :: step == SYNCS -> ME.disk = ME.tail
   :: step == IS_SEATED -> be_seated()
   :: step == JOINS -> join()
@@ -148,7 +168,7 @@ inline begin() {
 #endif
 }
 
-inline forget_step() { s = 0; l = 0; c = 0; choice = 0; step = 0 }
+inline forget_step() { s = 0; l = 0; c = 0; choice = 0; primary_applied = 0; step = 0 }
 
 inline run_step() {
   printf("voter %d.%d (log %d, disk %d) ", name[s], l, ME.tail, ME.disk);

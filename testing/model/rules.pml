@@ -24,10 +24,17 @@
 #define founder_is_related 22
 #define init_only_founds 23
 #define answer_when_open 24
+#define all_five_vote_again 25
+#define unapplied_epochs_are_known 26
+#define no_epoch_is_left_out 27
+#define unknown_is_not_zero 28
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
-#define RULE(rule) (WITHOUT != rule)
+#ifndef ALSO_WITHOUT
+#define ALSO_WITHOUT 0
+#endif
+#define RULE(rule) (WITHOUT != rule && ALSO_WITHOUT != rule)
 
 #include "identity.pml"
 
@@ -61,6 +68,7 @@ inline vote() {
   enter_epoch_of_reign();
   take_cluster();
   ME.voted = c;
+  for (k : 0 .. SEATS - 1) { BALLOT(k, c) = BALLOT(k, c) & ~AGAIN }
   BALLOT(s, c) = GRANTED | BY_LIFE(l) | AS_FOUNDED * ME.founded |
     AS_JOINED * ((ME.joined && (HAS(ME.named, reign[c].end) || !RULE(only_seated_vote))) ||
                  !RULE(only_joined_vote))
@@ -84,6 +92,7 @@ inline append(numbers) {
   records++;
   record[records].parent = ME.tail;
   record[records].line = record[ME.tail].line | 1 << records;
+  record[records].depth = record[ME.tail].depth + 1;
   record[records].by = c;
   record[records].number = record[ME.tail].number + numbers;
   EACH_LIFE(EACH.named = EACH.named | HAS(EACH.named, ME.tail) << records);
@@ -94,19 +103,26 @@ inline append(numbers) {
 inline set_named(who, is_named) { who.named = who.named & ~(1 << records) | (is_named) << records }
 
 /* Elector::tally() */
-#define VOTES(flag) \
-  (((BALLOT(0, ME.runs) & flag) + (BALLOT(1, ME.runs) & flag) + (BALLOT(2, ME.runs) & flag) + \
-    (BALLOT(3, ME.runs) & flag) + (BALLOT(4, ME.runs) & flag)) / flag)
-#define HAS_MAJORITY (VOTES(AS_JOINED) >= 3)
+#define VOTES(r, flag) \
+  (((BALLOT(0, r) & flag) + (BALLOT(1, r) & flag) + (BALLOT(2, r) & flag) + (BALLOT(3, r) & flag) + \
+    (BALLOT(4, r) & flag)) / flag)
+#define HAS_MAJORITY(r) (VOTES(r, AS_JOINED) >= 3)
+#define ALL (4 + RULE(all_five_vote))
+#define HAS_ALL(r) (VOTES(r, GRANTED) >= ALL && (VOTES(r, AS_FOUNDED) >= 3 || !RULE(three_founded)))
 #define CAN_WIN \
   (ME.runs != 0 && reign[ME.runs].opening == 0 && \
-   (HAS_MAJORITY -> ME.joined || !RULE(only_joined_vote) : \
-      VOTES(GRANTED) >= 4 + RULE(all_five_vote) && (VOTES(AS_FOUNDED) >= 3 || !RULE(three_founded))))
+   (HAS_MAJORITY(ME.runs) -> ME.joined || !RULE(only_joined_vote) : \
+      HAS_ALL(ME.runs) && (VOTES(ME.runs, AGAIN) >= ALL - 1 || !RULE(all_five_vote_again))))
+
+/* Elector::ask_again(). A vote by another life begins yet another round. */
+#define CAN_VOTE_AGAIN(r) \
+  (RULE(all_five_vote_again) && reign[r].epoch == ME.epoch && !RUNS(s, r) && HAS_ALL(r) && !HAS_MAJORITY(r) && \
+   (BALLOT(s, r) & (BY_LIFE(l) | AGAIN)) == BY_LIFE(l))
 
 /* Primary::Primary() */
 inline win() {
   c = ME.runs;
-  reign[c].all_five = !HAS_MAJORITY;
+  reign[c].all_five = !HAS_MAJORITY(c);
   count = reign[c].all_five && ME.tail != 0 && RULE(opening_spans);
   append(count * (MOST_UNACKNOWLEDGED + 1));
   record[records].spans = count;

@@ -52,6 +52,7 @@
 typedef Record {
   unsigned line : 12; /* The set of records in the log that ends here. */
   unsigned parent : 4;
+  unsigned depth : 4;  /* How many there are. */
   unsigned by : 3;     /* The reign that wrote it. */
   unsigned number : 5; /* Its last sequence number. */
   bit is_write;
@@ -92,6 +93,7 @@ typedef Life {
 #define AS_JOINED 2
 #define AS_FOUNDED 4
 #define BY_LIFE(l) (8 << (l)) /* Cleared when that life ends. */
+#define AGAIN 32             /* By the same life, in a round that began after all five had granted. */
 
 /* Nothing else refers to a seat by its index, so sorting the seats removes their symmetry. What a candidate
    or primary knows of a seat is kept here for that reason. It outlives the life that said it. */
@@ -115,6 +117,7 @@ bit three_were_lost; /* At once, ever. */
 
 /* The step being taken: its seat, life, reign, and a record or epoch. Zero between steps. */
 byte s, l, c, choice;
+byte primary_applied; /* With HISTORY, a second record. */
 
 hidden byte i, j, k, m, count, joined_count, founded_count;
 hidden byte name[SEATS]; /* Follows each seat through the sorting, so that a trail can be read. */

@@ -48,4 +48,10 @@ std::optional<Affliction> afflict(Cluster& cluster, Event ailment, Process& proc
   return affliction;
 }
 
+fault::Rule stifling(NodeId voter) {
+  constexpr std::size_t kOpeningFrame =
+      sizeof(frame::Header) + sizeof(replication::Marks) + sizeof(log::RecordHeader) + sizeof(log::Opening);
+  return {.from = fault::NodeSet().set(voter), .mtu = kOpeningFrame - frame::kEthernetHeaderBytes - 1};
+}
+
 }  // namespace tidecast::sim

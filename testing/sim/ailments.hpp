@@ -16,4 +16,8 @@ struct Affliction {
 // Empty if it does not apply to this process.
 std::optional<Affliction> afflict(Cluster& cluster, Event ailment, Process& process, Duration length);
 
+// That voter's votes and heartbeats arrive, but no frame that could hold an opening record. So it can win
+// elections, and open no epoch.
+fault::Rule stifling(NodeId voter);
+
 }  // namespace tidecast::sim

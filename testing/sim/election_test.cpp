@@ -1,4 +1,5 @@
 // What a change of primary costs, and what the deposed primary tells its clients.
+#include "base/test_open_bug.hpp"
 #include "sim/test_directed.hpp"
 
 namespace tidecast::sim {
@@ -39,6 +40,15 @@ class Deposed : public Directed {
     run(timeouts);
     process(0).pause_until(world.now());
   }
+  void sleep_through_many_epochs() {
+    deafen();
+    process(0).pause_until(world.now() + kForEver);
+    run(3);
+    while (cluster().oracle.newest_epoch() < Epoch{2 * log::History::kMost}) {
+      if (Process* primary = cluster().primary()) primary->hand_over(std::nullopt);
+      run(3);
+    }
+  }
 
   Batch::Connection connection = std::make_shared<writes::Origin>();
 };
@@ -68,6 +78,33 @@ TEST_F(Deposed, AWriteIsAbsentThoughTheNextPrimaryHasUsedItsNumber) {
   ASSERT_EQ(answer_to(*other), Status::done);
   ASSERT_EQ(other->outcomes.at(0).number, number);
   process(0).pause_until(world.now());
+  EXPECT_EQ(answer_to(*lost), Status::not_primary);
+}
+
+TEST_F(Deposed, APrimaryAnswersThoughTheNextHasForgottenItsEpoch) {
+  silence();
+  const auto lost = put();
+  sleep_through_many_epochs();
+  const NodeId replaced = cluster().primary()->node % 4 + 1;
+  lose_table(replaced);
+  run_until([&] { return process(replaced).is_serving(); });
+  run_until([&] {
+    if (Process* primary = cluster().primary()) primary->hand_over(replaced);
+    return process(replaced).peer().is_primary();
+  });
+  run(3);
+  stall(0);
+  expect_open_bug("K98", [&] { EXPECT_EQ(answer_to(*lost), Status::not_primary); });
+}
+
+TEST_F(Deposed, APrimaryAnswersAfterMoreEpochsThanAHistoryHolds) {
+  deafen();
+  const auto kept = put();
+  silence();
+  const auto lost = put();
+  sleep_through_many_epochs();
+  stall(0);
+  EXPECT_EQ(answer_to(*kept), Status::done);
   EXPECT_EQ(answer_to(*lost), Status::not_primary);
 }
 
@@ -104,6 +141,54 @@ TEST_F(Deposed, APrimaryThatStaysCutOffSaysUnknown) {
   const Instant cut = world.now();
   EXPECT_EQ(answer_to(*put()), Status::unknown);
   EXPECT_LT(world.now(), cut + 8 * kTimeout);
+}
+
+// At no moment are more than two disks bad.
+TEST_F(Directed, APausedCandidateDoesNotWinOnTheVotesOfDisksThatWereLostSince) {
+  start();
+  const Folder old = machine(4).folder;
+  const auto isolate = [&](const fault::NodeSet& group) {
+    cluster().network.heal();
+    impose(fault::Partition{group});
+  };
+  const auto replace = [&](NodeId voter, const Folder& folder) {
+    kill(voter);
+    machine(voter).folder = folder;
+    cluster().start(machine(voter));
+  };
+  // It runs for too short a time to give its campaign up.
+  const auto collect_votes = [&](const fault::NodeSet& voters) {
+    isolate(voters | nodes({2}));
+    run(2);
+    process(2).pause_until(world.now());
+    run(0.7);
+    process(2).pause_until(world.now() + kForEver);
+  };
+  trial->stop_writing();
+  run(5);
+  impose(fault::Rule{.from = nodes({2}), .drop = 1});
+  process(0).hand_over(2);
+  run_until([&] { return process(2).peer().epoch() == Epoch{2}; });
+  process(2).pause_until(world.now() + kForEver);
+
+  for (const NodeId voter : {3, 4}) {
+    if (voter == 4) replace(4, old);
+    collect_votes(nodes({voter}));
+    ASSERT_EQ(process(voter).peer().epoch(), Epoch{2});
+    replace(voter, {});
+    isolate(nodes({2}));
+    run_until([&] { return log(voter).joined(); });
+  }
+  const auto batch = submit({.steps = {{writes::Verb::put, 0, {.size = 16, .fill = 'a'}}}});
+  run_until([&] { return batch->state == Batch::State::answered; });
+  ASSERT_EQ(batch->outcomes.at(0).status, writes::Status::done);
+  run(2);
+
+  for (const NodeId voter : {0, 1}) replace(voter, {});
+  collect_votes(nodes({0, 1}));
+  EXPECT_EQ(process(0).peer().epoch(), Epoch{2});
+  EXPECT_FALSE(process(2).peer().is_primary());
+  settle_idle();
 }
 
 TEST_F(Directed, StallsOfThePrimaryLeaveNoWriteUnknownAndNeverLengthenTheWait) {

@@ -1,4 +1,5 @@
 // Foundings whose first primary is lost before its epoch opens.
+#include "sim/ailments.hpp"
 #include "sim/test_directed.hpp"
 #include "sim/wrong_folders.hpp"
 
@@ -10,8 +11,11 @@ class Founding : public Directed {
   // Only nodes 3 and 4 get node 0's opening record. Then node 0 loses its disk, and node 2 stops.
   void lose_first_primary() {
     trial.emplace(world, scenario);
-    world.on_moment = [this](Event event, NodeId voter) {
-      if (event == Event::vote && voter == 2)
+    fault::Rule narrow = stifling(0);
+    narrow.to = nodes({2});
+    impose(narrow);
+    world.on_moment = [this](Event event, NodeId) {
+      if (event == Event::all_five_election)
         impose(fault::Rule{.from = nodes({0}), .to = nodes({2}), .drop = 1});
     };
     run_until([&] { return std::min(log(3).synced(), log(4).synced()) > Position{}; });

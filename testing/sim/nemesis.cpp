@@ -31,6 +31,9 @@ void Nemesis::strike_and_go_on() {
 }
 
 void Nemesis::on_moment(Event moment, NodeId node) {
+  if (const double chance = cluster_.scenario.stifle_chance;
+      moment == Event::candidacy && is_active_ && chance > 0 && dice_.chance(chance))
+    stifle(node);
   if (!dice_.chance(cluster_.scenario.aim_chance[index_of(moment) - kFaults])) return;
   world_.after(dice_.spread(1us, 2 * cluster_.scenario.sync), [this, node] {
     if (is_active_) strike_at_random(node);
@@ -267,6 +270,18 @@ void Nemesis::tangle(Duration length) {
     cluster_.network.impose(rule, length);
   }
   world_.note("  cut (x) and slow (~):{}", links);
+}
+
+// If it wins, it soon hears nobody, and steps down.
+void Nemesis::stifle(NodeId candidate) {
+  const Duration election = cluster_.scenario.timers.election;
+  const Duration reign = dice_.spread(election / 2, 8 * election);
+  world_.note("FAULT: node {} is stifled, {} us", candidate, reign / 1us);
+  cluster_.network.impose(stifling(candidate), reign + 4 * election);
+  world_.after(reign, [this, candidate, election] {
+    if (is_active_)
+      cluster_.network.impose(fault::Rule{.to = fault::NodeSet().set(candidate), .drop = 1}, 4 * election);
+  });
 }
 
 void Nemesis::heal() {

@@ -33,6 +33,7 @@ class Nemesis {
   void strike_network(Event fault, NodeId victim, Duration length);
   // Cuts or slows each link between two voters on its own, each way.
   void tangle(Duration length);
+  void stifle(NodeId candidate);
 
   Folder wrong_folder(Event fault, NodeId voter);
   // Does what a node's log advises when the cluster does not take its folder.

@@ -91,12 +91,15 @@ void Oracle::on_synced(NodeId voter, Version& version) {
 }
 
 // A write that only a later epoch acknowledged may still be cut off for a late winner of one between them.
-void Oracle::on_rewound(NodeId voter, const Version& before, const Version& after) const {
+void Oracle::on_rewound(NodeId voter, Epoch epoch, const Version& before, const Version& after) {
   for (const Version* each = &before; !descends(after, *each); each = each->parent) {
     const auto acknowledged = acknowledged_.find(each->epoch);
     if (acknowledged != acknowledged_.end() && descends(*acknowledged->second, *each))
       violate(kDurability, "node {} gave up {}, for a log that ends at {}", voter, describe(*each),
               describe(after));
+    if (has_had_primary(epoch) && descends(last_of(epoch), *each))
+      violate(kDurability, "node {} gave up {}, which the primary of epoch {} has", voter, describe(*each),
+              epoch.value);
   }
 }
 

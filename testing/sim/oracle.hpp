@@ -42,7 +42,8 @@ class Oracle {
   static void on_held(NodeId voter, Version& version);
   static void on_synced(NodeId voter, Version& version);
   // A voter has cut its log, or replaced it with a snapshot. It ended at `before`, and now does at `after`.
-  void on_rewound(NodeId voter, const Version& before, const Version& after) const;
+  // It was last welcomed by the primary of `epoch`.
+  void on_rewound(NodeId voter, Epoch epoch, const Version& before, const Version& after);
   // Some table holds it.
   void on_applied(Version& version);
   // `primary` has revealed outcomes that rest on `version`, for writes sent when `known` was the newest.

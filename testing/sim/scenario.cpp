@@ -100,6 +100,16 @@ Scenario Scenario::draw(Dice& dice, std::optional<NodeId> replicas) {
   return scenario;
 }
 
+void Scenario::shorten_history(Dice& dice, std::size_t length) {
+  history_length = length;
+  if (dice.chance(0.5)) return;
+  stifle_chance = 0.5 + 0.5 * dice.fraction();
+  faults_end *= 4;
+  longest_fault = dice.spread(16 * timers.election, 128 * timers.election);
+  fault_gap = dice.spread(longest_fault / 16, longest_fault / 2);
+  if (dice.chance(0.5)) faults = {Event::partition, Event::partition, Event::tangle, Event::pause};
+}
+
 std::string Scenario::describe() const {
   std::vector<std::string_view> names(faults.size());
   std::ranges::transform(faults, names.begin(), name);

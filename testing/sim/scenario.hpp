@@ -16,10 +16,10 @@ struct Scenario {
   std::size_t mtu = 1500;
   std::uint64_t capacity = 640 * 1024;  // Holds every key and full ONCE windows: the model knows no FULL.
   std::size_t ring_bytes = 0;
-  fault::NodeSet doubled;             // These start with twice the `memory` and `retransmit_buffer`.
-  std::size_t history_bytes = 0;      // Of each node's ring.
+  fault::NodeSet doubled;         // These start with twice the `memory` and `retransmit_buffer`.
+  std::size_t history_bytes = 0;  // Of each node's ring.
   std::size_t history_length = log::History::kMost;  // In epochs.
-  std::size_t receive_frames = 4096;  // What a node's receive ring holds.
+  std::size_t receive_frames = 4096;                 // What a node's receive ring holds.
   int frames_per_turn = 32;
 
   // What a node's thread spends on receiving a frame, and on applying 1,000 bytes of log.
@@ -43,9 +43,12 @@ struct Scenario {
   Duration fault_gap{}, longest_fault{};
   std::vector<Event> faults;                  // A fault that is listed twice is drawn twice as often.
   std::array<double, kMoments> aim_chance{};  // That each kind of moment draws a fault.
+  double stifle_chance = 0;                   // That a candidate can open no epoch for a while.
 
   // `replicas` counts every node but the primary.
   static Scenario draw(Dice& dice, std::optional<NodeId> replicas);
+  // Adds the faults that outgrow so short a history.
+  void shorten_history(Dice& dice, std::size_t length);
   std::string describe() const;
 };
 

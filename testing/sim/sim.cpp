@@ -33,7 +33,8 @@ static_assert(sizeof(Summary) <= PIPE_BUF, "workers' writes to one pipe must not
 Result simulate(std::uint64_t seed, const Fixed& fixed) {
   World world(seed);
   Scenario scenario = Scenario::draw(world.dice, fixed.replicas);
-  scenario.history_length = fixed.history_length;
+  if (fixed.history_length < scenario.history_length)
+    scenario.shorten_history(world.dice, fixed.history_length);
   world.note("{}", scenario.describe());
   std::string failure;
   try {

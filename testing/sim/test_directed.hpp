@@ -42,6 +42,16 @@ class Directed : public testing::Test {
     run_until([&] { return is_done; });
     world.on_moment = nullptr;
   }
+  // As Trial::settle(), once the clients have stopped writing.
+  void settle_idle() {
+    trial->nemesis.heal();
+    for (Machine& each : cluster().machines) cluster().start(each);
+    run_until([&] {
+      return std::ranges::all_of(cluster().machines, [&](const Machine& each) {
+        return each.process->is_serving() && &each.process->version() == &cluster().oracle.newest();
+      });
+    });
+  }
 
   Cluster& cluster() { return trial->cluster; }
   Machine& machine(NodeId node) { return cluster().machines[node]; }

@@ -36,9 +36,9 @@ class Watcher {
   Version* version_;
   const Version* checked_ = nullptr;
   const Version* confirmed_ = nullptr;  // On a voter, after the last turn.
-  Epoch epoch_, led_, sounded_, requested_votes_, handed_over_;
+  Epoch epoch_, welcomed_, led_, sounded_, requested_votes_, handed_over_;
   log::Roster roster_{};
-  bool is_primary_ = false, is_joined_ = false;
+  bool is_primary_ = false, is_joined_ = false, has_capacity_ = false;
   std::uint64_t hash_mismatches_ = 0;
 };
 

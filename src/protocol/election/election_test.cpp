@@ -27,6 +27,12 @@ struct Candidate {
     elector.on_vote(node, incarnation.value_or(incarnation_of(node)),
                     {vote_request.epoch, incarnation_of(0), vote_request.round, 1, joined, founded}, self);
   }
+  // False if it does not ask in a new round.
+  bool ask_again() {
+    const auto next = elector.poll(kStart, self);
+    return next && !next->trial && next->epoch == vote_request.epoch &&
+           std::exchange(vote_request, *next).round != next->round;
+  }
   std::optional<Victory> victory() const { return elector.victory(self); }
 
   log::Point log = log_of(3, 900);
@@ -48,12 +54,38 @@ TEST(Elector, ThreeJoinedVotersElect) {
 TEST(Elector, OtherwiseItTakesAllFiveWithAtMostTwoEmpty) {
   for (const int empty : {2, 3}) {
     Candidate candidate(false);
-    for (NodeId node = 1; node < kVoters; node++) {
-      EXPECT_FALSE(candidate.victory());
-      candidate.grant(node, false, node > empty);
-    }
+    do {
+      for (NodeId node = 1; node < kVoters; node++) {
+        EXPECT_FALSE(candidate.victory());
+        candidate.grant(node, false, node > empty);
+      }
+    } while (!candidate.victory() && candidate.ask_again());
     EXPECT_EQ(candidate.victory() && candidate.victory()->all_five, empty == 2);
   }
+}
+
+TEST(Elector, AllFiveElectOnlyIfTheSameIncarnationsGrantTwoRounds) {
+  Candidate candidate(false);
+  const auto grant_all = [&](Incarnation fourth) {
+    for (NodeId node = 1; node < 4; node++) candidate.grant(node, false);
+    candidate.grant(4, false, true, fourth);
+  };
+  grant_all(incarnation_of(4));
+  EXPECT_FALSE(candidate.victory());
+  const VoteRequest first = candidate.vote_request;
+  ASSERT_TRUE(candidate.ask_again());
+
+  const VoteRequest second = std::exchange(candidate.vote_request, first);
+  grant_all(incarnation_of(4));
+  EXPECT_FALSE(candidate.victory()) << "late copies of the first votes";
+
+  candidate.vote_request = second;
+  const Incarnation restarted{9, 9};
+  grant_all(restarted);
+  EXPECT_FALSE(candidate.victory());
+  ASSERT_TRUE(candidate.ask_again());
+  grant_all(restarted);
+  EXPECT_EQ(candidate.victory().value().all_five.value()[4], restarted);
 }
 
 TEST(Elector, AnUnjoinedCandidateLeavesItToThreeJoinedVoters) {

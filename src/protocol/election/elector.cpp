@@ -51,6 +51,7 @@ std::optional<VoteRequest> Elector::poll(Instant now, const Standing& self) {
     return std::nullopt;
   }
   if (campaign_ && campaign_->vote_request.trial && tally(self)) return stand_now(now, self);
+  if (is_candidate() && campaign_->has_all_five() && !tally(self)) return ask_again(now, self);
   if (now >= due_) return start(now, true, self);
   if (!campaign_ || now < campaign_->repeat_at) return std::nullopt;
   campaign_->repeat_at = now + timeout_ / 8;
@@ -72,6 +73,16 @@ VoteRequest Elector::start(Instant now, bool trial, const Standing& self) {
                                  ++rounds_, trial};
   campaign_ = Campaign{vote_request, now + timeout_ / 8};
   count(node_, incarnation_, self.joined, promise_.founded, self);
+  return vote_request;
+}
+
+// Five votes prove nothing if they came one by one: a voter may since have lost its disk, joined the old
+// epoch again and confirmed more. But incarnations that grant two rounds all held their promises between the
+// two, at one instant, when at most two disks were bad.
+VoteRequest Elector::ask_again(Instant now, const Standing& self) {
+  const log::Roster five = campaign_->incarnations;
+  const VoteRequest vote_request = start(now, false, self);
+  campaign_->earlier = five;
   return vote_request;
 }
 
@@ -117,7 +128,7 @@ void Elector::count(NodeId voter, Incarnation incarnation, bool joined, bool fou
 std::optional<Victory> Elector::tally(const Standing& self) const {
   // Three joined voters need no help: an unjoined candidate leaves the election to them.
   if (campaign_->joined.count() >= kMajority) return self.joined ? std::optional(Victory{}) : std::nullopt;
-  if (campaign_->granted.all() && campaign_->founded.count() >= kMajority)
+  if (campaign_->has_all_five() && (!is_candidate() || campaign_->earlier == campaign_->incarnations))
     return Victory{campaign_->incarnations};
   return std::nullopt;
 }

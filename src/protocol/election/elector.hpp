@@ -65,9 +65,15 @@ class Elector {
     Instant repeat_at;
     log::Roster incarnations{};  // Of those who granted.
     std::bitset<kVoters> granted, joined, founded;
+    std::optional<log::Roster> earlier;  // The five that granted the round before, in the same epoch.
+
+    bool has_all_five() const {
+      return joined.count() < kMajority && granted.all() && founded.count() >= kMajority;
+    }
   };
 
   VoteRequest start(Instant now, bool trial, const Standing& self);
+  VoteRequest ask_again(Instant now, const Standing& self);
   void count(NodeId voter, Incarnation incarnation, bool joined, bool founded, const Standing& self);
   std::optional<Victory> tally(const Standing& self) const;
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "log/epochs.hpp"
+
 namespace tidecast::log {
 namespace {
 
@@ -43,6 +45,14 @@ bool is_related(const History& own, const History& other) {
     if (same != theirs.end()) return are_related_from(mine.subspan(index), {same, theirs.end()});
   }
   return false;
+}
+
+std::optional<Position> shared_prefix(const Point& own, const History& other) {
+  if (other.size == 0) return Position{};
+  Outline outline(other.entries().back().epoch);
+  outline.add({other.entries(), true});
+  const std::optional<Shared> shared = outline.compare(own.history.entries(), own.position);
+  return shared && shared->is_exact ? std::optional(shared->most) : std::nullopt;
 }
 
 }  // namespace tidecast::log

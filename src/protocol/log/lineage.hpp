@@ -18,4 +18,8 @@ bool is_unused_but_for_openings(History history, Position end);
 // cluster, so an unused one is related only to restores of the same state.
 bool is_related(const History& own, const History& other);
 
+// How far the log that ends at `own` equals the other. Empty if their histories reach back too little to
+// tell.
+std::optional<Position> shared_prefix(const Point& own, const History& other);
+
 }  // namespace tidecast::log

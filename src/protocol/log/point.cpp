@@ -1,7 +1,6 @@
 #include "log/point.hpp"
 
 #include <algorithm>
-#include <ranges>
 
 #include "base/error.hpp"
 
@@ -48,20 +47,6 @@ Buffer migrate_point(Bytes stored, std::size_t offset) {
   const auto at = static_cast<std::ptrdiff_t>(std::min(offset + offsetof(Point, capacity), stored.size()));
   migrated.insert(migrated.begin() + at, sizeof(Point::capacity), std::byte{});
   return migrated;
-}
-
-std::optional<Position> shared_prefix(const Point& own, const History& primary) {
-  const auto theirs = primary.entries();
-  const auto mine = own.history.entries();
-  Position end = own.position;
-  for (const EpochStart& entry : std::views::reverse(mine)) {
-    const auto same = std::ranges::find(theirs, entry);
-    if (same != theirs.end()) return same + 1 == theirs.end() ? end : std::min(end, same[1].position);
-    end = entry.position;
-  }
-  const bool theirs_is_whole = !theirs.empty() && theirs.front().position == Position{};
-  if (own.position == Position{} || theirs_is_whole) return Position{};
-  return std::nullopt;
 }
 
 }  // namespace tidecast::log

@@ -47,8 +47,4 @@ struct Point {
 // Stored bytes of format version 1, whose point at `offset` ends before `capacity`, as they would be now.
 Buffer migrate_point(Bytes stored, std::size_t offset);
 
-// How far the log that ends at `own` equals a primary's log. Empty if `primary` reaches back too little to
-// tell.
-std::optional<Position> shared_prefix(const Point& own, const History& primary);
-
 }  // namespace tidecast::log

@@ -58,6 +58,7 @@ TEST(SharedPrefix, EndsWhereEitherLogLeavesTheirLastCommonEpoch) {
 TEST(SharedPrefix, TellsAnotherClusterAndAForgottenPastApart) {
   EXPECT_EQ(shared_prefix(log_of({{1, 0}}, 300, 2), log_of({{1, 0}}, 900).history), Position{0});
   EXPECT_EQ(shared_prefix(log_of({{1, 0}}, 300), log_of({{60, 9000}}, 9900).history), std::nullopt);
+  EXPECT_EQ(shared_prefix(log_of({{60, 9000}}, 9900), log_of({{1, 0}}, 9000).history), std::nullopt);
 }
 
 TEST(Point, RejectsARecordThatDoesNotFollowIt) {

@@ -24,6 +24,7 @@ void CatchUp::enter(State next) {
     host().cancel_fetch(Transfer::snapshot);
     load_.reset();
   }
+  if (next == State::whole) tail_ring_.reset();
   if (last == State::whole || next == State::saving) return;
   on_log_changed(next == State::loading || (next == State::whole && !context_.settings.is_voter()));
 }
@@ -44,7 +45,8 @@ void CatchUp::request_snapshot(Instant now, Position least) {
 
   load_ = std::make_unique<Load>();
   load_->began = load_->progressed = now;
-  log::Ring& ring = is_voter ? load_->ring.emplace(context_.log.ring_size()) : context_.log.ring();
+  if (is_voter && !tail_ring_) tail_ring_ = std::make_unique<log::Ring>(context_.log.ring_size());
+  log::Ring& ring = is_voter ? *tail_ring_ : context_.log.ring();
   // Like a plain replica's, it is written to no disk and holds no seat.
   load_->tail.emplace(kVoters, Incarnation{}, host(), context_.table, ring, log::Recovered{});
   load_->tail->restart_at({.position = least});
@@ -75,13 +77,14 @@ void CatchUp::on_new_epoch() {
   if (load_) load_->tail->forget_marks();
 }
 
-// A donor that has not yet heard of a power cut may give a history that was lost in it.
-void CatchUp::match_tail(const log::History& history) {
-  if (state_ < State::loading) return;
+void CatchUp::match_tail(const std::optional<log::Shared>& shared) {
+  if (!is_loading()) return;
   Log& tail = *load_->tail;
-  if (const auto shared = log::shared_prefix(tail.end(), history);
-      shared && *shared >= tail.applied().position)
-    return tail.truncate(*shared);
+  // This primary has more of the voter's log than the one for which the snapshot was asked.
+  if (tail.applied().position < context_.log.needed())
+    return give_up(load_->progressed, "it may end before this voter's log does");
+  // A donor that has not yet heard of a power cut may give a history that was lost in it.
+  if (!has_tail() || tail.match(*shared)) return;
   cover<"catch-up: a snapshot is not of the primary's history">();
   give_up(load_->progressed, "it is not of the primary's history");
 }

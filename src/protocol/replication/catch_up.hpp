@@ -49,21 +49,23 @@ class CatchUp {
 
   void on_welcome(const Welcome& welcome);
   void on_new_epoch();
-  // Cuts the tail to what `history` shares, or gives its snapshot up.
-  void match_tail(const log::History& history);
+  // Its snapshot has started, so the tail is a log that can be compared.
+  bool has_tail() const { return state_ >= State::loading; }
+  // Once the node's own log is compared with the primary's. Cuts the tail to what it shares with that, or
+  // gives its snapshot up. `shared` is set if has_tail().
+  void match_tail(const std::optional<log::Shared>& shared);
 
   // For a log that matches the primary's. True if its gaps are left to NACKs.
   bool choose_source(Instant now, const Backlog& backlog);
   // Offers what a standby has sent to `store`, which returns how many of the bytes it is done with.
   template <class Store>
   bool take_log(Instant now, const Store& store);
-  // Loads a little more of the snapshot. `is_matched` says that the primary's history is known. True if it
-  // did any work.
+  // Loads a little more of the snapshot. `is_matched` says that match_tail() has been called for this
+  // epoch's primary. True if it did any work.
   bool poll(Instant now, bool is_matched);
 
  private:
   struct Load {
-    std::optional<log::Ring> ring;  // A voter's. A plain replica has no other use for its own.
     std::optional<Log> tail;
     std::optional<snapshot::Splicer> splicer;
     Instant began, progressed;
@@ -84,6 +86,8 @@ class CatchUp {
   State state_ = State::whole;
   LogFetch log_fetch_;
   NamedDonor snapshot_donor_;
+  // For a voter's tail. It takes long to make, so it outlasts a try. A plain replica uses its log's.
+  std::unique_ptr<log::Ring> tail_ring_;
   std::unique_ptr<Load> load_;  // While is_loading().
   std::string last_failure_;
 };

@@ -1,5 +1,6 @@
 #include "replication/follower.hpp"
 
+#include "base/coverage.hpp"
 #include "base/error.hpp"
 #include "replication/capacity.hpp"
 
@@ -15,9 +16,11 @@ Follower::Follower(Context& context, Epoch epoch, NodeId primary, Incarnation in
       monitor_(context.timers().flow()),
       suspect_(suspect) {}
 
-bool Follower::wants_welcome() const { return !history_ || clock_.wants_probe() || catch_up_.wants_donor(); }
+bool Follower::wants_welcome() const {
+  return !is_compared() || outline_.question() != Epoch{} || clock_.wants_probe() || catch_up_.wants_donor();
+}
 
-void Follower::on_welcome(Instant now, const Welcome& welcome, const log::History& history) {
+void Follower::on_welcome(Instant now, const Welcome& welcome, const log::Excerpt& excerpt) {
   expect_room_for(context_, welcome.capacity);
   primary_clients_ = welcome.clients;
   const Instant asked{Duration(welcome.nonce.asked_ns)};
@@ -27,27 +30,33 @@ void Follower::on_welcome(Instant now, const Welcome& welcome, const log::Histor
   } else {
     confirmed_ = {};  // The primary has not heard from this voter, so it confirms again.
   }
-  if (history_) return;
-  history_ = history;
   secret_ = welcome.secret;
-  match();
+  // Most welcomes only bound the clock.
+  if (!is_compared() || outline_.question() != Epoch{}) outline_.add(excerpt);
+  if (!is_compared()) match();
 }
 
 void Follower::match(bool keeps_frames) {
-  if (!history_) return;
-  Log& log = context_.log;
-  shared_ = log::shared_prefix(log.end(), *history_);
-  matched_ = shared_ && *shared_ >= log.applied().position;
-  if (matched_) {
-    log.truncate(*shared_);
-  } else if (catch_up_.is_whole()) {
+  if (!is_welcomed()) return;
+  const auto compare = [&](const Log& log) {
+    return outline_.compare(log.epochs().entries(), log.end().position);
+  };
+  // Both or neither: a voter must not confirm its log while a snapshot of another history may yet replace it.
+  const auto of_tail = catch_up_.has_tail() ? compare(catch_up_.receiving()) : std::nullopt;
+  shared_ = of_tail || !catch_up_.has_tail() ? compare(context_.log) : std::nullopt;
+  matched_ = shared_ && context_.log.match(*shared_);
+  if (!shared_) {
+    cover<"follower: it asks for older epochs">();
+    return gaps_.reset(catch_up_.receiving().end().position);
+  }
+  if (!matched_ && catch_up_.is_whole()) {
     context_.note(Host::Level::warning,
                   "this node's last write is not in the new primary's history; loading a snapshot");
     catch_up_.want_snapshot(table::Condition::loading);
   }
   hash_check_.reset();
   agrees_ = false;
-  catch_up_.match_tail(*history_);
+  catch_up_.match_tail(of_tail);
   const Position end = catch_up_.receiving().end().position;
   if (keeps_frames) return gaps_.skip_to(end);
   gaps_.reset(end);
@@ -119,7 +128,7 @@ bool Follower::poll(Instant now, bool may_confirm) {
 // A table that is about to be emptied changes its secret after that, when it costs nothing.
 void Follower::adopt_secret() {
   table::Table& table = context_.table;
-  if (!history_ || secret_ == table.secret() || catch_up_.wants_snapshot()) return;
+  if (!is_welcomed() || secret_ == table.secret() || catch_up_.wants_snapshot()) return;
   if (table.keys() > 0)
     context_.note(Host::Level::info, "indexing {} keys again, under the cluster's secret", table.keys());
   context_.withdraw(table.condition());
@@ -225,14 +234,11 @@ void Follower::report_flow(Instant now, Position before) {
 // A voter's snapshot replaces its log, so it must hold all that the voter has confirmed. Starting no earlier
 // than the primary's table also lets the tail begin with the frames that arrive now.
 void Follower::request_snapshot(Instant now) {
-  Position confirmed = context_.log.confirmed().position;
-  if (!matched_) confirmed = std::min(confirmed, shared_.value_or(history_->entries().front().position));
-  catch_up_.request_snapshot(
-      now, std::max(context_.settings.is_voter() ? confirmed : Position{}, primary_applied_));
+  catch_up_.request_snapshot(now, std::max(context_.log.needed(), primary_applied_));
 }
 
 void Follower::fill_gaps(Instant now) {
-  if (!history_) return;
+  if (!is_compared()) return;
   if (!takes_log()) return request_snapshot(now);
   const bool is_voter = context_.settings.is_voter();
   const bool is_lossy = gaps_.is_loss_chronic(now, now < context_.serves_until, monitor_.is_congested());

@@ -15,27 +15,31 @@ class Follower {
   NodeId primary() const { return primary_; }
   Incarnation primary_incarnation() const { return primary_incarnation_; }
   const Address& primary_clients() const { return primary_clients_; }
-  bool has_history() const { return history_.has_value(); }
-  const log::History& history() const { return *history_; }
+  bool is_welcomed() const { return outline_.has_opening(); }
+  log::Outline& outline() { return outline_; }
+  // This log, and a snapshot's tail, have been compared with the primary's.
+  bool is_compared() const { return shared_.has_value(); }
   // This log is a prefix of the primary's.
   bool is_matched() const { return matched_; }
   bool is_suspect() const { return suspect_; }
   // If its table holds a lost history, the end of the part that the primary's log shares. Otherwise zero.
-  Position applied_in_common() const { return matched_ ? Position{} : shared_.value_or(Position{}); }
+  Position applied_in_common() const {
+    return !matched_ && shared_ && shared_->is_exact ? shared_->most : Position{};
+  }
   bool doubts_clock() const { return clock_.is_in_doubt(); }
   void distrust_clock(Instant latest_reading) { clock_.distrust(latest_reading); }
   bool has_gaps() const { return !gaps_.empty(); }
   Instant next_wakeup(Instant now) const {
     return std::min(gaps_.next_wakeup(now), owes_confirm_ ? next_confirm_ : Instant::max());
   }
-  // It needs a welcome soon: for the primary's history, a tight bound on its clock, or a donor.
+  // It needs a welcome soon: for the primary's epochs, a tight bound on its clock, or a donor.
   bool wants_welcome() const;
 
   void on_frame(Instant now, const Marks& marks, Bytes bytes, repair::Arrival arrival);
   // Throws if this node's settings do not fit the cluster's.
-  void on_welcome(Instant now, const Welcome& welcome, const log::History& history);
-  // Compares the log, and a snapshot's tail, with the primary's history. `keeps_frames` says that the bytes
-  // received beyond the end are still in place.
+  void on_welcome(Instant now, const Welcome& welcome, const log::Excerpt& excerpt);
+  // Compares the log, and a snapshot's tail, with the primary's log, or leaves that to a later welcome.
+  // `keeps_frames` says that the bytes received beyond the end are still in place.
   void match(bool keeps_frames = false);
 
   // A voter's snapshot must hold all of its log. If the primary has applied less, none can until the epoch
@@ -52,7 +56,7 @@ class Follower {
   };
 
   bool takes_log() const {
-    return catch_up_.is_loading() ? has_history() : matched_ && (catch_up_.is_whole() || helps_to_open());
+    return catch_up_.is_loading() ? is_compared() : matched_ && (catch_up_.is_whole() || helps_to_open());
   }
   // Returns the end of what it stored.
   Position store(Instant now, Position position, Bytes bytes, repair::Arrival arrival);
@@ -74,10 +78,10 @@ class Follower {
   const Incarnation primary_incarnation_;
   Address primary_clients_;
 
-  std::optional<log::History> history_;
-  SlotSecret secret_;  // The primary's, once there is a history.
+  log::Outline outline_{epoch_};
+  SlotSecret secret_;  // The primary's, once it is welcomed.
   bool matched_ = false;
-  std::optional<Position> shared_;  // With the primary's log, when they were last compared.
+  std::optional<log::Shared> shared_;  // With the primary's log, when they were last compared.
 
   repair::Gaps gaps_;
   flow::Monitor monitor_;

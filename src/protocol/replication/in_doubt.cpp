@@ -5,11 +5,13 @@
 
 namespace tidecast::replication {
 
-void InDoubt::on_marks(const log::History& history, Position acknowledged) {
-  const log::EpochStart& opening = history.entries().back();
+void InDoubt::on_marks(log::Outline& outline, Position acknowledged) {
+  const log::EpochStart& opening = outline.opening();
   require(is_waiting_, "a batch's fate never changes");
   if (opening.epoch <= end_.epoch || acknowledged <= opening.position) return;
-  kept_ = log::shared_prefix(end_, history);
+  const std::optional<log::Shared> shared = outline.compare(end_.history.entries(), end_.position);
+  if (!shared) return;
+  if (shared->is_exact) kept_ = shared->most;
   is_waiting_ = false;
 }
 

@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "log/point.hpp"
+#include "log/epochs.hpp"
 #include "replication/sequencing.hpp"
 
 namespace tidecast::replication {
@@ -31,8 +31,8 @@ class InDoubt {
       : first_(sequencing.settled()), starts_(sequencing.starts()), end_(end), committed_(committed) {}
 
   bool is_waiting() const { return is_waiting_; }
-  // `history` and `acknowledged` are those of the current epoch's primary.
-  void on_marks(const log::History& history, Position acknowledged);
+  // Both are of the current epoch's primary. It may leave a question in `outline`.
+  void on_marks(log::Outline& outline, Position acknowledged);
   // Counted from the first call, since the node may have been stopped until then.
   bool has_waited(Instant now, Duration patience);
   // Leaves them unknown.

@@ -95,9 +95,10 @@ struct Probe {
   Address failed_donor;        // Of its last transfer, if that failed.
   std::uint16_t wants_snapshot = 0;
   std::uint32_t unused = 0;
+  Epoch question;  // What the welcome's excerpt should be about. Zero for the newest epochs.
 };
 
-// The primary's history follows, as log::EpochStart entries.
+// An excerpt of the primary's epochs follows, as log::EpochStart entries.
 struct Welcome {
   Epoch epoch;
   Nonce nonce;                 // Zero when unasked: as an epoch begins, or to a silent standby.
@@ -106,8 +107,8 @@ struct Welcome {
   Address clients;
   Address log_donor;
   Address snapshot_donor;
-  std::uint16_t unused = 0;
-  SlotSecret secret;  // Of the primary's table, and so the cluster's.
+  std::uint16_t is_oldest = 0;  // The primary knows of no epoch before the excerpt.
+  SlotSecret secret;            // Of the primary's table, and so the cluster's.
 };
 
 struct TakeOver {

@@ -80,9 +80,9 @@ bool Peer::dispatch(Instant now, const frame::Message& message) {
     case Kind::welcome: {
       const auto welcome = message.head<Welcome>();
       const auto history = log::History::of(message.tail());
-      if (history.size == 0 || history.entries().back().epoch != welcome.epoch) return false;
+      if (history.size == 0 || history.entries().back().epoch > welcome.epoch) return false;
       if (!accept_primary(now, message, welcome.epoch)) return true;
-      follower_->on_welcome(now, welcome, history);
+      follower_->on_welcome(now, welcome, {history.entries(), welcome.is_oldest != 0});
       health_.on_welcome();
       return true;
     }

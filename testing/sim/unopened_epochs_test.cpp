@@ -1,0 +1,82 @@
+// More elections in a row than a history holds, none of whose epochs opens.
+#include "sim/ailments.hpp"
+#include "sim/test_directed.hpp"
+
+namespace tidecast::sim {
+namespace {
+
+constexpr std::uint64_t kElections = log::History::kMost + 2;
+
+class UnopenedEpochs : public Directed {
+ protected:
+  void SetUp() override {
+    start();
+    trial->stop_writing();
+    run(5);
+  }
+  void drop(const fault::NodeSet& from, const fault::NodeSet& to, double share = 1) {
+    impose(fault::Rule{from, to, share});
+  }
+  void cut(NodeId node) {
+    drop(nodes({node}), fault::everyone());
+    drop(fault::everyone(), nodes({node}));
+  }
+  void link(const fault::NodeSet& group) { drop(group, group, 0); }
+  bool leads(NodeId node) { return process(node).peer().is_primary(); }
+
+  // Only nodes 0, 1 and 2 get it, and node 2 does not hear that it is committed. Returns its end.
+  Position acknowledge_narrowly() {
+    cut(3);
+    cut(4);
+    drop(nodes({1}), nodes({0}));
+    const auto batch = submit({.steps = {{writes::Verb::put, 0, {.size = 1000, .fill = 'a'}}}});
+    run_until([&] { return waiting() > 0 && log(2).synced() == log(0).end().position; });
+    trial->run_for(2 * scenario.timers.heartbeat);
+    drop(fault::everyone(), nodes({2}));
+    link(nodes({0, 1}));
+    run_until([&] { return batch->state == Batch::State::answered; });
+    EXPECT_EQ(batch->outcomes.at(0).status, writes::Status::done);
+    EXPECT_LT(log(2).applied().position, log(2).end().position);
+    return log(2).end().position;
+  }
+};
+
+TEST_F(UnopenedEpochs, AVoterThatWonThemKeepsAnAcknowledgedWriteUnderAPrimaryThatHasNotAppliedIt) {
+  const Position written = acknowledge_narrowly();
+  cut(0);
+  cut(2);
+  impose(stifling(1));
+  for (std::uint64_t won = 0; won < kElections; won++) {
+    link(nodes({1, 3, 4}));
+    run_until([&] { return leads(1); });
+    drop(nodes({4}), nodes({1}));
+    run_until([&] { return !leads(1); });
+  }
+
+  cut(1);
+  impose(stifling(2));
+  link(nodes({2, 3, 4}));
+  run_until([&] { return leads(2); });
+  impose(fault::Rule{.from = nodes({1}), .mtu = scenario.mtu});
+  link(nodes({1, 2}));
+  run(20);
+  EXPECT_EQ(log(1).end().position, written);
+  EXPECT_EQ(count(Event::snapshot_fetch), 0U);
+  settle_idle();
+}
+
+TEST_F(UnopenedEpochs, AnEmptyVoterThatTheOpeningNeedsGetsItsSnapshot) {
+  for (NodeId voter = 0; voter < kVoters; voter++) kill(voter);
+  for (NodeId voter = 0; voter < 4; voter++) cluster().start(machine(voter));
+  for (std::uint64_t won = 0; won < kElections; won++) {
+    machine(4).folder = {};
+    cluster().start(machine(4));
+    at_next(Event::all_five_election, [&] { kill(4); });
+    run_until([&] { return !cluster().primary(); });
+  }
+  ASSERT_GT(log(0).end().history.entries().front().epoch, log(0).applied().epoch);
+  settle_idle();
+}
+
+}  // namespace
+}  // namespace tidecast::sim
