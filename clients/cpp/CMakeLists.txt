@@ -20,9 +20,11 @@ list(FILTER sources EXCLUDE REGEX "_test\\.cpp$")
 add_library(tidecast_library STATIC ${sources}
   ${root}/src/base/address.cpp
   ${root}/src/state/table/bus_guard.cpp
+  ${root}/src/state/table/entry_check.cpp
   ${root}/src/state/table/lister.cpp
   ${root}/src/state/table/mapped_table.cpp
   ${root}/src/state/table/reader.cpp
+  ${root}/src/state/table/verify.cpp
   ${root}/src/state/table/viewer.cpp)
 add_library(tidecast::tidecast ALIAS tidecast_library)
 set_target_properties(tidecast_library PROPERTIES

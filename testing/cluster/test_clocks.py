@@ -1,8 +1,10 @@
 """Clocks that are held, jump or drift, on replicas and on the primary."""
+import time
+
 import pytest
 
 from cluster import STEADY, VOTERS, Cluster, always
-from harness import eventually
+from harness import eventually, open_bug
 from resp_client import ReplyError
 
 
@@ -31,6 +33,21 @@ def test_a_replica_whose_clock_was_held_notices_and_serves_nothing_stale(cluster
     eventually(lambda: "clock has lost" in cluster.lab.log(5))
     assert cluster.counts("clock_faults") == {node: int(node == 5) for node in cluster.nodes}
     assert_no_stale_read_when_frames_are_late(cluster, 5)
+
+
+@open_bug("K3", always=False)
+def test_a_replica_serves_nothing_stale_if_its_frames_become_late_as_its_clock_is_held(start_lab):
+    cluster = Cluster(start_lab(5, "--machine-faults", settings={**STEADY, "timers.probe": "600ms"}))
+    cluster.await_serving([5])
+    with cluster.client(cluster.await_primary()) as writer, cluster.reader(5, "resp") as reader:
+        cluster.run("fault", "--to", 5, "--delay", "520ms")
+        cluster.run("clock", 5, "--hold", "500ms")
+        end = time.monotonic() + 1
+        while time.monotonic() < end:
+            written = writer.call("PUT", "limit", "0")
+            cluster.outlast_the_bound()
+            reply = reader.read("limit")
+            assert isinstance(reply, ReplyError) or reply[0] >= written
 
 
 def test_every_follower_notices_when_the_primarys_clock_stops_and_then_jumps(cluster):

@@ -1,3 +1,5 @@
+#include "base/test_open_bug.hpp"
+#include "table/lister.hpp"
 #include "table/test_table.hpp"
 #include "table/viewer.hpp"
 
@@ -194,6 +196,56 @@ TEST_F(Damage, ScanHandsNoDamagedEntryOn) {
                Error);
 }
 
+class DamagedReads : public Damage {
+ protected:
+  // The whole value, and a few bytes that lie before any damage to it.
+  void expect_right_or_refused(const std::function<void()>& strike, std::size_t size = 32) {
+    fill();
+    for (int key = 8; key < kKeys && size > 32; ++key) table.remove(user(name_of(key)), {1});
+    const std::string name = name_of(7), value = random_text(random, size);
+    ASSERT_TRUE(table.put(user(name), to_bytes(value), {1}));
+    strike();
+    for (const Range& range : {Range{name}, Range{name, 0, 4}}) {
+      const Query query{{&range, 1}};
+      const Reading reading = viewer.read(Clock::now(), {&query, 1}).front();
+      EXPECT_TRUE(reading ? reading.values[0] == value.substr(0, range.size)
+                          : reading.refusal == Refusal::stale);
+    }
+  }
+
+  Viewer viewer{table.view()};
+};
+
+TEST_F(DamagedReads, NoBitOfAnEntryItsSlotOrTheHasherMakesOneWrong) {
+  for (std::size_t bit = 0; bit < 64 * 8; ++bit) {
+    SCOPED_TRACE(bit);
+    expect_right_or_refused([&] { flip(place_of(7).offset, bit); });
+    expect_right_or_refused([&] { flip(View::slot_offset(place_of(7).index), bit % 64); });
+    expect_right_or_refused([&] { flip(offsetof(Header, hasher), bit % (8 * sizeof(Hasher))); });
+  }
+}
+
+TEST_F(DamagedReads, NorDoesABitOfALargeValue) {
+  expect_right_or_refused([&] { flip(place_of(7).offset + 32, 0); }, 5000);
+  const std::string name = name_of(7);
+  const std::string_view key = name;
+  EXPECT_EQ(viewer.read(Clock::now(), 0, {&key, 1}).reason, "damaged");
+}
+
+TEST_F(DamagedReads, NorDoesASlotThatHasBecomeZero) {
+  expect_open_bug(
+      "K2", [&] { expect_right_or_refused([&] { poke(at(View::slot_offset(place_of(7).index)), 0); }); });
+}
+
+TEST_F(DamagedReads, AListingDoesNotPassOverADamagedKey) {
+  fill();
+  flip(place_of(7).offset + kKeyOffset, 0);
+  Lister lister;
+  Listing page = lister.list(table.view(), Clock::now(), "", 0);
+  while (page && page.cursor != 0) page = lister.list(table.view(), Clock::now(), "", page.cursor);
+  EXPECT_EQ(page.refusal, Refusal::stale);
+}
+
 TEST_F(Damage, ReadersAndTheWriterStayInBounds) {
   Viewer viewer(table.view());
   for (int round = 0; round < 300; ++round) {
@@ -212,7 +264,8 @@ TEST_F(Damage, ReadersAndTheWriterStayInBounds) {
     for (int key = 0; key < kKeys; ++key) {
       const std::string name = name_of(key);
       const std::string_view wanted = name;
-      EXPECT_TRUE(viewer.read(Clock::now(), 0, {&wanted, 1}));
+      const Reading reading = viewer.read(Clock::now(), 0, {&wanted, 1});
+      EXPECT_TRUE(reading ? reading.values[0].value_or("").size() <= 32 : reading.refusal == Refusal::stale);
     }
     for (int key = 0; key < kKeys; ++key) {
       std::ignore = table.put(user(name_of(key)), to_bytes(random_text(random, random.below(300))), {2});

@@ -1,9 +1,11 @@
 // A table's file loses its memory under its writer and its readers.
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sched.h>
 #include <sys/stat.h>
+#include <sys/wait.h>
 
-#include <csignal>
+#include <fstream>
 
 #include "table/test_table.hpp"
 #include "tidecast/reader.hpp"
@@ -25,7 +27,7 @@ void fill(Table& table, std::string_view value) {
 TEST_F(TableFileTest, ATruncatedTableRefusesReadsUntilItIsLoadedAgain) {
   Table table(file, kCapacity);
   Reader reader = Reader::open(file);
-  for (const std::uint64_t size : {0UL, 100UL, kIndexOffset}) {
+  for (const std::uint64_t size : {0UL, 100UL, kIndexOffset, heap_offset(table.view().slots())}) {
     fill(table, std::to_string(size));
     reader.set_patience(10s);
     ASSERT_THAT(reader.read({"key"}).values, ElementsAre(std::to_string(size)));
@@ -37,6 +39,68 @@ TEST_F(TableFileTest, ATruncatedTableRefusesReadsUntilItIsLoadedAgain) {
     serve(table);
     EXPECT_EQ(Reader::open(file).read({"key"}).refusal, Refusal::stale) << size;
   }
+}
+
+TEST_F(TableFileTest, ReadsTakeNoMemoryFromATableThatWasGivenUp) {
+  std::optional<Table> table(std::in_place, file, kCapacity);
+  fill(*table, "value");
+  Reader reader = Reader::open(file);
+  reader.set_patience({});
+  table.reset();
+  const auto blocks = [&] {
+    struct stat status{};
+    ::stat(file.c_str(), &status);
+    return status.st_blocks;
+  };
+  const auto before = blocks();
+  for (int number = 0; number < 100; ++number) {
+    const std::string key = std::to_string(number);
+    const std::array<std::string_view, 1> keys{key};
+    reader.prefetch(keys);
+    EXPECT_EQ(reader.read(keys).reason, "stopped");
+  }
+  EXPECT_EQ(blocks(), before);
+}
+
+TEST_F(TableFileTest, AReaderLetsGoOfAKeptTableWhoseFileIsRemoved) {
+  std::optional<Table> table(std::in_place, file, kCapacity);
+  fill(*table, "old");
+  Reader reader = Reader::open(file);
+  table->memory().keep();
+  table.reset();
+  std::filesystem::remove(file);
+  EXPECT_EQ(reader.read({"key"}).reason, "stopped");
+  std::ifstream maps("/proc/self/maps");
+  for (std::string line; std::getline(maps, line);) EXPECT_THAT(line, Not(testing::HasSubstr(file.string())));
+
+  fill(table.emplace(file, kCapacity), "new");
+  reader.set_patience(10s);
+  EXPECT_THAT(reader.read({"key"}).values, ElementsAre("new"));
+}
+
+// Returns the exit status of a child that runs `work`.
+int in_child(const std::function<int()>& work) {
+  const pid_t child = ::fork();
+  if (child == 0) ::_exit(work());
+  int status = 0;
+  ::waitpid(child, &status, 0);
+  return WIFEXITED(status) ? WEXITSTATUS(status) : -1;
+}
+
+TEST_F(TableFileTest, AReaderThatIsForkedOntoAnotherClockRefuses) {
+  constexpr int kNoNamespace = 2;
+  Table table(file, kCapacity);
+  fill(table, "value");
+  Reader reader = Reader::open(file);
+  EXPECT_EQ(in_child([&] { return reader.read({"key"}) ? 0 : 1; }), 0);
+  const int status = in_child([&] {
+    if (::unshare(CLONE_NEWTIME) != 0 ||
+        !(std::ofstream("/proc/self/timens_offsets") << "monotonic -1 0" << std::flush))
+      return kNoNamespace;
+    return in_child([&] { return reader.read({"key"}).reason == "other_clock" ? 0 : 1; });
+  });
+  if (status == kNoNamespace) GTEST_SKIP() << "it needs a time namespace";
+  EXPECT_EQ(status, 0);
 }
 
 TEST_F(TableFileTest, ABusErrorOfAnotherFileStillEndsTheProcess) {

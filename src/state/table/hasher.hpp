@@ -18,6 +18,15 @@ class Hasher {
     store_at(salt_.data(), encrypt(1, kRoundKeys));
   }
 
+  // Whether its round keys still come from its secret.
+  bool is_sound() const {
+    const auto holds = [&](const Block& key, std::uint64_t number) {
+      return std::bit_cast<std::array<std::uint64_t, 2>>(peek_block(key.data())) ==
+             encrypt(number, kRoundKeys);
+    };
+    return holds(start_, 0) && holds(salt_, 1);
+  }
+
   // Two rounds lie between any two inputs, the size included, so what it takes for one to cancel another
   // depends on the secret.
   [[gnu::always_inline]] std::uint64_t hash(Space space, std::string_view bytes) const {

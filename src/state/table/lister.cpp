@@ -88,7 +88,8 @@ bool Lister::is_page_full() const {
 }
 
 // Adds the keys whose homes are in the stripe's run of slots at `first`, as they are at one number.
-// False, with none added, if a write is creating, moving or removing one of the stripe's keys.
+// False, with none added, if a write is creating, moving or removing one of the stripe's keys, or if
+// one of them is damaged.
 bool Lister::list_run(const View& view, std::uint64_t first, std::string_view prefix) {
   const std::uint64_t sequence = newest_whole(view.header());
   const std::size_t found_before = found_.size();
@@ -99,31 +100,35 @@ bool Lister::list_run(const View& view, std::uint64_t first, std::string_view pr
 
   // Those keys lie before the first empty slot after the run.
   std::uint64_t index = first;
+  bool is_sound = true;
   for (std::uint64_t walked = 0; walked < view.slots(); ++walked, index = view.after(index)) {
     const Slot slot = view.slot(index);
     if (!slot.empty()) {
-      look_at(view, slot, first, prefix);
+      const bool is_of_run = slot.distance() < Slot::kFar && walked - slot.distance() < run;
+      is_sound &= look_at(view, slot, first, prefix) || !is_of_run;
     } else if (walked + 1 >= run) {
       break;
     }
   }
   fence<std::memory_order_acquire>();
-  if (view.stripe(first) <= sequence) return true;
+  if (is_sound && view.stripe(first) <= sequence) return true;
   found_.resize(found_before);
   return false;
 }
 
-// The entry may be changing, if its key is of another stripe. Then its hash does not fit its slot.
-void Lister::look_at(const View& view, Slot slot, std::uint64_t first, std::string_view prefix) {
+// True if the slot's key is of this run. The entry may be changing, if its key is of another stripe. Then its
+// hash does not fit its slot.
+bool Lister::look_at(const View& view, Slot slot, std::uint64_t first, std::string_view prefix) {
   ++keys_seen_;
   KeyCopy copy;
-  if (!view.copy_key(slot.offset(), copy) || copy.shape.space() != Space::user) return;
-  const std::string_view key = copy.text();
-  if (!key.starts_with(prefix)) return;
-  const std::uint64_t hash = view.hash(Space::user, key);
-  if (!slot.matches(hash) || view.home(hash) - first >= View::kStripeSlots) return;
-  found_.push_back({hash, text_.size(), key.size()});
-  text_ += key;
+  if (!view.copy_key(slot.offset(), copy)) return false;
+  const Key key = view.key(copy.key());
+  if (!slot.matches(key.hash) || view.home(key.hash) - first >= View::kStripeSlots) return false;
+  if (key.space == Space::user && key.bytes.starts_with(prefix)) {
+    found_.push_back({key.hash, text_.size(), key.bytes.size()});
+    text_ += key.bytes;
+  }
+  return true;
 }
 
 }  // namespace tidecast::table

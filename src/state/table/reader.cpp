@@ -1,6 +1,7 @@
 #include "tidecast/reader.hpp"
 
 #include <immintrin.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <thread>
@@ -46,11 +47,22 @@ struct Reader::State {
       if (latest == table) return false;
       table = std::move(latest);
     } catch (const std::runtime_error&) {
+      if (was_removed()) table->let_go(table->view().header().condition);
       return false;  // The old table's refusal stands until there is a good new one.
     }
     for (table::Viewer& viewer : viewers) viewer.move_to(table->view());
     lister.leave_table();
     return true;
+  }
+
+  // Its node may need the memory for the next table. A process that has changed its root misses the folder
+  // too.
+  bool was_removed() const {
+    const auto lacks = [](const std::filesystem::path& path) {
+      return ::access(path.c_str(), F_OK) != 0 && errno == ENOENT;
+    };
+    return lacks(file) &&
+           (table->view().header().condition == table::Condition::stopped || !lacks(file.parent_path()));
   }
 
   // A table on another clock has a deadline that means nothing here.

@@ -1,5 +1,7 @@
 #include <set>
 
+#include "base/test_open_bug.hpp"
+#include "table/lister.hpp"
 #include "table/test_table.hpp"
 #include "tidecast/reader.hpp"
 
@@ -40,6 +42,25 @@ TEST(Secret, KeysChosenForOneSlotAreSpreadInAnyOtherTable) {
     EXPECT_LT(longest_run(other.view()), 30U) << size;
     EXPECT_EQ(known.hash(), other.hash());
   }
+}
+
+// It keeps only the keys of a listing's first page, whose slots are the lowest.
+TEST(Secret, AWriterThatCanListBuildsNoLongRun) {
+  Table table(1 << 20);
+  serve(table);
+  std::set<std::string> kept;
+  for (int number = 0; number < 200'000;) {
+    std::vector<std::string> tried;
+    while (tried.size() < 4000) ASSERT_TRUE(table.put(user(tried.emplace_back(name_of(number++))), {}, {1}));
+    table.publish({1});
+    Lister lister;
+    const Listing page = lister.list(table.view(), Clock::now(), "", 0);
+    for (const auto& key : page.values.first(std::min(page.values.size(), kept.size() + 12)))
+      kept.emplace(*key);
+    for (const std::string& key : tried)
+      if (!kept.contains(key)) table.remove(user(key), {1});
+  }
+  expect_open_bug("K38", [&] { EXPECT_LT(longest_run(table.view()), 200U); });
 }
 
 // Such pairs cancel in a hash that adds one input to another, or to the size, with nothing secret between.

@@ -25,7 +25,7 @@ bool is_truly_missing(const View& view, const Key& key) {
       return false;
     }
   }
-  return true;
+  return view.header().hasher.is_sound();
 }
 
 }  // namespace tidecast::table

@@ -14,8 +14,8 @@ constexpr std::size_t kSmallEntryBytes = 4096;
 // The hash of the key at `offset`, if its entry is whole.
 std::optional<std::uint64_t> hash_if_whole(const View& view, std::uint64_t offset);
 
-// For a key that View::locate() did not find. False if damage to its slot or to its entry may have hidden it.
-// A slot that has become zero leaves no such trace.
+// For a key that View::locate() did not find. False if damage to its slot, its entry or the hasher may have
+// hidden it. A slot that has become zero leaves no such trace.
 bool is_truly_missing(const View& view, const Key& key);
 
 }  // namespace tidecast::table

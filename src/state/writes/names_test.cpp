@@ -1,4 +1,7 @@
-// Client names that have the same id.
+// What a client's record can tell apart: names, bodies and copies.
+#include <map>
+
+#include "base/test_open_bug.hpp"
 #include "writes/test_primary.hpp"
 
 namespace tidecast::writes::test {
@@ -44,6 +47,31 @@ TEST(Twins, ARequestDoesNotContinueItsTwinsRun) {
   encode_write(Clauses{once(owner, 1), put("a", "")}, requests);
   encode_write(Clauses{once(other, 2), put("b", "")}, requests);
   EXPECT_EQ(primary.sequence({requests}), (std::vector{done(1), out_of_order(1)}));
+}
+
+TEST(Once, AnotherBodyUnderOneNumberIsRefusedWhateverItsHash) {
+  const auto body = [](const std::string& value) { return Clauses{once("desk", 1), put("key", value)}; };
+  std::map<std::uint64_t, std::string> by_hash;
+  std::string first, second;
+  for (int number = 0; number < 200'000 && first == second; ++number) {
+    Buffer request;
+    encode_write(body(second = std::to_string(number)), request);
+    first = by_hash.emplace(EncodedClause(request.data()).hash(), second).first->second;
+  }
+  if (first == second) first = "another";
+  Primary primary;
+  ASSERT_EQ(primary.write(body(first)), done(1));
+  expect_open_bug("K19", [&] { EXPECT_EQ(primary.write(body(second)).status, Status::different_body); });
+}
+
+TEST(Once, ALateCopyIsNotAppliedAgainAfterItsNameIsForgotten) {
+  Primary primary;
+  const Clauses request{once("desk", 1), put("order", "placed")};
+  ASSERT_EQ(primary.write(request), done(1));
+  ASSERT_EQ(primary.write({forget("desk"), remove("order")}), done(2));
+  primary.write(request);
+  primary.apply_all();
+  expect_open_bug("K9", [&] { EXPECT_EQ(primary.value("order"), std::nullopt); });
 }
 
 }  // namespace
