@@ -2,6 +2,8 @@
 #include "tidecast/tidecast.h"
 
 #include <algorithm>
+#include <array>
+#include <cstdio>
 #include <sstream>
 #include <utility>
 
@@ -15,7 +17,8 @@ using namespace tidecast;
 static_assert(TIDECAST_INVALID == static_cast<int>(Refusal::invalid));
 static_assert(TIDECAST_FENCED == static_cast<int>(Outcome::Status::fenced));
 
-thread_local std::string last_error;
+// It has no destructor, since calls may come after a thread's destructors, as from atexit().
+thread_local std::array<char, 1024> last_error{};
 thread_local bool was_unavailable = false;
 
 template <class Result, class Call>
@@ -23,7 +26,7 @@ Result or_else(Result failure, Call call) {
   try {
     return call();
   } catch (const std::exception& error) {
-    last_error = error.what();
+    std::snprintf(last_error.data(), last_error.size(), "%s", error.what());
     was_unavailable = dynamic_cast<const Unavailable*>(&error) != nullptr;
     return failure;
   }
@@ -73,6 +76,11 @@ struct Results {
     return &outcome;
   }
 
+  bool retire() {
+    std::vector<Range>().swap(ranges);
+    return true;
+  }
+
   std::vector<Range> ranges{};
   std::vector<tidecast_bytes> values{};
   tidecast_reading reading{};
@@ -106,7 +114,7 @@ struct tidecast_client {
 };
 // NOLINTEND(readability-identifier-naming)
 
-const char* tidecast_error() { return last_error.c_str(); }
+const char* tidecast_error() { return last_error.data(); }
 
 int tidecast_error_is_unavailable() { return was_unavailable; }
 

@@ -9,6 +9,7 @@ import itertools
 import os
 import re
 import sys
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from tidecast import Client, Status, Write, encode_int64, int64_at
@@ -21,14 +22,17 @@ def connect(server: str, name: str) -> Client:
                   tls_ca=os.environ.get("TIDECAST_TLS_CA"))
 
 
-def booking(count_key: str, booked: int, line: str) -> Write:
-    fill = re.fullmatch(r"(\S+) (\S+) (-?\d+)\n", line)  # A line still being written has no end yet.
-    if not fill:
-        sys.exit(f"not a whole ACCOUNT INSTRUMENT QUANTITY line: {line!r}")
-    account, instrument, quantity = fill.groups()
-    key = f"position:{account}:{instrument}"
-    write = Write().equals(count_key, 0, encode_int64(booked)).add(count_key, 0, 1)
-    return write.put_default(key, encode_int64(0)).add(key, 0, int(quantity))
+def bookings(count_key: str, lines: Iterable[tuple[int, str]], bad_lines: list[str]) -> Iterator[Write]:
+    """Stops at a bad line, without an exception, so that the lines before it are still booked."""
+    for booked, line in lines:
+        fill = re.fullmatch(r"(\S+) (\S+) (-?\d+)\n", line)  # A line still being written has no end yet.
+        if not fill:
+            bad_lines.append(line)
+            return
+        account, instrument, quantity = fill.groups()
+        key = f"position:{account}:{instrument}"
+        write = Write().equals(count_key, 0, encode_int64(booked)).add(count_key, 0, 1)
+        yield write.put_default(key, encode_int64(0)).add(key, 0, int(quantity))
 
 
 def main(server: str, name: str, path: str) -> None:
@@ -39,12 +43,15 @@ def main(server: str, name: str, path: str) -> None:
         booked = int64_at(client.read(count_key).values[0] or b"")
         print(f"resuming after line {booked}", flush=True)
         rest = itertools.islice(enumerate(fills), booked, None)
-        for outcome in client.write_all(booking(count_key, index, line) for index, line in rest):
+        bad_lines: list[str] = []
+        for outcome in client.write_all(bookings(count_key, rest, bad_lines)):
             if not outcome:
                 verdict = "may not be" if outcome.status is Status.UNKNOWN else "was not"
                 sys.exit(f"line {booked + 1} {verdict} booked: {outcome.reason}")
             booked += 1
         print(f"booked up to line {booked}")
+        if bad_lines:
+            sys.exit(f"not a whole ACCOUNT INSTRUMENT QUANTITY line: {bad_lines[0]!r}")
 
 
 if __name__ == "__main__":

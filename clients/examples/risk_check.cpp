@@ -3,9 +3,11 @@
 // them with `PUTINT limit:42 10000000`, or import them from a `value_int64` column.
 //
 // It logs in as `tidecast` commands do, with TIDECAST_USER, TIDECAST_PASSWORD_FILE and TIDECAST_TLS_CA.
+#include <charconv>
 #include <cstdlib>
 #include <fstream>
 #include <iostream>
+#include <sstream>
 #include <tidecast/client.hpp>
 
 namespace {
@@ -54,6 +56,18 @@ std::optional<std::string> check(tidecast::Reader& reader, tidecast::Client& cli
   return error.what();  // From int64_at: one account's value is text, or too short.
 }
 
+// The whole line must be understood: 1,000,000 is not 1.
+std::optional<std::string> check_line(tidecast::Reader& reader, tidecast::Client& client,
+                                      const std::string& line) {
+  std::string account, digits, more;
+  std::istringstream(line) >> account >> digits >> more;
+  std::int64_t amount = 0;
+  const char* const end = digits.data() + digits.size();
+  const auto [stop, error] = std::from_chars(digits.data() + digits.starts_with('+'), end, amount);
+  if (error != std::errc{} || stop != end || !more.empty()) return "expected ACCOUNT AMOUNT, in plain digits";
+  return check(reader, client, account, amount);
+}
+
 }  // namespace
 
 int main(int argc, char** argv) try {
@@ -61,11 +75,8 @@ int main(int argc, char** argv) try {
   auto reader = tidecast::Reader::open(argv[1]);
   tidecast::Client client(options_for(argv[2], argv[3]));
 
-  std::string account;
-  std::int64_t amount = 0;
-  while (std::cin >> account) {
-    if (!(std::cin >> amount)) throw std::invalid_argument("expected ACCOUNT AMOUNT");
-    const auto objection = check(reader, client, account, amount);
+  for (std::string line; std::getline(std::cin >> std::ws, line);) {
+    const auto objection = check_line(reader, client, line);
     std::cout << (objection ? "BLOCK " + *objection : "APPROVE") << '\n';
   }
 } catch (const std::exception& error) {

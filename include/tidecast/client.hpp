@@ -21,7 +21,7 @@ struct ClientOptions {
 
   // How long a call looks for a primary that answers before it throws Unavailable.
   std::chrono::milliseconds timeout{10'000};
-  // How long the primary may be silent before another node is tried.
+  // How long the primary may be silent before another node is tried. It grows while one primary exceeds it.
   std::chrono::milliseconds silence{1'000};
   // How long a node may hold a read for freshness. Empty: as the node is configured.
   std::optional<std::chrono::microseconds> patience;
@@ -39,7 +39,7 @@ class Unavailable : public std::runtime_error {
 };
 
 // It connects on first use, and throws std::runtime_error for a wrong address, password or certificate.
-// Pending writes may or may not be applied if it is destroyed.
+// Pending writes may or may not be applied if it is destroyed. It stays with the first cluster that answers.
 //
 // Threads may share it. Their writes go through one pipeline, but "pending" means those of the calling
 // thread, which alone gets their outcomes. Destroy it only once no call is running.
@@ -81,7 +81,7 @@ class Client : public ReadForms<Client> {
   void forget();
 
   // State no older than sequence(). If no node answers, it is refused as stale, for the reason "unreachable".
-  // The views are valid until this thread's next read.
+  // The views are valid until this thread's next read, or if it has ended, for as long as this object.
   [[nodiscard]] Reading read_after(std::uint64_t sequence, Keys keys);
   // The same for chosen bytes of each value.
   [[nodiscard]] Reading read_ranges_after(std::uint64_t sequence, Ranges ranges);

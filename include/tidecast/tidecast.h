@@ -3,7 +3,8 @@
  * Each call means what the C++ one of the same name does: see client.hpp, reader.hpp and write.hpp. Threads
  * may share a client, and one thread at a time may use any other object. A call that fails returns NULL or
  * -1, and tidecast_error() says why. What a call returns belongs to its object, and is valid until the next
- * call on that object. For a client, only the same thread's calls count. */
+ * call on that object returns. For a client, only the same thread's calls count, so an ended thread's last
+ * result is kept until the client is closed. */
 #ifndef TIDECAST_H
 #define TIDECAST_H
 

@@ -22,7 +22,7 @@ void Writer::watch_primary() {
   const Info info(pipe_.call({"INFO"}).text);
   // Valkey has no epochs.
   if (info.text("epoch").empty()) return voters_.clear();
-  witness_.watch(pipe_.server().address, info.number("epoch"));
+  witness_.watch(pipe_.server().address, info.number("epoch"), info.text("cluster_id"));
 }
 
 bool Writer::step(Instant now, std::uint64_t due) {

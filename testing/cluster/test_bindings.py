@@ -25,12 +25,22 @@ with tidecast.Reader(sys.argv[1], patience=0) as reader:
         print("refused")
 """
 
+READS_WITHOUT_A_TABLE = """
+import os, sys, tidecast
+from concurrent.futures import ThreadPoolExecutor
+reader, pool = tidecast.Reader(sys.argv[1], patience=0.2), ThreadPoolExecutor(4)
+os.kill(int(sys.argv[2]), 9)
+os.unlink(sys.argv[1])
+reads = [pool.submit(reader.read, "k", after=10**6) for _ in range(8)]
+print({type(read.exception()).__name__ for read in reads})
+"""
 
-def build_c(folder):
-    """Returns the command that runs the gateway."""
-    run("cc", "-std=gnu99", "-Wall", "-Wextra", "-Werror", "-I", ROOT / "include", "-o", folder / "gateway",
-        ROOT / "testing/cluster/clients/gateway.c", "-L", TIDECAST.parent, "-ltidecast_c")
-    return [folder / "gateway"]
+
+def build_c(folder, name="gateway"):
+    """Returns the command that runs that program."""
+    run("cc", "-std=gnu99", "-Wall", "-Wextra", "-Werror", "-I", ROOT / "include", "-o", folder / name,
+        ROOT / f"testing/cluster/clients/{name}.c", "-L", TIDECAST.parent, "-ltidecast_c", "-pthread")
+    return [folder / name]
 
 
 def build_java(folder):
@@ -42,6 +52,25 @@ def build_java(folder):
 def test_c(lab, tmp_path):
     lines = run(*build_c(tmp_path), lab.address(5), lab.node(6)["table"], 5000, env=WITH_LIBRARY).stdout
     assert "/no/table" in lines.splitlines()[0] and lines.splitlines()[1] == "5000 5000"
+
+
+def test_c_results_outlive_their_threads(lab, tmp_path):
+    keys = "abcdefghijklmnop"
+    lab.converge(lab.client().call("WRITE", *(word for key in keys for word in ("PUT", key, key.upper()))))
+    result = run(*build_c(tmp_path, "ended_threads"), lab.address(5), env=WITH_LIBRARY)
+    assert result.stdout == keys.upper() + "\n"
+
+
+def test_c_calls_may_come_during_exit(lab, tmp_path):
+    result = run(*build_c(tmp_path, "at_exit"), lab.node(6)["table"], env=WITH_LIBRARY)
+    first, second = result.stdout.splitlines()
+    assert first.startswith("cannot open the table /no/first/table") and "/no/second/table" in second
+
+
+def test_a_shared_python_reader_is_refused_while_its_table_is_gone(lab):
+    result = run(sys.executable, "-B", "-c", READS_WITHOUT_A_TABLE, lab.node(6)["table"], lab.node(6)["pid"],
+                 env={**WITH_LIBRARY, "PYTHONPATH": str(ROOT / "clients/python")})
+    assert result.stdout == "{'Refused'}\n"
 
 
 def test_java(lab, tmp_path):

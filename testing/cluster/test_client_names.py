@@ -140,6 +140,15 @@ def test_a_client_doubts_a_write_whose_answer_it_lost_before_its_name_was_forgot
     assert older.next().status is Status.UNKNOWN
 
 
+def test_the_position_keeper_books_the_whole_lines_before_an_unfinished_one(lab, tmp_path):
+    (tmp_path / "fills").write_text("7 ES 1\n" * 50 + "7 E")
+    result = run("env", f"PYTHONPATH={CLIENTS / 'python'}", sys.executable,
+                 CLIENTS / "examples/position_keeper.py", lab.address(5), "keeper", tmp_path / "fills",
+                 check=False)
+    assert result.returncode == 1 and "'7 E'" in result.stderr
+    assert lab.read(lab.primary(), "position:7:ES")[1] == encode_int64(50)
+
+
 def test_the_position_keeper_books_nothing_twice_after_its_name_is_forgotten(lab, tmp_path):
     def keep(lines):
         (tmp_path / "fills").write_text("7 ES 1\n" * lines)

@@ -12,7 +12,7 @@ import redis
 from harness import eventually
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "clients/python"))
-from tidecast import (Client, Error, InDoubt, NotApplied, Refused, Status, Unavailable,  # noqa: E402
+from tidecast import (Client, Error, NotApplied, Refused, Status, Unavailable,  # noqa: E402
                       Write, encode_int64, int64_at)
 
 
@@ -67,7 +67,7 @@ def test_a_refusal_is_in_doubt_while_a_lost_connection_may_deliver_its_number(st
     client.flush()
     client.close()
     assert [client.next().status for _ in range(2)] == [Status.UNKNOWN] * 2
-    with pytest.raises(InDoubt):
+    with pytest.raises(NotApplied, match="FULL"):  # The client has fenced those copies.
         client.write(fill)
     assert client.write(Write().remove("k0")) < client.write(fill)
 
@@ -142,3 +142,12 @@ def test_another_node_tells_of_a_silent_primarys_successor(lab):
     number = client.write(Write().add("k", 0, 1))
     assert time.monotonic() - start < 50
     assert int64_at(lab.read(5, "k", after=number)[1]) == 1
+
+
+def test_a_frozen_primary_is_left_though_its_socket_is_full(lab):
+    client = connect(lab, 0, silence=40, timeout=100)
+    client.write(Write())
+    lab.run("pause", 0)
+    start = time.monotonic()
+    assert all(client.write_all(Write().put("k", bytes(128 << 10)) for _ in range(96)))
+    assert time.monotonic() - start < 30

@@ -42,7 +42,8 @@ std::shared_ptr<SSL> make_tls(const std::filesystem::path& authority, const std:
 
 }  // namespace
 
-Channel::Channel(std::string server, const std::filesystem::path& tls_ca, Duration timeout)
+Channel::Channel(std::string server, const std::filesystem::path& tls_ca, Duration timeout,
+                 std::string_view certified_as)
     : server_(std::move(server)) {
   try {
     address_ = Address::parse(server_);  // A node's name may go when the node does.
@@ -51,11 +52,11 @@ Channel::Channel(std::string server, const std::filesystem::path& tls_ca, Durati
     throw ConnectionLost(error.what());
   }
   fcntl(fd(), F_SETFL, O_NONBLOCK);
-  if (!tls_ca.empty()) start_tls(tls_ca, timeout);
+  if (!tls_ca.empty()) start_tls(tls_ca, host_of(certified_as.empty() ? server_ : certified_as), timeout);
 }
 
-void Channel::start_tls(const std::filesystem::path& authority, Duration timeout) {
-  tls_ = make_tls(authority, host_of(server_));
+void Channel::start_tls(const std::filesystem::path& authority, const std::string& host, Duration timeout) {
+  tls_ = make_tls(authority, host);
   // OpenSSL writes to memory, since its own socket writes would raise SIGPIPE in the caller's process.
   SSL_set_bio(tls_.get(), BIO_new_socket(fd(), BIO_NOCLOSE), BIO_new(BIO_s_mem()));
   ERR_clear_error();

@@ -22,8 +22,10 @@ class ConnectionLost : public Error {
 // Only the constructor and wait() block. Nothing raises SIGPIPE.
 class Channel {
  public:
-  // With `tls_ca`, the node's certificate must chain to that file and name the host in `server`.
-  Channel(std::string server, const std::filesystem::path& tls_ca, Duration timeout);
+  // With `tls_ca`, the node's certificate must chain to that file and name the host in `certified_as`, or
+  // else in `server`.
+  Channel(std::string server, const std::filesystem::path& tls_ca, Duration timeout,
+          std::string_view certified_as = {});
 
   const std::string& server() const { return server_; }
   const Address& address() const { return address_; }
@@ -40,7 +42,7 @@ class Channel {
   [[noreturn]] void lost(std::string_view why) const;
 
  private:
-  void start_tls(const std::filesystem::path& authority, Duration timeout);
+  void start_tls(const std::filesystem::path& authority, const std::string& host, Duration timeout);
   void send_sealed();
   std::size_t send_raw(std::string_view bytes);
 

@@ -7,6 +7,13 @@
 namespace tidecast {
 namespace {
 
+// "For ever" would overflow the clock.
+ClientOptions with_finite_times(ClientOptions options) {
+  for (std::chrono::milliseconds* time : {&options.timeout, &options.silence, &options.read_timeout})
+    *time = std::clamp<std::chrono::milliseconds>(*time, 0ms, std::chrono::years(1));
+  return options;
+}
+
 // What a client and its sessions have in common.
 struct Shared {
   explicit Shared(const ClientOptions& options)
@@ -22,6 +29,13 @@ struct Shared {
 };
 
 struct Caller {
+  bool retire() {
+    lane.reset();
+    std::string().swap(scratch.command);
+    std::string().swap(scratch.check);
+    return !scratch.values.empty() || !scratch.reason.empty();
+  }
+
   std::shared_ptr<client::Lane> lane = std::make_shared<client::Lane>();
   client::Replicas::Scratch scratch;
 };
@@ -39,9 +53,12 @@ struct Client::State {
   auto carry(std::uint64_t after, auto read) {
     shared->owner.claim();
     std::uint64_t carried = shared->sequence;
-    const auto reading = read(shared->replicas, callers.mine().scratch, std::max(after, carried));
+    const client::Replicas::Least least{std::max(after, carried), std::min(after, carried)};
+    client::Replicas::Scratch& scratch = callers.mine().scratch;
+    const auto reading = read(shared->replicas, scratch, least);
     // The caller is told once. Carrying a discarded number on would refuse every later read.
-    if (reading.refusal == Refusal::discarded && after <= carried)
+    if (reading.refusal == Refusal::discarded &&
+        (scratch.is_check_refused ? least.lower : least.higher) == carried)
       shared->sequence.compare_exchange_strong(carried, 0);
     client::raise_to(shared->sequence, reading.sequence);
     return reading;
@@ -52,7 +69,8 @@ struct Client::State {
 };
 
 Client::Client(const ClientOptions& options)
-    : state_(new State{{new Shared(options), client::DeleteIfOwned()}, client::PerThread<Caller>(false)}) {}
+    : state_(new State{{new Shared(with_finite_times(options)), client::DeleteIfOwned()},
+                       client::PerThread<Caller>(false)}) {}
 Client::Client(std::unique_ptr<State> state) : state_(std::move(state)) {}
 Client::Client(Client&&) noexcept = default;
 Client& Client::operator=(Client&&) noexcept = default;
@@ -77,20 +95,21 @@ std::size_t Client::pending() const {
 }
 
 Reading Client::read_after(std::uint64_t sequence, Keys keys) {
-  return state_->carry(sequence, [&](auto& nodes, auto& scratch, auto after) {
-    return nodes.read_after(scratch, after, keys);
+  return state_->carry(sequence, [&](auto& nodes, auto& scratch, auto least) {
+    return nodes.read_after(scratch, least, keys);
   });
 }
 
 Reading Client::read_ranges_after(std::uint64_t sequence, Ranges ranges) {
-  return state_->carry(sequence, [&](auto& nodes, auto& scratch, auto after) {
-    return nodes.read_ranges_after(scratch, after, ranges);
+  return state_->carry(sequence, [&](auto& nodes, auto& scratch, auto least) {
+    return nodes.read_ranges_after(scratch, least, ranges);
   });
 }
 
 Listing Client::list(std::string_view prefix, std::uint64_t cursor) {
-  return state_->carry(
-      0, [&](auto& nodes, auto& scratch, auto after) { return nodes.list(scratch, after, prefix, cursor); });
+  return state_->carry(0, [&](auto& nodes, auto& scratch, auto least) {
+    return nodes.list(scratch, least.higher, prefix, cursor);
+  });
 }
 
 }  // namespace tidecast

@@ -2,14 +2,10 @@
 #include "tidecast/client.hpp"
 
 #include <gmock/gmock.h>
-#include <sys/socket.h>
 
 #include <csignal>
-#include <deque>
-#include <mutex>
-#include <thread>
 
-#include "client/connection.hpp"
+#include "client/test_node.hpp"
 #include "client/witness.hpp"
 
 namespace tidecast::client {
@@ -17,70 +13,6 @@ namespace {
 
 using Status = Outcome::Status;
 using testing::ElementsAre;
-
-// A primary that serves one connection at a time. It gives each command but INFO, NODES and CLAIM its next
-// answer.
-class ScriptedNode {
- public:
-  static constexpr const char* kHangUp = "hang up";
-  static constexpr const char* kSilence = "";
-
-  explicit ScriptedNode(std::deque<std::string> answers, std::string info = "role:primary")
-      : answers_(std::move(answers)), info_(std::move(info)), thread_([this] {
-          while (const Fd socket{accept(listener_.get(), nullptr, nullptr)}) serve(socket.get());
-        }) {}
-  ~ScriptedNode() { shutdown(listener_.get(), SHUT_RDWR); }
-
-  // From now on it answers as a node does between its last turn and its exit.
-  void begin_to_stop() { is_stopping_ = true; }
-  std::string server() const { return local_address(listener_.get()).to_string(); }
-  std::vector<std::string> heard() {
-    const std::lock_guard lock(mutex_);
-    return heard_;
-  }
-
- private:
-  void serve(int socket) {
-    std::string input;
-    std::array<char, 4096> piece{};
-    for (ssize_t got = 0; (got = recv(socket, piece.data(), piece.size(), 0)) > 0;) {
-      input.append(piece.data(), got);
-      Reply command;
-      while (const std::size_t size = parse_reply(input, command)) {
-        const std::string reply = answer(command);
-        if (reply == kHangUp) return;
-        if (reply != kSilence) send(socket, (reply + "\r\n").data(), reply.size() + 2, MSG_NOSIGNAL);
-        input.erase(0, size);
-      }
-    }
-  }
-
-  std::string answer(const Reply& command) {
-    if (is_stopping_) return "-ERR this node is stopping";
-    if (command.items[0] == "NODES") return "*0";
-    if (command.items[0] == "INFO") return fmt::format("${}\r\n{}", info_.size(), info_);
-    if (command.items[0] == "CLAIM") return command.items[2] == "1" ? ":2" : "-FENCED 1 unapplied";
-    const std::lock_guard lock(mutex_);
-    std::string& line = heard_.emplace_back();
-    for (const auto& word : command.items) line.append(line.empty() ? "" : " ").append(*word);
-    if (answers_.empty()) return kHangUp;
-    std::string next = std::move(answers_.front());
-    answers_.pop_front();
-    return next;
-  }
-
-  Fd listener_ = listen_on(Address::parse("127.0.0.1:0"));
-  std::atomic<bool> is_stopping_ = false;
-  std::mutex mutex_;
-  std::deque<std::string> answers_;
-  const std::string info_;
-  std::vector<std::string> heard_;
-  std::jthread thread_;
-};
-
-ClientOptions options(std::vector<std::string> servers) {
-  return {.servers = std::move(servers), .name = "c", .timeout = 60s, .silence = 60s, .read_timeout = 60s};
-}
 
 TEST(Client, ResumesItsNumbersAndSpellsEveryClause) {
   ScriptedNode node({":41", "-GUARD 2 limit", ":7", ":8", ":0"});
@@ -133,7 +65,7 @@ TEST(Witness, AsksNobodyAboutAShortSilence) {
   ScriptedNode standby({}, "role:standby\r\nepoch:2\r\nprimary:127.0.0.1:2");
   const std::vector servers{standby.server()};
   Witness witness({});
-  witness.watch(Address::parse("127.0.0.1:1"), 1);
+  witness.watch(Address::parse("127.0.0.1:1"), 1, "");
   const auto learns = [&](Duration silence, Duration within) {
     for (const Instant end = Clock::now() + within; Clock::now() < end; std::this_thread::sleep_for(1ms))
       if (witness.successor(silence, servers)) return true;
@@ -175,9 +107,9 @@ TEST(Client, NothingOvertakesAWriteThatFoundNoRoom) {
   EXPECT_EQ(node.heard().back(), "WRITE ONCE c 1 CLAIM 2 REMOVE k");
 }
 
-TEST(Client, DoesNotCallAWriteUnappliedThatALostConnectionMayDeliver) {
+TEST(Client, DoubtsWritesThatALostConnectionMayDeliverAndFencesThemBeforeItGoesOn) {
   ScriptedNode lost({":0", ScriptedNode::kHangUp});
-  ScriptedNode node({"-FULL", "-OUTOFORDER 1", ":0", "-FULL", ":0", ":5", ":6", "-FULL"});
+  ScriptedNode node({"-FULL", "-OUTOFORDER 1", ":0", "-FULL", ":0", ":5"});
   Client client(options({lost.server(), node.server()}));
   client.submit(Write());
   client.submit(Write());
@@ -185,8 +117,70 @@ TEST(Client, DoesNotCallAWriteUnappliedThatALostConnectionMayDeliver) {
   EXPECT_EQ(first.status, Status::unknown);
   EXPECT_EQ(first.reason, "FULL");
   EXPECT_EQ(client.next().status, Status::unknown);
-  for (const Status status : {Status::unknown, Status::applied, Status::applied, Status::full})
-    EXPECT_EQ(client.write(Write()).status, status);
+  for (const Status status : {Status::full, Status::applied}) EXPECT_EQ(client.write(Write()).status, status);
+  EXPECT_THAT(node.heard(), ElementsAre("WRITE ONCE c 1 CLAIM 2", "WRITE ONCE c 2 CLAIM 2", "LASTONCE c",
+                                        "WRITE ONCE c 1 CLAIM 3", "LASTONCE c", "WRITE ONCE c 1 CLAIM 3"));
+}
+
+TEST(Client, SendsItsWritesAgainAfterAReplyThatNoNodeGives) {
+  for (const char* odd : {"+OK", "HTTP/1.1 503 Service Unavailable"}) {
+    ScriptedNode confused({":0", odd, ":6"});
+    ScriptedNode node({"-GUARD 1 limit", ":6"});
+    Client client(options({confused.server(), node.server()}));
+    client.submit(Write());
+    client.submit(Write());
+    EXPECT_THROW((void)client.next(), Error);
+    EXPECT_EQ(client.next().status, Status::guard_failed);
+    EXPECT_EQ(client.next().sequence, 6);
+  }
+}
+
+TEST(Client, GivesAPrimaryThatStaysSlowLongerEachTime) {
+  ScriptedNode node({":0"});
+  node.override_with([](const Reply& command) -> std::optional<std::string> {
+    if (command.items[0] != "WRITE") return std::nullopt;
+    std::this_thread::sleep_for(300ms);
+    return ":5";
+  });
+  Client client({.servers = {node.server()}, .name = "c", .timeout = 20s, .silence = 100ms});
+  EXPECT_EQ(client.write(Write()).sequence, 5);
+}
+
+TEST(Client, TakesTheLongestTimeAsForEver) {
+  ScriptedNode primary({":0", ":5"});
+  ScriptedNode standby({"*2\r\n:5\r\n$-1"}, "role:standby\r\nprimary:" + primary.server());
+  constexpr auto kEver = std::chrono::milliseconds::max();
+  ClientOptions endless{
+      .servers = {standby.server()}, .name = "c", .timeout = kEver, .silence = kEver, .read_timeout = kEver};
+  EXPECT_EQ(Client(endless).write(Write()).sequence, 5);
+  EXPECT_TRUE(Client(endless).read({"a"}));
+}
+
+TEST(Client, LearnsTheLastOutcomeWhileOtherThreadsKeepWriting) {
+  ScriptedNode node({});
+  node.override_with([](const Reply& command) {
+    const bool is_ours = command.items[0] != "INFO" && command.items[0] != "NODES";
+    return is_ours ? std::optional<std::string>(":5") : std::nullopt;
+  });
+  Client client(options({node.server()}));
+  std::atomic<std::size_t> writes = 0;
+  std::atomic<bool> gave_up = false;
+  std::array<std::jthread, 8> writers;
+  for (std::jthread& writer : writers) {
+    writer = std::jthread([&, end = Clock::now() + 20s](const std::stop_token& stop) {
+      for (; !stop.stop_requested() && !gave_up; ++writes) {
+        while (client.pending() < 500) client.submit(Write());
+        client.flush();
+        EXPECT_TRUE(client.next());
+        if (Clock::now() > end) gave_up = true;
+      }
+    });
+  }
+  for (std::size_t call = 1; call <= 20 && !gave_up; ++call) {
+    for (const std::size_t before = writes; writes < before + 100 && !gave_up;) std::this_thread::yield();
+    EXPECT_TRUE(client.last_outcome());
+  }
+  EXPECT_FALSE(gave_up);
 }
 
 TEST(Client, LearnsItsPredecessorsLastOutcome) {
@@ -216,31 +210,6 @@ TEST(Client, RefusesToReadTextAsANumber) {
   EXPECT_EQ(int64_at("text" + encode_int64(-250), 4), -250);
 }
 
-TEST(Client, ReadsCarryTheHighestNumberAndMoveOnWhenRefused) {
-  ScriptedNode stale({"-STALE gap 1500"});
-  ScriptedNode dead({ScriptedNode::kHangUp});
-  ScriptedNode fresh({"*3\r\n:12\r\n$1\r\nv\r\n$-1"});
-  Client client(options({stale.server(), dead.server(), fresh.server()}));
-  const Reading reading = client.read_after(10, {"a", "b"});
-  ASSERT_TRUE(reading);
-  EXPECT_THAT(std::vector(reading.values.begin(), reading.values.end()), ElementsAre("v", std::nullopt));
-  EXPECT_EQ(client.read({"a"}).reason, "unreachable");
-  EXPECT_THAT(fresh.heard(), ElementsAre("READAFTER 10 a b", "READAFTER 12 a"));
-}
-
-TEST(Client, ReportsRefusalsAndDropsADiscardedNumber) {
-  ScriptedNode node({"*2\r\n:12\r\n$-1", "-STALE gap 1500", "-BEHIND", "-ERR DISCARDED"});
-  Client client(options({node.server()}));
-  ASSERT_TRUE(client.read({"a"}));
-  const Reading stale = client.read({"a"});
-  EXPECT_EQ(stale.reason, "gap");
-  EXPECT_EQ(stale.age_us, 1500);
-  EXPECT_EQ(client.read({"a"}).refusal, Refusal::behind);
-  EXPECT_EQ(client.sequence(), 12);
-  EXPECT_EQ(client.read({"a"}).refusal, Refusal::discarded);
-  EXPECT_EQ(client.sequence(), 0);
-}
-
 TEST(Client, OneThreadReadsWhileOthersWaitForTheirWrites) {
   ScriptedNode primary({":0", ScriptedNode::kSilence, ScriptedNode::kSilence, ":5\r\n:6\r\n:7"});
   ScriptedNode replica({"*2\r\n:4\r\n$-1"}, "role:replica");
@@ -268,13 +237,6 @@ TEST(Client, EveryWaitingThreadLearnsThatThereIsNoPrimary) {
       EXPECT_EQ(client.pending(), 1);
     });
   }
-}
-
-TEST(Client, AReadsLastTryGoesToAVoter) {
-  ScriptedNode voter({"*2\r\n:4\r\n$-1"});
-  const std::string info = "role:replica\r\nprimary:" + voter.server();
-  ScriptedNode first({"-BEHIND"}, info), second({"-BEHIND"}, info), third({"-BEHIND"}, info);
-  EXPECT_TRUE(Client(options({first.server(), second.server(), third.server()})).read({"a"}));
 }
 
 TEST(Client, PassesOverANodeThatIsStopping) {

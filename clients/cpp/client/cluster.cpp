@@ -1,6 +1,7 @@
 #include "client/cluster.hpp"
 
 #include <algorithm>
+#include <set>
 #include <thread>
 #include <utility>
 
@@ -11,6 +12,31 @@ namespace {
 
 // Between tries, it pauses for an eighth of the search so far, within these bounds.
 constexpr Duration kLeastPause = 250us, kMostPause = 2ms;
+constexpr Duration kMostVotersPause = 60s;
+
+// The nodes that refuse the login or are not trusted, in one search. One node's files may be out of date.
+class Refusals {
+ public:
+  void on_refusal(const std::string& server) { refusals_[server] = std::current_exception(); }
+  void on_loss(const std::string& server) { lost_.insert(server); }
+  void on_answer() { lost_.clear(); }
+
+  void throw_if_hopeless(const std::vector<std::string>& servers) const {
+    const auto has_failed = [&](const auto& each) {
+      return refusals_.contains(each) || lost_.contains(each);
+    };
+    if (!refusals_.empty() && std::ranges::all_of(servers, has_failed))
+      std::rethrow_exception(refusals_.begin()->second);
+  }
+  // The first that has not refused.
+  std::string choose(const std::vector<std::string>& servers) const {
+    return *std::ranges::find_if(servers, [&](const auto& each) { return !refusals_.contains(each); });
+  }
+
+ private:
+  std::map<std::string, std::exception_ptr> refusals_;
+  std::set<std::string> lost_;  // Since the last node that answered.
+};
 
 }  // namespace
 
@@ -24,19 +50,27 @@ Connection Cluster::connect_to_primary(Instant deadline) {
   witness_.dismiss();
   std::string primary = std::exchange(successor_, {});  // As the last node named it.
   std::string lost;                                     // Its peers go on naming a dead primary for a while.
+  Refusals refusals;
   for (const Instant began = Clock::now();;) {
     const bool redirected = !primary.empty() && primary != lost;
-    const std::string server = redirected ? primary : first_to_ask();
+    const std::string server = redirected ? primary : refusals.choose(to_ask());
     std::string trouble;
     primary.clear();
     try {
       if (auto connection = ask(server, primary)) return std::move(*connection);
       trouble = fmt::format("{} is not primary", server);
+      refusals.on_answer();
     } catch (const ConnectionLost& error) {
       trouble = error.what();
       lost = server;
+      refusals.on_loss(server);
+    } catch (const Error& error) {
+      if (redirected) throw;
+      trouble = error.what();
+      refusals.on_refusal(server);
     }
     suspect(server);
+    refusals.throw_if_hopeless(to_ask());
     if (Clock::now() > deadline) throw ConnectionLost(fmt::format("found no primary: {}", trouble));
     if (redirected || primary.empty() || primary == lost)
       std::this_thread::sleep_for(std::clamp((Clock::now() - began) / 8, kLeastPause, kMostPause));
@@ -51,21 +85,80 @@ Duration Cluster::on_silence(Duration silence) {
 }
 
 Connection Cluster::connect(const std::string& server, Duration timeout) {
-  Connection connection(server, access_, timeout);
-  for (const Fields& node : connection.nodes()) {
-    if (node.number("node") < kVoters && !node.text("address").empty()) learn(node.text("address"));
-  }
+  Connection connection = open(server, timeout);
+  identify(connection);
+  learn_voters(connection);
   return connection;
 }
 
+// A name may move, or have several addresses. The voter that it led to before then needs an entry of its own.
+Connection Cluster::open(const std::string& server, Duration timeout) {
+  Access access = access_;
+  std::unique_lock lock(mutex_);
+  if (const auto found = former_names_.find(server); found != former_names_.end())
+    access.certified_as = found->second;
+  lock.unlock();
+  Connection connection(server, access, timeout);
+
+  lock.lock();
+  const auto node = std::ranges::find(nodes_, server, &Node::server);
+  if (node == nodes_.end() || node->address == connection.address()) return connection;
+  const std::string left = std::exchange(node->address, connection.address()).to_string();
+  former_names_.try_emplace(left, server);
+  const bool was_voter = std::exchange(node->is_voter, false);
+  lock.unlock();
+  if (was_voter) learn(left);
+  return connection;
+}
+
+void Cluster::bind(const Connection& connection) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (id_.empty()) id_ = connection.cluster_id();
+  }
+  check_id(connection);
+}
+
+bool Cluster::is_bound_to(const Connection& connection) const {
+  const std::lock_guard lock(mutex_);
+  return !id_.empty() && id_ == connection.cluster_id();
+}
+
+Fields Cluster::identify(Connection& connection) const {
+  Fields info = connection.info();
+  check_id(connection);
+  return info;
+}
+
+void Cluster::check_id(const Connection& connection) const {
+  const std::lock_guard lock(mutex_);
+  if (id_.empty() || connection.cluster_id().empty() || connection.cluster_id() == id_) return;
+  throw ConnectionLost(fmt::format(
+      "{} is of cluster {}, and this client of {}. After a restore or a recovery, make a new client",
+      connection.server(), connection.cluster_id(), id_));
+}
+
+void Cluster::learn_voters(Connection& connection) {
+  for (const Fields& node : connection.nodes()) {
+    if (node.number("node") < kVoters && !node.text("address").empty()) learn(node.text("address"));
+  }
+}
+
 void Cluster::find_voters(Connection& replica, Duration timeout) {
-  if (knows_voter_) return;
-  const Fields info = replica.info();
+  if (knows_voters_) return;
+  std::unique_lock lock(mutex_);
+  if (Clock::now() < voters_due_) return;
+  lock.unlock();
+  const Fields info = identify(replica);
   if (info.text("primary").empty()) return;
+  lock.lock();
+  if (Clock::now() < voters_due_) return;  // Another thread is asking.
+  voters_due_ = Clock::now() + std::exchange(voters_pause_, std::min(2 * voters_pause_, kMostVotersPause));
+  lock.unlock();
   try {
     connect(learn(info.text("primary")), timeout);
   } catch (const Error&) {
-    return;  // The replica may still serve, and the primary is asked again if it does not.
+    return;  // The replica may still serve.
   }
 }
 
@@ -81,10 +174,11 @@ std::vector<std::string> Cluster::servers() const {
 }
 
 std::optional<Connection> Cluster::ask(const std::string& server, std::string& primary) {
-  Connection connection = connect(server);
-  const Fields info = connection.info();
+  Connection connection = open(server, silence_);
+  const Fields info = identify(connection);
+  learn_voters(connection);
   if (info.text("role") == "primary") {
-    witness_.watch(connection.address(), info.number("epoch"));
+    witness_.watch(connection.address(), info.number("epoch"), connection.cluster_id());
     return connection;
   }
   if (!info.text("primary").empty()) primary = learn(info.text("primary"));
@@ -97,17 +191,19 @@ void Cluster::suspect(const std::string& server) {
   if (found != to_ask_.end()) std::rotate(found, found + 1, to_ask_.end());
 }
 
-std::string Cluster::first_to_ask() const {
+std::vector<std::string> Cluster::to_ask() const {
   const std::lock_guard lock(mutex_);
-  return to_ask_.front();
+  return to_ask_;
 }
 
 std::string Cluster::learn(std::string_view server, bool is_voter) {
   const Address address = Address::parse(server);
   const std::lock_guard lock(mutex_);
-  auto node = std::ranges::find(nodes_, address, &Node::address);
+  auto node = std::ranges::find(nodes_, server, &Node::server);
+  if (node == nodes_.end()) node = std::ranges::find(nodes_, address, &Node::address);
   if (node == nodes_.end()) node = nodes_.insert(node, {to_ask_.emplace_back(server), address});
-  if (is_voter) node->is_voter = knows_voter_ = true;
+  node->is_voter |= is_voter;
+  knows_voters_ = std::ranges::count_if(nodes_, &Node::is_voter) >= std::ptrdiff_t{kVoters};
   ++version_;
   return node->server;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <mutex>
 
 #include "client/witness.hpp"
@@ -9,27 +10,33 @@ namespace tidecast::client {
 
 // Finds the primary. It learns the voters' addresses on the way, so it outlives the nodes first named.
 //
-// One thread at a time may call connect_to_primary() and on_silence(). Any may call the rest.
+// One thread at a time may call connect_to_primary(), on_silence() and epoch(). Any may call the rest.
 class Cluster {
  public:
   struct Node {
     std::string server;
-    Address address;
+    Address address;  // Where `server` led when it was last tried.
     bool is_voter = false;
   };
 
   // `silence` is how long one node may take to answer before the next is tried.
   Cluster(const std::vector<std::string>& servers, Access access, Duration silence = 1s);
 
-  // Goes round the nodes until one says that it is primary. Throws ConnectionLost at the deadline, and
-  // Rejected or an Error at once for a wrong password or certificate.
+  // Goes round the nodes until one says that it is primary. Throws ConnectionLost at the deadline. Throws
+  // Rejected or an Error at once if the primary refuses the login or is not trusted, or if no node is any
+  // better.
   Connection connect_to_primary(Instant deadline);
   // Call while that primary is silent. Throws ConnectionLost once another node names its successor, which is
   // then tried first. Otherwise returns how soon to call again.
   Duration on_silence(Duration silence);
+  // Of that primary.
+  std::uint64_t epoch() const { return witness_.epoch(); }
   Connection connect(const std::string& server) { return connect(server, silence_); }
   Connection connect(const std::string& server, Duration timeout);
-  // A plain replica knows only the primary. Unless a voter is known, asks it for that, and that for the rest.
+  // Call before using a node's result. From the first call on, a node of another cluster counts as lost.
+  void bind(const Connection& connection);
+  bool is_bound_to(const Connection& connection) const;
+  // Only the primary knows all five. Until they are known, this asks `replica` for it now and then.
   void find_voters(Connection& replica, Duration timeout);
   // Asks `server` last from now on.
   void suspect(const std::string& server);
@@ -41,15 +48,24 @@ class Cluster {
 
  private:
   std::optional<Connection> ask(const std::string& server, std::string& primary);
-  // Returns the name that we already use for this address, which is the one that its certificate holds.
+  Connection open(const std::string& server, Duration timeout);
+  // Returns the name that we already use for this address.
   std::string learn(std::string_view server, bool is_voter = true);
-  std::string first_to_ask() const;
+  Fields identify(Connection& connection) const;
+  void check_id(const Connection& connection) const;
+  void learn_voters(Connection& connection);
+  std::vector<std::string> to_ask() const;
 
   mutable std::mutex mutex_;  // Never held during I/O.
   std::vector<Node> nodes_;
   std::vector<std::string> to_ask_;  // In this order.
   std::atomic<std::uint64_t> version_ = 0;
-  std::atomic<bool> knows_voter_ = false;
+  std::atomic<bool> knows_voters_ = false;
+  Instant voters_due_{};
+  Duration voters_pause_ = 100ms;  // It doubles, since each try may hold up a read.
+  std::string id_;
+  // For an address that a name has left: the name, which its certificate may hold in place of the address.
+  std::map<std::string, std::string> former_names_;
 
   Access access_;
   Duration silence_;

@@ -18,7 +18,7 @@ void reject_error(const Reply& reply) {
 }  // namespace
 
 Connection::Connection(std::string server, const Access& access, Duration timeout)
-    : channel_(std::move(server), access.tls_ca, timeout), timeout_(timeout) {
+    : channel_(std::move(server), access.tls_ca, timeout, access.certified_as), timeout_(timeout) {
   if (access.password.empty()) return;
   if (access.tls_ca.empty() && !address().is_loopback()) {
     fail("a password is sent to {} only over TLS: give the certificate authority", this->server());
@@ -71,6 +71,12 @@ const Reply& Connection::call(Words command) {
   const Reply& reply = receive();
   reject_error(reply);
   return reply;
+}
+
+Fields Connection::info() {
+  Fields info(call({"INFO"}).text);
+  cluster_id_ = info.text("cluster_id");
+  return info;
 }
 
 std::vector<Fields> Connection::nodes() {

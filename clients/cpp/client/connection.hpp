@@ -14,6 +14,7 @@ struct Access {
   std::string user = "default";
   std::string password;          // Empty: no AUTH.
   std::filesystem::path tls_ca;  // Empty: plain TCP.
+  std::string certified_as{};    // The "host:port" whose host the certificate must name. Empty: the server.
 };
 
 // The node answered with an error. The text is that reply, code first.
@@ -59,7 +60,9 @@ class Connection {
   // Queues, then receives. Throws Rejected for an error reply.
   const Reply& call(Words command);
 
-  Fields info() { return Fields(call({"INFO"}).text); }
+  Fields info();
+  // As the last info() gave it. Empty if its node had joined no cluster.
+  const std::string& cluster_id() const { return cluster_id_; }
   std::vector<Fields> nodes();
 
   // The logged-in stream, for a caller with buffers of its own. Nothing may be queued or unanswered.
@@ -78,6 +81,7 @@ class Connection {
   std::size_t parsed_ = 0;
   std::size_t filled_ = 0;
   Reply reply_;
+  std::string cluster_id_;
 };
 
 // The bytes of a reply that is a run of bulk strings ended by OK, as those to SNAPSHOT and LOG are.

@@ -11,6 +11,7 @@
 #include <mutex>
 #include <stdexcept>
 #include <unordered_map>
+#include <vector>
 
 namespace tidecast::client {
 
@@ -42,7 +43,11 @@ struct DeleteIfOwned {
   }
 };
 
-// A T for each thread that asks, kept for as long as that thread lives. A session has one T for all threads.
+// A T for each thread that asks. A session has one T for all threads.
+//
+// Some time after its thread has ended, a T is told to retire(), and frees what it can. If it returns true,
+// it holds a result that another thread may be looking at, so it stays where it is for as long as this
+// object.
 template <class T>
 class PerThread {
  public:
@@ -63,10 +68,12 @@ class PerThread {
     pid_t thread = gettid();
     T value{};
   };
+  using Entries = std::unordered_map<std::uint64_t, Entry>;
   struct All {
     Owner owner;
     std::mutex mutex;
-    std::unordered_map<std::uint64_t, Entry> entries;
+    Entries entries;
+    std::vector<typename Entries::node_type> retired;
     std::size_t sweep_above = 1;
   };
 
@@ -85,7 +92,12 @@ class PerThread {
     thread_local const Farewell farewell;
     const std::lock_guard lock(all_->mutex);
     if (all_->entries.size() > all_->sweep_above) {
-      std::erase_if(all_->entries, [](auto& each) { return has_ended(each.second.thread); });
+      for (auto next = all_->entries.begin(); next != all_->entries.end();) {
+        const auto each = next++;
+        if (!has_ended(each->second.thread)) continue;
+        auto ended = all_->entries.extract(each);
+        if (ended.mapped().value.retire()) all_->retired.push_back(std::move(ended));
+      }
       all_->sweep_above = 2 * all_->entries.size() + 1;
     }
     return all_->entries[thread].value;

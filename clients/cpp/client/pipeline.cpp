@@ -8,7 +8,7 @@ namespace {
 constexpr std::size_t kBatchBytes = 16 * 1024;
 
 void require_primary(const Reply& reply) {
-  if (reply.is_error("NOTPRIMARY") || reply.is_error("UNKNOWN"))
+  if (reply.is_error("NOTPRIMARY") || reply.is_error("UNKNOWN") || reply.is_farewell())
     throw ConnectionLost(std::string(reply.text));
 }
 
@@ -24,8 +24,9 @@ Pipeline::Pipeline(Cluster& cluster, std::atomic<std::uint64_t>& sequence, const
       sequence_(sequence),
       name_(options.name),
       timeout_(options.timeout),
-      silence_(options.silence),
-      window_(name_) {}
+      window_(name_),
+      silence_limit_(options.silence),
+      claimant_(name_) {}
 
 Outcome Pipeline::write(const std::shared_ptr<Lane>& lane, const Write& write) {
   require(lane->slots.empty(), "write() was called with writes pending: take their outcomes with next()");
@@ -80,6 +81,7 @@ std::optional<Outcome> Pipeline::last_outcome(const Lane& lane) {
   std::optional<Outcome> outcome;
   when_idle(lock, lane, "last_outcome()", [&] {
     if (!window_.last_request()) resume(lock);
+    require_unfenced();
     const std::uint64_t request = *window_.last_request();
     if (request == 0) return;
     const Reply& reply = ask_primary(lock, {"RECEIPT", name_, std::to_string(request)});
@@ -94,19 +96,18 @@ void Pipeline::forget(const Lane& lane) {
   Lock lock(mutex_);
   when_idle(lock, lane, "forget()", [&] {
     window_.stop();
-    if (claim_ == 0) {
-      take_name(lock, "RELEASE");
-    } else {
-      const Reply& reply = ask_primary(lock, {"RELEASE", name_, std::to_string(claim_)});
-      if (reply.is_error("FENCED")) window_.fence(reply.text);
-      to_number(reply);
+    if (claimant_.errand() != Claimant::Errand::release) {
+      finish_errand(lock);
+      require_unfenced();
+      claimant_.begin(Claimant::Errand::release);
     }
-    claim_ = 0;
-    window_.forget();
+    finish_errand(lock);
+    require_unfenced();
   });
 }
 
 void Pipeline::add(Lock& lock, const std::shared_ptr<Lane>& lane, const Write& write) {
+  idler_ended_.wait(lock, [&, begun = idlers_begun_] { return idlers_ended_ >= begun; });
   if (!window_.can_add(*lane)) await(lock, [&] { return window_.can_add(*lane); }, [&] { advance(lock); });
   window_.add(lane, {write.words_, write.encoded_});
 }
@@ -129,13 +130,19 @@ void Pipeline::flush(Lock& lock) {
 
 void Pipeline::when_idle(Lock& lock, const Lane& lane, std::string_view call, const Step& step) {
   if (!lane.slots.empty()) throw std::logic_error(fmt::format("{} was called with writes pending", call));
-  if (!window_.fenced_by().empty()) throw Rejected(window_.fenced_by());
+  require_unfenced();
   bool is_done = false;
   const auto drain_first = [&] {
     if (window_.has_unanswered() || window_.has_deferred()) return advance(lock);
     step();
     is_done = true;
   };
+  ++idlers_begun_;
+  const auto end = [](Pipeline* pipeline) {
+    ++pipeline->idlers_ended_;
+    pipeline->idler_ended_.notify_all();
+  };
+  const std::unique_ptr<Pipeline, decltype(end)> idler(this);
   await(lock, [&] { return is_done; }, drain_first);
 }
 
@@ -156,9 +163,15 @@ void Pipeline::await(Lock& lock, const Turns::Done& done, const Step& step) {
       const Instant limit = deadline();
       const Turns::Unlocked unlocked(lock);
       primary_.emplace(cluster_.connect_to_primary(limit));
+      primary_->set_timeout(Duration::max());  // on_silence() has the limit.
     } catch (const ConnectionLost& error) {
       disconnect();
       if (Clock::now() > deadline()) throw Unavailable(error.what());
+    } catch (const Rejected&) {
+      throw;
+    } catch (...) {
+      disconnect();  // After a reply that no node gives, the later ones cannot be matched to their commands.
+      throw;
     }
   };
   while (!done()) {
@@ -175,6 +188,10 @@ void Pipeline::await(Lock& lock, const Turns::Done& done, const Step& step) {
 
 void Pipeline::ring() {
   if (window_.unsent_bytes() > 0 && !std::exchange(is_rung_, true)) eventfd_write(bell_.get(), 1);
+}
+
+void Pipeline::require_unfenced() const {
+  if (!window_.fenced_by().empty()) throw Rejected(window_.fenced_by());
 }
 
 void Pipeline::advance(Lock& lock, bool may_wait) {
@@ -220,21 +237,24 @@ void Pipeline::receive(std::size_t most, bool may_wait) {
   };
   if (take_arrived()) return;
   if (!quiet_since_) quiet_since_ = Clock::now();
-  const Duration silence = Clock::now() - *quiet_since_;
-  if (silence >= silence_)
-    throw ConnectionLost(fmt::format("no answer from {} in {} ms", primary_->server(), silence_ / 1ms));
-  const Duration pause = std::min(cluster_.on_silence(silence), silence_ - silence);
+  const Duration pause = on_silence(Clock::now() - *quiet_since_);
   if (!may_wait) return;
   primary_->wait(bell_.get(), pause);
   take_arrived();
 }
 
+Duration Pipeline::on_silence(Duration silence) {
+  const Duration left = silence_limit_.left(Clock::now(), silence, cluster_.epoch());
+  return std::min(cluster_.on_silence(silence), left);
+}
+
 void Pipeline::resume(Lock& lock) {
-  if (claim_ == 0) {
-    claim_ = take_name(lock, "CLAIM");
-    raise_to(sequence_, claim_);  // So that reads see all that earlier holders wrote.
+  finish_errand(lock);
+  if ((claimant_.claim() == 0 || window_.needs_new_claim()) && window_.fenced_by().empty()) {
+    claimant_.begin(Claimant::Errand::claim);
+    finish_errand(lock);
   }
-  window_.resume(claim_, to_number(ask_primary(lock, {"LASTONCE", name_})));
+  window_.resume(claimant_.claim(), to_number(ask_primary(lock, {"LASTONCE", name_})));
   lost_since_.reset();
 }
 
@@ -245,21 +265,26 @@ void Pipeline::disconnect() {
   quiet_since_.reset();
 }
 
-// Each try names the claim that it replaces, so a copy that arrives late, from a lost connection, does
-// nothing.
-std::uint64_t Pipeline::take_name(Lock& lock, std::string_view verb) {
-  for (std::string holder = "0";;) {
-    const Reply& reply = ask_primary(lock, {verb, name_, holder});
-    if (!reply.is_error("FENCED")) return to_number(reply);
-    holder = reply.word(1);
+void Pipeline::finish_errand(Lock& lock) {
+  while (claimant_.errand() != Claimant::Errand::none) {
+    const Reply& reply = ask_primary(lock, claimant_.command());
+    const Claimant::Progress progress = claimant_.on_reply(reply);
+    if (progress == Claimant::Progress::fenced) window_.fence(reply.text);
+    if (progress != Claimant::Progress::done) continue;
+    window_.on_claim_ended();
+    raise_to(sequence_, claimant_.claim());  // So that reads see all that earlier holders wrote.
   }
 }
 
-const Reply& Pipeline::ask_primary(Lock& lock, Connection::Words command) {
+const Reply& Pipeline::ask_primary(Lock& lock, const std::vector<std::string>& command) {
   const Turns::Unlocked unlocked(lock);
-  primary_->queue(command);
-  const Reply& reply = primary_->receive([&](Duration silence) { return cluster_.on_silence(silence); });
+  std::string encoded;
+  append_count(encoded, command.size());
+  for (const std::string& word : command) append_word(encoded, word);
+  primary_->queue_encoded(encoded);
+  const Reply& reply = primary_->receive([&](Duration silence) { return on_silence(silence); });
   require_primary(reply);
+  cluster_.bind(*primary_);
   return reply;
 }
 

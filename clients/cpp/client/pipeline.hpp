@@ -2,7 +2,9 @@
 
 #include <atomic>
 
+#include "client/claimant.hpp"
 #include "client/cluster.hpp"
+#include "client/silence_limit.hpp"
 #include "client/turns.hpp"
 #include "client/window.hpp"
 #include "tidecast/client.hpp"
@@ -42,21 +44,22 @@ class Pipeline {
   // Returns once `done`. While this thread leads, it repeats `step`, with a connection to the primary.
   void await(Lock& lock, const Turns::Done& done, const Step& step);
   void ring();
+  void require_unfenced() const;
 
   // The rest are the leader's. Those that take the lock release it for their I/O.
   void advance(Lock& lock, bool may_wait = true);
   void exchange(Lock& lock, bool may_wait);
   void receive(std::size_t most, bool may_wait);
+  Duration on_silence(Duration silence);
   void resume(Lock& lock);
   void disconnect();
-  std::uint64_t take_name(Lock& lock, std::string_view verb);
-  const Reply& ask_primary(Lock& lock, Connection::Words command);
+  void finish_errand(Lock& lock);
+  const Reply& ask_primary(Lock& lock, const std::vector<std::string>& command);
 
   Cluster& cluster_;
   std::atomic<std::uint64_t>& sequence_;
   const std::string name_;
   const Duration timeout_;
-  const Duration silence_;
 
   std::mutex mutex_;
   Turns turns_;
@@ -64,11 +67,15 @@ class Pipeline {
   std::optional<Instant> lost_since_;  // When the search for a primary began, until one answers.
   Fd bell_;                            // Tells a leader that waits for the socket that there is more to send.
   bool is_rung_ = false;
+  // Calls of when_idle(). New writes wait for those that have begun, so that the window drains.
+  std::uint64_t idlers_begun_ = 0, idlers_ended_ = 0;
+  std::condition_variable idler_ended_;
 
   // Only the leader touches these.
   std::optional<Connection> primary_;
   std::optional<Instant> quiet_since_;
-  std::uint64_t claim_ = 0;  // Taken once, and kept through reconnections. 0 until then, and after forget().
+  SilenceLimit silence_limit_;
+  Claimant claimant_;
   std::vector<Answer> answers_;
 };
 

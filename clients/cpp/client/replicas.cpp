@@ -16,13 +16,34 @@ void begin(std::string& command, std::string_view verb, std::size_t arguments) {
   append_word(command, verb);
 }
 
+// The check reads no bytes of `key`.
+void expect(Replicas::Scratch& scratch, Replicas::Least least, std::size_t keys, std::string_view key) {
+  scratch.least = least.higher;
+  scratch.keys = keys;
+  std::string& command = scratch.check;
+  command.clear();
+  if (least.lower == 0 || least.lower == least.higher) return;
+  begin(command, "READRANGEAFTER", 4);
+  append_number(command, static_cast<std::int64_t>(least.lower));
+  append_word(command, key);
+  append_number(command, 0);
+  append_number(command, 0);
+}
+
+// The node can be asked, and forbids this read.
+class Forbidden : public Rejected {
+ public:
+  using Rejected::Rejected;
+};
+
 Reading to_refusal(const Reply& reply, std::string& reason) {
   if (reply.is_error("BEHIND")) return {.refusal = Refusal::behind, .reason = "behind"};
   if (reply.is_error("STALE")) {
     reason = reply.word(1);
     return {.refusal = Refusal::stale, .reason = reason, .age_us = parse_number(reply.word(2))};
   }
-  if (!reply.is_error("ERR")) throw Rejected(std::string(reply.text));
+  if (reply.is_farewell()) throw ConnectionLost(std::string(reply.text));
+  if (!reply.is_error("ERR")) throw Forbidden(std::string(reply.text));
   if (reply.word(1) == "DISCARDED") {
     return {.refusal = Refusal::discarded, .reason = "discarded"};
   }
@@ -32,12 +53,15 @@ Reading to_refusal(const Reply& reply, std::string& reason) {
 }
 
 // Copies the reply, since another thread may use its connection next.
-Reading to_reading(const Reply& reply, Replicas::Scratch& scratch) {
-  if (reply.is_error()) return to_refusal(reply, scratch.bytes);
+Reading to_reading(const Reply& reply, Replicas::Scratch& scratch, std::string& reason) {
+  if (reply.is_error()) return to_refusal(reply, reason);
   const std::uint64_t sequence = parse_number(reply.items.empty() ? "" : reply.items.front().value_or(""));
+  if (sequence < scratch.least || (scratch.keys != 0 && reply.items.size() != 1 + scratch.keys)) malformed();
   scratch.values.assign(reply.items.begin() + 1, reply.items.end());
   scratch.bytes.clear();
   for (const auto& value : scratch.values) scratch.bytes += value.value_or("");
+  // It outlives its thread.
+  if (scratch.bytes.capacity() > 2 * scratch.bytes.size() + 256) scratch.bytes.shrink_to_fit();
   const char* copy = scratch.bytes.data();
   for (auto& value : scratch.values) {
     if (value) value = std::string_view(std::exchange(copy, copy + value->size()), value->size());
@@ -49,18 +73,20 @@ Reading to_reading(const Reply& reply, Replicas::Scratch& scratch) {
 
 Replicas::Replicas(Cluster& cluster, const ClientOptions& options) : cluster_(cluster), options_(options) {}
 
-Reading Replicas::read_after(Scratch& scratch, std::uint64_t sequence, Reader::Keys keys) {
+Reading Replicas::read_after(Scratch& scratch, Least least, Reader::Keys keys) {
   if (keys.empty()) return {.refusal = Refusal::invalid, .reason = "no_keys"};
   begin(scratch.command, "READAFTER", 1 + keys.size());
-  append_number(scratch.command, static_cast<std::int64_t>(sequence));
+  append_number(scratch.command, static_cast<std::int64_t>(least.higher));
+  expect(scratch, least, keys.size(), keys.front());
   for (const std::string_view key : keys) append_word(scratch.command, key);
   return ask_any(scratch);
 }
 
-Reading Replicas::read_ranges_after(Scratch& scratch, std::uint64_t sequence, Reader::Ranges ranges) {
+Reading Replicas::read_ranges_after(Scratch& scratch, Least least, Reader::Ranges ranges) {
   if (ranges.empty()) return {.refusal = Refusal::invalid, .reason = "no_keys"};
   begin(scratch.command, "READRANGEAFTER", 1 + 3 * ranges.size());
-  append_number(scratch.command, static_cast<std::int64_t>(sequence));
+  append_number(scratch.command, static_cast<std::int64_t>(least.higher));
+  expect(scratch, least, ranges.size(), ranges.front().key);
   for (const Range& range : ranges) {
     append_word(scratch.command, range.key);
     append_number(scratch.command, range.offset);
@@ -71,6 +97,7 @@ Reading Replicas::read_ranges_after(Scratch& scratch, std::uint64_t sequence, Re
 
 Listing Replicas::list(Scratch& scratch, std::uint64_t sequence, std::string_view prefix,
                        std::uint64_t cursor) {
+  expect(scratch, {sequence}, 0, {});
   begin(scratch.command, "LIST", 3);
   append_word(scratch.command, prefix);
   append_number(scratch.command, static_cast<std::int64_t>(cursor));
@@ -85,6 +112,7 @@ Listing Replicas::list(Scratch& scratch, std::uint64_t sequence, std::string_vie
 Reading Replicas::ask_any(Scratch& scratch) {
   Reading reading{.refusal = Refusal::stale, .reason = "unreachable"};
   bool is_answered = false;
+  std::exception_ptr failure;  // A refused login or an untrusted certificate may be one node's fault alone.
   scratch.tried.clear();
   while (std::optional<Try> attempt = choose(scratch.tried)) {
     // When no node answers in time, it is more likely the client or its network that is slow.
@@ -92,8 +120,11 @@ Reading Replicas::ask_any(Scratch& scratch) {
                                  ? std::max(options_.silence, options_.read_timeout)
                                  : options_.read_timeout;
     try {
-      reading = to_reading(ask(*attempt, timeout, scratch.command), scratch);
-    } catch (const ConnectionLost&) {
+      reading = ask(*attempt, timeout, scratch);
+    } catch (const Forbidden&) {
+      throw;
+    } catch (const Error& error) {
+      if (!dynamic_cast<const ConnectionLost*>(&error)) failure = std::current_exception();
       attempt->connection.reset();
       finish(std::move(*attempt), kSilencesShunnedAfterLoss * options_.silence);
       continue;
@@ -103,10 +134,11 @@ Reading Replicas::ask_any(Scratch& scratch) {
     finish(std::move(*attempt), is_refused ? kShunAfterRefusal : Duration{});
     if (!is_refused) break;
   }
+  if (failure && !is_answered) std::rethrow_exception(failure);
   return reading;
 }
 
-// The first node that is not shunned, or else the one whose shunning ends first. A read's last try prefers a
+// The first node that is not shunned, or else the one whose shunning ends first. A read's last try goes to a
 // voter, or a long list of replicas that all refuse would keep it from them.
 std::optional<Replicas::Try> Replicas::choose(std::vector<const Node*>& tried) {
   const std::size_t tries = std::max<std::size_t>(options_.read_tries, 1);
@@ -121,7 +153,7 @@ std::optional<Replicas::Try> Replicas::choose(std::vector<const Node*>& tried) {
   const bool wants_voter =
       tries > 1 && tried.size() + 1 == tries && std::ranges::none_of(tried, &Node::is_voter);
   const auto rank = [&, now = Clock::now()](const Node& node) {
-    return std::pair(std::max(node.shunned_until, now), wants_voter && !node.is_voter);
+    return std::pair(wants_voter && !node.is_voter, std::max(node.shunned_until, now));
   };
   Node* best = nullptr;
   for (Node& node : nodes_) {
@@ -137,17 +169,44 @@ std::optional<Replicas::Try> Replicas::choose(std::vector<const Node*>& tried) {
   return attempt;
 }
 
-const Reply& Replicas::ask(Try& attempt, Duration timeout, std::string_view command) {
+Reading Replicas::ask(Try& attempt, Duration timeout, Scratch& scratch) {
   auto& connection = attempt.connection;
-  if (!connection) {
-    connection = std::make_unique<Connection>(cluster_.connect(attempt.node->server, timeout));
-    if (options_.patience) connection->call({"PATIENCE", std::to_string(options_.patience->count())});
+  if (const Instant began = Clock::now(); connection) {
+    try {
+      return exchange(*connection, timeout, scratch);
+    } catch (const ConnectionLost&) {
+      // Unless it was silent, it ended while it lay idle, and its node may have started again since.
+      if (Clock::now() - began >= timeout) throw;
+      connection.reset();
+    }
   }
-  connection->set_timeout(timeout);
-  cluster_.find_voters(*connection, options_.read_timeout);
-  connection->set_timeout(timeout + options_.patience.value_or(0us));
-  connection->queue_encoded(command);
-  return connection->receive();
+  connection = std::make_unique<Connection>(cluster_.connect(attempt.node->server, timeout));
+  if (options_.patience) connection->call({"PATIENCE", std::to_string(options_.patience->count())});
+  return exchange(*connection, timeout, scratch);
+}
+
+Reading Replicas::exchange(Connection& connection, Duration timeout, Scratch& scratch) {
+  connection.set_timeout(timeout);
+  cluster_.find_voters(connection, options_.read_timeout);
+  connection.set_timeout(timeout + options_.patience.value_or(0us));
+  connection.queue_encoded(scratch.command);
+  connection.queue_encoded(scratch.check);
+  std::string reason;  // An earlier try's stands until this one is whole.
+  Reading reading = to_reading(connection.receive(), scratch, reason);
+  const bool is_result = reading || reading.refusal == Refusal::discarded;
+  scratch.is_check_refused = false;
+  if (!scratch.check.empty()) {
+    const Reply& check = connection.receive();
+    if (!check.is_error() && check.type != Reply::Type::array) malformed();
+    scratch.is_check_refused = reading && check.is_error();
+    if (scratch.is_check_refused) reading = to_refusal(check, reason);
+  }
+  if (is_result && !cluster_.is_bound_to(connection)) {
+    connection.info();  // A node that was still joining may have had no id, or another.
+    cluster_.bind(connection);
+  }
+  if (!reading) reading.reason = scratch.reason.assign(reading.reason);
+  return reading;
 }
 
 void Replicas::finish(Try attempt, Duration shun) {

@@ -16,16 +16,26 @@ class Replicas {
   // One thread's memory for reads. Its last Reading points into it.
   struct Scratch {
     std::string command;
+    std::string check;  // A second command that must be served too, or nothing.
+    bool is_check_refused = false;
+    std::uint64_t least = 0;  // What the first asks for,
+    std::size_t keys = 0;     // with none in a listing.
     std::vector<const Node*> tried;
-    std::string bytes;
+    std::string bytes, reason;
     std::vector<std::optional<std::string_view>> values;
+  };
+
+  // The numbers that a read must reflect. The higher does not vouch for the lower, which may have been
+  // discarded.
+  struct Least {
+    std::uint64_t higher = 0, lower = 0;
   };
 
   // `cluster` must outlive this.
   Replicas(Cluster& cluster, const ClientOptions& options);
 
-  Reading read_after(Scratch& scratch, std::uint64_t sequence, Reader::Keys keys);
-  Reading read_ranges_after(Scratch& scratch, std::uint64_t sequence, Reader::Ranges ranges);
+  Reading read_after(Scratch& scratch, Least least, Reader::Keys keys);
+  Reading read_ranges_after(Scratch& scratch, Least least, Reader::Ranges ranges);
   Listing list(Scratch& scratch, std::uint64_t sequence, std::string_view prefix, std::uint64_t cursor);
 
  private:
@@ -43,7 +53,8 @@ class Replicas {
 
   Reading ask_any(Scratch& scratch);
   std::optional<Try> choose(std::vector<const Node*>& tried);
-  const Reply& ask(Try& attempt, Duration timeout, std::string_view command);
+  Reading ask(Try& attempt, Duration timeout, Scratch& scratch);
+  Reading exchange(Connection& connection, Duration timeout, Scratch& scratch);
   void finish(Try attempt, Duration shun);
 
   Cluster& cluster_;

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/error.hpp"
 #include "base/types.hpp"
 
 namespace tidecast::client {
@@ -46,11 +47,17 @@ Window::Window(std::string_view name) {
 }
 
 void Window::resume(std::uint64_t claim, std::uint64_t last_request) {
+  require(!needs_new_claim_ || !fenced_by_.empty(), "no number is given that a lost connection carries");
   last_request_ = last_request;
   claim_words_.clear();
   append_word(claim_words_, "CLAIM");
   append_number(claim_words_, static_cast<std::int64_t>(claim));
   for (const Deferred& write : std::exchange(deferred_, {})) number(write, write.clauses);
+}
+
+void Window::on_claim_ended() {
+  last_abandoned_ = 0;
+  needs_new_claim_ = false;
 }
 
 bool Window::can_add(const Lane& lane) const {
@@ -100,6 +107,7 @@ void Window::settle(Answer answer) {
     conclude(write, std::move(answer));
   }
   if (is_refused) stop();
+  needs_new_claim_ |= is_refused && write.request <= last_abandoned_;
   unanswered_.pop_front();
   --in_flight_;
 }

@@ -52,7 +52,10 @@ class Window {
   // No write may be unanswered in any of these three.
   void resume(std::uint64_t claim, std::uint64_t last_request);
   void stop() { last_request_.reset(); }
-  void forget() { last_abandoned_ = 0; }
+  // A lost connection has a write whose number was left unused. Under the same claim, it could be applied
+  // among later writes.
+  bool needs_new_claim() const { return needs_new_claim_; }
+  void on_claim_ended();
 
   bool can_add(const Lane& lane) const;
   void add(const std::shared_ptr<Lane>& lane, Clauses clauses);
@@ -100,8 +103,9 @@ class Window {
   std::string fenced_by_;
   std::optional<std::uint64_t> last_request_;
   // The highest number left unanswered on a lost connection. A node may read that connection at any later
-  // time, and only using a number up stops it from being applied then.
+  // time, and only using a number up, or a new claim, stops it from being applied then.
   std::uint64_t last_abandoned_ = 0;
+  bool needs_new_claim_ = false;
 
   std::deque<Numbered> unanswered_;  // Those in flight are first.
   std::vector<Deferred> deferred_;   // Until numbering resumes.

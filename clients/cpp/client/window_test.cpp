@@ -70,7 +70,9 @@ TEST_F(WindowTest, AWriteThatALostConnectionMayDeliverNeverGetsANewNumber) {
   add(b_, "y"), add(c, "z");
   EXPECT_THAT(send(), ElementsAre("1a", "2x", "3y", "4z"));
   answer({"-FULL", "-OUTOFORDER 1", "-OUTOFORDER 1", "-OUTOFORDER 1"});
-  window_.resume(2, 0);
+  ASSERT_TRUE(window_.needs_new_claim());
+  window_.on_claim_ended();
+  window_.resume(3, 0);
   EXPECT_THAT(send(), ElementsAre("1z"));
   EXPECT_THAT(take(*a_), ElementsAre(Status::unknown));
   EXPECT_THAT(take(*b_), ElementsAre(Status::unknown, Status::skipped));

@@ -15,8 +15,6 @@ constexpr std::size_t kMostLineBytes = 64 * 1024;
 constexpr std::size_t kMostBulkBytes = 64 * 1024 * 1024;
 constexpr std::size_t kMostItems = 64 * 1024;
 
-[[noreturn]] void malformed() { fail("the server's reply is not that of a Tidecast node"); }
-
 // Most words fit, and are appended in one piece. Framing in the string itself is slower: resize() fills it
 // first.
 constexpr std::size_t kShortWord = 64;
@@ -53,6 +51,8 @@ bool take_value(std::string_view& bytes, Reply::Type& type, std::string_view& te
 }
 
 }  // namespace
+
+void malformed() { fail("the server's reply is not that of a Tidecast node"); }
 
 void append_count(std::string& to, std::size_t words) {
   append_short(to, [&](char* at) { return put_resp_header(at, '*', words); });

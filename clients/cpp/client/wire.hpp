@@ -37,6 +37,9 @@ struct Reply {
 // bytes are not RESP2, or nest arrays.
 std::size_t parse_reply(std::string_view bytes, Reply& reply);
 
+// Throws an Error.
+[[noreturn]] void malformed();
+
 // Throws unless `digits` is a whole number.
 std::uint64_t parse_number(std::string_view digits);
 

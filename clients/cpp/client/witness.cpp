@@ -12,9 +12,10 @@ constexpr Duration kPatience = 50ms;
 
 }  // namespace
 
-void Witness::watch(const Address& primary, std::uint64_t epoch) {
+void Witness::watch(const Address& primary, std::uint64_t epoch, std::string_view cluster_id) {
   primary_ = primary;
   epoch_ = epoch;
+  cluster_id_ = cluster_id;
   dismiss();
 }
 
@@ -50,7 +51,8 @@ std::optional<std::string> Witness::ask() {
     if (reply->is_error()) throw Rejected(std::string(reply->text));
     is_asking_ = false;
     const Fields info(reply->text);
-    if (info.number("epoch") > epoch_ && !info.text("primary").empty())
+    if (info.text("cluster_id") == cluster_id_ && info.number("epoch") > epoch_ &&
+        !info.text("primary").empty())
       return std::string(info.text("primary"));
   }
   connection_->queue({"INFO"});

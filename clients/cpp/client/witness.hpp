@@ -16,7 +16,8 @@ class Witness {
 
   explicit Witness(Access access) : access_(std::move(access)) {}
 
-  void watch(const Address& primary, std::uint64_t epoch);
+  void watch(const Address& primary, std::uint64_t epoch, std::string_view cluster_id);
+  std::uint64_t epoch() const { return epoch_; }
   void dismiss() { connection_.reset(); }
   // Call every pause(), or more often. Returns the address of a later epoch's primary, once one of `servers`
   // names it. It blocks only to connect, and then briefly.
@@ -30,6 +31,7 @@ class Witness {
   Access access_;
   Address primary_;
   std::uint64_t epoch_ = 0;
+  std::string cluster_id_;  // Another cluster's epochs say nothing of this one.
 
   std::optional<Connection> connection_;
   std::size_t tried_ = 0;  // Servers, so far.

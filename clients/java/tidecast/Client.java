@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 
 /**
@@ -143,6 +144,6 @@ public final class Client extends Session {
   }
 
   private static long millis(Duration time) {
-    return time == null ? 0 : time.toMillis();
+    return time == null ? 0 : TimeUnit.MILLISECONDS.convert(time);
   }
 }

@@ -62,11 +62,21 @@ final class Library {
     throw new TidecastException(message, tidecast_error_is_unavailable() != 0);
   }
 
+  /** getBytes() alone would turn half a surrogate pair into '?', and so make different keys one. */
   static byte[] utf8(String text) {
+    for (int at = 0, point; at < text.length(); at += Character.charCount(point)) {
+      point = text.codePointAt(at);
+      if (point >= Character.MIN_SURROGATE && point <= Character.MAX_SURROGATE) {
+        throw new TidecastException("the text has half a surrogate pair at index " + at, false);
+      }
+    }
     return text.getBytes(StandardCharsets.UTF_8);
   }
 
   static byte[] terminated(Object text) {
+    if (text != null && text.toString().indexOf('\0') >= 0) {
+      throw new TidecastException("a name, address or login cannot hold a zero character", false);
+    }
     return text == null ? null : utf8(text + "\0");
   }
 

@@ -2,6 +2,7 @@ package tidecast;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 
 /** Reads a node's table straight from shared memory. Threads that share one take turns. */
 public final class Reader extends Source {
@@ -11,7 +12,7 @@ public final class Reader extends Source {
 
   /** How long a read may spin for freshness before it is refused. The default is 1 ms. */
   public synchronized void setPatience(Duration patience) {
-    Library.tidecast_reader_set_patience(address(), patience.toNanos() / 1000);
+    Library.tidecast_reader_set_patience(address(), TimeUnit.MICROSECONDS.convert(patience));
   }
 
   @Override

@@ -1,24 +1,64 @@
 from __future__ import annotations
 
+import functools
 import threading
+import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from typing import Any
+from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from .cluster import Cluster
 from .errors import Error, Fenced, InDoubt, NotApplied, Refused
 from .pipeline import WINDOW, Pipeline
 from .process import process_id
-from .replicas import Reading, Replicas
+from .replicas import Discarded, Reading, Replicas
 from .write import Data, Outcome, Status, Write, encode_number, encode_word
 
 _OTHER_THREAD = "another thread has writes pending on this client"
+_REENTERED = "a signal handler cannot use a client's writes while it interrupts a call that does"
+
+_Arguments = ParamSpec("_Arguments")
+_Result = TypeVar("_Result")
+
+
+def _one_step(method: Callable[Concatenate[Client, _Arguments], _Result]
+              ) -> Callable[Concatenate[Client, _Arguments], _Result]:
+    """Gives a method the pipeline to itself, and lets it take effect only if it returns to the program.
+
+    Python runs signal handlers at calls and backward jumps, and releasing a lock is a call. So the turn
+    outlasts the lock, and ends with plain assignments.
+    """
+    def call(self: Client, /, *arguments: _Arguments.args, **named: _Arguments.kwargs) -> _Result:
+        lock, pipeline, caller = self._turn(), self._pipeline, threading.get_ident()
+        if self._caller == caller:
+            raise RuntimeError(_REENTERED)
+        try:
+            while True:
+                with lock:
+                    if not self._caller:
+                        self._caller, pipeline.draft = caller, pipeline.ledger
+                        result = method(self, *arguments, **named)
+                        if self._must_close:
+                            self._must_close = False
+                            pipeline.close()
+                        break
+                time.sleep(1e-5)  # Another thread is between its lock and its last line.
+            pipeline.ledger, self._caller = pipeline.draft, 0; return result  # noqa: E702
+        except BaseException:
+            if self._caller == caller:
+                self._caller = 0
+                if self._must_close:
+                    self.close()
+            raise
+
+    return functools.update_wrapper(call, method)
 
 
 class Client:
     """It connects on first use, and then belongs to that process. Times are in seconds.
 
     Threads may share it, and their calls take turns. While one thread has writes pending, another that
-    writes or asks for an outcome gets a RuntimeError.
+    writes or asks for an outcome gets a RuntimeError. So does a signal handler that does either in the
+    middle of such a call. An exception from a handler loses no write or outcome, and doubles none.
 
     servers: any nodes, as "host:port". Reads prefer them in this order.
     name: needed only to write. The first write or last_request() claims it, fencing every earlier holder.
@@ -37,7 +77,9 @@ class Client:
         cluster = Cluster(servers, user, password, tls_ca, silence)
         self._pipeline = Pipeline(cluster, name, timeout)
         self._replicas = Replicas(cluster, patience, read_tries, read_timeout)
-        self._lock = threading.RLock()  # A signal handler may call close() in the middle of a call.
+        self._lock = threading.RLock()  # A signal handler may read or close in the middle of a call.
+        self._caller = 0  # The thread that is in a _one_step method.
+        self._must_close = False  # At the end of that.
         self._owner = 0  # The process that first used it.
         self._submitter = threading.current_thread()  # Of the pending writes, if there are any.
 
@@ -51,8 +93,11 @@ class Client:
         """Pending writes may or may not be applied. In a child process, it does nothing."""
         if self._owner == process_id():
             with self._lock:
-                self._pipeline.close()
                 self._replicas.close()
+            if self._caller == threading.get_ident():
+                self._must_close = True
+            else:
+                self._close_pipeline()
 
     @property
     def sequence(self) -> int:
@@ -62,86 +107,92 @@ class Client:
     @property
     def pending(self) -> int:
         """Writes that were submitted, and whose outcome has not been taken."""
-        with self._turn():
-            return self._pipeline.pending
+        self._turn()
+        return self._pipeline.pending if self._caller == threading.get_ident() else self._count_pending()
 
+    @_one_step
     def write(self, write: Write) -> int:
-        """Returns the write's sequence number, or raises NotApplied."""
-        with self._turn():
-            self._require_idle()
-            self.submit(write)
-            outcome = self._pipeline.next()
-        if not outcome:
-            raise {Status.UNKNOWN: InDoubt, Status.FENCED: Fenced}.get(outcome.status, NotApplied)(outcome)
-        return outcome.sequence
+        """Returns the write's sequence number, or raises NotApplied or InDoubt.
+
+        After any other exception, the write was either not queued or is `pending`.
+        """
+        self._require_idle()
+        self._submit(write)
+        pipeline = self._pipeline
+        pipeline.ledger = pipeline.draft
+        outcome = pipeline.next()
+        if outcome:
+            return outcome.sequence
+        failure = {Status.UNKNOWN: InDoubt, Status.FENCED: Fenced}.get(outcome.status, NotApplied)(outcome)
+        pipeline.ledger = pipeline.draft; raise failure  # noqa: E702
 
     def write_all(self, writes: Iterable[Write]) -> Iterator[Outcome]:
         """Pipelines the writes as it is iterated, and yields their outcomes in order.
 
         After one that leaves its number unused it takes no more from `writes`, so that none overtakes it.
+        It waits before it takes a write, so after Unavailable each one taken is either yielded or `pending`.
         """
         self._require_idle()
+        end = 0
+        self._make_room()
         for submitted, write in enumerate(writes, 1):
-            self.submit(write)
+            end = self._submit_and_count(write)
             if submitted >= WINDOW:
-                outcome = self.next()
-                yield outcome
+                yield (outcome := self.next())
                 if outcome.status not in (Status.APPLIED, Status.GUARD_FAILED):
                     break
-        while self._has_own_pending():
+            self._make_room()
+        while self._pipeline.ledger.taken < end:
             yield self.next()
 
+    @_one_step
     def submit(self, write: Write) -> None:
         """Queues a write. They are sent in batches, and by flush() and a next() that has to wait.
 
         Waits if 8,192 writes or 16 MiB are unanswered. If it raises, the write was not queued.
         """
-        with self._turn():
-            if (caller := threading.current_thread()) is not self._submitter:
-                if self._pipeline.pending:
-                    raise RuntimeError(_OTHER_THREAD)
-                self._submitter = caller
-            self._pipeline.submit(write)
+        self._submit(write)
 
+    @_one_step
     def flush(self) -> None:
-        with self._turn():
-            self._pipeline.flush()
+        self._pipeline.flush()
 
+    @_one_step
     def next(self) -> Outcome:
-        """The outcome of the oldest pending write."""
-        with self._turn():
-            submitter = self._submitter
-            if submitter is not threading.current_thread() and self.pending and submitter.is_alive():
-                raise RuntimeError(_OTHER_THREAD)
-            return self._pipeline.next()
+        """The outcome of the oldest pending write. If it raises, that write is still pending."""
+        submitter = self._submitter
+        if submitter is not threading.current_thread() and self._pipeline.pending and submitter.is_alive():
+            raise RuntimeError(_OTHER_THREAD)
+        return self._pipeline.next()
 
+    @_one_step
     def last_request(self) -> int:
         """The number of the last write submitted under this name, by this Client or an earlier one."""
-        with self._turn():
-            return self._pipeline.last_request()
+        return self._pipeline.last_request()
 
+    @_one_step
     def last_outcome(self) -> Outcome | None:
         """What became of that write, or None if there was none."""
-        with self._turn():
-            self._require_idle()
-            return self._pipeline.last_outcome()
+        self._require_idle()
+        return self._pipeline.last_outcome()
 
+    @_one_step
     def forget(self) -> None:
         """Drops the cluster's record of this name, so that numbers start again at 1."""
-        with self._turn():
-            self._require_idle()
-            self._pipeline.forget()
+        self._require_idle()
+        self._pipeline.forget()
 
     def read(self, *keys: Data, after: int = 0) -> Reading:
         """State no older than `after` or `sequence`. Raises Refused."""
-        reply = self._read(after, lambda least: [encode_word(b"READAFTER"), least, *map(encode_word, keys)])
+        words = [*map(encode_word, keys)]
+        reply = self._read(lambda least: [encode_word(b"READAFTER"), least, *words], after, words)
         return Reading(reply[0], reply[1:])
 
     def read_ranges(self, *ranges: tuple[Data, int, int], after: int = 0) -> Reading:
         """The same for chosen bytes, each range a key, an offset and a length. It may come back short."""
         words = [word for key, offset, length in ranges
                  for word in (encode_word(key), encode_number(offset), encode_number(length))]
-        reply = self._read(after, lambda least: [encode_word(b"READRANGEAFTER"), least, *words])
+        reply = self._read(lambda least: [encode_word(b"READRANGEAFTER"), least, *words], after, words[::3])
         return Reading(reply[0], reply[1:])
 
     def keys(self, prefix: Data = b"") -> Iterator[bytes]:
@@ -152,22 +203,56 @@ class Client:
         cursor = 0
         while True:
             words = [encode_word(b"LIST"), encode_word(prefix), encode_number(cursor)]
-            _, cursor, *keys = self._read(0, lambda least: [*words, least])
+            _, cursor, *keys = self._read(lambda least: [*words, least])
             yield from keys
             if cursor == 0:
                 return
 
-    def _read(self, after: int, command: Callable[[bytes], list[bytes]]) -> list[Any]:
+    def _read(self, command: Callable[[bytes], list[bytes]], after: int = 0,
+              keys: Sequence[bytes] = ()) -> list[Any]:
         with self._turn():
+            carried = self.sequence
+            numbers = max(after, carried), min(after, carried)
+            commands = [command(encode_number(numbers[0]))]
+            # The higher number does not vouch for the lower, which may have been discarded.
+            if 0 < numbers[1] < numbers[0]:
+                no_bytes = [*keys[:1], encode_number(0), encode_number(0)]
+                commands.append([encode_word(b"READRANGEAFTER"), encode_number(numbers[1]), *no_bytes])
             try:
-                reply = self._replicas.read(command(encode_number(max(after, self.sequence))))
-            except Refused as refusal:
+                reply = self._replicas.read(commands, numbers[0], len(keys))
+            except Discarded as discarded:
+                refusal = Refused("discarded")
                 # The caller is told once. Carrying a discarded number on would refuse every later read.
-                if refusal.reason == "discarded" and after <= self.sequence:
+                if numbers[discarded.args[0]] == self._pipeline.sequence:
                     self._pipeline.sequence = 0
-                raise
-            self._pipeline.sequence = reply[0]
+                raise refusal from None
+            self._pipeline.raise_sequence(reply[0])
             return reply
+
+    def _submit(self, write: Write) -> None:
+        if (caller := threading.current_thread()) is not self._submitter:
+            if self._pipeline.pending:
+                raise RuntimeError(_OTHER_THREAD)
+            self._submitter = caller
+        self._pipeline.submit(write)
+
+    @_one_step
+    def _make_room(self) -> None:
+        self._pipeline.make_room()
+
+    @_one_step
+    def _submit_and_count(self, write: Write) -> int:
+        self._submit(write)
+        return self._pipeline.draft.submitted
+
+    @_one_step
+    def _count_pending(self) -> int:
+        return self._pipeline.pending
+
+    @_one_step
+    def _close_pipeline(self) -> None:
+        self._must_close = False
+        self._pipeline.close()
 
     def _turn(self) -> threading.RLock:
         """The lock to hold for a call. A child shares its parent's sockets, claim and request numbers, and
@@ -178,10 +263,6 @@ class Client:
                 raise Error("this client belongs to another process: make a new one after a fork")
             self._owner = process_id()
         return self._lock
-
-    def _has_own_pending(self) -> bool:
-        with self._turn():
-            return self._pipeline.pending > 0 and self._submitter is threading.current_thread()
 
     def _require_idle(self) -> None:
         if self.pending:

@@ -1,7 +1,8 @@
-"""Connections to nodes, and the search for the primary."""
+"""The nodes that a client knows of, and the search for the primary."""
 from __future__ import annotations
 
 import ipaddress
+import itertools
 import socket
 import ssl
 import time
@@ -9,120 +10,39 @@ from collections.abc import Sequence
 from contextlib import suppress
 from typing import Any
 
-import redis
-
+from .connection import Connection, ConnectionLost, split_address
 from .errors import Error
 
 _VOTERS = 5
 _LEAST_PAUSE, _MOST_PAUSE = 0.00025, 0.002  # Between tries, around an eighth of the search so far.
+_LEAST_VOTERS_PAUSE, _MOST_VOTERS_PAUSE = 0.1, 60  # It doubles, since each try may hold up a read.
 _LEAST_SILENCE = 0.003  # A primary that has been silent for less is not asked about. No election ends sooner.
 _WITNESS_TIMEOUT = 0.02  # The primary's answers wait while a witness is asked.
 _WITNESS_BACK_OFF = 10  # One that fails is followed by a pause this many times as long as it took.
 _WITNESS_PATIENCE = 0.05  # One that brings no news for this long may be cut off too.
-_STOPPING = "this node is stopping"
-# OpenSSL's codes for a certificate that is not yet valid, or has expired. The fault is that node's alone.
-_OUT_OF_DATE = (9, 10)
 
 
-class ConnectionLost(Exception):
-    """The node is unreachable, silent or no longer primary. Another node, or a later try, may work."""
-
-
-def _split(server: str) -> tuple[str, int]:
-    host, _, port = server.rpartition(":")
-    if not host or not port.isdecimal() or int(port) > 65535:
-        raise ValueError(f"{server!r} is not an address: write it like 127.0.0.1:7400")
-    return host.strip("[]"), int(port)
-
-
-def _resolve(server: str) -> set[tuple[Any, ...]]:
+def _resolve(server: str) -> list[tuple[Any, ...]]:
     try:
-        return {found[4][:2] for found in socket.getaddrinfo(*_split(server), type=socket.SOCK_STREAM)}
-    except OSError as error:
+        return [found[4][:2] for found in socket.getaddrinfo(*split_address(server), type=socket.SOCK_STREAM)]
+    except socket.gaierror as error:
         raise Error(f"cannot resolve {server!r}: {error}") from error
+
+
+def _spell(address: tuple[Any, ...]) -> str:
+    host, port = address
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
 
 
 def _fields(lines: bytes) -> dict[str, str]:
     return dict(line.partition(":")[::2] for line in lines.decode().splitlines())
 
 
-class _TlsConnection(redis.Connection):
-    """redis.SSLConnection would trust the system's authorities as well."""
-
-    def __init__(self, context: ssl.SSLContext, **options: Any) -> None:
-        super().__init__(**options)
-        self._context = context
-
-    def _connect(self) -> socket.socket:
-        with super()._connect() as plain:  # type: ignore[misc]  # redis-py's stubs leave it out.
-            return self._context.wrap_socket(plain, server_hostname=self.host)
-
-
-class Connection:
-    """A redis-py connection that never reconnects by itself, which would lose track of what was sent."""
-
-    def __init__(self, server: str, link: Any) -> None:
-        self.server = server
-        self._link = link
-
-    def send(self, commands: bytes) -> None:
-        try:
-            self._link.send_packed_command([commands])
-        except redis.RedisError as error:
-            raise self._translate(error) from error
-
-    def wait(self, seconds: float) -> bool:
-        """Whether a reply has begun to arrive within that time."""
-        try:
-            return bool(self._link.can_read(seconds))
-        except redis.RedisError as error:
-            raise self._translate(error) from error
-
-    def expect(self, seconds: float) -> None:
-        if not self.wait(seconds):
-            raise ConnectionLost(f"{self.server}: no answer in {seconds} s")
-
-    def receive(self) -> Any:
-        """An error reply is returned, as a redis.ResponseError."""
-        try:
-            return self._link.read_response()
-        except redis.ResponseError as error:
-            return error
-        except redis.RedisError as error:
-            raise self._translate(error) from error
-
-    def ask(self, *words: bytes | str | int) -> None:
-        self.send(b"".join(self._link.pack_command(*words)))
-
-    def call(self, *words: bytes | str | int) -> Any:
-        self.ask(*words)
-        return self.receive()
-
-    def require(self, *words: bytes | str | int) -> Any:
-        reply = self.call(*words)
-        if isinstance(reply, redis.ResponseError):
-            raise self._translate(reply)
-        return reply
-
-    def close(self) -> None:
-        self._link.disconnect()
-
-    def _translate(self, error: Exception) -> Exception:
-        cause = error.__context__
-        lasting = (isinstance(error, (redis.AuthenticationError, redis.ResponseError, redis.InvalidResponse))
-                   or isinstance(cause, ssl.SSLCertVerificationError)
-                   and cause.verify_code not in _OUT_OF_DATE)
-        if lasting and not is_deposed(error) and str(error) != _STOPPING:
-            return Error(f"{self.server}: {error}")
-        return ConnectionLost(f"{self.server}: {error}")
-
-
-def is_deposed(error: Exception) -> bool:
-    return str(error).startswith(("NOTPRIMARY", "UNKNOWN"))
-
-
 class Cluster:
-    """Learns the voters' addresses from each node it meets, so it outlives the nodes first named."""
+    """Learns the voters' addresses from each node it meets, so it outlives the nodes first named.
+
+    It stays with the first cluster that gives it a result, and counts a node of any other as lost.
+    """
 
     def __init__(self, servers: Sequence[str], user: str, password: str | None, tls_ca: str | None,
                  silence: float) -> None:
@@ -131,116 +51,164 @@ class Cluster:
         self.silence = silence
         self.servers: list[str] = []  # Those named, then the voters that they have told of.
         self.voters: set[str] = set()
-        self._to_ask: list[str] = []
-        self._names: dict[tuple[Any, ...], str] = {}
-        self._login = {"username": user, "password": password} if password else {}
+        self._id = ""
+        self._suspected: dict[str, int] = {}
+        self._suspicions = itertools.count(1)
+        self._addresses: dict[str, tuple[Any, ...]] = {}  # Where each server led when it was last tried.
+        self._tls_names: dict[tuple[Any, ...], str] = {}  # The first host that led to each address.
+        self._login = (user, password) if password else ()
         self._tls = ssl.create_default_context(cafile=tls_ca) if tls_ca else None
-        self._epoch = 0  # Of the primary that was found last.
+        self._voters_due, self._voters_pause = 0.0, _LEAST_VOTERS_PAUSE
+        self._primary, self._primary_id, self.epoch = "", "", 0  # Of the one that was found last.
         self._successor = ""
         self._witness: Connection | None = None
         self._witness_since = self._witness_due = 0.0
         for server in servers:
             self._learn(server)
 
-    def connect(self, server: str, timeout: float) -> Connection:
+    def connect(self, server: str, timeout: float) -> tuple[Connection, dict[str, str]]:
+        """Also returns the node's INFO."""
         connection = self._open(server, timeout)
+        info = self._identify(connection)
         for node in map(_fields, connection.require("NODES")):
             if int(node["node"]) < _VOTERS and node["address"]:
                 self.voters.add(self._learn(node["address"]))
-        return connection
+        return connection, info
+
+    def vouch_for(self, connection: Connection) -> None:
+        """Call before using a result. A node that was still joining may have had no id, or another."""
+        if not self._id or connection.cluster_id != self._id:
+            self._identify(connection)
+            self._id = self._id or connection.cluster_id
 
     def find_voters(self, replica: Connection, timeout: float) -> None:
-        """A plain replica knows only the primary. Asks it for that, and that for the rest."""
-        if primary := _fields(replica.require("INFO")).get("primary"):
-            primary = self._learn(primary)
-            self.voters.add(primary)
-            # The replica may still serve, and the primary is asked again if it does not.
-            with suppress(ConnectionLost, Error):
-                self.connect(primary, timeout).close()
-
-    def _open(self, server: str, timeout: float) -> Connection:
-        if self._login and not self._tls:
-            if not all(ipaddress.ip_address(host).is_loopback for host, _ in _resolve(server)):
-                raise Error(f"a password is sent to {server} only over TLS: give tls_ca")
-        host, port = _split(server)
-        options: dict[str, Any] = {"host": host, "port": port, "socket_timeout": timeout,
-                                   "socket_connect_timeout": timeout, **self._login}
-        link = _TlsConnection(self._tls, **options) if self._tls else redis.Connection(**options)
-        return Connection(server, link)
+        """Only the primary knows all five. Until they are known, asks `replica` for it now and then."""
+        if len(self.voters) >= _VOTERS or time.monotonic() < self._voters_due:
+            return
+        if primary := self._identify(replica).get("primary"):
+            with suppress(ConnectionLost, Error):  # The replica may still serve.
+                primary = self._learn(primary)
+                self.voters.add(primary)
+                self.connect(primary, timeout)[0].close()
+            self._voters_due = time.monotonic() + self._voters_pause
+            self._voters_pause = min(2 * self._voters_pause, _MOST_VOTERS_PAUSE)
 
     def connect_to_primary(self, deadline: float) -> Connection:
+        """Raises Error if the primary refuses the login or is not trusted, or if no node is any better."""
         primary, self._successor = self._successor, ""
         lost = ""  # Its peers go on naming a dead primary for a while.
+        refusals: dict[str, Error] = {}
+        failed: set[str] = set()  # Since the last node that answered.
         began = time.monotonic()
         while True:
             redirected = primary not in ("", lost)
-            server = primary if redirected else self._to_ask[0]
+            server = primary if redirected else min(self.servers, key=lambda each: (each in refusals,
+                                                                                    self._rank(each)))
             primary, trouble = "", f"{server} is not primary"
+            failed.add(server)
             try:
-                connection = self.connect(server, self.silence)
-                info = _fields(connection.require("INFO"))
+                connection, info = self.connect(server, self.silence)
                 if info["role"] == "primary":
-                    self._epoch = int(info["epoch"])
+                    self._primary, self._primary_id = server, connection.cluster_id
+                    self.epoch = int(info["epoch"])
                     return connection
                 connection.close()
+                failed.clear()
                 primary = info["primary"] and self._learn(info["primary"])
             except ConnectionLost as error:
                 lost, trouble = server, str(error)
+            except Error as error:
+                refusals[server], trouble = error, str(error)
             self.suspect(server)
+            if redirected and server in refusals and server != lost:
+                raise refusals[server]
+            if refusals and failed.union(refusals).issuperset(self.servers):
+                raise next(iter(refusals.values()))
             if time.monotonic() > deadline:
                 raise ConnectionLost(f"found no primary: {trouble}")
             if redirected or primary in ("", lost):
                 time.sleep(min(max((time.monotonic() - began) / 8, _LEAST_PAUSE), _MOST_PAUSE))
 
-    def receive(self, primary: Connection) -> Any:
-        """The primary's next reply. One that is frozen or cut off sends no reset, so while it is silent,
-        another node is asked whether it has been replaced."""
-        since, pause = time.monotonic(), _LEAST_SILENCE
-        while not primary.wait(pause):
-            silence = time.monotonic() - since
-            if silence > self.silence:
-                raise ConnectionLost(f"{primary.server}: no answer in {self.silence} s")
-            self._successor = self._ask_witness(primary.server, silence)
-            if self._successor:
-                raise ConnectionLost(f"{self._successor} has become primary")
-            pause = silence / 32
-        return primary.receive()
+    def on_silence(self, silence: float) -> float:
+        """The primary's Watch. One that is frozen or cut off sends no reset, so while it is silent, another
+        node is asked whether it has been replaced."""
+        if silence < _LEAST_SILENCE:
+            return _LEAST_SILENCE - silence
+        self._successor = self._ask_witness(silence)
+        if self._successor:
+            raise ConnectionLost(f"{self._successor} has become primary")
+        return silence / 32
 
     def dismiss_witness(self) -> None:
-        if self._witness:
-            self.suspect(self._witness.server)
-            self._witness.close()
-        self._witness = None
-
-    def _ask_witness(self, primary: str, silence: float) -> str:
-        """The primary of a later epoch, if the witness knows one."""
-        now = time.monotonic()
-        others = [server for server in self._to_ask if server != primary]
-        if not others or now < self._witness_due:
-            return ""
-        try:
-            if not self._witness:
-                self._witness, self._witness_since = self._open(others[0], _WITNESS_TIMEOUT), now
-            info = _fields(self._witness.require("INFO"))
-        except (ConnectionLost, Error):
-            self._witness_due = now + _WITNESS_BACK_OFF * (time.monotonic() - now)
-            self.dismiss_witness()
-            return ""
-        if min(silence, now - self._witness_since) > _WITNESS_PATIENCE:
-            self.dismiss_witness()
-        return self._learn(info["primary"]) if int(info["epoch"]) > self._epoch and info["primary"] else ""
+        witness, self._witness = self._witness, None
+        if witness:
+            self.suspect(witness.server)
+            witness.close()
 
     def suspect(self, server: str) -> None:
         """Asks `server` last from now on."""
-        self._to_ask.remove(server)
-        self._to_ask.append(server)
+        self._suspected[server] = next(self._suspicions)
+
+    def _rank(self, server: str) -> int:
+        return self._suspected.get(server, 0)
+
+    def _open(self, server: str, timeout: float) -> Connection:
+        if self._login and not self._tls:
+            if not all(ipaddress.ip_address(host).is_loopback for host, _ in _resolve(server)):
+                raise Error(f"a password is sent to {server} only over TLS: give tls_ca")
+        host, before = split_address(server)[0], self._addresses[server]
+        tls_name = self._tls_names[before] if host == before[0] else host
+        connection = Connection(server, timeout, self._tls, tls_name)
+        if connection.address != before:  # The name has moved, or has several addresses.
+            self._tls_names.setdefault(connection.address, host)
+            self._addresses[server] = connection.address
+            if server in self.voters:
+                self.voters.discard(server)
+                self.voters.add(self._learn(_spell(before)))
+        if self._login:
+            connection.require("AUTH", *self._login)
+        return connection
+
+    def _identify(self, connection: Connection) -> dict[str, str]:
+        info = _fields(connection.require("INFO"))
+        theirs = connection.cluster_id = info.get("cluster_id", "")
+        if theirs and self._id and theirs != self._id:
+            raise ConnectionLost(f"{connection.server} is of cluster {theirs}, and this client of {self._id}."
+                                 " After a restore or a recovery, make a new client")
+        return info
+
+    def _ask_witness(self, silence: float) -> str:
+        """The primary of a later epoch, if the witness knows one."""
+        now = time.monotonic()
+        others = [server for server in self.servers if server != self._primary]
+        if not others or now < self._witness_due:
+            return ""
+        witness, self._witness = self._witness, None  # Until it has answered.
+        server = witness.server if witness else min(others, key=self._rank)
+        try:
+            if not witness:
+                witness, self._witness_since = self._open(server, _WITNESS_TIMEOUT), now
+            info = _fields(witness.require("INFO"))
+        except (ConnectionLost, Error):
+            self._witness_due = now + _WITNESS_BACK_OFF * (time.monotonic() - now)
+            self.suspect(server)
+            return ""
+        self._witness = witness
+        if min(silence, now - self._witness_since) > _WITNESS_PATIENCE:
+            self.dismiss_witness()
+        is_later = info.get("cluster_id", "") == self._primary_id and int(info["epoch"]) > self.epoch
+        return self._learn(info["primary"]) if is_later and info["primary"] else ""
 
     def _learn(self, server: str) -> str:
-        """Returns the name already used for this address, which is the one that its certificate holds."""
+        """Returns the name already used for this address."""
+        if server in self.servers:
+            return server
         addresses = _resolve(server)
-        for known in addresses & self._names.keys():
-            return self._names[known]
-        self._names.update(dict.fromkeys(addresses, server))
+        for known in self.servers:
+            if self._addresses[known] == addresses[0]:
+                return known
+        for address in addresses:
+            self._tls_names.setdefault(address, split_address(server)[0])
+        self._addresses[server] = addresses[0]
         self.servers.append(server)
-        self._to_ask.append(server)
         return server

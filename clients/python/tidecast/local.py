@@ -16,6 +16,7 @@ from .write import Data
 
 _WHOLE = 2**32 - 1
 _INVALID = 4
+_DAY = 86400  # The longest patience.
 # tidecast_range, and the fields of tidecast_reading
 _RANGE = struct.Struct("QQII")
 _ReadingFields = c_uint64 * 7
@@ -101,14 +102,17 @@ class Reader:
         if not handle:
             raise self._failure()
         if self._patience is not None:
-            self._library.tidecast_reader_set_patience(handle, int(self._patience * 1e6))
+            self._library.tidecast_reader_set_patience(handle, int(min(self._patience, _DAY) * 1e6))
         return handle
 
     def _call(self, function: Callable[..., _Result], *arguments: object) -> tuple[Reading, int]:
         try:
             handle = self._idle.pop()
         except IndexError:
-            handle = self._open()
+            try:
+                handle = self._open()
+            except Error as error:  # The file opened before, so its node is gone or is making a new one.
+                raise Refused("unreachable") from error
         try:
             return self._copy(function(handle, *arguments))
         finally:

@@ -1,20 +1,44 @@
-"""The writing half of a Client. It keeps each write until it is answered, to send it to the next primary."""
+"""The writing half of a Client. It keeps each write until it is answered, to send it to the next primary.
+
+A signal handler may raise between any two statements. So whatever the caller can see lies in one Ledger,
+which is replaced whole, and every other step can be done again.
+"""
 from __future__ import annotations
 
+import math
 import time
-from collections import deque
 from collections.abc import Callable
-from typing import Any
+from dataclasses import dataclass
+from typing import Any, NamedTuple
 
-from .cluster import Cluster, Connection, ConnectionLost, is_deposed
+from .claimant import Claimant
+from .cluster import Cluster
+from .connection import Connection, ConnectionLost, ErrorReply, encode_command
 from .errors import Error, Fenced, Unavailable
+from .silence import SilenceLimit
 from .write import Outcome, Status, Write, encode_number, encode_word
 
 WINDOW = 8192  # The outcomes that the cluster remembers for each client.
 _WINDOW_BYTES = 16 << 20
 _BATCH_BYTES = 16 << 10
-_LEAVE_NUMBER_UNUSED = (Status.FULL, Status.REJECTED)
-_REFUSED = (*_LEAVE_NUMBER_UNUSED, Status.SKIPPED)
+
+
+class Ledger(NamedTuple):
+    """Writes are indexed in the order of their submission. Those from `taken` to `submitted` are pending."""
+
+    taken: int = 0
+    submitted: int = 0
+    size: int = 0  # Of all their commands.
+    request: int = 0  # The last number given.
+
+
+@dataclass(slots=True)
+class _Entry:
+    start: int  # The ledger's size before it.
+    request: int = 0
+    command: bytes = b""
+    answer: Outcome | None = None  # The node's, which knows nothing of other copies and writes.
+    outcome: Outcome | None = None
 
 
 def _number(reply: Any) -> int:
@@ -23,136 +47,165 @@ def _number(reply: Any) -> int:
     return reply
 
 
+def _to_outcome(request: int, reply: Any) -> Outcome:
+    if isinstance(reply, int):
+        return Outcome(Status.APPLIED, request, reply)
+    code, *details = reply.split()
+    if code == "GUARD":  # The node's index counts the ONCE clause.
+        return Outcome(Status.GUARD_FAILED, request, clause=int(details[0]) - 1, reason=details[1])
+    status = {"FENCED": Status.FENCED, "FULL": Status.FULL}.get(code, Status.REJECTED)
+    return Outcome(status, request, reason=str(reply))
+
+
 class Pipeline:
+    """submit() and next() change only `draft`. They take effect when the caller makes that the `ledger`."""
+
     def __init__(self, cluster: Cluster, name: str, timeout: float) -> None:
         self.sequence = 0
+        self.ledger = self.draft = Ledger()
         self._cluster = cluster
         self._name = name
         self._timeout = timeout
+        self._silence = SilenceLimit(cluster.silence)
+        self._claimant = Claimant(name)
         self._opening = b"".join(map(encode_word, ("WRITE", "ONCE", name)))
-        self._claim = 0  # Taken once, and kept through reconnections. 0 until then, and after forget().
         self._claim_words = b""
-        self._fenced: Outcome | None = None  # Once the node has fenced this client, nothing more is sent.
+        self._is_numbering = False  # Whether the ledger's request holds.
         self._primary: Connection | None = None
-        self._last_request: int | None = None
-        # The highest number left unanswered on a lost connection. A node may read that connection at any
-        # later time, and only using a number up stops it from being applied then.
-        self._last_abandoned = 0
-        self._answered: deque[Outcome] = deque()
-        self._unanswered: deque[tuple[int, bytes]] = deque()
-        self._unanswered_bytes = 0
-        self._unsent = bytearray()
-        self._in_flight = 0  # How many of the unanswered this connection has been sent.
-        # Outcomes not yet taken that left their number unused, so that the node refused the writes behind
-        # them. Until then new writes are held back and skipped too, or they would overtake those.
-        self._halts = 0
-        self._held_back = 0
+        self._entries: dict[int, _Entry] = {}
+        # Each is the index of the first write that is not so.
+        self._settled = 0
+        self._sent = 0  # On this connection.
+        self._abandoned = 0  # Left on a lost connection, which a node may read at any later time.
+        # The last write that left its number unused, so that the node refused those behind it. Until its
+        # outcome is taken, new writes are skipped too, or they would overtake those.
+        self._halt = -1
 
     @property
     def pending(self) -> int:
-        return len(self._answered) + len(self._unanswered) + self._held_back
+        ledger = self.ledger
+        return ledger.submitted - ledger.taken
+
+    def raise_sequence(self, number: int) -> None:
+        if number > self.sequence:  # A signal handler could write between max() and its assignment.
+            self.sequence = number
+
+    def make_room(self) -> None:
+        """After this, submit() does not wait."""
+        if self._bytes_from(self._sent) >= _BATCH_BYTES:
+            self._with_primary(self._send)
+        while (self.ledger.submitted - self._settled >= WINDOW
+               or self._bytes_from(self._settled) >= _WINDOW_BYTES):
+            self._settle(self._settled + 1)
+        if not (self._is_numbering or self._halt >= self.ledger.taken or self._claimant.fenced_by):
+            self._resume()
 
     def submit(self, write: Write) -> None:
-        if len(self._unsent) >= _BATCH_BYTES:
-            self.flush()
-        while len(self._unanswered) == WINDOW or self._unanswered_bytes >= _WINDOW_BYTES:
-            self._with_primary(self._settle_one)
-        if self._halts:
-            self._held_back += 1
-            return
-        if self._fenced is not None:
-            while self._unanswered:
-                self._with_primary(self._settle_one)
-            self._answered.append(self._fenced)
-            return
-        request = self._last_request = self.last_request() + 1
         words = write.words.copy()  # Another thread may add to it between the count and the join.
-        command = b"*%d\r\n%b%b%b%b" % (6 + len(words), self._opening, encode_number(request),
-                                        self._claim_words, b"".join(words))
-        self._unanswered.append((request, command))
-        self._unanswered_bytes += len(command)
-        self._unsent += command
+        self.make_room()
+        taken, submitted, size, request = self.ledger
+        if self._halt >= taken:
+            entry = _Entry(size, outcome=Outcome(Status.SKIPPED))
+        elif self._claimant.fenced_by:
+            entry = _Entry(size, outcome=self._fenced())
+        else:
+            request += 1
+            entry = _Entry(size, request, b"*%d\r\n%b%b%b%b" % (
+                6 + len(words), self._opening, encode_number(request), self._claim_words, b"".join(words)))
+        self._entries[submitted] = entry
+        self.draft = Ledger(taken, submitted + 1, size + len(entry.command), request)
 
     def flush(self) -> None:
-        if self._unanswered:
-            self._with_primary(self._send)
+        while self._bytes_from(self._settled) and not self._with_primary(self._flush):
+            self._settle(self._settled + 1)
 
     def next(self) -> Outcome:
-        if not self._answered:
-            if not self._unanswered:
-                raise RuntimeError("next() was called with no write pending")
-            self._with_primary(self._settle_one)
-        if self._halts and self._answered[0].status in _LEAVE_NUMBER_UNUSED:
-            while self._unanswered:
-                self._with_primary(self._settle_one)
-            self._answered += [Outcome(Status.SKIPPED)] * self._held_back
-            self._held_back = 0
-            if self._fenced is None:
-                self._last_request = None
-            self._halts -= 1
-        outcome = self._answered.popleft()
-        if 0 < outcome.request <= self._last_abandoned and outcome.status in _REFUSED:
-            return outcome._replace(status=Status.UNKNOWN)
+        taken, submitted, size, request = self.ledger
+        if taken == submitted:
+            raise RuntimeError("next() was called with no write pending")
+        self._entries.pop(taken - 1, None)
+        self._settle(taken + 1)
+        if taken == self._halt:
+            self._settle(submitted)
+        outcome = self._entries[taken].outcome
+        assert outcome is not None
+        self.draft = Ledger(taken + 1, submitted, size, request)
         return outcome
 
     def last_request(self) -> int:
-        if not self._claim:
-            self._claim = self._take_name("CLAIM")
-            self._claim_words = encode_word("CLAIM") + encode_number(self._claim)
-            self.sequence = max(self.sequence, self._claim)  # Reads then see all that earlier holders wrote.
-        if self._last_request is None:
-            self._last_request = _number(self._ask_primary("LASTONCE"))
-        return self._last_request
+        if not self._is_numbering:
+            self._resume()
+        return self.ledger.request
 
     def last_outcome(self) -> Outcome | None:
         self._require_unfenced()
-        if not (request := self.last_request()):
+        request = self.last_request()
+        self._require_unfenced()
+        if not request:
             return None
-        reply = self._ask_primary("RECEIPT", request)
-        if str(reply).startswith("GUARD"):
-            return self._failure(request, reply)
-        return Outcome(Status.APPLIED, request, _number(reply))
+        reply = self._ask_primary(lambda: encode_command("RECEIPT", self._name, request))
+        return _to_outcome(request, reply if str(reply).startswith("GUARD") else _number(reply))
 
     def forget(self) -> None:
         self._require_unfenced()
-        if self._claim:
-            reply = self._ask_primary("RELEASE", self._claim)
-            if str(reply).startswith("FENCED"):
-                raise Fenced(self._failure(0, reply)._replace(status=Status.FENCED))
-            _number(reply)
-        else:
-            self._take_name("RELEASE")
-        self._claim, self._last_abandoned, self._last_request = 0, 0, None
+        self._is_numbering = False
+        if self._claimant.errand != "RELEASE":
+            self._finish_errand()
+            self._require_unfenced()
+            self._claimant.begin("RELEASE")
+        self._finish_errand()
+        self._require_unfenced()
 
     def close(self) -> None:
+        primary, self._primary = self._primary, None
+        self._leave(primary)
+
+    def _leave(self, primary: Connection | None) -> None:
         self._cluster.dismiss_witness()
-        if self._primary:
-            self._cluster.suspect(self._primary.server)
-            self._primary.close()
-            if self._unanswered:
-                self._last_abandoned = max(self._last_abandoned, self._unanswered[-1][0])
-        self._primary = None
+        if primary:
+            self._cluster.suspect(primary.server)
+            primary.close()
+
+    def _bytes_from(self, index: int) -> int:
+        """Of the unanswered commands, from that write on."""
+        index = max(index, self._settled)
+        return self.ledger.size - self._entries[index].start if index < self.ledger.submitted else 0
+
+    def _fenced(self) -> Outcome:
+        return Outcome(Status.FENCED, reason=self._claimant.fenced_by)
 
     def _require_unfenced(self) -> None:
-        if self._fenced is not None:
-            raise Fenced(self._fenced)
+        if self._claimant.fenced_by:
+            raise Fenced(self._fenced())
 
-    def _take_name(self, verb: str) -> int:
-        """Each try names the claim that it replaces, so a late copy from a lost connection does nothing."""
-        holder = 0
-        while str(reply := self._ask_primary(verb, holder)).startswith("FENCED"):
-            holder = int(str(reply).split()[1])
-        return _number(reply)
+    def _resume(self) -> None:
+        """Learns the next request number, under a claim that no lost connection has a write of."""
+        self._settle(self.ledger.submitted)
+        claimant = self._claimant
+        self._finish_errand()
+        if (not claimant.claim or claimant.must_renew) and not claimant.fenced_by:
+            claimant.begin("CLAIM")
+            self._finish_errand()
+        self.raise_sequence(claimant.claim)  # Reads then see all that earlier holders wrote.
+        self._claim_words = encode_word("CLAIM") + encode_number(claimant.claim)
+        request = _number(self._ask_primary(lambda: encode_command("LASTONCE", self._name)))
+        self.ledger = self.draft = self.ledger._replace(request=request)
+        self._is_numbering = True
 
-    def _ask_primary(self, verb: str, *numbers: int) -> Any:
-        """Sends a command about this name. An error reply is returned."""
+    def _finish_errand(self) -> None:
+        while self._claimant.errand:
+            self._claimant.on_reply(self._ask_primary(self._claimant.command))
+
+    def _ask_primary(self, command: Callable[[], bytes]) -> Any:
+        """For a command about this name. An error reply is returned."""
         def ask(primary: Connection) -> Any:
-            primary.ask(verb, self._name, *numbers)
-            reply = self._cluster.receive(primary)
-            if is_deposed(reply):
-                raise ConnectionLost(str(reply))
+            primary.send(command())
+            reply = self._reply_from(primary)
+            primary.timeout = self._cluster.silence
+            self._cluster.vouch_for(primary)
             return reply
 
+        assert self._settled == self.ledger.submitted, "replies are matched to commands by their order"
         if not self._name:
             raise ValueError("a client that writes needs a name")
         return self._with_primary(ask)
@@ -161,54 +214,76 @@ class Pipeline:
         """Runs `step` on the primary's connection, and again on a new one for as long as that is lost."""
         deadline = None
         while True:
+            # It is put back only after a whole step, so that no later one finds half a command or reply.
+            primary, self._primary = self._primary, None
             try:
-                if not self._primary:
+                if not primary:
                     deadline = deadline or time.monotonic() + self._timeout
-                    self._unsent = bytearray().join(command for _, command in self._unanswered)
-                    self._in_flight = 0
-                    self._primary = self._cluster.connect_to_primary(deadline)
-                return step(self._primary)
+                    self._abandoned = max(self._abandoned, self._sent)
+                    self._sent = 0
+                    primary = self._cluster.connect_to_primary(deadline)
+                primary.timeout = math.inf  # _on_silence() has the limit.
+                result = step(primary)
             except ConnectionLost as error:
-                self.close()
+                self._leave(primary)
                 if deadline and time.monotonic() > deadline:
                     raise Unavailable(str(error)) from None
             except BaseException:
-                self.close()  # An interrupt may have cut a command or a reply in two.
+                self._leave(primary)
                 raise
+            else:
+                self._primary = primary
+                return result
 
     def _send(self, primary: Connection) -> None:
-        # The timeout covers a whole send, so a long one goes in pieces.
-        for start in range(0, len(self._unsent), _BATCH_BYTES * 16):
-            primary.send(bytes(self._unsent[start:start + _BATCH_BYTES * 16]))
-        self._unsent.clear()
-        self._in_flight = len(self._unanswered)
+        unsent = [self._entries[at] for at in range(max(self._sent, self._settled), self.ledger.submitted)]
+        self._sent = self.ledger.submitted
+        primary.send(b"".join([entry.command for entry in unsent if entry.answer is None]))
 
-    def _settle_one(self, primary: Connection) -> None:
-        if not self._in_flight:
+    def _flush(self, primary: Connection) -> bool:
+        self._send(primary)
+        return primary.flush(self._on_silence)
+
+    def _receive(self, primary: Connection) -> None:
+        if self._sent <= self._settled:
             self._send(primary)
-        reply = self._cluster.receive(primary)
-        request, command = self._unanswered[0]
-        if isinstance(reply, int):
-            outcome = Outcome(Status.APPLIED, request, reply)
-            self.sequence = max(self.sequence, reply)
-        else:
-            outcome = self._failure(request, reply)
-            self._halts += outcome.status in _LEAVE_NUMBER_UNUSED
-        self._unanswered.popleft()
-        self._answered.append(outcome)
-        self._unanswered_bytes -= len(command)
-        self._in_flight -= 1
+        entry = self._entries[self._settled]
+        entry.answer = _to_outcome(entry.request, self._reply_from(primary))
 
-    def _failure(self, request: int, error: Exception) -> Outcome:
-        if is_deposed(error):
-            raise ConnectionLost(str(error))
-        code, *details = str(error).split()
-        if code == "GUARD":  # The node's index counts the ONCE clause.
-            return Outcome(Status.GUARD_FAILED, request, clause=int(details[0]) - 1, reason=details[1])
-        if code == "FENCED":
-            self._fenced = Outcome(Status.FENCED, reason=str(error))
-            in_doubt = details[1] != "unapplied" and request <= self._last_abandoned
-            return Outcome(Status.UNKNOWN if in_doubt else Status.FENCED, request, reason=str(error))
-        if code == "OUTOFORDER" and self._halts:
-            return Outcome(Status.SKIPPED, request)
-        return Outcome(Status.FULL if code == "FULL" else Status.REJECTED, request, reason=str(error))
+    def _reply_from(self, primary: Connection) -> int | ErrorReply:
+        reply = primary.receive(self._on_silence)
+        if not isinstance(reply, (int, ErrorReply)):
+            raise primary.malformed()
+        return reply
+
+    def _on_silence(self, silence: float) -> float:
+        return min(self._silence.left(silence, self._cluster.epoch), self._cluster.on_silence(silence))
+
+    def _settle(self, end: int) -> None:
+        """Gives each write before `end` its outcome."""
+        while (index := self._settled) < end:
+            entry = self._entries[index]
+            if entry.outcome is None:
+                while entry.answer is None:
+                    self._with_primary(self._receive)
+                entry.outcome = self._conclude(index, entry.answer)
+            entry.command = b""
+            self._settled = index + 1
+
+    def _conclude(self, index: int, outcome: Outcome) -> Outcome:
+        if outcome.status in (Status.APPLIED, Status.GUARD_FAILED):
+            self.raise_sequence(outcome.sequence)
+            return outcome
+        is_in_doubt = index < self._abandoned
+        if outcome.status is Status.FENCED:
+            self._claimant.fenced_by = outcome.reason
+            is_in_doubt &= outcome.reason.split()[2:3] != ["unapplied"]
+        else:
+            self._is_numbering = False
+            # The lost connection's copy must not take a number that later writes use or lead up to.
+            self._claimant.must_renew |= is_in_doubt
+            if outcome.reason.startswith("OUTOFORDER") and self.ledger.taken <= self._halt < index:
+                outcome = Outcome(Status.SKIPPED, outcome.request)
+            else:
+                self._halt = index
+        return outcome._replace(status=Status.UNKNOWN) if is_in_doubt else outcome

@@ -5,7 +5,8 @@ import time
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
-from .cluster import Cluster, Connection, ConnectionLost
+from .cluster import Cluster
+from .connection import Connection, ConnectionLost, ErrorReply
 from .errors import Error, Refused
 
 # A refusal costs a read one patience, and a frozen node costs it a whole read_timeout.
@@ -18,6 +19,10 @@ class Reading(NamedTuple):
     values: list[bytes | None]  # One for each key or range: the state at `sequence`.
 
 
+class Discarded(Exception):
+    """Its argument is the index of the command whose number was discarded."""
+
+
 class Replicas:
     def __init__(self, cluster: Cluster, patience: float | None, tries: int, timeout: float) -> None:
         self._cluster = cluster
@@ -27,10 +32,14 @@ class Replicas:
         self._connections: dict[str, Connection] = {}
         self._shunned_until: dict[str, float] = {}
 
-    def read(self, words: Sequence[bytes]) -> list[Any]:
-        """The reply to a command, given as its encoded words. It starts with a sequence number."""
-        command = b"*%d\r\n%b" % (len(words), b"".join(words))
-        reason = ""
+    def read(self, commands: Sequence[Sequence[bytes]], least: int, keys: int) -> list[Any]:
+        """The reply to the first command, if one node serves them all. It starts with a sequence number.
+
+        Each command is given as its encoded words. The first asks for state no older than `least`, and for so
+        many `keys`, or for a listing if that is 0.
+        """
+        encoded = [b"*%d\r\n%b" % (len(words), b"".join(words)) for words in commands]
+        reason, failure = "", None
         tried: list[str] = []
         while (left := min(self._tries, len(self._cluster.servers)) - len(tried)) > 0:
             server = self._choose(tried)
@@ -39,48 +48,78 @@ class Replicas:
             is_last_hope = left == 1 and not reason
             timeout = max(self._cluster.silence, self._timeout) if is_last_hope else self._timeout
             try:
-                reply = self._ask(server, command, timeout)
-            except ConnectionLost:
+                replies = self._ask(server, encoded, timeout)
+                if not _is_sound(replies, least, keys):
+                    raise self._connections.pop(server).malformed()
+            except (ConnectionLost, Error) as error:
+                # A refused login or an untrusted certificate may be that node's fault alone.
+                failure = error if isinstance(error, Error) else failure
                 self._shun(server, _SILENCES_SHUNNED_AFTER_LOSS * self._cluster.silence)
                 continue
-            if isinstance(reply, list):
-                return reply
-            reason = _reason_to_try_another(str(reply))
+            refused = [index for index, reply in enumerate(replies) if not isinstance(reply, list)]
+            if not refused:
+                served: list[Any] = replies[0]
+                return served
+            if str(replies[refused[0]]).startswith("DISCARDED"):
+                raise Discarded(refused[0])
+            reason = _reason_to_try_another(str(replies[refused[0]]))
             self._shun(server, _SHUN_AFTER_REFUSAL)
-        raise Refused(reason or "unreachable")
+        raise failure if failure and not reason else Refused(reason or "unreachable")
 
     def close(self) -> None:
         while self._connections:
             self._connections.popitem()[1].close()
 
     def _choose(self, tried: list[str]) -> str:
-        """A read's last try prefers a voter, or a long list of replicas that all refuse would keep it from
+        """A read's last try goes to a voter, or a long list of replicas that all refuse would keep it from
         them."""
         now, voters = time.monotonic(), self._cluster.voters
         wants_voter = 0 < len(tried) == self._tries - 1 and voters.isdisjoint(tried)
         return min((server for server in self._cluster.servers if server not in tried),
-                   key=lambda server: (max(self._shunned_until.get(server, now), now),
-                                       wants_voter and server not in voters))
+                   key=lambda server: (wants_voter and server not in voters,
+                                       max(self._shunned_until.get(server, now), now)))
 
     def _shun(self, server: str, seconds: float) -> None:
         self._shunned_until[server] = time.monotonic() + seconds
 
-    def _ask(self, server: str, command: bytes, timeout: float) -> Any:
+    def _ask(self, server: str, commands: list[bytes], timeout: float) -> list[Any]:
         # It is put back only once answered, so that an interrupted read's reply never reaches a later one.
-        connection = self._connections.pop(server, None) or self._connect(server, timeout)
-        if not self._cluster.voters:
-            self._cluster.find_voters(connection, self._timeout)
-        connection.send(command)
-        connection.expect(timeout + (self._patience or 0))
-        reply = connection.receive()
-        self._connections[server] = connection
-        return reply
+        if kept := self._connections.pop(server, None):
+            began = time.monotonic()
+            try:
+                return self._exchange(kept, commands, timeout)
+            except ConnectionLost:
+                # Unless it was silent, it ended while it lay idle, and its node may have started again since.
+                if time.monotonic() - began >= timeout:
+                    raise
+        return self._exchange(self._connect(server, timeout), commands, timeout)
+
+    def _exchange(self, connection: Connection, commands: list[bytes], timeout: float) -> list[Any]:
+        connection.timeout = timeout
+        self._cluster.find_voters(connection, self._timeout)
+        connection.timeout = timeout + (self._patience or 0)
+        connection.send(b"".join(commands))
+        replies = [connection.receive() for _ in commands]
+        if isinstance(replies[0], list) or str(replies[0]).startswith("DISCARDED"):
+            self._cluster.vouch_for(connection)
+        self._connections[connection.server] = connection
+        return replies
 
     def _connect(self, server: str, timeout: float) -> Connection:
-        connection = self._cluster.connect(server, timeout)
+        connection, _ = self._cluster.connect(server, timeout)
         if self._patience is not None:
             connection.require("PATIENCE", round(self._patience * 1e6))
         return connection
+
+
+def _is_sound(replies: list[Any], least: int, keys: int) -> bool:
+    if not all(isinstance(reply, (list, ErrorReply)) for reply in replies):
+        return False
+    reply = replies[0]
+    if isinstance(reply, ErrorReply):
+        return True
+    is_whole = len(reply) == 1 + keys if keys else len(reply) >= 2
+    return is_whole and isinstance(reply[0], int) and reply[0] >= least
 
 
 def _reason_to_try_another(error: str) -> str:
@@ -90,4 +129,4 @@ def _reason_to_try_another(error: str) -> str:
         return "behind"
     if error.startswith("BADCURSOR"):
         raise Refused("bad_cursor")
-    raise Refused("discarded") if error.startswith("DISCARDED") else Error(error)
+    raise Error(error)

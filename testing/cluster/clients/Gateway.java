@@ -39,6 +39,17 @@ public final class Gateway {
       } catch (TidecastException refusal) {
         System.out.println("text is refused");
       }
+      List<Runnable> ambiguous = List.of(
+          () -> write.clear().remove("limit:\uD842"), () -> client.read("limit:\uDFB7\uD842"),
+          () -> new Client(List.of(arguments[0]), "desk\0a").close());
+      for (Runnable call : ambiguous) {
+        try {
+          call.run();
+          System.out.println("ambiguous text is taken");
+        } catch (TidecastException refusal) {
+          write.clear().remove("limit:\uD842\uDFB7");
+        }
+      }
       TreeSet<Integer> sizes = new TreeSet<>();
       long cursor = 0;
       do {

@@ -9,8 +9,12 @@ const libraries = {
   async redis(port) {
     const client = createClient({ url: `redis://127.0.0.1:${port}`, disableOfflineQueue: true });
     await client.on("error", () => {}).connect();
-    const asBytes = { typeMapping: { [RESP_TYPES.BLOB_STRING]: Buffer } };
-    return { client, call: (...words) => client.sendCommand(words, asBytes) };
+    const bytes = client.withTypeMapping({ [RESP_TYPES.BLOB_STRING]: Buffer });
+    return {
+      client,
+      call: (...words) => bytes.sendCommand(words),
+      inMulti: async (...words) => (await bytes.multi().sendCommand(words).exec())[0],
+    };
   },
   async ioredis(port) {
     const client = new Redis(port, "127.0.0.1", { autoResendUnfulfilledCommands: false, maxRetriesPerRequest: 0 });
@@ -34,12 +38,13 @@ const relay = net.createServer((near) => {
 });
 await once(relay.listen(0, "127.0.0.1"), "listening");
 
-const { client, call } = await libraries[library](relay.address().port);
+const { client, call, inMulti = call } = await libraries[library](relay.address().port);
 await call("PATIENCE", "30000000");
 for (const number of [250n, -1n, 2n ** 62n + 1n]) {
   const written = await call("PUTINT", "n", String(number));
-  const [sequence, value] = await call("READ", "n");
-  assert.deepEqual([sequence, value.readBigInt64LE(0)], [written, number]);
+  for (const [sequence, value] of [await call("READ", "n"), await inMulti("READ", "n")]) {
+    assert.deepEqual([sequence, value.readBigInt64LE(0)], [written, number]);
+  }
 }
 
 const reconnected = new Promise((resolve) => client.once("ready", resolve));

@@ -1,0 +1,48 @@
+#include "client/claimant.hpp"
+
+#include <sys/random.h>
+
+#include <utility>
+
+#include "base/types.hpp"
+#include "client/connection.hpp"
+
+namespace tidecast::client {
+
+void Claimant::begin(Errand errand) {
+  require(errand_ == Errand::none, "a name's last errand is finished first");
+  if (token_ == 0) {
+    if (getentropy(&token_, sizeof token_) != 0) fail_errno("cannot draw a token");
+    token_ = 1 + token_ / 4;
+  }
+  errand_ = errand;
+  holder_ = claim_ != 0 ? std::optional(claim_) : std::nullopt;
+  sends_ = 0;
+}
+
+std::vector<std::string> Claimant::command() {
+  ++sends_;
+  // No claim has this number, and the refusal names the holder.
+  if (!holder_) return {"CLAIM", name_, std::to_string(kMaxSequence)};
+  if (errand_ == Errand::release) return {"RELEASE", name_, std::to_string(*holder_)};
+  return {"CLAIM", name_, std::to_string(*holder_), std::to_string(token_)};
+}
+
+Claimant::Progress Claimant::on_reply(const Reply& reply) {
+  const Errand errand = std::exchange(errand_, Errand::none);
+  if (!reply.is_error()) {
+    claim_ = errand == Errand::claim ? reply.number() : 0;
+    return Progress::done;
+  }
+  if (!reply.is_error("FENCED")) throw Rejected(std::string(reply.text));
+  const std::uint64_t successor = parse_number(reply.word(1));
+  // If an earlier copy gave this client the name, whoever has it now is its replacement.
+  const bool may_have_held = holder_ && sends_ > 1 && reply.word(2) != "unapplied" && successor != 0;
+  if (claim_ != 0 || may_have_held) return Progress::fenced;
+  errand_ = errand;
+  holder_ = successor;
+  sends_ = 0;
+  return Progress::unfinished;
+}
+
+}  // namespace tidecast::client

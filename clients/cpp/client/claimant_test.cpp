@@ -1,0 +1,65 @@
+// How a client takes its name when answers are lost.
+#include <gmock/gmock.h>
+
+#include "client/test_node.hpp"
+
+namespace tidecast::client {
+namespace {
+
+using testing::ElementsAre;
+
+using Status = Outcome::Status;
+
+// Gives these answers to the CLAIMs and RELEASEs that name claim 1 or a later one, and notes them.
+class Claims : public testing::Test {
+ protected:
+  void answer_with(std::deque<std::string> answers) {
+    node_.override_with([this, answers](const Reply& command) mutable -> std::optional<std::string> {
+      if (command.items[0] != "CLAIM" && command.items[0] != "RELEASE") return std::nullopt;
+      const std::uint64_t previous = parse_number(*command.items[2]);
+      if (previous == 0 || previous > 99) return "-FENCED 1 unknown";
+      named_.push_back(previous);
+      tokens_.emplace_back(command.items.size() > 3 ? *command.items[3] : "");
+      if (answers.empty()) return ":50";
+      std::string answer = answers.front();
+      answers.pop_front();
+      return answer;
+    });
+  }
+
+  std::vector<std::uint64_t> named_;
+  std::vector<std::string> tokens_;
+  ScriptedNode node_{{":0", ":60"}};
+  Client client_{options({node_.server()})};
+};
+
+TEST_F(Claims, ACopyHasTheFirstOnesToken) {
+  answer_with({ScriptedNode::kHangUp, ":2"});
+  EXPECT_TRUE(client_.write(Write()));
+  ASSERT_THAT(named_, ElementsAre(1, 1));
+  EXPECT_NE(tokens_[0], "");
+  EXPECT_EQ(tokens_[0], tokens_[1]);
+}
+
+TEST_F(Claims, AClientThatMayHaveHadTheNameLeavesItToItsReplacement) {
+  answer_with({ScriptedNode::kHangUp, "-FENCED 7 unknown"});
+  EXPECT_EQ(client_.write(Write()).status, Status::fenced);
+  EXPECT_THROW(client_.last_outcome(), Rejected);
+  EXPECT_THAT(named_, ElementsAre(1, 1));
+}
+
+TEST_F(Claims, AForgetThatMayHaveBeenAppliedSparesTheNextHolder) {
+  answer_with({ScriptedNode::kHangUp, "-FENCED 7 unknown"});
+  EXPECT_THROW(client_.forget(), Rejected);
+  EXPECT_THAT(named_, ElementsAre(1, 1));
+}
+
+TEST_F(Claims, AClientThatNeverHadTheNameGoesOnToTakeIt) {
+  answer_with({"-FENCED 7 unknown", ScriptedNode::kHangUp, "-FENCED 8 unapplied", ":9"});
+  EXPECT_TRUE(client_.write(Write()));
+  EXPECT_THAT(named_, ElementsAre(1, 7, 7, 8));
+  EXPECT_THAT(node_.heard(), ElementsAre("LASTONCE c", "WRITE ONCE c 1 CLAIM 9"));
+}
+
+}  // namespace
+}  // namespace tidecast::client

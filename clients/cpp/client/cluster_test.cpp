@@ -1,0 +1,98 @@
+// Which nodes a client learns of, and which it trusts.
+#include <dlfcn.h>
+#include <gmock/gmock.h>
+#include <netdb.h>
+
+#include "client/test_node.hpp"
+
+namespace tidecast::client {
+namespace {
+
+using testing::ElementsAre;
+
+const std::string kServed = "*2\r\n:5\r\n$-1";
+std::atomic<const char*> moving_name = nullptr;
+
+ScriptedNode::Override refuse_logins() {
+  return [](const Reply&) { return "-WRONGPASS invalid username-password pair"; };
+}
+
+TEST(Cluster, AClientNeverMovesToAnotherCluster) {
+  ScriptedNode live({":0", ":5"}, "role:primary\r\nepoch:1\r\ncluster_id:aa");
+  ScriptedNode drill({":6", kServed}, "role:primary\r\nepoch:9\r\ncluster_id:bb");
+  Client client({.servers = {live.server(), drill.server()}, .name = "c", .timeout = 100ms, .silence = 60s});
+  client.last_request();
+  EXPECT_EQ(client.write(Write()).sequence, 5);
+  live.begin_to_stop();
+  EXPECT_THROW((void)client.write(Write()), Unavailable);
+  EXPECT_FALSE(client.read({"a"}));
+  EXPECT_THAT(drill.heard(), ElementsAre());
+}
+
+TEST(Cluster, AnotherClustersEpochDeposesNoPrimary) {
+  ScriptedNode live({":0"}, "role:primary\r\nepoch:1\r\ncluster_id:aa");
+  std::atomic<int> copies = 0;
+  live.override_with([&](const Reply& command) -> std::optional<std::string> {
+    if (command.items[0] != "WRITE") return std::nullopt;
+    if (++copies == 1) std::this_thread::sleep_for(200ms);
+    return ":5";
+  });
+  ScriptedNode drill({}, "role:standby\r\nepoch:9\r\ncluster_id:bb\r\nprimary:" + live.server());
+  EXPECT_EQ(Client(options({live.server(), drill.server()})).write(Write()).sequence, 5);
+  EXPECT_EQ(copies, 1);
+}
+
+TEST(Cluster, OneNodeThatRefusesTheLoginIsPassedOver) {
+  ScriptedNode stale({}), primary({":0", ":5", kServed});
+  stale.override_with(refuse_logins());
+  EXPECT_EQ(Client(options({stale.server(), primary.server()})).write(Write()).sequence, 5);
+  EXPECT_TRUE(Client(options({stale.server(), primary.server()})).read({"a"}));
+}
+
+TEST(Cluster, ALoginThatThePrimaryOrEveryNodeRefusesFailsAtOnce) {
+  ScriptedNode primary({}), other({}), standby({}, "role:standby\r\nprimary:" + primary.server());
+  primary.override_with(refuse_logins());
+  other.override_with(refuse_logins());
+  EXPECT_THROW((void)Client(options({standby.server()})).write(Write()), Rejected);
+  Client client(options({other.server(), primary.server()}));
+  EXPECT_THROW((void)client.write(Write()), Rejected);
+  EXPECT_THROW((void)client.read({"a"}), Rejected);
+}
+
+TEST(Cluster, AReaderAsksThePrimaryForTheVotersUntilItHasAnswered) {
+  ScriptedNode voter({kServed}, "role:standby"), primary({});
+  std::atomic<int> asked = 0;
+  primary.override_with([&](const Reply& command) -> std::optional<std::string> {
+    if (command.items[0] != "NODES") return std::nullopt;
+    const std::string node = "node:1\r\naddress:" + voter.server();
+    return ++asked == 1 ? ScriptedNode::kHangUp : fmt::format("*1\r\n${}\r\n{}", node.size(), node);
+  });
+  ScriptedNode replica(std::deque(1000, kServed), "role:replica\r\nprimary:" + primary.server());
+  Client client(options({replica.server()}));
+  for (int read = 0; read < 500 && asked < 2; ++read, std::this_thread::sleep_for(10ms))
+    ASSERT_TRUE(client.read({"a"}));
+  replica.begin_to_stop();
+  primary.begin_to_stop();
+  EXPECT_TRUE(client.read({"a"}));
+}
+
+TEST(Cluster, ThePrimaryIsReachedThoughItsNameHasMoved) {
+  ScriptedNode primary({":0", ":5"});
+  const std::string port = primary.server().substr(primary.server().rfind(':'));
+  ScriptedNode standby({}, "role:standby\r\nprimary:" + primary.server(), "127.0.0.2" + port);
+  moving_name = "127.0.0.1";
+  Client client({.servers = {"moving.test" + port}, .name = "c", .timeout = 5s, .silence = 60s});
+  moving_name = "127.0.0.2";
+  EXPECT_EQ(client.write(Write()).sequence, 5);
+}
+
+}  // namespace
+}  // namespace tidecast::client
+
+// Resolves "moving.test" to whichever address the test has chosen.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int getaddrinfo(const char* host, const char* port, const addrinfo* hints, addrinfo** found) {
+  const auto real = reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"));
+  const bool is_ours = host && std::string_view(host) == "moving.test";
+  return real(is_ours ? tidecast::client::moving_name.load() : host, port, hints, found);
+}

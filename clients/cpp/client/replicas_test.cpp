@@ -1,0 +1,96 @@
+// A client's reads.
+#include <gmock/gmock.h>
+
+#include "client/test_node.hpp"
+
+namespace tidecast::client {
+namespace {
+
+using testing::ElementsAre;
+
+const std::string kServed = "*2\r\n:4\r\n$-1";
+
+TEST(Client, ReadsCarryTheHighestNumberAndMoveOnWhenRefused) {
+  ScriptedNode stale({"-STALE gap 1500"});
+  ScriptedNode dead({ScriptedNode::kHangUp});
+  ScriptedNode fresh({"*3\r\n:12\r\n$1\r\nv\r\n$-1"});
+  Client client(options({stale.server(), dead.server(), fresh.server()}));
+  const Reading reading = client.read_after(10, {"a", "b"});
+  ASSERT_TRUE(reading);
+  EXPECT_THAT(std::vector(reading.values.begin(), reading.values.end()), ElementsAre("v", std::nullopt));
+  EXPECT_EQ(client.read({"a"}).reason, "unreachable");
+  EXPECT_THAT(fresh.heard(), ElementsAre("READAFTER 10 a b", "READAFTER 12 a", "READAFTER 12 a"));
+}
+
+TEST(Client, ReportsRefusalsAndDropsADiscardedNumber) {
+  ScriptedNode node({"*2\r\n:12\r\n$-1", "-STALE gap 1500", "-BEHIND", "-ERR DISCARDED"});
+  Client client(options({node.server()}));
+  ASSERT_TRUE(client.read({"a"}));
+  const Reading stale = client.read({"a"});
+  EXPECT_EQ(stale.reason, "gap");
+  EXPECT_EQ(stale.age_us, 1500);
+  EXPECT_EQ(client.read({"a"}).refusal, Refusal::behind);
+  EXPECT_EQ(client.sequence(), 12);
+  EXPECT_EQ(client.read({"a"}).refusal, Refusal::discarded);
+  EXPECT_EQ(client.sequence(), 0);
+}
+
+TEST(Client, AReadsLastTryGoesToAVoter) {
+  ScriptedNode voter({"*2\r\n:4\r\n$-1"});
+  const std::string info = "role:replica\r\nprimary:" + voter.server();
+  ScriptedNode first({"-BEHIND"}, info), second({"-BEHIND"}, info), third({"-BEHIND"}, info);
+  EXPECT_TRUE(Client(options({first.server(), second.server(), third.server()})).read({"a"}));
+}
+
+TEST(Client, ChecksTheLowerOfItsTwoNumbersToo) {
+  const std::string served = "*2\r\n:12\r\n$-1";
+  ScriptedNode node({served, served, "-ERR DISCARDED", "*2\r\n:20\r\n$-1", "-ERR DISCARDED"});
+  Client client(options({node.server()}));
+  ASSERT_TRUE(client.read({"a"}));
+  EXPECT_EQ(client.read_after(5, {"a"}).refusal, Refusal::discarded);
+  EXPECT_EQ(client.sequence(), 12);
+  EXPECT_EQ(client.read_after(20, {"a"}).refusal, Refusal::discarded);
+  EXPECT_EQ(client.sequence(), 0);
+  EXPECT_THAT(node.heard(), ElementsAre("READAFTER 0 a", "READAFTER 12 a", "READRANGEAFTER 5 a 0 0",
+                                        "READAFTER 20 a", "READRANGEAFTER 12 a 0 0"));
+}
+
+TEST(Client, AReadingOutlivesItsThread) {
+  ScriptedNode node({});
+  node.override_with([](const Reply& command) -> std::optional<std::string> {
+    if (command.items[0] != "READAFTER") return std::nullopt;
+    return fmt::format("*2\r\n:4\r\n$40\r\n{:>40}", *command.items[2]);
+  });
+  Client client(options({node.server()}));
+  std::array<Reading, 32> readings;
+  for (std::size_t at = 0; at < readings.size(); ++at)
+    std::jthread([&] { readings[at] = client.read({std::to_string(at)}); }).join();
+  for (std::size_t at = 0; at < readings.size(); ++at)
+    EXPECT_THAT(readings[at].values, ElementsAre(fmt::format("{:>40}", at)));
+}
+
+TEST(Client, ServesNoReplyThatIsShortOrOlderThanItAskedFor) {
+  ScriptedNode node({kServed, kServed});
+  Client client(options({node.server()}));
+  EXPECT_THROW((void)client.read({"a", "b"}), Error);
+  EXPECT_THROW((void)client.read_after(5, {"a"}), Error);
+}
+
+TEST(Client, AConnectionThatEndedWhileIdleCostsNoTry) {
+  ScriptedNode node({kServed, ScriptedNode::kHangUp, kServed, "-ERR this node is stopping", kServed});
+  Client client(options({node.server()}));
+  for (int read = 0; read < 3; ++read) EXPECT_TRUE(client.read({"a"}));
+}
+
+TEST(Client, AReadsLastTryGoesToAVoterThatWasLostLately) {
+  ScriptedNode voter({ScriptedNode::kHangUp, kServed});
+  const std::string info = "role:replica\r\nprimary:" + voter.server();
+  ScriptedNode first({"-BEHIND", "-BEHIND"}, info), second({"-BEHIND", "-BEHIND"}, info),
+      third({"-BEHIND"}, info);
+  Client client(options({first.server(), second.server(), third.server()}));
+  EXPECT_FALSE(client.read({"a"}));
+  EXPECT_TRUE(client.read({"a"}));
+}
+
+}  // namespace
+}  // namespace tidecast::client

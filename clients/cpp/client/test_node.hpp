@@ -1,0 +1,92 @@
+// For this layer's tests: a node that says what it is told to.
+#pragma once
+
+#include <sys/socket.h>
+
+#include <deque>
+#include <mutex>
+#include <thread>
+
+#include "client/connection.hpp"
+#include "tidecast/client.hpp"
+
+namespace tidecast::client {
+
+// A primary that serves one connection at a time. It gives each command but INFO, NODES and CLAIM its next
+// answer.
+class ScriptedNode {
+ public:
+  static constexpr const char* kHangUp = "hang up";
+  static constexpr const char* kSilence = "";
+
+  explicit ScriptedNode(std::deque<std::string> answers, std::string info = "role:primary",
+                        std::string_view address = "127.0.0.1:0")
+      : listener_(listen_on(Address::parse(address))),
+        answers_(std::move(answers)),
+        info_(std::move(info)),
+        thread_([this] {
+          while (const Fd socket{accept(listener_.get(), nullptr, nullptr)}) serve(socket.get());
+        }) {}
+  ~ScriptedNode() { shutdown(listener_.get(), SHUT_RDWR); }
+
+  // It sees each command first, on the node's thread, and may answer it.
+  using Override = std::function<std::optional<std::string>(const Reply& command)>;
+  void override_with(Override function) {
+    const std::lock_guard lock(mutex_);
+    override_ = std::move(function);
+  }
+  // From now on it answers as a node does between its last turn and its exit.
+  void begin_to_stop() { is_stopping_ = true; }
+  std::string server() const { return local_address(listener_.get()).to_string(); }
+  std::vector<std::string> heard() {
+    const std::lock_guard lock(mutex_);
+    return heard_;
+  }
+
+ private:
+  void serve(int socket) {
+    std::string input;
+    std::array<char, 4096> piece{};
+    for (ssize_t got = 0; (got = recv(socket, piece.data(), piece.size(), 0)) > 0;) {
+      input.append(piece.data(), got);
+      Reply command;
+      while (const std::size_t size = parse_reply(input, command)) {
+        const std::string reply = answer(command);
+        if (reply == kHangUp) return;
+        if (reply != kSilence) send(socket, (reply + "\r\n").data(), reply.size() + 2, MSG_NOSIGNAL);
+        input.erase(0, size);
+      }
+    }
+  }
+
+  std::string answer(const Reply& command) {
+    const std::lock_guard lock(mutex_);
+    if (const auto reply = override_ ? override_(command) : std::nullopt) return *reply;
+    if (is_stopping_) return "-ERR this node is stopping";
+    if (command.items[0] == "NODES") return "*0";
+    if (command.items[0] == "INFO") return fmt::format("${}\r\n{}", info_.size(), info_);
+    if (command.items[0] == "CLAIM" && command.items[2] == "2") return ":3";
+    if (command.items[0] == "CLAIM") return command.items[2] == "1" ? ":2" : "-FENCED 1 unknown";
+    std::string& line = heard_.emplace_back();
+    for (const auto& word : command.items) line.append(line.empty() ? "" : " ").append(*word);
+    if (answers_.empty()) return kHangUp;
+    std::string next = std::move(answers_.front());
+    answers_.pop_front();
+    return next;
+  }
+
+  Fd listener_;
+  std::atomic<bool> is_stopping_ = false;
+  std::mutex mutex_;
+  Override override_;
+  std::deque<std::string> answers_;
+  const std::string info_;
+  std::vector<std::string> heard_;
+  std::jthread thread_;
+};
+
+inline ClientOptions options(std::vector<std::string> servers) {
+  return {.servers = std::move(servers), .name = "c", .timeout = 60s, .silence = 60s, .read_timeout = 60s};
+}
+
+}  // namespace tidecast::client

@@ -1,0 +1,68 @@
+"""Takes, renews and releases a client's name. It does no I/O."""
+from __future__ import annotations
+
+import secrets
+from typing import Any, NamedTuple
+
+from .connection import ErrorReply, encode_command
+from .errors import Error
+
+_NO_SUCH_CLAIM = 2**53 - 1  # The refusal of it names the holder.
+
+
+class _Errand(NamedTuple):
+    verb: str
+    holder: int | None  # The claim that it replaces, once that is known.
+    sends: int = 0  # Of its present command.
+
+
+class Claimant:
+    """An errand is finished before another begins, even by a later call, since a copy may have been applied.
+
+    Its command names the claim that it replaces, so a late copy does nothing, and carries this client's
+    token, so a copy that is sent again gets the first one's claim.
+    """
+
+    def __init__(self, name: str) -> None:
+        self.claim = 0  # Kept through reconnections.
+        self.must_renew = False
+        self.fenced_by = ""  # The node's error. Nothing is written after that.
+        self._name = name
+        self._token = 0  # Drawn on first use, since a client may be made before a fork.
+        self._errand: _Errand | None = None
+
+    @property
+    def errand(self) -> str:
+        """Its verb, or nothing."""
+        return self._errand.verb if self._errand else ""
+
+    def begin(self, verb: str) -> None:
+        assert not self._errand
+        self._token = self._token or 1 + secrets.randbits(62)
+        self._errand = _Errand(verb, self.claim or None)
+
+    def command(self) -> bytes:
+        """Call it for each send."""
+        assert self._errand
+        verb, holder, sends = self._errand
+        self._errand = _Errand(verb, holder, sends + 1)
+        if holder is None:
+            return encode_command("CLAIM", self._name, _NO_SUCH_CLAIM)
+        return encode_command(verb, self._name, holder, *([self._token] if verb == "CLAIM" else []))
+
+    def on_reply(self, reply: Any) -> None:
+        assert self._errand
+        verb, holder, sends = self._errand
+        if isinstance(reply, int):
+            self.claim, self.must_renew, self._errand = reply if verb == "CLAIM" else 0, False, None
+        elif isinstance(reply, ErrorReply) and reply.startswith("FENCED"):
+            _, successor, verdict, *_ = reply.split()
+            # If an earlier copy gave this client the name, whoever has it now is its replacement.
+            may_have_held = holder is not None and sends > 1 and verdict != "unapplied" and successor != "0"
+            if self.claim or may_have_held:
+                self.fenced_by, self._errand = str(reply), None
+            else:
+                self._errand = _Errand(verb, int(successor))
+        else:
+            self._errand = None
+            raise Error(str(reply))

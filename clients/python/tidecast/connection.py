@@ -1,0 +1,179 @@
+"""One RESP2 connection to one node."""
+from __future__ import annotations
+
+import functools
+import math
+import selectors
+import socket
+import ssl
+import time
+from collections.abc import Callable
+from typing import Any
+
+from .errors import Error
+from .write import encode_number, encode_word
+
+_PIECE_BYTES = 64 << 10
+_MOST_LINE_BYTES, _MOST_BULK_BYTES = 64 << 10, 64 << 20  # Far above what a node sends.
+_LONGEST_WAIT = 3600  # The kernel takes no endless one.
+_FAREWELLS = ("max number of clients reached", "this node is stopping")
+# OpenSSL's codes for a certificate that is not yet valid, or has expired. The fault is that node's alone.
+_OUT_OF_DATE = (9, 10)
+_BLOCKED = object()
+
+# Is told for how long no byte has moved, and returns how soon to tell it again.
+Watch = Callable[[float], float]
+
+
+class ConnectionLost(Exception):
+    """The node is unreachable, silent or no longer primary. Another node, or a later try, may work."""
+
+
+class ErrorReply(str):
+    """A node's error. It starts with its code, unless that is ERR."""
+
+
+def split_address(server: str) -> tuple[str, int]:
+    host, _, port = server.rpartition(":")
+    if not host or not port.isdecimal() or int(port) > 65535:
+        raise ValueError(f"{server!r} is not an address: write it like 127.0.0.1:7400")
+    return host.strip("[]"), int(port)
+
+
+def encode_command(*words: bytes | str | int) -> bytes:
+    encoded = (encode_number(word) if isinstance(word, int) else encode_word(word) for word in words)
+    return b"*%d\r\n%b" % (len(words), b"".join(encoded))
+
+
+def _unwatched(_: float) -> float:
+    return math.inf
+
+
+class Connection:
+    """A call raises ConnectionLost if it waits `timeout` with no byte moving. After any exception, a command
+    or a reply may be cut in two, so the connection is of no more use.
+
+    An OSError with no errno is not the socket's. It is passed on, since a signal handler may have raised it.
+    """
+
+    def __init__(self, server: str, timeout: float, tls: ssl.SSLContext | None, tls_name: str) -> None:
+        self.server = server
+        self.timeout = timeout
+        self.cluster_id = ""  # As its node last gave it.
+        self._input, self._output = bytearray(), bytearray()
+        began = time.monotonic()
+        try:
+            self._socket = socket.create_connection(split_address(server), min(timeout, _LONGEST_WAIT))
+        except OSError as error:
+            if error.errno is None and time.monotonic() - began < timeout:
+                raise
+            raise ConnectionLost(f"{server}: {error}") from error
+        self._socket.setblocking(False)
+        self._try(self._socket.setsockopt, socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.address: tuple[Any, ...] = self._try(self._socket.getpeername)[:2]
+        if tls:
+            wrap = functools.partial(tls.wrap_socket, server_hostname=tls_name, do_handshake_on_connect=False)
+            self._socket = self._try(wrap, self._socket)
+        self._selector = selectors.DefaultSelector()
+        self._selector.register(self._socket.fileno(), selectors.EVENT_READ)
+        while isinstance(self._socket, ssl.SSLSocket) and self._try(self._socket.do_handshake) is _BLOCKED:
+            self._wait(_unwatched)
+
+    def send(self, commands: bytes) -> None:
+        """Sends what the socket takes. The rest goes out during later calls."""
+        self._output += commands
+        while self._output:
+            if (sent := self._try(self._socket.send, self._output[:_PIECE_BYTES])) is _BLOCKED:
+                return
+            del self._output[:sent]
+
+    def flush(self, watch: Watch) -> bool:
+        """Returns whether all is sent. It stops short of that once a reply begins to arrive."""
+        while self._output and not self._input and not self._move():
+            if self._output:
+                self._wait(watch)
+        return not self._output
+
+    def receive(self, watch: Watch = _unwatched) -> Any:
+        """An error is returned, as an ErrorReply."""
+        while (end := self._input.find(b"\r\n")) < 0:
+            if len(self._input) > _MOST_LINE_BYTES:
+                raise self.malformed()
+            self._fill(watch)
+        line = self._take(end)
+        kind, text = line[:1], line[1:]
+        if kind == b"-":
+            error = ErrorReply(text.decode(errors="replace").removeprefix("ERR "))
+            if error in _FAREWELLS or error.startswith(("NOTPRIMARY", "UNKNOWN")):
+                raise ConnectionLost(f"{self.server}: {error}")
+            return error
+        if kind == b"+":
+            return text
+        if line in (b"$-1", b"*-1"):
+            return None
+        if not text.isdigit():
+            raise self.malformed()
+        number = int(text)
+        if kind == b":":
+            return number
+        if kind == b"*":
+            return [self.receive(watch) for _ in range(number)]
+        if kind != b"$" or number > _MOST_BULK_BYTES:
+            raise self.malformed()
+        while len(self._input) < number + 2:
+            self._fill(watch)
+        return self._take(number)
+
+    def require(self, *words: bytes | str | int) -> Any:
+        self.send(encode_command(*words))
+        reply = self.receive()
+        if isinstance(reply, ErrorReply):
+            raise Error(f"{self.server}: {reply}")
+        return reply
+
+    def close(self) -> None:
+        self._socket.close()
+        self._selector.close()
+
+    def malformed(self) -> Error:
+        return Error(f"{self.server}: the reply is not that of a Tidecast node")
+
+    def _take(self, size: int) -> bytes:
+        """So many bytes, and the line's end after them."""
+        taken = bytes(self._input[:size])
+        del self._input[:size + 2]
+        return taken
+
+    def _fill(self, watch: Watch) -> None:
+        while not self._move():
+            self._wait(watch)
+
+    def _move(self) -> bool:
+        """Sends and receives without waiting. Returns whether anything arrived."""
+        self.send(b"")
+        if (arrived := self._try(self._socket.recv, _PIECE_BYTES)) is _BLOCKED:
+            return False
+        if not arrived:
+            raise ConnectionLost(f"{self.server}: closed by the node")
+        self._input += arrived
+        return True
+
+    def _try(self, call: Callable[..., Any], *arguments: object) -> Any:
+        try:
+            return call(*arguments)
+        except (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError):
+            return _BLOCKED
+        except OSError as error:
+            if error.errno is None:
+                raise
+            if isinstance(error, ssl.SSLCertVerificationError) and error.verify_code not in _OUT_OF_DATE:
+                raise Error(f"{self.server}: {error}") from error
+            raise ConnectionLost(f"{self.server}: {error}") from error
+
+    def _wait(self, watch: Watch) -> None:
+        events = selectors.EVENT_READ | (selectors.EVENT_WRITE if self._output else 0)
+        self._selector.modify(self._socket.fileno(), events)
+        since, silence = time.monotonic(), 0.0
+        while not self._selector.select(min(watch(silence), self.timeout - silence, _LONGEST_WAIT)):
+            if (silence := time.monotonic() - since) >= self.timeout:
+                raise ConnectionLost(f"{self.server}: no answer in {self.timeout} s")

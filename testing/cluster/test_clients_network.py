@@ -1,0 +1,252 @@
+"""The Python package when the network loses or changes what is said, and when nodes are not what they were.
+
+The tests in clients/cpp/client do the same for C++, against scripted nodes."""
+import socket
+import sys
+import threading
+import time
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+import redis
+
+from harness import eventually, open_bug
+from relay import Relay
+
+sys.path.insert(0, str(Path(__file__).parents[2] / "clients/python"))
+from tidecast import Client, Error, Fenced, InDoubt, Refused, Status, Unavailable, Write  # noqa: E402
+
+
+@pytest.fixture
+def relay():
+    with Relay() as relay:
+        yield relay
+
+
+@pytest.fixture
+def relayed(start_lab, relay):
+    """A lab whose primary, node 0, advertises the relay."""
+    lab = start_lab(4, "--set", f"0:clients.advertise={relay.address}", memory="4MiB")
+    relay.port = lab.node(0)["port"]
+    assert lab.primary() == 0
+    return lab
+
+
+def connect(*servers, **options):
+    return Client(servers, **{"name": "desk", "patience": 10, "silence": 30, "timeout": 30, **options})
+
+
+def on_next_number(relay, action):
+    """Gives the next reply that is a number to `action` in place of its client."""
+    def on_reply(link, data):
+        if not data.startswith(b":"):
+            return data
+        relay.on_reply = lambda link, data: data
+        return action(link, data)
+
+    relay.on_reply = on_reply
+
+
+def served(client, *keys, **options):
+    with suppress(Refused):
+        return client.read(*keys, **options)
+
+
+def test_a_client_whose_claim_was_not_answered_leaves_the_name_to_its_replacement(relayed, relay):
+    earlier, replacement = connect(relay.address), connect(relayed.address(0))
+
+    def replace(link, _):
+        replacement.write(Write().put("k", "replacement"))
+        link.cut()
+
+    on_next_number(relay, replace)
+    with pytest.raises(Fenced):
+        earlier.write(Write().put("k", "earlier"))
+    assert replacement.write(Write()) and replacement.read("k").values == [b"replacement"]
+
+
+def test_a_claim_that_is_sent_again_costs_the_last_holder_no_outcome(relayed, relay):
+    older, newer = connect(relayed.address(0)), connect(relay.address)
+    older.submit(Write())
+    older.flush()
+    eventually(lambda: relayed.client().call("LASTONCE", "desk") == 1)
+    older.close()
+    on_next_number(relay, lambda link, _: link.cut())
+    assert newer.last_request() == 1
+    outcome = older.next()
+    assert outcome and newer.sequence == outcome.sequence + 1
+
+
+def test_a_write_that_was_given_up_is_not_applied_over_a_later_one(relayed, relay):
+    client, other, held = connect(relay.address), relayed.client(), []
+    client.write(Write().put("state", "start"))
+    for index in range(1000):
+        other.send("PUT", f"filler:{index}", bytes(8000))
+    assert [other.receive() for _ in range(1000)][-1].code == "FULL"
+    [slow] = relay.links
+    relay.on_request = lambda link, data: held.append(data) if link is slow else data
+    client.submit(Write().put("order", bytes(9000)))
+    client.submit(Write().put("state", "older"))
+    client.flush()
+    eventually(lambda: b"older" in b"".join(held))
+    slow.cut()
+    assert [client.next().status for _ in range(2)] == [Status.UNKNOWN] * 2
+    client.write(Write().put("state", "newer"))
+
+    answers = []
+    relay.on_reply = lambda link, data: answers.append(data) if link is slow else data
+    slow.node.sendall(b"".join(held))
+    eventually(lambda: b"".join(answers).count(b"\n") == 2)
+    assert client.write(Write()) and client.read("state").values == [b"newer"]
+
+    def lose_refusal(link, data):
+        relay.on_reply = lambda link, data: data
+        link.cut()
+
+    relay.on_reply = lose_refusal
+    with pytest.raises(InDoubt):
+        client.write(Write().put("order", bytes(9000)))
+
+
+def test_write_all_keeps_every_write_that_it_took_before_the_primary_went_away(relayed, relay):
+    def fills():
+        for index in range(600):
+            if index == 300:
+                relay.port = None
+                relay.cut()
+            yield Write().put(f"fill:{index}", bytes(100))
+
+    client, source = connect(relay.address, timeout=0.3), fills()
+    client.last_request()
+    with pytest.raises(Unavailable):
+        list(client.write_all(source))
+    relay.port = relayed.node(0)["port"]
+    outcomes = [client.next() for _ in range(client.pending)] + list(client.write_all(source))
+    assert len(outcomes) == 600 and all(outcomes)
+
+
+def test_a_reply_that_no_node_gives_is_taken_for_no_outcome_or_value(relayed, relay):
+    client = connect(relay.address, read_tries=1)
+    client.last_request()
+    on_next_number(relay, lambda *_: b"+OK\r\n")
+    with pytest.raises(Error, match="not that of a Tidecast node"):
+        client.write(Write().put("k", "v"))
+    assert client.next()
+    assert client.read("k").values == [b"v"]
+    relay.on_reply = lambda link, data: b"*2\r\n:99\r\n$-1\r\n" if data.startswith(b"*3\r\n:") else data
+    with pytest.raises(Error, match="not that of a Tidecast node"):
+        client.read("k", "other")
+
+
+def test_answers_are_taken_while_the_node_takes_no_more_writes(relayed, relay):
+    client, released = connect(relay.address), threading.Event()
+    client.last_request()
+    relay.on_request = lambda link, data: (b"held" not in data or released.wait(20)) and data
+    client.submit(Write())
+    client.flush()
+    eventually(lambda: relayed.client().call("LASTONCE", "desk") == 1)
+    for _ in range(96):
+        client.submit(Write().put("held", bytes(128 << 10)))
+    assert client.next() and relayed.client().call("LASTONCE", "desk") == 1
+    released.set()
+    client.flush()
+    assert all(client.next() for _ in range(96)) and len(relay.links) == 1
+
+
+def test_a_primary_that_stays_slow_gets_longer_each_time(relayed, relay):
+    client = connect(relay.address, silence=0.2, timeout=10)
+    client.last_request()
+    relay.on_reply = lambda link, data: time.sleep(0.7 * data.startswith(b":")) or data
+    assert client.write(Write())
+
+
+@open_bug("K10")
+def test_a_stock_client_that_resends_does_not_undo_a_later_write(relayed, relay):
+    def overtake(link, _):
+        relayed.client().call("PUT", "k", "later")
+        link.cut()
+
+    host, port = relay.address.split(":")
+    resends = {"retry": redis.retry.Retry(redis.backoff.NoBackoff(), 1),
+               "retry_on_error": [redis.ConnectionError]}  # As several clients do by default.
+    on_next_number(relay, overtake)
+    redis.Redis(host, int(port), **resends).execute_command("PUT", "k", "earlier")
+    assert relayed.read(0, "k")[1] == b"later"
+
+
+def test_a_client_never_moves_to_another_cluster(relayed, relay, start_lab):
+    drill = start_lab(4)
+    writer, reader = (connect(relay.address, timeout=0.5) for _ in range(2))
+    assert reader.read("k").values == [None] and writer.write(Write())
+    relay.port = drill.node(drill.primary())["port"]
+    drill.client().call("PUT", "k", "drill")
+    relayed.run("kill", "voters")
+    with pytest.raises(Unavailable):
+        writer.write(Write())
+    with pytest.raises(Refused):
+        reader.read("k")
+
+
+def test_a_node_that_refuses_the_login_is_passed_over(lab, relay):
+    relay.port, relay.on_reply = lab.node(5)["port"], lambda *_: b"-WRONGPASS invalid password\r\n"
+    assert connect(relay.address, lab.address(6)).write(Write().put("k", "v"))
+    assert connect(relay.address, lab.address(6)).read("other").values == [None]
+    alone = connect(relay.address)
+    for call in (lambda: alone.write(Write()), lambda: alone.read("k")):
+        with pytest.raises(Error, match="WRONGPASS"):
+            call()
+
+
+def test_a_reader_outlives_its_one_standby_and_its_idle_connections(lab, relay):
+    relay.port = lab.node(5)["port"]
+    idle = connect(relay.address, read_tries=1, read_timeout=10)
+    idle.read("k")
+    relay.cut()
+    idle.read("k")
+
+    standby = (lab.primary() + 1) % 5
+    client = connect(lab.address(standby), read_timeout=10)
+    client.read("k")
+    lab.run("kill", standby)
+    client.read("k")
+
+
+def test_a_reads_last_try_goes_to_a_voter_that_was_lost_lately(lab):
+    client = connect(lab.address(5), lab.address(6), read_tries=2, patience=0, read_timeout=10)
+    eventually(lambda: served(client, "k"))
+    lab.run("partition", "5-6")
+    lab.run("kill", "voters")
+    for _ in range(10):
+        assert not served(client, "k", after=10**6)
+    lab.run("start", "voters")
+    number = eventually(lambda: lab.client().call("PUT", "k", "v"))
+    assert eventually(lambda: time.sleep(0.11) or served(client, "k", after=number), 20).values == [b"v"]
+
+
+def test_the_primary_is_reached_though_a_name_leads_elsewhere_too(lab, monkeypatch):
+    def resolve(host, port, *more, **named):
+        targets = [("127.0.0.1", ports[node]) for node in nodes] if host == "book.test" else [(host, port)]
+        return [found for target in targets for found in real(*target, *more, **named)]
+
+    real, primary = socket.getaddrinfo, lab.primary()
+    ports = [lab.node(node)["port"] for node in range(5)]
+    monkeypatch.setattr(socket, "getaddrinfo", resolve)
+    nodes = [primary]
+    before_the_move = connect("book.test:1", timeout=5)
+    nodes = [(primary + step) % 5 for step in range(1, 6)]
+    assert before_the_move.write(Write()) and connect("book.test:1", timeout=5).write(Write())
+
+
+def test_a_discarded_number_is_refused_though_the_client_has_a_higher_one(lab):
+    client = connect(lab.address(0))
+    before = client.write(Write().put("k", "v"))
+    lab.run("kill", "all")
+    lab.run("start", "all")
+    assert client.write(Write()) > before + 10
+    assert eventually(lambda: served(client, "k", after=before)).values == [b"v"]
+    for read in (lambda: client.read("k", after=before + 1),
+                 lambda: client.read_ranges(("k", 0, 1), after=before + 1)):
+        with pytest.raises(Refused, match="discarded"):
+            read()
+    assert client.sequence > before + 10
