@@ -56,6 +56,7 @@ void Follower::match(bool keeps_frames) {
   }
   hash_check_.reset();
   agrees_ = false;
+  agreed_ = {};
   catch_up_.match_tail(of_tail);
   const Position end = catch_up_.receiving().end().position;
   if (keeps_frames) return gaps_.skip_to(end);
@@ -168,8 +169,10 @@ bool Follower::confirm(Instant now) {
                         newest_stamp_,
                         log.joined(),
                         disagrees_since_ && catch_up_.is_whole(),
-                        agrees_ && catch_up_.is_whole()};
-  confirmed_.agrees = confirm.agrees;  // That alone can wait for the next stamp.
+                        agrees_ && catch_up_.is_whole(),
+                        agreed_};
+  confirmed_.agrees = confirm.agrees;  // These alone can wait for the next stamp.
+  confirmed_.agreed = confirm.agreed;
   if (std::ranges::equal(bytes_of(confirm), bytes_of(confirmed_))) return false;
   owes_confirm_ = now < next_confirm_;
   if (owes_confirm_) return false;
@@ -209,6 +212,7 @@ void Follower::check_hash(Instant now) {
   suspect_ = check.hash != context_.table.hash();
   agrees_ = !suspect_;
   if (!suspect_) {
+    agreed_ = applied;
     disagrees_since_.reset();
   } else if (!disagrees_since_) {
     disagrees_since_ = now;

@@ -22,6 +22,8 @@ class Follower {
   // This log is a prefix of the primary's.
   bool is_matched() const { return matched_; }
   bool is_suspect() const { return suspect_; }
+  // Where its table's hash was last this primary's.
+  Position agreed() const { return agreed_; }
   // If its table holds a lost history, the end of the part that the primary's log shares. Otherwise zero.
   Position applied_in_common() const {
     return !matched_ && shared_ && shared_->is_exact ? shared_->most : Position{};
@@ -98,6 +100,7 @@ class Follower {
 
   bool suspect_;
   bool agrees_ = false;  // This table's hash was this primary's, when they were last compared.
+  Position agreed_;
   std::optional<HashCheck> hash_check_;
   std::optional<Instant> disagrees_since_;
 };

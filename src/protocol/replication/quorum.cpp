@@ -10,6 +10,7 @@ Quorum::Quorum(NodeId primary, const log::Roster& roster, Instant now) : primary
 void Quorum::on_confirm(Instant now, NodeId node, const Confirm& confirm, bool founding) {
   Standby& standby = standbys_[node];
   standby.heard = now;
+  standby.agreed = std::max(standby.agreed, confirm.agreed);
   if (!confirm.joined && !founding) return;
   standby.counted = now;
   if (confirm.stamp > standby.seen) standby.reached = now;

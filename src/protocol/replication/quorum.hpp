@@ -14,7 +14,7 @@ class Quorum {
   struct Standby {
     Incarnation incarnation;
     Position named_at;  // The end of the record that gave it the seat, if this primary wrote one.
-    Position received, synced;
+    Position received, synced, agreed;
     freshness::Stamp stamp;
     Instant heard;          // At all.
     Instant counted;        // In a confirmation that counts.
