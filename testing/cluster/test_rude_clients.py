@@ -70,13 +70,50 @@ def test_clients_that_never_read_are_held_back(target):
     assert target.memory() - before < 128 << 20
 
 
+def slow_reader(port):
+    """As on Ethernet, so that the kernel's buffers take little of what the node sends."""
+    connection = socket.socket()
+    connection.settimeout(30)
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1400)
+    connection.connect(("127.0.0.1", port))
+    return connection
+
+
+def test_large_reads_are_charged_all_that_they_hold(start_lab):
+    with ExitStack() as stack:
+        target = Target(start_lab(4, settings={"clients.buffer_memory": "128MiB"}), stack)
+        target.honest.call("WRITE", "PUT", "a", VALUE, "PUT", "b", VALUE)
+        sizes = [target.memory()]
+        for _ in range(400):
+            stack.enter_context(slow_reader(target.node["port"])).sendall(b"READ a b c d e\r\n")
+        eventually(lambda: sizes.append(target.memory()) or target.honest.info()["connections_evicted"])
+    assert max(sizes) - sizes[0] < (128 + 20 << 20) + 400 * (20 << 10)
+
+
+def test_readers_of_the_log_leave_a_voter_its_open_files(start_lab):
+    lab = start_lab(4, settings={"clients.threads": 32},
+                    preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (1024, 1024)))
+    writer = lab.client()
+    writer.pipeline([("PUT", "k", VALUE)] * 2)
+    node = lab.node(lab.primary())
+    with ExitStack() as stack:
+        for _ in range(480):
+            reader = stack.enter_context(slow_reader(node["port"]))
+            reader.sendall(b"LOG 1 FOLLOW\r\n")
+            if reader.recv(1) == b"-":
+                break
+        assert len(list(Path(f"/proc/{node['pid']}/fd").iterdir())) < 1024 - 300
+        assert writer.call("PUT", "k", VALUE)
+
+
 def test_a_writer_that_never_reads_is_held_back(target):
     send_until_blocked(target.connect(), encode("PUT", "k", "v") * 1000, most=1 << 30)
     target.check_health()
 
 
 def test_unfinished_requests_cannot_keep_the_memory(target):
-    for _ in range(16):
+    for _ in range(160):
         target.connect().sendall(encode("PUT", "k", VALUE)[:70_000])
     target.check_health()
     eventually(lambda: target.honest.info()["connections_evicted"] > 0)

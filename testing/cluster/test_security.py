@@ -4,6 +4,7 @@ import re
 import socket
 import ssl
 import subprocess
+from pathlib import Path
 
 import pytest
 import redis
@@ -99,6 +100,35 @@ def test_plain_text_and_silent_clients_are_dropped(port, files, connect):
         identity = logged_in.client_id()
         assert no_handshake.recv(1) == b"" and no_login.recv(1) == b""
     assert logged_in.client_id() == identity
+
+
+def shake_hands(port, files):
+    context = ssl.create_default_context(cafile=files["tls_certificate"])
+    return context.wrap_socket(socket.create_connection(("127.0.0.1", port), 30), server_hostname="127.0.0.1")
+
+
+def test_a_tls_client_past_the_limit_is_told(lab, files):
+    settings = {**files, "max_connections": 2}
+    port = lab.node(6)["port"]
+    lab.run("kill", 6)
+    lab.run("start", 6, *(f"--set=clients.{name}={value}" for name, value in settings.items()))
+    with shake_hands(port, files), shake_hands(port, files):
+        for _ in range(50):
+            with shake_hands(port, files) as late:
+                late.sendall(encode("AUTH", SECRETS["default"]))
+                assert late.makefile("rb").read() == b"-ERR max number of clients reached\r\n"
+
+
+def test_handshakes_take_no_time_from_the_client_threads(lab, port, files):
+    def time_of(name):
+        threads = Path(f"/proc/{lab.node(SECURED)['pid']}/task").iterdir()
+        return sum(int((thread / "schedstat").read_text().split()[0]) for thread in threads
+                   if (thread / "comm").read_text().strip() == name)
+
+    before = {name: time_of(name) for name in ("clients", "accept")}
+    for _ in range(200):
+        shake_hands(port, files).close()
+    assert time_of("clients") - before["clients"] < time_of("accept") - before["accept"]
 
 
 def test_unusable_secrets_stop_the_node_with_the_cause(lab, files):

@@ -6,19 +6,19 @@ namespace {
 constexpr std::size_t kReadBytes = 64 * 1024;
 constexpr std::size_t kReplyBytesPerTurn = 64 * 1024;
 constexpr std::size_t kMaxBytesBeforeLogin = Memory::kAllowance;
-constexpr Duration kLoginTime = 10s;
 constexpr Duration kLingerTime = 1s;
 
 }  // namespace
 
-Connection::Connection(Context& context, Fd fd, Role role)
+Connection::Connection(Context& context, Arrival arrival)
     : context_(context),
-      socket_(std::move(fd), context.credentials->tls ? &*context.credentials->tls : nullptr),
+      place_(std::move(arrival.place)),
+      socket_(std::move(arrival.socket)),
       input_(context.memory),
-      phase_began_(context.now),
-      session_(context, *this, role, socket_.peer()) {}
-
-Connection::~Connection() { --context_.services.backend.client_counters.connections; }
+      phase_began_(arrival.accepted),
+      session_(context, *this, arrival.role, socket_.peer()) {
+  if (arrival.is_one_too_many) hang_up(kTooManyClients);
+}
 
 void Connection::deliver(const WriteBatch& batch) {
   session_.replies().deliver(batch);
@@ -32,10 +32,25 @@ Wait Connection::advance() {
   context_.submitter.flush();
   if (!socket_.broken() && send() && wait == Wait::output) wait = Wait::turn;
   if (phase_ != Phase::open || socket_.broken()) wait = leave();
-  // A large request keeps its room, so that once begun it can always be finished.
-  if (needed_ <= Memory::kAllowance) input_.trim();
-  session_.replies().trim();
+  wait_ = wait;
+  tidy_memory();
   return wait;
+}
+
+void Connection::tidy_memory() {
+  input_.trim();
+  session_.replies().trim();
+  Grant& grant = session_.grant();
+  if (wait_ != Wait::memory) grant.leave_line();
+  const bool is_amid_request = input_.charged() > 0 || session_.in_transaction();
+  if (!is_amid_request || context_.grants.is_plentiful(0)) grant.release();
+}
+
+bool Connection::waits_for_node() {
+  const bool has_writes_out = session_.replies().awaited() > 0;
+  return session_.replies().ready().empty() &&
+         (wait_ == Wait::memory || wait_ == Wait::channel ||
+          (has_writes_out && (wait_ == Wait::answers || wait_ == Wait::progress)));
 }
 
 Wait Connection::serve() {
@@ -45,6 +60,9 @@ Wait Connection::serve() {
     wait = receive();
     if (wait == Wait::nothing) wait = run_requests();
   }
+  // Its place in the line would delay others, for an answer that nobody may be there to read.
+  if (session_.waits_to_log_in() && socket_.hung_up() && wait == Wait::later)
+    wait = hang_up("ERR busy: logins are being slowed, so keep the connection open until the reply");
   if (session_.quitting() || (wait == Wait::input && socket_.at_end())) wind_down();
   return wait == Wait::input && socket_.readable() ? Wait::turn : wait;
 }
@@ -56,19 +74,18 @@ std::size_t Connection::share() const {
 Wait Connection::receive() {
   std::size_t limit = std::min(kReadBytes, share());
   if (needed_ > limit) {
-    const std::size_t largest = std::max(needed_, kMaxRequestBytes);
-    if (needed_ > input_.capacity()) {
-      if (context_.memory.exhausted()) return Wait::memory;
-      // All at once, or requests that were waiting to grow could hold the whole budget between them.
-      input_.reserve(largest - input_.size());
-    }
-    // For the same reason, little of the next request is taken while memory is short.
-    limit = std::min(input_.capacity(), context_.memory.crowded() ? needed_ + Memory::kAllowance : largest);
+    // The room grows with what arrives, so a client that stalls holds only what it has sent.
+    const std::size_t room = input_.capacity();
+    limit = input_.size() < room ? room : std::max(2 * room, limit);
+    if (limit > room && !session_.grant().covers(limit)) return Wait::memory;
+    // While memory is short, little of the next request is taken, since no grant covers that.
+    if (context_.memory.crowded() || session_.grant().size() > 0)
+      limit = std::min(limit, needed_ + Memory::kAllowance);
   }
-  const std::size_t room = limit - input_.size();
-  char* const start = input_.reserve(room);
-  input_.commit(start + socket_.receive({start, room}));
+  const std::span<char> room = input_.room_up_to(limit);
+  input_.commit(room.data() + socket_.receive(room));
   session_.renew_patience();
+  last_received_ = context_.now;
   return Wait::nothing;
 }
 
@@ -105,7 +122,14 @@ Wait Connection::run_window() {
   for (std::size_t index = 0; index < window.requests(); ++index) {
     if (session_.replies().size() >= share()) return Wait::output;
     const Wait wait = session_.execute(window.words(index));
-    if (wait == Wait::nothing || wait == Wait::turn) input_.consume(window.bytes(index));
+    if (wait != Wait::nothing && wait != Wait::turn) return wait;
+    input_.consume(window.bytes(index));
+    // The next request inherits neither the grant nor the room, for which others may be waiting.
+    if (session_.grant().size() > 0 && !session_.in_transaction()) [[unlikely]] {
+      session_.grant().finish();
+      input_.shrink();
+      return Wait::turn;
+    }
     if (wait != Wait::nothing) return wait;
   }
   return Wait::nothing;
@@ -117,8 +141,6 @@ Wait Connection::handle_unusable(const Parsed& parsed) {
     return hang_up("NOAUTH Authentication required: until then a request is limited to 4096 bytes");
   }
   if (parsed.kind == Parsed::incomplete) {
-    // A new request does not inherit the room of the last, for which others may be waiting.
-    if (needed_ == 1 && context_.memory.crowded()) input_.trim();
     needed_ = parsed.size;
     return Wait::input;
   }
@@ -139,6 +161,7 @@ void Connection::wind_down() {
   if (phase_ == Phase::open) phase_ = Phase::answering;
   input_.clear();
   needed_ = 1;
+  session_.drop_request();
 }
 
 void Connection::abort() {
@@ -168,7 +191,10 @@ Wait Connection::leave() {
 
 bool Connection::overdue() const {
   const Duration age = context_.now - phase_began_;
-  return phase_ == Phase::lingering ? age > kLingerTime : !session_.authenticated() && age > kLoginTime;
+  if (phase_ == Phase::lingering) return age > kLingerTime;
+  // Only a send shows whether a client that has hung up still reads.
+  if (socket_.hung_up() && wait_ == Wait::background && session_.is_silent_stream(kLingerTime)) return true;
+  return !session_.authenticated() && !session_.waits_to_log_in() && age > Arrival::kLoginTime;
 }
 
 }  // namespace tidecast::resp

@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "resp/arrival.hpp"
 #include "resp/session.hpp"
 
 namespace tidecast::resp {
@@ -9,10 +10,9 @@ namespace tidecast::resp {
 // One client: moves bytes between its socket and its session, a bounded amount at a time.
 class Connection {
  public:
-  // `role` is what the client may do without logging in.
-  Connection(Context& context, Fd fd, Role role);
-  ~Connection();
+  Connection(Context& context, Arrival arrival);
 
+  bool watch(int epoll) { return socket_.watch(epoll, this); }
   void on_events(std::uint32_t events) { socket_.on_events(events); }
   void deliver(const WriteBatch& batch);
 
@@ -25,10 +25,16 @@ class Connection {
 
   // After a reload: its password has been revoked, or its user has other rights now.
   bool has_lost_its_role() { return !session_.renew_role(); }
-  // It has taken too long to log in, or to leave.
+  // It has taken too long to log in or to leave, or has left a stream behind.
   bool overdue() const;
   // What abort() would free.
-  std::size_t memory_held() const { return input_.capacity() + session_.memory_held(); }
+  std::size_t memory_held() const { return input_.charged() + session_.memory_held(); }
+  // It is the node that keeps it from freeing that, and not its client.
+  bool waits_for_node();
+  // It has a grant, and its client has sent nothing for that long.
+  bool sits_on_grant(Duration time) {
+    return session_.grant().size() > 0 && wait_ == Wait::input && context_.now - last_received_ >= time;
+  }
   bool has_unsent_replies() { return !socket_.broken() && session_.replies().size() > 0; }
 
   // The Worker's record of which of its lists holds this connection.
@@ -47,14 +53,18 @@ class Connection {
   Wait hang_up(std::string_view error);
   Wait leave();
   bool send();
+  void tidy_memory();
 
   Context& context_;
+  Ration::Share place_;
   Socket socket_;
   ByteQueue input_;
   std::size_t needed_ = 1;  // The input that the first request needs before parsing it again is worthwhile.
   Remainder remainder_;
   Phase phase_ = Phase::open;
+  Wait wait_ = Wait::nothing;  // As advance() last returned.
   Instant phase_began_;
+  Instant last_received_;
   Session session_;
 };
 

@@ -19,12 +19,13 @@ Wait Session::obstacle_to_writing() const {
     return Wait::answers;
   }
   if (writer_.bytes_out > 0 && context_.submitter.is_crowded()) return Wait::answers;
-  return context_.submitter.has_room() ? Wait::nothing : Wait::channel;
+  return context_.has_room_to_write() ? Wait::nothing : Wait::channel;
 }
 
-Wait Session::room_to_queue(std::size_t bytes) const {
-  const bool grows = transaction_->size() + bytes > std::max(transaction_->capacity(), Memory::kAllowance);
-  return grows && context_.memory.exhausted() ? Wait::memory : Wait::nothing;
+Wait Session::room_to_queue(std::size_t bytes) {
+  const std::size_t size = transaction_->size() + bytes;
+  if (size <= std::max(transaction_->capacity(), Memory::kAllowance)) return Wait::nothing;
+  return grant_.covers(std::min(2 * size, Grant::kWholeRequest)) ? Wait::nothing : Wait::memory;
 }
 
 void Session::submit_write(Words clauses, std::span<const std::uint16_t> parts) {

@@ -14,10 +14,14 @@ constexpr const char* kRedisVersion = "6.0.0";
 
 }  // namespace
 
-void Session::log_in(std::string_view user, std::string_view password) {
+bool Session::log_in(std::string_view user, std::string_view password) {
   const auto& passwords = context_.credentials->passwords;
   if (!passwords) fail("ERR AUTH called without any password configured: this node has no passwords_file");
+  if (!login_) login_.emplace(context_.services.guesses, peer_, user);
+  if (!login_->is_due(context_.now) || !context_.services.audit.has_room(context_.now)) return false;
   const Role role = passwords->check(user, password);
+  if (role == Role::none) login_->on_failure(context_.now);
+  login_.reset();
   if (role == Role::none) {
     ++context_.services.backend.client_counters.auth_failures;
     if (++failed_logins_ == kMostFailedLogins) quitting_ = true;
@@ -33,13 +37,17 @@ void Session::log_in(std::string_view user, std::string_view password) {
   password_ = password;
   scope_ = passwords->scope_of(user);
   spdlog::info("user {} logged in from {}", quote(user), peer_.to_string());
+  return true;
 }
 
-void Session::log_command(Words words) const {
+bool Session::log_command(Words words) {
+  if (is_logged_) return true;
+  if (!context_.services.audit.has_room(context_.now)) return false;
   std::string text(words[0]);  // It names a command, so it is plain.
   for (const std::string_view word : words.subspan(1)) text += " " + quote(word);
   spdlog::info("{} runs {} from {}", writer_.user.empty() ? "a local user" : "user " + quote(writer_.user),
                text, peer_.to_string());
+  return is_logged_ = true;
 }
 
 bool Session::renew_role() {
@@ -56,7 +64,7 @@ void Session::set_name(std::string_view name) {
 }
 
 Wait Session::auth(Words words) {
-  log_in(words.size() == 3 ? words[1] : "default", words.back());
+  if (!log_in(words.size() == 3 ? words[1] : "default", words.back())) return Wait::later;
   reply_ok();
   return Wait::turn;
 }
@@ -67,7 +75,7 @@ Wait Session::hello(Words words) {
   for (Words options = words.subspan(std::min<std::size_t>(2, words.size()));
        !is_resumed && !options.empty();) {
     if (is(options[0], "AUTH") && options.size() >= 3) {
-      log_in(options[1], options[2]);
+      if (!log_in(options[1], options[2])) return Wait::later;
       options = options.subspan(3);
     } else if (is(options[0], "SETNAME") && options.size() >= 2) {
       set_name(options[1]);

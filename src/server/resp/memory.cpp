@@ -7,7 +7,6 @@
 namespace tidecast::resp {
 namespace {
 
-constexpr std::size_t kTurnBytes = std::size_t{128} << 10;
 constexpr std::size_t kMostSpareBytes = std::size_t{8} << 20;
 
 std::size_t size_class(std::size_t bytes) { return std::bit_width((bytes - 1) / Memory::kAllowance); }
@@ -38,14 +37,23 @@ void Memory::take_back(Block block) {
 void ByteQueue::make_room(std::size_t bytes) {
   const std::size_t held = size();
   if (held + bytes <= block_.size && held <= block_.size / 2) {
-    std::memmove(block_.bytes.get(), block_.bytes.get() + head_, held);
-    head_ = 0;
-    tail_ = held;
+    move_to_front();
   } else {
     // A queue that outgrows its first block is as a rule on its way to a whole turn's replies.
-    const std::size_t least = held > 0 && !memory_.crowded() ? kTurnBytes : 0;
+    const std::size_t least = held > 0 && !memory_.crowded() ? Memory::kTurnBytes : 0;
     move_to(std::max({held + bytes, 2 * held, least}));
   }
+}
+
+std::span<char> ByteQueue::room_up_to(std::size_t total) {
+  if (total > block_.size) move_to(total);
+  if (head_ > 0) move_to_front();
+  return {block_.bytes.get() + tail_, total - tail_};
+}
+
+void ByteQueue::move_to_front() {
+  std::memmove(block_.bytes.get(), block_.bytes.get() + head_, size());
+  tail_ -= std::exchange(head_, 0);
 }
 
 void ByteQueue::move_to(std::size_t capacity) {

@@ -11,11 +11,13 @@
 
 namespace tidecast::resp {
 
-// Lends blocks, and says how much more a connection may take. It never refuses: callers ask first.
+// Lends blocks, and counts them. It never refuses: callers ask their Grant first.
 class Memory {
  public:
   // Blocks of this size are outside the budget, so small requests are served whatever others hoard.
   static constexpr std::size_t kAllowance = 4096;
+  // The most that a connection takes in one step without asking, unless memory is crowded.
+  static constexpr std::size_t kTurnBytes = std::size_t{128} << 10;
 
   struct Block {
     std::unique_ptr<char[]> bytes;
@@ -30,14 +32,16 @@ class Memory {
   void charge(std::size_t bytes) { used_ += bytes; }
   void refund(std::size_t bytes) { used_ -= bytes; }
 
+  std::size_t budget() const { return budget_; }
+  std::size_t used() const { return used_; }
+
   // The unsent replies, or the unanswered writes, at which a connection stops being read. It shrinks as the
   // budget fills, which keeps the second half for requests and replies that cannot be split.
   std::size_t share() const {
-    if (used_ < budget_ / 4) return std::size_t{8} << 20;
-    return crowded() ? kAllowance : std::size_t{64} << 10;
+    if (crowded()) return kAllowance;
+    return used_ < budget_ / 4 ? std::size_t{8} << 20 : std::size_t{64} << 10;
   }
-  bool crowded() const { return used_ > budget_ / 2; }
-  bool exhausted() const { return used_ > budget_; }
+  bool crowded() const { return used_ + kTurnBytes > budget_ / 2; }
 
  private:
   static constexpr std::size_t kClasses = 10;  // Powers of two, from kAllowance to 2 MiB.
@@ -59,12 +63,16 @@ class ByteQueue {
   std::size_t size() const { return tail_ - head_; }
   bool empty() const { return head_ == tail_; }
   std::size_t capacity() const { return block_.size; }
+  // What it costs the budget.
+  std::size_t charged() const { return block_.size > Memory::kAllowance ? block_.size : 0; }
 
   // Room for `bytes` more, which commit() then adds in whole or in part.
   char* reserve(std::size_t bytes) {
     if (tail_ + bytes > block_.size) make_room(bytes);
     return block_.bytes.get() + tail_;
   }
+  // Room to hold `total` bytes in all. Unlike reserve(), it takes no more than that needs.
+  std::span<char> room_up_to(std::size_t total);
   void commit(const char* end) { tail_ = end - block_.bytes.get(); }
   void append(std::string_view bytes) {
     commit(std::copy(bytes.begin(), bytes.end(), reserve(bytes.size())));
@@ -74,12 +82,13 @@ class ByteQueue {
 
   // Gives back a block that is mostly unused, so an idle connection holds nothing.
   void trim() {
-    if (block_.size > 0 && (empty() || block_.size > 4 * std::max(size(), Memory::kAllowance)))
-      move_to(size());
+    if (block_.size > 0 && (empty() || block_.size > 4 * std::max(size(), Memory::kAllowance))) shrink();
   }
+  void shrink() { move_to(size()); }
 
  private:
   void make_room(std::size_t bytes);
+  void move_to_front();
   void move_to(std::size_t capacity);
 
   Memory& memory_;

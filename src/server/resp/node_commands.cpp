@@ -94,11 +94,10 @@ Wait Session::capacity(Words words) {
 }
 
 Wait Session::snapshot(Words /*words*/) {
-  return start_background(
-      [&backend = context_.services.backend](const Sink& sink, const std::stop_token& stop) {
-        backend.send_snapshot(sink, stop);
-        return std::nullopt;
-      });
+  return start_stream([&backend = context_.services.backend](const Sink& sink, const std::stop_token& stop) {
+    backend.send_snapshot(sink, stop);
+    return std::nullopt;
+  });
 }
 
 Wait Session::export_keys(Words words) {
@@ -107,8 +106,8 @@ Wait Session::export_keys(Words words) {
     check_key(prefix);
     scope_.check_read(prefix);
   }
-  log_command(words);
-  return start_background(
+  if (!log_command(words)) return Wait::later;
+  return start_stream(
       [&backend = context_.services.backend, prefixes](const Sink& sink, const std::stop_token& stop) {
         snapshot::ExcerptWriter excerpt(prefixes, sink);
         backend.send_snapshot([&](Bytes piece) { excerpt.take(piece); }, stop);
@@ -120,12 +119,24 @@ Wait Session::log(Words words) {
   const Sequence from{static_cast<std::uint64_t>(to_number(words[1], "a sequence number", 0, kMaxSequence))};
   const bool follow = words.size() == 3;
   if (follow && !is(words[2], "FOLLOW")) fail("ERR unknown option {}: LOG takes FOLLOW", quote(words[2]));
-  const Wait wait = start_background(
+  const Wait wait = start_stream(
       [&backend = context_.services.backend, from, follow](const Sink& sink, const std::stop_token& stop) {
         backend.send_log(from, follow, sink, stop);
         return std::nullopt;
       });
   following_ = follow;
+  return wait;
+}
+
+// Each holds a file open: a segment of the log, or a spool.
+Wait Session::start_stream(BackgroundCommand::Job job) {
+  const Ration::Share file = context_.services.files.take();
+  if (!file) fail("ERR busy: clients hold all the open files that this node can spare");
+  const Wait wait =
+      start_background([file, job = std::move(job)](const Sink& sink, const std::stop_token& stop) {
+        return job(sink, stop);
+      });
+  streamed_at_ = context_.now;
   return wait;
 }
 
@@ -156,6 +167,7 @@ Wait Session::attend_background(bool client_hung_up) {
   if (!background_) return Wait::nothing;
   if (following_ && client_hung_up) background_->cancel();
   if (replies_.size() >= Memory::kAllowance) return Wait::output;
+  if (streamed_at_) streamed_at_ = context_.now;
   if (!background_->collect(replies_.next())) return Wait::background;
   end_background();
   return Wait::nothing;
@@ -167,6 +179,7 @@ void Session::end_background() {
   context_.memory.refund(std::exchange(large_read_bytes_, 0));
   background_.reset();
   following_ = false;
+  streamed_at_.reset();
 }
 
 }  // namespace tidecast::resp

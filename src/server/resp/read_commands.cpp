@@ -13,6 +13,8 @@ constexpr std::size_t kMostBytesInTurn = 1 << 20;
 constexpr std::size_t kLongReply = 64 * 1024;
 // A large read that is refused spins and sleeps for this long by turns, until its patience ends.
 constexpr Duration kLargeReadSpin = 50ms;
+// What a large read holds besides its values: a value being encoded, those that wait to be sent, and a stack.
+constexpr std::size_t kLargeReadOverhead = 3 << 19;
 
 std::uint64_t to_sequence(std::string_view word) {
   return to_number(word, "a sequence number", 0, kMaxSequence);
@@ -176,9 +178,10 @@ Wait Session::serve_read(std::uint64_t after, Reader::Ranges ranges, std::span<c
     size += copied;
     if (copied == share) left_out += std::min<std::size_t>(ranges[at].size, kMaxValueBytes) - share;
   }
-  if (size > Memory::kAllowance && context_.memory.exhausted()) return Wait::memory;
-  renew_patience();
-  if (left_out > 0) return start_large_read(reading.sequence, ranges, parts, size + left_out);
+  patience_.stop();
+  if (left_out > 0) size += left_out + kLargeReadOverhead;
+  if (!grant_.covers(size)) return Wait::memory;
+  if (left_out > 0) return start_large_read(reading.sequence, ranges, parts, size);
 
   replies_.ready().reserve(size);
   encode(reading, parts, replies_.next(), [] {});
@@ -190,7 +193,7 @@ Wait Session::start_large_read(std::uint64_t after, Reader::Ranges ranges,
                                std::span<const std::uint16_t> parts, std::size_t most_bytes) {
   LargeRead job{context_.services,
                 after,
-                patience_,
+                patience_.left(),
                 replies_.resp3,
                 {parts.begin(), parts.end()},
                 {ranges.begin(), ranges.end()},
@@ -214,20 +217,29 @@ Wait Session::serve_queued_reads() {
   return serve_read(highest, context_.ranges, transaction_->parts());
 }
 
-// A Reader waits for a write to its keys by spinning. That takes microseconds, except on a primary.
-Reading Session::read_table(std::uint64_t after, Reader::Ranges ranges) {
+// A Reader waits for a write to its keys by spinning. That takes microseconds, except on a primary, so there
+// the read is parked with its copy.
+template <class Try>
+auto Session::try_on_primary(Try attempt) {
   const bool has_waited = waiting_read_ != nullptr;
-  if (!has_waited && context_.table.header().decided == 0)
-    return context_.reader.read_ranges_after(after, ranges);
   end_waiting_read();
   std::unique_ptr<WaitingRead>& read = context_.read;
   if (!read) read = std::make_unique<WaitingRead>(context_.table);
-  const Reading reading = has_waited ? read->retry(Clock::now()) : read->begin(Clock::now(), after, ranges);
-  if (reading.reason == table::Viewer::kBusy && (has_waited || !context_.memory.exhausted())) {
+  const auto result = attempt(*read, has_waited);
+  if (result.reason == table::Viewer::kBusy &&
+      (has_waited || context_.memory.used() <= context_.memory.budget())) {
     context_.memory.charge(read->memory());
     waiting_read_ = std::move(read);
   }
-  return reading;
+  return result;
+}
+
+Reading Session::read_table(std::uint64_t after, Reader::Ranges ranges) {
+  if (!waiting_read_ && context_.table.header().decided == 0)
+    return context_.reader.read_ranges_after(after, ranges);
+  return try_on_primary([&](WaitingRead& read, bool has_waited) {
+    return has_waited ? read.retry(Clock::now()) : read.begin(Clock::now(), after, ranges);
+  });
 }
 
 void Session::end_waiting_read() {
@@ -236,14 +248,11 @@ void Session::end_waiting_read() {
   context_.read = std::move(waiting_read_);
 }
 
-// Reads that arrived together share one wait, or a pipeline would be refused one patience at a time.
 Wait Session::refuse_read(const Reading& reading, std::uint64_t wanted) {
   if (reading.refusal != Refusal::discarded) {
-    const Instant now = Clock::now();
-    if (!patience_ends_)
-      patience_ends_ =
-          now + std::max(patience_, waiting_read_ ? table::Viewer::ride_out(context_.table) : 0ms);
-    if (now < *patience_ends_) return Wait::progress;
+    const bool awaits_commit = reading.reason == table::Viewer::kBusy && context_.table.header().decided != 0;
+    if (patience_.lasts(Clock::now(), awaits_commit ? table::Viewer::ride_out(context_.table) : Duration{}))
+      return Wait::progress;
     ++context_.reads_refused;
   }
   replies_.next().error(describe_refusal(reading, wanted));
@@ -256,7 +265,6 @@ Wait Session::read_integers(Words words) {
   const Reading reading = read_table(0, ranges);
   const std::uint64_t wanted = replies_.last_written();
   if (!reading || reading.sequence < wanted) return refuse_read(reading, wanted);
-  renew_patience();
 
   // Checked first, since an error must be the whole reply.
   std::array<std::int64_t, kMaxReadKeys> numbers;
@@ -277,15 +285,22 @@ Wait Session::list(Words words) {
   scope_.check_read(words[1]);
   const std::uint64_t cursor = to_number(words[2], "a cursor", 0, kMaxSequence);
   const std::uint64_t after = words.size() > 3 ? to_sequence(words[3]) : 0;
-  if (context_.memory.exhausted()) return Wait::memory;
   // Before the page, all of which is then no older.
   const std::uint64_t wanted = std::max(after, replies_.last_written());
   if (const Reading now = context_.reader.read_after(after, Words{}); !now || now.sequence < wanted)
     return refuse_read(now, wanted);
-  const Listing page = context_.reader.list(words[1], cursor);
+  const Listing page = !waiting_read_ && context_.table.header().decided == 0
+                           ? context_.reader.list(words[1], cursor)
+                           : try_on_primary([&](WaitingRead& read, bool has_waited) {
+                               return read.list(Clock::now(), has_waited, words[1], cursor);
+                             });
   if (page.refusal == Refusal::invalid)
     fail("ERR BADCURSOR that cursor is from before a power cut, or not of this cluster: list again from 0");
   if (!page) return refuse_read(page, wanted);
+  patience_.stop();
+  std::size_t size = 3 * Encoder::kMostFraming;
+  for (const auto& key : page.values) size += Encoder::kMostFraming + key.value_or("").size();
+  if (!grant_.covers(size)) return Wait::memory;
 
   Encoder out = replies_.next();
   out.array(2 + page.values.size());
@@ -293,13 +308,11 @@ Wait Session::list(Words words) {
   out.integer(page.cursor);
   for (const auto& key : page.values) out.bulk(key.value_or(""));
   ++context_.reads_served;
-  renew_patience();
   return Wait::turn;
 }
 
 Wait Session::patience(Words words) {
-  patience_ = std::chrono::microseconds(to_number(words[1], "patience, in microseconds,", 0, 60s / 1us));
-  renew_patience();
+  patience_ = Patience(to_number(words[1], "patience, in microseconds,", 0, 60s / 1us) * 1us);
   return reply_ok();
 }
 

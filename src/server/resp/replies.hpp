@@ -28,7 +28,7 @@ class Replies {
 
   ByteQueue& ready() { return ready_; }
   std::size_t size() const { return ready_.size() + held_.size() + marks_.size(); }
-  std::size_t capacity() const { return ready_.capacity() + held_.capacity() + marks_.capacity(); }
+  std::size_t charged() const { return ready_.charged() + held_.charged() + marks_.charged(); }
   void trim();
 
   bool resp3 = false;

@@ -10,12 +10,6 @@ using testing::HasSubstr;
 using testing::StartsWith;
 using RudeClients = ServerTest;
 
-std::string repeated(std::string_view text, std::size_t times) {
-  std::string all;
-  while (times-- > 0) all += text;
-  return all;
-}
-
 TEST_F(RudeClients, AByteAtATimeIsServed) {
   const TestClient slow = connect();
   const TestClient other = connect();
@@ -99,36 +93,17 @@ TEST_F(RudeClients, MoreWritersThanTheChannelHoldsAreAllAnswered) {
   for (const TestClient& client : clients) ASSERT_EQ(client.receive(1), ":");
 }
 
-TEST_F(RudeClients, HoardersAreEvictedAndSmallRequestsNeverWait) {
-  config.clients.buffer_memory = 16 << 20;
-  const std::string large = request({"PUT", "k", std::string(kMaxValueBytes, 'v')});
-  const TestClient honest = connect();
-  std::vector<TestClient> hoarders;
-  while (hoarders.size() < 10) {
-    hoarders.emplace_back(connect()).send(large.substr(0, 70'000));
-    honest.expect("PING\n", "+PONG\r\n");
-  }
-  honest.expect("PUT small v\n", ":1\r\n");
-  EXPECT_TRUE(eventually([&] { return node->client_counters.connections_evicted > 0; }));
-  honest.expect(large, ":2\r\n");
-}
-
-TEST_F(RudeClients, ManyLargeWritesShareASmallBudget) {
-  config.clients.buffer_memory = 16 << 20;
-  config.clients.threads = 2;
-  const std::string value(kMaxValueBytes, 'v');
-  const std::string large = request({"WRITE", "PUT", "a", value, "PUT", "b", value, "PUT", "c", value});
-  std::vector<std::jthread> writers;
-  while (writers.size() < 40) {
-    writers.emplace_back([&, client = connect()] { EXPECT_THAT(client.ask(large), StartsWith(":")); });
-  }
-}
-
 TEST_F(RudeClients, LeavingWithWorkUnderWayFreesTheConnection) {
   node->holding = true;
   connect().send("PUT k v\n");
   EXPECT_EQ(connect().ask("LOG 1 FOLLOW\n"), "$100000");
   node->holding = false;
+  EXPECT_TRUE(eventually([&] { return node->client_counters.connections == 0; }));
+}
+
+TEST_F(RudeClients, LeavingAStreamThatHangsFreesItsPlace) {
+  node->log_hangs = true;
+  connect().expect("PING\nLOG 1\n", "+PONG\r\n");
   EXPECT_TRUE(eventually([&] { return node->client_counters.connections == 0; }));
 }
 
@@ -145,54 +120,6 @@ TEST_F(RudeClients, AStalledFollowerDoesNotHoldUpStopping) {
   server.reset();
   EXPECT_EQ(node->client_counters.connections, 0);
   EXPECT_LT(node->log_pieces, 500);
-}
-
-// Clients that send and read as fast as they may, and keep the budget full for longer than hoarders are
-// borne.
-class Overload : public ServerTest {
- protected:
-  Overload() { config.clients.buffer_memory = 16 << 20; }
-
-  void start_writers(std::size_t count, std::size_t writes, std::size_t clauses, std::size_t value_bytes) {
-    std::vector<std::string> words{"WRITE"};
-    while (clauses-- > 0) words.insert(words.end(), {"PUT", "k", std::string(value_bytes, 'v')});
-    pipeline_ = repeated(request(words), writes);
-    while (writers_.size() < count) {
-      writers_.emplace_back([this, writes, client = connect()] {
-        client.send(pipeline_);
-        for (std::size_t i = 0; i < writes; ++i) ASSERT_THAT(client.line(), StartsWith(":"));
-      });
-    }
-  }
-
-  std::uint64_t evicted_by_the_end() {
-    writers_.clear();
-    return node->client_counters.connections_evicted;
-  }
-
- private:
-  std::string pipeline_;
-  std::vector<std::jthread> writers_;
-};
-
-TEST_F(Overload, OfLargeValuesClosesNoConnection) {
-  node->time_per_batch = 2ms;
-  start_writers(300, 6, 1, 100'000);
-  EXPECT_EQ(evicted_by_the_end(), 0);
-}
-
-TEST_F(Overload, OfManyClausesClosesNoConnection) {
-  node->time_per_batch = 2ms;
-  start_writers(400, 4, 200, 1000);
-  EXPECT_EQ(evicted_by_the_end(), 0);
-}
-
-TEST_F(Overload, OfAStalledNodeClosesNoConnection) {
-  node->holding = true;
-  start_writers(100, 4, 1, kMaxValueBytes);
-  std::this_thread::sleep_for(3s);
-  node->holding = false;
-  EXPECT_EQ(evicted_by_the_end(), 0);
 }
 
 }  // namespace

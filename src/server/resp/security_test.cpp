@@ -1,4 +1,7 @@
 #include <gmock/gmock.h>
+#include <spdlog/async.h>
+#include <spdlog/sinks/base_sink.h>
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include <fstream>
@@ -52,6 +55,72 @@ TEST_F(Security, GuessingAndLargeRequestsBeforeLoginCloseTheConnection) {
   EXPECT_THAT(stranger.ask(large), StartsWith("-NOAUTH"));
   EXPECT_EQ(stranger.line(), "<closed>");
   connect().expect("AUTH right\n" + large, "+OK\r\n:1\r\n");
+}
+
+TEST_F(Security, GuessingIsSlowedAcrossConnectionsAndLocksNobodyOut) {
+  write_passwords("desk write right\nops admin right\n");
+  const Instant began = Clock::now();
+  for (int guess = 0; guess < 30; ++guess)
+    EXPECT_THAT(connect().ask("AUTH desk wrong\n"), StartsWith("-WRONGPASS"));
+  EXPECT_GE(Clock::now() - began, 900ms);
+
+  // Were these to keep their places, the right password would wait for 30 s.
+  for (int guess = 0; guess < 300; ++guess) connect().send("AUTH desk wrong\n");
+  EXPECT_EQ(connect().ask("AUTH ops right\n"), "+OK");
+  EXPECT_EQ(connect().ask("HELLO 3 AUTH desk right\n"), "%7");
+}
+
+// A node's log, whose reader is slow or has stopped.
+class AuditLog : public Security {
+ protected:
+  struct Reader : spdlog::sinks::base_sink<spdlog::details::null_mutex> {
+    void sink_it_(const spdlog::details::log_msg& line) override {  // NOLINT(readability-identifier-naming)
+      while (is_stopped) std::this_thread::sleep_for(1ms);
+      const std::string_view text(line.payload.data(), line.payload.size());
+      if (text.find("logged in") != std::string_view::npos && ++logins % 50 == 0)
+        std::this_thread::sleep_for(2ms);
+      if (text.find("has dropped") != std::string_view::npos) was_told = true;
+    }
+    void flush_() override {}  // NOLINT(readability-identifier-naming)
+
+    std::atomic<bool> is_stopped{false}, was_told{false};
+    std::atomic<std::size_t> logins{0};
+  };
+
+  AuditLog() {
+    write_passwords("default read right\n");
+    spdlog::init_thread_pool(spdlog::details::default_async_q_size, 1);
+    spdlog::set_default_logger(std::make_shared<spdlog::async_logger>(
+        "node", reader, spdlog::thread_pool(), spdlog::async_overflow_policy::overrun_oldest));
+  }
+  ~AuditLog() override {
+    reader->is_stopped = false;
+    server.reset();
+    spdlog::set_default_logger(usual);
+    spdlog::details::registry::instance().set_tp(nullptr);
+  }
+
+  void flood() {
+    const TestClient client = connect();
+    for (std::size_t sent = 0; sent < kLogins; sent += 1000)
+      client.expect(repeated("AUTH right\n", 1000), repeated("+OK\r\n", 1000));
+  }
+
+  static constexpr std::size_t kLogins = 30'000;
+  const std::shared_ptr<spdlog::logger> usual = spdlog::default_logger();
+  const std::shared_ptr<Reader> reader = std::make_shared<Reader>();
+};
+
+TEST_F(AuditLog, AFloodOfLoginsWaitsForIt) {
+  flood();
+  EXPECT_TRUE(eventually([&] { return reader->logins == kLogins; })) << reader->logins;
+}
+
+TEST_F(AuditLog, OneThatHasStoppedLocksNobodyOutAndOwnsUpToItsGap) {
+  reader->is_stopped = true;
+  flood();
+  reader->is_stopped = false;
+  EXPECT_TRUE(eventually([&] { return reader->was_told.load(); }));
 }
 
 TEST_F(Security, HashedPasswordsAreSalted) {

@@ -7,72 +7,103 @@
 #include <sys/socket.h>
 
 #include "base/start_thread.hpp"
+#include "resp/handshakes.hpp"
 #include "resp/local_users.hpp"
 #include "resp/worker.hpp"
 
 namespace tidecast::resp {
 namespace {
 
+// Clients past the limit of a TLS port, which can be told so only after a handshake.
+constexpr std::size_t kMostTurnedAway = 32;
+
 // Raises the limit on open files, and keeps some of it back: clients must never cost the node its log.
-std::size_t room_for_connections(std::size_t wanted) {
+std::size_t files_for_clients() {
   constexpr rlim_t kKeptBack = 512;
   rlimit files{};
   getrlimit(RLIMIT_NOFILE, &files);
   files.rlim_cur = files.rlim_max;
   if (setrlimit(RLIMIT_NOFILE, &files) != 0) fail_errno("cannot raise the limit on open files");
-  return std::min<rlim_t>(wanted, files.rlim_cur - std::min(kKeptBack, files.rlim_cur / 2));
+  return files.rlim_cur - std::min(kKeptBack, files.rlim_cur / 2);
 }
 
 }  // namespace
 
 struct Server::State {
   State(const config::Config& config, Fd socket, Backend& backend)
-      : services{config, backend, Replaceable(std::make_shared<const Credentials>(config.clients))},
-        listener(std::move(socket)),
-        most_connections(room_for_connections(config.clients.max_connections)) {}
+      : services{config, backend, Replaceable(std::make_shared<const Credentials>(config.clients)),
+                 Ration(files_for_clients())},
+        listener(std::move(socket)) {}
 
   void accept_until(const std::stop_token& stop);
-  void admit(Fd client, const std::stop_token& stop);
+  Duration accept_one(const std::stop_token& stop);
+  Ration::Share take_place();
+  void pass_on(Arrival arrival, const std::stop_token& stop);
 
   Doorbell stop_bell;
   Services services;
   Fd listener;
   std::optional<LocalUsers> local_users;  // If there are no passwords.
-  std::size_t most_connections;
+  Ration turned_away{kMostTurnedAway};
+  Handshakes handshakes;
   std::vector<std::unique_ptr<Worker>> workers;
   std::size_t admitted = 0;
   std::jthread acceptor;
 };
 
 void Server::State::accept_until(const std::stop_token& stop) {
+  block_broken_pipe_signal();
   stop_bell.arm();
   const std::stop_callback wake(stop, [&] { stop_bell.ring(); });
   while (!stop.stop_requested()) {
-    if (Fd client{accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)}) {
-      admit(std::move(client), stop);
-    } else if (errno == EAGAIN) {
-      stop_bell.wait(1h, listener.get());
+    const Duration pause = accept_one(stop);
+    if (auto arrival = handshakes.advance()) pass_on(std::move(*arrival), stop);
+    if (pause > Duration{}) {
+      stop_bell.wait(pause, handshakes.fd());
     } else {
-      stop_bell.wait(10ms);  // Out of descriptors or memory: the client waits in the backlog.
+      stop_bell.wait(handshakes.empty() ? Duration(1h) : 500ms, handshakes.fd(), listener.get());
     }
   }
 }
 
-void Server::State::admit(Fd client, const std::stop_token& stop) {
-  ClientCounters& counters = services.backend.client_counters;
-  if (counters.connections >= most_connections) {
-    ++counters.connections_rejected;
-    constexpr std::string_view kFull = "-ERR max number of clients reached\r\n";
-    if (services.config.clients.tls_key.empty()) send(client.get(), kFull.data(), kFull.size(), MSG_NOSIGNAL);
-    return;
+// Null if the node has no room for another connection.
+Ration::Share Server::State::take_place() {
+  auto& connections = services.backend.client_counters.connections;
+  if (connections >= services.config.clients.max_connections) return nullptr;
+  Ration::Share file = services.files.take();
+  if (!file) return nullptr;
+  ++connections;
+  return {this, [&connections, file](void*) { --connections; }};
+}
+
+// Returns how long clients must wait in the backlog, for lack of descriptors or memory.
+Duration Server::State::accept_one(const std::stop_token& stop) {
+  constexpr Duration kPause = 10ms;
+  if (turned_away.is_spent() && !take_place()) return kPause;
+  Fd client{accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)};
+  if (!client) return errno == EAGAIN ? Duration{} : kPause;
+
+  const auto tls = services.credentials.get()->tls;
+  Ration::Share place = take_place();
+  const bool is_one_too_many = !place;
+  if (is_one_too_many) ++services.backend.client_counters.connections_rejected;
+  if (is_one_too_many && !tls) {
+    const std::string error = fmt::format("-{}\r\n", kTooManyClients);
+    send(client.get(), error.data(), error.size(), MSG_NOSIGNAL);
+    return {};
   }
   const int on = 1;
   setsockopt(client.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
   setsockopt(client.get(), SOL_SOCKET, SO_KEEPALIVE, &on, sizeof on);
-  ++counters.connections;
   const Role role = local_users ? local_users->role_of(client.get()) : Role::none;
-  while (!workers[admitted++ % workers.size()]->adopt(client, role) && !stop.stop_requested())
-    stop_bell.wait(1ms);
+  Arrival arrival{place ? std::move(place) : turned_away.take(), Socket(std::move(client), tls.get()), role,
+                  Clock::now(), is_one_too_many};
+  tls ? handshakes.begin(std::move(arrival)) : pass_on(std::move(arrival), stop);
+  return {};
+}
+
+void Server::State::pass_on(Arrival arrival, const std::stop_token& stop) {
+  while (!workers[admitted++ % workers.size()]->adopt(arrival) && !stop.stop_requested()) stop_bell.wait(1ms);
 }
 
 Server::Server(const config::Config& config, Fd listener, Backend& backend)

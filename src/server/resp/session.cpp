@@ -118,6 +118,7 @@ Session::Session(Context& context, Connection& connection, Role role, const Addr
       role_(role),
       peer_(peer),
       patience_(context.services.config.clients.patience),
+      grant_(context.grants, connection),
       id_(++context.services.sessions_opened),
       writer_{.connection = &connection} {}
 
@@ -133,6 +134,10 @@ Wait Session::execute(Words words) {
     wait = dispatch(words);
   } catch (const Error& error) {
     reject(with_code(error.what()));
+  }
+  if (wait == Wait::nothing || wait == Wait::turn) {
+    patience_.stop();
+    is_logged_ = false;
   }
   if (waiting_read_ && wait != Wait::progress) end_waiting_read();
   return wait;
@@ -160,7 +165,7 @@ Wait Session::dispatch(Words words) {
   if (transaction_ && found->rule != Command::anywhere)
     fail("ERR {} is not allowed inside MULTI", found->name);
   if (found->rule == Command::after_all && replies_.awaited() > 0) return Wait::answers;
-  if (found->role == Role::admin) log_command(words);
+  if (found->role == Role::admin && !log_command(words)) return Wait::later;
   return (this->*found->run)(words);
 }
 
@@ -174,8 +179,15 @@ Wait Session::reply_ok() {
   return Wait::nothing;
 }
 
-bool Session::abandon() {
+void Session::drop_request() {
   transaction_.reset();
+  login_.reset();
+  end_waiting_read();
+  grant_.leave_line();
+  grant_.release();
+}
+
+bool Session::abandon() {
   replies_.ready().clear();
   replies_.trim();
   return !background_ || background_->cancel();

@@ -4,6 +4,7 @@
 
 #include "resp/background_command.hpp"
 #include "resp/context.hpp"
+#include "resp/patience.hpp"
 #include "resp/replies.hpp"
 #include "resp/transaction.hpp"
 
@@ -22,11 +23,13 @@ class Session {
   // Answers a request with an error.
   void reject(std::string_view error);
   // Reads that arrive from now on get a fresh allowance of patience.
-  void renew_patience() { patience_ends_.reset(); }
+  void renew_patience() { patience_.renew(); }
 
   // Moves a running background command's output to the replies. No request may be executed until this returns
   // nothing.
   Wait attend_background(bool client_hung_up);
+  // The request that was to be offered again will not be, and nor will any other.
+  void drop_request();
   // Gives up what is unfinished. False while the background command's thread still runs.
   bool abandon();
 
@@ -38,8 +41,15 @@ class Session {
   Replies& replies() { return replies_; }
   bool authenticated() const { return role_ != Role::none; }
   bool quitting() const { return quitting_; }
+  // A stream that has had nothing to send for that long.
+  bool is_silent_stream(Duration time) const { return streamed_at_ && context_.now - *streamed_at_ > time; }
+  bool waits_to_log_in() const { return login_.has_value(); }
+  bool in_transaction() const { return transaction_.has_value(); }
+  Grant& grant() { return grant_; }
+  // What it costs the budget.
   std::size_t memory_held() const {
-    return replies_.capacity() + large_read_bytes_ + (transaction_ ? transaction_->capacity() : 0);
+    return replies_.charged() + large_read_bytes_ + grant_.size() +
+           (transaction_ ? transaction_->charged() : 0) + (waiting_read_ ? waiting_read_->memory() : 0);
   }
 
  private:
@@ -87,7 +97,7 @@ class Session {
 
   Wait room_to_write();
   Wait obstacle_to_writing() const;
-  Wait room_to_queue(std::size_t bytes) const;
+  Wait room_to_queue(std::size_t bytes);
   void submit_write(Words clauses, std::span<const std::uint16_t> parts);
   Wait submit_for_name(const writes::Clause& clause);
   Wait read_or_queue(std::uint64_t after, Reader::Ranges ranges);
@@ -96,14 +106,18 @@ class Session {
                         std::size_t most_bytes);
   Wait serve_queued_reads();
   Reading read_table(std::uint64_t after, Reader::Ranges ranges);
+  template <class Try>
+  auto try_on_primary(Try attempt);
   void end_waiting_read();
   Wait refuse_read(const Reading& reading, std::uint64_t wanted);
   // False while the node's thread may yet publish its state as of this request.
   bool has_fresh_state();
-  void log_in(std::string_view user, std::string_view password);
+  // These two return false if the request must be offered again later.
+  bool log_in(std::string_view user, std::string_view password);
+  bool log_command(Words words);
   void check_scope(Reader::Ranges ranges) const;
-  void log_command(Words words) const;
   void set_name(std::string_view name);
+  Wait start_stream(BackgroundCommand::Job job);
   Wait start_background(BackgroundCommand::Job job,
                         BackgroundCommand::Output output = BackgroundCommand::Output::bulk_strings);
   void launch(BackgroundCommand::Job job, BackgroundCommand::Output output);
@@ -117,13 +131,16 @@ class Session {
   std::string password_;  // Checked again after a reload.
   const Address peer_;
   std::optional<Instant> state_wanted_;
-  Duration patience_;
-  std::optional<Instant> patience_ends_;
+  Patience patience_;
+  Grant grant_;
+  std::optional<Guesses::Attempt> login_;      // While it waits for its turn.
+  bool is_logged_ = false;                     // The request that is to be offered again.
   std::unique_ptr<WaitingRead> waiting_read_;  // Of the request that is to be offered again.
   std::optional<Transaction> transaction_;
   std::unique_ptr<BackgroundCommand> background_;
-  std::size_t large_read_bytes_ = 0;  // Charged to the budget, if the background command is a read.
-  bool following_ = false;            // The background command has no end of its own.
+  std::size_t large_read_bytes_ = 0;    // Charged to the budget, if the background command is a read.
+  bool following_ = false;              // The background command has no end of its own.
+  std::optional<Instant> streamed_at_;  // When it last had bytes to send, if it is a stream.
   bool quitting_ = false;
   int failed_logins_ = 0;
   std::uint64_t id_;

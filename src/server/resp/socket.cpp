@@ -4,6 +4,8 @@
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
+#include <csignal>
+
 #include "base/error.hpp"
 #include "resp/passwords.hpp"
 
@@ -59,11 +61,41 @@ TlsContext::TlsContext(const std::filesystem::path& certificate, const std::file
   }
 }
 
+void block_broken_pipe_signal() {
+  sigset_t broken_pipe;
+  sigemptyset(&broken_pipe);
+  sigaddset(&broken_pipe, SIGPIPE);
+  pthread_sigmask(SIG_BLOCK, &broken_pipe, nullptr);
+}
+
 Socket::Socket(Fd fd, const TlsContext* tls) : fd_(std::move(fd)) {
   if (!tls) return;
   tls_.reset(SSL_new(tls->get()));
   broken_ = !tls_ || SSL_set_fd(tls_.get(), fd_.get()) != 1;
   if (!broken_) SSL_set_accept_state(tls_.get());
+}
+
+bool Socket::watch(int epoll, void* tag) const {
+  epoll_event wanted{.events = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, .data = {.ptr = tag}};
+  return !broken_ && epoll_ctl(epoll, EPOLL_CTL_ADD, fd_.get(), &wanted) == 0;
+}
+
+void Socket::unwatch(int epoll) const { epoll_ctl(epoll, EPOLL_CTL_DEL, fd_.get(), nullptr); }
+
+bool Socket::shake_hands() {
+  const int result = SSL_do_handshake(tls_.get());
+  if (result != 1) on_tls_input_stopped(result);
+  return readable_ = result == 1;
+}
+
+void Socket::on_tls_input_stopped(int result) {
+  const int error = SSL_get_error(tls_.get(), result);
+  if (ERR_GET_REASON(ERR_peek_error()) == SSL_R_WRONG_VERSION_NUMBER && SSL_in_init(tls_.get()))
+    ::send(fd_.get(), kOnlyTls.data(), kOnlyTls.size(), MSG_NOSIGNAL);
+  ERR_clear_error();
+  readable_ = false;
+  at_end_ = error == SSL_ERROR_ZERO_RETURN;
+  broken_ = !at_end_ && error != SSL_ERROR_WANT_READ && error != SSL_ERROR_WANT_WRITE;
 }
 
 void Socket::on_events(std::uint32_t events) {
@@ -98,13 +130,7 @@ std::size_t Socket::receive_tls(std::span<char> room) {
   std::size_t got = 0;
   while (total < room.size()) {
     if (SSL_read_ex(tls_.get(), &room[total], room.size() - total, &got) != 1) {
-      const int error = SSL_get_error(tls_.get(), 0);
-      if (ERR_GET_REASON(ERR_peek_error()) == SSL_R_WRONG_VERSION_NUMBER && SSL_in_init(tls_.get()))
-        ::send(fd_.get(), kOnlyTls.data(), kOnlyTls.size(), MSG_NOSIGNAL);
-      ERR_clear_error();
-      readable_ = false;
-      at_end_ = error == SSL_ERROR_ZERO_RETURN;
-      broken_ = !at_end_ && error != SSL_ERROR_WANT_READ && error != SSL_ERROR_WANT_WRITE;
+      on_tls_input_stopped(0);
       break;
     }
     total += got;

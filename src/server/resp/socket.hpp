@@ -29,6 +29,9 @@ class TlsContext {
   std::chrono::sys_seconds expiry_ = std::chrono::sys_seconds::max();
 };
 
+// OpenSSL writes without MSG_NOSIGNAL, so each thread that uses a Socket calls this first.
+void block_broken_pipe_signal();
+
 // Remembers what edge-triggered epoll has said, so that it makes no call that is sure to fail.
 class Socket {
  public:
@@ -37,7 +40,12 @@ class Socket {
 
   Address peer() const { return remote_address(fd_.get()); }
 
+  // Has `epoll` report its events with `tag`. False if it cannot.
+  bool watch(int epoll, void* tag) const;
+  void unwatch(int epoll) const;
   void on_events(std::uint32_t events);
+  // Takes the TLS handshake as far as it can go. True once it is done.
+  bool shake_hands();
 
   // Both return how many bytes moved, which may be none.
   std::size_t receive(std::span<char> room);
@@ -53,6 +61,7 @@ class Socket {
   bool broken() const { return broken_; }
 
  private:
+  void on_tls_input_stopped(int result);
   std::size_t receive_tls(std::span<char> room);
   std::size_t send_tls(std::string_view bytes);
 

@@ -41,6 +41,7 @@ class FakeNode : public Backend {
     sink(to_bytes("two"));
   }
   void send_log(Sequence /*from*/, bool follow, const Sink& sink, const std::stop_token& stop) override {
+    while (log_hangs && !stop.stop_requested()) std::this_thread::sleep_for(1ms);
     const std::string piece(100'000, 'x');
     do {
       sink(to_bytes(piece));
@@ -56,6 +57,7 @@ class FakeNode : public Backend {
 
   std::atomic<bool> holding{false};  // Leaves writes unanswered.
   std::atomic<Duration> time_per_batch{};
+  std::atomic<bool> log_hangs{false};
   std::atomic<bool> deposed{false};
   std::atomic<std::uint64_t> serving{1};
   std::atomic<std::size_t> log_pieces{0};
@@ -111,6 +113,12 @@ inline std::string request(const std::vector<std::string>& words) {
   std::string bytes = fmt::format("*{}\r\n", words.size());
   for (const std::string& word : words) bytes += fmt::format("${}\r\n{}\r\n", word.size(), word);
   return bytes;
+}
+
+inline std::string repeated(std::string_view text, std::size_t times) {
+  std::string all;
+  while (times-- > 0) all += text;
+  return all;
 }
 
 class TestClient {

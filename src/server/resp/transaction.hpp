@@ -34,6 +34,7 @@ class Transaction {
 
   std::size_t size() const { return words_.size(); }
   std::size_t capacity() const { return words_.capacity(); }
+  std::size_t charged() const { return words_.charged(); }
 
   bool spoiled = false;  // A command was rejected, so EXEC must do nothing.
 

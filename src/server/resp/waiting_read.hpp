@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "table/lister.hpp"
 #include "table/viewer.hpp"
 
 namespace tidecast::resp {
@@ -11,7 +12,7 @@ namespace tidecast::resp {
 // until that is published, while its thread serves others.
 class WaitingRead {
  public:
-  explicit WaitingRead(const table::View& table) : viewer_(table) {}
+  explicit WaitingRead(const table::View& table) : table_(table), viewer_(table) {}
 
   // Each result is valid until the next call.
   Reading begin(Instant now, std::uint64_t after, Reader::Ranges ranges) {
@@ -24,12 +25,24 @@ class WaitingRead {
     return viewer_.read(now, {&query, 1}).front();
   }
   Reading retry(Instant now) { return viewer_.retry(now); }
+  // The same for a page of keys, whose request names it again each time.
+  Listing list(Instant now, bool has_waited, std::string_view prefix, std::uint64_t cursor) {
+    has_listed_ = true;
+    return has_waited ? lister_.retry(table_, now, prefix, cursor)
+                      : lister_.list(table_, now, prefix, cursor);
+  }
 
   std::size_t memory() const {
-    return keys_.capacity() + ranges_.capacity() * sizeof(Range) + viewer_.memory();
+    return keys_.capacity() + ranges_.capacity() * sizeof(Range) + viewer_.memory() +
+           (has_listed_ ? kMostPageBytes : 0);
   }
 
  private:
+  static constexpr std::size_t kMostPageBytes = 512 * 1024;
+
+  table::View table_;
+  table::Lister lister_;
+  bool has_listed_ = false;
   table::Viewer viewer_;
   std::string keys_;  // The request's own may move meanwhile.
   std::vector<Range> ranges_;

@@ -41,6 +41,36 @@ TEST_F(ReadOnPrimary, WaitsForOneCommitWhileOthersAreServed) {
   reader.expect("", "*2\r\n:1\r\n$1\r\n1\r\n");
 }
 
+TEST_F(ReadOnPrimary, AListingWaitsForOneCommitWhileOthersAreServed) {
+  const TestClient lister = connect(), other = connect();
+  lister.expect("PATIENCE 0\r\n", "+OK\r\n");
+  decide(1, "1");
+  lister.send("LIST none 0\r\n");
+  pass_turns(other);
+  std::this_thread::sleep_for(5ms);
+  pass_turns(other);
+  commit(1);
+  lister.expect("", "*2\r\n:1\r\n");
+}
+
+TEST_F(ReadOnPrimary, WaitsForACommitThoughAnEarlierReadSpentThePatience) {
+  const TestClient reader = connect();
+  reader.expect("PATIENCE 0\r\n", "+OK\r\n");
+  decide(1, "1");
+  EXPECT_TRUE(reader.ask("READAFTER 1000 cold\r\nREAD hot\r\n").starts_with("-BEHIND"));
+  commit(1);
+  reader.expect("", "*2\r\n:1\r\n$1\r\n1\r\n");
+}
+
+TEST_F(ReadOnPrimary, ServedReadsBetweenRefusedOnesRenewNoPatience) {
+  const TestClient reader = connect();
+  reader.expect("PATIENCE 200000\r\n", "+OK\r\n");
+  const Instant began = Clock::now();
+  reader.expect(repeated("READAFTER 9 cold\r\nREAD cold\r\n", 25),
+                repeated("-BEHIND this node has not reached 9\r\n*2\r\n:0\r\n$1\r\nc\r\n", 25));
+  EXPECT_LT(Clock::now() - began, 4s);
+}
+
 TEST_F(ReadOnPrimary, LeavesNoCopyForTheNextReadOnceRefused) {
   const TestClient reader = connect();
   node->change([](table::Table& table) { table.serve_until(table.deadline(), table.deadline() - 2ms); });

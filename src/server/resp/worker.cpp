@@ -3,8 +3,6 @@
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
 
-#include <csignal>
-
 #include "base/start_thread.hpp"
 
 namespace tidecast::resp {
@@ -13,23 +11,19 @@ namespace {
 constexpr Duration kStayAwake = 5ms;
 constexpr Duration kRetry = 20us;
 constexpr std::size_t kRetriesPerTurn = 32;  // So that thousands of parked reads do not lengthen every turn.
+constexpr Duration kLater = 10ms;
+constexpr std::size_t kLaterPerTurn = 256;
 constexpr Duration kHousekeeping = 500ms;
 constexpr Duration kLongestWithoutMemory = 2s;
 // Room that an eviction makes counts only if it outlasts the hoarders who were waiting for it.
 constexpr Duration kRefill = 100ms;
+// After an eviction the line may be full of more hoarders, and only a grant shows which they are.
+constexpr Duration kHoardersSilence = 40ms;
 constexpr Duration kLongestGoodbye = 200ms;
 
 std::span<const int> cores_of(const config::Config& config, std::size_t index) {
   const std::span<const int> cores = config.clients.cores;
   return cores.empty() ? config.background_cores : cores.subspan(index % cores.size(), 1);
-}
-
-// OpenSSL writes without MSG_NOSIGNAL.
-void block_broken_pipe_signal() {
-  sigset_t broken_pipe;
-  sigemptyset(&broken_pipe);
-  sigaddset(&broken_pipe, SIGPIPE);
-  pthread_sigmask(SIG_BLOCK, &broken_pipe, nullptr);
 }
 
 }  // namespace
@@ -51,9 +45,13 @@ void Worker::request_stop() {
   context_.bell.ring();
 }
 
-bool Worker::adopt(Fd& fd, Role role) {
-  if (!arrivals_.try_push({fd.get(), role})) return false;
-  fd.release();
+bool Worker::adopt(Arrival& arrival) {
+  auto moved = std::make_unique<Arrival>(std::move(arrival));
+  if (!arrivals_.try_push(moved.get())) {
+    arrival = std::move(*moved);
+    return false;
+  }
+  std::ignore = moved.release();
   context_.bell.ring();
   return true;
 }
@@ -71,7 +69,8 @@ void Worker::run(const std::stop_token& stop) {
 void Worker::rest(const std::stop_token& stop) {
   const Idle idle = context_.services.config.idle;
   const bool busy = !ready_.empty() || context_.submitter.has_answers() ||
-                    (!for_memory_.empty() && !context_.memory.exhausted());
+                    context_.grants.has_room_for_next() ||
+                    (!for_channel_.empty() && context_.has_room_to_write());
   if (busy || (idle != Idle::sleep && context_.now - last_traffic_ < kStayAwake)) {
     if (!busy) sched_yield();  // Even with idle = spin: client threads may share a core.
     return poll({});
@@ -79,7 +78,8 @@ void Worker::rest(const std::stop_token& stop) {
   context_.bell.arm();
   const bool called = context_.submitter.has_answers() || arrivals_.front() || context_.background_news ||
                       stop.stop_requested();
-  poll(called ? Duration{} : (for_progress_.empty() ? kHousekeeping : kRetry));
+  const Duration longest = for_later_.empty() && !context_.grants.is_full() ? kHousekeeping : kLater;
+  poll(called ? Duration{} : (for_progress_.empty() ? longest : kRetry));
   context_.bell.disarm();
 }
 
@@ -108,11 +108,12 @@ void Worker::turn() {
   const bool has_work = !ready_.empty();
   if (has_work) last_traffic_ = context_.now;
 
-  // Noted first, because those who waited for room get it before newcomers, and may take it all.
-  if (!context_.memory.exhausted() && context_.now > last_eviction_ + kRefill)
-    last_had_memory_ = context_.now;
-  while (!for_channel_.empty() && context_.submitter.has_room()) advance(for_channel_.front());
-  while (!for_memory_.empty() && !context_.memory.exhausted()) advance(for_memory_.front());
+  share_memory();
+  while (!for_channel_.empty() && context_.has_room_to_write()) advance(for_channel_.front());
+  if (!for_later_.empty() && context_.now >= last_later_ + kLater) {
+    last_later_ = context_.now;
+    advance_some(for_later_, kLaterPerTurn);
+  }
   if (context_.background_news && context_.background_news.exchange(false)) advance_some(for_background_);
   advance_some(for_progress_, kRetriesPerTurn);
   advance_some(ready_);
@@ -122,15 +123,30 @@ void Worker::turn() {
   if (context_.now - last_housekeeping_ >= kHousekeeping) keep_house();
 }
 
+// Before anything else in a turn, so that those who waited for room get it before newcomers.
+void Worker::share_memory() {
+  Grants& grants = context_.grants;
+  const bool has_room = grants.has_progressed() || !grants.is_full() || grants.waits_for_others();
+  // Clients are not to blame for what a stalled node keeps them from freeing.
+  if (context_.submitter.idle()) last_answer_ = context_.now;
+  const bool is_stalled = context_.now - last_answer_ > kHousekeeping;
+  if (is_stalled || (has_room && context_.now > last_eviction_ + kRefill)) last_had_memory_ = context_.now;
+  if (last_eviction_ > last_had_memory_ && context_.now >= last_search_ + kLater) {
+    last_search_ = context_.now;
+    evict(select([](Connection& each) { return each.sits_on_grant(kHoardersSilence); }));
+  }
+  for (std::size_t left = grants.waiting(); left > 0 && grants.has_room_for_next(); --left)
+    advance(grants.grant_next());
+}
+
 void Worker::take_arrivals() {
-  while (const Arrival* arrival = arrivals_.front()) {
-    const auto [fd, role] = *arrival;
+  while (arrivals_.front()) {
+    const std::unique_ptr<Arrival> arrival(*arrivals_.front());
     arrivals_.pop();
-    Connection& connection = ready_.emplace_back(context_, Fd(fd), role);
+    Connection& connection = ready_.emplace_back(context_, std::move(*arrival));
     connection.list = &ready_;
     connection.place = std::prev(ready_.end());
-    epoll_event wanted{.events = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, .data = {.ptr = &connection}};
-    if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, fd, &wanted) != 0) connection.abort();
+    if (!connection.watch(epoll_.get())) connection.abort();
   }
 }
 
@@ -145,9 +161,10 @@ void Worker::advance(Connection& connection) {
     case Wait::turn: return move(connection, ready_);
     case Wait::input:
     case Wait::output:
+    case Wait::memory:
     case Wait::answers: return move(connection, for_event_);
     case Wait::progress: return move(connection, for_progress_);
-    case Wait::memory: return move(connection, for_memory_);
+    case Wait::later: return move(connection, for_later_);
     case Wait::channel: return move(connection, for_channel_);
     case Wait::background: return move(connection, for_background_);
     case Wait::removal: connection.list->erase(connection.place);
@@ -162,7 +179,7 @@ void Worker::advance_some(Connections& connections, std::size_t most) {
 std::vector<Connection*> Worker::select(const std::function<bool(Connection&)>& wanted) {
   std::vector<Connection*> found;
   for (Connections* list :
-       {&ready_, &for_event_, &for_progress_, &for_memory_, &for_channel_, &for_background_}) {
+       {&ready_, &for_event_, &for_progress_, &for_later_, &for_channel_, &for_background_}) {
     for (Connection& connection : *list) {
       if (wanted(connection)) found.push_back(&connection);
     }
@@ -183,24 +200,31 @@ void Worker::keep_house() {
     connection->abort();
     move(*connection, ready_);
   }
-  // Clients are not to blame for what a stalled node keeps them from freeing.
-  if (!context_.submitter.idle() && context_.now - last_answer_ > kHousekeeping)
-    last_had_memory_ = context_.now;
+  context_.services.audit.report_dropped_lines();
   if (context_.now - last_had_memory_ > kLongestWithoutMemory) evict_hoarders();
 }
 
-// Memory that stays exhausted is held by clients that neither finish their requests nor read their replies.
+// Memory that stays full is held by clients that neither finish their requests nor read their replies.
 void Worker::evict_hoarders() {
-  last_eviction_ = context_.now;
-  auto hoarders = select([](Connection& each) { return each.memory_held() > 4 * Memory::kAllowance; });
+  auto hoarders = select([](Connection& each) { return each.memory_held() > 0 && !each.waits_for_node(); });
+  if (hoarders.empty()) context_.grants.on_stalemate();
+  evict(std::move(hoarders));
+}
+
+void Worker::evict(std::vector<Connection*> hoarders) {
   std::ranges::sort(hoarders, std::greater{}, &Connection::memory_held);
   std::size_t evicted = 0;
-  for (; evicted < hoarders.size() && context_.memory.crowded(); ++evicted) {
+  // Counted down, since a large read frees its memory only once its thread has ended.
+  for (std::size_t left = context_.grants.committed();
+       evicted < hoarders.size() && left > context_.memory.budget() / 2; ++evicted) {
+    left -= hoarders[evicted]->memory_held();
     hoarders[evicted]->abort();
     move(*hoarders[evicted], ready_);
   }
+  if (evicted == 0) return;
+  last_eviction_ = context_.now;
   context_.services.backend.client_counters.connections_evicted += evicted;
-  if (evicted > 0) spdlog::warn("clients.buffer_memory ran out: closed the {} largest connections", evicted);
+  spdlog::warn("clients.buffer_memory ran out: closed the {} largest connections", evicted);
 }
 
 void Worker::wind_down() {

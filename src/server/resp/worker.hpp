@@ -12,15 +12,11 @@ class Worker {
   Worker(Services& services, std::size_t index);
   ~Worker();
 
-  // From one other thread. False, with `fd` untouched, if too many are waiting to be taken.
-  bool adopt(Fd& fd, Role role);
+  // From one other thread. False, with `arrival` untouched, if too many are waiting to be taken.
+  bool adopt(Arrival& arrival);
   void request_stop();
 
  private:
-  struct Arrival {
-    int fd;
-    Role role;
-  };
   using Connections = std::list<Connection>;
 
   void run(const std::stop_token& stop);
@@ -28,33 +24,37 @@ class Worker {
   void poll(Duration most);
   void rest(const std::stop_token& stop);
   void take_arrivals();
+  void share_memory();
   void advance(Connection& connection);
   void advance_some(Connections& connections, std::size_t most = SIZE_MAX);
   void close_removed_users();
   void keep_house();
   void evict_hoarders();
+  void evict(std::vector<Connection*> hoarders);
   void wind_down();
   std::vector<Connection*> select(const std::function<bool(Connection&)>& wanted);
   static void move(Connection& connection, Connections& to);
 
-  SpscQueue<Arrival, 1024> arrivals_;
+  SpscQueue<Arrival*, 1024> arrivals_;
   Context context_;
   Duty& duty_;
   Fd epoll_;
 
   // Each connection is in one list, by what it waits for.
   Connections ready_;
-  Connections for_event_;  // On its socket, or an answer from the node.
+  Connections for_event_;  // On its socket, an answer from the node, or its grant.
   Connections for_progress_;
-  Connections for_memory_;
+  Connections for_later_;
   Connections for_channel_;
   Connections for_background_;
 
   Instant last_traffic_;
   Instant last_answer_;
+  Instant last_later_;
   Instant last_housekeeping_;
   Instant last_had_memory_;
   Instant last_eviction_;
+  Instant last_search_;  // For those that sit on grants.
   std::jthread thread_;
 };
 

@@ -1,0 +1,49 @@
+#include "resp/guesses.hpp"
+
+#include <string>
+
+namespace tidecast::resp {
+namespace {
+
+// A host may use any loopback address, and any in its IPv6 subnet.
+std::size_t key_of(Address peer, std::string_view user) {
+  const std::size_t telling = peer.is_loopback() ? 0 : peer.is_v4() ? peer.ip.size() : peer.ip.size() / 2;
+  std::fill(peer.ip.begin() + telling, peer.ip.end(), 0);
+  return std::hash<std::string>{}(std::string(peer.ip.begin(), peer.ip.end()).append(user));
+}
+
+}  // namespace
+
+Guesses::Attempt::Attempt(Guesses& guesses, Address peer, std::string_view user)
+    : guesses_(guesses), key_(key_of(peer, user)) {
+  const std::lock_guard lock(guesses.mutex_);
+  auto& sources = guesses.sources_;
+  if (sources.size() >= guesses.sweep_at_) {
+    std::erase_if(sources, [now = Clock::now()](const auto& each) { return each.second.is_idle(now); });
+    guesses.sweep_at_ = 2 * sources.size() + 64;
+  }
+  auto& line = sources[key_].line;
+  place_ = line.insert(line.end(), this);
+}
+
+Guesses::Attempt::~Attempt() {
+  const std::lock_guard lock(guesses_.mutex_);
+  guesses_.sources_.at(key_).line.erase(place_);
+}
+
+bool Guesses::Attempt::is_due(Instant now) const {
+  const std::lock_guard lock(guesses_.mutex_);
+  const Source& source = guesses_.sources_.at(key_);
+  const Instant due = source.forgiven - (kFreeFailures - 1) * kSpacing;
+  // With allowance to spare for all in the line, they need not go in order.
+  return now >= due + (source.line.front() == this ? 0 : std::ssize(source.line)) * kSpacing ||
+         now >= source.forgiven;
+}
+
+void Guesses::Attempt::on_failure(Instant now) {
+  const std::lock_guard lock(guesses_.mutex_);
+  Instant& forgiven = guesses_.sources_.at(key_).forgiven;
+  forgiven = std::max(forgiven, now) + kSpacing;
+}
+
+}  // namespace tidecast::resp

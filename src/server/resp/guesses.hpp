@@ -1,0 +1,48 @@
+#pragma once
+
+#include <list>
+#include <mutex>
+#include <string_view>
+#include <unordered_map>
+
+#include "base/address.hpp"
+
+namespace tidecast::resp {
+
+// Spaces out the logins of one user from one host once several have failed, across connections and threads.
+// A right password waits its turn too, since a quick answer would give it away, but it is never refused.
+class Guesses {
+ public:
+  static constexpr int kFreeFailures = 20;
+  static constexpr Duration kSpacing = 100ms;
+
+  // One login. It keeps its place in the line for as long as it lives.
+  class Attempt {
+   public:
+    Attempt(Guesses& guesses, Address peer, std::string_view user);
+    Attempt(const Attempt&) = delete;
+    ~Attempt();
+
+    bool is_due(Instant now) const;
+    void on_failure(Instant now);
+
+   private:
+    Guesses& guesses_;
+    std::size_t key_;
+    std::list<const Attempt*>::iterator place_;
+  };
+
+ private:
+  struct Source {
+    Instant forgiven;  // When its failures will all have been waited out.
+    std::list<const Attempt*> line;
+
+    bool is_idle(Instant now) const { return line.empty() && forgiven <= now; }
+  };
+
+  std::mutex mutex_;
+  std::unordered_map<std::size_t, Source> sources_;
+  std::size_t sweep_at_ = 0;
+};
+
+}  // namespace tidecast::resp

@@ -1,0 +1,188 @@
+// Clients that compete for clients.buffer_memory.
+#include <gmock/gmock.h>
+#include <sys/ioctl.h>
+
+#include "base/test_open_bug.hpp"
+#include "resp/test_server.hpp"
+
+namespace tidecast::resp {
+namespace {
+
+using testing::StartsWith;
+
+class SmallBudget : public ServerTest {
+ protected:
+  SmallBudget() { config.clients.buffer_memory = 16 << 20; }
+
+  std::uint64_t evicted() const { return node->client_counters.connections_evicted; }
+  // Each sends that much of the large write, as far as its socket takes it, and no more.
+  std::vector<TestClient> stall(std::size_t count, std::size_t bytes, const TestClient& honest) {
+    std::vector<TestClient> stalled;
+    while (stalled.size() < count) {
+      ::send(stalled.emplace_back(connect()).fd(), large.data(), bytes, MSG_NOSIGNAL | MSG_DONTWAIT);
+      honest.expect("PING\n", "+PONG\r\n");
+    }
+    return stalled;
+  }
+  static std::string read_of(std::size_t values) { return "READ" + repeated(" k", values) + "\n"; }
+
+  const std::string large = request({"PUT", "k", std::string(kMaxValueBytes, 'v')});
+};
+
+TEST_F(SmallBudget, StalledRequestsHoldOnlyWhatTheySent) {
+  const TestClient honest = connect();
+  const auto stalled = stall(10, 70'000, honest);
+  honest.expect(large, ":1\r\n");
+  EXPECT_EQ(evicted(), 0);
+}
+
+TEST_F(SmallBudget, HoardersAreEvictedAndSmallRequestsNeverWait) {
+  const TestClient honest = connect();
+  const auto hoarders = stall(140, 70'000, honest);
+  honest.expect("PUT small v\n", ":1\r\n");
+  EXPECT_TRUE(eventually([&] { return evicted() > 0; }));
+  honest.expect(large, ":2\r\n");
+}
+
+TEST_F(SmallBudget, HoardersHoldUpNoLargeWrite) {
+  const TestClient honest = connect();
+  const auto hoarders = stall(400, 70'000, honest);
+  honest.expect(large, ":1\r\n");
+  expect_open_bug("K32", [&] { EXPECT_EQ(evicted(), 0) << "the write had to wait for an eviction"; });
+}
+
+TEST_F(SmallBudget, HoardersOfSmallBlocksAreEvictedToo) {
+  config.clients.buffer_memory = 1 << 20;
+  const TestClient honest = connect();
+  std::vector<TestClient> hoarders;
+  const std::string put = request({"PUT", "k", std::string(1000, 'v')});
+  while (hoarders.size() < 200) hoarders.emplace_back(connect()).send("MULTI\n" + repeated(put, 7));
+  EXPECT_TRUE(eventually([&] { return evicted() > 0; }));
+  honest.expect(large, ":1\r\n");
+}
+
+TEST_F(SmallBudget, AnEvictionStopsOnceHalfIsFree) {
+  const TestClient modest = connect();
+  modest.expect(large + "MULTI\n" + request({"PUT", "k", std::string(20'000, 'v')}),
+                ":1\r\n+OK\r\n+QUEUED\r\n");
+  const TestClient deaf = connect();
+  deaf.send(read_of(kMaxReadKeys));
+  ASSERT_TRUE(eventually([&] { return evicted() > 0; }));
+  modest.expect("EXEC\n", "*1\r\n:2\r\n");
+  EXPECT_EQ(evicted(), 1);
+}
+
+TEST_F(SmallBudget, ThreadsTakeTurnsAtReadsThatExceedTheirShares) {
+  config.clients.threads = 2;
+  const TestClient first = connect(), second = connect();
+  first.expect(large, ":1\r\n");
+  for (const TestClient* deaf : {&first, &second}) deaf->send(read_of(kMaxReadKeys));
+  ASSERT_TRUE(eventually([&] { return node->client_counters.reads_served == 2; }));
+  EXPECT_GT(evicted(), 0);
+}
+
+TEST_F(SmallBudget, ALoneTransactionMayExceedAThreadsShare) {
+  config.clients.buffer_memory = (16 << 20) / 64;
+  connect().expect("MULTI\n" + repeated(large, 3) + "EXEC\n",
+                   "+OK\r\n" + repeated("+QUEUED\r\n", 3) + "*3\r\n" + repeated(":1\r\n", 3));
+}
+
+TEST_F(SmallBudget, TransactionsThatGrowTogetherAllFinish) {
+  const std::string all =
+      "MULTI\n" + repeated(request({"PUT", "k", std::string(1000, 'v')}), 1000) + "EXEC\n";
+  const std::string queued = "+OK\r\n" + repeated("+QUEUED\r\n", 1000) + "*1000\r\n";
+  std::vector<TestClient> clients;
+  while (clients.size() < 100) clients.push_back(connect());
+  std::vector<std::jthread> writers;
+  writers.reserve(clients.size());
+  for (const TestClient& client : clients) {
+    writers.emplace_back([&] {
+      client.send(all);
+      EXPECT_TRUE(client.receive(queued.size()) == queued);
+    });
+  }
+  writers.clear();
+  EXPECT_EQ(evicted(), 0);
+}
+
+TEST_F(SmallBudget, SmallWritesLeaveRoomForALargeOne) {
+  config.clients.buffer_memory = 1 << 20;
+  node->time_per_batch = 1ms;
+  const TestClient honest = connect();
+  const std::string writes = repeated("PUT k v\n", 4000);
+  std::vector<TestClient> crowd;
+  while (crowd.size() < 200) crowd.push_back(connect());
+  const std::jthread load([&](const std::stop_token& stop) {
+    for (std::string replies(1 << 16, 0); !stop.stop_requested(); std::this_thread::sleep_for(10ms)) {
+      for (const TestClient& client : crowd) {
+        recv(client.fd(), replies.data(), replies.size(), MSG_DONTWAIT);
+        int unsent = 0;
+        if (ioctl(client.fd(), TIOCOUTQ, &unsent) == 0 && unsent == 0) client.send(writes);
+      }
+    }
+  });
+  ASSERT_TRUE(eventually([&] { return node->table().view().header().applied > 30'000; }));
+  EXPECT_THAT(honest.ask(large), StartsWith(":"));
+  EXPECT_EQ(evicted(), 0);
+}
+
+TEST_F(SmallBudget, ManyLargeWritesShareIt) {
+  config.clients.threads = 2;
+  const std::string value(kMaxValueBytes, 'v');
+  const std::string large = request({"WRITE", "PUT", "a", value, "PUT", "b", value, "PUT", "c", value});
+  std::vector<std::jthread> writers;
+  while (writers.size() < 40) {
+    writers.emplace_back([&, client = connect()] { EXPECT_THAT(client.ask(large), StartsWith(":")); });
+  }
+}
+
+// Clients that send and read as fast as they may, and keep the budget full for longer than hoarders are
+// borne.
+class Overload : public ServerTest {
+ protected:
+  Overload() { config.clients.buffer_memory = 16 << 20; }
+
+  void start_writers(std::size_t count, std::size_t writes, std::size_t clauses, std::size_t value_bytes) {
+    std::vector<std::string> words{"WRITE"};
+    while (clauses-- > 0) words.insert(words.end(), {"PUT", "k", std::string(value_bytes, 'v')});
+    pipeline_ = repeated(request(words), writes);
+    while (writers_.size() < count) {
+      writers_.emplace_back([this, writes, client = connect()] {
+        client.send(pipeline_);
+        for (std::size_t i = 0; i < writes; ++i) ASSERT_THAT(client.line(), StartsWith(":"));
+      });
+    }
+  }
+
+  std::uint64_t evicted_by_the_end() {
+    writers_.clear();
+    return node->client_counters.connections_evicted;
+  }
+
+ private:
+  std::string pipeline_;
+  std::vector<std::jthread> writers_;
+};
+
+TEST_F(Overload, OfLargeValuesClosesNoConnection) {
+  node->time_per_batch = 2ms;
+  start_writers(300, 6, 1, 100'000);
+  EXPECT_EQ(evicted_by_the_end(), 0);
+}
+
+TEST_F(Overload, OfManyClausesClosesNoConnection) {
+  node->time_per_batch = 2ms;
+  start_writers(400, 4, 200, 1000);
+  EXPECT_EQ(evicted_by_the_end(), 0);
+}
+
+TEST_F(Overload, OfAStalledNodeClosesNoConnection) {
+  node->holding = true;
+  start_writers(100, 4, 1, kMaxValueBytes);
+  std::this_thread::sleep_for(3s);
+  node->holding = false;
+  EXPECT_EQ(evicted_by_the_end(), 0);
+}
+
+}  // namespace
+}  // namespace tidecast::resp
