@@ -1,4 +1,6 @@
 """Two networks, multicast, and interfaces that change under a running node."""
+import subprocess
+
 import pytest
 
 from cluster import LINKS, STEADY, Cluster
@@ -133,3 +135,18 @@ def test_a_multicast_cluster_sends_no_broadcast(start_lab):
         capture = in_namespace_of(lab, 5, "tshark", "-i", "frames0", "-f", "ether proto 0x88b5 and multicast",
                                   "-c", 200, "-T", "fields", "-e", "eth.dst")
         assert set(capture.stdout.split()) == {"01:00:5e:40:07:09"}
+
+
+@NEEDS_ROOT
+def test_a_link_that_is_opened_again_stays_in_its_multicast_group(start_lab):
+    lab = start_lab(5, settings={"multicast": "239.192.7.9"})
+    with subprocess.Popen(["unshare", "--net", "sh", "-c", "echo; read line"], stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE) as elsewhere:
+        elsewhere.stdout.readline()
+        # It keeps its index, since the other namespace is empty.
+        in_namespace_of(lab, 5, "ip", "link", "set", "frames0", "netns", elsewhere.pid)
+        eventually(lambda: "the interface frames0 was removed" in lab.log(5))
+        run("nsenter", "--target", elsewhere.pid, "--net", "ip", "link", "set", "frames0", "netns",
+            lab.node(5)["pid"], "up")
+    eventually(lambda: "reopened the link on frames0" in lab.log(5))
+    assert "01:00:5e:40:07:09" in in_namespace_of(lab, 5, "ip", "maddress", "show", "frames0").stdout

@@ -142,6 +142,16 @@ TEST_F(Health, APrimaryWhoseClockDriftsGivesWay) {
   EXPECT_TRUE(process(kVoters).is_serving());
 }
 
+TEST_F(Health, AStandbyWhoseClockDriftsIsNotChosen) {
+  start();
+  trial->stop_writing();
+  cluster().clock_faults.drift(process(1), 50'000, kForEver);
+  run(40);
+  impose(fault::Rule{.from = ~fault::voters(), .to = nodes({0}), .drop = 1});
+  run_until([&] { return cluster().primary() && cluster().primary()->node != 0; });
+  EXPECT_NE(cluster().primary()->node, 1);
+}
+
 TEST_F(Health, NobodyGivesWayWhenAllAreEquallyBad) {
   start();
   impose(fault::Rule{.drop = 0.2});
@@ -163,6 +173,25 @@ TEST_F(Health, CheckpointsThatSlowEachDiskInTurnMoveNothingUnlessOneIsFarSlower)
   EXPECT_EQ(cluster().oracle.newest_epoch(), Epoch{1});
   checkpoint(0, 10 * kTimeout);
   EXPECT_EQ(process(0).peer().counters().health_handovers, 1U);
+}
+
+TEST_F(Health, APrimaryWithASlowDiskGivesWayDuringItsFirstCheckpoint) {
+  scenario.checkpoint_after = 1 << 30;
+  start();
+  process(0).drive()->is_checkpoint_long = true;
+  process(0).drive()->slow_until(world.now() + kForEver, 10 * kTimeout);
+  run(100);
+  EXPECT_EQ(process(0).peer().counters().health_handovers, 1U);
+}
+
+TEST_F(Health, AFirstCheckpointIsComparedWithThoseUnderWay) {
+  scenario.checkpoint_after = 1 << 30;
+  start();
+  for (NodeId voter = 0; voter < kVoters; voter++) {
+    process(voter).drive()->is_checkpoint_long = true;
+    process(voter).drive()->slow_until(world.now() + (voter == 0 ? kForEver : 30 * kTimeout), 10 * kTimeout);
+  }
+  expect_no_handover();
 }
 
 TEST_F(Health, ASlowDiskIsNotTradedForALossyLink) {

@@ -56,6 +56,37 @@ TEST_F(OnTwoNetworks, EitherSwitchMayDieAndIsReported) {
   trial->settle();
 }
 
+TEST_F(OnTwoNetworks, FramesFitTheNarrowerSoThatItCanCarryTheClusterAlone) {
+  scenario.mtu = 9000;
+  scenario.largest_value = 6000;
+  scenario.send_gap = 200us;
+  start();
+  const auto path_mtu = [&] {
+    return process(0).peer().directory().entries().at(kReplica).report.hearing.mtu;
+  };
+  for (const std::size_t wide : {0, 1}) {
+    cluster().network.impose(fault::Rule{.mtu = 1500}, kForEver, wide == 0 ? kB : kA);
+    run(50);
+    EXPECT_EQ(path_mtu(), 1500U);
+    cluster().network.cut_power(wide, kForEver);
+    expect_no_cost(20);
+    cluster().network.heal();
+    run_until([&] { return path_mtu() == 9000; });
+  }
+}
+
+TEST_F(OnTwoNetworks, ASideThatIsOnlyLossyShrinksNoFrame) {
+  scenario.mtu = 9000;
+  start();
+  for (const double share : {0.05, 0.5, 0.9}) {
+    cluster().network.impose(fault::Rule{.drop = share}, 100 * kTimeout, kB);
+    for (int step = 0; step < 100; step++) {
+      run(1);
+      ASSERT_EQ(process(0).peer().directory().entries().at(kReplica).report.hearing.mtu, 9000U) << share;
+    }
+  }
+}
+
 TEST_F(OnTwoNetworks, AReplicaCatchesUpOverWhicheverIsUp) {
   scenario.ring_bytes = 1 << 16;
   scenario.receive_frames = 64;

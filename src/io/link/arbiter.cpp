@@ -81,6 +81,12 @@ std::optional<frame::Message> Arbiter::open(Instant now, Side& side) {
   if (sides_.size() > 1) {
     const auto header = load<frame::Header>(frame.data());
     if (frame::is_sampled(header)) losses_.count(now, header.sender, side.number, !message);
+    if (header.kind == frame::Kind::beacon) {
+      const std::size_t mtu = frame::mtu_for(header.body_size);
+      widths_.count(side.number, mtu, !message);
+      // A trial of a size that one side could not carry alone must fail, so that the primary's frames shrink.
+      if (!widths_.fits(mtu)) return std::nullopt;
+    }
   }
   return message;
 }

@@ -6,6 +6,7 @@
 #include "frame/envelope.hpp"
 #include "link/link.hpp"
 #include "link/loss_meter.hpp"
+#include "link/width_meter.hpp"
 
 namespace tidecast::link {
 
@@ -80,6 +81,7 @@ class Arbiter {
   std::vector<Side> sides_;
   frame::Envelope envelope_;
   LossMeter losses_;
+  WidthMeter widths_;
   std::size_t mtu_ = 0;
   std::size_t last_opened_ = 0;
   std::optional<Instant> waits_until_;

@@ -57,6 +57,8 @@ void Port::check(const std::stop_token& stop) {
     }
     warn_(fmt::format("the interface {} was removed, made anew or given another MTU", options_.interface));
     opened_.reset();
+    // Left open, it would leave the group after its successor had joined, if the index is the same.
+    membership_ = {};
     announce({.swaps_link = true}, stop);  // An interface takes only one XDP link.
   }
   if (stop.stop_requested()) return;

@@ -24,6 +24,9 @@ constexpr unsigned kBeaconsToClear = 32;
 constexpr double kLateBeacons = 40;
 // The share of the time for which it may do so for ever.
 constexpr double kToleratedLateness = 0.2;
+// A standby that has begun no checkpoint yet is taken to sync in this many beacons beside one. With the
+// margin, that excuses 130 ms, where sound disks under full load took up to 90.
+constexpr int kUntriedCheckpointBeacons = 3;
 
 // A voter's progress is the share of this many trial commits that it missed.
 constexpr unsigned kCommitWindow = 64;

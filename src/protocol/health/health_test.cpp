@@ -169,6 +169,16 @@ TEST_F(Verdicts, AStandbyThatIsWorseInAnotherWayIsPassedOver) {
   EXPECT_EQ(run(kBeacon, 200ms).value().successor, 2);
 }
 
+TEST_F(Verdicts, AStandbyWhoseClockDisagreesWithMostIsPassedOver) {
+  standbys[0].beacon.doubts_clock = 1;
+  EXPECT_EQ(run(500ms, 200ms).value().successor, 2);
+}
+
+TEST_F(Verdicts, AnOutvotedClockGivesWayToNoStandbyThatAgreesWithIt) {
+  for (Standby& standby : standbys) standby.beacon.doubts_clock = standby.node != 1;
+  EXPECT_EQ(run(500ms, 200us).value().successor, 2);
+}
+
 TEST_F(Verdicts, LateCommitsMoveTheRoleOnlyIfTheyLast) {
   missed = 0.3;
   ASSERT_FALSE(run(kCommitWindow * kBeacon, 200us));

@@ -55,9 +55,9 @@ void Judge::weigh_disk(Instant now, const Self& self, std::span<const Standby> s
   const auto holds_up_writes = [&](Duration own) {
     return is_majority(standbys, [&](const Standby& each) {
       // A checkpoint slows any voter's disk in its turn, so like is compared with like.
-      const Duration beside_checkpoint(each.beacon.checkpoint_sync_ns);
-      if (self.is_checkpointing && (beside_checkpoint == Duration{} || !is_slower(own, beside_checkpoint)))
-        return false;
+      const Duration known(each.beacon.checkpoint_sync_ns);
+      const Duration beside_checkpoint = known > Duration{} ? known : kUntriedCheckpointBeacons * beacon_;
+      if (self.is_checkpointing && !is_slower(own, beside_checkpoint)) return false;
       return each.received && is_slower(own, Duration(each.beacon.sync_ns));
     });
   };
@@ -69,16 +69,17 @@ void Judge::weigh_disk(Instant now, const Self& self, std::span<const Standby> s
 }
 
 void Judge::weigh_clock(std::span<const Standby> standbys) {
-  const bool is_outvoted =
+  is_outvoted_ =
       is_majority(standbys, [](const Standby& each) { return each.received && each.beacon.doubts_clock; });
-  bad_clock_.add(is_outvoted ? kLate : -kLate);
+  bad_clock_.add(is_outvoted_ ? kLate : -kLate);
 }
 
 const char* Judge::advantage(Instant now, const Self& self, const Standby& standby) const {
   const std::size_t backers = standby.beacon.backers;
   const Duration sync(standby.beacon.sync_ns), own_sync = self.syncs.lag(now);
+  const bool has_worse_clock = standby.beacon.doubts_clock && !is_outvoted_ && !bad_clock_.is_enough();
   // One that is worse in another way would only hand back.
-  if (!standby.received || !standby.beacon.can_lead || standby.opponents > backers ||
+  if (!standby.received || !standby.beacon.can_lead || standby.opponents > backers || has_worse_clock ||
       is_slower(sync, own_sync) || misses_more(missed_share(standby), self.missed_share)) {
     return nullptr;
   }
@@ -89,7 +90,8 @@ const char* Judge::advantage(Instant now, const Self& self, const Standby& stand
   if (missed_commits_.is_enough() && misses_more(self.missed_share, missed_share(standby)))
     return "this node's commits are late: it is short of CPU, or its link is slow or lossy";
   if (slow_disk_.is_enough() && is_slower(own_sync, sync)) return "this node's disk is slow";
-  if (bad_clock_.is_enough()) return "this node's clock disagrees with most voters'";
+  if (bad_clock_.is_enough() && standby.beacon.doubts_clock)
+    return "this node's clock disagrees with most voters'";
   return nullptr;
 }
 

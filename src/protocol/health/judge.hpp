@@ -50,6 +50,7 @@ class Judge {
 
   Duration beacon_;
   Evidence missed_commits_, lost_frames_, slow_disk_, bad_clock_;
+  bool is_outvoted_ = false;  // Most voters find fault with this node's clock.
 };
 
 }  // namespace tidecast::health

@@ -17,9 +17,10 @@ struct Beacon {
   std::uint16_t trial_mtu = 0;  // If not zero, this is no beacon, but a frame padded to that size.
   Address catchup;              // Where a voter that gets stuck can ask it whether the cluster still serves.
   std::uint16_t count = 0;      // Of its beacons so far, wrapping. It lags `number` by those never sent.
-  std::uint16_t missed_permille = 0;    // Of its trial commits.
-  std::uint16_t wait = 0;               // From the primary: the wait between handovers, in beacons.
-  std::int64_t checkpoint_sync_ns = 0;  // Its longest sync beside its last checkpoint. Zero if it took none.
+  std::uint16_t missed_permille = 0;  // Of its trial commits.
+  std::uint16_t wait = 0;             // From the primary: the wait between handovers, in beacons.
+  // Its longest sync beside its last checkpoint, or the one under way. Zero if it has begun none.
+  std::int64_t checkpoint_sync_ns = 0;
 };
 
 // A voter's immediate answer to another's beacon.

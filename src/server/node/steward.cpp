@@ -28,8 +28,6 @@ Duration watchdog_limit() {
   return sd_watchdog_enabled(0, &microseconds) > 0 ? std::chrono::microseconds(microseconds) : Duration{};
 }
 
-bool has_pulse(Steward::Ward& ward) { return ward.check_pulse() < kTick / 2; }
-
 }  // namespace
 
 void Steward::block_signals() {
@@ -89,6 +87,13 @@ void Steward::tick() {
   std::thread([] { std::fputs("a thread is stuck: exiting without it\n", stderr); }).detach();
   std::this_thread::sleep_for(kTick);
   _exit(0);
+}
+
+// A node does nothing while its clock reads earlier than it has before, so that is as bad as being stuck.
+bool Steward::has_pulse(Ward& ward) {
+  const Instant now = Clock::now();
+  latest_ = std::max(latest_, now);
+  return ward.check_pulse() < kTick / 2 && now == latest_;
 }
 
 void Steward::watch(Ward& ward) {

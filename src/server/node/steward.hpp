@@ -40,6 +40,7 @@ class Steward {
  private:
   void run(const std::stop_token& stop);
   void tick();
+  bool has_pulse(Ward& ward);
   void watch(Ward& ward);
 
   const bool is_voter_;
@@ -51,6 +52,7 @@ class Steward {
   // Its own thread only. Both are counted in ticks, so that a pause of the whole process adds nothing.
   Duration stopping_{};
   Duration stuck_{};
+  Instant latest_{};  // Of the clock's readings.
   bool wants_reload_ = false;
   bool has_said_why_it_stays_ = false;
 

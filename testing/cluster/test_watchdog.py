@@ -1,0 +1,93 @@
+"""Which nodes of a lab have themselves restarted. The tests stand in for systemd."""
+import os
+import socket
+import struct
+import tempfile
+import threading
+import time
+from collections import defaultdict
+from pathlib import Path
+
+import pytest
+
+from cluster import always
+from deployed import stuck
+from harness import NEEDS_ROOT, eventually, open_bug
+
+pytestmark = NEEDS_ROOT
+WATCHDOG_SECONDS = 1
+
+
+class Manager(socket.socket):
+    """Keeps what each process has said through $NOTIFY_SOCKET."""
+
+    def __init__(self, path):
+        super().__init__(socket.AF_UNIX, socket.SOCK_DGRAM)
+        self.bind(str(path))
+        self.setsockopt(socket.SOL_SOCKET, socket.SO_PASSCRED, 1)
+        self.environment = {**os.environ, "NOTIFY_SOCKET": str(path),
+                            "WATCHDOG_USEC": str(WATCHDOG_SECONDS * 10**6)}
+        self.notices = defaultdict(list)
+        self._listener = threading.Thread(target=self._listen)
+        self._listener.start()
+
+    def _listen(self):
+        while (message := self.recvmsg(4096, 64))[0]:
+            self.notices[struct.unpack_from("i", message[1][0][2])[0]] += message[0].decode().split()
+
+    def close(self):
+        self.shutdown(socket.SHUT_RD)
+        self._listener.join()
+        super().close()
+
+    def is_asked_to_restart(self, pid):
+        return "WATCHDOG=trigger" in self.notices[pid]
+
+
+@pytest.fixture
+def manager():
+    with tempfile.TemporaryDirectory() as folder, Manager(Path(folder) / "notify") as manager:
+        yield manager
+
+
+def run_clock_back(lab, node):
+    """By half the machine's uptime, which `lab clock` has no option for."""
+    lab.run("pause", node)
+    with open(Path(lab.node(node)["log"]).with_name("clock"), "r+b") as clock:
+        clock.write(struct.pack("<Qqq", 1, 0, time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW) // 2))
+    lab.run("resume", node)
+
+
+def test_a_node_whose_clock_ran_back_is_restarted_unless_its_seat_is_needed(manager, start_lab):
+    lab = start_lab(5, "--machine-faults", settings={"timers.transfer_idle": "500ms"},
+                    env=manager.environment)
+    pids = [node["pid"] for node in lab.status()["nodes"]]
+    for node in (5, 4):
+        run_clock_back(lab, node)
+        eventually(lambda: manager.is_asked_to_restart(pids[node]), 20)
+    lab.run("pause", "1,2")
+    eventually(lambda: not lab.info(0)["serving"])
+    run_clock_back(lab, 3)
+    eventually(lambda: "not restarting" in lab.log(3), 20)
+    always(lambda: not manager.is_asked_to_restart(pids[3]), 0.5)
+
+
+@pytest.mark.parametrize("dead", [pytest.param("a", marks=open_bug("K28")), "b"])
+def test_a_stuck_voter_asks_the_others_over_either_network(manager, start_lab, dead):
+    lab = start_lab(4, "--networks", 2, settings={"timers.transfer_idle": "1s"}, env=manager.environment)
+    lab.run("outage", "--network", dead)
+    # By then it has had every voter's beacon.
+    eventually(lambda: lab.info(3)["dead_networks"] and lab.info(3)["uptime_ms"] > 2500)
+    pid = lab.node(3)["pid"]
+    with stuck(pid):
+        eventually(lambda: manager.is_asked_to_restart(pid) or "not restarting" in lab.log(3), 30)
+        eventually(lambda: manager.is_asked_to_restart(pid), 5)
+
+
+@open_bug("K28")
+def test_a_frozen_voter_is_restarted_while_the_others_serve(manager, start_lab):
+    lab = start_lab(4, env=manager.environment)
+    pid = lab.node(3)["pid"]
+    lab.run("pause", 3)
+    has_timer = "WATCHDOG_USEC=0" not in manager.notices[pid]
+    eventually(lambda: has_timer or manager.is_asked_to_restart(pid), 3 * WATCHDOG_SECONDS)
