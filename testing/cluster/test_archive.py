@@ -7,15 +7,16 @@ import time
 
 import pytest
 
-from cluster import SMALL_LOG, Cluster
+from cluster import SMALL_LOG, STEADY, Cluster
 from harness import TIDECAST, eventually, tidecast
 from load import Load, count_of
 from test_restore import back_up, deposit, lose_voters, start_voters
 
 
 class Archiver:
-    def __init__(self, lab, folder, *options, program=TIDECAST):
-        command = [program, "archive", folder, "--server", lab.address(5), "--report-every", "20ms", *options]
+    def __init__(self, lab, folder, *options, program=TIDECAST, server=5):
+        command = [program, "archive", folder, "--server", lab.address(server), "--report-every", "20ms",
+                   *options]
         self.process = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
 
     def __enter__(self):
@@ -104,6 +105,26 @@ def test_the_primary_may_change_before_an_archives_first_write(lab, tmp_path):
         assert f"up to {last}." in restored.stdout
         for source in (("--log", archive), ("--server", lab.address(5))):
             assert [write["changes"][0]["after"] for write in changes(*source, "--backup", backup)] == [name]
+
+
+def test_an_archiver_that_is_up_before_its_cluster_learns_its_id(start_lab, tmp_path):
+    lab = start_lab(5, "--machine-faults", settings=STEADY)
+    archive, backup = tmp_path / "archive", tmp_path / "book.backup"
+    for folder in lose_voters(lab, tmp_path / "old"):
+        tidecast("init", "--data", folder)
+    lab.run("kill", 5)
+    lab.run("start", "0-3")
+    lab.run("disk", "0-3", "--sync-delay", "200ms")
+    with Archiver(lab, archive, server=0) as archiver:
+        lab.run("start", "4-5")
+        archiver.reach(0)
+        lab.run("disk", "0-3", "--sync-delay", 0)
+        assert eventually(lambda: lab.info(5)["serving"] and lab.info(5)["cluster_id"])
+        back_up(lab, backup)
+        last = deposit(lab, [1])[-1]
+        assert archiver.reach(last)["behind_writes"] is not None
+    restored = tidecast("restore", backup, "--data", tmp_path / "new", "--log", archive)
+    assert f"up to {last}." in restored.stdout and not restored.stderr
 
 
 @pytest.fixture

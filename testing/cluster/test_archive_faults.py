@@ -12,7 +12,7 @@ from datetime import datetime, timezone
 import pytest
 
 from cluster import SMALL_LOG, STEADY, VOTERS, Cluster, always
-from harness import TIDECAST, eventually, tidecast
+from harness import TIDECAST, eventually, open_bug, tidecast
 from load import Load
 from test_archive import changes, refusal
 from test_package import UNITS, root, run  # noqa: F401 (fixtures)
@@ -110,6 +110,21 @@ def test_a_loss_that_the_voters_cannot_make_good_outlasts_a_restart(start_lab, t
             segment.unlink()
         assert archiver.process.wait(60) == 1
     assert "no longer reaches back to write 1" in refusal("archive", archive, "--server", lab.address(5))
+
+
+@open_bug("K14")
+def test_it_resumes_after_more_than_the_kept_log_was_written(start_lab, tmp_path):
+    lab, archive = start_lab(5, settings=SMALL_LOG), tmp_path / "archive"
+    with Archiver(lab, archive) as archiver:
+        archiver.reach(deposit(lab, [0])[-1])
+
+    def is_trimmed():
+        deposit(lab, [os.urandom(100_000) for _ in range(20)])
+        return all(lab.info(voter)["oldest_logged_seq"] > 2 for voter in VOTERS)
+
+    eventually(is_trimmed)
+    with Archiver(lab, archive) as archiver:
+        archiver.reach(lab.converge()[0])
 
 
 def test_old_segments_may_go_but_none_between_others(lab, tmp_path):

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import eventually, tidecast
+from harness import eventually, open_bug, tidecast
 from resp_client import ReplyError
 
 
@@ -91,6 +91,40 @@ def test_recover_starts_again_from_a_survivor_that_lacks_writes(lab, tmp_path):
     tidecast("recover", "--accept-loss", "--data", survivor)
     start_voters(lab, folders)
     assert_cluster_holds(lab, 99, lost=later[0])
+
+
+def test_two_restores_of_a_restored_cluster_s_backup_share_no_number(lab, tmp_path):
+    def restore(backup, aside):
+        folders = lose_voters(lab, tmp_path / aside)
+        tidecast("restore", tmp_path / backup, "--data", folders[0])
+        start_voters(lab, folders)
+        return lab.converge(eventually(lambda: lab.client().call("PUT", "balance", aside)))[0]
+
+    deposit(lab, [0])
+    back_up(lab, tmp_path / "first")
+    restore("first", "a")
+    eventually(lambda: lab.info(5)["serving"])
+    back_up(lab, tmp_path / "second")
+    lost = restore("second", "b")
+    assert restore("second", "c") > lost
+    with pytest.raises(ReplyError, match="discarded"):
+        lab.client(5, patience=10).call("READAFTER", lost, "balance")
+
+
+@pytest.mark.parametrize("words", [("restore", "backup", "--data", "new", "--log"),
+                                   ("changes", "--from", 1, "--log", "old", "--backup")])
+def test_an_empty_path_is_not_taken_for_none(tmp_path, words):
+    refused = tidecast(*words, "", check=False, cwd=tmp_path)
+    assert refused.returncode != 0 and f"{words[-1]}: the name is empty" in refused.stderr
+
+
+@open_bug("K17")
+def test_recover_refuses_a_survivor_that_is_behind_another(lab):
+    deposit(lab, [0])
+    lab.run("stop", 4)
+    deposit(lab, [1])
+    lab.run("stop", "0-3")
+    assert tidecast("recover", "--accept-loss", "--data", lab.node(4)["data"], check=False).returncode == 1
 
 
 # Each archive names its state by the hash of its own format, which loading verifies. These are the same

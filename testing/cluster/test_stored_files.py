@@ -6,8 +6,8 @@ from pathlib import Path
 import pytest
 
 from harness import eventually, tidecast
-from test_archive import changes
-from test_restore import lose_voters, start_voters
+from test_archive import changes, refusal
+from test_restore import back_up, deposit, lose_voters, start_voters
 
 
 @pytest.mark.parametrize("name", ["archived-by-0.4", "written-by-0.5"])
@@ -39,3 +39,18 @@ def test_an_archive_that_lacks_an_opening_before_its_first_write_is_rolled_forwa
     assert (tmp_path / "hash").read_text() in tidecast("inspect", tmp_path / "new").stdout
     writes = changes("--log", archive, "--backup", backup)
     assert [write["changes"][0]["after"] for write in writes] == ["100", "200", "300"]
+
+
+def test_an_archive_that_names_no_cluster_is_rolled_forward(lab, tmp_path):
+    """0.5.1 made it as its cluster was founded: limit 100, a backup, and limits 200 and 300."""
+    shutil.unpack_archive(Path(__file__).parent / "data/archived-by-0.5.1-with-no-cluster.tar.gz", tmp_path)
+    backup, archive = tmp_path / "backup", tmp_path / "archive"
+    assert "up to 3." in tidecast("restore", backup, "--data", tmp_path / "new", "--log", archive).stdout
+    assert (tmp_path / "hash").read_text() in tidecast("inspect", tmp_path / "new").stdout
+    writes = changes("--log", archive, "--backup", backup)
+    assert [write["changes"][0]["before"] for write in writes] == ["100", "200"]
+
+    assert "cannot be resumed" in refusal("archive", archive, "--server", lab.address(5))
+    deposit(lab, [100])
+    back_up(lab, tmp_path / "other")
+    assert "different" in refusal("restore", tmp_path / "other", "--data", tmp_path / "no", "--log", archive)

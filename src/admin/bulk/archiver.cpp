@@ -66,6 +66,17 @@ Contacts first_contacts(const ArchiveOptions& options) {
   return contacts;
 }
 
+// The primary of a new cluster has no id until its epoch is open.
+client::Fields await_cluster(Contacts& contacts) {
+  for (;; std::this_thread::sleep_for(20ms)) {
+    try {
+      client::Fields info = contacts->connect_to_primary(Clock::now() + kForEver).info();
+      if (!info.text("cluster_id").empty()) return info;
+    } catch (const client::ConnectionLost&) {  // NOLINT(bugprone-empty-catch): another will be elected.
+    }
+  }
+}
+
 // Tells the store of the voters, and returns the newest write. Empty if no primary of this cluster answers.
 std::optional<Sequence> poll_primary(Contacts& contacts, ClusterId id, Store& store) {
   try {
@@ -105,7 +116,7 @@ metrics::Page page_at(std::string_view path, Store& store) {
 void run_archive(const ArchiveOptions& options) {
   Fd listener = options.metrics ? listen_on(options.metrics) : Fd();
   Contacts contacts = first_contacts(options);
-  const client::Fields info = contacts->connect_to_primary(Clock::now() + kForEver).info();
+  const client::Fields info = await_cluster(contacts);
   const ClusterId id = parse_cluster_id(info.text("cluster_id")).value_or(ClusterId{});
   Store store(options.folder, id);
   if (options.from && store.writer().label().first != Sequence{})

@@ -101,8 +101,9 @@ class Printer {
     disk::SnapshotFile file(options_.backup);
     disk::Contents* voter = stored_ ? stored_->voter() : nullptr;
     reached_ = book_.emplace(file, voter ? &voter->catalog : nullptr).point.sequence;
-    if (stored_ && book_->cluster && stored_->cluster() != book_->cluster)
-      fail("{} and the backup are of different clusters", stored_->name());
+    if (!stored_ || !book_->cluster || stored_->cluster() == book_->cluster) return;
+    if (voter || stored_->cluster()) fail("{} and the backup are of different clusters", stored_->name());
+    stored_->expect_to_match(*book_->table, book_->point);
   }
 
   void read_folder() {

@@ -6,6 +6,19 @@
 
 namespace tidecast::cli {
 
+namespace {
+
+// An unset variable in a script must not pass for an option that was left out.
+void refuse_empty_paths(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    if (option->get_type_name() == "FILE" || option->get_type_name() == "DIR")
+      option->check(
+          [](const std::string& path) -> std::string { return path.empty() ? "the name is empty" : ""; });
+  }
+}
+
+}  // namespace
+
 int run_command(int argc, char** argv) {
   std::signal(SIGPIPE, SIG_IGN);
   CLI::App app("Tidecast: a replicated store whose replicas are right or refuse", "tidecast");
@@ -14,7 +27,9 @@ int run_command(int argc, char** argv) {
   for (const auto& [path, command] : Command::all()) {
     const std::size_t space = path.find(' ');
     CLI::App* parent = space == std::string::npos ? &app : app.get_subcommand(path.substr(0, space));
-    command.setup(*parent->add_subcommand(path.substr(space + 1), command.summary));
+    CLI::App& own = *parent->add_subcommand(path.substr(space + 1), command.summary);
+    command.setup(own);
+    refuse_empty_paths(own);
   }
   try {
     app.parse(argc, argv);

@@ -33,6 +33,7 @@ bool has_label(const fs::path& folder, const ArchiveLabel& label) try {
 
 // Removes what a crash left behind, and syncs the rest.
 wal::Survey prepare(const Folder& folder, ClusterId cluster, const std::optional<ArchiveLabel>& earlier) {
+  require(cluster != ClusterId{}, "an archive names its cluster");
   folder.remove_unfinished();
   if (!is_archive(folder.path())) {
     if (!earlier && !fs::is_empty(folder.path()))
@@ -40,6 +41,13 @@ wal::Survey prepare(const Folder& folder, ClusterId cluster, const std::optional
     save_label(folder, earlier.value_or(ArchiveLabel{.cluster = cluster}));
   }
   if (const ClusterId own = read_archive_label(folder.path()).cluster; own != cluster) {
+    if (!own) {
+      fail(
+          "{} does not name its cluster, so it cannot be resumed. Keep it for the backups that it covers, "
+          "name a "
+          "new folder, and take a new backup",
+          folder.path().string());
+    }
     fail("{} is the archive of cluster {}, not of {}: name a new folder", folder.path().string(),
          to_string(own), to_string(cluster));
   }

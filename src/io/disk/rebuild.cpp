@@ -1,9 +1,11 @@
 #include "disk/rebuild.hpp"
 
 #include <map>
+#include <thread>
 
 #include "base/cluster_id.hpp"
 #include "base/random.hpp"
+#include "disk/fresh_start.hpp"
 #include "disk/snapshot_file.hpp"
 #include "disk/stored_log.hpp"
 #include "log/lineage.hpp"
@@ -11,47 +13,37 @@
 #include "wal/writer.hpp"
 #include "writes/applier.hpp"
 #include "writes/changes.hpp"
+#include "writes/room.hpp"
 
 namespace tidecast::disk {
 namespace {
-
-// What became of the old cluster is unknown, so the wall clock bounds it: for each second since this date it
-// can have used 2^20 epochs and 2^24 numbers. That is above the primary's peak rate, even of the smallest
-// writes, and reaches 2^53 in 2042. The fixed steps cover a clock that is somewhat behind.
-constexpr auto kOrigin = std::chrono::sys_days(std::chrono::year(2025) / 1 / 1);
-constexpr int kEpochBits = log::kRestoreEpochBits;
-constexpr int kSequenceBits = 24;
-constexpr std::uint64_t kLeastSkip = 1ULL << 32;
-
-// The highest that the old cluster is known to have used.
-struct Seen {
-  Epoch epoch;
-  Sequence sequence;
-};
 
 struct OpeningRecord {
   log::RecordHeader header;
   log::Opening body;
 };
 
-OpeningRecord make_opening(const log::Point& end, const Seen& seen) {
-  const auto now = std::chrono::system_clock::now();
-  const std::int64_t signed_seconds = (now - kOrigin) / 1s;
-  if (signed_seconds < 0) fail("this machine's clock shows a date before 2025: set it first");
-  const auto seconds = static_cast<std::uint64_t>(signed_seconds);
+WallTime modified(const std::filesystem::path& file) {
+  return std::chrono::file_clock::to_sys(std::filesystem::last_write_time(file));
+}
 
-  const std::uint64_t era = std::max(seconds, (seen.epoch.value >> kEpochBits) + 2);
-  const Epoch epoch{era << kEpochBits | unpredictable<std::uint64_t>() >> (64 - kEpochBits)};
-  const Sequence last = std::max(seen.sequence + kLeastSkip, Sequence{seconds << kSequenceBits});
-  if (last > Sequence{kMaxSequence}) fail("sequence numbers would pass 2^53: is this machine's clock right?");
+WallTime time_of(const log::RecordHeader& header) { return WallTime(Duration(header.unix_ns)); }
+
+OpeningRecord make_opening(const log::Point& end, const Seen& seen, bool ignores_dates) {
+  const WallTime now = std::chrono::system_clock::now();
+  const FreshStart start = plan_fresh_start(seen, now, ignores_dates);
+  if (start.time > now + 1s)
+    fmt::print(stderr, "Waiting {} s for the clock to pass the old cluster's numbers.\n",
+               (start.time - now) / 1s);
+  std::this_thread::sleep_for(start.time - now);
   return {.header = {.size = sizeof(OpeningRecord),
                      .kind = log::RecordKind::opening,
-                     .epoch = epoch,
+                     .epoch = start.epoch,
                      .previous_epoch = end.epoch,
                      .previous = end.sequence,
-                     .count = last - end.sequence,
+                     .count = start.sequence - end.sequence,
                      .committed = end.position,
-                     .unix_ns = now.time_since_epoch() / 1ns},
+                     .unix_ns = start.time.time_since_epoch() / 1ns},
           .body = {.tag = unpredictable<std::uint64_t>()}};
 }
 
@@ -59,7 +51,8 @@ Rebuilt append(const OpeningRecord& opening, wal::Catalog& catalog, std::uint64_
   wal::SegmentWriter writer(
       catalog, [&] { return wal::create_spare(catalog.folder(), segment, wal::kLeastSegmentBytes); });
   writer.append(bytes_of(opening));
-  return {opening.header.previous, opening.header.last(), opening.header.epoch};
+  return {opening.header.previous, opening.header.last(), opening.header.epoch,
+          opening.header.previous_epoch};
 }
 
 // The epochs that a folder knows of, up to the first that starts at or after `position`.
@@ -98,7 +91,7 @@ Epoch check_archive(const StoredLog& archive, ClusterId backed_up) {
     fail(
         "this backup does not say which cluster it is of: an archive needs one made by `tidecast backup` "
         "0.4.0 or later");
-  if (backed_up != archive.cluster()) {
+  if (archive.cluster() && backed_up != archive.cluster()) {
     fail("{} is the archive of cluster {}, and the backup is of {}", archive.name(),
          to_string(archive.cluster()), to_string(backed_up));
   }
@@ -141,6 +134,7 @@ Seen roll_forward(const RestoreOptions& options, StoredLog& old, ClusterId backe
 
   const Sequence until = options.until_unix_ns ? last_write_by(*options.until_unix_ns, old, point.sequence)
                                                : options.until.value_or(end);
+  if (!old.voter() && !old.cluster()) old.expect_to_match(table, point);
   writes::Applier applier(table);
   old.for_each_record(point.sequence, [&](const log::Record& whole) {
     if (point.sequence >= until) return false;
@@ -155,7 +149,17 @@ Seen roll_forward(const RestoreOptions& options, StoredLog& old, ClusterId backe
           record.header.first().value, name);
     return true;
   });
-  return {std::max(epoch, point.epoch), end};
+  return {std::max(epoch, point.epoch), end, old.last() ? time_of(*old.last()) : WallTime{}};
+}
+
+// A table takes a little more than its capacity. One that is made smaller also keeps its room for clients'
+// names.
+void expect_room(const table::Table& table, std::uint64_t backups_memory) {
+  const std::uint64_t memory = table.capacity();
+  if (table.used() <= (memory < backups_memory ? writes::Room(memory).values : memory)) return;
+  const std::uint64_t kept = std::min(table.used() / 15 + 1, writes::Room::kMostKept);
+  fail("the book takes {} bytes, which a `memory` of {} has no room for: give --memory {} or more",
+       table.used(), memory, table.used() + kept);
 }
 
 }  // namespace
@@ -173,14 +177,16 @@ Rebuilt restore(const RestoreOptions& options) {
     fail("the backup ends at write {}, after {}: use an older backup", point.sequence.value,
          options.until->value);
   }
-  const Seen seen =
+  Seen seen =
       old ? roll_forward(options, *old, backup.cluster(), table, point) : Seen{point.epoch, point.sequence};
   if (options.until && *options.until > point.sequence) {
     fail("the backup ends at write {}, before {}: name an archive or a voter's old folder with --log",
          point.sequence.value, options.until->value);
   }
+  expect_room(table, backup.capacity());
   point.capacity = 0;  // The new cluster's voters set their own.
-  const OpeningRecord opening = make_opening(point, seen);
+  seen.time = std::max(seen.time, modified(options.backup));
+  const OpeningRecord opening = make_opening(point, seen, options.ignores_dates);
 
   CheckpointWriter checkpoint(folder.unfinished("checkpoint"));
   snapshot::write_still(table, point, [&](Bytes bytes) { checkpoint.append(bytes); });
@@ -194,14 +200,16 @@ Rebuilt restore(const RestoreOptions& options) {
   return rebuilt;
 }
 
-Rebuilt recover_accepting_loss(const std::filesystem::path& path) {
+Rebuilt recover_accepting_loss(const std::filesystem::path& path, bool ignores_dates) {
   const Folder folder(path, Folder::Access::write);
   Contents contents(folder);
   if (contents.has_checkpoint()) SnapshotFile(folder.checkpoint()).check();
   const log::Point end = contents.find_end();
   if (end.position == Position{}) fail("{} holds no writes: recover another survivor", path.string());
-  const OpeningRecord opening =
-      make_opening(end, {std::max(end.epoch, contents.promise.epoch), end.sequence});
+  const std::optional<log::RecordHeader> last = last_record(contents.catalog);
+  const Seen seen{std::max(end.epoch, contents.promise.epoch), end.sequence,
+                  last ? time_of(*last) : WallTime{}};
+  const OpeningRecord opening = make_opening(end, seen, ignores_dates);
 
   PromiseFile promise = settle(folder, contents);
   // First, so that the old cluster never takes a folder with this opening for one of its own.
@@ -209,6 +217,14 @@ Rebuilt recover_accepting_loss(const std::filesystem::path& path) {
   const Rebuilt rebuilt = append(opening, contents.catalog, contents.log.next_number);
   promise.note(contents.catalog.end());
   return rebuilt;
+}
+
+std::string describe_choice(const Rebuilt& rebuilt) {
+  return fmt::format(
+      "This log ended at write {} in epoch {}. If `tidecast inspect` shows a later end in another survivor, "
+      "that one "
+      "has writes that this one lacks: recover it instead, before you start any voter.\n",
+      rebuilt.kept.value, rebuilt.kept_epoch.value);
 }
 
 std::string describe(const Rebuilt& rebuilt) {

@@ -14,6 +14,7 @@ struct Rebuilt {
   Sequence kept;     // The last write of the old cluster that survives.
   Sequence resumes;  // The number of the opening record. Those between the two are discarded.
   Epoch epoch;
+  Epoch kept_epoch;  // In which the old log ended.
 };
 
 struct RestoreOptions {
@@ -23,13 +24,16 @@ struct RestoreOptions {
   std::optional<Sequence> until;
   std::optional<std::uint64_t> memory;  // The new cluster's. Default: that of the node that gave the backup.
   std::optional<std::int64_t> until_unix_ns;  // Stops before the first write that is stamped later.
+  bool ignores_dates = false;                 // See plan_fresh_start().
 };
 // Unless its inputs are good, it leaves only the mark that keeps a node from starting there.
 Rebuilt restore(const RestoreOptions& options);
 
 // Keeps the whole log of a stopped voter, committed or not.
-Rebuilt recover_accepting_loss(const std::filesystem::path& folder);
+Rebuilt recover_accepting_loss(const std::filesystem::path& folder, bool ignores_dates = false);
 
+// For people: how to tell whether the right survivor was recovered.
+std::string describe_choice(const Rebuilt& rebuilt);
 // What happened and what to do next, for people.
 std::string describe(const Rebuilt& rebuilt);
 

@@ -5,6 +5,7 @@
 #include "disk/archive.hpp"
 #include "disk/inspect.hpp"
 #include "disk/promise_file.hpp"
+#include "disk/snapshot_file.hpp"
 #include "disk/test_voter.hpp"
 #include "frame/keys.hpp"
 
@@ -28,6 +29,7 @@ class RebuildTest : public testing::Test {
   void back_up(const Log& source) const {
     std::ofstream file(options.backup, std::ios::binary);
     source.write_snapshot([&](Bytes bytes) { file << to_text(bytes); });
+    file << to_text(bytes_of(BackupTrailer{ClusterId{7}}));
   }
   std::string restore_error() const {
     const std::string error = error_of([&] { restore(options); });
@@ -185,13 +187,34 @@ TEST_F(RebuildTest, ACheckpointTakenUnderWritesNeedsItsLog) {
 
 TEST_F(RebuildTest, RefusesADamagedBackup) {
   const std::uint64_t size = fs::file_size(options.backup);
-  for (const std::uint64_t cut : {size + 1, size - 1, 20UL}) {
+  for (const std::uint64_t cut : {size + 1, size - 1, size - sizeof(BackupTrailer), 20UL}) {
     fs::resize_file(options.backup, cut);
     EXPECT_THAT(restore_error(), HasSubstr("is damaged"));
     EXPECT_THAT(error_of([&] { facts(options.backup); }), HasSubstr("is damaged"));
   }
   fs::resize_file(options.backup, 0);
   EXPECT_THAT(restore_error(), HasSubstr("not a Tidecast backup"));
+}
+
+TEST_F(RebuildTest, RefusesAMemoryWithNoRoomForTheBook) {
+  log.write(5, 250'000);
+  log.write(5, 250'000);
+  back_up(log);
+  options.memory = 1 << 20;
+  const std::string error = restore_error();
+  ASSERT_THAT(error, HasSubstr("give --memory "));
+  const std::uint64_t advised = std::stoull(error.substr(error.find("--memory ") + 9));
+  options.memory = advised - 100;
+  EXPECT_THAT(restore_error(), HasSubstr("no room"));
+  options.memory = advised;
+  EXPECT_EQ(restore(options).kept, log.end().sequence);
+}
+
+TEST_F(RebuildTest, RefusesABackupFromTheFutureUnlessItsDateIsWrong) {
+  fs::last_write_time(options.backup, fs::file_time_type::clock::now() + 1h);
+  EXPECT_THAT(restore_error(), HasSubstr("clock is"));
+  options.ignores_dates = true;
+  expect_rebuilt(options.folder, restore(options), Sequence{5});
 }
 
 TEST_F(RebuildTest, RecoveryKeepsTheUncommittedTailAndCanBeRepeated) {
@@ -203,6 +226,7 @@ TEST_F(RebuildTest, RecoveryKeepsTheUncommittedTailAndCanBeRepeated) {
   const auto age = std::chrono::system_clock::now() - std::chrono::sys_days(std::chrono::year(2025) / 1 / 1);
   EXPECT_GT(first.resumes.value, age / 1s * 16'000'000);
   EXPECT_GT(second.epoch, first.epoch);
+  EXPECT_LE(second.resumes.value >> 24, age / 1s);  // Or a third, from the old folder, could repeat them.
 }
 
 TEST_F(RebuildTest, RecoveryNeedsAStoppedVoterWithData) {

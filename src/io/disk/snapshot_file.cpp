@@ -73,7 +73,9 @@ SnapshotFile::SnapshotFile(const fs::path& path) : path_(path), ahead_(snapshot_
       chunk_ = chunk_.subspan(size);
     }
   };
-  capacity_ = blaming_file([&] { return snapshot::read_preamble(source_).capacity; });
+  const snapshot::Preamble preamble = blaming_file([&] { return snapshot::read_preamble(source_); });
+  capacity_ = preamble.capacity;
+  has_trailer_ = read_magic(path) == kBackupMagic && preamble.version >= 2;
 }
 
 log::Point SnapshotFile::load(table::Table& table, wal::Catalog* log) {
@@ -103,7 +105,10 @@ snapshot::End SnapshotFile::check() {
 
 void SnapshotFile::expect_end() {
   const auto has_more = [&] { return !chunk_.empty() || !(chunk_ = ahead_.next()).empty(); };
-  if (!has_more()) return;
+  if (!has_more()) {
+    if (has_trailer_) fail("it is cut short, or `backup` never finished it");
+    return;
+  }
   BackupTrailer trailer;
   source_(std::as_writable_bytes(std::span(&trailer, 1)));
   if (trailer.checksum != BackupTrailer{trailer.cluster}.checksum || has_more())

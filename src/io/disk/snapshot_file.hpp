@@ -9,7 +9,7 @@ namespace tidecast::disk {
 
 constexpr std::string_view kBackupMagic = "TIDESNAP";
 
-// May follow a backup's snapshot, to say which cluster it is of.
+// Follows a backup's snapshot from version 2 on, once its last write is acknowledged. It names the cluster.
 struct BackupTrailer {
   ClusterId cluster;
   std::uint64_t checksum = wal::checksum(bytes_of(cluster));
@@ -48,6 +48,7 @@ class SnapshotFile {
   Bytes chunk_;
   Source source_;
   std::uint64_t capacity_ = 0;
+  bool has_trailer_ = false;
   ClusterId cluster_;
 };
 

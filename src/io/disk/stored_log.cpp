@@ -3,6 +3,7 @@
 #include "base/wall_time.hpp"
 #include "disk/archive.hpp"
 #include "disk/log_reader.hpp"
+#include "writes/changes.hpp"
 
 namespace tidecast::disk {
 namespace {
@@ -14,6 +15,15 @@ void visit_from(wal::Catalog& catalog, Position from, const std::function<bool(c
       if (!visit(*record)) return;
     }
   }
+}
+
+bool shows(const table::Table& table, const writes::Change& change) {
+  if (change.names_client()) return true;
+  const std::optional<table::Entry> entry = table.find({table::Space::user, change.key});
+  if (change.kind == writes::ChangeKind::remove) return !entry;
+  const std::size_t offset = change.kind == writes::ChangeKind::patch ? change.offset : 0;
+  return entry && offset <= entry->value.size() &&
+         to_text(entry->value).substr(offset).starts_with(to_text(change.bytes));
 }
 
 }  // namespace
@@ -61,6 +71,20 @@ void StoredLog::for_each_record(Sequence from, const std::function<bool(const lo
   if (!start) fail("the log in {} starts at write {}, after {}", name(), first().value, from.next().value);
   visit_from(*catalog_, *start,
              [&](const log::Record& record) { return record.header.last() < from || visit(record); });
+}
+
+void StoredLog::expect_to_match(const table::Table& table, const log::Point& point) {
+  bool matches = true;
+  for_each_record(point.sequence, [&](const log::Record& record) {
+    writes::for_each_write(record, [&](const writes::Write& write) {
+      if (write.sequence != point.sequence) return;
+      matches &=
+          record.header.epoch <= point.epoch && (write.changes.empty() || shows(table, write.changes.back()));
+    });
+    return record.header.last() <= point.sequence;
+  });
+  if (!matches) fail("{} and the backup are of different clusters", name());
+  fmt::print(stderr, "{} does not name its cluster, so it is taken to be the backup's.\n", name());
 }
 
 }  // namespace tidecast::disk

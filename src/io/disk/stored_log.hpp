@@ -1,6 +1,7 @@
 #pragma once
 
 #include "disk/contents.hpp"
+#include "table/table.hpp"
 
 namespace tidecast::disk {
 
@@ -23,7 +24,7 @@ class StoredLog {
   explicit StoredLog(const std::filesystem::path& path);
 
   std::string name() const { return path_.string(); }
-  // Zero for a folder that no cluster has accepted yet.
+  // Zero for a folder that no cluster has accepted yet, and for an archive that 0.5.1 began before then.
   ClusterId cluster() const { return cluster_; }
   // Null for an archive.
   Contents* voter() { return voter_ ? &*voter_ : nullptr; }
@@ -35,6 +36,9 @@ class StoredLog {
   // Visits the records from the one that holds `from`, until `visit` returns false. A log that starts right
   // after that one will do. Throws if it starts later.
   void for_each_record(Sequence from, const std::function<bool(const log::Record&)>& visit);
+
+  // For a log that names no cluster. Throws if it holds the last write of that state, and the table does not.
+  void expect_to_match(const table::Table& table, const log::Point& point);
 
  private:
   std::filesystem::path path_;

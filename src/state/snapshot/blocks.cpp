@@ -44,7 +44,7 @@ Preamble read_preamble(const Source& source) {
          kVersion);
   }
   if (stored.checksum != wal::checksum(bytes_of(stored.capacity))) fail("the snapshot's preamble is damaged");
-  return {stored.capacity};
+  return {stored.capacity, stored.version};
 }
 
 void BlockWriter::write(BlockKind kind, Bytes body, const Sink& sink) {

@@ -39,6 +39,7 @@ struct End {
 
 struct Preamble {
   std::uint64_t capacity = 0;  // Of the table that it was taken from.
+  std::uint32_t version = 0;   // Only as read.
 };
 void write_preamble(const Preamble& preamble, const Sink& sink);
 Preamble read_preamble(const Source& source);
