@@ -1,7 +1,8 @@
 """The capacity is in the log: a node with less memory is refused, and only an operator raises it."""
 import os
+import time
 
-from cluster import SMALL_BUFFER, SMALL_LOG, VOTERS, Cluster, always
+from cluster import SMALL_BUFFER, SMALL_LOG, STEADY, VOTERS, Cluster, always
 from harness import eventually, tidecast
 from operating import BRISK, status
 
@@ -100,6 +101,34 @@ def test_it_rises_without_a_node_only_if_the_operator_names_it(start_lab):
     eventually(lambda: raise_capacity(lab, "--without", "5,6", "16MiB").returncode == 0)
     await_refusal(lab, 5, 16 * MIB)
     assert raise_capacity(lab, "16MiB").returncode == 0, "it may be asked for again"
+
+
+def test_the_least_buffer_has_room_for_an_election_behind_all_that_can_be_uncommitted(start_lab):
+    lab = start_lab(4, settings=STEADY)
+    client = lab.client(0)
+    kept = lab.converge(client.call("PUT", "kept", 1))[0]
+    lab.run("kill", "2-4")
+
+    def waiting():
+        return client.info()["unacknowledged_bytes"]
+
+    def add(size):
+        """Returns how much the log grows. That is nothing once the primary holds the write back."""
+        before = waiting()
+        lab.client(0).send("PUT", f"key{before:08}", os.urandom(size))
+        end = time.monotonic() + 0.5
+        while waiting() < before + size and time.monotonic() < end:
+            time.sleep(0.005)
+        return waiting() - before
+
+    overhead = add(1000) - 1000
+    while (left := 4 * MIB - 60 - waiting()) > overhead:
+        if not add(min(200_000, left - 5000) if left > 6000 else left - overhead):
+            break
+    assert waiting() > 4 * MIB - 6000
+    lab.run("kill", "0-1")
+    lab.run("start", "all", "--set=retransmit_buffer=4MiB", "--set=timers.election=150ms")
+    assert lab.read(2, "kept", after=kept)[1] == b"1"
 
 
 def test_a_voter_with_more_memory_wins_a_cold_start_and_changes_nothing(start_lab):

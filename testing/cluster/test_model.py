@@ -46,7 +46,7 @@ RULES = {
     "all_five_vote_again": ("CAMPAIGNS=1 BAD_DISKS=5 SEATINGS=2", "acknowledged_write_survives"),
     "opening_is_synced": ("CAMPAIGNS=2 WRITES=2 POWER_CUTS=1 IN_TURN", "number_is_never_reused"),
     "seat_after_unseating": ("CAMPAIGNS=1 TWINS=1 SEATINGS=3", "deposed_primary_is_silent"),
-    "all_five_sync": ("CAMPAIGNS=2 BAD_DISKS=1 NEW_CLUSTER", "acknowledged_write_survives"),
+    "all_five_sync": ("CAMPAIGNS=2 TWINS=1 NEW_CLUSTER", "acknowledged_write_survives"),
     "commit_in_own_epoch": ("CAMPAIGNS=3 WRITES=1 IN_TURN", "committed_write_survives"),
     "answer_when_open": ("CAMPAIGNS=2 WRITES=1", "deposed_primary_is_exact"),
     "one_vote_an_epoch": ("CAMPAIGNS=2", "one_primary_an_epoch"),
@@ -71,7 +71,7 @@ RULES = {
 }
 
 
-def search(bounds, compile_options=("-O1", "-DMEMLIM=2048"), search_options=("-w22",)):
+def search(bounds, compile_options=("-O2", "-DMEMLIM=2048"), search_options=("-w22",)):
     """Returns the verifier's report, followed by the steps of the counter-example if it found one."""
     with tempfile.TemporaryDirectory() as folder:
         def run(*command):

@@ -13,8 +13,8 @@ struct Step {
   Kind kind{};
   std::uint8_t sender = 0;
   std::uint8_t incarnation = 0;
-  std::uint8_t pause = 1;  // Squared, in microseconds.
-  std::uint8_t tail_at = 255;
+  std::uint8_t pause = 1;            // Squared, in microseconds.
+  std::uint8_t tail_at = UINT8_MAX;  // That stands for the body's end, since a probe is longer.
 };
 
 constexpr ClusterId kCluster{1};
@@ -45,11 +45,12 @@ class Voter final : Host {
   void deliver(const Step& step, Bytes body) {
     // Only a welcome may throw: one with other settings ends the node, by design.
     const bool lives = accepts([&] {
-      const frame::Header header{.kind = step.kind,
-                                 .sender = step.sender,
-                                 .incarnation = incarnation_of(step.sender, step.incarnation),
-                                 .cluster = kCluster,
-                                 .head_size = step.tail_at};
+      const frame::Header header{
+          .kind = step.kind,
+          .sender = step.sender,
+          .incarnation = incarnation_of(step.sender, step.incarnation),
+          .cluster = kCluster,
+          .head_size = static_cast<std::uint16_t>(step.tail_at < UINT8_MAX ? step.tail_at : body.size())};
       peer_.on_message(now_, {header, body});
     });
     require(lives || step.kind == Kind::welcome, "a message is dropped, not thrown");
@@ -131,22 +132,26 @@ struct Conversation {
   Buffer from_primary;
 };
 
-// An epoch opens, commits a few records, repairs one and answers a probe.
+// An epoch opens, gets its capacity, commits a few records, repairs one and answers a probe.
 Conversation converse() {
   Voter primary(0);
   primary.win_election();
   Buffer heard;
   const auto say = [&](Step step, Bytes head, Bytes tail = {}) {
-    step.tail_at = head.size();
+    step.tail_at = std::min<std::size_t>(head.size(), UINT8_MAX);
     Buffer piece;
     add_piece(piece, {bytes_of(step), head, tail});
     primary.play(piece);
     append(heard, piece);
   };
   const Epoch epoch = primary.peer().epoch();
-  for (int count = 0; count < 8; count++) {
+  for (std::uint8_t node = 1; node < kVoters; node++)
+    say({Kind::probe, node}, bytes_of(Probe{.report = {.epoch = epoch, .memory = kCapacity}}));
+  for (int count = 0; count < 16; count++) {
     const Position end = primary.peer().log().end().position;
-    say({Kind::confirm, static_cast<std::uint8_t>(1 + count % 4), 0, 8},
+    // The longer pause brings the roll call that logs the capacity.
+    say({Kind::confirm, static_cast<std::uint8_t>(1 + count % 4), 0,
+         static_cast<std::uint8_t>(count == 4 ? 80 : 8)},
         bytes_of(Confirm{epoch, end, end, {}, 1}));
   }
   say({Kind::nack, 7, 0, 30}, bytes_of(Nack{epoch}), bytes_of(repair::Range{{0}, {200}}));

@@ -50,7 +50,7 @@ std::optional<Affliction> afflict(Cluster& cluster, Event ailment, Process& proc
 
 fault::Rule stifling(NodeId voter) {
   constexpr std::size_t kOpeningFrame =
-      sizeof(frame::Header) + sizeof(replication::Marks) + sizeof(log::RecordHeader) + sizeof(log::Opening);
+      sizeof(frame::Header) + sizeof(replication::Marks) + replication::kOpeningBytes;
   return {.from = fault::NodeSet().set(voter), .mtu = kOpeningFrame - frame::kEthernetHeaderBytes - 1};
 }
 

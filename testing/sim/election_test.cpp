@@ -191,6 +191,46 @@ TEST_F(Directed, APausedCandidateDoesNotWinOnTheVotesOfDisksThatWereLostSince) {
   settle_idle();
 }
 
+TEST_F(Directed, AnElectionThatNeedsASlowDiskTakesAFewOfItsSyncs) {
+  constexpr Duration kSync = 60 * kTimeout;
+  scenario.timers.sync_overdue = 2 * kSync;
+  start();
+  trial->stop_writing();
+  kill(4);
+  run(5);
+  process(3).drive()->slow_until(world.now() + kForEver, kSync);
+  kill(0);
+  const Instant lost = world.now();
+  run_until([&] { return cluster().primary() && cluster().primary()->is_serving(); });
+  EXPECT_LT(world.now(), lost + 5 * kSync);
+}
+
+TEST_F(Directed, AHungDiskHasOnlyOnePromiseToSaveHoweverManyEpochsPass) {
+  start();
+  trial->stop_writing();
+  run(5);
+  hang_disk(4);
+  const std::uint64_t before = process(4).drive()->progress().commands_done;
+  while (cluster().oracle.newest_epoch() < Epoch{30}) {
+    if (Process* primary = cluster().primary()) primary->hand_over((primary->node + 1) % 4);
+    run(3);
+  }
+  process(4).drive()->hang_until({});
+  run_until([&] { return machine(4).folder.promise.epoch == cluster().oracle.newest_epoch(); });
+  EXPECT_EQ(process(4).drive()->progress().commands_done, before + 2);
+}
+
+TEST_F(Directed, AHandoverToAFrozenStandbyPausesWritesForOneTimeout) {
+  start();
+  process(1).pause_until(world.now() + kForEver);
+  const auto& waited =
+      process(0).peer().counters().flow.waited[static_cast<std::size_t>(flow::Wait::handover)];
+  process(0).hand_over(1);
+  run(10);
+  EXPECT_GT(waited, Duration{});
+  EXPECT_LE(waited, kTimeout + scenario.timers.heartbeat);
+}
+
 TEST_F(Directed, StallsOfThePrimaryLeaveNoWriteUnknownAndNeverLengthenTheWait) {
   scenario.timers.failover = kTimeout / 2;
   scenario.send_gap = 100us;

@@ -1,4 +1,5 @@
 // More elections in a row than a history holds, none of whose epochs opens.
+#include "base/test_open_bug.hpp"
 #include "sim/ailments.hpp"
 #include "sim/test_directed.hpp"
 
@@ -9,7 +10,7 @@ constexpr std::uint64_t kElections = log::History::kMost + 2;
 
 class UnopenedEpochs : public Directed {
  protected:
-  void SetUp() override {
+  void start_idle() {
     start();
     trial->stop_writing();
     run(5);
@@ -23,6 +24,18 @@ class UnopenedEpochs : public Directed {
   }
   void link(const fault::NodeSet& group) { drop(group, group, 0); }
   bool leads(NodeId node) { return process(node).peer().is_primary(); }
+
+  // After a power cut, node 4 starts empty again and again, and lasts only until it has voted.
+  void fail_elections_by_all_five(const std::function<bool()>& is_enough) {
+    for (NodeId voter = 0; voter < kVoters; voter++) kill(voter);
+    for (NodeId voter = 0; voter < 4; voter++) cluster().start(machine(voter));
+    while (!is_enough()) {
+      machine(4).folder = {};
+      cluster().start(machine(4));
+      at_next(Event::all_five_election, [&] { kill(4); });
+      run_until([&] { return !cluster().primary(); });
+    }
+  }
 
   // Only nodes 0, 1 and 2 get it, and node 2 does not hear that it is committed. Returns its end.
   Position acknowledge_narrowly() {
@@ -42,6 +55,7 @@ class UnopenedEpochs : public Directed {
 };
 
 TEST_F(UnopenedEpochs, AVoterThatWonThemKeepsAnAcknowledgedWriteUnderAPrimaryThatHasNotAppliedIt) {
+  start_idle();
   const Position written = acknowledge_narrowly();
   cut(0);
   cut(2);
@@ -66,15 +80,24 @@ TEST_F(UnopenedEpochs, AVoterThatWonThemKeepsAnAcknowledgedWriteUnderAPrimaryTha
 }
 
 TEST_F(UnopenedEpochs, AnEmptyVoterThatTheOpeningNeedsGetsItsSnapshot) {
-  for (NodeId voter = 0; voter < kVoters; voter++) kill(voter);
-  for (NodeId voter = 0; voter < 4; voter++) cluster().start(machine(voter));
-  for (std::uint64_t won = 0; won < kElections; won++) {
-    machine(4).folder = {};
-    cluster().start(machine(4));
-    at_next(Event::all_five_election, [&] { kill(4); });
-    run_until([&] { return !cluster().primary(); });
-  }
+  start_idle();
+  fail_elections_by_all_five([&] { return count(Event::all_five_election) > kElections; });
   ASSERT_GT(log(0).end().history.entries().front().epoch, log(0).applied().epoch);
+  settle_idle();
+}
+
+TEST_F(UnopenedEpochs, MayFillTheRing) {
+  scenario.ring_bytes = 16 << 10;
+  start_idle();
+  fail_elections_by_all_five([&] { return log(0).is_full(); });
+  const auto warnings = process(0).peer().warnings(process(0).clock().now());
+  EXPECT_NE(warnings.at(0).find("raise `retransmit_buffer`"), std::string::npos);
+  cluster().start(machine(4));
+  run(200);
+  expect_open_bug("K124", [&] { EXPECT_TRUE(process(0).is_serving()); });
+  cluster().doubled.set();
+  restart_voters();
+  run(2);
   settle_idle();
 }
 

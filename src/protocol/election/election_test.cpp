@@ -88,6 +88,18 @@ TEST(Elector, AllFiveElectOnlyIfTheSameIncarnationsGrantTwoRounds) {
   EXPECT_EQ(candidate.victory().value().all_five.value()[4], restarted);
 }
 
+TEST(Elector, AVoteThatArrivesAfterTheTimeoutStillWinsItsEpoch) {
+  for (const bool is_outdated : {false, true}) {
+    Candidate candidate(true);
+    candidate.grant(1, true);
+    ASSERT_TRUE(candidate.elector.poll(kStart + 1s, candidate.self).value().trial);
+    ASSERT_TRUE(candidate.elector.poll(kStart + 2s, candidate.self).value().trial);
+    if (is_outdated) candidate.elector.observe(candidate.vote_request.epoch.next());
+    candidate.grant(2, true);
+    EXPECT_EQ(candidate.victory().has_value(), !is_outdated);
+  }
+}
+
 TEST(Elector, AnUnjoinedCandidateLeavesItToThreeJoinedVoters) {
   Candidate candidate(false);
   for (NodeId node = 1; node < kVoters; node++) candidate.grant(node, true);

@@ -20,7 +20,7 @@ void Elector::observe(Epoch epoch) {
   if (epoch <= promise_.epoch) return;
   promise_.epoch = epoch;
   promise_.voted_for = {};
-  campaign_.reset();
+  withdraw();
 }
 
 void Elector::on_primary(Instant now, NodeId primary, Duration silence) {
@@ -30,9 +30,14 @@ void Elector::on_primary(Instant now, NodeId primary, Duration silence) {
   const int earlier = (place + static_cast<int>(Random(epoch().value).below(kVoters - 1))) % (kVoters - 1);
   behind_first_ = earlier * silence / 4;
   turn_ = primary == node_ ? std::nullopt : std::optional(silence + behind_first_);
-  campaign_.reset();
+  withdraw();
   failures_ = 0;
   postpone(now);
+}
+
+void Elector::withdraw() {
+  campaign_.reset();
+  overdue_.reset();
 }
 
 void Elector::postpone(Instant now) {
@@ -41,7 +46,7 @@ void Elector::postpone(Instant now) {
 
 std::optional<VoteRequest> Elector::poll(Instant now, const Standing& self) {
   if (!self.can_lead) {
-    campaign_.reset();
+    withdraw();
     if (now >= due_) postpone(now);
     return std::nullopt;
   }
@@ -52,7 +57,10 @@ std::optional<VoteRequest> Elector::poll(Instant now, const Standing& self) {
   }
   if (campaign_ && campaign_->vote_request.trial && tally(self)) return stand_now(now, self);
   if (is_candidate() && campaign_->has_all_five() && !tally(self)) return ask_again(now, self);
-  if (now >= due_) return start(now, true, self);
+  if (now >= due_) {
+    if (is_candidate() && campaign_->joined.count() < kMajority) overdue_ = campaign_;
+    return start(now, true, self);
+  }
   if (!campaign_ || now < campaign_->repeat_at) return std::nullopt;
   campaign_->repeat_at = now + timeout_ / 8;
   return campaign_->vote_request;
@@ -72,7 +80,7 @@ VoteRequest Elector::start(Instant now, bool trial, const Standing& self) {
   const VoteRequest vote_request{trial ? epoch().next() : epoch(), self.log.epoch, self.log.position,
                                  ++rounds_, trial};
   campaign_ = Campaign{vote_request, now + timeout_ / 8};
-  count(node_, incarnation_, self.joined, promise_.founded, self);
+  campaign_->count(node_, incarnation_, self.joined, promise_.founded, self);
   return vote_request;
 }
 
@@ -101,7 +109,7 @@ Vote Elector::on_vote_request(Instant now, Incarnation candidate, const VoteRequ
     granted = is_complete && vote_request.epoch == epoch() && is_free && !self.hears_primary;
     if (granted) {
       promise_.voted_for = candidate;
-      campaign_.reset();
+      withdraw();
       postpone(now);
     }
   }
@@ -110,19 +118,23 @@ Vote Elector::on_vote_request(Instant now, Incarnation candidate, const VoteRequ
 
 void Elector::on_vote(NodeId voter, Incarnation incarnation, const Vote& vote, const Standing& self) {
   observe(vote.epoch);
-  if (campaign_ && vote.granted && vote.candidate == incarnation_ &&
-      vote.round == campaign_->vote_request.round) {
-    count(voter, incarnation, vote.joined, vote.founded, self);
+  if (!vote.granted || vote.candidate != incarnation_) return;
+  for (std::optional<Campaign>* each : {&campaign_, &overdue_}) {
+    if (*each && vote.round == (*each)->vote_request.round)
+      (*each)->count(voter, incarnation, vote.joined, vote.founded, self);
   }
+  if (overdue_ && (overdue_->joined.count() >= kMajority || overdue_->has_all_five()))
+    campaign_ = std::exchange(overdue_, std::nullopt);
 }
 
-void Elector::count(NodeId voter, Incarnation incarnation, bool joined, bool founded, const Standing& self) {
+void Elector::Campaign::count(NodeId voter, Incarnation incarnation, bool has_joined, bool is_founded,
+                              const Standing& self) {
   // A second process with the same number does not displace the one that holds the seat.
-  if (campaign_->joined[voter]) return;
-  campaign_->granted[voter] = true;
-  campaign_->incarnations[voter] = incarnation;
-  campaign_->joined[voter] = joined && self.log.roster[voter] == incarnation;
-  campaign_->founded[voter] = founded;
+  if (joined[voter]) return;
+  granted[voter] = true;
+  incarnations[voter] = incarnation;
+  joined[voter] = has_joined && self.log.roster[voter] == incarnation;
+  founded[voter] = is_founded;
 }
 
 std::optional<Victory> Elector::tally(const Standing& self) const {

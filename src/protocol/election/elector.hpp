@@ -16,7 +16,8 @@ struct Standing {
   bool joined;
   bool can_lead;
   bool hears_primary;  // Or is it.
-  // Its disk has yet to sync some of its log. A vote would wait behind that, and so would an opening record.
+  // Its disk has yet to sync some of its log, or its promise. A vote would wait behind that, and so would an
+  // opening record.
   bool is_syncing = false;
 };
 
@@ -67,6 +68,7 @@ class Elector {
     std::bitset<kVoters> granted, joined, founded;
     std::optional<log::Roster> earlier;  // The five that granted the round before, in the same epoch.
 
+    void count(NodeId voter, Incarnation incarnation, bool has_joined, bool is_founded, const Standing& self);
     bool has_all_five() const {
       return joined.count() < kMajority && granted.all() && founded.count() >= kMajority;
     }
@@ -74,7 +76,7 @@ class Elector {
 
   VoteRequest start(Instant now, bool trial, const Standing& self);
   VoteRequest ask_again(Instant now, const Standing& self);
-  void count(NodeId voter, Incarnation incarnation, bool joined, bool founded, const Standing& self);
+  void withdraw();
   std::optional<Victory> tally(const Standing& self) const;
 
   NodeId node_;
@@ -89,6 +91,8 @@ class Elector {
   std::uint32_t rounds_ = 0;
   int failures_ = 0;  // Elections stood in since the last primary. They lengthen the wait, for slow disks.
   std::optional<Campaign> campaign_;
+  // This epoch's, once it has timed out. A slow disk's vote may still win it, while pre-votes are tried.
+  std::optional<Campaign> overdue_;
 };
 
 }  // namespace tidecast::election

@@ -32,7 +32,8 @@ void expect_room_for(std::uint64_t memory, std::uint64_t capacity) {
 std::uint64_t first_capacity(const Context& context, Instant now, Instant elected) {
   std::vector<std::uint64_t> voters{context.table.capacity()};
   for (const auto& [node, entry] : context.directory.entries()) {
-    if (node < kVoters && entry.report.memory > 0) voters.push_back(entry.report.memory);
+    // An earlier report may be of an earlier start, with other settings.
+    if (node < kVoters && entry.heard >= elected) voters.push_back(entry.report.memory);
   }
   const bool has_waited = now - elected > context.timers().report_life();
   if (voters.size() < (has_waited ? kMajority : kVoters)) return 0;
@@ -40,14 +41,15 @@ std::uint64_t first_capacity(const Context& context, Instant now, Instant electe
   return voters[kMajority - 1];
 }
 
-void check_rise(const Context& context, Instant now, const Rise& rise, const std::set<NodeId>& known) {
+void check_rise(const Context& context, Instant now, const Rise& rise, const std::set<NodeId>& known,
+                std::bitset<kVoters> active) {
   if (const std::uint64_t capacity = context.log.end().capacity; rise.capacity < capacity)
     fail("the capacity is {} bytes, and it never falls: to shrink a cluster, restore a backup", capacity);
   std::vector<std::string> faults;
-  std::size_t voters_with_room = 0;
+  std::size_t standbys_with_room = 0;
   for (const auto& [node, memory] : memories_of(context, now, known)) {
     if (memory >= rise.capacity) {
-      voters_with_room += node < kVoters;
+      standbys_with_room += node < kVoters && active[node];
     } else if (!rise.without.contains(node)) {
       faults.push_back(memory ? fmt::format("node {} has only {} bytes of `memory`", node, *memory)
                               : fmt::format("node {} is unheard", node));
@@ -55,8 +57,11 @@ void check_rise(const Context& context, Instant now, const Rise& rise, const std
   }
   if (!faults.empty())
     fail("the capacity cannot rise to {} bytes: {}", rise.capacity, fmt::join(faults, ", "));
-  if (context.table.capacity() < rise.capacity || voters_with_room < kMajority)
-    fail("the capacity cannot rise to {} bytes until the primary and two standbys have room", rise.capacity);
+  if (context.table.capacity() < rise.capacity || 1 + standbys_with_room < kMajority)
+    fail(
+        "the capacity cannot rise to {} bytes until the primary and two standbys have room, have joined, and "
+        "are confirming writes",
+        rise.capacity);
 }
 
 std::optional<std::string> capacity_warning(const Context& context, Instant now,
@@ -78,6 +83,11 @@ std::optional<std::string> capacity_warning(const Context& context, Instant now,
   return fmt::format(
       "some nodes have more `memory` than the capacity, which can be raised once these do too: {}",
       fmt::join(others, ", "));
+}
+
+std::uint64_t voters_ring_size(std::uint64_t retransmit_buffer) {
+  constexpr std::uint64_t kRoomForOpenings = 256 * 1024;
+  return std::max(retransmit_buffer, flow::kMostUncommitted + kRoomForOpenings);
 }
 
 std::uint64_t least_ring_size(const Context& context) {

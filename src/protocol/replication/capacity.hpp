@@ -1,6 +1,7 @@
 // The cluster's capacity is in its log, so a node with less `memory` is the one that is wrong, whoever leads.
 #pragma once
 
+#include <bitset>
 #include <set>
 #include <string>
 
@@ -25,11 +26,17 @@ struct Rise {
 };
 
 // On a primary: throws an Error for the operator, which names the nodes at fault, unless the rise is safe.
-void check_rise(const Context& context, Instant now, const Rise& rise, const std::set<NodeId>& known);
+// `active` are the standbys that have joined and are confirming.
+void check_rise(const Context& context, Instant now, const Rise& rise, const std::set<NodeId>& known,
+                std::bitset<kVoters> active);
 
 // On a primary: says what the operator has left to do, if some nodes have more `memory` than the capacity.
 std::optional<std::string> capacity_warning(const Context& context, Instant now,
                                             const std::set<NodeId>& known);
+
+// The ring of a voter with that `retransmit_buffer`. Even the smallest holds all that any primary can leave
+// uncommitted, and the opening records that must follow it.
+std::uint64_t voters_ring_size(std::uint64_t retransmit_buffer);
 
 // The smallest retransmit buffer among the voters, which must each be able to hold all that is
 // unacknowledged.

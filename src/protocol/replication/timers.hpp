@@ -44,7 +44,7 @@ struct Timers {
   Duration beacon() const { return std::max(probe / 10, election / 3); }
   // A second network is waited for this long, which leaves time for a repair within the default bound.
   Duration most_skew() const { return 2 * heartbeat; }
-  // After which a primary gives a handover up.
+  // For how long an ailing primary calls its successor, and one that is stopping stays to vote for it.
   Duration longest_handover() const { return 8 * election; }
   // How long a deposed primary waits to learn what became of its writes: the silence, and two tries.
   Duration longest_doubt() const { return 3 * election; }
