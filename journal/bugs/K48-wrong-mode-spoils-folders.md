@@ -36,3 +36,6 @@ None.
 
 The first rule for the folders of 0.5.1 took the promise's draft only beside a second log. One of the five folders that 0.5.1 then wrote for the test had lost
 its promise before any new segment existed.
+
+At first a checkpoint whose rename was refused counted as a loss, which cost the retained log. An outside check of the fix found that. It is now given up
+and taken again (`ARenameThatIsNotPermittedIsTriedAgain`).

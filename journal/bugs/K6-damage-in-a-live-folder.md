@@ -27,4 +27,5 @@ A voter reads 32 MB/s for a tenth of the time. Rot in a folder of 12 GB is found
 
 ## Tries and wrong guesses
 
-None.
+At first it checked the first batch of every segment, and so called one damaged whose only batch a power cut had torn. An outside check of the fix found that.
+It now stops at the segment's part of the log (`ASegmentWhoseFirstBatchWasTornIsNotDamaged`).

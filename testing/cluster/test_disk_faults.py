@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from cluster import SMALL_LOG, STEADY, Cluster, names
-from harness import eventually, tidecast
+from harness import NEEDS_ROOT, eventually, tidecast
 from load import Load
 from loop_disk import loop_disk
 from resp_client import ReplyError
@@ -206,6 +206,31 @@ def test_a_full_disk_moves_the_primary_and_its_voter_carries_on_once_there_is_ro
     (folder / "ballast").unlink()
     lab.run("kill", names([node for node in range(1, 5) if node != lab.primary()][:2]))
     lab.converge(eventually(lambda: write_some(lab)))
+
+
+@NEEDS_ROOT
+def test_equal_disks_that_cannot_hold_the_retained_log_go_on_taking_writes(start_lab):
+    lab = start_lab(4, "--memory-disks", "48MiB", settings=STEADY)
+    lab.converge(write_some(lab, 1000, 100_000))
+
+
+@NEEDS_ROOT
+def test_stalled_backups_leave_a_voter_the_room_that_it_may_need(new_lab, monkeypatch):
+    lab = new_lab()
+    monkeypatch.setenv("TMPDIR", str(lab.dir / "disks" / "node-1"))
+    # The disk could take the spool and still keep `memory` free, but not the log that is to be retained.
+    lab.up(4, "--memory-disks", "256MiB", memory="64MiB", settings={**STEADY, "storage.retain_log": "256MiB"})
+    with lab.client() as writer, lab.client(1) as stalled:
+        def fill():
+            writes = (("PUT", f"key{i}", os.urandom(100_000)) for i in range(400))
+            lab.converge(writer.pipeline(writes, 8)[-1])
+
+        fill()
+        stalled.send("SNAPSHOT")
+        fill()
+        while isinstance(reply := stalled.receive(), bytes):
+            pass
+    assert "too full for the node to spool to" in str(reply)
 
 
 def test_a_hung_disk_moves_the_primary(own_disk):

@@ -195,6 +195,17 @@ def test_a_removed_table_is_made_again_for_old_and_new_readers(lab, node):
             assert first_served(reader, "new") == b"value"
 
 
+def test_a_tables_folder_is_made_again_with_its_mode(lab):
+    folder = Path(lab.node(5)["table"]).parent
+    lab.run("stop", 5)
+    folder.chmod(0o751)
+    lab.run("start", 5)
+    lab.read(5, "any")
+    folder.rename(folder.with_name("gone"))
+    eventually((folder / "table").exists)
+    assert folder.stat().st_mode & 0o777 == 0o751
+
+
 def test_a_folder_in_memory_is_refused_unless_a_setting_allows_it(new_lab):
     with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
         lab = new_lab(Path(folder) / "lab")

@@ -1,11 +1,12 @@
 """Every node stops at once, and the voters' file system forgets what was not synced."""
+import os
 import shutil
 from pathlib import Path
 
 import pytest
 
 from cluster import SMALL_LOG, VOTERS, Cluster, always
-from harness import eventually
+from harness import eventually, tidecast
 from load import Load
 from loop_disk import loop_disk
 from resp_client import ReplyError
@@ -65,3 +66,12 @@ def test_five_folders_that_are_being_made_again_never_start_an_empty_cluster(dis
 
     eventually(is_settled)
     always(refuses_or_is_whole, 2)
+
+
+def test_a_folder_that_root_made_keeps_its_owner(disk):
+    nobody = 65534
+    os.chown(disk.folder, nobody, nobody)
+    tidecast("init", "--data", disk.folder / "data")
+    disk.cut_power()
+    for path in ("data", "data/promise"):
+        assert (disk.folder / path).stat().st_uid == nobody

@@ -1,7 +1,6 @@
 #include <fmt/format.h>
 
 #include "cli/command.hpp"
-#include "disk/ownership.hpp"
 #include "disk/promise_file.hpp"
 
 namespace tidecast::cli {
@@ -13,7 +12,7 @@ const Command kInit("init", "Create a voter's folder for a new cluster", [](CLI:
   app.footer(
       "Run it once for each of the five voters. To replace a voter, start it with an empty folder instead.");
   app.callback([data] {
-    disk::make_for_owner(data->as<std::string>(), [&] { disk::found(data->as<std::string>()); });
+    disk::found(data->as<std::string>());
     fmt::print("Created {} for a new cluster.\n", data->as<std::string>());
   });
 });

@@ -1,6 +1,5 @@
 #include "base/error.hpp"
 #include "cli/command.hpp"
-#include "disk/ownership.hpp"
 #include "disk/rebuild.hpp"
 
 namespace tidecast::cli {
@@ -18,8 +17,7 @@ const Command kRecover(
               "with the newest log by `tidecast inspect`, and run this on it with --accept-loss");
         }
         const auto folder = data->as<std::string>();
-        disk::make_for_owner(folder,
-                             [&] { fmt::print("{}", disk::describe(disk::recover_accepting_loss(folder))); });
+        fmt::print("{}", disk::describe(disk::recover_accepting_loss(folder)));
       });
     });
 

@@ -1,7 +1,6 @@
 #include "base/units.hpp"
 #include "cli/command.hpp"
 #include "cli/option_kinds.hpp"
-#include "disk/ownership.hpp"
 #include "disk/rebuild.hpp"
 #include "time_option.hpp"
 
@@ -28,7 +27,7 @@ const Command kRestore("restore", "Rebuild a cluster's first voter from a backup
     // `changes` shows microseconds, and a write that it shows at this time is kept.
     if (*time) options->until_unix_ns = absl::ToUnixNanos(moment(*time) + absl::Nanoseconds(999));
     if (*until) options->until = Sequence{whole_number(*until)};
-    disk::make_for_owner(options->folder, [&] { fmt::print("{}", disk::describe(disk::restore(*options))); });
+    fmt::print("{}", disk::describe(disk::restore(*options)));
   });
 });
 

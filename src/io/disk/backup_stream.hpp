@@ -3,7 +3,7 @@
 #include <stop_token>
 
 #include "base/io.hpp"
-#include "snapshot/feed.hpp"
+#include "disk/disk.hpp"
 
 namespace tidecast::disk {
 
@@ -11,7 +11,9 @@ namespace tidecast::disk {
 // Throws if it is stopped or aborted.
 //
 // The scan goes at the sink's pace, unless records would then swell the stream, or keep it from ever ending.
-// In that case it runs ahead, into a spool under $TMPDIR or /var/tmp.
-void send_backup(snapshot::Feed& feed, const Sink& sink, const std::stop_token& stop);
+// In that case it runs ahead, into a spool under $TMPDIR or /var/tmp. That leaves a voter's `disk` the room
+// that it may need.
+void send_backup(snapshot::Feed& feed, const Sink& sink, const std::stop_token& stop,
+                 const Disk* disk = nullptr);
 
 }  // namespace tidecast::disk

@@ -16,7 +16,7 @@ using testing::ThrowsMessage;
 
 TEST(Spool, KeepsTheOrderThroughMemoryAndItsFile) {
   const Scratch folder;
-  Spool spool(folder / "", 0);
+  Spool spool(folder / "", [] { return 0; });
   Buffer written, read;
   for (int round = 0; round < 2; round++) {
     for (int i = 0; i < 24; i++) {
@@ -34,9 +34,33 @@ TEST(Spool, KeepsTheOrderThroughMemoryAndItsFile) {
 
 TEST(Spool, LeavesRoomOnItsDisk) {
   const Scratch folder;
-  Spool spool(folder / "", UINT64_MAX / 2);
+  Spool spool(folder / "", [] { return UINT64_MAX / 2; });
   spool.write(Buffer(Spool::kMemoryBytes));
   EXPECT_THAT([&] { spool.write(Buffer(1)); }, ThrowsMessage<Error>(HasSubstr("too full")));
+}
+
+// Of the files with no name that this process holds in that folder.
+std::uint64_t spooled_in(const std::filesystem::path& folder) {
+  std::uint64_t bytes = 0;
+  std::error_code gone;
+  for (const std::filesystem::path& fd : std::filesystem::directory_iterator("/proc/self/fd")) {
+    if (std::filesystem::read_symlink(fd, gone).parent_path() == folder)
+      bytes += std::filesystem::file_size(fd);
+  }
+  return bytes;
+}
+
+TEST(Spool, GivesItsRoomBackAsSoonAsItFails) {
+  const Scratch scratch;
+  const std::filesystem::path folder = std::filesystem::canonical(scratch / "");
+  std::uint64_t least_free = 0;
+  Spool spool(folder, [&] { return least_free; });
+  spool.write(Buffer(Spool::kMemoryBytes + 1));
+  EXPECT_GT(spooled_in(folder), Spool::kMemoryBytes);
+  least_free = UINT64_MAX / 2;
+  EXPECT_THROW(spool.expect_room(), Error);
+  spool.close(std::make_exception_ptr(Error("too full")));
+  EXPECT_EQ(spooled_in(folder), 0);
 }
 
 TEST(BackupStream, StopEndsOneThatNobodyPolls) {

@@ -37,7 +37,8 @@ CheckpointCycle::Action CheckpointCycle::poll(Instant now, const Facts& facts) {
 }
 
 void CheckpointCycle::begin(Instant now, const Facts& facts) {
-  const bool is_urgent = is_paused_ || is_demanded_;
+  const bool is_urgent =
+      is_paused_ || is_demanded_ || (facts.is_room_short && facts.acknowledged > facts.start);
   if (state_ == State::idle && (is_urgent || is_due(facts))) {
     enter(State::due);
     most_log_bytes_ = facts.log_bytes + checkpoint_after_ / 2;

@@ -31,6 +31,7 @@ class CheckpointCycle {
     // An install or a truncation is asked for and not done, so the table may be of another history than the
     // log.
     bool is_rewinding = false;
+    bool is_room_short = false;  // The log must soon reuse its segments.
   };
 
   CheckpointCycle(NodeId voter, std::uint64_t checkpoint_after)

@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kPollInterval = 10ms;
 // Freeing goes twice as fast as writing, so a third checkpoint adds nothing to the space taken.
 constexpr std::uint64_t kWrittenPerFreeingStep = 2 << 20;
+constexpr std::uint64_t kLeastCarriedBytes = 8 << 20;
 constexpr Duration kRetryInterval = 1s;
 constexpr Duration kLeastHoldReported = 100ms;
 
@@ -17,12 +18,13 @@ using State = CheckpointCycle::State;
 }  // namespace
 
 Checkpointer::Checkpointer(const Options& options, const Folder& folder, Contents& contents,
-                           snapshot::Feed& feed, Failure& failure)
+                           snapshot::Feed& feed, Failure& failure, Totals& totals)
     : options_(options),
       folder_(folder),
       catalog_(contents.catalog),
       feed_(feed),
       failure_(failure),
+      totals_(totals),
       stream_bytes_(contents.checkpoint.stream_bytes),
       cycle_(options.voter, options.checkpoint_after),
       first_segment_(contents.checkpoint.first_segment),
@@ -33,6 +35,8 @@ void Checkpointer::change(const Change& apply) {
   const std::lock_guard lock(mutex_);
   apply();
   is_under_way_ = cycle_.is_under_way();
+  is_scanning_ = cycle_.state() == State::scanning;
+  if (cycle_.state() == State::idle) unfinished_bytes_ = 0;
   fresh_end_ = cycle_.resumable();
 }
 
@@ -114,6 +118,18 @@ void Checkpointer::publish(CheckpointWriter& writer, const CheckpointLabel& labe
   first_segment_ = label.first_segment;
   stream_bytes_ = writer.stream_bytes();
   is_demanded_ = false;
+  is_room_short_ = false;
+}
+
+void Checkpointer::publish_own(CheckpointWriter& writer) try {
+  label_.first_segment = first_segment_;
+  publish(writer, label_);
+  catalog_.note_checkpoint(label_.log_start());
+  ++totals_.checkpoints;
+} catch (const wal::Blocked& error) {
+  options_.warn(fmt::format("a checkpoint was given up: {}", error.what()));
+  not_before_ = Clock::now() + kRetryInterval;
+  if (is_demanded_) cycle_.demand();
 }
 
 void Checkpointer::run(const std::stop_token& stop) {
@@ -161,14 +177,10 @@ State Checkpointer::advance() {
                                        .log_writes = log.writes_since_checkpoint,
                                        .last_bytes = stream_bytes_,
                                        .table_bytes = table_bytes_,
-                                       .is_rewinding = is_rewinding};
+                                       .is_rewinding = is_rewinding,
+                                       .is_room_short = is_room_short_};
     switch (cycle_.poll(Clock::now(), facts)) {
-      case Action::publish:
-        label_.first_segment = first_segment_;
-        publish(*std::exchange(file_, {}), label_);
-        catalog_.note_checkpoint(label_.log_start());
-        ++taken_;
-        break;
+      case Action::publish: publish_own(*std::exchange(file_, {})); break;
       case Action::offer: set_fresh({std::move(file_), label_.end}); break;
       case Action::give_up:
         unwanted = std::move(file_);
@@ -185,7 +197,8 @@ void Checkpointer::write(Pace& pace, const std::stop_token& stop) {
   try {
     on_own_file([&] { file_ = std::make_unique<CheckpointWriter>(folder_.unfinished("checkpoint")); });
     const auto scope = cycle_.scope();
-    snapshot::SnapshotWriter snapshot(feed_, scope.least_start, snapshot::kChunkBytes, scope.records);
+    snapshot::SnapshotWriter snapshot(feed_, scope.least_start, snapshot::kChunkBytes, scope.records,
+                                      snapshot::Purpose::checkpoint);
     if (!scan(snapshot, pace, stop)) return;
     label_ = CheckpointLabel::of_scan(snapshot.start(), snapshot.end());
     on_own_file([&] { file_->finish(); });
@@ -214,9 +227,27 @@ void Checkpointer::on_own_file(const std::function<void()>& work) {
   }
 }
 
+std::uint64_t Checkpointer::wanted_bytes() const {
+  if (is_under_way_ && !is_scanning_) return 0;
+  const std::uint64_t table = table_bytes_;
+  return table - std::min(table, unfinished_bytes_.load());
+}
+
+std::uint64_t Checkpointer::most_carried_bytes() const {
+  const std::uint64_t allowed = options_.retain_log + 2 * options_.checkpoint_after + 3 * table_bytes_;
+  const std::uint64_t taken = catalog_.summary().file_bytes + stream_bytes_;
+  return std::max(allowed - std::min(allowed, taken), kLeastCarriedBytes);
+}
+
 bool Checkpointer::scan(snapshot::SnapshotWriter& snapshot, Pace& pace, const std::stop_token& stop) {
   using Step = snapshot::SnapshotWriter::Step;
-  const Sink sink = [&](Bytes bytes) { on_own_file([&] { file_->append(bytes); }); };
+  const std::uint64_t most_carried = most_carried_bytes();
+  const Sink sink = [&](Bytes bytes) {
+    // Nothing slows the writes meanwhile, so on a disk that is about as fast as they are it would never end.
+    if (snapshot.record_bytes() > most_carried) throw wal::Blocked("the disk is too slow for these writes");
+    on_own_file([&] { file_->append(bytes); });
+    unfinished_bytes_ = file_->stream_bytes();
+  };
   for (std::uint64_t next_freeing = 0; is_under_way_ && !stop.stop_requested();) {
     const std::uint64_t before = file_->stream_bytes();
     const Step step = snapshot.step(sink);

@@ -18,13 +18,19 @@ namespace tidecast::disk {
 class Checkpointer {
  public:
   Checkpointer(const Options& options, const Folder& folder, Contents& contents, snapshot::Feed& feed,
-               Failure& failure);
+               Failure& failure, Totals& totals);
 
   // Any thread; these never block.
   void set_acknowledged(Position position) { acknowledged_.store(position.value, std::memory_order_relaxed); }
   void set_table_bytes(std::uint64_t used) { table_bytes_.store(used, std::memory_order_relaxed); }
   bool is_under_way() const { return is_under_way_; }
-  std::uint64_t taken() const { return taken_; }
+  bool is_scanning() const { return is_scanning_; }
+  // The disk is nearly full, so the next one is due now.
+  void hurry() { is_room_short_ = true; }
+  // Of the checkpoint in place, and of the one under way.
+  std::uint64_t file_bytes() const { return stream_bytes_ + unfinished_bytes_; }
+  // About how much more room the next one takes.
+  std::uint64_t wanted_bytes() const;
   // About the size of a checkpoint.
   std::uint64_t state_bytes() const { return std::max(stream_bytes_.load(), table_bytes_.load()); }
   // About how far the log grows between checkpoints, while the table keeps its size.
@@ -75,8 +81,11 @@ class Checkpointer {
   void on_own_file(const std::function<void()>& work);
   // False if it is cancelled. Throws if its feed is aborted.
   bool scan(snapshot::SnapshotWriter& snapshot, Pace& pace, const std::stop_token& stop);
+  // How many bytes of records a checkpoint may carry, within the folder's documented size.
+  std::uint64_t most_carried_bytes() const;
   // These need mutex_.
   void set_fresh(Fresh fresh);
+  void publish_own(CheckpointWriter& writer);
   void publish(CheckpointWriter& writer, const CheckpointLabel& label);
 
   const Options& options_;
@@ -84,13 +93,16 @@ class Checkpointer {
   wal::Catalog& catalog_;
   snapshot::Feed& feed_;
   Failure& failure_;
+  Totals& totals_;
   alignas(kCacheLine) std::atomic<std::uint64_t> acknowledged_{0};
   std::atomic<std::uint64_t> table_bytes_{0};
   alignas(kCacheLine) std::atomic<std::uint64_t> stream_bytes_;
-  std::atomic<std::uint64_t> taken_{0};
+  std::atomic<std::uint64_t> unfinished_bytes_{0};
   std::atomic<std::uint64_t> snapshots_begun_{0};
   std::atomic<bool> is_demanded_{false};
   std::atomic<bool> is_under_way_{false};
+  std::atomic<bool> is_scanning_{false};
+  std::atomic<bool> is_room_short_{false};
   std::atomic<int> rewinds_due_{0};  // Installs and truncations that are asked for and not done.
 
   LogLimit log_limit_;

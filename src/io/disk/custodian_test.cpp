@@ -149,6 +149,7 @@ class WatchTest : public testing::Test {
   Options options{.folder = scratch / "voter", .checkpoint_after = kNever};
   const fs::path checkpoint = options.folder / "checkpoint";
   Log log{1};
+  std::atomic<bool> was_refused{false};
 };
 
 TEST_F(WatchTest, AReaderOfALogThatWasGivenUpGetsNoRecordThatIsCutLater) {
@@ -161,6 +162,16 @@ TEST_F(WatchTest, AReaderOfALogThatWasGivenUpGetsNoRecordThatIsCutLater) {
   ASSERT_TRUE(notices(voter));
   voter.disk.truncate(kept.position);
   EXPECT_THAT(error_of([&] { cursor->read(log.end().position); }), testing::HasSubstr("given up"));
+}
+
+TEST_F(WatchTest, CountsOutlastTheFiles) {
+  Voter voter(options);
+  write(voter, 10);
+  fs::remove(options.folder / "promise");
+  ASSERT_TRUE(notices(voter));
+  EXPECT_EQ(voter.disk.statistics().syncs, 10);
+  remake(voter);
+  EXPECT_GE(voter.disk.statistics().syncs, 10);
 }
 
 TEST_F(WatchTest, NothingIsSyncedIntoASegmentWithoutAName) {
@@ -256,6 +267,39 @@ TEST_F(WatchTest, RotThatChangesNoTimeIsFoundAndMended) {
     }
     expect_to_start();
   }
+}
+
+TEST_F(WatchTest, ASegmentWhoseFirstBatchWasTornIsNotDamaged) {
+  options.proofread_rest = 1ms;
+  Voter(options).acknowledge(log);
+  const std::string promise = bytes_in(options.folder / "promise");
+  const log::Point kept = log.end();
+  log.write(2, 3000);
+  Voter(options).sync(log);
+  // As a power cut during that write leaves them.
+  flip_byte(segment(2), 5000);
+  std::ofstream(options.folder / "promise", std::ios::binary) << promise;
+  log.cut(kept);
+
+  Voter voter(options);
+  const Instant enough = Clock::now() + 300ms;
+  voter.until([&] { return Clock::now() > enough; });
+  EXPECT_EQ(voter.disk.trouble(), "");
+  EXPECT_TRUE(syncs_a_write(voter));
+}
+
+TEST_F(WatchTest, ARenameThatIsNotPermittedIsTriedAgain) {
+  options.checkpoint_after = 1;
+  options.warn = [&](std::string_view text) {
+    was_refused = was_refused || text.find("checkpoint.tmp") != text.npos;
+  };
+  Voter voter(options);
+  voter.sync(log);
+  set_hook([&](const Call& call) { return call.kind == Call::Kind::name && !was_refused ? EACCES : 0; });
+  write(voter, 1);
+  voter.until([&] { return voter.progress.is_lost || voter.disk.statistics().checkpoints > 0; });
+  EXPECT_TRUE(was_refused);
+  EXPECT_FALSE(voter.progress.is_lost);
 }
 
 TEST_F(WatchTest, AnotherFolderAtItsPathIsLeftAlone) {

@@ -37,7 +37,7 @@ Folder open_folder(const std::filesystem::path& path) {
 struct Disk::State {
   State(const Options& options, table::Table& table, log::Ring& ring, snapshot::Feed& feed,
         Doorbell& progressed)
-      : around{options, ring, feed, progressed},
+      : around{options, ring, feed, progressed, totals},
         parts(recover(table, ring)),
         custody(recovered.promise),
         custodian(around, parts) {}
@@ -53,6 +53,7 @@ struct Disk::State {
     return std::make_shared<Parts>(around, std::move(folder), std::move(file), std::move(contents));
   }
 
+  Totals totals;
   const Parts::Surroundings around;
   log::Recovered recovered;
 
@@ -200,15 +201,24 @@ std::unique_ptr<Disk::Cursor> Disk::read_from(Sequence from) {
 
 Disk::Statistics Disk::statistics() const {
   const auto parts = state_->custodian.current();
-  if (!parts) return {};
+  const Totals& totals = state_->totals;
+  if (!parts) return {.syncs = totals.syncs, .checkpoints = totals.checkpoints};
   const auto log = parts->contents->catalog.summary();
-  return {.syncs = parts->log.syncs(),
-          .checkpoints = parts->checkpointer.taken(),
+  return {.syncs = totals.syncs,
+          .checkpoints = totals.checkpoints,
           .log_bytes = log.file_bytes + parts->keeper.spare_bytes(),
           .log_bound_bytes = parts->keeper.bound_bytes(),
           .free_bytes = state_->custodian.free_bytes(),
           .needed_bytes = parts->keeper.needed_bytes(),
           .oldest = log.first};
+}
+
+std::uint64_t Disk::growth_bytes_beside(const std::filesystem::path& folder) const {
+  const auto own = wal::identify(AT_FDCWD, state_->around.options.folder);
+  const auto other = wal::identify(AT_FDCWD, folder);
+  if (own && other && own->birth.device != other->birth.device) return 0;
+  const auto parts = state_->custodian.current();
+  return parts ? parts->keeper.growth_bytes() : UINT64_MAX / 2;
 }
 
 std::string Disk::trouble() const { return state_->custodian.trouble(); }

@@ -88,6 +88,8 @@ class Disk {
     bool is_filling() const { return free_bytes < needed_bytes; }
   };
   Statistics statistics() const;
+  // How much more its files may need of the file system that holds `folder`.
+  std::uint64_t growth_bytes_beside(const std::filesystem::path& folder) const;
   // Which file has gone, or why the folder cannot be made again. Empty if all is well.
   std::string trouble() const;
 

@@ -1,4 +1,5 @@
 #include <sys/resource.h>
+#include <sys/stat.h>
 
 #include "disk/promise_file.hpp"
 #include "disk/test_voter.hpp"
@@ -249,6 +250,43 @@ TEST_F(DiskTest, DiskUseIsBoundedAndRecycledSegmentsHoldNoStaleLog) {
   EXPECT_LE(bytes, 26 << 20);
   Voter voter(options);
   expect_whole_log(voter);
+}
+
+TEST_F(DiskTest, RestartsCostNeitherTheRetainedLogNorRoom) {
+  options.checkpoint_after = 1 << 20;
+  options.retain_log = 6 << 20;
+  {
+    Voter voter(options);
+    fill(voter, 50, 100'000);
+    voter.until([&] { return voter.disk.statistics().checkpoints > 0; });
+  }
+  for (int start = 0; start < 20; ++start) {
+    Voter voter(options);
+    fill(voter, 1, 10);
+  }
+  Voter voter(options);
+  const Instant limit = Clock::now() + 20s;
+  voter.until([&] { return voter.disk.statistics().log_bytes < 20 << 20 || Clock::now() > limit; });
+  const auto cursor = voter.disk.read_from(voter.disk.statistics().oldest);
+  EXPECT_GT(voter.end - cursor->position(), options.retain_log * 0.95);
+  expect_reads(*cursor, voter.end);
+  std::uint64_t bytes = 0;
+  for (const fs::path& file : fs::directory_iterator(options.folder)) {
+    if (struct stat status{}; ::stat(file.c_str(), &status) == 0) bytes += status.st_blocks * 512;
+  }
+  EXPECT_LE(bytes, 26 << 20);
+}
+
+TEST_F(DiskTest, WhatRootMakesGoesToTheOwnerOfTheFolderAbove) {
+  constexpr uid_t kNobody = 65534;
+  if (::chown((scratch / "").c_str(), kNobody, kNobody) != 0) GTEST_SKIP() << "needs root";
+  Voter(options).install(log);
+  Voter(options).save({.epoch = Epoch{2}});
+  for (const fs::path& file : fs::recursive_directory_iterator(scratch / "")) {
+    struct stat status{};
+    ASSERT_EQ(::stat(file.c_str(), &status), 0);
+    EXPECT_EQ(status.st_uid, kNobody) << file;
+  }
 }
 
 TEST_F(DiskTest, CursorsShareOneReadOfTheDisk) {

@@ -18,8 +18,15 @@ constexpr const char* kRestoring = "restoring";
 void create_durably(const fs::path& folder) {
   if (fs::exists(folder)) return;
   create_durably(folder.parent_path());
-  if (::mkdir(folder.c_str(), 0700) != 0 && errno != EEXIST) fail_errno("cannot create {}", folder.string());
-  wal::sync_folder(folder.parent_path());
+  if (!folder.has_filename()) return;
+  const wal::Directory above(folder.parent_path());
+  const Fd parent = above.open(".", O_RDONLY);
+  if (::mkdirat(parent.get(), folder.filename().c_str(), 0700) == 0) {
+    wal::give_to_owner(above.open(folder.filename(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW), parent);
+  } else if (errno != EEXIST) {
+    fail_errno("cannot create {}", folder.string());
+  }
+  above.sync();
 }
 
 fs::path prepare(const fs::path& path, Folder::Access access) {

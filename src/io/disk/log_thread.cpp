@@ -128,11 +128,13 @@ bool LogThread::step() {
     return true;
   }
   if (target > writer_.end()) {
+    // A full disk may give no segment until a pause has been carried out.
+    if (!writer_.is_staged() && !parts_.keeper.await_spare()) return false;
     const Position before = writer_.end();
     writer_.write_staged();
     note_end();
     log_limit.set_logged(writer_.footprint());
-    syncs_.fetch_add(writer_.end() > before, std::memory_order_relaxed);
+    parts_.totals.syncs.fetch_add(writer_.end() > before, std::memory_order_relaxed);
     synced_.store(writer_.end(), std::memory_order_release);
   } else if (command) {
     carry_out(**command);

@@ -23,6 +23,7 @@ class LogThread {
     SegmentKeeper& keeper;
     Failure& failure;
     Doorbell& progressed;
+    Totals& totals;
   };
   explicit LogThread(const Parts& parts);
   // Finishes what was asked first.
@@ -41,7 +42,6 @@ class LogThread {
 
   // Any thread.
   std::uint64_t commands_done() const { return commands_done_; }
-  std::uint64_t syncs() const { return syncs_.load(std::memory_order_relaxed); }
 
  private:
   struct Truncate {
@@ -92,7 +92,6 @@ class LogThread {
   alignas(kCacheLine) std::atomic<Position> wanted_{};
   alignas(kCacheLine) std::atomic<Position> synced_;
   std::atomic<std::uint64_t> commands_done_{0};
-  std::atomic<std::uint64_t> syncs_{0};
 
   std::jthread thread_;
 };

@@ -1,4 +1,7 @@
+#include <deque>
+
 #include "disk/test_power_cuts.hpp"
+#include "snapshot/writer.hpp"
 
 namespace tidecast::disk::test {
 namespace {
@@ -93,6 +96,45 @@ TEST_F(PauseTest, APowerCutAtAnyStepKeepsWhatWasSynced) {
   EXPECT_GT(images.size(), 4);
   for (const fs::path& image : images) EXPECT_GE(expect_prefix(image), synced);
   EXPECT_EQ(expect_prefix(options.folder), log.end().position);
+}
+
+TEST_F(PauseTest, ItResumesThoughClientsHoldEverySnapshotThatTheyMay) {
+  Voter voter(options);
+  std::deque<snapshot::SnapshotWriter> stalled;
+  while (stalled.size() < snapshot::Feed::kMostTaps) stalled.emplace_back(voter.feed, Position{});
+  voter.acknowledge(log);
+  pause_and_go_on(voter);
+  const Instant limit = Clock::now() + 20s;
+  voter.until([&] { return voter.progress.resumable == voter.end || Clock::now() > limit; });
+  EXPECT_EQ(voter.progress.resumable, voter.end);
+}
+
+TEST_F(PauseTest, ItsCheckpointStaysSmallThoughWritesOutrunTheDisk) {
+  Voter voter(Options{.folder = options.folder, .checkpoint_after = 1 << 20, .retain_log = 0});
+  for (int record = 0; record < 10; ++record) {
+    log.write(4, 250'000);
+    voter.sync(log);
+    voter.apply();
+  }
+  Log later(2);
+  later.write(4, 250'000);
+  // For each 512 KiB that the checkpoint writes, a megabyte of records is applied.
+  std::atomic<std::uint64_t> writes{0}, answered{0}, largest{0};
+  set_hook([&](const Call& call) {
+    if (call.kind != Call::Kind::write || call.size < 512 * 1024) return 0;
+    largest = std::max(largest.load(), call.offset + call.size);
+    for (++writes; answered < writes && answered <= 40;) std::this_thread::yield();
+    return 0;
+  });
+  voter.disk.pause();
+  voter.until([&] {
+    for (; answered < writes; ++answered) voter.feed.on_applied(later.range({}, later.end().position));
+    return answered > 40 || voter.progress.resumable > Position{};
+  });
+  set_hook({});
+  EXPECT_GT(answered, 40);
+  EXPECT_LE(largest, 10 << 20);
+  voter.until([&] { return voter.progress.resumable == voter.end; });
 }
 
 TEST_F(PauseTest, AFolderThatIsRemovedMeanwhileIsMadeAgain) {

@@ -18,6 +18,12 @@ struct LogDuties {
   Duty held;     // Waits for a checkpoint.
 };
 
+// Since the node's start, whatever became of its files.
+struct Totals {
+  alignas(kCacheLine) std::atomic<std::uint64_t> syncs{0};
+  std::atomic<std::uint64_t> checkpoints{0};
+};
+
 struct Options {
   std::filesystem::path folder;
   // A checkpoint starts when the log has grown by this much, and takes longer to replay than the last

@@ -15,6 +15,7 @@ struct Parts {
     const log::Ring& ring;
     snapshot::Feed& feed;
     Doorbell& progressed;
+    Totals& totals;
   };
 
   Parts(const Surroundings& around, Folder locked, PromiseFile opened, std::shared_ptr<Contents> held)
@@ -22,11 +23,11 @@ struct Parts {
         contents(std::move(held)),
         promise(std::move(opened)),
         failure(around.progressed),
-        checkpointer(around.options, folder, *contents, around.feed, failure),
+        checkpointer(around.options, folder, *contents, around.feed, failure, around.totals),
         keeper(around.options, *contents, checkpointer, failure),
         proofreader(around.options, folder, contents->catalog, failure),
         log({around.options, around.ring, folder, contents->catalog, promise, checkpointer, keeper, failure,
-             around.progressed}) {}
+             around.progressed, around.totals}) {}
 
   const Folder folder;
   const std::shared_ptr<Contents> contents;  // Shared with readers of the log, which may outlive the rest.

@@ -86,11 +86,13 @@ void Proofreader::read_segment(const wal::Catalog::Place& place) {
   try {
     wal::SegmentReader reader(file);
     reader.set_settled(place.segment.used);
-    for (std::uint64_t offset = wal::kBlock;;) {
+    // What lies beyond its part of the log may be torn.
+    std::uint64_t offset = wal::kBlock;
+    for (Position reached = place.segment.start; reached < place.end;) {
       const auto batch = reader.header_at(offset);
       if (!batch || !reader.records_of(*batch))
         throw wal::Damage(file, fmt::format("the batch at byte {} is not valid", offset));
-      if (batch->end() >= place.end) return;
+      reached = batch->end();
       pace(batch->next_offset() - offset);
       offset = batch->next_offset();
     }

@@ -3,14 +3,17 @@
 #include <algorithm>
 
 #include "base/threads.hpp"
+#include "wal/cursor.hpp"
 
 namespace tidecast::disk {
 namespace {
 
 constexpr std::size_t kSpares = 3;
 constexpr std::uint64_t kSlackSegments = 8;  // Spare, part-filled, or about to be trimmed.
+constexpr std::uint64_t kShortSegments = 6;  // Room is short below this many, beside a checkpoint.
 constexpr std::uint64_t kMostSegmentBytes = 64 << 20;
 constexpr Duration kPollInterval = 20ms;
+constexpr Duration kWarningInterval = 10s;
 constexpr Duration kPinIdleLimit = 10s;
 
 std::uint64_t segment_size_near(std::uint64_t bytes) {
@@ -19,7 +22,7 @@ std::uint64_t segment_size_near(std::uint64_t bytes) {
 
 }  // namespace
 
-SegmentKeeper::SegmentKeeper(const Options& options, Contents& contents, const Checkpointer& checkpointer,
+SegmentKeeper::SegmentKeeper(const Options& options, Contents& contents, Checkpointer& checkpointer,
                              Failure& failure)
     : options_(options),
       catalog_(contents.catalog),
@@ -42,6 +45,20 @@ wal::Spare SegmentKeeper::take_spare() {
   return spare;
 }
 
+bool SegmentKeeper::await_spare() {
+  std::unique_lock lock(mutex_);
+  while (!changed_.wait_for(lock, kPollInterval, [&] { return !spares_.empty(); })) {
+    failure_.check();
+    if (is_blocked_) return false;
+  }
+  return true;
+}
+
+std::uint64_t SegmentKeeper::growth_bytes() const {
+  const std::uint64_t most = bound_bytes() + checkpointer_.state_bytes();
+  return most - std::min(most, catalog_.summary().file_bytes + spare_bytes_ + checkpointer_.file_bytes());
+}
+
 std::uint64_t SegmentKeeper::bound_bytes() const {
   return options_.retain_log + 2 * options_.checkpoint_after + 3 * checkpointer_.state_bytes() +
          kSlackSegments * largest_;
@@ -54,15 +71,20 @@ std::uint64_t SegmentKeeper::needed_bytes() const {
 void SegmentKeeper::run(const std::stop_token& stop) {
   try {
     place_thread("segments", options_.background_cores);
-    for (bool was_blocked = false; !stop.stop_requested() && !failure_.happened();) {
+    for (Instant warned{}; !stop.stop_requested() && !failure_.happened();) {
       try {
-        if (was_blocked && doomed_ && !catalog_.folder().holds(wal::segment_name(doomed_->number)))
-          doomed_.reset();
+        if (is_blocked_) {
+          if (doomed_ && !catalog_.folder().holds(wal::segment_name(doomed_->number))) doomed_.reset();
+          free_some();
+        }
         step(stop);
-        was_blocked = false;
+        is_blocked_ = false;
       } catch (const wal::Blocked& error) {
-        if (!std::exchange(was_blocked, true))
+        is_blocked_ = true;
+        if (const Instant now = Clock::now(); warned == Instant{} || now - warned > kWarningInterval) {
           options_.warn(fmt::format("the log may have to wait for a segment: {}", error.what()));
+          warned = now;
+        }
         std::this_thread::sleep_for(kPollInterval);
       }
     }
@@ -87,17 +109,28 @@ void SegmentKeeper::step(const std::stop_token& stop) {
   changed_.notify_all();
 }
 
+// Only a checkpoint lets the log reuse its segments, so the log must leave room for one.
 wal::Spare SegmentKeeper::make_spare() {
   // Segments grow with use, so that an idle voter takes little room.
-  const std::uint64_t size = std::min(segment_size_near(taken_bytes_ / 2), largest_);
-  if (!doomed_) doomed_ = trim();
-  if (doomed_ && doomed_->size >= size) {
+  const std::uint64_t usual = std::min(segment_size_near(taken_bytes_ / 2), largest_);
+  const std::uint64_t free = catalog_.folder().free_bytes();
+  const std::uint64_t wanted = checkpointer_.wanted_bytes();
+  const std::uint64_t room = free - std::min(free, wanted);
+  const bool is_room_short = room < kShortSegments * usual;
+  if (!doomed_) doomed_ = trim(is_room_short);
+  if (doomed_ && (doomed_->size >= usual || is_room_short)) {
     wal::Spare spare = wal::recycle_spare(catalog_.folder(), next_made_, *doomed_);
     doomed_.reset();
     return spare;
   }
   remove_doomed();
-  return wal::create_spare(catalog_.folder(), next_made_, size);
+  if (!is_room_short) return wal::create_spare(catalog_.folder(), next_made_, usual);
+  if (room > 0) checkpointer_.hurry();
+  // The rest is for the log to reach that checkpoint's end.
+  if (room > 0 && room < 2 * usual && checkpointer_.is_scanning())
+    throw wal::Blocked(
+        fmt::format("the room left in {} is needed for a checkpoint", catalog_.folder().string()));
+  return wal::create_spare(catalog_.folder(), next_made_, segment_size_near(room / kShortSegments));
 }
 
 void SegmentKeeper::free_some() {
@@ -109,8 +142,23 @@ void SegmentKeeper::free_some() {
   is_freeing_abandoned_ = doomed_.has_value();
   // What the log will fill again before the next checkpoint stays, to be recycled.
   const std::uint64_t reusable = options_.retain_log + checkpointer_.interval_bytes() + largest_;
-  if (!doomed_ && catalog_.summary().file_bytes > reusable) doomed_ = trim();
-  remove_doomed();
+  const bool is_room_short = catalog_.folder().free_bytes() < checkpointer_.wanted_bytes();
+  if (!doomed_ && (is_room_short || catalog_.summary().file_bytes > reusable)) doomed_ = trim(is_room_short);
+  if (doomed_) return remove_doomed();
+  if (const auto place = catalog_.find_untidy()) tidy(*place);
+}
+
+void SegmentKeeper::tidy(wal::Catalog::Place place) {
+  wal::Segment& segment = place.segment;
+  if (!segment.is_used_exact) segment.used = wal::measure_used(catalog_, place);
+  segment.is_used_exact = true;
+  if (segment.has_long_tail()) {
+    wal::File file(wal::segment_path(catalog_.folder(), segment.number), wal::File::Mode::update);
+    file.free_from(segment.used);
+    file.put_to_rest();
+    segment.is_tail_freed = true;
+  }
+  catalog_.note_tidied(segment);
 }
 
 void SegmentKeeper::remove_doomed() {
@@ -121,7 +169,8 @@ void SegmentKeeper::remove_doomed() {
   doomed_.reset();
 }
 
-std::optional<wal::Segment> SegmentKeeper::trim() {
+std::optional<wal::Segment> SegmentKeeper::trim(bool is_room_short) {
+  if (is_room_short) return catalog_.take_oldest({}, Clock::now());
   const std::uint64_t pinned_bytes = options_.retain_log + 2 * checkpointer_.interval_bytes() + 2 * largest_;
   return catalog_.take_oldest({options_.retain_log, pinned_bytes, kPinIdleLimit}, Clock::now());
 }

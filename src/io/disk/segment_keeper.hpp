@@ -11,11 +11,12 @@ namespace tidecast::disk {
 // for the file system's metadata.
 class SegmentKeeper {
  public:
-  SegmentKeeper(const Options& options, Contents& contents, const Checkpointer& checkpointer,
-                Failure& failure);
+  SegmentKeeper(const Options& options, Contents& contents, Checkpointer& checkpointer, Failure& failure);
 
   // For the log's thread. Throws once the disk has failed.
   wal::Spare take_spare();
+  // Waits until take_spare() would not. False, after a short while, if none can be made for now.
+  bool await_spare();
   // Of the segment that take_spare() returns next.
   std::uint64_t next_number() const { return next_taken_; }
 
@@ -25,6 +26,8 @@ class SegmentKeeper {
   std::uint64_t bound_bytes() const;
   // The free space that the next checkpoint takes, with the log that is written meanwhile.
   std::uint64_t needed_bytes() const;
+  // By how much the folder may yet grow, within its documented size.
+  std::uint64_t growth_bytes() const;
   // Once it has failed, it makes no segment with this number or a higher one.
   std::uint64_t unused_number() const { return next_made_ + 1; }
 
@@ -35,11 +38,13 @@ class SegmentKeeper {
   // One step of giving space back.
   void free_some();
   void remove_doomed();
-  std::optional<wal::Segment> trim();
+  void tidy(wal::Catalog::Place place);
+  // With too little room, it keeps no log that a start does not need.
+  std::optional<wal::Segment> trim(bool is_room_short = false);
 
   const Options& options_;
   wal::Catalog& catalog_;
-  const Checkpointer& checkpointer_;
+  Checkpointer& checkpointer_;
   Failure& failure_;
   const std::uint64_t largest_;
   std::atomic<std::uint64_t> next_made_;
@@ -48,6 +53,7 @@ class SegmentKeeper {
   std::optional<wal::Segment> doomed_;
   std::vector<wal::File> removed_;
   bool is_freeing_abandoned_ = false;
+  std::atomic<bool> is_blocked_{false};
   std::atomic<std::uint64_t> spare_bytes_{0};
   std::atomic<std::uint64_t> taken_bytes_{0};
 

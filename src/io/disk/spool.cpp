@@ -29,8 +29,7 @@ void Spool::write(Bytes bytes) {
 void Spool::write_file(Bytes bytes, std::uint64_t offset) {
   if (!file_) file_ = Fd(::open(folder_.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
   if (!file_) fail_errno("the destination is too slow, and the node cannot spool to {}", folder_.string());
-  if (std::filesystem::space(folder_).available < least_free_ + bytes.size())
-    fail("the destination is too slow, and {} is too full for the node to spool to", folder_.string());
+  expect_room(bytes.size());
   while (!bytes.empty()) {
     const ssize_t done = ::pwrite(file_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
     if (done < 0) fail_errno("cannot spool to {}", folder_.string());
@@ -39,11 +38,18 @@ void Spool::write_file(Bytes bytes, std::uint64_t offset) {
   }
 }
 
+void Spool::expect_room(std::uint64_t more_bytes) const {
+  if (file_ && std::filesystem::space(folder_).available < least_free_() + more_bytes)
+    fail("the destination is too slow, and {} is too full for the node to spool to", folder_.string());
+}
+
 void Spool::close(const std::exception_ptr& error) {
-  const std::scoped_lock lock(mutex_);
+  std::unique_lock lock(mutex_);
   is_closed_ = true;
   error_ = error;
   changed_.notify_all();
+  lock.unlock();
+  if (error && file_) std::ignore = ::ftruncate(file_.get(), 0);
 }
 
 bool Spool::await_backlog_under(std::uint64_t bytes, Duration most) {
@@ -65,9 +71,10 @@ Buffer Spool::read(const std::stop_token& stop) {
   } else if (file_read_ < file_written_) {
     bytes.resize(std::min(kReadBytes, file_written_ - file_read_));
     lock.unlock();
-    if (::pread(file_.get(), bytes.data(), bytes.size(), static_cast<off_t>(file_read_)) != std::ssize(bytes))
-      fail_errno("cannot read back the spool in {}", folder_.string());
+    const ssize_t size = ::pread(file_.get(), bytes.data(), bytes.size(), static_cast<off_t>(file_read_));
     lock.lock();
+    if (error_) std::rethrow_exception(error_);
+    if (size != std::ssize(bytes)) fail_errno("cannot read back the spool in {}", folder_.string());
     file_read_ += bytes.size();
   }
   changed_.notify_all();

@@ -3,6 +3,7 @@
 #include <condition_variable>
 #include <deque>
 #include <filesystem>
+#include <functional>
 #include <mutex>
 
 #include "base/bytes.hpp"
@@ -18,12 +19,14 @@ class Spool {
   static constexpr std::size_t kMemoryBytes = 16 << 20;
 
   // The file is made in `folder` when it is first needed, and never leaves its disk under `least_free` bytes.
-  Spool(std::filesystem::path folder, std::uint64_t least_free)
-      : folder_(std::move(folder)), least_free_(least_free) {}
+  Spool(std::filesystem::path folder, std::function<std::uint64_t()> least_free)
+      : folder_(std::move(folder)), least_free_(std::move(least_free)) {}
 
   // Throws if the file cannot take them.
   void write(Bytes bytes);
-  // No more will come, perhaps for an `error`.
+  // Throws if the file holds room that has since come to be needed.
+  void expect_room(std::uint64_t more_bytes = 0) const;
+  // No more will come, perhaps for an `error`, which frees the file at once.
   void close(const std::exception_ptr& error = {});
   // Waits until fewer than `bytes` are unread, or for `most`.
   bool await_backlog_under(std::uint64_t bytes, Duration most);
@@ -35,7 +38,7 @@ class Spool {
   void write_file(Bytes bytes, std::uint64_t offset);
 
   const std::filesystem::path folder_;
-  const std::uint64_t least_free_;
+  const std::function<std::uint64_t()> least_free_;
   Fd file_;
 
   std::mutex mutex_;  // Not held during I/O.

@@ -115,7 +115,8 @@ void Donor::serve(Accepted& guest, std::atomic<std::size_t>& running, const std:
 // the bytes of log that pass: the fetcher has them from the broadcast.
 void Donor::give_snapshot(Outlet& outlet, Position least_start) {
   using Step = snapshot::SnapshotWriter::Step;
-  snapshot::SnapshotWriter writer(feed_, least_start, kPacketChunkBytes, snapshot::Records::omitted);
+  snapshot::SnapshotWriter writer(feed_, least_start, kPacketChunkBytes, snapshot::Records::omitted,
+                                  snapshot::Purpose::catch_up);
   const Sink sink = [&](Bytes bytes) { outlet.send_bytes(bytes); };
   for (Step step = writer.step(sink); step != Step::done; step = writer.step(sink)) {
     outlet.flush();

@@ -15,7 +15,7 @@ namespace tidecast::transfer {
 // Serves the log and snapshots to nodes that are catching up, from threads of its own.
 class Donor {  // NOLINT(clang-analyzer-optin.performance.Padding): the offer has its own cache line.
  public:
-  static constexpr std::size_t kMostSnapshots = 2;
+  static constexpr std::size_t kMostSnapshots = snapshot::Feed::kMostCatchUps;
   static constexpr std::size_t kMostLogs = 128;
 
   // `disk` is null on a plain replica, which gives only snapshots.

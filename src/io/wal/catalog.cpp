@@ -13,6 +13,12 @@ void add(std::deque<Catalog::Place>& places, const Segment& segment) {
 
 bool holds_records(const Catalog::Place& place) { return place.segment.start < place.end; }
 
+// At least how many bytes its batches take. Each start and truncation leaves a segment that is far from full.
+std::uint64_t filled_bytes(const Catalog::Place& place) {
+  if (place.segment.is_used_exact) return place.segment.used;
+  return holds_records(place) ? place.end - place.segment.start : 0;
+}
+
 }  // namespace
 
 Catalog::Catalog(Directory folder, const Survey& survey, const log::Point& checkpoint)
@@ -72,10 +78,9 @@ Catalog::Summary Catalog::summary() const {
     summary.start = oldest->segment.start;
     summary.first = oldest->segment.previous.value_or(checkpoint_sequence_).next();
   }
-  for (const auto& [segment, segment_end] : places_) {
-    summary.file_bytes += segment.size;
-    if (segment.start >= checkpoint_)
-      summary.since_checkpoint += &segment == &places_.back().segment ? segment.used : segment.size;
+  for (const Place& place : places_) {
+    summary.file_bytes += place.segment.is_tail_freed ? place.segment.used : place.segment.size;
+    if (place.segment.start >= checkpoint_) summary.since_checkpoint += filled_bytes(place);
   }
   if (end > checkpoint_) summary.since_checkpoint = std::max(summary.since_checkpoint, end - checkpoint_);
   summary.writes_since_checkpoint = std::max(before_last_batch_, checkpoint_sequence_) - checkpoint_sequence_;
@@ -86,14 +91,30 @@ std::optional<Segment> Catalog::take_oldest(const Retention& retention, Instant 
   const std::lock_guard lock(mutex_);
   if (places_.size() < 2 || places_.front().end > checkpoint_) return std::nullopt;
   const Place oldest = places_.front();
-  std::uint64_t remaining = places_.back().segment.used;
-  for (std::size_t i = 1; i + 1 < places_.size(); ++i) remaining += places_[i].segment.size;
+  std::uint64_t remaining = 0;
+  for (std::size_t i = 1; i < places_.size(); ++i) remaining += filled_bytes(places_[i]);
   const bool pinned = std::ranges::any_of(pins_, [&](const Pin& pin) {
     return !pin.broken && pin.position < oldest.end && now - pin.used < retention.pinned_idle;
   });
   if (remaining < (pinned ? retention.pinned_bytes : retention.least_bytes)) return std::nullopt;
   places_.pop_front();
   return oldest.segment;
+}
+
+std::optional<Catalog::Place> Catalog::find_untidy() const {
+  const std::lock_guard lock(mutex_);
+  for (std::size_t i = places_.size(); i > 1; --i) {
+    const Place& place = places_[i - 2];
+    if (!place.segment.is_used_exact || place.segment.has_long_tail()) return place;
+  }
+  return std::nullopt;
+}
+
+void Catalog::note_tidied(const Segment& segment) {
+  const std::lock_guard lock(mutex_);
+  for (Place& place : places_) {
+    if (place.segment.number == segment.number) place.segment = segment;
+  }
 }
 
 std::vector<Position> Catalog::split(Position from, Position to) const {

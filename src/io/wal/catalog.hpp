@@ -67,6 +67,9 @@ class Catalog {
   // The last segment with a record before number `sequence`, or the record that holds it.
   std::optional<Place> find(Sequence sequence) const;
   std::deque<Place> places() const;
+  // A segment before the last whose batches have not been measured, or that holds room which it does not use.
+  std::optional<Place> find_untidy() const;
+  void note_tidied(const Segment& segment);
   // `from`, the ends of the segments between them, and `to`. Only `from` if there is nothing between.
   std::vector<Position> split(Position from, Position to) const;
 

@@ -86,6 +86,18 @@ struct Directory::State {
   std::map<std::string, Known> known;
 };
 
+void give_to_owner(const Fd& made, const Fd& above) {
+  struct stat owner{};
+  struct stat status{};
+  if (::geteuid() != 0 || ::fstat(above.get(), &owner) != 0 || ::fstat(made.get(), &status) != 0) return;
+  // The owner could have put a link there, so nothing with a second name is given away.
+  const bool is_plain = S_ISDIR(status.st_mode) || (S_ISREG(status.st_mode) && status.st_nlink == 1);
+  // Giving fails only where root has no say, as over an owner from outside its user namespace.
+  if (!is_plain || owner.st_uid == 0 || ::fchown(made.get(), owner.st_uid, owner.st_gid) != 0) return;
+  // A later fdatasync() need not save the owner.
+  if (::fsync(made.get()) != 0) fail_errno("cannot sync the owner of a new file");
+}
+
 Directory::Directory(const std::filesystem::path& path) : state_(std::make_shared<State>()) {
   state_->path = path;
   state_->fd = Fd(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
@@ -97,7 +109,10 @@ const std::filesystem::path& Directory::path() const { return state_->path; }
 Entry Directory::operator/(std::string_view name) const { return {*this, name}; }
 
 Fd Directory::open(const std::string& name, int flags) const {
-  return Fd(::openat(state_->fd.get(), name.c_str(), flags | O_CLOEXEC, 0600));
+  const bool creates = (flags & O_CREAT) != 0;
+  Fd file(::openat(state_->fd.get(), name.c_str(), flags | O_CLOEXEC | (creates ? O_NOFOLLOW : 0), 0600));
+  if (file && creates) give_to_owner(file, state_->fd);
+  return file;
 }
 
 std::vector<std::string> Directory::names() const {

@@ -47,8 +47,12 @@ void File::read(std::uint64_t offset, MutableBytes to) const {
   if (static_cast<std::size_t>(done) < to.size()) fail("{} is cut short", path().string());
 }
 
-void File::write(std::uint64_t offset, Bytes bytes) {
+void File::begin_writing() {
   if (std::exchange(is_at_rest_, false) && entry_.directory()) directory().begin_writing(fd_, entry_.name());
+}
+
+void File::write(std::uint64_t offset, Bytes bytes) {
+  begin_writing();
   while (!bytes.empty()) {
     const ssize_t done = ::pwrite(fd_.get(), bytes.data(), bytes.size(), offset);
     if (done < 0) fail_errno("cannot write {}", path().string());
@@ -60,6 +64,11 @@ void File::write(std::uint64_t offset, Bytes bytes) {
 void File::allocate(std::uint64_t offset, std::uint64_t size) {
   errno = ::posix_fallocate(fd_.get(), offset, size);
   if (errno != 0) fail_on_name(fmt::format("cannot reserve {} bytes for {}", size, path().string()));
+}
+
+void File::free_from(std::uint64_t offset) {
+  begin_writing();
+  ::fallocate(fd_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, size() - offset);
 }
 
 void File::resize(std::uint64_t size) {

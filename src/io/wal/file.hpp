@@ -37,6 +37,8 @@ class File {
   void write(std::uint64_t offset, Bytes bytes);
   // Throws Blocked if the disk is full.
   void allocate(std::uint64_t offset, std::uint64_t size);
+  // Gives the blocks from `offset` on back, if the file system can, and keeps the size.
+  void free_from(std::uint64_t offset);
   void resize(std::uint64_t size);
   void sync();
   // No write follows for now, so its Directory takes any change for somebody else's.
@@ -53,6 +55,7 @@ class File {
   void remove();
 
  private:
+  void begin_writing();
   const Directory& directory() const { return entry_.directory().value(); }
 
   Entry entry_;

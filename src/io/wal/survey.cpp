@@ -9,7 +9,11 @@ std::optional<Segment> read_start(SegmentReader& reader) {
   const auto first = reader.header_at(kBlock);
   if (!first) return std::nullopt;
   const SegmentLabel& label = reader.label();
-  Segment segment{.number = label.number, .size = label.size, .used = label.size, .start = first->position};
+  Segment segment{.number = label.number,
+                  .size = label.size,
+                  .used = label.size,
+                  .start = first->position,
+                  .is_used_exact = false};
   if (const auto filled = first->size > 0 ? first : reader.header_at(first->next_offset()))
     segment.previous = filled->previous;
   return segment;
@@ -87,6 +91,7 @@ Survey survey(const std::filesystem::path& folder, std::uint64_t first_number,
     const Extent extent = follow_batches(reader);
     if (extent.end != known_end) expect_no_more(reader, extent);
     found.segments.back().used = extent.used;
+    found.segments.back().is_used_exact = true;
     found.end = extent.end;
     found.torn = extent.torn;
   }

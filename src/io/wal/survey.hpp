@@ -15,6 +15,11 @@ struct Segment {
   std::uint64_t used = 0;  // No batch lies beyond this offset.
   Position start;
   std::optional<Sequence> previous;  // Of its first record, if it has one.
+  bool is_used_exact = true;         // Otherwise `used` is only its size.
+  bool is_tail_freed = false;        // The blocks beyond `used` take no room.
+
+  // Freeing its unused end is worth a change of the file system's metadata.
+  bool has_long_tail() const { return !is_tail_freed && size - used > size / 16; }
 };
 
 // The newest segment that has been written to, or zero, and how far the log reached in it.

@@ -31,6 +31,7 @@ Spare recycle_spare(const Directory& folder, std::uint64_t number, const Segment
   File file(segment_path(folder, trimmed.number), File::Mode::update);
   file.rename(kUnfinished);  // Or a crash could leave the new label under the old name.
   file.evict();
+  if (trimmed.is_tail_freed || !trimmed.is_used_exact) file.allocate(0, trimmed.size);
   return publish(std::move(file), number, trimmed.size, trimmed.used);
 }
 

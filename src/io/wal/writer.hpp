@@ -32,6 +32,7 @@ class SegmentWriter {
   // The same in two steps, of which only the first reads the records, and only the second waits for the disk.
   // If the segment is full, they begin the next one instead.
   void stage(Bytes records);
+  bool is_staged() const { return staged_.has_value(); }
   void write_staged();
   // Durable on return.
   void truncate(Position end);

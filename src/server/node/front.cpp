@@ -104,7 +104,7 @@ void Front::send_snapshot(const Sink& sink, const std::stop_token& stop) {
     if (report.serving) break;
     if (Clock::now() > limit) fail("STALE {} 0", table::name(report.condition));
   }
-  disk::send_backup(machine_.feed(), sink, stop);
+  disk::send_backup(machine_.feed(), sink, stop, machine_.disk());
 }
 
 void Front::send_log(Sequence from, bool follow, const Sink& sink, const std::stop_token& stop) {

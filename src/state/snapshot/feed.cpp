@@ -54,19 +54,22 @@ void Feed::abort() {
 }
 
 // The scan of a small table ends before many records have passed.
-Feed::Tap::Tap(Feed& feed, Position least_start, Records records)
+Feed::Tap::Tap(Feed& feed, Position least_start, Records records, Purpose purpose)
     : records_(records == Records::carried ? feed.table_.capacity() / 16 : 0),
       omits_(records == Records::omitted),
       least_start_(least_start),
       feed_(feed) {
-  for (auto& slot : std::span(feed.taps_).first(omits_ ? kMostTaps + 1 : kMostTaps)) {
+  std::span<std::atomic<Tap*>> slots = std::span(feed.taps_).first(kMostTaps);
+  if (purpose == Purpose::catch_up) slots = std::span(feed.taps_).subspan(kMostTaps, kMostCatchUps);
+  if (purpose == Purpose::checkpoint) slots = std::span(feed.taps_).last(1);
+  for (auto& slot : slots) {
     if (Tap* none = nullptr; slot.compare_exchange_strong(none, this)) {
       slot_ = &slot;
       ++feed.tap_count_;
       return;
     }
   }
-  fail("this node is already writing {} snapshots: try again when one has ended", kMostTaps);
+  fail("this node is already writing {} snapshots: try again when one has ended", slots.size());
 }
 
 Feed::Tap::~Tap() {

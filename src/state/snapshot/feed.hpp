@@ -14,11 +14,15 @@ namespace tidecast::snapshot {
 // loads only beside a log that has them.
 enum class Records { carried, omitted };
 
+// Each has places of its own, so that clients cannot keep a node from catching up or trimming its log.
+enum class Purpose { client, catch_up, checkpoint };
+
 // Hands the records that a node applies to the threads that are writing snapshots of its table.
 // These methods are for the thread that writes the table. They never block, and cost a load when idle.
 class Feed {
  public:
-  static constexpr std::size_t kMostTaps = 8;
+  static constexpr std::size_t kMostTaps = 8;  // For clients.
+  static constexpr std::size_t kMostCatchUps = 2;
   class Tap;
 
   explicit Feed(const table::Table& table) : table_(table) {}
@@ -47,8 +51,8 @@ class Feed {
 
   const table::Table& table_;
   std::atomic<std::size_t> tap_count_{0};
-  // The last is kept for a checkpoint, so that backups cannot keep the log from being trimmed.
-  std::array<std::atomic<Tap*>, kMostTaps + 1> taps_{};
+  // In the order of their purposes.
+  std::array<std::atomic<Tap*>, kMostTaps + kMostCatchUps + 1> taps_{};
   // Odd while the table's thread may hold a pointer from `taps_`. A tap that leaves waits for that visit to
   // end, so the table's thread takes no lock and frees nothing.
   std::atomic<std::uint64_t> visits_{0};
@@ -60,7 +64,7 @@ class Feed::Tap {
   enum class State : std::uint8_t { waiting, flowing, ended, overflowed, aborted };
 
   // Starts to flow at the next poll() that has reached `least_start`. Throws if the feed has no slot left.
-  Tap(Feed& feed, Position least_start, Records records);
+  Tap(Feed& feed, Position least_start, Records records, Purpose purpose);
   ~Tap();
 
   State state() const { return state_.load(std::memory_order_acquire); }

@@ -197,10 +197,30 @@ bool Memory::has_its_file() const {
   return !old_file_ && is_named(file_, path_) && is_named(lock_, path_ + ".lock");
 }
 
+std::vector<Memory::Folder> Memory::folders_above(const std::filesystem::path& file) {
+  std::vector<Folder> folders;
+  if (file.empty()) return folders;
+  std::filesystem::path path;
+  for (const std::filesystem::path& name : std::filesystem::absolute(file).parent_path()) {
+    struct stat status{};
+    path /= name;
+    if (::stat(path.c_str(), &status) == 0) folders.push_back({path, status.st_mode & 07777, status.st_gid});
+  }
+  return folders;
+}
+
+void Memory::make_folders() const {
+  for (const Folder& folder : folders_) {
+    if (!std::filesystem::create_directory(folder.path)) continue;
+    std::ignore = ::lchown(folder.path.c_str(), -1, folder.group);  // Only a member may give that group.
+    if (::chmod(folder.path.c_str(), folder.mode) != 0) fail_errno("cannot create {}", folder.path.string());
+  }
+}
+
 // The kernel gives no new name to a file that has lost its last one, so the bytes must be copied.
 bool Memory::move_to_new_file() {
   if (!is_named(lock_, path_ + ".lock")) {
-    std::filesystem::create_directories(std::filesystem::absolute(path_).parent_path());
+    make_folders();
     lock_ = lock(path_);
   }
   if (has_its_file()) return true;

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/fd.hpp"
 #include "base/mapping.hpp"
@@ -50,6 +51,15 @@ class Memory {
   bool move_to_new_file();
 
  private:
+  struct Folder {
+    std::filesystem::path path;
+    mode_t mode = 0;
+    gid_t group = 0;
+  };
+  static std::vector<Folder> folders_above(const std::filesystem::path& file);
+  // As they were, so that the same users can reach the table.
+  void make_folders() const;
+
   bool take_kept();
   void guard_file();
   void begin_move();
@@ -58,6 +68,7 @@ class Memory {
 
   std::string path_;  // Empty if private.
   std::string group_;
+  std::vector<Folder> folders_ = folders_above(path_);  // From the root down.
   Fd lock_;
   Fd file_;
   Fd old_file_;  // Holds the bytes from `moved_` on, during a move.
