@@ -126,6 +126,20 @@ def test_write_all_keeps_every_write_that_it_took_before_the_primary_went_away(r
     assert len(outcomes) == 600 and all(outcomes)
 
 
+def test_a_forget_that_found_no_primary_is_finished_before_the_next_write(relayed, relay):
+    def go_away(link, _):
+        relay.port = None
+        link.cut()
+
+    client = connect(relay.address, timeout=0.3)
+    client.write(Write())
+    on_next_number(relay, go_away)
+    with pytest.raises(Unavailable):
+        client.forget()
+    relay.port = relayed.node(0)["port"]
+    assert client.write(Write()) and client.last_request() == 1
+
+
 def test_a_reply_that_no_node_gives_is_taken_for_no_outcome_or_value(relayed, relay):
     client = connect(relay.address, read_tries=1)
     client.last_request()
@@ -186,6 +200,13 @@ def test_a_client_never_moves_to_another_cluster(relayed, relay, start_lab):
         writer.write(Write())
     with pytest.raises(Refused):
         reader.read("k")
+
+
+def test_a_silent_bystander_does_not_hold_up_the_search(lab):
+    lab.run("pause", 6)
+    start = time.monotonic()
+    assert connect(lab.address(6), lab.address(5), silence=20, timeout=60).write(Write())
+    assert time.monotonic() - start < 15
 
 
 def test_a_node_that_refuses_the_login_is_passed_over(lab, relay):

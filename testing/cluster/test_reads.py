@@ -7,7 +7,8 @@ from pathlib import Path
 import pytest
 
 from cluster import STEADY, Cluster
-from harness import eventually
+from harness import eventually, open_bug
+from load import Load
 from resp_client import ReplyError, int64
 
 LARGEST = 256 * 1024
@@ -32,6 +33,14 @@ def test_ranges_are_cut_to_the_value_and_share_one_number(lab):
         [number, b"tide"], [number, b"tidewater"]]
     with pytest.raises(ReplyError, match="^BEHIND"):
         lab.client(6, patience=0.1).call("READRANGEAFTER", number + 1, "name", 0, 1)
+
+
+@open_bug("K20", always=False)
+def test_local_reads_agree_with_the_replay_during_a_clusters_first_writes(lab):
+    """This once failed, at write 31, and perhaps by the replay's own fault."""
+    with Load(Cluster(lab), via="local") as load:
+        load.await_writes(100)
+        load.await_reads()
 
 
 def test_a_cut_off_node_refuses_ranges_and_listings(lab):

@@ -61,5 +61,21 @@ TEST_F(Claims, AClientThatNeverHadTheNameGoesOnToTakeIt) {
   EXPECT_THAT(node_.heard(), ElementsAre("LASTONCE c", "WRITE ONCE c 1 CLAIM 9"));
 }
 
+TEST(Claimant, AForgetThatFoundNoPrimaryIsFinishedBeforeTheNextWrite) {
+  ScriptedNode node({":0"});
+  std::atomic<bool> is_back = false;
+  Client client({.servers = {node.server()}, .name = "c", .timeout = 20ms, .silence = 60s});
+  client.last_request();
+  node.override_with([&](const Reply& command) -> std::optional<std::string> {
+    if (command.items[0] == "RELEASE") return is_back ? ":3" : ScriptedNode::kHangUp;
+    if (command.items[0] == "CLAIM") return command.items[2] == "0" ? ":4" : "-FENCED 0 unknown";
+    if (command.items[0] == "WRITE") return command.items[5] == "4" ? ":5" : "-FENCED 0 unknown";
+    return command.items[0] == "LASTONCE" ? std::optional<std::string>(":0") : std::nullopt;
+  });
+  EXPECT_THROW(client.forget(), Unavailable);
+  is_back = true;
+  EXPECT_TRUE(client.write(Write()));
+}
+
 }  // namespace
 }  // namespace tidecast::client

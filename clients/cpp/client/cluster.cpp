@@ -1,11 +1,11 @@
 #include "client/cluster.hpp"
 
 #include <algorithm>
-#include <set>
 #include <thread>
 #include <utility>
 
 #include "base/types.hpp"
+#include "client/search.hpp"
 
 namespace tidecast::client {
 namespace {
@@ -14,34 +14,16 @@ namespace {
 constexpr Duration kLeastPause = 250us, kMostPause = 2ms;
 constexpr Duration kMostVotersPause = 60s;
 
-// The nodes that refuse the login or are not trusted, in one search. One node's files may be out of date.
-class Refusals {
- public:
-  void on_refusal(const std::string& server) { refusals_[server] = std::current_exception(); }
-  void on_loss(const std::string& server) { lost_.insert(server); }
-  void on_answer() { lost_.clear(); }
-
-  void throw_if_hopeless(const std::vector<std::string>& servers) const {
-    const auto has_failed = [&](const auto& each) {
-      return refusals_.contains(each) || lost_.contains(each);
-    };
-    if (!refusals_.empty() && std::ranges::all_of(servers, has_failed))
-      std::rethrow_exception(refusals_.begin()->second);
-  }
-  // The first that has not refused.
-  std::string choose(const std::vector<std::string>& servers) const {
-    return *std::ranges::find_if(servers, [&](const auto& each) { return !refusals_.contains(each); });
-  }
-
- private:
-  std::map<std::string, std::exception_ptr> refusals_;
-  std::set<std::string> lost_;  // Since the last node that answered.
-};
+// The file is read for each connection, perhaps after the program has changed its folder.
+Access with_full_path(Access access) {
+  if (!access.tls_ca.empty()) access.tls_ca = std::filesystem::absolute(access.tls_ca);
+  return access;
+}
 
 }  // namespace
 
 Cluster::Cluster(const std::vector<std::string>& servers, Access access, Duration silence)
-    : access_(std::move(access)), silence_(silence) {
+    : access_(with_full_path(std::move(access))), silence_(silence) {
   if (servers.empty()) fail("name at least one server, like 127.0.0.1:7400");
   for (const std::string& server : servers) learn(server, false);
 }
@@ -50,27 +32,29 @@ Connection Cluster::connect_to_primary(Instant deadline) {
   witness_.dismiss();
   std::string primary = std::exchange(successor_, {});  // As the last node named it.
   std::string lost;                                     // Its peers go on naming a dead primary for a while.
-  Refusals refusals;
+  Search search(silence_);
   for (const Instant began = Clock::now();;) {
     const bool redirected = !primary.empty() && primary != lost;
-    const std::string server = redirected ? primary : refusals.choose(to_ask());
+    const std::string server = redirected ? primary : search.choose(to_ask());
+    const Instant asked = Clock::now();
+    const Duration timeout = redirected ? silence_ : search.timeout_for(server, deadline - asked);
     std::string trouble;
     primary.clear();
     try {
-      if (auto connection = ask(server, primary)) return std::move(*connection);
+      if (auto connection = ask(server, timeout, primary)) return std::move(*connection);
       trouble = fmt::format("{} is not primary", server);
-      refusals.on_answer();
+      search.on_answer();
     } catch (const ConnectionLost& error) {
       trouble = error.what();
       lost = server;
-      refusals.on_loss(server);
+      search.on_loss(server, timeout < silence_ && Clock::now() - asked >= timeout);
     } catch (const Error& error) {
       if (redirected) throw;
       trouble = error.what();
-      refusals.on_refusal(server);
+      search.on_refusal(server);
     }
     suspect(server);
-    refusals.throw_if_hopeless(to_ask());
+    search.throw_if_hopeless(to_ask());
     if (Clock::now() > deadline) throw ConnectionLost(fmt::format("found no primary: {}", trouble));
     if (redirected || primary.empty() || primary == lost)
       std::this_thread::sleep_for(std::clamp((Clock::now() - began) / 8, kLeastPause, kMostPause));
@@ -173,12 +157,13 @@ std::vector<std::string> Cluster::servers() const {
   return names;
 }
 
-std::optional<Connection> Cluster::ask(const std::string& server, std::string& primary) {
-  Connection connection = open(server, silence_);
+std::optional<Connection> Cluster::ask(const std::string& server, Duration timeout, std::string& primary) {
+  Connection connection = open(server, timeout);
   const Fields info = identify(connection);
   learn_voters(connection);
   if (info.text("role") == "primary") {
     witness_.watch(connection.address(), info.number("epoch"), connection.cluster_id());
+    connection.set_timeout(silence_);
     return connection;
   }
   if (!info.text("primary").empty()) primary = learn(info.text("primary"));

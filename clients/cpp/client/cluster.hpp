@@ -47,7 +47,7 @@ class Cluster {
   std::uint64_t version() const { return version_; }
 
  private:
-  std::optional<Connection> ask(const std::string& server, std::string& primary);
+  std::optional<Connection> ask(const std::string& server, Duration timeout, std::string& primary);
   Connection open(const std::string& server, Duration timeout);
   // Returns the name that we already use for this address.
   std::string learn(std::string_view server, bool is_voter = true);

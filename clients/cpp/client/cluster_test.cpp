@@ -76,6 +76,18 @@ TEST(Cluster, AReaderAsksThePrimaryForTheVotersUntilItHasAnswered) {
   EXPECT_TRUE(client.read({"a"}));
 }
 
+TEST(Cluster, ASilentBystanderDoesNotHoldUpTheSearch) {
+  const Fd frozen = listen_on(Address::parse("127.0.0.1:0"));
+  ScriptedNode primary({":0", ":5"});
+  Client client({.servers = {local_address(frozen.get()).to_string(), primary.server()},
+                 .name = "c",
+                 .timeout = 60s,
+                 .silence = 20s});
+  const Instant start = Clock::now();
+  EXPECT_EQ(client.write(Write()).sequence, 5);
+  EXPECT_LT(Clock::now() - start, 15s);
+}
+
 TEST(Cluster, ThePrimaryIsReachedThoughItsNameHasMoved) {
   ScriptedNode primary({":0", ":5"});
   const std::string port = primary.server().substr(primary.server().rfind(':'));

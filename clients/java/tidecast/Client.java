@@ -144,6 +144,7 @@ public final class Client extends Session {
   }
 
   private static long millis(Duration time) {
-    return time == null ? 0 : TimeUnit.MILLISECONDS.convert(time);
+    // The library takes 0 for its default.
+    return time == null || time.isZero() ? 0 : Math.max(1, TimeUnit.MILLISECONDS.convert(time));
   }
 }

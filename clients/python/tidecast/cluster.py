@@ -15,6 +15,7 @@ from .errors import Error
 
 _VOTERS = 5
 _LEAST_PAUSE, _MOST_PAUSE = 0.00025, 0.002  # Between tries, around an eighth of the search so far.
+_LEAST_TIMEOUT = 0.05  # For a node that none has named as primary. It doubles, up to `silence`.
 _LEAST_VOTERS_PAUSE, _MOST_VOTERS_PAUSE = 0.1, 60  # It doubles, since each try may hold up a read.
 _LEAST_SILENCE = 0.003  # A primary that has been silent for less is not asked about. No election ends sooner.
 _WITNESS_TIMEOUT = 0.02  # The primary's answers wait while a witness is asked.
@@ -99,15 +100,18 @@ class Cluster:
         lost = ""  # Its peers go on naming a dead primary for a while.
         refusals: dict[str, Error] = {}
         failed: set[str] = set()  # Since the last node that answered.
+        timeouts: dict[str, float] = {}  # Short, so that a silent node does not outlast an election by much.
         began = time.monotonic()
         while True:
             redirected = primary not in ("", lost)
             server = primary if redirected else min(self.servers, key=lambda each: (each in refusals,
                                                                                     self._rank(each)))
             primary, trouble = "", f"{server} is not primary"
-            failed.add(server)
+            asked = time.monotonic()
+            is_hurried = not redirected and deadline - asked > self.silence
+            timeout = min(timeouts.get(server, _LEAST_TIMEOUT), self.silence) if is_hurried else self.silence
             try:
-                connection, info = self.connect(server, self.silence)
+                connection, info = self.connect(server, timeout)
                 if info["role"] == "primary":
                     self._primary, self._primary_id = server, connection.cluster_id
                     self.epoch = int(info["epoch"])
@@ -117,6 +121,10 @@ class Cluster:
                 primary = info["primary"] and self._learn(info["primary"])
             except ConnectionLost as error:
                 lost, trouble = server, str(error)
+                if timeout < self.silence and time.monotonic() - asked >= timeout:
+                    timeouts[server] = 2 * timeout
+                else:
+                    failed.add(server)
             except Error as error:
                 refusals[server], trouble = error, str(error)
             self.suspect(server)

@@ -6,6 +6,7 @@ import math
 import selectors
 import socket
 import ssl
+import sys
 import time
 from collections.abc import Callable
 from typing import Any
@@ -20,6 +21,8 @@ _FAREWELLS = ("max number of clients reached", "this node is stopping")
 # OpenSSL's codes for a certificate that is not yet valid, or has expired. The fault is that node's alone.
 _OUT_OF_DATE = (9, 10)
 _BLOCKED = object()
+# The default one holds a descriptor, which a dropped connection would keep until the next garbage collection.
+_Selector = selectors.SelectSelector if sys.platform == "win32" else selectors.PollSelector
 
 # Is told for how long no byte has moved, and returns how soon to tell it again.
 Watch = Callable[[float], float]
@@ -74,7 +77,7 @@ class Connection:
         if tls:
             wrap = functools.partial(tls.wrap_socket, server_hostname=tls_name, do_handshake_on_connect=False)
             self._socket = self._try(wrap, self._socket)
-        self._selector = selectors.DefaultSelector()
+        self._selector = _Selector()
         self._selector.register(self._socket.fileno(), selectors.EVENT_READ)
         while isinstance(self._socket, ssl.SSLSocket) and self._try(self._socket.do_handshake) is _BLOCKED:
             self._wait(_unwatched)
