@@ -2,6 +2,7 @@
 import itertools
 import sys
 import threading
+from collections import Counter
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -21,16 +22,21 @@ def raise_deadline():
 
 
 @contextmanager
-def interrupt(line, handler):
-    """Runs `handler` before the package's so-manyth line. Yields a list that is empty if none was reached."""
-    lines, reached = itertools.count(), []
+def interrupt(line, handler, most_visits=8):
+    """Runs `handler` before the package's so-manyth line. Yields a list that is empty if none was reached.
+
+    A line counts only so often, since the loop that waits for an answer turns for as long as the disks take.
+    """
+    lines, visits, reached = itertools.count(), Counter(), []
 
     def trace(frame, event, argument):
         if event == "exception" and isinstance(argument[1], NotApplied):
             sys.settrace(None)  # It is on its way to the program, past no place where handlers run.
-        elif event == "line" and not reached and next(lines) == line:
-            reached.append(line)
-            handler()
+        elif event == "line" and not reached:
+            visits[place := (frame.f_code, frame.f_lineno)] += 1
+            if visits[place] <= most_visits and next(lines) == line:
+                reached.append(line)
+                handler()
         return trace if frame.f_code.co_filename.startswith(str(PACKAGE)) else None
 
     sys.settrace(trace)
@@ -108,14 +114,13 @@ def test_a_write_that_raises_is_pending_or_was_never_queued(lab, is_first):
     client, server = connect(lab), lab.address(lab.primary())
     client.last_request()
 
-    def trial(step):
-        # A first call parses INFO and NODES in a few loops, so a seventh of its lines will do.
+    def trial(line):
         writer = Client([server], name="desk", silence=30) if is_first else client
-        with interrupt(step * 7 if is_first else step, raise_deadline) as reached:
+        with interrupt(line, raise_deadline, most_visits=2) as reached:
             writer.write(ADD)
         if reached:
             assert writer.next() if writer.pending else writer.write(ADD)
-        assert writer.last_request() == count(client) == step + 1
+        assert writer.last_request() == count(client) == line + 1
         return reached
 
     at_every_line(trial)
