@@ -2,14 +2,26 @@
 #pragma once
 
 #include <cstdint>
+#include <string_view>
 
 namespace tidecast {
 
-// Whether the little-endian bytes of `number` are UTF-8 with no control character but tab, CR and LF. The
-// last character may be cut short. No number from -7.9e17 to 6.4e17 is text, since its last byte is not.
+// Whether its bytes are all digits and signs that amounts have in Windows-1252, which is not UTF-8: the euro,
+// a curly apostrophe, a no-break space, the pound and the yen.
+constexpr bool is_amount_in_code_page(std::int64_t number) {
+  constexpr std::string_view kBytes = "0123456789 +-.,'\x80\x92\xa0\xa3\xa5";
+  for (int shift = 0; shift < 64; shift += 8)
+    if (kBytes.find(static_cast<char>(number >> shift)) == std::string_view::npos) return false;
+  return true;
+}
+
+// Whether the little-endian bytes of `number` are UTF-8 with no control character but tab, CR and LF, or such
+// an amount. The last character may be cut short. No number from -7.9e17 to 6.4e17 is text, since its last
+// byte is not.
 constexpr bool is_text(std::int64_t number) {
   if (number >> 56 == number >> 63) [[likely]]
     return false;
+  if (is_amount_in_code_page(number)) return true;
   int continuations = 0;  // That the current character still needs.
   for (int shift = 0; shift < 64; shift += 8) {
     const auto byte = static_cast<std::uint8_t>(number >> shift);

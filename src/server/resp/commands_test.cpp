@@ -67,6 +67,18 @@ TEST_F(Commands, TransactionsAreAllOrNothing) {
                 "+OK\r\n+QUEUED\r\n+QUEUED\r\n*2\r\n*2\r\n:1\r\n$-1\r\n*3\r\n:1\r\n$-1\r\n$-1\r\n");
 }
 
+// Each value is verified whole, so this is a large read.
+TEST_F(Commands, AFewBytesOfManyLargeValuesComeInTheirTurn) {
+  const TestClient client = connect();
+  std::string ranges = "READRANGE", values;
+  for (char key = 'a'; key < 'i'; ++key) {
+    client.ask(request({"PUT", std::string(1, key), std::string(kMaxValueBytes, key)}));
+    ranges += fmt::format(" {} 7 2", key);
+    values += fmt::format("$2\r\n{0}{0}\r\n", key);
+  }
+  client.expect(ranges + " none 0 1\nPING\n", "*10\r\n:8\r\n" + values + "$-1\r\n+PONG\r\n");
+}
+
 TEST_F(Commands, ALargeReadInMultiGivesTheRepliesAfterItsLastValue) {
   const TestClient client = connect();
   const std::string value(kMaxValueBytes, 'v');

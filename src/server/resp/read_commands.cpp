@@ -3,11 +3,13 @@
 
 #include "base/text_number.hpp"
 #include "resp/session.hpp"
+#include "table/verify.hpp"
 
 namespace tidecast::resp {
 namespace {
 
-// The most that a read copies on the thread that other clients share: about a quarter of a millisecond.
+// The most that a read copies or verifies on the thread that other clients share: about a quarter of a
+// millisecond.
 constexpr std::size_t kMostBytesInTurn = 1 << 20;
 // After a reply of this size the connection lets the others have their turns.
 constexpr std::size_t kLongReply = 64 * 1024;
@@ -56,6 +58,23 @@ std::int64_t to_integer(std::string_view key, std::string_view bytes) {
   if (is_text(number))
     fail("ERR {} has the text {} there, not an int64: store numbers with PUTINT", quote(key), quote(bytes));
   return number;
+}
+
+// A guess, since the table changes. A withdrawn one is not looked at: it may have given its memory back.
+std::size_t value_size(const table::View& table, std::string_view key) {
+  return table.header().deadline_ns == 0 ? 0 : table.locate({table::Space::user, key}).shape.value_size();
+}
+
+// A reader verifies the whole of each value, however little of it is wanted. This counts the large ones.
+std::size_t bytes_to_verify(const table::Table& table, Reader::Ranges ranges) {
+  if (!table.has_large_entries()) return 0;
+  std::size_t bytes = 0;
+  for (std::size_t at = 0; at < ranges.size(); ++at) {
+    if (at > 0 && ranges[at].key == ranges[at - 1].key) continue;
+    if (const std::size_t size = value_size(table.view(), ranges[at].key); size > table::kSmallEntryBytes)
+      bytes += size;
+  }
+  return bytes;
 }
 
 std::string describe_refusal(const Reading& reading, std::uint64_t wanted) {
@@ -160,33 +179,39 @@ Wait Session::read_or_queue(std::uint64_t after, Reader::Ranges ranges) {
   return Wait::nothing;
 }
 
-// Each range is first cut to its share of a turn. If that may have cut a value short, the read is large.
+// Each range is first cut to its share of a turn. If that may have cut a value short, the read is large. So
+// is one that has too much to verify, and then only its number is read here.
 Wait Session::serve_read(std::uint64_t after, Reader::Ranges ranges, std::span<const std::uint16_t> parts) {
   if (replies_.awaited() > 0) return Wait::answers;
   const std::uint32_t share = kMostBytesInTurn / ranges.size();
   std::vector<Range>& cut = context_.cut_ranges;
-  cut.assign(ranges.begin(), ranges.end());
+  const std::size_t verified = bytes_to_verify(context_.services.backend.table(), ranges);
+  cut.assign(ranges.begin(), verified > kMostBytesInTurn ? ranges.begin() : ranges.end());
   for (Range& range : cut) range.size = std::min(range.size, share);
   const Reading reading = read_table(after, cut);
   const std::uint64_t wanted = std::max(after, replies_.last_written());
   if (!reading || reading.sequence < wanted) return refuse_read(reading, wanted);
 
+  const bool is_heavy = reading.values.empty();  // A read that has waited was cut in an earlier turn.
   std::size_t size = Encoder::kMostFraming * (ranges.size() + 2 * parts.size() + 2);
   std::size_t left_out = 0;  // At most.
   for (std::size_t at = 0; at < ranges.size(); ++at) {
-    const std::size_t copied = reading.values[at].value_or("").size();
+    const std::size_t copied =
+        is_heavy ? std::min<std::size_t>({value_size(context_.table, ranges[at].key), ranges[at].size, share})
+                 : reading.values[at].value_or("").size();
     size += copied;
     if (copied == share) left_out += std::min<std::size_t>(ranges[at].size, kMaxValueBytes) - share;
   }
   patience_.stop();
-  if (left_out > 0) size += left_out + kLargeReadOverhead;
+  const bool is_large = left_out > 0 || is_heavy;
+  if (is_large) size += left_out + kLargeReadOverhead;
   if (!grant_.covers(size)) return Wait::memory;
-  if (left_out > 0) return start_large_read(reading.sequence, ranges, parts, size);
+  if (is_large) return start_large_read(reading.sequence, ranges, parts, size);
 
   replies_.ready().reserve(size);
   encode(reading, parts, replies_.next(), [] {});
   ++context_.reads_served;
-  return size < kLongReply ? Wait::nothing : Wait::turn;
+  return std::max(size, verified) < kLongReply ? Wait::nothing : Wait::turn;
 }
 
 Wait Session::start_large_read(std::uint64_t after, Reader::Ranges ranges,
@@ -277,7 +302,7 @@ Wait Session::read_integers(Words words) {
   for (std::size_t at = 0; at < ranges.size(); ++at)
     reading.values[at] ? out.integer(numbers[at]) : out.nil();
   ++context_.reads_served;
-  return Wait::nothing;
+  return bytes_to_verify(context_.services.backend.table(), ranges) < kLongReply ? Wait::nothing : Wait::turn;
 }
 
 Wait Session::list(Words words) {

@@ -1,0 +1,31 @@
+# K18: some text passes for an integer
+
+## Found by
+
+The project's documents, and the outside check of 0.5.1, on known bugs.
+
+## How it showed
+
+500 million was approved under the limits `1000` padded with zeros, `1000` in UTF-16, and `1 000 000` in Windows-1252.
+
+## Cause
+
+Values have no type, so text is told from an int64 by its bytes, and only UTF-8 without zeros counted.
+
+## Fix
+
+Eight bytes that are all digits, separators and currency signs of Windows-1252 now count as text too. That takes one more int64 in 500 million, none of them between -6.5 × 10^18 and 2.3 × 10^18.
+
+Text with zeros cannot be refused. `1000` padded with zeros is the very bytes of 808,464,433, and in UTF-16 those of 1.35 × 10^16. Both are numbers that the manual promises to accept.
+
+## Test
+
+`Sequencer.TextIsNoNumber`. `Sequencer.TextThatHasZerosIsNoNumber` is expected to fail.
+
+## Cost
+
+None for numbers under 7 × 10^16.
+
+## Tries and wrong guesses
+
+None.
