@@ -15,10 +15,11 @@ The judge ruled a standby out for its link, its syncs and its trial commits, but
 ## Fix
 
 A standby that doubts the primary's clock is passed over, unless most standbys do. A primary that gives way for its own clock chooses one of those, since any other shares its drift.
+A stop, or a `HANDOVER` that names no node, prefers a standby by the same rule.
 
 ## Test
 
-`Verdicts.AStandbyWhoseClockDisagreesWithMostIsPassedOver` and `AnOutvotedClockGivesWayToNoStandbyThatAgreesWithIt` in `src/protocol/health/health_test.cpp`, and `Health.AStandbyWhoseClockDriftsIsNotChosen` in the simulator. All fail without the fix.
+`Verdicts.AStandbyWhoseClockDisagreesWithMostIsPassedOver` and `AnOutvotedClockGivesWayToNoStandbyThatAgreesWithIt` in `src/protocol/health/health_test.cpp`, and `Health.AStandbyWhoseClockDriftsIsNotChosen` and `AHandoverThatNamesNobody…` in the simulator. All fail without the fix.
 
 ## Cost
 

@@ -50,6 +50,20 @@ TEST_F(Founding, TakesNoVoteFromAFolderThatInitMadeAfterwards) {
   EXPECT_EQ(count(Event::all_five_election), 1U);
 }
 
+TEST_F(Founding, AVoterThatStartedEmptyCountsAsFoundedFromTheMomentThatItJoins) {
+  start();
+  kill(4);
+  machine(4).folder = {};
+  cluster().start(machine(4));
+  process(4).drive()->slow_until(world.now() + kForEver, kTimeout);
+  while (!log(4).joined() && world.now() < Instant(1s)) run(0.01);
+  ASSERT_TRUE(log(4).joined());
+  for (NodeId voter = 0; voter < kVoters; voter++) kill(voter);
+  for (const NodeId voter : {1, 2}) machine(voter).folder = {};
+  for (NodeId voter = 0; voter < kVoters; voter++) cluster().start(machine(voter));
+  trial->settle();
+}
+
 TEST_F(Founding, LeavesAVoterAbleToStartFromACopyMadeJustAfterItsVote) {
   start();
   kill(2);

@@ -152,6 +152,16 @@ TEST_F(Health, AStandbyWhoseClockDriftsIsNotChosen) {
   EXPECT_NE(cluster().primary()->node, 1);
 }
 
+TEST_F(Health, AHandoverThatNamesNobodyPassesOverAStandbyWhoseClockDrifts) {
+  start();
+  trial->stop_writing();
+  cluster().clock_faults.drift(process(1), 50'000, kForEver);
+  run(40);
+  process(0).hand_over(std::nullopt);
+  run_until([&] { return cluster().primary() && cluster().primary()->node != 0; });
+  EXPECT_NE(cluster().primary()->node, 1);
+}
+
 TEST_F(Health, NobodyGivesWayWhenAllAreEquallyBad) {
   start();
   impose(fault::Rule{.drop = 0.2});

@@ -199,8 +199,7 @@ bool Nemesis::has_rejoined(NodeId voter) {
     const Process* process = machine.process;
     return process && !machine.is_corrupt &&
            process->incarnation == primary->peer().log().end().roster[voter] &&
-           process->peer().log().joined() &&
-           process->peer().log().applied().epoch == primary->peer().epoch() && machine.folder.promise.founded;
+           process->peer().log().joined() && process->peer().log().applied().epoch == primary->peer().epoch();
   });
 }
 
