@@ -26,7 +26,8 @@ writes.
 
 ## Cost
 
-A few more Python operations in each call.
+A pipelined write takes 13 to 14 µs of Python's time where it took 7 to 9, and a read about 82 where it took 68 to 83, in two runs
+each on a loaded machine.
 
 ## Tries and wrong guesses
 
