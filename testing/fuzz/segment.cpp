@@ -1,4 +1,5 @@
 // Each piece is a batch's header and records. One too short for that starts the log's next segment.
+#include "base/test_scratch.hpp"
 #include "fuzz/input.hpp"
 #include "log/point.hpp"
 #include "wal/cursor.hpp"
@@ -8,21 +9,6 @@ namespace {
 
 using wal::BatchHeader;
 using wal::kBlock;
-
-class ScratchFolder {
- public:
-  ScratchFolder() {
-    if (::mkdtemp(path_.data()) == nullptr) fail_errno("cannot create {}", path_);
-  }
-  ScratchFolder(const ScratchFolder&) = delete;
-  ScratchFolder& operator=(const ScratchFolder&) = delete;
-  ~ScratchFolder() { std::filesystem::remove_all(path_); }
-
-  std::filesystem::path path() const { return path_; }
-
- private:
-  std::string path_ = std::filesystem::temp_directory_path() / "tidecast-fuzz-XXXXXX";
-};
 
 void write_log(const std::filesystem::path& folder, Bytes input) {
   constexpr std::size_t kMostSegments = 4;
@@ -53,7 +39,7 @@ void write_log(const std::filesystem::path& folder, Bytes input) {
 }
 
 bool run(Bytes input) {
-  const ScratchFolder folder;
+  const Scratch folder;
   write_log(folder.path(), input);
   log::Point point;
   const bool is_sound = accepts([&] {

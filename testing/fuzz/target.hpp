@@ -15,8 +15,10 @@ struct Target {
   Seeds (*seeds)();
 };
 
-extern const Target kEnvelope, kFollower, kPrimary, kResp, kSegment, kChanges, kSnapshot, kImport;
+extern const Target kEnvelope, kFollower, kPrimary, kResp, kSession, kReplies, kCatchUp, kSegment, kLabels,
+    kChanges, kSnapshot, kImport;
 inline const std::vector<const Target*> kTargets{&kEnvelope, &kFollower, &kPrimary,  &kResp,
-                                                 &kSegment,  &kChanges,  &kSnapshot, &kImport};
+                                                 &kSession,  &kReplies,  &kCatchUp,  &kSegment,
+                                                 &kLabels,   &kChanges,  &kSnapshot, &kImport};
 
 }  // namespace tidecast::fuzz

@@ -1,0 +1,69 @@
+// The pieces are the fields of a promise's two copies and of a checkpoint's label, then a backup's blocks.
+#include "base/test_scratch.hpp"
+#include "disk/checkpoint_file.hpp"
+#include "disk/inspect.hpp"
+#include "disk/promise_file.hpp"
+#include "fuzz/input.hpp"
+#include "snapshot/blocks.hpp"
+#include "table/table.hpp"
+
+namespace tidecast::fuzz {
+namespace {
+
+using wal::kBlock;
+
+constexpr std::size_t kLabelPieces = 3;
+
+Bytes fields_in(const Buffer& piece) { return Bytes(piece).first(std::min(piece.size(), kBlock / 2)); }
+
+void write_checkpoint(const std::filesystem::path& path, Buffer label, std::span<const Buffer> blocks) {
+  Buffer stream;
+  const Sink sink = [&](Bytes bytes) { append(stream, bytes); };
+  snapshot::write_preamble({kCapacity}, sink);
+  snapshot::BlockWriter writer;
+  for (Bytes body : blocks) {
+    if (const auto kind = take<snapshot::BlockKind>(body)) writer.write(*kind, body, sink);
+  }
+  // The stream's size comes out right where the input holds zeros.
+  label.resize(std::max(label.size(), sizeof(std::uint64_t)));
+  store_at(label.data(), load<std::uint64_t>(label.data()) ^ stream.size());
+
+  wal::File file(path, wal::File::Mode::create);
+  const Mapping memory = wal::aligned_memory(wal::whole_blocks(stream.size()));
+  std::ranges::copy(stream, memory.data());
+  file.write(kBlock, {memory.data(), wal::whole_blocks(stream.size())});
+  wal::write_label(file, 0, disk::kCheckpointMagic, fields_in(label));
+}
+
+bool run(Bytes input) {
+  const std::vector<Buffer> pieces = pieces_of(input);
+  if (pieces.size() < kLabelPieces) return false;
+  const Scratch folder("/dev/shm");
+  wal::File promise(folder / "promise", wal::File::Mode::create);
+  for (const std::size_t copy : {0, 1})
+    wal::write_label(promise, copy * kBlock, disk::kPromiseMagic, fields_in(pieces[copy]));
+  write_checkpoint(folder / "checkpoint", pieces[2], std::span(pieces).subspan(kLabelPieces));
+
+  bool is_sound = true;
+  for (const std::filesystem::path& path : {folder / "promise", folder / "checkpoint", folder.path()})
+    is_sound &= accepts([&] { disk::inspect(path, [](std::string_view, const std::string&) {}); });
+  return is_sound;
+}
+
+Seeds seeds() {
+  const std::array<std::byte, 160> promise{};
+  Buffer input;
+  add_piece(input, {promise});
+  add_piece(input, {promise});
+  add_piece(input, {bytes_of(disk::CheckpointLabel{})});
+  add_piece(input, {bytes_of(snapshot::BlockKind::start), bytes_of(log::Point{})});
+  add_piece(input, {bytes_of(snapshot::BlockKind::end),
+                    bytes_of(snapshot::End{.hash = table::Table(kCapacity).hash()})});
+  return {input};
+}
+
+}  // namespace
+
+const Target kLabels{"labels", run, seeds};
+
+}  // namespace tidecast::fuzz

@@ -1,0 +1,119 @@
+// Each piece is what one client sends next, on a connection of the node's own kind.
+#include <sys/epoll.h>
+#include <sys/socket.h>
+
+#include "base/test_scratch.hpp"
+#include "fuzz/input.hpp"
+#include "resp/connection.hpp"
+
+namespace tidecast::fuzz {
+namespace {
+
+// It acknowledges every write and applies none. resp.cpp fuzzes what a write does.
+class IdleNode : public resp::Backend {
+ public:
+  explicit IdleNode(const std::filesystem::path& file) : table_(file, kCapacity) {
+    require(table_.put({table::Space::user, "k"}, Buffer(6000), {}), "a value fits");
+    table_.serve_until(Clock::now() + 1h, Clock::now());
+  }
+
+  resp::WriteChannel& channel(std::size_t /*server_thread*/) override { return channel_; }
+  Doorbell& bell() override { return bell_; }
+  const table::Table& table() override { return table_; }
+  resp::Fields info() override { return {{"role", "primary"}}; }
+  std::vector<resp::Fields> nodes() override { return {}; }
+  std::optional<StateHash> state_hash() override { return StateHash{}; }
+  NodeId hand_over(std::optional<NodeId> to) override { return to.value_or(1); }
+  void raise_capacity(std::uint64_t /*bytes*/, const std::set<NodeId>& /*without*/) override {}
+  void send_snapshot(const Sink& /*sink*/, const std::stop_token& /*stop*/) override {
+    fail("STALE loading 0");
+  }
+  void send_log(Sequence /*from*/, bool /*follow*/, const Sink& sink,
+                const std::stop_token& /*stop*/) override {
+    sink(to_bytes("log"));
+  }
+
+  void answer() {
+    for (; channel_.submitted.front(); channel_.submitted.pop()) {
+      resp::WriteBatch& batch = **channel_.submitted.front();
+      batch.origin->on_taken(batch.requests.size());
+      batch.outcomes.assign(batch.count, {});
+      require(channel_.answered.try_push(&batch), "the channel holds every answer");
+    }
+  }
+
+ private:
+  resp::WriteChannel channel_;
+  Doorbell bell_;
+  table::Table table_;
+};
+
+// Runs the connection until it needs input or has ended. No read waits, whatever its patience.
+resp::Wait settle(resp::Connection& connection, resp::Context& context, IdleNode& node, int client,
+                  std::string& replies) {
+  for (bool was_parked = false;;) {
+    context.now = Clock::now();
+    node.answer();
+    context.submitter.collect(
+        [](resp::Connection& each, const resp::WriteBatch& batch) { each.deliver(batch); });
+    connection.on_events(EPOLLIN | EPOLLOUT);
+    const resp::Wait wait = connection.advance();
+    std::array<char, 65536> bytes;
+    for (ssize_t got = 0; (got = recv(client, bytes.data(), bytes.size(), 0)) > 0;)
+      replies.append(bytes.data(), got);
+    if (wait == resp::Wait::input || wait == resp::Wait::removal) return wait;
+    require(wait != resp::Wait::memory, "a lone connection waits for no memory");
+    const bool is_parked = wait == resp::Wait::progress && context.submitter.idle();
+    if (std::exchange(was_parked, is_parked) && is_parked) connection.abort();
+  }
+}
+
+bool run(Bytes input) {
+  const Scratch folder("/dev/shm");
+  config::Config config;
+  config.table = folder / "table";
+  config.clients.patience = {};
+  const auto node = std::make_unique<IdleNode>(config.table);
+  resp::Services services{
+      config, *node, Replaceable(std::make_shared<const resp::Credentials>(config.clients)), resp::Ration(1)};
+  resp::Context context(services, 0);
+  std::array<int, 2> ends{};
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends.data()) != 0)
+    fail_errno("cannot make sockets");
+  const Fd client(ends[0]);
+  std::string replies;
+  {
+    resp::Connection connection(context,
+                                {nullptr, resp::Socket(Fd(ends[1]), nullptr), {resp::Role::admin, "fuzz"}});
+    for (const Buffer& piece : pieces_of(input)) {
+      send(client.get(), piece.data(), piece.size(), MSG_NOSIGNAL);
+      if (settle(connection, context, *node, client.get(), replies) == resp::Wait::removal) break;
+    }
+    shutdown(client.get(), SHUT_WR);
+    while (settle(connection, context, *node, client.get(), replies) != resp::Wait::removal) continue;
+  }
+  require(context.grants.committed() == 0, "a connection that has ended holds no memory");
+  return replies.ends_with("+PONG\r\n");
+}
+
+Seeds seeds() {
+  std::string large = "READ";
+  for (int key = 0; key < 200; ++key) large += " k";
+  Seeds all;
+  for (const std::string& requests : std::vector<std::string>{
+           "HELLO 3 SETNAME a\nCLIENT GETNAME\nPUT k v\nREADAFTER 0 k\nREADINT k 0\nREADRANGE k 1 2\nLIST k "
+           "0\n",
+           "MULTI\nPATCH k 0 v\nSELECT 0\nEXEC\nMULTI\n" + large + "\nSELECT 0\nEXEC\n",
+           "CLAIM a 0\nLASTONCE a\nRECEIPT a 1\nRELEASE a 1\nONCENAMES\n*2\r\n$4\r\nECHO\r\n$1\r\na\r\n",
+           "INFO\nNODES\nSTATEHASH\nSTOPLOCK 1 2\nHANDOVER 1\nCAPACITY 9 1,2\nLOG 1\nEXPORT k\nAUTH a\n"}) {
+    add_piece(all.emplace_back(), {to_bytes(requests)});
+    add_piece(all.back(), {to_bytes("PING\n")});
+  }
+  return all;
+}
+
+}  // namespace
+
+const Target kSession{"session", run, seeds};
+
+}  // namespace tidecast::fuzz
