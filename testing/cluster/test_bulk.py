@@ -1,6 +1,7 @@
 """import, export, backup and changes on a running cluster."""
 import csv
 import json
+import os
 import random
 import select
 import shutil
@@ -260,7 +261,7 @@ def test_changes_shows_each_write_with_its_client(lab):
     assert changes(lab, first + 1000) == []
     text = on(lab, "changes", "--from", first).stdout.splitlines()
     assert text[2] == f'{first + 2} {guard["time"]} "desk"#2 guard 1 missing'
-    assert text[0].endswith(r' - put "a\x0a" 0')
+    assert text[0].endswith(rf' - by "uid {os.geteuid()}" put "a\x0a" 0')
 
     lab.converge(first + 2)
     lab.run("kill", "0-2")

@@ -23,7 +23,8 @@ def test_integers_are_numbers_and_one_key_is_picked(lab, tmp_path):
     call("WRITE", "PUT", "", "no key")
 
     def lines(*options):
-        return [line.split(" ", 2)[2] for line in tidecast("changes", *server, *options).stdout.splitlines()]
+        text = tidecast("changes", *server, *options).stdout.replace(f' by "uid {os.geteuid()}"', "")
+        return [line.split(" ", 2)[2] for line in text.splitlines()]
 
     assert lines("--from", 1, "--key", "limit:4") == ['- put "limit:4" 100', '"c"#1 patch "limit:4" 0 -250']
     assert lines("--from", 2, "--key", "digits", "--key", "") == ['"c"#1 put "digits" "10000000"',

@@ -1,11 +1,13 @@
 """Which Unix users may read and write on a node that has no passwords."""
 import grp
+import json
+import os
 import pwd
 import socket
 import subprocess
 import sys
 
-from harness import NEEDS_ROOT, run
+from harness import NEEDS_ROOT, run, tidecast
 
 pytestmark = NEEDS_ROOT
 NOBODY = pwd.getpwnam("nobody")
@@ -47,3 +49,9 @@ def test_a_client_that_has_closed_is_not_taken_for_root(start_lab):
         own.sendall(request)
         own.shutdown(socket.SHUT_WR)
         assert own.recv(1) == b":"
+
+
+def test_the_log_names_the_local_user_of_each_write(lab):
+    number = lab.client().call("PUT", "k", "v")
+    line = tidecast("changes", "--server", lab.address(0), "--from", number, "--json").stdout
+    assert json.loads(line)["user"] == f"uid {os.geteuid()}"

@@ -45,13 +45,12 @@ bool Session::log_command(Words words) {
   if (!context_.services.audit.has_room(context_.now)) return false;
   std::string text(words[0]);  // It names a command, so it is plain.
   for (const std::string_view word : words.subspan(1)) text += " " + quote(word);
-  spdlog::info("{} runs {} from {}", writer_.user.empty() ? "a local user" : "user " + quote(writer_.user),
-               text, peer_.to_string());
+  spdlog::info("user {} runs {} from {}", quote(writer_.user), text, peer_.to_string());
   return is_logged_ = true;
 }
 
 bool Session::renew_role() {
-  if (writer_.user.empty()) return true;
+  if (password_.empty()) return true;
   const Passwords& passwords = context_.credentials->passwords.value();
   const Role role = passwords.check(writer_.user, password_);
   return std::exchange(role_, role) <= role && role != Role::none &&

@@ -51,14 +51,15 @@ LocalUsers::LocalUsers(const config::Config& config, int listener)
   }
 }
 
-Role LocalUsers::role_of(int socket) {
+Visitor LocalUsers::identify(int socket) {
   const Address server = local_address(socket);
   const Address client = remote_address(socket);
   const auto user = client ? owner_of(client, server) : std::nullopt;
-  if (!user) return Role::none;
+  if (!user) return {};
+  const std::string name = fmt::format("uid {}", *user);  // No passwords file has a name with a space.
   // Not geteuid(), which may be of another user namespace than the answers are.
-  if (user == 0 || user == owner_of(server, client)) return Role::admin;
-  return is_reader(*user) ? Role::read : Role::none;
+  if (user == 0 || user == owner_of(server, client)) return {Role::admin, name};
+  return {is_reader(*user) ? Role::read : Role::none, name};
 }
 
 std::optional<uid_t> LocalUsers::owner_of(const Address& local, const Address& remote) {

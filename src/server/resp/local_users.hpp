@@ -4,7 +4,7 @@
 
 #include "base/address.hpp"
 #include "config/config.hpp"
-#include "resp/passwords.hpp"
+#include "resp/arrival.hpp"
 
 namespace tidecast::resp {
 
@@ -16,7 +16,7 @@ class LocalUsers {
   LocalUsers(const config::Config& config, int listener);
 
   // For a connection that this process has accepted. It may wait for the system's user database.
-  Role role_of(int socket);
+  Visitor identify(int socket);
 
  private:
   // Empty if no process holds the socket at `local` that is connected to `remote`.

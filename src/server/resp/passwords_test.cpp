@@ -5,6 +5,7 @@
 
 #include <fstream>
 
+#include "base/test_open_bug.hpp"
 #include "resp/test_server.hpp"
 
 namespace tidecast::resp {
@@ -45,6 +46,11 @@ TEST_F(PasswordsFile, WhatATemplateMakesOfAnEmptyVariableIsRefused) {
   const Passwords passwords(holding("a  write  cGFzcw==  write=k\r\nb read " + hash_password("s", "read=x")));
   EXPECT_EQ(passwords.check("a", "cGFzcw=="), Role::write);
   EXPECT_EQ(passwords.check("b", "read=x"), Role::read);
+}
+
+TEST_F(PasswordsFile, APrefixThatLostItsVariableGrantsNoOtherAccount) {
+  const Passwords passwords(holding("branch read pw read=account:\n"));  // From read=account:$ID.
+  expect_open_bug("K37", [&] { EXPECT_THROW(passwords.scope_of("branch").check_read("account:8"), Error); });
 }
 
 TEST_F(PasswordsFile, AUserMayHaveTwoPasswordsWithTheSameRights) {

@@ -95,9 +95,9 @@ Duration Server::State::accept_one(const std::stop_token& stop) {
   const int on = 1;
   setsockopt(client.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
   setsockopt(client.get(), SOL_SOCKET, SO_KEEPALIVE, &on, sizeof on);
-  const Role role = local_users ? local_users->role_of(client.get()) : Role::none;
-  Arrival arrival{place ? std::move(place) : turned_away.take(), Socket(std::move(client), tls.get()), role,
-                  Clock::now(), is_one_too_many};
+  const Visitor visitor = local_users ? local_users->identify(client.get()) : Visitor{};
+  Arrival arrival{place ? std::move(place) : turned_away.take(), Socket(std::move(client), tls.get()),
+                  visitor, Clock::now(), is_one_too_many};
   tls ? handshakes.begin(std::move(arrival)) : pass_on(std::move(arrival), stop);
   return {};
 }

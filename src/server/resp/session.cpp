@@ -112,15 +112,15 @@ const Session::Command* Session::find_command(std::string_view verb) {
   return found == kCommands.end() ? nullptr : found;
 }
 
-Session::Session(Context& context, Connection& connection, Role role, const Address& peer)
+Session::Session(Context& context, Connection& connection, const Visitor& visitor, const Address& peer)
     : context_(context),
       replies_(context.memory),
-      role_(role),
+      role_(visitor.role),
       peer_(peer),
       patience_(context.services.config.clients.patience),
       grant_(context.grants, connection),
       id_(++context.services.sessions_opened),
-      writer_{.connection = &connection} {}
+      writer_{.connection = &connection, .user = visitor.user} {}
 
 Session::~Session() {
   end_background();

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "resp/arrival.hpp"
 #include "resp/background_command.hpp"
 #include "resp/context.hpp"
 #include "resp/patience.hpp"
@@ -15,7 +16,7 @@ namespace tidecast::resp {
 // NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): its writer is aligned.
 class Session {
  public:
-  Session(Context& context, Connection& connection, Role role, const Address& peer);
+  Session(Context& context, Connection& connection, const Visitor& visitor, const Address& peer);
   ~Session();
 
   // Wait::nothing and Wait::turn mean that the request was taken. Otherwise it must be offered again.
@@ -128,7 +129,7 @@ class Session {
   Replies replies_;
   Role role_;
   Scope scope_;
-  std::string password_;  // Checked again after a reload.
+  std::string password_;  // Checked again after a reload. Empty until it logs in.
   const Address peer_;
   std::optional<Instant> state_wanted_;
   Patience patience_;

@@ -1,0 +1,32 @@
+# K37: An empty variable inside a prefix grants every account, and the log could name no user
+
+## Found by
+
+The project's own guide to security, which stated both as caveats.
+
+## How it showed
+
+A template's `read=account:$ID` with `ID` unset gives `read=account:`, which covers every account. A write through a voter without passwords, in a cluster whose other voters have them, was recorded with no user.
+
+## Cause
+
+The node sees only the text that the template made. A connection had a user only once it had logged in.
+
+## Fix
+
+A node without passwords already asks the kernel who owns each connection. It now records that as `uid N`, in the log of writes and in its own log. No passwords file can hold a name with a space, so the two kinds never meet.
+
+**What remains, and why no fix exists.** `read=account:` is also exactly what an operator writes to grant every account, as the guide's own `write=exposure:` does. The two files are equal byte for byte, so a node that refuses one refuses the other.
+A new syntax that ends each prefix with a mark would not help, since the template would write the mark after the empty variable. A prefix that ends in a separator after the variable, as the guide advises, fails safe.
+
+## Test
+
+`test_the_log_names_the_local_user_of_each_write`. `PasswordsFile.APrefixThatLostItsVariableGrantsNoOtherAccount` is expected to fail, for what remains.
+
+## Cost
+
+Without passwords, each batch of writes takes about 7 more bytes of log, and the lines of `tidecast changes` gain `by "uid N"`.
+
+## Tries and wrong guesses
+
+None.
