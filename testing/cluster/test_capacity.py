@@ -81,6 +81,16 @@ def test_replicas_that_are_cut_off_while_the_voters_grow_carry_on(start_lab):
     assert set(cluster.counts("memory_capacity").values()) == {4 * MIB}
 
 
+def test_a_replica_that_is_down_is_missed_after_all_the_voters_have_restarted(start_lab):
+    lab = start_lab(5, memory="4MiB", settings=BRISK)
+    eventually(lambda: "node 5 has only" in raise_capacity(lab, "16MiB").stderr)
+    lab.run("stop", 5)
+    lab.run("stop", "voters")
+    lab.run("start", "voters", "--set=memory=16MiB")
+    lab.run("wait", "voters")
+    assert "node 5 is unheard" in raise_capacity(lab, "16MiB").stderr
+
+
 def test_it_rises_without_a_node_only_if_the_operator_names_it(start_lab):
     lab = start_lab(6, memory="4MiB", settings=BRISK)
     cluster = Cluster(lab)

@@ -12,15 +12,17 @@ struct Fields {
   std::uint64_t founded = 0;
   ClusterId cluster;  // Version 1 has zeros from here on.
   std::uint64_t is_member = 0;
-  SlotSecret secret;  // Zero before version 3.
-  Manifest manifest;  // Zero before version 4.
+  SlotSecret secret;                                   // Zero before version 3.
+  Manifest manifest;                                   // Zero before version 4.
+  std::array<std::uint8_t, kMaxNodes / 8> replicas{};  // Likewise. A bit for each node.
 };
 
 std::uint64_t new_folder_id() { return unpredictable<std::uint64_t>() | 1; }
 
 void write(wal::File& file, std::uint64_t saves, const log::Promise& promise, const Manifest& manifest) {
-  const Fields fields{saves,           promise.epoch,     promise.voted_for, promise.founded,
-                      promise.cluster, promise.is_member, promise.secret,    manifest};
+  Fields fields{saves,           promise.epoch,     promise.voted_for, promise.founded,
+                promise.cluster, promise.is_member, promise.secret,    manifest};
+  for (const NodeId node : promise.replicas) fields.replicas.at(node / 8) |= 1U << node % 8;
   wal::write_label(file, saves % 2 * wal::kBlock, kPromiseMagic, bytes_of(fields));
 }
 
@@ -49,6 +51,9 @@ PromiseFile::PromiseFile(const wal::Entry& entry, wal::File::Mode mode) : file_(
   saves_ = newest->saves;
   promise_ = {newest->epoch,   newest->voted_for,      newest->founded != 0,
               newest->cluster, newest->is_member != 0, newest->secret};
+  for (NodeId node = kVoters; node < kMaxNodes; node++) {
+    if (newest->replicas[node / 8] >> node % 8 & 1) promise_.replicas.push_back(node);
+  }
   manifest_ = newest->manifest;
   if (mode != wal::File::Mode::read) file_.sync();  // The last process may have died before its sync.
 }

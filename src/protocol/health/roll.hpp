@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <map>
@@ -31,14 +32,19 @@ class Roll {
   // It follows a primary's beacon.
   struct Present {
     Nodes now;
-    Nodes ever;  // Each primary passes these on, so that they outlast a restart of every voter in turn.
+    Nodes ever;  // Each primary passes these on, and every voter saves them.
   };
 
   void on_present(Instant now, const Present& present) {
     present.now.for_each([&](NodeId node) { last_present_[node] = now; });
-    present.ever.for_each([&](NodeId node) { ever_.add(node); });
+    present.ever.for_each([&](NodeId node) { add(node); });
   }
-  const Nodes& ever() const { return ever_; }
+  void add(NodeId node) {
+    if (const auto at = std::ranges::lower_bound(ever_, node); at == ever_.end() || *at != node)
+      ever_.insert(at, node);
+  }
+  // In order. It only grows.
+  const std::vector<NodeId>& ever() const { return ever_; }
 
   // Those that fail the test, and have been away for `least` or more.
   template <class IsKnown>
@@ -52,7 +58,7 @@ class Roll {
 
  private:
   std::map<NodeId, Instant> last_present_;
-  Nodes ever_;
+  std::vector<NodeId> ever_;
 };
 
 }  // namespace tidecast::health

@@ -1,6 +1,8 @@
 // What the protocol and a voter's disk tell each other.
 #pragma once
 
+#include <vector>
+
 #include "log/point.hpp"
 
 namespace tidecast::log {
@@ -11,9 +13,10 @@ struct Promise {
   Incarnation voted_for;
   // False in a folder that started empty and has never joined. `tidecast init` sets it.
   bool founded = false;
-  ClusterId cluster;       // Of the candidate that it last voted for, or the primary that it follows.
-  bool is_member = false;  // That cluster has opened an epoch, so its id is final.
-  SlotSecret secret;       // Of a member's table, so that the next start need not change it.
+  ClusterId cluster;             // Of the candidate that it last voted for, or the primary that it follows.
+  bool is_member = false;        // That cluster has opened an epoch, so its id is final.
+  SlotSecret secret;             // Of a member's table, so that the next start need not change it.
+  std::vector<NodeId> replicas;  // The plain replicas that its cluster has ever had, in order.
   bool operator==(const Promise&) const = default;
 };
 

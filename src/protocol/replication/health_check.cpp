@@ -71,7 +71,10 @@ void HealthCheck::send_beacon(Instant now, const Role& role) {
   next_beacon_ = Instant((number + 1) * interval);
   if (!role.is_member) return;
   trial_commits_.on_sent(number);
-  if (role.primary) wait_.lead(now, role.epoch);
+  if (role.primary) {
+    wait_.lead(now, role.epoch);
+    present(now).now.for_each([&](NodeId replica) { roll_.add(replica); });
+  }
   const NodeId node = context_.settings.node, primary = role.heard.value_or(kEveryone);
   const std::size_t backers =
       count_nodes(now, primary, [&](const health::Hearing& hearing) { return hearing.better >> node & 1; });
@@ -101,7 +104,8 @@ void HealthCheck::broadcast(const health::Beacon& beacon, std::size_t mtu, Bytes
 }
 
 health::Roll::Present HealthCheck::present(Instant now) const {
-  health::Roll::Present present{.ever = roll_.ever()};
+  health::Roll::Present present;
+  for (const NodeId node : roll_.ever()) present.ever.add(node);
   for (const auto& [node, entry] : context_.directory.entries()) {
     if (node < kVoters) continue;
     if (entry.heard >= now - context_.timers().report_life()) present.now.add(node);

@@ -23,7 +23,14 @@ class HealthCheck {
     bool doubts_clock = false;
   };
 
-  explicit HealthCheck(Context& context) : context_(context), listener_(context.settings.node) {}
+  // `replicas` are those that an earlier run knew of.
+  HealthCheck(Context& context, const std::vector<NodeId>& replicas)
+      : context_(context), listener_(context.settings.node) {
+    for (const NodeId node : replicas) roll_.add(node);
+  }
+
+  // The plain replicas that any primary of this cluster is known to have heard.
+  const std::vector<NodeId>& replicas() const { return roll_.ever(); }
 
   void on_beacon(Instant now, NodeId sender, const health::Beacon& beacon, Bytes tail);
   void on_echo(Instant now, NodeId sender, const health::Echo& echo) {
