@@ -94,6 +94,41 @@ def test_a_port_may_be_on_the_missing_network(host):
     eventually(lambda: host.listens_on(f"{SUBNETS['a']}.1:9400"))
 
 
+@pytest.mark.parametrize("change, complaint", [
+    ("link set nic_a mtu 1300", "MTU of nic_a"), ("address flush dev nic_a", "no IPv4 address"),
+    ("table = 'key'", "not a Tidecast table"),
+    ("metrics.listen = '192.0.2.9:7400'", "cannot listen on 192.0.2.9"),
+    ("catchup.listen = '192.0.2.9:7500'", "cannot listen on 192.0.2.9"),
+    ("cluster = '0123456789abcdef'", "for a new cluster")])
+def test_the_check_refuses_what_a_start_would(host, tmp_path, change, complaint):
+    host.plug("a")
+    host.ip("link set lo up")
+    tidecast("init", "--data", tmp_path / "data")
+    settings = {"node": "0", "interface": "'nic_a'", "key_file": "'key'", "data": "'data'", "table": "'table'",
+                "memory": "'1MiB'"}
+
+    def check():
+        host.config.write_text("".join(f"{name} = {value}\n" for name, value in settings.items()))
+        return host.check()
+
+    assert check().returncode == 0
+    if "=" in change:
+        settings.update([change.split(" = ")])
+    else:
+        host.ip(change)
+    assert complaint in check().stderr
+
+
+def test_the_check_doubts_less_memory_than_the_running_node_has(host):
+    host.plug("a")
+    host.settings = host.settings.replace("1MiB", "16MiB")
+    host.serve()
+    eventually(lambda: host.listens_on(f"{SUBNETS['a']}.1:7500") and host.info("mtu"))
+    assert host.check().returncode == 0
+    host.config.write_text(host.config.read_text().replace("16MiB", "8MiB"))
+    assert "less than the running node" in host.check().stderr
+
+
 def test_the_check_needs_one_of_the_two(host):
     host.config.write_text(host.settings)
     assert host.check().returncode == 1

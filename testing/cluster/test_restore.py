@@ -1,5 +1,6 @@
 """The runbooks of docs/guide/backup.md: restore, roll forward, and recover from one survivor."""
 import json
+import os
 import shutil
 from pathlib import Path
 
@@ -88,7 +89,8 @@ def test_recover_starts_again_from_a_survivor_that_lacks_writes(lab, tmp_path):
     shutil.move(tmp_path / "old" / "4", survivor)
     refused = tidecast("recover", "--data", survivor, check=False)
     assert refused.returncode == 1 and "--accept-loss" in refused.stderr
-    tidecast("recover", "--accept-loss", "--data", survivor)
+    recovered = tidecast("recover", "--accept-loss", "--data", survivor)
+    assert "This log ended at write" in recovered.stdout
     start_voters(lab, folders)
     assert_cluster_holds(lab, 99, lost=later[0])
 
@@ -116,6 +118,16 @@ def test_two_restores_of_a_restored_cluster_s_backup_share_no_number(lab, tmp_pa
 def test_an_empty_path_is_not_taken_for_none(tmp_path, words):
     refused = tidecast(*words, "", check=False, cwd=tmp_path)
     assert refused.returncode != 0 and f"{words[-1]}: the name is empty" in refused.stderr
+
+
+def test_a_clock_that_is_behind_the_backup_is_refused(lab, tmp_path):
+    deposit(lab, [0])
+    back_up(lab, tmp_path / "backup")
+    os.utime(tmp_path / "backup", (0, (tmp_path / "backup").stat().st_mtime + 3600))
+    restore = ("restore", tmp_path / "backup", "--data", tmp_path / "new")
+    assert "--ignore-dates" in tidecast(*restore, check=False).stderr
+    tidecast(*restore, "--ignore-dates")
+    tidecast("recover", "--accept-loss", "--data", tmp_path / "new", "--ignore-dates")
 
 
 @open_bug("K17")

@@ -8,6 +8,7 @@ namespace tidecast::link {
 
 Interface find_interface(Type type, const std::string& name) {
   Interface interface = Interface::find(name);
+  if (interface.mtu < kLeastMtu) fail("the MTU of {} must be at least {}", name, kLeastMtu);
   if (type == Type::xdp) expect_one_queue(interface);
   return interface;
 }

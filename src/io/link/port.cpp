@@ -72,7 +72,6 @@ std::unique_ptr<Link> Port::open_link() {
   // Looked up first, so that a change during the opening is found by the next look.
   const Interface interface = Interface::find(options_.interface);
   std::unique_ptr<Link> link = open(options_);
-  if (link->mtu() < kLeastMtu) fail("the MTU of {} must be at least {}", interface.name, kLeastMtu);
   if (options_.multicast) membership_ = interface.join(*options_.multicast);
   opened_ = interface;
   return link;

@@ -15,6 +15,21 @@ constexpr std::string_view kOrElse =
     "and "
     "start with none";
 
+void expect_named_cluster(ClusterId named, ClusterId own, bool is_empty) {
+  if (named && own && named != own) {
+    fail(
+        "the `cluster` setting names {}, and this voter's folder belongs to cluster {}: correct the setting. "
+        "{}",
+        to_string(named), to_string(own), kOrElse);
+  }
+  if (named && !own && !is_empty) {
+    fail(
+        "the `cluster` setting names {}, and this voter's folder is for a new cluster: remove the setting. "
+        "{}",
+        to_string(named), kOrElse);
+  }
+}
+
 Membership::Membership(Context& context, const log::Promise& promise, Instant now)
     : context_(context),
       cluster_(promise.cluster),
@@ -25,18 +40,7 @@ Membership::Membership(Context& context, const log::Promise& promise, Instant no
       strangers_(context.timers()) {
   const ClusterId named = context.settings.cluster;
   if (!context.settings.is_voter() && named && named != cluster_) cluster_ = {};
-  if (named && cluster_ && named != cluster_) {
-    fail(
-        "the `cluster` setting names {}, and this voter's folder belongs to cluster {}: correct the setting. "
-        "{}",
-        to_string(named), to_string(cluster_), kOrElse);
-  }
-  if (named && !cluster_ && stage() != Stage::empty) {
-    fail(
-        "the `cluster` setting names {}, and this voter's folder is for a new cluster: remove the setting. "
-        "{}",
-        to_string(named), kOrElse);
-  }
+  expect_named_cluster(named, cluster_, stage() == Stage::empty);
   context_.host.set_affiliation({cluster_, stage()});
 }
 

@@ -6,6 +6,9 @@
 
 namespace tidecast::replication {
 
+// Throws unless a voter whose folder is of the cluster `own`, or of none, may start with that `cluster` setting.
+void expect_named_cluster(ClusterId named, ClusterId own, bool is_empty);
+
 // Which cluster this node belongs to, and whose messages it therefore takes (docs/design/identity.md).
 //
 // A cluster's id is drawn by the candidate of a founding election, which takes all five voters. Each keeps

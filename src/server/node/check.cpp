@@ -6,7 +6,11 @@
 #include "disk/contents.hpp"
 #include "disk/durability.hpp"
 #include "link/link.hpp"
+#include "node/catchup_address.hpp"
 #include "node/secrets.hpp"
+#include "replication/capacity.hpp"
+#include "replication/membership.hpp"
+#include "table/table.hpp"
 
 namespace tidecast::node {
 namespace {
@@ -32,17 +36,42 @@ void check_contents(const config::Config& config) {
   if (folder->is_used()) const disk::Contents contents(*folder);
 }
 
+// A running node holds its ports, so then only the address is tried.
+Address port_to_try(Address address, bool is_running) {
+  if (is_running) address.port = 0;
+  return address;
+}
+
 // Either of two is enough.
-void check_interfaces(const config::Config& config) {
+void check_interfaces(const config::Config& config, bool is_running) {
   bool has_one_failed = config.interface_b.empty();
-  for (const std::string& interface : {config.interface, config.interface_b}) {
+  for (const auto& [interface, catchup] :
+       {std::pair(config.interface, config.catchup.listen), std::pair(config.interface_b, config.catchup.listen_b)}) {
     try {
-      if (!interface.empty()) link::find_interface(config.link, interface);
+      if (interface.empty()) continue;
+      link::find_interface(config.link, interface);
+      bind_to(port_to_try(locate_catchup(interface, catchup), is_running));
     } catch (const Error& error) {
       if (std::exchange(has_one_failed, true)) throw;
       fmt::print(stderr, "warning: {}\n", error.what());
     }
   }
+}
+
+void check_ports(const config::Config& config, bool is_running) {
+  if (!config.clients.listen_fd) config::open_port(config, port_to_try(config.clients.listen, is_running));
+  if (config.metrics.listen) config::open_port(config, port_to_try(config.metrics.listen, is_running));
+}
+
+// What the settings must have in common with a voter's folder.
+void check_against_folder(const config::Config& config, bool is_running) {
+  const fs::path promise_file = config.data / "promise";
+  if (!fs::exists(promise_file)) return;
+  const log::Promise promise = disk::PromiseFile(promise_file, wal::File::Mode::read).promise();
+  replication::expect_named_cluster(config.cluster, promise.cluster, !promise.is_member && !promise.founded);
+  if (is_running) return;
+  const disk::Folder folder(config.data, disk::Folder::Access::read);
+  replication::expect_room_for(config.memory, disk::Contents(folder).find_end().capacity);
 }
 
 }  // namespace
@@ -64,7 +93,17 @@ void check(const config::Config& config) {
   // NOLINTNEXTLINE(concurrency-mt-unsafe): there is one thread.
   if (!config.table_group.empty() && ::getgrnam(config.table_group.c_str()) == nullptr)
     fail("there is no group named {:?} to read the table", config.table_group);
-  check_interfaces(config);
+
+  const std::uint64_t table_bytes = table::Table::footprint(config.memory);
+  const std::optional<table::Identity> running = table::check_path(config.table, table_bytes);
+  check_interfaces(config, running.has_value());
+  check_ports(config, running.has_value());
+  if (config.node < kVoters) check_against_folder(config, running.has_value());
+  // The capacity is in the running node's log, and may be as much as its memory.
+  if (running && running->version == table::Identity::kVersion && table_bytes < running->size) {
+    fail("`memory` is less than the running node has, and it cannot start with less than the cluster's capacity. "
+         "Raise it, unless `tidecast status` shows a capacity of {} bytes or less", config.memory);
+  }
 }
 
 }  // namespace tidecast::node

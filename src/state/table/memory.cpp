@@ -44,18 +44,25 @@ void regrow(int fd, const Identity& identity) {
   if (::ftruncate(fd, identity.size) == 0) std::ignore = ::pwrite(fd, &identity, sizeof identity, 0);
 }
 
-// Returns its file, if it had memory to give back.
-Fd retire_earlier_table(const std::string& file) {
+// None if there is no such file.
+Fd open_earlier_table(const std::string& file, Identity& earlier, struct stat& status) {
   Fd fd(::open(file.c_str(), O_RDWR | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
   if (!fd && errno == ENOENT) return {};
-  struct stat status{};
   if (!fd || ::fstat(fd.get(), &status) != 0) fail_errno("cannot replace the table {}", file);
 
-  Identity earlier{.magic = {}};
+  earlier = {.magic = {}};
   if (!S_ISREG(status.st_mode) || ::pread(fd.get(), &earlier, sizeof earlier, 0) < 0 ||
       earlier.magic != Identity::kMagic)
     fail("{} is not a Tidecast table: remove it, or choose another path", file);
-  if (earlier.version != Identity::kVersion || std::cmp_less(status.st_size, kIndexOffset)) return {};
+  return fd;
+}
+
+// Returns its file, if it had memory to give back.
+Fd retire_earlier_table(const std::string& file) {
+  Identity earlier;
+  struct stat status{};
+  Fd fd = open_earlier_table(file, earlier, status);
+  if (!fd || earlier.version != Identity::kVersion || std::cmp_less(status.st_size, kIndexOffset)) return {};
   const Mapping header(kIndexOffset, kReadWrite, MAP_SHARED, fd.get());
   retire(fd.get(), *reinterpret_cast<Header*>(header.data()), status.st_size);
   return fd;
@@ -104,21 +111,36 @@ std::string no_room(std::uint64_t size, const std::string& file) {
                      file);
 }
 
-Mapping map_file(int fd, std::uint64_t size, const std::string& file) {
+void expect_room(std::uint64_t size, const std::string& file) {
   struct statvfs room{};
-  if (::fstatvfs(fd, &room) != 0 || ::ftruncate(fd, size) != 0)
-    fail_errno("cannot reserve {} bytes for the table {}", size, file);
+  if (::statvfs(std::filesystem::absolute(file).parent_path().c_str(), &room) != 0)
+    fail_errno("cannot examine the folder of the table {}", file);
   struct stat earlier{};
   ::stat(file.c_str(), &earlier);
   const std::uint64_t freed = earlier.st_blocks * S_BLKSIZE;
   // A tmpfs without a limit reports no blocks.
   if (room.f_blocks != 0 && room.f_bavail * room.f_frsize + freed < size) fail("{}", no_room(size, file));
+}
+
+Mapping map_file(int fd, std::uint64_t size, const std::string& file) {
+  if (::ftruncate(fd, size) != 0) fail_errno("cannot reserve {} bytes for the table {}", size, file);
+  expect_room(size, file);
   Mapping mapping(size, kReadWrite, MAP_SHARED, fd);
   ::madvise(mapping.data(), size, MADV_HUGEPAGE);
   return mapping;
 }
 
 }  // namespace
+
+std::optional<Identity> check_path(const std::string& file, std::uint64_t size) {
+  Identity earlier;
+  struct stat status{};
+  const Fd table = open_earlier_table(file, earlier, status);
+  expect_room(size, file);
+  const Fd lock(::open((file + ".lock").c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC));
+  if (!lock || ::flock(lock.get(), LOCK_SH | LOCK_NB) == 0) return std::nullopt;
+  return earlier;
+}
 
 Memory::Memory(const Identity& identity)
     : mapping_(identity.size, kReadWrite, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE) {

@@ -14,6 +14,10 @@
 
 namespace tidecast::table {
 
+// Throws if a table of `size` bytes could not take the place of `file`. It changes nothing. If a running node
+// has that file, it returns the identity of that node's table.
+std::optional<Identity> check_path(const std::string& file, std::uint64_t size);
+
 // The writer's mapping of a table: a fresh Header, then zeros. If its file is truncated, it gets its size
 // back and holds only its identity, which the writer takes for damage.
 class Memory {
