@@ -67,6 +67,13 @@ groups:
         annotations:
           summary: "The primary {{ $labels.instance }} has a write that has waited over a second. Run tidecast status."
 
+      - alert: TidecastDiskHangs
+        expr: tidecast_sync_seconds > 5
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} takes {{ $value | humanizeDuration }} over a sync, so writes cannot count on that voter."
+
       - alert: TidecastWritesSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(tidecast_acknowledgement_seconds_bucket[5m]))) > 0.05
         for: 5m

@@ -104,8 +104,8 @@ def test_the_check_refuses_what_a_start_would(host, tmp_path, change, complaint)
     host.plug("a")
     host.ip("link set lo up")
     tidecast("init", "--data", tmp_path / "data")
-    settings = {"node": "0", "interface": "'nic_a'", "key_file": "'key'", "data": "'data'", "table": "'table'",
-                "memory": "'1MiB'"}
+    settings = {"node": "0", "interface": "'nic_a'", "key_file": "'key'", "data": "'data'",
+                "table": "'table'", "memory": "'1MiB'"}
 
     def check():
         host.config.write_text("".join(f"{name} = {value}\n" for name, value in settings.items()))

@@ -102,6 +102,31 @@ def test_only_one_of_several_callers_may_stop_a_voter_whoever_is_primary(lab):
     eventually(lambda: can_stop(lab, other), timeout=20)
 
 
+def test_can_stop_knows_of_disks_that_hang_while_nobody_writes(start_lab):
+    lab = start_lab(5, "--machine-faults", settings={**BRISK, **STEADY})
+    *hung, other = [node for node in range(5) if node != lab.primary()][:3]
+    eventually(lambda: status(lab)["warnings"] == [])
+    for node in hung:
+        lab.run("disk", node, "--sync-delay", "600s")
+    eventually(lambda: all(lab.info(node)["sync_ms"] > 1000 for node in hung), timeout=20)
+    assert not can_stop(lab, other)
+    assert "over a sync" in str(status(lab)["warnings"])
+    lab.run("kill", "all")
+
+
+def test_a_node_with_slower_timers_is_heard_and_old_damage_is_dated(lab):
+    lab.run("stop", 6)
+    lab.run("start", 6, "--set", "timers.probe=2s")
+    eventually(lambda: states(lab)[6] == "serving")
+    always(lambda: states(lab)[6] != "unheard", 2)
+
+    lab.run("fault", "--to", 5, "--corrupt", 0.1)
+    info = eventually(lambda: (info := lab.info(5))["unauthentic_frames"] > 3 and info)
+    assert info["unauthentic_ms_ago"] < info["uptime_ms"] - 1000
+    lab.run("heal")
+    eventually(lambda: lab.info(5)["unauthentic_ms_ago"] > 500)
+
+
 def test_can_stop_does_not_count_voters_that_are_stuck_in_a_gap(start_lab):
     lab = start_lab(6, settings={**BRISK, "timers.election": "5s"})
     with Load(Cluster(lab), watch=[]):

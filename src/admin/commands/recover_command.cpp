@@ -10,14 +10,16 @@ const Command kRecover(
       auto* data = app.add_option("--data", "The stopped survivor's folder")->type_name("DIR")->required();
       auto* accepted =
           app.add_flag("--accept-loss")->description("Agree to lose the writes that this folder lacks");
-      auto* ignores_dates = app.add_flag("--ignore-dates")->description("Go on even if the clock is behind the old files");
+      auto* ignores_dates =
+          app.add_flag("--ignore-dates")->description("Go on even if the clock is behind the old files");
       app.callback([=] {
         if (!accepted->as<bool>()) {
           fail(
               "this loses any acknowledged write that the folder lacks. Stop every voter, find the survivor "
               "with the newest log by `tidecast inspect`, and run this on it with --accept-loss");
         }
-        const disk::Rebuilt rebuilt = disk::recover_accepting_loss(data->as<std::string>(), ignores_dates->count() > 0);
+        const disk::Rebuilt rebuilt =
+            disk::recover_accepting_loss(data->as<std::string>(), ignores_dates->count() > 0);
         fmt::print("{}{}", disk::describe(rebuilt), disk::describe_choice(rebuilt));
       });
     });

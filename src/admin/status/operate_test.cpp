@@ -90,6 +90,30 @@ TEST(Survey, TellsNoVoterToSpareFromTooFew) {
   EXPECT_THAT(to_screen(survey_of(kLeading, 2)), HasSubstr("Fewer than 3 voters"));
 }
 
+TEST(Survey, JudgesEachNodeByItsOwnTimer) {
+  constexpr std::string_view kSlow = "probe_us:3000000\r\nheard_ms_ago:2500\r\n";
+  const Survey survey = survey_of(kLeading, 5, {{1, kSlow}, {2, kSlow}, {3, kSlow}});
+  EXPECT_THAT(warnings(survey), testing::IsEmpty());
+  EXPECT_TRUE(judge_stop(survey, survey, 4, 2 * survey.report_interval).allowed);
+}
+
+TEST(Survey, ShowsNoVoterAsServingForOverTwoSecondsWithoutAPrimary) {
+  const Survey survey =
+      survey_of(kAlone, 3, {{1, "heard_ms_ago:2001\r\n"}, {2, "heard_ms_ago:2900\r\nserving:0\r\n"}});
+  EXPECT_EQ(survey.find(1)->state, NodeStatus::State::unheard);
+  EXPECT_EQ(survey.find(2)->state, NodeStatus::State::refusing);
+}
+
+TEST(Warnings, OfIgnoredFramesEndWithThem) {
+  for (const char* kind : {"unauthentic", "other_version"}) {
+    const auto after = [&](int ms) {
+      return warnings(survey_of(fmt::format("{0}{1}_frames:3\r\n{1}_ms_ago:{2}\r\n", kLeading, kind, ms), 5));
+    };
+    EXPECT_THAT(after(9000), testing::ElementsAre(HasSubstr("ignored 3 frames")));
+    EXPECT_THAT(after(11'000), testing::IsEmpty());
+  }
+}
+
 TEST(Repairs, AfterOneGapAreNotBlamedOnTheLink) {
   EXPECT_THAT(to_screen(survey_of(kLeading, 7, {{5, "frames_retransmitted:80\r\ngaps:1\r\n"}})),
               HasSubstr("node 5, which restarted or was cut off"));

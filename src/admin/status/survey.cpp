@@ -25,7 +25,14 @@ std::vector<std::string> split_phrases(std::string_view text) {
   return phrases;
 }
 
-NodeStatus read_node(const client::Fields& fields, Duration unheard_after) {
+// A node that gives no timer of its own is taken to have that of the node asked.
+NodeStatus read_node(const client::Fields& fields, Duration asked_probe, bool has_primary) {
+  const Duration own_probe = std::chrono::microseconds(fields.number("probe_us"));
+  const Duration interval =
+      (own_probe > Duration{} ? own_probe : asked_probe) * (has_primary ? 1 : kSlowdownWithoutPrimary);
+  // Nobody goes on serving without a primary, so such a report is doubted sooner.
+  const bool is_outdated = !has_primary && fields.number("serving") != 0;
+  const Duration unheard_after = (kReportsMissedWhenUnheard - is_outdated) * interval;
   const std::uint64_t heard_ms_ago = fields.number("heard_ms_ago");
   const State state = std::chrono::milliseconds(heard_ms_ago) > unheard_after ? State::unheard
                       : fields.number("serving") != 0                         ? State::serving
@@ -35,6 +42,7 @@ NodeStatus read_node(const client::Fields& fields, Duration unheard_after) {
           .reason = std::string(state == State::refusing ? fields.text("reason") : ""),
           .address = std::string(fields.text("address")),
           .heard_ms_ago = heard_ms_ago,
+          .report_interval = interval,
           .joined = fields.number("joined") != 0,
           .epoch = fields.number("epoch"),
           .applied_seq = fields.number("applied_seq"),
@@ -106,6 +114,12 @@ Survey make_survey(const client::Fields& info, const std::vector<client::Fields>
   const auto asked = static_cast<NodeId>(info.number("node"));
   const std::string primary_address(info.text("primary"));
   const Duration probe = std::chrono::microseconds(info.number("probe_us"));
+  // Long enough that a node which hears nobody has sent another frame.
+  const Duration lately = std::max<Duration>(10s, 2 * kSlowdownWithoutPrimary * probe);
+  const auto ignored_lately = [&](const std::string& kind) {
+    return std::chrono::milliseconds(info.number(kind + "_ms_ago")) <= lately ? info.number(kind + "_frames")
+                                                                              : 0;
+  };
   Survey survey{.asked = asked,
                 .primary = leads ? std::optional(asked) : std::nullopt,
                 .primary_address = primary_address,
@@ -119,15 +133,17 @@ Survey make_survey(const client::Fields& info, const std::vector<client::Fields>
                 .frames_retransmitted = info.number("frames_retransmitted"),
                 .writes_stalled_ms = info.number("writes_stalled_ms"),
                 .writes_wait_for = std::string(info.text("writes_wait_for")),
-                .other_version_frames = info.number("other_version_frames"),
-                .unauthentic_frames = info.number("unauthentic_frames"),
+                .other_version_frames = ignored_lately("other_version"),
+                .unauthentic_frames = ignored_lately("unauthentic"),
                 .cluster = std::string(info.text("cluster_id")),
                 .membership = std::string(info.text("membership"))};
 
   std::map<NodeId, NodeStatus> known;
   for (NodeId voter = 0; voter < kVoters && !survey.is_partial; ++voter) known[voter].node = voter;
   for (const client::Fields& fields : nodes) {
-    const NodeStatus node = read_node(fields, kReportsMissedWhenUnheard * survey.report_interval);
+    const NodeStatus node = read_node(fields, probe, !primary_address.empty());
+    if (node.node < kVoters && node.state != State::unheard)
+      survey.report_interval = std::max(survey.report_interval, node.report_interval);
     if (!survey.is_partial || node.node == asked) known[node.node] = node;
   }
   std::uint64_t resent = 0;

@@ -15,6 +15,7 @@ struct NodeStatus {
   std::string reason;  // For refusing.
   std::string address;
   std::optional<std::uint64_t> heard_ms_ago;  // Empty if it was never heard.
+  Duration report_interval{};  // The longest that it goes without reporting, by its own timers.
   bool joined = false;
   std::uint64_t epoch = 0;
   std::uint64_t applied_seq = 0;
@@ -45,7 +46,7 @@ struct Survey {
   std::string primary_address;  // Set whenever there is a primary.
   // Only a primary hears the others, so a node that follows one can speak for itself alone.
   bool is_partial = false;
-  Duration report_interval{};  // The longest that a running node goes without reporting.
+  Duration report_interval{};  // The longest that a running voter goes without reporting.
   std::uint64_t epoch = 0;
   std::uint64_t applied_seq = 0;
   std::uint64_t keys = 0;
@@ -54,6 +55,7 @@ struct Survey {
   std::uint64_t frames_retransmitted = 0;
   std::uint64_t writes_stalled_ms = 0;
   std::string writes_wait_for;  // Before they are admitted.
+  // These two are counts since the node started, but zero unless it has ignored one lately.
   std::uint64_t other_version_frames = 0;
   std::uint64_t unauthentic_frames = 0;
   std::string cluster;            // Empty until the node is a member of one.

@@ -6,7 +6,8 @@
 
 namespace tidecast::replication {
 
-// Throws unless a voter whose folder is of the cluster `own`, or of none, may start with that `cluster` setting.
+// Throws unless a voter whose folder is of the cluster `own`, or of none, may start with that `cluster`
+// setting.
 void expect_named_cluster(ClusterId named, ClusterId own, bool is_empty);
 
 // Which cluster this node belongs to, and whose messages it therefore takes (docs/design/identity.md).

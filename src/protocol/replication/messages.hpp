@@ -80,7 +80,8 @@ struct Report {
   std::uint16_t troubles = 0;  // For `status` alone: a bit for each node::Trouble.
   std::array<std::uint16_t, 3> release{};
   std::array<std::uint32_t, 2>
-      lossy_from{};  // For A and B: one more than a node whose frames it loses, or zero.
+      lossy_from{};            // For A and B: one more than a node whose frames it loses, or zero.
+  std::uint64_t probe_us = 0;  // Its own timer, by which `status` tells that it has gone silent.
 };
 
 // With the incarnation that sent it, a probe's time is a nonce that is never used twice.

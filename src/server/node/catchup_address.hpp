@@ -9,7 +9,8 @@ namespace tidecast::node {
 inline Address locate_catchup(const std::string& interface, const Address& named) {
   constexpr std::uint16_t kCatchupPort = 7500;
   const Address address = named ? named : interface_address(interface, kCatchupPort);
-  if (!address) fail("{} has no IPv4 address for catch-up: give it one, or name one under [catchup]", interface);
+  if (!address)
+    fail("{} has no IPv4 address for catch-up: give it one, or name one under [catchup]", interface);
   return address;
 }
 

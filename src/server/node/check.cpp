@@ -45,8 +45,8 @@ Address port_to_try(Address address, bool is_running) {
 // Either of two is enough.
 void check_interfaces(const config::Config& config, bool is_running) {
   bool has_one_failed = config.interface_b.empty();
-  for (const auto& [interface, catchup] :
-       {std::pair(config.interface, config.catchup.listen), std::pair(config.interface_b, config.catchup.listen_b)}) {
+  for (const auto& [interface, catchup] : {std::pair(config.interface, config.catchup.listen),
+                                           std::pair(config.interface_b, config.catchup.listen_b)}) {
     try {
       if (interface.empty()) continue;
       link::find_interface(config.link, interface);
@@ -101,8 +101,11 @@ void check(const config::Config& config) {
   if (config.node < kVoters) check_against_folder(config, running.has_value());
   // The capacity is in the running node's log, and may be as much as its memory.
   if (running && running->version == table::Identity::kVersion && table_bytes < running->size) {
-    fail("`memory` is less than the running node has, and it cannot start with less than the cluster's capacity. "
-         "Raise it, unless `tidecast status` shows a capacity of {} bytes or less", config.memory);
+    fail(
+        "`memory` is less than the running node has, and it cannot start with less than the cluster's "
+        "capacity. "
+        "Raise it, unless `tidecast status` shows a capacity of {} bytes or less",
+        config.memory);
   }
 }
 

@@ -5,6 +5,7 @@
 
 #include "config/config.hpp"
 #include "link/network.hpp"
+#include "node/disk_probe.hpp"
 #include "node/kept_table.hpp"
 #include "node/table_file.hpp"
 #include "replication/peer.hpp"
@@ -41,6 +42,8 @@ class Machine final : public replication::Host {
   const std::array<Address, kVoters>& voters() const { return voters_; }
   const table::Table& table() const { return table_; }
   const frame::Rejections& rejections() const { return network_.envelope().rejections(); }
+  // When it last ignored a frame as unauthentic, and one of another version.
+  const std::array<Instant, 2>& last_ignored() const { return last_ignored_; }
 
   // Any thread.
   snapshot::Feed& feed() { return feed_; }
@@ -97,6 +100,8 @@ class Machine final : public replication::Host {
   transfer::Listeners listeners_;
   std::shared_ptr<const transfer::Listeners::Addresses> catchup_addresses_ = listeners_.addresses().get();
   std::uint64_t other_version_frames_ = 0;
+  frame::Rejections rejected_;  // As of `last_ignored_`.
+  std::array<Instant, 2> last_ignored_{};
   std::uint8_t dead_networks_ = 0;
 
   std::optional<KeptTable> kept_;  // From the last run, until the peer is made.
@@ -108,6 +113,7 @@ class Machine final : public replication::Host {
   snapshot::Feed feed_;
   std::shared_ptr<disk::LogDuties> log_duties_ = std::make_shared<disk::LogDuties>();
   std::optional<disk::Disk> disk_;
+  std::optional<DiskProbe> disk_probe_;
   std::optional<trace::TraceWriter> trace_;
   std::optional<transfer::Donor> donor_;
   transfer::Fetcher log_fetcher_, snapshot_fetcher_;

@@ -84,6 +84,7 @@ void Vitals::take(Instant now, replication::Peer& peer, const Machine& machine, 
   capacity = peer.capacity();
   counters = peer.counters();
   rejections = machine.rejections();
+  last_ignored = machine.last_ignored();
   send_drops = machine.send_drops();
   acknowledged_bytes = peer.is_primary() ? log.acknowledged().value : 0;
   unacknowledged_bytes =
@@ -109,6 +110,9 @@ void Vitals::age(Instant now, Instant table_deadline) {
 }
 
 resp::Fields Vitals::info(NodeId own) const {
+  const auto ms_since = [&](Instant time) -> std::uint64_t {
+    return time == Instant{} ? report.uptime_ms : (std::max(taken, time) - time) / 1ms;
+  };
   resp::Fields fields = describe(own, report, primary);
   add(fields, {{"primary", to_text(primary_clients)},
                {"cluster_id", to_string(cluster)},
@@ -134,6 +138,8 @@ resp::Fields Vitals::info(NodeId own) const {
                {"unauthentic_frames", rejections.unauthentic},
                {"replayed_frames", rejections.replayed},
                {"other_version_frames", rejections.other_version},
+               {"unauthentic_ms_ago", ms_since(last_ignored[0])},
+               {"other_version_ms_ago", ms_since(last_ignored[1])},
                {"snapshot_catchup_bytes", counters.snapshot_bytes},
                {"snapshot_catchup_us", static_cast<std::uint64_t>(counters.snapshot_time / 1us)},
                {"refusing_us", static_cast<std::uint64_t>(
@@ -152,6 +158,7 @@ std::vector<resp::Fields> Vitals::nodes(NodeId own, Instant now) const {
     add(nodes.emplace_back(describe(node, entry.report, primary)),
         {{"heard_ms_ago", static_cast<std::uint64_t>((now - entry.heard) / 1ms)},
          {"version", fmt::format("{}", fmt::join(entry.report.release, "."))},
+         {"probe_us", entry.report.probe_us},
          {"lossy_from_a", lossy_sender(entry.report, 0)},
          {"lossy_from_b", lossy_sender(entry.report, 1)},
          {"lag_writes", entry.lag_writes},

@@ -27,6 +27,7 @@ struct Vitals {
   replication::Counters counters;
   frame::Rejections rejections;
   std::uint64_t send_drops = 0;
+  std::array<Instant, 2> last_ignored{};  // As the machine has it.
   std::uint64_t acknowledged_bytes = 0;
   std::uint64_t unacknowledged_bytes = 0;
   std::uint64_t once_names = 0;
