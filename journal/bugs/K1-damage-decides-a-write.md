@@ -26,6 +26,7 @@ A slot that has become all zeros still hides its key until the scrub comes by. N
 ## Cost
 
 Every write reads the whole of each entry that it names: seven cache lines for a 400-byte value, where it read two or three. A counter in a 256 KiB value costs a pass over that value for each batch.
+The sequencer takes twice as long for a `trading` write, and the most writes a second fell from 1.86 to 1.18 million ([every run](../figures-0.6.0.md)).
 
 ## Tries and wrong guesses
 

@@ -25,7 +25,7 @@ Two cases remain. A slot that has become all zeros hides its key until the scrub
 ## Cost
 
 A check of one to four 400-byte records, in a table of 2 million on a busy machine, went from 820, 330 and 180 ns to 840, 400 and 390 ns in calls of 1, 4 and 16 checks. With ranges it went from 720, 290 and 170 ns to 790, 360 and 360 ns.
-A range of a large value costs a pass over the whole value.
+A range of a large value costs a pass over the whole value. On a quiet machine, a check by range in calls of 16 went from 99 to 269 ns ([every run](../figures-0.6.0.md)).
 
 ## Tries and wrong guesses
 

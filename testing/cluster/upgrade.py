@@ -1,4 +1,4 @@
-"""The upgrade runbook from 0.4.0, whose program $OLDER_TIDECAST names. scripts/try-upgrade runs this."""
+"""The upgrade runbook from 0.5.1, whose program $OLDER_TIDECAST names. scripts/try-upgrade runs this."""
 import os
 import shutil
 from pathlib import Path
