@@ -3,7 +3,7 @@ import os
 import shutil
 
 from cluster import SMALL_BUFFER, SMALL_LOG, STEADY, VOTERS, Cluster, names
-from harness import eventually, tidecast
+from harness import eventually, open_bug, tidecast
 from loop_disk import loop_disk
 from operating import status
 from test_catch_up import MIB
@@ -46,3 +46,17 @@ def test_a_standby_with_a_slow_disk_serves_reads_and_confirms_again_later(start_
     tidecast("inspect", cluster.entries[3]["data"])
     lab.run("start", names(VOTERS))
     assert lab.read(3, "limit", after=last)[1] == b"set"
+
+
+@open_bug("K21", always=False)
+def test_two_standbys_with_slow_disks_do_not_hold_up_an_election(start_lab):
+    lab = start_lab(4, "--machine-faults", memory="128MiB")
+    cluster = Cluster(lab)
+    primary = cluster.await_primary()
+    standbys = [voter for voter in VOTERS if voter != primary]
+    lab.run("disk", names(standbys[:2]), "--sync-delay", "300ms")
+    with cluster.client(primary) as client:
+        for _ in range(400):
+            client.call("PUT", "churn", os.urandom(100_000))
+    lab.run("kill", primary)
+    eventually(lambda: any(cluster.info(voter)["role"] == "primary" for voter in standbys), 3)

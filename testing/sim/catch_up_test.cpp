@@ -70,12 +70,18 @@ TEST_F(Loading, SnapshotsSpliceInTheWritesOfANewEpoch) {
   start();
   const Epoch first = process(0).peer().epoch();
   damage(3);
-  at_next(Event::snapshot_fetch, [] {});
-  run_until([&] {
-    const Fetch* fetch = process(3).transfer(log::Transfer::snapshot);
-    return fetch && fetch->fetched().position > log(3).end().position + sizeof(log::Point);
+  const auto fetch = [&] { return process(3).transfer(log::Transfer::snapshot); };
+  Position least;
+  at_next(Event::snapshot_fetch, [&] {
+    fetch()->holds_scan = true;  // So small a table might be written whole before the new epoch has a write.
+    least = fetch()->fetched().position;
   });
+  run_until([&] { return fetch() && fetch()->fetched().position > least + sizeof(log::Point); });
   process(0).hand_over(1);
+  run_until(
+      [&] { return std::min(log(kReplica).applied().epoch, log(kReplica + 1).applied().epoch) > first; });
+  ASSERT_EQ(count(Event::snapshot_fetch), 1U);
+  fetch()->holds_scan = false;
   run_until([&] { return count(Event::reload) == 1; });
   EXPECT_EQ(count(Event::snapshot_fetch), 1U);
   EXPECT_GT(log(3).applied().epoch, first);

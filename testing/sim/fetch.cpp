@@ -96,16 +96,18 @@ bool Fetch::give_snapshot() {
     carried_ += flow_->carry(weight - carried_);
     return true;
   }
-  if (!is_written_) {
+  if (!is_written_ && !(holds_scan && has_begun_)) {
     // A real scan would fail on the damaged entry too, but only after a second of retries.
     if (donor_->has_flipped_bit()) fail("the donor's table is damaged");
     if (!writer_) {
       writer_ = std::make_unique<snapshot::SnapshotWriter>(
-          donor_->feed(), position_, cluster_.world.dice.spread(2048, 65536), snapshot::Records::omitted);
+          donor_->feed(), position_, holds_scan ? 2048 : cluster_.world.dice.spread(2048, 65536),
+          snapshot::Records::omitted);
     }
     const std::size_t before = pipe_.unread().size();
     is_written_ = writer_->step(pipe_.sink()) == Step::done;
     in_flight_ += pipe_.unread().size() - before;
+    has_begun_ |= pipe_.unread().size() > before;
     if (is_written_) writer_.reset();
   }
   if (in_flight_ == 0) return false;

@@ -29,6 +29,8 @@ class Fetch {
 
   void stall_until(Instant time) { stalled_until_ = time; }
   void break_off(std::string_view why);
+  // While set, the donor writes only the start of a snapshot, with its least chunk.
+  bool holds_scan = false;
 
  private:
   // Both are true if the donor was heard.
@@ -43,6 +45,7 @@ class Fetch {
   const std::size_t side_;
   const Epoch epoch_;
   Position position_;
+  bool has_begun_ = false;          // The donor has written the start of its snapshot.
   std::optional<Tree::Flow> flow_;  // In a tree.
   std::uint64_t carried_ = 0;       // By it, of the table that a snapshot stands for.
   Pipe pipe_;

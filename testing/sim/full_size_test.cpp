@@ -2,6 +2,7 @@
 // for, and what flow control promises.
 #include <gtest/gtest.h>
 
+#include "base/test_open_bug.hpp"
 #include "sim/steady_writer.hpp"
 #include "sim/test_seed.hpp"
 
@@ -66,7 +67,7 @@ class FullSize : public testing::TestWithParam<std::uint64_t> {
   // Leaves them the time to apply about `share` of kRate.
   void slow(const fault::NodeSet& nodes, double share) {
     for (Machine& machine : trial->cluster.machines) {
-      if (nodes[machine.node]) machine.slowdown = 4 / share;
+      if (nodes[machine.node]) machine.process->set_slowdown(4 / share);
     }
   }
 
@@ -135,6 +136,40 @@ TEST_P(FullSize, AReplicaPausedForLongerThanTheBufferLastsCatchesUpAlone) {
   EXPECT_EQ(phase.paced, 0s);
   EXPECT_EQ(phase.refusing, 0);
   EXPECT_EQ(run(3ms).refusing, 0);
+}
+
+TEST_P(FullSize, APausedReplicaCatchesUpWhileAnOverloadLasts) {
+  slow(last(60), 0.4);
+  slow(last(1), 0.33);
+  run(50ms);
+  process(kNodes - 1).pause_until(world.now() + 100ms);
+  run(100ms);
+  const Phase phase = run(650ms, ~last(1));
+  EXPECT_GT(phase.written, 0.6 * 0.33);
+  EXPECT_LT(phase.refusing, 0.01);
+  const Phase after = run(20ms, last(1));
+  EXPECT_LT(after.refusing, 0.05);
+  EXPECT_GT(after.written, 0.8 * 0.33);
+}
+
+TEST_P(FullSize, ALossyReplicaTakesNothingFromAnOverload) {
+  slow(last(60), 0.4);
+  impose(fault::Rule{.to = last(1), .drop = 0.5}, 1s);
+  run(250ms);
+  EXPECT_GT(run(50ms).written, 0.8 * 0.4);
+}
+
+TEST_P(FullSize, AllServeSoonAfterThePrimaryIsKilledUnderLoadAndLoss) {
+  slow(last(60), 2);
+  run(40ms);
+  impose(fault::Rule{.to = last(60), .drop = 0.25}, 1s);
+  run(80ms);
+  trial->cluster.kill(trial->cluster.machines[0], 1h);
+  trial->run_for(2 * scenario.timers.election);
+  writer.emplace(trial->cluster, SteadyWriter::Load{kRate / 2, kValueBytes, 20us});
+  EXPECT_LT(writer->write_for(30ms, last(64)), 0.1);
+  for (const auto& [time, text] : world.diary)
+    EXPECT_EQ(text.find("sending frames of"), std::string::npos) << text;
 }
 
 TEST_P(FullSize, ASlowConsumerWhoseRingRunsDryFindsItsGapsAndSlowsNobody) {
@@ -239,6 +274,12 @@ TEST_P(FullSize, RandomLossIsNotCongestion) {
   }
 }
 
+TEST_P(FullSize, HeavyLossAtEveryReplicaRefusesNextToNoRead) {
+  impose(fault::Rule{.to = last(60), .drop = 0.3}, 1s);
+  const Phase phase = run(20ms, last(60));
+  expect_open_bug("K30", [&] { EXPECT_LT(phase.refusing, 0.01); });
+}
+
 TEST_P(FullSize, SixThatKeepLosingFramesStopDrawingRepairs) {
   impose(fault::Rule{.to = last(6), .drop = 0.3}, 1s);
   // One that repairs keep serving has no reason to stop.
@@ -259,7 +300,7 @@ TEST_P(FullSize, SixThatKeepLosingFramesStopDrawingRepairs) {
   const std::uint64_t before = nacks();
   const Phase phase = run(30ms, ~last(6));
   EXPECT_GT(have_refused.count(), 3U);
-  EXPECT_TRUE(have_refused.count() < 6 || phase.repairs < 30) << phase.repairs;
+  EXPECT_LT(phase.repairs, 30U);
   EXPECT_EQ(nacks(), before);
   EXPECT_EQ(process(0).peer().counters().flow.waited[static_cast<std::size_t>(flow::Wait::replicas)], 0s);
   EXPECT_GT(phase.written, 0.98);

@@ -1,4 +1,5 @@
 // Primaries that are half broken, and clusters in which all voters are.
+#include "base/test_open_bug.hpp"
 #include "sim/test_directed.hpp"
 
 namespace tidecast::sim {
@@ -109,6 +110,20 @@ TEST_F(Health, ASuccessorThatAilsAsItsPredecessorRecoversGivesWayToo) {
   }
   run_until([&] { return process(kVoters).is_serving(); });
   EXPECT_EQ(cluster().sum_over_voters(&replication::Counters::health_handovers), 3U);
+}
+
+TEST_F(Health, AnAilingPrimaryGivesWayAsSoonAfterSeveralHandoversAsAtFirst) {
+  start();
+  std::vector<Duration> waits;
+  for (int count = 0; count < 5; count++) {
+    const NodeId ailing = cluster().primary()->node;
+    const Instant began = world.now();
+    cluster().network.heal();
+    impose(fault::Rule{.to = nodes({ailing}), .delay = 1100us});
+    run_until([&] { return cluster().primary() && cluster().primary()->node != ailing; });
+    waits.push_back(world.now() - began);
+  }
+  expect_open_bug("K34", [&] { EXPECT_LT(waits.back() / 1ms, 2 * waits.front() / 1ms); });
 }
 
 TEST_F(Health, TheWaitOutlivesAFailoverWhichIsCountedApart) {

@@ -1,3 +1,4 @@
+#include "base/test_open_bug.hpp"
 #include "sim/test_directed.hpp"
 
 namespace tidecast::sim {
@@ -88,6 +89,19 @@ TEST_F(LostFiles, AVoterThatLosesItsTableTooOutwaitsTwoThatAreCutOff) {
   cluster().network.heal();
   run_until([&] { return machine(kVictim).process && is_whole(kVictim) && process(kVictim).is_serving(); });
   EXPECT_EQ(process(kVictim).incarnation, life);
+}
+
+TEST_F(LostFiles, ThreeVotersTakeWritesThoughOneHasLostItsFilesAndItsTable) {
+  start();
+  for (const NodeId voter : {2, 4}) kill(voter);
+  hang_disk(kVictim);
+  process(kVictim).lose_files({});
+  run_until([&] { return cluster().primary() == nullptr; });
+  lose_table(kVictim);
+  mend_disk();
+  const std::uint64_t writes = count(Event::acknowledged_write);
+  run(200);
+  expect_open_bug("K24", [&] { EXPECT_GT(count(Event::acknowledged_write), writes); });
 }
 
 TEST_F(LostFiles, AVoterThatCannotFinishItsFolderDoesNotKeepAnEpochFromOpening) {

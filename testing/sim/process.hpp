@@ -44,6 +44,8 @@ class Process final : public Port, public replication::Host {
 
   void wake(Instant time);
   void pause_until(Instant time);
+  // A turn is charged as it begins, so a lower slowdown also shortens what is left of this one.
+  void set_slowdown(double slowdown);
   // Changes the table behind the protocol's back: through its methods, or in its memory.
   bool make_stray_write();
   void flip_bit();

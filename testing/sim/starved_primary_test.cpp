@@ -2,6 +2,7 @@
 // what they send. Once its ring is full, the NACKs must not keep it so.
 #include <gtest/gtest.h>
 
+#include "base/test_open_bug.hpp"
 #include "sim/steady_writer.hpp"
 #include "sim/test_seed.hpp"
 
@@ -32,6 +33,16 @@ class StarvedPrimary : public testing::Test {
     refusing(300ms);  // For the backlog, and for the pace to rise again.
     EXPECT_LT(refusing(50ms), 0.02);
   }
+  // With a slowdown at which it keeps up until then.
+  double refusing_after_a_stall(double slowdown) {
+    primary().slowdown = slowdown;
+    EXPECT_LT(refusing(50ms), 0.1);
+    primary().slowdown = 3 * kSlowdown;
+    refusing(150ms);
+    primary().slowdown = slowdown;
+    refusing(300ms);
+    return refusing(50ms);
+  }
   Machine& primary() { return trial->cluster.machines[0]; }
 
   static constexpr double kSlowdown = 35;
@@ -61,6 +72,15 @@ TEST_F(StarvedPrimary, AllServeAgainAfterTheSwitchHeldFramesForTenTimesTheBound)
   trial->cluster.network.impose(fault::Rule{.delay = 50ms}, 150ms);
   EXPECT_GT(refusing(150ms), 0.5);
   expect_recovery();
+}
+
+TEST_F(StarvedPrimary, AllServeAgainThoughItHasLittleTimeToSpare) {
+  EXPECT_LT(refusing_after_a_stall(50), 0.02);
+}
+
+TEST_F(StarvedPrimary, AllServeAgainThoughItHasNextToNoTimeToSpare) {
+  const double share = refusing_after_a_stall(60);
+  expect_open_bug("K23", [&] { EXPECT_LT(share, 0.02); });
 }
 
 }  // namespace

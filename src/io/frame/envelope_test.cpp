@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "base/random.hpp"
+#include "base/test_open_bug.hpp"
 #include "frame/contact.hpp"
 
 namespace tidecast::frame {
@@ -52,6 +53,12 @@ TEST_F(EnvelopeTest, OpensWhatWasSealedHoweverItWasSplit) {
     EXPECT_EQ(message->sender, 0);
     EXPECT_EQ(message->incarnation, (Incarnation{7, 100}));
   }
+}
+
+TEST_F(EnvelopeTest, APlainReplicasKeysOpenThePrimarysFramesAndSealNone) {
+  const Keyring of_replica{{kOldKey}};
+  ASSERT_TRUE(Node(kVoters, 120, of_replica).open(sender.frame()));
+  expect_open_bug("K36", [&] { EXPECT_FALSE(receiver.open(Node(0, 120, of_replica).frame())); });
 }
 
 TEST_F(EnvelopeTest, KeysRotateWithinOneIncarnationAndReopenNoFrame) {

@@ -16,7 +16,8 @@ struct Report {
   std::uint64_t capacity = 0;  // The bytes of log a second that it can take. Zero if it has plenty to spare.
   std::uint32_t gap_ns = 0;    // The gap that it needs.
   std::uint32_t wait_us = 0;   // From when the newest frame was due until it will be applied.
-  std::uint64_t is_far_behind = 0;  // It misses more than repairs usually bring.
+  std::uint32_t is_far_behind = 0;  // It misses more than repairs usually bring.
+  std::uint32_t is_lossy = 0;       // It keeps losing frames, so a slower pace would not end that.
 };
 
 }  // namespace tidecast::flow

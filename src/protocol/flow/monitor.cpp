@@ -26,7 +26,7 @@ std::optional<Report> Monitor::on_turn(Instant now, const State& state) {
   last_applied_ = state.applied - state.before;
   if (last_applied_ > 0) backlog_ = std::max(state.applicable, state.applied) - state.before;
   path_.on_turn(now, state.sent);
-  return now < round_ends_ ? std::nullopt : end_round(now, state.is_far_behind);
+  return now < round_ends_ ? std::nullopt : end_round(now, state);
 }
 
 void Monitor::measure_load(Report& report) const {
@@ -43,12 +43,12 @@ void Monitor::measure_load(Report& report) const {
   report.wait_us = static_cast<std::uint32_t>(std::min<double>(wait * 1e6, UINT32_MAX));
 }
 
-std::optional<Report> Monitor::end_round(Instant now, bool is_far_behind) {
+std::optional<Report> Monitor::end_round(Instant now, const State& state) {
   const Duration round = timing_.round(advice_.plain_replicas);
   round_ends_ = now + round;
   const double busy_share = to_seconds(round_.busy) / to_seconds(std::max(round_.time, 1ns));
   path_.end_round(round, busy_share < 1 - kMargin);
-  Report report{.is_far_behind = is_far_behind};
+  Report report{.is_far_behind = state.is_far_behind, .is_lossy = state.is_lossy};
   measure_load(report);
   work_.fade(std::exp(-to_seconds(round_.busy) / to_seconds(kRoundsHeld * round)));
   round_ = {};
@@ -63,10 +63,12 @@ std::optional<Report> Monitor::end_round(Instant now, bool is_far_behind) {
   report.gap_ns = static_cast<std::uint32_t>(std::min<double>(gap, UINT32_MAX));
 
   // News goes at once, which includes that it is no longer late. A steady load is only repeated before it
-  // expires.
-  const bool is_news =
-      std::exchange(was_late_, is_late) || is_late || is_far_behind || report.gap_ns > advice_.gap_ns;
-  if (!is_news && (report.capacity == 0 || now < reported_ + (kRoundsHeld - 1) * round)) return std::nullopt;
+  // expires. So is being one of a crowd, whose reports would keep a busy primary from ever catching up.
+  const bool is_news = std::exchange(was_late_, is_late) || is_late || report.gap_ns > advice_.gap_ns ||
+                       (state.is_far_behind && !advice_.many_are_behind);
+  const bool is_due =
+      (report.capacity > 0 || state.is_far_behind) && now >= reported_ + (kRoundsHeld - 1) * round;
+  if (!is_news && !is_due) return std::nullopt;
   reported_ = now;
   return report;
 }

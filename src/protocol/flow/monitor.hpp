@@ -36,7 +36,7 @@ class Monitor {
     Position applicable;  // Both committed and here.
     Position before;      // What was applied as the turn began.
     Position applied;
-    bool is_far_behind = false;
+    bool is_far_behind = false, is_lossy = false;
   };
   // After each turn's applying, with the time at which the turn began. Returns what to tell the primary, if
   // anything.
@@ -48,7 +48,7 @@ class Monitor {
     std::uint64_t applied = 0, received = 0;
   };
 
-  std::optional<Report> end_round(Instant now, bool is_far_behind);
+  std::optional<Report> end_round(Instant now, const State& state);
   void measure_load(Report& report) const;
 
   const Timing timing_;

@@ -15,6 +15,8 @@ auto first_of_many(std::span<Load> loads, std::size_t plain_replicas) {
   });
 }
 
+bool needs_room(const Load& load) { return load.is_far_behind && !load.is_lossy; }
+
 }  // namespace
 
 void Pace::on_written(Instant now, std::uint64_t bytes) {
@@ -40,12 +42,16 @@ std::optional<double> Pace::law(std::span<Load> loads, std::size_t plain_replica
   const double common_capacity = common->capacity;
 
   const double drain_time = to_seconds(kRoundsHeld * timing_.round(plain_replicas));
+  const auto is_given_room = [&](const Load& load) {
+    return needs_room(load) && overload_ > timing_.patience();
+  };
   const auto rate = [&](const Load& load) {
+    if (is_given_room(load)) return load.capacity * kLeastShare;
     return load.capacity * std::max(1 - to_seconds(load.wait - timing_.aim()) / drain_time, kLeastShare);
   };
   const auto is_heeded = [&](const Load& load) {
     const double least = load.node < kVoters ? kOutlyingStandby : kOutlyingReplica;
-    return load.capacity >= least * common_capacity && !load.is_far_behind;
+    return load.capacity >= least * common_capacity && (!load.is_far_behind || is_given_room(load));
   };
   std::ranges::sort(loads, {}, rate);
   const auto many = first_of_many(loads, plain_replicas);
@@ -55,6 +61,9 @@ std::optional<double> Pace::law(std::span<Load> loads, std::size_t plain_replica
 }
 
 void Pace::end_round(Instant now, bool was_reached, std::span<Load> loads, std::size_t plain_replicas) {
+  const Duration round = timing_.round(plain_replicas);
+  const bool is_overloaded = was_reached && std::ranges::any_of(loads, needs_room);
+  overload_ = std::clamp(overload_ + (is_overloaded ? round : -round), {}, 2 * timing_.patience());
   if (const auto rate = law(loads, plain_replicas)) {
     cover<"flow: followers set a pace">();
     rate_ = rate;

@@ -20,7 +20,9 @@ namespace tidecast::flow {
 // wait settles about e * T higher. The pace does not depend on its own past, so a wrong report is forgotten
 // when it expires.
 //
-// The tolerated few are passed over if they are outliers, or are fetching what they missed.
+// The tolerated few are passed over if they are outliers, or are fetching what they missed. But an overload
+// leaves them no time to gain. So once it has lasted, each that is not lossy counts as having the longest
+// wait.
 //
 // Invariant: a pace is at least kFloor.
 class Pace {
@@ -53,6 +55,7 @@ class Pace {
   std::optional<double> rate_;
   Budget budget_, repairs_;
   Instant last_reached_{}, last_set_{};
+  Duration overload_{};  // For how long writers have been held back while a follower was far behind.
 };
 
 inline Duration time_for(std::uint64_t bytes, double bytes_per_second) {

@@ -20,6 +20,7 @@ void Listener::on_beacon(NodeId sender, const Beacon& beacon) {
   if (beacon.number == last) return;
   const std::uint64_t due = beacon.number > last ? beacon.number - last : 1;
   const auto lost = static_cast<double>(std::clamp<std::uint64_t>(counted, 1, due) - 1);
+  since_any_loss_ = lost > 0 && last != 0 ? 0 : since_any_loss_ + 1;
   // Each beacon speaks for its sender, unless the other's comes too. One that was never sent says nothing
   // of the link.
   const double for_sender = (1 - kMargin * lost) / kLostBeacons;
@@ -61,7 +62,9 @@ Hearing Listener::hearing() const {
                       << voter;
     hearing.worse |= is_worse << voter;
   }
-  if (!trials_.empty()) hearing.mtu = trials_.rbegin()->first;
+  // On a lossy link the first few trials say nothing, and one node's word shrinks every node's frames.
+  const bool is_too_soon = beacons_ < kTrialMemory && since_any_loss_ < kBeaconsToClear;
+  if (!trials_.empty() && !is_too_soon) hearing.mtu = trials_.rbegin()->first;
   return hearing;
 }
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <utility>
 
+#include "health/constants.hpp"
 #include "health/evidence.hpp"
 #include "health/messages.hpp"
 
@@ -41,7 +42,8 @@ class Listener {
   std::uint64_t beacons_ = 0;                      // From the primary.
   std::map<std::uint32_t, std::uint64_t> trials_;  // For each size, that count when it last arrived.
   std::uint64_t beacons_at_loss_ = 0, beacons_at_probe_ = 0, unanswered_ = 0;
-  std::uint64_t others_since_primary_ = 0;  // Beacons.
+  std::uint64_t others_since_primary_ = 0;          // Beacons.
+  std::uint64_t since_any_loss_ = kBeaconsToClear;  // The same, of any voter.
 };
 
 }  // namespace tidecast::health

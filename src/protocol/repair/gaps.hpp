@@ -48,6 +48,7 @@ class Gaps {
   // refusing reads. Loss from congestion does not count, since a transfer would add to it. Call it on every
   // turn.
   bool is_loss_chronic(Instant now, bool is_serving, bool is_congested);
+  bool is_lossy() const { return is_chronic_; }  // What that last said.
 
   // The gaps that begin under `limit` to ask for now, each whole. Valid until the next call.
   std::span<Range> due(Instant now, Position limit, std::size_t plain_replicas);

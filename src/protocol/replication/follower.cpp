@@ -229,8 +229,12 @@ void Follower::check_hash(Instant now) {
 
 void Follower::report_flow(Instant now, Position before) {
   const Log& log = context_.log;
-  const flow::Monitor::State state{gaps_.known(), std::min(log.committed(), log.end().position), before,
-                                   log.applied().position, catch_up_.is_far_behind()};
+  const flow::Monitor::State state{gaps_.known(),
+                                   std::min(log.committed(), log.end().position),
+                                   before,
+                                   log.applied().position,
+                                   catch_up_.is_far_behind(),
+                                   gaps_.is_lossy()};
   if (const auto report = monitor_.on_turn(now, state))
     context_.send(primary_, frame::Kind::flow_report, FlowReport{epoch_, *report});
 }

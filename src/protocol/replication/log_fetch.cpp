@@ -31,6 +31,7 @@ void LogFetch::enter(State next, Instant due) {
 }
 
 LogFetch::Source LogFetch::choose(Instant now, const Log& log, const Backlog& backlog) {
+  is_lossy_ = backlog.is_lossy;
   const bool is_fetching = state_ == State::fetching;
   const bool is_held = backlog.gaps.contiguous() >= backlog.oldest;
   const bool can_nack = !is_stuck(now, log, backlog.gaps) && is_held;
@@ -89,6 +90,7 @@ void LogFetch::on_end(Instant now, const log::FetchEnd& end) {
   }
   tries_.logs_gone += end.is_log_gone;
   donor_.on_failure(end.is_log_gone ? now : now + context_.timers().probe / 10);
+  if (is_lossy_ && !end.is_log_gone) donor_.fall_back();
   enter(State::far, now);
 }
 

@@ -61,6 +61,7 @@ class LogFetch {
   Position reached_;  // By the transfer under way.
   NamedDonor donor_;
   Tries tries_;
+  bool is_lossy_ = false;
   // The first gap under the commit mark, and since when it has started there.
   std::optional<std::pair<Position, Instant>> first_gap_;
 };

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <utility>
+#include <vector>
 
 #include "base/address.hpp"
+#include "base/types.hpp"
 
 namespace tidecast::replication {
 
@@ -10,7 +13,19 @@ namespace tidecast::replication {
 // unless that succeeds.
 class NamedDonor {
  public:
-  void on_named(const Address& donor) { named_ = donor; }
+  void on_named(const Address& donor) {
+    named_ = donor;
+    if (!donor) return known_.clear();
+    std::erase(known_, donor);
+    if (known_.size() == kVoters - 1) known_.erase(known_.begin());
+    known_.push_back(donor);
+  }
+  // After a failure, for a node that may wait long for a welcome: those that were named earlier, in turn.
+  void fall_back() {
+    if (known_.size() < 2) return;
+    const auto last = std::ranges::find(known_, taken_);
+    named_ = last == known_.begin() ? known_.back() : *std::prev(last);
+  }
   // Empty if there is none, or if it is too soon after a failure.
   Address take(Instant now) {
     if (now < retry_at_) return {};
@@ -40,6 +55,7 @@ class NamedDonor {
 
  private:
   Address named_, taken_, failed_;
+  std::vector<Address> known_;  // The last few that were named, the newest last.
   Instant retry_at_{};
   bool is_awaited_ = false;
 };

@@ -1,0 +1,33 @@
+# K30: Heavy loss shrank every node's frames, and a lossy node kept reloading
+
+## Found by
+
+The project's own [journal](../outside-check-0.5.1.md).
+
+## How it showed
+
+With 30% of frames lost at all 60 plain replicas, over half of all reads were refused in 13 of 36 simulated runs, and about 6% in the others. A voter that lost 89% of its frames loaded one snapshot after another in all of 60 runs.
+
+## Cause
+
+In the bad runs the primary had cut its frames from 9,000 bytes to 1,500. A replica named the largest trial frame that had reached it, even after one round of trials, and among 60 lossy ones some had lost the larger sizes. Six times the frames then outran the repairs for good. Every new primary starts the trials again, so a fail-over under loss did the same.
+
+The lossy voter forgot its donor's name when a transfer failed, and the log was gone before another welcome got through.
+
+## Fix
+
+A node that has lately lost a beacon names no size until the primary has tried each eight times. A node that keeps losing frames tries the donors that it was named earlier, in turn.
+
+**Heavy loss still costs reads.** About 6 to 20% are refused at 30% loss, since a repair that is lost twice comes after the bound. Loss that begins just as a node's first trials arrive can still shrink the frames, which happened in 1 run of 24. The 16% that an overload refused on real machines was not traced.
+
+## Test
+
+`FullSize.AllServeSoonAfterThePrimaryIsKilledUnderLoadAndLoss` and `LossyVoter.FollowsAStandbysLogAndDoesNotKeepReloading` fail without the fixes. `FullSize.HeavyLossAtEveryReplicaRefusesNextToNoRead` is expected to fail.
+
+## Cost
+
+On a path that is both narrow and lossy, large writes wait 0.4 s after a change of primary, as they do when a path narrows.
+
+## Tries and wrong guesses
+
+The repairs in the bad runs were slivers, so they were first all broadcast, and then rounded to whole frames. Neither helped. A trace then showed that the slivers were whole frames of the smaller size. Falling back on only one earlier donor left 4 of 48 runs reloading, when both had paused their logs.
