@@ -14,8 +14,8 @@ Only a start that loads the checkpoint read it.
 
 ## Fix
 
-A write by somebody else changes the file's time, which the watch now compares. For rot that changes no time, `Proofreader` rereads the promise, the checkpoint
-and the log, at once after a start with a kept table. Either makes the voter write its folder again.
+A write by somebody else changes the file's time, which the watch now compares. `Proofreader` rereads the promise, the checkpoint and the log
+at once then, and after a start with a kept table, and otherwise from time to time. Damage makes the voter write its folder again.
 
 ## Test
 

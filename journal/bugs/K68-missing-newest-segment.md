@@ -24,8 +24,9 @@ version the gap before the spares stands in for it, until the first start.
 
 ## Cost
 
-One more sync on the log's thread for each segment, and for each start or truncation. A folder that 0.5.1 left in the middle of removing its spares is refused.
+One more sync on the log's thread for each segment, and for each start or truncation.
 
 ## Tries and wrong guesses
 
-None.
+At first any gap before the spares counted as a loss, which was K128. The gap now counts only before all three spares
+(`test_a_folder_of_an_earlier_release_may_lack_a_spare_but_not_its_newest_segment`).

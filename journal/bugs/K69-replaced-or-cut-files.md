@@ -16,6 +16,7 @@ The watch knew the checkpoint by its size, and a segment by an inode number that
 
 `wal::Directory` takes each file's identity from its descriptor, with its time of birth, and for a file at rest its time of writing. The log looks at the size after
 each sync, and before a write that reaches the end. A checkpoint keeps a block reserved beyond each write, and is given up if its size is wrong.
+`TailWatch` rereads the block that was the log's last a look ago, which an earlier copy of the segment in use lacks.
 
 ## Test
 
@@ -23,9 +24,10 @@ The tests of `WatchTest` for a replaced checkpoint, an overwritten segment, a cu
 
 ## Cost
 
-One `statx` for each sync. A `touch` of a file makes the voter write its folder again.
-An older copy that is written over the segment in use, at its full size, is found only by the rereading of K6.
+One `statx` for each sync.
+A voter that is writing reads two blocks every 100 ms.
 
 ## Tries and wrong guesses
 
-None.
+At first a changed time counted as a loss, so `touch` cost the retained log. Such a file's label and end are now compared with what the voter wrote, and the
+folder is reread (`AChangeOfTimesAloneCostsNothing`).

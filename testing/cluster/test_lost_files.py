@@ -157,6 +157,17 @@ def test_folders_that_0_5_1_had_begun_to_make_again_start(start_lab, tmp_path):
     assert_survives_a_crash(cluster)
 
 
+def test_a_folder_of_an_earlier_release_may_lack_a_spare_but_not_its_newest_segment(tmp_path):
+    shutil.unpack_archive(Path(__file__).parent / "data" / "written-by-0.4.tar.gz", tmp_path)
+    folder = tmp_path / "folder"
+    *_, newest, spare, _, _ = sorted(folder.glob("log-*"))
+    newest.rename(tmp_path / "aside")
+    assert f"{newest.name} is damaged" in tidecast("inspect", folder, check=False).stderr
+    (tmp_path / "aside").rename(newest)
+    spare.unlink()  # As a start that was killed leaves it.
+    tidecast("inspect", folder)
+
+
 def test_a_stop_makes_a_removed_folder_again_or_fails(start_lab, tmp_path):
     cluster = Cluster(start_lab(4))
     lab = cluster.lab

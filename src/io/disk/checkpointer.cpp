@@ -27,7 +27,7 @@ Checkpointer::Checkpointer(const Options& options, const Folder& folder, Content
       totals_(totals),
       stream_bytes_(contents.checkpoint.stream_bytes),
       cycle_(options.voter, options.checkpoint_after),
-      first_segment_(contents.checkpoint.first_segment),
+      in_place_(contents.checkpoint),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 template <class Change>
@@ -102,6 +102,14 @@ Checkpointer::Fresh Checkpointer::take_fresh() {
   return std::move(fresh_);
 }
 
+bool Checkpointer::has_its_label() {
+  const std::lock_guard lock(mutex_);
+  const CheckpointLabel found = read_checkpoint_label(folder_);
+  return std::tie(found.stream_bytes, found.first_segment, found.end.position, found.omitted_bytes) ==
+         std::tie(in_place_.stream_bytes, in_place_.first_segment, in_place_.end.position,
+                  in_place_.omitted_bytes);
+}
+
 void Checkpointer::install(CheckpointWriter& received, const log::Point& end, std::uint64_t first_segment) {
   change([&] {
     publish(received, {.first_segment = first_segment, .end = end});
@@ -115,14 +123,14 @@ void Checkpointer::install(CheckpointWriter& received, const log::Point& end, st
 void Checkpointer::publish(CheckpointWriter& writer, const CheckpointLabel& label) {
   if (stream_bytes_ > 0) replaced_.emplace_back(folder_.checkpoint(), wal::File::Mode::update);
   writer.publish(folder_.checkpoint(), label);
-  first_segment_ = label.first_segment;
-  stream_bytes_ = writer.stream_bytes();
+  in_place_ = label;
+  stream_bytes_ = in_place_.stream_bytes = writer.stream_bytes();
   is_demanded_ = false;
   is_room_short_ = false;
 }
 
 void Checkpointer::publish_own(CheckpointWriter& writer) try {
-  label_.first_segment = first_segment_;
+  label_.first_segment = in_place_.first_segment;
   publish(writer, label_);
   catalog_.note_checkpoint(label_.log_start());
   ++totals_.checkpoints;
@@ -206,7 +214,8 @@ void Checkpointer::write(Pace& pace, const std::stop_token& stop) {
     // An error of the disk has been recorded, and ends the node.
     if (!failure_.happened()) options_.warn(fmt::format("a checkpoint was given up: {}", error.what()));
     file_.reset();
-    if (dynamic_cast<const wal::Blocked*>(&error)) not_before_ = Clock::now() + kRetryInterval;
+    if (dynamic_cast<const wal::Blocked*>(&error) || dynamic_cast<const wal::Missing*>(&error))
+      not_before_ = Clock::now() + kRetryInterval;
     return change([&] { cycle_.on_failed(); });
   }
   if (const Duration held = log_limit_.take_held(); held >= kLeastHoldReported)
@@ -253,7 +262,7 @@ bool Checkpointer::scan(snapshot::SnapshotWriter& snapshot, Pace& pace, const st
     const Step step = snapshot.step(sink);
     if (step == Step::done) return true;
     if (step == Step::waiting) {
-      pace.wait_for_others();
+      pace.wait_for_feed();
       continue;
     }
     pace.on_step(file_->stream_bytes() - before, stop);

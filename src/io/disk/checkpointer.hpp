@@ -38,6 +38,8 @@ class Checkpointer {
 
   // The folder cannot be recovered until the next checkpoint is in place.
   bool is_demanded() const { return is_demanded_; }
+  // Whether the file in place says what the last checkpoint did. It waits for the disk.
+  bool has_its_label();
 
   // As Disk::receive_snapshot(). False if the bytes were dropped, for a Failure that is mendable.
   bool receive(const std::function<void(const Sink&)>& receive);
@@ -114,14 +116,14 @@ class Checkpointer {
 
   std::mutex mutex_;  // Held while the checkpoint is replaced.
   CheckpointCycle cycle_;
-  std::uint64_t first_segment_;
+  CheckpointLabel in_place_;
   std::vector<wal::File> replaced_;  // Held open, so that the rename over them frees nothing.
 
   // Only for `thread_`.
   std::optional<wal::File> freeing_;
   std::unique_ptr<CheckpointWriter> file_;
   CheckpointLabel label_;
-  Instant not_before_;  // After one was blocked.
+  Instant not_before_;  // After one could not be written.
 
   std::jthread thread_;
 };

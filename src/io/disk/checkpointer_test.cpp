@@ -1,3 +1,4 @@
+#include "disk/pace.hpp"
 #include "disk/test_voter.hpp"
 
 namespace tidecast::disk::test {
@@ -51,6 +52,16 @@ TEST_F(CheckpointerTest, ALogThatOutgrowsItsBoundIsReportedUntilItIsTrimmed) {
   ASSERT_TRUE(is_too_long());
   voter.acknowledge(log);
   voter.until([&] { return !is_too_long(); });
+}
+
+TEST(Pace, LetsTheLogGoOnlyIfTheScanWaitsForLong) {
+  LogLimit limit;
+  Pace pace(limit, 1000, Pace::Speed::full);
+  limit.set_logged(2000);
+  pace.wait_for_feed();
+  EXPECT_TRUE(limit.is_reached());
+  for (int wait = 0; wait < 100; ++wait) pace.wait_for_feed();
+  EXPECT_FALSE(limit.is_reached());
 }
 
 }  // namespace

@@ -244,8 +244,8 @@ ssize_t pwrite(int fd, const void* data, std::size_t size, off_t offset) {
 }
 int fdatasync(int fd) { return hooked({Call::Kind::sync, fd}, SYS_fdatasync, fd); }
 int fsync(int fd) { return hooked({Call::Kind::sync, fd}, SYS_fsync, fd); }
-int renameat(int from_folder, const char* from, int to_folder, const char* to) noexcept {
-  return hooked({Call::Kind::name}, SYS_renameat2, from_folder, from, to_folder, to, 0);
+int renameat2(int from_folder, const char* from, int to_folder, const char* to, unsigned flags) noexcept {
+  return hooked({Call::Kind::name}, SYS_renameat2, from_folder, from, to_folder, to, flags);
 }
 int unlinkat(int folder, const char* name, int flags) noexcept {
   return hooked({Call::Kind::name}, SYS_unlinkat, folder, name, flags);

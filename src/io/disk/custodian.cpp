@@ -2,6 +2,7 @@
 
 #include "base/start_thread.hpp"
 #include "disk/durability.hpp"
+#include "disk/touched_file.hpp"
 
 namespace tidecast::disk {
 namespace {
@@ -71,6 +72,7 @@ void Custodian::run(const std::stop_token& stop, std::shared_ptr<Parts> parts) {
       if (!remake_) set_trouble(cause + ": this voter confirms no write until it has made its folder again");
       parts.reset();
       is_blind_ = false;
+      touched_.clear();
       if (remake_) fail("{}", cause);
     } catch (const std::exception& error) {
       set_trouble(fmt::format("this voter confirms no write, because it cannot make its folder again: {}",
@@ -82,9 +84,10 @@ void Custodian::run(const std::stop_token& stop, std::shared_ptr<Parts> parts) {
 }
 
 void Custodian::watch(const std::stop_token& stop, const std::shared_ptr<Parts>& parts) {
-  for (; !stop.stop_requested() && !parts->failure.happened(); pause(stop, kWatchInterval)) {
+  for (TailWatch tail(parts->contents->catalog); !stop.stop_requested() && !parts->failure.happened();
+       pause(stop, kWatchInterval)) {
     try {
-      look(*parts);
+      look(*parts, tail);
     } catch (const wal::Blocked& error) {
       is_blind_ = true;
       set_trouble(
@@ -98,8 +101,12 @@ void Custodian::watch(const std::stop_token& stop, const std::shared_ptr<Parts>&
   while (!stop.stop_requested() && parts.use_count() > 1) pause(stop, 10ms);
 }
 
-void Custodian::look(Parts& parts) {
+void Custodian::look(Parts& parts, TailWatch& tail) {
   folder_.directory().check();
+  tail.check();
+  touched_.merge(folder_.directory().take_touched());
+  for (; !touched_.empty(); touched_.erase(touched_.begin()))
+    check_touched(parts, *touched_.begin(), folder_id_);
   free_bytes_ = folder_.directory().free_bytes();
   if (is_blind_.exchange(false)) {
     set_trouble(remake_ ? "this voter confirms no write until it has made its folder again" : "");

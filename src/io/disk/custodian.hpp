@@ -1,6 +1,7 @@
 #pragma once
 
 #include "disk/parts.hpp"
+#include "disk/tail_watch.hpp"
 
 namespace tidecast::disk {
 
@@ -35,7 +36,7 @@ class Custodian {
   // Returns once the parts are given up and nobody else holds them.
   void watch(const std::stop_token& stop, const std::shared_ptr<Parts>& parts);
   std::shared_ptr<Parts> make_blank();
-  void look(Parts& parts);
+  void look(Parts& parts, TailWatch& tail);
   // Throws if another voter's data has been put where the folder was, or in it.
   void take_folder();
   bool has_others_promise() const;
@@ -52,6 +53,7 @@ class Custodian {
   const std::uint64_t folder_id_;
   std::optional<Manifest> remake_;  // Of the new files, until their checkpoint is in place.
   Manifest successor_;              // For files that would replace the last ones given up.
+  std::set<std::string> touched_;   // And not yet checked.
 
   std::atomic<std::uint64_t> free_bytes_{0};
   std::atomic<bool> is_blind_{false};

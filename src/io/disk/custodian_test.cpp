@@ -89,6 +89,11 @@ std::string bytes_in(const fs::path& file) {
   return bytes.str();
 }
 
+void overwrite(const fs::path& file, const std::string& bytes) {
+  std::this_thread::sleep_for(20ms);  // A file's time may be as coarse as the kernel's tick.
+  std::fstream(file, std::ios::in | std::ios::out | std::ios::binary) << bytes;
+}
+
 std::map<std::string, std::size_t> hashes_in(const fs::path& folder) {
   std::map<std::string, std::size_t> hashes;
   for (const fs::path& file : fs::directory_iterator(folder))
@@ -211,11 +216,68 @@ TEST_F(WatchTest, AFullSegmentThatIsOverwrittenByAnEarlierCopyIsMadeAgain) {
     write(voter, 1);
     const std::string earlier = bytes_in(segment(1));
     write(voter, 6, 250'000);
-    std::fstream(segment(1), std::ios::in | std::ios::out | std::ios::binary) << earlier;
+    overwrite(segment(1), earlier);
     ASSERT_TRUE(notices(voter));
     remake(voter);
   }
   expect_to_start();
+}
+
+TEST_F(WatchTest, TheSegmentInUseThatIsOverwrittenByAnEarlierCopyIsMadeAgain) {
+  options.proofread_rest = 1h;
+  {
+    Voter voter(options);
+    write(voter, 1);
+    const std::string earlier = bytes_in(segment(1));
+    // Until the voter has had a look between a write and the copy.
+    for (const Instant limit = Clock::now() + 20s; Clock::now() < limit && syncs_a_write(voter);) {
+      const Instant looked = Clock::now() + 250ms;
+      voter.until([&] { return Clock::now() > looked; });
+      overwrite(segment(1), earlier);
+    }
+    ASSERT_TRUE(voter.progress.is_lost);
+    remake(voter);
+  }
+  expect_to_start();
+}
+
+TEST_F(WatchTest, AChangeOfTimesAloneCostsNothing) {
+  Voter voter(options);
+  voter.install(log);
+  write(voter, 6, 250'000);
+  for (const Instant enough = Clock::now() + 500ms; Clock::now() < enough;) {
+    std::error_code gone;
+    for (const fs::path& file : fs::directory_iterator(options.folder))
+      fs::last_write_time(file, fs::file_time_type::clock::now(), gone);
+    ASSERT_TRUE(syncs_a_write(voter, 250'000));
+    log.commit();
+    voter.apply();
+    std::this_thread::sleep_for(10ms);
+  }
+  EXPECT_EQ(voter.disk.trouble(), "");
+}
+
+TEST_F(WatchTest, APromiseCheckpointOrSpareThatIsOverwrittenInPlaceIsMadeAgain) {
+  options.proofread_rest = 1h;
+  const std::string others_spare = bytes_in(wal::segment_path(other_folder(), 4));
+  for (const fs::path& file : {segment(4), options.folder / "promise", checkpoint}) {
+    {
+      Voter voter(options);
+      log.write(40, 100);
+      voter.install(log);
+      write(voter, 1);
+      voter.until([&] { return fs::exists(file); });
+      const std::string earlier = wal::segment_number(file) ? others_spare : bytes_in(file);
+      write(voter, 1);
+      voter.save({.epoch = Epoch{1}});
+      if (file == checkpoint) voter.install(log);
+      ASSERT_EQ(fs::file_size(file), earlier.size());
+      overwrite(file, earlier);
+      ASSERT_TRUE(notices(voter)) << file;
+      remake(voter);
+    }
+    expect_to_start();
+  }
 }
 
 TEST_F(WatchTest, ACheckpointThatIsCutWhileItIsWrittenReplacesNothing) {

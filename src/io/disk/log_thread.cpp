@@ -150,7 +150,10 @@ bool LogThread::step() {
   return true;
 }
 
-void LogThread::note_end() { parts_.promise.note(parts_.catalog.end(), parts_.checkpointer.is_demanded()); }
+void LogThread::note_end() {
+  parts_.promise.note(parts_.catalog.end(), parts_.checkpointer.is_demanded());
+  promise_saves_.store(parts_.promise.saves(), std::memory_order_release);
+}
 
 void LogThread::carry_out(Command& command) {
   if (const auto* promise = std::get_if<log::Promise>(&command.action)) {

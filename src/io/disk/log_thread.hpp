@@ -42,6 +42,7 @@ class LogThread {
 
   // Any thread.
   std::uint64_t commands_done() const { return commands_done_; }
+  std::uint64_t promise_saves() const { return promise_saves_; }
 
  private:
   struct Truncate {
@@ -92,6 +93,7 @@ class LogThread {
   alignas(kCacheLine) std::atomic<Position> wanted_{};
   alignas(kCacheLine) std::atomic<Position> synced_;
   std::atomic<std::uint64_t> commands_done_{0};
+  std::atomic<std::uint64_t> promise_saves_{parts_.promise.saves()};
 
   std::jthread thread_;
 };

@@ -39,7 +39,10 @@ std::optional<PromiseFile> find_old_draft(const Folder& folder) {
 wal::LogEnd guess_old_end(const Folder& folder, const wal::Survey& log) {
   const std::vector<std::uint64_t> numbers = wal::segment_numbers(folder.path());
   const auto spare = std::ranges::lower_bound(numbers, log.next_number);
-  return spare == numbers.end() ? wal::LogEnd{} : wal::LogEnd{.segment = *spare - 1};
+  // Fewer of them may be what a start left, which removed them from the first on.
+  constexpr std::ptrdiff_t kSpares = 3;
+  if (numbers.end() - spare < kSpares || spare[kSpares - 1] != *spare + kSpares - 1) return {};
+  return {.segment = *spare - 1};
 }
 
 }  // namespace tidecast::disk

@@ -11,7 +11,7 @@ std::optional<std::uint64_t> find_old_remake(const Folder& folder, std::uint64_t
 // The promise was removed while such a log was begun. Its draft is at least as new.
 std::optional<PromiseFile> find_old_draft(const Folder& folder);
 
-// The first spare follows the newest segment that was written to.
+// The spares follow the newest segment that was written to.
 wal::LogEnd guess_old_end(const Folder& folder, const wal::Survey& log);
 
 }  // namespace tidecast::disk

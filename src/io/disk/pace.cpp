@@ -9,6 +9,8 @@ namespace {
 
 // Low, because the scan also keeps pace with the log, and syncs queue behind whatever it writes.
 constexpr double kQuietBytesPerSecond = 32e6;
+constexpr Duration kNap = 500us;
+constexpr int kNapsWithLogHeld = 20;
 
 }  // namespace
 
@@ -21,6 +23,7 @@ void Pace::on_step(std::uint64_t written, const std::stop_token& stop) {
   // A step over an empty stretch of the table writes nothing.
   const std::uint64_t work = std::max(written, wal::kBlock);
   done_ += work;
+  waits_ = 0;
   log_limit_.set_limit(limit_ += work);
   while (speed_ == Speed::quiet && done_ > allowed() && !stop.stop_requested())
     std::this_thread::sleep_for(1ms);
@@ -28,10 +31,16 @@ void Pace::on_step(std::uint64_t written, const std::stop_token& stop) {
 
 void Pace::wait_for_others() {
   log_limit_.release();
-  std::this_thread::sleep_for(500us);
+  std::this_thread::sleep_for(kNap);
   // What was logged meanwhile is forgiven, or paying for it could stop the log for long.
   limit_ = std::max(limit_, log_limit_.logged());
   log_limit_.set_limit(limit_);
+}
+
+void Pace::wait_for_feed() {
+  if (waits_ == kNapsWithLogHeld) return wait_for_others();
+  ++waits_;
+  std::this_thread::sleep_for(kNap);
 }
 
 std::uint64_t Pace::allowed() const {

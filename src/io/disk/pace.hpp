@@ -21,6 +21,8 @@ class Pace {
   void on_step(std::uint64_t written, const std::stop_token& stop);
   // Sleeps briefly with the log let go: the table's thread and the other voters may be waiting for it.
   void wait_for_others();
+  // The same, but it holds the log through the short waits for a commit that follow each step on a primary.
+  void wait_for_feed();
 
  private:
   std::uint64_t allowed() const;
@@ -31,6 +33,7 @@ class Pace {
   const Instant start_ = Clock::now();
   std::uint64_t limit_;
   std::uint64_t done_ = 0;
+  int waits_ = 0;  // Since the last step.
 };
 
 }  // namespace tidecast::disk

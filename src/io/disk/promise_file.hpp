@@ -34,6 +34,7 @@ class PromiseFile {
   PromiseFile(const wal::Entry& entry, wal::File::Mode mode);
 
   const log::Promise& promise() const { return promise_; }
+  std::uint64_t saves() const { return saves_; }
   const Manifest& manifest() const { return manifest_; }
   void save(const log::Promise& promise) { save(promise, manifest_); }
   // Saves that end if it lies in another segment than the last, or if a remake has just ended.

@@ -13,6 +13,7 @@ constexpr std::uint64_t kStepBytes = 512 * 1024;
 constexpr Duration kStepTime = 16ms;
 // It reads for a tenth of the time.
 constexpr int kRestPerRound = 9;
+constexpr Duration kRestStep = 200ms;
 
 }  // namespace
 
@@ -30,7 +31,8 @@ void Proofreader::run(const std::stop_token& stop) {
     place_thread("proofreader", options_.background_cores);
     // A start with a kept table has read next to nothing.
     for (Duration rest = options_.kept ? Duration{} : options_.proofread_rest;;) {
-      pause(rest);
+      for (const Instant end = Clock::now() + rest; !is_hurried_.exchange(false) && Clock::now() < end;)
+        pause(std::min(rest, kRestStep));
       const Instant began = Clock::now();
       const auto places = catalog_.places();
       try {
@@ -99,8 +101,7 @@ void Proofreader::read_segment(const wal::Catalog::Place& place) {
   } catch (const wal::Blocked&) {
     throw;
   } catch (const Error& error) {
-    const auto places = catalog_.places();
-    if (places.empty() || places.front().segment.number > place.segment.number) return;  // It was trimmed.
+    if (!catalog_.holds(place.segment.number)) return;
     if (dynamic_cast<const wal::Damage*>(&error) || dynamic_cast<const wal::Missing*>(&error)) throw;
     throw wal::Damage(file, error.what());
   }

@@ -16,6 +16,9 @@ class Proofreader {
  public:
   Proofreader(const Options& options, const Folder& folder, const wal::Catalog& catalog, Failure& failure);
 
+  // Starts the next round without a rest. Any thread.
+  void hurry() { is_hurried_ = true; }
+
  private:
   struct Stopped {};
 
@@ -30,6 +33,7 @@ class Proofreader {
   const Folder& folder_;
   const wal::Catalog& catalog_;
   Failure& failure_;
+  std::atomic<bool> is_hurried_{false};
   std::stop_token stop_;
   std::uint64_t unpaced_bytes_ = 0;
   std::jthread thread_;

@@ -45,6 +45,14 @@ wal::Spare SegmentKeeper::take_spare() {
   return spare;
 }
 
+std::optional<std::uint64_t> SegmentKeeper::salt_of_spare(std::uint64_t number) {
+  const std::lock_guard lock(mutex_);
+  for (const wal::Spare& spare : spares_) {
+    if (spare.label.number == number) return spare.label.salt;
+  }
+  return std::nullopt;
+}
+
 bool SegmentKeeper::await_spare() {
   std::unique_lock lock(mutex_);
   while (!changed_.wait_for(lock, kPollInterval, [&] { return !spares_.empty(); })) {
@@ -117,6 +125,7 @@ wal::Spare SegmentKeeper::make_spare() {
   const std::uint64_t wanted = checkpointer_.wanted_bytes();
   const std::uint64_t room = free - std::min(free, wanted);
   const bool is_room_short = room < kShortSegments * usual;
+  if (!doomed_) doomed_ = catalog_.take_abandoned();
   if (!doomed_) doomed_ = trim(is_room_short);
   if (doomed_ && (doomed_->size >= usual || is_room_short)) {
     wal::Spare spare = wal::recycle_spare(catalog_.folder(), next_made_, *doomed_);
@@ -150,7 +159,7 @@ void SegmentKeeper::free_some() {
 
 void SegmentKeeper::tidy(wal::Catalog::Place place) {
   wal::Segment& segment = place.segment;
-  if (!segment.is_used_exact) segment.used = wal::measure_used(catalog_, place);
+  if (!segment.is_used_exact) segment.used = wal::measure_used(catalog_, place).value_or(segment.size);
   segment.is_used_exact = true;
   if (segment.has_long_tail()) {
     wal::File file(wal::segment_path(catalog_.folder(), segment.number), wal::File::Mode::update);

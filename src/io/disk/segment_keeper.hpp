@@ -26,6 +26,7 @@ class SegmentKeeper {
   std::uint64_t bound_bytes() const;
   // The free space that the next checkpoint takes, with the log that is written meanwhile.
   std::uint64_t needed_bytes() const;
+  std::optional<std::uint64_t> salt_of_spare(std::uint64_t number);
   // By how much the folder may yet grow, within its documented size.
   std::uint64_t growth_bytes() const;
   // Once it has failed, it makes no segment with this number or a higher one.

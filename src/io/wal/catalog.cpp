@@ -70,6 +70,11 @@ std::deque<Catalog::Place> Catalog::places() const {
   return places_;
 }
 
+bool Catalog::holds(std::uint64_t number) const {
+  const std::lock_guard lock(mutex_);
+  return !places_.empty() && places_.front().segment.number <= number;
+}
+
 Catalog::Summary Catalog::summary() const {
   const std::lock_guard lock(mutex_);
   const Position end = places_.empty() ? checkpoint_ : places_.back().end;

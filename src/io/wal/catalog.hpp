@@ -67,6 +67,8 @@ class Catalog {
   // The last segment with a record before number `sequence`, or the record that holds it.
   std::optional<Place> find(Sequence sequence) const;
   std::deque<Place> places() const;
+  // False once that segment has been trimmed or abandoned, and so may be reused.
+  bool holds(std::uint64_t number) const;
   // A segment before the last whose batches have not been measured, or that holds room which it does not use.
   std::optional<Place> find_untidy() const;
   void note_tidied(const Segment& segment);

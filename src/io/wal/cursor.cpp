@@ -99,10 +99,10 @@ std::optional<Position> find_position(const Catalog& catalog, Sequence sequence)
   return batch ? batch->position : place->segment.start;
 }
 
-std::uint64_t measure_used(const Catalog& catalog, const Catalog::Place& place) {
+std::optional<std::uint64_t> measure_used(const Catalog& catalog, const Catalog::Place& place) {
   SegmentReader reader(segment_path(catalog.folder(), place.segment.number));
   const auto batch = last_batch(reader, place.segment.used, [](const BatchHeader&) { return true; });
-  return batch && batch->end() >= place.end ? batch->next_offset() : place.segment.size;
+  return batch && batch->end() >= place.end ? std::optional(batch->next_offset()) : std::nullopt;
 }
 
 }  // namespace tidecast::wal

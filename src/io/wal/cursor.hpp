@@ -36,7 +36,7 @@ class Cursor {
 // batch that holds the number before, or the last batch, or the log's start. Empty if that is after it.
 std::optional<Position> find_position(const Catalog& catalog, Sequence sequence);
 
-// The offset after the last batch of a segment that is no longer written. Its size, if damage hides that.
-std::uint64_t measure_used(const Catalog& catalog, const Catalog::Place& place);
+// The offset after the last batch of a segment. Empty if that ends before its part of the log does.
+std::optional<std::uint64_t> measure_used(const Catalog& catalog, const Catalog::Place& place);
 
 }  // namespace tidecast::wal

@@ -3,9 +3,9 @@
 #include <dirent.h>
 #include <sys/statvfs.h>
 
+#include <cstdio>
 #include <map>
 #include <mutex>
-#include <set>
 #include <span>
 
 namespace tidecast::wal {
@@ -17,8 +17,7 @@ struct Known {
   Use use = Use::at_rest;
 
   bool matches(const std::optional<Identity>& found) const {
-    if (use == Use::at_rest) return found == identity;
-    if (use == Use::written) return found && found->is_like(identity);
+    if (use == Use::at_rest || use == Use::written) return found && found->is_like(identity);
     return !found || found->birth == identity.birth;
   }
 };
@@ -54,26 +53,35 @@ struct Directory::State {
     const std::optional<Known> before = recall(name);
     const std::optional<Identity> found = identify(name);
     if (!before) return !found;
-    if (before->matches(found)) return true;
+    if (!before->matches(found)) return false;
+    if (found) note_time(name, *before, *found);
+    return true;
+  }
+
+  void note_time(const std::string& name, const Known& before, const Identity& found) {
+    if (before.use != Known::Use::at_rest || found == before.identity) return;
+    const std::lock_guard lock(known_mutex);
+    const auto file = known.find(name);
     // Its writer may have begun meanwhile.
-    const std::optional<Known> after = recall(name);
-    return after && (after->use != before->use || after->identity != before->identity);
+    if (file == known.end() || file->second.use != before.use || file->second.identity != before.identity)
+      return;
+    file->second.identity = found;
+    touched.insert(name);
   }
 
   // These need names_mutex.
   void expect_as_left(const std::string& name) {
     if (!is_as_left(name)) report_missing(path / name);
   }
-  // Before a name is removed or replaced. True if it has been freed already.
-  bool spare_if_foreign(const std::string& name) {
+  // Before a name is removed or replaced: the name under which to keep its file, if that is somebody else's.
+  std::optional<std::string> find_refuge(const std::string& name) {
     expect_as_left(name);
     const std::optional<Known> file = recall(name);
-    if (!file || file->use != Known::Use::foreign) return false;
-    move(name, fmt::format("foreign-{}-{}", name, file->identity.birth.inode));
-    return true;
+    if (!file || file->use != Known::Use::foreign || !identify(name)) return std::nullopt;
+    return fmt::format("foreign-{}-{}", name, file->identity.birth.inode);
   }
-  void move(const std::string& from, const std::string& to) {
-    if (::renameat(fd.get(), from.c_str(), fd.get(), to.c_str()) != 0)
+  void move(const std::string& from, const std::string& to, unsigned flags = 0) {
+    if (::renameat2(fd.get(), from.c_str(), fd.get(), to.c_str(), flags) != 0)
       fail_on_name("cannot rename " + (path / from).string());
     note(from, {});
   }
@@ -84,6 +92,7 @@ struct Directory::State {
   std::mutex names_mutex;  // Held while a name and what is known of it differ.
   std::mutex known_mutex;  // Never held during I/O, since the log's thread takes it.
   std::map<std::string, Known> known;
+  std::set<std::string> touched;
 };
 
 void give_to_owner(const Fd& made, const Fd& above) {
@@ -148,8 +157,11 @@ void Directory::sync() const {
 
 void Directory::remove(const std::string& name) const {
   std::unique_lock lock(state_->names_mutex);
-  if (!state_->spare_if_foreign(name) && ::unlinkat(state_->fd.get(), name.c_str(), 0) != 0)
+  if (const auto refuge = state_->find_refuge(name)) {
+    state_->move(name, *refuge);
+  } else if (::unlinkat(state_->fd.get(), name.c_str(), 0) != 0) {
     fail_on_name("cannot remove " + (path() / name).string());
+  }
   state_->note(name, {});
   lock.unlock();
   sync();
@@ -159,9 +171,14 @@ void Directory::rename(const Fd& file, const std::string& from, const std::strin
   std::unique_lock lock(state_->names_mutex);
   const std::optional<Identity> identity = identify(file.get(), "");
   state_->expect_as_left(from);
-  if (state_->identify(from) != identity) report_missing(path() / from);
-  state_->spare_if_foreign(to);
-  state_->move(from, to);
+  const std::optional<Identity> named = state_->identify(from);
+  if (!named || !identity || !named->is_like(*identity)) report_missing(path() / from);
+  if (const auto refuge = state_->find_refuge(to)) {
+    state_->move(from, *refuge);
+    state_->move(*refuge, to, RENAME_EXCHANGE);  // So that a crash leaves one of them under that name.
+  } else {
+    state_->move(from, to);
+  }
   state_->note(to, identity);
   lock.unlock();
   sync();
@@ -204,6 +221,11 @@ void Directory::check() const {
   }
 }
 
+std::set<std::string> Directory::take_touched() const {
+  const std::lock_guard lock(state_->known_mutex);
+  return std::exchange(state_->touched, {});
+}
+
 bool Directory::watches(const std::string& name) const {
   const std::optional<Known> file = state_->recall(name);
   return file && (file->use == Known::Use::at_rest || file->use == Known::Use::written);
@@ -212,7 +234,9 @@ bool Directory::watches(const std::string& name) const {
 void Directory::begin_writing(const Fd& file, const std::string& name) const {
   const std::optional<Known> known = state_->recall(name);
   if (!known) return;
-  if (!known->matches(identify(file.get(), ""))) report_missing(path() / name);
+  const std::optional<Identity> identity = identify(file.get(), "");
+  if (!identity || !known->matches(identity)) report_missing(path() / name);
+  state_->note_time(name, *known, *identity);
   state_->note(name, known->identity, Known::Use::written);
 }
 

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "base/fd.hpp"
@@ -41,9 +42,11 @@ class Directory {
   bool retire_files() const;
   // Whether it guards that file, and has not retired it.
   bool watches(const std::string& name) const;
-  // Throws Missing unless the folder is at its path, and has just the files that it guards, as they were
-  // left. Writes and syncs cannot tell: they succeed on a file that has no name.
+  // Throws Missing unless the folder is at its path, and has just the files that it guards, of the sizes
+  // that they had. Writes and syncs cannot tell: they succeed on a file that has no name.
   void check() const;
+  // The files whose time of writing has changed since the last call, though no write of ours did that.
+  std::set<std::string> take_touched() const;
   // Between these two, the file's bytes may change.
   void begin_writing(const Fd& file, const std::string& name) const;
   void end_writing(const Fd& file, const std::string& name) const;
