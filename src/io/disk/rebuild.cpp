@@ -165,9 +165,9 @@ void expect_room(const table::Table& table, std::uint64_t backups_memory) {
 }  // namespace
 
 Rebuilt restore(const RestoreOptions& options) {
-  SnapshotFile backup(options.backup);
   const Folder folder(options.folder, Folder::Access::create);
   folder.begin_restore();
+  SnapshotFile backup(options.backup);
   std::optional<StoredLog> old;
   if (!options.log.empty()) old.emplace(options.log);
 

@@ -79,6 +79,13 @@ TEST_F(RebuildTest, NothingStartsFromARestoreThatDidNotFinishUntilItIsRunAgain) 
   expect_rebuilt(options.folder, restore(options), Sequence{5});
 }
 
+TEST_F(RebuildTest, NothingStartsFromARestoreWhoseBackupIsMissing) {
+  fs::remove(options.backup);
+  EXPECT_THAT(restore_error(), HasSubstr("cannot open"));
+  EXPECT_THAT(error_of([&] { const Voter voter({.folder = options.folder}); }),
+              HasSubstr("has not finished"));
+}
+
 TEST_F(RebuildTest, InspectKnowsAnArchivesLabel) {
   const ArchiveWriter archive(scratch / "archive", ClusterId{7});
   EXPECT_EQ(facts(scratch / "archive" / "archive")["kind"], "archive's label");
