@@ -15,7 +15,7 @@ A founder calls itself primary as soon as it has won, and has a cluster id only 
 ## Fix
 
 The archiver waits for the id, and no label can be written without one. `restore` and `changes` take an archive that has none if its records follow
-the backup, and if the backup shows the change of its own last write as the archive has it. They say that they did.
+the backup, and if the backup's entries agree with the archive's earlier writes. They say that they did.
 
 Such an archive is not resumed, and its message says to keep it. Giving it the id of whichever cluster answers could give it that of a restored one,
 and the backups that it covers would then be refused.
@@ -31,4 +31,5 @@ None.
 
 ## Tries and wrong guesses
 
-None.
+The first fix compared only the change of the backup's last write. An outside check restored a stranger's backup with it, because an import's last
+write changes no key. Every write of the archive up to the backup is now compared with the table.

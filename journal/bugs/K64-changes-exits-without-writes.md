@@ -31,4 +31,5 @@ One round trip to two standbys for each run.
 
 ## Tries and wrong guesses
 
-None.
+The first fix still printed nothing, and exited with 0, for an `--until-time` before the `--backup`. An outside check found that, and it is now
+refused.

@@ -28,4 +28,4 @@ A few comparisons of lengths for each row.
 
 ## Tries and wrong guesses
 
-None.
+The first fix missed a second header of the escaped columns behind a byte-order mark, which an outside check found.

@@ -159,6 +159,15 @@ def test_changes_shows_whole_values_of_one_prefix_from_any_source(lab, archived)
         assert "ends before write 6" in refusal("changes", "--log", log, "--from", 1, "--until", 6)
         assert "ends at write 5" in refusal("changes", "--log", log, "--from", 9)
     assert "only after that" in refusal("changes", "--log", archive, "--backup", backup, "--from", 1)
+    times = [line["time"] for line in changes("--log", archive, "--from", 1)]
+    for source in (("--log", archive, "--backup", backup), ("--server", lab.address(5), "--backup", backup)):
+        assert "older backup" in refusal("changes", *source, "--until-time", "2020-01-01T00:00:00Z")
+        assert "is after --from-time" in refusal("changes", *source, "--from-time", times[0])
+        assert changes(*source, "--until-time", times[0]) == []
+        assert len(changes(*source, "--from-time", times[1], "--until-time", times[2])) == 2
+    for segment in archive.glob("log-*"):
+        segment.unlink()
+    assert "segments are missing" in refusal("inspect", archive)
 
 
 def test_a_restore_stops_at_a_number_or_a_time_and_refuses_a_stranger(start_lab, archived, tmp_path):

@@ -7,7 +7,7 @@ import pytest
 
 from harness import eventually, tidecast
 from test_archive import changes, refusal
-from test_restore import back_up, deposit, lose_voters, start_voters
+from test_restore import back_up, lose_voters, start_voters
 
 
 @pytest.mark.parametrize("name", ["archived-by-0.4", "written-by-0.5"])
@@ -51,6 +51,18 @@ def test_an_archive_that_names_no_cluster_is_rolled_forward(lab, tmp_path):
     assert [write["changes"][0]["before"] for write in writes] == ["100", "200"]
 
     assert "cannot be resumed" in refusal("archive", archive, "--server", lab.address(5))
-    deposit(lab, [100])
+    lab.converge(lab.client().call("PUT", "limit", 999))
     back_up(lab, tmp_path / "other")
     assert "different" in refusal("restore", tmp_path / "other", "--data", tmp_path / "no", "--log", archive)
+
+
+def test_such_an_archive_refuses_a_stranger_whose_last_write_changed_no_key(lab, tmp_path):
+    """0.5.1 made it in the same way: limit 100, a claim of `desk`, and limit 200."""
+    shutil.unpack_archive(Path(__file__).parent / "data/archived-by-0.5.1-with-a-claim.tar.gz", tmp_path)
+    lab.client().call("PUT", "limit", 999)
+    lab.client().call("CLAIM", "desk")
+    lab.converge(2)
+    back_up(lab, tmp_path / "other")
+    restore = ("--data", tmp_path / "new", "--log", tmp_path / "archive")
+    assert "different" in refusal("restore", tmp_path / "other", *restore)
+    assert "up to 3." in tidecast("restore", tmp_path / "backup", *restore).stdout

@@ -120,8 +120,9 @@ class Printer {
   }
 
   void read_cluster() {
-    // The time of the backup's last write shows whether --from-time is covered.
-    const bool looks_back = book_ && options_.from_unix_us && oldest_logged(*contacts_) <= reached_;
+    // The time of the backup's last write shows whether a range of times lies after it.
+    const bool looks_back =
+        book_ && (options_.from_unix_us || options_.until_unix_us) && oldest_logged(*contacts_) <= reached_;
     const TailOptions tail{.from = looks_back ? reached_ : reached_.next(),
                            .until = style_.until,
                            .follow = options_.follow,
@@ -141,14 +142,19 @@ class Printer {
 
   void check_time(const log::RecordHeader& header) {
     const std::int64_t unix_us = header.unix_ns / 1000;
-    const bool is_oldest = !std::exchange(has_seen_record_, true) && !options_.from;
+    const bool is_first = !std::exchange(has_seen_record_, true);
+    const bool is_backed_up = book_ && header.previous < book_->point.sequence;
+    const bool is_oldest = (is_first || is_backed_up) && !options_.from;
     if (is_oldest && options_.from_unix_us && unix_us >= *options_.from_unix_us &&
-        header.first() > Sequence{1}) {
+        (header.first() > Sequence{1} || (is_backed_up && header.count > 0))) {
       fail("the oldest write to be had, {} at {}, is after --from-time: give --from to start there",
            header.first().value, format_time(header.unix_ns));
     }
     has_begun_ |= !options_.from_unix_us || unix_us >= *options_.from_unix_us;
-    if (options_.until_unix_us && unix_us > *options_.until_unix_us) throw PastTheEnd{};
+    if (!options_.until_unix_us || unix_us <= *options_.until_unix_us) return;
+    if (is_backed_up || (book_ && is_first && header.previous > Sequence{}))
+      fail("the backup may hold writes from after --until-time: use an older backup");
+    throw PastTheEnd{};
   }
 
   void print(const log::Record& record) {

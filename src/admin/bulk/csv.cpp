@@ -87,7 +87,7 @@ class Column {
     return true;
   }
 
-  bool is_titled(const Cell& cell) const { return cell.text == title_.name; }
+  bool is_titled(const Cell& cell) const { return without_byte_order_mark(cell.text) == title_.name; }
   bool is_text() const { return title_.encoding == Encoding::text; }
   bool is_escaped() const { return title_.encoding == Encoding::escaped; }
 

@@ -260,6 +260,8 @@ TEST(Rows, TheHeaderOfAnyOtherFileIsNoRow) {
          {"key,value_int64\n", "Value_Base64,key_base64\n", "\xef\xbb\xbf\"value_int64\",\"key\"\n"})
       EXPECT_EQ(rows_before_failure(first + second + "b,2\n", {.rows = 3}), (Pairs{{"a", "1"}})) << second;
   }
+  const std::string marked = "\xef\xbb\xbfkey_escaped,value_escaped\na,1\n";
+  EXPECT_EQ(rows_before_failure(marked + marked, {}), (Pairs{{"a", "1"}}));
   // As an earlier release exported it.
   EXPECT_EQ(read("key_escaped,value_escaped\nkey,value\n"), (Pairs{{"key", "value"}}));
 }

@@ -1,5 +1,7 @@
 #include "disk/stored_log.hpp"
 
+#include <map>
+
 #include "base/wall_time.hpp"
 #include "disk/archive.hpp"
 #include "disk/log_reader.hpp"
@@ -17,9 +19,7 @@ void visit_from(wal::Catalog& catalog, Position from, const std::function<bool(c
   }
 }
 
-bool shows(const table::Table& table, const writes::Change& change) {
-  if (change.names_client()) return true;
-  const std::optional<table::Entry> entry = table.find({table::Space::user, change.key});
+bool shows(const std::optional<table::Entry>& entry, const writes::Change& change) {
   if (change.kind == writes::ChangeKind::remove) return !entry;
   const std::size_t offset = change.kind == writes::ChangeKind::patch ? change.offset : 0;
   return entry && offset <= entry->value.size() &&
@@ -50,14 +50,18 @@ std::optional<log::RecordHeader> last_record(wal::Catalog& catalog) {
 }
 
 StoredLog::StoredLog(const std::filesystem::path& path) : path_(path) {
+  ArchiveLabel label;
   if (is_archive(path)) {
-    cluster_ = read_archive_label(path).cluster;
+    label = read_archive_label(path);
+    cluster_ = label.cluster;
     catalog_ = &archive_.emplace(path, wal::survey(path, 0), log::Point{});
   } else {
     catalog_ = &voter_.emplace(folder_.emplace(path, Folder::Access::read)).catalog;
     if (voter_->promise.is_member) cluster_ = voter_->promise.cluster;
   }
   last_ = last_record(*catalog_);
+  if (!last_ && label.first != Sequence{})
+    fail("{} began at write {}, and holds none: its segments are missing", name(), label.first.value);
 }
 
 std::string StoredLog::describe_end() const {
@@ -75,15 +79,24 @@ void StoredLog::for_each_record(Sequence from, const std::function<bool(const lo
 
 void StoredLog::expect_to_match(const table::Table& table, const log::Point& point) {
   bool matches = true;
-  for_each_record(point.sequence, [&](const log::Record& record) {
-    writes::for_each_write(record, [&](const writes::Write& write) {
-      if (write.sequence != point.sequence) return;
-      matches &=
-          record.header.epoch <= point.epoch && (write.changes.empty() || shows(table, write.changes.back()));
-    });
-    return record.header.last() <= point.sequence;
+  bool shows_the_last = true;
+  const auto compare = [&](const writes::Write& write) {
+    if (write.sequence > point.sequence) return;
+    std::map<std::string_view, const writes::Change*> last_of_key;
+    for (const writes::Change& change : write.changes) {
+      if (!change.names_client()) last_of_key[change.key] = &change;
+    }
+    for (const auto& [key, change] : last_of_key) {
+      const std::optional<table::Entry> entry = table.find({table::Space::user, key});
+      shows_the_last = shows(entry, *change);
+      matches &= shows_the_last || !entry || entry->written > write.sequence;
+    }
+  };
+  for_each_record(first(), [&](const log::Record& record) {
+    writes::for_each_write(record, compare);
+    return matches && record.header.last() < point.sequence;
   });
-  if (!matches) fail("{} and the backup are of different clusters", name());
+  if (!matches || !shows_the_last) fail("{} and the backup are of different clusters", name());
   fmt::print(stderr, "{} does not name its cluster, so it is taken to be the backup's.\n", name());
 }
 

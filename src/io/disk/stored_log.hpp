@@ -37,7 +37,7 @@ class StoredLog {
   // after that one will do. Throws if it starts later.
   void for_each_record(Sequence from, const std::function<bool(const log::Record&)>& visit);
 
-  // For a log that names no cluster. Throws if it holds the last write of that state, and the table does not.
+  // For a log that names no cluster. Throws if the table is not what its writes up to `point` would leave.
   void expect_to_match(const table::Table& table, const log::Point& point);
 
  private:
