@@ -38,3 +38,6 @@ The wait, and one more option.
 
 Waiting out the whole 2^32 would hold up a second recovery for four minutes. Running ahead of the clock at half its rate needs no wait, but fails when
 the next restore is of an older backup. Both were worked out on paper only.
+
+For a short while the refusal advised `--ignore-dates` before the commands had it, which an outside check found.
+`test_a_clock_that_is_behind_the_backup_is_refused` now runs both commands with it.

@@ -29,4 +29,5 @@ The bare reply to `SNAPSHOT` no longer passes for a backup.
 
 ## Tries and wrong guesses
 
-None.
+The guide first said that `restore` always names the least `--memory` that has room. An outside check showed that it does so only if the contents nearly
+fit. With much less, the load stops early and asks for more.

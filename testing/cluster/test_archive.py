@@ -112,7 +112,7 @@ def test_an_archiver_that_is_up_before_its_cluster_learns_its_id(start_lab, tmp_
     archive, backup = tmp_path / "archive", tmp_path / "book.backup"
     for folder in lose_voters(lab, tmp_path / "old"):
         tidecast("init", "--data", folder)
-    lab.run("kill", 5)
+    lab.run("wipe", 5)
     lab.run("start", "0-3")
     lab.run("disk", "0-3", "--sync-delay", "200ms")
     with Archiver(lab, archive, server=0) as archiver:

@@ -1,15 +1,16 @@
 """The procedures of docs/guide/operations.md. test_package.py deploys, and test_restore.py restores."""
+import shutil
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
 
-from cluster import Cluster
-from harness import NEEDS_ROOT, eventually, tidecast
+from cluster import STEADY, Cluster
+from harness import NEEDS_ROOT, eventually, open_bug, tidecast
 from load import Load
 from operating import BRISK, can_stop, states, status
-from test_restore import back_up, deposit, lose_voters, start_voters
+from test_restore import assert_cluster_holds, back_up, deposit, lose_voters, start_voters
 
 
 @pytest.fixture
@@ -103,3 +104,20 @@ def test_voters_with_less_memory_than_the_restored_one_start_again(start_lab, tm
     lab.run("kill", "voters")
     lab.run("start", "voters")
     assert lab.read(4, "balance", after=last)[1] == b"8"
+
+
+@open_bug("K109", always=False)
+def test_a_number_that_the_survivor_and_the_lost_voters_gave_to_two_writes_is_refused(start_lab, tmp_path):
+    lab = start_lab(6, settings=STEADY)
+    deposit(lab, [0])
+    survivor, stray = lab.primary(), lab.client()
+    lab.run("partition", survivor)
+    stray.send("PUT", "note", "never acknowledged")
+    eventually(lambda: lab.primary() != survivor)
+    lost = eventually(lambda: lab.client().call("PUT", "balance", 1))
+    folders = lose_voters(lab, tmp_path / "old")
+    lab.run("heal")
+    shutil.move(tmp_path / "old" / str(survivor), folders[survivor])
+    tidecast("recover", "--accept-loss", "--data", folders[survivor])
+    start_voters(lab, folders)
+    assert_cluster_holds(lab, 0, lost)

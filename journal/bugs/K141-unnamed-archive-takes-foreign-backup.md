@@ -1,0 +1,32 @@
+# K141: an archive with no cluster id was applied to another cluster's backup
+
+## Found by
+
+The outside check of the fixes to the tools.
+
+## How it showed
+
+Two clusters each imported a book. The second's backup was rolled forward with the first's archive, and `restore` exited with 0. 0.5.1 refused every
+such archive.
+
+## Cause
+
+The first fix of K107 compared only the backup's last write with the archive, and an import's last write changes no key.
+
+## Fix
+
+Every write of the archive up to the backup is compared with the backup's table. A key that no later write has touched must hold that write's bytes,
+and the last change of a key must show. An archive that starts after the backup has nothing to compare, and is taken on its numbers and epochs, with a
+notice.
+
+## Test
+
+`test_such_an_archive_refuses_a_stranger_whose_last_write_changed_no_key`.
+
+## Cost
+
+Such an archive is read from its start.
+
+## Tries and wrong guesses
+
+None.

@@ -1,0 +1,29 @@
+# K143: a second header of the escaped columns was stored as a row
+
+## Found by
+
+The outside check of the fixes to the tools.
+
+## How it showed
+
+Two joined files with the escaped columns and a byte-order mark each stored a key of that mark and `key_escaped`.
+
+## Cause
+
+Such a file may be an old export, so a row was compared only with its exact titles, and the mark made the first cell differ.
+
+## Fix
+
+That comparison leaves out the mark. No export writes such a row, since each escapes the value `value_escaped`.
+
+## Test
+
+`Rows.TheHeaderOfAnyOtherFileIsNoRow`.
+
+## Cost
+
+None.
+
+## Tries and wrong guesses
+
+None.
