@@ -56,7 +56,8 @@ class Deployed(ExitStack):
         shutil.copy(TIDECAST, self.program)
         self._enter_a_network()
         settings = {**RELAXED, "timers.probe": "100ms", "data": "../var/data", "table": "../var/table",
-                    "table_group": "nogroup", "retransmit_buffer": "4MiB", **(settings or {})}
+                    "cluster_file": "../var/cluster", "table_group": "nogroup", "retransmit_buffer": "4MiB",
+                    **(settings or {})}
         (self.folder / "common.toml").write_text("".join(f"{k} = {v!r}\n" for k, v in settings.items()))
         (self.folder / "hosts").write_text("".join(f"{self.ip(node)} nic{node}\n" for node in self.nodes))
         self.configure()

@@ -220,7 +220,7 @@ def test_an_import_resumes_from_a_backup_taken_during_it(lab, tmp_path, spawn):
     tidecast("restore", tmp_path / "backup", "--data", folders[0])
     for folder in folders[1:]:
         tidecast("init", "--data", folder)
-    lab.run("kill", "replicas")
+    lab.run("wipe", "replicas")
     lab.run("start", "all")
     assert "Resumed after row" in on(lab, "import", tmp_path / "book.csv").stdout
     lab.converge()

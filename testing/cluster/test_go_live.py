@@ -84,6 +84,7 @@ def test_limits_are_guarded_listed_and_audited_and_outlive_the_site(cluster):
         shutil.rmtree(cluster.data(voter))
         making = ("restore", backup, "--log", archive) if voter == 0 else ("init",)
         tidecast(*making, "--data", cluster.data(voter))
+    (cluster.etc(5) / "../var/cluster").unlink()
     for node in cluster.nodes:
         cluster.start(node)
     values = eventually(lambda: cluster.client(5, "reader").call("READ", "limit:7", "exposure:7"))[1:]

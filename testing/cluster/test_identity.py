@@ -126,7 +126,7 @@ def test_one_foreign_folder_of_release_0_3_does_not_win_the_first_election(lab, 
     assert_all_hold(lab, "new")
 
 
-def test_a_replica_keeps_its_history_until_it_is_restarted(lab, tmp_path):
+def test_a_replica_keeps_its_cluster_until_its_setting_names_another(lab, tmp_path):
     write(lab, "backed up")
     tidecast("backup", "--server", lab.address(5), tmp_path / "backup")
     lab.converge(write(lab, "lost"))
@@ -135,14 +135,33 @@ def test_a_replica_keeps_its_history_until_it_is_restarted(lab, tmp_path):
     for node in VOTERS:
         tidecast("restore", tmp_path / "backup", "--data", folder_of(lab, node))
     lab.run("start", "voters")
-    await_warning(lab, lab.primary(), "only once restarted: 5, 6")
+    await_warning(lab, lab.primary(), ": 5, 6")
     await_warning(lab, 5, "restart it")
     now = lab.info(5)
     assert not now["serving"] and (now["applied_seq"], now["epoch"]) == (old["applied_seq"], old["epoch"])
-    lab.run("stop", "replicas")
+
+    restored = status(lab, 0)["cluster_id"]
+    assert restored != str(old["cluster_id"])
+    lab.run("stop", 5)
+    lab.run("kill", 6)
     lab.run("start", "replicas")
-    assert_all_hold(lab, "backed up")
-    assert status(lab)["cluster_id"] != str(old["cluster_id"])
+    always(lambda: not any(lab.info(replica)["serving"] for replica in (5, 6)), 1)
+    for replica in (5, 6):
+        await_warning(lab, replica, f'restart it with `cluster = "{restored}"`')
+
+    for setting in (f'cluster="{restored}"', "cluster="):
+        lab.run("stop", "replicas")
+        lab.run("start", "replicas", "--set", setting)
+        assert_all_hold(lab, "backed up")
+
+
+def test_a_replica_does_not_start_with_another_file_as_its_cluster_file(lab, tmp_path):
+    (tmp_path / "notes").write_text("not an id\n")
+    lab.may_fail.add(5)
+    lab.run("stop", 5)
+    lab.run("start", 5, "--set", f'cluster_file="{tmp_path / "notes"}"', check=False)
+    eventually(lambda: "holds no cluster's id" in lab.log(5))
+    assert (tmp_path / "notes").read_text() == "not an id\n"
 
 
 def test_a_voter_whose_setting_names_another_cluster_does_not_start(lab):
@@ -192,7 +211,10 @@ def test_two_clusters_with_one_key_share_a_segment(segment, new_lab, tmp_path):
     drill.lab.run("wait", "voters")
     call(drill, drill.lab.primary(), "PUT", "owner", "drill")
 
+    drill.lab.run("fault", "--to", 5, "--drop", 1)  # Its link comes up late.
     drill.lab.run("start", 5, "--set", "cluster=")
+    always(lambda: call(drill, 5, "READ", "owner").startswith("STALE"), 0.3)
+    drill.lab.run("heal")
     eventually(lambda: "has heard two clusters" in call(drill, 5, "INFO"))
     assert call(drill, 5, "READ", "owner").startswith("STALE")
     drill.lab.run("kill", 5)

@@ -31,12 +31,19 @@ def lose_voters(lab, aside):
     return folders
 
 
+def release_replicas(lab):
+    """Kills them, and lets their next start follow a new cluster."""
+    lab.run("kill", "replicas")
+    for node in lab.status()["nodes"]:
+        Path(f"{node['table']}.cluster").unlink(missing_ok=True)
+
+
 def start_voters(lab, folders):
     for folder in folders:
         if not folder.exists():
             tidecast("init", "--data", folder)
     lab.run("start", "voters")
-    lab.run("kill", "replicas")
+    release_replicas(lab)
     lab.run("start", "replicas")
 
 

@@ -12,7 +12,7 @@ from harness import NEEDS_ROOT, TIDECAST, eventually, tidecast
 from load import Load
 from operating import BRISK
 from test_archive import Archiver
-from test_restore import back_up, lose_voters, start_voters
+from test_restore import back_up, lose_voters, release_replicas, start_voters
 
 KEPT = "took its table back"
 
@@ -112,6 +112,7 @@ def test_kept_tables_do_not_hide_three_empty_folders(cluster):
 def test_a_replica_drops_a_kept_table_of_a_cluster_that_is_gone(cluster):
     cluster.run("stop", 5)
     cluster.run("wipe", "0-4,6")
+    release_replicas(cluster.lab)
     for node in VOTERS:
         tidecast("init", "--data", Path(cluster.entries[node]["data"]))
     cluster.run("start", "all")

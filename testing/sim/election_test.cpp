@@ -146,7 +146,7 @@ TEST_F(Deposed, APrimaryThatStaysCutOffSaysUnknown) {
 // At no moment are more than two disks bad.
 TEST_F(Directed, APausedCandidateDoesNotWinOnTheVotesOfDisksThatWereLostSince) {
   start();
-  const Folder old = machine(4).folder;
+  const std::array old{machine(0).folder, machine(1).folder, machine(4).folder};
   const auto isolate = [&](const fault::NodeSet& group) {
     cluster().network.heal();
     impose(fault::Partition{group});
@@ -172,7 +172,7 @@ TEST_F(Directed, APausedCandidateDoesNotWinOnTheVotesOfDisksThatWereLostSince) {
   process(2).pause_until(world.now() + kForEver);
 
   for (const NodeId voter : {3, 4}) {
-    if (voter == 4) replace(4, old);
+    if (voter == 4) replace(4, old[2]);
     collect_votes(nodes({voter}));
     ASSERT_EQ(process(voter).peer().epoch(), Epoch{2});
     replace(voter, {});
@@ -184,7 +184,7 @@ TEST_F(Directed, APausedCandidateDoesNotWinOnTheVotesOfDisksThatWereLostSince) {
   ASSERT_EQ(batch->outcomes.at(0).status, writes::Status::done);
   run(2);
 
-  for (const NodeId voter : {0, 1}) replace(voter, {});
+  for (const NodeId voter : {0, 1}) replace(voter, old[voter]);
   collect_votes(nodes({0, 1}));
   EXPECT_EQ(process(0).peer().epoch(), Epoch{2});
   EXPECT_FALSE(process(2).peer().is_primary());

@@ -25,6 +25,7 @@ class FullSize : public testing::TestWithParam<std::uint64_t> {
 #endif
     trial.emplace(world, scenario);
     trial->await_answers();
+    trial->await_nodes();
     trial->stop_writing();
     trial->run_for(10ms);
     written_at_start = written();

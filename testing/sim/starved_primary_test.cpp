@@ -17,6 +17,7 @@ class StarvedPrimary : public testing::Test {
 #endif
     trial.emplace(world, scenario);
     trial->await_answers();
+    trial->await_nodes();
     trial->stop_writing();
     trial->run_for(5ms);
     trial->cluster.network.impose(fault::Rule{.drop = 0.1, .reorder = 0.05}, 1h);

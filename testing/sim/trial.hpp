@@ -20,6 +20,10 @@ class Trial {
   void await(const std::function<std::string()>& obstacle);
   // Until each client has been answered a write that it sends from now on.
   void await_answers();
+  // Until every node serves. An empty replica joins an election timeout later than the first write.
+  void await_nodes() {
+    await([&] { return unsettled_node(false); });
+  }
   // Clients still send again what was not answered.
   void stop_writing();
 

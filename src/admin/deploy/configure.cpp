@@ -106,6 +106,7 @@ std::string settings_of(const Host& host, const Options& options, const toml::ta
                                                {"tls_certificate", "node.pem"},
                                                {"tls_key", "node.key"}}}};
   if (host.node < kVoters) settings.insert("data", "/var/lib/tidecast/data");
+  if (host.node >= kVoters) settings.insert("cluster_file", "/var/lib/tidecast/cluster");
   lay_over(settings, common);
   settings.insert_or_assign("node", host.node);
   settings.insert_or_assign("interface", host.interface.empty() ? options.interface : host.interface);

@@ -231,7 +231,8 @@ std::string describe(const Rebuilt& rebuilt) {
   return fmt::format(
       "Kept every write up to {}. Numbers resume after {}, in epoch {}.\n"
       "Next, run `tidecast init` on a new folder for each of the other four voters, and start all five.\n"
-      "They form a new cluster, with a new id: remove any `cluster` setting, and restart the replicas.\n",
+      "They form a new cluster, with a new id: remove any `cluster` setting from the voters.\n"
+      "Then set `cluster` on each replica to the id that `tidecast status` shows, and restart it.\n",
       rebuilt.kept.value, rebuilt.resumes.value, rebuilt.epoch.value);
 }
 

@@ -46,7 +46,7 @@ Membership::Membership(Context& context, const log::Promise& promise, Instant no
 
 Stage Membership::stage() const {
   if (is_member_) return Stage::member;
-  // A plain replica's kept table binds it to nothing, since a restart is how it is told to change clusters.
+  // A plain replica is bound by its settings, and not by a kept table.
   const bool has_log = context_.settings.is_voter() && context_.log.end().position > Position{};
   return was_founded_ || has_log ? Stage::founding : Stage::empty;
 }
@@ -67,6 +67,7 @@ bool Membership::admits(Instant now, const frame::Message& message) {
     if (message.sender != context_.settings.node) strangers_.hear_member(now, message.sender);
     return true;
   }
+  if (message.kind == Kind::vote_request || frame::is_primarys(message.kind)) on_called(now);
   // A voter answers only a request that it admits, and takes the candidate's id only with a real vote.
   if (message.kind == Kind::vote)
     return message.head<election::Vote>().candidate == context_.settings.incarnation;
@@ -84,6 +85,12 @@ bool Membership::admits(Instant now, const frame::Message& message) {
 bool Membership::may_list(const frame::Message& message) const {
   const Stage theirs = message.affiliation.stage;
   return theirs == Stage::empty || stage() == Stage::empty || (theirs != Stage::member && !is_member_);
+}
+
+// Time in which it heard nobody does not count as listening: its link may have been down.
+void Membership::on_called(Instant now) {
+  const Duration election = context_.timers().election;
+  if (std::exchange(called_, now) < now - 2 * election) listens_until_ = now + election;
 }
 
 bool Membership::is_free_to_choose(Instant now, ClusterId cluster) const {

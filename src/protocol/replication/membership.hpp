@@ -40,6 +40,8 @@ class Membership {
   void report(Instant now, bool hears_primary);
 
  private:
+  // By a primary or a candidate that is not known to be of its cluster.
+  void on_called(Instant now);
   bool is_free_to_choose(Instant now, ClusterId cluster) const;
   bool may_vote_for(Instant now, const frame::Message& message) const;
   bool adopts(Instant now, ClusterId cluster);
@@ -52,7 +54,8 @@ class Membership {
   // It became a member with no log, so until it joins its folder is as good as an empty one, whatever made
   // it.
   bool is_newcomer_ = false;
-  const Instant listens_until_;
+  Instant listens_until_;
+  Instant called_ = Instant::min();
   // The first two running clusters that it heard while it had none.
   std::array<ClusterId, 2> offers_{};
   Strangers strangers_;

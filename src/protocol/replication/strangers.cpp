@@ -30,11 +30,18 @@ std::string as_outsider(const Listener& listener, const Affiliation& theirs) {
   const auto [own, stage] = listener.affiliation;
   const std::string others = theirs.stage == Stage::member ? "cluster " + to_string(theirs.cluster)
                                                            : "voters whose logs are of another history";
-  if (stage == Stage::empty)
+  if (!listener.is_voter && theirs.stage == Stage::member) {
+    return fmt::format(
+        "this replica is bound to cluster {}, and hears only {}. If that is a restore which it should "
+        "follow, and "
+        "not a drill, restart it with `cluster = \"{}\"`",
+        to_string(own), others, to_string(theirs.cluster));
+  }
+  if (stage == Stage::empty || !listener.is_voter)
     return fmt::format("this node waits for cluster {}, and hears only {}. Check its `cluster` setting",
                        to_string(own), others);
   return fmt::format("this node {}, and hears {}. Only if it is meant to be one of those, {}",
-                     origin(listener.affiliation), others, listener.is_voter ? kHowToEmpty : "restart it");
+                     origin(listener.affiliation), others, kHowToEmpty);
 }
 
 std::string about_node(NodeId node, const Affiliation& theirs, bool is_dispensable) {
@@ -52,8 +59,10 @@ std::string about_node(NodeId node, const Affiliation& theirs, bool is_dispensab
 std::string about_replicas(const std::vector<NodeId>& nodes, const Affiliation& theirs) {
   if (theirs.stage == Stage::empty)
     return fmt::format("these replicas follow no cluster, so see their logs: {}", fmt::join(nodes, ", "));
-  return fmt::format("these replicas belong to cluster {}, and follow this one only once restarted: {}",
-                     to_string(theirs.cluster), fmt::join(nodes, ", "));
+  return fmt::format(
+      "these replicas belong to cluster {}, and follow this one only once restarted with `cluster` set to "
+      "it: {}",
+      to_string(theirs.cluster), fmt::join(nodes, ", "));
 }
 
 }  // namespace

@@ -142,6 +142,8 @@ Config load(const std::filesystem::path& file, std::optional<int> cores) {
   read_cluster(top, config.cluster);
   top.path("data", config.data);
   top.path("table", config.table);
+  config.cluster_file = config.table.string() + ".cluster";
+  top.path("cluster_file", config.cluster_file);
   top.text("table_group", config.table_group);
   top.size("memory", config.memory, "1MiB", "512GiB");
   top.choice("link", config.link, {{"packet", link::Type::packet}, {"xdp", link::Type::xdp}});

@@ -57,10 +57,11 @@ struct Config {
   std::optional<link::Group> multicast;  // Default: broadcast.
   std::filesystem::path key_file;        // Required.
   ClusterId cluster;  // The only one that it may belong to. Default: its folder's, or the one that it hears.
-  std::filesystem::path data;         // Required of voters.
-  std::filesystem::path table;        // Required.
-  std::string table_group;            // A group that may read the table. Default: only the node's user.
-  std::uint64_t memory = 1ULL << 30;  // The table's size: at least the cluster's capacity.
+  std::filesystem::path cluster_file;  // Where a plain replica remembers that. Default: beside the table.
+  std::filesystem::path data;          // Required of voters.
+  std::filesystem::path table;         // Required.
+  std::string table_group;             // A group that may read the table. Default: only the node's user.
+  std::uint64_t memory = 1ULL << 30;   // The table's size: at least the cluster's capacity.
   link::Type link = link::Type::packet;
   std::size_t ring_frames = 1024;
   std::uint64_t retransmit_buffer = 32ULL << 20;  // At least 4 MiB.

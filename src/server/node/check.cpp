@@ -7,6 +7,7 @@
 #include "disk/durability.hpp"
 #include "link/link.hpp"
 #include "node/catchup_address.hpp"
+#include "node/cluster_file.hpp"
 #include "node/secrets.hpp"
 #include "replication/capacity.hpp"
 #include "replication/membership.hpp"
@@ -90,6 +91,7 @@ void check(const config::Config& config) {
   if (credentials.tls) require_valid(*credentials.tls, config.clients.tls_certificate);
   if (config.node < kVoters) check_data(config);
   require_writable(fs::absolute(config.table).parent_path(), 0, "`table`");
+  bound_cluster(config);
   // NOLINTNEXTLINE(concurrency-mt-unsafe): there is one thread.
   if (!config.table_group.empty() && ::getgrnam(config.table_group.c_str()) == nullptr)
     fail("there is no group named {:?} to read the table", config.table_group);

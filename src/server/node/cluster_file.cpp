@@ -1,0 +1,50 @@
+#include "node/cluster_file.hpp"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include "base/cluster_id.hpp"
+#include "base/error.hpp"
+#include "base/fd.hpp"
+#include "base/io.hpp"
+#include "wal/file.hpp"
+
+namespace tidecast::node {
+namespace {
+
+// Empty if there is no such file.
+std::optional<std::string> text_of(const std::filesystem::path& path) {
+  const Fd file(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  if (!file && errno != ENOENT) fail_errno("cannot read {}, the `cluster_file`", path.string());
+  return file ? std::optional(read_to_end(file.get())) : std::nullopt;
+}
+
+}  // namespace
+
+ClusterId bound_cluster(const config::Config& config) {
+  if (config.node < kVoters) return config.cluster;
+  const auto text = text_of(config.cluster_file);
+  if (!text) return config.cluster;
+  // Even with the setting, so that no other file is ever written over.
+  const auto cluster = parse_cluster_id(std::string_view(*text).substr(0, text->find_last_not_of('\n') + 1));
+  if (!cluster) {
+    fail("{} holds no cluster's id: correct `cluster_file`, or remove the file and set `cluster`",
+         config.cluster_file.string());
+  }
+  return config.cluster ? config.cluster : *cluster;
+}
+
+void remember_cluster(const config::Config& config, ClusterId cluster) try {
+  const std::string text = to_string(cluster) + '\n', draft = config.cluster_file.string() + ".new";
+  if (config.node < kVoters || text_of(config.cluster_file) == text) return;
+  const Fd file(::open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW | O_CLOEXEC, 0644));
+  if (!file || ::write(file.get(), text.data(), text.size()) != std::ssize(text) || ::fsync(file.get()) != 0)
+    fail_errno("cannot write {}", draft);
+  std::filesystem::rename(draft, config.cluster_file);
+  wal::sync_folder(std::filesystem::absolute(config.cluster_file).parent_path());
+} catch (const std::exception& error) {
+  spdlog::warn("the next start will not know its cluster, so correct `cluster_file`, or set `cluster`: {}",
+               error.what());
+}
+
+}  // namespace tidecast::node
