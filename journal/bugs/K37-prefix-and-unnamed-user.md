@@ -29,4 +29,4 @@ Without passwords, each batch of writes takes about 7 more bytes of log, and the
 
 ## Tries and wrong guesses
 
-None.
+The stand-in node of the port's tests counted a batch's user as a clause. A test of guards then failed whenever one happened to start a batch, until the stand-in skipped it.

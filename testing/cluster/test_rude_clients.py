@@ -1,7 +1,10 @@
 """Clients that misbehave get errors or back-pressure. They stall neither other clients nor replication."""
+import os
 import random
 import resource
+import signal
 import socket
+import time
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -105,6 +108,20 @@ def test_readers_of_the_log_leave_a_voter_its_open_files(start_lab):
                 break
         assert len(list(Path(f"/proc/{node['pid']}/fd").iterdir())) < 1024 - 300
         assert writer.call("PUT", "k", VALUE)
+
+
+def test_a_pause_of_the_node_is_not_held_against_its_readers(target):
+    target.lab.read(5, "k", after=target.honest.call("PUT", "k", VALUE[:60_000]))
+    node = target.lab.node(5)
+    with Client(node["port"]) as reader, socket.create_connection(("127.0.0.1", node["port"]), 30) as large:
+        large.sendall(b"PATIENCE 10000000\r\n" + encode("READ", *["k"] * 256))
+        reply = large.makefile("rb")
+        assert [reply.readline(), reply.readline()] == [b"+OK\r\n", b"*257\r\n"]
+        os.kill(node["pid"], signal.SIGSTOP)
+        time.sleep(2.5)
+        os.kill(node["pid"], signal.SIGCONT)
+        assert len(reply.read(256 * 60_000)) == 256 * 60_000
+        assert reader.info()["connections_evicted"] == 0
 
 
 def test_a_writer_that_never_reads_is_held_back(target):

@@ -27,6 +27,7 @@ void Connection::deliver(const WriteBatch& batch) {
 }
 
 Wait Connection::advance() {
+  if (wait_ != Wait::input) awaited_since_ = context_.now;
   Wait wait = Wait::nothing;
   if (phase_ == Phase::open && !socket_.broken()) wait = serve();
   context_.submitter.flush();
@@ -42,8 +43,7 @@ void Connection::tidy_memory() {
   session_.replies().trim();
   Grant& grant = session_.grant();
   if (wait_ != Wait::memory) grant.leave_line();
-  const bool is_amid_request = input_.charged() > 0 || session_.in_transaction();
-  if (!is_amid_request || context_.grants.is_plentiful(0)) grant.release();
+  if (input_.charged() == 0 && !session_.in_transaction()) grant.release();
 }
 
 bool Connection::waits_for_node() {
@@ -85,7 +85,7 @@ Wait Connection::receive() {
   const std::span<char> room = input_.room_up_to(limit);
   input_.commit(room.data() + socket_.receive(room));
   session_.renew_patience();
-  last_received_ = context_.now;
+  awaited_since_ = context_.now;
   return Wait::nothing;
 }
 

@@ -33,7 +33,7 @@ class Connection {
   bool waits_for_node();
   // It has a grant, and its client has sent nothing for that long.
   bool sits_on_grant(Duration time) {
-    return session_.grant().size() > 0 && wait_ == Wait::input && context_.now - last_received_ >= time;
+    return session_.grant().size() > 0 && wait_ == Wait::input && context_.now - awaited_since_ >= time;
   }
   bool has_unsent_replies() { return !socket_.broken() && session_.replies().size() > 0; }
 
@@ -64,7 +64,7 @@ class Connection {
   Phase phase_ = Phase::open;
   Wait wait_ = Wait::nothing;  // As advance() last returned.
   Instant phase_began_;
-  Instant last_received_;
+  Instant awaited_since_;  // When the node began to wait for its next bytes.
   Session session_;
 };
 

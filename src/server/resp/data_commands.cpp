@@ -64,7 +64,7 @@ Wait Session::multi(Words /*words*/) {
   return reply_ok();
 }
 
-Wait Session::exec(Words /*words*/) {
+Wait Session::exec(Words /*words*/) try {
   if (!transaction_) fail("ERR EXEC without MULTI");
   Wait wait = Wait::nothing;
   if (transaction_->spoiled) {
@@ -82,6 +82,9 @@ Wait Session::exec(Words /*words*/) {
   }
   if (wait == Wait::nothing || wait == Wait::turn) transaction_.reset();
   return wait;
+} catch (const Error&) {
+  transaction_.reset();  // The error is its reply.
+  throw;
 }
 
 Wait Session::discard(Words /*words*/) {

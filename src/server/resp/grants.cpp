@@ -33,7 +33,11 @@ void Grant::leave_line() {
   if (std::exchange(wanted_, 0) > 0) grants_.line_.erase(place_);
 }
 
-void Grant::release() { grants_.granted_ -= std::exchange(size_, 0); }
+void Grant::release() {
+  if (size_ == 0) return;
+  grants_.granted_ -= std::exchange(size_, 0);
+  grants_.holders_.erase(place_);
+}
 
 void Grant::finish() {
   release();
@@ -48,6 +52,7 @@ bool Grants::is_as_free_as_it_gets(std::size_t wanted) const {
 
 // One grant at a time may exceed the budget, which may be smaller than the largest request.
 bool Grants::has_room_for_next() {
+  while (!holders_.empty() && is_plentiful(0)) holders_.front()->release();
   const std::size_t wanted = line_.empty() ? 0 : line_.front()->wanted_;
   const bool must_overdraw = wanted > 0 && !fits(wanted) && is_as_free_as_it_gets(wanted);
   const bool needs_turn = must_overdraw && wanted > Grant::kWholeRequest;
@@ -65,6 +70,7 @@ Connection& Grants::grant_next() {
   require(grant.size_ == 0, "a connection that waits for a grant has none");
   granted_ += grant.size_ = grant.wanted_;
   grant.leave_line();
+  grant.place_ = holders_.insert(holders_.end(), &grant);
   is_overdrawn_ = in_overdraft_line_;
   is_stalemate_ = false;
   return grant.owner_;

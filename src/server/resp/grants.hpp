@@ -50,8 +50,8 @@ class Grant {
   Grants& grants_;
   Connection& owner_;
   std::size_t size_ = 0;
-  std::size_t wanted_ = 0;  // Not zero just while it is in the line, at `place_`.
-  std::list<Grant*>::iterator place_;
+  std::size_t wanted_ = 0;             // Not zero just while it is in the line.
+  std::list<Grant*>::iterator place_;  // In the line, or among the holders.
 };
 
 class Grants {
@@ -69,7 +69,8 @@ class Grants {
   bool holds_writes_back() const { return is_full() && has_many_writes(); }
 
   std::size_t waiting() const { return line_.size(); }
-  // Whether the head of the line can have its grant. Call it every turn.
+  // Whether the head of the line can have its grant. Call it every turn, since it also takes back the grants
+  // that are no longer needed.
   bool has_room_for_next();
   Connection& grant_next();
   // Whether a request has run on a grant since the last call.
@@ -91,6 +92,7 @@ class Grants {
   const Submitter& submitter_;
   Overdraft& overdraft_;
   std::list<Grant*> line_;
+  std::list<Grant*> holders_;
   std::size_t granted_ = 0;
   bool in_overdraft_line_ = false;
   bool is_overdrawn_ = false;

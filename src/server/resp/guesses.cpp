@@ -1,6 +1,6 @@
 #include "resp/guesses.hpp"
 
-#include <string>
+#include "resp/passwords.hpp"
 
 namespace tidecast::resp {
 namespace {
@@ -14,8 +14,8 @@ std::size_t key_of(Address peer, std::string_view user) {
 
 }  // namespace
 
-Guesses::Attempt::Attempt(Guesses& guesses, Address peer, std::string_view user)
-    : guesses_(guesses), key_(key_of(peer, user)) {
+Guesses::Attempt::Attempt(Guesses& guesses, Address peer, std::string_view user, std::string_view password)
+    : guesses_(guesses), key_(key_of(peer, user)), digest_(hash_password("guess", password)) {
   const std::lock_guard lock(guesses.mutex_);
   auto& sources = guesses.sources_;
   if (sources.size() >= guesses.sweep_at_) {
@@ -37,13 +37,16 @@ bool Guesses::Attempt::is_due(Instant now) const {
   const Instant due = source.forgiven - (kFreeFailures - 1) * kSpacing;
   // With allowance to spare for all in the line, they need not go in order.
   return now >= due + (source.line.front() == this ? 0 : std::ssize(source.line)) * kSpacing ||
-         now >= source.forgiven;
+         now >= source.forgiven || source.has_seen(digest_);
 }
 
 void Guesses::Attempt::on_failure(Instant now) {
   const std::lock_guard lock(guesses_.mutex_);
-  Instant& forgiven = guesses_.sources_.at(key_).forgiven;
-  forgiven = std::max(forgiven, now) + kSpacing;
+  Source& source = guesses_.sources_.at(key_);
+  if (source.has_seen(digest_)) return;
+  source.forgiven = std::max(source.forgiven, now) + kSpacing;
+  source.wrong.push_back(digest_);
+  if (source.wrong.size() > kRemembered) source.wrong.pop_front();
 }
 
 }  // namespace tidecast::resp

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <algorithm>
+#include <deque>
 #include <list>
 #include <mutex>
-#include <string_view>
+#include <string>
 #include <unordered_map>
 
 #include "base/address.hpp"
@@ -16,10 +18,13 @@ class Guesses {
   static constexpr int kFreeFailures = 20;
   static constexpr Duration kSpacing = 100ms;
 
+  // Wrong passwords that are remembered. Trying one again is no guess, so it neither waits nor counts.
+  static constexpr std::size_t kRemembered = 8;
+
   // One login. It keeps its place in the line for as long as it lives.
   class Attempt {
    public:
-    Attempt(Guesses& guesses, Address peer, std::string_view user);
+    Attempt(Guesses& guesses, Address peer, std::string_view user, std::string_view password);
     Attempt(const Attempt&) = delete;
     ~Attempt();
 
@@ -29,6 +34,7 @@ class Guesses {
    private:
     Guesses& guesses_;
     std::size_t key_;
+    std::string digest_;
     std::list<const Attempt*>::iterator place_;
   };
 
@@ -36,7 +42,9 @@ class Guesses {
   struct Source {
     Instant forgiven;  // When its failures will all have been waited out.
     std::list<const Attempt*> line;
+    std::deque<std::string> wrong;  // Digests, oldest first.
 
+    bool has_seen(const std::string& digest) const { return std::ranges::count(wrong, digest) > 0; }
     bool is_idle(Instant now) const { return line.empty() && forgiven <= now; }
   };
 

@@ -1,8 +1,10 @@
 // Clients that compete for clients.buffer_memory.
 #include <gmock/gmock.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 
 #include "base/test_open_bug.hpp"
+#include "resp/connection.hpp"
 #include "resp/test_server.hpp"
 
 namespace tidecast::resp {
@@ -79,6 +81,51 @@ TEST_F(SmallBudget, ThreadsTakeTurnsAtReadsThatExceedTheirShares) {
   for (const TestClient* deaf : {&first, &second}) deaf->send(read_of(kMaxReadKeys));
   ASSERT_TRUE(eventually([&] { return node->client_counters.reads_served == 2; }));
   EXPECT_GT(evicted(), 0);
+}
+
+TEST_F(SmallBudget, AStalledClientKeepsNoGrantOnceMemoryIsPlentiful) {
+  config.clients.buffer_memory = 64 << 20;
+  const TestClient reader = connect();
+  reader.expect(large, ":1\r\n");
+  const auto take_reply = [&](std::size_t values) {
+    const std::string reply =
+        fmt::format("*{}\r\n:1\r\n", values + 1) + repeated(large.substr(large.rfind('$')), values);
+    EXPECT_TRUE(reader.receive(reply.size()) == reply);
+  };
+  reader.send(read_of(180));  // Until it is taken, that holds over two thirds.
+  ASSERT_TRUE(eventually([&] { return node->client_counters.reads_served == 1; }));
+  const auto stalled = stall(1, 70'000, connect());
+  take_reply(180);
+  reader.send(read_of(kMaxReadKeys));
+  ASSERT_NE(await_events(reader.fd(), POLLIN, 20s), 0);
+}
+
+TEST_F(SmallBudget, AClientIsNotSilentWhileItWaitsForItsGrant) {
+  Services services{config, *node, Replaceable(std::make_shared<const Credentials>(config.clients)),
+                    Ration(1)};
+  Context context(services, 0);
+  std::array<int, 2> ends{};
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends.data()), 0);
+  const Fd client(ends[0]);
+  Connection connection(context, {nullptr, Socket(Fd(ends[1]), nullptr), {Role::write}});
+  const auto settle = [&] {
+    Wait wait = connection.advance();
+    while (wait == Wait::turn) wait = connection.advance();
+    return wait;
+  };
+
+  context.memory.charge(config.clients.buffer_memory + 1);
+  const std::string queued = "MULTI\n" + repeated(request({"PUT", "k", std::string(2500, 'v')}), 2);
+  ASSERT_EQ(send(client.get(), queued.data(), queued.size(), 0), queued.size());
+  ASSERT_EQ(settle(), Wait::memory);
+  context.now += 1s;
+  context.memory.refund(1);
+  ASSERT_TRUE(context.grants.has_room_for_next());
+  context.grants.grant_next();
+  ASSERT_EQ(settle(), Wait::input);
+  EXPECT_FALSE(connection.sits_on_grant(40ms));
+  context.now += 40ms;
+  EXPECT_TRUE(connection.sits_on_grant(40ms));
 }
 
 TEST_F(SmallBudget, ALoneTransactionMayExceedAThreadsShare) {

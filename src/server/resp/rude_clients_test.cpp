@@ -36,6 +36,9 @@ TEST_F(RudeClients, ABackgroundCommandThatGetsNoThreadIsRefused) {
   pthread_attr_setstacksize(&impossible, std::size_t{1} << 60);
   pthread_setattr_default_np(&impossible);
   const std::string reply = client.ask("SNAPSHOT\n");
+  client.expect(request({"PUT", "k", std::string(kMaxValueBytes, 'v')}) + "MULTI\nREAD k a b c d\n",
+                ":1\r\n+OK\r\n+QUEUED\r\n");
+  EXPECT_THAT(client.ask("EXEC\n"), StartsWith("-ERR busy"));
   pthread_setattr_default_np(&usual);
   EXPECT_THAT(reply, StartsWith("-ERR busy"));
   client.expect("HANDOVER 1\n", ":1\r\n");

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <poll.h>
 #include <spdlog/async.h>
 #include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
@@ -6,6 +7,7 @@
 
 #include <fstream>
 
+#include "base/test_open_bug.hpp"
 #include "resp/passwords.hpp"
 #include "resp/test_server.hpp"
 
@@ -61,13 +63,35 @@ TEST_F(Security, GuessingIsSlowedAcrossConnectionsAndLocksNobodyOut) {
   write_passwords("desk write right\nops admin right\n");
   const Instant began = Clock::now();
   for (int guess = 0; guess < 30; ++guess)
-    EXPECT_THAT(connect().ask("AUTH desk wrong\n"), StartsWith("-WRONGPASS"));
+    EXPECT_THAT(connect().ask(fmt::format("AUTH desk wrong{}\n", guess)), StartsWith("-WRONGPASS"));
   EXPECT_GE(Clock::now() - began, 900ms);
 
   // Were these to keep their places, the right password would wait for 30 s.
-  for (int guess = 0; guess < 300; ++guess) connect().send("AUTH desk wrong\n");
+  for (int guess = 0; guess < 300; ++guess) connect().send(fmt::format("AUTH desk other{}\n", guess));
   EXPECT_EQ(connect().ask("AUTH ops right\n"), "+OK");
   EXPECT_EQ(connect().ask("HELLO 3 AUTH desk right\n"), "%7");
+}
+
+class BusyUser : public Security {
+ protected:
+  // Whether the right password gets in soon, behind 100 other logins of its user.
+  bool overtakes(const std::function<std::string(int)>& password) {
+    write_passwords("desk write right\n");
+    std::vector<TestClient> others;
+    for (int other = 0; other < 100; ++other)
+      others.emplace_back(connect()).send("AUTH desk " + password(other) + "\n");
+    const TestClient honest = connect();
+    honest.send("AUTH desk right\n");
+    return await_events(honest.fd(), POLLIN, 4s) != 0 && honest.line() == "+OK";
+  }
+};
+
+TEST_F(BusyUser, RetriesOfAnOldPasswordHoldUpNoLogin) {
+  EXPECT_TRUE(overtakes([](int) { return "old"; }));
+}
+
+TEST_F(BusyUser, AGuesserOnItsHostHoldsUpNoLogin) {
+  expect_open_bug("K135", [&] { EXPECT_TRUE(overtakes([](int guess) { return std::to_string(guess); })); });
 }
 
 // A node's log, whose reader is slow or has stopped.

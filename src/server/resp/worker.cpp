@@ -97,7 +97,9 @@ void Worker::poll(Duration most) {
 }
 
 void Worker::turn() {
-  context_.now = Clock::now();
+  // A thread that did not run gave nobody a chance to free memory.
+  if (const Instant before = std::exchange(context_.now, Clock::now()); context_.now - before > kHousekeeping)
+    last_had_memory_ = context_.now;
   if (context_.services.credentials.renew(context_.credentials)) close_removed_users();
   take_arrivals();
   context_.submitter.collect([&](Connection& connection, const WriteBatch& batch) {
@@ -135,7 +137,7 @@ void Worker::share_memory() {
     last_search_ = context_.now;
     evict(select([](Connection& each) { return each.sits_on_grant(kHoardersSilence); }));
   }
-  for (std::size_t left = grants.waiting(); left > 0 && grants.has_room_for_next(); --left)
+  for (std::size_t left = grants.waiting(); grants.has_room_for_next() && left > 0; --left)
     advance(grants.grant_next());
 }
 
