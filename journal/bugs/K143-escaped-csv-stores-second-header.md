@@ -16,13 +16,15 @@ Such a file may be an old export, so a row was compared only with its exact titl
 
 That comparison leaves out the mark. No export writes such a row, since each escapes the value `value_escaped`.
 
+A file that states no manifest gets the whole rule of K74, whatever its columns.
+
 ## Test
 
 `Rows.TheHeaderOfAnyOtherFileIsNoRow`.
 
 ## Cost
 
-None.
+In a CSV export of 0.3.0 or earlier, a row that reads like a header is refused until its value gets a leading `'`.
 
 ## Tries and wrong guesses
 

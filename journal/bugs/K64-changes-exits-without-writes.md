@@ -33,3 +33,6 @@ One round trip to two standbys for each run.
 
 The first fix still printed nothing, and exited with 0, for an `--until-time` before the `--backup`. An outside check found that, and it is now
 refused.
+
+Its message advised `--follow`, which never ended on an idle cluster, since no record passed the time. `changes` now asks the primary for its clock
+once its own has passed that time.

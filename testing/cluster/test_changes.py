@@ -3,6 +3,7 @@ import itertools
 import json
 import os
 import time
+from datetime import datetime, timedelta, timezone
 
 from cluster import SMALL_LOG, STEADY, VOTERS
 from harness import eventually, tidecast
@@ -67,6 +68,10 @@ def test_a_range_of_times_is_whole_or_refused(lab):
     for source in (server, folder):
         assert numbers(*source, "--from-time", "1999-01-01T00:00:00+01:00") == [1, 2, 3, 4, 5]
         assert numbers(*source, "--from", 4, "--until-time", stamp[5]) == [4, 5]
+    soon = (datetime.now(timezone.utc) + timedelta(seconds=1)).isoformat()
+    for idle_end in (soon, stamp[5]):
+        followed = tidecast("changes", *server, "--follow", "--from", 4, "--until-time", idle_end, timeout=30)
+        assert [line.split()[0] for line in followed.stdout.splitlines()] == ["4", "5"]
     future = "2200-01-01T00:00:00Z"
     assert numbers(*server, "--from-time", future) == []
     assert "ends at write 5" in refusal("changes", *folder, "--from-time", future)

@@ -1,5 +1,7 @@
 #include "bulk/changes.hpp"
 
+#include <thread>
+
 #include "base/wall_time.hpp"
 #include "bulk/log_tail.hpp"
 #include "disk/snapshot_file.hpp"
@@ -96,6 +98,7 @@ class Printer {
 
  private:
   struct PastTheEnd {};
+  struct IdleAtTheEnd {};
 
   void load_book() {
     disk::SnapshotFile file(options_.backup);
@@ -123,14 +126,19 @@ class Printer {
     // The time of the backup's last write shows whether a range of times lies after it.
     const bool looks_back =
         book_ && (options_.from_unix_us || options_.until_unix_us) && oldest_logged(*contacts_) <= reached_;
-    const TailOptions tail{.from = looks_back ? reached_ : reached_.next(),
-                           .until = style_.until,
-                           .follow = options_.follow,
-                           .cluster = book_ ? book_->cluster : ClusterId{}};
-    const std::optional<std::int64_t> whole_before = tail_log(*contacts_, tail, [&](Bytes records) {
-      while (const auto record = log::take_record(records)) print(*record);
-      output_.write(std::exchange(text_, {}));
-    });
+    TailOptions tail{.from = looks_back ? reached_ : reached_.next(),
+                     .until = style_.until,
+                     .follow = options_.follow,
+                     .cluster = book_ ? book_->cluster : ClusterId{}};
+    std::optional<std::int64_t> whole_before = read_tail(tail);
+    // An idle cluster logs no record past --until-time, so the primary is asked until its clock has passed
+    // that.
+    for (tail.follow = false;
+         options_.follow && whole_before <= options_.until_unix_us.value_or(INT64_MIN);) {
+      std::this_thread::sleep_for(100ms);
+      tail.after = last_;
+      whole_before = read_tail(tail);
+    }
     if (!whole_before) fail("no primary answers, so newer writes may exist");
     if (options_.from_unix_us && !options_.from && !has_seen_record_ && reached_ > Sequence{})
       fail("no voter has write {} any more, which may be after --from-time", reached_.value);
@@ -138,6 +146,21 @@ class Printer {
       fail("--until-time has not passed on the primary, whose clock shows {}: give --follow to wait for it",
            format_time(*whole_before * 1000));
     }
+  }
+
+  std::optional<std::int64_t> read_tail(const TailOptions& tail) try {
+    return tail_log(*contacts_, tail, [&](Bytes records) {
+      const std::int64_t now_us = std::chrono::system_clock::now().time_since_epoch() / 1us;
+      if (records.empty() && tail.follow && now_us > options_.until_unix_us.value_or(INT64_MAX))
+        throw IdleAtTheEnd{};
+      while (const auto record = log::take_record(records)) {
+        print(*record);
+        last_ = record->header;
+      }
+      output_.write(std::exchange(text_, {}));
+    });
+  } catch (const IdleAtTheEnd&) {
+    return std::nullopt;
   }
 
   void check_time(const log::RecordHeader& header) {
@@ -175,6 +198,7 @@ class Printer {
   std::optional<Book> book_;
   LineStyle style_;
   Sequence reached_;
+  std::optional<log::RecordHeader> last_;  // From the cluster.
   std::string text_;
   bool has_seen_record_ = false;
   bool has_begun_ = false;

@@ -140,8 +140,8 @@ class CsvParser : public RowParser {
     const auto cells = splitter_.cells();
     const auto filled = std::ranges::count_if(cells, is_filled);
     if (filled == 0) return std::nullopt;
-    // An export with no digest is older, and can hold other titles than its own as data.
-    if ((!key_.is_escaped() || stated_digest()) && is_header(cells)) fail("{}", kSecondHeader);
+    // An export that states no digest is older, and can hold other titles than its own as data.
+    if ((!stated_rows() || stated_digest()) && is_header(cells)) fail("{}", kSecondHeader);
     if (cells.size() != width_ && cells.size() != manifest_index_)
       fail("the row has {} cells, and the header has {}", cells.size(), manifest_index_.value_or(width_));
 

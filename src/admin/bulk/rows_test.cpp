@@ -18,6 +18,7 @@
 namespace tidecast::bulk {
 namespace {
 
+using namespace std::string_literals;
 using Pairs = std::vector<std::pair<std::string, std::string>>;
 
 Pairs read_file(const std::filesystem::path& file, const ReadOptions& options = {}) {
@@ -255,7 +256,7 @@ TEST(Rows, AFileThatIsWrittenAgainGivesNoByteOfItsNewVersion) {
 
 TEST(Rows, TheHeaderOfAnyOtherFileIsNoRow) {
   const std::string exported = exports_of({{"a", "1"}})[0];
-  for (const std::string& first : {std::string("key,value\na,1\n"), exported}) {
+  for (const std::string& first : {"key,value\na,1\n"s, "key_escaped,value_escaped\na,1\n"s, exported}) {
     for (const char* second :
          {"key,value_int64\n", "Value_Base64,key_base64\n", "\xef\xbb\xbf\"value_int64\",\"key\"\n"})
       EXPECT_EQ(rows_before_failure(first + second + "b,2\n", {.rows = 3}), (Pairs{{"a", "1"}})) << second;
@@ -263,7 +264,7 @@ TEST(Rows, TheHeaderOfAnyOtherFileIsNoRow) {
   const std::string marked = "\xef\xbb\xbfkey_escaped,value_escaped\na,1\n";
   EXPECT_EQ(rows_before_failure(marked + marked, {}), (Pairs{{"a", "1"}}));
   // As an earlier release exported it.
-  EXPECT_EQ(read("key_escaped,value_escaped\nkey,value\n"), (Pairs{{"key", "value"}}));
+  EXPECT_EQ(read(csv_header({.rows = 1}) + "key,value\n"), (Pairs{{"key", "value"}}));
 }
 
 TEST(Rows, AnyFileCanBeHeldToACountOfRows) {
