@@ -28,4 +28,4 @@ During an overload, writers get up to a third less for as long as a replica catc
 
 ## Tries and wrong guesses
 
-The first test paused a replica that was as fast as the rest, and passed without the fix: the simulated pace leaves such a node about a tenth to spare.
+The first test paused a replica that was as fast as the rest, and passed without the fix: the simulated pace leaves such a node about a tenth to spare. So did the second, whose pause the replica's ring covered: once its gap is filled, it is heeded like any other.

@@ -13,7 +13,7 @@ from harness import NEEDS_ROOT, TIDECAST, eventually, tidecast
 # Small enough that a short absence needs a donor's log, and a longer one a snapshot.
 SMALL = {"retransmit_buffer": "4MiB", "storage.checkpoint_after": "4MiB", "storage.retain_log": "8MiB",
          "timers.scale": 10}
-LOAD = ("--writes", 15000, "--recovery", "60s")
+LOAD = ("--writes", 15000, "--recovery", "30s")
 
 
 @contextmanager
@@ -57,6 +57,13 @@ def test_no_promise_breaks_with_one_of_two_networks(start_lab):
     lab = start_lab(5, "--networks", 2, settings=SMALL)
     report = lab.run("torture", "--only", "one-network-left", "--seconds", 6, "--seed", 3, *LOAD, timeout=300)
     assert "Every promise held" in report.stdout
+
+
+def test_no_promise_breaks_when_tables_are_damaged(start_lab):
+    lab = start_lab(5, settings=SMALL)
+    report = lab.run("torture", "--only", "damaged-tables", "--seconds", 6, "--seed", 4, *LOAD, timeout=300)
+    assert "Every promise held" in report.stdout
+    assert any("UNSOUND" in lab.log(node) for node in range(6))
 
 
 def test_a_node_that_ends_by_itself_fails_the_run(lab):

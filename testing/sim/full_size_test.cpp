@@ -143,9 +143,9 @@ TEST_P(FullSize, APausedReplicaCatchesUpWhileAnOverloadLasts) {
   slow(last(60), 0.4);
   slow(last(1), 0.33);
   run(50ms);
-  process(kNodes - 1).pause_until(world.now() + 100ms);
-  run(100ms);
-  const Phase phase = run(650ms, ~last(1));
+  process(kNodes - 1).pause_until(world.now() + 350ms);  // More than its ring holds.
+  run(350ms);
+  const Phase phase = run(1500ms, ~last(1));
   EXPECT_GT(phase.written, 0.6 * 0.33);
   EXPECT_LT(phase.refusing, 0.01);
   const Phase after = run(20ms, last(1));

@@ -10,7 +10,7 @@ namespace tidecast::disk::test {
 namespace {
 
 // Delays writes to a checkpoint, and no other call.
-std::atomic<bool> checkpoints_are_slow{false};
+std::atomic<bool> checkpoints_are_slow{false}, checkpoints_hang{false};
 
 template <class... Arguments>
 long hooked(const Call& call, long number, Arguments... arguments) {
@@ -234,11 +234,34 @@ TEST(SlowCheckpoints, HoldBackALogThatWouldOutgrowItsBound) {
   EXPECT_EQ(voter.table.hash(), log.hash_at(log.end().position));
 }
 
+TEST(SlowCheckpoints, HoldNoLogThatAnElectionWaitsFor) {
+  const Scratch scratch;
+  const Options options{.folder = scratch / "voter", .checkpoint_after = 2 << 20, .retain_log = 0};
+  Log log(1);
+  log.open(Epoch{1});
+  Voter voter(options);
+  const auto syncs_within = [&](Duration limit) {
+    voter.until(
+        [&, end = Clock::now() + limit] { return voter.progress.synced == voter.end || Clock::now() > end; });
+    return voter.progress.synced == voter.end;
+  };
+  checkpoints_hang = true;
+  for (voter.submit(log); syncs_within(1s) && log.end().position.value < 256 << 20; voter.submit(log)) {
+    voter.acknowledge(log);
+    log.write(4, 256 << 10);
+  }
+  EXPECT_LT(log.end().position.value, 256U << 20) << "the log was never held";
+  voter.disk.set_electing(true);
+  EXPECT_TRUE(syncs_within(30s));
+  checkpoints_hang = false;
+}
+
 }  // namespace
 
 extern "C" {
 ssize_t pwrite(int fd, const void* data, std::size_t size, off_t offset) {
   if (checkpoints_are_slow && path_of(fd).filename() == "checkpoint.tmp") std::this_thread::sleep_for(40ms);
+  while (checkpoints_hang && path_of(fd).filename() == "checkpoint.tmp") std::this_thread::sleep_for(1ms);
   return hooked({Call::Kind::write, fd, static_cast<std::uint64_t>(offset), size}, SYS_pwrite64, fd, data,
                 size, offset);
 }

@@ -115,6 +115,10 @@ void Disk::resume() {
 
 bool Disk::is_paused() const { return state_->custody.is_paused(); }
 
+void Disk::set_electing(bool is_electing) {
+  if (state_->parts) state_->parts->checkpointer.log_limit().set_lifted(is_electing);
+}
+
 void Disk::set_acknowledged(Position acknowledged) {
   if (state_->parts) state_->parts->checkpointer.set_acknowledged(acknowledged);
 }

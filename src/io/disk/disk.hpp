@@ -42,6 +42,8 @@ class Disk {
   bool is_paused() const;
   // A checkpoint counts only once its end is acknowledged.
   void set_acknowledged(Position acknowledged);
+  // With no primary the log does not grow, and an election waits for it. So no checkpoint holds it back.
+  void set_electing(bool is_electing);
   // Table::used(), by which it tells whether a checkpoint would be much smaller than the log.
   void set_table_bytes(std::uint64_t used);
   // Throws once any write or sync has failed. If a file has gone, it says `is_lost` instead.

@@ -12,7 +12,7 @@ class LogLimit {
  public:
   // For the log's thread.
   void set_logged(std::uint64_t bytes) { logged_.store(bytes, std::memory_order_relaxed); }
-  bool is_reached() const { return logged() > limit_.load(std::memory_order_relaxed); }
+  bool is_reached() const { return logged() > limit_.load(std::memory_order_relaxed) && !is_lifted_; }
   void note_held(Duration time) { held_ns_ += time / 1ns; }
 
   // For the checkpoint's thread.
@@ -22,7 +22,13 @@ class LogLimit {
   // Since the last call.
   Duration take_held() { return Duration(held_ns_.exchange(0)); }
 
+  // For the node's thread, on every turn.
+  void set_lifted(bool is_lifted) {
+    if (is_lifted_ != is_lifted) is_lifted_ = is_lifted;
+  }
+
  private:
+  std::atomic<bool> is_lifted_{false};
   std::atomic<std::uint64_t> logged_{0};
   std::atomic<std::uint64_t> limit_{UINT64_MAX};
   std::atomic<std::int64_t> held_ns_{0};

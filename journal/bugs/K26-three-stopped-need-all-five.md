@@ -1,0 +1,29 @@
+# K26: After three voters stop together, all five must run
+
+## Found by
+
+The project's own journal and documents.
+
+## How it showed
+
+Four restarted voters with sound folders serve nothing while the fifth is down.
+
+## Cause
+
+A restarted voter cannot tell that its disk is not an old copy.
+
+## Fix
+
+**No fix keeps the promise that a write outlives two bad disks.** Let voters A, B and C sync a write, and D and E miss it. All stop, and A and B come back with copies of their folders from just before the write. A, B, D and E now hold exactly what they would hold had the write never been made, with all four disks sound. So any rule that lets four sound folders elect without C loses this write.
+
+## Test
+
+`PowerCut.FourVotersWithSoundFoldersServeWithoutTheFifth` is expected to fail.
+
+## Cost
+
+None.
+
+## Tries and wrong guesses
+
+None.

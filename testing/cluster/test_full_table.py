@@ -1,0 +1,50 @@
+"""A table that stays full while nodes fail."""
+import random
+from collections import Counter
+
+from cluster import VOTERS, Cluster
+from harness import eventually
+from resp_client import ReplyError
+
+
+def test_a_full_table_keeps_what_it_took_and_nothing_that_it_refused(start_lab):
+    lab = start_lab(5, memory="8MiB")
+    cluster, dice, expected = Cluster(lab), random.Random(1), {}
+    keys = [f"key{number}" for number in range(400)]
+
+    def put(key, value):
+        """Raises if it must be sent again. A copy that was applied leaves room for the next."""
+        try:
+            cluster.call(cluster.await_primary(running), "PUT", key, value)
+            expected[key] = value
+            return "taken"
+        except ReplyError as error:
+            if error.code != "FULL":
+                raise
+            return "full"
+
+    def churn():
+        answers = Counter()
+        while min(answers["taken"], answers["full"]) < 20:
+            key, value = dice.choice(keys), dice.randbytes(dice.randint(1, 100_000))
+            answers[eventually(lambda: put(key, value))] += 1
+
+    running = set(VOTERS)
+    churn()
+    for fault in ("kill", "wipe"):
+        victim = cluster.await_primary()
+        cluster.run(fault, f"{victim},5")
+        running.remove(victim)
+        churn()
+        cluster.run("start", f"{victim},5")
+        running.add(victim)
+        cluster.await_serving()
+        churn()
+    cluster.run("kill", "all")
+    cluster.run("start", "all")
+    eventually(lambda: not any(map(cluster.refuses, cluster.nodes)))
+    lab.converge()
+    for node in (0, 5):
+        for start in range(0, len(keys), 8):
+            some = keys[start:start + 8]
+            assert eventually(lambda: cluster.call(node, "READ", *some))[1:] == list(map(expected.get, some))
