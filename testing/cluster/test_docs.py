@@ -1,4 +1,5 @@
 """The links of every Markdown file, in the checkout and as the package installs them. It needs no build."""
+import re
 import shutil
 from pathlib import Path
 
@@ -32,6 +33,14 @@ def test_missing_files_and_headings_are_found(tmp_path):
                     "[a](#the-x-key) [b](a.md#twice-1) [c](https://example.org/none.md)\n\n"
                     "| [d](none.md) | [e](#twice-2) | ![f](none.svg) | [g](..) |\n|---|---|---|---|\n")
     assert broken_links(tmp_path, [page]) == ["a.md: none.md", "a.md: #twice-2", "a.md: none.svg", "a.md: .."]
+
+
+def test_each_bug_that_a_test_excuses_is_a_known_issue():
+    sources = [file for folder in ("src", "clients", "testing") for kind in ("*.cpp", "*.py")
+               for file in (ROOT / folder).rglob(kind)]
+    marked = {bug for file in sources for bug in re.findall(r'open_bug\(\s*"(K\d+)"', file.read_text())}
+    listed = set(re.findall(r"^- \*\*(K\d+)\.\*\*", (ROOT / "README.md").read_text(), re.MULTILINE))
+    assert marked and not marked - listed
 
 
 def test_the_indexes_list_every_file():
