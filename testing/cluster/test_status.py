@@ -122,9 +122,9 @@ def test_a_node_with_slower_timers_is_heard_and_old_damage_is_dated(lab):
 
     lab.run("fault", "--to", 5, "--corrupt", 0.1)
     info = eventually(lambda: (info := lab.info(5))["unauthentic_frames"] > 3 and info)
-    assert info["unauthentic_ms_ago"] < info["uptime_ms"] - 1000
+    assert info["unauthentic_age_ms"] < info["uptime_ms"] - 1000
     lab.run("heal")
-    eventually(lambda: lab.info(5)["unauthentic_ms_ago"] > 500)
+    eventually(lambda: lab.info(5)["unauthentic_age_ms"] > 500)
 
 
 def test_can_stop_does_not_count_voters_that_are_stuck_in_a_gap(start_lab):

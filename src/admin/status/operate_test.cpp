@@ -107,7 +107,7 @@ TEST(Survey, ShowsNoVoterAsServingForOverTwoSecondsWithoutAPrimary) {
 TEST(Warnings, OfIgnoredFramesEndWithThem) {
   for (const char* kind : {"unauthentic", "other_version"}) {
     const auto after = [&](int ms) {
-      return warnings(survey_of(fmt::format("{0}{1}_frames:3\r\n{1}_ms_ago:{2}\r\n", kLeading, kind, ms), 5));
+      return warnings(survey_of(fmt::format("{0}{1}_frames:3\r\n{1}_age_ms:{2}\r\n", kLeading, kind, ms), 5));
     };
     EXPECT_THAT(after(9000), testing::ElementsAre(HasSubstr("ignored 3 frames")));
     EXPECT_THAT(after(11'000), testing::IsEmpty());

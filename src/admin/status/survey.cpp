@@ -117,7 +117,7 @@ Survey make_survey(const client::Fields& info, const std::vector<client::Fields>
   // Long enough that a node which hears nobody has sent another frame.
   const Duration lately = std::max<Duration>(10s, 2 * kSlowdownWithoutPrimary * probe);
   const auto ignored_lately = [&](const std::string& kind) {
-    return std::chrono::milliseconds(info.number(kind + "_ms_ago")) <= lately ? info.number(kind + "_frames")
+    return std::chrono::milliseconds(info.number(kind + "_age_ms")) <= lately ? info.number(kind + "_frames")
                                                                               : 0;
   };
   Survey survey{.asked = asked,

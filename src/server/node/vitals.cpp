@@ -138,8 +138,8 @@ resp::Fields Vitals::info(NodeId own) const {
                {"unauthentic_frames", rejections.unauthentic},
                {"replayed_frames", rejections.replayed},
                {"other_version_frames", rejections.other_version},
-               {"unauthentic_ms_ago", ms_since(last_ignored[0])},
-               {"other_version_ms_ago", ms_since(last_ignored[1])},
+               {"unauthentic_age_ms", ms_since(last_ignored[0])},
+               {"other_version_age_ms", ms_since(last_ignored[1])},
                {"snapshot_catchup_bytes", counters.snapshot_bytes},
                {"snapshot_catchup_us", static_cast<std::uint64_t>(counters.snapshot_time / 1us)},
                {"refusing_us", static_cast<std::uint64_t>(
