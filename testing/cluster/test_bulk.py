@@ -260,7 +260,7 @@ def test_changes_shows_each_write_with_its_client(lab):
     assert changes(lab, first + 1, "--until", first + 1, node=2) == [add]
     assert changes(lab, first + 1000) == []
     text = on(lab, "changes", "--from", first).stdout.splitlines()
-    assert text[2] == f'{first + 2} {guard["time"]} "desk"#2 guard 1 missing'
+    assert text[2] == f'{first + 2} {guard["time"]} "desk"#2 by "{guard["user"]}" guard 1 missing'
     assert text[0].endswith(rf' - by "uid {os.geteuid()}" put "a\x0a" 0')
 
     lab.converge(first + 2)
