@@ -16,6 +16,7 @@ from relay import Relay
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "clients/python"))
 from tidecast import Client, Error, Fenced, InDoubt, Refused, Status, Unavailable, Write  # noqa: E402
+from tidecast.cluster import Cluster  # noqa: E402
 
 
 @pytest.fixture
@@ -209,6 +210,45 @@ def test_a_silent_bystander_does_not_hold_up_the_search(lab):
     assert time.monotonic() - start < 15
 
 
+def test_a_silent_bystander_does_not_use_up_a_timeout_shorter_than_the_silence(lab):
+    lab.run("pause", 6)
+    assert connect(lab.address(6), lab.address(5), silence=11, timeout=10).write(Write())
+
+
+def test_voters_are_asked_about_a_silent_primary_before_replicas(lab, monkeypatch):
+    voters = [lab.node(node)["port"] for node in range(5)]
+    cluster = Cluster([lab.address(lab.primary()), lab.address(5)], "default", None, None, 30)
+    cluster.connect_to_primary(time.monotonic()).close()
+    real, asked = socket.create_connection, []
+    monkeypatch.setattr(socket, "create_connection", lambda to, *more: asked.append(to) or real(to, *more))
+    cluster.on_silence(0.01)
+    monkeypatch.undo()
+    cluster.dismiss_witness()
+    [(_, port)] = asked
+    assert port in voters
+
+
+def test_a_write_does_not_wait_out_another_threads_search_for_the_primary(relayed, relay):
+    def ask():
+        with suppress(Unavailable):
+            client.last_outcome()
+
+    def on_request(link, _):
+        is_asking.set()
+        link.cut()
+
+    client, is_asking = connect(relay.address, timeout=4), threading.Event()
+    client.write(Write())
+    relay.on_request = on_request
+    (asker := threading.Thread(target=ask)).start()
+    assert is_asking.wait(20)
+    start = time.monotonic()
+    with pytest.raises(Unavailable):
+        client.write(Write())
+    assert 4 <= time.monotonic() - start < 7.5
+    asker.join()
+
+
 def test_a_node_that_refuses_the_login_is_passed_over(lab, relay):
     relay.port, relay.on_reply = lab.node(5)["port"], lambda *_: b"-WRONGPASS invalid password\r\n"
     assert connect(relay.address, lab.address(6)).write(Write().put("k", "v"))
@@ -271,3 +311,20 @@ def test_a_discarded_number_is_refused_though_the_client_has_a_higher_one(lab):
         with pytest.raises(Refused, match="discarded"):
             read()
     assert client.sequence > before + 10
+
+
+def test_a_write_does_not_hide_that_an_earlier_read_was_discarded(lab, relay):
+    relay.port = lab.node(5)["port"]
+    clients = [connect(relay.address, name=name, read_timeout=10) for name in ("reads", "lists")]
+    lost = clients[0].write(Write().put("k", "v")) + 1
+    relay.on_reply = lambda link, data: b"*2\r\n:%d\r\n$-1\r\n" % lost if data.startswith(b"*2\r\n:") else data
+    assert [client.read("k").sequence for client in clients] == [lost] * 2
+    relay.on_reply = lambda link, data: data
+    lab.run("kill", "all")
+    lab.run("start", "all")
+    lab.run("wait", "all")
+    for client, read in zip(clients, (lambda client: client.read("k"), lambda client: list(client.keys()))):
+        written = client.write(Write())
+        with pytest.raises(Refused, match="discarded"):
+            read(client)
+        assert client.sequence == written and client.read("k").values == [b"v"]

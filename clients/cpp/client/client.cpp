@@ -23,6 +23,8 @@ struct Shared {
 
   client::Owner owner;
   std::atomic<std::uint64_t> sequence = 0;
+  // A write may raise `sequence` over a number that was read and then discarded, so reads carry both.
+  std::atomic<std::uint64_t> last_read = 0;
   client::Cluster cluster;
   client::Pipeline pipeline;
   client::Replicas replicas;
@@ -32,7 +34,6 @@ struct Caller {
   bool retire() {
     lane.reset();
     std::string().swap(scratch.command);
-    std::string().swap(scratch.check);
     return !scratch.values.empty() || !scratch.reason.empty();
   }
 
@@ -52,14 +53,16 @@ struct Client::State {
   // Reads from state no older than `after` or the highest number seen, and raises that to what it saw.
   auto carry(std::uint64_t after, auto read) {
     shared->owner.claim();
-    std::uint64_t carried = shared->sequence;
-    const client::Replicas::Least least{std::max(after, carried), std::min(after, carried)};
+    std::uint64_t carried = shared->sequence, last_read = shared->last_read;
     client::Replicas::Scratch& scratch = callers.mine().scratch;
-    const auto reading = read(shared->replicas, scratch, least);
+    const auto reading = read(shared->replicas, scratch, client::Replicas::Least{after, carried, last_read});
     // The caller is told once. Carrying a discarded number on would refuse every later read.
     if (reading.refusal == Refusal::discarded &&
-        (scratch.is_check_refused ? least.lower : least.higher) == carried)
-      shared->sequence.compare_exchange_strong(carried, 0);
+        (scratch.refused == carried || scratch.refused == last_read)) {
+      shared->last_read.compare_exchange_strong(last_read, 0);
+      if (scratch.refused == carried) shared->sequence.compare_exchange_strong(carried, 0);
+    }
+    client::raise_to(shared->last_read, reading.sequence);
     client::raise_to(shared->sequence, reading.sequence);
     return reading;
   }
@@ -107,9 +110,8 @@ Reading Client::read_ranges_after(std::uint64_t sequence, Ranges ranges) {
 }
 
 Listing Client::list(std::string_view prefix, std::uint64_t cursor) {
-  return state_->carry(0, [&](auto& nodes, auto& scratch, auto least) {
-    return nodes.list(scratch, least.higher, prefix, cursor);
-  });
+  return state_->carry(
+      0, [&](auto& nodes, auto& scratch, auto least) { return nodes.list(scratch, least, prefix, cursor); });
 }
 
 }  // namespace tidecast

@@ -183,6 +183,23 @@ TEST(Client, LearnsTheLastOutcomeWhileOtherThreadsKeepWriting) {
   EXPECT_FALSE(gave_up);
 }
 
+TEST(Client, AWriteDoesNotWaitOutAnotherThreadsSearchForThePrimary) {
+  ScriptedNode node({":0", ":5"});
+  Client client({.servers = {node.server()}, .name = "c", .timeout = 20s, .silence = 60s});
+  ASSERT_TRUE(client.write(Write()));
+  std::atomic<bool> is_asked = false, is_back = false;
+  node.override_with([&](const Reply& command) -> std::optional<std::string> {
+    is_asked = true;
+    if (!is_back) return ScriptedNode::kHangUp;
+    return command.items.size() > 1 ? std::optional<std::string>(":6") : std::nullopt;
+  });
+  const std::jthread asker([&] { EXPECT_NO_THROW(client.last_outcome()); });
+  while (!is_asked) std::this_thread::sleep_for(1ms);
+  client.submit(Write());
+  is_back = true;
+  EXPECT_EQ(client.next().sequence, 6);
+}
+
 TEST(Client, LearnsItsPredecessorsLastOutcome) {
   ScriptedNode node({":41", "-GUARD 2 limit"});
   Client client(options({node.server()}));

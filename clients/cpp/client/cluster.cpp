@@ -32,7 +32,7 @@ Connection Cluster::connect_to_primary(Instant deadline) {
   witness_.dismiss();
   std::string primary = std::exchange(successor_, {});  // As the last node named it.
   std::string lost;                                     // Its peers go on naming a dead primary for a while.
-  Search search(silence_);
+  Search search(silence_, deadline - Clock::now());
   for (const Instant began = Clock::now();;) {
     const bool redirected = !primary.empty() && primary != lost;
     const std::string server = redirected ? primary : search.choose(to_ask());
@@ -43,7 +43,7 @@ Connection Cluster::connect_to_primary(Instant deadline) {
     try {
       if (auto connection = ask(server, timeout, primary)) return std::move(*connection);
       trouble = fmt::format("{} is not primary", server);
-      search.on_answer();
+      search.on_answer(primary);
     } catch (const ConnectionLost& error) {
       trouble = error.what();
       lost = server;
@@ -62,7 +62,11 @@ Connection Cluster::connect_to_primary(Instant deadline) {
 }
 
 Duration Cluster::on_silence(Duration silence) {
-  const auto successor = witness_.successor(silence, servers());
+  std::vector<std::string> voters;
+  for (Node& node : nodes()) {
+    if (node.is_voter) voters.push_back(std::move(node.server));
+  }
+  const auto successor = witness_.successor(silence, servers(), voters);
   if (!successor) return Witness::pause(silence);
   successor_ = learn(*successor);
   throw ConnectionLost(fmt::format("{} has become primary", successor_));

@@ -1,4 +1,6 @@
 // Which nodes a client learns of, and which it trusts.
+#include "client/cluster.hpp"
+
 #include <dlfcn.h>
 #include <gmock/gmock.h>
 #include <netdb.h>
@@ -86,6 +88,38 @@ TEST(Cluster, ASilentBystanderDoesNotHoldUpTheSearch) {
   const Instant start = Clock::now();
   EXPECT_EQ(client.write(Write()).sequence, 5);
   EXPECT_LT(Clock::now() - start, 15s);
+}
+
+TEST(Cluster, ASilentBystanderDoesNotUseUpATimeoutShorterThanTheSilence) {
+  const Fd frozen = listen_on(Address::parse("127.0.0.1:0"));
+  ScriptedNode primary({":0", ":5"});
+  Client client({.servers = {local_address(frozen.get()).to_string(), primary.server()},
+                 .name = "c",
+                 .timeout = 10s,
+                 .silence = 11s});
+  EXPECT_EQ(client.write(Write()).sequence, 5);
+}
+
+TEST(Cluster, VotersAreAskedAboutASilentPrimaryBeforeReplicas) {
+  ScriptedNode primary({}), replica({}, "role:replica"), voter({}, "role:standby");
+  primary.override_with([&](const Reply& command) -> std::optional<std::string> {
+    if (command.items[0] != "NODES") return std::nullopt;
+    const std::string node = "node:1\r\naddress:" + voter.server();
+    return fmt::format("*1\r\n${}\r\n{}", node.size(), node);
+  });
+  Cluster cluster({primary.server(), replica.server()}, {}, 60s);
+  cluster.connect_to_primary(Clock::now());
+  std::atomic<const ScriptedNode*> first = nullptr;
+  for (ScriptedNode* node : {&replica, &voter}) {
+    node->override_with([&first, node](const Reply&) {
+      first = node;
+      return std::nullopt;
+    });
+  }
+  cluster.on_silence(Witness::kLeastSilence);
+  for (const Instant end = Clock::now() + 20s; !first && Clock::now() < end;)
+    std::this_thread::sleep_for(1ms);
+  EXPECT_EQ(first, &voter);
 }
 
 TEST(Cluster, ThePrimaryIsReachedThoughItsNameHasMoved) {

@@ -107,7 +107,7 @@ void Pipeline::forget(const Lane& lane) {
 }
 
 void Pipeline::add(Lock& lock, const std::shared_ptr<Lane>& lane, const Write& write) {
-  idler_ended_.wait(lock, [&, begun = idlers_begun_] { return idlers_ended_ >= begun; });
+  may_add_.wait(lock, [&, begun = idlers_begun_] { return idlers_ended_ >= begun || lost_since_; });
   if (!window_.can_add(*lane)) await(lock, [&] { return window_.can_add(*lane); }, [&] { advance(lock); });
   window_.add(lane, {write.words_, write.encoded_});
 }
@@ -135,12 +135,13 @@ void Pipeline::when_idle(Lock& lock, const Lane& lane, std::string_view call, co
   const auto drain_first = [&] {
     if (window_.has_unanswered() || window_.has_deferred()) return advance(lock);
     step();
+    lost_since_.reset();
     is_done = true;
   };
   ++idlers_begun_;
   const auto end = [](Pipeline* pipeline) {
     ++pipeline->idlers_ended_;
-    pipeline->idler_ended_.notify_all();
+    pipeline->may_add_.notify_all();
   };
   const std::unique_ptr<Pipeline, decltype(end)> idler(this);
   await(lock, [&] { return is_done; }, drain_first);
@@ -160,6 +161,7 @@ void Pipeline::await(Lock& lock, const Turns::Done& done, const Step& step) {
     try {
       if (primary_) return step();
       if (!lost_since_) lost_since_ = Clock::now();
+      may_add_.notify_all();
       const Instant limit = deadline();
       const Turns::Unlocked unlocked(lock);
       primary_.emplace(cluster_.connect_to_primary(limit));

@@ -67,9 +67,10 @@ class Pipeline {
   std::optional<Instant> lost_since_;  // When the search for a primary began, until one answers.
   Fd bell_;                            // Tells a leader that waits for the socket that there is more to send.
   bool is_rung_ = false;
-  // Calls of when_idle(). New writes wait for those that have begun, so that the window drains.
+  // Calls of when_idle(). New writes wait for those that have begun, so that the window drains. They do not
+  // while the primary is lost, since that wait would come on top of their own timeout.
   std::uint64_t idlers_begun_ = 0, idlers_ended_ = 0;
-  std::condition_variable idler_ended_;
+  std::condition_variable may_add_;
 
   // Only the leader touches these.
   std::optional<Connection> primary_;

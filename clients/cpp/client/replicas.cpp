@@ -11,23 +11,29 @@ constexpr Duration kShunAfterRefusal = 100ms;
 constexpr int kSilencesShunnedAfterLoss = 10;
 
 void begin(std::string& command, std::string_view verb, std::size_t arguments) {
-  command.clear();
   append_count(command, 1 + arguments);
   append_word(command, verb);
 }
 
-// The check reads no bytes of `key`.
-void expect(Replicas::Scratch& scratch, Replicas::Least least, std::size_t keys, std::string_view key) {
-  scratch.least = least.higher;
+void expect(Replicas::Scratch& scratch, Replicas::Least least, std::size_t keys) {
+  scratch.command.clear();
   scratch.keys = keys;
-  std::string& command = scratch.check;
-  command.clear();
-  if (least.lower == 0 || least.lower == least.higher) return;
-  begin(command, "READRANGEAFTER", 4);
-  append_number(command, static_cast<std::int64_t>(least.lower));
-  append_word(command, key);
-  append_number(command, 0);
-  append_number(command, 0);
+  std::vector<std::uint64_t>& numbers = scratch.numbers;
+  numbers.assign(least);
+  std::ranges::sort(numbers, std::greater());
+  numbers.erase(std::ranges::unique(numbers).begin(), numbers.end());
+  if (numbers.size() > 1 && numbers.back() == 0) numbers.pop_back();
+}
+
+// They read no bytes of `key`.
+void append_checks(Replicas::Scratch& scratch, std::string_view key) {
+  for (const std::uint64_t number : std::span(scratch.numbers).subspan(1)) {
+    begin(scratch.command, "READRANGEAFTER", 4);
+    append_number(scratch.command, static_cast<std::int64_t>(number));
+    append_word(scratch.command, key);
+    append_number(scratch.command, 0);
+    append_number(scratch.command, 0);
+  }
 }
 
 // The node can be asked, and forbids this read.
@@ -56,7 +62,8 @@ Reading to_refusal(const Reply& reply, std::string& reason) {
 Reading to_reading(const Reply& reply, Replicas::Scratch& scratch, std::string& reason) {
   if (reply.is_error()) return to_refusal(reply, reason);
   const std::uint64_t sequence = parse_number(reply.items.empty() ? "" : reply.items.front().value_or(""));
-  if (sequence < scratch.least || (scratch.keys != 0 && reply.items.size() != 1 + scratch.keys)) malformed();
+  if (sequence < scratch.numbers.front() || (scratch.keys != 0 && reply.items.size() != 1 + scratch.keys))
+    malformed();
   scratch.values.assign(reply.items.begin() + 1, reply.items.end());
   scratch.bytes.clear();
   for (const auto& value : scratch.values) scratch.bytes += value.value_or("");
@@ -75,33 +82,37 @@ Replicas::Replicas(Cluster& cluster, const ClientOptions& options) : cluster_(cl
 
 Reading Replicas::read_after(Scratch& scratch, Least least, Reader::Keys keys) {
   if (keys.empty()) return {.refusal = Refusal::invalid, .reason = "no_keys"};
+  expect(scratch, least, keys.size());
   begin(scratch.command, "READAFTER", 1 + keys.size());
-  append_number(scratch.command, static_cast<std::int64_t>(least.higher));
-  expect(scratch, least, keys.size(), keys.front());
+  append_number(scratch.command, static_cast<std::int64_t>(scratch.numbers.front()));
   for (const std::string_view key : keys) append_word(scratch.command, key);
+  append_checks(scratch, keys.front());
   return ask_any(scratch);
 }
 
 Reading Replicas::read_ranges_after(Scratch& scratch, Least least, Reader::Ranges ranges) {
   if (ranges.empty()) return {.refusal = Refusal::invalid, .reason = "no_keys"};
+  expect(scratch, least, ranges.size());
   begin(scratch.command, "READRANGEAFTER", 1 + 3 * ranges.size());
-  append_number(scratch.command, static_cast<std::int64_t>(least.higher));
-  expect(scratch, least, ranges.size(), ranges.front().key);
+  append_number(scratch.command, static_cast<std::int64_t>(scratch.numbers.front()));
   for (const Range& range : ranges) {
     append_word(scratch.command, range.key);
     append_number(scratch.command, range.offset);
     append_number(scratch.command, range.size);
   }
+  append_checks(scratch, ranges.front().key);
   return ask_any(scratch);
 }
 
-Listing Replicas::list(Scratch& scratch, std::uint64_t sequence, std::string_view prefix,
-                       std::uint64_t cursor) {
-  expect(scratch, {sequence}, 0, {});
-  begin(scratch.command, "LIST", 3);
-  append_word(scratch.command, prefix);
-  append_number(scratch.command, static_cast<std::int64_t>(cursor));
-  append_number(scratch.command, static_cast<std::int64_t>(sequence));
+// It has no key that its user is sure to be allowed, so each check asks for the page again.
+Listing Replicas::list(Scratch& scratch, Least least, std::string_view prefix, std::uint64_t cursor) {
+  expect(scratch, least, 0);
+  for (const std::uint64_t number : scratch.numbers) {
+    begin(scratch.command, "LIST", 3);
+    append_word(scratch.command, prefix);
+    append_number(scratch.command, static_cast<std::int64_t>(cursor));
+    append_number(scratch.command, static_cast<std::int64_t>(number));
+  }
   Listing page{ask_any(scratch), cursor};
   if (!page) return page;
   page.cursor = parse_number(page.values.empty() ? "" : page.values.front().value_or(""));
@@ -190,16 +201,16 @@ Reading Replicas::exchange(Connection& connection, Duration timeout, Scratch& sc
   cluster_.find_voters(connection, options_.read_timeout);
   connection.set_timeout(timeout + options_.patience.value_or(0us));
   connection.queue_encoded(scratch.command);
-  connection.queue_encoded(scratch.check);
   std::string reason;  // An earlier try's stands until this one is whole.
   Reading reading = to_reading(connection.receive(), scratch, reason);
   const bool is_result = reading || reading.refusal == Refusal::discarded;
-  scratch.is_check_refused = false;
-  if (!scratch.check.empty()) {
+  scratch.refused = scratch.numbers.front();
+  for (const std::uint64_t number : std::span(scratch.numbers).subspan(1)) {
     const Reply& check = connection.receive();
     if (!check.is_error() && check.type != Reply::Type::array) malformed();
-    scratch.is_check_refused = reading && check.is_error();
-    if (scratch.is_check_refused) reading = to_refusal(check, reason);
+    if (!reading || !check.is_error()) continue;
+    reading = to_refusal(check, reason);
+    scratch.refused = number;
   }
   if (is_result && !cluster_.is_bound_to(connection)) {
     connection.info();  // A node that was still joining may have had no id, or another.

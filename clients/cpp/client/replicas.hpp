@@ -15,28 +15,25 @@ class Replicas {
  public:
   // One thread's memory for reads. Its last Reading points into it.
   struct Scratch {
-    std::string command;
-    std::string check;  // A second command that must be served too, or nothing.
-    bool is_check_refused = false;
-    std::uint64_t least = 0;  // What the first asks for,
-    std::size_t keys = 0;     // with none in a listing.
+    std::string command;                 // The read, and then its checks.
+    std::vector<std::uint64_t> numbers;  // Falling. The read asks for the first, and a check for each other.
+    std::uint64_t refused = 0;           // Which of them, if the read is refused.
+    std::size_t keys = 0;                // None in a listing.
     std::vector<const Node*> tried;
     std::string bytes, reason;
     std::vector<std::optional<std::string_view>> values;
   };
 
-  // The numbers that a read must reflect. The higher does not vouch for the lower, which may have been
+  // The numbers that a read must reflect. The highest does not vouch for the others, which may have been
   // discarded.
-  struct Least {
-    std::uint64_t higher = 0, lower = 0;
-  };
+  using Least = std::initializer_list<std::uint64_t>;
 
   // `cluster` must outlive this.
   Replicas(Cluster& cluster, const ClientOptions& options);
 
   Reading read_after(Scratch& scratch, Least least, Reader::Keys keys);
   Reading read_ranges_after(Scratch& scratch, Least least, Reader::Ranges ranges);
-  Listing list(Scratch& scratch, std::uint64_t sequence, std::string_view prefix, std::uint64_t cursor);
+  Listing list(Scratch& scratch, Least least, std::string_view prefix, std::uint64_t cursor);
 
  private:
   struct Node {

@@ -55,6 +55,23 @@ TEST(Client, ChecksTheLowerOfItsTwoNumbersToo) {
                                         "READAFTER 20 a", "READRANGEAFTER 12 a 0 0"));
 }
 
+TEST(Client, AWriteDoesNotHideThatAnEarlierReadWasDiscarded) {
+  for (const bool lists : {false, true}) {
+    ScriptedNode primary({":0", ":50"}), replica({"*2\r\n:12\r\n$-1"}, "role:replica");
+    Client client(options({replica.server(), primary.server()}));
+    ASSERT_EQ(client.last_request(), 0);
+    ASSERT_EQ(client.read({"a"}).sequence, 12);
+    ASSERT_EQ(client.write(Write()).sequence, 50);
+    replica.override_with([](const Reply& command) -> std::optional<std::string> {
+      if (command.items.size() < 3) return std::nullopt;
+      return std::ranges::count(command.items, "12") > 0 ? "-ERR DISCARDED" : "*2\r\n:60\r\n:0";
+    });
+    EXPECT_EQ(lists ? client.list("a", 0).refusal : client.read_after(55, {"a"}).refusal, Refusal::discarded);
+    EXPECT_EQ(client.sequence(), 50);
+    EXPECT_EQ(client.read({"a"}).sequence, 60);
+  }
+}
+
 TEST(Client, AReadingOutlivesItsThread) {
   ScriptedNode node({});
   node.override_with([](const Reply& command) -> std::optional<std::string> {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <exception>
 #include <map>
 #include <string>
@@ -12,15 +13,17 @@ namespace tidecast::client {
 // What one search for the primary has learned of the nodes that failed it. It does no I/O.
 class Search {
  public:
-  explicit Search(Duration silence) : silence_(silence) {}
+  // `whole` is the time that the search may take.
+  Search(Duration silence, Duration whole) : silence_(silence), last_stretch_(std::min(silence, whole / 2)) {}
 
   // The first that has not refused the login, or been found untrusted. One node's files may be out of date.
   const std::string& choose(const std::vector<std::string>& servers);
-  // For a node that none has named as primary. It starts short and doubles, so that a silent one does not
+  // For a try that follows no redirection. It starts short and doubles, so that a silent one does not
   // hold the search for long after an election has ended.
   Duration timeout_for(const std::string& server, Duration left);
 
-  void on_answer();
+  // `primary` is the one that the node named, or empty.
+  void on_answer(const std::string& primary);
   // A node that only missed a short timeout may yet answer.
   void on_loss(const std::string& server, bool was_hurried);
   // Call it while the error is being handled.
@@ -29,13 +32,17 @@ class Search {
   void throw_if_hopeless(const std::vector<std::string>& servers);
 
  private:
+  static constexpr Duration kLeastTimeout = 50ms;
+
   struct Node {
-    Duration timeout = 50ms;
-    bool is_lost = false;  // Since the last node that answered.
+    Duration timeout = kLeastTimeout;
+    bool is_named = false;  // As primary.
+    bool is_lost = false;   // Since the last node that answered.
     std::exception_ptr refusal;
   };
 
-  Duration silence_;
+  Duration silence_, last_stretch_;
+  bool is_answered_ = false;
   std::map<std::string, Node> nodes_;
 };
 

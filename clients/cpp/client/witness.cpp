@@ -16,17 +16,20 @@ void Witness::watch(const Address& primary, std::uint64_t epoch, std::string_vie
   primary_ = primary;
   epoch_ = epoch;
   cluster_id_ = cluster_id;
+  unanswered_ = 0;
   dismiss();
 }
 
-std::optional<std::string> Witness::successor(Duration silence, std::span<const std::string> servers) {
+std::optional<std::string> Witness::successor(Duration silence, std::span<const std::string> servers,
+                                              std::span<const std::string> voters) {
   if (silence < kLeastSilence) return std::nullopt;
   const Instant now = Clock::now();
   if (now < next_try_) return std::nullopt;
   next_try_ = now + pause(silence);
   if (std::min(silence, now - connected_) > kPatience) connection_.reset();
   try {
-    if (!connection_) connect(servers);
+    if (!connection_)
+      unanswered_++ < voters.size() ? connect(voters, voters_tried_) : connect(servers, servers_tried_);
     return connection_ ? ask() : std::nullopt;
   } catch (const Error&) {
     connection_.reset();
@@ -35,9 +38,9 @@ std::optional<std::string> Witness::successor(Duration silence, std::span<const 
   }
 }
 
-void Witness::connect(std::span<const std::string> servers) {
+void Witness::connect(std::span<const std::string> servers, std::size_t& tried) {
   for (std::size_t left = servers.size(); left > 0 && !connection_; left--) {
-    const std::string& server = servers[tried_++ % servers.size()];
+    const std::string& server = servers[tried++ % servers.size()];
     if (Address::parse(server) != primary_) connection_.emplace(server, access_, kConnectTimeout);
   }
   connected_ = Clock::now();
@@ -50,6 +53,7 @@ std::optional<std::string> Witness::ask() {
     if (!reply) return std::nullopt;
     if (reply->is_error()) throw Rejected(std::string(reply->text));
     is_asking_ = false;
+    unanswered_ = 0;
     const Fields info(reply->text);
     if (info.text("cluster_id") == cluster_id_ && info.number("epoch") > epoch_ &&
         !info.text("primary").empty())

@@ -21,11 +21,15 @@ class Witness {
   void dismiss() { connection_.reset(); }
   // Call every pause(), or more often. Returns the address of a later epoch's primary, once one of `servers`
   // names it. It blocks only to connect, and then briefly.
-  std::optional<std::string> successor(Duration silence, std::span<const std::string> servers);
+  //
+  // It keeps to `voters` while any of them answers. Most of them must run for there to be a successor, but
+  // any number of replicas may be silent.
+  std::optional<std::string> successor(Duration silence, std::span<const std::string> servers,
+                                       std::span<const std::string> voters = {});
   static Duration pause(Duration silence) { return std::max(kLeastSilence - silence, silence / 32); }
 
  private:
-  void connect(std::span<const std::string> servers);
+  void connect(std::span<const std::string> servers, std::size_t& tried);
   std::optional<std::string> ask();
 
   Access access_;
@@ -34,7 +38,8 @@ class Witness {
   std::string cluster_id_;  // Another cluster's epochs say nothing of this one.
 
   std::optional<Connection> connection_;
-  std::size_t tried_ = 0;  // Servers, so far.
+  std::size_t servers_tried_ = 0, voters_tried_ = 0;
+  std::size_t unanswered_ = 0;  // Tries since the last answer.
   bool is_asking_ = false;
   Instant connected_{}, next_try_{};
 };

@@ -31,11 +31,12 @@ def _one_step(method: Callable[Concatenate[Client, _Arguments], _Result]
         lock, pipeline, caller = self._turn(), self._pipeline, threading.get_ident()
         if self._caller == caller:
             raise RuntimeError(_REENTERED)
+        called_at = time.monotonic()
         try:
             while True:
                 with lock:
                     if not self._caller:
-                        self._caller, pipeline.draft = caller, pipeline.ledger
+                        self._caller, pipeline.draft, pipeline.called_at = caller, pipeline.ledger, called_at
                         result = method(self, *arguments, **named)
                         if self._must_close:
                             self._must_close = False
@@ -77,6 +78,7 @@ class Client:
         cluster = Cluster(servers, user, password, tls_ca, silence)
         self._pipeline = Pipeline(cluster, name, timeout)
         self._replicas = Replicas(cluster, patience, read_tries, read_timeout)
+        self._last_read = 0  # A write may raise `sequence` over it once it is discarded, so reads carry both.
         self._lock = threading.RLock()  # A signal handler may read or close in the middle of a call.
         self._caller = 0  # The thread that is in a _one_step method.
         self._must_close = False  # At the end of that.
@@ -211,21 +213,27 @@ class Client:
     def _read(self, command: Callable[[bytes], list[bytes]], after: int = 0,
               keys: Sequence[bytes] = ()) -> list[Any]:
         with self._turn():
-            carried = self.sequence
-            numbers = max(after, carried), min(after, carried)
+            carried, last_read = self.sequence, self._last_read
+            numbers = sorted({after, carried, last_read}, reverse=True)
             commands = [command(encode_number(numbers[0]))]
-            # The higher number does not vouch for the lower, which may have been discarded.
-            if 0 < numbers[1] < numbers[0]:
-                no_bytes = [*keys[:1], encode_number(0), encode_number(0)]
-                commands.append([encode_word(b"READRANGEAFTER"), encode_number(numbers[1]), *no_bytes])
+            # The highest number does not vouch for the others, which may have been discarded. A listing has
+            # no key that its user is sure to be allowed, so it asks for the page again.
+            for lower in (encode_number(number) for number in numbers[1:] if number > 0):
+                check = [encode_word(b"READRANGEAFTER"), lower, *keys[:1], encode_number(0), encode_number(0)]
+                commands.append(check if keys else command(lower))
             try:
                 reply = self._replicas.read(commands, numbers[0], len(keys))
             except Discarded as discarded:
                 refusal = Refused("discarded")
                 # The caller is told once. Carrying a discarded number on would refuse every later read.
-                if numbers[discarded.args[0]] == self._pipeline.sequence:
+                number = numbers[discarded.args[0]]
+                if number in (carried, last_read) and self._last_read == last_read:
+                    self._last_read = 0
+                if number == self._pipeline.sequence:
                     self._pipeline.sequence = 0
                 raise refusal from None
+            if reply[0] > self._last_read:
+                self._last_read = reply[0]
             self._pipeline.raise_sequence(reply[0])
             return reply
 

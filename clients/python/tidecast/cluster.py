@@ -64,6 +64,7 @@ class Cluster:
         self._successor = ""
         self._witness: Connection | None = None
         self._witness_since = self._witness_due = 0.0
+        self._witnesses_failed = 0  # Since the last that answered.
         for server in servers:
             self._learn(server)
 
@@ -101,24 +102,30 @@ class Cluster:
         refusals: dict[str, Error] = {}
         failed: set[str] = set()  # Since the last node that answered.
         timeouts: dict[str, float] = {}  # Short, so that a silent node does not outlast an election by much.
+        named: set[str] = set()  # What the nodes that answered gave as the primary, which may be nothing.
         began = time.monotonic()
+        last_stretch = min(self.silence, (deadline - began) / 2)
         while True:
             redirected = primary not in ("", lost)
             server = primary if redirected else min(self.servers, key=lambda each: (each in refusals,
                                                                                     self._rank(each)))
             primary, trouble = "", f"{server} is not primary"
             asked = time.monotonic()
-            is_hurried = not redirected and deadline - asked > self.silence
-            timeout = min(timeouts.get(server, _LEAST_TIMEOUT), self.silence) if is_hurried else self.silence
+            timeout = min(timeouts.get(server, _LEAST_TIMEOUT), self.silence)
+            if named and server not in named:  # A bystander never gets much of the time that is left.
+                timeout = min(timeout, max((deadline - asked) / 4, _LEAST_TIMEOUT))
+            elif redirected or deadline - asked <= last_stretch:  # The network may be slow.
+                timeout = self.silence
             try:
                 connection, info = self.connect(server, timeout)
                 if info["role"] == "primary":
                     self._primary, self._primary_id = server, connection.cluster_id
-                    self.epoch = int(info["epoch"])
+                    self.epoch, self._witnesses_failed = int(info["epoch"]), 0
                     return connection
                 connection.close()
                 failed.clear()
                 primary = info["primary"] and self._learn(info["primary"])
+                named.add(primary)
             except ConnectionLost as error:
                 lost, trouble = server, str(error)
                 if timeout < self.silence and time.monotonic() - asked >= timeout:
@@ -192,16 +199,20 @@ class Cluster:
         if not others or now < self._witness_due:
             return ""
         witness, self._witness = self._witness, None  # Until it has answered.
-        server = witness.server if witness else min(others, key=self._rank)
+        # Most voters must run for there to be a successor, but any number of replicas may be silent.
+        voters = [server for server in others if server in self.voters]
+        choices = voters if self._witnesses_failed < len(voters) else others
+        server = witness.server if witness else min(choices, key=self._rank)
         try:
             if not witness:
                 witness, self._witness_since = self._open(server, _WITNESS_TIMEOUT), now
             info = _fields(witness.require("INFO"))
         except (ConnectionLost, Error):
             self._witness_due = now + _WITNESS_BACK_OFF * (time.monotonic() - now)
+            self._witnesses_failed += 1
             self.suspect(server)
             return ""
-        self._witness = witness
+        self._witness, self._witnesses_failed = witness, 0
         if min(silence, now - self._witness_since) > _WITNESS_PATIENCE:
             self.dismiss_witness()
         is_later = info.get("cluster_id", "") == self._primary_id and int(info["epoch"]) > self.epoch

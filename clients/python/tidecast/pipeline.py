@@ -63,6 +63,8 @@ class Pipeline:
     def __init__(self, cluster: Cluster, name: str, timeout: float) -> None:
         self.sequence = 0
         self.ledger = self.draft = Ledger()
+        self.called_at = 0.0  # Before the present call waited for its turn.
+        self._lost_since = 0.0  # When the search for a primary began, until a step succeeds.
         self._cluster = cluster
         self._name = name
         self._timeout = timeout
@@ -218,7 +220,8 @@ class Pipeline:
             primary, self._primary = self._primary, None
             try:
                 if not primary:
-                    deadline = deadline or time.monotonic() + self._timeout
+                    self._lost_since = self._lost_since or time.monotonic()
+                    deadline = max(self.called_at, self._lost_since) + self._timeout
                     self._abandoned = max(self._abandoned, self._sent)
                     self._sent = 0
                     primary = self._cluster.connect_to_primary(deadline)
@@ -232,7 +235,7 @@ class Pipeline:
                 self._leave(primary)
                 raise
             else:
-                self._primary = primary
+                self._primary, self._lost_since = primary, 0.0
                 return result
 
     def _send(self, primary: Connection) -> None:
