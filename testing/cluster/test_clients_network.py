@@ -141,6 +141,29 @@ def test_a_forget_that_found_no_primary_is_finished_before_the_next_write(relaye
     assert client.write(Write()) and client.last_request() == 1
 
 
+@open_bug("K150")
+def test_a_late_copy_of_a_claim_does_not_undo_a_forget(relayed, relay):
+    def hold_claim(link, data):
+        if b"CLAIM\r\n$4\r\ndesk\r\n$1\r\n0\r\n" not in data or held:
+            return data
+        held.append((link, data))
+        link.cut()
+
+    def deliver_claim(link, _):
+        [(slow, claim)] = held
+        relay.on_reply = lambda link, data: answered.set() if link is slow else data
+        slow.node.sendall(claim)
+        answered.wait(20)
+        link.cut()
+
+    client, held, answered = connect(relay.address), [], threading.Event()
+    relay.on_request = hold_claim
+    client.write(Write())
+    on_next_number(relay, deliver_claim)
+    client.forget()
+    assert answered.is_set() and client.write(Write())
+
+
 def test_a_reply_that_no_node_gives_is_taken_for_no_outcome_or_value(relayed, relay):
     client = connect(relay.address, read_tries=1)
     client.last_request()
@@ -259,6 +282,32 @@ def test_a_node_that_refuses_the_login_is_passed_over(lab, relay):
             call()
 
 
+def test_a_read_that_one_node_forbids_is_tried_on_another(lab, relay):
+    relay.port = lab.node(5)["port"]
+    relay.on_request = lambda link, data: (
+        link.client.sendall(b"-NOPERM this user may not read 'k'\r\n") if b"READAFTER" in data else data)
+    assert connect(relay.address, lab.address(6), read_timeout=10).read("k").values == [None]
+    with pytest.raises(Error, match="NOPERM"):
+        connect(relay.address, read_tries=1).read("k")
+
+
+def test_a_listed_name_that_does_not_resolve_is_passed_over(lab):
+    gone = "gone.test:7400"
+    real = socket.getaddrinfo
+
+    def resolve(host, *more, **named):
+        if host == "gone.test":
+            raise socket.gaierror(socket.EAI_NONAME, "Name or service not known")
+        return real(host, *more, **named)
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(socket, "getaddrinfo", resolve)
+        client = connect(gone, lab.address(5))
+        assert client.write(Write()) and client.read("k").values == [None]
+        with pytest.raises(Error, match="cannot resolve"):
+            connect(gone)
+
+
 def test_a_reader_outlives_its_one_standby_and_its_idle_connections(lab, relay):
     relay.port = lab.node(5)["port"]
     idle = connect(relay.address, read_tries=1, read_timeout=10)
@@ -317,7 +366,8 @@ def test_a_write_does_not_hide_that_an_earlier_read_was_discarded(lab, relay):
     relay.port = lab.node(5)["port"]
     clients = [connect(relay.address, name=name, read_timeout=10) for name in ("reads", "lists")]
     lost = clients[0].write(Write().put("k", "v")) + 1
-    relay.on_reply = lambda link, data: b"*2\r\n:%d\r\n$-1\r\n" % lost if data.startswith(b"*2\r\n:") else data
+    reading = b"*2\r\n:%d\r\n$-1\r\n" % lost
+    relay.on_reply = lambda link, data: reading if data.startswith(b"*2\r\n:") else data
     assert [client.read("k").sequence for client in clients] == [lost] * 2
     relay.on_reply = lambda link, data: data
     lab.run("kill", "all")

@@ -4,6 +4,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/numbers.hpp"
 #include "base/types.hpp"
 #include "client/search.hpp"
 
@@ -20,12 +21,28 @@ Access with_full_path(Access access) {
   return access;
 }
 
+bool has_port(std::string_view server) {
+  const std::size_t colon = server.rfind(':');
+  return colon != std::string_view::npos && colon > 0 && parse_whole<std::uint16_t>(server.substr(colon + 1));
+}
+
 }  // namespace
 
 Cluster::Cluster(const std::vector<std::string>& servers, Access access, Duration silence)
     : access_(with_full_path(std::move(access))), silence_(silence) {
   if (servers.empty()) fail("name at least one server, like 127.0.0.1:7400");
-  for (const std::string& server : servers) learn(server, false);
+  // A node's name may go when the node does, so one that resolves is enough.
+  std::exception_ptr unresolved;
+  for (const std::string& server : servers) {
+    try {
+      learn(server, false);
+    } catch (const Error&) {
+      if (!has_port(server)) throw;
+      unresolved = std::current_exception();
+      nodes_.push_back({to_ask_.emplace_back(server), {}});
+    }
+  }
+  if (version_ == 0) std::rethrow_exception(unresolved);
 }
 
 Connection Cluster::connect_to_primary(Instant deadline) {

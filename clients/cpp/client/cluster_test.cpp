@@ -51,6 +51,22 @@ TEST(Cluster, OneNodeThatRefusesTheLoginIsPassedOver) {
   EXPECT_TRUE(Client(options({stale.server(), primary.server()})).read({"a"}));
 }
 
+TEST(Cluster, AReadThatOneNodeForbidsIsTriedOnAnother) {
+  ScriptedNode stale({"-NOPERM this user may not read 'a'", "-NOPERM this user may not read 'a'"});
+  ScriptedNode fresh({kServed});
+  EXPECT_TRUE(Client(options({stale.server(), fresh.server()})).read({"a"}));
+  EXPECT_THROW((void)Client(options({stale.server()})).read({"a"}), Rejected);
+}
+
+TEST(Cluster, AListedNameThatDoesNotResolveIsPassedOver) {
+  const std::string gone = "gone..node:7400";  // The resolver refuses it without asking a server.
+  ScriptedNode primary({":0", ":5", kServed});
+  EXPECT_EQ(Client(options({gone, primary.server()})).write(Write()).sequence, 5);
+  EXPECT_TRUE(Client(options({gone, primary.server()})).read({"a"}));
+  EXPECT_THROW(Client(options({gone})), Error);
+  EXPECT_THROW(Client(options({"no port", primary.server()})), Error);
+}
+
 TEST(Cluster, ALoginThatThePrimaryOrEveryNodeRefusesFailsAtOnce) {
   ScriptedNode primary({}), other({}), standby({}, "role:standby\r\nprimary:" + primary.server());
   primary.override_with(refuse_logins());

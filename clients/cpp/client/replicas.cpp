@@ -123,7 +123,8 @@ Listing Replicas::list(Scratch& scratch, Least least, std::string_view prefix, s
 Reading Replicas::ask_any(Scratch& scratch) {
   Reading reading{.refusal = Refusal::stale, .reason = "unreachable"};
   bool is_answered = false;
-  std::exception_ptr failure;  // A refused login or an untrusted certificate may be one node's fault alone.
+  std::exception_ptr
+      failure;  // A refused login or key, or an untrusted certificate, may be one node's fault.
   scratch.tried.clear();
   while (std::optional<Try> attempt = choose(scratch.tried)) {
     // When no node answers in time, it is more likely the client or its network that is slow.
@@ -133,7 +134,8 @@ Reading Replicas::ask_any(Scratch& scratch) {
     try {
       reading = ask(*attempt, timeout, scratch);
     } catch (const Forbidden&) {
-      throw;
+      failure = std::current_exception();
+      continue;  // It is not shunned, since it may serve other keys.
     } catch (const Error& error) {
       if (!dynamic_cast<const ConnectionLost*>(&error)) failure = std::current_exception();
       attempt->connection.reset();

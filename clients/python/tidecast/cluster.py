@@ -65,8 +65,16 @@ class Cluster:
         self._witness: Connection | None = None
         self._witness_since = self._witness_due = 0.0
         self._witnesses_failed = 0  # Since the last that answered.
+        unresolved = []  # A node's name may go when the node does, so one that resolves is enough.
         for server in servers:
-            self._learn(server)
+            try:
+                self._learn(server)
+            except Error as error:
+                unresolved.append(error)
+                self._addresses[server] = ("", 0)
+                self.servers.append(server)
+        if all(address == ("", 0) for address in self._addresses.values()):
+            raise unresolved[0]
 
     def connect(self, server: str, timeout: float) -> tuple[Connection, dict[str, str]]:
         """Also returns the node's INFO."""

@@ -62,6 +62,9 @@ class Replicas:
                 return served
             if str(replies[refused[0]]).startswith("DISCARDED"):
                 raise Discarded(refused[0])
+            if str(replies[refused[0]]).startswith("NOPERM"):  # Its passwords file may be out of date.
+                failure = Error(str(replies[refused[0]]))
+                continue
             reason = _reason_to_try_another(str(replies[refused[0]]))
             self._shun(server, _SHUN_AFTER_REFUSAL)
         raise failure if failure and not reason else Refused(reason or "unreachable")
