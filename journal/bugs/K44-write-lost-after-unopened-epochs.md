@@ -25,7 +25,7 @@ and so asked for a snapshot of no particular length.
 `UnopenedEpochs.AVoterThatWonThemKeeps...` stages the case with the real length, and `Epochs.*` compare random forks.
 
 The history's length is now a parameter. With the old comparison (`testing/planted/compare-by-history.patch`), `tidecast sim --history 3` shows this bug in 7 of the first 1,500 seeds. The model finds it with
-`HISTORY=2`, without the rules `unknown_is_not_zero` and `unapplied_epochs_are_known`.
+`HISTORY=2`, as CI does, and with `HISTORY=3` after 9 million states, both without the rules `unknown_is_not_zero` and `unapplied_epochs_are_known`.
 
 ## Cost
 
