@@ -1,6 +1,7 @@
 // A client's reads.
 #include <gmock/gmock.h>
 
+#include "base/test_open_bug.hpp"
 #include "client/test_node.hpp"
 
 namespace tidecast::client {
@@ -70,6 +71,26 @@ TEST(Client, AWriteDoesNotHideThatAnEarlierReadWasDiscarded) {
     EXPECT_EQ(client.sequence(), 50);
     EXPECT_EQ(client.read({"a"}).sequence, 60);
   }
+}
+
+TEST(Client, AReadThatSpansAPowerCutDoesNotHideAnotherThreadsDiscardedRead) {
+  std::atomic<bool> is_held = false, is_cut = false;
+  ScriptedNode first({"-BEHIND", "*2\r\n:12\r\n$-1"}), second({});
+  const auto after_the_cut = [&](const Reply& command) -> std::optional<std::string> {
+    if (command.items.size() < 3) return std::nullopt;
+    for (is_held = true; !is_cut;) std::this_thread::sleep_for(1ms);
+    return command.items[1] == "12" ? "-ERR DISCARDED" : "*2\r\n:60\r\n$-1";
+  };
+  second.override_with(after_the_cut);
+  Client client(options({first.server(), second.server()}));
+  std::jthread slow([&] { (void)client.read({"a"}); });
+  while (!is_held) std::this_thread::sleep_for(1ms);
+  std::this_thread::sleep_for(110ms);  // Until the first is no longer shunned.
+  EXPECT_EQ(client.read({"a"}).sequence, 12);
+  first.override_with(after_the_cut);
+  is_cut = true;
+  slow.join();
+  expect_open_bug("K144", [&] { EXPECT_EQ(client.read({"a"}).refusal, Refusal::discarded); });
 }
 
 TEST(Client, AReadingOutlivesItsThread) {
