@@ -72,7 +72,7 @@ def test_a_node_whose_clock_ran_back_is_restarted_unless_its_seat_is_needed(mana
     always(lambda: not manager.is_asked_to_restart(pids[3]), 0.5)
 
 
-@pytest.mark.parametrize("dead", [pytest.param("a", marks=open_bug("K28")), "b"])
+@pytest.mark.parametrize("dead", "ab")
 def test_a_stuck_voter_asks_the_others_over_either_network(manager, start_lab, dead):
     lab = start_lab(4, "--networks", 2, settings={"timers.transfer_idle": "1s"}, env=manager.environment)
     lab.run("outage", "--network", dead)

@@ -89,7 +89,8 @@ void HealthCheck::send_beacon(Instant now, const Role& role) {
              .count = ++beacons_sent_,
              .missed_permille = in_permille(trial_commits_.missed_share(now)),
              .wait = role.primary ? wait_.current(now) : std::uint16_t{},
-             .checkpoint_sync_ns = std::max(last_checkpoint_sync_, checkpoint_sync_.value_or(0ns)).count()},
+             .checkpoint_sync_ns = std::max(last_checkpoint_sync_, checkpoint_sync_.value_or(0ns)).count(),
+             .catchup_b = context_.settings.catchup_b},
             health::kBaseMtu, role.primary ? bytes_of(present(now)) : Bytes{});
   if (!role.primary) return;
   if (beacons_sent_ % health::kBeaconsPerTrial == 0) try_sizes();

@@ -16,6 +16,9 @@
 
 namespace tidecast::node {
 
+// For catch-up, on each network.
+using VoterAddresses = std::array<std::array<Address, frame::kSides>, kVoters>;
+
 // The real world behind the protocol: the link, the table, the disk and catch-up connections.
 // The node's thread only, unless a method says otherwise.
 class Machine final : public replication::Host {
@@ -39,7 +42,7 @@ class Machine final : public replication::Host {
   const link::Network& network() const { return network_; }
   std::uint64_t send_drops() const { return network_.send_drops(); }
   // The catch-up addresses of the other voters, where known.
-  const std::array<Address, kVoters>& voters() const { return voters_; }
+  const VoterAddresses& voters() const { return voters_; }
   const table::Table& table() const { return table_; }
   const frame::Rejections& rejections() const { return network_.envelope().rejections(); }
   // When it last ignored a frame as unauthentic, and one of another version.
@@ -120,7 +123,7 @@ class Machine final : public replication::Host {
   std::optional<transfer::Saver> saver_;
   std::jthread populator_;  // Of the ring, so that a restart does not wait for that.
   ClusterId cluster_;
-  std::array<Address, kVoters> voters_;
+  VoterAddresses voters_;
 
   const Instant started_ = Clock::now();
   std::atomic<std::uint32_t> troubles_{0};

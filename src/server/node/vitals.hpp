@@ -34,7 +34,7 @@ struct Vitals {
   std::uint64_t once_bytes = 0;
   std::optional<resp::Backend::StateHash> state_hash;
   std::vector<std::pair<NodeId, replication::Directory::Entry>> directory;
-  std::array<Address, kVoters> voters;
+  VoterAddresses voters;
   resp::Series series;
   std::uint64_t refusal_episodes = 0;
 };
