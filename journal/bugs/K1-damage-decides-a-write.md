@@ -17,7 +17,7 @@ Guards, sums, diffs and `ONCE` records read the table without its checks. The st
 The sequencer looks at the table only through `Verifier` and `Table::find_verified`, with and without drafts. They verify the whole entry for every clause, since a patch or a removal also depends on its sizes and its key.
 For a missing key they look for a slot that damage has changed, and each batch ends with a comparison of the hasher. On damage the batch is dropped, and the primary steps down.
 
-A slot that has become all zeros still hides its key until the scrub comes by. No flipped bit does that.
+A slot that had become all zeros still hid its key. That was [K125](K125-zeros-in-the-index.md).
 
 ## Test
 

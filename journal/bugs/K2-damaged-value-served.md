@@ -16,11 +16,11 @@ Readers checked offsets and write numbers, but not an entry's check.
 
 A reader verifies the whole entry after each copy. For a missing key it looks for a damaged slot or entry that may have hidden it, and verifies the hasher. It refuses as `damaged` if the entry fails and no write has reached it. A listing refuses a page with a key that does not fit its slot.
 
-Two cases remain. A slot that has become all zeros hides its key until the scrub finds it, and nothing but a second copy of the index could show that. And a copy is served unverified if a write reaches its entry during the verification: refusing it would starve range reads of a large value that keeps changing.
+A slot that had become all zeros was [K125](K125-zeros-in-the-index.md). One case remains: a copy of an entry of over 4 KiB is served unverified if a write reaches it during the verification: refusing it would starve range reads of a large value that keeps changing.
 
 ## Test
 
-`DamagedReads` in `src/state/table/damage_test.cpp`. The zeroed slot is marked as expected to fail.
+`DamagedReads` in `src/state/table/damage_test.cpp`. The case that remains has a test that is expected to fail.
 
 ## Cost
 
@@ -29,4 +29,4 @@ A range of a large value costs a pass over the whole value. On a quiet machine, 
 
 ## Tries and wrong guesses
 
-None.
+The first fix served an entry of any size unverified if a write reached it meanwhile, on the guess that this is rare for a small one. An outside check read wrong values from a hot 400-byte record. A small entry is now copied again.

@@ -5,7 +5,7 @@ namespace tidecast::sim {
 using Action = disk::CheckpointCycle::Action;
 using State = disk::CheckpointCycle::State;
 
-bool Checkpoints::step(Folder& folder, bool is_rewinding, bool is_table_sound) {
+bool Checkpoints::step(Folder& folder, bool is_rewinding) {
   if (world_.now() < due_) return false;
   is_working_ = false;
   facts_.synced = folder.log_end();
@@ -14,7 +14,7 @@ bool Checkpoints::step(Folder& folder, bool is_rewinding, bool is_table_sound) {
   facts_.is_rewinding = is_rewinding;
   const Action action = cycle_.poll(world_.now(), facts_);
   if (action == Action::give_up) writer_.reset();
-  if (cycle_.state() == State::scanning) scan(is_table_sound);
+  if (cycle_.state() == State::scanning) scan();
   if (action != Action::publish) return false;
   require(label_.end.position <= folder.log_end(), "a checkpoint ends within its log");
   publish(folder, label_, file_.take());
@@ -22,16 +22,14 @@ bool Checkpoints::step(Folder& folder, bool is_rewinding, bool is_table_sound) {
   return true;
 }
 
-void Checkpoints::scan(bool is_table_sound) try {
+void Checkpoints::scan() try {
   using Step = snapshot::SnapshotWriter::Step;
   Dice& dice = world_.dice;
   due_ = world_.now() + dice.between(scenario_.sync / 2, scenario_.sync);
-  // A real scan would fail on the damaged entry too, but only after a second of retries.
-  if (!is_table_sound) fail("the table is damaged");
   const auto& [least_start, records, is_urgent] = cycle_.scope();
   if (!writer_) {
     file_ = Pipe();
-    writer_.emplace(feed_, least_start, dice.spread(4096, 65536), records);
+    writer_.emplace(feed_, least_start, dice.spread(4096, 65536), records, snapshot::Purpose::checkpoint);
   }
   Step step = writer_->step(file_.sink());
   while (step == Step::worked && is_urgent && dice.chance(0.8)) step = writer_->step(file_.sink());

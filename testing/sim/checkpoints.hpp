@@ -27,7 +27,7 @@ class Checkpoints {
   void on_logged(std::uint64_t writes) { facts_.log_writes += writes; }
 
   // A little more work, if some is due. True if it has put a checkpoint in `folder`.
-  bool step(Folder& folder, bool is_rewinding, bool is_table_sound);
+  bool step(Folder& folder, bool is_rewinding);
   // When it has more to do without waiting for others.
   Instant wakeup() const { return is_working_ ? due_ : Instant::max(); }
 
@@ -36,7 +36,7 @@ class Checkpoints {
   void install(Folder& folder, const log::Point& end, Buffer snapshot);
 
  private:
-  void scan(bool is_table_sound);
+  void scan();
   void publish(Folder& folder, const disk::CheckpointLabel& label, Buffer snapshot);
 
   World& world_;

@@ -41,7 +41,7 @@ class Drive {
   const Folder& files() const { return *files_; }
 
   // Finishes what is due. False if the disk has failed, which ends the process.
-  [[nodiscard]] bool finish_due(bool is_table_sound);
+  [[nodiscard]] bool finish_due();
   // Starts the next operation, and returns when to come back.
   Instant start_next();
 
@@ -115,7 +115,6 @@ class Drive {
   std::optional<Buffer> staged_;  // That write's records, once the ring may have changed.
   Instant hung_until_{}, slow_until_{};
   Duration slowness_{};
-  Sequence sound_from_;  // The first write decided after the last abandon_checkpoint().
   bool is_full_ = false;
 };
 

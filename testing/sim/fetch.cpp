@@ -97,12 +97,12 @@ bool Fetch::give_snapshot() {
     return true;
   }
   if (!is_written_ && !(holds_scan && has_begun_)) {
-    // A real scan would fail on the damaged entry too, but only after a second of retries.
+    // Its snapshot could only be refused, which is otherwise taken for a bug.
     if (donor_->has_flipped_bit()) fail("the donor's table is damaged");
     if (!writer_) {
       writer_ = std::make_unique<snapshot::SnapshotWriter>(
           donor_->feed(), position_, holds_scan ? 2048 : cluster_.world.dice.spread(2048, 65536),
-          snapshot::Records::omitted);
+          snapshot::Records::omitted, snapshot::Purpose::catch_up);
     }
     const std::size_t before = pipe_.unread().size();
     is_written_ = writer_->step(pipe_.sink()) == Step::done;

@@ -37,8 +37,7 @@ bool Value::matches(std::optional<std::string_view> bytes) const {
   if (!bytes || size == 0) return !bytes && size == 0;
   if (bytes->size() != size || load<std::int64_t>(to_bytes(*bytes).data()) != number) return false;
   const std::string_view rest = bytes->substr(sizeof number, size - sizeof number - 1);
-  return rest.front() == fill && rest.substr(1) == rest.substr(0, rest.size() - 1) &&
-         static_cast<char>(bytes->back() & ~kFlippedBit) == fill;
+  return rest.front() == fill && rest.substr(1) == rest.substr(0, rest.size() - 1) && bytes->back() == fill;
 }
 
 void Write::encode(Buffer& requests) const {

@@ -16,10 +16,6 @@ constexpr std::array<std::string_view, 3> kClients{"ann", "bob", "cy"};
 constexpr std::uint8_t kContested = kClients.size();
 constexpr std::string_view kContestedName = "dee";
 
-// The one bit, of a value's last byte, that the simulator damages. It is wrong until the node's scrub finds
-// it.
-constexpr unsigned char kFlippedBit = 0x80;
-
 // Its bytes are `number`, then `fill` up to `size`.
 struct Value {
   std::int64_t number = 0;

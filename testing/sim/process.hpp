@@ -134,7 +134,8 @@ class Process final : public Port, public replication::Host {
   Instant last_turn_;  // On its own clock.
   std::uint64_t clock_faults_ = 0;
   Instant last_scrub_ = last_turn_;
-  std::string flipped_key_;
+  std::uint64_t flipped_cell_ = 0;
+  std::optional<std::uint64_t> flipped_slot_;
   bool has_flipped_bit_ = false;
 };
 

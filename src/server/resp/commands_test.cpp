@@ -67,6 +67,16 @@ TEST_F(Commands, TransactionsAreAllOrNothing) {
                 "+OK\r\n+QUEUED\r\n+QUEUED\r\n*2\r\n*2\r\n:1\r\n$-1\r\n*3\r\n:1\r\n$-1\r\n$-1\r\n");
 }
 
+// The node checks each batch.
+TEST_F(Commands, APipelineOfForgetsComesInSmallBatches) {
+  std::string requests, replies;
+  for (int name = 1; name <= 100; ++name) {
+    requests += fmt::format("WRITE FORGET desk{}\n", name);
+    replies += fmt::format(":{}\r\n", name);
+  }
+  connect().expect(requests, replies);
+}
+
 // Each value is verified whole, so this is a large read.
 TEST_F(Commands, AFewBytesOfManyLargeValuesComeInTheirTurn) {
   const TestClient client = connect();
@@ -77,6 +87,22 @@ TEST_F(Commands, AFewBytesOfManyLargeValuesComeInTheirTurn) {
     values += fmt::format("$2\r\n{0}{0}\r\n", key);
   }
   client.expect(ranges + " none 0 1\nPING\n", "*10\r\n:8\r\n" + values + "$-1\r\n+PONG\r\n");
+}
+
+TEST_F(Commands, IntegersOfManyLargeValuesAreReadOnAThreadOfTheirOwn) {
+  const TestClient client = connect();
+  std::string ranges = "READINT", values;
+  for (char key = 'a'; key < 'i'; ++key) {
+    client.ask(request(
+        {"PUT", std::string(1, key), std::string(1, key) + std::string(kMaxValueBytes - 9, 0) + "12345678"}));
+    ranges += fmt::format(" {} 0", key);
+    values += fmt::format(":{}\r\n", int{key});
+  }
+  client.expect(ranges + " none 0\nPING\n", "*10\r\n:8\r\n" + values + "$-1\r\n+PONG\r\n");
+  EXPECT_THAT(client.ask(fmt::format("{} a {}\n", ranges, kMaxValueBytes - 8)), StartsWith("-ERR"));
+  // Only such a read opens the table again.
+  std::filesystem::rename(file, folder / "aside");
+  EXPECT_THAT(client.ask(ranges + "\n"), StartsWith("-STALE loading"));
 }
 
 TEST_F(Commands, ALargeReadInMultiGivesTheRepliesAfterItsLastValue) {

@@ -102,12 +102,25 @@ void encode(const Reading& reading, std::span<const std::uint16_t> parts, Encode
   flush();
 }
 
+void encode_integers(const Reading& reading, Reader::Ranges ranges, auto next_encoder) {
+  // Checked first, since an error must be the whole reply.
+  std::array<std::int64_t, kMaxReadKeys> numbers;
+  for (std::size_t at = 0; at < ranges.size(); ++at) {
+    if (const auto& bytes = reading.values[at]) numbers[at] = to_integer(ranges[at].key, *bytes);
+  }
+  Encoder out = next_encoder();
+  out.array(1 + ranges.size());
+  out.integer(reading.sequence);
+  for (std::size_t at = 0; at < ranges.size(); ++at)
+    reading.values[at] ? out.integer(numbers[at]) : out.nil();
+}
+
 // A read that is made, and encoded a value at a time, on a thread of its own.
 struct LargeRead {
   Services& services;
   std::uint64_t after;
   Duration patience;
-  bool resp3;
+  bool resp3, as_integers;
   std::vector<std::uint16_t> parts;
   std::vector<Range> ranges;
   std::vector<std::string> keys;  // Of the ranges, whose own views do not outlive the request.
@@ -141,10 +154,16 @@ struct LargeRead {
 
     Memory memory(SIZE_MAX);
     ByteQueue encoded(memory);
-    encode(reading, parts, {encoded, resp3}, [&] {
+    const auto send = [&] {
       sink(to_bytes(encoded.view()));
       encoded.clear();
-    });
+    };
+    if (as_integers) {
+      encode_integers(reading, ranges, [&] { return Encoder{encoded, resp3}; });
+      send();
+    } else {
+      encode(reading, parts, {encoded, resp3}, send);
+    }
     return std::nullopt;
   }
 };
@@ -215,11 +234,13 @@ Wait Session::serve_read(std::uint64_t after, Reader::Ranges ranges, std::span<c
 }
 
 Wait Session::start_large_read(std::uint64_t after, Reader::Ranges ranges,
-                               std::span<const std::uint16_t> parts, std::size_t most_bytes) {
+                               std::span<const std::uint16_t> parts, std::size_t most_bytes,
+                               bool as_integers) {
   LargeRead job{context_.services,
                 after,
                 patience_.left(),
                 replies_.resp3,
+                as_integers,
                 {parts.begin(), parts.end()},
                 {ranges.begin(), ranges.end()},
                 {}};
@@ -287,22 +308,17 @@ Wait Session::refuse_read(const Reading& reading, std::uint64_t wanted) {
 Wait Session::read_integers(Words words) {
   const Reader::Ranges ranges = parse_ranges(words.subspan(1), context_.ranges, sizeof(std::int64_t));
   check_scope(ranges);
-  const Reading reading = read_table(0, ranges);
+  const std::size_t verified = bytes_to_verify(context_.services.backend.table(), ranges);
+  const Reading reading = read_table(0, verified > kMostBytesInTurn ? Reader::Ranges{} : ranges);
   const std::uint64_t wanted = replies_.last_written();
   if (!reading || reading.sequence < wanted) return refuse_read(reading, wanted);
-
-  // Checked first, since an error must be the whole reply.
-  std::array<std::int64_t, kMaxReadKeys> numbers;
-  for (std::size_t at = 0; at < ranges.size(); ++at) {
-    if (const auto& bytes = reading.values[at]) numbers[at] = to_integer(ranges[at].key, *bytes);
+  if (reading.values.empty()) {
+    const std::size_t size = Encoder::kMostFraming * (ranges.size() + 2) + kLargeReadOverhead;
+    return grant_.covers(size) ? start_large_read(reading.sequence, ranges, {}, size, true) : Wait::memory;
   }
-  Encoder out = replies_.next();
-  out.array(1 + ranges.size());
-  out.integer(reading.sequence);
-  for (std::size_t at = 0; at < ranges.size(); ++at)
-    reading.values[at] ? out.integer(numbers[at]) : out.nil();
+  encode_integers(reading, ranges, [&] { return replies_.next(); });
   ++context_.reads_served;
-  return bytes_to_verify(context_.services.backend.table(), ranges) < kLongReply ? Wait::nothing : Wait::turn;
+  return verified < kLongReply ? Wait::nothing : Wait::turn;
 }
 
 Wait Session::list(Words words) {

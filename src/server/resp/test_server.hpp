@@ -69,11 +69,17 @@ class FakeNode : public Backend {
     channel.submitted.pop();
     batch.origin->on_taken(batch.requests.size());
     std::this_thread::sleep_for(time_per_batch.load());
+    std::size_t forgets = 0;
+    for (const writes::EncodedClause clause : writes::EncodedClauses(batch.requests))
+      forgets += clause.verb() == writes::Verb::forget;
+    EXPECT_LE(forgets, 16);
     EXPECT_TRUE(batch.count == 1 || batch.requests.size() <= WriteBatch::kBatchBytes);
     batch.origin->severed |= deposed;
     batch.primary = Address::parse("127.0.0.1:9");
     const std::lock_guard lock(mutex_);
-    for (const std::byte* at = batch.requests.data(); batch.outcomes.size() < batch.count;) {
+    Bytes requests = batch.requests;
+    writes::take_user(requests);
+    for (const std::byte* at = requests.data(); batch.outcomes.size() < batch.count;) {
       batch.outcomes.push_back(batch.origin->severed ? writes::Outcome{writes::Status::not_primary}
                                                      : decide(at));
     }

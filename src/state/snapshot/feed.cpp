@@ -33,7 +33,7 @@ void Feed::copy_to_taps(Bytes records) {
   });
 }
 
-void Feed::poll_taps(const log::Point& applied) {
+void Feed::poll_taps(const log::Point& applied, Position agreed) {
   for_each_tap([&](Tap& tap, State state) {
     if (state == State::waiting && applied.position >= tap.least_start_) {
       tap.start_ = applied;
@@ -42,8 +42,10 @@ void Feed::poll_taps(const log::Point& applied) {
     } else if (state == State::flowing && tap.is_closing_.load(std::memory_order_acquire)) {
       tap.end_ = applied;
       tap.end_hash_ = table_.hash();
-      tap.state_ = State::ended;
+      tap.state_ = state = State::doubtful;
     }
+    if (state == State::doubtful && (agreed >= tap.end_.position || !tap.needs_agreement_))
+      tap.state_ = State::ended;
   });
 }
 
@@ -57,6 +59,7 @@ void Feed::abort() {
 Feed::Tap::Tap(Feed& feed, Position least_start, Records records, Purpose purpose)
     : records_(records == Records::carried ? feed.table_.capacity() / 16 : 0),
       omits_(records == Records::omitted),
+      needs_agreement_(purpose != Purpose::catch_up),
       least_start_(least_start),
       feed_(feed) {
   std::span<std::atomic<Tap*>> slots = std::span(feed.taps_).first(kMostTaps);

@@ -33,8 +33,9 @@ class Feed {
   }
   // Between records, at least every few milliseconds while the table is whole: starts and ends snapshots.
   // Every record before `applied` has been through on_applied().
-  void poll(const log::Point& applied) {
-    if (is_tapped()) poll_taps(applied);
+  // The table's hash is known to have been right at `agreed`.
+  void poll(const log::Point& applied, Position agreed = {UINT64_MAX}) {
+    if (is_tapped()) poll_taps(applied, agreed);
   }
   // The table is about to be cleared, or the node is stopping: snapshots under way or waiting fail.
   void abort();
@@ -45,7 +46,7 @@ class Feed {
  private:
   bool is_tapped() const { return tap_count_.load(std::memory_order_relaxed) != 0; }
   void copy_to_taps(Bytes records);
-  void poll_taps(const log::Point& applied);
+  void poll_taps(const log::Point& applied, Position agreed);
   template <class Visit>
   void for_each_tap(const Visit& visit);
 
@@ -61,7 +62,10 @@ class Feed {
 // One snapshot's share of a feed: the records between two points. For one thread, which may be the table's.
 class Feed::Tap {
  public:
-  enum class State : std::uint8_t { waiting, flowing, ended, overflowed, aborted };
+  // It is `doubtful` from its end until the hash has agreed there or later. A change to a damaged entry
+  // leaves a hash that no load would reach, and only another node can tell. A peer that catches up finds out
+  // itself.
+  enum class State : std::uint8_t { waiting, flowing, doubtful, ended, overflowed, aborted };
 
   // Starts to flow at the next poll() that has reached `least_start`. Throws if the feed has no slot left.
   Tap(Feed& feed, Position least_start, Records records, Purpose purpose);
@@ -86,7 +90,7 @@ class Feed::Tap {
   friend Feed;
 
   RecordQueue records_;
-  const bool omits_;
+  const bool omits_, needs_agreement_;
   const Position least_start_;
   std::atomic<std::uint64_t> omitted_{0};
   std::atomic<Sequence> reached_{};

@@ -232,9 +232,55 @@ TEST_F(DamagedReads, NorDoesABitOfALargeValue) {
   EXPECT_EQ(viewer.read(Clock::now(), 0, {&key, 1}).reason, "damaged");
 }
 
-TEST_F(DamagedReads, NorDoesASlotThatHasBecomeZero) {
-  expect_open_bug(
-      "K2", [&] { expect_right_or_refused([&] { poke(at(View::slot_offset(place_of(7).index)), 0); }); });
+// The writer changes the last key faster than the values before it can be verified.
+TEST(HotLargeValue, RangesOfManyAreServedAtTheFirstTry) {
+  constexpr std::size_t kValues = 128;
+  Table table(kValues * Heap::kPageBytes);
+  std::vector<std::string> keys(kValues);
+  std::vector<Range> ranges;
+  for (std::string& key : keys) {
+    key = std::to_string(ranges.size());
+    ranges.push_back({key, 0, 8});
+    ASSERT_TRUE(table.put(user(key), Buffer(kMaxValueBytes), {1}));
+  }
+  table.publish({1});
+  serve(table);
+  const std::jthread writer = repeat([&] {
+    std::ignore = table.patch(user(keys.back()), 64, to_bytes("more"), table.applied().next());
+    table.publish(table.applied().next());
+    std::this_thread::sleep_for(300us);
+  });
+  Viewer viewer(table.view());
+  const Query query{ranges};
+  int served = 0;
+  for (int read = 0; read < 100; ++read) served += viewer.read(Clock::now(), {&query, 1}).front() ? 1 : 0;
+  EXPECT_GT(served, 50);
+}
+
+// Whether any read of a damaged value is served in that time, while patches go on elsewhere in it.
+bool is_served_while_hot(std::size_t size, Duration time) {
+  Table table(1 << 20);
+  EXPECT_TRUE(table.put(user("hot"), Buffer(size), {1}));
+  table.publish({1});
+  serve(table);
+  const_cast<std::byte&>(table.find(user("hot")).value().value[0]) = std::byte{1};
+  const std::jthread writer = repeat([&] {
+    std::ignore = table.patch(user("hot"), 64, to_bytes("more"), table.applied().next());
+    table.publish(table.applied().next());
+    std::this_thread::sleep_for(20us);
+  });
+  Viewer viewer(table.view());
+  const Range range{"hot", 0, 8};
+  const Query query{{&range, 1}};
+  for (const Instant end = Clock::now() + time; Clock::now() < end;)
+    if (viewer.read(Clock::now(), {&query, 1}).front()) return true;
+  return false;
+}
+
+TEST(HotRecord, IsNotServedDamaged) { EXPECT_FALSE(is_served_while_hot(400, 300ms)); }
+
+TEST(HotLargeValue, IsNotServedDamaged) {
+  expect_open_bug("K2", [] { EXPECT_FALSE(is_served_while_hot(kMaxValueBytes, 60s)); });
 }
 
 TEST_F(DamagedReads, AListingDoesNotPassOverADamagedKey) {
@@ -250,6 +296,9 @@ TEST_F(Damage, ReadersAndTheWriterStayInBounds) {
   Viewer viewer(table.view());
   for (int round = 0; round < 300; ++round) {
     fill();
+    std::array<std::pair<View::Place, Slot>, kKeys> before;
+    for (int key = 0; key < kKeys; ++key)
+      before[key] = {place_of(key), table.view().slot(place_of(key).index)};
     for (int key = 0; key < kKeys; ++key) {
       const View::Place place = place_of(key);
       if (!place) continue;
@@ -265,6 +314,10 @@ TEST_F(Damage, ReadersAndTheWriterStayInBounds) {
       const std::string name = name_of(key);
       const std::string_view wanted = name;
       const Reading reading = viewer.read(Clock::now(), 0, {&wanted, 1});
+      const auto& [place, slot] = before[key];
+      const bool is_intact = table.view().slot(place.index).bits == slot.bits &&
+                             Shape::at(at(place.offset)).bits == place.shape.bits;
+      EXPECT_EQ(reading && reading.values[0].value_or("").size() == 32, is_intact);
       EXPECT_TRUE(reading ? reading.values[0].value_or("").size() <= 32 : reading.refusal == Refusal::stale);
     }
     for (int key = 0; key < kKeys; ++key) {

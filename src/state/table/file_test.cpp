@@ -41,6 +41,25 @@ TEST_F(TableFileTest, ATruncatedTableRefusesReadsUntilItIsLoadedAgain) {
   }
 }
 
+// A truncation zeroes the rest of a huge page, which a mapping may go on reading with no fault.
+TEST_F(TableFileTest, ZerosInTheIndexAreNotTakenForMissingKeys) {
+  Table table(file, kCapacity);
+  Reader reader = Reader::open(file);
+  const std::vector<std::function<void()>> uses{[&] { table.find_verified(table.view().key(user("key"))); },
+                                                [&] { table.remove(user("key"), {2}); },
+                                                [&] { std::ignore = table.put(user("key"), {}, {2}); }};
+  for (const auto& use : uses) {
+    fill(table, "value");
+    ASSERT_THAT(reader.read({"other"}).values, ElementsAre(std::nullopt));
+    ASSERT_TRUE(table.verify());
+    std::memset(table.memory().data() + kIndexOffset, 0, table.view().slots() * kSlotBytes);
+    EXPECT_EQ(reader.read({"key"}).reason, "damaged");
+    EXPECT_EQ(reader.list("", 0).refusal, Refusal::stale);
+    use();
+    EXPECT_TRUE(table.is_damaged());
+  }
+}
+
 TEST_F(TableFileTest, ReadsTakeNoMemoryFromATableThatWasGivenUp) {
   std::optional<Table> table(std::in_place, file, kCapacity);
   fill(*table, "value");

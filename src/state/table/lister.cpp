@@ -106,8 +106,9 @@ bool Lister::list_run(const View& view, std::uint64_t first, std::string_view pr
     if (!slot.empty()) {
       const bool is_of_run = slot.distance() < Slot::kFar && walked - slot.distance() < run;
       is_sound &= look_at(view, slot, first, prefix) || !is_of_run;
-    } else if (walked + 1 >= run) {
-      break;
+    } else {
+      is_sound &= view.is_vacant(slot);
+      if (walked + 1 >= run) break;
     }
   }
   fence<std::memory_order_acquire>();

@@ -159,6 +159,7 @@ Memory::Memory(const Identity& identity, const std::filesystem::path& file, cons
                bool wants_kept)
     : path_(file), group_(group), lock_(lock(file)), identity_(identity) {
   identity_.clock = clock_identity();
+  identity_.vacant = Slot::kVacantInFile;
   if (wants_kept && take_kept()) return;
   const std::string draft = draft_of(file);
   file_ = create_draft(file);

@@ -137,7 +137,7 @@ bool Scrubber::is_indexed(std::uint64_t key_hash, std::uint64_t offset) const {
 
 bool Scrubber::is_sound_slot(std::uint64_t index) const {
   const Slot slot = view_.slot(index);
-  if (slot.empty()) return true;
+  if (slot.empty()) return view_.is_vacant(slot);
   KeyCopy copy;
   if (slot.offset() < heap_offset(view_.slots()) || !view_.copy_key(slot.offset(), copy)) return false;
   const Key key = view_.key(copy.key());

@@ -10,12 +10,16 @@ void Table::set_secret(SlotSecret secret) {
   fixtures_.hasher.set_secret(secret);
   header.hasher = fixtures_.hasher;
   header.secrets.fetch_add(1, std::memory_order_release);
-  if (!blank_) std::memset(at(kIndexOffset), 0, view_.slots() * kSlotBytes);
+  if (!blank_) empty_index();
   for (Heap::SizeClass size_class = 0; size_class < Heap::classes(); ++size_class) {
     for (std::uint64_t level = 0; level < heap_.height(size_class); ++level)
       index_cells(heap_.cells_in(size_class, level));
   }
   withdraw(condition());  // Again, for a reader that saw the first and then hashed with the old secret.
+}
+
+void Table::empty_index() {
+  std::fill_n(reinterpret_cast<Word*>(at(kIndexOffset)), view_.slots(), fixtures_.identity.vacant);
 }
 
 // In two passes, so that the misses of a page's slots overlap.

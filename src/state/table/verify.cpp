@@ -15,7 +15,7 @@ bool is_truly_missing(const View& view, const Key& key) {
   std::uint64_t index = view.home(key.hash);
   for (std::uint64_t distance = 0; distance < view.slots(); ++distance, index = view.after(index)) {
     const Slot slot = view.slot(index);
-    if (slot.empty()) break;
+    if (view.is_vacant(slot)) break;
     const std::uint64_t entry = slot.offset();
     if (entry < heap_offset(view.slots()) || entry > view.size() - kTailBytes) return false;
     if (slot.matches(key.hash)) {

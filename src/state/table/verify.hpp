@@ -15,7 +15,7 @@ constexpr std::size_t kSmallEntryBytes = 4096;
 std::optional<std::uint64_t> hash_if_whole(const View& view, std::uint64_t offset);
 
 // For a key that View::locate() did not find. False if damage to its slot, its entry or the hasher may have
-// hidden it. A slot that has become zero leaves no such trace.
+// hidden it.
 bool is_truly_missing(const View& view, const Key& key);
 
 }  // namespace tidecast::table

@@ -51,6 +51,9 @@ class View {
   }
   static std::uint64_t slot_offset(std::uint64_t index) { return kIndexOffset + index * kSlotBytes; }
   Slot slot(std::uint64_t index) const { return {peek(at(slot_offset(index)))}; }
+  // Any other empty slot is damaged.
+  Slot vacant() const { return {peek(bytes_of(header().identity.vacant).data())}; }
+  bool is_vacant(Slot slot) const { return slot.bits == vacant().bits; }
 
   // After a copy from `entry`, or after finding no entry (0) for the key: whether a write later than
   // `sequence` has reached the key. The stripe comes last, since it vouches that the entry was still this
@@ -110,8 +113,9 @@ class View {
     const __m256i group = peek_group(at(slot_offset(index)));
     const __m256i wanted =
         _mm256_set1_epi64x(static_cast<std::int64_t>(key_hash << Slot::kHashShift >> Slot::kHashShift));
-    const __m256i ends = _mm256_cmpeq_epi64(_mm256_srli_epi64(group, Slot::kHashShift), wanted) |
-                         _mm256_cmpeq_epi64(group, _mm256_setzero_si256());
+    const __m256i ends =
+        _mm256_cmpeq_epi64(_mm256_srli_epi64(group, Slot::kHashShift), wanted) |
+        _mm256_cmpeq_epi64(_mm256_slli_epi64(group, 64 - Slot::kOffsetBits), _mm256_setzero_si256());
     if (const unsigned found = _mm256_movemask_pd(_mm256_castsi256_pd(ends))) [[likely]]
       return index + std::countr_zero(found);
     return probe_further(key_hash, index);

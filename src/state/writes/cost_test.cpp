@@ -82,6 +82,17 @@ TEST_F(LargeValues, ComeBackAlthoughTheirCellsWereUsedAgainOrGivenUp) {
     EXPECT_TRUE(to_text(table.find({table::Space::user, keys[key]}).value().value) == value_of(key));
 }
 
+TEST_F(LargeValues, AndForgottenNamesEndASlice) {
+  decide(for_each_key(remove));
+  for (std::size_t name = 0; name < 12; ++name) {
+    for (std::uint64_t request = 1; request <= kOnceWindow; ++request)
+      decide({once(keys[name], static_cast<std::int64_t>(request))});
+  }
+  std::size_t turns = 0;
+  for (std::size_t name = 0; name < 12; ++name) turns += decide({forget(keys[name])});
+  EXPECT_GT(turns, 12);
+}
+
 TEST(Sequencer, APutThatChangesManyPlacesIsOneChange) {
   for (const auto& [key_size, value_size] :
        {std::pair{4UL, kMaxValueBytes}, std::pair{kMaxKeyBytes, 1000UL}}) {

@@ -5,12 +5,10 @@
 namespace tidecast::writes {
 
 bool Verifier::prepare(Bytes requests) {
+  if (ends_slice()) return false;
   if (!table_.has_large_entries()) return true;
   for (const EncodedClause clause : EncodedClauses(requests.subspan(prepared_))) {
-    if (spent_ >= kSliceBytes) {
-      spent_ = 0;
-      return false;
-    }
+    if (ends_slice()) return false;
     prepared_ = clause.end() - requests.data();
     if (clause.names_client()) continue;
     const table::Key key(table::Space::user, clause.key(), clause.hash());

@@ -17,6 +17,8 @@ class Verifier {
   // Works on the large entries that the next batch names. False if its slice ended first: call it again,
   // after the thread's other duties.
   [[nodiscard]] bool prepare(Bytes requests);
+  // For other work of the batch that its requests' size does not show. It shortens the slice likewise.
+  void charge(std::size_t bytes) { spent_ += bytes; }
   // Forgets what it has verified.
   void end_batch();
 
@@ -27,6 +29,7 @@ class Verifier {
  private:
   static constexpr std::size_t kSliceBytes = 1 << 20;
 
+  bool ends_slice() { return spent_ >= kSliceBytes && std::exchange(spent_, 0) > 0; }
   std::size_t size_at(std::uint64_t place) const {
     return table::Shape::at(table_.view().at(place)).entry_size();
   }
@@ -36,7 +39,7 @@ class Verifier {
   std::unordered_set<std::uint64_t> large_;
   std::uint64_t latest_ = 0;
   std::size_t prepared_ = 0;  // Bytes of the requests.
-  std::size_t spent_ = 0;     // Bytes of large entries, in this slice.
+  std::size_t spent_ = 0;     // Bytes, in this slice.
 };
 
 }  // namespace tidecast::writes

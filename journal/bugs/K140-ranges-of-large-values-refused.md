@@ -1,0 +1,29 @@
+# K140: a few bytes of many large values were refused as busy
+
+## Found by
+
+The outside check of the fixes to the client port.
+
+## How it showed
+
+With 256 values of 200 kB taking a few thousand patches a second, up to half of the reads of 8 bytes of each were refused on a current standby.
+
+## Cause
+
+The fix of [K2](K2-damaged-value-served.md) verified each value between one copy and the next. A try then took milliseconds, in which later keys changed.
+
+## Fix
+
+Large entries are verified only once all the copies of a read are at one number, each as it is by then.
+
+## Test
+
+`HotLargeValue.RangesOfManyAreServedAtTheFirstTry`.
+
+## Cost
+
+One more lookup for each large entry.
+
+## Tries and wrong guesses
+
+None.
