@@ -96,6 +96,8 @@ class Drive {
   // False if it takes another operation.
   bool carry_out(Action& action);
   bool continue_remake(Remake& remake);
+  // At every step of a remake.
+  void check_half_made() const;
   void finish_remake_if_due();
   void give_up_files();
 
@@ -104,6 +106,12 @@ class Drive {
   // Or `unnamed_`, from a loss until there is a new log. Then `remade_`, until that has its checkpoint.
   Folder* files_ = &parts_.folder;
   Folder unnamed_, remade_;
+  // From the loss of a whole folder until a new checkpoint replaces it.
+  struct Loss {
+    Position log_end;  // Of the files that were given up.
+    bool could_start = false;
+  };
+  std::optional<Loss> loss_;
   Instant notices_loss_ = Instant::max(), may_remake_{};
   std::optional<Checkpoints> checkpoints_;  // While it has files.
 

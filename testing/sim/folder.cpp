@@ -68,6 +68,7 @@ void Folder::delete_some(Dice& dice) {
 
 bool Folder::is_refused() const {
   const auto span = has_log() ? std::optional(std::pair{log_start, log_end()}) : std::nullopt;
+  if (old_end ? log_end() < *old_end : has_new_log) return true;
   return lacks_promise || lacks_log || disk::find_flaw(promise, label, span) != disk::Flaw::none;
 }
 

@@ -18,6 +18,9 @@ struct Folder {
   bool has_mark = false;  // The log has a segment, even if it has no record.
   bool lacks_promise = false;
   bool lacks_log = false;  // Its promise names a segment that has gone.
+  // While it is made again. A start ignores the new log only if the promise says where the old one ended.
+  bool has_new_log = false;
+  std::optional<Position> old_end;
 
   bool has_log() const { return has_mark || !log.empty(); }
 
