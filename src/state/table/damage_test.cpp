@@ -232,7 +232,7 @@ TEST_F(DamagedReads, NorDoesABitOfALargeValue) {
   EXPECT_EQ(viewer.read(Clock::now(), 0, {&key, 1}).reason, "damaged");
 }
 
-// The writer changes the last key faster than the values before it can be verified.
+// The writer changes the last keys faster than their values can be verified.
 TEST(HotLargeValue, RangesOfManyAreServedAtTheFirstTry) {
   constexpr std::size_t kValues = 128;
   Table table(kValues * Heap::kPageBytes);
@@ -246,14 +246,20 @@ TEST(HotLargeValue, RangesOfManyAreServedAtTheFirstTry) {
   table.publish({1});
   serve(table);
   const std::jthread writer = repeat([&] {
-    std::ignore = table.patch(user(keys.back()), 64, to_bytes("more"), table.applied().next());
+    for (const std::string& key : std::span(keys).last(kValues / 2))
+      std::ignore = table.patch(user(key), 64, to_bytes("more"), table.applied().next());
     table.publish(table.applied().next());
-    std::this_thread::sleep_for(300us);
+    std::this_thread::sleep_for(200us);
   });
   Viewer viewer(table.view());
   const Query query{ranges};
   int served = 0;
-  for (int read = 0; read < 100; ++read) served += viewer.read(Clock::now(), {&query, 1}).front() ? 1 : 0;
+  const auto& applied = table.view().header().applied;
+  for (int read = 0; read < 100; ++read) {
+    // Each begins just after a write, so a writer that loses its core costs one read and not all.
+    for (const std::uint64_t seen = applied; applied == seen;) std::this_thread::yield();
+    served += viewer.read(Clock::now(), {&query, 1}).front() ? 1 : 0;
+  }
   EXPECT_GT(served, 50);
 }
 
