@@ -1,5 +1,6 @@
 """Torn, damaged, full and hung disks under a running cluster."""
 import os
+import re
 import struct
 import subprocess
 from contextlib import contextmanager, suppress
@@ -7,8 +8,8 @@ from pathlib import Path
 
 import pytest
 
-from cluster import SMALL_LOG, STEADY, Cluster, names
-from harness import NEEDS_ROOT, eventually, tidecast
+from cluster import SMALL_BUFFER, SMALL_LOG, STEADY, Cluster, names
+from harness import NEEDS_ROOT, eventually, open_bug, tidecast
 from load import Load
 from loop_disk import loop_disk
 from resp_client import ReplyError
@@ -188,11 +189,35 @@ def frozen(mount_point):
         yield
 
 
-def test_a_full_disk_moves_the_primary_and_its_voter_carries_on_once_there_is_room(own_disk):
-    lab, folder = own_disk
+def fill_up(folder):
     with open(folder / "ballast", "wb", buffering=0) as ballast, suppress(OSError):
         while True:
             ballast.write(bytes(MIB))
+
+
+@open_bug("K152")
+def test_a_voter_waits_for_room_for_a_snapshot(new_lab, tmp_path):
+    lab = new_lab()
+    with loop_disk(tmp_path / "disk.img", lab.dir / "node-4" / "data", "80M") as disk:
+        lab.up(4, settings={**SMALL_LOG, **SMALL_BUFFER})
+        lab.run("stop", 4)
+        last = write_some(lab, 400, 100_000)
+        eventually(lambda: all(int(lab.info(node)["oldest_logged_seq"]) > 10 for node in range(4)))
+        fill_up(disk.folder)
+        lab.run("start", 4)
+        eventually(lambda: re.search("checkpoint-.*No space left", lab.log(4)))
+        assert "its folder again" not in lab.log(4)
+        lab.run("stop", 4)
+        assert lab.node(4)["ended"] == "exit 0" and "stuck" not in lab.log(4)
+        lab.run("start", 4)
+        eventually(lambda: len(re.findall("checkpoint-.*No space left", lab.log(4))) > 1)
+        (disk.folder / "ballast").unlink()
+        wait_until_serving(lab, 4, last)
+
+
+def test_a_full_disk_moves_the_primary_and_its_voter_carries_on_once_there_is_room(own_disk):
+    lab, folder = own_disk
+    fill_up(folder)
     client, acknowledged = lab.client(0), {}
     with pytest.raises(ReplyError):
         for i in range(1000):
@@ -212,6 +237,16 @@ def test_a_full_disk_moves_the_primary_and_its_voter_carries_on_once_there_is_ro
 def test_equal_disks_that_cannot_hold_the_retained_log_go_on_taking_writes(start_lab):
     lab = start_lab(4, "--memory-disks", "48MiB", settings=STEADY)
     lab.converge(write_some(lab, 1000, 100_000))
+
+
+@NEEDS_ROOT
+@open_bug("K151", always=False)
+def test_on_small_disks_the_log_leaves_room_for_a_checkpoint(start_lab):
+    lab = start_lab(4, "--memory-disks", "56MiB", settings=STEADY)
+    with lab.client() as client:
+        for i in range(1200):
+            last = client.call("PUT", f"key{i % 200}", os.urandom(100_000))
+    lab.converge(last)
 
 
 @NEEDS_ROOT
