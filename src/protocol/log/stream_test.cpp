@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "base/error.hpp"
+#include "base/test_open_bug.hpp"
 #include "log/lineage.hpp"
 #include "log/point.hpp"
 #include "log/ring.hpp"
@@ -44,6 +45,14 @@ TEST(Lineage, ARestoreBeginsAnotherCluster) {
   EXPECT_TRUE(are_related(restored, used));
   EXPECT_TRUE(are_related(restored, log_of({{1, 0}, {kRestored + 7, 500}}, 600)));
   EXPECT_FALSE(are_related(restored, log_of({{1, 0}, {kRestored + 7, 400}}, 500)));
+}
+
+TEST(Lineage, RestoresOfOneStateStayRelatedThroughAnElectionThatOpensNothing) {
+  constexpr std::uint64_t kOpening = sizeof(RecordHeader) + sizeof(Opening);
+  const Point elected =
+      log_of({{1, 0}, {kRestored, 500}, {kRestored + 1, 500 + kOpening}}, 500 + 2 * kOpening);
+  const Point restored_later = log_of({{1, 0}, {kRestored + 7, 500}}, 500 + kOpening);
+  expect_open_bug("K133", [&] { EXPECT_TRUE(are_related(elected, restored_later)); });
 }
 
 TEST(SharedPrefix, EndsWhereEitherLogLeavesTheirLastCommonEpoch) {

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/test_open_bug.hpp"
 #include "table/spans.hpp"
 #include "table/test_table.hpp"
 #include "table/viewer.hpp"
@@ -344,6 +345,13 @@ TEST(Table, TheOldestSpansMergeRatherThanVanish) {
   for (std::uint64_t span = 1; span <= kMaxSpans + 1; ++span) EXPECT_TRUE(table.is_discarded({10 * span}));
   EXPECT_TRUE(table.is_discarded({15}));
   EXPECT_FALSE(table.is_discarded({25}));
+}
+
+TEST(Table, EpochsWithoutWritesDoNotDiscardTheWritesBeforeThem) {
+  Table table(4096);
+  table.discard({1}, {9});  // Then 10 opens an epoch, and 11 to 20 are its writes.
+  for (std::uint64_t span = 2; span < 2 + kMaxSpans; ++span) table.discard({10 * span + 1}, {10 * span + 9});
+  expect_open_bug("K131", [&] { EXPECT_FALSE(table.is_discarded({20})); });
 }
 
 TEST(Table, ClearLeavesANewTable) {
