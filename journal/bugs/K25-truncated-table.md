@@ -20,6 +20,7 @@ The node empties the file, header first, and gives it its size back. It then fin
 ## Test
 
 `TableFileTest.ATruncatedTableRefusesReadsUntilItIsLoadedAgain` and `TableFileTest.ABusErrorOfAnotherFileStillEndsTheProcess`.
+`ATruncationDoesNotEndAReaderThatBlocksSignals` is expected to fail: the kernel ends a process whose thread faults with `SIGBUS` blocked, whatever its handler.
 
 ## Cost
 

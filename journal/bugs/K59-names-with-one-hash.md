@@ -21,6 +21,7 @@ A twin that is made before its victim's first request still makes that request f
 ## Test
 
 `Twins` in `src/state/writes/names_test.cpp`.
+`Twins.OneThatCameFirstDoesNotBlockTheOther` is expected to fail, for the twin that comes first.
 
 ## Cost
 

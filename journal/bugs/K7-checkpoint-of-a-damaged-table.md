@@ -22,6 +22,7 @@ A voter that needs its checkpoint to use its log does not wait while no epoch is
 ## Test
 
 `Damage.ScanDoesNotTakeADamagedEntryForAHoleOrForAnEmptyOne`, `Snapshot.EndsOnlyOnceItsHashHasAgreedUnlessItIsForAPeer` and `test_damaged_tables.py`. The simulator no longer gives up checkpoints of damaged tables, and flips any bit of an entry, a slot or the hasher.
+`SnapshotFile.ACheckRefusesWhatCannotBeLoaded` is expected to fail, for the files of 0.5.1.
 
 ## Cost
 

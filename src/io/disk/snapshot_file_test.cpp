@@ -1,5 +1,6 @@
 #include "disk/snapshot_file.hpp"
 
+#include "base/test_open_bug.hpp"
 #include "disk/test_voter.hpp"
 
 namespace tidecast::disk::test {
@@ -29,6 +30,23 @@ TEST(SnapshotFile, IsNotCalledDamagedWhenTheTableFindsNoRoom) {
   table::Table small(1 << 20);
   EXPECT_THAT([&] { SnapshotFile(scratch / "backup").load(small, nullptr); },
               testing::ThrowsMessage<Error>(AllOf(HasSubstr("raise `memory`"), Not(HasSubstr("damaged")))));
+}
+
+// As release 0.5.1 wrote of a damaged table: every checksum is right, and the state's hash is not.
+TEST(SnapshotFile, ACheckRefusesWhatCannotBeLoaded) {
+  const Scratch scratch;
+  table::Table table(kCapacity);
+  {
+    std::ofstream file(scratch / "backup", std::ios::binary);
+    const Sink sink = [&](Bytes bytes) { file << to_text(bytes); };
+    snapshot::write_preamble({kCapacity}, sink);
+    snapshot::BlockWriter blocks;
+    blocks.write(snapshot::BlockKind::start, bytes_of(log::Point{}), sink);
+    blocks.write(snapshot::BlockKind::end, bytes_of(snapshot::End{.hash = table.hash() + 1}), sink);
+    sink(bytes_of(BackupTrailer{}));
+  }
+  ASSERT_THROW(SnapshotFile(scratch / "backup").load(table, nullptr), Error);
+  expect_open_bug("K7", [&] { EXPECT_THROW(SnapshotFile(scratch / "backup").check(), Error); });
 }
 
 }  // namespace

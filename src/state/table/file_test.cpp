@@ -2,11 +2,14 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sched.h>
+#include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
 
+#include <csignal>
 #include <fstream>
 
+#include "base/test_open_bug.hpp"
 #include "table/test_table.hpp"
 #include "tidecast/reader.hpp"
 
@@ -39,6 +42,25 @@ TEST_F(TableFileTest, ATruncatedTableRefusesReadsUntilItIsLoadedAgain) {
     serve(table);
     EXPECT_EQ(Reader::open(file).read({"key"}).refusal, Refusal::stale) << size;
   }
+}
+
+TEST_F(TableFileTest, ATruncationDoesNotEndAReaderThatBlocksSignals) {
+  Table table(file, kCapacity);
+  fill(table, "value");
+  Reader reader = Reader::open(file);
+  const pid_t child = fork();
+  if (child == 0) {
+    sigset_t all;
+    sigfillset(&all);
+    pthread_sigmask(SIG_BLOCK, &all, nullptr);
+    prctl(PR_SET_DUMPABLE, 0);
+    std::filesystem::resize_file(file, 0);
+    _exit(reader.read({"key"}) ? 1 : 0);
+  }
+  int status = 0;
+  ASSERT_EQ(waitpid(child, &status, 0), child);
+  table.memory().mend_truncation();
+  expect_open_bug("K25", [&] { EXPECT_EQ(status, 0); });
 }
 
 // A truncation zeroes the rest of a huge page, which a mapping may go on reading with no fault.

@@ -40,6 +40,12 @@ TEST(Twins, ANameCannotReadUseClaimOrForgetAnothersRecord) {
   primary.apply_all();
 }
 
+TEST(Twins, OneThatCameFirstDoesNotBlockTheOther) {
+  Primary primary;
+  ASSERT_EQ(primary.write({once(twin(2), 1), put("a", "")}), done(1));
+  expect_open_bug("K59", [&] { EXPECT_EQ(primary.write({once(twin(1), 1), put("b", "")}), done(2)); });
+}
+
 TEST(Twins, ARequestDoesNotContinueItsTwinsRun) {
   const std::string owner = twin(1), other = twin(2);
   Primary primary;
