@@ -1,0 +1,31 @@
+# K158: a node's thread that stuck while it published its vitals hung those who watch it
+
+## Found by
+
+The project's own `test_the_watchdog_restarts_a_voter_only_while_the_others_serve`, which failed once on a loaded machine.
+
+## How it showed
+
+The test's first wait, for three stuck voters to say that they are not restarting, ran out. That run left no logs, and 167 more passed. Stopping a voter's
+thread again and again while a client asked for `INFO` gave the same symptom at the 66th stop: `INFO` hung, and that voter alone never said it.
+
+## Cause
+
+The node's thread held the bulletin's mutex while it filled in its vitals. If it stopped there, every reader waited for it: `INFO`, `NODES`, the metrics, and the
+steward, which reads the other voters' addresses there. Such a voter was never restarted. 0.5.1 has the same lock.
+
+## Fix
+
+The bulletin has three copies, and the node's thread hands one over with an atomic exchange. Only readers share the mutex.
+
+## Test
+
+`BulletinTest.AReaderHasTheOldValueWhileThePublisherIsStuck`, which fails without the fix.
+
+## Cost
+
+Two more copies of the vitals. A turn in which none are wanted still costs one load.
+
+## Tries and wrong guesses
+
+Repeating the test under load did not show it.
