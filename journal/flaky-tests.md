@@ -81,3 +81,16 @@ That does not prove that it was the cause. So readers then read flat out through
 `test_the_order_outlasts_a_new_cluster_key…` failed once, in the last three of 5,000 keys. It took each page from another node, and expected the same order after a restart. Keys that collide lie in the order of their arrival,
 which differs on a replica that loads a snapshot, and `LIST` promises no order. Such a replica served only the sixth page, of 4 to 7 keys, so the test usually passed. In eight runs of eight, the voters' whole order
 was the same and the plain replicas' was not. The test now takes every page from every node. It expects the same order of each voter, and the same keys in each page of all seven.
+
+## An archiver that was away for too long
+
+`test_a_backup_and_an_archive_outlive_all_five_voters` failed in 5 of 66 runs with six labs on four cores. Each time the restarted archiver said that the log no longer reached back to its next write.
+The test wrote 7.5 MB a second and kept 8 MiB, so it gave the archiver about a second to restart. An archiver that misses more than `storage.retain_log` cannot resume, as the guide says (K14).
+
+The test now bounds that outage in writes. The archiver catches up, is killed while writes flow, and misses from 100 to 1,200 of them. The load runs freely again once it has resumed. The rate, the retention,
+the time limits and every assertion are unchanged. The search also found [K159](bugs/K159-new-archive-misses-its-start.md), which could end the test's first archiver.
+
+## A stuck voter that said nothing
+
+`test_the_watchdog_restarts_a_voter_only_while_the_others_serve` failed once in its first wait, and left no logs. [K158](bugs/K158-stuck-thread-holds-the-bulletin.md), a fault of the product, gives exactly that symptom,
+though that does not prove that it was the cause. The test is unchanged.

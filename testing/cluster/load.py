@@ -5,6 +5,7 @@ read of `count` says how many writes the state holds, and the replay says what e
 """
 import bisect
 import itertools
+import math
 import random
 import select
 import socket
@@ -84,6 +85,7 @@ class Load:
         self._seen = set()  # (node, sequence number, count) of the reads.
         self._ending, self._abandoned = threading.Event(), threading.Event()
         self._failures = []
+        self._most = math.inf  # Writes to draw.
         self._writer, *self._readers = (
             threading.Thread(target=self._guard, args=job, daemon=True)
             for job in [(self._write,), *((self._watch, node) for node in self._watched)])
@@ -118,8 +120,18 @@ class Load:
 
     def await_writes(self, count=20):
         """Waits until this many more are acknowledged."""
-        goal = len(self.numbers) + count
-        eventually(lambda: self._raise_failure() or len(self.numbers) >= goal)
+        self._await_total(len(self.numbers) + count)
+
+    def await_number(self, n):
+        """Waits until write n is acknowledged, and returns its sequence number."""
+        self._await_total(n)
+        return self.numbers[n - 1]
+
+    def allow(self, count=math.inf):
+        """Lets only this many more writes begin, until the next call. Returns how many have begun."""
+        begun = len(self.replay.writes)
+        self._most = begun + count
+        return begun
 
     def await_reads(self, nodes=None):
         """Waits until each node serves a read from now on."""
@@ -145,6 +157,9 @@ class Load:
         first = last = progress()
         eventually(has_ended)
         return last[0] - first[0], last[1] - first[1]
+
+    def _await_total(self, count):
+        eventually(lambda: self._raise_failure() or len(self.numbers) >= count)
 
     def _guard(self, job, *arguments):
         try:
@@ -179,7 +194,7 @@ class Load:
             due = max(due, time.monotonic() - 0.02)
             while due <= time.monotonic():
                 due += 1 / self._rate
-                if not self._ending.is_set() and len(writes) - len(self.numbers) < 1000:
+                if not self._ending.is_set() and len(writes) < min(len(self.numbers) + 1000, self._most):
                     self.replay.draw()
             connection.sendall(b"".join(map(self.replay.request, range(sent + 1, len(writes) + 1))))
             sent = len(writes)

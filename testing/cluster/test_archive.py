@@ -1,13 +1,16 @@
 """`tidecast archive`, and what `restore` and `changes` do with an archive."""
+import fcntl
 import itertools
 import json
+import os
 import re
+import signal
 import subprocess
 import time
 
 import pytest
 
-from cluster import SMALL_LOG, STEADY, Cluster
+from cluster import SMALL_LOG, STEADY, VOTERS, Cluster
 from harness import TIDECAST, eventually, tidecast
 from load import Load, count_of
 from test_restore import back_up, deposit, lose_voters, start_voters
@@ -54,8 +57,14 @@ def test_a_backup_and_an_archive_outlive_all_five_voters(start_lab, tmp_path):
             load.await_writes(300)
             archiver.reach(load.numbers[-1])
             lab.run("start", first)
-        load.await_writes(100)
+            # The voters keep 1,600 of these writes, or a second's worth. However long the archiver takes to
+            # restart, it must miss fewer.
+            archiver.reach(load.await_number(load.allow(0)))
+            load.await_number(load.allow(600) + 20)
+        missed = load.await_number(load.allow(600) + 100)
         with Archiver(lab, archive) as archiver:
+            archiver.reach(missed)
+            load.allow()
             eventually(lambda: cluster.info(lab.primary())["oldest_logged_seq"] > 1000, timeout=120)
             assert archiver.reach(load.numbers[-1])["behind_writes"] is not None
             archived = len(load.numbers)
@@ -72,6 +81,36 @@ def test_a_backup_and_an_archive_outlive_all_five_voters(start_lab, tmp_path):
     assert load.replay.check(0, keys, lab.client().call("READ", "count", *keys)[1:]) == count
     assert lab.client().call("LASTONCE", "load") == count
     assert "is the archive of cluster" in refusal("archive", archive, "--server", lab.address(0))
+
+
+def test_a_new_archive_starts_at_what_is_left_once_its_folder_is_ready(start_lab, tmp_path):
+    lab = start_lab(6, settings=SMALL_LOG)
+    cluster, archive, program = Cluster(lab), tmp_path / "archive", tmp_path / "stopped"
+    archive.mkdir()
+    program.write_text(f'#!/bin/sh\nkill -STOP $$\nexec "{TIDECAST}" "$@"\n')
+    program.chmod(0o755)
+    with Archiver(lab, archive, program=program) as archiver:
+        def await_stop():
+            assert os.WIFSTOPPED(os.waitpid(archiver.process.pid, os.WUNTRACED)[1])
+
+        await_stop()
+        # The kernel stops it again as it makes its first file, after it has asked where the log starts.
+        folder = os.open(archive, os.O_RDONLY)
+        fcntl.fcntl(folder, fcntl.F_NOTIFY, fcntl.DN_CREATE)
+        fcntl.fcntl(folder, fcntl.F_SETSIG, signal.SIGSTOP)
+        fcntl.fcntl(folder, fcntl.F_SETOWN, archiver.process.pid)
+        archiver.process.send_signal(signal.SIGCONT)
+        await_stop()
+        os.close(folder)
+        with Load(cluster, rate=1500, sizes=(1000, 4000), watch=[]) as load:
+            eventually(lambda: all(cluster.info(voter)["oldest_logged_seq"] > 1 for voter in VOTERS))
+        archiver.process.send_signal(signal.SIGCONT)
+        archiver.reach(load.numbers[-1])
+    first = int(re.search(r"log starts at: +write (\d+)", tidecast("inspect", archive).stdout)[1])
+    kept = [write["seq"] for write in changes("--log", archive, "--from", first)]
+    assert first > 1 and kept == load.numbers[load.numbers.index(first):]
+    assert "no longer reaches back to write 1:" in refusal("archive", tmp_path / "whole", "--from", 1,
+                                                           "--server", lab.address(5))
 
 
 def test_an_archive_is_read_while_it_is_written(start_lab, tmp_path):

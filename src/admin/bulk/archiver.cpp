@@ -139,7 +139,8 @@ void run_archive(const ArchiveOptions& options) {
                            .follow = true,
                            .after = store.writer().resumes_after(),
                            .cluster = id,
-                           .endures = true};
+                           .endures = true,
+                           .may_start_later = first == Sequence{} && !options.from};
     try {
       tail_log(contacts, tail, [&](Bytes records) { store.add(records); });
       fail("the log has ended");

@@ -46,6 +46,10 @@ class Tail {
       // A voter that was rebuilt starts late, and one that is down may have more.
       const bool has_asked_enough = !options_.endures || round.lacking.size() == kVoters;
       if (round.oldest && !round.reached && next_ == before && has_asked_enough) {
+        if (options_.may_start_later && !last_) {
+          next_ = *round.oldest;
+          continue;
+        }
         fail(
             "the log no longer reaches back to write {}: it starts at {}. storage.retain_log sets how much "
             "is kept",

@@ -18,6 +18,8 @@ struct TailOptions {
   // Waits for as long as any voter may yet give the next write, through outages and refused logins, and says
   // why on standard error.
   bool endures = false;
+  // Until it has given a record, it goes on from the oldest write that is kept if `from` no longer is.
+  bool may_start_later = false;
 };
 
 // Gives `take` whole records, each once and in order, but none that only seats a voter. The first may begin
