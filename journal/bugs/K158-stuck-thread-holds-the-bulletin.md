@@ -18,6 +18,9 @@ steward, which reads the other voters' addresses there. Such a voter was never r
 
 The bulletin has three copies, and the node's thread hands one over with an atomic exchange. Only readers share the mutex.
 
+**`INFO` on a voter can still hang (K162).** The node's thread also takes the disk's locks to report on it, and `INFO` and the metrics need those too. The same probe met that after 892 to 1,335
+stops, in three runs. Each time the steward went on, and the voter said that it was not restarting. `test_a_voter_answers_info_wherever_its_thread_sticks` is expected to fail.
+
 ## Test
 
 `BulletinTest.AReaderHasTheOldValueWhileThePublisherIsStuck`, which fails without the fix.

@@ -1,6 +1,7 @@
 """Deploying, checking, reloading and watching a cluster that runs as in production."""
 import shutil
 import signal
+import threading
 import time
 from pathlib import Path
 
@@ -8,7 +9,7 @@ import pytest
 
 from cluster import STEADY, VOTERS, LocalReader, always
 from deployed import Deployed, stuck
-from harness import NEEDS_ROOT, TIDECAST, eventually, run, tidecast
+from harness import NEEDS_ROOT, TIDECAST, eventually, open_bug, run, tidecast
 from resp_client import ReplyError
 
 pytestmark = NEEDS_ROOT
@@ -169,6 +170,31 @@ def test_a_stuck_node_is_watched_and_stopped_without_waiting_for_it(deploy):
         eventually(lambda: "has been stuck" in cluster.log(5) and cluster.warns("Node 5: not heard"))
         process.terminate()
         assert process.wait() == 0
+
+
+@open_bug("K162", always=False)
+def test_a_voter_answers_info_wherever_its_thread_sticks(deploy):
+    cluster = deploy(settings=STEADY)
+    pid, client, answered = cluster.processes[0].pid, cluster.client(0), threading.Event()
+    end = time.monotonic() + 8
+
+    def ask():
+        while time.monotonic() < end + 3:
+            client.info()
+            answered.set()
+
+    asker = threading.Thread(target=ask)
+    asker.start()
+    try:
+        while time.monotonic() < end:
+            time.sleep(0.0003)
+            with stuck(pid):
+                if Path(f"/proc/{pid}/syscall").read_text().startswith("-1"):  # In its own code.
+                    answered.clear()
+                    assert answered.wait(3), "INFO waits for the stuck thread"
+    finally:
+        end = 0
+        asker.join()
 
 
 def test_the_watchdog_restarts_a_voter_only_while_the_others_serve(deploy):
