@@ -1,4 +1,4 @@
-# K131: an acknowledged number is called discarded (open)
+# K131: an acknowledged number is called discarded (partly open)
 
 ## Found by
 
@@ -10,20 +10,22 @@ A cluster had had one power cut. After the next, one voter kept failing, and 1,0
 
 ## Cause
 
-Each opening by all five adds a span of discarded numbers, even if its epoch never opens. The table keeps 1,024 spans, and then joins the oldest two, with all the numbers between them. Here those were the newest that any client held. In 0.5.1, K45 stopped such a run first.
+Each opening by all five added a span of discarded numbers, even if its epoch never opened. The table keeps 1,024 spans, and then joins the oldest two, with all the numbers between them. Here those were the newest that any client held. In 0.5.1, K45 stopped such a run first.
 
 ## Fix
 
-None yet.
+Openings with no write between them share one span, called a run. They are all of one length, so a run can leave out each opening's own number, and nothing is lost. Such an opening now uses 2^26 + 2 numbers, one more than before, and only that length forms runs. So an older log replays to the hashes that it recorded.
+
+The limit remains for spans that have writes between them: after 1,024 separate power cuts, restores or recoveries, the numbers between the oldest two are still refused.
 
 ## Test
 
-`Table.EpochsWithoutWritesDoNotDiscardTheWritesBeforeThem`, which is expected to fail.
+`UnopenedEpochs.DoNotDiscardTheWritesBeforeThem`, `Table.EpochsWithoutWritesDiscardOnlyTheirOwnSpans` and `Table.TheOpeningsOfOlderLogsKeepASpanEach`. `Table.TheFirstWritesOutlastAnyNumberOfPowerCuts` shows what remains, and is expected to fail.
 
 ## Cost
 
-None.
+One more number for each election by all five, and a mark in the stored spans, in version 4. Only a read that passes a number from before the last discard looks at the spans.
 
 ## Tries and wrong guesses
 
-None.
+The first idea was to join neighbouring spans outright. But the opening's own number lies between them, and a reader of an idle cluster may hold it. Choosing another pair to join at the limit would have changed the hashes of older logs.

@@ -2,6 +2,7 @@
 #include "base/test_open_bug.hpp"
 #include "sim/ailments.hpp"
 #include "sim/test_directed.hpp"
+#include "table/spans.hpp"
 
 namespace tidecast::sim {
 namespace {
@@ -84,6 +85,22 @@ TEST_F(UnopenedEpochs, AnEmptyVoterThatTheOpeningNeedsGetsItsSnapshot) {
   fail_elections_by_all_five([&] { return count(Event::all_five_election) > kElections; });
   ASSERT_GT(log(0).end().history.entries().front().epoch, log(0).applied().epoch);
   settle_idle();
+}
+
+TEST_F(UnopenedEpochs, DoNotDiscardTheWritesBeforeThem) {
+  start();
+  restart_voters();
+  run(2);
+  trial->await_answers();
+  trial->stop_writing();
+  run(5);
+  const Sequence written = log(0).applied().sequence;
+  fail_elections_by_all_five([&] { return count(Event::all_five_election) > table::kMaxSpans + 10; });
+  settle_idle();
+  for (NodeId voter = 0; voter < kVoters; voter++) {
+    EXPECT_FALSE(process(voter).table().is_discarded(written));
+    EXPECT_TRUE(process(voter).table().is_discarded(written.next()));
+  }
 }
 
 TEST_F(UnopenedEpochs, MayFillTheRing) {

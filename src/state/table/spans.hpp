@@ -9,9 +9,34 @@ namespace tidecast::table {
 constexpr std::string_view kSpansKey{"\0discarded", 10};
 constexpr std::size_t kMaxSpans = 1024;
 
+// The numbers that an opening by all five voters uses: it discards all but the last. Before version 4 it used
+// one fewer, so the spans of an older log form no runs, and it replays to the hashes that it recorded.
+constexpr std::uint64_t kAllFiveNumbers = (std::uint64_t{1} << 26) + 2;
+
+// A run stands for several such openings with no write between them, and leaves out the last number of each.
 struct Span {
-  Sequence first;
+  static constexpr std::uint64_t kRun = std::uint64_t{1} << 63;
+
+  Sequence marked_first;  // With kRun, for a run.
   Sequence last;
+
+  Sequence first() const { return {marked_first.value & ~kRun}; }
+  bool is_run() const { return (marked_first.value & kRun) != 0; }
+  bool is_of_all_five() const { return is_run() || last - first() + 2 == kAllFiveNumbers; }
+
+  bool holds(Span numbers) const {
+    if (numbers.first() < first() || last < numbers.last) return false;
+    const std::uint64_t place = (numbers.first() - first()) % kAllFiveNumbers;
+    return !is_run() || place + (numbers.last - numbers.first()) < kAllFiveNumbers - 1;
+  }
+
+  // Takes in `next`, if together they are a run.
+  bool extend(Span next) {
+    if (!is_of_all_five() || !next.is_of_all_five() || next.first() != last + 2) return false;
+    marked_first.value |= kRun;
+    last = next.last;
+    return true;
+  }
 };
 
 inline bool is_spans_key(const BareKey& key) { return key.space == Space::system && key.bytes == kSpansKey; }
@@ -19,7 +44,7 @@ inline bool is_spans_key(const BareKey& key) { return key.space == Space::system
 // Whether one span holds all of `numbers`.
 inline bool covers(Bytes spans, Span numbers) {
   while (const std::optional<Span> span = take<Span>(spans))
-    if (span->first <= numbers.first && numbers.last <= span->last) return true;
+    if (span->holds(numbers)) return true;
   return false;
 }
 

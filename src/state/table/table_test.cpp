@@ -347,11 +347,56 @@ TEST(Table, TheOldestSpansMergeRatherThanVanish) {
   EXPECT_FALSE(table.is_discarded({25}));
 }
 
-TEST(Table, EpochsWithoutWritesDoNotDiscardTheWritesBeforeThem) {
+// Applies an opening record that follows `previous`, and returns its own number.
+Sequence open_after(Table& table, Sequence previous, std::uint64_t numbers = kAllFiveNumbers) {
+  table.discard(previous.next(), previous + (numbers - 1));
+  return previous + numbers;
+}
+
+TEST(Table, EpochsWithoutWritesDiscardOnlyTheirOwnSpans) {
   Table table(4096);
-  table.discard({1}, {9});  // Then 10 opens an epoch, and 11 to 20 are its writes.
-  for (std::uint64_t span = 2; span < 2 + kMaxSpans; ++span) table.discard({10 * span + 1}, {10 * span + 9});
-  expect_open_bug("K131", [&] { EXPECT_FALSE(table.is_discarded({20})); });
+  std::vector<Sequence> kept{open_after(table, {5}) + 10};
+  while (kept.size() < 2 * kMaxSpans) kept.push_back(open_after(table, kept.back()));
+  const Sequence written = kept.back() + 1;
+  table.publish(open_after(table, written));
+  serve(table);
+  Viewer viewer(table.view());
+  const auto expect = [&](Sequence number, bool discarded) {
+    EXPECT_EQ(table.is_discarded(number), discarded);
+    EXPECT_EQ(viewer.read(Clock::now(), number.value, {}).refusal == Refusal::discarded, discarded);
+  };
+  const std::uint64_t hash = table.hash();
+  for (const Sequence number : std::span(kept).first(kept.size() - 1)) {
+    expect(number, false);
+    expect(number + 1, true);
+    expect(number + (kAllFiveNumbers - 1), true);
+    open_after(table, number);  // As the records after a snapshot's entries do.
+  }
+  EXPECT_EQ(table.hash(), hash);
+  expect(kept.back(), false);
+  expect(written, false);
+  expect(written + 1, true);
+}
+
+TEST(Table, TheOpeningsOfOlderLogsKeepASpanEach) {
+  Table table(4096);
+  std::vector<Span> spans;
+  for (Sequence end; spans.size() < 3;) {
+    const Sequence previous = std::exchange(end, open_after(table, end, (1 << 26) + 1));
+    spans.push_back({previous + 1, previous + (1 << 26)});
+  }
+  Table recorded(4096);
+  const BareKey key{Space::system, kSpansKey};
+  ASSERT_TRUE(recorded.put(key, std::as_bytes(std::span(spans)), spans.back().last));
+  EXPECT_EQ(table.hash(), recorded.hash());
+}
+
+TEST(Table, TheFirstWritesOutlastAnyNumberOfPowerCuts) {
+  Table table(4096);
+  const Sequence first = open_after(table, {}) + 1;
+  Sequence written = first;
+  for (std::size_t cut = 0; cut < kMaxSpans; ++cut) written = open_after(table, written) + 1;
+  expect_open_bug("K131", [&] { EXPECT_FALSE(table.is_discarded(first)); });
 }
 
 TEST(Table, ClearLeavesANewTable) {
