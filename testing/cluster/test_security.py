@@ -9,8 +9,9 @@ from pathlib import Path
 import pytest
 import redis
 
-from harness import eventually, tidecast
+from harness import eventually, open_bug, tidecast
 from resp_client import encode
+from test_clients_network import Client, Write
 
 SECRETS = {"default": "r-2f9c41d07b", "desk": "w-8e03a6c55d", "ops": "a-71b4e9f280"}
 SECURED = 4
@@ -129,6 +130,29 @@ def test_handshakes_take_no_time_from_the_client_threads(lab, port, files):
     for _ in range(200):
         shake_hands(port, files).close()
     assert time_of("clients") - before["clients"] < time_of("accept") - before["accept"]
+
+
+@open_bug("K161")
+def test_a_client_trusts_a_voter_whose_name_came_back(lab, files, monkeypatch):
+    subprocess.run(["openssl", "req", "-x509", "-key", files["tls_key"], "-subj", "/CN=node", "-addext",
+                    "subjectAltName=DNS:voter.test,DNS:replica.test", "-out", files["tls_certificate"]],
+                   check=True, capture_output=True)
+    servers = [f"replica.test:{lab.node(6)['port']}", f"voter.test:{lab.node(SECURED)['port']}"]
+    for node in (6, SECURED):
+        lab.run("kill", node)
+        lab.run("start", node, *(f"--set=clients.{name}={path}" for name, path in files.items()))
+    eventually(lambda: lab.client().call("HANDOVER", SECURED) == SECURED)
+    gone, resolve = {"voter.test"}, socket.getaddrinfo
+
+    def resolve_on_loopback(host, *more, **named):
+        if host in gone:
+            raise socket.gaierror(socket.EAI_NONAME, "Name or service not known")
+        return resolve("127.0.0.1", *more, **named)
+
+    monkeypatch.setattr(socket, "getaddrinfo", resolve_on_loopback)
+    client = Client(servers, name="desk", user="desk", password=SECRETS["desk"], tls_ca=files["tls_certificate"])
+    gone.clear()
+    assert client.write(Write())
 
 
 def test_unusable_secrets_stop_the_node_with_the_cause(lab, files):

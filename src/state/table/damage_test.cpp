@@ -264,12 +264,14 @@ TEST(HotLargeValue, RangesOfManyAreServedAtTheFirstTry) {
 }
 
 // Whether any read of a damaged value is served in that time, while patches go on elsewhere in it.
-bool is_served_while_hot(std::size_t size, Duration time) {
+bool is_served_while_hot(std::size_t size, Duration time, std::uint64_t flipped_in_shape = 0) {
   Table table(1 << 20);
   EXPECT_TRUE(table.put(user("hot"), Buffer(size), {1}));
   table.publish({1});
   serve(table);
   const_cast<std::byte&>(table.find(user("hot")).value().value[0]) = std::byte{1};
+  std::byte* const entry = table.memory().data() + table.view().locate(table.view().key(user("hot"))).offset;
+  poke(entry + kShapeOffset, Shape::at(entry).bits ^ flipped_in_shape);
   const std::jthread writer = repeat([&] {
     std::ignore = table.patch(user("hot"), 64, to_bytes("more"), table.applied().next());
     table.publish(table.applied().next());
@@ -284,6 +286,11 @@ bool is_served_while_hot(std::size_t size, Duration time) {
 }
 
 TEST(HotRecord, IsNotServedDamaged) { EXPECT_FALSE(is_served_while_hot(400, 300ms)); }
+
+TEST(HotRecord, IsNotServedWithADamagedSize) {
+  constexpr std::uint64_t kHighBit = Shape::of(Space::user, 0, 1 << 17).bits;
+  expect_open_bug("K160", [] { EXPECT_FALSE(is_served_while_hot(400, 60s, kHighBit)); });
+}
 
 TEST(HotLargeValue, IsNotServedDamaged) {
   expect_open_bug("K2", [] { EXPECT_FALSE(is_served_while_hot(kMaxValueBytes, 60s)); });
