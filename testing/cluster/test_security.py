@@ -150,7 +150,8 @@ def test_a_client_trusts_a_voter_whose_name_came_back(lab, files, monkeypatch):
         return resolve("127.0.0.1", *more, **named)
 
     monkeypatch.setattr(socket, "getaddrinfo", resolve_on_loopback)
-    client = Client(servers, name="desk", user="desk", password=SECRETS["desk"], tls_ca=files["tls_certificate"])
+    client = Client(servers, name="desk", user="desk", password=SECRETS["desk"],
+                    tls_ca=files["tls_certificate"])
     gone.clear()
     assert client.write(Write())
 
