@@ -21,6 +21,18 @@ class LoopDisk:
         return subprocess.run(["mount", "-o", "loop,commit=600", self.image, self.folder],
                               capture_output=True, text=True)
 
+    def turn_read_only(self):
+        """Fails a write of the journal, after which ext4 refuses every write. Reads go on."""
+        subprocess.run(["mount", "-o", "remount,errors=remount-ro", self.folder], check=True)
+        if subprocess.run(["chattr", "+i", self.image]).returncode != 0:
+            pytest.skip("needs a file system with immutable files")
+        try:
+            subprocess.run("touch x; sync -f .; touch y", shell=True, cwd=self.folder, capture_output=True)
+        finally:
+            subprocess.run(["chattr", "-i", self.image], check=True)
+        if subprocess.run(["touch", self.folder / "z"], capture_output=True).returncode == 0:
+            pytest.skip("needs a loop device that fails writes to an immutable file")
+
     def cut_power(self):
         """Drops what the journal and the page cache hold, and mounts the rest. Close all files first."""
         assert os.path.ismount(self.folder), "this would stop the file system around it"

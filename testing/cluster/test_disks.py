@@ -5,7 +5,7 @@ import shutil
 from cluster import SMALL_BUFFER, SMALL_LOG, STEADY, VOTERS, Cluster, names
 from harness import eventually, open_bug, tidecast
 from loop_disk import loop_disk
-from operating import status
+from operating import BRISK, can_stop, status
 from test_catch_up import MIB
 
 
@@ -22,6 +22,22 @@ def test_a_disk_that_is_filling_shows_in_status_and_the_metrics(start_lab, tmp_p
         assert cluster.info(1)["troubles"] == 1 and cluster.info(1)["disk_free_bytes"] < 11 << 20
         (disk.folder / "filler").unlink()
         eventually(lambda: cluster.info(1)["troubles"] == 0)
+        lab.down()
+
+
+def test_can_stop_knows_of_a_disk_that_fails_while_nobody_writes(start_lab, tmp_path):
+    with loop_disk(tmp_path / "disk.img", tmp_path / "data" / "node-1", "256M") as disk:
+        (disk.folder / "lost+found").rmdir()
+        lab = start_lab(5, "--data", tmp_path / "data", settings={**BRISK, **STEADY, **SMALL_LOG})
+        if lab.primary() == 1:
+            tidecast("handover", "--server", lab.address(1), 0)
+        spare, asked = [node for node in (2, 3, 4) if node != lab.primary()][:2]
+        lab.run("stop", spare)
+        eventually(lambda: can_stop(lab, asked))
+        disk.turn_read_only()
+        eventually(lambda: "its disk fails writes" in str(status(lab)["warnings"]))
+        assert not can_stop(lab, asked)
+        lab.run("kill", "all")
         lab.down()
 
 

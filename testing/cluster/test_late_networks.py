@@ -1,11 +1,12 @@
 """A node starts with either of its two networks, and has all of the other once that appears."""
 import socket
 import subprocess
+import sys
 from contextlib import ExitStack
 
 import pytest
 
-from harness import NEEDS_ROOT, TIDECAST, eventually, run, sock_diag, tidecast
+from harness import NEEDS_ROOT, TIDECAST, eventually, open_bug, run, sock_diag, tidecast
 from resp_client import Client
 
 pytestmark = NEEDS_ROOT
@@ -127,6 +128,50 @@ def test_the_check_doubts_less_memory_than_the_running_node_has(host):
     assert host.check().returncode == 0
     host.config.write_text(host.config.read_text().replace("16MiB", "8MiB"))
     assert "less than the running node" in host.check().stderr
+
+
+def serve_beside_another_program(host):
+    """The node has ports 7400, 7500 and 9400, and the other program 9000. Returns the node's settings."""
+    host.plug("a")
+    host.ip("link set lo up")
+    host.spawn([*host.inside, sys.executable, "-c",
+                "import signal, socket; held = socket.create_server(('127.0.0.1', 9000)); signal.pause()"])
+    settings = f"{host.settings}clients.listen = '127.0.0.1:7400'\nmetrics.listen = '127.0.0.1:9400'\n"
+    host.config.write_text(settings)
+    host.node = host.spawn([*host.inside, TIDECAST, "serve", "--config", host.config])
+    eventually(lambda: host.listens_on("127.0.0.1:9000") and host.listens_on("127.0.0.1:9400"))
+    return settings
+
+
+def test_the_check_tells_the_running_nodes_ports_from_taken_ones(host):
+    settings = serve_beside_another_program(host)
+
+    def check(old, new):
+        host.config.write_text(settings.replace(old, new))
+        return host.check()
+
+    eventually(lambda: "already in use" in check(":9400", ":9000").stderr)
+    for is_running in (True, False):
+        if not is_running:
+            host.node.kill()
+            host.node.wait()
+        for old, new in [("", ""), (":7400", ":7401"), ("127.0.0.1:9400", "0.0.0.0:9400"),
+                         ("127.0.0.1:9400", "127.0.0.2:7400"), ("127.0.0.1:9400", "127.0.0.2:9000")]:
+            assert check(old, new).returncode == 0, new
+        for old, new, complaint in [
+                (":7400", ":9000", "already in use"), ("127.0.0.1:9400", "0.0.0.0:9000", "already in use"),
+                (":9400", ":7400", "cannot share"), ("127.0.0.1:9400", "0.0.0.0:7500", "cannot share"),
+                ("metrics.listen = '127.0.0.1:9400'", "catchup.listen = '127.0.0.1:7400'", "cannot share"),
+                ("metrics.listen = '127.0.0.1:9400'", "catchup.listen = '127.0.0.1:9000'", "already in use")]:
+            refused = check(old, new)
+            assert refused.returncode == 1 and complaint in refused.stderr, new
+
+
+@open_bug("K154")
+def test_the_check_passes_a_new_table_beside_the_running_node(host):
+    host.config.write_text(serve_beside_another_program(host).replace('/table"', '/moved"'))
+    checked = host.check()
+    assert checked.returncode == 0, checked.stderr
 
 
 def test_the_check_needs_one_of_the_two(host):

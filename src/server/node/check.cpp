@@ -8,6 +8,7 @@
 #include "link/link.hpp"
 #include "node/catchup_address.hpp"
 #include "node/cluster_file.hpp"
+#include "node/held_ports.hpp"
 #include "node/secrets.hpp"
 #include "replication/capacity.hpp"
 #include "replication/membership.hpp"
@@ -37,31 +38,51 @@ void check_contents(const config::Config& config) {
   if (folder->is_used()) const disk::Contents contents(*folder);
 }
 
-// A running node holds its ports, so then only the address is tried.
-Address port_to_try(Address address, bool is_running) {
-  if (is_running) address.port = 0;
+// Where the running node holds the port, only the address is tried.
+Address port_to_try(const config::Config& config, Address address, bool is_running) {
+  if (is_running && may_hold(config.table, address)) address.port = 0;
   return address;
 }
 
-// Either of two is enough.
-void check_interfaces(const config::Config& config, bool is_running) {
+bool covers(const Address& wide, const Address& other) {
+  return wide && wide.port == other.port &&
+         (wide.ip == other.ip || (wide.is_wildcard() && (!wide.is_v4() || other.is_v4())));
+}
+
+using Ports = std::vector<std::pair<std::string_view, Address>>;  // Each with its use.
+
+// Either of two is enough. Returns where they give catch-up.
+Ports check_interfaces(const config::Config& config, bool is_running) {
+  Ports ports;
   bool has_one_failed = config.interface_b.empty();
   for (const auto& [interface, catchup] : {std::pair(config.interface, config.catchup.listen),
                                            std::pair(config.interface_b, config.catchup.listen_b)}) {
     try {
       if (interface.empty()) continue;
       link::find_interface(config.link, interface);
-      bind_to(port_to_try(locate_catchup(interface, catchup), is_running));
+      const Address address = locate_catchup(interface, catchup);
+      bind_to(port_to_try(config, address, is_running));
+      ports.emplace_back("catch-up", address);
     } catch (const Error& error) {
       if (std::exchange(has_one_failed, true)) throw;
       fmt::print(stderr, "warning: {}\n", error.what());
     }
   }
+  return ports;
 }
 
 void check_ports(const config::Config& config, bool is_running) {
-  if (!config.clients.listen_fd) config::open_port(config, port_to_try(config.clients.listen, is_running));
-  if (config.metrics.listen) config::open_port(config, port_to_try(config.metrics.listen, is_running));
+  Ports ports = check_interfaces(config, is_running);
+  const auto add = [&](std::string_view setting, const Address& address) {
+    for (const auto& [use, other] : ports) {
+      if (covers(address, other) || covers(other, address))
+        fail("{} and {} cannot share port {}: give each its own", setting, use, address.port);
+    }
+    config::open_port(config, port_to_try(config, address, is_running));
+    ports.emplace_back(setting, address);
+  };
+  if (!config.clients.listen_fd) add("`clients.listen`", config.clients.listen);
+  if (config.metrics.listen) add("`metrics.listen`", config.metrics.listen);
 }
 
 // What the settings must have in common with a voter's folder.
@@ -98,7 +119,6 @@ void check(const config::Config& config) {
 
   const std::uint64_t table_bytes = table::Table::footprint(config.memory);
   const std::optional<table::Identity> running = table::check_path(config.table, table_bytes);
-  check_interfaces(config, running.has_value());
   check_ports(config, running.has_value());
   if (config.node < kVoters) check_against_folder(config, running.has_value());
   // The capacity is in the running node's log, and may be as much as its memory.

@@ -16,6 +16,7 @@ std::string describe_troubles(std::uint32_t bits) {
       "its log has outgrown its bound, so its checkpoints are not keeping up",
       "its disk is filling, and may have no room for its next checkpoint",
       "its disk cannot keep up, so it confirms no write",
+      "its disk fails writes, or has turned read-only",
   });
   std::string text;
   for (std::size_t index = 0; bits != 0; ++index, bits >>= 1) {

@@ -17,6 +17,7 @@ enum class Trouble : std::uint8_t {
   log_too_long,
   disk_filling,
   log_paused,
+  disk_failed,
 };
 
 constexpr std::uint32_t bit(Trouble trouble, bool holds = true) {
