@@ -26,4 +26,5 @@ None.
 
 ## Tries and wrong guesses
 
-None.
+One try always hurried the checkpoint, held the log while one could start, and kept two segments' room free. It took 1.2 GB on the disks of the report.
+But the two lab tests that fill a disk from outside then failed, and it was not taken in.

@@ -26,4 +26,4 @@ None.
 
 ## Tries and wrong guesses
 
-None.
+One try had the saver wait for its reservation. It was run only together with the try for K151, and there the test never saw the disk refuse the snapshot.

@@ -1,3 +1,4 @@
+#include "base/test_open_bug.hpp"
 #include "disk/checkpoint_file.hpp"
 #include "disk/test_power_cuts.hpp"
 
@@ -167,6 +168,19 @@ TEST_F(WatchTest, AReaderOfALogThatWasGivenUpGetsNoRecordThatIsCutLater) {
   ASSERT_TRUE(notices(voter));
   voter.disk.truncate(kept.position);
   EXPECT_THAT(error_of([&] { cursor->read(log.end().position); }), testing::HasSubstr("given up"));
+}
+
+TEST_F(WatchTest, AnEmptyFolderStillStartsIfItsVoterJoinsWhileItIsMadeAgain) {
+  {
+    Voter voter(options);
+    fs::remove(options.folder / "promise");
+    ASSERT_TRUE(notices(voter));
+    // The feed is not polled, so the new folder's checkpoint never starts.
+    voter.disk.save({.epoch = Epoch{1}, .founded = true, .cluster = ClusterId{7}, .is_member = true});
+    for (; voter.disk.progress().commands_done == 0; std::this_thread::sleep_for(1ms))
+      voter.disk.remake(voter.applied, voter.end);
+  }
+  expect_open_bug("K163", [&] { EXPECT_EQ(error_of([&] { const Voter voter(options); }), "no error"); });
 }
 
 TEST_F(WatchTest, CountsOutlastTheFiles) {
