@@ -231,6 +231,39 @@ TEST_F(Directed, AHandoverToAFrozenStandbyPausesWritesForOneTimeout) {
   EXPECT_LE(waited, kTimeout + scenario.timers.heartbeat);
 }
 
+TEST_F(Directed, AStandbyThatWakesAfterItsHandoverWasGivenUpDeposesNobody) {
+  start();
+  for (int round = 0; round < 8; round++) {
+    run_until([&] { return log(1).end().position == log(0).end().position; });
+    const std::uint64_t candidacies = count(Event::candidacy);
+    process(1).pause_until(world.now() + 3 * kTimeout);
+    process(0).hand_over(1);
+    run(10);
+    ASSERT_EQ(count(Event::candidacy), candidacies);
+  }
+  EXPECT_GT(count(Event::take_over), 0U);
+}
+
+TEST_F(Directed, AStandbyThatWakesDuringItsHandoverTakesOver) {
+  scenario.timers.repair_retry = kTimeout / 40;  // Calls are repeated about as often as by default.
+  start();
+  process(1).pause_until(world.now() + kTimeout * 6 / 10);
+  process(0).hand_over(1);
+  run(2);
+  EXPECT_TRUE(process(1).peer().is_primary());
+}
+
+TEST_F(Directed, EveryVoterLearnsOfAReplicaThatOnlyAStandbyHasSaved) {
+  start();
+  const NodeId added = kMaxNodes - 1;
+  kill(2);
+  machine(2).folder.promise.replicas.push_back(added);
+  cluster().start(machine(2));
+  run(10);
+  for (NodeId voter = 0; voter < kVoters; voter++)
+    EXPECT_EQ(std::ranges::count(machine(voter).folder.promise.replicas, added), 1) << voter;
+}
+
 TEST_F(Directed, StallsOfThePrimaryLeaveNoWriteUnknownAndNeverLengthenTheWait) {
   scenario.timers.failover = kTimeout / 2;
   scenario.send_gap = 100us;

@@ -29,10 +29,10 @@ class Roll {
       }
     }
   };
-  // It follows a primary's beacon.
+  // It follows a voter's beacon.
   struct Present {
-    Nodes now;
-    Nodes ever;  // Each primary passes these on, and every voter saves them.
+    Nodes now;   // Only a primary has any.
+    Nodes ever;  // Every voter passes these on, and saves them.
   };
 
   void on_present(Instant now, const Present& present) {
@@ -42,6 +42,11 @@ class Roll {
   void add(NodeId node) {
     if (const auto at = std::ranges::lower_bound(ever_, node); at == ever_.end() || *at != node)
       ever_.insert(at, node);
+  }
+  Present saved() const {
+    Present present;
+    for (const NodeId node : ever_) present.ever.add(node);
+    return present;
   }
   // In order. It only grows.
   const std::vector<NodeId>& ever() const { return ever_; }

@@ -20,14 +20,13 @@ void HealthCheck::on_beacon(Instant now, NodeId sender, const health::Beacon& be
   voters_[sender] = {beacon, now};
   if (!context_.settings.is_voter()) return;
   context_.send(sender, frame::Kind::echo, health::Echo{beacon.epoch, beacon.number});
-  if (beacon.primary != sender) return;
-  wait_.inherit(beacon.epoch, beacon.wait);
+  if (beacon.primary == sender) wait_.inherit(beacon.epoch, beacon.wait);
   if (const auto present = take<health::Roll::Present>(tail)) roll_.on_present(now, *present);
 }
 
-void HealthCheck::on_take_over(Epoch epoch, Bytes tail) {
+void HealthCheck::on_take_over(Epoch epoch, std::uint16_t wait) {
   handed_ = epoch.next();
-  if (const auto wait = take<std::uint16_t>(tail); wait > 0) wait_.inherit(handed_, *wait);
+  if (wait > 0) wait_.inherit(handed_, wait);
 }
 
 void HealthCheck::on_submit(Instant now, const std::optional<Ticket>& ticket) {
@@ -91,7 +90,7 @@ void HealthCheck::send_beacon(Instant now, const Role& role) {
              .wait = role.primary ? wait_.current(now) : std::uint16_t{},
              .checkpoint_sync_ns = std::max(last_checkpoint_sync_, checkpoint_sync_.value_or(0ns)).count(),
              .catchup_b = context_.settings.catchup_b},
-            health::kBaseMtu, role.primary ? bytes_of(present(now)) : Bytes{});
+            health::kBaseMtu, bytes_of(role.primary ? present(now) : roll_.saved()));
   if (!role.primary) return;
   if (beacons_sent_ % health::kBeaconsPerTrial == 0) try_sizes();
   fit_frames(now, *role.primary);
@@ -105,8 +104,7 @@ void HealthCheck::broadcast(const health::Beacon& beacon, std::size_t mtu, Bytes
 }
 
 health::Roll::Present HealthCheck::present(Instant now) const {
-  health::Roll::Present present;
-  for (const NodeId node : roll_.ever()) present.ever.add(node);
+  health::Roll::Present present = roll_.saved();
   for (const auto& [node, entry] : context_.directory.entries()) {
     if (node < kVoters) continue;
     if (entry.heard >= now - context_.timers().report_life()) present.now.add(node);

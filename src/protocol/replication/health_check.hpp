@@ -37,7 +37,7 @@ class HealthCheck {
     trial_commits_.on_echo(now, sender, echo.number);
   }
   // As this node stands at its primary's call.
-  void on_take_over(Epoch epoch, Bytes tail);
+  void on_take_over(Epoch epoch, std::uint16_t wait);
   void on_probe_sent() { listener_.on_probe(); }
   void on_welcome() { listener_.on_answer(); }
   // As primary, for each offer of writes. There is no ticket if they must wait.

@@ -1,5 +1,7 @@
 #include "replication/membership.hpp"
 
+#include <algorithm>
+
 #include "base/cluster_id.hpp"
 #include "base/error.hpp"
 #include "election/messages.hpp"
@@ -9,6 +11,8 @@ namespace tidecast::replication {
 
 using frame::Kind;
 using frame::Stage;
+
+constexpr int kBeaconsRemembered = 100;
 
 constexpr std::string_view kOrElse =
     "Only if the named cluster is serving, and this voter is meant for it, move the folder away, keep it, "
@@ -68,6 +72,7 @@ bool Membership::admits(Instant now, const frame::Message& message) {
     return true;
   }
   if (message.kind == Kind::vote_request || frame::is_primarys(message.kind)) on_called(now);
+  note_offer(now, message);
   // A voter answers only a request that it admits, and takes the candidate's id only with a real vote.
   if (message.kind == Kind::vote)
     return message.head<election::Vote>().candidate == context_.settings.incarnation;
@@ -93,9 +98,33 @@ void Membership::on_called(Instant now) {
   if (std::exchange(called_, now) < now - 2 * election) listens_until_ = now + election;
 }
 
+void Membership::note_offer(Instant now, const frame::Message& message) {
+  const auto [cluster, their_stage] = message.affiliation;
+  if (stage() != Stage::empty || !cluster || their_stage != Stage::member || message.sender >= kVoters)
+    return;
+  Offer& offer = offers_[cluster];
+  offer.voters[message.sender] = true;
+  offer.has_primary |= frame::is_primarys(message.kind);
+  offer.heard = now;
+}
+
+// One or two voters may be all that is up of its own cluster, or may only have wrong folders. So they count
+// for as long as they run.
+std::vector<ClusterId> Membership::offers(Instant now) const {
+  const Instant since = now - kBeaconsRemembered * context_.timers().beacon();
+  std::vector<ClusterId> found;
+  for (const auto& [cluster, offer] : offers_) {
+    if (offer.has_primary || offer.voters.count() >= kMajority || offer.heard > since)
+      found.push_back(cluster);
+  }
+  return found;
+}
+
 bool Membership::is_free_to_choose(Instant now, ClusterId cluster) const {
   const ClusterId named = context_.settings.cluster;
-  return named ? cluster == named : now >= listens_until_ && !offers_[1];
+  if (named) return cluster == named;
+  return now >= listens_until_ &&
+         std::ranges::all_of(offers(now), [&](ClusterId offered) { return offered == cluster; });
 }
 
 bool Membership::may_vote_for(Instant now, const frame::Message& message) const {
@@ -116,8 +145,6 @@ bool Membership::may_vote_for(Instant now, const frame::Message& message) const 
 bool Membership::adopts(Instant now, ClusterId cluster) {
   const bool has_voted = cluster_ && context_.settings.is_voter();
   if (has_voted || !cluster || stage() != Stage::empty) return false;
-  if (!offers_[0]) offers_[0] = cluster;
-  if (!offers_[1] && cluster != offers_[0]) offers_[1] = cluster;
   if (!is_free_to_choose(now, cluster)) return false;
   settle(cluster, true);
   return true;
@@ -148,11 +175,11 @@ void Membership::settle(ClusterId cluster, bool is_member) {
 
 std::vector<std::string> Membership::warnings(Instant now, bool hears_primary) const {
   const ClusterId named = context_.settings.cluster;
-  if (stage() == Stage::empty && !named && offers_[1]) {
+  if (const auto heard = offers(now); stage() == Stage::empty && !named && heard.size() > 1) {
     return {
         fmt::format("this node is empty, and has heard two clusters, {} and {}. Name one in its `cluster` "
                     "setting, or stop the other, and restart it",
-                    to_string(offers_[0]), to_string(offers_[1]))};
+                    to_string(heard[0]), to_string(heard[1]))};
   }
   return strangers_.describe(
       now, {{cluster_ ? cluster_ : named, stage()}, context_.settings.is_voter(), hears_primary});

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <bitset>
+#include <map>
+
 #include "frame/message.hpp"
 #include "replication/context.hpp"
 #include "replication/strangers.hpp"
@@ -40,6 +43,16 @@ class Membership {
   void report(Instant now, bool hears_primary);
 
  private:
+  // A cluster whose voters it heard while it was empty.
+  struct Offer {
+    std::bitset<kVoters> voters;
+    bool has_primary = false;
+    Instant heard;
+  };
+
+  void note_offer(Instant now, const frame::Message& message);
+  // The clusters that it must choose among.
+  std::vector<ClusterId> offers(Instant now) const;
   // By a primary or a candidate that is not known to be of its cluster.
   void on_called(Instant now);
   bool is_free_to_choose(Instant now, ClusterId cluster) const;
@@ -56,8 +69,7 @@ class Membership {
   bool is_newcomer_ = false;
   Instant listens_until_;
   Instant called_ = Instant::min();
-  // The first two running clusters that it heard while it had none.
-  std::array<ClusterId, 2> offers_{};
+  std::map<ClusterId, Offer> offers_;
   Strangers strangers_;
 };
 

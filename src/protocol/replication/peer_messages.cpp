@@ -88,10 +88,9 @@ bool Peer::dispatch(Instant now, const frame::Message& message) {
     }
     case Kind::take_over: {
       const auto call = message.head<TakeOver>();
-      if (accept_primary(now, message, call.epoch) && call.successor == context_.settings.incarnation &&
-          context_.log.joined() && standing(now).can_lead) {
-        health_.on_take_over(call.epoch, message.tail());
-        request_votes(elector_.stand_now(now, standing(now)));
+      if (accept_primary(now, message, call.epoch) && call.successor == context_.settings.incarnation) {
+        Bytes tail = message.tail();
+        call_ = Call{call.epoch, take<std::uint16_t>(tail).value_or(0)};
       }
       return true;
     }
