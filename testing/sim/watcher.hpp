@@ -15,6 +15,8 @@ class Watcher {
 
   void on_loaded(const log::Point& point);
   void on_applied(Bytes records);
+  // Until the next load, an entry may fail its check.
+  void on_bit_flipped() { may_be_damaged_ = true; }
   void on_sent(frame::Kind kind, Bytes head);
   // Hands the message over, and checks that one of an old epoch changes nothing.
   void deliver(replication::Peer& peer, Instant now, const frame::Message& message);
@@ -39,6 +41,7 @@ class Watcher {
   Epoch epoch_, welcomed_, led_, sounded_, requested_votes_, handed_over_;
   log::Roster roster_{};
   bool is_primary_ = false, is_joined_ = false, has_capacity_ = false;
+  bool may_be_damaged_ = false;
   std::uint64_t hash_mismatches_ = 0;
 };
 
