@@ -38,7 +38,7 @@ def test_missing_files_and_headings_are_found(tmp_path):
 def test_each_bug_that_a_test_excuses_is_a_known_issue():
     sources = [file for folder in ("src", "clients", "testing") for kind in ("*.cpp", "*.py")
                for file in (ROOT / folder).rglob(kind)]
-    marked = {bug for file in sources for bug in re.findall(r'open_bug\(\s*"(K\d+)"', file.read_text())}
+    marked = {bug for file in sources for bug in re.findall(r'"(K\d+)"', file.read_text())}
     listed = set(re.findall(r"^- \*\*(K\d+)\.\*\*", (ROOT / "README.md").read_text(), re.MULTILINE))
     assert marked and not marked - listed
 
