@@ -7,12 +7,12 @@ The second outside check of the fixes to storage and tools.
 ## How it showed
 
 Beside a running node it passed a port that another program held, so the guide's restart took a sound node down. It also passed two settings that
-named one port. And beside a running node it refuses a valid change of `table`, with "Address already in use".
+named one port. And beside a running node it refused a valid change of `table`, with "Address already in use".
 
 ## Cause
 
 While a node ran, the check tried no port at all, since it could not tell which were that node's. It closed each socket before it tried the next.
-It knows that a node runs only by the lock beside the `table` that the settings name.
+It knew that a node ran only by the lock beside the `table` that the settings name.
 
 ## Fix
 
@@ -20,15 +20,15 @@ A node marks its ports as range locks on its table's lock file, and the check tr
 each other. A node that is still starting, or whose lock file was deleted, has no marks, and then only the addresses are tried. Without
 `catchup.listen`, port 7500 counts as the node's on every address.
 
-The change of `table` is still refused until the node has stopped.
+The same marks, with the table's size, are on the folder of the settings, under the node's number. So the check finds the running node after a change of `table` too.
 
 ## Test
 
-`test_the_check_tells_the_running_nodes_ports_from_taken_ones`. `test_the_check_passes_a_new_table_beside_the_running_node` is expected to fail.
+`test_the_check_tells_the_running_nodes_ports_from_taken_ones`. `test_the_check_passes_a_new_table_beside_the_running_node`. Both fail without the fix.
 
 ## Cost
 
-One open file in each node.
+Two open files in each node.
 
 ## Tries and wrong guesses
 

@@ -164,6 +164,36 @@ def test_a_replica_does_not_start_with_another_file_as_its_cluster_file(lab, tmp
     assert (tmp_path / "notes").read_text() == "not an id\n"
 
 
+def test_a_replica_keeps_its_cluster_through_a_reboot_by_default(lab):
+    lab.run("stop", 5)
+    lab.run("start", 5, "--set", "cluster_file=", "--set", "storage.allow_volatile=")
+    lab.converge(write(lab, "live"))
+    lab.run("wipe", "0-5")  # Of the replica, that takes the folder in memory.
+    for node in VOTERS:
+        tidecast("init", "--data", folder_of(lab, node))
+    lab.run("start", "0-5")
+    write(lab, "drill")
+    await_warning(lab, 5, "restart it")
+    assert not lab.info(5)["serving"]
+
+
+@pytest.mark.parametrize("place, complaint", [("memory", "a reboot would forget"),
+                                              ("missing", "cannot remember its cluster in"),
+                                              ("blocked", "cannot remember its cluster (")])
+def test_a_replica_that_would_forget_its_cluster_exits_unless_its_setting_names_it(lab, tmp_path, place,
+                                                                                   complaint):
+    (tmp_path / "blocked.new").mkdir()
+    file = {"memory": Path(lab.node(5)["table"]).with_name("cluster"), "missing": tmp_path / "no/cluster",
+            "blocked": tmp_path / "blocked"}[place]
+    lab.may_fail.add(5)
+    lab.run("stop", 5)
+    lab.run("start", 5, "--set", f'cluster_file="{file}"', "--set", "storage.allow_volatile=", check=False)
+    eventually(lambda: not lab.node(5)["up"])
+    assert complaint in lab.log(5)
+    lab.run("start", 5, "--set", f'cluster="{status(lab, 0)["cluster_id"]}"')
+    lab.run("wait", 5)
+
+
 def test_a_voter_whose_setting_names_another_cluster_does_not_start(lab):
     lab.may_fail.add(4)
     lab.run("stop", 4)

@@ -6,7 +6,7 @@ from contextlib import ExitStack
 
 import pytest
 
-from harness import NEEDS_ROOT, TIDECAST, eventually, open_bug, run, sock_diag, tidecast
+from harness import NEEDS_ROOT, TIDECAST, eventually, run, sock_diag, tidecast
 from resp_client import Client
 
 pytestmark = NEEDS_ROOT
@@ -167,11 +167,16 @@ def test_the_check_tells_the_running_nodes_ports_from_taken_ones(host):
             assert refused.returncode == 1 and complaint in refused.stderr, new
 
 
-@open_bug("K154")
 def test_the_check_passes_a_new_table_beside_the_running_node(host):
-    host.config.write_text(serve_beside_another_program(host).replace('/table"', '/moved"'))
-    checked = host.check()
-    assert checked.returncode == 0, checked.stderr
+    host.settings = host.settings.replace("1MiB", "16MiB")
+    moved = serve_beside_another_program(host).replace('/table"', '/moved"')
+    host.config.write_text(moved)
+    eventually(lambda: host.check().returncode == 0)
+    for old, new, complaint in [(":7400", ":9000", "already in use"),
+                                ("node = 5", "node = 6", "already in use"),
+                                ("16MiB", "8MiB", "less than the running node")]:
+        host.config.write_text(moved.replace(old, new))
+        assert complaint in host.check().stderr, new
 
 
 def test_the_check_needs_one_of_the_two(host):

@@ -86,6 +86,10 @@ NodeConfig::NodeConfig(const NodeState& node, const Seat& seat, const Options& o
     if (placement.sequencer_core) set("sequencer_core", *placement.sequencer_core);
     set("clients.cores", to_array(placement.client_cores));
     set("clients.threads", std::max<int>(1, std::ssize(placement.client_cores)));
+  } else {
+    // A lab does not outlast a reboot, and wiping a replica empties its table's folder.
+    set("cluster_file", node.table.string() + ".cluster");
+    set("storage.allow_volatile", true);
   }
   for (const std::string& setting : options.settings) change(setting);
 }

@@ -136,13 +136,14 @@ Config load(const std::filesystem::path& file, std::optional<int> cores) {
   const toml::table document = parse_file(file);
   Section top(document, file, cores.value_or(get_nprocs_conf()));
   Config config;
+  config.file = file;
   top.number("node", config.node, 0, kMaxNodes - 1);
   read_network(top, config);
   top.path("key_file", config.key_file);
   read_cluster(top, config.cluster);
   top.path("data", config.data);
   top.path("table", config.table);
-  config.cluster_file = config.table.string() + ".cluster";
+  config.cluster_file = file.string() + ".cluster";
   top.path("cluster_file", config.cluster_file);
   top.text("table_group", config.table_group);
   top.size("memory", config.memory, "1MiB", "512GiB");

@@ -51,13 +51,14 @@ struct Metrics {
 };
 
 struct Config {
+  std::filesystem::path file;            // Where these settings are from.
   NodeId node = 0;                       // Required.
   std::string interface;                 // Required.
   std::string interface_b;               // On a second network. Default: none.
   std::optional<link::Group> multicast;  // Default: broadcast.
   std::filesystem::path key_file;        // Required.
   ClusterId cluster;  // The only one that it may belong to. Default: its folder's, or the one that it hears.
-  std::filesystem::path cluster_file;  // Where a plain replica remembers that. Default: beside the table.
+  std::filesystem::path cluster_file;  // Where a plain replica remembers that. Default: beside `file`.
   std::filesystem::path data;          // Required of voters.
   std::filesystem::path table;         // Required.
   std::string table_group;             // A group that may read the table. Default: only the node's user.

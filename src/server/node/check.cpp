@@ -40,7 +40,7 @@ void check_contents(const config::Config& config) {
 
 // Where the running node holds the port, only the address is tried.
 Address port_to_try(const config::Config& config, Address address, bool is_running) {
-  if (is_running && may_hold(config.table, address)) address.port = 0;
+  if (is_running && HeldPorts(config).may_hold(address)) address.port = 0;
   return address;
 }
 
@@ -118,11 +118,14 @@ void check(const config::Config& config) {
     fail("there is no group named {:?} to read the table", config.table_group);
 
   const std::uint64_t table_bytes = table::Table::footprint(config.memory);
-  const std::optional<table::Identity> running = table::check_path(config.table, table_bytes);
-  check_ports(config, running.has_value());
-  if (config.node < kVoters) check_against_folder(config, running.has_value());
+  const std::optional<table::Identity> in_use = table::check_path(config.table, table_bytes);
+  std::optional<std::uint64_t> running_bytes = HeldPorts(config).table_bytes();
+  if (in_use && in_use->version == table::Identity::kVersion) running_bytes = in_use->size;
+  const bool is_running = in_use || running_bytes;
+  check_ports(config, is_running);
+  if (config.node < kVoters) check_against_folder(config, is_running);
   // The capacity is in the running node's log, and may be as much as its memory.
-  if (running && running->version == table::Identity::kVersion && table_bytes < running->size) {
+  if (table_bytes < running_bytes) {
     fail(
         "`memory` is less than the running node has, and it cannot start with less than the cluster's "
         "capacity. "

@@ -7,10 +7,18 @@
 #include "base/error.hpp"
 #include "base/fd.hpp"
 #include "base/io.hpp"
+#include "disk/durability.hpp"
 #include "wal/file.hpp"
 
 namespace tidecast::node {
 namespace {
+
+constexpr std::string_view kRemedy =
+    "set `cluster_file` to a file on a disk, such as \"/var/lib/tidecast/cluster\", or set `cluster`";
+
+std::filesystem::path folder_of(const config::Config& config) {
+  return std::filesystem::absolute(config.cluster_file).parent_path();
+}
 
 // Empty if there is no such file.
 std::optional<std::string> text_of(const std::filesystem::path& path) {
@@ -19,11 +27,22 @@ std::optional<std::string> text_of(const std::filesystem::path& path) {
   return file ? std::optional(read_to_end(file.get())) : std::nullopt;
 }
 
+// Without the `cluster` setting, the file is all that keeps the next start from a drill.
+void require_lasting_place(const config::Config& config, bool is_written) {
+  const std::string file = config.cluster_file.string();
+  if (!config.storage.allow_volatile && disk::is_volatile(config.cluster_file))
+    fail("a reboot would forget this replica's cluster, since {} is in memory: {}", file, kRemedy);
+  if (!is_written && ::access(folder_of(config).c_str(), W_OK | X_OK) != 0)
+    fail("this replica cannot remember its cluster in {} ({}): {}", file,
+         std::system_category().message(errno), kRemedy);
+}
+
 }  // namespace
 
 ClusterId bound_cluster(const config::Config& config) {
   if (config.node < kVoters) return config.cluster;
   const auto text = text_of(config.cluster_file);
+  if (!config.cluster) require_lasting_place(config, text.has_value());
   if (!text) return config.cluster;
   // Even with the setting, so that no other file is ever written over.
   const auto cluster = parse_cluster_id(std::string_view(*text).substr(0, text->find_last_not_of('\n') + 1));
@@ -41,10 +60,10 @@ void remember_cluster(const config::Config& config, ClusterId cluster) try {
   if (!file || ::write(file.get(), text.data(), text.size()) != std::ssize(text) || ::fsync(file.get()) != 0)
     fail_errno("cannot write {}", draft);
   std::filesystem::rename(draft, config.cluster_file);
-  wal::sync_folder(std::filesystem::absolute(config.cluster_file).parent_path());
+  wal::sync_folder(folder_of(config));
 } catch (const std::exception& error) {
-  spdlog::warn("the next start will not know its cluster, so correct `cluster_file`, or set `cluster`: {}",
-               error.what());
+  if (!config.cluster) fail("this replica cannot remember its cluster ({}): {}", error.what(), kRemedy);
+  spdlog::warn("only the `cluster` setting binds this replica, so keep it: {}", error.what());
 }
 
 }  // namespace tidecast::node

@@ -7,10 +7,10 @@
 namespace tidecast::node {
 
 // The only cluster that this node may belong to: the `cluster` setting, or else that in a plain replica's
-// file. Zero if there is neither. Throws if the file cannot be read.
+// file. Zero if there is neither. Throws if the file cannot be read, or is needed and would not last.
 ClusterId bound_cluster(const config::Config& config);
 
-// Does nothing on a voter. Durable on return. It logs a failure, since the node is sound without the file.
+// Does nothing on a voter. Durable on return. It throws at a failure, unless the `cluster` setting is there.
 void remember_cluster(const config::Config& config, ClusterId cluster);
 
 }  // namespace tidecast::node

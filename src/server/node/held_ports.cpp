@@ -2,56 +2,73 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
+
 #include "node/catchup_address.hpp"
+#include "table/table.hpp"
 
 namespace tidecast::node {
 namespace {
 
-// Port 0 is marked last, to say that the list is whole.
-constexpr Address kEndOfList{};
+// Each node has two spans of offsets: one for its ports, and then one for its table's size.
+constexpr off_t kSpan = off_t{1} << 48;
 
-Fd open_lock_file(const std::filesystem::path& table) {
-  return Fd(::open((table.string() + ".lock").c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC));
-}
+struct Range {
+  off_t start = 0;
+  off_t length = 1;
+};
 
 // The offset is the port and then the address's last four bytes. A wildcard covers all of its port.
-struct flock range_of(const Address& address, short type) {
+Range range_of(off_t base, const Address& address) {
   off_t start = address.port;
   for (const std::uint8_t byte : std::span(address.ip).last<4>())
     start = start << 8 | (address.is_wildcard() ? 0 : byte);
-  return {.l_type = type,
-          .l_whence = SEEK_SET,
-          .l_start = start,
-          .l_len = address.is_wildcard() ? off_t{1} << 32 : 1};
+  return {base + start, address.is_wildcard() ? off_t{1} << 32 : 1};
 }
 
-bool mark(const Fd& file, const Address& address) {
-  struct flock range = range_of(address, F_RDLCK);
-  return ::fcntl(file.get(), F_OFD_SETLK, &range) == 0;
+bool set_mark(const Fd& file, Range range) {
+  struct flock lock{.l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = range.start, .l_len = range.length};
+  return ::fcntl(file.get(), F_OFD_SETLK, &lock) == 0;
 }
 
-bool is_marked(const Fd& file, const Address& address) {
-  struct flock range = range_of(address, F_WRLCK);
-  return ::fcntl(file.get(), F_OFD_GETLK, &range) == 0 && range.l_type != F_UNLCK;
+// Where a mark that overlaps the range starts.
+std::optional<off_t> find_mark(std::span<const Fd> files, Range range) {
+  for (const Fd& file : files) {
+    struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = range.start, .l_len = range.length};
+    if (::fcntl(file.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK) return lock.l_start;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
 
-Fd mark_held_ports(const config::Config& config, const Address& clients) {
-  // Catch-up follows its interface's address, unless it is given one.
-  const auto catchup = [](const Address& named) { return named ? named : Address{.port = kCatchupPort}; };
-  Fd file = open_lock_file(config.table);
-  for (const Address& address : {clients, config.metrics.listen, catchup(config.catchup.listen),
-                                 config.interface_b.empty() ? Address{} : catchup(config.catchup.listen_b)}) {
-    if (address && !mark(file, address)) return {};
-  }
-  mark(file, kEndOfList);
-  return file;
+HeldPorts::HeldPorts(const config::Config& config)
+    : base_(2 * kSpan * config.node),
+      files_{Fd(::open((config.table.string() + ".lock").c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC)),
+             Fd(::open(std::filesystem::absolute(config.file).parent_path().c_str(), O_RDONLY | O_CLOEXEC))} {
 }
 
-bool may_hold(const std::filesystem::path& table, const Address& address) {
-  const Fd file = open_lock_file(table);
-  return !is_marked(file, kEndOfList) || is_marked(file, address);
+void HeldPorts::mark(const config::Config& config, const Address& clients) const {
+  // Catch-up follows its interface's address, unless it is given one.
+  const auto catchup = [](const Address& named) { return named ? named : Address{.port = kCatchupPort}; };
+  const std::array addresses{clients, config.metrics.listen, catchup(config.catchup.listen),
+                             config.interface_b.empty() ? Address{} : catchup(config.catchup.listen_b)};
+  const auto size = static_cast<off_t>(table::Table::footprint(config.memory));
+  for (const Fd& file : files_) {
+    const auto mark_port = [&](const Address& address) {
+      return !address || set_mark(file, range_of(base_, address));
+    };
+    if (std::ranges::all_of(addresses, mark_port)) set_mark(file, {base_ + kSpan + size});
+  }
+}
+
+std::optional<std::uint64_t> HeldPorts::table_bytes() const {
+  const std::optional<off_t> start = find_mark(files_, {base_ + kSpan, kSpan});
+  return start ? std::optional<std::uint64_t>(*start - base_ - kSpan) : std::nullopt;
+}
+
+bool HeldPorts::may_hold(const Address& address) const {
+  return !table_bytes() || find_mark(files_, range_of(base_, address));
 }
 
 }  // namespace tidecast::node

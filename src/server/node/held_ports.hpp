@@ -1,15 +1,27 @@
-// Tells `serve --check` which ports are the running node's, and so will be free after a restart. Each is a
-// range lock on the table's lock file, so nothing is written, and nothing outlasts the node.
+// Tells `serve --check` what the running node holds, and so what will be free after a restart. Each mark is a
+// range lock, so nothing is written, and nothing outlasts the node. The marks are on both the table's lock
+// file and the settings' folder, since the new settings may have another table, or lie elsewhere.
 #pragma once
 
 #include "config/config.hpp"
 
 namespace tidecast::node {
 
-// For the node, once it has its table. The marks last as long as the result.
-Fd mark_held_ports(const config::Config& config, const Address& clients);
+class HeldPorts {
+ public:
+  explicit HeldPorts(const config::Config& config);
 
-// Whether the node that runs on this table holds a port that overlaps `address`, or has not said yet.
-bool may_hold(const std::filesystem::path& table, const Address& address);
+  // For the node, once it has its table. The marks last as long as this object.
+  void mark(const config::Config& config, const Address& clients) const;
+
+  // The size of the running node's table. Empty until that node has marked all of its ports.
+  std::optional<std::uint64_t> table_bytes() const;
+  // Whether a node that is known to run holds a port that overlaps `address`, or has not said yet.
+  bool may_hold(const Address& address) const;
+
+ private:
+  const off_t base_;  // Of this node's marks, since several nodes' settings may share a folder.
+  const std::array<Fd, 2> files_;
+};
 
 }  // namespace tidecast::node
