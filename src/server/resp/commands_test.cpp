@@ -77,7 +77,6 @@ TEST_F(Commands, APipelineOfForgetsComesInSmallBatches) {
   connect().expect(requests, replies);
 }
 
-// Each value is verified whole, so this is a large read.
 TEST_F(Commands, AFewBytesOfManyLargeValuesComeInTheirTurn) {
   const TestClient client = connect();
   std::string ranges = "READRANGE", values;
@@ -89,7 +88,7 @@ TEST_F(Commands, AFewBytesOfManyLargeValuesComeInTheirTurn) {
   client.expect(ranges + " none 0 1\nPING\n", "*10\r\n:8\r\n" + values + "$-1\r\n+PONG\r\n");
 }
 
-TEST_F(Commands, IntegersOfManyLargeValuesAreReadOnAThreadOfTheirOwn) {
+TEST_F(Commands, IntegersOfManyLargeValuesAreReadInOneTurn) {
   const TestClient client = connect();
   std::string ranges = "READINT", values;
   for (char key = 'a'; key < 'i'; ++key) {
@@ -100,9 +99,9 @@ TEST_F(Commands, IntegersOfManyLargeValuesAreReadOnAThreadOfTheirOwn) {
   }
   client.expect(ranges + " none 0\nPING\n", "*10\r\n:8\r\n" + values + "$-1\r\n+PONG\r\n");
   EXPECT_THAT(client.ask(fmt::format("{} a {}\n", ranges, kMaxValueBytes - 8)), StartsWith("-ERR"));
-  // Only such a read opens the table again.
+  // A large read would open the table again.
   std::filesystem::rename(file, folder / "aside");
-  EXPECT_THAT(client.ask(ranges + "\n"), StartsWith("-STALE loading"));
+  client.expect(ranges + "\n", "*9\r\n:8\r\n" + values);
 }
 
 TEST_F(Commands, ALargeReadInMultiGivesTheRepliesAfterItsLastValue) {

@@ -3,13 +3,11 @@
 
 #include "base/text_number.hpp"
 #include "resp/session.hpp"
-#include "table/verify.hpp"
 
 namespace tidecast::resp {
 namespace {
 
-// The most that a read copies or verifies on the thread that other clients share: about a quarter of a
-// millisecond.
+// The most that a read copies on the thread that other clients share: about a quarter of a millisecond.
 constexpr std::size_t kMostBytesInTurn = 1 << 20;
 // After a reply of this size the connection lets the others have their turns.
 constexpr std::size_t kLongReply = 64 * 1024;
@@ -60,23 +58,6 @@ std::int64_t to_integer(std::string_view key, std::string_view bytes) {
   return number;
 }
 
-// A guess, since the table changes. A withdrawn one is not looked at: it may have given its memory back.
-std::size_t value_size(const table::View& table, std::string_view key) {
-  return table.header().deadline_ns == 0 ? 0 : table.locate({table::Space::user, key}).shape.value_size();
-}
-
-// A reader verifies the whole of each value, however little of it is wanted. This counts the large ones.
-std::size_t bytes_to_verify(const table::Table& table, Reader::Ranges ranges) {
-  if (!table.has_large_entries()) return 0;
-  std::size_t bytes = 0;
-  for (std::size_t at = 0; at < ranges.size(); ++at) {
-    if (at > 0 && ranges[at].key == ranges[at - 1].key) continue;
-    if (const std::size_t size = value_size(table.view(), ranges[at].key); size > table::kSmallEntryBytes)
-      bytes += size;
-  }
-  return bytes;
-}
-
 std::string describe_refusal(const Reading& reading, std::uint64_t wanted) {
   if (reading.refusal == Refusal::discarded)
     return "ERR DISCARDED that sequence number was discarded by a power cut, a restore or a recovery";
@@ -102,25 +83,12 @@ void encode(const Reading& reading, std::span<const std::uint16_t> parts, Encode
   flush();
 }
 
-void encode_integers(const Reading& reading, Reader::Ranges ranges, auto next_encoder) {
-  // Checked first, since an error must be the whole reply.
-  std::array<std::int64_t, kMaxReadKeys> numbers;
-  for (std::size_t at = 0; at < ranges.size(); ++at) {
-    if (const auto& bytes = reading.values[at]) numbers[at] = to_integer(ranges[at].key, *bytes);
-  }
-  Encoder out = next_encoder();
-  out.array(1 + ranges.size());
-  out.integer(reading.sequence);
-  for (std::size_t at = 0; at < ranges.size(); ++at)
-    reading.values[at] ? out.integer(numbers[at]) : out.nil();
-}
-
 // A read that is made, and encoded a value at a time, on a thread of its own.
 struct LargeRead {
   Services& services;
   std::uint64_t after;
   Duration patience;
-  bool resp3, as_integers;
+  bool resp3;
   std::vector<std::uint16_t> parts;
   std::vector<Range> ranges;
   std::vector<std::string> keys;  // Of the ranges, whose own views do not outlive the request.
@@ -154,16 +122,10 @@ struct LargeRead {
 
     Memory memory(SIZE_MAX);
     ByteQueue encoded(memory);
-    const auto send = [&] {
+    encode(reading, parts, {encoded, resp3}, [&] {
       sink(to_bytes(encoded.view()));
       encoded.clear();
-    };
-    if (as_integers) {
-      encode_integers(reading, ranges, [&] { return Encoder{encoded, resp3}; });
-      send();
-    } else {
-      encode(reading, parts, {encoded, resp3}, send);
-    }
+    });
     return std::nullopt;
   }
 };
@@ -198,31 +160,26 @@ Wait Session::read_or_queue(std::uint64_t after, Reader::Ranges ranges) {
   return Wait::nothing;
 }
 
-// Each range is first cut to its share of a turn. If that may have cut a value short, the read is large. So
-// is one that has too much to verify, and then only its number is read here.
+// Each range is first cut to its share of a turn. If that may have cut a value short, the read is large.
 Wait Session::serve_read(std::uint64_t after, Reader::Ranges ranges, std::span<const std::uint16_t> parts) {
   if (replies_.awaited() > 0) return Wait::answers;
   const std::uint32_t share = kMostBytesInTurn / ranges.size();
   std::vector<Range>& cut = context_.cut_ranges;
-  const std::size_t verified = bytes_to_verify(context_.services.backend.table(), ranges);
-  cut.assign(ranges.begin(), verified > kMostBytesInTurn ? ranges.begin() : ranges.end());
+  cut.assign(ranges.begin(), ranges.end());
   for (Range& range : cut) range.size = std::min(range.size, share);
   const Reading reading = read_table(after, cut);
   const std::uint64_t wanted = std::max(after, replies_.last_written());
   if (!reading || reading.sequence < wanted) return refuse_read(reading, wanted);
 
-  const bool is_heavy = reading.values.empty();  // A read that has waited was cut in an earlier turn.
   std::size_t size = Encoder::kMostFraming * (ranges.size() + 2 * parts.size() + 2);
   std::size_t left_out = 0;  // At most.
   for (std::size_t at = 0; at < ranges.size(); ++at) {
-    const std::size_t copied =
-        is_heavy ? std::min<std::size_t>({value_size(context_.table, ranges[at].key), ranges[at].size, share})
-                 : reading.values[at].value_or("").size();
+    const std::size_t copied = reading.values[at].value_or("").size();
     size += copied;
     if (copied == share) left_out += std::min<std::size_t>(ranges[at].size, kMaxValueBytes) - share;
   }
   patience_.stop();
-  const bool is_large = left_out > 0 || is_heavy;
+  const bool is_large = left_out > 0;
   if (is_large) size += left_out + kLargeReadOverhead;
   if (!grant_.covers(size)) return Wait::memory;
   if (is_large) return start_large_read(reading.sequence, ranges, parts, size);
@@ -230,17 +187,15 @@ Wait Session::serve_read(std::uint64_t after, Reader::Ranges ranges, std::span<c
   replies_.ready().reserve(size);
   encode(reading, parts, replies_.next(), [] {});
   ++context_.reads_served;
-  return std::max(size, verified) < kLongReply ? Wait::nothing : Wait::turn;
+  return size < kLongReply ? Wait::nothing : Wait::turn;
 }
 
 Wait Session::start_large_read(std::uint64_t after, Reader::Ranges ranges,
-                               std::span<const std::uint16_t> parts, std::size_t most_bytes,
-                               bool as_integers) {
+                               std::span<const std::uint16_t> parts, std::size_t most_bytes) {
   LargeRead job{context_.services,
                 after,
                 patience_.left(),
                 replies_.resp3,
-                as_integers,
                 {parts.begin(), parts.end()},
                 {ranges.begin(), ranges.end()},
                 {}};
@@ -308,17 +263,22 @@ Wait Session::refuse_read(const Reading& reading, std::uint64_t wanted) {
 Wait Session::read_integers(Words words) {
   const Reader::Ranges ranges = parse_ranges(words.subspan(1), context_.ranges, sizeof(std::int64_t));
   check_scope(ranges);
-  const std::size_t verified = bytes_to_verify(context_.services.backend.table(), ranges);
-  const Reading reading = read_table(0, verified > kMostBytesInTurn ? Reader::Ranges{} : ranges);
+  const Reading reading = read_table(0, ranges);
   const std::uint64_t wanted = replies_.last_written();
   if (!reading || reading.sequence < wanted) return refuse_read(reading, wanted);
-  if (reading.values.empty()) {
-    const std::size_t size = Encoder::kMostFraming * (ranges.size() + 2) + kLargeReadOverhead;
-    return grant_.covers(size) ? start_large_read(reading.sequence, ranges, {}, size, true) : Wait::memory;
+
+  // Checked first, since an error must be the whole reply.
+  std::array<std::int64_t, kMaxReadKeys> numbers;
+  for (std::size_t at = 0; at < ranges.size(); ++at) {
+    if (const auto& bytes = reading.values[at]) numbers[at] = to_integer(ranges[at].key, *bytes);
   }
-  encode_integers(reading, ranges, [&] { return replies_.next(); });
+  Encoder out = replies_.next();
+  out.array(1 + ranges.size());
+  out.integer(reading.sequence);
+  for (std::size_t at = 0; at < ranges.size(); ++at)
+    reading.values[at] ? out.integer(numbers[at]) : out.nil();
   ++context_.reads_served;
-  return verified < kLongReply ? Wait::nothing : Wait::turn;
+  return Wait::nothing;
 }
 
 Wait Session::list(Words words) {

@@ -104,7 +104,7 @@ class Session {
   Wait read_or_queue(std::uint64_t after, Reader::Ranges ranges);
   Wait serve_read(std::uint64_t after, Reader::Ranges ranges, std::span<const std::uint16_t> parts);
   Wait start_large_read(std::uint64_t after, Reader::Ranges ranges, std::span<const std::uint16_t> parts,
-                        std::size_t most_bytes, bool as_integers = false);
+                        std::size_t most_bytes);
   Wait serve_queued_reads();
   Reading read_table(std::uint64_t after, Reader::Ranges ranges);
   template <class Try>

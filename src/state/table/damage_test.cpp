@@ -1,4 +1,3 @@
-#include "base/test_open_bug.hpp"
 #include "table/lister.hpp"
 #include "table/test_table.hpp"
 #include "table/viewer.hpp"
@@ -289,12 +288,10 @@ TEST(HotRecord, IsNotServedDamaged) { EXPECT_FALSE(is_served_while_hot(400, 300m
 
 TEST(HotRecord, IsNotServedWithADamagedSize) {
   constexpr std::uint64_t kHighBit = Shape::of(Space::user, 0, 1 << 17).bits;
-  expect_open_bug("K160", [] { EXPECT_FALSE(is_served_while_hot(400, 60s, kHighBit)); });
+  EXPECT_FALSE(is_served_while_hot(400, 300ms, kHighBit));
 }
 
-TEST(HotLargeValue, IsNotServedDamaged) {
-  expect_open_bug("K2", [] { EXPECT_FALSE(is_served_while_hot(kMaxValueBytes, 60s)); });
-}
+TEST(HotLargeValue, IsNotServedDamaged) { EXPECT_FALSE(is_served_while_hot(kMaxValueBytes, 300ms)); }
 
 TEST_F(DamagedReads, AListingDoesNotPassOverADamagedKey) {
   fill();

@@ -35,16 +35,16 @@ __m128i load_block(const std::byte* from) { return _mm_loadu_si128(reinterpret_c
   copy(last, last_block(bytes));
 }
 
-BlockSum sum_of(const std::byte* entry, std::size_t start, std::size_t end) {
-  BlockSum sum(start);
-  for (std::size_t at = start / kBlock * kBlock; at < end; at += kBlock) sum.add(peek_block(entry + at));
-  return sum;
-}
-
 }  // namespace
 
-std::uint32_t check_of(const std::byte* entry, Shape shape) {
-  return sum_of(entry, kKeyOffset, shape.entry_size()).check(shape.sizes(), peek(entry));
+std::uint32_t sum_of(const std::byte* blocks, std::size_t start, std::size_t end) {
+  BlockSum sum(start);
+  for (std::size_t at = 0; at < end - start; at += kBlock) sum.add(peek_block(blocks + at));
+  return sum.check(0, 0);
+}
+
+[[gnu::flatten]] std::uint32_t check_of(const std::byte* entry, Shape shape) {
+  return sum_of(entry + kKeyOffset, kKeyOffset, shape.entry_size()) ^ frame_sum(shape.sizes(), peek(entry));
 }
 
 std::uint32_t fill(std::byte* entry, Shape shape, Bytes key, Bytes value, Sequence written) {
@@ -55,9 +55,10 @@ std::uint32_t fill(std::byte* entry, Shape shape, Bytes key, Bytes value, Sequen
 }
 
 std::uint32_t overwrite(std::byte* entry, std::size_t start, Bytes bytes, std::uint64_t written) {
-  const std::uint32_t before = sum_of(entry, start, start + bytes.size()).check(0, written);
+  const std::size_t first = start / kBlock * kBlock, end = start + bytes.size();
+  const std::uint32_t before = sum_of(entry + first, first, end);
   copy_bytes(bytes, {entry + start, bytes.size()});
-  return before ^ sum_of(entry, start, start + bytes.size()).check(0, 0);
+  return before ^ sum_of(entry + first, first, end) ^ frame_sum(0, written);
 }
 
 }  // namespace tidecast::table

@@ -19,6 +19,11 @@ inline std::uint64_t hash_term(Shape shape) {
   return fold_product(shape.bits ^ 0xc2b2ae3d27d4eb4f, std::rotl(shape.bits, 32) ^ 0x9e3779b97f4a7c15);
 }
 
+// The term for an entry's sizes and its write's number. It is linear in their bits.
+[[gnu::always_inline]] inline std::uint32_t frame_sum(std::uint32_t sizes, std::uint64_t written) {
+  return _mm_crc32_u64(sizes, written);
+}
+
 // Adds up the terms of consecutive blocks.
 class BlockSum {
  public:
@@ -39,7 +44,7 @@ class BlockSum {
   // flips in the check.
   [[gnu::always_inline]] std::uint32_t check(std::uint32_t sizes, std::uint64_t written) const {
     const auto halves = static_cast<std::uint64_t>(_mm_cvtsi128_si64(sum_ ^ _mm_unpackhi_epi64(sum_, sum_)));
-    return halves ^ halves >> 32 ^ _mm_crc32_u64(sizes, written);
+    return halves ^ halves >> 32 ^ frame_sum(sizes, written);
   }
 
  private:
@@ -53,6 +58,9 @@ class BlockSum {
   __m128i place_;
   __m128i sum_ = _mm_setzero_si128();
 };
+
+// The part of a check for the blocks from offset `start` of an entry to `end`, whose bytes are at `blocks`.
+std::uint32_t sum_of(const std::byte* blocks, std::size_t start, std::size_t end);
 
 // What the check of an entry of this shape should be. The writer may be changing it.
 std::uint32_t check_of(const std::byte* entry, Shape shape);

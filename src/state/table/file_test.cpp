@@ -30,7 +30,7 @@ void fill(Table& table, std::string_view value) {
 TEST_F(TableFileTest, ATruncatedTableRefusesReadsUntilItIsLoadedAgain) {
   Table table(file, kCapacity);
   Reader reader = Reader::open(file);
-  for (const std::uint64_t size : {0UL, 100UL, kIndexOffset, heap_offset(table.view().slots())}) {
+  for (const std::uint64_t size : {0UL, 100UL, kIndexOffset, table.view().first_entry()}) {
     fill(table, std::to_string(size));
     reader.set_patience(10s);
     ASSERT_THAT(reader.read({"key"}).values, ElementsAre(std::to_string(size)));

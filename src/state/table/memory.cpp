@@ -148,7 +148,7 @@ Memory::Memory(const Identity& identity)
   // A table that holds little starts no thread, and touches little of a large index.
   constexpr std::uint64_t kWorthThreads = 64 << 20;
   prefaulter_.emplace(MutableBytes(data(), identity.size),
-                      round_up(heap_offset(identity.slots), kHugePageBytes) + kWorthThreads);
+                      round_up(heap_offset(identity.slots, identity.size), kHugePageBytes) + kWorthThreads);
   ::madvise(data(), identity.size, identity.size < kWorthHugePages ? MADV_NOHUGEPAGE : MADV_HUGEPAGE);
   // Fresh pages are zeros already: constructing a Header would touch them all.
   header().identity = identity;
@@ -168,7 +168,7 @@ Memory::Memory(const Identity& identity, const std::filesystem::path& file, cons
     mapping_ = map_file(file_.get(), identity.size, file);
     const Fd earlier = retire_earlier_table(file);  // Only now, so that a bad setting costs no kept table.
     prefaulter_.emplace(MutableBytes(data(), identity.size), 0);
-    reserve(heap_offset(identity.slots));
+    reserve(heap_offset(identity.slots, identity.size));
     new (data()) Header{.identity = identity_};
     // On a disk, the next start must recognise the file even after a power cut.
     if (::msync(data(), kIndexOffset, MS_SYNC) != 0 || ::rename(draft.c_str(), file.c_str()) != 0)

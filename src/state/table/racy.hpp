@@ -41,6 +41,11 @@ using Word [[gnu::may_alias]] = std::uint64_t;
   return *reinterpret_cast<const Unaligned*>(word);
 }
 
+[[gnu::no_sanitize_thread]] inline std::uint32_t peek_half(const std::byte* half) {
+  using Half [[gnu::may_alias]] = std::uint32_t;
+  return *reinterpret_cast<const volatile Half*>(half);
+}
+
 [[gnu::no_sanitize_thread]] inline __m256i peek_group(const std::byte* words) {
   return *reinterpret_cast<const volatile __m256i_u*>(words);
 }

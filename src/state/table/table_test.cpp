@@ -252,7 +252,7 @@ TEST(Table, ARemovalReadsNoValueAndMovesNoEntry) {
   for (const char* key : {"a", "b", "c"}) ASSERT_TRUE(table.put(user(key), Buffer(kMaxValueBytes), {1}));
   const auto protect = [&](int access) {
     for (std::uint64_t cell = 0; cell < 3; ++cell) {
-      const std::uint64_t entry = heap_offset(table.view().slots()) + cell * Heap::kPageBytes;
+      const std::uint64_t entry = table.view().first_entry() + cell * Heap::kPageBytes;
       auto* value = const_cast<std::byte*>(table.view().at(round_up(entry + kCacheLine, kPageBytes)));
       ASSERT_EQ(::mprotect(value, kMaxValueBytes - 2 * kPageBytes, access), 0);
     }

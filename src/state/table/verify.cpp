@@ -1,13 +1,28 @@
 #include "table/verify.hpp"
 
 #include "table/entry_check.hpp"
+#include "table/subtotals.hpp"
 
 namespace tidecast::table {
+namespace {
+
+// For a slot that has the wanted key's bits of the hash. A large value is not read, since it may keep changing.
+bool is_of_another_key(const View& view, Slot slot) {
+  KeyCopy key;
+  if (!view.copy_key(slot.offset(), key) || !slot.matches(view.key(key.key()).hash)) return false;
+  const std::size_t end = key.shape.entry_size();
+  return key.shape.is_large() ? sum_owed(view, slot.offset(), key.shape, {end, end}) == 0
+                              : is_whole(view.at(slot.offset()), key.shape);
+}
+
+}  // namespace
 
 std::optional<std::uint64_t> hash_if_whole(const View& view, std::uint64_t offset) {
   KeyCopy key;
-  if (!view.copy_key(offset, key) || !is_whole(view.at(offset), key.shape)) return std::nullopt;
-  return view.key(key.key()).hash;
+  if (!view.copy_key(offset, key)) return std::nullopt;
+  const bool is_sound =
+      key.shape.is_large() ? has_its_subtotals(view, offset, key.shape) : is_whole(view.at(offset), key.shape);
+  return is_sound ? std::optional(view.key(key.key()).hash) : std::nullopt;
 }
 
 // The key's slot would have its hash's bits, its distance and its entry's offset. Any two give it away.
@@ -17,10 +32,9 @@ bool is_truly_missing(const View& view, const Key& key) {
     const Slot slot = view.slot(index);
     if (view.is_vacant(slot)) break;
     const std::uint64_t entry = slot.offset();
-    if (entry < heap_offset(view.slots()) || entry > view.size() - kTailBytes) return false;
+    if (entry < view.first_entry() || entry > view.size() - kTailBytes) return false;
     if (slot.matches(key.hash)) {
-      const std::optional<std::uint64_t> hash = hash_if_whole(view, entry);
-      if (!hash || !slot.matches(*hash)) return false;
+      if (!is_of_another_key(view, slot)) return false;
     } else if (Shape shape; slot.bits == slot.at_distance(distance).bits && view.holds(entry, key, shape)) {
       return false;
     }

@@ -7,11 +7,7 @@
 
 namespace tidecast::table {
 
-// Verifying or copying an entry of up to this size takes about as long as finding it. Work on larger ones is
-// rationed.
-constexpr std::size_t kSmallEntryBytes = 4096;
-
-// The hash of the key at `offset`, if its entry is whole.
+// The hash of the key at `offset`, if its entry is whole, subtotals included.
 std::optional<std::uint64_t> hash_if_whole(const View& view, std::uint64_t offset);
 
 // For a key that View::locate() did not find. False if damage to its slot, its entry or the hasher may have

@@ -25,6 +25,7 @@ class View {
   const std::byte* at(std::uint64_t offset) const { return base_ + offset; }
   std::uint64_t slots() const { return slots_; }
   std::uint64_t size() const { return last_entry_ + kTailBytes; }
+  std::uint64_t first_entry() const { return heap_offset(slots_, size()); }
 
   // Any thread. A hash holds for as long as secrets() stays what it was before the hash was taken.
   [[gnu::always_inline]] std::uint64_t hash(Space space, std::string_view bytes) const {
@@ -51,6 +52,10 @@ class View {
   }
   static std::uint64_t slot_offset(std::uint64_t index) { return kIndexOffset + index * kSlotBytes; }
   Slot slot(std::uint64_t index) const { return {peek(at(slot_offset(index)))}; }
+  // Of the stretch that holds `offset`.
+  std::uint64_t subtotal_offset(std::uint64_t offset) const {
+    return subtotals_offset(slots_) + offset / kStretchBytes * kSubtotalBytes;
+  }
   // Any other empty slot is damaged.
   Slot vacant() const { return {peek(bytes_of(header().identity.vacant).data())}; }
   bool is_vacant(Slot slot) const { return slot.bits == vacant().bits; }

@@ -13,7 +13,7 @@ bool Verifier::prepare(Bytes requests) {
     if (clause.names_client()) continue;
     const table::Key key(table::Space::user, clause.key(), clause.hash());
     const table::View::Place place = table_.view().locate(key);
-    if (place.shape.entry_size() > table::kSmallEntryBytes && !verify(key, place.offset)) break;
+    if (place.shape.is_large() && !verify(key, place.offset)) break;
   }
   return true;
 }
@@ -26,9 +26,9 @@ void Verifier::end_batch() {
 bool Verifier::verify(const table::Key& key, std::uint64_t place) {
   if (place == 0) return table_.verify(key, place);
   if (std::exchange(latest_, place) == place) return !table_.is_damaged();
-  if (const std::size_t size = size_at(place); size > table::kSmallEntryBytes) [[unlikely]] {
+  if (const auto shape = table::Shape::at(table_.view().at(place)); shape.is_large()) [[unlikely]] {
     if (!large_.insert(place).second) return !table_.is_damaged();
-    spent_ += size;
+    spent_ += shape.entry_size();
   }
   return table_.verify(key, place);
 }

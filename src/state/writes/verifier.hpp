@@ -3,7 +3,6 @@
 #include <unordered_set>
 
 #include "table/table.hpp"
-#include "table/verify.hpp"
 
 namespace tidecast::writes {
 
@@ -30,9 +29,6 @@ class Verifier {
   static constexpr std::size_t kSliceBytes = 1 << 20;
 
   bool ends_slice() { return spent_ >= kSliceBytes && std::exchange(spent_, 0) > 0; }
-  std::size_t size_at(std::uint64_t place) const {
-    return table::Shape::at(table_.view().at(place)).entry_size();
-  }
 
   table::Table& table_;
   // Places. An entry that comes to one of them during the batch is new, or was verified as it moved.
