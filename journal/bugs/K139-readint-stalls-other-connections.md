@@ -10,20 +10,20 @@ Beside a `READINT` of 256 values of 250 kB, another connection's `PING` took 7.5
 
 ## Cause
 
-Since [K2](K2-damaged-value-served.md) a read verifies whole values. `READRANGE` did that on a thread of its own, but `READINT` had no such path.
+The first fix of [K2](K2-damaged-value-served.md) verified whole values. `READRANGE` did that on a thread of its own, but `READINT` had no such path.
 
 ## Fix
 
-A `READINT` that has over 1 MiB to verify is a large read too.
+With K2's subtotals, a range of a large value is no more work than a small value.
 
 ## Test
 
-`Commands.IntegersOfManyLargeValuesAreReadOnAThreadOfTheirOwn`.
+`Commands.IntegersOfManyLargeValuesAreReadInOneTurn`, and `LargestValue.ARangeIsVerifiedWithoutReadingTheRest`.
 
 ## Cost
 
-Such a read starts a thread.
+None.
 
 ## Tries and wrong guesses
 
-None.
+At first such a read got a thread of its own. The subtotals made that needless.

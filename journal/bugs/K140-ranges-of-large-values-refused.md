@@ -14,7 +14,7 @@ The fix of [K2](K2-damaged-value-served.md) verified each value between one copy
 
 ## Fix
 
-Large entries are verified only once all the copies of a read are at one number, each as it is by then.
+A copy from a large value is verified only once all the copies of the read are at one number, and by K2's subtotals.
 
 ## Test
 
@@ -22,7 +22,7 @@ Large entries are verified only once all the copies of a read are at one number,
 
 ## Cost
 
-One more lookup for each large entry.
+None.
 
 ## Tries and wrong guesses
 

@@ -10,20 +10,20 @@ One high bit flipped in the size of a 400-byte record that was taking `ADD`s. A 
 
 ## Cause
 
-`Viewer::fetch` decides from the unverified size that the entry is large. A large entry's failed check is excused if a write reached it meanwhile, which is what remains of [K2](K2-damaged-value-served.md).
+`Viewer::fetch` decided from the unverified size that the entry was large. A large entry's failed check was excused if a write had reached it meanwhile, which was the rest of [K2](K2-damaged-value-served.md).
 
 ## Fix
 
-It is open. The size could be checked against the entry's cell before a failure is excused, or the entry verified again, since a patch does not mend it.
+K2's subtotals left no failure to excuse. The sizes are part of the one sum that a read checks, so a damaged size fails it.
 
 ## Test
 
-`HotRecord.IsNotServedWithADamagedSize` is expected to fail.
+`HotRecord.IsNotServedWithADamagedSize`, which failed before.
 
 ## Cost
 
-None yet.
+See K2.
 
 ## Tries and wrong guesses
 
-None yet.
+None.

@@ -85,6 +85,19 @@ TEST_F(LargeValue, ADamagedSizeKeyOrSubtotalMisleadsNoReadAndIsFound) {
   }
 }
 
+TEST(LargestValue, ARangeIsVerifiedWithoutReadingTheRest) {
+  Table table(1 << 20);
+  ASSERT_TRUE(table.put(user("k"), Buffer(kMaxValueBytes), {1}));
+  table.publish({1});
+  serve(table);
+  std::byte* const middle =
+      table.memory().data() + round_up(table.view().first_entry(), kPageBytes) + kPageBytes;
+  ASSERT_EQ(::mprotect(middle, kMaxValueBytes - 3 * kPageBytes, PROT_NONE), 0);
+  const Range range{"k", 8, 8};
+  const Query query{{&range, 1}};
+  EXPECT_TRUE(Viewer(table.view()).read(Clock::now(), {&query, 1}).front());
+}
+
 // No pause between its patches is long enough to verify the whole value in.
 TEST(HotLargeValue, IsReadWhileItIsPatchedEveryFewMicroseconds) {
   Table table(1 << 20);

@@ -6,7 +6,8 @@
 namespace tidecast::table {
 namespace {
 
-// For a slot that has the wanted key's bits of the hash. A large value is not read, since it may keep changing.
+// For a slot that has the wanted key's bits of the hash. A large value is not read, since it may keep
+// changing.
 bool is_of_another_key(const View& view, Slot slot) {
   KeyCopy key;
   if (!view.copy_key(slot.offset(), key) || !slot.matches(view.key(key.key()).hash)) return false;
@@ -20,8 +21,8 @@ bool is_of_another_key(const View& view, Slot slot) {
 std::optional<std::uint64_t> hash_if_whole(const View& view, std::uint64_t offset) {
   KeyCopy key;
   if (!view.copy_key(offset, key)) return std::nullopt;
-  const bool is_sound =
-      key.shape.is_large() ? has_its_subtotals(view, offset, key.shape) : is_whole(view.at(offset), key.shape);
+  const bool is_sound = key.shape.is_large() ? has_its_subtotals(view, offset, key.shape)
+                                             : is_whole(view.at(offset), key.shape);
   return is_sound ? std::optional(view.key(key.key()).hash) : std::nullopt;
 }
 
