@@ -3,8 +3,7 @@ import pytest
 
 from harness import open_bug, tidecast
 
-FAILING_SEEDS = {"K164": [770000340], "K165": [770009085, 770009352, 770010440, 770016022],
-                 "K166": [770009812]}
+FAILING_SEEDS = {"K164": [770000340], "K165": [770010440]}
 
 
 @pytest.mark.parametrize("seed", [pytest.param(seed, marks=open_bug(bug, always=False))

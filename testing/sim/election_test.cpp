@@ -136,6 +136,30 @@ TEST_F(Deposed, APrimaryThatIsElectedAgainAnswersFromItsOwnLog) {
   EXPECT_EQ(cluster().primary(), &process(0));
 }
 
+// Node 0 answers as its epoch opens, with more writes to apply than one turn takes.
+TEST_F(Deposed, ALateWinnerThatLacksTheAnsweredWritesCommitsNothing) {
+  Oracle& oracle = cluster().oracle;
+  const auto leave_out = [&](NodeId voter) {
+    cluster().network.heal();
+    impose(fault::Partition{nodes({voter})});
+    impose(fault::Rule{.from = nodes({1, 3, 4}), .to = nodes({1, 3, 4}), .drop = 1});
+  };
+  leave_out(0);
+  std::shared_ptr<Batch> last;
+  for (std::uint8_t key = 0; key < std::uint8_t{kKeys.size()}; key++)
+    last = submit({.steps = {{writes::Verb::put, key, {.size = 5000, .fill = 'a'}}}});
+  at_next(Event::candidacy,
+          [&] { cluster().clock_faults.strike(Event::held_clock, process(2), 8 * kTimeout); });
+  run(0.3);
+  leave_out(2);
+  EXPECT_EQ(answer_to(*last), Status::done);
+  ASSERT_FALSE(oracle.has_had_primary({2}));
+  run_until([&] { return oracle.has_had_primary({2}); });
+  ASSERT_LT(log(2).end().sequence, last->decided->sequence);
+  settle_idle();
+  EXPECT_FALSE(oracle.last_of({2}).fate.committed);
+}
+
 TEST_F(Deposed, APrimaryThatStaysCutOffSaysUnknown) {
   impose(fault::Partition{nodes({0})});
   const Instant cut = world.now();

@@ -97,8 +97,7 @@ bool Fetch::give_snapshot() {
     return true;
   }
   if (!is_written_ && !(holds_scan && has_begun_)) {
-    // Its snapshot could only be refused, which is otherwise taken for a bug.
-    if (donor_->has_flipped_bit()) fail("the donor's table is damaged");
+    had_damaged_donor_ |= donor_->has_flipped_bit();
     if (!writer_) {
       writer_ = std::make_unique<snapshot::SnapshotWriter>(
           donor_->feed(), position_, holds_scan ? 2048 : cluster_.world.dice.spread(2048, 65536),

@@ -104,6 +104,17 @@ TEST_F(LostFiles, ThreeVotersTakeWritesThoughOneHasLostItsFilesAndItsTable) {
   expect_open_bug("K24", [&] { EXPECT_GT(count(Event::acknowledged_write), writes); });
 }
 
+TEST_F(LostFiles, AVoterWhoseHashDiffersDoesNotKeepAnEpochFromOpening) {
+  start();
+  hang_disk(kVictim);
+  process(kVictim).lose_files({});
+  stray(kVictim);
+  for (const NodeId voter : {0, 1, 2, 4}) cluster().kill(machine(voter), 4 * kTimeout);
+  run(1);
+  mend_disk();
+  trial->settle();
+}
+
 TEST_F(LostFiles, AVoterThatCannotFinishItsFolderDoesNotKeepAnEpochFromOpening) {
   start();
   trial->stop_writing();

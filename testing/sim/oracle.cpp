@@ -16,6 +16,8 @@ std::string describe(const writes::Outcome& outcome) {
                      outcome.clause, writes::name(outcome.reason));
 }
 
+bool is_durable(const Version& version) { return version.fate.synced_by.count() >= kMajority; }
+
 void mark_line(Version& last, std::bitset<kVoters> Version::Fate::* voters, NodeId voter) {
   for (Version* each = &last; each && !(each->fate.*voters)[voter]; each = each->parent)
     (each->fate.*voters)[voter] = true;
@@ -145,16 +147,17 @@ void Oracle::check_discard(const Version& lost, const Version& winner) {
 
 const Version* Oracle::durable_opening_after(Epoch epoch) const {
   for (auto reign = reigns_.rbegin(); reign != reigns_.rend() && reign->first > epoch; ++reign) {
-    if (reign->second.front()->fate.synced_by.count() >= kMajority) return reign->second.front();
+    if (is_durable(*reign->second.front())) return reign->second.front();
   }
   return nullptr;
 }
 
 // As in Raft, such a write is safe from that epoch on. A late winner of an earlier one can commit nothing.
+// The opening need not be applied yet: a primary answers as soon as it is acknowledged.
 Epoch Oracle::first_to_inherit(const Version& version) const {
   for (auto reign = reigns_.upper_bound(version.epoch); reign != reigns_.end(); ++reign) {
     const Version& opening = *reign->second.front();
-    if (opening.fate.committed && descends(opening, version)) return reign->first;
+    if (is_durable(opening) && descends(opening, version)) return reign->first;
   }
   return version.epoch;
 }

@@ -49,7 +49,8 @@ class Process final : public Port, public replication::Host {
   // Changes the table behind the protocol's back: through its methods, or in its memory.
   bool make_stray_write();
   void flip_bit();
-  bool has_flipped_bit() const { return has_flipped_bit_; }
+  // Until a load, or a write that leaves no trace of it.
+  bool has_flipped_bit();
   bool keeps_flipping = false;  // Flips another whenever a write has replaced it, until the node notices.
   // Deletes some of a voter's files, which it notices after `delay`.
   void lose_files(Duration delay);
@@ -80,7 +81,7 @@ class Process final : public Port, public replication::Host {
   void resume_log() override { drive_->resume(); }
   void reload_table(Position to) override;
   void fetch(log::Transfer kind, const Address& donor, Epoch epoch, Position from) override;
-  void cancel_fetch(log::Transfer kind) override { slot(kind).reset(); }
+  void cancel_fetch(log::Transfer kind) override;
   log::Fetched fetched(log::Transfer kind) override { return slot(kind)->fetched(); }
   void consume(log::Transfer kind, std::size_t bytes) override { slot(kind)->consume(bytes); }
   bool can_save_snapshot() override { return world_.now() >= saves_at_; }
@@ -105,7 +106,6 @@ class Process final : public Port, public replication::Host {
   }
   void check_snapshots();
   void scrub(Instant now);
-  bool is_flip_overwritten();
   void publish();
 
   Cluster& cluster_;
@@ -134,9 +134,8 @@ class Process final : public Port, public replication::Host {
   Instant last_turn_;  // On its own clock.
   std::uint64_t clock_faults_ = 0;
   Instant last_scrub_ = last_turn_;
-  std::uint64_t flipped_cell_ = 0;
-  std::optional<std::uint64_t> flipped_slot_;
   bool has_flipped_bit_ = false;
+  bool had_damaged_donor_ = false;  // For a snapshot that ended in this turn.
 };
 
 }  // namespace tidecast::sim

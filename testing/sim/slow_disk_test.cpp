@@ -180,6 +180,15 @@ TEST_F(SlowDisk, ACheckpointThatEndsWhileASnapshotLoadsResumesNothing) {
   run_until([&] { return process(kSlow).is_serving() && !log(kSlow).is_paused(); });
 }
 
+TEST_F(SlowDisk, APausedStandbyWhoseHashDiffersDoesNotBlockAnElectionForEver) {
+  pause_its_log();
+  stray(kSlow);
+  for (const NodeId voter : {0, 1, 2, 4}) cluster().kill(machine(voter), 4 * kTimeout);
+  run(1);
+  mend_disk();
+  trial->settle();
+}
+
 TEST_F(SlowDisk, APausedStandbyThatLosesItsTableDoesNotBlockAnElectionForEver) {
   pause_its_log();
   trial->stop_writing();

@@ -78,6 +78,11 @@ class Directed : public testing::Test {
       trial->run_for(scenario.latency);
     }
   }
+  // Returns as soon as the node has seen that its hash differs.
+  void stray(NodeId node) {
+    process(node).make_stray_write();
+    while (process(node).peer().counters().hash_mismatches == 0) trial->run_for(scenario.latency);
+  }
   std::shared_ptr<Batch> submit(const Write& write) {
     auto batch = Batch::alone(write, cluster().oracle.newest());
     process(0).submit(batch);
