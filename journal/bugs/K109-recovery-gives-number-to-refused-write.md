@@ -1,4 +1,4 @@
-# K109: after `recover`, an acknowledged number can name another write
+# K109: after `recover`, an acknowledged number could name another write
 
 ## Found by
 
@@ -11,25 +11,27 @@ on the survivor, `READAFTER 2` served a state without the acknowledged write.
 
 ## Cause
 
-A new primary uses the numbers of uncommitted writes again, and `recover` keeps the survivor's whole log under its own numbers.
+A new primary uses the numbers of uncommitted writes again, and `recover` kept the survivor's whole log under its own numbers. So did `restore --log` with a voter's folder.
 
 ## Fix
 
-It stays open, because the folder cannot tell. A record carries the commit mark from before itself, so the last record of every log is uncommitted as
-far as that log shows. A survivor that crashed just after its last write was acknowledged has the same bytes as one that crashed with that write
-unsent.
+Both still keep every write, but discard the numbers after the last that the log shows as committed, and say so. Their opening record names the first such number.
 
-One of the two must get a wrong answer. Discarding the numbers after the last mark would, in every ordinary recovery, tell the last writer that a
-write which was kept is lost. A mark that is saved when the log is idle would narrow that, and not close it. The guide states the case.
+A record shows only what was committed before it, so by itself this would discard the last write's number in every recovery. So a primary logs an empty record, a mark, once writes have paused for `timers.probe`.
 
 ## Test
 
-`test_a_number_that_the_survivor_and_the_lost_voters_gave_to_two_writes_is_refused` is expected to fail.
+`test_a_number_that_the_survivor_and_the_lost_voters_gave_to_two_writes_is_refused` fails without the fix. So does `RebuildTest.OnlyNumbersThatTheLogShowsAsCommittedStay`, which also covers `restore --log`.
+`PowerCut.EveryLogShowsTheLastWritesBeforeAPauseAsCommitted` and `test_recover_keeps_the_number_of_the_last_write_before_a_pause` cover the mark.
 
 ## Cost
 
-None.
+One more sync and 4 KiB of log for each pause in the writes, so at most ten a second. Version 4 has one more kind of record, and a longer opening.
+
+If the survivor stopped under load, or within 100 ms of the last write, `READAFTER` and `UNCHANGED` refuse the numbers of its last writes, though those are kept and may have been acknowledged. That cannot be avoided:
+a survivor that crashed just after its last write was acknowledged has the same bytes as one that crashed with that write unsent. Of the two possible errors, a refusal is the safe one.
 
 ## Tries and wrong guesses
 
-No code was tried. Both designs were worked out on paper only.
+The bug was first left open, since neither half is enough alone. Saving the mark in the promise was passed over: that sync counts as no progress, so on a slow disk it could make a write behind it overdue.
+Skipping numbers at every election would end the reuse itself, but the numbers must be gapless.

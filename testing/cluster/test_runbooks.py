@@ -2,12 +2,13 @@
 import shutil
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
 
 from cluster import STEADY, Cluster
-from harness import NEEDS_ROOT, eventually, open_bug, tidecast
+from harness import NEEDS_ROOT, eventually, tidecast
 from load import Load
 from operating import BRISK, can_stop, states, status
 from test_restore import assert_cluster_holds, back_up, deposit, lose_voters, start_voters
@@ -106,7 +107,6 @@ def test_voters_with_less_memory_than_the_restored_one_start_again(start_lab, tm
     assert lab.read(4, "balance", after=last)[1] == b"8"
 
 
-@open_bug("K109", always=False)
 def test_a_number_that_the_survivor_and_the_lost_voters_gave_to_two_writes_is_refused(start_lab, tmp_path):
     lab = start_lab(6, settings=STEADY)
     deposit(lab, [0])
@@ -121,3 +121,16 @@ def test_a_number_that_the_survivor_and_the_lost_voters_gave_to_two_writes_is_re
     tidecast("recover", "--accept-loss", "--data", folders[survivor])
     start_voters(lab, folders)
     assert_cluster_holds(lab, 0, lost)
+
+
+def test_recover_keeps_the_number_of_the_last_write_before_a_pause(start_lab, tmp_path):
+    lab = start_lab(6)
+    last = deposit(lab, [0])[-1]
+    survivor = lab.primary()
+    time.sleep(1)
+    folders = lose_voters(lab, tmp_path / "old")
+    shutil.move(tmp_path / "old" / str(survivor), folders[survivor])
+    assert "does not show" not in tidecast("recover", "--accept-loss", "--data", folders[survivor]).stdout
+    start_voters(lab, folders)
+    assert_cluster_holds(lab, 0, lost=last + 1)
+    assert lab.read(5, "balance", after=last)[1] == b"0"

@@ -25,6 +25,20 @@ TEST_F(PowerCut, AWriteThatAReplicaServedIsKept) {
   expect_open_bug("K13", [&] { EXPECT_FALSE(was_served && count(Event::discarded_commit) > 0); });
 }
 
+TEST_F(PowerCut, EveryLogShowsTheLastWritesBeforeAPauseAsCommitted) {
+  start();
+  trial->stop_writing();
+  run(10);
+  const Position end = log(0).end().position;
+  for (NodeId voter = 0; voter < kVoters; voter++) {
+    EXPECT_GT(log(voter).numbered(), Position{});
+    EXPECT_GE(log(voter).known_committed(), log(voter).numbered());
+    EXPECT_EQ(log(voter).synced(), end);
+  }
+  run(10);
+  EXPECT_EQ(log(0).end().position, end);
+}
+
 TEST_F(PowerCut, FourVotersWithSoundFoldersServeWithoutTheFifth) {
   start();
   kill(4);

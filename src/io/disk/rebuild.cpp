@@ -1,5 +1,6 @@
 #include "disk/rebuild.hpp"
 
+#include <deque>
 #include <map>
 #include <thread>
 
@@ -21,6 +22,7 @@ namespace {
 struct OpeningRecord {
   log::RecordHeader header;
   log::Opening body;
+  Sequence first_discarded;
 };
 
 WallTime modified(const std::filesystem::path& file) {
@@ -29,7 +31,25 @@ WallTime modified(const std::filesystem::path& file) {
 
 WallTime time_of(const log::RecordHeader& header) { return WallTime(Duration(header.unix_ns)); }
 
-OpeningRecord make_opening(const log::Point& end, const Seen& seen, bool ignores_dates) {
+// The last number up to `end` that a voter's log shows to be committed, and so to name no other write.
+Sequence last_committed(Contents& old, Sequence end) {
+  Sequence committed = old.checkpoint.end.sequence;
+  Position at = old.checkpoint.end.position;
+  std::deque<std::pair<Position, Sequence>> waiting;
+  old.for_each_record(at, [&](const log::Record& record) {
+    const log::RecordHeader& header = record.header;
+    for (; !waiting.empty() && waiting.front().first <= header.committed; waiting.pop_front())
+      committed = waiting.front().second;
+    // An earlier recovery calls all before it committed.
+    if (header.kind == log::RecordKind::opening && header.previous >= end)
+      end = std::min(end, log::first_discarded(record) - 1);
+    at = at + header.size;
+    waiting.emplace_back(at, header.last());
+  });
+  return std::min(committed, end);
+}
+
+OpeningRecord make_opening(const log::Point& end, Sequence committed, const Seen& seen, bool ignores_dates) {
   const WallTime now = std::chrono::system_clock::now();
   const FreshStart start = plan_fresh_start(seen, now, ignores_dates);
   if (start.time > now + 1s)
@@ -44,15 +64,16 @@ OpeningRecord make_opening(const log::Point& end, const Seen& seen, bool ignores
                      .count = start.sequence - end.sequence,
                      .committed = end.position,
                      .unix_ns = start.time.time_since_epoch() / 1ns},
-          .body = {.tag = unpredictable<std::uint64_t>()}};
+          .body = {.tag = unpredictable<std::uint64_t>()},
+          .first_discarded = committed.next()};
 }
 
 Rebuilt append(const OpeningRecord& opening, wal::Catalog& catalog, std::uint64_t segment) {
   wal::SegmentWriter writer(
       catalog, [&] { return wal::create_spare(catalog.folder(), segment, wal::kLeastSegmentBytes); });
   writer.append(bytes_of(opening));
-  return {opening.header.previous, opening.header.last(), opening.header.epoch,
-          opening.header.previous_epoch};
+  return {opening.header.previous, opening.header.last(), opening.header.epoch, opening.header.previous_epoch,
+          opening.first_discarded - 1};
 }
 
 // The epochs that a folder knows of, up to the first that starts at or after `position`.
@@ -173,6 +194,7 @@ Rebuilt restore(const RestoreOptions& options) {
 
   table::Table table(options.memory.value_or(backup.capacity()));
   log::Point point = backup.load(table, old && old->voter() ? &old->voter()->catalog : nullptr);
+  const Sequence backed_up = point.sequence;
   if (options.until && *options.until < point.sequence) {
     fail("the backup ends at write {}, after {}: use an older backup", point.sequence.value,
          options.until->value);
@@ -186,7 +208,10 @@ Rebuilt restore(const RestoreOptions& options) {
   expect_room(table, backup.capacity());
   point.capacity = 0;  // The new cluster's voters set their own.
   seen.time = std::max(seen.time, modified(options.backup));
-  const OpeningRecord opening = make_opening(point, seen, options.ignores_dates);
+  const Sequence committed = old && old->voter()
+                                 ? std::max(backed_up, last_committed(*old->voter(), point.sequence))
+                                 : point.sequence;
+  const OpeningRecord opening = make_opening(point, committed, seen, options.ignores_dates);
 
   CheckpointWriter checkpoint(folder.unfinished("checkpoint"));
   snapshot::write_still(table, point, [&](Bytes bytes) { checkpoint.append(bytes); });
@@ -209,7 +234,8 @@ Rebuilt recover_accepting_loss(const std::filesystem::path& path, bool ignores_d
   const std::optional<log::RecordHeader> last = last_record(contents.catalog);
   const Seen seen{std::max(end.epoch, contents.promise.epoch), end.sequence,
                   last ? time_of(*last) : WallTime{}};
-  const OpeningRecord opening = make_opening(end, seen, ignores_dates);
+  const OpeningRecord opening =
+      make_opening(end, last_committed(contents, end.sequence), seen, ignores_dates);
 
   PromiseFile promise = settle(folder, contents);
   // First, so that the old cluster never takes a folder with this opening for one of its own.
@@ -228,12 +254,17 @@ std::string describe_choice(const Rebuilt& rebuilt) {
 }
 
 std::string describe(const Rebuilt& rebuilt) {
+  const std::string doubt = fmt::format(
+      "The log does not show that the writes after {} were committed. They are kept, but their numbers are "
+      "discarded, since the other voters may have given them to other writes.\n",
+      rebuilt.committed.value);
   return fmt::format(
-      "Kept every write up to {}. Numbers resume after {}, in epoch {}.\n"
+      "Kept every write up to {}. Numbers resume after {}, in epoch {}.\n{}"
       "Next, run `tidecast init` on a new folder for each of the other four voters, and start all five.\n"
       "They form a new cluster, with a new id: remove any `cluster` setting from the voters.\n"
       "Then set `cluster` on each replica to the id that `tidecast status` shows, and restart it.\n",
-      rebuilt.kept.value, rebuilt.resumes.value, rebuilt.epoch.value);
+      rebuilt.kept.value, rebuilt.resumes.value, rebuilt.epoch.value,
+      rebuilt.committed < rebuilt.kept ? doubt : "");
 }
 
 }  // namespace tidecast::disk

@@ -15,6 +15,9 @@ struct Rebuilt {
   Sequence resumes;  // The number of the opening record. Those between the two are discarded.
   Epoch epoch;
   Epoch kept_epoch;  // In which the old log ended.
+  // Up to here the old log shows that its writes were committed. The other voters may have given the later
+  // ones' numbers to other writes, so those numbers are discarded too, though their writes are kept.
+  Sequence committed;
 };
 
 struct RestoreOptions {

@@ -236,6 +236,30 @@ TEST_F(RebuildTest, RecoveryKeepsTheUncommittedTailAndCanBeRepeated) {
   EXPECT_LE(second.resumes.value >> 24, age / 1s);  // Or a third, from the old folder, could repeat them.
 }
 
+TEST_F(RebuildTest, OnlyNumbersThatTheLogShowsAsCommittedStay) {
+  const auto expect_to_stay = [](const fs::path& folder, Sequence last) {
+    Voter voter({.folder = folder});
+    voter.apply();
+    EXPECT_FALSE(voter.table.is_discarded(last));
+    EXPECT_TRUE(voter.table.is_discarded(last.next()));
+  };
+  const auto restore_until = [&](Sequence until) {
+    fs::remove_all(options.folder);
+    options.until = until;
+    EXPECT_EQ(restore(options).kept, until);
+    return options.folder;
+  };
+  log.commit();
+  log.write(3, 100);
+  Voter({.folder = old}).sync(log);
+  options.log = old;
+  expect_to_stay(restore_until({8}), {8});
+  expect_to_stay(restore_until({14}), {11});
+  EXPECT_THAT(describe(recover_accepting_loss(old)), HasSubstr("the writes after 11 were committed"));
+  expect_to_stay(old, {11});
+  expect_to_stay(restore_until({13}), {11});
+}
+
 TEST_F(RebuildTest, RecoveryNeedsAStoppedVoterWithData) {
   const Voter voter({.folder = old});
   EXPECT_THAT(error_of([&] { recover_accepting_loss(old); }), HasSubstr("in use"));

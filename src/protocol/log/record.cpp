@@ -8,7 +8,10 @@ namespace {
 bool is_well_formed(const RecordHeader& header) {
   switch (header.kind) {
     case RecordKind::writes: return header.size >= sizeof header && header.size <= kMaxRecordBytes;
-    case RecordKind::opening: return header.size == sizeof header + sizeof(Opening);
+    case RecordKind::opening:
+      return header.size == sizeof header + sizeof(Opening) ||
+             header.size == sizeof header + sizeof(Opening) + sizeof(Sequence);
+    case RecordKind::mark: return header.size == sizeof header && header.count == 0;
     case RecordKind::joining: return header.size == sizeof header + sizeof(Roster) && header.count == 0;
     case RecordKind::capacity:
       return header.size == sizeof header + sizeof(std::uint64_t) && header.count == 0;
@@ -17,6 +20,11 @@ bool is_well_formed(const RecordHeader& header) {
 }
 
 }  // namespace
+
+Sequence first_discarded(const Record& opening) {
+  Bytes rest = opening.body.subspan(std::min(opening.body.size(), sizeof(Opening)));
+  return std::min(take<Sequence>(rest).value_or(opening.header.first()), opening.header.first());
+}
 
 std::optional<Record> take_record(Bytes& bytes) {
   if (bytes.size() < sizeof(RecordHeader)) return std::nullopt;

@@ -15,6 +15,7 @@ enum class RecordKind : std::uint32_t {
   opening = 2,   // Body: an Opening. Starts an epoch. Spans `count` numbers, all but the last discarded.
   joining = 3,   // Body: a Roster. Names a voter's new incarnation.
   capacity = 4,  // Body: 8 bytes. Raises how full the writes after it may make every table.
+  mark = 5,      // No body. Its header shows that the last writes before a pause were committed.
 };
 
 struct RecordHeader {
@@ -46,6 +47,10 @@ struct Record {
   RecordHeader header;
   Bytes body;
 };
+
+// Of an opening. That of a restore or a recovery may name an earlier one than its own first, after its
+// Opening.
+Sequence first_discarded(const Record& opening);
 
 // Takes the first record off `bytes`. Empty if it is not all there. Throws if it is malformed.
 std::optional<Record> take_record(Bytes& bytes);
