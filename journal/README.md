@@ -6,6 +6,8 @@ of its day, and this index says if its mechanism has since been **superseded**. 
 
 Each bug has a file of its own in [bugs](bugs), named by its id: who found it, how it showed, its cause, its fix with the test and the cost, and what was tried in vain.
 
+[manual-and-promises.md](manual-and-promises.md) says what became of each place where the manual of 0.5.1 contradicted itself, or promised less than the goal.
+
 ## Frames, repair and flow control
 
 | Entry | Question |

@@ -1,5 +1,5 @@
-// Reads a node's table straight from shared memory: the meaning of READ, READRANGE and LIST, with no system
-// call.
+// Reads a node's table straight from shared memory: the meaning of READ, READRANGE and LIST. A read that need
+// not wait makes no system call.
 #pragma once
 
 #include <chrono>

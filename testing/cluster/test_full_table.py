@@ -3,7 +3,7 @@ import random
 from collections import Counter
 
 from cluster import VOTERS, Cluster
-from harness import eventually
+from harness import eventually, open_bug
 from resp_client import ReplyError
 
 
@@ -48,3 +48,19 @@ def test_a_full_table_keeps_what_it_took_and_nothing_that_it_refused(start_lab):
         for start in range(0, len(keys), 8):
             some = keys[start:start + 8]
             assert eventually(lambda: cluster.call(node, "READ", *some))[1:] == list(map(expected.get, some))
+
+
+@open_bug("K172")
+def test_a_full_table_takes_numbered_overwrites_from_every_name_in_use(start_lab):
+    client, names = start_lab(4, memory="8MiB").client(), [f"desk-{number}" for number in range(8)]
+    for name in names:
+        client.call("WRITE", "ONCE", name, 1, "PUT", "halt", "0")
+    for size in (100_000, 1000, 0):
+        for index in range(200):
+            client.send("PUT", f"{size}:{index}", bytes(size))
+        assert [client.receive() for _ in range(200)][-1].code == "FULL"
+    for name in names:
+        for first in range(2, 8002, 1000):
+            for request in range(first, first + 1000):
+                client.send("WRITE", "ONCE", name, request, "PUT", "halt", "1")
+            assert [reply for _ in range(1000) if isinstance(reply := client.receive(), ReplyError)] == []
