@@ -16,17 +16,21 @@ Each retry took a turn of 100 ms. The right login waited over the library's seco
 
 A password that has just been found wrong is no guess, so the last eight neither wait nor count.
 
-**What remains.** Someone who really guesses, on over ten connections and from the host of the user that it guesses at, still makes that user's logins wait longer than the libraries do. Letting a password that was once right go first would tell the guesser at once when it has hit it.
-Having the libraries wait longer for a login has not been tried.
+Someone who really guesses, from the same host and on over ten connections, still made the libraries hang up and lose their places. Now a login that outlasts its try stays open, one for each node, and a later try takes it
+once it is answered. So a library gets in however long the line is, and gives up on a frozen node as soon as before.
+
+**What remains, and why no fix exists.** The login still waits 0.1 s for each of the guesser's connections, so a call can time out before a later one gets in. Until its password is checked, the honest connection differs from the guesser's in nothing: it has the
+same host and user. A node that checks a right password sooner than a wrong one tells the guesser which it has sent, by not answering at once, and so checks guesses at any rate.
 
 ## Test
 
-`BusyUser.RetriesOfAnOldPasswordHoldUpNoLogin`. `AGuesserOnItsHostHoldsUpNoLogin` is expected to fail, for what remains.
+`BusyUser.RetriesOfAnOldPasswordHoldUpNoLogin`, `Cluster.ALoginThatOutlastsItsTryKeepsItsPlace` and `test_a_client_gets_in_while_its_password_is_being_guessed`, which raises `Unavailable` without the fix.
+`AGuesserOnItsHostHoldsUpNoLogin` is expected to fail, for what remains.
 
 ## Cost
 
-One more SHA-256 for each login.
+One more SHA-256 for each login. A client may keep one more connection to each node.
 
 ## Tries and wrong guesses
 
-The first fix's test used a client that waits for 20 s, and so missed that the libraries do not.
+The first fix's test used a client that waits for 20 s, and so missed that the libraries do not. Having them wait longer would also make them wait longer for a frozen node, whose kernel accepts connections.

@@ -14,16 +14,17 @@ The fix of K149 keeps such a name with no address. The voter's address, from `NO
 
 ## Fix
 
-It is open. K149's fix stays, since without it such a client cannot be made at all. The name should be resolved again before an address is learned or distrusted.
+A node that is reached by address may show a certificate for any listed name. When the address does not match, the client tries those names, and remembers the one that did. That trusts no one new, since the holder of a
+listed name is believed whenever it is asked, and may call itself primary. The rule replaces the special case for a name that has moved. The witness of a silent primary now connects in the same way, which in C++ it did not.
 
 ## Test
 
-`test_a_client_trusts_a_voter_whose_name_came_back` is expected to fail.
+`test_a_client_trusts_a_voter_whose_name_did_not_resolve` and, for C++ too, `test_an_address_may_be_certified_by_a_listed_name`. They fail without the fix.
 
 ## Cost
 
-None yet.
+The first connection to such an address takes up to one more handshake for each listed name, as does each to a node whose certificate is for none of them.
 
 ## Tries and wrong guesses
 
-None yet.
+Resolving the name again would not help while it is still gone, or once it has moved, and a resolver that is down would hold up each try.

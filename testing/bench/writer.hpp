@@ -67,7 +67,11 @@ class Writer {
   Setup setup_;
   bool repeatable_;
   Pipe pipe_;
-  client::Witness witness_{setup_.servers.front().access};  // As the client libraries have.
+  // As the client libraries have.
+  client::Witness witness_{
+      [access = setup_.servers.front().access](const std::string& server, Duration timeout) {
+        return client::Connection(server, access, timeout);
+      }};
   std::vector<std::string> voters_;
   std::uint64_t sent_ = 0;  // On this connection.
   std::uint64_t ever_sent_ = 0;

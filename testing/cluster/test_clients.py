@@ -129,6 +129,18 @@ def test_a_certificate_for_another_host_is_refused(lab, workload, files):  # noq
     assert result.returncode == 1 and "mismatch" in result.stderr
 
 
+def test_an_address_may_be_certified_by_a_listed_name(lab, workload, files):  # noqa: F811
+    certificate = files["tls_certificate"]
+    run("openssl", "req", "-x509", "-key", files["tls_key"], "-subj", "/CN=localhost", "-out", certificate)
+    servers = f"localhost:{lab.node(6)['port']}"
+    for node in (6, SECURED):
+        lab.run("kill", node)
+        lab.run("start", node, *(f"--set=clients.{name}={path}" for name, path in files.items()))
+    eventually(lambda: lab.client().call("HANDOVER", SECURED) == SECURED)
+    secrets = {"LOGIN": "desk", "PASSWORD": SECRETS["desk"], "TLS_CA": str(certificate)}
+    assert "audited 5" in run(*workload, servers, "desk", 5, 8, 5, env={**os.environ, **secrets}).stdout
+
+
 def test_a_node_whose_certificate_has_expired_is_passed_over(workload, files, port, tmp_path):  # noqa: F811
     expired, trusted, key = tmp_path / "expired", tmp_path / "trusted", files["tls_key"]
     run("openssl", "x509", "-in", files["tls_certificate"], "-key", key, "-subj", "/CN=old", "-days", 0,

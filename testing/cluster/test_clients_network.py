@@ -1,6 +1,7 @@
 """The Python package when the network loses or changes what is said, and when nodes are not what they were.
 
 The tests in clients/cpp/client do the same for C++, against scripted nodes."""
+import signal
 import socket
 import sys
 import threading
@@ -226,6 +227,17 @@ def test_a_client_never_moves_to_another_cluster(relayed, relay, start_lab):
         reader.read("k")
 
 
+def test_voters_that_another_cluster_told_of_are_forgotten(lab, relay, start_lab):
+    drill = start_lab(4)
+    relay.port = drill.node(drill.primary())["port"]
+    relay.on_reply = lambda link, data: b"-BEHIND\r\n" if data.startswith(b"*2\r\n:") else data
+    lab.client().call("PUT", "k", "live")
+    client = connect(relay.address, lab.address(5), read_timeout=10)
+    assert client.read("k").values == client.read("k").values == [b"live"]
+    lab.run("kill", 5)
+    assert client.read("k").values == [b"live"]
+
+
 def test_a_silent_bystander_does_not_hold_up_the_search(lab):
     lab.run("pause", 6)
     start = time.monotonic()
@@ -378,3 +390,32 @@ def test_a_write_does_not_hide_that_an_earlier_read_was_discarded(lab, relay):
         with pytest.raises(Refused, match="discarded"):
             read(client)
         assert client.sequence == written and client.read("k").values == [b"v"]
+
+
+def test_a_read_that_spans_a_power_cut_does_not_hide_a_signal_handlers_discarded_read(lab, relay):
+    def read_and_lose_power(*_):
+        relay.on_reply = lambda link, data: reading if data.startswith(b"*2\r\n:") else data
+        assert client.read("k").sequence == lost
+        relay.on_reply = lambda link, data: data
+        for step in ("kill", "start", "wait"):
+            lab.run(step, "all")
+
+    def interrupt(link, _):
+        relay.on_request = lambda link, data: data
+        signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+        link.cut()
+
+    relay.port = lab.node(5)["port"]
+    lost = lab.client().call("PUT", "k", "v") + 1
+    reading = b"*2\r\n:%d\r\n$-1\r\n" % lost
+    client = connect(relay.address, read_timeout=100)
+    client.read("k")
+    relay.on_request = interrupt
+    usual = signal.signal(signal.SIGUSR1, read_and_lose_power)
+    try:
+        assert client.read("k").sequence > lost
+    finally:
+        signal.signal(signal.SIGUSR1, usual)
+    with pytest.raises(Refused, match="discarded"):
+        client.read("k")
+    assert client.read("k").values == [b"v"]

@@ -4,14 +4,15 @@ import re
 import socket
 import ssl
 import subprocess
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 import redis
 
-from harness import eventually, open_bug, tidecast
+from harness import eventually, tidecast
 from resp_client import encode
-from test_clients_network import Client, Write
+from test_clients_network import Client, Error, Write
 
 SECRETS = {"default": "r-2f9c41d07b", "desk": "w-8e03a6c55d", "ops": "a-71b4e9f280"}
 SECURED = 4
@@ -132,8 +133,8 @@ def test_handshakes_take_no_time_from_the_client_threads(lab, port, files):
     assert time_of("clients") - before["clients"] < time_of("accept") - before["accept"]
 
 
-@open_bug("K161")
-def test_a_client_trusts_a_voter_whose_name_came_back(lab, files, monkeypatch):
+@pytest.mark.parametrize("comes_back", [True, False])
+def test_a_client_trusts_a_voter_whose_name_did_not_resolve(lab, files, monkeypatch, comes_back):
     subprocess.run(["openssl", "req", "-x509", "-key", files["tls_key"], "-subj", "/CN=node", "-addext",
                     "subjectAltName=DNS:voter.test,DNS:replica.test", "-out", files["tls_certificate"]],
                    check=True, capture_output=True)
@@ -152,8 +153,22 @@ def test_a_client_trusts_a_voter_whose_name_came_back(lab, files, monkeypatch):
     monkeypatch.setattr(socket, "getaddrinfo", resolve_on_loopback)
     client = Client(servers, name="desk", user="desk", password=SECRETS["desk"],
                     tls_ca=files["tls_certificate"])
-    gone.clear()
+    if comes_back:
+        gone.clear()
     assert client.write(Write())
+    with pytest.raises(Error, match="mismatch"):
+        Client([lab.address(SECURED), "other.test:1"], tls_ca=files["tls_certificate"], read_timeout=10,
+               read_tries=1).read("k")
+
+
+def test_a_client_gets_in_while_its_password_is_being_guessed(port, files):
+    with ExitStack() as guessers:
+        for guesser in range(25):
+            guessers.enter_context(shake_hands(port, files)).sendall(
+                b"".join(encode("AUTH", "desk", f"guess {guesser} {each}") for each in range(5)))
+        client = Client([f"127.0.0.1:{port}"], name="desk", user="desk", password=SECRETS["desk"],
+                        tls_ca=files["tls_certificate"], silence=0.2, timeout=8)
+        assert client.last_request() == 0
 
 
 def test_unusable_secrets_stop_the_node_with_the_cause(lab, files):

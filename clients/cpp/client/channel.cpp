@@ -1,5 +1,6 @@
 #include "client/channel.hpp"
 
+#include <arpa/inet.h>
 #include <fcntl.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
@@ -42,6 +43,12 @@ std::shared_ptr<SSL> make_tls(const std::filesystem::path& authority, const std:
 
 }  // namespace
 
+bool has_host_name(const std::string& server) {
+  const std::string host = host_of(server);
+  in6_addr ip{};
+  return inet_pton(AF_INET, host.c_str(), &ip) != 1 && inet_pton(AF_INET6, host.c_str(), &ip) != 1;
+}
+
 Channel::Channel(std::string server, const std::filesystem::path& tls_ca, Duration timeout,
                  std::string_view certified_as)
     : server_(std::move(server)) {
@@ -67,7 +74,11 @@ void Channel::start_tls(const std::filesystem::path& authority, const std::strin
       if (verdict == X509_V_ERR_CERT_HAS_EXPIRED || verdict == X509_V_ERR_CERT_NOT_YET_VALID) {
         lost(X509_verify_cert_error_string(verdict));
       }
-      fail("the certificate of {} is not trusted: {}", server_, X509_verify_cert_error_string(verdict));
+      const std::string text = fmt::format("the certificate of {} is not trusted: {}", server_,
+                                           X509_verify_cert_error_string(verdict));
+      if (verdict == X509_V_ERR_HOSTNAME_MISMATCH || verdict == X509_V_ERR_IP_ADDRESS_MISMATCH)
+        throw WrongHost(text);
+      throw Error(text);
     }
     if (SSL_get_error(tls_.get(), result) != SSL_ERROR_WANT_READ) {
       lost(fmt::format("no TLS handshake ({}). Does the node use TLS?", take_tls_error()));

@@ -19,6 +19,15 @@ class ConnectionLost : public Error {
   using Error::Error;
 };
 
+// The node's certificate is sound, but is for another host.
+class WrongHost : public Error {
+ public:
+  using Error::Error;
+};
+
+// Whether the host of "host:port" is a name, and not an IP address.
+bool has_host_name(const std::string& server);
+
 // Only the constructor and wait() block. Nothing raises SIGPIPE.
 class Channel {
  public:

@@ -1,5 +1,6 @@
 #include "tidecast/client.hpp"
 
+#include "client/numbers_read.hpp"
 #include "client/per_thread.hpp"
 #include "client/pipeline.hpp"
 #include "client/replicas.hpp"
@@ -23,8 +24,9 @@ struct Shared {
 
   client::Owner owner;
   std::atomic<std::uint64_t> sequence = 0;
-  // A write may raise `sequence` over a number that was read and then discarded, so reads carry both.
-  std::atomic<std::uint64_t> last_read = 0;
+  // `sequence` may rise over a number that was read and then discarded, so reads carry these too.
+  client::NumbersRead numbers_read;
+  std::mutex mutex;  // Of those, and of what reads do to `sequence`.
   client::Cluster cluster;
   client::Pipeline pipeline;
   client::Replicas replicas;
@@ -38,6 +40,7 @@ struct Caller {
   }
 
   std::shared_ptr<client::Lane> lane = std::make_shared<client::Lane>();
+  std::vector<std::uint64_t> least;  // Of its read in progress.
   client::Replicas::Scratch scratch;
 };
 
@@ -53,16 +56,22 @@ struct Client::State {
   // Reads from state no older than `after` or the highest number seen, and raises that to what it saw.
   auto carry(std::uint64_t after, auto read) {
     shared->owner.claim();
-    std::uint64_t carried = shared->sequence, last_read = shared->last_read;
-    client::Replicas::Scratch& scratch = callers.mine().scratch;
-    const auto reading = read(shared->replicas, scratch, client::Replicas::Least{after, carried, last_read});
-    // The caller is told once. Carrying a discarded number on would refuse every later read.
-    if (reading.refusal == Refusal::discarded &&
-        (scratch.refused == carried || scratch.refused == last_read)) {
-      shared->last_read.compare_exchange_strong(last_read, 0);
-      if (scratch.refused == carried) shared->sequence.compare_exchange_strong(carried, 0);
+    Caller& caller = callers.mine();
+    std::vector<std::uint64_t>& least = caller.least;
+    std::unique_lock lock(shared->mutex);
+    least.assign({after, shared->sequence});
+    std::ranges::copy(shared->numbers_read.all(), std::back_inserter(least));
+    lock.unlock();
+    const auto reading = read(shared->replicas, caller.scratch, least);
+
+    lock.lock();
+    const auto carried = std::span(least).subspan(1);
+    std::uint64_t refused = caller.scratch.refused;
+    if (reading.refusal == Refusal::discarded && std::ranges::count(carried, refused) > 0) {
+      shared->numbers_read.on_discarded(refused);
+      shared->sequence.compare_exchange_strong(refused, 0);
     }
-    client::raise_to(shared->last_read, reading.sequence);
+    if (reading) shared->numbers_read.on_served(carried, reading.sequence);
     client::raise_to(shared->sequence, reading.sequence);
     return reading;
   }

@@ -64,7 +64,8 @@ TEST(Client, AnotherNodeTellsOfASilentPrimarysSuccessor) {
 TEST(Witness, AsksNobodyAboutAShortSilence) {
   ScriptedNode standby({}, "role:standby\r\nepoch:2\r\nprimary:127.0.0.1:2");
   const std::vector servers{standby.server()};
-  Witness witness({});
+  Witness witness(
+      [](const std::string& server, Duration timeout) { return Connection(server, {}, timeout); });
   witness.watch(Address::parse("127.0.0.1:1"), 1, "");
   const auto learns = [&](Duration silence, Duration within) {
     for (const Instant end = Clock::now() + within; Clock::now() < end; std::this_thread::sleep_for(1ms))

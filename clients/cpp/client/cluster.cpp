@@ -15,12 +15,6 @@ namespace {
 constexpr Duration kLeastPause = 250us, kMostPause = 2ms;
 constexpr Duration kMostVotersPause = 60s;
 
-// The file is read for each connection, perhaps after the program has changed its folder.
-Access with_full_path(Access access) {
-  if (!access.tls_ca.empty()) access.tls_ca = std::filesystem::absolute(access.tls_ca);
-  return access;
-}
-
 bool has_port(std::string_view server) {
   const std::size_t colon = server.rfind(':');
   return colon != std::string_view::npos && colon > 0 && parse_whole<std::uint16_t>(server.substr(colon + 1));
@@ -29,17 +23,18 @@ bool has_port(std::string_view server) {
 }  // namespace
 
 Cluster::Cluster(const std::vector<std::string>& servers, Access access, Duration silence)
-    : access_(with_full_path(std::move(access))), silence_(silence) {
+    : dialer_(servers, std::move(access)), silence_(silence) {
   if (servers.empty()) fail("name at least one server, like 127.0.0.1:7400");
   // A node's name may go when the node does, so one that resolves is enough.
   std::exception_ptr unresolved;
   for (const std::string& server : servers) {
     try {
-      learn(server, false);
+      find_or_add(server, Address::parse(server)).is_listed = true;
+      on_change();
     } catch (const Error&) {
       if (!has_port(server)) throw;
       unresolved = std::current_exception();
-      nodes_.push_back({to_ask_.emplace_back(server), {}});
+      nodes_.push_back({to_ask_.emplace_back(server), {}, true});
     }
   }
   if (version_ == 0) std::rethrow_exception(unresolved);
@@ -85,7 +80,7 @@ Duration Cluster::on_silence(Duration silence) {
   }
   const auto successor = witness_.successor(silence, servers(), voters);
   if (!successor) return Witness::pause(silence);
-  successor_ = learn(*successor);
+  successor_ = learn_voter(*successor, witness_.cluster_id());
   throw ConnectionLost(fmt::format("{} has become primary", successor_));
 }
 
@@ -98,28 +93,27 @@ Connection Cluster::connect(const std::string& server, Duration timeout) {
 
 // A name may move, or have several addresses. The voter that it led to before then needs an entry of its own.
 Connection Cluster::open(const std::string& server, Duration timeout) {
-  Access access = access_;
-  std::unique_lock lock(mutex_);
-  if (const auto found = former_names_.find(server); found != former_names_.end())
-    access.certified_as = found->second;
-  lock.unlock();
-  Connection connection(server, access, timeout);
-
-  lock.lock();
+  Connection connection = dialer_.open(server, timeout);
+  const std::lock_guard lock(mutex_);
   const auto node = std::ranges::find(nodes_, server, &Node::server);
   if (node == nodes_.end() || node->address == connection.address()) return connection;
-  const std::string left = std::exchange(node->address, connection.address()).to_string();
-  former_names_.try_emplace(left, server);
-  const bool was_voter = std::exchange(node->is_voter, false);
-  lock.unlock();
-  if (was_voter) learn(left);
+  const Node left = std::exchange(*node, {server, connection.address(), node->is_listed});
+  if (left.is_voter) {
+    Node& voter = find_or_add(left.address.to_string(), left.address);
+    voter.is_voter = true;
+    voter.told_by = left.told_by;
+  }
+  on_change();
   return connection;
 }
 
 void Cluster::bind(const Connection& connection) {
   {
     const std::lock_guard lock(mutex_);
-    if (id_.empty()) id_ = connection.cluster_id();
+    if (id_.empty() && !connection.cluster_id().empty()) {
+      id_ = connection.cluster_id();
+      on_change();
+    }
   }
   check_id(connection);
 }
@@ -145,7 +139,8 @@ void Cluster::check_id(const Connection& connection) const {
 
 void Cluster::learn_voters(Connection& connection) {
   for (const Fields& node : connection.nodes()) {
-    if (node.number("node") < kVoters && !node.text("address").empty()) learn(node.text("address"));
+    if (node.number("node") < kVoters && !node.text("address").empty())
+      learn_voter(node.text("address"), connection.cluster_id());
   }
 }
 
@@ -161,7 +156,7 @@ void Cluster::find_voters(Connection& replica, Duration timeout) {
   voters_due_ = Clock::now() + std::exchange(voters_pause_, std::min(2 * voters_pause_, kMostVotersPause));
   lock.unlock();
   try {
-    connect(learn(info.text("primary")), timeout);
+    connect(learn_voter(info.text("primary"), replica.cluster_id()), timeout);
   } catch (const Error&) {
     return;  // The replica may still serve.
   }
@@ -174,7 +169,9 @@ std::vector<Cluster::Node> Cluster::nodes() const {
 
 std::vector<std::string> Cluster::servers() const {
   std::vector<std::string> names;
-  for (Node& node : nodes()) names.push_back(std::move(node.server));
+  for (Node& node : nodes()) {
+    if (node.is_ours()) names.push_back(std::move(node.server));
+  }
   return names;
 }
 
@@ -187,7 +184,7 @@ std::optional<Connection> Cluster::ask(const std::string& server, Duration timeo
     connection.set_timeout(silence_);
     return connection;
   }
-  if (!info.text("primary").empty()) primary = learn(info.text("primary"));
+  if (!info.text("primary").empty()) primary = learn_voter(info.text("primary"), connection.cluster_id());
   return std::nullopt;
 }
 
@@ -199,19 +196,34 @@ void Cluster::suspect(const std::string& server) {
 
 std::vector<std::string> Cluster::to_ask() const {
   const std::lock_guard lock(mutex_);
-  return to_ask_;
+  std::vector<std::string> ours = to_ask_;
+  for (const Node& node : nodes_) {
+    if (!node.is_ours()) std::erase(ours, node.server);
+  }
+  return ours;
 }
 
-std::string Cluster::learn(std::string_view server, bool is_voter) {
+std::string Cluster::learn_voter(std::string_view server, const std::string& told_by) {
   const Address address = Address::parse(server);
   const std::lock_guard lock(mutex_);
+  Node& node = find_or_add(server, address);
+  if (!node.is_voter || id_.empty() || told_by == id_) node.told_by = told_by;
+  node.is_voter = true;
+  on_change();
+  return node.server;
+}
+
+Cluster::Node& Cluster::find_or_add(std::string_view server, const Address& address) {
   auto node = std::ranges::find(nodes_, server, &Node::server);
   if (node == nodes_.end()) node = std::ranges::find(nodes_, address, &Node::address);
   if (node == nodes_.end()) node = nodes_.insert(node, {to_ask_.emplace_back(server), address});
-  node->is_voter |= is_voter;
+  return *node;
+}
+
+void Cluster::on_change() {
+  for (Node& node : nodes_) node.is_voter &= id_.empty() || node.told_by.empty() || node.told_by == id_;
   knows_voters_ = std::ranges::count_if(nodes_, &Node::is_voter) >= std::ptrdiff_t{kVoters};
   ++version_;
-  return node->server;
 }
 
 }  // namespace tidecast::client

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <atomic>
-#include <map>
 #include <mutex>
 
+#include "client/dialer.hpp"
 #include "client/witness.hpp"
 
 namespace tidecast::client {
@@ -16,7 +16,12 @@ class Cluster {
   struct Node {
     std::string server;
     Address address;  // Where `server` led when it was last tried.
+    bool is_listed = false;
     bool is_voter = false;
+    std::string told_by{};  // The id of the cluster that called it a voter, if that had one.
+
+    // Otherwise only another cluster has told of it, before the client was bound.
+    bool is_ours() const { return is_listed || is_voter; }
   };
 
   // `silence` is how long one node may take to answer before the next is tried.
@@ -42,6 +47,7 @@ class Cluster {
   void suspect(const std::string& server);
   // Those named, then the voters that they have told of. It only grows.
   std::vector<Node> nodes() const;
+  // Those of them that are ours.
   std::vector<std::string> servers() const;
   // Rises whenever nodes() changes.
   std::uint64_t version() const { return version_; }
@@ -50,7 +56,10 @@ class Cluster {
   std::optional<Connection> ask(const std::string& server, Duration timeout, std::string& primary);
   Connection open(const std::string& server, Duration timeout);
   // Returns the name that we already use for this address.
-  std::string learn(std::string_view server, bool is_voter = true);
+  std::string learn_voter(std::string_view server, const std::string& told_by);
+  // These two need the lock.
+  Node& find_or_add(std::string_view server, const Address& address);
+  void on_change();
   Fields identify(Connection& connection) const;
   void check_id(const Connection& connection) const;
   void learn_voters(Connection& connection);
@@ -64,12 +73,10 @@ class Cluster {
   Instant voters_due_{};
   Duration voters_pause_ = 100ms;  // It doubles, since each try may hold up a read.
   std::string id_;
-  // For an address that a name has left: the name, which its certificate may hold in place of the address.
-  std::map<std::string, std::string> former_names_;
 
-  Access access_;
+  Dialer dialer_;
   Duration silence_;
-  Witness witness_{access_};
+  Witness witness_{[this](const std::string& server, Duration timeout) { return open(server, timeout); }};
   std::string successor_;
 };
 

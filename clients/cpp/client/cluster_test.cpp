@@ -31,6 +31,29 @@ TEST(Cluster, AClientNeverMovesToAnotherCluster) {
   EXPECT_THAT(drill.heard(), ElementsAre());
 }
 
+TEST(Cluster, VotersThatAnotherClusterToldOfAreForgotten) {
+  ScriptedNode drill_voter({}, "role:primary\r\ncluster_id:bb");
+  ScriptedNode drill({"-BEHIND"}, "role:replica\r\ncluster_id:bb\r\nprimary:" + drill_voter.server());
+  ScriptedNode voter({kServed}, "role:primary\r\ncluster_id:aa");
+  ScriptedNode live({kServed, "-BEHIND"}, "role:replica\r\ncluster_id:aa\r\nprimary:" + voter.server());
+  ClientOptions settings = options({drill.server(), live.server()});
+  settings.read_tries = 3;
+  Client client(settings);
+  ASSERT_TRUE(client.read({"a"}));
+  std::this_thread::sleep_for(110ms);  // Until it asks for the voters again, and shuns nobody.
+  EXPECT_TRUE(client.read({"a"}));
+}
+
+TEST(Cluster, ALoginThatOutlastsItsTryKeepsItsPlace) {
+  const Fd listener = listen_on(Address::parse("127.0.0.1:0"));
+  const std::string server = local_address(listener.get()).to_string();
+  Dialer dialer({server}, {.password = "right"});
+  for (int tries = 0; tries < 2; ++tries) EXPECT_THROW(dialer.open(server, 20ms), ConnectionLost);
+  const Fd first(accept(listener.get(), nullptr, nullptr));
+  ASSERT_EQ(send(first.get(), "+OK\r\n", 5, MSG_NOSIGNAL), 5);
+  EXPECT_EQ(local_address(dialer.open(server, 20ms).fd()), remote_address(first.get()));
+}
+
 TEST(Cluster, AnotherClustersEpochDeposesNoPrimary) {
   ScriptedNode live({":0"}, "role:primary\r\nepoch:1\r\ncluster_id:aa");
   std::atomic<int> copies = 0;

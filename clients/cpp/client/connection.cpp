@@ -19,9 +19,12 @@ void reject_error(const Reply& reply) {
 
 Connection::Connection(std::string server, const Access& access, Duration timeout)
     : channel_(std::move(server), access.tls_ca, timeout, access.certified_as), timeout_(timeout) {
-  if (access.password.empty()) return;
+  if (!access.password.empty()) log_in(access);
+}
+
+void Connection::log_in(const Access& access) {
   if (access.tls_ca.empty() && !address().is_loopback()) {
-    fail("a password is sent to {} only over TLS: give the certificate authority", this->server());
+    fail("a password is sent to {} only over TLS: give the certificate authority", server());
   }
   call({"AUTH", access.user, access.password});
 }

@@ -31,6 +31,8 @@ class Connection {
 
   // Connects to "host:port" and logs in.
   Connection(std::string server, const Access& access, Duration timeout = 10s);
+  // For a connection that was made without a password.
+  void log_in(const Access& access);
 
   const std::string& server() const { return channel_.server(); }
   const Address& address() const { return channel_.address(); }

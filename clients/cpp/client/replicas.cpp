@@ -19,7 +19,7 @@ void expect(Replicas::Scratch& scratch, Replicas::Least least, std::size_t keys)
   scratch.command.clear();
   scratch.keys = keys;
   std::vector<std::uint64_t>& numbers = scratch.numbers;
-  numbers.assign(least);
+  numbers.assign(least.begin(), least.end());
   std::ranges::sort(numbers, std::greater());
   numbers.erase(std::ranges::unique(numbers).begin(), numbers.end());
   if (numbers.size() > 1 && numbers.back() == 0) numbers.pop_back();
@@ -160,6 +160,7 @@ std::optional<Replicas::Try> Replicas::choose(std::vector<const Node*>& tried) {
   if (const std::uint64_t version = cluster_.version(); std::exchange(version_, version) != version) {
     for (std::size_t index = 0; const Cluster::Node& known : cluster_.nodes()) {
       if (index == nodes_.size()) nodes_.push_back({known.server});
+      nodes_[index].is_ours = known.is_ours();
       nodes_[index++].is_voter = known.is_voter;
     }
   }
@@ -169,12 +170,15 @@ std::optional<Replicas::Try> Replicas::choose(std::vector<const Node*>& tried) {
     return std::pair(wants_voter && !node.is_voter, std::max(node.shunned_until, now));
   };
   Node* best = nullptr;
+  std::size_t untried = 0;
   for (Node& node : nodes_) {
-    if (std::ranges::count(tried, &node) == 0 && (!best || rank(node) < rank(*best))) best = &node;
+    if (!node.is_ours || std::ranges::count(tried, &node) > 0) continue;
+    ++untried;
+    if (!best || rank(node) < rank(*best)) best = &node;
   }
   if (!best) return std::nullopt;
   tried.push_back(best);
-  Try attempt{.node = best, .is_last = tried.size() == std::min(tries, nodes_.size())};
+  Try attempt{.node = best, .is_last = tried.size() == tries || untried == 1};
   if (!best->idle.empty()) {
     attempt.connection = std::move(best->idle.back());
     best->idle.pop_back();

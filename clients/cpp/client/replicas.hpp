@@ -26,7 +26,7 @@ class Replicas {
 
   // The numbers that a read must reflect. The highest does not vouch for the others, which may have been
   // discarded.
-  using Least = std::initializer_list<std::uint64_t>;
+  using Least = std::span<const std::uint64_t>;
 
   // `cluster` must outlive this.
   Replicas(Cluster& cluster, const ClientOptions& options);
@@ -38,6 +38,7 @@ class Replicas {
  private:
   struct Node {
     std::string server;
+    bool is_ours = true;
     bool is_voter = false;
     Instant shunned_until{};
     std::vector<std::unique_ptr<Connection>> idle{};

@@ -1,7 +1,7 @@
 // A client's reads.
 #include <gmock/gmock.h>
 
-#include "base/test_open_bug.hpp"
+#include "client/numbers_read.hpp"
 #include "client/test_node.hpp"
 
 namespace tidecast::client {
@@ -9,6 +9,7 @@ namespace {
 
 using testing::ElementsAre;
 
+constexpr std::uint64_t kAfterTheCut = (1 << 26) + 12;
 const std::string kServed = "*2\r\n:4\r\n$-1";
 
 TEST(Client, ReadsCarryTheHighestNumberAndMoveOnWhenRefused) {
@@ -79,7 +80,7 @@ TEST(Client, AReadThatSpansAPowerCutDoesNotHideAnotherThreadsDiscardedRead) {
   const auto after_the_cut = [&](const Reply& command) -> std::optional<std::string> {
     if (command.items.size() < 3) return std::nullopt;
     for (is_held = true; !is_cut;) std::this_thread::sleep_for(1ms);
-    return command.items[1] == "12" ? "-ERR DISCARDED" : "*2\r\n:60\r\n$-1";
+    return command.items[1] == "12" ? "-ERR DISCARDED" : fmt::format("*2\r\n:{}\r\n$-1", kAfterTheCut);
   };
   second.override_with(after_the_cut);
   Client client(options({first.server(), second.server()}));
@@ -90,7 +91,19 @@ TEST(Client, AReadThatSpansAPowerCutDoesNotHideAnotherThreadsDiscardedRead) {
   first.override_with(after_the_cut);
   is_cut = true;
   slow.join();
-  expect_open_bug("K144", [&] { EXPECT_EQ(client.read({"a"}).refusal, Refusal::discarded); });
+  EXPECT_EQ(client.read({"a"}).refusal, Refusal::discarded);
+  EXPECT_EQ(client.read({"a"}).sequence, kAfterTheCut);
+}
+
+TEST(NumbersRead, KeepsOneForEachSideOfAPowerCutHoweverManyReadsOverlap) {
+  NumbersRead numbers;
+  for (const std::uint64_t number : {10, 12, 11}) numbers.on_served({}, number);
+  EXPECT_THAT(numbers.all(), ElementsAre(12));
+  numbers.on_served({}, kAfterTheCut);
+  numbers.on_served({}, 13);  // Its reply was held up.
+  EXPECT_THAT(numbers.all(), ElementsAre(kAfterTheCut, 13));
+  numbers.on_served(std::array<std::uint64_t, 2>{kAfterTheCut, 13}, 3 * kAfterTheCut);
+  EXPECT_THAT(numbers.all(), ElementsAre(3 * kAfterTheCut));
 }
 
 TEST(Client, AReadingOutlivesItsThread) {

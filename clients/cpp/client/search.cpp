@@ -5,7 +5,8 @@
 namespace tidecast::client {
 
 const std::string& Search::choose(const std::vector<std::string>& servers) {
-  return *std::ranges::find_if(servers, [&](const std::string& each) { return !nodes_[each].refusal; });
+  return *std::ranges::min_element(servers, {},
+                                   [&](const std::string& each) { return !!nodes_[each].refusal; });
 }
 
 // A try that may be the last gets the whole silence, since the network may be slow. But once a node has

@@ -41,7 +41,7 @@ std::optional<std::string> Witness::successor(Duration silence, std::span<const 
 void Witness::connect(std::span<const std::string> servers, std::size_t& tried) {
   for (std::size_t left = servers.size(); left > 0 && !connection_; left--) {
     const std::string& server = servers[tried++ % servers.size()];
-    if (Address::parse(server) != primary_) connection_.emplace(server, access_, kConnectTimeout);
+    if (Address::parse(server) != primary_) connection_.emplace(open_(server, kConnectTimeout));
   }
   connected_ = Clock::now();
   is_asking_ = false;

@@ -14,10 +14,12 @@ class Witness {
   // A primary that has been silent for less is not asked about. No election ends sooner.
   static constexpr Duration kLeastSilence = 3ms;
 
-  explicit Witness(Access access) : access_(std::move(access)) {}
+  using Open = std::function<Connection(const std::string& server, Duration timeout)>;
+  explicit Witness(Open open) : open_(std::move(open)) {}
 
   void watch(const Address& primary, std::uint64_t epoch, std::string_view cluster_id);
   std::uint64_t epoch() const { return epoch_; }
+  const std::string& cluster_id() const { return cluster_id_; }
   void dismiss() { connection_.reset(); }
   // Call every pause(), or more often. Returns the address of a later epoch's primary, once one of `servers`
   // names it. It blocks only to connect, and then briefly.
@@ -32,7 +34,7 @@ class Witness {
   void connect(std::span<const std::string> servers, std::size_t& tried);
   std::optional<std::string> ask();
 
-  Access access_;
+  Open open_;
   Address primary_;
   std::uint64_t epoch_ = 0;
   std::string cluster_id_;  // Another cluster's epochs say nothing of this one.

@@ -78,7 +78,9 @@ class Client:
         cluster = Cluster(servers, user, password, tls_ca, silence)
         self._pipeline = Pipeline(cluster, name, timeout)
         self._replicas = Replicas(cluster, patience, read_tries, read_timeout)
-        self._last_read = 0  # A write may raise `sequence` over it once it is discarded, so reads carry both.
+        # `sequence` may rise over a number that was read and then discarded, so reads carry these too. There
+        # are several only if a signal handler has read in the middle of a read.
+        self._numbers_read: set[int] = set()
         self._lock = threading.RLock()  # A signal handler may read or close in the middle of a call.
         self._caller = 0  # The thread that is in a _one_step method.
         self._must_close = False  # At the end of that.
@@ -213,8 +215,8 @@ class Client:
     def _read(self, command: Callable[[bytes], list[bytes]], after: int = 0,
               keys: Sequence[bytes] = ()) -> list[Any]:
         with self._turn():
-            carried, last_read = self.sequence, self._last_read
-            numbers = sorted({after, carried, last_read}, reverse=True)
+            carried = {self.sequence, *self._numbers_read}
+            numbers = sorted({after, *carried}, reverse=True)
             commands = [command(encode_number(numbers[0]))]
             # The highest number does not vouch for the others, which may have been discarded. A listing has
             # no key that its user is sure to be allowed, so it asks for the page again.
@@ -227,13 +229,13 @@ class Client:
                 refusal = Refused("discarded")
                 # The caller is told once. Carrying a discarded number on would refuse every later read.
                 number = numbers[discarded.args[0]]
-                if number in (carried, last_read) and self._last_read == last_read:
-                    self._last_read = 0
+                told = [each for each in carried if each <= number] if number in carried else []
+                self._numbers_read.difference_update(told)
                 if number == self._pipeline.sequence:
                     self._pipeline.sequence = 0
                 raise refusal from None
-            if reply[0] > self._last_read:
-                self._last_read = reply[0]
+            self._numbers_read.add(reply[0])
+            self._numbers_read -= carried - {reply[0]}
             self._pipeline.raise_sequence(reply[0])
             return reply
 

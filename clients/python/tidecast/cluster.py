@@ -1,16 +1,14 @@
 """The nodes that a client knows of, and the search for the primary."""
 from __future__ import annotations
 
-import ipaddress
 import itertools
-import socket
-import ssl
 import time
 from collections.abc import Sequence
 from contextlib import suppress
 from typing import Any
 
-from .connection import Connection, ConnectionLost, split_address
+from .connection import Connection, ConnectionLost
+from .dialer import Dialer, resolve
 from .errors import Error
 
 _VOTERS = 5
@@ -21,13 +19,6 @@ _LEAST_SILENCE = 0.003  # A primary that has been silent for less is not asked a
 _WITNESS_TIMEOUT = 0.02  # The primary's answers wait while a witness is asked.
 _WITNESS_BACK_OFF = 10  # One that fails is followed by a pause this many times as long as it took.
 _WITNESS_PATIENCE = 0.05  # One that brings no news for this long may be cut off too.
-
-
-def _resolve(server: str) -> list[tuple[Any, ...]]:
-    try:
-        return [found[4][:2] for found in socket.getaddrinfo(*split_address(server), type=socket.SOCK_STREAM)]
-    except socket.gaierror as error:
-        raise Error(f"cannot resolve {server!r}: {error}") from error
 
 
 def _spell(address: tuple[Any, ...]) -> str:
@@ -50,15 +41,12 @@ class Cluster:
         if isinstance(servers, str) or not servers:
             raise ValueError('name the servers in a list, like ["127.0.0.1:7400"]')
         self.silence = silence
-        self.servers: list[str] = []  # Those named, then the voters that they have told of.
-        self.voters: set[str] = set()
+        self._dialer = Dialer(servers, user, password, tls_ca)
+        self._told_by: dict[str, str] = {}  # For each voter, the id of the cluster that called it one, if any.
         self._id = ""
         self._suspected: dict[str, int] = {}
         self._suspicions = itertools.count(1)
         self._addresses: dict[str, tuple[Any, ...]] = {}  # Where each server led when it was last tried.
-        self._tls_names: dict[tuple[Any, ...], str] = {}  # The first host that led to each address.
-        self._login = (user, password) if password else ()
-        self._tls = ssl.create_default_context(cafile=tls_ca) if tls_ca else None
         self._voters_due, self._voters_pause = 0.0, _LEAST_VOTERS_PAUSE
         self._primary, self._primary_id, self.epoch = "", "", 0  # Of the one that was found last.
         self._successor = ""
@@ -72,9 +60,24 @@ class Cluster:
             except Error as error:
                 unresolved.append(error)
                 self._addresses[server] = ("", 0)
-                self.servers.append(server)
+        self._listed = set(self._addresses)
         if all(address == ("", 0) for address in self._addresses.values()):
             raise unresolved[0]
+
+    @property
+    def voters(self) -> set[str]:
+        """Without those that another cluster told of before the client was bound."""
+        return {server for server, told_by in self._told_by.copy().items()
+                if not self._id or told_by in ("", self._id)}
+
+    @property
+    def servers(self) -> list[str]:
+        """Those named, then the voters that they have told of."""
+        ours = self._listed | self.voters
+        return [server for server in list(self._addresses) if server in ours]
+
+    def close(self) -> None:
+        self._dialer.close()
 
     def connect(self, server: str, timeout: float) -> tuple[Connection, dict[str, str]]:
         """Also returns the node's INFO."""
@@ -82,7 +85,7 @@ class Cluster:
         info = self._identify(connection)
         for node in map(_fields, connection.require("NODES")):
             if int(node["node"]) < _VOTERS and node["address"]:
-                self.voters.add(self._learn(node["address"]))
+                self._learn_voter(node["address"], connection.cluster_id)
         return connection, info
 
     def vouch_for(self, connection: Connection) -> None:
@@ -97,9 +100,7 @@ class Cluster:
             return
         if primary := self._identify(replica).get("primary"):
             with suppress(ConnectionLost, Error):  # The replica may still serve.
-                primary = self._learn(primary)
-                self.voters.add(primary)
-                self.connect(primary, timeout)[0].close()
+                self.connect(self._learn_voter(primary, replica.cluster_id), timeout)[0].close()
             self._voters_due = time.monotonic() + self._voters_pause
             self._voters_pause = min(2 * self._voters_pause, _MOST_VOTERS_PAUSE)
 
@@ -132,7 +133,7 @@ class Cluster:
                     return connection
                 connection.close()
                 failed.clear()
-                primary = info["primary"] and self._learn(info["primary"])
+                primary = info["primary"] and self._learn_voter(info["primary"], connection.cluster_id)
                 named.add(primary)
             except ConnectionLost as error:
                 lost, trouble = server, str(error)
@@ -176,20 +177,11 @@ class Cluster:
         return self._suspected.get(server, 0)
 
     def _open(self, server: str, timeout: float) -> Connection:
-        if self._login and not self._tls:
-            if not all(ipaddress.ip_address(host).is_loopback for host, _ in _resolve(server)):
-                raise Error(f"a password is sent to {server} only over TLS: give tls_ca")
-        host, before = split_address(server)[0], self._addresses[server]
-        tls_name = self._tls_names[before] if host == before[0] else host
-        connection = Connection(server, timeout, self._tls, tls_name)
+        connection, before = self._dialer.open(server, timeout), self._addresses[server]
         if connection.address != before:  # The name has moved, or has several addresses.
-            self._tls_names.setdefault(connection.address, host)
             self._addresses[server] = connection.address
-            if server in self.voters:
-                self.voters.discard(server)
-                self.voters.add(self._learn(_spell(before)))
-        if self._login:
-            connection.require("AUTH", *self._login)
+            if (told_by := self._told_by.pop(server, None)) is not None:
+                self._learn_voter(_spell(before), told_by)
         return connection
 
     def _identify(self, connection: Connection) -> dict[str, str]:
@@ -224,18 +216,20 @@ class Cluster:
         if min(silence, now - self._witness_since) > _WITNESS_PATIENCE:
             self.dismiss_witness()
         is_later = info.get("cluster_id", "") == self._primary_id and int(info["epoch"]) > self.epoch
-        return self._learn(info["primary"]) if is_later and info["primary"] else ""
+        return self._learn_voter(info["primary"], self._primary_id) if is_later and info["primary"] else ""
+
+    def _learn_voter(self, server: str, told_by: str) -> str:
+        server = self._learn(server)
+        self._told_by[server] = told_by
+        return server
 
     def _learn(self, server: str) -> str:
         """Returns the name already used for this address."""
-        if server in self.servers:
+        if server in self._addresses:
             return server
-        addresses = _resolve(server)
-        for known in self.servers:
-            if self._addresses[known] == addresses[0]:
+        address = resolve(server)[0]
+        for known, its_address in self._addresses.copy().items():
+            if its_address == address:
                 return known
-        for address in addresses:
-            self._tls_names.setdefault(address, split_address(server)[0])
-        self._addresses[server] = addresses[0]
-        self.servers.append(server)
+        self._addresses[server] = address
         return server

@@ -20,6 +20,7 @@ _LONGEST_WAIT = 3600  # The kernel takes no endless one.
 _FAREWELLS = ("max number of clients reached", "this node is stopping")
 # OpenSSL's codes for a certificate that is not yet valid, or has expired. The fault is that node's alone.
 _OUT_OF_DATE = (9, 10)
+_WRONG_HOST = (62, 64)
 _BLOCKED = object()
 # The default one holds a descriptor, which a dropped connection would keep until the next garbage collection.
 _Selector = selectors.SelectSelector if sys.platform == "win32" else selectors.PollSelector
@@ -30,6 +31,10 @@ Watch = Callable[[float], float]
 
 class ConnectionLost(Exception):
     """The node is unreachable, silent or no longer primary. Another node, or a later try, may work."""
+
+
+class WrongHost(Error):
+    """The node's certificate is sound, but is for another host."""
 
 
 class ErrorReply(str):
@@ -96,6 +101,10 @@ class Connection:
             if self._output:
                 self._wait(watch)
         return not self._output
+
+    def has_input(self) -> bool:
+        """It does not wait."""
+        return bool(self._input) or self._move()
 
     def receive(self, watch: Watch = _unwatched) -> Any:
         """An error is returned, as an ErrorReply."""
@@ -170,7 +179,8 @@ class Connection:
             if error.errno is None:
                 raise
             if isinstance(error, ssl.SSLCertVerificationError) and error.verify_code not in _OUT_OF_DATE:
-                raise Error(f"{self.server}: {error}") from error
+                kind = WrongHost if error.verify_code in _WRONG_HOST else Error
+                raise kind(f"{self.server}: {error}") from error
             raise ConnectionLost(f"{self.server}: {error}") from error
 
     def _wait(self, watch: Watch) -> None:

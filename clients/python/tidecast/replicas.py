@@ -41,8 +41,10 @@ class Replicas:
         encoded = [b"*%d\r\n%b" % (len(words), b"".join(words)) for words in commands]
         reason, failure = "", None
         tried: list[str] = []
-        while (left := min(self._tries, len(self._cluster.servers)) - len(tried)) > 0:
-            server = self._choose(tried)
+        while untried := [server for server in self._cluster.servers if server not in tried]:
+            if (left := min(self._tries - len(tried), len(untried))) == 0:
+                break
+            server = self._choose(tried, untried)
             tried.append(server)
             # When no node answers in time, it is more likely the client or its network that is slow.
             is_last_hope = left == 1 and not reason
@@ -72,15 +74,15 @@ class Replicas:
     def close(self) -> None:
         while self._connections:
             self._connections.popitem()[1].close()
+        self._cluster.close()
 
-    def _choose(self, tried: list[str]) -> str:
+    def _choose(self, tried: list[str], untried: list[str]) -> str:
         """A read's last try goes to a voter, or a long list of replicas that all refuse would keep it from
         them."""
         now, voters = time.monotonic(), self._cluster.voters
         wants_voter = 0 < len(tried) == self._tries - 1 and voters.isdisjoint(tried)
-        return min((server for server in self._cluster.servers if server not in tried),
-                   key=lambda server: (wants_voter and server not in voters,
-                                       max(self._shunned_until.get(server, now), now)))
+        return min(untried, key=lambda server: (wants_voter and server not in voters,
+                                                max(self._shunned_until.get(server, now), now)))
 
     def _shun(self, server: str, seconds: float) -> None:
         self._shunned_until[server] = time.monotonic() + seconds

@@ -1,0 +1,78 @@
+#include "client/dialer.hpp"
+
+#include <algorithm>
+
+namespace tidecast::client {
+namespace {
+
+// A login that has waited for this long may have lost its node without a word.
+constexpr Duration kLongestLogin = 10min;
+
+// The file is read for each connection, perhaps after the program has changed its folder.
+Access with_full_path(Access access) {
+  if (!access.tls_ca.empty()) access.tls_ca = std::filesystem::absolute(access.tls_ca);
+  return access;
+}
+
+}  // namespace
+
+Dialer::Dialer(const std::vector<std::string>& servers, Access access)
+    : access_(with_full_path(std::move(access))) {
+  std::ranges::copy_if(servers, std::back_inserter(names_), has_host_name);
+}
+
+Connection Dialer::open(const std::string& server, Duration timeout) {
+  if (access_.password.empty()) return connect(server, timeout);
+  if (auto admitted = take_admitted(server)) {
+    admitted->set_timeout(timeout);
+    return std::move(*admitted);
+  }
+  Connection connection = connect(server, timeout);
+  try {
+    connection.log_in(access_);
+  } catch (const ConnectionLost&) {
+    const std::lock_guard lock(mutex_);
+    waiting_.try_emplace(server, Login{std::move(connection)});
+    throw;
+  }
+  return connection;
+}
+
+// Nodes tell of each other by address. The certificate may hold a listed name instead, which need not lead
+// there at the moment. That trusts no one new, since the holder of that name is believed when it is asked.
+Connection Dialer::connect(const std::string& server, Duration timeout) {
+  std::vector<std::string> names{server};
+  if (!access_.tls_ca.empty() && !has_host_name(server)) {
+    names.insert(names.end(), names_.begin(), names_.end());
+    const std::lock_guard lock(mutex_);
+    std::ranges::stable_partition(names, [&](const auto& name) { return name == certified_as_[server]; });
+  }
+  std::exception_ptr mismatch;
+  for (const std::string& name : names) {
+    try {
+      Connection connection(server, {.tls_ca = access_.tls_ca, .certified_as = name}, timeout);
+      const std::lock_guard lock(mutex_);
+      certified_as_[server] = name;
+      return connection;
+    } catch (const WrongHost&) {
+      if (name == server) mismatch = std::current_exception();
+    }
+  }
+  std::rethrow_exception(mismatch);
+}
+
+std::optional<Connection> Dialer::take_admitted(const std::string& server) {
+  const std::lock_guard lock(mutex_);
+  auto entry = waiting_.extract(server);
+  if (!entry) return std::nullopt;
+  try {
+    const Reply* reply = entry.mapped().connection.try_receive();
+    if (reply && !reply->is_error()) return std::move(entry.mapped().connection);
+    if (!reply && Clock::now() - entry.mapped().began < kLongestLogin) waiting_.insert(std::move(entry));
+  } catch (const Error&) {
+    return std::nullopt;  // A new connection finds out why.
+  }
+  return std::nullopt;
+}
+
+}  // namespace tidecast::client

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "client/connection.hpp"
+
+namespace tidecast::client {
+
+// Opens a client's connections, and logs in. Any thread may call it.
+class Dialer {
+ public:
+  Dialer(const std::vector<std::string>& servers, Access access);
+
+  Connection open(const std::string& server, Duration timeout);
+
+ private:
+  struct Login {
+    Connection connection;
+    Instant began = Clock::now();
+  };
+
+  Connection connect(const std::string& server, Duration timeout);
+  std::optional<Connection> take_admitted(const std::string& server);
+
+  const Access access_;
+  std::vector<std::string> names_;  // The listed servers that are not addresses.
+  std::mutex mutex_;                // Never held while waiting.
+  std::map<std::string, std::string> certified_as_;
+  // A node that slows logins takes them in order, so one that outlasts its try keeps its place for a later
+  // one.
+  std::map<std::string, Login> waiting_;
+};
+
+}  // namespace tidecast::client
