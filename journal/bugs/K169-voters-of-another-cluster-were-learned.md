@@ -6,7 +6,7 @@ The outside check of the fixes to the clients, as a lead.
 
 ## How it showed
 
-A client listed a drill's node before a live replica. The drill's node refused its first read, and the replica served it. When that replica died, reads were refused as `unreachable`, though all five live voters served.
+A client listed a drill's node before a live replica. The drill's node refused its first read, and the replica served it. When that replica died, reads were refused, though all five live voters served.
 
 ## Cause
 

@@ -45,7 +45,8 @@ Connection Dialer::connect(const std::string& server, Duration timeout) {
   if (!access_.tls_ca.empty() && !has_host_name(server)) {
     names.insert(names.end(), names_.begin(), names_.end());
     const std::lock_guard lock(mutex_);
-    std::ranges::stable_partition(names, [&](const auto& name) { return name == certified_as_[server]; });
+    if (const auto last = std::ranges::find(names, certified_as_[server]); last != names.end())
+      std::iter_swap(names.begin(), last);
   }
   std::exception_ptr mismatch;
   for (const std::string& name : names) {

@@ -42,7 +42,7 @@ class Cluster:
             raise ValueError('name the servers in a list, like ["127.0.0.1:7400"]')
         self.silence = silence
         self._dialer = Dialer(servers, user, password, tls_ca)
-        self._told_by: dict[str, str] = {}  # For each voter, the id of the cluster that called it one, if any.
+        self._told_by: dict[str, str] = {}  # For each voter, the id of the cluster that called it one.
         self._id = ""
         self._suspected: dict[str, int] = {}
         self._suspicions = itertools.count(1)
