@@ -205,6 +205,32 @@ def test_a_full_table_stops_an_import_at_a_known_row(lab, tmp_path):
     assert exported(lab, "--half-loaded") == dict(list(book.items())[:rows_loaded(lab)])
 
 
+def restore_all(lab, *arguments):
+    lab.run("kill", "voters")
+    folders = [Path(lab.node(number)["data"]) for number in range(5)]
+    for folder in folders:
+        shutil.rmtree(folder)
+    tidecast("restore", *arguments, "--data", folders[0])
+    for folder in folders[1:]:
+        tidecast("init", "--data", folder)
+    lab.run("wipe", "replicas")
+    lab.run("start", "all")
+
+
+def test_an_import_loads_its_rows_after_a_restore_to_the_write_that_the_last_one_printed(lab, tmp_path):
+    write_book(tmp_path / "book.csv", 10)
+    on(lab, "backup", tmp_path / "backup")
+    printed = on(lab, "import", tmp_path / "book.csv").stdout.split()[-1].rstrip(".")
+    log = lab.node(lab.primary())["data"]
+    lab.run("kill", "voters")
+    shutil.move(log, tmp_path / "log")
+    Path(log).mkdir()
+    restore_all(lab, tmp_path / "backup", "--log", tmp_path / "log", "--until", printed)
+    eventually(lambda: lab.client().call("PUT", "account:7", "wrong"))
+    assert "Resumed" not in on(lab, "import", tmp_path / "book.csv").stdout
+    assert lab.client().call("READ", "account:7")[1] == b"v7"
+
+
 def test_an_import_resumes_from_a_backup_taken_during_it(lab, tmp_path, spawn):
     book = write_book(tmp_path / "book.csv", 60_000)
     process = start_slow_import(lab, spawn, tmp_path / "book.csv")
@@ -213,15 +239,7 @@ def test_an_import_resumes_from_a_backup_taken_during_it(lab, tmp_path, spawn):
     assert (tmp_path / "backup").stat().st_mode & 0o777 == 0o600
     assert saved.split()[-1].rstrip(".") in tidecast("inspect", tmp_path / "backup").stdout
 
-    lab.run("kill", "voters")
-    folders = [Path(lab.node(number)["data"]) for number in range(5)]
-    for folder in folders:
-        shutil.rmtree(folder)
-    tidecast("restore", tmp_path / "backup", "--data", folders[0])
-    for folder in folders[1:]:
-        tidecast("init", "--data", folder)
-    lab.run("wipe", "replicas")
-    lab.run("start", "all")
+    restore_all(lab, tmp_path / "backup")
     assert "Resumed after row" in on(lab, "import", tmp_path / "book.csv").stdout
     lab.converge()
     assert exported(lab) == book

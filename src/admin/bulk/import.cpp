@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/cluster_id.hpp"
 #include "base/random.hpp"
 #include "bulk/marker.hpp"
 #include "bulk/primary.hpp"
@@ -68,9 +69,13 @@ class Importer {
     std::optional<Row> first = reader_.next();
     reader_.verify_export();
     const std::optional<Marker> earlier = read_marker();
+    // Only now, since a new cluster's id is not final until it serves.
+    cluster_ = ask([](client::Connection& primary) {
+                 return parse_cluster_id(primary.cluster_id());
+               }).value_or(ClusterId{});
     if (earlier && !options_.restart && !has_reported(*earlier)) skip_loaded(*earlier, first);
     const std::uint64_t resumed_after = marker_.rows;
-    marker_.done = !first;
+    if (!first) mark_done();
     submit();
     settle(0);
     if (earlier) client_for(options_, earlier->run).forget();
@@ -86,13 +91,24 @@ class Importer {
   }
 
  private:
+  template <class Question>
+  std::invoke_result_t<Question, client::Connection&> ask(Question question) const {
+    client::Cluster cluster(options_.servers, options_.access);
+    return ask_primary(cluster, Clock::now() + kTimeout, question);
+  }
+
   // A run gives up its name only after its report. Until then, its operator may take it to have stopped.
+  // A restore may have undone that step, so there the marker alone counts.
   bool has_reported(const Marker& earlier) {
     if (!earlier.done) return false;
-    client::Cluster cluster(options_.servers, options_.access);
-    return ask_primary(cluster, Clock::now() + kTimeout, [&](client::Connection& primary) {
-      return primary.call({"LASTONCE", name_of(earlier.run)}).text == "0";
-    });
+    return earlier.cluster != cluster_ || ask([&](client::Connection& primary) {
+             return primary.call({"LASTONCE", name_of(earlier.run)}).text == "0";
+           });
+  }
+
+  void mark_done() {
+    marker_.done = true;
+    marker_.cluster = cluster_;
   }
 
   void finish_from(const Row& first) {
@@ -104,7 +120,7 @@ class Importer {
       fail("{}\nThe {} rows before it are loaded. Mend it, and run this again to go on from there.",
            bad.what(), marker_.rows);
     }
-    marker_.done = true;
+    mark_done();
     submit();
     settle(0);
   }
@@ -177,6 +193,7 @@ class Importer {
 
   RowReader& reader_;
   const ImportOptions& options_;
+  ClusterId cluster_;
   Marker marker_;  // Counts the rows in `write_` too.
   std::string fence_;
   Client client_;

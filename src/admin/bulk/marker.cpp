@@ -6,6 +6,8 @@
 #include <cinttypes>
 #include <cstdio>
 
+#include "base/cluster_id.hpp"
+
 namespace tidecast::bulk {
 
 void Marker::count(const Row& row) {
@@ -16,15 +18,17 @@ void Marker::count(const Row& row) {
 }
 
 std::string Marker::encode() const {
-  return fmt::format("{} run={:08x} rows={} digest={:016x}", done ? "done" : "loading", run, rows, digest);
+  return fmt::format("{} run={:08x} rows={} digest={:016x}{}{}", done ? "done" : "loading", run, rows, digest,
+                     cluster ? " cluster=" : "", to_string(cluster));
 }
 
 std::optional<Marker> Marker::decode(std::string_view text) {
   Marker marker{.done = text.starts_with("done")};
   const int found =
-      std::sscanf(std::string(text).c_str(), "%*s run=%8" SCNx32 " rows=%" SCNu64 " digest=%16" SCNx64,
-                  &marker.run, &marker.rows, &marker.digest);
-  return found == 3 && marker.encode() == text ? std::optional(marker) : std::nullopt;
+      std::sscanf(std::string(text).c_str(),
+                  "%*s run=%8" SCNx32 " rows=%" SCNu64 " digest=%16" SCNx64 " cluster=%16" SCNx64,
+                  &marker.run, &marker.rows, &marker.digest, &marker.cluster.value);
+  return found >= 3 && marker.encode() == text ? std::optional(marker) : std::nullopt;
 }
 
 }  // namespace tidecast::bulk

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <string>
 
+#include "base/types.hpp"
 #include "bulk/rows.hpp"
 
 namespace tidecast::bulk {
@@ -18,6 +19,7 @@ struct Marker {
   std::uint32_t run = 0;  // Random: the process that may write the next rows.
   std::uint64_t rows = 0;
   std::uint64_t digest = 0;  // Of those rows, in order.
+  ClusterId cluster;         // In which it became done. Zero until then, and from earlier releases.
 
   void count(const Row& row);
   std::string encode() const;
