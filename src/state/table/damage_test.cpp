@@ -71,26 +71,31 @@ TEST_F(Damage, APatchOrAMoveDoesNotHideIt) {
   }
 }
 
-// Either the damage goes with the old value, or the hash shows it.
-TEST_F(Damage, APutOrARemovalLeavesTheRightHashOnlyIfNoDamageRemains) {
+// Or the damage would go with the old value, and leave a wrong hash that no scrub finds.
+TEST_F(Damage, APutOrARemovalFindsAnyFlippedBitOfWhatItReplaces) {
   const std::string name = name_of(7);
-  const std::vector<std::function<void()>> writes{
-      [&] { std::ignore = table.put(user(name), to_bytes("new"), {2}); },
-      [&] { table.remove(user(name), {2}); }};
-  for (const auto& write : writes) {
-    const auto hash_after = [&](std::optional<std::size_t> bit) {
-      random = Random(1);
+  for (const std::size_t size : {32, 5000}) {
+    for (std::size_t bit = 0; bit < 2 * 8 * (size == 32 ? 64 : 32); ++bit) {
       fill();
-      if (bit) flip(place_of(7).offset, *bit);
-      write();
-      return table.hash();
-    };
-    const std::uint64_t right = hash_after(std::nullopt);
-    for (std::size_t bit = 0; bit < 64 * 8; ++bit) {
-      const bool is_in_shape_or_key = bit >= 8 * kShapeOffset && bit < 8 * (kKeyOffset + name.size());
-      EXPECT_EQ(hash_after(bit) == right && table.verify(), !is_in_shape_or_key) << bit;
+      for (int key = 8; key < kKeys; ++key) table.remove(user(name_of(key)), {1});
+      ASSERT_TRUE(table.put(user(name), Buffer(size), {1}));
+      flip(place_of(7).offset, bit / 2);
+      bit % 2 == 0 ? table.remove(user(name), {2}) : void(table.put(user(name), to_bytes("new"), {2}));
+      EXPECT_TRUE(table.is_damaged()) << bit;
     }
   }
+}
+
+TEST_F(Damage, ARewindDoesNotGoByTheHeader) {
+  fill();
+  const Totals published = table.latest();
+  table.run_ahead();
+  table.begin_writes({2});
+  table.remove(user(name_of(7)), {2});
+  table.end_writes({2});
+  flip(offsetof(Header, begun), 1);
+  EXPECT_TRUE(table.rewind());
+  EXPECT_EQ(table.latest(), published);
 }
 
 TEST_F(Damage, ScrubFindsAnyFlippedBitOfAHolesLinks) {
@@ -221,6 +226,52 @@ TEST_F(DamagedReads, NoBitOfAnEntryItsSlotOrTheHasherMakesOneWrong) {
     expect_right_or_refused([&] { flip(place_of(7).offset, bit); });
     expect_right_or_refused([&] { flip(View::slot_offset(place_of(7).index), bit % 64); });
     expect_right_or_refused([&] { flip(offsetof(Header, hasher), bit % (8 * sizeof(Hasher))); });
+  }
+}
+
+TEST_F(DamagedReads, NorDoesABitOfASlotThatARemovalPassesOver) {
+  for (std::size_t bit = 0; bit < 64; ++bit) {
+    SCOPED_TRACE(bit);
+    for (std::uint64_t secret = 1; secret <= 8; ++secret) {
+      table.set_secret({secret, 0});
+      expect_right_or_refused([&] {
+        flip(View::slot_offset(place_of(7).index), bit);
+        for (int key = 0; key < kKeys; ++key)
+          if (key != 7) table.remove(user(name_of(key)), {1});
+      });
+    }
+  }
+}
+
+TEST_F(DamagedReads, NorDoesABitOfAKeyThatIsIndexedAgain) {
+  expect_right_or_refused([&] {
+    flip(place_of(7).offset + kKeyOffset, 0);
+    table.set_secret({1, 2});
+    serve(table);
+  });
+  EXPECT_TRUE(table.is_damaged());
+}
+
+// A cell keeps its bytes when the table is cleared. Of cells of 256 bytes, some lie one bit apart.
+TEST_F(DamagedReads, NorDoesASlotThatHasComeToNameAnOldCopyOfItsKey) {
+  const std::string_view key = "key";
+  const auto put_after = [&](int others, char fill) {
+    table.clear();
+    for (int other = 0; other < others; ++other)
+      EXPECT_TRUE(table.put(user(name_of(other)), Buffer(224), {1}));
+    EXPECT_TRUE(table.put(user(key), to_bytes(std::string(224, fill)), {1}));
+    return table.view().locate(user(key));
+  };
+  for (const int others : {0, 1}) {
+    const std::uint64_t old = put_after(others + 1, 'o').offset;
+    const View::Place place = put_after(others, 'n');
+    *reinterpret_cast<std::uint64_t*>(at(View::slot_offset(place.index))) ^= (old ^ place.offset) / kBlock;
+    table.publish({1});
+    serve(table);
+    if (std::has_single_bit(old ^ place.offset)) {
+      EXPECT_FALSE(viewer.read(Clock::now(), 0, {&key, 1}));
+      EXPECT_EQ(table.view().guess(hash_in(table, key)), 0U);
+    }
   }
 }
 

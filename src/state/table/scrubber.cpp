@@ -139,11 +139,8 @@ bool Scrubber::is_sound_slot(std::uint64_t index) const {
   const Slot slot = view_.slot(index);
   if (slot.empty()) return view_.is_vacant(slot);
   KeyCopy copy;
-  if (slot.offset() < view_.first_entry() || !view_.copy_key(slot.offset(), copy)) return false;
-  const Key key = view_.key(copy.key());
-  const std::uint64_t distance = view_.distance(view_.home(key.hash), index);
-  return slot.bits == Slot::of(key.hash, slot.offset()).at_distance(distance).bits &&
-         view_.locate(key).index == index;
+  return true_distance(view_, index) && view_.copy_key(slot.offset(), copy) &&
+         view_.locate(copy.key()).index == index;
 }
 
 }  // namespace tidecast::table

@@ -1,5 +1,6 @@
 // Changing a table's secret. Entries stay where they are, and only the index is made again.
 #include "table/table.hpp"
+#include "table/verify.hpp"
 
 namespace tidecast::table {
 
@@ -28,8 +29,10 @@ void Table::index_cells(const Heap::Cells& cells) {
   std::size_t count = 0;
   for (std::uint64_t cell = 0; cell < cells.count; ++cell) {
     const std::uint64_t offset = cells.at(cell);
-    const Shape shape = Shape::at(at(offset));
-    if (shape.is_hole()) continue;
+    if (Hole::is_at(view_.at(0), offset)) continue;
+    // Only its old slot could tell whose entry a damaged one is.
+    Shape shape;
+    if (!view_.load_shape(offset, shape) || !has_true_head(view_, offset, shape)) return on_damage();
     const std::uint64_t key_hash = view_.key(key_at(at(offset), shape)).hash;
     view_.prefetch_slot(key_hash);
     found[count++] = {key_hash, offset};

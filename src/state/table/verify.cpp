@@ -6,17 +6,29 @@
 namespace tidecast::table {
 namespace {
 
-// For a slot that has the wanted key's bits of the hash. A large value is not read, since it may keep
-// changing.
+// For a slot that has the wanted key's bits of the hash.
 bool is_of_another_key(const View& view, Slot slot) {
   KeyCopy key;
-  if (!view.copy_key(slot.offset(), key) || !slot.matches(view.key(key.key()).hash)) return false;
-  const std::size_t end = key.shape.entry_size();
-  return key.shape.is_large() ? sum_owed(view, slot.offset(), key.shape, {end, end}) == 0
-                              : is_whole(view.at(slot.offset()), key.shape);
+  return view.copy_key(slot.offset(), key) && slot.matches(view.key(key.key()).hash) &&
+         has_true_head(view, slot.offset(), key.shape);
 }
 
 }  // namespace
+
+bool has_true_head(const View& view, std::uint64_t offset, Shape shape) {
+  const std::size_t end = shape.entry_size();
+  return shape.is_large() ? sum_owed(view, offset, shape, {end, end}) == 0 : is_whole(view.at(offset), shape);
+}
+
+std::optional<std::uint64_t> true_distance(const View& view, std::uint64_t index) {
+  const Slot slot = view.slot(index);
+  KeyCopy key;
+  if (slot.offset() < view.first_entry() || !view.copy_key(slot.offset(), key)) return std::nullopt;
+  const std::uint64_t hash = view.key(key.key()).hash;
+  const std::uint64_t distance = view.distance(view.home(hash), index);
+  if (slot.bits != Slot::of(hash, slot.offset()).at_distance(distance).bits) return std::nullopt;
+  return distance;
+}
 
 std::optional<std::uint64_t> hash_if_whole(const View& view, std::uint64_t offset) {
   KeyCopy key;
@@ -33,7 +45,7 @@ bool is_truly_missing(const View& view, const Key& key) {
     const Slot slot = view.slot(index);
     if (view.is_vacant(slot)) break;
     const std::uint64_t entry = slot.offset();
-    if (entry < view.first_entry() || entry > view.size() - kTailBytes) return false;
+    if (!slot.is_even() || entry < view.first_entry() || entry > view.size() - kTailBytes) return false;
     if (slot.matches(key.hash)) {
       if (!is_of_another_key(view, slot)) return false;
     } else if (Shape shape; slot.bits == slot.at_distance(distance).bits && view.holds(entry, key, shape)) {

@@ -7,6 +7,12 @@
 
 namespace tidecast::table {
 
+// Whether an entry's number, shape and key are undamaged. A large value is not read.
+bool has_true_head(const View& view, std::uint64_t offset, Shape shape);
+
+// How far a slot in use is from its home, if it agrees with the key that it names.
+std::optional<std::uint64_t> true_distance(const View& view, std::uint64_t index);
+
 // The hash of the key at `offset`, if its entry is whole, subtotals included.
 std::optional<std::uint64_t> hash_if_whole(const View& view, std::uint64_t offset);
 

@@ -101,7 +101,8 @@ class View {
       const Slot candidate = slot(index);
       if (candidate.empty()) break;
       const std::uint64_t offset = candidate.offset();
-      if (Shape shape; candidate.matches(key.hash) && holds(offset, key, shape)) [[likely]]
+      if (Shape shape; candidate.matches(key.hash) && candidate.is_even() && holds(offset, key, shape))
+          [[likely]]
         return {index, offset, shape};
       index = after(index);
     } while (index != first);
@@ -128,7 +129,7 @@ class View {
 
   // locate(), which first tries the slot that probe() gave at any earlier time.
   [[gnu::always_inline]] Place locate(const Key& key, std::uint64_t probed) const {
-    const std::uint64_t offset = slot(probed).offset();
+    const std::uint64_t offset = entry_in(probed);
     if (Shape shape; offset != 0 && holds(offset, key, shape)) [[likely]]
       return {probed, offset, shape};
     return locate(key);
@@ -139,8 +140,8 @@ class View {
     return entry_in(probe(key_hash));
   }
   [[gnu::always_inline]] std::uint64_t entry_in(std::uint64_t index) const {
-    const std::uint64_t offset = slot(index).offset();
-    return offset <= last_entry_ ? offset : 0;
+    const Slot named = slot(index);
+    return named.offset() <= last_entry_ && named.is_even() ? named.offset() : 0;
   }
 
   [[gnu::always_inline]] void prefetch_slot(std::uint64_t key_hash) const {

@@ -58,6 +58,22 @@ TEST_P(Damage, NoBitOfASlotMakesItsKeyLookMissing) {
   }
 }
 
+// The draft has found the old entry. A put that missed it would add a second, and leave the first whole.
+TEST_P(Damage, NorDoesOneThatFlipsWhileABatchWaitsLetAGuardSeeAnOldValue) {
+  for (std::size_t bit = 0; bit < 64; ++bit) {
+    Struck primary(GetParam());
+    Buffer bytes, spare;
+    encode_write(Clauses{put("limit", "longer" + kRecord)}, bytes);
+    encode_write(Clauses{unchanged("limit", 1)}, bytes);
+    Draft draft;
+    GetParam() ? draft.make(primary.table, bytes) : hash_keys(primary.table.view(), bytes);
+    primary.flip(table::View::slot_offset(primary.place().index), bit);
+    std::vector<Outcome> outcomes;
+    if (!primary.sequencer.run(Requests(bytes, draft), spare, outcomes)) continue;
+    EXPECT_EQ(outcomes.back(), guard(0, GuardReason::changed)) << bit;
+  }
+}
+
 TEST_P(Damage, NorDoesABitOfTheHasher) {
   Struck primary(GetParam());
   primary.flip(offsetof(table::Header, hasher) + 20, 0);
