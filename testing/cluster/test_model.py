@@ -19,6 +19,8 @@ BOUNDS = [
     "HISTORY=2 CAMPAIGNS=3 WRITES=1 IN_TURN",
     "HISTORY=1 CAMPAIGNS=2 BAD_DISKS=1 SEATINGS=1",
     "CAMPAIGNS=3 WRITES=1",
+    "CAMPAIGNS=1 REMAKES=1 RESTARTS=1 SEATINGS=1 BAD_DISKS=1",
+    "CAMPAIGNS=1 WRITES=1 REMAKES=2 RESTARTS=1",
     "CAMPAIGNS=1 TWINS=1 SEATINGS=3",
     "CAMPAIGNS=2 BAD_DISKS=1 SEATINGS=1",
     "CAMPAIGNS=1 BAD_DISKS=2 SEATINGS=2",
@@ -57,6 +59,7 @@ RULES = {
     "two_confirmations": ("CAMPAIGNS=1 WRITES=1", "committed_write_survives"),
     "acknowledge_synced": ("WRITES=1 POWER_CUTS=1 BAD_DISKS=1", "acknowledged_write_survives"),
     "primary_syncs": ("WRITES=1 POWER_CUTS=1 BAD_DISKS=2", "acknowledged_write_survives"),
+    "new_log_confirms_nothing": ("WRITES=1 REMAKES=1 BAD_DISKS=2", "acknowledged_write_survives"),
     "only_joined_vote": ("CAMPAIGNS=1 WRITES=1 BAD_DISKS=1", "acknowledged_write_survives"),
     "only_joined_confirm": ("CAMPAIGNS=1 BAD_DISKS=1 SEATINGS=1", "acknowledged_write_survives"),
     "only_seated_vote": ("CAMPAIGNS=1 TWINS=1 SEATINGS=1 WRITES=1", "acknowledged_write_survives"),
@@ -103,6 +106,14 @@ def test_invariants_hold_in_every_state(bounds):
 def test_model_breaks_without(rule):
     report = search(without(rule))
     assert f"assertion violated {RULES[rule][1]} " in report, report
+
+
+def test_all_five_sync_by_itself_stops_a_bad_disk():
+    """A second round of votes stops that loss too, so with both only a twin shows that the rule is needed."""
+    bounds = "WITHOUT=all_five_vote_again CAMPAIGNS=2 BAD_DISKS=1 NEW_CLUSTER"
+    test_invariants_hold_in_every_state(bounds)
+    report = search(f"{bounds} ALSO_WITHOUT=all_five_sync")
+    assert "assertion violated acknowledged_write_survives " in report, report
 
 
 def test_every_rule_of_the_model_is_tried():

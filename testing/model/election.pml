@@ -7,7 +7,7 @@
 
 mtype = { STANDS, VOTES_IN, WINS, WRITES_ONE, FOLLOWS, SYNCS, IS_SEATED, JOINS, RESTARTS_INTACT, LOSES_DISK,
           GETS_TWIN, CUTS_POWER, GETS_RESTORED_OR_OLD_FOREIGN_DISK, GETS_FOREIGN_DISK, GETS_INIT, VOTES_AGAIN,
-          MATCHES, LOADS_SNAPSHOT };
+          MATCHES, LOADS_SNAPSHOT, LOSES_FILES, FINISHES_FOLDER };
 mtype step;
 
 /* Offers a step for each reign that allows it. */
@@ -59,14 +59,18 @@ inline choose_epoch() {
 
 inline choose_other_step() {
   if
-  :: campaigns < MOST_CAMPAIGNS -> choose_epoch(); step = STANDS
+  :: campaigns < MOST_CAMPAIGNS && !IS_REMAKING(ME) -> choose_epoch(); step = STANDS
   :: CAN_WRITE -> step = WRITES_ONE
   FOR_REIGNS(CAN_FOLLOW, FOLLOWS)
 #ifdef HISTORY
   FOR_REIGNS(CAN_COMPARE, MATCHES)
   FOR_REIGNS(CAN_COMPARE, LOADS_SNAPSHOT)
 #endif
-  :: ME.disk != ME.tail -> step = SYNCS
+  :: ME.disk != ME.tail && !IS_REMAKING(ME) -> step = SYNCS
+#if REMAKES > 0
+  :: remakes < REMAKES -> step = LOSES_FILES
+  :: IS_REMAKING(ME) -> step = FINISHES_FOLDER
+#endif
   FOR_REIGNS(CAN_BE_SEATED, IS_SEATED)
   FOR_REIGNS(CAN_JOIN, JOINS)
   :: restarts < RESTARTS -> step = RESTARTS_INTACT
@@ -116,6 +120,10 @@ inline take_step() {
   :: step == LOADS_SNAPSHOT -> load_snapshot()
 #endif
   :: step == SYNCS -> ME.disk = ME.tail
+#if REMAKES > 0
+  :: step == LOSES_FILES -> lose_files()
+  :: step == FINISHES_FOLDER -> finish_remake()
+#endif
   :: step == IS_SEATED -> be_seated()
   :: step == JOINS -> join()
   :: step == RESTARTS_INTACT -> restarts++; restart()
@@ -137,7 +145,8 @@ inline take_step() {
 /* What is never worth delaying: confirmations, marks, and syncs that no crash is left to interrupt. */
 inline settle() {
   if
-  :: restarts == RESTARTS && power_cuts == POWER_CUTS -> EACH_LIFE(EACH.disk = EACH.tail)
+  :: restarts == RESTARTS && power_cuts == POWER_CUTS ->
+    EACH_LIFE(EACH.disk = (IS_REMAKING(EACH) -> EACH.disk : EACH.tail))
   :: else
   fi;
   for (c : 1 .. reigns) {

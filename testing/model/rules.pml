@@ -28,6 +28,7 @@
 #define unapplied_epochs_are_known 26
 #define no_epoch_is_left_out 27
 #define unknown_is_not_zero 28
+#define new_log_confirms_nothing 29
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -49,6 +50,8 @@ inline stop_running(seat_index, life_index) {
   :: else
   fi
 }
+
+#include "folder.pml"
 
 inline enter_epoch_of_reign() {
   stop_running(s, l);
@@ -185,7 +188,7 @@ inline follow() {
 /* Seat::on_durable(). The sets are disjoint, so the comparison asks whether a durable record that names this
    life comes after the last one that does not. */
 #define DURABLE(r) \
-  (record[ME.disk].line & (RULE(join_when_acknowledged) -> record[reign[r].acknowledged].line : ~0))
+  (record[SYNCED_LOG(ME)].line & (RULE(join_when_acknowledged) -> record[reign[r].acknowledged].line : ~0))
 #define CAN_JOIN(r) \
   (!ME.joined && HEARS(r) && HOLDS(reign[r].end, ME.tail) && \
    (record[ME.tail].line & ME.named & DURABLE(r)) > (record[ME.tail].line & ~ME.named))
@@ -195,7 +198,7 @@ inline join() {
   ME.founded = true;
   take_cluster();
   become_member();
-  seat[s].has_bad_disk = false
+  seat[s].has_bad_disk = seat[s].has_bad_disk && IS_REMAKING(ME)
 }
 
 /* Follower::confirm() and Quorum::on_confirm(), for every standby of reign c. */
@@ -209,10 +212,10 @@ inline raise(mark) {
 inline confirm() {
   EACH_LIFE(
     if
-    :: IS_STANDBY && COUNTS && EACH.epoch == reign[c].epoch ->
+    :: IS_STANDBY && COUNTS && MAY_CONFIRM(EACH) && EACH.epoch == reign[c].epoch ->
       k = EACH.tail;
       raise(RECEIVED(i, c));
-      k = (RULE(acknowledge_synced) -> EACH.disk : EACH.tail);
+      k = (RULE(acknowledge_synced) -> SYNCED_LOG(EACH) : EACH.tail);
       raise(SYNCED(i, c))
     :: EACH.runs == c -> m = (RULE(primary_syncs) -> EACH.disk : EACH.tail)
     :: else
@@ -259,6 +262,7 @@ inline advance_marks() {
 inline restart() {
   stop_running(s, l);
   for (k : 1 .. REIGNS) { BALLOT(s, k) = BALLOT(s, k) & ~BY_LIFE(l) }
+  fall_back_on_old_files();
   ME.exists = true;
   ME.joined = false;
   ME.named = 0;

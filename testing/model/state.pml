@@ -21,6 +21,9 @@
 #ifndef TWINS
 #define TWINS 0 /* Second processes with a voter's number, and an old or empty disk of their own. */
 #endif
+#ifndef REMAKES
+#define REMAKES 0 /* Folders that a running voter makes again. */
+#endif
 #ifndef WRONG_DISKS
 #define WRONG_DISKS 0 /* Restarts with a restored folder, or another cluster's. */
 #endif
@@ -82,6 +85,9 @@ typedef Life {
   bit joined;
   bit founded; /* On disk. */
   bit exists;
+#if REMAKES > 0
+  bit is_remaking;
+#endif
 #if IDENTITY
   unsigned cluster : 3; /* On disk, */
   bit is_member;        /* and so is this. */
@@ -112,6 +118,9 @@ byte records, reigns; /* The newest of each. */
 byte highest_epoch;
 byte writes, seatings, restarts, bad_disks, power_cuts, twins;
 byte campaigns, wrong_disks, inits;
+#if REMAKES > 0
+byte remakes;
+#endif
 short restores;      /* The set of records that a restore wrote. */
 bit three_were_lost; /* At once, ever. */
 
