@@ -7,6 +7,7 @@
 #include <concepts>
 #include <iostream>
 #include <string_view>
+#include <utility>
 
 namespace tidecast {
 
@@ -16,7 +17,10 @@ void expect_open_bug(std::string_view id, std::invocable auto checks) {
   ::testing::TestPartResultArray results;
   {
     const Reporter reporter(Reporter::INTERCEPT_ALL_THREADS, &results);
+    // Or scripts/planted would take the expected failure for a catch.
+    const bool breaks = std::exchange(::testing::GTEST_FLAG(break_on_failure), false);
     checks();
+    ::testing::GTEST_FLAG(break_on_failure) = breaks;
   }
   for (int i = 0; i < results.size(); ++i) {
     if (!results.GetTestPartResult(i).failed()) continue;
