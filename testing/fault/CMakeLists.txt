@@ -1,1 +1,1 @@
-tidecast_layer(fault USES base frame)
+tidecast_layer(fault USES base frame table)

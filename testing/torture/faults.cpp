@@ -6,6 +6,7 @@
 
 #include "base/mapping.hpp"
 #include "base/types.hpp"
+#include "fault/flipped_bit.hpp"
 #include "torture/recorder.hpp"
 
 namespace tidecast::torture {
@@ -29,13 +30,15 @@ bool has_line_starting(const fs::path& file, std::string_view start) {
   return false;
 }
 
-// In every copy of `value`, since one that has moved leaves its bytes behind.
-void flip_bit(const fs::path& table, std::string_view value) {
+// One in every copy of `value`, since one that has moved leaves its bytes behind, and one anywhere. Returns
+// where that is.
+std::uint64_t flip_bits(const fs::path& table, std::string_view value, Random& random) {
   const Fd file(::open(table.c_str(), O_RDWR | O_CLOEXEC));
   const Mapping memory(fs::file_size(table), PROT_READ | PROT_WRITE, MAP_SHARED, file.get());
   const std::string_view text = to_text({memory.data(), memory.size()});
   for (auto at = text.find(value); at != std::string_view::npos; at = text.find(value, at))
     memory.data()[at] ^= std::byte{1};
+  return fault::flip_any_bit({memory.data(), memory.size()}, random);
 }
 
 }  // namespace
@@ -176,16 +179,16 @@ void Faults::write_aside(const Command& write) {
   if (reply.type != ':') complain(Promise::recovers, fmt::format("{} was not acknowledged", write[0]));
 }
 
-void Faults::damage_tables(const Nodes& nodes, std::string_view value) {
+void Faults::damage_tables(const Nodes& nodes, std::string_view value, Random& random) {
   pause(nodes);  // Or the value could move, and another take its place.
   if (run_.failed) return;
-  const Instant since = Clock::now();
   run_.has_damaged_tables = true;
   for (const int node : nodes) {
-    run_.is_damaged[node] = true;
-    flip_bit(nodes_[node].table, value);
+    const Instant since = Clock::now();
+    run_.is_damaged[node] = run_.may_differ[node] = true;
+    const std::uint64_t byte = flip_bits(nodes_[node].table, value, random);
+    note(Kind::fault, since, fmt::format("damage the table of {}, also at byte {}", node, byte));
   }
-  note(Kind::fault, since, fmt::format("damage the tables of {}", listed(nodes)));
   resume(nodes);
   const auto unaware = [&] { return those(nodes, [&](int node) { return run_.is_damaged[node].load(); }); };
   if (!wait_for(run_, kLongestScrub, [&] { return unaware().empty(); }))

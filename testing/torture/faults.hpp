@@ -44,8 +44,9 @@ class Faults {
   void remove_table(int node);
   // Sends a write that is no part of the record until it is acknowledged.
   void write_aside(const Command& write);
-  // Flips a bit of that value in the tables of running nodes, and complains unless each notices.
-  void damage_tables(const Nodes& nodes, std::string_view value);
+  // Flips a bit of that value in the tables of running nodes, and another anywhere. Complains unless each
+  // notices.
+  void damage_tables(const Nodes& nodes, std::string_view value, Random& random);
   // Stops the voter and gives it a folder from `restore`, of a backup taken now, or else from `init`. The
   // cluster must be healthy, and only lose_disk() brings the voter back into it.
   void misplace_folder(int voter, bool is_restored, bool gently);

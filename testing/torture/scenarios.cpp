@@ -272,7 +272,7 @@ class FailureRound : public Round {
     }
   }
 
-  // The damage is in a value that no client reads, since one may be served until the scrub finds it.
+  // A flip may be harmless, so there is always one in a value that nothing replaces.
   void damaged_tables() {
     const std::string key = run_.name + "-spare";
     const std::string value = value_from(static_cast<std::int64_t>(random_.next()), 32);
@@ -281,14 +281,14 @@ class FailureRound : public Round {
     faults_.await_recovery();  // Whoever serves now has the value.
     if (random_.chance(0.5)) {
       run_.watched = random_.chance(0.5) ? primary_ : any_node();
-      faults_.damage_tables({run_.watched, any_node(), any_node()}, value);
+      faults_.damage_tables({run_.watched, any_node(), any_node()}, value, random_);
     } else {
       // No voter that is left can lead or give a snapshot, so they must turn to their own folders.
       const bool are_all_left = random_.chance(0.5);
       if (!are_all_left) faults_.kill({standbys_[2], standbys_[3]});
       faults_.network("fault --drop 1");
       faults_.damage_tables(are_all_left ? first_nodes(kVoters) : Nodes{primary_, standbys_[0], standbys_[1]},
-                            value);
+                            value, random_);
       faults_.network("heal");
     }
     faults_.expect_acknowledgement();
