@@ -101,6 +101,16 @@ void Trial::await_answers() {
   await([&] { return std::ranges::all_of(clients_, is_answered) ? "" : "a client gets no answer"; });
 }
 
+void Trial::await_nodes() {
+  const Instant limit = cluster.world.now() + cluster.scenario.timers.election;
+  await([&] {
+    const std::string why = unsettled_node(false);
+    if (!why.empty() && cluster.world.now() >= limit)
+      violate("progress", "{}, an election timeout after the first answers", why);
+    return why;
+  });
+}
+
 void Trial::await(const std::function<std::string()>& obstacle) {
   const Duration election = cluster.scenario.timers.election;
   const Instant limit = cluster.world.now() + kPatience * election;

@@ -21,9 +21,8 @@ class Trial {
   // Until each client has been answered a write that it sends from now on.
   void await_answers();
   // Until every node serves. An empty replica joins an election timeout later than the first write.
-  void await_nodes() {
-    await([&] { return unsettled_node(false); });
-  }
+  // In a new cluster that has just answered. An empty node listens for one timeout, and then joins at once.
+  void await_nodes();
   // Clients still send again what was not answered.
   void stop_writing();
 
