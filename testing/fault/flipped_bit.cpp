@@ -19,7 +19,8 @@ std::uint64_t in_header(Random& random) {
 // Or an empty one, if the table has no keys.
 std::uint64_t slot_in_use(const View& view, Random& random) {
   std::uint64_t index = random.below(view.slots());
-  for (std::uint64_t left = view.slots(); left > 0 && view.slot(index).empty(); left--) index = view.after(index);
+  for (std::uint64_t left = view.slots(); left > 0 && view.slot(index).empty(); left--)
+    index = view.after(index);
   return index;
 }
 

@@ -64,7 +64,8 @@ void Monitor::check_info(std::size_t node, Info info, bool is_same_process) {
   if (number_in(info, "hash_mismatches") > number_in(before, "hash_mismatches")) {
     run_.is_damaged[node] = false;
     if (!run_.may_differ[node])
-      lane_.add(complaint(Promise::replay, fmt::format("node {} found that its state was not the primary's", node)));
+      lane_.add(complaint(Promise::replay,
+                          fmt::format("node {} found that its state was not the primary's", node)));
   } else if (!run_.is_damaged[node] && info["serving"] == "1") {
     run_.may_differ[node] = false;
   }
