@@ -21,18 +21,21 @@ is what the old cluster can have used since its own restore, which its epoch dat
 one that follows another waits about 5 s. A clock that is over 5 minutes behind the input's numbers, its last record or the backup's file is refused,
 unless `--ignore-dates` is given.
 
-Two cases stay open, since nothing that `restore` is given tells them from an ordinary one: a wrong date that is still later than the input, and
-starts of all five voters after the backup that came faster than one in 4 s, each of which skips 4 s of numbers. No fixed lead or wait covers any
-number of those.
+Each election by all five voters skips 4 s of numbers, so several in a row put a restored cluster ahead of the clock. Now such an election waits until the clock has reached the log's numbers, or until the log has stood still for
+4 s, which comes to the same if the clock is behind. So no number is ever more than one skip ahead, and the next restored cluster's first election discards that many. A restore also discards its own number, which lies before that skip.
+
+**No fix is possible for a date that is wrong, but later than the input.** Restore a backup at noon, use the cluster and lose it. Then restore the same backup on a machine whose clock says noon. Both runs have the same inputs,
+so they choose from the same numbers. A random choice would only make a collision rarer, and all the 2^53 numbers are needed for the years until 2042. The promise therefore assumes a right date.
 
 ## Test
 
 `FreshStart.NoChainOfRestoresGivesANumberToTwoWrites`, `test_two_restores_of_a_restored_cluster_s_backup_share_no_number` and
-`RebuildTest.RefusesABackupFromTheFutureUnlessItsDateIsWrong`. `FreshStart.ItPassesNumbersThatTheBackupCannotShow` is expected to fail.
+`RebuildTest.RefusesABackupFromTheFutureUnlessItsDateIsWrong`. `test_power_cuts_between_two_restores_give_no_number_to_two_writes` fails without the wait, which the `Skips` tests check for right and wrong clocks.
+`FreshStart.ItPassesAnEarlierOneUnderAClockThatIsWrongButLaterThanTheBackup` is expected to fail.
 
 ## Cost
 
-The wait, and one more option.
+The wait of `restore`, and one more option. A start of all five voters takes up to 4 s longer just after a restore, or while the restored numbers are ahead of the voters' clocks.
 
 ## Tries and wrong guesses
 

@@ -1,4 +1,4 @@
-# K133: a voter that is restored after a failed founding blocks the cluster (open)
+# K133: a voter that was restored after a failed founding blocked the cluster
 
 ## Found by
 
@@ -10,19 +10,21 @@ Five voters were restored from one backup. One was faulty, so some elections ope
 
 ## Cause
 
-The later restore has the highest epoch, so that voter grants nobody's request. The others refuse it in turn: `is_related` accepts another restore of the same state only while a voter's own log ends with its restore, and theirs have opening records after it.
+The later restore has the highest epoch, so that voter grants nobody's request. The others refused it in turn: `is_related` accepts another restore of the same state only while a voter's own log ends with its restore, and theirs had opening records after it.
+After 48 such elections, the restore had also left the history that a vote request carries.
 
 ## Fix
 
-None yet. Emptying the voter that was restored last ends the outage, with nothing lost.
+Both sides compare a `log::lineage`, which ends at a restore that nothing but opening records follow. It is taken from all the epochs that a node knows, so their number does not matter.
+A cluster that has opened an epoch has a capacity record after its opening, so its voters still refuse another restore.
 
 ## Test
 
-`Lineage.RestoresOfOneStateStayRelatedThroughAnElectionThatOpensNothing`, which is expected to fail.
+`Founding.EndsThoughAVoterIsRestoredAgainAfterManyElectionsThatOpenedNothing` and `Lineage.RestoresOfOneStateStayRelatedThroughAnElectionThatOpensNothing` fail without the fix.
 
 ## Cost
 
-None.
+None. The model does not cover a founding by restored folders.
 
 ## Tries and wrong guesses
 

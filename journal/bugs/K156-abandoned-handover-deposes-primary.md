@@ -14,7 +14,7 @@ The calls to take over waited in the standby's ring, and it obeyed one however o
 
 ## Fix
 
-A call is answered in the turn's poll, which has the present time, and is ignored for an eighth of a timeout after a stall of over half of one. A call that still holds is repeated. A call that is in flight as the primary gives up can still cause an election.
+A call is answered in the turn's poll, which has the present time, and is ignored for an eighth of a timeout after a stall of over half of one. A call that still holds is repeated. A call that is in flight as the primary gives up is [K173](K173-late-call-to-take-over.md).
 
 ## Test
 

@@ -16,7 +16,9 @@ The clocks were compared once, when the table was mapped. For the held clock, a 
 
 A forked child compares the clocks again.
 
-The held clock remains. A machine that is held with all its clocks, and whose frames become late by as much, sees exactly what it would have seen with no fault. Only a round trip begun after the read could tell the two apart, and a local read makes none.
+**No fix is possible for the held clock.** Take a run without faults in which a replica serves a read. Now hold that machine with all its clocks just before the read, for 500 ms in which the primary applies a write, and delay its frames by as much.
+Its memory, its clocks and the frames that it has are the same in both runs, so it serves the read in both or in neither. Only an answer to a question sent after the read began could tell them apart. A local read is promised to make no system call,
+and 20 million reads a second cannot each ask the primary. A hold that any clock of the machine counts is already refused.
 
 ## Test
 

@@ -14,7 +14,11 @@ One symmetric key seals and opens every frame.
 
 ## Fix
 
-**This is open.** Whoever can check a symmetric tag can make one, and every replica must check the primary's broadcasts. It takes a signature on each frame, a tag for each receiver, or keys that are disclosed later, and a second kind of key for voters in the deployment and its rotation. The first two cost the primary work for each frame that is far beyond its 10 µs between frames, or in proportion to the replicas, and the last holds every frame back until its key is out.
+**This is open, and no part of it can be fixed without a new kind of secret.** A deployment gives every node the same key file, and a voter starts from that file, its settings and an empty folder. So whoever controls a
+replica can run the unchanged program with `node = 0`. All that it sends is then what a real voter 0 sends after its disk and its machine were replaced, which the cluster must accept. An address tells nothing: a raw socket sets any, and a voter may change its own.
+Keys derived for roles or directions do not help, since the replica can derive them too.
+
+A fix needs a secret that only voters hold, with its commands and its rotation. That alone would protect votes and confirmations. For the broadcasts, whoever can check a symmetric tag can make one, so they also need a signature, or a key and a tag for each receiver.
 
 ## Test
 
@@ -26,4 +30,5 @@ None.
 
 ## Tries and wrong guesses
 
-No fix was built, and none was measured.
+Signatures were measured with `openssl speed` on a busy test machine. Ed25519 took 50 µs to sign and 144 µs to verify, and ECDSA P-256 took 28 and 75 µs. A frame may follow the last after 10 µs, and a replica has 50 µs in all.
+A tag for each of 64 receivers would take 1 KiB of every frame.

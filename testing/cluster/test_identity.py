@@ -121,6 +121,8 @@ def test_one_foreign_folder_of_release_0_3_does_not_win_the_first_election(lab, 
     await_warning(lab, 1, "node 2 has a folder from")
     assert has_no_primary(lab)
     lab.run("wipe", 2)
+    if others == "blank":
+        tidecast("init", "--data", folder_of(lab, 2))
     lab.run("start", 2)
     assert write(lab, "new") < 2**32
     assert_all_hold(lab, "new")

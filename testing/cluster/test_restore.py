@@ -120,6 +120,41 @@ def test_two_restores_of_a_restored_cluster_s_backup_share_no_number(lab, tmp_pa
         lab.client(5, patience=10).call("READAFTER", lost, "balance")
 
 
+def test_power_cuts_between_two_restores_give_no_number_to_two_writes(lab, tmp_path):
+    def restore(aside, power_cuts):
+        folders = lose_voters(lab, tmp_path / aside)
+        tidecast("restore", tmp_path / "backup", "--data", folders[0])
+        start_voters(lab, folders)
+        for _ in range(power_cuts):
+            eventually(lambda: lab.client().call("PUT", "balance", aside))
+            lab.run("kill", "voters")
+            lab.run("start", "voters")
+        return lab.converge(eventually(lambda: lab.client().call("PUT", "balance", aside)))[0]
+
+    deposit(lab, [0])
+    back_up(lab, tmp_path / "backup")
+    lost = restore("a", power_cuts=2)
+    assert restore("b", power_cuts=0) > lost
+    with pytest.raises(ReplyError, match="discarded"):
+        lab.client(5, patience=10).call("READAFTER", lost, "balance")
+
+
+def test_a_restore_that_fails_on_an_option_founds_no_empty_cluster(lab, tmp_path):
+    deposit(lab, [7])
+    back_up(lab, tmp_path / "backup")
+    folders = lose_voters(lab, tmp_path / "old")
+    restore = ("restore", tmp_path / "backup", "--data", folders[0])
+    assert tidecast(*restore, "--no-such-option", check=False).returncode != 0
+    folders[0].mkdir()
+    start_voters(lab, folders)
+    eventually(lambda: "run `restore` there" in lab.info(1)["membership"])
+    lab.run("kill", 0)
+    shutil.rmtree(folders[0])
+    tidecast(*restore)
+    lab.run("start", 0)
+    assert_cluster_holds(lab, 7, lost=100)
+
+
 @pytest.mark.parametrize("words", [("restore", "backup", "--data", "new", "--log"),
                                    ("changes", "--from", 1, "--log", "old", "--backup")])
 def test_an_empty_path_is_not_taken_for_none(tmp_path, words):

@@ -124,10 +124,15 @@ def test_a_number_that_the_survivor_and_the_lost_voters_gave_to_two_writes_is_re
 
 
 def test_recover_keeps_the_number_of_the_last_write_before_a_pause(start_lab, tmp_path):
-    lab = start_lab(6)
-    last = deposit(lab, [0])[-1]
+    def write_and_pause():
+        number = lab.client().call("PUT", "balance", 0)
+        logged = lab.info(lab.primary())["acknowledged_bytes"]
+        time.sleep(1)
+        return lab.info(lab.primary())["acknowledged_bytes"] > logged and number
+
+    lab = start_lab(6, settings={**STEADY, "timers.probe": "500ms"})
+    last = eventually(write_and_pause)
     survivor = lab.primary()
-    time.sleep(1)
     folders = lose_voters(lab, tmp_path / "old")
     shutil.move(tmp_path / "old" / str(survivor), folders[survivor])
     assert "does not show" not in tidecast("recover", "--accept-loss", "--data", folders[survivor]).stdout

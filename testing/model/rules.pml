@@ -111,7 +111,8 @@ inline set_named(who, is_named) { who.named = who.named & ~(1 << records) | (is_
     (BALLOT(4, r) & flag)) / flag)
 #define HAS_MAJORITY(r) (VOTES(r, AS_JOINED) >= 3)
 #define ALL (4 + RULE(all_five_vote))
-#define HAS_ALL(r) (VOTES(r, GRANTED) >= ALL && (VOTES(r, AS_FOUNDED) >= 3 || !RULE(three_founded)))
+#define FOUNDED_NEEDED(r) (reign[r].end == 0 -> 5 : 3)
+#define HAS_ALL(r) (VOTES(r, GRANTED) >= ALL && (VOTES(r, AS_FOUNDED) >= FOUNDED_NEEDED(r) || !RULE(three_founded)))
 #define CAN_WIN \
   (ME.runs != 0 && reign[ME.runs].opening == 0 && \
    (HAS_MAJORITY(ME.runs) -> ME.joined || !RULE(only_joined_vote) : \

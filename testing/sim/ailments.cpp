@@ -50,7 +50,7 @@ std::optional<Affliction> afflict(Cluster& cluster, Event ailment, Process& proc
 
 fault::Rule stifling(NodeId voter) {
   constexpr std::size_t kOpeningFrame =
-      sizeof(frame::Header) + sizeof(replication::Marks) + replication::kOpeningBytes;
+      sizeof(frame::Header) + sizeof(replication::Marks) + log::kOpeningBytes;
   return {.from = fault::NodeSet().set(voter), .mtu = kOpeningFrame - frame::kEthernetHeaderBytes - 1};
 }
 

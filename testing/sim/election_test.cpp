@@ -268,6 +268,42 @@ TEST_F(Directed, AStandbyThatWakesAfterItsHandoverWasGivenUpDeposesNobody) {
   EXPECT_GT(count(Event::take_over), 0U);
 }
 
+TEST_F(Directed, ACallThatArrivesAfterItsHandoverWasGivenUpDeposesNobody) {
+  scenario.timers.probe = 10 * kTimeout;
+  start();
+  run(10);
+  const std::uint64_t candidacies = count(Event::candidacy);
+  for (int round = 0; round < 8; round++) {
+    run_until([&] { return log(1).end().position == log(0).end().position; });
+    impose(fault::Rule{.from = nodes({0}), .to = nodes({1}), .delay = kTimeout * 11 / 10});
+    process(0).hand_over(1);
+    run(1);
+    cluster().network.heal();
+    run(5);
+    ASSERT_EQ(count(Event::candidacy), candidacies);
+  }
+  EXPECT_GT(count(Event::take_over), 0U);
+}
+
+TEST_F(Directed, ADeafPrimaryStepsDownThoughItKeepsStalling) {
+  start();
+  impose(fault::Rule{.to = nodes({0}), .drop = 1});
+  for (int stall = 0; stall < 4; stall++) {
+    process(0).pause_until(world.now() + kTimeout * 6 / 10);
+    run(2);
+  }
+  EXPECT_FALSE(process(0).peer().is_primary());
+}
+
+TEST_F(Directed, AStoppingPrimaryTriesEachSuccessorInTurn) {
+  start();
+  trial->stop_writing();
+  run(10);
+  kill(process(0).peer().retire(process(0).clock().now()).value());
+  run(3);
+  EXPECT_NE(cluster().primary()->node, 0);
+}
+
 TEST_F(Directed, AStandbyThatWakesDuringItsHandoverTakesOver) {
   scenario.timers.repair_retry = kTimeout / 40;  // Calls are repeated about as often as by default.
   start();
@@ -275,6 +311,23 @@ TEST_F(Directed, AStandbyThatWakesDuringItsHandoverTakesOver) {
   process(0).hand_over(1);
   run(2);
   EXPECT_TRUE(process(1).peer().is_primary());
+}
+
+TEST_F(Directed, AReplicaThatNeverJoinedIsNotOnTheRoll) {
+  start();
+  for (NodeId voter = 0; voter < kVoters; voter++) kill(voter);
+  const NodeId stranger = scenario.nodes;
+  cluster().add_machine(stranger, {});
+  for (const NodeId node : {NodeId{0}, NodeId{1}, NodeId{2}, NodeId{3}, stranger})
+    cluster().start(machine(node));
+  run(60);
+  ASSERT_TRUE(process(0).peer().directory().entries().contains(stranger));
+  cluster().retire(machine(stranger));
+  cluster().start(machine(4));
+  trial->await_answers();
+  run(10);
+  for (NodeId voter = 0; voter < kVoters; voter++)
+    EXPECT_EQ(std::ranges::count(machine(voter).folder.promise.replicas, stranger), 0) << voter;
 }
 
 TEST_F(Directed, EveryVoterLearnsOfAReplicaThatOnlyAStandbyHasSaved) {

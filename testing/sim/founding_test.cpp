@@ -42,12 +42,55 @@ TEST_F(Founding, EndsThoughAVoterHasSinceVotedForAnotherId) {
   trial->settle();
 }
 
+TEST_F(Founding, OfABlankClusterTakesFiveFoldersFromInit) {
+  for (const NodeId empty : {0, 3}) {
+    World own{test_seed()};
+    Trial blank(own, scenario);
+    Machine& machine = blank.cluster.machines[empty];
+    blank.cluster.kill(machine, {});
+    machine.folder = {};
+    blank.run_for(200 * kTimeout);
+    ASSERT_EQ(blank.cluster.primary(), nullptr);
+    for (NodeId voter = 0; voter < kVoters; voter++) {
+      Process& process = *blank.cluster.machines[voter].process;
+      const std::string warning = process.peer().warnings(process.clock().now()).at(0);
+      EXPECT_NE(warning.find(fmt::format("from `init` either: {}.", empty)), std::string::npos) << warning;
+    }
+    blank.cluster.kill(machine, {});
+    machine.folder = fresh_folder();
+    blank.await_answers();
+  }
+}
+
 TEST_F(Founding, TakesNoVoteFromAFolderThatInitMadeAfterwards) {
   lose_first_primary();
   machine(2).folder = fresh_folder();
   start_again();
   run(200);
   EXPECT_EQ(count(Event::all_five_election), 1U);
+}
+
+TEST_F(Founding, EndsThoughAVoterIsRestoredAgainAfterManyElectionsThatOpenedNothing) {
+  start();
+  trial->stop_writing();
+  run(10);
+  for (NodeId node = 0; node < scenario.nodes; node++) kill(node);
+  const Folder backup = machine(0).folder;
+  std::uint64_t seconds = 0;
+  const auto restore = [&](NodeId voter) {
+    const Folder& folder = machine(voter).folder = restored_folder(world.dice, backup, seconds++);
+    cluster().oracle.on_elected(voter, load<log::RecordHeader>(&folder.log[backup.log.size()]));
+    cluster().start(machine(voter));
+  };
+  for (const NodeId voter : {4, 3, 2, 1, 0}) restore(voter);
+  while (count(Event::all_five_election) < log::History::kMost + 5) {
+    cluster().start(machine(4));
+    at_next(Event::all_five_election, [&] { kill(4); });
+    machine(4).folder = {};
+    run_until([&] { return !cluster().primary(); });
+  }
+  restore(4);
+  run_until([&] { return process(4).is_serving() && process(0).is_serving(); });
 }
 
 TEST_F(Founding, AVoterThatStartedEmptyCountsAsFoundedFromTheMomentThatItJoins) {

@@ -1,4 +1,3 @@
-#include "base/test_open_bug.hpp"
 #include "sim/test_directed.hpp"
 
 namespace tidecast::sim {
@@ -101,7 +100,7 @@ TEST_F(LostFiles, ThreeVotersTakeWritesThoughOneHasLostItsFilesAndItsTable) {
   mend_disk();
   const std::uint64_t writes = count(Event::acknowledged_write);
   run(200);
-  expect_open_bug("K24", [&] { EXPECT_GT(count(Event::acknowledged_write), writes); });
+  EXPECT_GT(count(Event::acknowledged_write), writes);
 }
 
 TEST_F(LostFiles, AVoterWhoseHashDiffersDoesNotKeepAnEpochFromOpening) {
@@ -113,6 +112,21 @@ TEST_F(LostFiles, AVoterWhoseHashDiffersDoesNotKeepAnEpochFromOpening) {
   run(1);
   mend_disk();
   trial->settle();
+}
+
+TEST_F(LostFiles, ThreeVotersTakeWritesThoughOneThatIsBehindHasLostBoth) {
+  start();
+  impose(fault::Partition{nodes({kVictim})});
+  hang_disk(kVictim);
+  process(kVictim).lose_files({});
+  run(5);
+  lose_table(kVictim);
+  for (const NodeId voter : {2, 4}) kill(voter);
+  run_until([&] { return cluster().primary() == nullptr; });
+  cluster().network.heal();
+  mend_disk();
+  trial->await_answers();
+  expect_to_start_from_its_folder();
 }
 
 TEST_F(LostFiles, AVoterThatCannotFinishItsFolderDoesNotKeepAnEpochFromOpening) {

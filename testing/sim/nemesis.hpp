@@ -14,6 +14,8 @@ class Nemesis {
   void strike(Event fault, Machine& victim, Duration length);
   // Ends every fault, for good. Nodes that are down stay down.
   void heal();
+  // After that, does what `status` advises if a voter was emptied before any had a log.
+  void init_if_blank();
 
  private:
   void strike_and_go_on();

@@ -1,5 +1,7 @@
 // The part of Nemesis that plays an operator who puts wrong folders in place, and later does as `status`
 // says.
+#include <ranges>
+
 #include "sim/nemesis.hpp"
 #include "sim/wrong_folders.hpp"
 
@@ -52,6 +54,29 @@ void Nemesis::empty_if_misplaced(Machine& machine) {
   cluster_.kill(machine, cluster_.scenario.timers.election);
   machine.folder = {};
   machine.is_stranger = machine.is_corrupt = false;
+}
+
+void Nemesis::init_if_blank() {
+  auto voters = cluster_.machines | std::views::filter([](const Machine& each) {
+                  return each.node < kVoters && !each.is_retired;
+                });
+  const auto is_blank = [](const Machine& each) {
+    return each.is_corrupt || each.folder.log_end() == Position{};
+  };
+  const auto is_empty = [](const Machine& each) { return each.is_corrupt || !each.folder.promise.founded; };
+  if (!std::ranges::all_of(voters, is_blank) || std::ranges::none_of(voters, is_empty)) return;
+  // One that has lost its files may hold a log in memory.
+  if (std::ranges::any_of(voters,
+                          [](const Machine& each) { return each.process && each.process->peer().cluster(); }))
+    return;
+  for (Machine& each : voters) cluster_.kill(each, 1h);
+  if (!std::ranges::all_of(voters, is_blank)) return;
+  for (Machine& each : voters) {
+    if (!is_empty(each)) continue;
+    world_.note("node {}: gets a folder from `init`", each.node);
+    each.folder = fresh_folder();
+    each.is_corrupt = false;
+  }
 }
 
 // Every node stops, and starts again as it would after an upgrade from release 0.3.0.

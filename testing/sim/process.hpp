@@ -89,7 +89,7 @@ class Process final : public Port, public replication::Host {
   bool sync_snapshot() override { return can_save_snapshot(); }
   void on_applied(Bytes records) override;
   void complete(replication::Report& report) override;
-  std::int64_t unix_ns() override { return 0; }
+  std::int64_t unix_ns() override { return 1'800'000'000'000'000'000; }  // In 2027.
   void note(Level level, std::string_view text) override;
 
   // One that missed a rise of the capacity exits, and starts again with its new settings. So does one that

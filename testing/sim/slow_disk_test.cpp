@@ -137,17 +137,16 @@ TEST_F(SlowDisk, ItsVoteCoversAWriteThatItConfirmedAndHadNotAppliedAtThePause) {
   EXPECT_EQ(count(Event::majority_election), 0U);
 }
 
-TEST_F(SlowDisk, AStrandedStandbyWaitsUntilAllFiveAreUp) {
+TEST_F(SlowDisk, AStrandedStandbyBorrowsATableAndKeepsWhatOnlyItConfirmed) {
   pause_with_a_write_waiting(nodes({2, 4}));
+  const log::EpochStart first = log(kSlow).end().history.entries().back();
+  const Position confirmed = log(kSlow).confirmed().position;
   strand_it();
   const Incarnation life = process(kSlow).incarnation;
-  run(100);
-  cluster().start(machine(1));
-  run(100);
-  ASSERT_EQ(process(kSlow).incarnation, life);
-  EXPECT_FALSE(process(kSlow).is_serving());
-  cluster().start(machine(0));
-  run_until([&] { return machine(kSlow).process && process(kSlow).is_serving(); });
+  run_until([&] { return process(kSlow).is_serving() && process(2).is_serving(); });
+  EXPECT_EQ(process(kSlow).incarnation, life);
+  const auto epochs = log(2).epochs().entries();
+  EXPECT_GE(std::next(std::ranges::find(epochs, first))->position, confirmed);
 }
 
 TEST_F(SlowDisk, ItsSnapshotNeedNotHoldAWriteThatANewPrimaryHasCutFromItsLog) {

@@ -29,6 +29,7 @@ Trial::Trial(World& world, const Scenario& scenario) : cluster(world, scenario),
 
 void Trial::settle() {
   nemesis.heal();
+  nemesis.init_if_blank();
   if (has_quorum()) {
     cluster.world.count(Event::progress_with_voters_down,
                         std::ranges::any_of(cluster.machines, [](const Machine& each) {

@@ -1,5 +1,4 @@
 // More elections in a row than a history holds, none of whose epochs opens.
-#include "base/test_open_bug.hpp"
 #include "sim/ailments.hpp"
 #include "sim/test_directed.hpp"
 #include "table/spans.hpp"
@@ -103,18 +102,12 @@ TEST_F(UnopenedEpochs, DoNotDiscardTheWritesBeforeThem) {
   }
 }
 
-TEST_F(UnopenedEpochs, MayFillTheRing) {
-  scenario.ring_bytes = 16 << 10;
+TEST_F(UnopenedEpochs, ComeEverMoreSlowlyAndLeaveRoomForTheOneThatOpens) {
+  scenario.ring_bytes = 32 << 10;
   start_idle();
-  fail_elections_by_all_five([&] { return log(0).is_full(); });
-  const auto warnings = process(0).peer().warnings(process(0).clock().now());
-  EXPECT_NE(warnings.at(0).find("raise `retransmit_buffer`"), std::string::npos);
-  cluster().start(machine(4));
-  run(200);
-  expect_open_bug("K124", [&] { EXPECT_TRUE(process(0).is_serving()); });
-  cluster().doubled.set();
-  restart_voters();
-  run(2);
+  const Instant end = world.now() + 2000 * kTimeout;
+  fail_elections_by_all_five([&] { return world.now() > end || log(0).is_full(); });
+  ASSERT_GT(count(Event::all_five_election), 80U);
   settle_idle();
 }
 

@@ -22,11 +22,11 @@ void open_epoch(Dice& dice, Folder& folder, Epoch previous_epoch, Sequence previ
 
 Folder fresh_folder() { return {.promise = {.founded = true}}; }
 
-Folder restored_folder(Dice& dice, const Folder& original) {
+Folder restored_folder(Dice& dice, const Folder& original, std::uint64_t seconds) {
   Folder folder = original;
   log::RecordHeader last;
   for (Bytes rest = folder.log; const auto record = log::take_record(rest);) last = record->header;
-  open_epoch(dice, folder, last.epoch, last.last(), last.epoch + (2 << log::kRestoreEpochBits));
+  open_epoch(dice, folder, last.epoch, last.last(), last.epoch + ((2 + seconds) << log::kRestoreEpochBits));
   return folder;
 }
 

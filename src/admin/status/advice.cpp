@@ -32,7 +32,9 @@ std::string no_primary(const Survey& survey) {
     joined += node.state != State::unheard && node.joined;
   }
   if (joined >= kMajority) return "Enough joined voters were heard for an election: see their logs.";
-  if (missing.empty()) return "All five voters are heard, and they elect a primary unless three are empty.";
+  if (missing.empty())
+    return "All five voters are heard, and they elect a primary unless three are empty, or one is and none "
+           "has a log.";
   return fmt::format(
       "An election needs 3 joined voters or all 5. Start or reconnect: {}. If one is lost, a voter with an "
       "empty folder will do, for up to two of the five.",

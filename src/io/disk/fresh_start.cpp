@@ -7,20 +7,16 @@
 namespace tidecast::disk {
 namespace {
 
-constexpr WallTime kOrigin = std::chrono::sys_days(std::chrono::year(2025) / 1 / 1);
+using log::kOrigin;
+using log::numbers_in;
+
 constexpr int kEpochBits = log::kRestoreEpochBits;
-constexpr int kSequenceBits = 24;
-using Numbers = std::chrono::duration<long double, std::ratio<1, 1 << kSequenceBits>>;
 
 // How far the old cluster may have gone on after what was seen, if that was ahead of the clock.
 constexpr std::uint64_t kMostSkip = 1ULL << 32;
 constexpr Duration kMostWait = 5min;
 
-std::uint64_t numbers_in(Duration time) {
-  return static_cast<std::uint64_t>(Numbers(std::max(time, {})).count());
-}
-
-WallTime time_of(Sequence sequence) { return kOrigin + std::chrono::ceil<Duration>(Numbers(sequence.value)); }
+WallTime time_of(Sequence sequence) { return kOrigin + log::time_for(sequence.value); }
 
 WallTime time_of_era(std::uint64_t era) { return kOrigin + std::chrono::seconds(era); }
 

@@ -1,18 +1,15 @@
 // Where the epochs and numbers of a restored or recovered cluster begin.
 //
 // What became of the old cluster is unknown, so the wall clock bounds it: for each second since 2025 it can
-// have used 2^20 epochs and 2^24 numbers. That is above the primary's peak rate, even of the smallest writes,
-// and reaches 2^53 in 2042. A start never runs ahead of the clock, or the next could not count on that.
+// have used 2^20 epochs and 2^24 numbers. A start never runs ahead of the clock, or the next could not count
+// on that.
 #pragma once
 
-#include <chrono>
-
-#include "base/clock.hpp"
-#include "base/types.hpp"
+#include "log/calendar.hpp"
 
 namespace tidecast::disk {
 
-using WallTime = std::chrono::system_clock::time_point;
+using log::WallTime;
 
 // The highest that the old cluster is known to have used, and the latest date that its files show.
 struct Seen {

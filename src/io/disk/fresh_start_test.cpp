@@ -57,14 +57,10 @@ TEST(FreshStart, AClockThatIsBehindTheFilesIsRefusedUnlessTheyAreWrong) {
   }
 }
 
-TEST(FreshStart, ItPassesNumbersThatTheBackupCannotShow) {
-  const Sequence first = plan_fresh_start(kFirstBackup, kToday + 1h, false).sequence + kAllFiveOpening;
-  const auto second_at = [](WallTime now) {
-    return plan_fresh_start(kFirstBackup, now, false).sequence + kAllFiveOpening;
-  };
-  // After five power cuts in ten seconds, and with a clock that is wrong but later than the backup.
-  expect_open_bug("K12", [&] { EXPECT_GT(second_at(kToday + 1h + 10s), first + 5 * kAllFiveOpening); });
-  expect_open_bug("K12", [&] { EXPECT_GT(second_at(kToday + 30min), first); });
+TEST(FreshStart, ItPassesAnEarlierOneUnderAClockThatIsWrongButLaterThanTheBackup) {
+  const Sequence first = plan_fresh_start(kFirstBackup, kToday + 1h, false).sequence;
+  const Sequence second = plan_fresh_start(kFirstBackup, kToday + 30min, false).sequence;
+  expect_open_bug("K12", [&] { EXPECT_GT(second, first); });
 }
 
 }  // namespace

@@ -19,6 +19,7 @@ struct Standing {
   // Its disk has yet to sync some of its log, or its promise. A vote would wait behind that, and so would an
   // opening record.
   bool is_syncing = false;
+  bool may_skip = true;  // It may win an election by all five, which discards numbers.
 };
 
 struct Victory {
@@ -70,7 +71,9 @@ class Elector {
 
     void count(NodeId voter, Incarnation incarnation, bool has_joined, bool is_founded, const Standing& self);
     bool has_all_five() const {
-      return joined.count() < kMajority && granted.all() && founded.count() >= kMajority;
+      // Among blank folders, an empty one may be that of a restore which has failed.
+      const std::size_t needed = vote_request.end == Position{} ? kVoters : kMajority;
+      return joined.count() < kMajority && granted.all() && founded.count() >= needed;
     }
   };
 

@@ -24,18 +24,24 @@ bool are_related_from(Entries own, Entries other) {
 
 }  // namespace
 
+History lineage(Entries epochs, Position end) {
+  std::size_t size = epochs.size();
+  // A restore's opening is longer than others, but by less than any record.
+  for (Entries rest = epochs; rest.size() >= 2; rest = rest.first(rest.size() - 1)) {
+    if (end - rest.back().position >= kOpeningBytes + sizeof(RecordHeader)) break;
+    if (has_restore(rest.last(2))) size = rest.size();
+    end = rest.back().position;
+  }
+  return History::of(std::as_bytes(epochs.first(size).last(std::min(size, History::length))));
+}
+
 bool is_unused(const History& history) {
   const Entries entries = history.entries();
   return entries.empty() || (entries.size() >= 2 && has_restore(entries.last(2)));
 }
 
-bool is_unused_but_for_openings(History history, Position end) {
-  for (; !is_unused(history); history.size--) {
-    const Position start = history.entries().back().position;
-    if (start + sizeof(RecordHeader) + sizeof(Opening) != end) return false;
-    end = start;
-  }
-  return history.size > 0 || end == Position{};
+bool is_unused_but_for_openings(const History& lineage, Position end) {
+  return is_unused(lineage) || end.value == lineage.size * kOpeningBytes;
 }
 
 bool is_related(const History& own, const History& other) {

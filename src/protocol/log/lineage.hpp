@@ -8,11 +8,16 @@ namespace tidecast::log {
 // A restore or a recovery raises the epoch by more than 2 to this power. Elections raise it by a few.
 constexpr int kRestoreEpochBits = 20;
 
+// What a voter without a cluster is judged by: the history of the log with these epochs. If nothing but
+// opening records follows a restore, it ends with that restore, however many they are.
+History lineage(std::span<const EpochStart> epochs, Position end);
+
 // Whether the log is empty or ends with a restore, so that no primary has added to it.
 bool is_unused(const History& history);
 
-// Whether the log that ends at `end` is an unused one, with at most opening records after it.
-bool is_unused_but_for_openings(History history, Position end);
+// Whether the log that has this lineage and ends at `end` is an unused one, with at most opening records
+// after it.
+bool is_unused_but_for_openings(const History& lineage, Position end);
 
 // Whether `other` is a log of the same cluster as `own`, be it longer or shorter. A restore begins another
 // cluster, so an unused one is related only to restores of the same state.

@@ -26,6 +26,10 @@ Sequence first_discarded(const Record& opening) {
   return std::min(take<Sequence>(rest).value_or(opening.header.first()), opening.header.first());
 }
 
+Sequence last_discarded(const Record& opening) {
+  return opening.header.last() - (opening.body.size() > sizeof(Opening) ? 0 : 1);
+}
+
 std::optional<Record> take_record(Bytes& bytes) {
   if (bytes.size() < sizeof(RecordHeader)) return std::nullopt;
   const auto header = load<RecordHeader>(bytes.data());

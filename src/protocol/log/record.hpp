@@ -40,6 +40,7 @@ struct Opening {
   Roster roster{};
 };
 
+constexpr std::size_t kOpeningBytes = sizeof(RecordHeader) + sizeof(Opening);
 constexpr std::size_t kMaxRecordBytes = 1536 * 1024;
 
 // A view of one whole record.
@@ -48,9 +49,11 @@ struct Record {
   Bytes body;
 };
 
-// Of an opening. That of a restore or a recovery may name an earlier one than its own first, after its
-// Opening.
+// Of an opening that uses numbers. That of a restore or a recovery may name an earlier one than its own
+// first, after its Opening.
 Sequence first_discarded(const Record& opening);
+// It also discards its own last number, which no client sees and the lost cluster may have used.
+Sequence last_discarded(const Record& opening);
 
 // Takes the first record off `bytes`. Empty if it is not all there. Throws if it is malformed.
 std::optional<Record> take_record(Bytes& bytes);

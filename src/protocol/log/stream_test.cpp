@@ -1,7 +1,6 @@
 #include <gtest/gtest.h>
 
 #include "base/error.hpp"
-#include "base/test_open_bug.hpp"
 #include "log/lineage.hpp"
 #include "log/point.hpp"
 #include "log/ring.hpp"
@@ -19,7 +18,10 @@ Point log_of(std::initializer_list<std::pair<std::uint64_t, std::uint64_t>> star
 
 constexpr std::uint64_t kRestored = 5 << kRestoreEpochBits;
 
-bool are_related(const Point& own, const Point& other) { return is_related(own.history, other.history); }
+bool are_related(const Point& own, const Point& other) {
+  return is_related(lineage(own.history.entries(), own.position),
+                    lineage(other.history.entries(), other.position));
+}
 
 TEST(Lineage, LogsOfOneClusterAreRelatedWhereverTheyPart) {
   const Point own = log_of({{1, 0}, {2, 500}}, 900);
@@ -52,7 +54,11 @@ TEST(Lineage, RestoresOfOneStateStayRelatedThroughAnElectionThatOpensNothing) {
   const Point elected =
       log_of({{1, 0}, {kRestored, 500}, {kRestored + 1, 500 + kOpening}}, 500 + 2 * kOpening);
   const Point restored_later = log_of({{1, 0}, {kRestored + 7, 500}}, 500 + kOpening);
-  expect_open_bug("K133", [&] { EXPECT_TRUE(are_related(elected, restored_later)); });
+  EXPECT_TRUE(are_related(elected, restored_later));
+  EXPECT_TRUE(are_related(restored_later, elected));
+  Point used = elected;
+  used.position = used.position + sizeof(RecordHeader);
+  EXPECT_FALSE(are_related(used, restored_later));
 }
 
 TEST(SharedPrefix, EndsWhereEitherLogLeavesTheirLastCommonEpoch) {

@@ -56,6 +56,12 @@ void CatchUp::request_snapshot(Instant now, Position least) {
   enter(State::requested);
 }
 
+void CatchUp::borrow(Instant now, const Address& lender, Epoch epoch) {
+  snapshot_donor_.on_named(lender);
+  request_snapshot(now, context_.log.least_table());
+  if (load_) load_->borrowed_in = epoch;
+}
+
 void CatchUp::reload_from_disk() try {
   cover<"catch-up: a voter reloads its table from its own disk">();
   context_.note(Host::Level::warning, "no primary to reload from; loading the table from this node's disk");
@@ -79,6 +85,7 @@ void CatchUp::on_new_epoch() {
 
 void CatchUp::match_tail(const std::optional<log::Shared>& shared) {
   if (!is_loading()) return;
+  if (is_borrowing()) return give_up(load_->progressed, "there is a primary to ask now");
   Log& tail = *load_->tail;
   // This primary has more of the voter's log than the one for which the snapshot was asked.
   if (tail.applied().position < context_.log.needed())
@@ -105,16 +112,35 @@ bool CatchUp::choose_source(Instant now, const Backlog& backlog) {
 
 bool CatchUp::poll(Instant now, bool is_matched) {
   if (!is_loading()) return false;
+  is_matched |= is_borrowing();
   // It has no readers to keep fresh, and on a shared core each turn costs as much as a small step.
   constexpr int kStepsPerTurn = 4;
   int steps = 0;
   while (steps < kStepsPerTurn && is_loading() && state_ != State::saving && step(now, is_matched)) steps++;
-  bool worked = steps > 0;
-  if (state_ == State::saving && (!context_.settings.is_voter() || host().sync_snapshot())) {
-    finish(now);
-    worked = true;
+  return (state_ == State::saving && conclude(now)) || steps > 0;
+}
+
+bool CatchUp::conclude(Instant now) {
+  Log& log = context_.log;
+  const log::Point& end = *load_->splicer->point();
+  // By the rule of elections, a log that is at least as complete holds all that matters of this one.
+  const bool supersedes = std::tie(end.epoch, end.position) > std::tie(log.end().epoch, log.end().position);
+  if (is_borrowing() && !(supersedes && end.epoch <= *load_->borrowed_in)) {
+    if (!log.rebase(end)) {
+      give_up(now, "it is not of this voter's log");
+      return true;
+    }
+    cover<"catch-up: a borrowed table goes with the voter's own log">();
+  } else {
+    if (context_.settings.is_voter() && !host().sync_snapshot()) return false;
+    if (is_borrowing()) {
+      cover<"catch-up: a borrowed table replaces the voter's log">();
+      log.part_by(end.position);
+    }
+    log.restart_at(end);
   }
-  return worked;
+  finish(now);
+  return true;
 }
 
 bool CatchUp::step(Instant now, bool is_matched) {
@@ -182,12 +208,10 @@ bool CatchUp::replay_records() {
 }
 
 void CatchUp::finish(Instant now) {
-  const log::Point end = *load_->splicer->point();
-  context_.note(Host::Level::info, "loaded a snapshot at write {}", end.sequence.value);
+  context_.note(Host::Level::info, "loaded a snapshot at write {}", context_.log.applied().sequence.value);
   context_.counters.snapshot_catchups++;
   context_.counters.snapshot_bytes += load_->bytes;
   context_.counters.snapshot_time += now - load_->began;
-  context_.log.restart_at(end);
   enter(State::whole);
 }
 

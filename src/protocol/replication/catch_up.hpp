@@ -44,6 +44,10 @@ class CatchUp {
   void want_snapshot(table::Condition condition);
   // Once one is wanted. It must not start under `least`.
   void request_snapshot(Instant now, Position least);
+  // The same from a voter that is not primary, while there is none. Its table may hold less than this voter
+  // has confirmed, so the log stays unless the snapshot supersedes it. Nothing later than `epoch` is taken.
+  void borrow(Instant now, const Address& lender, Epoch epoch);
+  bool is_borrowing() const { return load_ && load_->borrowed_in; }
   // In place of one, for a voter whose log is all on its disk.
   void reload_from_disk();
 
@@ -70,6 +74,7 @@ class CatchUp {
     std::optional<snapshot::Splicer> splicer;
     Instant began, progressed;
     std::uint64_t bytes = 0;
+    std::optional<Epoch> borrowed_in;
   };
 
   // The only place where the state changes.
@@ -79,6 +84,8 @@ class CatchUp {
   bool step(Instant now, bool is_matched);
   bool take_block(Instant now);
   bool replay_records();
+  // For a loaded snapshot. False while it waits for the disk.
+  bool conclude(Instant now);
   void finish(Instant now);
   void give_up(Instant now, std::string_view cause);
 

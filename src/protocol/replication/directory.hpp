@@ -14,6 +14,7 @@ class Directory {
   struct Entry {
     Report report;
     Instant heard;
+    bool is_ours = false;  // Without a primary, nodes that may yet choose another cluster are listed too.
     std::uint64_t lag_writes = 0;  // Behind this node, when the report arrived.
     // Kept by a primary: what this node has cost it.
     std::uint64_t repair_requests = 0;

@@ -29,6 +29,11 @@ class Follower {
     return !matched_ && shared_ && shared_->is_exact ? shared_->most : Position{};
   }
   bool doubts_clock() const { return clock_.is_in_doubt(); }
+  // The earliest time at which the primary's clock can show that stamp, if that is known.
+  std::optional<Instant> earliest(freshness::Stamp stamp) const {
+    const bool is_known = stamp != freshness::Stamp{} && clock_.is_known() && !clock_.is_in_doubt();
+    return is_known ? std::optional(clock_.earliest(stamp)) : std::nullopt;
+  }
   void distrust_clock(Instant latest_reading) { clock_.distrust(latest_reading); }
   bool has_gaps() const { return !gaps_.empty(); }
   Instant next_wakeup(Instant now) const {

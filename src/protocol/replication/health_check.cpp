@@ -106,7 +106,7 @@ void HealthCheck::broadcast(const health::Beacon& beacon, std::size_t mtu, Bytes
 health::Roll::Present HealthCheck::present(Instant now) const {
   health::Roll::Present present = roll_.saved();
   for (const auto& [node, entry] : context_.directory.entries()) {
-    if (node < kVoters) continue;
+    if (node < kVoters || !entry.is_ours) continue;
     if (entry.heard >= now - context_.timers().report_life()) present.now.add(node);
     present.ever.add(node);
   }

@@ -52,6 +52,7 @@ class HealthCheck {
   void begin_reign(Epoch epoch);
 
   Instant last_beacon(NodeId voter) const { return voters_[voter].when; }
+  const health::Beacon& beacon_of(NodeId voter) const { return voters_[voter].beacon; }
   health::Hearing hearing() const { return listener_.hearing(); }
   // As primary: names the replicas that an earlier primary heard, and this node never has.
   std::optional<std::string> warning(Instant now) const;

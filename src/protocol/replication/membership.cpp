@@ -1,5 +1,7 @@
 #include "replication/membership.hpp"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "base/cluster_id.hpp"
@@ -65,6 +67,7 @@ log::Promise Membership::stamp(log::Promise promise) const {
 
 bool Membership::admits(Instant now, const frame::Message& message) {
   const auto [cluster, their_stage] = message.affiliation;
+  if (!is_member_ && message.sender < kVoters) note_founder(now, message);
   if (cluster_ && cluster == cluster_) [[likely]] {
     if (their_stage != Stage::member || message.sender >= kVoters) return true;
     settle(cluster_, true);
@@ -96,6 +99,25 @@ bool Membership::may_list(const frame::Message& message) const {
 void Membership::on_called(Instant now) {
   const Duration election = context_.timers().election;
   if (std::exchange(called_, now) < now - 2 * election) listens_until_ = now + election;
+}
+
+void Membership::note_founder(Instant now, const frame::Message& message) {
+  founders_[message.sender] = {now, message.affiliation.stage};
+  const bool shows_log = message.kind == Kind::vote_request && !message.tail().empty();
+  if (shows_log || message.affiliation.stage == Stage::member) heard_log_ = now;
+}
+
+std::vector<NodeId> Membership::uninitialised(Instant now) const {
+  const Instant since = now - 3 * context_.timers().lonely_probe();
+  if (is_member_ || context_.log.end().position > Position{} || heard_log_ > since) return {};
+  std::vector<NodeId> found;
+  for (NodeId voter = 0; voter < kVoters; voter++) {
+    const auto heard = founders_.find(voter);
+    const bool is_own = voter == context_.settings.node;
+    if (!is_own && (heard == founders_.end() || heard->second.first < since)) return {};
+    if ((is_own ? stage() : heard->second.second) == Stage::empty) found.push_back(voter);
+  }
+  return found;
 }
 
 void Membership::note_offer(Instant now, const frame::Message& message) {
@@ -133,13 +155,18 @@ bool Membership::may_vote_for(Instant now, const frame::Message& message) const 
   if (stage() == Stage::empty)
     return is_free_to_choose(now, cluster) && (!cluster_ || their_stage != Stage::member);
   if (their_stage == Stage::member) return false;
-  const log::History& own = context_.log.end().history;
-  const auto history = log::History::of(message.tail());
+  const log::History own = lineage(), theirs = log::History::of(message.tail());
+  if (own.size > 0) return log::is_related(own, theirs);
+  const auto request = message.head<election::VoteRequest>();
   // It has voted in a founding, and may have missed the opening record of a rival that won earlier.
-  if (own.size == 0 && cluster_ && cluster)
-    return log::is_unused_but_for_openings(history, message.head<election::VoteRequest>().end);
+  if (cluster_ && cluster) return log::is_unused_but_for_openings(theirs, request.end);
   // A folder from `init` says that nothing was lost with it, which can be true only of a new cluster.
-  return own.size == 0 ? log::is_unused(history) : log::is_related(own, history);
+  return log::is_unused(theirs) && (theirs.size == 0 || theirs.entries().back().epoch == request.last_epoch);
+}
+
+log::History Membership::lineage() const {
+  return is_member_ ? log::History{}
+                    : log::lineage(context_.log.epochs().entries(), context_.log.end().position);
 }
 
 bool Membership::adopts(Instant now, ClusterId cluster) {
@@ -180,6 +207,14 @@ std::vector<std::string> Membership::warnings(Instant now, bool hears_primary) c
         fmt::format("this node is empty, and has heard two clusters, {} and {}. Name one in its `cluster` "
                     "setting, or stop the other, and restart it",
                     to_string(heard[0]), to_string(heard[1]))};
+  }
+  if (const std::vector<NodeId> empty = uninitialised(now); !empty.empty()) {
+    return {
+        fmt::format("no voter has a log, and these have no folder from `init` either: {}. If one should hold "
+                    "a restore, stop it "
+                    "and run `restore` there. Only for a new cluster with no keys, stop them, remove their "
+                    "folders, and run `init`",
+                    fmt::join(empty, ", "))};
   }
   return strangers_.describe(
       now, {{cluster_ ? cluster_ : named, stage()}, context_.settings.is_voter(), hears_primary});

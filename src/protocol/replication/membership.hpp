@@ -32,6 +32,8 @@ class Membership {
   // Whether a stranger's report may be listed while there is no primary: it may yet be of this cluster.
   bool may_list(const frame::Message& message) const;
 
+  // What voters that have no cluster yet judge this one by. Empty for a member.
+  log::History lineage() const;
   bool may_stand(Instant now) const;
   void on_standing();
   void on_granted(ClusterId candidates) { settle(candidates, is_member_); }
@@ -50,6 +52,9 @@ class Membership {
     Instant heard;
   };
 
+  void note_founder(Instant now, const frame::Message& message);
+  // The voters that keep a new cluster from being founded, since they have no folder from `init`.
+  std::vector<NodeId> uninitialised(Instant now) const;
   void note_offer(Instant now, const frame::Message& message);
   // The clusters that it must choose among.
   std::vector<ClusterId> offers(Instant now) const;
@@ -70,6 +75,9 @@ class Membership {
   Instant listens_until_;
   Instant called_ = Instant::min();
   std::map<ClusterId, Offer> offers_;
+  // Until it is a member: when each voter was last heard, and in what stage, and when any showed a log.
+  std::map<NodeId, std::pair<Instant, frame::Stage>> founders_;
+  Instant heard_log_ = Instant::min();
   Strangers strangers_;
 };
 

@@ -116,6 +116,8 @@ struct Welcome {
 struct TakeOver {
   Epoch epoch;
   Incarnation successor;
+  freshness::Stamp
+      until;  // Later, its vote requests could find writes resumed. Zero if that does not matter.
 };
 
 }  // namespace tidecast::replication

@@ -90,7 +90,7 @@ bool Peer::dispatch(Instant now, const frame::Message& message) {
       const auto call = message.head<TakeOver>();
       if (accept_primary(now, message, call.epoch) && call.successor == context_.settings.incarnation) {
         Bytes tail = message.tail();
-        call_ = Call{call.epoch, take<std::uint16_t>(tail).value_or(0)};
+        call_ = Call{call.epoch, call.until, take<std::uint16_t>(tail).value_or(0)};
       }
       return true;
     }
@@ -113,6 +113,7 @@ bool Peer::dispatch(Instant now, const frame::Message& message) {
       const auto probe = message.head<Probe>();
       if (probe.report.condition > table::Condition::stopped) return false;
       on_probe(now, message.sender, probe);
+      context_.directory[message.sender].is_ours |= cluster() && message.affiliation.cluster == cluster();
       return true;
     }
     case Kind::beacon:
@@ -120,7 +121,8 @@ bool Peer::dispatch(Instant now, const frame::Message& message) {
       return true;
     case Kind::echo: health_.on_echo(now, message.sender, message.head<health::Echo>()); return true;
     case Kind::vote_request:
-      if (is_voter) on_vote_request(now, message, message.head<election::VoteRequest>());
+      if (is_voter && now >= abstains_until_ && !catch_up_.is_borrowing())
+        on_vote_request(now, message, message.head<election::VoteRequest>());
       return true;
     case Kind::vote: {
       const auto vote = message.head<election::Vote>();

@@ -4,7 +4,7 @@ namespace tidecast::replication {
 
 Quorum::Quorum(NodeId primary, const log::Roster& roster, Instant now) : primary_(primary) {
   for (NodeId node = 0; node < kVoters; node++) reseat(now, node, roster[node], {});
-  excuse_silence(now);
+  for (Standby& standby : standbys_) standby.counted = standby.reached = now;
 }
 
 void Quorum::on_confirm(Instant now, NodeId node, const Confirm& confirm, bool founding) {
@@ -29,8 +29,11 @@ void Quorum::reseat(Instant now, NodeId node, Incarnation incarnation, Position 
       .incarnation = incarnation, .named_at = named_at, .heard = now, .counted = Instant::min()};
 }
 
-void Quorum::excuse_silence(Instant now) {
-  for (Standby& standby : standbys_) standby.heard = standby.counted = standby.reached = now;
+void Quorum::excuse_silence(Instant now, Duration stall) {
+  for (Standby& standby : standbys_) {
+    for (Instant* last : {&standby.heard, &standby.counted, &standby.reached})
+      *last = std::min(*last + stall, now);
+  }
 }
 
 }  // namespace tidecast::replication

@@ -33,8 +33,8 @@ class Quorum {
   void on_confirm(Instant now, NodeId node, const Confirm& confirm, bool founding);
   // Gives a seat to a new incarnation, which has confirmed nothing.
   void reseat(Instant now, NodeId node, Incarnation incarnation, Position named_at);
-  // The primary itself was stalled, so the standbys' silence proves nothing.
-  void excuse_silence(Instant now);
+  // The primary itself was stalled, so that much of the standbys' silence proves nothing.
+  void excuse_silence(Instant now, Duration stall);
 
   // The value that at least `count` standbys have reached.
   template <class Value>
