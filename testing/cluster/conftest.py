@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 from harness import Lab
+from lone_host import Host
 
 ORDINARY_ENDS = (None, "exit 0", "signal 9", "signal 15")
 
@@ -61,3 +62,9 @@ def start_lab(new_lab):
 def lab(start_lab):
     """The five voters, and the plain replicas 5 and 6."""
     return start_lab(6)
+
+
+@pytest.fixture
+def host(tmp_path):
+    with Host(tmp_path) as made:
+        yield made

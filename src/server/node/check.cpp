@@ -5,6 +5,7 @@
 
 #include "disk/contents.hpp"
 #include "disk/durability.hpp"
+#include "disk/inspect.hpp"
 #include "link/link.hpp"
 #include "node/catchup_address.hpp"
 #include "node/cluster_file.hpp"
@@ -29,13 +30,12 @@ void check_contents(const config::Config& config) {
     if (fs::is_regular_file(file) && ::access(file.c_str(), R_OK | W_OK) != 0 && errno != ENOENT)
       fail_errno("cannot use {}", file.string());
   }
-  std::optional<disk::Folder> folder;
   try {
-    folder.emplace(config.data, disk::Folder::Access::read);
+    if (!disk::Folder(config.data, disk::Folder::Access::read).is_used()) return;
   } catch (const Error&) {
     return;  // The node is running, and watches its own files.
   }
-  if (folder->is_used()) const disk::Contents contents(*folder);
+  disk::inspect(config.data, [](std::string_view, const std::string&) {});
 }
 
 // Where the running node holds the port, only the address is tried.
@@ -100,7 +100,10 @@ void check_against_folder(const config::Config& config, bool is_running) {
 
 void check_data(const config::Config& config) {
   fs::path existing = fs::absolute(config.data);
-  while (!fs::exists(existing)) existing = existing.parent_path();
+  for (; !fs::exists(existing); existing = existing.parent_path()) {
+    if (fs::is_symlink(existing))
+      fail("{} is a link that leads nowhere: is the disk of `data` mounted?", existing.string());
+  }
   if (!config.storage.allow_volatile) disk::require_durable(config.data);
   require_writable(existing, O_DIRECT, "`data`, with direct I/O");
   if (fs::exists(config.data)) check_contents(config);
