@@ -1,4 +1,4 @@
-# K150: a late copy of a first claim undoes forget() (open)
+# K150: a late copy of a first claim undoes forget()
 
 ## Found by
 
@@ -16,17 +16,17 @@ claim.
 
 ## Fix
 
-None yet. The client could ask with its token whether the holder is itself. Keeping the record from being made again needs a
-change to the protocol.
+A `CLAIM` may name a write at which the name was free. The primary remembers, for each of 4,096 buckets of names, the last write that forgot one, and takes the start of its own epoch for that at first. A claim from none that names an earlier write gets `OUTDATED` and the present number. A live client sends it again with that, and a late copy cannot.
+Nothing is stored, since a refusal that is not needed only costs a round trip. Both libraries send the new form.
 
 ## Test
 
-`test_a_late_copy_of_a_claim_does_not_undo_a_forget`, which is expected to fail.
+`test_a_late_copy_of_a_claim_does_not_undo_a_forget`, which failed before, `Claim.ALateCopyOfAFirstOneDoesNotMakeItsRecordAgain` and `Claimant.AFirstClaimNamesTheWriteAtWhichTheNameWasFree`.
 
 ## Cost
 
-None.
+The first claim of a free name takes one more round trip.
 
 ## Tries and wrong guesses
 
-None.
+Asking with the token whether the holder is oneself would end the false `Fenced`, but leave the record.

@@ -16,7 +16,8 @@ Values have no type, so text is told from an int64 by its bytes, and only UTF-8 
 
 Eight bytes that are all digits, separators and currency signs of Windows-1252 now count as text too. That takes one more int64 in 500 million, none of them between -6.5 × 10^18 and 2.3 × 10^18.
 
-Text with zeros cannot be refused. `1000` padded with zeros is the very bytes of 808,464,433, and in UTF-16 those of 1.35 × 10^16. Both are numbers that the manual promises to accept.
+Text with zeros cannot be refused. One client stores `1000` padded with four zeros, by `PUT`. Another stores the int64 808,464,433, which it packed itself, also by `PUT`, as every client does for a record with fields. The two requests are the same bytes, so a later guard does the same for both, and the manual promises to accept the second.
+`1000` in UTF-16 is likewise 1.35 × 10^16. Marking the values that `PUTINT` wrote would not help, since neither of these is one.
 
 ## Test
 

@@ -6,24 +6,30 @@ The project's documents.
 
 ## How it showed
 
-Another body under a used `ONCE` number gets the first body's outcome once in 268 million times, and is not applied. A stale `LIST` cursor passes once in 17 million.
+Another body under a used `ONCE` number got the first body's outcome once in 268 million times, and was not applied. A `LIST` cursor from before a power cut passed once in 17 million.
 
 ## Cause
 
-A receipt keeps 28 bits of the body's hash. A cursor must fit the 53 bits that every client holds exactly, of which its place takes 29.
+A receipt kept 28 bits of the body's hash. A cursor must fit the 53 bits that every client holds exactly, of which its place takes 29, and the rest was a hash of the last discarded number.
 
 ## Fix
 
-None was made. Any code shorter than what it covers passes sometimes. A wider body hash would make that rarer, but needs new log items, new pages of receipts and a migration of both, for a case that begins with a client that uses a number twice. The cursor has no bits to spare.
+A receipt now keeps 42 bits, which is all that its 12 bytes have beside a 53-bit number. So it costs what it did, and every older table's contents still fit. An older receipt is compared by its 28 bits.
+
+A cursor's code now counts the last discarded number in steps of 2^26, and each power cut takes at least one step. So no power cut within 2^50 numbers brings a code back.
+
+What remains cannot be removed, only made rarer. There are more bodies than receipts of any size short of the body itself, so some two share one: now one pair in four trillion. Keeping the bodies would take up to 8 GiB for each name.
+Likewise there are more secrets than cursors, so a cursor of another cluster, or from before a restore or a recovery, still passes once in 17 million times.
 
 ## Test
 
-`Once.AnotherBodyUnderOneNumberIsRefusedWhateverItsHash` finds two such bodies, and is expected to fail.
+`Once.AnotherBodyUnderOneNumberIsRefusedThoughItsHashHasTheSameStem` and `Cursor.NoTwoPowerCutsGiveItTheSameCode` both failed before. `Once.AReceiptOfAnEarlierReleaseStillAnswersItsCopy` covers the upgrade.
+`Once.AnotherBodyUnderOneNumberIsRefusedWhateverItsHash` has two bodies that share all 42 bits, and is expected to fail.
 
 ## Cost
 
-None.
+Each write with `ONCE` takes two more bytes of the log.
 
 ## Tries and wrong guesses
 
-None.
+Receipts of 16 bytes would hold 74 bits. But records would cost a third more, so the room that a full table of 0.5.1 has kept for them would no longer hold the names that it promises.

@@ -14,19 +14,16 @@ A record is keyed by the unkeyed XXH3-128 of its name, which has easy second pre
 
 ## Fix
 
-`OnceRecord::state` compares the stored name. A name whose id another holds is unknown, so it reads nothing and forgets nothing, and whatever would give it a record gets an `ERR`. Drafts compare names.
-
-A twin that is made before its victim's first request still makes that request fail, loudly and with nothing applied, until the twin is forgotten.
+`OnceRecord::state` compares the stored name, and so do drafts and the sequencer. A record that is made while another name has its id is displaced, to keys that start with its name's SHA-256. A bit in each of its log items says so, so a replay needs no look at the table, and older logs and checkpoints mean what they did.
 
 ## Test
 
-`Twins` in `src/state/writes/names_test.cpp`.
-`Twins.OneThatCameFirstDoesNotBlockTheOther` is expected to fail, for the twin that comes first.
+`Twins` in `src/state/writes/names_test.cpp`. `Twins.OneThatCameFirstDoesNotBlockTheOther` failed before records were displaced.
 
 ## Cost
 
-One comparison of the name for each batch.
+One comparison of the name for each batch, and a SHA-256 for each look at a name that has no record under its id. The first write of each batch under a displaced name is decided without its draft.
 
 ## Tries and wrong guesses
 
-A cryptographic hash would also end that squatting. It was not tried: logs name clients by text and replay derives the id, so stored logs and checkpoints would need the old hash for ever.
+The first fix refused the second name with `ERR`, so a twin that came first could block its victim.

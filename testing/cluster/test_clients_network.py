@@ -142,22 +142,21 @@ def test_a_forget_that_found_no_primary_is_finished_before_the_next_write(relaye
     assert client.write(Write()) and client.last_request() == 1
 
 
-@open_bug("K150")
 def test_a_late_copy_of_a_claim_does_not_undo_a_forget(relayed, relay):
     def hold_claim(link, data):
-        if b"CLAIM\r\n$4\r\ndesk\r\n$1\r\n0\r\n" not in data or held:
+        if b"CLAIM\r\n$4\r\ndesk\r\n$1\r\n0\r\n" not in data or data in held:
             return data
-        held.append((link, data))
+        held[data] = link
         link.cut()
 
     def deliver_claim(link, _):
-        [(slow, claim)] = held
+        claim, slow = held.popitem()  # A copy of the one that took the name.
         relay.on_reply = lambda link, data: answered.set() if link is slow else data
         slow.node.sendall(claim)
         answered.wait(20)
         link.cut()
 
-    client, held, answered = connect(relay.address), [], threading.Event()
+    client, held, answered = connect(relay.address), {}, threading.Event()
     relay.on_request = hold_claim
     client.write(Write())
     on_next_number(relay, deliver_claim)

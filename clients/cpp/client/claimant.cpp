@@ -25,7 +25,7 @@ std::vector<std::string> Claimant::command() {
   // No claim has this number, and the refusal names the holder.
   if (!holder_) return {"CLAIM", name_, std::to_string(kMaxSequence)};
   if (errand_ == Errand::release) return {"RELEASE", name_, std::to_string(*holder_)};
-  return {"CLAIM", name_, std::to_string(*holder_), std::to_string(token_)};
+  return {"CLAIM", name_, std::to_string(*holder_), std::to_string(token_), std::to_string(free_at_)};
 }
 
 Claimant::Progress Claimant::on_reply(const Reply& reply) {
@@ -34,8 +34,10 @@ Claimant::Progress Claimant::on_reply(const Reply& reply) {
     claim_ = errand == Errand::claim ? reply.number() : 0;
     return Progress::done;
   }
-  if (!reply.is_error("FENCED")) throw Rejected(std::string(reply.text));
-  const std::uint64_t successor = parse_number(reply.word(1));
+  const bool is_free = reply.is_error("OUTDATED");
+  if (!is_free && !reply.is_error("FENCED")) throw Rejected(std::string(reply.text));
+  if (is_free) free_at_ = parse_number(reply.word(1));
+  const std::uint64_t successor = is_free ? 0 : parse_number(reply.word(1));
   // If an earlier copy gave this client the name, whoever has it now is its replacement.
   const bool may_have_held = holder_ && sends_ > 1 && reply.word(2) != "unapplied" && successor != 0;
   if (claim_ != 0 || may_have_held) return Progress::fenced;

@@ -8,7 +8,8 @@ namespace tidecast::client {
 //
 // An errand is finished before another begins, even by a later call, since a copy may have been applied. Its
 // command names the claim that it replaces, so a late copy does nothing, and carries this client's token, so
-// a copy that is sent again gets the first one's claim.
+// a copy that is sent again gets the first one's claim. If it replaces none, it names a write at which the
+// name was free.
 class Claimant {
  public:
   enum class Errand : std::uint8_t { none, claim, release };
@@ -23,13 +24,14 @@ class Claimant {
   void begin(Errand errand);
   // Call it for each send.
   std::vector<std::string> command();
-  // Any error but FENCED ends the errand too, and is thrown as Rejected.
+  // Any error but FENCED or OUTDATED ends the errand too, and is thrown as Rejected.
   Progress on_reply(const Reply& reply);
 
  private:
   std::string name_;
   std::uint64_t token_ = 0;  // Drawn on first use, since a client may be made before a fork.
   std::uint64_t claim_ = 0;
+  std::uint64_t free_at_ = 0;
 
   Errand errand_ = Errand::none;
   std::optional<std::uint64_t> holder_;  // The claim that the errand replaces, once that is known.

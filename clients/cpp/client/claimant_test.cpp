@@ -61,6 +61,17 @@ TEST_F(Claims, AClientThatNeverHadTheNameGoesOnToTakeIt) {
   EXPECT_THAT(node_.heard(), ElementsAre("LASTONCE c", "WRITE ONCE c 1 CLAIM 9"));
 }
 
+TEST(Claimant, AFirstClaimNamesTheWriteAtWhichTheNameWasFree) {
+  ScriptedNode node({":0", ":60"});
+  node.override_with([&](const Reply& command) -> std::optional<std::string> {
+    if (command.items[0] != "CLAIM") return std::nullopt;
+    if (command.items[2] != "0") return "-FENCED 0 unknown";
+    return command.items.at(4) == "9" ? ":10" : command.items[4] == "7" ? "-OUTDATED 9" : "-OUTDATED 7";
+  });
+  EXPECT_TRUE(Client(options({node.server()})).write(Write()));
+  EXPECT_THAT(node.heard(), ElementsAre("LASTONCE c", "WRITE ONCE c 1 CLAIM 10"));
+}
+
 TEST(Claimant, AForgetThatFoundNoPrimaryIsFinishedBeforeTheNextWrite) {
   ScriptedNode node({":0"});
   std::atomic<bool> is_back = false;

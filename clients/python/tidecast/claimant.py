@@ -20,7 +20,8 @@ class Claimant:
     """An errand is finished before another begins, even by a later call, since a copy may have been applied.
 
     Its command names the claim that it replaces, so a late copy does nothing, and carries this client's
-    token, so a copy that is sent again gets the first one's claim.
+    token, so a copy that is sent again gets the first one's claim. If it replaces none, it names a write at
+    which the name was free.
     """
 
     def __init__(self, name: str) -> None:
@@ -29,6 +30,7 @@ class Claimant:
         self.fenced_by = ""  # The node's error. Nothing is written after that.
         self._name = name
         self._token = 0  # Drawn on first use, since a client may be made before a fork.
+        self._free_at = 0
         self._errand: _Errand | None = None
 
     @property
@@ -48,13 +50,16 @@ class Claimant:
         self._errand = _Errand(verb, holder, sends + 1)
         if holder is None:
             return encode_command("CLAIM", self._name, _NO_SUCH_CLAIM)
-        return encode_command(verb, self._name, holder, *([self._token] if verb == "CLAIM" else []))
+        more = [self._token, self._free_at] if verb == "CLAIM" else []
+        return encode_command(verb, self._name, holder, *more)
 
     def on_reply(self, reply: Any) -> None:
         assert self._errand
         verb, holder, sends = self._errand
         if isinstance(reply, int):
             self.claim, self.must_renew, self._errand = reply if verb == "CLAIM" else 0, False, None
+        elif isinstance(reply, ErrorReply) and reply.startswith("OUTDATED"):
+            self._free_at, self._errand = int(reply.split()[1]), _Errand(verb, 0)
         elif isinstance(reply, ErrorReply) and reply.startswith("FENCED"):
             _, successor, verdict, *_ = reply.split()
             # If an earlier copy gave this client the name, whoever has it now is its replacement.

@@ -29,7 +29,8 @@ void report_promise(const log::Promise& promise, const Report& report) {
   report("founded", promise.founded ? "yes" : "no: it started empty, and has not joined");
 }
 
-void inspect_snapshot(const fs::path& path, const Report& report) {
+// `log` is its folder's, if it is in one.
+void inspect_snapshot(const fs::path& path, wal::Catalog* log, const Report& report) {
   SnapshotFile file(path);
   report("memory", fmt::format("{} bytes", file.capacity()));
   if (file.needs_log())
@@ -38,6 +39,12 @@ void inspect_snapshot(const fs::path& path, const Report& report) {
   if (file.cluster()) report("cluster", tidecast::to_string(file.cluster()));
   report("state at", to_string(end.point));
   report("state hash", fmt::format("{:016x}", end.hash));
+  if (file.is_proven_by_checksums()) return;
+  if (file.needs_log() && !log)
+    fail("{} cannot be checked without its log: inspect its folder", path.string());
+  report("contents", "loading them, since an earlier release may have saved a damaged table");
+  table::Table table(file.capacity());
+  SnapshotFile(path).load(table, log);
 }
 
 void report_tail(bool torn, const Report& report) {
@@ -62,7 +69,7 @@ void inspect_folder(const fs::path& path, const Report& report) {
   Contents contents(folder);
   report_promise(contents.promise, report);
   report("checkpoint", contents.has_checkpoint() ? "yes" : "none");
-  if (contents.has_checkpoint()) inspect_snapshot(folder.checkpoint(), report);
+  if (contents.has_checkpoint()) inspect_snapshot(folder.checkpoint(), &contents.catalog, report);
 
   const auto log = contents.catalog.summary();
   report("log", fmt::format("{} segments, {} bytes", contents.log.segments.size(), log.file_bytes));
@@ -118,7 +125,7 @@ void inspect_file(const fs::path& path, const Report& report) {
     inspect_segment(path, report);
   } else if (magic == kCheckpointMagic || magic == kBackupMagic) {
     report("kind", magic == kBackupMagic ? "backup" : "checkpoint");
-    inspect_snapshot(path, report);
+    inspect_snapshot(path, nullptr, report);
   } else if (magic == kPromiseMagic || path.filename() == "promise") {  // Its first copy may be torn.
     report("kind", "promise");
     report_promise(PromiseFile(path, wal::File::Mode::read).promise(), report);

@@ -75,6 +75,7 @@ SnapshotFile::SnapshotFile(const fs::path& path) : path_(path), ahead_(snapshot_
   };
   const snapshot::Preamble preamble = blaming_file([&] { return snapshot::read_preamble(source_); });
   capacity_ = preamble.capacity;
+  version_ = preamble.version;
   has_trailer_ = read_magic(path) == kBackupMagic && preamble.version >= 2;
 }
 

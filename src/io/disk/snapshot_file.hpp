@@ -34,6 +34,8 @@ class SnapshotFile {
   log::Point load(table::Table& table, wal::Catalog* log);
   // Checks every checksum, without the memory for a table.
   snapshot::End check();
+  // Whether that shows that it loads. Before version 4, a node could save a table that was damaged.
+  bool is_proven_by_checksums() const { return version_ >= 4; }
   // After one of those two. Zero for a checkpoint, and for a backup of format 1.
   ClusterId cluster() const { return cluster_; }
 
@@ -48,6 +50,7 @@ class SnapshotFile {
   Bytes chunk_;
   Source source_;
   std::uint64_t capacity_ = 0;
+  std::uint32_t version_ = 0;
   bool has_trailer_ = false;
   ClusterId cluster_;
 };

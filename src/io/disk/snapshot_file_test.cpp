@@ -1,6 +1,6 @@
 #include "disk/snapshot_file.hpp"
 
-#include "base/test_open_bug.hpp"
+#include "disk/inspect.hpp"
 #include "disk/test_voter.hpp"
 
 namespace tidecast::disk::test {
@@ -33,20 +33,22 @@ TEST(SnapshotFile, IsNotCalledDamagedWhenTheTableFindsNoRoom) {
 }
 
 // As release 0.5.1 wrote of a damaged table: every checksum is right, and the state's hash is not.
-TEST(SnapshotFile, ACheckRefusesWhatCannotBeLoaded) {
+TEST(SnapshotFile, InspectRefusesWhatCannotBeLoaded) {
   const Scratch scratch;
-  table::Table table(kCapacity);
-  {
-    std::ofstream file(scratch / "backup", std::ios::binary);
-    const Sink sink = [&](Bytes bytes) { file << to_text(bytes); };
+  const auto inspect_with = [&](std::uint64_t hash) {
+    Buffer bytes;
+    const Sink sink = [&](Bytes more) { append(bytes, more); };
     snapshot::write_preamble({kCapacity}, sink);
+    store_at<std::uint32_t>(&bytes[kBackupMagic.size()], 3);
     snapshot::BlockWriter blocks;
     blocks.write(snapshot::BlockKind::start, bytes_of(log::Point{}), sink);
-    blocks.write(snapshot::BlockKind::end, bytes_of(snapshot::End{.hash = table.hash() + 1}), sink);
+    blocks.write(snapshot::BlockKind::end, bytes_of(snapshot::End{.hash = hash}), sink);
     sink(bytes_of(BackupTrailer{}));
-  }
-  ASSERT_THROW(SnapshotFile(scratch / "backup").load(table, nullptr), Error);
-  expect_open_bug("K7", [&] { EXPECT_THROW(SnapshotFile(scratch / "backup").check(), Error); });
+    std::ofstream(scratch / "backup", std::ios::binary) << to_text(bytes);
+    inspect(scratch / "backup", [](std::string_view, const std::string&) {});
+  };
+  EXPECT_NO_THROW(inspect_with(0));
+  EXPECT_THAT([&] { inspect_with(1); }, testing::ThrowsMessage<Error>(HasSubstr("where its source had")));
 }
 
 }  // namespace

@@ -77,7 +77,7 @@ const Session::Command* Session::find_command(std::string_view verb) {
       {"EXEC", &Session::exec, Role::read, Command::anywhere, 1, 1, ""},
       {"DISCARD", &Session::discard, Role::read, Command::anywhere, 1, 1, ""},
       {"LASTONCE", &Session::last_once, Role::write, Command::alone, 2, 2, " client"},
-      {"CLAIM", &Session::claim, Role::write, Command::alone, 2, 4, " client [previous [token]]"},
+      {"CLAIM", &Session::claim, Role::write, Command::alone, 2, 5, " client [previous [token [since]]]"},
       {"RELEASE", &Session::release, Role::write, Command::alone, 3, 3, " client claim"},
       {"RECEIPT", &Session::receipt, Role::write, Command::alone, 3, 3, " client n"},
       {"PUTINT", &Session::write_clause, Role::write, Command::anywhere, 3, 3, " key n"},

@@ -1,5 +1,6 @@
 #include "table/lister.hpp"
 
+#include "table/spans.hpp"
 #include "table/viewer.hpp"
 
 namespace tidecast::table {
@@ -12,7 +13,11 @@ constexpr int kCodeBits = std::bit_width<std::uint64_t>(kMaxSequence) - kPlaceBi
 constexpr int kPlaceShift = 64 - kPlaceBits;
 
 std::uint64_t cursor_at(const Header& header, std::uint64_t place, std::uint64_t last_discarded) {
-  return place == 0 ? 0 : place << kCodeBits | header.hasher.sign(place, last_discarded) >> (64 - kCodeBits);
+  // Each power cut raises this, so a code comes again only after 2^50 numbers. Any other discard brings a new
+  // secret.
+  const std::uint64_t era = last_discarded / std::bit_floor(kAllFiveNumbers);
+  const std::uint64_t code = (header.hasher.sign(place, 0) >> (64 - kCodeBits)) + era;
+  return place == 0 ? 0 : place << kCodeBits | code % (1U << kCodeBits);
 }
 
 std::uint64_t newest_whole(const Header& header) {

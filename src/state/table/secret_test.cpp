@@ -2,6 +2,7 @@
 
 #include "base/test_open_bug.hpp"
 #include "table/lister.hpp"
+#include "table/spans.hpp"
 #include "table/test_table.hpp"
 #include "tidecast/reader.hpp"
 
@@ -144,10 +145,29 @@ TEST_F(SecretFile, AListingDoesNotGoOnAfterNumbersAreDiscarded) {
   fill(table);
   Reader reader = Reader::open(file);
   const std::uint64_t cursor = reader.list("", 0).cursor;
-  table.discard({2}, {9});
-  table.publish({10});
+  table.discard({2}, {kAllFiveNumbers});
+  table.publish({kAllFiveNumbers + 1});
   EXPECT_EQ(reader.list("", cursor).reason, "bad_cursor");
   EXPECT_TRUE(reader.list("", reader.list("", 0).cursor));
+}
+
+// A hash in 24 bits would repeat itself a few times among so many.
+TEST(Cursor, NoTwoPowerCutsGiveItTheSameCode) {
+  Table table(1 << 18);
+  for (int number = 0; number < 200; ++number)
+    ASSERT_TRUE(table.put(user(name_of(number) + std::string(1000, 'k')), {}, {1}));
+  table.set_secret({1, 2});
+  table.publish({1});
+  serve(table);
+  Lister lister;
+  std::set<std::uint64_t> cursors;
+  for (int cuts = 0; cuts < 12'000; ++cuts) {
+    const Sequence last = table.applied() + kAllFiveNumbers;
+    table.discard(table.applied().next(), last - 1);
+    table.publish(last);
+    const Listing page = lister.list(table.view(), Clock::now(), "", 0);
+    ASSERT_TRUE(page && page.cursor != 0 && cursors.insert(page.cursor).second) << cuts;
+  }
 }
 
 }  // namespace

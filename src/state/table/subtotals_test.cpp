@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include "table/test_table.hpp"
 #include "table/viewer.hpp"
 
@@ -73,8 +75,8 @@ TEST_F(LargeValue, NoDamagedByteIsServedEvenAfterAPatchBesideIt) {
 
 TEST_F(LargeValue, ADamagedSizeKeyOrSubtotalMisleadsNoReadAndIsFound) {
   fill();
-  std::vector<std::uint64_t> bytes;
-  for (std::uint64_t byte = 0; byte < 2 * kBlock; ++byte) bytes.push_back(entry() + byte);
+  std::vector<std::uint64_t> bytes(2 * kBlock);
+  std::iota(bytes.begin(), bytes.end(), entry());
   for (std::uint64_t stretch = 2; stretch < kBytes / kStretchBytes - 1; ++stretch)
     bytes.push_back(table.view().subtotal_offset(entry() + stretch * kStretchBytes));
   for (const std::uint64_t byte : bytes) {

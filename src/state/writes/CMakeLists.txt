@@ -1,4 +1,5 @@
-tidecast_layer(writes USES log table)
+find_package(OpenSSL REQUIRED)
+tidecast_layer(writes USES log table LIBS OpenSSL::Crypto)
 
 if(TIDECAST_TESTS)
   add_executable(apply_benchmark benchmark/apply.cpp)

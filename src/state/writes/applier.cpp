@@ -118,11 +118,11 @@ bool Applier::perform(const Plan& plan, const Plan::Step& step, bool skip_misfit
       return table_.patch(key, step.offset, {step.bytes, step.size}, by) || skip_misfits;
     case Plan::Action::remove: table_.remove(key, by); return !table_.is_damaged();
     case Plan::Action::forget:
-      OnceRecord(client_id(key.bytes)).forget(table_, step.offset, by);
+      OnceRecord(key.bytes, step.is_displaced).forget(table_, step.offset, by);
       return !table_.is_damaged();
     case Plan::Action::claim:
-      return OnceRecord(client_id(key.bytes))
-          .claim(table_, key.bytes, Tenure::from({step.bytes, step.size}), by);
+      return OnceRecord(key.bytes, step.is_displaced)
+          .claim(table_, Tenure::from({step.bytes, step.size}), by);
     case Plan::Action::publish: table_.publish(by); return true;
     case Plan::Action::fetch_head: return true;
     case Plan::Action::add_receipts: break;

@@ -36,7 +36,7 @@ OwnedRecord random_record(Random& random, Sequence previous, std::size_t writes)
       }
     }
     if (random.chance(0.8)) {
-      const auto hash = static_cast<std::uint32_t>(random.below(1 << 28));
+      const auto hash = BodyHash::of(bytes_of(random.below(1 << 28)));
       const bool is_same = random.chance(0.95);
       if (!is_same) client = random.below(requests.size());
       const std::uint64_t request = ++requests[client];
@@ -53,7 +53,7 @@ void replay_plainly(table::Table& table, const log::Record& record) {
   for_each_write(record, [&](const Write& write) {
     for (const Change& change : write.changes) {
       const table::BareKey key{table::Space::user, change.key};
-      const OnceRecord client(client_id(change.key));
+      const OnceRecord client(change);
       switch (change.kind) {
         case ChangeKind::put: ASSERT_TRUE(table.put(key, change.bytes, write.sequence)); break;
         case ChangeKind::patch:
@@ -61,14 +61,12 @@ void replay_plainly(table::Table& table, const log::Record& record) {
           break;
         case ChangeKind::remove: table.remove(key, write.sequence); break;
         case ChangeKind::forget: client.forget(table, change.offset, write.sequence); break;
-        case ChangeKind::claim:
-          ASSERT_TRUE(client.claim(table, change.key, Tenure::from(change.bytes), write.sequence));
+        case ChangeKind::claim: ASSERT_TRUE(client.claim(table, Tenure::from(change.bytes), write.sequence));
       }
     }
     if (!write.once) return;
     const Receipt receipt(*write.once, write.sequence);
-    OnceRecord(client_id(write.once->client))
-        .add(table, write.once->client, write.once->request, {&receipt, 1}, write.sequence);
+    OnceRecord(*write.once).add(table, write.once->request, {&receipt, 1}, write.sequence);
   });
 }
 

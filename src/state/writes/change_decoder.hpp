@@ -64,12 +64,17 @@ class ItemReader {
       check(length <= kMaxValueBytes);
     } else if (item == Item::remove) {
       change = {.kind = ChangeKind::remove, .key = key(word)};
-    } else if (kPages.get(word) >= kClaimWithToken) {
-      change = {.kind = ChangeKind::claim, .key = key(word)};
-      length = kPages.get(word) == kClaim ? sizeof(Predecessor) : sizeof(Tenure);
     } else {
-      change = {.kind = ChangeKind::forget, .offset = kPages.get(word), .key = key(word)};
-      check(change.offset <= OnceRecord::kMostPages);
+      change = {.key = key(word), .is_displaced = is_displaced(word)};
+      const std::uint32_t pages = kPages.get(word ^ kDisplaced.with(change.is_displaced));
+      if (pages >= kClaimWithToken) {
+        change.kind = ChangeKind::claim;
+        length = pages == kClaim ? sizeof(Predecessor) : sizeof(Tenure);
+      } else {
+        change.kind = ChangeKind::forget;
+        change.offset = pages;
+        check(pages <= OnceRecord::kMostPages);
+      }
     }
     change.bytes = bytes(length);
     return change;
@@ -81,19 +86,30 @@ class ItemReader {
     check(kEndsWrite.get(word));
     if (static_cast<Item>(kItem.get(word)) == Item::next_once) {
       check(once.request != 0);
-      once = {.client = once.client, .request = once.request + 1, .body_hash = kBodyHash.get(word)};
+      once = {.client = once.client,
+              .request = once.request + 1,
+              .body_hash = body_hash(kBodyHash.get(word), once.body_hash.is_extended()),
+              .is_displaced = once.is_displaced};
     } else {
       once = {.client = key(word),
               .request = number<std::uint64_t>(),
-              .body_hash = number<std::uint32_t>(),
-              .reason = static_cast<GuardReason>(kReason.get(word)),
-              .clause = static_cast<std::uint16_t>(kClause.get(word))};
-      check(once.body_hash <= kBodyHash.most() && once.reason <= GuardReason::differs);
+              .reason = static_cast<GuardReason>(kReason.get(word ^ kDisplaced.with(is_displaced(word)))),
+              .clause = static_cast<std::uint16_t>(kClause.get(word)),
+              .is_displaced = is_displaced(word)};
+      const auto stem = number<std::uint32_t>();
+      check(stem < 2 * kExtended && once.reason <= GuardReason::differs);
+      once.body_hash = body_hash(stem % kExtended, stem >= kExtended);
     }
     check(once.request != 0);
   }
 
  private:
+  BodyHash body_hash(std::uint32_t stem, bool is_extended) {
+    const std::uint16_t extension = is_extended ? number<std::uint16_t>() : 0;
+    check(!is_extended || BodyHash::is_extension(extension));
+    return BodyHash::from(stem, extension);
+  }
+
   Bytes rest_;
   bool ok_ = true;
 };
@@ -147,6 +163,7 @@ class ChangeDecoder {
     const std::byte* last = nullptr;
     onces = std::min(onces, UINT64_MAX - once_.request);
     const std::uint64_t last_request = once_.request + onces;
+    const bool is_extended = once_.body_hash.is_extended();
     for (std::ptrdiff_t left = std::min(limit, body_.size()) - position_; (left -= kWordBytes) >= 0;) {
       const auto word = load<std::uint32_t>(at);
       const std::byte* const key = at + kWordBytes;
@@ -165,9 +182,11 @@ class ChangeDecoder {
         last = std::exchange(at, key + key_size + length);
       } else if (is(Item::next_once, word)) {
         if (!kEndsWrite.get(word) || onces == 0) break;
+        const std::uint16_t extension = is_extended && fits(sizeof extension) ? load<std::uint16_t>(key) : 0;
+        if (is_extended && !BodyHash::is_extension(extension)) break;
         --onces;
-        handler.on_next_once(kBodyHash.get(word));
-        last = std::exchange(at, key);
+        handler.on_next_once(BodyHash::from(kBodyHash.get(word), extension));
+        last = std::exchange(at, key + (is_extended ? sizeof extension : 0));
       } else {
         // Puts and removals alternate at random, so one path takes both.
         const std::size_t key_size = kKeySize.get(word);

@@ -37,6 +37,12 @@ constexpr std::uint32_t kClaim = kPages.most(), kClaimWithToken = kClaim - 1;
 constexpr Field kClause{15, 11};  // once.
 constexpr Field kReason{26, 6};
 
-constexpr Field kBodyHash{4, 28};  // next_once.
+// In forget, claim and once, this bit is flipped for a displaced record. It otherwise equals the one above.
+constexpr Field kDisplaced{30, 1};
+constexpr bool is_displaced(std::uint32_t word) { return kDisplaced.get(word ^ word >> 1) != 0; }
+
+constexpr Field kBodyHash{4, 28};  // next_once: the hash's stem.
+// Above the stem in a once. Its hash's extension then follows it, and each next_once after it.
+constexpr std::uint32_t kExtended = 1 << 28;
 
 }  // namespace tidecast::writes::format

@@ -78,9 +78,9 @@ TEST(Changes, TheFormatPagesExampleHolds) {
   primary.sequence({requests});
   EXPECT_EQ(fmt::format("{:02x}", fmt::join(primary.pending.back().body, "")),
             "42080800616363746869"
-            "1d00000063010000000000000088464e01"
+            "1d00000063010000000000000088464e11841f"
             "42202000616363740500000000000000"
-            "2fb53233");
+            "2fb532337413");
 }
 
 TEST(Changes, ACutRecordIsThePrefixOfItsWrites) {

@@ -70,6 +70,30 @@ TEST(Claim, ACopyWithTheHoldersTokenGetsItsClaimAndChangesNothing) {
   }
 }
 
+TEST(Claim, ALateCopyOfAFirstOneDoesNotMakeItsRecordAgain) {
+  const auto first = [](std::uint64_t since) {
+    Clause clause = claim("c", 0, 70);
+    clause.since = since;
+    return Clauses{clause};
+  };
+  const auto outdated = [](std::uint64_t last) {
+    return Outcome{.status = Status::outdated, .number = last};
+  };
+  Primary primary;
+  primary.write({claim("other")});
+  primary.write({forget("other")});
+  EXPECT_EQ(primary.write(first(0)), done(3));
+  EXPECT_EQ(primary.write(first(0)), done(3));
+  EXPECT_EQ(primary.write({release("c", 3)}), done(4));
+  for (const std::uint64_t last : {4, 5}) {
+    for (const std::uint64_t since : {0, 3, 99}) EXPECT_EQ(primary.write(first(since)), outdated(last));
+    primary.apply_all();
+    EXPECT_EQ(primary.table.used(), 0);
+    primary.fail_over(1);
+  }
+  EXPECT_EQ(primary.write(first(6)), done(7));
+}
+
 TEST(Claim, ARenewalFencesTheHoldersOwnLateWritesAndKeepsItsPredecessor) {
   Primary primary;
   primary.write({claim("c", 0, 70)});

@@ -17,8 +17,6 @@ std::string twin(std::uint64_t variant) {
   return std::string(to_text(bytes_of(words)));
 }
 
-constexpr Outcome kShadowed{.status = Status::shadowed};
-
 TEST(Twins, ANameCannotReadUseClaimOrForgetAnothersRecord) {
   const std::string owner = twin(1), other = twin(2);
   ASSERT_EQ(client_id(owner), client_id(other));
@@ -29,11 +27,10 @@ TEST(Twins, ANameCannotReadUseClaimOrForgetAnothersRecord) {
 
   EXPECT_EQ(primary.last_once(other), done(0));
   EXPECT_EQ(primary.write({receipt(other, 1)}), out_of_order(1));
-  EXPECT_EQ(primary.write({once(other, 1), put("paid", "100")}), kShadowed);
-  EXPECT_EQ(primary.write({once(other, 1), absent("paid")}), kShadowed);
   EXPECT_EQ(primary.write({once(other, 2), put("other", "")}), out_of_order(1));
-  EXPECT_EQ(primary.write({claim(other)}), kShadowed);
   primary.write({release(other, 0)});
+  EXPECT_EQ(primary.write({once(other, 1), absent("paid")}), guard(1, GuardReason::exists));
+  EXPECT_EQ(primary.write({claim(other)}), done(3));
   primary.write({forget(other)});
   EXPECT_EQ(primary.own.table.latest(), before);
   EXPECT_EQ(primary.write(payment), done(1));
@@ -43,7 +40,27 @@ TEST(Twins, ANameCannotReadUseClaimOrForgetAnothersRecord) {
 TEST(Twins, OneThatCameFirstDoesNotBlockTheOther) {
   Primary primary;
   ASSERT_EQ(primary.write({once(twin(2), 1), put("a", "")}), done(1));
-  expect_open_bug("K59", [&] { EXPECT_EQ(primary.write({once(twin(1), 1), put("b", "")}), done(2)); });
+  const std::string name = twin(1), third = twin(3);
+  ASSERT_EQ(primary.write({claim(name, 0, 70)}), done(2));
+  ASSERT_EQ(primary.write({once(third, 1), forget(twin(2))}), done(3));
+  // Their records stay where they are, though their id is free again.
+  Buffer requests;
+  std::vector<Outcome> outcomes;
+  for (std::int64_t request = 1; request <= 100; ++request) {
+    encode_write(Clauses{once(name, request, 2), put("b", "")}, requests);
+    outcomes.push_back(done(3 + request));
+  }
+  encode_write(Clauses{once(third, 2), remove("a"), remove("b")}, requests);
+  outcomes.push_back(done(104));
+  for (int copy = 0; copy < 2; ++copy) {
+    EXPECT_EQ(primary.sequence({requests}), outcomes);
+    primary.apply_all();
+    primary.fail_over(0);
+  }
+  EXPECT_EQ(primary.write({once(name, 101, 2), forget(third)}), done(105));
+  EXPECT_EQ(primary.write({release(name, 2)}), done(106));
+  primary.apply_all();
+  EXPECT_EQ(primary.table.used(), 0);
 }
 
 TEST(Twins, ARequestDoesNotContinueItsTwinsRun) {
@@ -55,19 +72,47 @@ TEST(Twins, ARequestDoesNotContinueItsTwinsRun) {
   EXPECT_EQ(primary.sequence({requests}), (std::vector{done(1), out_of_order(1)}));
 }
 
-TEST(Once, AnotherBodyUnderOneNumberIsRefusedWhateverItsHash) {
-  const auto body = [](const std::string& value) { return Clauses{once("desk", 1), put("key", value)}; };
-  std::map<std::uint64_t, std::string> by_hash;
+Clauses body(const std::string& value) { return {once("desk", 1), put("key", value)}; }
+
+BodyHash hash_of(const Clauses& clauses) {
+  Buffer request;
+  encode_write(clauses, request);
+  return {EncodedClause(request.data()).hash()};
+}
+
+TEST(Once, AnotherBodyUnderOneNumberIsRefusedThoughItsHashHasTheSameStem) {
+  std::map<std::uint64_t, std::string> by_stem;
   std::string first, second;
-  for (int number = 0; number < 200'000 && first == second; ++number) {
-    Buffer request;
-    encode_write(body(second = std::to_string(number)), request);
-    first = by_hash.emplace(EncodedClause(request.data()).hash(), second).first->second;
+  for (int number = 0; first == second; ++number) {
+    second = std::to_string(number);
+    first = by_stem.emplace(hash_of(body(second)).stem(), second).first->second;
   }
-  if (first == second) first = "another";
   Primary primary;
   ASSERT_EQ(primary.write(body(first)), done(1));
-  expect_open_bug("K19", [&] { EXPECT_EQ(primary.write(body(second)).status, Status::different_body); });
+  EXPECT_EQ(primary.write(body(second)).status, Status::different_body);
+  EXPECT_EQ(primary.write(body(first)), done(1));
+}
+
+// The first two of these bodies that share all 42 bits.
+TEST(Once, AnotherBodyUnderOneNumberIsRefusedWhateverItsHash) {
+  Primary primary;
+  ASSERT_EQ(primary.write(body("548492")), done(1));
+  expect_open_bug("K19", [&] { EXPECT_EQ(primary.write(body("2525790")).status, Status::different_body); });
+}
+
+TEST(Once, AReceiptOfAnEarlierReleaseStillAnswersItsCopy) {
+  Deciding primary(1 << 20, true);
+  ASSERT_TRUE(primary.table.rewind());
+  const Once old{.client = "desk", .request = 1, .body_hash = {hash_of(body("old")).stem()}};
+  const Receipt receipt(old, {1});
+  ASSERT_EQ(OnceRecord(old).add(primary.table, 1, {&receipt, 1}, {1}), OnceRecord::Added::yes);
+  primary.table.publish({1});
+  primary.sequencer.start();
+  Buffer requests, changes;
+  for (const char* value : {"old", "new"}) encode_write(body(value), requests);
+  std::vector<Outcome> outcomes;
+  primary.run(requests, changes, outcomes);
+  EXPECT_EQ(outcomes, (std::vector{done(1), Outcome{.status = Status::different_body}}));
 }
 
 TEST(Once, ALateCopyIsNotAppliedAgainAfterItsNameIsForgotten) {

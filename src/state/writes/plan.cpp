@@ -51,7 +51,7 @@ struct Cursor {
     add(action, change.key, hasher->hash(table::Space::user, change.key), change.offset, change.bytes);
     write += ends_write;
   }
-  [[gnu::always_inline]] void on_next_once(std::uint32_t body_hash) {
+  [[gnu::always_inline]] void on_next_once(BodyHash body_hash) {
     *receipt++ = Receipt({.body_hash = body_hash}, previous + write++);
   }
 };
@@ -101,7 +101,8 @@ class Plan::Builder {
 
   void on_change(const Change& change) {
     if (change.names_client()) [[unlikely]] {
-      next_.add(action_of(change.kind), change.key, 0, change.offset, change.bytes);
+      next_.add(action_of(change.kind), change.key, 0, change.offset, change.bytes).is_displaced =
+          change.is_displaced;
       publish_at_ = 0;  // A few bytes may stand for many removals.
       run_room_ = 0;
       return;
@@ -138,8 +139,7 @@ class Plan::Builder {
   }
 
   void open_run(const Once& once) {
-    if (once.client.data() != run_client_) client_ = client_id(once.client);
-    ReceiptRun& run = plan_.runs_.emplace_back(client_, once.client, once.request);
+    ReceiptRun& run = plan_.runs_.emplace_back(OnceRecord(once), once.request);
     run.step = next_.step - plan_.steps_.data();
     run.first_write = next_.write;
     next_.step += 2;
@@ -174,7 +174,6 @@ class Plan::Builder {
   std::size_t publish_at_ = kBytesPerPublish;  // The first write to end from here on is published.
   std::size_t run_room_ = 0;                   // The receipts that the last run may still take.
   const char* run_client_ = nullptr;
-  ClientId client_{};  // Of that name.
 };
 
 [[gnu::flatten]] bool Plan::make(const log::Record& record, const table::View& table) {

@@ -30,6 +30,7 @@ class Plan {
   struct Step : table::Touch {
     std::uint32_t write;  // Counted from the record's `previous`.
     Action action;
+    bool is_displaced;  // forget, claim.
     std::uint32_t run;  // add_receipts.
   };
 

@@ -8,10 +8,9 @@ void for_each_put_key(const log::Record& record, const std::function<void(const 
   for_each_write(record, [&](const Write& write) {
     for (const Change& change : write.changes) {
       if (change.kind == ChangeKind::put) visit({table::Space::user, change.key});
-      if (change.kind == ChangeKind::claim)
-        OnceRecord(client_id(change.key)).visit_puts(Tenure::from(change.bytes), visit);
+      if (change.kind == ChangeKind::claim) OnceRecord(change).visit_puts(Tenure::from(change.bytes), visit);
     }
-    if (write.once) OnceRecord(client_id(write.once->client)).visit_puts(write.once->request, visit);
+    if (write.once) OnceRecord(*write.once).visit_puts(write.once->request, visit);
   });
 }
 

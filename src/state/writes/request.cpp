@@ -2,6 +2,7 @@
 
 #include "base/error.hpp"
 #include "base/short_bytes.hpp"
+#include "writes/body_hash.hpp"
 #include "writes/request_format.hpp"
 
 namespace tidecast::writes {
@@ -9,7 +10,8 @@ namespace {
 
 std::size_t bytes_size(const Clause& clause) {
   if (!names_client(clause.verb)) return clause.bytes.size();
-  return clause.verb == Verb::forget ? sizeof(ClientId) : sizeof(Sender);
+  if (clause.verb == Verb::forget) return sizeof(ClientId);
+  return clause.verb == Verb::claim ? sizeof(Sender) : offsetof(Sender, since);
 }
 
 // Leaves the head's hash as it is, and returns the clause's end.
@@ -23,7 +25,8 @@ std::byte* put_clause(const Clause& clause, bool ends_request, std::byte* at) {
   store_at<std::uint8_t>(at + offsetof(ClauseHead, ends_request), ends_request);
   at = copy_short(to_bytes(clause.key), at + sizeof(ClauseHead));
   if (!names_client(clause.verb)) return copy_short(to_bytes(clause.bytes), at);
-  return copy_short(bytes_of(Sender{client_id(clause.key), clause.claim}).first(size), at);
+  if (clause.verb == Verb::forget) return copy_short(bytes_of(client_id(clause.key)), at);
+  return copy_short(bytes_of(Sender{clause.claim, clause.since}).first(size), at);
 }
 
 }  // namespace
@@ -46,7 +49,7 @@ void encode_write(std::span<const Clause> clauses, Buffer& requests) {
   // The body's hash is kept in logs and tables. It is taken while the keys' hashes are still zero, so that it
   // does not depend on the table's secret.
   if (const EncodedClause first(end - size); first.verb() == Verb::once)
-    store_at<std::uint64_t>(end - size, XXH3_64bits(first.end(), end - first.end()) >> (64 - kBodyHashBits));
+    store_at(end - size, BodyHash::of(Bytes(first.end(), end - first.end())));
 }
 
 void hash_keys(const table::View& table, MutableBytes requests) {

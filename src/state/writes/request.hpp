@@ -37,6 +37,8 @@ constexpr bool names_client(Verb verb) { return verb == Verb::forget || verb >= 
 
 // A claim is the sequence number of the write that took a name, so it is never used again. 0 is none.
 constexpr std::uint64_t kAnyClaim = ~0ULL;
+// For a claim that does not say when its name was free.
+constexpr std::uint64_t kAnyTime = ~0ULL;
 
 // EQUALS is for flags, states and tags. It reads eight bytes at a time on the thread that decides every
 // write.
@@ -49,9 +51,11 @@ struct Clause {
   std::uint32_t offset = 0;  // patch, equals, and those that read an int64.
   std::int64_t number = 0;   // The delta, the limit, the sequence number, the request number or a token.
   std::uint64_t claim = 0;   // once, claim, release.
+  // A claim from none is refused if the name may have been forgotten after this write.
+  std::uint64_t since = kAnyTime;
 };
 
-// A client's name, hashed: it keys the client's ONCE record. Two names can be made to have the same.
+// A client's name, hashed. Two names can be made to have the same.
 struct ClientId {
   std::uint64_t low = 0;
   std::uint64_t high = 0;
@@ -61,7 +65,7 @@ ClientId client_id(std::string_view name);
 
 // Appends one write to `requests`. The caller has checked the limits of base/types.hpp (kMaxWriteBytes counts
 // keys and bytes), that once comes only first, that add comes only with it, that forget names another
-// ClientId, and that each load has its comparison. Any thread.
+// client, and that each load has its comparison. Any thread.
 void encode_write(std::span<const Clause> clauses, Buffer& requests);
 // The sequencer of this table needs it done to all the requests that it is given. Any thread.
 void hash_keys(const table::View& table, MutableBytes requests);
@@ -81,7 +85,7 @@ enum class Status : std::uint8_t {
   unknown,
   fenced,           // The name is held by claim `number`, or by none. No copy of this request was applied.
   fenced_in_doubt,  // The same, but the record does not say whether an earlier copy was applied.
-  shadowed,         // The name cannot get a record, since another with the same ClientId has one.
+  outdated,         // A claim's `since` is too old. The name has no holder at write `number`.
 };
 
 enum class GuardReason : std::uint8_t {
