@@ -1,4 +1,5 @@
-// The network client: writes that are applied exactly once, and reads that never go back in time.
+// The network client: writes that are never applied twice, and reads that never go back in time without a
+// `discarded` refusal first.
 #pragma once
 
 #include <stdexcept>

@@ -4,6 +4,7 @@ import sys
 import threading
 from collections import Counter
 from contextlib import contextmanager, suppress
+from dis import opname
 from pathlib import Path
 
 import pytest
@@ -171,6 +172,39 @@ def test_a_handler_may_write_during_a_read_and_the_sequence_never_goes_back(lab)
         with interrupt(line, lambda: written.append(client.write(ADD))) as reached:
             client.read("n")
         assert client.sequence >= written[-1]
+        return reached
+
+    at_every_line(trial)
+
+
+def test_write_all_loses_no_outcome_where_python_3_10_runs_handlers(lab, monkeypatch):
+    """That version runs them after each call, even of Python's own functions."""
+    monkeypatch.setattr("tidecast.client.WINDOW", 2)
+    client = connect(lab)
+
+    def trial(strike):
+        calls, reached, outcomes, before = itertools.count(), [], [], client.last_request()
+        last_step = ""
+
+        def trace(frame, event, _):
+            nonlocal last_step
+            if frame.f_code is not Client.write_all.__code__:
+                return None
+            frame.f_trace_opcodes = True
+            if event == "opcode":
+                was_call, last_step = last_step.startswith("CALL"), opname[frame.f_code.co_code[frame.f_lasti]]
+                if was_call and next(calls) == strike:
+                    reached.append(strike)
+                    raise Deadline
+            return trace
+
+        sys.settrace(trace)
+        with suppress(Deadline):
+            for outcome in client.write_all([ADD] * 4):
+                outcomes.append(outcome)
+        sys.settrace(None)
+        outcomes += [client.next() for _ in range(client.pending)]
+        assert len(outcomes) == client.last_request() - before
         return reached
 
     at_every_line(trial)

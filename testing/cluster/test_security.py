@@ -4,6 +4,7 @@ import re
 import socket
 import ssl
 import subprocess
+import time
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -114,11 +115,20 @@ def test_a_tls_client_past_the_limit_is_told(lab, files):
     port = lab.node(6)["port"]
     lab.run("kill", 6)
     lab.run("start", 6, *(f"--set=clients.{name}={value}" for name, value in settings.items()))
-    with shake_hands(port, files), shake_hands(port, files):
+    with shake_hands(port, files) as first, shake_hands(port, files) as second:
+        for admitted in (first, second):
+            admitted.sendall(encode("AUTH", SECRETS["default"]))
         for _ in range(50):
             with shake_hands(port, files) as late:
                 late.sendall(encode("AUTH", SECRETS["default"]))
                 assert late.makefile("rb").read() == b"-ERR max number of clients reached\r\n"
+        with ExitStack() as silent:
+            for _ in range(40):
+                silent.enter_context(socket.create_connection(("127.0.0.1", port), 30))
+            began = time.monotonic()
+            with shake_hands(port, files) as late:
+                assert late.recv(100) == b"-ERR max number of clients reached\r\n"
+            assert time.monotonic() - began < 8, "it waited out the silent ones' time to log in"
 
 
 def test_handshakes_take_no_time_from_the_client_threads(lab, port, files):

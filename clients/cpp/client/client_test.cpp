@@ -61,6 +61,30 @@ TEST(Client, AnotherNodeTellsOfASilentPrimarysSuccessor) {
   }
 }
 
+TEST(Client, AReplyOutOfTurnAnswersNoLaterWrite) {
+  ScriptedNode node({":0", ":5\r\n:6", "-FULL"});
+  Client client(options({node.server()}));
+  EXPECT_EQ(client.write(Write()).sequence, 5);
+  EXPECT_EQ(client.write(Write()).status, Outcome::Status::full);
+}
+
+TEST(Client, AnOutcomeThatNoNodeGivesLeavesItsWritePending) {
+  for (const char* odd : {"-GUARD 0 limit", "-GUARD 4294967297 limit", ":9007199254740992"}) {
+    ScriptedNode node({":0", odd, ":5"});
+    Client client(options({node.server()}));
+    ASSERT_THROW((void)client.write(Write()), Error) << odd;
+    EXPECT_EQ(client.next().sequence, 5);
+  }
+}
+
+TEST(Client, AClaimThatIsRefusedWithoutEndIsGivenUp) {
+  ScriptedNode node({});
+  node.override_with([](const Reply& command) {
+    return command.items[0] == "CLAIM" ? std::optional<std::string>("-FENCED 1 unapplied") : std::nullopt;
+  });
+  EXPECT_THROW(Client(options({node.server()})).last_request(), Unavailable);
+}
+
 TEST(Witness, AsksNobodyAboutAShortSilence) {
   ScriptedNode standby({}, "role:standby\r\nepoch:2\r\nprimary:127.0.0.1:2");
   const std::vector servers{standby.server()};

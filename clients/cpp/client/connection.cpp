@@ -61,6 +61,10 @@ const Reply& Connection::receive(const std::function<Duration(Duration)>& on_sil
   }
 }
 
+void Connection::require_quiet() {
+  if (parsed_ < filled_ || fill()) channel_.lost("it spoke out of turn");
+}
+
 void Connection::wait(int bell, Duration most) const {
   const short events = has_output() ? POLLIN | POLLOUT : POLLIN;
   std::array<pollfd, 2> watched{{{fd(), events, 0}, {bell, POLLIN, 0}}};
@@ -77,14 +81,18 @@ const Reply& Connection::call(Words command) {
 }
 
 Fields Connection::info() {
-  Fields info(call({"INFO"}).text);
+  const Reply& reply = call({"INFO"});
+  if (reply.type != Reply::Type::bulk) malformed();
+  Fields info(reply.text);
   cluster_id_ = info.text("cluster_id");
   return info;
 }
 
 std::vector<Fields> Connection::nodes() {
   std::vector<Fields> nodes;
-  for (const auto& lines : call({"NODES"}).items) nodes.emplace_back(lines.value_or(""));
+  const Reply& reply = call({"NODES"});
+  if (reply.type != Reply::Type::array) malformed();
+  for (const auto& lines : reply.items) nodes.emplace_back(lines.value_or(""));
   return nodes;
 }
 

@@ -57,6 +57,8 @@ class Connection {
   // The same. Before each wait it tells `on_silence` for how long no byte has moved, and learns how soon to
   // tell it again.
   const Reply& receive(const std::function<Duration(Duration)>& on_silence);
+  // Call it before asking, when nothing is unanswered. Whatever has come would be taken for the next reply.
+  void require_quiet();
   // Until the socket has bytes or takes what is queued, the descriptor `bell` is readable, or `most` passes.
   void wait(int bell, Duration most) const;
   // Queues, then receives. Throws Rejected for an error reply.

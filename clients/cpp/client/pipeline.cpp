@@ -6,6 +6,8 @@ namespace tidecast::client {
 namespace {
 
 constexpr std::size_t kBatchBytes = 16 * 1024;
+// Each refusal of a claim means that another client has just taken the name.
+constexpr int kMostErrandSends = 1000;
 
 void require_primary(const Reply& reply) {
   if (reply.is_error("NOTPRIMARY") || reply.is_error("UNKNOWN") || reply.is_farewell())
@@ -43,7 +45,7 @@ void Pipeline::submit(const std::shared_ptr<Lane>& lane, const Write& write) {
   if (!primary_) return;
   const auto send = [&] {
     try {
-      primary_->queue_encoded(window_.take_unsent());
+      queue_unsent();
       const Turns::Unlocked unlocked(lock);
       primary_->send();
     } catch (const ConnectionLost&) {
@@ -200,13 +202,19 @@ void Pipeline::advance(Lock& lock, bool may_wait) {
   window_.has_unanswered() ? exchange(lock, may_wait) : resume(lock);
 }
 
+std::size_t Pipeline::queue_unsent() {
+  if (window_.in_flight() == 0) primary_->require_quiet();
+  const std::string_view unsent = window_.take_unsent();
+  primary_->queue_encoded(unsent);
+  return unsent.size();
+}
+
 // It waits only if it had nothing new to send, so that the threads in flush() are woken first.
 void Pipeline::exchange(Lock& lock, bool may_wait) {
   eventfd_t rings = 0;
   if (std::exchange(is_rung_, false)) eventfd_read(bell_.get(), &rings);
   const std::size_t stuck = primary_->queued_bytes();
-  const std::string_view unsent = window_.take_unsent();
-  primary_->queue_encoded(unsent);
+  const std::size_t unsent = queue_unsent();
   const std::size_t in_flight = window_.in_flight();
 
   std::exception_ptr failure;  // The answers that came before it still count.
@@ -214,8 +222,8 @@ void Pipeline::exchange(Lock& lock, bool may_wait) {
     const Turns::Unlocked unlocked(lock);
     primary_->send();
     // A socket that was full takes more only if the node reads.
-    if (stuck > 0 && primary_->queued_bytes() < stuck + unsent.size()) quiet_since_.reset();
-    receive(in_flight, may_wait && unsent.empty());
+    if (stuck > 0 && primary_->queued_bytes() < stuck + unsent) quiet_since_.reset();
+    receive(in_flight, may_wait && unsent == 0);
   } catch (const Error&) {
     failure = std::current_exception();
   }
@@ -268,7 +276,8 @@ void Pipeline::disconnect() {
 }
 
 void Pipeline::finish_errand(Lock& lock) {
-  while (claimant_.errand() != Claimant::Errand::none) {
+  for (int sends = 0; claimant_.errand() != Claimant::Errand::none; ++sends) {
+    if (sends == kMostErrandSends) throw Unavailable("the primary keeps refusing this name's claim");
     const Reply& reply = ask_primary(lock, claimant_.command());
     const Claimant::Progress progress = claimant_.on_reply(reply);
     if (progress == Claimant::Progress::fenced) window_.fence(reply.text);
@@ -283,6 +292,7 @@ const Reply& Pipeline::ask_primary(Lock& lock, const std::vector<std::string>& c
   std::string encoded;
   append_count(encoded, command.size());
   for (const std::string& word : command) append_word(encoded, word);
+  primary_->require_quiet();
   primary_->queue_encoded(encoded);
   const Reply& reply = primary_->receive([&](Duration silence) { return on_silence(silence); });
   require_primary(reply);

@@ -48,6 +48,7 @@ class Pipeline {
 
   // The rest are the leader's. Those that take the lock release it for their I/O.
   void advance(Lock& lock, bool may_wait = true);
+  std::size_t queue_unsent();
   void exchange(Lock& lock, bool may_wait);
   void receive(std::size_t most, bool may_wait);
   Duration on_silence(Duration silence);

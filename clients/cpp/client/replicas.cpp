@@ -15,7 +15,7 @@ void begin(std::string& command, std::string_view verb, std::size_t arguments) {
   append_word(command, verb);
 }
 
-void expect(Replicas::Scratch& scratch, Replicas::Least least, std::size_t keys) {
+void expect(Replicas::Scratch& scratch, Replicas::Least least, std::optional<std::size_t> keys) {
   scratch.command.clear();
   scratch.keys = keys;
   std::vector<std::uint64_t>& numbers = scratch.numbers;
@@ -53,17 +53,27 @@ Reading to_refusal(const Reply& reply, std::string& reason) {
   if (reply.word(1) == "DISCARDED") {
     return {.refusal = Refusal::discarded, .reason = "discarded"};
   }
+  if (reply.word(1) == "busy:") return {.refusal = Refusal::stale, .reason = "busy"};
   if (reply.word(1) == "BADCURSOR") return {.refusal = Refusal::invalid, .reason = "bad_cursor"};
   reason = reply.text;
   return {.refusal = Refusal::invalid, .reason = reason};
 }
 
+// After its number, a read has a value or nil for each key. A listing has a cursor, and then keys.
+void require_shape(const Reply& reply, std::optional<std::size_t> keys) {
+  if (keys && reply.items.size() != 1 + *keys) malformed();
+  if (!keys) std::ignore = reply.number_at(1);
+  for (const Reply::Type type : std::span(reply.item_types).subspan(keys ? 1 : 2)) {
+    if (type != Reply::Type::bulk && !(keys && type == Reply::Type::nil)) malformed();
+  }
+}
+
 // Copies the reply, since another thread may use its connection next.
 Reading to_reading(const Reply& reply, Replicas::Scratch& scratch, std::string& reason) {
   if (reply.is_error()) return to_refusal(reply, reason);
-  const std::uint64_t sequence = parse_number(reply.items.empty() ? "" : reply.items.front().value_or(""));
-  if (sequence < scratch.numbers.front() || (scratch.keys != 0 && reply.items.size() != 1 + scratch.keys))
-    malformed();
+  const std::uint64_t sequence = reply.number_at(0);
+  if (sequence < scratch.numbers.front()) malformed();
+  require_shape(reply, scratch.keys);
   scratch.values.assign(reply.items.begin() + 1, reply.items.end());
   scratch.bytes.clear();
   for (const auto& value : scratch.values) scratch.bytes += value.value_or("");
@@ -106,7 +116,7 @@ Reading Replicas::read_ranges_after(Scratch& scratch, Least least, Reader::Range
 
 // It has no key that its user is sure to be allowed, so each check asks for the page again.
 Listing Replicas::list(Scratch& scratch, Least least, std::string_view prefix, std::uint64_t cursor) {
-  expect(scratch, least, 0);
+  expect(scratch, least, std::nullopt);
   for (const std::uint64_t number : scratch.numbers) {
     begin(scratch.command, "LIST", 3);
     append_word(scratch.command, prefix);
@@ -115,7 +125,7 @@ Listing Replicas::list(Scratch& scratch, Least least, std::string_view prefix, s
   }
   Listing page{ask_any(scratch), cursor};
   if (!page) return page;
-  page.cursor = parse_number(page.values.empty() ? "" : page.values.front().value_or(""));
+  page.cursor = parse_number(page.values.front().value_or(""));
   page.values = page.values.subspan(1);
   return page;
 }
@@ -206,6 +216,7 @@ Reading Replicas::exchange(Connection& connection, Duration timeout, Scratch& sc
   connection.set_timeout(timeout);
   cluster_.find_voters(connection, options_.read_timeout);
   connection.set_timeout(timeout + options_.patience.value_or(0us));
+  connection.require_quiet();
   connection.queue_encoded(scratch.command);
   std::string reason;  // An earlier try's stands until this one is whole.
   Reading reading = to_reading(connection.receive(), scratch, reason);

@@ -66,7 +66,8 @@ TEST(Client, AWriteDoesNotHideThatAnEarlierReadWasDiscarded) {
     ASSERT_EQ(client.write(Write()).sequence, 50);
     replica.override_with([](const Reply& command) -> std::optional<std::string> {
       if (command.items.size() < 3) return std::nullopt;
-      return std::ranges::count(command.items, "12") > 0 ? "-ERR DISCARDED" : "*2\r\n:60\r\n:0";
+      if (std::ranges::count(command.items, "12") > 0) return "-ERR DISCARDED";
+      return command.items[0] == "LIST" ? "*2\r\n:60\r\n:0" : "*2\r\n:60\r\n$-1";
     });
     EXPECT_EQ(lists ? client.list("a", 0).refusal : client.read_after(55, {"a"}).refusal, Refusal::discarded);
     EXPECT_EQ(client.sequence(), 50);
@@ -125,6 +126,32 @@ TEST(Client, ServesNoReplyThatIsShortOrOlderThanItAskedFor) {
   Client client(options({node.server()}));
   EXPECT_THROW((void)client.read({"a", "b"}), Error);
   EXPECT_THROW((void)client.read_after(5, {"a"}), Error);
+}
+
+TEST(Client, ServesNoReplyOfAnotherShape) {
+  for (const char* odd : {"*2\r\n:4\r\n:7", "*2\r\n:4\r\n-ERR no", "*2\r\n:4\r\n+OK", "*2\r\n$1\r\n4\r\n$-1",
+                          "*2\r\n:9007199254740992\r\n$-1", "*0", "*-1", ":4", "+OK"}) {
+    ScriptedNode node({odd, kServed});
+    Client client(options({node.server()}));
+    EXPECT_THROW((void)client.read({"a"}), Error) << odd;
+    EXPECT_EQ(client.read({"a"}).sequence, 4);
+  }
+  for (const char* odd : {"*1\r\n:4", "*2\r\n:4\r\n$1\r\n0", "*3\r\n:4\r\n:0\r\n$-1", "*3\r\n:4\r\n:0\r\n:7"}) {
+    ScriptedNode node({odd});
+    EXPECT_THROW((void)Client(options({node.server()})).list("", 0), Error) << odd;
+  }
+}
+
+TEST(Client, AReplyOutOfTurnAnswersNoLaterRead) {
+  ScriptedNode node({kServed, kServed + "\r\n*2\r\n:4\r\n$1\r\na", "*2\r\n:4\r\n$1\r\nb"}, "role:primary\r\ncluster_id:aa");
+  Client client(options({node.server()}));
+  for (int read = 0; read < 2; ++read) ASSERT_TRUE(client.read({"a"}));
+  EXPECT_THAT(client.read({"b"}).values, ElementsAre("b"));
+}
+
+TEST(Client, AReadThatOneNodeHasNoThreadForIsTriedOnAnother) {
+  ScriptedNode busy({"-ERR busy: cannot start a thread"}), other({kServed});
+  EXPECT_TRUE(Client(options({busy.server(), other.server()})).read({"a"}));
 }
 
 TEST(Client, AConnectionThatEndedWhileIdleCostsNoTry) {

@@ -30,8 +30,10 @@ Answer::Answer(const Reply& reply) {
     outcome.sequence = reply.number();
   } else if (reply.is_error("GUARD")) {
     // The node's index counts the ONCE clause.
+    const std::uint64_t index = parse_number(reply.word(1));
+    if (index == 0 || index >= kMaxClauses) malformed();
     outcome = {.status = Status::guard_failed,
-               .clause = static_cast<std::uint32_t>(parse_number(reply.word(1)) - 1),
+               .clause = static_cast<std::uint32_t>(index - 1),
                .reason = std::string(reply.word(2))};
   } else {
     outcome = {.status = Status::rejected, .reason = std::string(reply.text)};
@@ -122,7 +124,8 @@ void Window::conclude(const Numbered& write, Answer answer) {
   slot.halts = is_refused && !(outcome.status == Status::skipped && slot.is_behind_halt);
   if (slot.halts) ++write.lane->halts;
   if (slot.halts && !slot.is_behind_halt) {
-    for (Lane::Slot& each : write.lane->slots) each.is_behind_halt = true;
+    // An earlier write may still await a new number.
+    for (auto later = write.lane->slots.rbegin(); &*later != &slot; ++later) later->is_behind_halt = true;
   }
   if ((is_refused || !answer.is_unapplied) && write.request <= last_abandoned_)
     outcome.status = Status::unknown;

@@ -78,6 +78,24 @@ TEST_F(WindowTest, AWriteThatALostConnectionMayDeliverNeverGetsANewNumber) {
   EXPECT_THAT(take(*b_), ElementsAre(Status::unknown, Status::skipped));
 }
 
+TEST_F(WindowTest, AWriteThatAwaitsANewNumberIsNotBehindALaterOneThatHalts) {
+  const auto c = std::make_shared<Lane>();
+  add(a_, "a"), add(c, "c"), add(b_, "x"), add(b_, "y");
+  send();
+  answer({"-ERR too long", "-ERR too long", "-OUTOFORDER 1"});
+  window_.abandon();
+  EXPECT_THAT(send(), ElementsAre("4y"));
+  answer({"-OUTOFORDER 1"});
+  window_.on_claim_ended();
+  window_.resume(3, 0);
+  EXPECT_THAT(send(), ElementsAre("1c", "2x"));
+  answer({"-ERR too long", "-OUTOFORDER 1"});
+  window_.resume(3, 0);
+  EXPECT_THAT(send(), ElementsAre("1x"));
+  answer({":5"});
+  EXPECT_THAT(take(*b_), ElementsAre(Status::applied, Status::unknown));
+}
+
 TEST_F(WindowTest, WritesThatAwaitANewNumberAreFencedWithTheRest) {
   add(a_, "a"), add(b_, "x"), add(b_, "y");
   send();

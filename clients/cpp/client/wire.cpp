@@ -6,6 +6,7 @@
 #include "base/error.hpp"
 #include "base/numbers.hpp"
 #include "base/resp_framing.hpp"
+#include "base/types.hpp"
 
 namespace tidecast::client {
 namespace {
@@ -13,6 +14,7 @@ namespace {
 // Far above what a node sends, so that another kind of server cannot make us buffer without end.
 constexpr std::size_t kMostLineBytes = 64 * 1024;
 constexpr std::size_t kMostBulkBytes = 64 * 1024 * 1024;
+constexpr std::size_t kMostArrayBytes = 80 * 1024 * 1024;
 constexpr std::size_t kMostItems = 64 * 1024;
 
 // Most words fit, and are appended in one piece. Framing in the string itself is slower: resize() fills it
@@ -50,6 +52,12 @@ bool take_value(std::string_view& bytes, Reply::Type& type, std::string_view& te
   return true;
 }
 
+std::uint64_t to_integer(Reply::Type type, std::string_view text) {
+  const std::uint64_t number = parse_number(text);
+  if (type != Reply::Type::integer || number > kMaxSequence) malformed();
+  return number;
+}
+
 }  // namespace
 
 void malformed() { fail("the server's reply is not that of a Tidecast node"); }
@@ -79,13 +87,18 @@ std::string_view Reply::word(std::size_t index) const {
 }
 
 std::uint64_t Reply::number() const {
-  if (type != Type::integer) malformed();
-  return parse_number(text);
+  return to_integer(type, text);
+}
+
+std::uint64_t Reply::number_at(std::size_t item) const {
+  if (item >= items.size()) malformed();
+  return to_integer(item_types[item], items[item].value_or(""));
 }
 
 std::size_t parse_reply(std::string_view bytes, Reply& reply) {
   std::string_view rest = bytes;
   reply.items.clear();
+  reply.item_types.clear();
   if (!take_value(rest, reply.type, reply.text)) return 0;
   const std::size_t items = reply.type == Reply::Type::array ? parse_number(reply.text) : 0;
   if (items > kMostItems) malformed();
@@ -93,7 +106,8 @@ std::size_t parse_reply(std::string_view bytes, Reply& reply) {
     Reply::Type type{};
     std::string_view text;
     if (!take_value(rest, type, text)) return 0;
-    if (type == Reply::Type::array) malformed();
+    if (type == Reply::Type::array || bytes.size() - rest.size() > kMostArrayBytes) malformed();
+    reply.item_types.push_back(type);
     reply.items.push_back(type == Reply::Type::nil ? std::nullopt : std::optional(text));
   }
   return bytes.size() - rest.size();

@@ -21,6 +21,7 @@ struct Reply {
   Type type = Type::nil;
   std::string_view text;                               // Of all but an array. An error starts with its code.
   std::vector<std::optional<std::string_view>> items;  // Of an array. Integers come as their digits.
+  std::vector<Type> item_types;
 
   bool is_error() const { return type == Type::error; }
   bool is_error(std::string_view code) const { return is_error() && word(0) == code; }
@@ -30,7 +31,9 @@ struct Reply {
   }
   // Of the text. Empty past its end.
   std::string_view word(std::size_t index) const;
+  // These two throw an Error unless it is an integer, and one that a node could give.
   std::uint64_t number() const;
+  std::uint64_t number_at(std::size_t item) const;
 };
 
 // Returns the size of the reply at the front of `bytes`, or 0 if it is not whole yet. Throws an Error if the

@@ -1,6 +1,7 @@
 from __future__ import annotations
 
 import functools
+import itertools
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -139,15 +140,19 @@ class Client:
         self._require_idle()
         end = 0
         self._make_room()
+        # Python 3.10 runs handlers after each call, which would drop its outcome, but not after a step of `for`.
+        outcomes = iter(self.next, None)
         for submitted, write in enumerate(writes, 1):
             end = self._submit_and_count(write)
             if submitted >= WINDOW:
-                yield (outcome := self.next())
+                for outcome in itertools.islice(outcomes, 1):
+                    yield outcome
                 if outcome.status not in (Status.APPLIED, Status.GUARD_FAILED):
                     break
             self._make_room()
         while self._pipeline.ledger.taken < end:
-            yield self.next()
+            for outcome in itertools.islice(outcomes, 1):
+                yield outcome
 
     @_one_step
     def submit(self, write: Write) -> None:
@@ -213,7 +218,7 @@ class Client:
                 return
 
     def _read(self, command: Callable[[bytes], list[bytes]], after: int = 0,
-              keys: Sequence[bytes] = ()) -> list[Any]:
+              keys: Sequence[bytes] | None = None) -> list[Any]:
         with self._turn():
             carried = {self.sequence, *self._numbers_read}
             numbers = sorted({after, *carried}, reverse=True)
@@ -221,10 +226,10 @@ class Client:
             # The highest number does not vouch for the others, which may have been discarded. A listing has
             # no key that its user is sure to be allowed, so it asks for the page again.
             for lower in (encode_number(number) for number in numbers[1:] if number > 0):
-                check = [encode_word(b"READRANGEAFTER"), lower, *keys[:1], encode_number(0), encode_number(0)]
-                commands.append(check if keys else command(lower))
+                commands.append([encode_word(b"READRANGEAFTER"), lower, keys[0], *[encode_number(0)] * 2]
+                                if keys else command(lower))
             try:
-                reply = self._replicas.read(commands, numbers[0], len(keys))
+                reply = self._replicas.read(commands, numbers[0], None if keys is None else len(keys))
             except Discarded as discarded:
                 refusal = Refused("discarded")
                 # The caller is told once. Carrying a discarded number on would refuse every later read.

@@ -3,6 +3,7 @@ from __future__ import annotations
 
 import itertools
 import time
+from collections import defaultdict
 from collections.abc import Sequence
 from contextlib import suppress
 from typing import Any
@@ -26,8 +27,11 @@ def _spell(address: tuple[Any, ...]) -> str:
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
 
 
-def _fields(lines: bytes) -> dict[str, str]:
-    return dict(line.partition(":")[::2] for line in lines.decode().splitlines())
+def _fields(connection: Connection, lines: Any) -> dict[str, str]:
+    """One that is missing is empty."""
+    if not isinstance(lines, bytes):
+        raise connection.malformed()
+    return defaultdict(str, (line.partition(":")[::2] for line in lines.decode(errors="replace").splitlines()))
 
 
 class Cluster:
@@ -83,8 +87,10 @@ class Cluster:
         """Also returns the node's INFO."""
         connection = self._open(server, timeout)
         info = self._identify(connection)
-        for node in map(_fields, connection.require("NODES")):
-            if int(node["node"]) < _VOTERS and node["address"]:
+        if not isinstance(nodes := connection.require("NODES"), list):
+            raise connection.malformed()
+        for node in (_fields(connection, lines) for lines in nodes):
+            if connection.number(node["node"]) < _VOTERS and node["address"]:
                 self._learn_voter(node["address"], connection.cluster_id)
         return connection, info
 
@@ -129,7 +135,7 @@ class Cluster:
                 connection, info = self.connect(server, timeout)
                 if info["role"] == "primary":
                     self._primary, self._primary_id = server, connection.cluster_id
-                    self.epoch, self._witnesses_failed = int(info["epoch"]), 0
+                    self.epoch, self._witnesses_failed = connection.number(info["epoch"]), 0
                     return connection
                 connection.close()
                 failed.clear()
@@ -185,7 +191,7 @@ class Cluster:
         return connection
 
     def _identify(self, connection: Connection) -> dict[str, str]:
-        info = _fields(connection.require("INFO"))
+        info = _fields(connection, connection.require("INFO"))
         theirs = connection.cluster_id = info.get("cluster_id", "")
         if theirs and self._id and theirs != self._id:
             raise ConnectionLost(f"{connection.server} is of cluster {theirs}, and this client of {self._id}."
@@ -206,7 +212,8 @@ class Cluster:
         try:
             if not witness:
                 witness, self._witness_since = self._open(server, _WITNESS_TIMEOUT), now
-            info = _fields(witness.require("INFO"))
+            info = _fields(witness, witness.require("INFO"))
+            epoch = witness.number(info["epoch"])
         except (ConnectionLost, Error):
             self._witness_due = now + _WITNESS_BACK_OFF * (time.monotonic() - now)
             self._witnesses_failed += 1
@@ -215,11 +222,14 @@ class Cluster:
         self._witness, self._witnesses_failed = witness, 0
         if min(silence, now - self._witness_since) > _WITNESS_PATIENCE:
             self.dismiss_witness()
-        is_later = info.get("cluster_id", "") == self._primary_id and int(info["epoch"]) > self.epoch
+        is_later = info.get("cluster_id", "") == self._primary_id and epoch > self.epoch
         return self._learn_voter(info["primary"], self._primary_id) if is_later and info["primary"] else ""
 
     def _learn_voter(self, server: str, told_by: str) -> str:
-        server = self._learn(server)
+        try:
+            server = self._learn(server)
+        except ValueError as error:  # It is the node's fault, and not the caller's.
+            raise Error(f"a node told of a voter that has no address: {error}") from None
         self._told_by[server] = told_by
         return server
 

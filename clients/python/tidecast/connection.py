@@ -15,7 +15,8 @@ from .errors import Error
 from .write import encode_number, encode_word
 
 _PIECE_BYTES = 64 << 10
-_MOST_LINE_BYTES, _MOST_BULK_BYTES = 64 << 10, 64 << 20  # Far above what a node sends.
+_MOST_LINE_BYTES, _MOST_VALUE_BYTES, _MOST_ITEMS = 64 << 10, 80 << 20, 64 << 10  # Above what a node sends.
+_MOST_NUMBER = 2**53 - 1
 _LONGEST_WAIT = 3600  # The kernel takes no endless one.
 _FAREWELLS = ("max number of clients reached", "this node is stopping")
 # OpenSSL's codes for a certificate that is not yet valid, or has expired. The fault is that node's alone.
@@ -39,6 +40,10 @@ class WrongHost(Error):
 
 class ErrorReply(str):
     """A node's error. It starts with its code, unless that is ERR."""
+
+
+class Confirmation(str):
+    """A reply such as OK."""
 
 
 def split_address(server: str) -> tuple[str, int]:
@@ -108,11 +113,7 @@ class Connection:
 
     def receive(self, watch: Watch = _unwatched) -> Any:
         """An error is returned, as an ErrorReply."""
-        while (end := self._input.find(b"\r\n")) < 0:
-            if len(self._input) > _MOST_LINE_BYTES:
-                raise self.malformed()
-            self._fill(watch)
-        line = self._take(end)
+        line = self._take_line(watch)
         kind, text = line[:1], line[1:]
         if kind == b"-":
             error = ErrorReply(text.decode(errors="replace").removeprefix("ERR "))
@@ -120,21 +121,26 @@ class Connection:
                 raise ConnectionLost(f"{self.server}: {error}")
             return error
         if kind == b"+":
-            return text
-        if line in (b"$-1", b"*-1"):
-            return None
-        if not text.isdigit():
+            return Confirmation(text.decode(errors="replace"))
+        if kind != b"*":
+            return self._take_value(line, watch)
+        items, size = [], 0
+        for _ in range(self.number(text, _MOST_ITEMS)):
+            items.append(item := self._take_value(self._take_line(watch), watch))
+            if isinstance(item, bytes) and (size := size + len(item)) > _MOST_VALUE_BYTES:
+                raise self.malformed()
+        return items
+
+    def number(self, digits: bytes | str, most: int = _MOST_NUMBER) -> int:
+        """Of a reply."""
+        if not (digits.isascii() and digits.isdigit()) or len(digits) > 20 or (number := int(digits)) > most:
             raise self.malformed()
-        number = int(text)
-        if kind == b":":
-            return number
-        if kind == b"*":
-            return [self.receive(watch) for _ in range(number)]
-        if kind != b"$" or number > _MOST_BULK_BYTES:
-            raise self.malformed()
-        while len(self._input) < number + 2:
-            self._fill(watch)
-        return self._take(number)
+        return number
+
+    def require_quiet(self) -> None:
+        """Call it before asking, when nothing is unanswered. What has come would pass for the next reply."""
+        if self.has_input():
+            raise ConnectionLost(f"{self.server}: it spoke out of turn")
 
     def require(self, *words: bytes | str | int) -> Any:
         self.send(encode_command(*words))
@@ -149,6 +155,27 @@ class Connection:
 
     def malformed(self) -> Error:
         return Error(f"{self.server}: the reply is not that of a Tidecast node")
+
+    def _take_line(self, watch: Watch) -> bytes:
+        while (end := self._input.find(b"\r\n")) < 0:
+            if len(self._input) > _MOST_LINE_BYTES:
+                raise self.malformed()
+            self._fill(watch)
+        return self._take(end)
+
+    def _take_value(self, line: bytes, watch: Watch) -> bytes | int | None:
+        if line == b"$-1":
+            return None
+        if line.startswith(b":"):
+            return self.number(line[1:])
+        if not line.startswith(b"$"):
+            raise self.malformed()
+        size = self.number(line[1:], _MOST_VALUE_BYTES)
+        while len(self._input) < size + 2:
+            self._fill(watch)
+        if not self._input.startswith(b"\r\n", size):
+            raise self.malformed()
+        return self._take(size)
 
     def _take(self, size: int) -> bytes:
         """So many bytes, and the line's end after them."""

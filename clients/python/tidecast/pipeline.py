@@ -6,6 +6,7 @@ which is replaced whole, and every other step can be done again.
 from __future__ import annotations
 
 import math
+import re
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -21,6 +22,9 @@ from .write import Outcome, Status, Write, encode_number, encode_word
 WINDOW = 8192  # The outcomes that the cluster remembers for each client.
 _WINDOW_BYTES = 16 << 20
 _BATCH_BYTES = 16 << 10
+_MOST_CLAUSES = 1024
+_MOST_ERRAND_SENDS = 1000  # Each refusal of a claim means that another client has just taken the name.
+_WELL_FORMED = re.compile(r"(GUARD|FENCED) [0-9]{1,16} +\S|(?!GUARD|FENCED)\S")  # Of an error.
 
 
 class Ledger(NamedTuple):
@@ -195,12 +199,16 @@ class Pipeline:
         self._is_numbering = True
 
     def _finish_errand(self) -> None:
-        while self._claimant.errand:
+        for _ in range(_MOST_ERRAND_SENDS):
+            if not self._claimant.errand:
+                return
             self._claimant.on_reply(self._ask_primary(self._claimant.command))
+        raise Unavailable("the primary keeps refusing this name's claim")
 
     def _ask_primary(self, command: Callable[[], bytes]) -> Any:
         """For a command about this name. An error reply is returned."""
         def ask(primary: Connection) -> Any:
+            primary.require_quiet()
             primary.send(command())
             reply = self._reply_from(primary)
             primary.timeout = self._cluster.silence
@@ -239,6 +247,8 @@ class Pipeline:
                 return result
 
     def _send(self, primary: Connection) -> None:
+        if self._sent <= self._settled:
+            primary.require_quiet()
         unsent = [self._entries[at] for at in range(max(self._sent, self._settled), self.ledger.submitted)]
         self._sent = self.ledger.submitted
         primary.send(b"".join([entry.command for entry in unsent if entry.answer is None]))
@@ -255,7 +265,11 @@ class Pipeline:
 
     def _reply_from(self, primary: Connection) -> int | ErrorReply:
         reply = primary.receive(self._on_silence)
-        if not isinstance(reply, (int, ErrorReply)):
+        if isinstance(reply, int):
+            return reply
+        if not isinstance(reply, ErrorReply) or not _WELL_FORMED.match(reply):
+            raise primary.malformed()
+        if reply.startswith("GUARD") and not 0 < int(reply.split()[1]) < _MOST_CLAUSES:
             raise primary.malformed()
         return reply
 

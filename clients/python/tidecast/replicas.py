@@ -32,11 +32,11 @@ class Replicas:
         self._connections: dict[str, Connection] = {}
         self._shunned_until: dict[str, float] = {}
 
-    def read(self, commands: Sequence[Sequence[bytes]], least: int, keys: int) -> list[Any]:
+    def read(self, commands: Sequence[Sequence[bytes]], least: int, keys: int | None) -> list[Any]:
         """The reply to the first command, if one node serves them all. It starts with a sequence number.
 
         Each command is given as its encoded words. The first asks for state no older than `least`, and for so
-        many `keys`, or for a listing if that is 0.
+        many `keys`, or for a listing if that is None.
         """
         encoded = [b"*%d\r\n%b" % (len(words), b"".join(words)) for words in commands]
         reason, failure = "", None
@@ -103,6 +103,7 @@ class Replicas:
         connection.timeout = timeout
         self._cluster.find_voters(connection, self._timeout)
         connection.timeout = timeout + (self._patience or 0)
+        connection.require_quiet()
         connection.send(b"".join(commands))
         replies = [connection.receive() for _ in commands]
         if isinstance(replies[0], list) or str(replies[0]).startswith("DISCARDED"):
@@ -117,19 +118,24 @@ class Replicas:
         return connection
 
 
-def _is_sound(replies: list[Any], least: int, keys: int) -> bool:
+def _is_sound(replies: list[Any], least: int, keys: int | None) -> bool:
     if not all(isinstance(reply, (list, ErrorReply)) for reply in replies):
         return False
     reply = replies[0]
     if isinstance(reply, ErrorReply):
         return True
-    is_whole = len(reply) == 1 + keys if keys else len(reply) >= 2
+    if keys is None:
+        is_whole = len(reply) >= 2 and isinstance(reply[1], int) and {*map(type, reply[2:])} <= {bytes}
+    else:
+        is_whole = len(reply) == 1 + keys and int not in map(type, reply[1:])
     return is_whole and isinstance(reply[0], int) and reply[0] >= least
 
 
 def _reason_to_try_another(error: str) -> str:
     if error.startswith("STALE"):
-        return error.split()[1]
+        return (*error.split(), "stale")[1]
+    if error.startswith("busy:"):
+        return "busy"
     if error.startswith("BEHIND"):
         return "behind"
     if error.startswith("BADCURSOR"):

@@ -60,8 +60,7 @@ Wait Connection::serve() {
     wait = receive();
     if (wait == Wait::nothing) wait = run_requests();
   }
-  // Its place in the line would delay others, for an answer that nobody may be there to read.
-  if (session_.waits_to_log_in() && socket_.hung_up() && wait == Wait::later)
+  if (socket_.hung_up() && wait == Wait::later && !session_.may_wait_hung_up())
     wait = hang_up("ERR busy: logins are being slowed, so keep the connection open until the reply");
   if (session_.quitting() || (wait == Wait::input && socket_.at_end())) wind_down();
   return wait == Wait::input && socket_.readable() ? Wait::turn : wait;
@@ -100,7 +99,7 @@ bool Connection::send() {
 Wait Connection::run_requests() {
   if (remainder_) {
     const auto passed = remainder_.pass_over(input_.view());
-    if (!passed) return hang_up("ERR Protocol error: expected '$' and the length of a bulk string");
+    if (!passed) return hang_up(remainder_.problem());
     input_.consume(*passed);
     needed_ = remainder_ ? input_.size() + 1 : 1;
   }

@@ -28,7 +28,18 @@ Guesses::Attempt::Attempt(Guesses& guesses, Address peer, std::string_view user,
 
 Guesses::Attempt::~Attempt() {
   const std::lock_guard lock(guesses_.mutex_);
-  guesses_.sources_.at(key_).line.erase(place_);
+  Source& source = guesses_.sources_.at(key_);
+  source.line.erase(place_);
+  source.hung_up -= is_hung_up_;
+}
+
+bool Guesses::Attempt::may_wait_hung_up() {
+  if (is_hung_up_) return true;
+  const std::lock_guard lock(guesses_.mutex_);
+  int& hung_up = guesses_.sources_.at(key_).hung_up;
+  is_hung_up_ = hung_up < kMostHungUp;
+  hung_up += is_hung_up_;
+  return is_hung_up_;
 }
 
 bool Guesses::Attempt::is_due(Instant now) const {

@@ -21,6 +21,10 @@ class Guesses {
   // Wrong passwords that are remembered. Trying one again is no guess, so it neither waits nor counts.
   static constexpr std::size_t kRemembered = 8;
 
+  // A client that has hung up may still read. But its place delays others at no cost to itself, so only this
+  // many in one line keep theirs.
+  static constexpr int kMostHungUp = 3;
+
   // One login. It keeps its place in the line for as long as it lives.
   class Attempt {
    public:
@@ -30,11 +34,13 @@ class Guesses {
 
     bool is_due(Instant now) const;
     void on_failure(Instant now);
+    bool may_wait_hung_up();
 
    private:
     Guesses& guesses_;
     std::size_t key_;
     std::string digest_;
+    bool is_hung_up_ = false;
     std::list<const Attempt*>::iterator place_;
   };
 
@@ -42,6 +48,7 @@ class Guesses {
   struct Source {
     Instant forgiven;  // When its failures will all have been waited out.
     std::list<const Attempt*> line;
+    int hung_up = 0;  // In the line.
     std::deque<std::string> wrong;  // Digests, oldest first.
 
     bool has_seen(const std::string& digest) const { return std::ranges::count(wrong, digest) > 0; }

@@ -5,6 +5,11 @@
 #include "base/error.hpp"
 
 namespace tidecast::resp {
+namespace {
+
+constexpr Duration kTimeForExtras = 500ms;
+
+}  // namespace
 
 Handshakes::Handshakes() : epoll_(epoll_create1(EPOLL_CLOEXEC)) {
   if (!epoll_) fail_errno("cannot use epoll");
@@ -14,6 +19,12 @@ void Handshakes::begin(Arrival arrival) {
   Pending& pending = pending_.emplace_back(Pending{std::move(arrival)});
   pending.place = std::prev(pending_.end());
   if (!pending.arrival.socket.watch(epoll_.get(), &pending)) pending_.pop_back();
+}
+
+void Handshakes::drop_slow_extras() {
+  pending_.remove_if([too_old = Clock::now() - kTimeForExtras](const Pending& each) {
+    return each.arrival.is_one_too_many && each.arrival.accepted < too_old;
+  });
 }
 
 std::optional<Arrival> Handshakes::advance() {

@@ -14,6 +14,8 @@ class Handshakes {
   void begin(Arrival arrival);
   // Takes one step. Returns a client whose handshake is done, and closes those that failed or took too long.
   std::optional<Arrival> advance();
+  // Closes those that are one too many, and have had time to learn so, for the sake of the next.
+  void drop_slow_extras();
   // Readable while there is a step to take.
   int fd() const { return epoll_.get(); }
   bool empty() const { return pending_.empty(); }

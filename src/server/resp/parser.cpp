@@ -9,6 +9,9 @@ namespace {
 
 constexpr std::string_view kBlanks = " \t\r";
 constexpr std::string_view kNotHttp = "ERR Protocol error: this port does not speak HTTP";
+constexpr std::string_view kNoLength = "ERR Protocol error: expected '$' and the length of a bulk string";
+// So much of a long line is kept back, since its end tells whether it is HTTP.
+constexpr std::size_t kHttpEndBytes = std::string_view(" HTTP/1.1\r").size();
 
 enum class Scan { found, incomplete, malformed };
 
@@ -91,8 +94,10 @@ bool starts_http_request(std::string_view line) {
 std::optional<std::size_t> Remainder::pass_over(std::string_view input) {
   if (line) {
     const std::size_t end = input.find('\n');
-    line = end == std::string_view::npos;
-    return line ? input.size() : end + 1;
+    if (end == std::string_view::npos) return input.size() - std::min(input.size(), kHttpEndBytes);
+    if (starts_http_request(input.substr(0, end))) return std::nullopt;
+    line = false;
+    return end + 1;
   }
   const char* at = input.begin();
   while (true) {
@@ -109,6 +114,8 @@ std::optional<std::size_t> Remainder::pass_over(std::string_view input) {
   }
   return at - input.begin();
 }
+
+std::string_view Remainder::problem() const { return line ? kNotHttp : kNoLength; }
 
 Parsed Parser::parse(std::string_view input) {
   if (input.empty()) return {Parsed::incomplete, 1};
@@ -146,7 +153,7 @@ Parsed Parser::parse_array(std::string_view input) {
     }
     std::uint64_t length = 0;
     if (const Scan scan = scan_length(at, input.end(), '$', length); scan != Scan::found) {
-      return stopped(scan, "ERR Protocol error: expected '$' and the length of a bulk string");
+      return stopped(scan, kNoLength);
     }
     const std::size_t end = scanned() + length + 2;
     if (length > kMaxValueBytes || end > kMaxRequestBytes) {
@@ -171,9 +178,8 @@ Parsed Parser::parse_inline(std::string_view input) {
   const std::size_t end = input.substr(0, kMaxInlineBytes).find('\n');
   if (end == std::string_view::npos) {
     if (input.size() < kMaxInlineBytes) return {Parsed::incomplete, input.size() + 1};
-    if (input.starts_with("POST ")) return {Parsed::malformed, 0, kNotHttp};
     return {Parsed::oversized,
-            kMaxInlineBytes,
+            kMaxInlineBytes - kHttpEndBytes,
             "ERR an inline request is limited to 65536 bytes",
             {.line = true}};
   }

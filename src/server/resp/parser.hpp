@@ -23,8 +23,10 @@ struct Remainder {
   bool line = false;        // In their place: the rest of an inline request's line.
 
   explicit operator bool() const { return bytes > 0 || words > 0 || line; }
-  // Returns how much of `input` belonged to the request, or nothing if its framing is broken.
+  // Returns how much of `input` belonged to the request, or nothing if its framing is broken or it is HTTP.
   std::optional<std::size_t> pass_over(std::string_view input);
+  // The error for that.
+  std::string_view problem() const;
 };
 
 struct Parsed {

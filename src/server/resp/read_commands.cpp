@@ -93,13 +93,19 @@ struct LargeRead {
   std::vector<Range> ranges;
   std::vector<std::string> keys;  // Of the ranges, whose own views do not outlive the request.
 
-  // The file is missing only while the node makes it again, when every read is refused for this reason.
+  // No failure here is the request's fault, so another node may serve it. The file is missing while the node
+  // makes it again, and is no table if it has been cut short.
   Reader open_table() const try {
     return Reader::open(services.config.table);
   } catch (const std::system_error& error) {
-    if (error.code() != std::errc::no_such_file_or_directory) throw;
+    refuse(error.code() == std::errc::no_such_file_or_directory ? "loading" : "busy");
+  } catch (const std::runtime_error&) {
+    refuse("damaged");
+  }
+
+  [[noreturn]] void refuse(std::string_view reason) const {
     ++services.backend.client_counters.reads_refused;
-    fail("STALE loading 0");
+    fail("STALE {} 0", reason);
   }
 
   Reading read_patiently(Reader& reader, const std::stop_token& stop) const {

@@ -45,13 +45,23 @@ TEST_F(RudeClients, ABackgroundCommandThatGetsNoThreadIsRefused) {
 }
 
 TEST_F(RudeClients, AnHttpRequestWritesNothing) {
-  for (const std::string& start : {std::string("POST /"), std::string("PUT /k"), std::string("DELETE /k"),
-                                   "POST /" + std::string(kMaxInlineBytes, 'x')}) {
+  for (const std::string& start : {std::string("POST /"), std::string("PUT /k"), std::string("DELETE /k")}) {
     const TestClient browser = connect();
     ASSERT_THAT(browser.ask(start + " HTTP/1.1\r\n\r\nPUT k v\r\n"), StartsWith("-ERR"));
     EXPECT_EQ(browser.line(), "<closed>");
   }
   connect().expect("PUT /k 'HTTP/1.1'\r\n", ":1\r\n");
+}
+
+TEST_F(RudeClients, AnHttpRequestPastTheInlineLimitWritesNothing) {
+  for (const char* method : {"POST /", "PUT /"}) {
+    for (const std::size_t size : {kMaxInlineBytes - 9, kMaxInlineBytes, 5 * kMaxInlineBytes}) {
+      const TestClient browser = connect();
+      EXPECT_THAT(browser.ask(method + std::string(size, 'x') + " HTT"), HasSubstr("65536"));
+      EXPECT_THAT(browser.ask("P/1.0\r\n\r\nPUT k v\r\n"), HasSubstr("does not speak HTTP"));
+      ASSERT_EQ(browser.ask("PING\n"), "<closed>");
+    }
+  }
 }
 
 TEST_F(RudeClients, AnInlineRequestPastItsLimitIsPassedOver) {
@@ -60,6 +70,13 @@ TEST_F(RudeClients, AnInlineRequestPastItsLimitIsPassedOver) {
     EXPECT_THAT(client.ask("PUT k " + std::string(size, ' ') + "PUT k v\nPING\n"), HasSubstr("65536"));
     EXPECT_EQ(client.line(), "+PONG");
   }
+}
+
+TEST_F(RudeClients, ALargeReadOfATableThatWasCutShortIsRefused) {
+  const TestClient client = connect();
+  client.expect(request({"PUT", "k", std::string(kMaxValueBytes, 'v')}), ":1\r\n");
+  std::filesystem::resize_file(file, std::filesystem::file_size(file) - 1);
+  EXPECT_EQ(client.ask("READ k a b c d\n"), "-STALE damaged 0");
 }
 
 TEST_F(RudeClients, OneThatDoesNotReadIsHeldBackAndLosesNothing) {

@@ -72,6 +72,17 @@ TEST_F(Security, GuessingIsSlowedAcrossConnectionsAndLocksNobodyOut) {
   EXPECT_EQ(connect().ask("HELLO 3 AUTH desk right\n"), "%7");
 }
 
+TEST_F(Security, ASlowedLoginIsAnsweredThoughItsClientHasSentAllItWill) {
+  write_passwords("desk write right\n");
+  std::vector<TestClient> guessers;
+  for (int guess = 0; guess < 25; ++guess)
+    guessers.emplace_back(connect()).send(fmt::format("AUTH desk {}\n", guess));
+  const TestClient client = connect();
+  client.send("AUTH desk right\nPUT k v\n");
+  shutdown(client.fd(), SHUT_WR);
+  client.expect("", "+OK\r\n:1\r\n");
+}
+
 class BusyUser : public Security {
  protected:
   // Whether the right password gets in soon, behind 100 other logins of its user.

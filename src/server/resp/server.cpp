@@ -79,7 +79,10 @@ Ration::Share Server::State::take_place() {
 // Returns how long clients must wait in the backlog, for lack of descriptors or memory.
 Duration Server::State::accept_one(const std::stop_token& stop) {
   constexpr Duration kPause = 10ms;
-  if (turned_away.is_spent() && !take_place()) return kPause;
+  if (turned_away.is_spent() && !take_place()) {
+    handshakes.drop_slow_extras();
+    return kPause;
+  }
   Fd client{accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)};
   if (!client) return errno == EAGAIN ? Duration{} : kPause;
 

@@ -45,6 +45,7 @@ class Session {
   // A stream that has had nothing to send for that long.
   bool is_silent_stream(Duration time) const { return streamed_at_ && context_.now - *streamed_at_ > time; }
   bool waits_to_log_in() const { return login_.has_value(); }
+  bool may_wait_hung_up() { return !login_ || login_->may_wait_hung_up(); }
   bool in_transaction() const { return transaction_.has_value(); }
   Grant& grant() { return grant_; }
   // What it costs the budget.

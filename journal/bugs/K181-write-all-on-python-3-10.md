@@ -1,0 +1,29 @@
+# K181: On Python 3.10 a signal could cost `write_all` an outcome
+
+## Found by
+
+The outside check of the fixes to the clients, as a lead.
+
+## How it showed
+
+An exception that was raised after each call in `write_all`, in turn, left a write applied, not yielded and not pending. A tracer raised it. No 3.10 was at hand to show it with a real signal.
+
+## Cause
+
+Python 3.10 runs signal handlers when any call returns, and later versions only after those that leave Python code. In `yield self.next()` that is after the outcome was taken, and before it is yielded.
+
+## Fix
+
+The outcomes come from an iterator, through `for`, after whose step no version runs handlers.
+
+## Test
+
+`test_write_all_loses_no_outcome_where_python_3_10_runs_handlers`, which fails without the fix.
+
+## Cost
+
+None.
+
+## Tries and wrong guesses
+
+None.

@@ -1,0 +1,93 @@
+"""The Python package against a node that says what no node does. The tests in clients/cpp/client do the same
+for C++."""
+import socketserver
+import sys
+import threading
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+sys.path.insert(0, str(Path(__file__).parents[2] / "clients/python"))
+from tidecast import Client, Error, NotApplied, Refused, Unavailable, Write  # noqa: E402
+
+
+def bulk(text):
+    return b"$%d\r\n%b" % (len(text), text)
+
+
+USUAL = {b"INFO": bulk(b"role:primary\r\nepoch:1\r\nprimary:\r\ncluster_id:aa"), b"NODES": b"*0",
+         b"CLAIM": b":2", b"LASTONCE": b":0", b"WRITE": b":5", b"READAFTER": b"*2\r\n:5\r\n" + bulk(b"v"),
+         b"READRANGEAFTER": b"*2\r\n:5\r\n$-1", b"LIST": b"*2\r\n:5\r\n:0"}
+CALLS = {b"READAFTER": lambda client: client.read("k"), b"LIST": lambda client: list(client.keys())}
+
+
+@pytest.fixture
+def node():
+    """Answers each verb as its `replies` say."""
+    class Handler(socketserver.StreamRequestHandler):
+        def handle(self):
+            with suppress(OSError):
+                while count := self.rfile.readline():
+                    verb, *_ = [self.rfile.read(int(self.rfile.readline()[1:]) + 2)[:-2]
+                                for _ in range(int(count[1:]))]
+                    self.wfile.write(server.replies[verb] + b"\r\n")
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler) as server:
+        server.replies, server.daemon_threads = dict(USUAL), True
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        yield server
+        server.shutdown()
+
+
+@pytest.fixture
+def client(node):
+    with Client(["%s:%d" % node.server_address], name="desk", silence=30, read_timeout=30) as client:
+        yield client
+
+
+ODD = {
+    b"READAFTER": [b"*2\r\n:5\r\n:7", b"*2\r\n:5\r\n-ERR no", b"*2\r\n:5\r\n+OK", b"*2\r\n:5\r\n*0",
+                   b"*2\r\n:5\r\n$1\r\nvalue", b"*2\r\n:%d\r\n$-1" % 2**53, b"*1\r\n" * 5000 + b":1",
+                   b"*99999999999", b"$99999999999", b":" + b"9" * 5000],
+    b"LIST": [b"*2\r\n:5\r\n$-1", b"*3\r\n:5\r\n:0\r\n$-1", b"*3\r\n:5\r\n:0\r\n:7"],
+    b"WRITE": [b"-", b"-GUARD", b"-GUARD x limit", b"-GUARD 0 limit", b"-GUARD 1", b":%d" % 2**53],
+    b"CLAIM": [b"-FENCED", b"-FENCED x unknown", b"-FENCED 1"],
+    b"INFO": [b":1", b"$-1", b"*0", bulk(b"role:primary"), bulk(b"role:replica\r\nprimary:\xff")],
+    b"NODES": [b":1", b"*1\r\n:1", b"*1\r\n" + bulk(b""), b"*1\r\n" + bulk(b"node:1\r\naddress:none")],
+}
+
+
+@pytest.mark.parametrize("verb, reply", [(verb, reply) for verb in ODD for reply in ODD[verb]],
+                         ids=lambda value: repr(value[:30]))
+def test_an_odd_reply_is_an_error_and_leaves_the_client_sound(node, client, verb, reply):
+    node.replies[verb] = reply
+    with pytest.raises(Error, match="not that of a Tidecast node|has no address"):
+        CALLS.get(verb, lambda client: client.write(Write()))(client)
+    node.replies[verb] = USUAL[verb]
+    assert (client.next().sequence if client.pending else client.write(Write())) == 5
+    assert client.read("k") == (5, [b"v"])
+
+
+def test_a_reply_out_of_turn_answers_no_later_call(node, client):
+    client.last_request()
+    for verb in (b"READAFTER", b"WRITE"):
+        node.replies[verb] += b"\r\n" + USUAL[verb]
+    assert client.read("k").values == [b"v"] and client.write(Write())
+    node.replies.update({b"READAFTER": b"*2\r\n:5\r\n$-1", b"WRITE": b"-FULL"})
+    assert client.read("other").values == [None]
+    with pytest.raises(NotApplied):
+        client.write(Write())
+
+
+def test_a_claim_that_is_refused_without_end_is_given_up(node, client):
+    node.replies[b"CLAIM"] = b"-FENCED 1 unapplied"
+    with pytest.raises(Unavailable):
+        client.last_request()
+
+
+@pytest.mark.parametrize("reply, reason", [(b"-STALE", "stale"), (b"-ERR busy: no thread", "busy")])
+def test_a_node_that_cannot_serve_refuses(node, client, reply, reason):
+    node.replies[b"READAFTER"] = reply
+    with pytest.raises(Refused, match=reason):
+        client.read("k")
