@@ -192,7 +192,8 @@ def test_write_all_loses_no_outcome_where_python_3_10_runs_handlers(lab, monkeyp
                 return None
             frame.f_trace_opcodes = True
             if event == "opcode":
-                was_call, last_step = last_step.startswith("CALL"), opname[frame.f_code.co_code[frame.f_lasti]]
+                was_call = last_step.startswith("CALL")
+                last_step = opname[frame.f_code.co_code[frame.f_lasti]]
                 if was_call and next(calls) == strike:
                     reached.append(strike)
                     raise Deadline

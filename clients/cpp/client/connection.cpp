@@ -92,6 +92,7 @@ std::vector<Fields> Connection::nodes() {
   std::vector<Fields> nodes;
   const Reply& reply = call({"NODES"});
   if (reply.type != Reply::Type::array) malformed();
+  nodes.reserve(reply.items.size());
   for (const auto& lines : reply.items) nodes.emplace_back(lines.value_or(""));
   return nodes;
 }

@@ -213,10 +213,10 @@ Reading Replicas::ask(Try& attempt, Duration timeout, Scratch& scratch) {
 }
 
 Reading Replicas::exchange(Connection& connection, Duration timeout, Scratch& scratch) {
+  connection.require_quiet();
   connection.set_timeout(timeout);
   cluster_.find_voters(connection, options_.read_timeout);
   connection.set_timeout(timeout + options_.patience.value_or(0us));
-  connection.require_quiet();
   connection.queue_encoded(scratch.command);
   std::string reason;  // An earlier try's stands until this one is whole.
   Reading reading = to_reading(connection.receive(), scratch, reason);

@@ -18,7 +18,7 @@ class Replicas {
     std::string command;                 // The read, and then its checks.
     std::vector<std::uint64_t> numbers;  // Falling. The read asks for the first, and a check for each other.
     std::uint64_t refused = 0;           // Which of them, if the read is refused.
-    std::optional<std::size_t> keys;  // Nothing in a listing.
+    std::optional<std::size_t> keys;     // Nothing in a listing.
     std::vector<const Node*> tried;
     std::string bytes, reason;
     std::vector<std::optional<std::string_view>> values;

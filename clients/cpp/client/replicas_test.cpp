@@ -136,14 +136,16 @@ TEST(Client, ServesNoReplyOfAnotherShape) {
     EXPECT_THROW((void)client.read({"a"}), Error) << odd;
     EXPECT_EQ(client.read({"a"}).sequence, 4);
   }
-  for (const char* odd : {"*1\r\n:4", "*2\r\n:4\r\n$1\r\n0", "*3\r\n:4\r\n:0\r\n$-1", "*3\r\n:4\r\n:0\r\n:7"}) {
+  for (const char* odd :
+       {"*1\r\n:4", "*2\r\n:4\r\n$1\r\n0", "*3\r\n:4\r\n:0\r\n$-1", "*3\r\n:4\r\n:0\r\n:7"}) {
     ScriptedNode node({odd});
     EXPECT_THROW((void)Client(options({node.server()})).list("", 0), Error) << odd;
   }
 }
 
 TEST(Client, AReplyOutOfTurnAnswersNoLaterRead) {
-  ScriptedNode node({kServed, kServed + "\r\n*2\r\n:4\r\n$1\r\na", "*2\r\n:4\r\n$1\r\nb"}, "role:primary\r\ncluster_id:aa");
+  ScriptedNode node({kServed, kServed + "\r\n*2\r\n:4\r\n$1\r\na", "*2\r\n:4\r\n$1\r\nb"},
+                    "role:primary\r\ncluster_id:aa");
   Client client(options({node.server()}));
   for (int read = 0; read < 2; ++read) ASSERT_TRUE(client.read({"a"}));
   EXPECT_THAT(client.read({"b"}).values, ElementsAre("b"));

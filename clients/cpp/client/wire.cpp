@@ -86,9 +86,7 @@ std::string_view Reply::word(std::size_t index) const {
   return rest.substr(0, rest.find(' '));
 }
 
-std::uint64_t Reply::number() const {
-  return to_integer(type, text);
-}
+std::uint64_t Reply::number() const { return to_integer(type, text); }
 
 std::uint64_t Reply::number_at(std::size_t item) const {
   if (item >= items.size()) malformed();

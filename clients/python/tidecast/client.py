@@ -140,7 +140,7 @@ class Client:
         self._require_idle()
         end = 0
         self._make_room()
-        # Python 3.10 runs handlers after each call, which would drop its outcome, but not after a step of `for`.
+        # Python 3.10 runs handlers after each call, which could drop an outcome, but not as `for` takes one.
         outcomes = iter(self.next, None)
         for submitted, write in enumerate(writes, 1):
             end = self._submit_and_count(write)

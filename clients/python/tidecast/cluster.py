@@ -31,7 +31,8 @@ def _fields(connection: Connection, lines: Any) -> dict[str, str]:
     """One that is missing is empty."""
     if not isinstance(lines, bytes):
         raise connection.malformed()
-    return defaultdict(str, (line.partition(":")[::2] for line in lines.decode(errors="replace").splitlines()))
+    text = lines.decode(errors="replace")
+    return defaultdict(str, (line.partition(":")[::2] for line in text.splitlines()))
 
 
 class Cluster:

@@ -100,10 +100,10 @@ class Replicas:
         return self._exchange(self._connect(server, timeout), commands, timeout)
 
     def _exchange(self, connection: Connection, commands: list[bytes], timeout: float) -> list[Any]:
+        connection.require_quiet()
         connection.timeout = timeout
         self._cluster.find_voters(connection, self._timeout)
         connection.timeout = timeout + (self._patience or 0)
-        connection.require_quiet()
         connection.send(b"".join(commands))
         replies = [connection.receive() for _ in commands]
         if isinstance(replies[0], list) or str(replies[0]).startswith("DISCARDED"):

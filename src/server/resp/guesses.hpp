@@ -48,7 +48,7 @@ class Guesses {
   struct Source {
     Instant forgiven;  // When its failures will all have been waited out.
     std::list<const Attempt*> line;
-    int hung_up = 0;  // In the line.
+    int hung_up = 0;                // In the line.
     std::deque<std::string> wrong;  // Digests, oldest first.
 
     bool has_seen(const std::string& digest) const { return std::ranges::count(wrong, digest) > 0; }
