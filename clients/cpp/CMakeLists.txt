@@ -24,6 +24,7 @@ add_library(tidecast_library STATIC ${sources}
   ${root}/src/state/table/lister.cpp
   ${root}/src/state/table/mapped_table.cpp
   ${root}/src/state/table/reader.cpp
+  ${root}/src/state/table/subtotals.cpp
   ${root}/src/state/table/verify.cpp
   ${root}/src/state/table/viewer.cpp)
 add_library(tidecast::tidecast ALIAS tidecast_library)
