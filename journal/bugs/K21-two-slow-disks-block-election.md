@@ -28,4 +28,7 @@ In an election, a voter's log may pass its bound by the backlog that was in memo
 
 ## Tries and wrong guesses
 
-None.
+That bound was built: while all four standbys answer, the log may run 4 MiB ahead of the third. The test then passes. But with two standbys at 300 ms a sync, 40 MB of writes took 10.1 s in place of 1.2 s, and single writes waited 630 ms in place of 46 ms.
+Two disks that hang would stop all writes until they are overdue. That makes an outage of two faults in order to shorten one of three, so it was undone.
+
+Syncing the backlog in larger batches would help only a disk whose every sync is slow, and a start could then no longer tell a torn batch from damage.

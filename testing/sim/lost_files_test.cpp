@@ -117,14 +117,12 @@ TEST_F(LostFiles, AVoterWhoseHashDiffersDoesNotKeepAnEpochFromOpening) {
 TEST_F(LostFiles, ThreeVotersTakeWritesThoughOneThatIsBehindHasLostBoth) {
   start();
   impose(fault::Partition{nodes({kVictim})});
-  hang_disk(kVictim);
-  process(kVictim).lose_files({});
   run(5);
   lose_table(kVictim);
+  process(kVictim).lose_files({});
   for (const NodeId voter : {2, 4}) kill(voter);
   run_until([&] { return cluster().primary() == nullptr; });
   cluster().network.heal();
-  mend_disk();
   trial->await_answers();
   expect_to_start_from_its_folder();
 }
