@@ -56,6 +56,7 @@ bool run(Bytes input) {
     if (!applier.apply(*record)) return false;
     require(decodes, "what applies also decodes");
   }
+  if (table.applied() > Sequence{kMaxSequence}) return false;  // Readers would take its number for damage.
   require(table.verify(), "a table matches its checks");
   check_reads(table, input);
   return table.keys() > 0;

@@ -8,7 +8,7 @@ namespace {
 bool has_sound_marks(const table::Table& table) {
   const table::Header& header = table.view().header();
   const std::uint64_t newest = std::max(table.applied().value, header.decided.load());
-  const auto is_past = [&](const std::atomic<std::uint64_t>& mark) { return mark <= newest; };
+  const auto is_past = [&](const table::Mark& mark) { return mark <= newest; };
   return header.begun == header.decided && is_past(header.compacted) &&
          std::ranges::all_of(header.stripes, is_past);
 }

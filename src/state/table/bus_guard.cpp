@@ -77,6 +77,13 @@ BusGuard::BusGuard(Bytes mapping, Mend mend) : mend_(std::move(mend)), watch_(ta
   watch_.end = mapping.data() + mapping.size();
 }
 
+void BusGuard::unblock() {
+  sigset_t bus;
+  sigemptyset(&bus);
+  sigaddset(&bus, SIGBUS);
+  pthread_sigmask(SIG_UNBLOCK, &bus, nullptr);
+}
+
 BusGuard::~BusGuard() {
   watch_.end = nullptr;
   watch_.mend = nullptr;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <utility>
 
 #include "base/bytes.hpp"
 
@@ -18,9 +19,19 @@ class BusGuard {
   BusGuard& operator=(const BusGuard&) = delete;
   ~BusGuard();
 
+  // The kernel ends a process whose thread faults with SIGBUS blocked, whatever its handler. So a thread that
+  // others have made calls this before it touches a guarded mapping. Only its first call does anything.
+  static void admit_thread() {
+    static constinit thread_local bool is_admitted = false;
+    if (!std::exchange(is_admitted, true)) [[unlikely]]
+      unblock();
+  }
+
   struct Watch;
 
  private:
+  static void unblock();
+
   Mend mend_;
   Watch& watch_;
 };

@@ -275,6 +275,38 @@ TEST_F(DamagedReads, NorDoesASlotThatHasComeToNameAnOldCopyOfItsKey) {
   }
 }
 
+// The table is a primary's. Its published state has discarded numbers, and it has removed a key since.
+TEST_F(DamagedReads, NorDoesABitOfTheNumbersInTheHeader) {
+  fill();
+  table.discard({2}, {4});
+  table.publish({5});
+  const Instant now = Clock::now();
+  table.serve_until(now + 1ms, now);
+  const std::string name = name_of(7);
+  const std::string_view removed = name;
+  table.run_ahead();
+  table.begin_writes({6});
+  table.remove(user(name), {6});
+  table.end_writes({6});
+  const std::size_t stripe = View::stripe_of(table.view().home(hash_in(table, name)));
+  for (const std::size_t word :
+       {offsetof(Header, deadline_ns), offsetof(Header, applied), offsetof(Header, last_discarded),
+        offsetof(Header, decided), offsetof(Header, stripes) + stripe * sizeof(Mark)}) {
+    for (std::size_t bit = 0; bit < 64; ++bit) {
+      SCOPED_TRACE(fmt::format("bit {} at {}", bit, word));
+      flip(word, bit);
+      const Reading nothing = viewer.read(now, 0, {});
+      EXPECT_TRUE(!nothing || nothing.sequence == 5);
+      EXPECT_FALSE(viewer.read(now + 1ms, 0, {}));
+      EXPECT_FALSE(viewer.read(now, 3, {}));
+      EXPECT_FALSE(viewer.read(now, 0, {&removed, 1}));
+      const Listing page = Lister().list(table.view(), now, "none", 0);
+      EXPECT_FALSE(page);
+      flip(word, bit);
+    }
+  }
+}
+
 TEST_F(DamagedReads, NorDoesABitOfALargeValue) {
   expect_right_or_refused([&] { flip(place_of(7).offset + 32, 0); }, 5000);
   const std::string name = name_of(7);
@@ -350,6 +382,26 @@ TEST_F(DamagedReads, AListingDoesNotPassOverADamagedKey) {
   Lister lister;
   Listing page = lister.list(table.view(), Clock::now(), "", 0);
   while (page && page.cursor != 0) page = lister.list(table.view(), Clock::now(), "", page.cursor);
+  EXPECT_EQ(page.refusal, Refusal::stale);
+}
+
+TEST(LongRun, AListingDoesNotPassOverADamagedKeyFarFromItsHome) {
+  Table table(1 << 16);
+  const View& view = table.view();
+  std::string key;
+  for (int number = 0; table.keys() < Slot::kFar + 20; ++number) {
+    key = std::to_string(number);
+    if (view.home(hash_in(table, key)) < View::kStripeSlots) {
+      ASSERT_TRUE(table.put(user(key), {}, {1}));
+    }
+  }
+  table.publish({1});
+  serve(table);
+  Lister lister;
+  ASSERT_EQ(lister.list(view, Clock::now(), "", 0).values.size(), table.keys());
+  table.memory().data()[view.locate(user(key)).offset + kKeyOffset] ^= std::byte{64};
+  Listing page = lister.list(view, Clock::now(), "", 0);
+  while (page && page.cursor != 0) page = lister.list(view, Clock::now(), "", page.cursor);
   EXPECT_EQ(page.refusal, Refusal::stale);
 }
 

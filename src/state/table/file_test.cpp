@@ -44,22 +44,38 @@ TEST_F(TableFileTest, ATruncatedTableRefusesReadsUntilItIsLoadedAgain) {
   }
 }
 
-TEST_F(TableFileTest, ATruncationDoesNotEndAReaderThatBlocksSignals) {
-  Table table(file, kCapacity);
-  fill(table, "value");
-  Reader reader = Reader::open(file);
-  const pid_t child = fork();
-  if (child == 0) {
-    sigset_t all;
-    sigfillset(&all);
-    pthread_sigmask(SIG_BLOCK, &all, nullptr);
-    prctl(PR_SET_DUMPABLE, 0);
-    std::filesystem::resize_file(file, 0);
-    _exit(reader.read({"key"}) ? 1 : 0);
+class BlockedSignals : public TableFileTest {
+ protected:
+  // Of a process in which a new thread does `before`, blocks every signal, and reads a truncated table.
+  int exit_status(const std::function<void(Reader&)>& before) {
+    Table table(file, kCapacity);
+    fill(table, "value");
+    Reader reader = Reader::open(file);
+    pid_t child = 0;
+    std::thread([&] {
+      before(reader);
+      child = fork();
+      if (child != 0) return;
+      sigset_t all;
+      sigfillset(&all);
+      pthread_sigmask(SIG_BLOCK, &all, nullptr);
+      prctl(PR_SET_DUMPABLE, 0);
+      std::filesystem::resize_file(file, 0);
+      _exit(reader.read({"key"}) ? 1 : 0);
+    }).join();
+    int status = 0;
+    EXPECT_EQ(waitpid(child, &status, 0), child);
+    table.memory().mend_truncation();
+    return status;
   }
-  int status = 0;
-  ASSERT_EQ(waitpid(child, &status, 0), child);
-  table.memory().mend_truncation();
+};
+
+TEST_F(BlockedSignals, ATruncationDoesNotEndTheReader) {
+  EXPECT_EQ(exit_status([](Reader&) {}), 0);
+}
+
+TEST_F(BlockedSignals, NorIfItBlocksThemAfterItsFirstRead) {
+  const int status = exit_status([](Reader& reader) { std::ignore = reader.read({}); });
   expect_open_bug("K25", [&] { EXPECT_EQ(status, 0); });
 }
 

@@ -45,8 +45,8 @@ void Table::rewrite_header(Condition condition) {
 // Or readers would wait for writes that may never come.
 void Table::lower_marks() {
   marks_.highest = applied();
-  const auto lower = [&](std::atomic<std::uint64_t>& mark) {
-    if (mark > applied().value) mark = applied().value;
+  const auto lower = [&](Mark& mark) {
+    if (mark > applied().value) mark.store(applied().value);
   };
   std::ranges::for_each(memory_.header().stripes, lower);
   lower(memory_.header().compacted);

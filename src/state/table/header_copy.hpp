@@ -34,7 +34,7 @@ struct Marks {
   Sequence decided, begun;
 
   bool agrees_with(const Header& header) const {
-    const auto is_known = [&](const std::atomic<std::uint64_t>& mark) { return mark <= highest.value; };
+    const auto is_known = [&](const Mark& mark) { return mark <= highest.value; };
     return std::ranges::all_of(header.stripes, is_known) && is_known(header.compacted) &&
            header.decided == decided.value && header.begun == begun.value;
   }

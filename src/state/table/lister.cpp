@@ -1,6 +1,7 @@
 #include "table/lister.hpp"
 
 #include "table/spans.hpp"
+#include "table/verify.hpp"
 #include "table/viewer.hpp"
 
 namespace tidecast::table {
@@ -35,6 +36,13 @@ constexpr std::uint64_t kSlotsAhead = 128;
 
 constexpr Reading kBadCursor{.refusal = Refusal::invalid, .reason = "bad_cursor"};
 
+// For the slot at `index`, which is `walked` slots after the first of a run of `run`.
+bool is_of_another_run(const View& view, std::uint64_t index, std::uint64_t walked, std::uint64_t run) {
+  const std::uint64_t distance = view.slot(index).distance();
+  if (distance < Slot::kFar) return walked - distance >= run;
+  return walked < Slot::kFar || true_distance(view, index);
+}
+
 }  // namespace
 
 Listing Lister::list(const View& view, Instant now, std::string_view prefix, std::uint64_t cursor) {
@@ -68,6 +76,8 @@ Listing Lister::list(const View& view, Instant now, std::string_view prefix, std
   if ((!is_last && next <= place) || header.generation.load(std::memory_order_acquire) != generation ||
       header.last_discarded.load(std::memory_order_acquire) != last_discarded)
     return {Viewer::stale(view, now, Viewer::kBusy)};
+  if (!Mark::is_intact(sequence | last_discarded))
+    return {Viewer::stale(view, now, name(Condition::damaged))};
   // The earlier pages may lack a key whose removal was discarded, or have been in another order.
   if (!is_ours) return {kBadCursor};
 
@@ -85,7 +95,8 @@ Listing Lister::retry(const View& view, Instant now, std::string_view prefix, st
   const std::uint64_t applied = header.applied.load(std::memory_order_acquire);
   if (!early_ || header.generation.load(std::memory_order_acquire) != early_->generation)
     return list(view, now, prefix, cursor);
-  return early_->page.sequence <= applied ? early_->page : Listing{Viewer::stale(view, now, Viewer::kBusy)};
+  const bool is_published = Mark::is_intact(applied) && early_->page.sequence <= applied;
+  return is_published ? early_->page : Listing{Viewer::stale(view, now, Viewer::kBusy)};
 }
 
 bool Lister::is_page_full() const {
@@ -109,15 +120,14 @@ bool Lister::list_run(const View& view, std::uint64_t first, std::string_view pr
   for (std::uint64_t walked = 0; walked < view.slots(); ++walked, index = view.after(index)) {
     const Slot slot = view.slot(index);
     if (!slot.empty()) {
-      const bool is_of_run = slot.distance() < Slot::kFar && walked - slot.distance() < run;
-      is_sound &= look_at(view, slot, first, prefix) || !is_of_run;
+      is_sound &= look_at(view, slot, first, prefix) || is_of_another_run(view, index, walked, run);
     } else {
       is_sound &= view.is_vacant(slot);
       if (walked + 1 >= run) break;
     }
   }
   fence<std::memory_order_acquire>();
-  if (is_sound && view.stripe(first) <= sequence) return true;
+  if (is_sound && Mark::is_intact(sequence) && view.stripe(first) <= sequence) return true;
   found_.resize(found_before);
   return false;
 }

@@ -35,7 +35,16 @@ struct Reader::State {
         viewers{table::Viewer(table->view()), table::Viewer(table->view())} {}
 
   // Reads take turns with two viewers, since a read's keys may lie in the result of the one before.
-  table::Viewer& next_viewer() { return viewers[++reads % viewers.size()]; }
+  table::Viewer& next_viewer() {
+    table::BusGuard::admit_thread();
+    return viewers[++reads % viewers.size()];
+  }
+
+  template <class Part>
+  void announce(std::span<const Part> parts) {
+    table::BusGuard::admit_thread();
+    viewers[0].announce(parts);
+  }
 
   // True if it moved to a new file.
   bool follow(Instant now) {
@@ -145,6 +154,7 @@ std::span<const Reading> Reader::read_batch(std::span<const Query> queries) {
 
 Listing Reader::list(std::string_view prefix, std::uint64_t cursor) {
   Waiting waiting{Clock::now()};
+  table::BusGuard::admit_thread();
   prefix = state_->prefix.assign(prefix.substr(0, kMaxKeyBytes + 1));
   Listing listing = state_->lister.list(state_->table->view(), waiting.start, prefix, cursor);
   state_->persist(listing, waiting, [&](Instant now) {
@@ -154,8 +164,8 @@ Listing Reader::list(std::string_view prefix, std::uint64_t cursor) {
   return listing;
 }
 
-void Reader::prefetch(Keys keys) { state_->viewers[0].announce(keys); }
-void Reader::prefetch_ranges(Ranges ranges) { state_->viewers[0].announce(ranges); }
+void Reader::prefetch(Keys keys) { state_->announce(keys); }
+void Reader::prefetch_ranges(Ranges ranges) { state_->announce(ranges); }
 
 void Reader::set_patience(std::chrono::microseconds patience) {
   state_->patience = std::clamp<std::chrono::microseconds>(patience, 0us, 24h);

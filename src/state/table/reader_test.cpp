@@ -305,6 +305,7 @@ TEST_F(ReaderTest, RejectsWhatIsNotAWholeTable) {
   const std::vector<std::tuple<std::size_t, std::uint64_t, const char*>> damages{
       {offsetof(Identity, version), 1, "format 1"},
       {offsetof(Identity, slots), 0, "damaged"},
+      {offsetof(Identity, slots), 8, "damaged"},
       {offsetof(Identity, slots), UINT64_MAX, "damaged"},
       {offsetof(Identity, size), 1ULL << 40, "damaged"}};
   for (const auto& [offset, word, message] : damages) {
