@@ -55,3 +55,34 @@ def test_a_node_and_its_reader_outlive_the_truncation_of_its_table(cluster, size
         os.truncate(cluster.entries[5]["table"], size)
         assert first_served(reader, "limit:7") == int64(1000)
     cluster.lab.converge(cluster.lab.client().call("PUT", "after", 1))
+
+
+@pytest.mark.parametrize("crashes", [False, True])
+def test_a_patch_of_a_key_that_only_the_primary_has_is_passed_over(start_lab, crashes):
+    """Old bytes are put back in the primary's table, so a removed key is there and passes every check."""
+    cluster = Cluster(start_lab(5, memory="16MiB"))
+    lab, primary = cluster.lab, cluster.await_primary()
+    with lab.client() as client, open(cluster.entries[primary]["table"], "r+b") as file:
+        lab.converge(client.call("WRITE", "PUT", "gone", "blocked", "PUT", "kept", "value"))
+        with mmap.mmap(file.fileno(), 0) as table:
+            index = 12288
+            old = table[index:table.find(b"gone") + 32]
+            lab.converge(client.call("REMOVE", "gone"))
+            lab.run("pause", primary)
+            table[index:index + len(old)] = old
+            lab.run("resume", primary)
+        client.send("PATCH", "gone", 0, "B")
+        client.receive()
+    eventually(lambda: "passes over" in lab.log(5))
+    if crashes:
+        lab.run("kill", "all")
+        lab.run("start", "all")
+
+    def write():
+        with lab.client() as client:
+            return client.call("PUT", "after", 1)
+
+    lab.converge(eventually(write))
+    for node in range(6):
+        with cluster.reader(node, "resp") as reader:
+            assert (first_served(reader, "gone"), first_served(reader, "kept")) == (None, b"value")

@@ -112,8 +112,10 @@ TEST_F(Directed, AVoterWithoutATableMakesRoomForTheOpening) {
   kill(4);
   const Position ring_end = log(2).applied().position + scenario.ring_bytes;
   process(2).pause_until(world.now() + kForEver);
-  // The first write that it misses then does not fit.
-  process(2).table().remove({table::Space::user, kKeys[0]}, process(2).table().applied().next());
+  // The first write that it misses then meets damage.
+  table::Table& table = process(2).table();
+  table.memory().data()[table.view().locate({table::Space::user, kKeys[0]}).offset + table::kKeyOffset] ^=
+      std::byte{1};
   submit({.steps = {{writes::Verb::add, 0, {.number = 1}}}});
   run(0.1);
   char fill = 'a';

@@ -323,5 +323,13 @@ TEST_F(Directed, AReplacedIncarnationIsNotSeatedAgainBeforeItHasSeenThat) {
   EXPECT_EQ(log(0).end().roster[4], twin.process->incarnation);
 }
 
+TEST_F(Directed, AClusterIsFoundedThoughItsEmptyTablesWereDamaged) {
+  trial.emplace(world, scenario);
+  for (NodeId voter = 0; voter < kVoters; voter++) process(voter).table().on_damage();
+  run(1);
+  ASSERT_FALSE(process(0).peer().table_is_whole());
+  trial->settle();
+}
+
 }  // namespace
 }  // namespace tidecast::sim

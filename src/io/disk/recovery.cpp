@@ -34,7 +34,7 @@ void load_checkpoint(const Folder& folder, Contents& contents, table::Table& tab
 
 void apply_log(wal::Catalog& catalog, table::Table& table, log::Point& applied, Position to) {
   if (to <= applied.position) return;
-  writes::BulkApplier applier(table);
+  writes::BulkApplier applier(table, writes::Applier::Source::own_log);
   LogReader reader(catalog, applied.position, to);
   for (Bytes records = reader.next(); !records.empty(); records = reader.next()) {
     if (applier.run(records, applied, false)) continue;

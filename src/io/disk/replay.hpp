@@ -15,7 +15,11 @@ class Replay {
  public:
   // The table holds the state at `start`. Errors name `folder`.
   Replay(table::Table& table, log::Ring& ring, const log::Point& start, std::string folder)
-      : applier_(table), ring_(ring), folder_(std::move(folder)), applied_(start), end_(start) {}
+      : applier_(table, writes::Applier::Source::own_log),
+        ring_(ring),
+        folder_(std::move(folder)),
+        applied_(start),
+        end_(start) {}
 
   // The next record. Throws if it does not follow, or if the table or the ring is too small.
   void add(const log::Record& record);

@@ -190,9 +190,14 @@ bool Follower::apply(Instant now) {
   // A plain replica confirms nothing, so it may take a burst in one turn, while its prefetches are warm.
   const bool may_take_more = !context_.settings.is_voter() && monitor_.was_turn_short(now);
   const std::size_t budget = (may_take_more ? 3 : 1) * Log::kApplyBudget;
+  const std::uint64_t misfits = log.misfits();
   if (has_work && !log.apply(hash_check_ ? hash_check_->position : Position{}, budget)) {
     context_.on_damage("a write does not fit it");
     return true;
+  }
+  if (log.misfits() != misfits) {
+    suspect_ = true;  // Until the hashes are compared.
+    context_.withdraw(table::Condition::damaged);
   }
   check_hash(now);
   const bool may_serve = !suspect_ && catch_up_.is_whole() && (log.joined() || !context_.settings.is_voter());

@@ -22,7 +22,7 @@ constexpr std::size_t kMostPreparedBytes = 64 * 1024;
 
 }  // namespace
 
-Applier::Applier(table::Table& table) : table_(table) {}
+Applier::Applier(table::Table& table, Source source) : table_(table), source_(source) {}
 
 void Applier::prepare(const log::Record& record) {
   if (record.header.kind != log::RecordKind::writes || record.body.size() > kMostPreparedBytes) return;
@@ -115,7 +115,8 @@ bool Applier::perform(const Plan& plan, const Plan::Step& step, bool skip_misfit
     case Plan::Action::put: return table_.put(key, {step.bytes, step.size}, by);
     case Plan::Action::patch:
     case Plan::Action::usual_patch:
-      return table_.patch(key, step.offset, {step.bytes, step.size}, by) || skip_misfits;
+      return table_.patch(key, step.offset, {step.bytes, step.size}, by) || skip_misfits ||
+             pass_over(key, by);
     case Plan::Action::remove: table_.remove(key, by); return !table_.is_damaged();
     case Plan::Action::forget:
       OnceRecord(key.bytes, step.is_displaced).forget(table_, step.offset, by);
@@ -129,7 +130,18 @@ bool Applier::perform(const Plan& plan, const Plan::Step& step, bool skip_misfit
   }
   const Plan::ReceiptRun& run = plan.run(step);
   const auto added = run.add(table_, (&step)[-1].hash, step.hash, plan.receipts(run), run.last_write);
-  return added == OnceRecord::Added::yes || (added == OnceRecord::Added::entry_missing && skip_misfits);
+  if (added != OnceRecord::Added::entry_missing) return added == OnceRecord::Added::yes;
+  return skip_misfits ||
+         std::ranges::all_of(std::array{run.head_key(), run.page_key()}, [&](std::string_view part) {
+           return pass_over(table_.view().key(table::Space::system, part), run.last_write);
+         });
+}
+
+bool Applier::pass_over(const table::Key& key, Sequence by) {
+  if (source_ != Source::own_log || !table_.verify(key, table_.view().locate(key).offset)) return false;
+  table_.withdraw(table::Condition::damaged);
+  passed_over_ = by;
+  return true;
 }
 
 }  // namespace tidecast::writes

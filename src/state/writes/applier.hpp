@@ -12,7 +12,12 @@ namespace tidecast::writes {
 // Applies log records to a table: the same code on every node, in recovery and in snapshots.
 class Applier {
  public:
-  explicit Applier(table::Table& table);
+  // A patch that does not fit an undamaged table comes from a primary whose table was wrong, or else the log
+  // is not that table's. A node knows its own log, and every node must get past all that is committed. So
+  // there the patch is left out, which gives every sound table the same state.
+  enum class Source { any_log, own_log };
+
+  explicit Applier(table::Table& table, Source source = Source::any_log);
 
   // Optional: warms the cache for a record that will be applied soon. Changes nothing.
   // Several may be prepared, in order, and any of them may be abandoned. A record's slots are fetched at once
@@ -31,6 +36,11 @@ class Applier {
   // Either of those, with a plan made of the record already, of which some patches may have been made too.
   [[nodiscard]] bool run(const log::Record& record, Plan& plan, bool skip_misfits);
 
+  // For a patch of write `by` that did not fit. True if it may be left out, and then the table is withdrawn.
+  [[nodiscard]] bool pass_over(const table::Key& key, Sequence by);
+  // The last write that lost a patch so, since the last call.
+  std::optional<Sequence> take_passed_over() { return std::exchange(passed_over_, std::nullopt); }
+
  private:
   static constexpr std::size_t kMostPrepared = 64;
 
@@ -47,6 +57,8 @@ class Applier {
   bool perform(const Plan& plan, const Plan::Step& step, bool skip_misfits);
 
   table::Table& table_;
+  const Source source_;
+  std::optional<Sequence> passed_over_;
   Plan unprepared_;
   std::list<Prepared> prepared_;  // In the records' order.
   std::list<Prepared> spare_;     // The one last used, which is still in the cache, comes first.

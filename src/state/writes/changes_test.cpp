@@ -150,7 +150,24 @@ TEST(Applier, RefusesAReasonThatItDoesNotKnow) {
   EXPECT_EQ(replica.table.used(), 0);
 }
 
-TEST(Applier, OnlyReplaySkipsAPatchThatDoesNotFit) {
+TEST(Applier, PassesOverAPatchOfItsOwnLogOnlyIfTheTableIsNotDamaged) {
+  Primary primary;
+  primary.write({once("c", 1), put("k", "value")});
+  primary.write({once("c", 2), patch("k", 1, "x"), put("other", "value")});
+  const log::Record first = primary.pending.front().view(), second = primary.pending.back().view();
+  Primary empty, damaged;
+  Applier own(empty.table, Applier::Source::own_log);
+  EXPECT_TRUE(own.apply(second));
+  EXPECT_EQ(own.take_passed_over(), Sequence{2});
+  EXPECT_EQ(empty.value("other"), "value");
+
+  ASSERT_TRUE(damaged.applier.apply(first));
+  const std::uint64_t entry = damaged.table.view().locate({table::Space::user, "k"}).offset;
+  damaged.table.memory().data()[entry + table::kKeyOffset] ^= std::byte{1};
+  EXPECT_FALSE(Applier(damaged.table, Applier::Source::own_log).apply(second));
+}
+
+TEST(Applier, InAnotherLogOnlyReplaySkipsAPatchThatDoesNotFit) {
   Primary primary;
   primary.write({put("k", "value")});
   primary.write({patch("k", 1, "x")});
