@@ -16,7 +16,10 @@ Each opening by all five added a span of discarded numbers, even if its epoch ne
 
 Openings with no write between them share one span, called a run. They are all of one length, so a run can leave out each opening's own number, and nothing is lost. Such an opening now uses 2^26 + 2 numbers, one more than before, and only that length forms runs. So an older log replays to the hashes that it recorded.
 
-The limit remains for spans that have writes between them: after 1,024 separate power cuts, restores or recoveries, the numbers between the oldest two are still refused.
+For spans that have writes between them, the limit is now 16,384, which is all that a value holds, or a power cut a day for 44 years. It rises with the first opening by all five in version 4, so older logs keep their hashes.
+
+**No fix removes the limit.** Each power cut ends the kept numbers at an arbitrary point, so telling kept from discarded numbers takes more bits with each cut, and a table has a fixed size, of which a full one has none to spare.
+Beyond any limit, some old numbers must be either refused though kept, or served though lost. Refusing is the safe one.
 
 ## Test
 

@@ -94,7 +94,7 @@ TEST_F(UnopenedEpochs, DoNotDiscardTheWritesBeforeThem) {
   trial->stop_writing();
   run(5);
   const Sequence written = log(0).applied().sequence;
-  fail_elections_by_all_five([&] { return count(Event::all_five_election) > table::kMaxSpans + 10; });
+  fail_elections_by_all_five([&] { return count(Event::all_five_election) > table::kMaxOldSpans + 10; });
   settle_idle();
   for (NodeId voter = 0; voter < kVoters; voter++) {
     EXPECT_FALSE(process(voter).table().is_discarded(written));

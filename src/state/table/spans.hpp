@@ -7,7 +7,8 @@ namespace tidecast::table {
 
 // In Space::system. Its value is an array of Span, oldest first, and it is written by the newest `last`.
 constexpr std::string_view kSpansKey{"\0discarded", 10};
-constexpr std::size_t kMaxSpans = 1024;
+// As many as a value holds. Before version 4 it was fewer, and an older log must replay to its own hashes.
+constexpr std::size_t kMaxSpans = 16384, kMaxOldSpans = 1024;
 
 // The numbers that an opening by all five voters uses: it discards all but the last. Before version 4 it used
 // one fewer, so the spans of an older log form no runs, and it replays to the hashes that it recorded.

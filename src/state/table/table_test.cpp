@@ -341,8 +341,8 @@ TEST(Table, DiscardedSpansTravelInAScan) {
 
 TEST(Table, TheOldestSpansMergeRatherThanVanish) {
   Table table(4096);
-  for (std::uint64_t span = 1; span <= kMaxSpans + 1; ++span) table.discard({10 * span}, {10 * span + 1});
-  for (std::uint64_t span = 1; span <= kMaxSpans + 1; ++span) EXPECT_TRUE(table.is_discarded({10 * span}));
+  for (std::uint64_t span = 1; span <= kMaxOldSpans + 1; ++span) table.discard({10 * span}, {10 * span + 1});
+  for (std::uint64_t span = 1; span <= kMaxOldSpans + 1; ++span) EXPECT_TRUE(table.is_discarded({10 * span}));
   EXPECT_TRUE(table.is_discarded({15}));
   EXPECT_FALSE(table.is_discarded({25}));
 }
@@ -356,7 +356,7 @@ Sequence open_after(Table& table, Sequence previous, std::uint64_t numbers = kAl
 TEST(Table, EpochsWithoutWritesDiscardOnlyTheirOwnSpans) {
   Table table(4096);
   std::vector<Sequence> kept{open_after(table, {5}) + 10};
-  while (kept.size() < 2 * kMaxSpans) kept.push_back(open_after(table, kept.back()));
+  while (kept.size() < 2 * kMaxOldSpans) kept.push_back(open_after(table, kept.back()));
   const Sequence written = kept.back() + 1;
   table.publish(open_after(table, written));
   serve(table);
@@ -395,7 +395,20 @@ TEST(Table, TheFirstWritesOutlastAnyNumberOfPowerCuts) {
   Table table(4096);
   const Sequence first = open_after(table, {}) + 1;
   Sequence written = first;
-  for (std::size_t cut = 0; cut < kMaxSpans; ++cut) written = open_after(table, written) + 1;
+  for (std::size_t cut = 0; cut < 2 * kMaxOldSpans; ++cut) written = open_after(table, written) + 1;
+  EXPECT_FALSE(table.is_discarded(first));
+
+  const BareKey key{Space::system, kSpansKey};
+  std::vector<Span> spans;
+  for (written = {}; spans.size() + 1 < kMaxSpans; written = written + (kAllFiveNumbers + 1))
+    spans.push_back({written + 1, written + (kAllFiveNumbers - 1)});
+  ASSERT_TRUE(table.put(key, std::as_bytes(std::span(spans)), spans.back().last));
+  written = open_after(table, written) + 1;
+  EXPECT_FALSE(table.is_discarded(first));
+  table.publish(open_after(table, written));
+  serve(table);
+  EXPECT_FALSE(table.is_damaged());
+  EXPECT_TRUE(Viewer(table.view()).read(Clock::now(), written.value, {}));
   expect_open_bug("K131", [&] { EXPECT_FALSE(table.is_discarded(first)); });
 }
 
