@@ -85,6 +85,34 @@ TEST_F(SlowDisk, ItServesThroughAChangeOfPrimaryThatCutsItsLog) {
   EXPECT_EQ(count(Event::truncation), truncations + 2);
 }
 
+TEST_F(SlowDisk, IsNotGivenATruncationForEachEpoch) {
+  start();
+  trial->stop_writing();
+  run(10);
+  hang_disk(kSlow);
+  int truncations = 0;
+  world.on_moment = [&](Event event, NodeId node) {
+    truncations += event == Event::truncation && node == kSlow;
+  };
+  for (int round = 0; round < 20; round++) {
+    Process& primary = *cluster().primary();
+    impose(fault::Partition{nodes({primary.node, kSlow})});
+    primary.submit(
+        Batch::alone({.steps = {{writes::Verb::put, 0, {.size = 10}}}}, cluster().oracle.newest()));
+    run(5);
+    ASSERT_GT(log(kSlow).end().position, log(kSlow).applied().position);
+    cluster().network.heal();
+    run(10);
+  }
+  world.on_moment = nullptr;
+  EXPECT_LE(truncations, 4);
+  mend_disk();
+  run_until([&] { return log(kSlow).synced() == log(cluster().primary()->node).end().position; });
+  restart_voters();
+  run(2);
+  settle_idle();
+}
+
 TEST_F(SlowDisk, APausedStandbyCommitsNothingAndDoesNotLead) {
   pause_its_log();
   kill(1);

@@ -48,6 +48,7 @@ class RebuildTest : public testing::Test {
     EXPECT_EQ(voter.applied.roster, log::Roster{});
     EXPECT_GT(voter.applied.epoch.value, 1 << 20);
     EXPECT_TRUE(voter.table.is_discarded(kept.next()));
+    EXPECT_TRUE(voter.table.is_discarded(rebuilt.resumes));
     EXPECT_TRUE(voter.table.is_discarded(log.end().sequence + 4'000'000'000));
   }
   static std::map<std::string, std::string> facts(const fs::path& path) {

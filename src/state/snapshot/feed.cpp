@@ -33,7 +33,7 @@ void Feed::copy_to_taps(Bytes records) {
   });
 }
 
-void Feed::poll_taps(const log::Point& applied, Position agreed) {
+void Feed::poll_taps(const log::Point& applied, const Agreement& agreed) {
   for_each_tap([&](Tap& tap, State state) {
     if (state == State::waiting && applied.position >= tap.least_start_) {
       tap.start_ = applied;
@@ -44,7 +44,9 @@ void Feed::poll_taps(const log::Point& applied, Position agreed) {
       tap.end_hash_ = table_.hash();
       tap.state_ = state = State::doubtful;
     }
-    if (state == State::doubtful && (agreed >= tap.end_.position || !tap.needs_agreement_))
+    const bool is_excused = tap.purpose_ == Purpose::catch_up ||
+                            (tap.purpose_ == Purpose::checkpoint && agreed.excuses_checkpoint);
+    if (state == State::doubtful && (agreed.right_at >= tap.end_.position || is_excused))
       tap.state_ = State::ended;
   });
 }
@@ -59,7 +61,7 @@ void Feed::abort() {
 Feed::Tap::Tap(Feed& feed, Position least_start, Records records, Purpose purpose)
     : records_(records == Records::carried ? feed.table_.capacity() / 16 : 0),
       omits_(records == Records::omitted),
-      needs_agreement_(purpose != Purpose::catch_up),
+      purpose_(purpose),
       least_start_(least_start),
       feed_(feed) {
   std::span<std::atomic<Tap*>> slots = std::span(feed.taps_).first(kMostTaps);

@@ -17,6 +17,13 @@ enum class Records { carried, omitted };
 // Each has places of its own, so that clients cannot keep a node from catching up or trimming its log.
 enum class Purpose { client, catch_up, checkpoint };
 
+// What is known of the table's hash.
+struct Agreement {
+  Position right_at{UINT64_MAX};
+  // No hash can be compared until an epoch opens, and that may be waiting for the checkpoint.
+  bool excuses_checkpoint = false;
+};
+
 // Hands the records that a node applies to the threads that are writing snapshots of its table.
 // These methods are for the thread that writes the table. They never block, and cost a load when idle.
 class Feed {
@@ -33,8 +40,7 @@ class Feed {
   }
   // Between records, at least every few milliseconds while the table is whole: starts and ends snapshots.
   // Every record before `applied` has been through on_applied().
-  // The table's hash is known to have been right at `agreed`.
-  void poll(const log::Point& applied, Position agreed = {UINT64_MAX}) {
+  void poll(const log::Point& applied, const Agreement& agreed = {}) {
     if (is_tapped()) poll_taps(applied, agreed);
   }
   // The table is about to be cleared, or the node is stopping: snapshots under way or waiting fail.
@@ -46,7 +52,7 @@ class Feed {
  private:
   bool is_tapped() const { return tap_count_.load(std::memory_order_relaxed) != 0; }
   void copy_to_taps(Bytes records);
-  void poll_taps(const log::Point& applied, Position agreed);
+  void poll_taps(const log::Point& applied, const Agreement& agreed);
   template <class Visit>
   void for_each_tap(const Visit& visit);
 
@@ -90,7 +96,8 @@ class Feed::Tap {
   friend Feed;
 
   RecordQueue records_;
-  const bool omits_, needs_agreement_;
+  const bool omits_;
+  const Purpose purpose_;
   const Position least_start_;
   std::atomic<std::uint64_t> omitted_{0};
   std::atomic<Sequence> reached_{};

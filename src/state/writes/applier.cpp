@@ -59,7 +59,7 @@ bool Applier::run(const log::Record& record, bool skip_misfits) {
       return false;
     }
   } else if (header.kind == log::RecordKind::opening && header.count > 1) {
-    table_.discard(log::first_discarded(record), header.last() - 1);
+    table_.discard(log::first_discarded(record), log::last_discarded(record));
     if (table_.is_damaged()) return false;
   }
   table_.publish(header.last());
