@@ -56,36 +56,34 @@ struct Results {
   const tidecast_reading* keep(const Listing& page) { return keep(page, page.cursor); }
 
   const tidecast_reading* keep(const Reading& got, std::uint64_t cursor) {
-    values.clear();
-    for (const auto& value : got.values) values.push_back(value ? to_c(*value) : tidecast_bytes{});
-    reading = {static_cast<std::uint64_t>(got.refusal),
-               got.sequence,
-               cursor,
-               to_c(got.reason),
-               values.data(),
-               values.size()};
-    return &reading;
+    const std::size_t count = got.values.size();
+    const auto kept = reading.make<tidecast_reading>(1, count * sizeof(tidecast_bytes));
+    auto* const values = reinterpret_cast<tidecast_bytes*>(client::ResultBlock::room_after(kept));
+    std::ranges::transform(got.values, values,
+                           [](const auto& value) { return value ? to_c(*value) : tidecast_bytes{}; });
+    kept[0] = {
+        static_cast<std::uint64_t>(got.refusal), got.sequence, cursor, to_c(got.reason), values, count};
+    return kept.data();
   }
 
-  const tidecast_outcome* keep(std::optional<Outcome> got) {
-    last = std::move(got);
-    outcome = {TIDECAST_NO_OUTCOME};
-    if (last)
-      outcome = {static_cast<std::uint32_t>(last->status), last->clause, last->request, last->sequence,
-                 to_c(last->reason)};
-    return &outcome;
+  const tidecast_outcome* keep(const std::optional<Outcome>& got) {
+    static constexpr tidecast_outcome kNone{TIDECAST_NO_OUTCOME};
+    if (!got) return &kNone;
+    const auto kept = outcome.make<tidecast_outcome>(1, got->reason.size() + 1);
+    char* const reason = client::ResultBlock::room_after(kept);
+    std::copy_n(got->reason.c_str(), got->reason.size() + 1, reason);
+    kept[0] = {static_cast<std::uint32_t>(got->status),
+               got->clause,
+               got->request,
+               got->sequence,
+               {reason, got->reason.size()}};
+    return kept.data();
   }
 
-  bool retire() {
-    std::vector<Range>().swap(ranges);
-    return true;
-  }
+  auto results() { return std::array{&reading, &outcome}; }
 
   std::vector<Range> ranges{};
-  std::vector<tidecast_bytes> values{};
-  tidecast_reading reading{};
-  std::optional<Outcome> last{};
-  tidecast_outcome outcome{};
+  client::ResultBlock reading{}, outcome{};
 };
 
 std::uint32_t to_offset(std::int64_t number) {

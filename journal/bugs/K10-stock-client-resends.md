@@ -17,7 +17,8 @@ A plain write carries no identity.
 
 None is possible in the server. The copy comes on a new connection with the same bytes, and a program that means to write the same
 value again sends exactly that. Any rule that drops the one loses the other, which may have been acknowledged. `CLIENT SETNAME`
-does not help, since a pool's connections share a name and no command has a number. `ONCE`, the libraries and the guide's settings
+does not help, since a pool's connections share a name and no command has a number. Nor does watching for a lost reply: the node's kernel may have had the reply acknowledged by a proxy or by a host whose
+program never read it, and a program that was told of the lost connection may rightly send the write again itself, and is owed a true answer. `ONCE`, the libraries and the guide's settings
 each prevent it.
 
 ## Test

@@ -17,7 +17,8 @@ The node sees only the text that the template made. A connection had a user only
 A node without passwords already asks the kernel who owns each connection. It now records that as `uid N`, in the log of writes and in its own log. No passwords file can hold a name with a space, so the two kinds never meet.
 
 **What remains, and why no fix exists.** `read=account:` is also exactly what an operator writes to grant every account, as the guide's own `write=exposure:` does. The two files are equal byte for byte, so a node that refuses one refuses the other.
-A new syntax that ends each prefix with a mark would not help, since the template would write the mark after the empty variable. A prefix that ends in a separator after the variable, as the guide advises, fails safe.
+A mark that ends each prefix would not help, since the template would write it after the empty variable. A mark that is needed only after a separator would catch `account:$ID`, but not `desk$N`, and would
+refuse every file that follows the guide of 0.5.1, so that upgraded nodes would not start. Nor can one user's prefix be refused for covering another's, since a risk desk's is meant to. A prefix that ends in a separator after the variable, as the guide advises, fails safe.
 
 ## Test
 

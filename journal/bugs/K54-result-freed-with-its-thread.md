@@ -23,8 +23,7 @@ An ended thread's pending writes and commands are freed, and its last result sta
 
 ## Cost
 
-Each ended thread that had a result keeps its values and a few hundred bytes until the client is closed. A program that starts
-threads without end must use a session for each. Java already does.
+Each ended thread that had a result keeps it until the client is closed, which is [K168](K168-an-ended-threads-result-is-kept.md).
 
 ## Tries and wrong guesses
 

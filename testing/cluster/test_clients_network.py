@@ -164,6 +164,23 @@ def test_a_late_copy_of_a_claim_does_not_undo_a_forget(relayed, relay):
     assert answered.is_set() and client.write(Write())
 
 
+def test_a_release_that_is_forbidden_when_sent_again_fences_nobody(relayed, relay):
+    def forbid(link, data):
+        return link.client.sendall(b"-NOPERM not that name\r\n") if b"RELEASE" in data else data
+
+    def lose_answer(link, _):
+        relay.on_request = forbid
+        link.cut()
+
+    client = connect(relay.address)
+    client.write(Write())
+    on_next_number(relay, lose_answer)
+    with pytest.raises(Error, match="NOPERM"):
+        client.forget()
+    relay.on_request = lambda link, data: data
+    assert client.write(Write()) and client.last_request() == 1
+
+
 def test_a_reply_that_no_node_gives_is_taken_for_no_outcome_or_value(relayed, relay):
     client = connect(relay.address, read_tries=1)
     client.last_request()

@@ -27,6 +27,7 @@ def test_every_clause_and_a_guard_that_uses_its_number_up(lab):
                           .equals("a", 8, "\r\n"))
     number = client.write(Write().unchanged("a", number).remove("b"))
     assert client.read("a", b"b") == (number, [encode_int64(-4) + b"\r\n", None])
+    assert client.read() == client.read_ranges(after=1) == connect(lab, lab.primary()).read() == (number, [])
     with pytest.raises(NotApplied) as failure:
         client.write(Write().add("a", 0, 5).at_most("a", 0, 0))
     assert failure.value.outcome == (Status.GUARD_FAILED, 3, 0, 1, "limit")

@@ -2,8 +2,6 @@
 
 #include <sys/random.h>
 
-#include <utility>
-
 #include "base/types.hpp"
 #include "client/connection.hpp"
 
@@ -29,19 +27,25 @@ std::vector<std::string> Claimant::command() {
 }
 
 Claimant::Progress Claimant::on_reply(const Reply& reply) {
-  const Errand errand = std::exchange(errand_, Errand::none);
   if (!reply.is_error()) {
-    claim_ = errand == Errand::claim ? reply.number() : 0;
+    claim_ = errand_ == Errand::claim ? reply.number() : 0;
+    errand_ = Errand::none;
     return Progress::done;
   }
   const bool is_free = reply.is_error("OUTDATED");
-  if (!is_free && !reply.is_error("FENCED")) throw Rejected(std::string(reply.text));
+  if (!is_free && !reply.is_error("FENCED")) {
+    // An earlier copy may have ended this client's claim, and a write under that would be fenced.
+    if (claim_ == 0 || sends_ == 1) errand_ = Errand::none;
+    throw Rejected(std::string(reply.text));
+  }
   if (is_free) free_at_ = parse_number(reply.word(1));
   const std::uint64_t successor = is_free ? 0 : parse_number(reply.word(1));
   // If an earlier copy gave this client the name, whoever has it now is its replacement.
   const bool may_have_held = holder_ && sends_ > 1 && reply.word(2) != "unapplied" && successor != 0;
-  if (claim_ != 0 || may_have_held) return Progress::fenced;
-  errand_ = errand;
+  if (claim_ != 0 || may_have_held) {
+    errand_ = Errand::none;
+    return Progress::fenced;
+  }
   holder_ = successor;
   sends_ = 0;
   return Progress::unfinished;

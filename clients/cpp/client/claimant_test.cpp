@@ -41,6 +41,14 @@ TEST_F(Claims, ACopyHasTheFirstOnesToken) {
   EXPECT_EQ(tokens_[0], tokens_[1]);
 }
 
+TEST_F(Claims, AReleaseThatIsForbiddenWhenSentAgainIsFinishedBeforeTheNextWrite) {
+  answer_with({":2", ScriptedNode::kHangUp, "-NOPERM this user may not use that name", ":3"});
+  ASSERT_EQ(client_.last_request(), 0);
+  EXPECT_THROW(client_.forget(), Rejected);
+  client_.last_request();
+  EXPECT_THAT(named_, ElementsAre(1, 2, 2, 2, 1));
+}
+
 TEST_F(Claims, AClientThatMayHaveHadTheNameLeavesItToItsReplacement) {
   answer_with({ScriptedNode::kHangUp, "-FENCED 7 unknown"});
   EXPECT_EQ(client_.write(Write()).status, Status::fenced);

@@ -1,5 +1,7 @@
 #include "tidecast/client.hpp"
 
+#include <array>
+
 #include "client/numbers_read.hpp"
 #include "client/per_thread.hpp"
 #include "client/pipeline.hpp"
@@ -33,11 +35,7 @@ struct Shared {
 };
 
 struct Caller {
-  bool retire() {
-    lane.reset();
-    std::string().swap(scratch.command);
-    return !scratch.values.empty() || !scratch.reason.empty();
-  }
+  auto results() { return std::array{&scratch.values, &scratch.reason}; }
 
   std::shared_ptr<client::Lane> lane = std::make_shared<client::Lane>();
   std::vector<std::uint64_t> least;  // Of its read in progress.

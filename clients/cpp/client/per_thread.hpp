@@ -7,11 +7,13 @@
 #include <atomic>
 #include <cerrno>
 #include <csignal>
+#include <deque>
 #include <memory>
 #include <mutex>
 #include <stdexcept>
 #include <unordered_map>
-#include <vector>
+
+#include "client/result_block.hpp"
 
 namespace tidecast::client {
 
@@ -45,9 +47,8 @@ struct DeleteIfOwned {
 
 // A T for each thread that asks. A session has one T for all threads.
 //
-// Some time after its thread has ended, a T is told to retire(), and frees what it can. If it returns true,
-// it holds a result that another thread may be looking at, so it stays where it is for as long as this
-// object.
+// Some time after its thread has ended, a T is destroyed. But another thread may be looking at its results(),
+// so those blocks stay for as long as this object.
 template <class T>
 class PerThread {
  public:
@@ -73,7 +74,7 @@ class PerThread {
     Owner owner;
     std::mutex mutex;
     Entries entries;
-    std::vector<typename Entries::node_type> retired;
+    std::deque<ResultBlock::Bytes> kept;
     std::size_t sweep_above = 1;
   };
 
@@ -95,8 +96,10 @@ class PerThread {
       for (auto next = all_->entries.begin(); next != all_->entries.end();) {
         const auto each = next++;
         if (!has_ended(each->second.thread)) continue;
-        auto ended = all_->entries.extract(each);
-        if (ended.mapped().value.retire()) all_->retired.push_back(std::move(ended));
+        for (ResultBlock* result : each->second.value.results()) {
+          if (auto bytes = result->release()) all_->kept.push_back(std::move(bytes));
+        }
+        all_->entries.erase(each);
       }
       all_->sweep_above = 2 * all_->entries.size() + 1;
     }

@@ -25,12 +25,13 @@ void expect(Replicas::Scratch& scratch, Replicas::Least least, std::optional<std
   if (numbers.size() > 1 && numbers.back() == 0) numbers.pop_back();
 }
 
-// They read no bytes of `key`.
-void append_checks(Replicas::Scratch& scratch, std::string_view key) {
+// They read no bytes of `key`. A node of 0.5.1 needs one.
+void append_checks(Replicas::Scratch& scratch, std::optional<std::string_view> key) {
   for (const std::uint64_t number : std::span(scratch.numbers).subspan(1)) {
-    begin(scratch.command, "READRANGEAFTER", 4);
+    begin(scratch.command, "READRANGEAFTER", key ? 4 : 1);
     append_number(scratch.command, static_cast<std::int64_t>(number));
-    append_word(scratch.command, key);
+    if (!key) continue;
+    append_word(scratch.command, *key);
     append_number(scratch.command, 0);
     append_number(scratch.command, 0);
   }
@@ -74,16 +75,18 @@ Reading to_reading(const Reply& reply, Replicas::Scratch& scratch, std::string& 
   const std::uint64_t sequence = reply.number_at(0);
   if (sequence < scratch.numbers.front()) malformed();
   require_shape(reply, scratch.keys);
-  scratch.values.assign(reply.items.begin() + 1, reply.items.end());
-  scratch.bytes.clear();
-  for (const auto& value : scratch.values) scratch.bytes += value.value_or("");
-  // It outlives its thread.
-  if (scratch.bytes.capacity() > 2 * scratch.bytes.size() + 256) scratch.bytes.shrink_to_fit();
-  const char* copy = scratch.bytes.data();
-  for (auto& value : scratch.values) {
-    if (value) value = std::string_view(std::exchange(copy, copy + value->size()), value->size());
+  const auto items = std::span(reply.items).subspan(1);
+  std::size_t size = 0;
+  for (const auto& item : items) size += item.value_or("").size();
+  const auto values = scratch.values.make<std::optional<std::string_view>>(items.size(), size);
+  char* copy = ResultBlock::room_after(values);
+  for (std::size_t at = 0; at < items.size(); ++at) {
+    if (const auto& item = items[at]) {
+      values[at].emplace(copy, item->size());
+      copy = std::ranges::copy(*item, copy).out;
+    }
   }
-  return {.sequence = sequence, .values = scratch.values};
+  return {.sequence = sequence, .values = values};
 }
 
 }  // namespace
@@ -91,7 +94,7 @@ Reading to_reading(const Reply& reply, Replicas::Scratch& scratch, std::string& 
 Replicas::Replicas(Cluster& cluster, const ClientOptions& options) : cluster_(cluster), options_(options) {}
 
 Reading Replicas::read_after(Scratch& scratch, Least least, Reader::Keys keys) {
-  if (keys.empty()) return {.refusal = Refusal::invalid, .reason = "no_keys"};
+  if (keys.empty()) return read_ranges_after(scratch, least, {});
   expect(scratch, least, keys.size());
   begin(scratch.command, "READAFTER", 1 + keys.size());
   append_number(scratch.command, static_cast<std::int64_t>(scratch.numbers.front()));
@@ -101,7 +104,6 @@ Reading Replicas::read_after(Scratch& scratch, Least least, Reader::Keys keys) {
 }
 
 Reading Replicas::read_ranges_after(Scratch& scratch, Least least, Reader::Ranges ranges) {
-  if (ranges.empty()) return {.refusal = Refusal::invalid, .reason = "no_keys"};
   expect(scratch, least, ranges.size());
   begin(scratch.command, "READRANGEAFTER", 1 + 3 * ranges.size());
   append_number(scratch.command, static_cast<std::int64_t>(scratch.numbers.front()));
@@ -110,7 +112,7 @@ Reading Replicas::read_ranges_after(Scratch& scratch, Least least, Reader::Range
     append_number(scratch.command, range.offset);
     append_number(scratch.command, range.size);
   }
-  append_checks(scratch, ranges.front().key);
+  append_checks(scratch, ranges.empty() ? std::nullopt : std::optional(ranges.front().key));
   return ask_any(scratch);
 }
 
@@ -233,7 +235,12 @@ Reading Replicas::exchange(Connection& connection, Duration timeout, Scratch& sc
     connection.info();  // A node that was still joining may have had no id, or another.
     cluster_.bind(connection);
   }
-  if (!reading) reading.reason = scratch.reason.assign(reading.reason);
+  if (!reading) {
+    const std::span<char> copy =
+        scratch.reason.make<char>(reading.reason.size() + 1);  // C may expect a zero.
+    std::ranges::copy(reading.reason, copy.begin());
+    reading.reason = {copy.data(), reading.reason.size()};
+  }
   return reading;
 }
 

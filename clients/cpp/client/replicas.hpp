@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "client/cluster.hpp"
+#include "client/result_block.hpp"
 #include "tidecast/client.hpp"
 
 namespace tidecast::client {
@@ -20,8 +21,7 @@ class Replicas {
     std::uint64_t refused = 0;           // Which of them, if the read is refused.
     std::optional<std::size_t> keys;     // Nothing in a listing.
     std::vector<const Node*> tried;
-    std::string bytes, reason;
-    std::vector<std::optional<std::string_view>> values;
+    ResultBlock values, reason;
   };
 
   // The numbers that a read must reflect. The highest does not vouch for the others, which may have been

@@ -37,6 +37,14 @@ TEST(Client, ReportsRefusalsAndDropsADiscardedNumber) {
   EXPECT_EQ(client.sequence(), 0);
 }
 
+TEST(Client, AReadWithNoKeysTellsTheNumber) {
+  ScriptedNode node({"*1\r\n:12", "*1\r\n:13", "*1\r\n:13"});
+  Client client(options({node.server()}));
+  EXPECT_EQ(client.read(Client::Keys{}).sequence, 12);
+  EXPECT_EQ(client.read_ranges_after(5, Client::Ranges{}).sequence, 13);
+  EXPECT_THAT(node.heard(), ElementsAre("READRANGEAFTER 0", "READRANGEAFTER 12", "READRANGEAFTER 5"));
+}
+
 TEST(Client, AReadsLastTryGoesToAVoter) {
   ScriptedNode voter({"*2\r\n:4\r\n$-1"});
   const std::string info = "role:replica\r\nprimary:" + voter.server();

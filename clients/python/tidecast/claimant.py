@@ -69,5 +69,7 @@ class Claimant:
             else:
                 self._errand = _Errand(verb, int(successor))
         else:
-            self._errand = None
+            # An earlier copy may have ended this client's claim, and a write under that would be fenced.
+            if not self.claim or sends == 1:
+                self._errand = None
             raise Error(str(reply))

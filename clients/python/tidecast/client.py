@@ -193,6 +193,8 @@ class Client:
 
     def read(self, *keys: Data, after: int = 0) -> Reading:
         """State no older than `after` or `sequence`. Raises Refused."""
+        if not keys:
+            return self.read_ranges(after=after)
         words = [*map(encode_word, keys)]
         reply = self._read(lambda least: [encode_word(b"READAFTER"), least, *words], after, words)
         return Reading(reply[0], reply[1:])

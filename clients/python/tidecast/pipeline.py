@@ -24,7 +24,8 @@ _WINDOW_BYTES = 16 << 20
 _BATCH_BYTES = 16 << 10
 _MOST_CLAUSES = 1024
 _MOST_ERRAND_SENDS = 1000  # Each refusal of a claim means that another client has just taken the name.
-_WELL_FORMED = re.compile(r"(GUARD|FENCED) [0-9]{1,16} +\S|(?!GUARD|FENCED)\S")  # Of an error.
+_WELL_FORMED = re.compile(  # Of an error.
+    r"(GUARD|FENCED) [0-9]{1,16} +\S|OUTDATED [0-9]{1,16}( |$)|(?!GUARD|FENCED|OUTDATED)\S")
 
 
 class Ledger(NamedTuple):

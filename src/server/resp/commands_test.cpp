@@ -165,6 +165,14 @@ TEST_F(Commands, BadRequestsNameTheCauseAndKeepTheConnection) {
   EXPECT_EQ(client.ask(repeat("WRITE", kMaxClauses, {"ATMOSTKEY", half, "0", half, "0"})), ":3");
 }
 
+TEST_F(Commands, AReadOfNoRangesTellsTheNumber) {
+  const TestClient client = connect();
+  client.expect("PUT k v\nREADRANGEAFTER 1\n", ":1\r\n*1\r\n:1\r\n");
+  EXPECT_THAT(client.ask("READRANGEAFTER 2\n"), StartsWith("-BEHIND"));
+  client.expect("MULTI\n", "+OK\r\n");
+  EXPECT_THAT(client.ask("READRANGEAFTER 1\n"), HasSubstr("needs a key"));
+}
+
 TEST_F(Commands, AParkedReadBlocksNobodyAndIsServedWhenItsNumberComes) {
   const TestClient waiting = connect();
   EXPECT_THAT(waiting.ask("READAFTER 1 k\n"), StartsWith("-BEHIND"));

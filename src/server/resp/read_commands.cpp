@@ -160,6 +160,7 @@ void Session::check_scope(Reader::Ranges ranges) const {
 Wait Session::read_or_queue(std::uint64_t after, Reader::Ranges ranges) {
   check_scope(ranges);
   if (!transaction_) return serve_read(after, ranges, {});
+  if (ranges.empty()) fail("ERR a read inside MULTI needs a key");
   if (const Wait wait = room_to_queue(Transaction::size_of(ranges)); wait != Wait::nothing) return wait;
   transaction_->queue_read(after, ranges);
   replies_.next().status("QUEUED");
@@ -169,7 +170,7 @@ Wait Session::read_or_queue(std::uint64_t after, Reader::Ranges ranges) {
 // Each range is first cut to its share of a turn. If that may have cut a value short, the read is large.
 Wait Session::serve_read(std::uint64_t after, Reader::Ranges ranges, std::span<const std::uint16_t> parts) {
   if (replies_.awaited() > 0) return Wait::answers;
-  const std::uint32_t share = kMostBytesInTurn / ranges.size();
+  const std::uint32_t share = kMostBytesInTurn / std::max<std::size_t>(ranges.size(), 1);
   std::vector<Range>& cut = context_.cut_ranges;
   cut.assign(ranges.begin(), ranges.end());
   for (Range& range : cut) range.size = std::min(range.size, share);

@@ -1,0 +1,32 @@
+# K168: A program with a thread for each request grows without bound (open)
+
+## Found by
+
+The review of the fix of [K54](K54-result-freed-with-its-thread.md), which caused it.
+
+## How it showed
+
+A C program started a thread for each read of an 8-byte value, through one client. Each thread left 729 bytes behind until the client was closed.
+
+## Cause
+
+A result is valid until its thread's next call, which for an ended thread never comes. The library kept the thread's whole state for the sake of that result.
+
+## Fix
+
+A result now lies in blocks of its own size, and only those are kept. That is 148 bytes in the same program, of which 56 are the C++ library's. A C++ thread that only wrote leaves nothing, and nor does a session, so Java is not affected.
+
+**What remains, and why no fix exists.** Take two programs whose threads each read another value and end. One later looks at a result of its choice, which 0.5.1's headers allow, and the other looks at none. Looking is no call, so the library sees the same of both.
+It must hold every value for the first, and so holds them for the second. Only a shorter lifetime would bound that, and K54 was that lifetime: another account's limit in place of the one that was read. That is worse than growth, so K54's fix stays.
+
+## Test
+
+`test_an_ended_thread_leaves_little_memory_behind`. Its case of 250 bytes fails without the fix, and that of 10 is expected to fail.
+
+## Cost
+
+A result that is larger than the thread's last, or under half its size, takes a new allocation. That holds for the local reader in C too.
+
+## Tries and wrong guesses
+
+A `Reading` that owns its bytes would free them under a view that was taken from it, and C has no destructor. Sharing equal results bounds nothing, since each in C has its own number. Moving old ones to a file would fill a disk in place of memory.
