@@ -11,6 +11,7 @@
 
 #include "base/test_open_bug.hpp"
 #include "table/test_table.hpp"
+#include "table/viewer.hpp"
 #include "tidecast/reader.hpp"
 
 namespace tidecast::table {
@@ -42,6 +43,32 @@ TEST_F(TableFileTest, ATruncatedTableRefusesReadsUntilItIsLoadedAgain) {
     serve(table);
     EXPECT_EQ(Reader::open(file).read({"key"}).refusal, Refusal::stale) << size;
   }
+}
+
+TEST_F(TableFileTest, AReadThatWaitsThroughATruncationKeepsNoCopy) {
+  Table table(file, kCapacity);
+  const auto truncate = [&] {
+    std::filesystem::resize_file(file, 0);
+    table.memory().mend_truncation();
+    table.clear();
+  };
+  truncate();
+  ASSERT_TRUE(table.put(user("before"), {}, {1}));
+  ASSERT_TRUE(table.put(user("key"), to_bytes("old"), {1}));
+  table.publish({1});
+  serve(table);
+  Viewer viewer(table.view());
+  const std::string_view key = "key";
+  ASSERT_TRUE(viewer.read(Clock::now(), 0, {&key, 1}));
+  ASSERT_EQ(viewer.read(Clock::now(), 2, {&key, 1}).refusal, Refusal::behind);
+  const std::uint64_t secrets = table.view().secrets();
+
+  truncate();
+  ASSERT_TRUE(table.put(user("key"), to_bytes("new"), {2}));
+  table.publish({2});
+  serve(table);
+  EXPECT_THAT(viewer.retry(Clock::now()).values, ElementsAre("new"));
+  EXPECT_NE(table.view().secrets(), secrets);
 }
 
 class BlockedSignals : public TableFileTest {

@@ -33,7 +33,7 @@ void Table::rewrite_header(Condition condition) {
   if (!has_its_fixtures()) {
     header.identity = fixtures_.identity;
     header.hasher = fixtures_.hasher;
-    header.secrets.fetch_add(1, std::memory_order_release);
+    header.secrets.store(unused_number(), std::memory_order_release);
   }
   header.last_discarded.store(publication_.last_discarded.value, std::memory_order_relaxed);
   publish(applied());

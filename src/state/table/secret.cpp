@@ -10,7 +10,7 @@ void Table::set_secret(SlotSecret secret) {
   withdraw(condition());
   fixtures_.hasher.set_secret(secret);
   header.hasher = fixtures_.hasher;
-  header.secrets.fetch_add(1, std::memory_order_release);
+  header.secrets.store(unused_number(), std::memory_order_release);
   if (!blank_) empty_index();
   for (Heap::SizeClass size_class = 0; size_class < Heap::classes(); ++size_class) {
     for (std::uint64_t level = 0; level < heap_.height(size_class); ++level)
