@@ -15,18 +15,21 @@ K170 let the primary decide the write. Beyond that, a follower blamed its own ta
 
 ## Fix
 
-A patch that does not fit is verified. If the key's entry or slot is damaged, the node reloads as before. Otherwise it leaves the patch out, refuses reads before it publishes the write, and logs an error that names it. All sound tables then agree with each other and differ from the primary's, so the primary steps down and reloads. A follower that is itself the odd one reloads, as for any other difference.
+A patch that does not fit is verified. If the key's entry or slot is damaged, the node reloads as before. Otherwise the write is a misfit, and the node logs an error that names it. It still gives its table up, since that holds part of the write, but a standby counts as disagreeing and takes no snapshot for two election timeouts. So the primary steps down, and the voters turn to their own folders. A follower that is itself the odd one takes a snapshot after that wait.
 
-A start, a reload from the folder and `recover` leave the same patch out. `restore --log` and `changes --backup` still refuse it, since their log may simply not be the backup's. `--until` stops before it, and the error in the nodes' logs asks for a new backup.
+A replay of a voter's own log that fails begins again, and then looks up all of a write's keys before its first change. It leaves out every change of a misfit, and of later writes that no longer fit without it. Usual applying does no more work than before, and no snapshot spans a write that is left out.
+
+`restore --log` and `changes --backup` still refuse such a record, since their log may simply not be the backup's. `--until` stops before it, and the error in the nodes' logs asks for a new backup.
 
 ## Test
 
-`test_a_patch_of_a_key_that_only_the_primary_has_is_passed_over` puts a removed key back into the primary's table, with and without a crash of all nodes afterwards. Both cases failed before the fix. `Applier.PassesOverAPatchOfItsOwnLogOnlyIfTheTableIsNotDamaged` covers receipts and real damage. The finder's script passes since K170's fix.
+`test_a_write_to_a_key_that_only_the_primary_has_is_left_out_whole` puts a removed key back into the primary's table, with and without a crash of all nodes afterwards. Before the fix, no node served again in either case. `Applier.LeavesOutAllOfAMisfitAndOfTheWritesThatRestOnIt` and `Applier.TellsAMisfitFromDamage` cover the rest. The finder's script passes since K170's fix.
 
 ## Cost
 
-The other changes of such a write are applied, so it is applied in part. That takes a primary whose table is wrong and passes every check, which no single flip is known to cause. A start that replays the record does not log the error again.
+The write is lost though it may have been acknowledged, and its `ONCE` receipt says that it was done. No sound table can apply it, so that cannot be avoided. Nothing is served for forty election timeouts and a slow replay.
+All this takes a primary whose table is wrong and passes every check, which no single flip is known to cause.
 
 ## Tries and wrong guesses
 
-Leaving out the whole write was considered and not built: every follower would have to look up all of a write's keys before its first change.
+The first fix left out only the patch, on every node and with no reload. The cluster went on at once, but the write was applied in part, which the promises forbid.

@@ -58,22 +58,22 @@ def test_a_node_and_its_reader_outlive_the_truncation_of_its_table(cluster, size
 
 
 @pytest.mark.parametrize("crashes", [False, True])
-def test_a_patch_of_a_key_that_only_the_primary_has_is_passed_over(start_lab, crashes):
+def test_a_write_to_a_key_that_only_the_primary_has_is_left_out_whole(start_lab, crashes):
     """Old bytes are put back in the primary's table, so a removed key is there and passes every check."""
-    cluster = Cluster(start_lab(5, memory="16MiB"))
+    cluster = Cluster(start_lab(5, memory="16MiB", settings={"timers.scale": 10}))
     lab, primary = cluster.lab, cluster.await_primary()
     with lab.client() as client, open(cluster.entries[primary]["table"], "r+b") as file:
         lab.converge(client.call("WRITE", "PUT", "gone", "blocked", "PUT", "kept", "value"))
         with mmap.mmap(file.fileno(), 0) as table:
-            index = 12288
-            old = table[index:table.find(b"gone") + 32]
+            entry = table.find(b"gone") - 16
+            slot = table.find((entry // 16).to_bytes(4, "little"), 12288)
+            old = {at: table[at:at + 16] for at in (entry, slot)}
             lab.converge(client.call("REMOVE", "gone"))
-            lab.run("pause", primary)
-            table[index:index + len(old)] = old
-            lab.run("resume", primary)
-        client.send("PATCH", "gone", 0, "B")
+            for at, data in old.items():
+                table[at:at + 16] = data
+        client.send("WRITE", "PATCH", "kept", 0, "V", "PATCH", "gone", 0, "B", "PATCH", "kept", 1, "A")
         client.receive()
-    eventually(lambda: "passes over" in lab.log(5))
+    eventually(lambda: "patches bytes that" in lab.log(5))
     if crashes:
         lab.run("kill", "all")
         lab.run("start", "all")

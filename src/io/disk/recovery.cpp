@@ -9,6 +9,8 @@
 namespace tidecast::disk {
 namespace {
 
+using Misfits = writes::Applier::Misfits;
+
 LogExtent extent_of(Contents& contents) {
   const log::Point& checkpoint = contents.checkpoint.end;
   const Position end = contents.catalog.summary().end;
@@ -32,21 +34,40 @@ void load_checkpoint(const Folder& folder, Contents& contents, table::Table& tab
   }
 }
 
-void apply_log(wal::Catalog& catalog, table::Table& table, log::Point& applied, Position to) {
+bool apply_each(writes::Applier& applier, Bytes records, log::Point& applied) {
+  while (const auto record = log::take_record(records)) {
+    applied.advance(*record);
+    if (!applier.apply(*record)) return false;
+  }
+  return true;
+}
+
+void apply_log(wal::Catalog& catalog, table::Table& table, log::Point& applied, Position to,
+               Misfits misfits) {
   if (to <= applied.position) return;
-  writes::BulkApplier applier(table, writes::Applier::Source::own_log);
+  writes::BulkApplier quick(table);
+  writes::Applier careful(table, misfits);
   LogReader reader(catalog, applied.position, to);
   for (Bytes records = reader.next(); !records.empty(); records = reader.next()) {
-    if (applier.run(records, applied, false)) continue;
-    fail("a write up to {} in the log of {} does not fit the table: is `memory` lower than it was?",
-         applied.sequence.value, catalog.folder().string());
+    if (misfits == Misfits::stop ? quick.run(records, applied, false) : apply_each(careful, records, applied))
+      continue;
+    throw DoesNotFit(fmt::format(
+        "a write up to {} in the log of {} does not fit the table: is `memory` lower than it was?",
+        applied.sequence.value, catalog.folder().string()));
   }
 }
 
-}  // namespace
+// A voter must get past all that its cluster has committed. A misfit shows only once the table holds part of
+// it, so then the load begins again.
+template <class Load>
+auto load_whole_writes(const Load& load) try {
+  return load(Misfits::stop);
+} catch (const DoesNotFit&) {
+  return load(Misfits::leave_out);
+}
 
 log::Recovered replay(const Folder& folder, Contents& contents, table::Table& table, log::Ring& ring,
-                      const std::optional<log::Kept>& kept) {
+                      const std::optional<log::Kept>& kept, Misfits misfits) {
   const bool resumes = kept && may_resume(*kept, contents.promise, extent_of(contents));
   if (kept && !resumes) table.clear();
   if (contents.promise.secret != SlotSecret{}) table.set_secret(contents.promise.secret);
@@ -55,21 +76,34 @@ log::Recovered replay(const Folder& folder, Contents& contents, table::Table& ta
   log::Point start = resumes ? kept->applied : contents.checkpoint.end;
   // The bulk of the log, up to what its last record calls committed. Replay finds out about the rest.
   if (contents.catalog.summary().end > start.position)
-    apply_log(contents.catalog, table, start, last_record(contents.catalog).value().committed);
-  Replay replay(table, ring, start, folder.path().string());
+    apply_log(contents.catalog, table, start, last_record(contents.catalog).value().committed, misfits);
+  Replay replay(table, ring, start, folder.path().string(), misfits);
   contents.for_each_record(start.position, [&](const log::Record& record) { replay.add(record); });
   log::Recovered recovered = replay.finish(contents.promise);
   recovered.was_kept = resumes;
   return recovered;
 }
 
+}  // namespace
+
+log::Recovered replay(const Folder& folder, Contents& contents, table::Table& table, log::Ring& ring,
+                      const std::optional<log::Kept>& kept) {
+  return load_whole_writes([&](Misfits misfits) {
+    if (misfits == Misfits::stop) return replay(folder, contents, table, ring, kept, misfits);
+    table.clear();
+    return replay(folder, contents, table, ring, std::nullopt, misfits);
+  });
+}
+
 void replay_to(const Folder& folder, wal::Catalog& catalog, table::Table& table, Position to) {
-  table.clear();
-  log::Point applied;
-  if (std::filesystem::exists(folder.checkpoint()))
-    applied = SnapshotFile(folder.checkpoint()).load(table, &catalog);
-  apply_log(catalog, table, applied, to);
-  if (applied.position != to) fail("{} does not hold the log up to {}", folder.path().string(), to.value);
+  load_whole_writes([&](Misfits misfits) {
+    table.clear();
+    log::Point applied;
+    if (std::filesystem::exists(folder.checkpoint()))
+      applied = SnapshotFile(folder.checkpoint()).load(table, &catalog);
+    apply_log(catalog, table, applied, to, misfits);
+    if (applied.position != to) fail("{} does not hold the log up to {}", folder.path().string(), to.value);
+  });
 }
 
 }  // namespace tidecast::disk

@@ -12,8 +12,9 @@ void Replay::add(const log::Record& record) {
   while (applied_.position < std::min(record.header.committed, end_.position)) {
     const log::Record committed = *log::take_record(staged);
     if (!applier_.apply(committed)) {
-      fail("write {} in the log of {} does not fit the table: is `memory` lower than it was?",
-           committed.header.first().value, folder_);
+      throw DoesNotFit(
+          fmt::format("write {} in the log of {} does not fit the table: is `memory` lower than it was?",
+                      committed.header.first().value, folder_));
     }
     applied_.advance(committed);
   }

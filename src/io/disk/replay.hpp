@@ -2,11 +2,17 @@
 
 #include <string>
 
+#include "base/error.hpp"
 #include "log/durable.hpp"
 #include "log/ring.hpp"
 #include "writes/applier.hpp"
 
 namespace tidecast::disk {
+
+// A record of a voter's own log does not fit its table.
+struct DoesNotFit : Error {
+  using Error::Error;
+};
 
 // Recovery's pass over the log that follows a checkpoint. No I/O, so the simulator runs it too.
 //
@@ -14,12 +20,9 @@ namespace tidecast::disk {
 class Replay {
  public:
   // The table holds the state at `start`. Errors name `folder`.
-  Replay(table::Table& table, log::Ring& ring, const log::Point& start, std::string folder)
-      : applier_(table, writes::Applier::Source::own_log),
-        ring_(ring),
-        folder_(std::move(folder)),
-        applied_(start),
-        end_(start) {}
+  Replay(table::Table& table, log::Ring& ring, const log::Point& start, std::string folder,
+         writes::Applier::Misfits misfits = writes::Applier::Misfits::stop)
+      : applier_(table, misfits), ring_(ring), folder_(std::move(folder)), applied_(start), end_(start) {}
 
   // The next record. Throws if it does not follow, or if the table or the ring is too small.
   void add(const log::Record& record);

@@ -168,7 +168,7 @@ bool Follower::confirm(Instant now) {
                         matched_ ? log.synced() : Position{},
                         newest_stamp_,
                         log.joined(),
-                        disagrees_since_ && catch_up_.is_whole(),
+                        (disagrees_since_ && catch_up_.is_whole()) || now < objects_until_,
                         agrees_ && catch_up_.is_whole(),
                         agreed_};
   confirmed_.agrees = confirm.agrees;  // These alone can wait for the next stamp.
@@ -192,12 +192,10 @@ bool Follower::apply(Instant now) {
   const std::size_t budget = (may_take_more ? 3 : 1) * Log::kApplyBudget;
   const std::uint64_t misfits = log.misfits();
   if (has_work && !log.apply(hash_check_ ? hash_check_->position : Position{}, budget)) {
+    // If it is the primary's table that is wrong, the standbys depose it by then.
+    if (log.misfits() != misfits) objects_until_ = now + 2 * context_.timers().election;
     context_.on_damage("a write does not fit it");
     return true;
-  }
-  if (log.misfits() != misfits) {
-    suspect_ = true;  // Until the hashes are compared.
-    context_.withdraw(table::Condition::damaged);
   }
   check_hash(now);
   const bool may_serve = !suspect_ && catch_up_.is_whole() && (log.joined() || !context_.settings.is_voter());
@@ -247,6 +245,7 @@ void Follower::report_flow(Instant now, Position before) {
 // A voter's snapshot replaces its log, so it must hold all that the voter has confirmed. Starting no earlier
 // than the primary's table also lets the tail begin with the frames that arrive now.
 void Follower::request_snapshot(Instant now) {
+  if (now < objects_until_) return;
   catch_up_.request_snapshot(now, std::max(context_.log.needed(), primary_applied_));
 }
 

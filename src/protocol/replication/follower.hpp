@@ -106,6 +106,7 @@ class Follower {
   bool suspect_;
   bool agrees_ = false;  // This table's hash was this primary's, when they were last compared.
   Position agreed_;
+  Instant objects_until_ = Instant::min();  // After a misfit it disagrees, and takes no snapshot.
   std::optional<HashCheck> hash_check_;
   std::optional<Instant> disagrees_since_;
 };

@@ -1,5 +1,7 @@
 #include "writes/applier.hpp"
 
+#include "writes/misfits.hpp"
+
 namespace tidecast::writes {
 namespace {
 
@@ -22,7 +24,7 @@ constexpr std::size_t kMostPreparedBytes = 64 * 1024;
 
 }  // namespace
 
-Applier::Applier(table::Table& table, Source source) : table_(table), source_(source) {}
+Applier::Applier(table::Table& table, Misfits misfits) : table_(table), misfits_(misfits) {}
 
 void Applier::prepare(const log::Record& record) {
   if (record.header.kind != log::RecordKind::writes || record.body.size() > kMostPreparedBytes) return;
@@ -45,7 +47,12 @@ void Applier::guess(Prepared& prepared) {
   prefetch_entries(table_.view(), prepared.plan.steps());
 }
 
-bool Applier::apply(const log::Record& record) { return run(record, false); }
+bool Applier::apply(const log::Record& record) {
+  if (misfits_ == Misfits::stop || record.header.kind != log::RecordKind::writes) return run(record, false);
+  if (!unprepared_.make(record, table_.view())) return false;
+  leave_out_misfits(unprepared_, table_);
+  return !table_.is_damaged() && run(record, unprepared_, true);  // A receipt may have no record to go to.
+}
 
 bool Applier::replay(const log::Record& record) { return run(record, true); }
 
@@ -116,7 +123,7 @@ bool Applier::perform(const Plan& plan, const Plan::Step& step, bool skip_misfit
     case Plan::Action::patch:
     case Plan::Action::usual_patch:
       return table_.patch(key, step.offset, {step.bytes, step.size}, by) || skip_misfits ||
-             pass_over(key, by);
+             stop_at({&key, 1}, by);
     case Plan::Action::remove: table_.remove(key, by); return !table_.is_damaged();
     case Plan::Action::forget:
       OnceRecord(key.bytes, step.is_displaced).forget(table_, step.offset, by);
@@ -131,17 +138,15 @@ bool Applier::perform(const Plan& plan, const Plan::Step& step, bool skip_misfit
   const Plan::ReceiptRun& run = plan.run(step);
   const auto added = run.add(table_, (&step)[-1].hash, step.hash, plan.receipts(run), run.last_write);
   if (added != OnceRecord::Added::entry_missing) return added == OnceRecord::Added::yes;
-  return skip_misfits ||
-         std::ranges::all_of(std::array{run.head_key(), run.page_key()}, [&](std::string_view part) {
-           return pass_over(table_.view().key(table::Space::system, part), run.last_write);
-         });
+  const std::array parts{table_.view().key(table::Space::system, run.head_key()),
+                         table_.view().key(table::Space::system, run.page_key())};
+  return skip_misfits || stop_at(parts, run.last_write);
 }
 
-bool Applier::pass_over(const table::Key& key, Sequence by) {
-  if (source_ != Source::own_log || !table_.verify(key, table_.view().locate(key).offset)) return false;
-  table_.withdraw(table::Condition::damaged);
-  passed_over_ = by;
-  return true;
+bool Applier::stop_at(std::span<const table::Key> missed, Sequence by) {
+  for (const table::Key& key : missed) table_.find_verified(key);
+  if (!table_.is_damaged()) misfit_ = by;
+  return false;
 }
 
 }  // namespace tidecast::writes

@@ -14,9 +14,9 @@ constexpr std::size_t kMostThreads = 8;
 
 std::size_t BulkApplier::usual_threads() { return std::min(allowed_cores().size(), kMostThreads); }
 
-BulkApplier::BulkApplier(table::Table& table, Applier::Source source, std::size_t threads)
+BulkApplier::BulkApplier(table::Table& table, std::size_t threads)
     : table_(table),
-      applier_(table, source),
+      applier_(table),
       workers_(threads, Worker{std::vector<std::vector<Patch>>(threads)}),
       is_moved_(kMovedKeySlots),
       barrier_(static_cast<std::ptrdiff_t>(threads)) {
@@ -40,11 +40,7 @@ bool BulkApplier::run(Bytes records, log::Point& point, bool skip_misfits) {
   plans_.resize(std::max(plans_.size(), records_.size()));
   barrier_.arrive_and_wait();
   work(0);
-  for (Worker& worker : workers_) {
-    table_.add_to_hash(std::exchange(worker.hash_change, 0));
-    for (const Patch& misfit : std::exchange(worker.misfits, {}))
-      if (!applier_.pass_over(misfit.user_key(), misfit.by)) has_failed_ = true;
-  }
+  for (Worker& worker : workers_) table_.add_to_hash(std::exchange(worker.hash_change, 0));
   if (has_failed_) return false;
 
   for (std::size_t index = 0; index < records_.size(); index++) {
@@ -101,7 +97,7 @@ void BulkApplier::patch(std::span<Patch> patches, Worker& worker) {
     for (const Patch& patch : burst) {
       const bool fits = (patch.is_usual && patcher.try_usual(patch, patch.by)) ||
                         patcher.patch(patch.user_key(), patch.offset, {patch.bytes, patch.size}, patch.by);
-      if (!fits && !skip_misfits_) worker.misfits.push_back(patch);
+      if (!fits && !skip_misfits_) has_failed_ = true;
     }
   }
   worker.hash_change += patcher.hash_change();

@@ -19,8 +19,7 @@ class BulkApplier {
   // One for each core, up to the number at which the disk is the limit.
   static std::size_t usual_threads();
 
-  explicit BulkApplier(table::Table& table, Applier::Source source = Applier::Source::any_log,
-                       std::size_t threads = usual_threads());
+  explicit BulkApplier(table::Table& table, std::size_t threads = usual_threads());
   ~BulkApplier();
 
   // Does what Applier::apply() would for each of these whole records, or replay() if `skip_misfits`.
@@ -35,7 +34,6 @@ class BulkApplier {
   struct alignas(kCacheLine) Worker {
     std::vector<std::vector<Patch>> patches;  // From its records, for each worker.
     std::uint64_t hash_change = 0;
-    std::vector<Patch> misfits;
   };
 
   void work(std::size_t worker);

@@ -150,24 +150,42 @@ TEST(Applier, RefusesAReasonThatItDoesNotKnow) {
   EXPECT_EQ(replica.table.used(), 0);
 }
 
-TEST(Applier, PassesOverAPatchOfItsOwnLogOnlyIfTheTableIsNotDamaged) {
+TEST(Applier, LeavesOutAllOfAMisfitAndOfTheWritesThatRestOnIt) {
   Primary primary;
-  primary.write({once("c", 1), put("k", "value")});
-  primary.write({once("c", 2), patch("k", 1, "x"), put("other", "value")});
-  const log::Record first = primary.pending.front().view(), second = primary.pending.back().view();
-  Primary empty, damaged;
-  Applier own(empty.table, Applier::Source::own_log);
-  EXPECT_TRUE(own.apply(second));
-  EXPECT_EQ(own.take_passed_over(), Sequence{2});
-  EXPECT_EQ(empty.value("other"), "value");
-
-  ASSERT_TRUE(damaged.applier.apply(first));
-  const std::uint64_t entry = damaged.table.view().locate({table::Space::user, "k"}).offset;
-  damaged.table.memory().data()[entry + table::kKeyOffset] ^= std::byte{1};
-  EXPECT_FALSE(Applier(damaged.table, Applier::Source::own_log).apply(second));
+  primary.write({put("ghost", "value")});
+  std::vector<Buffer> batch(1);
+  for (const Clauses& write :
+       {Clauses{put("a", "first"), put("b", "first")},
+        Clauses{once("c", 1), remove("a"), put("new", "value"), patch("ghost", 0, "x")},
+        Clauses{patch("b", 0, "F"), patch("new", 0, "x")},
+        Clauses{put("own", "value"), patch("own", 0, "V"), patch("b", 1, "I")}})
+    encode_write(write, batch[0]);
+  primary.sequence(batch);
+  Primary sound;
+  ASSERT_TRUE(Applier(sound.table, Applier::Misfits::leave_out).apply(primary.pending.back().view()));
+  EXPECT_EQ(sound.value("a"), "first");
+  EXPECT_EQ(sound.value("b"), "fIrst");
+  EXPECT_EQ(sound.value("new"), std::nullopt);
+  EXPECT_EQ(sound.value("own"), "Value");
+  EXPECT_EQ(sound.table.once_names(), 1U);
 }
 
-TEST(Applier, InAnotherLogOnlyReplaySkipsAPatchThatDoesNotFit) {
+TEST(Applier, TellsAMisfitFromDamage) {
+  Primary primary;
+  primary.write({put("k", "value")});
+  primary.write({patch("k", 1, "x")});
+  Primary empty, damaged;
+  EXPECT_FALSE(empty.applier.apply(primary.pending.back().view()));
+  EXPECT_EQ(empty.applier.take_misfit(), Sequence{2});
+
+  ASSERT_TRUE(damaged.applier.apply(primary.pending.front().view()));
+  const std::uint64_t entry = damaged.table.view().locate({table::Space::user, "k"}).offset;
+  damaged.table.memory().data()[entry + table::kKeyOffset] ^= std::byte{1};
+  EXPECT_FALSE(damaged.applier.apply(primary.pending.back().view()));
+  EXPECT_EQ(damaged.applier.take_misfit(), std::nullopt);
+}
+
+TEST(Applier, OnlyReplaySkipsAPatchThatDoesNotFit) {
   Primary primary;
   primary.write({put("k", "value")});
   primary.write({patch("k", 1, "x")});

@@ -1,0 +1,58 @@
+#include "writes/misfits.hpp"
+
+#include <map>
+#include <set>
+
+namespace tidecast::writes {
+namespace {
+
+using Action = Plan::Action;
+using Size = std::optional<std::size_t>;  // Of a value, if its key exists.
+using Sizes = std::map<std::string_view, Size>;
+
+bool is_patch(const Plan::Step& step) {
+  return step.action == Action::patch || step.action == Action::usual_patch;
+}
+
+bool changes_key(const Plan::Step& step) {
+  return is_patch(step) || step.action == Action::put || step.action == Action::remove;
+}
+
+std::set<std::uint32_t> find_misfits(std::span<const Plan::Step> steps, table::Table& table) {
+  std::set<std::uint32_t> misfits;
+  Sizes before, within;  // What earlier writes have changed, and what this one has.
+  const auto size_of = [&](const table::Key& key) -> Size {
+    for (const Sizes* sizes : {&within, &before})
+      if (const auto found = sizes->find(key.bytes); found != sizes->end()) return found->second;
+    const std::optional<table::Entry> entry = table.find_verified(key);
+    return entry ? Size(entry->value.size()) : std::nullopt;
+  };
+  std::uint32_t write = 0;
+  for (const Plan::Step& step : steps) {
+    if (!changes_key(step)) continue;
+    if (step.write != write) {
+      if (!misfits.contains(write))
+        for (const auto& [key, size] : within) before[key] = size;
+      within.clear();
+      write = step.write;
+    }
+    if (!is_patch(step)) {
+      within[step.user_key().bytes] = step.action == Action::put ? Size(step.size) : std::nullopt;
+    } else if (size_of(step.user_key()) < std::size_t{step.offset} + step.size) {
+      misfits.insert(write);
+    }
+  }
+  return misfits;
+}
+
+}  // namespace
+
+void leave_out_misfits(Plan& plan, table::Table& table) {
+  const std::set<std::uint32_t> misfits = find_misfits(plan.steps(), table);
+  plan.drop_steps([&](const Plan::Step& step) {
+    const bool is_change = changes_key(step) || step.action == Action::forget || step.action == Action::claim;
+    return is_change && misfits.contains(step.write);
+  });
+}
+
+}  // namespace tidecast::writes

@@ -1,0 +1,14 @@
+// A misfit is a write with a patch that does not fit a sound table. Only a primary whose table was wrong
+// decides one. It may be committed all the same, and no table can apply it whole.
+#pragma once
+
+#include "table/table.hpp"
+#include "writes/plan.hpp"
+
+namespace tidecast::writes {
+
+// Takes all the changes of each misfit out of the plan, and leaves its receipt. It looks up every key, so it
+// is slow. The table may turn out to be damaged.
+void leave_out_misfits(Plan& plan, table::Table& table);
+
+}  // namespace tidecast::writes
