@@ -23,16 +23,19 @@ Eviction ignored blocks of up to 16 KiB, and did not see a large read's refund, 
 `src/server/resp/grants.hpp` is the one place that says who may take memory. Growth is free up to two thirds of the budget, so a stalled request holds only what it sent. Beyond that a request needs a grant for all that it may yet need, and grants are given in order.
 One grant at a time may exceed a budget that is smaller than a request. While anyone waits, small writes are held to a sixteenth of the budget. Eviction takes any charged block, spares connections that wait for the node, and counts down what it frees.
 
-**What remains.** Stalled clients that have really sent more than the budget still make a large request wait for their eviction, since the promise forbids one before 2 s. Both scripts' cases now take 2.2 and 2.4 s, counted from a second after the stall began.
-Serving first a request that has wholly arrived would need its bytes, which TLS hides until they are read. That has not been built.
+A request whose bytes are in its socket, or a reply that the socket has room for, needs memory only for a moment. One connection at a time on each thread may pass the line with such a one, of up to 512 KiB. Behind 400 stalled requests
+in 16 MiB, writes of 6 and 12 kB and a read of 6 kB waited over 2 s for an eviction, and now do not.
+
+**What remains, and why no fix exists.** What is larger than its socket's buffer still waits for the eviction, and so does everything once a client that stalls between two words has the pass. Both scripts' cases take 2.2 and 2.4 s, counted from a second after the stall began.
+Until a client stalls, it is the same as an honest one, so any memory that would be lent to that one can be filled by those that stall. The promises bound that memory, and forbid taking it back before 2 s.
 
 ## Test
 
-`src/server/resp/memory_test.cpp`. `HoardersHoldUpNoLargeWrite` is expected to fail, for what remains. Two tests of eviction stalled 10 and 16 requests at 70 kB, which no longer fills 16 MiB, so they now stall 140 and 160.
+`src/server/resp/memory_test.cpp`. `WhatItsSocketTakesWhole…` fails without the pass. `HoardersHoldUpNoLargeWrite` is expected to fail, for what remains. Two tests of eviction stalled 10 and 16 requests at 70 kB, which no longer fills 16 MiB, so they now stall 140 and 160.
 
 ## Cost
 
-A request over 64 KiB is copied as its buffer doubles, up to four times. Every request pays one more branch, and every write the test of whether memory is full.
+A request over 64 KiB is copied as its buffer doubles, up to four times. Every request pays one more branch, and every write the test of whether memory is full. While memory is short, one that would wait costs up to two system calls more.
 
 ## Tries and wrong guesses
 

@@ -44,6 +44,7 @@ void Connection::tidy_memory() {
   Grant& grant = session_.grant();
   if (wait_ != Wait::memory) grant.leave_line();
   if (input_.charged() == 0 && !session_.in_transaction()) grant.release();
+  if (memory_held() == 0) grant.end_pass();
 }
 
 bool Connection::waits_for_node() {
@@ -70,13 +71,27 @@ std::size_t Connection::share() const {
   return session_.authenticated() ? context_.memory.share() : kMaxBytesBeforeLogin;
 }
 
+bool Connection::has_memory_for_reply(std::size_t bytes) {
+  Grant& grant = session_.grant();
+  return grant.covers(bytes) ||
+         (session_.replies().size() + bytes <= socket_.room_to_send() && grant.passes(memory_held() + bytes));
+}
+
+// A transaction goes on after this request, so it cannot pass.
+bool Connection::has_memory_for_input(std::size_t bytes) {
+  Grant& grant = session_.grant();
+  return grant.covers(bytes) ||
+         (!session_.in_transaction() && input_.size() + socket_.bytes_waiting() >= needed_ &&
+          grant.passes(memory_held() + bytes));
+}
+
 Wait Connection::receive() {
   std::size_t limit = std::min(kReadBytes, share());
   if (needed_ > limit) {
     // The room grows with what arrives, so a client that stalls holds only what it has sent.
     const std::size_t room = input_.capacity();
     limit = input_.size() < room ? room : std::max(2 * room, limit);
-    if (limit > room && !session_.grant().covers(limit)) return Wait::memory;
+    if (limit > room && !has_memory_for_input(limit)) return Wait::memory;
     // While memory is short, little of the next request is taken, since no grant covers that.
     if (context_.memory.crowded() || session_.grant().size() > 0)
       limit = std::min(limit, needed_ + Memory::kAllowance);

@@ -35,6 +35,8 @@ class Connection {
   bool sits_on_grant(Duration time) {
     return session_.grant().size() > 0 && wait_ == Wait::input && context_.now - awaited_since_ >= time;
   }
+  // If not, it is in the line for a grant.
+  bool has_memory_for_reply(std::size_t bytes);
   bool has_unsent_replies() { return !socket_.broken() && session_.replies().size() > 0; }
 
   // The Worker's record of which of its lists holds this connection.
@@ -46,6 +48,7 @@ class Connection {
 
   Wait serve();
   std::size_t share() const;
+  bool has_memory_for_input(std::size_t bytes);
   Wait receive();
   Wait run_requests();
   Wait run_window();

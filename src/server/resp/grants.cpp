@@ -16,6 +16,7 @@ void Overdraft::leave(const Grants& thread) {
 }
 
 Grant::~Grant() {
+  end_pass();
   leave_line();
   release();
 }
@@ -27,6 +28,17 @@ bool Grant::covers(std::size_t bytes) {
   wanted_ = std::max(bytes, kWholeRequest);
   if (grants_.line_.front() == this && grants_.has_room_for_next()) grants_.grant_next();
   return size_ > 0;
+}
+
+bool Grant::passes(std::size_t held) {
+  constexpr std::size_t kMostPassing = 512 * 1024;
+  if (held > std::min(kMostPassing, grants_.memory_.budget() / 16)) return false;
+  if (!grants_.passing_) grants_.passing_ = this;
+  return grants_.passing_ == this;
+}
+
+void Grant::end_pass() {
+  if (grants_.passing_ == this) grants_.passing_ = nullptr;
 }
 
 void Grant::leave_line() {

@@ -3,6 +3,9 @@
 // A request that grows piece by piece can hold memory while it waits for more, so such growth is free only up
 // to two thirds of the budget. Beyond that it needs a grant, which covers all that the request may yet need.
 // So the last third always serves some request to its end. Grants are given in the order asked.
+//
+// A request that has arrived, or a reply that its socket can take, needs memory only for a moment. So one
+// connection at a time may pass the line with such a one.
 #pragma once
 
 #include <list>
@@ -38,6 +41,10 @@ class Grant {
 
   // Whether the connection may take that much now. If not, it is in the line.
   bool covers(std::size_t bytes);
+  // Call it only if the client will not be waited for. `held` is all that the connection will then hold.
+  bool passes(std::size_t held);
+  // Once it holds nothing.
+  void end_pass();
   void leave_line();
   void release();
   // Releases it because its request has run.
@@ -93,6 +100,7 @@ class Grants {
   Overdraft& overdraft_;
   std::list<Grant*> line_;
   std::list<Grant*> holders_;
+  const Grant* passing_ = nullptr;
   std::size_t granted_ = 0;
   bool in_overdraft_line_ = false;
   bool is_overdrawn_ = false;

@@ -46,6 +46,37 @@ TEST_F(SmallBudget, HoardersAreEvictedAndSmallRequestsNeverWait) {
   honest.expect(large, ":2\r\n");
 }
 
+TEST_F(SmallBudget, WhatItsSocketTakesWholePassesTheLineOneAtATime) {
+  const std::string value(9000, 'v');
+  connect().expect(request({"PUT", "k", value}), ":1\r\n");
+  Services services{config, *node, Replaceable(std::make_shared<const Credentials>(config.clients)),
+                    Ration(1)};
+  Context context(services, 1);
+  context.memory.charge(config.clients.buffer_memory + 1);
+  std::vector<Fd> clients;
+  std::list<Connection> connections;
+  const auto settle = [&](const std::string& sent) {
+    std::array<int, 2> ends{};
+    EXPECT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends.data()), 0);
+    EXPECT_EQ(send(clients.emplace_back(ends[0]).get(), sent.data(), sent.size(), 0), sent.size());
+    Connection& connection =
+        connections.emplace_back(context, Arrival{nullptr, Socket(Fd(ends[1]), nullptr), {Role::write}});
+    Wait wait = Wait::turn;
+    while (wait == Wait::turn) wait = connection.advance();
+    return wait;
+  };
+
+  const std::string whole = request({"READ", "none", value});  // Its error comes only once all is read.
+  EXPECT_EQ(settle(whole.substr(0, 8000)), Wait::memory);
+  for (const std::string& sent : {whole, std::string("READ k\n")}) {
+    EXPECT_EQ(settle(sent), Wait::input);
+    EXPECT_NE(await_events(clients.back().get(), POLLIN, 0s), 0);
+  }
+  const std::string unfinished = "*4" + whole.substr(2);
+  EXPECT_EQ(settle(unfinished), Wait::input);
+  EXPECT_EQ(settle(unfinished), Wait::memory);
+}
+
 TEST_F(SmallBudget, HoardersHoldUpNoLargeWrite) {
   const TestClient honest = connect();
   const auto hoarders = stall(400, 70'000, honest);

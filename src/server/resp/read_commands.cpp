@@ -2,7 +2,7 @@
 #include <thread>
 
 #include "base/text_number.hpp"
-#include "resp/session.hpp"
+#include "resp/connection.hpp"
 
 namespace tidecast::resp {
 namespace {
@@ -188,7 +188,7 @@ Wait Session::serve_read(std::uint64_t after, Reader::Ranges ranges, std::span<c
   patience_.stop();
   const bool is_large = left_out > 0;
   if (is_large) size += left_out + kLargeReadOverhead;
-  if (!grant_.covers(size)) return Wait::memory;
+  if (!writer_.connection->has_memory_for_reply(size)) return Wait::memory;
   if (is_large) return start_large_read(reading.sequence, ranges, parts, size);
 
   replies_.ready().reserve(size);
@@ -308,7 +308,7 @@ Wait Session::list(Words words) {
   patience_.stop();
   std::size_t size = 3 * Encoder::kMostFraming;
   for (const auto& key : page.values) size += Encoder::kMostFraming + key.value_or("").size();
-  if (!grant_.covers(size)) return Wait::memory;
+  if (!writer_.connection->has_memory_for_reply(size)) return Wait::memory;
 
   Encoder out = replies_.next();
   out.array(2 + page.values.size());

@@ -2,6 +2,7 @@
 
 #include <openssl/err.h>
 #include <sys/epoll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <csignal>
@@ -152,6 +153,21 @@ std::size_t Socket::send_tls(std::string_view bytes) {
     total += sent;
   }
   return total;
+}
+
+std::size_t Socket::bytes_waiting() const {
+  int bytes = 0;
+  ioctl(fd_.get(), FIONREAD, &bytes);
+  // OpenSSL does not say how much it has read ahead.
+  return bytes + (tls_ && SSL_has_pending(tls_.get()) != 0 ? 2 * SSL3_RT_MAX_PLAIN_LENGTH : 0);
+}
+
+std::size_t Socket::room_to_send() const {
+  int buffer = 0, unsent = 0;
+  socklen_t size = sizeof buffer;
+  getsockopt(fd_.get(), SOL_SOCKET, SO_SNDBUF, &buffer, &size);
+  ioctl(fd_.get(), TIOCOUTQ, &unsent);
+  return writable_ ? std::max(buffer / 2 - unsent, 0) : 0;  // The other half is for the kernel's own use.
 }
 
 void Socket::finish() {

@@ -54,6 +54,10 @@ class Socket {
   void finish();
   void close();
 
+  // Estimates of what receive() could give, and send() would take, with no help from the client.
+  std::size_t bytes_waiting() const;
+  std::size_t room_to_send() const;
+
   bool readable() const { return readable_; }
   // The client will send no more, though some of what it sent may be unread.
   bool hung_up() const { return hung_up_; }
