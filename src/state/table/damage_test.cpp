@@ -136,6 +136,7 @@ TEST_F(DamagedHoles, ARemovalDoesNotLinkItsCellToTheList) {
 TEST_F(Damage, AnyFieldOfTheHeaderThatCanMisleadIsFoundAndWrittenAgain) {
   const std::pair<std::size_t, std::size_t> fields[] = {{offsetof(Header, identity), sizeof(Identity)},
                                                         {offsetof(Header, hasher), sizeof(Hasher)},
+                                                        {offsetof(Header, stride), 8},
                                                         {offsetof(Header, deadline_ns), 8},
                                                         {offsetof(Header, applied), 8},
                                                         {offsetof(Header, last_discarded), 8},
@@ -226,6 +227,7 @@ TEST_F(DamagedReads, NoBitOfAnEntryItsSlotOrTheHasherMakesOneWrong) {
     expect_right_or_refused([&] { flip(place_of(7).offset, bit); });
     expect_right_or_refused([&] { flip(View::slot_offset(place_of(7).index), bit % 64); });
     expect_right_or_refused([&] { flip(offsetof(Header, hasher), bit % (8 * sizeof(Hasher))); });
+    expect_right_or_refused([&] { flip(offsetof(Header, stride), bit % 64); });
   }
 }
 

@@ -32,8 +32,7 @@ void Table::rewrite_header(Condition condition) {
   Header& header = memory_.header();
   if (!has_its_fixtures()) {
     header.identity = fixtures_.identity;
-    header.hasher = fixtures_.hasher;
-    header.secrets.store(unused_number(), std::memory_order_release);
+    fixtures_.store_hashing(header);
   }
   header.last_discarded.store(publication_.last_discarded.value, std::memory_order_relaxed);
   publish(applied());

@@ -10,9 +10,14 @@ namespace tidecast::table {
 struct Fixtures {
   Identity identity;
   Hasher hasher;
+  std::uint64_t stride = 0;
+
+  // In secret.cpp.
+  void set_secret(SlotSecret secret);
+  void store_hashing(Header& header) const;
 
   bool agrees_with(const Header& header) const {
-    return header.identity == identity && header.hasher == hasher;
+    return header.identity == identity && header.hasher == hasher && header.stride == stride;
   }
 };
 

@@ -32,14 +32,15 @@ constexpr std::size_t kMostKeysSeen = 4096;
 constexpr std::size_t kMostKeys = 1000;
 constexpr std::size_t kMostKeyBytes = 128 * 1024;
 
-constexpr std::uint64_t kSlotsAhead = 128;
+// For the entries of a run. Its slots are fetched twice as early.
+constexpr std::uint64_t kRanksAhead = 128;
 
 constexpr Reading kBadCursor{.refusal = Refusal::invalid, .reason = "bad_cursor"};
 
-// For the slot at `index`, which is `walked` slots after the first of a run of `run`.
-bool is_of_another_run(const View& view, std::uint64_t index, std::uint64_t walked, std::uint64_t run) {
+// For the slot at `index`, which is `walked` slots after the first of a run.
+bool is_of_another_run(const View& view, std::uint64_t index, std::uint64_t walked) {
   const std::uint64_t distance = view.slot(index).distance();
-  if (distance < Slot::kFar) return walked - distance >= run;
+  if (distance < Slot::kFar) return walked - distance >= View::kStripeSlots;
   return walked < Slot::kFar || true_distance(view, index);
 }
 
@@ -62,12 +63,12 @@ Listing Lister::list(const View& view, Instant now, std::string_view prefix, std
   found_.clear();
   text_.clear();
   const std::uint64_t least_hash = place << kPlaceShift;
-  const std::uint64_t first = view.home(least_hash) / View::kStripeSlots * View::kStripeSlots;
+  const std::uint64_t first = view.rank(least_hash) / View::kStripeSlots * View::kStripeSlots;
   std::uint64_t end = first;
   while (end < view.slots() && end - first < kMostSlots && !is_page_full() && list_run(view, end, prefix))
     end += View::kStripeSlots;
 
-  // Every hash under `next` has its home before `end`.
+  // Every hash under `next` has its rank before `end`.
   const bool is_last = end >= view.slots();
   const std::uint64_t next = is_last ? 0 : (__uint128_t{end} << kPlaceBits) / view.slots();
   const std::uint64_t sequence = newest_whole(header);
@@ -76,7 +77,7 @@ Listing Lister::list(const View& view, Instant now, std::string_view prefix, std
   if ((!is_last && next <= place) || header.generation.load(std::memory_order_acquire) != generation ||
       header.last_discarded.load(std::memory_order_acquire) != last_discarded)
     return {Viewer::stale(view, now, Viewer::kBusy)};
-  if (!Mark::is_intact(sequence | last_discarded))
+  if (!Mark::is_intact(sequence | last_discarded | header.stride))
     return {Viewer::stale(view, now, name(Condition::damaged))};
   // The earlier pages may lack a key whose removal was discarded, or have been in another order.
   if (!is_ours) return {kBadCursor};
@@ -103,16 +104,16 @@ bool Lister::is_page_full() const {
   return keys_seen_ >= kMostKeysSeen || found_.size() >= kMostKeys || text_.size() >= kMostKeyBytes;
 }
 
-// Adds the keys whose homes are in the stripe's run of slots at `first`, as they are at one number.
+// Adds the keys whose homes are in the stripe's run of slots for `rank`, as they are at one number.
 // False, with none added, if a write is creating, moving or removing one of the stripe's keys, or if
 // one of them is damaged.
-bool Lister::list_run(const View& view, std::uint64_t first, std::string_view prefix) {
+bool Lister::list_run(const View& view, std::uint64_t rank, std::string_view prefix) {
   const std::uint64_t sequence = newest_whole(view.header());
   const std::size_t found_before = found_.size();
-  const std::uint64_t run = std::min(View::kStripeSlots, view.slots() - first);
-  for (std::uint64_t ahead = first + kSlotsAhead; ahead < std::min(first + kSlotsAhead + run, view.slots());
-       ++ahead)
-    view.prefetch(view.entry_in(ahead), kKeyOffset + kBlock);
+  const std::uint64_t first = view.run_at(rank), ahead = view.run_at(rank + kRanksAhead);
+  view.prefetch(View::slot_offset(view.run_at(rank + 2 * kRanksAhead)), 2 * View::kStripeSlots * kSlotBytes);
+  for (std::uint64_t index = ahead; index < ahead + View::kStripeSlots; ++index)
+    view.prefetch(view.entry_in(index), kKeyOffset + kBlock);
 
   // Those keys lie before the first empty slot after the run.
   std::uint64_t index = first;
@@ -120,10 +121,10 @@ bool Lister::list_run(const View& view, std::uint64_t first, std::string_view pr
   for (std::uint64_t walked = 0; walked < view.slots(); ++walked, index = view.after(index)) {
     const Slot slot = view.slot(index);
     if (!slot.empty()) {
-      is_sound &= look_at(view, slot, first, prefix) || is_of_another_run(view, index, walked, run);
+      is_sound &= look_at(view, slot, first, prefix) || is_of_another_run(view, index, walked);
     } else {
       is_sound &= view.is_vacant(slot);
-      if (walked + 1 >= run) break;
+      if (walked + 1 >= View::kStripeSlots) break;
     }
   }
   fence<std::memory_order_acquire>();

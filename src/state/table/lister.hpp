@@ -32,7 +32,7 @@ class Lister {
     std::size_t size;
   };
 
-  bool list_run(const View& view, std::uint64_t first, std::string_view prefix);
+  bool list_run(const View& view, std::uint64_t rank, std::string_view prefix);
   bool look_at(const View& view, Slot slot, std::uint64_t first, std::string_view prefix);
   bool is_page_full() const;
 

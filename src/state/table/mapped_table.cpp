@@ -42,8 +42,8 @@ Identity read_identity(int fd, std::uint64_t file_size, const std::string& file)
   if (identity.version != Identity::kVersion)
     throw std::runtime_error(file + " is a table of format " + std::to_string(identity.version) +
                              ", and this reader knows only format " + std::to_string(Identity::kVersion));
-  if (identity.size != file_size || identity.slots != ~identity.slots_inverted || identity.slots == 0 ||
-      identity.slots > file_size / kSlotBytes ||
+  if (identity.size != file_size || identity.slots != ~identity.slots_inverted ||
+      identity.slots < View::kStripeSlots || identity.slots > file_size / kSlotBytes ||
       heap_offset(identity.slots, file_size) + kTailBytes > file_size)
     throw std::runtime_error("the table " + file + " is truncated or damaged: restart its node");
   return identity;

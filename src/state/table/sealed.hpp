@@ -22,6 +22,8 @@ class Sealed {
   [[gnu::always_inline]] void store(T value, std::memory_order order = std::memory_order_seq_cst) {
     word_.store(turn(static_cast<std::uint64_t>(value)), order);
   }
+  // Twice its number, with no look at its parity.
+  [[gnu::always_inline]] std::uint64_t doubled() const { return word_.load(std::memory_order_relaxed) << 1; }
   operator T() const { return load(); }  // NOLINT(google-explicit-constructor): as std::atomic.
 
  private:

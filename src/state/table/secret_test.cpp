@@ -1,6 +1,5 @@
 #include <set>
 
-#include "base/test_open_bug.hpp"
 #include "table/lister.hpp"
 #include "table/spans.hpp"
 #include "table/test_table.hpp"
@@ -45,7 +44,7 @@ TEST(Secret, KeysChosenForOneSlotAreSpreadInAnyOtherTable) {
   }
 }
 
-// It keeps only the keys of a listing's first page, whose slots are the lowest.
+// It keeps only the keys of a listing's first page, whose hashes are the lowest.
 TEST(Secret, AWriterThatCanListBuildsNoLongRun) {
   Table table(1 << 20);
   serve(table);
@@ -61,7 +60,18 @@ TEST(Secret, AWriterThatCanListBuildsNoLongRun) {
     for (const std::string& key : tried)
       if (!kept.contains(key)) table.remove(user(key), {1});
   }
-  expect_open_bug("K38", [&] { EXPECT_LT(longest_run(table.view()), 200U); });
+  EXPECT_LT(longest_run(table.view()), 200U);
+}
+
+TEST(Secret, EachRunOfHashesHasARunOfSlotsToItself) {
+  for (const std::uint64_t capacity : {0ULL, 1000ULL, 5000ULL, 1ULL << 20, 1ULL << 30}) {
+    const Table table(capacity);
+    const View& view = table.view();
+    std::vector<bool> is_taken(view.slots() / View::kStripeSlots);
+    for (std::uint64_t rank = 0; rank < view.slots(); rank += View::kStripeSlots)
+      is_taken.at(view.run_at(rank) / View::kStripeSlots) = true;
+    EXPECT_EQ(std::ranges::count(is_taken, false), 0) << capacity;
+  }
 }
 
 // Such pairs cancel in a hash that adds one input to another, or to the size, with nothing secret between.

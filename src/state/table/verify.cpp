@@ -52,7 +52,7 @@ bool is_truly_missing(const View& view, const Key& key) {
       return false;
     }
   }
-  return view.header().hasher.is_sound();
+  return view.header().hasher.is_sound() && Mark::is_intact(view.header().stride);
 }
 
 }  // namespace tidecast::table

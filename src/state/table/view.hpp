@@ -37,8 +37,16 @@ class View {
   [[gnu::always_inline]] Key key(const BareKey& bare) const { return key(bare.space, bare.bytes); }
   std::uint64_t secrets() const { return header().secrets.load(std::memory_order_acquire); }
 
-  std::uint64_t home(std::uint64_t key_hash) const {
-    return static_cast<__uint128_t>(key_hash) * slots_ >> 64;
+  // The order of the hashes is the same in every table, so listings go by it. This is a place in that order,
+  // counted in slots.
+  std::uint64_t rank(std::uint64_t key_hash) const { return scale(key_hash, slots_); }
+  // The first slot for the run of kStripeSlots ranks that holds `rank`. Each run lies a secret stride after
+  // the one before, round the index, so a listing does not show which are neighbours.
+  [[gnu::always_inline]] std::uint64_t run_at(std::uint64_t rank) const {
+    return scale(rank / kStripeSlots * header().stride.doubled(), slots_ / kStripeSlots) * kStripeSlots;
+  }
+  [[gnu::always_inline]] std::uint64_t home(std::uint64_t key_hash) const {
+    return run_at(rank(key_hash)) + rank(key_hash) % kStripeSlots;
   }
   std::uint64_t after(std::uint64_t index) const { return index + 1 == slots_ ? 0 : index + 1; }
   std::uint64_t distance(std::uint64_t from, std::uint64_t to) const {
@@ -186,6 +194,9 @@ class View {
   }
 
  private:
+  static std::uint64_t scale(std::uint64_t fraction, std::uint64_t whole) {
+    return static_cast<__uint128_t>(fraction) * whole >> 64;
+  }
   [[gnu::always_inline]] std::uint64_t probe_further(std::uint64_t key_hash, std::uint64_t index) const {
     constexpr int kMostProbes = 16;
     for (int probes = 0; probes < kMostProbes; ++probes, index = after(index))
