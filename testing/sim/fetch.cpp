@@ -43,6 +43,8 @@ void Fetch::step() {
   due_ = world.now() + world.dice.between(cluster_.transfer_step / 2, cluster_.transfer_step);
   if (end_ || (is_written_ && in_flight_ == 0)) return;
   if (!donor_ || (!donor_->is_alive() && !is_written_)) return break_off("the donor is down");
+  if (donor_->affiliation.cluster != taker_.affiliation.cluster)
+    return break_off("the donor belongs to another cluster");
 
   const bool is_open = world.now() >= stalled_until_ && !donor_->is_paused() &&
                        !cluster_.network.is_cut(side_, taker_.node, donor_->node);

@@ -1,4 +1,5 @@
 // Damage to the primary's table decides no write.
+#include "writes/batch.hpp"
 #include "writes/test_primary.hpp"
 
 namespace tidecast::writes::test {
@@ -78,6 +79,17 @@ TEST_P(Damage, NorDoesABitOfTheHasher) {
   Struck primary(GetParam());
   primary.flip(offsetof(table::Header, hasher) + 20, 0);
   EXPECT_FALSE(primary.decide({set_default("limit", "new")}));
+}
+
+TEST_P(Damage, NorDoesAZeroInPlaceOfTheHashersNumberLeaveABatchUnhashed) {
+  Struck primary(GetParam());
+  primary.table.memory().header().secrets = 0;
+  Batch batch;
+  encode_write(Clauses{absent("limit")}, batch.requests);
+  batch.prepare(primary.table);
+  Buffer spare;
+  ASSERT_TRUE(primary.sequencer.run(batch.to_decide(), spare, batch.outcomes));
+  EXPECT_EQ(batch.outcomes.front(), guard(0, GuardReason::exists));
 }
 
 TEST_P(Damage, ADamagedRecordAnswersNoRequest) {
