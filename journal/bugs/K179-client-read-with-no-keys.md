@@ -18,7 +18,7 @@ No command could ask that, and a made-up key may be one that the user is not all
 
 ## Test
 
-`Commands.AReadOfNoRangesTellsTheNumber`, `Client.AReadWithNoKeysTellsTheNumber` and `test_every_clause_and_a_guard_that_uses_its_number_up`.
+`Commands.AReadOfNoRangesTellsTheNumber`, `Client.AReadWithNoKeysTellsTheNumber` and `test_every_clause_and_a_guard_that_uses_its_number_up`, which fails without the fix.
 
 ## Cost
 

@@ -177,7 +177,7 @@ def test_a_client_gets_in_while_its_password_is_being_guessed(port, files):
             guessers.enter_context(shake_hands(port, files)).sendall(
                 b"".join(encode("AUTH", "desk", f"guess {guesser} {each}") for each in range(5)))
         client = Client([f"127.0.0.1:{port}"], name="desk", user="desk", password=SECRETS["desk"],
-                        tls_ca=files["tls_certificate"], silence=0.2, timeout=8)
+                        tls_ca=files["tls_certificate"], timeout=8)
         assert client.last_request() == 0
 
 
