@@ -10,11 +10,14 @@ Once, a local read of 14 keys had one value that the replay did not expect. The 
 
 ## Cause
 
-Unknown. The replay of that time could lose a version to a race of its own, which gives this symptom.
+Most likely the test. Its replay could lose a key's first version to a race of its own.
+
+That replay, unchanged, was run with no Tidecast at all: seven threads checked reads of 14 keys from a Python dictionary, amid unclosed sockets for the collector to find. In 6 of 782 runs of 60 writes it failed just as it had once: with one wrong key, which had been written once, between writes 10 and 59.
+With the plain `dict` that it has now, 0 of 1,014 runs failed. This shows that the test could give that failure by itself. Nothing can show that it did that day, since the message held no value.
 
 ## Fix
 
-None, since it has not been seen again.
+The replay uses a plain `dict`. No change was made to the product.
 
 ## Test
 
