@@ -295,6 +295,17 @@ TEST_F(Directed, ADeafPrimaryStepsDownThoughItKeepsStalling) {
   EXPECT_FALSE(process(0).peer().is_primary());
 }
 
+TEST_F(Directed, VotersThatKeepStallingElectAPrimary) {
+  start();
+  kill(0);
+  for (int stall = 0; stall < 40 && !cluster().primary(); stall++) {
+    for (NodeId voter = 1; voter < kVoters; voter++)
+      process(voter).pause_until(world.now() + kTimeout * 6 / 10);
+    run(1);
+  }
+  EXPECT_NE(cluster().primary(), nullptr);
+}
+
 TEST_F(Directed, AStoppingPrimaryTriesEachSuccessorInTurn) {
   start();
   trial->stop_writing();

@@ -40,9 +40,9 @@ void Elector::withdraw() {
   overdue_.reset();
 }
 
-void Elector::postpone(Instant now) {
-  due_ = now + turn_.value_or((timeout_ + spread_) * std::clamp(failures_, 1, 32));
-}
+Duration Elector::wait() const { return turn_.value_or((timeout_ + spread_) * std::clamp(failures_, 1, 32)); }
+
+void Elector::postpone(Instant now) { due_ = now + wait(); }
 
 std::optional<VoteRequest> Elector::poll(Instant now, const Standing& self) {
   if (!self.can_lead) {

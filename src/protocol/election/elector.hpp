@@ -49,6 +49,8 @@ class Elector {
   void on_primary(Instant now, NodeId primary, Duration silence);
   // Starts the wait for a primary afresh: the silence so far proves nothing.
   void postpone(Instant now);
+  // This node was stalled, so that much of the silence proves nothing.
+  void excuse_silence(Instant now, Duration stall) { due_ = std::min(due_ + stall, now + wait()); }
 
   // Each returns a vote request to broadcast, if one is due.
   std::optional<VoteRequest> poll(Instant now, const Standing& self);
@@ -79,6 +81,7 @@ class Elector {
 
   VoteRequest start(Instant now, bool trial, const Standing& self);
   VoteRequest ask_again(Instant now, const Standing& self);
+  Duration wait() const;
   void withdraw();
   std::optional<Victory> tally(const Standing& self) const;
 

@@ -222,8 +222,10 @@ std::vector<std::string> Membership::warnings(Instant now, bool hears_primary) c
 
 void Membership::report(Instant now, bool hears_primary) {
   if (!strangers_.take_news()) return;
-  for (const std::string& text : warnings(now, hears_primary))
-    context_.note(Host::Level::warning, "{}", text);
+  const std::vector<std::string> last = std::exchange(reported_, warnings(now, hears_primary));
+  for (const std::string& text : reported_) {
+    if (std::ranges::find(last, text) == last.end()) context_.note(Host::Level::warning, "{}", text);
+  }
 }
 
 }  // namespace tidecast::replication

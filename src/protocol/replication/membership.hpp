@@ -79,6 +79,7 @@ class Membership {
   std::map<NodeId, std::pair<Instant, frame::Stage>> founders_;
   Instant heard_log_ = Instant::min();
   Strangers strangers_;
+  std::vector<std::string> reported_;
 };
 
 }  // namespace tidecast::replication

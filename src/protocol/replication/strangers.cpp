@@ -89,6 +89,8 @@ void Strangers::hear(Instant now, const Affiliation& affiliation, NodeId node, b
 std::vector<std::string> Strangers::describe(Instant now, const Listener& listener) const {
   std::vector<std::string> found;
   for (const auto& [theirs, nodes] : groups_) {
+    // A node that is bound to a cluster becomes a member only when that has a primary.
+    if (theirs.cluster && theirs.cluster == listener.affiliation.cluster) continue;
     std::vector<NodeId> voters, replicas;
     bool has_primary = false;
     for (const auto& [node, heard] : nodes) {

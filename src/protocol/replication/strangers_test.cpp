@@ -34,6 +34,12 @@ TEST_F(Advice, OfAnEmptyVoterCallsNoSurvivorAStranger) {
   EXPECT_EQ(of(kEmpty), "");
 }
 
+TEST_F(Advice, OfANodeThatWaitsForItsClustersPrimaryIsNone) {
+  hear(kMember, {0, 1, 2, 3});
+  EXPECT_EQ(of({kMember.cluster, Stage::empty}), "");
+  EXPECT_NE(of({{8}, Stage::empty}), "");
+}
+
 TEST_F(Advice, OfAVoterFromInitNamesTheSurvivorsAndEmptiesNone) {
   hear(kMember, {2, 3});
   EXPECT_NE(of(kFounding).find("node 2 belongs to cluster"), std::string::npos);

@@ -159,5 +159,17 @@ TEST_F(TableFileTest, AListingHasEachKeyThatStaysExactlyOnce) {
   }
 }
 
+// For the thread sanitizer.
+TEST(Deadline, MayBeReadByAnyThread) {
+  Table table(4096);
+  const Instant last(1ms);
+  const std::jthread asker([&] {
+    while (table.deadline() != last) std::this_thread::yield();
+  });
+  table.clear();
+  for (Instant deadline{}; deadline <= last; deadline += 1us) table.serve_until(deadline, {});
+  EXPECT_EQ(table.deadline(), last);
+}
+
 }  // namespace
 }  // namespace tidecast::table

@@ -5,9 +5,10 @@ namespace tidecast::table {
 
 void Table::serve_until(Instant deadline, Instant proven) {
   if (!has_its_fixtures() || (!is_ahead() && damaged_)) return;
-  publication_.deadline_ns = deadline.time_since_epoch().count();
+  const std::int64_t deadline_ns = deadline.time_since_epoch().count();
+  publication_.deadline_ns.store(deadline_ns, std::memory_order_relaxed);
   memory_.header().proven_ns.store(proven.time_since_epoch().count(), std::memory_order_relaxed);
-  memory_.header().deadline_ns.store(publication_.deadline_ns, std::memory_order_release);
+  memory_.header().deadline_ns.store(deadline_ns, std::memory_order_release);
 }
 
 void Table::set_condition(Condition condition) {

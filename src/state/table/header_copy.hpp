@@ -24,7 +24,7 @@ struct Fixtures {
 // What the publishing thread stores.
 struct Publication {
   Sequence applied, last_discarded;
-  std::int64_t deadline_ns = 0;
+  std::atomic<std::int64_t> deadline_ns = 0;  // Any thread may read it.
   Condition condition = Condition::starting;
 
   bool agrees_with(const Header& header) const {
