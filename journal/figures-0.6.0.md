@@ -26,4 +26,31 @@ That code has every fix on the path of a write or a read: [K1](bugs/K1-damage-de
 - A range costs nearly as much as a whole value, since all of the entry is verified (K2).
 - In the third run the machine's cores waited 2.4 s for the host, against about 0.4 s in the others. That may explain its lag of 770 µs, but it was not traced.
 - The second run's report has no sequencer and no time for the client threads, as if the role had moved to a voter without a sequencer core before the run. Its logs were not kept, so an election during the load is not ruled out.
-- The time to restart has not been compared.
+
+## With the later fixes
+
+The same commands ran again, in the same way, on the code that also has the subtotals of large values (K2), parity in slots and the header (K170, K193), the check of what a put replaces (K164),
+the wider body hash (K19), the stride of the index (K38) and the mark after a pause (K109). The host withheld at most 0.32% of the time. After the loads, `lab stop` or `lab kill` ended nodes, and the time is that of `lab start` and `lab wait`.
+
+| Figure | 0.5.1 | With the fixes |
+|---|---|---|
+| Most writes a second, in millions | 1.88, 1.86, 1.87 | 1.21, 1.15, **0.97** |
+| The sequencer's ns a write | 310, 364, 395 | 829, 866, 1,029 |
+| The primary's thread | 403, 356, 381 | 579, 725, 755 |
+| A standby | 465, 500, 501 | 642, 772, 830 |
+| A replica | 457, 415, 471 | 460, 532, 478 |
+| At 500,000 writes/s: median `send_to_serve`, µs | 99, 92, 105 | 195, 125, 162 |
+| Its p99 | 238, 205, 274 | **2,130, 1,819, 1,540** |
+| Reads refused there, % | 0, 0.003, 0.049 | 0.020, 0.058, 0.010 |
+| A local read there, made alone, ns | 855, 839, 839 | 1,567, 1,167, 1,583 |
+| A still table, ns a check of whole values, one a call | 346, 369, 332 | 373, 374, 386 |
+| The same, 16 a call | 202, 220, 196 | 293, 287, 292 |
+| By range, 16 a call | 101, 109, 101 | 250, 240, 258 |
+| A standby serves after a clean stop, ms | 124, 129, 115 | 152, 132, 129 |
+| After a kill | 2,055, 2,065, 2,062 | 2,138, 2,085, 2,309 |
+| A killed replica | 565, 615, 682 | 551, 568, 830 |
+| All nodes, after all were killed | 4,145, 4,138, 4,133 | 4,147, 4,086, 4,190 |
+
+- The p99 is seven times that of 0.5.1 in every run. It was not traced, and the first comparison did not record it, so no fix can be named for it.
+- No run had an election or a wrong answer.
+- The libraries' costs, such as one more `recv` for each read (K180), are not in these figures, which use the benchmark's own connections.

@@ -21,8 +21,7 @@ The replay uses a plain `dict`. No change was made to the product.
 
 ## Test
 
-`test_local_reads_agree_with_the_replay_during_a_clusters_first_writes` repeats the setting. It is marked as failing at times, and
-has always passed.
+`test_local_reads_agree_with_the_replay_during_a_clusters_first_writes` repeats the setting. It has always passed, and is no longer excused, so a recurrence fails CI and names the value.
 
 ## Cost
 

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from cluster import STEADY, Cluster
-from harness import eventually, open_bug
+from harness import eventually
 from load import Load
 from resp_client import ReplyError, int64
 
@@ -35,9 +35,7 @@ def test_ranges_are_cut_to_the_value_and_share_one_number(lab):
         lab.client(6, patience=0.1).call("READRANGEAFTER", number + 1, "name", 0, 1)
 
 
-@open_bug("K20", always=False)
 def test_local_reads_agree_with_the_replay_during_a_clusters_first_writes(lab):
-    """This once failed, at write 31, and perhaps by the replay's own fault."""
     with Load(Cluster(lab), via="local") as load:
         load.await_writes(100)
         load.await_reads()
