@@ -109,6 +109,7 @@ class Segment(ExitStack):
                                       f"catchup.listen = '127.0.0.1:{7500 + node}'",
                          '#interface = "eth1"': f"interface = 'nic{node}'",
                          "/var/lib/tidecast/data": f"data{node}", "/run/tidecast/table": f"table{node}",
+                         "/var/lib/tidecast/cluster": f"cluster{node}",
                          '"tidecast-readers"': '"nogroup"', '"1GiB"': '"8MiB"',
                          "[clients]": f"[clients]\nlisten_fd = {listener.fileno()}\n"
                                       f"sock_diag_fd = {diag.fileno()}"}.items():

@@ -49,7 +49,9 @@ NodeProcess::NodeProcess(std::size_t index, const Options& options, const Placem
   for (const auto& path : {state_.data, state_.table, state_.log}) create_directories(path.parent_path());
   // The table's own mode decides who reads it.
   chmod(state_.table.parent_path().c_str(), S_IRWXU | S_IXGRP | S_IXOTH);
-  if (state_.node < kVoters && !options.join && !exists(state_.data)) {
+  // A disk of its own may be mounted there already.
+  const bool is_new = !exists(state_.data) || !(exists(state_.config) || exists(state_.data / "promise"));
+  if (state_.node < kVoters && !options.join && is_new) {
     run({server_program(), "init", "--data", state_.data});
   }
   create_directory(state_.data);
