@@ -37,8 +37,7 @@ CheckpointCycle::Action CheckpointCycle::poll(Instant now, const Facts& facts) {
 }
 
 void CheckpointCycle::begin(Instant now, const Facts& facts) {
-  const bool is_urgent =
-      is_paused_ || is_demanded_ || (facts.is_room_short && facts.acknowledged > facts.start);
+  const bool is_urgent = is_paused_ || is_demanded_ || facts.is_room_short;
   if (state_ == State::idle && (is_urgent || is_due(facts))) {
     enter(State::due);
     most_log_bytes_ = facts.log_bytes + checkpoint_after_ / 2;
@@ -81,14 +80,16 @@ void CheckpointCycle::on_failed() {
 CheckpointCycle::Action CheckpointCycle::finish(const Facts& facts) {
   if (facts.is_rewinding) {
     cover<"checkpoint: one waits for an install or a truncation">();
+    if (facts.is_log_stuck) enter(State::cancelled);  // A truncation needs a segment.
     return Action::none;
   }
   if (is_paused_) {
     enter(State::offered);
     return Action::offer;
   }
-  // The acknowledgement may itself be waiting for a demanded checkpoint. A peer's snapshot has none either.
-  if (facts.synced < end_ || (!is_demanded_ && facts.acknowledged < end_)) return Action::none;
+  // The acknowledgement may itself be waiting for this checkpoint. A peer's snapshot has none either.
+  const bool is_awaited = is_demanded_ || facts.is_log_stuck;
+  if (facts.synced < end_ || (!is_awaited && facts.acknowledged < end_)) return Action::none;
   if (facts.acknowledged < end_) cover<"checkpoint: a demanded one goes ahead of its acknowledgement">();
   is_demanded_ = false;
   enter(State::idle);

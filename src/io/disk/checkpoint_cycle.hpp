@@ -32,6 +32,7 @@ class CheckpointCycle {
     // log.
     bool is_rewinding = false;
     bool is_room_short = false;  // The log must soon reuse its segments.
+    bool is_log_stuck = false;   // It waits for room, and the checkpoint under way has left it none.
   };
 
   CheckpointCycle(NodeId voter, std::uint64_t checkpoint_after)

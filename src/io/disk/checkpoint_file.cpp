@@ -18,7 +18,23 @@ CheckpointWriter::~CheckpointWriter() {
   }
 }
 
+// A reservation that fails harms nothing, unlike a write. It ends a block beyond the writes, which would
+// otherwise restore the size of a file that was cut short.
+void CheckpointWriter::reserve(std::uint64_t stream_bytes) {
+  const std::uint64_t reserved = wal::kBlock + round_up(stream_bytes, kWriteBytes) + wal::kBlock;
+  if (reserved <= file_bytes_) return;
+  file_.expect_whole(file_bytes_);
+  try {
+    file_.allocate(file_bytes_, reserved - file_bytes_);
+  } catch (const wal::Blocked&) {
+    file_.resize(file_bytes_);
+    throw;
+  }
+  file_bytes_ = reserved;
+}
+
 void CheckpointWriter::append(Bytes bytes) {
+  reserve(stream_bytes_ + bytes.size());
   while (!bytes.empty()) {
     const std::size_t size = std::min(bytes.size(), kWriteBytes - buffered_);
     std::memcpy(memory_.data() + buffered_, bytes.data(), size);
@@ -33,20 +49,16 @@ void CheckpointWriter::flush() {
   const std::size_t padded = wal::whole_blocks(buffered_);
   std::memset(memory_.data() + buffered_, 0, padded - buffered_);
   const std::uint64_t offset = wal::kBlock + stream_bytes_ - buffered_;
-  // A reservation that fails harms nothing, unlike a write. It ends a block beyond the write, which would
-  // otherwise restore the size of a file that was cut short.
   file_.expect_whole(file_bytes_);
-  const std::uint64_t reserved = offset + padded + wal::kBlock;
-  if (reserved > file_bytes_) file_.allocate(file_bytes_, reserved - file_bytes_);
-  file_bytes_ = reserved;
   file_.write(offset, {memory_.data(), padded});
   buffered_ = 0;
 }
 
 void CheckpointWriter::finish() {
+  reserve(stream_bytes_);
   flush();
   file_.expect_whole(file_bytes_);
-  file_.resize(file_bytes_ -= wal::kBlock);
+  file_.resize(file_bytes_ = wal::kBlock + wal::whole_blocks(stream_bytes_));
   file_.sync();
 }
 

@@ -41,7 +41,8 @@ class CheckpointWriter {
   CheckpointWriter& operator=(const CheckpointWriter&) = delete;
   ~CheckpointWriter();
 
-  // These two throw wal::Blocked if the disk is full, and wal::Missing if the file was removed or cut short.
+  // These two throw wal::Missing if the file was removed or cut short. If the disk is full they throw
+  // wal::Blocked, and may be called again.
   void append(Bytes bytes);
   std::uint64_t stream_bytes() const { return stream_bytes_; }
   // Ends the stream, and syncs it.
@@ -50,6 +51,7 @@ class CheckpointWriter {
   void publish(const wal::Entry& entry, CheckpointLabel label);
 
  private:
+  void reserve(std::uint64_t stream_bytes);
   void flush();
 
   wal::File file_;

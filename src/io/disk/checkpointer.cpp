@@ -1,5 +1,6 @@
 #include "disk/checkpointer.hpp"
 
+#include "base/start_thread.hpp"
 #include "base/threads.hpp"
 
 namespace tidecast::disk {
@@ -9,6 +10,8 @@ constexpr Duration kPollInterval = 10ms;
 // Freeing goes twice as fast as writing, so a third checkpoint adds nothing to the space taken.
 constexpr std::uint64_t kWrittenPerFreeingStep = 2 << 20;
 constexpr std::uint64_t kLeastCarriedBytes = 8 << 20;
+// For a checkpoint's label and end, and what it reserves ahead.
+constexpr std::uint64_t kOverheadBytes = 1 << 20;
 constexpr Duration kRetryInterval = 1s;
 constexpr Duration kLeastHoldReported = 100ms;
 
@@ -35,19 +38,19 @@ void Checkpointer::change(const Change& apply) {
   const std::lock_guard lock(mutex_);
   apply();
   is_under_way_ = cycle_.is_under_way();
-  is_scanning_ = cycle_.state() == State::scanning;
+  if (!is_under_way_) has_scanned_ = false;
   if (cycle_.state() == State::idle) unfinished_bytes_ = 0;
   fresh_end_ = cycle_.resumable();
 }
 
-bool Checkpointer::receive(const std::function<void(const Sink&)>& receive) {
+bool Checkpointer::receive(const std::function<void(const Sink&)>& receive, const std::stop_token& stop) {
   abandon();
   std::unique_ptr<CheckpointWriter> writer;
   const auto save = [&](const auto& work) {
     try {
-      failure_.watch(work);
+      await_room(work, stop);
     } catch (const Error&) {
-      if (!failure_.is_mendable()) throw;
+      if (!failure_.happened() || !failure_.is_mendable()) throw;
       writer.reset();
     }
   };
@@ -60,6 +63,21 @@ bool Checkpointer::receive(const std::function<void(const Sink&)>& receive) {
   const std::lock_guard lock(received_mutex_);
   std::swap(received_, writer);
   return received_ != nullptr;
+}
+
+void Checkpointer::await_room(const std::function<void()>& work, const std::stop_token& stop) {
+  for (bool has_warned = false; true; has_warned = true) {
+    try {
+      return work();
+    } catch (const wal::Blocked& error) {
+      if (!has_warned) options_.warn(fmt::format("a snapshot waits to be saved: {}", error.what()));
+    } catch (const std::exception& error) {
+      failure_.record(error);
+      throw;
+    }
+    if (!sleep_unless_stopped(10 * kPollInterval, stop)) fail("the snapshot was stopped");
+    failure_.check();
+  }
 }
 
 void Checkpointer::abandon() {
@@ -121,18 +139,20 @@ void Checkpointer::install(CheckpointWriter& received, const log::Point& end, st
 }
 
 void Checkpointer::publish(CheckpointWriter& writer, const CheckpointLabel& label) {
-  if (stream_bytes_ > 0) replaced_.emplace_back(folder_.checkpoint(), wal::File::Mode::update);
+  if (stream_bytes_ > 0)
+    unfreed_bytes_ += replaced_.emplace_back(folder_.checkpoint(), wal::File::Mode::update).size();
   writer.publish(folder_.checkpoint(), label);
   in_place_ = label;
   stream_bytes_ = in_place_.stream_bytes = writer.stream_bytes();
   is_demanded_ = false;
-  is_room_short_ = false;
+  is_room_short_ = is_hopeless_ = false;
 }
 
 void Checkpointer::publish_own(CheckpointWriter& writer) try {
   label_.first_segment = in_place_.first_segment;
   publish(writer, label_);
   catalog_.note_checkpoint(label_.log_start());
+  logged_before_ = logged_at_start_;
   ++totals_.checkpoints;
 } catch (const wal::Blocked& error) {
   options_.warn(fmt::format("a checkpoint was given up: {}", error.what()));
@@ -150,8 +170,8 @@ void Checkpointer::run(const std::stop_token& stop) {
         std::this_thread::sleep_for(kPollInterval);
         continue;
       }
-      Pace pace(log_limit_, options_.checkpoint_after / 2,
-                cycle_.scope().is_urgent ? Pace::Speed::full : Pace::Speed::quiet);
+      logged_at_start_ = catalog_.summary().end;
+      Pace pace = make_pace();
       write(pace, stop);
       while (!stop.stop_requested() && !failure_.happened() && advance() == State::written)
         pace.wait_for_others();
@@ -161,11 +181,29 @@ void Checkpointer::run(const std::stop_token& stop) {
   }
 }
 
+// With little room the log is slowed through the whole scan, or it would stop dead for the rest of it.
+Pace Checkpointer::make_pace() {
+  const auto speed = cycle_.scope().is_urgent ? Pace::Speed::full : Pace::Speed::quiet;
+  const std::int64_t room = room_bytes();
+  if (room < 0) return {log_limit_, options_.checkpoint_after / 2, speed};
+  const std::uint64_t half = std::max<std::uint64_t>(room / 2, wal::kLeastSegmentBytes);
+  return {log_limit_, std::min(options_.checkpoint_after / 2, half), speed,
+          static_cast<double>(half) / static_cast<double>(std::max(half, state_bytes()))};
+}
+
 void Checkpointer::free_some() {
-  while (!freeing_ || !freeing_->shrink_if_removed()) {
+  while (true) {
+    const std::uint64_t size = freeing_ ? freeing_->size() : 0;
+    if (freeing_ && freeing_->shrink_if_removed()) {
+      unfreed_bytes_ -= std::min(unfreed_bytes_.load(), size - freeing_->size());
+      return;
+    }
     freeing_.reset();
     const std::lock_guard lock(mutex_);
-    if (replaced_.empty()) return;
+    if (replaced_.empty()) {
+      unfreed_bytes_ = 0;
+      return;
+    }
     freeing_ = std::move(replaced_.back());
     replaced_.pop_back();
   }
@@ -184,15 +222,16 @@ State Checkpointer::advance() {
                                        .log_bytes = log.since_checkpoint,
                                        .log_writes = log.writes_since_checkpoint,
                                        .last_bytes = stream_bytes_,
-                                       .table_bytes = table_bytes_,
+                                       .table_bytes = totals_.table_bytes,
                                        .is_rewinding = is_rewinding,
-                                       .is_room_short = is_room_short_};
+                                       .is_room_short = is_room_short_,
+.is_log_stuck = is_log_stuck()};
     switch (cycle_.poll(Clock::now(), facts)) {
       case Action::publish: publish_own(*std::exchange(file_, {})); break;
       case Action::offer: set_fresh({std::move(file_), label_.end}); break;
       case Action::give_up:
         unwanted = std::move(file_);
-        options_.warn("a checkpoint was given up: its node is reloading, or is pausing its log");
+        options_.warn("a checkpoint was given up: its node is reloading, or is pausing or cutting its log");
         break;
       case Action::none: break;
     }
@@ -216,7 +255,12 @@ void Checkpointer::write(Pace& pace, const std::stop_token& stop) {
     file_.reset();
     if (dynamic_cast<const wal::Blocked*>(&error) || dynamic_cast<const wal::Missing*>(&error))
       not_before_ = Clock::now() + kRetryInterval;
-    return change([&] { cycle_.on_failed(); });
+    change([&] { cycle_.on_failed(); });
+    if (dynamic_cast<const wal::Blocked*>(&error) && room_bytes() < 0) {
+      is_hopeless_ = true;
+      is_room_short_ = false;
+    }
+    return;
   }
   if (const Duration held = log_limit_.take_held(); held >= kLeastHoldReported)
     options_.warn(fmt::format("the log waited {} ms in all for a checkpoint to keep up", held / 1ms));
@@ -236,14 +280,24 @@ void Checkpointer::on_own_file(const std::function<void()>& work) {
   }
 }
 
-std::uint64_t Checkpointer::wanted_bytes() const {
-  if (is_under_way_ && !is_scanning_) return 0;
-  const std::uint64_t table = table_bytes_;
-  return table - std::min(table, unfinished_bytes_.load());
+std::int64_t Checkpointer::room_bytes() {
+  // In this order, what changes meanwhile only makes it less.
+  const std::uint64_t table = has_scanned_ ? 0 : totals_.table_bytes.load();
+  const std::uint64_t wanted = table - std::min(table, unfinished_bytes_.load()) + kOverheadBytes;
+  const std::uint64_t free = folder_.directory().free_bytes();
+  const auto room = static_cast<std::int64_t>(free + unfreed_bytes_ - wanted);
+  if (room >= 0) is_hopeless_ = false;
+  return room;
+}
+
+bool Checkpointer::could_shorten_log() const {
+  const auto log = catalog_.summary();
+  return rewinds_due_ == 0 && log.file_bytes > 0 &&
+         (is_under_way_ || Position{acknowledged_} > log.checkpoint || log.end > logged_before_.load());
 }
 
 std::uint64_t Checkpointer::most_carried_bytes() const {
-  const std::uint64_t allowed = options_.retain_log + 2 * options_.checkpoint_after + 3 * table_bytes_;
+  const std::uint64_t allowed = options_.retain_log + 2 * options_.checkpoint_after + 3 * totals_.table_bytes;
   const std::uint64_t taken = catalog_.summary().file_bytes + stream_bytes_;
   return std::max(allowed - std::min(allowed, taken), kLeastCarriedBytes);
 }
@@ -260,6 +314,7 @@ bool Checkpointer::scan(snapshot::SnapshotWriter& snapshot, Pace& pace, const st
   for (std::uint64_t next_freeing = 0; is_under_way_ && !stop.stop_requested();) {
     const std::uint64_t before = file_->stream_bytes();
     const Step step = snapshot.step(sink);
+    has_scanned_ = snapshot.has_scanned();
     if (step == Step::done) return true;
     if (step == Step::waiting) {
       pace.wait_for_feed();

@@ -22,19 +22,28 @@ class Checkpointer {
 
   // Any thread; these never block.
   void set_acknowledged(Position position) { acknowledged_.store(position.value, std::memory_order_relaxed); }
-  void set_table_bytes(std::uint64_t used) { table_bytes_.store(used, std::memory_order_relaxed); }
   bool is_under_way() const { return is_under_way_; }
-  bool is_scanning() const { return is_scanning_; }
-  // The disk is nearly full, so the next one is due now.
-  void hurry() { is_room_short_ = true; }
+  // The one under way needs next to no more room.
+  bool has_scanned() const { return has_scanned_; }
+  // The log waits for room, and the one under way has left it none.
+  bool is_log_stuck() const { return is_log_stuck_ && has_scanned_; }
   // Of the checkpoint in place, and of the one under way.
   std::uint64_t file_bytes() const { return stream_bytes_ + unfinished_bytes_; }
-  // About how much more room the next one takes.
-  std::uint64_t wanted_bytes() const;
   // About the size of a checkpoint.
-  std::uint64_t state_bytes() const { return std::max(stream_bytes_.load(), table_bytes_.load()); }
+  std::uint64_t state_bytes() const { return std::max(stream_bytes_.load(), totals_.table_bytes.load()); }
   // About how far the log grows between checkpoints, while the table keeps its size.
   std::uint64_t interval_bytes() const { return std::max(options_.checkpoint_after, state_bytes()); }
+
+  // For the thread that makes segments.
+  // What the file system has free beside the next checkpoint. Negative if that seems not to fit.
+  std::int64_t room_bytes();
+  // The last one did not fit, and there has been no room for one since.
+  bool is_hopeless() const { return is_hopeless_; }
+  // Whether the next one might let the log reuse a segment, even if the log cannot move until then.
+  bool could_shorten_log() const;
+  // The disk is nearly full, so the next one is due now.
+  void hurry() { is_room_short_ = true; }
+  void set_log_stuck(bool is_stuck) { is_log_stuck_ = is_stuck; }
 
   // The folder cannot be recovered until the next checkpoint is in place.
   bool is_demanded() const { return is_demanded_; }
@@ -42,11 +51,11 @@ class Checkpointer {
   bool has_its_label();
 
   // As Disk::receive_snapshot(). False if the bytes were dropped, for a Failure that is mendable.
-  bool receive(const std::function<void(const Sink&)>& receive);
+  bool receive(const std::function<void(const Sink&)>& receive, const std::stop_token& stop);
   // Hands over the snapshot received last. Never waits for the disk.
   std::unique_ptr<CheckpointWriter> take_received();
-  // No checkpoint is published from now until on_truncated(). Never waits for the disk.
-  void expect_truncation() { ++rewinds_due_; }
+  // No checkpoint is published from now until on_rewound(). Never waits for the disk.
+  void expect_rewind() { ++rewinds_due_; }
   // Gives up the checkpoint under way and the snapshot received last, if any. It may wait for the disk.
   void abandon();
 
@@ -65,7 +74,7 @@ class Checkpointer {
   void demand();
   // The log has stopped. Gives up any checkpoint not yet in place, and takes a Fresh one at full speed.
   void start_afresh();
-  void on_truncated() { --rewinds_due_; }
+  void on_rewound() { --rewinds_due_; }
   void install(CheckpointWriter& received, const log::Point& end, std::uint64_t first_segment);
 
  private:
@@ -77,6 +86,9 @@ class Checkpointer {
   void change(const Change& apply);
   // Asks the cycle, and does what it says unless that is a scan. Returns its state.
   CheckpointCycle::State advance();
+  Pace make_pace();
+  // Calls `work` again while it is wal::Blocked. Throws once `stop` is requested.
+  void await_room(const std::function<void()>& work, const std::stop_token& stop);
   // Stops early if the checkpoint is cancelled, or fails.
   void write(Pace& pace, const std::stop_token& stop);
   // Records what `work` throws as a failure, unless that harms only the checkpoint under way.
@@ -97,15 +109,18 @@ class Checkpointer {
   Failure& failure_;
   Totals& totals_;
   alignas(kCacheLine) std::atomic<std::uint64_t> acknowledged_{0};
-  std::atomic<std::uint64_t> table_bytes_{0};
   alignas(kCacheLine) std::atomic<std::uint64_t> stream_bytes_;
   std::atomic<std::uint64_t> unfinished_bytes_{0};
+  std::atomic<std::uint64_t> unfreed_bytes_{0};  // Of replaced checkpoints.
+  std::atomic<Position> logged_before_{};        // Where the log ended when the last of its own began.
   std::atomic<std::uint64_t> snapshots_begun_{0};
   std::atomic<bool> is_demanded_{false};
   std::atomic<bool> is_under_way_{false};
-  std::atomic<bool> is_scanning_{false};
+  std::atomic<bool> has_scanned_{false};
   std::atomic<bool> is_room_short_{false};
-  std::atomic<int> rewinds_due_{0};  // Installs and truncations that are asked for and not done.
+  std::atomic<bool> is_hopeless_{false};
+  std::atomic<bool> is_log_stuck_{false};
+  std::atomic<int> rewinds_due_{0};  // Installs, truncations and remakes that are asked for and not done.
 
   LogLimit log_limit_;
 
@@ -123,6 +138,7 @@ class Checkpointer {
   std::optional<wal::File> freeing_;
   std::unique_ptr<CheckpointWriter> file_;
   CheckpointLabel label_;
+  Position logged_at_start_;
   Instant not_before_;  // After one could not be written.
 
   std::jthread thread_;

@@ -49,6 +49,7 @@ struct Disk::State {
     auto contents =
         std::make_shared<Contents>(folder, kept ? std::optional(kept->end.position) : std::nullopt);
     recovered = replay(folder, *contents, table, ring, kept);
+    totals.table_bytes = table.used();
     PromiseFile file = settle(folder, *contents);
     return std::make_shared<Parts>(around, std::move(folder), std::move(file), std::move(contents));
   }
@@ -124,7 +125,7 @@ void Disk::set_acknowledged(Position acknowledged) {
 }
 
 void Disk::set_table_bytes(std::uint64_t used) {
-  if (state_->parts) state_->parts->checkpointer.set_table_bytes(used);
+  state_->totals.table_bytes.store(used, std::memory_order_relaxed);
 }
 
 log::DiskProgress Disk::progress() {
@@ -177,11 +178,11 @@ void Disk::reload(table::Table& table, Position to) {
   state_->parts->folder.directory().check();  // Or it may have read another's files.
 }
 
-void Disk::receive_snapshot(const std::function<void(const Sink&)>& receive) {
+void Disk::receive_snapshot(const std::function<void(const Sink&)>& receive, const std::stop_token& stop) {
   state_->is_snapshot_saved = false;
   // If it is not saved, remake() will save it from the table.
   if (const auto parts = state_->custodian.current()) {
-    state_->is_snapshot_saved = parts->checkpointer.receive(receive);
+    state_->is_snapshot_saved = parts->checkpointer.receive(receive, stop);
   } else {
     receive([](Bytes) {});
   }

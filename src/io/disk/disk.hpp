@@ -59,8 +59,9 @@ class Disk {
 
   // For other threads. These block, and throw.
 
-  // Runs `receive` with a sink that saves a snapshot's stream, then syncs it, ready for install().
-  void receive_snapshot(const std::function<void(const Sink&)>& receive);
+  // Runs `receive` with a sink that saves a snapshot's stream, then syncs it, ready for install(). On a full
+  // disk it waits for room, or for `stop`.
+  void receive_snapshot(const std::function<void(const Sink&)>& receive, const std::stop_token& stop = {});
 
   // Reads the synced log in order, and keeps it from being trimmed, within limits of bytes and idle time.
   class Cursor {

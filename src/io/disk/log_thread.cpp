@@ -35,7 +35,7 @@ void LogThread::save(const log::Promise& promise) { push({asked_, promise}); }
 
 void LogThread::truncate(Position end) {
   const Position kept = std::min(asked_, end);
-  parts_.checkpointer.expect_truncation();
+  parts_.checkpointer.expect_rewind();
   push_rewind({kept, Truncate{end}}, kept, kept);
 }
 
@@ -51,6 +51,7 @@ void LogThread::resume() {
 }
 
 void LogThread::remake(const log::Promise& promise, const log::Point& start, Bytes records) {
+  parts_.checkpointer.expect_rewind();
   push_rewind({{}, Remake{promise, start, Buffer(records.begin(), records.end())}}, {},
               start.position + records.size());
 }
@@ -78,7 +79,7 @@ log::DiskProgress LogThread::progress() const {
   const std::uint64_t done = commands_done_.load(std::memory_order_acquire);
   const Position synced = synced_.load(std::memory_order_acquire);
   return {done < last_rewind_ ? std::min(synced, rewind_limit_) : synced, done, false,
-          parts_.checkpointer.fresh_end(), parts_.checkpointer.is_under_way()};
+          parts_.checkpointer.fresh_end(), parts_.checkpointer.is_under_way(), parts_.checkpointer.is_log_stuck()};
 }
 
 void LogThread::run(const std::stop_token& stop) {
@@ -160,11 +161,12 @@ void LogThread::carry_out(Command& command) {
     parts_.promise.save(*promise);
   } else if (const auto* truncate = std::get_if<Truncate>(&command.action)) {
     writer_.truncate(truncate->end);
-    parts_.checkpointer.on_truncated();
+    parts_.checkpointer.on_rewound();
   } else if (std::holds_alternative<Pause>(command.action)) {
     parts_.checkpointer.start_afresh();
   } else if (const auto* remake = std::get_if<Remake>(&command.action)) {
     carry_out(*remake);
+    parts_.checkpointer.on_rewound();
   } else {
     const Install install = std::move(std::get<Install>(command.action));
     parts_.checkpointer.install(*install.snapshot, install.end,

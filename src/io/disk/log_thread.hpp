@@ -40,6 +40,9 @@ class LogThread {
   void remake(const log::Promise& promise, const log::Point& start, Bytes records);
   log::DiskProgress progress() const;
 
+  // Once the disk has failed: returns when the last write has.
+  void await_end() { thread_.join(); }
+
   // Any thread.
   std::uint64_t commands_done() const { return commands_done_; }
   std::uint64_t promise_saves() const { return promise_saves_; }

@@ -22,6 +22,7 @@ struct LogDuties {
 struct Totals {
   alignas(kCacheLine) std::atomic<std::uint64_t> syncs{0};
   std::atomic<std::uint64_t> checkpoints{0};
+  alignas(kCacheLine) std::atomic<std::uint64_t> table_bytes{0};  // Table::used(), a moment ago.
 };
 
 struct Options {

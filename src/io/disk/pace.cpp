@@ -14,8 +14,8 @@ constexpr int kNapsWithLogHeld = 20;
 
 }  // namespace
 
-Pace::Pace(LogLimit& log_limit, std::uint64_t lead, Speed speed)
-    : log_limit_(log_limit), speed_(speed), limit_(log_start_ + lead) {
+Pace::Pace(LogLimit& log_limit, std::uint64_t lead, Speed speed, double share)
+    : log_limit_(log_limit), speed_(speed), share_(share), limit_(log_start_ + lead) {
   log_limit_.set_limit(limit_);
 }
 
@@ -24,7 +24,7 @@ void Pace::on_step(std::uint64_t written, const std::stop_token& stop) {
   const std::uint64_t work = std::max(written, wal::kBlock);
   done_ += work;
   waits_ = 0;
-  log_limit_.set_limit(limit_ += work);
+  log_limit_.set_limit(limit_ += static_cast<std::uint64_t>(share_ * static_cast<double>(work)));
   while (speed_ == Speed::quiet && done_ > allowed() && !stop.stop_requested())
     std::this_thread::sleep_for(1ms);
 }

@@ -7,12 +7,12 @@
 namespace tidecast::disk {
 
 // Ties one checkpoint and the log to each other. The scan is slowed to a quiet rate plus the log's, which
-// leaves the disk to the log. The log is held to `lead` bytes more than the scan has done, so it grows by a
-// bounded amount, and yet keeps moving for as long as the scan does.
+// leaves the disk to the log. The log is held to `lead` bytes more than a `share` of what the scan has done,
+// so it grows by a bounded amount, and yet keeps moving for as long as the scan does.
 class Pace {
  public:
   enum class Speed { quiet, full };
-  Pace(LogLimit& log_limit, std::uint64_t lead, Speed speed);
+  Pace(LogLimit& log_limit, std::uint64_t lead, Speed speed, double share = 1);
   Pace(const Pace&) = delete;
   Pace& operator=(const Pace&) = delete;
   ~Pace() { log_limit_.release(); }
@@ -29,6 +29,7 @@ class Pace {
 
   LogLimit& log_limit_;
   const Speed speed_;
+  const double share_;
   const std::uint64_t log_start_ = log_limit_.logged();
   const Instant start_ = Clock::now();
   std::uint64_t limit_;

@@ -20,6 +20,10 @@ std::uint64_t segment_size_near(std::uint64_t bytes) {
   return std::bit_floor(std::clamp(bytes, wal::kLeastSegmentBytes, kMostSegmentBytes));
 }
 
+std::uint64_t segment_size_in(std::int64_t room) {
+  return segment_size_near(std::max<std::int64_t>(room, 0) / kShortSegments);
+}
+
 }  // namespace
 
 SegmentKeeper::SegmentKeeper(const Options& options, Contents& contents, Checkpointer& checkpointer,
@@ -33,9 +37,22 @@ SegmentKeeper::SegmentKeeper(const Options& options, Contents& contents, Checkpo
       next_taken_(contents.log.next_number),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
+bool SegmentKeeper::wait_for_spare(std::unique_lock<std::mutex>& lock) {
+  if (changed_.wait_for(lock, kPollInterval, [&] { return !spares_.empty(); })) return true;
+  is_awaited_ = true;
+  failure_.check();
+  return false;
+}
+
+bool SegmentKeeper::has_spare() {
+  const std::lock_guard lock(mutex_);
+  return !spares_.empty();
+}
+
 wal::Spare SegmentKeeper::take_spare() {
   std::unique_lock lock(mutex_);
-  while (!changed_.wait_for(lock, kPollInterval, [&] { return !spares_.empty(); })) failure_.check();
+  while (!wait_for_spare(lock)) {
+  }
   wal::Spare spare = std::move(spares_.front());
   spares_.pop_front();
   ++next_taken_;
@@ -55,8 +72,7 @@ std::optional<std::uint64_t> SegmentKeeper::salt_of_spare(std::uint64_t number) 
 
 bool SegmentKeeper::await_spare() {
   std::unique_lock lock(mutex_);
-  while (!changed_.wait_for(lock, kPollInterval, [&] { return !spares_.empty(); })) {
-    failure_.check();
+  while (!wait_for_spare(lock)) {
     if (is_blocked_) return false;
   }
   return true;
@@ -80,6 +96,7 @@ void SegmentKeeper::run(const std::stop_token& stop) {
   try {
     place_thread("segments", options_.background_cores);
     for (Instant warned{}; !stop.stop_requested() && !failure_.happened();) {
+      const bool had_scanned = checkpointer_.has_scanned();
       try {
         if (is_blocked_) {
           if (doomed_ && !catalog_.folder().holds(wal::segment_name(doomed_->number))) doomed_.reset();
@@ -87,8 +104,10 @@ void SegmentKeeper::run(const std::stop_token& stop) {
         }
         step(stop);
         is_blocked_ = false;
+        checkpointer_.set_log_stuck(false);
       } catch (const wal::Blocked& error) {
         is_blocked_ = true;
+        checkpointer_.set_log_stuck(had_scanned && is_awaited_);
         if (const Instant now = Clock::now(); warned == Instant{} || now - warned > kWarningInterval) {
           options_.warn(fmt::format("the log may have to wait for a segment: {}", error.what()));
           warned = now;
@@ -114,32 +133,51 @@ void SegmentKeeper::step(const std::stop_token& stop) {
   lock.lock();
   spare_bytes_ += spare.label.size;
   spares_.push_back(std::move(spare));
+  is_awaited_ = false;
   changed_.notify_all();
 }
 
-// Only a checkpoint lets the log reuse its segments, so the log must leave room for one.
 wal::Spare SegmentKeeper::make_spare() {
   // Segments grow with use, so that an idle voter takes little room.
   const std::uint64_t usual = std::min(segment_size_near(taken_bytes_ / 2), largest_);
-  const std::uint64_t free = catalog_.folder().free_bytes();
-  const std::uint64_t wanted = checkpointer_.wanted_bytes();
-  const std::uint64_t room = free - std::min(free, wanted);
-  const bool is_room_short = room < kShortSegments * usual;
-  if (!doomed_) doomed_ = catalog_.take_abandoned();
-  if (!doomed_) doomed_ = trim(is_room_short);
-  if (doomed_ && (doomed_->size >= usual || is_room_short)) {
-    wal::Spare spare = wal::recycle_spare(catalog_.folder(), next_made_, *doomed_);
-    doomed_.reset();
-    return spare;
+  while (true) {
+    const std::int64_t room = checkpointer_.room_bytes();
+    const bool is_room_short = std::cmp_less(room, kShortSegments * usual);
+    if (!doomed_) doomed_ = catalog_.take_abandoned();
+    if (!doomed_) doomed_ = trim(is_room_short);
+    if (!is_room_short) {
+      if (doomed_ && doomed_->size >= usual) return recycle_doomed();
+      remove_doomed();
+      return wal::create_spare(catalog_.folder(), next_made_, usual);
+    }
+    if (!doomed_ && removed_.empty()) return make_spare_in_little_room(room);
+    if (doomed_) {
+      const auto size = static_cast<std::int64_t>(doomed_->size);
+      const bool fits = room >= (doomed_->is_reserved() ? 0 : size) && doomed_->size <= segment_size_in(room + size);
+      if (fits || checkpointer_.is_hopeless()) return recycle_doomed();
+    }
+    remove_doomed();
+    removed_.clear();
   }
-  remove_doomed();
-  if (!is_room_short) return wal::create_spare(catalog_.folder(), next_made_, usual);
-  if (room > 0) checkpointer_.hurry();
-  // The rest is for the log to reach that checkpoint's end.
-  if (room > 0 && room < 2 * usual && checkpointer_.is_scanning())
-    throw wal::Blocked(
-        fmt::format("the room left in {} is needed for a checkpoint", catalog_.folder().string()));
-  return wal::create_spare(catalog_.folder(), next_made_, segment_size_near(room / kShortSegments));
+}
+
+// Only a checkpoint lets the log reuse its segments, so the log waits rather than take its room. It takes that
+// only if a checkpoint cannot help, and then no more than it needs now.
+wal::Spare SegmentKeeper::make_spare_in_little_room(std::int64_t room) {
+  const wal::Directory& folder = catalog_.folder();
+  const bool is_hopeless = checkpointer_.is_hopeless();
+  const bool can_help = !is_hopeless && checkpointer_.could_shorten_log();
+  if (can_help) checkpointer_.hurry();
+  if (std::cmp_less(room, wal::kLeastSegmentBytes) && (can_help || has_spare()))
+    throw wal::Blocked(fmt::format("the room left in {} is needed for a checkpoint", folder.string()));
+  const std::uint64_t size = segment_size_in(is_hopeless ? static_cast<std::int64_t>(folder.free_bytes()) : room);
+  return wal::create_spare(folder, next_made_, std::min(size, largest_));
+}
+
+wal::Spare SegmentKeeper::recycle_doomed() {
+  wal::Spare spare = wal::recycle_spare(catalog_.folder(), next_made_, doomed_.value());
+  doomed_.reset();
+  return spare;
 }
 
 void SegmentKeeper::free_some() {
@@ -151,7 +189,7 @@ void SegmentKeeper::free_some() {
   is_freeing_abandoned_ = doomed_.has_value();
   // What the log will fill again before the next checkpoint stays, to be recycled.
   const std::uint64_t reusable = options_.retain_log + checkpointer_.interval_bytes() + largest_;
-  const bool is_room_short = catalog_.folder().free_bytes() < checkpointer_.wanted_bytes();
+  const bool is_room_short = checkpointer_.room_bytes() < 0;
   if (!doomed_ && (is_room_short || catalog_.summary().file_bytes > reusable)) doomed_ = trim(is_room_short);
   if (doomed_) return remove_doomed();
   if (const auto place = catalog_.find_untidy()) tidy(*place);

@@ -36,6 +36,11 @@ class SegmentKeeper {
   void run(const std::stop_token& stop);
   void step(const std::stop_token& stop);
   wal::Spare make_spare();
+  wal::Spare make_spare_in_little_room(std::int64_t room);
+  wal::Spare recycle_doomed();
+  // For the log's thread, with mutex_.
+  bool wait_for_spare(std::unique_lock<std::mutex>& lock);
+  bool has_spare();
   // One step of giving space back.
   void free_some();
   void remove_doomed();
@@ -55,6 +60,7 @@ class SegmentKeeper {
   std::vector<wal::File> removed_;
   bool is_freeing_abandoned_ = false;
   std::atomic<bool> is_blocked_{false};
+  std::atomic<bool> is_awaited_{false};  // The log has waited for a spare, and none has come since.
   std::atomic<std::uint64_t> spare_bytes_{0};
   std::atomic<std::uint64_t> taken_bytes_{0};
 

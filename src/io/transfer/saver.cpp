@@ -60,7 +60,7 @@ void Saver::carry_out(Job& job) {
         save(bytes);
         job.intake.consume(bytes.size());
       }
-    });
+    }, job.stop.get_token());
     job.is_synced = true;
   } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): cancelled, or the disk has recorded it.
   }

@@ -11,6 +11,14 @@ constexpr std::uint64_t kZeroedAhead = 1 << 20;
 constexpr std::uint64_t kMostZeroingBatch = 128 * 1024;
 static_assert(kMostZeroingBatch + kZeroedAhead <= kMaxBatchBytes);
 
+// A reservation that fails would keep all that was free.
+void reserve(File& file, std::uint64_t size) try {
+  file.allocate(0, size);
+} catch (const Blocked&) {
+  file.resize(0);
+  throw;
+}
+
 Spare publish(File file, std::uint64_t number, std::uint64_t size, std::uint64_t written) {
   const SegmentLabel label{.number = number, .size = size, .salt = unpredictable<std::uint64_t>()};
   write_label(file, 0, kSegmentMagic, bytes_of(label));
@@ -23,7 +31,7 @@ Spare publish(File file, std::uint64_t number, std::uint64_t size, std::uint64_t
 
 Spare create_spare(const Directory& folder, std::uint64_t number, std::uint64_t size) {
   File file(folder / kUnfinished, File::Mode::create);
-  file.allocate(0, size);
+  reserve(file, size);
   return publish(std::move(file), number, size, kBlock);
 }
 
@@ -31,7 +39,7 @@ Spare recycle_spare(const Directory& folder, std::uint64_t number, const Segment
   File file(segment_path(folder, trimmed.number), File::Mode::update);
   file.rename(kUnfinished);  // Or a crash could leave the new label under the old name.
   file.evict();
-  if (trimmed.is_tail_freed || !trimmed.is_used_exact) file.allocate(0, trimmed.size);
+  if (!trimmed.is_reserved()) reserve(file, trimmed.size);
   return publish(std::move(file), number, trimmed.size, trimmed.used);
 }
 

@@ -51,6 +51,8 @@ struct DiskProgress {
   // Once a pause is done: the end of the new checkpoint that the log could resume from, or zero.
   Position resumable;
   bool is_checkpointing = false;
+  // The log has no room to go on until the checkpoint under way is in place, which is all but written.
+  bool is_out_of_room = false;
 };
 
 }  // namespace tidecast::log
