@@ -9,7 +9,7 @@ import pytest
 
 from cluster import STEADY, VOTERS, LocalReader, always
 from deployed import Deployed, stuck
-from harness import NEEDS_ROOT, TIDECAST, eventually, open_bug, run, tidecast
+from harness import NEEDS_ROOT, TIDECAST, eventually, run, tidecast
 from resp_client import ReplyError
 
 pytestmark = NEEDS_ROOT
@@ -172,7 +172,6 @@ def test_a_stuck_node_is_watched_and_stopped_without_waiting_for_it(deploy):
         assert process.wait() == 0
 
 
-@open_bug("K162", always=False)
 def test_a_voter_answers_info_wherever_its_thread_sticks(deploy):
     cluster = deploy(settings=STEADY)
     pid, client, answered = cluster.processes[0].pid, cluster.client(0), threading.Event()

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from cluster import SMALL_BUFFER, SMALL_LOG, STEADY, Cluster, names
-from harness import NEEDS_ROOT, eventually, open_bug, tidecast
+from harness import NEEDS_ROOT, eventually, tidecast
 from load import Load
 from loop_disk import loop_disk
 from resp_client import ReplyError
@@ -195,7 +195,6 @@ def fill_up(folder):
             ballast.write(bytes(MIB))
 
 
-@open_bug("K152")
 def test_a_voter_waits_for_room_for_a_snapshot(new_lab, tmp_path):
     lab = new_lab()
     with loop_disk(tmp_path / "disk.img", lab.dir / "node-4" / "data", "80M") as disk:
@@ -240,7 +239,6 @@ def test_equal_disks_that_cannot_hold_the_retained_log_go_on_taking_writes(start
 
 
 @NEEDS_ROOT
-@open_bug("K151", always=False)
 def test_on_small_disks_the_log_leaves_room_for_a_checkpoint(start_lab):
     lab = start_lab(4, "--memory-disks", "56MiB", settings=STEADY)
     with lab.client() as client:

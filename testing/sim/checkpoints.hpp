@@ -25,6 +25,11 @@ class Checkpoints {
   const disk::CheckpointCycle& cycle() const { return cycle_; }
   void set_acknowledged(Position acknowledged) { facts_.acknowledged = acknowledged; }
   void on_logged(std::uint64_t writes) { facts_.log_writes += writes; }
+  void set_room(bool is_short, bool is_log_stuck) {
+    facts_.is_room_short = is_short;
+    facts_.is_log_stuck = is_log_stuck;
+  }
+  bool has_scanned() const { return cycle_.is_under_way() && (writer_ ? writer_->has_scanned() : cycle_.state() == disk::CheckpointCycle::State::written); }
 
   // A little more work, if some is due. True if it has put a checkpoint in `folder`.
   bool step(Folder& folder, bool is_rewinding);

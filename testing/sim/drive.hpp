@@ -52,6 +52,9 @@ class Drive {
     slowness_ = extra;
   }
   void set_full(bool is_full) { is_full_ = is_full; }
+  // Its log has no room for another record until a new checkpoint is in place.
+  void cramp() { is_cramped_ = true; }
+  bool is_cramped() const { return is_cramped_; }
   // Deletes some of the folder's files. They are written as before, until the loss is noticed at `noticed`.
   // If it is only a spare, a start would still take the rest.
   void lose_files(Instant noticed, bool is_only_a_spare = false);
@@ -90,6 +93,9 @@ class Drive {
   void stop_reading_at(Position limit);
   // What the write under way takes from the ring.
   Bytes writing() const;
+  bool is_rewinding() const;
+  bool is_log_held() const;
+  bool is_log_stuck() const { return is_log_held() && checkpoints_->has_scanned(); }
   Instant next_operation();
   void finish_operation();
   void append_records(Bytes records);
@@ -123,7 +129,7 @@ class Drive {
   std::optional<Buffer> staged_;  // That write's records, once the ring may have changed.
   Instant hung_until_{}, slow_until_{};
   Duration slowness_{};
-  bool is_full_ = false;
+  bool is_full_ = false, is_cramped_ = false;
 };
 
 }  // namespace tidecast::sim

@@ -66,10 +66,14 @@ void Folder::delete_some(Dice& dice) {
   if (!has_log()) log_start = label.end.position;
 }
 
+log::Promise Folder::standing_promise() const {
+  return old_end ? disk::promise_for_old_files(promise, *old_end) : promise;
+}
+
 bool Folder::is_refused() const {
   const auto span = has_log() ? std::optional(std::pair{log_start, log_end()}) : std::nullopt;
   if (old_end ? log_end() < *old_end : has_new_log) return true;
-  return lacks_promise || lacks_log || disk::find_flaw(promise, label, span) != disk::Flaw::none;
+  return lacks_promise || lacks_log || disk::find_flaw(standing_promise(), label, span) != disk::Flaw::none;
 }
 
 log::Recovered Folder::recover(table::Table& table, log::Ring& ring,
@@ -83,7 +87,7 @@ log::Recovered Folder::recover(table::Table& table, log::Ring& ring,
   disk::Replay replay(table, ring, applied, "its folder");
   for (Bytes rest = log_from(applied.position); const auto record = log::take_record(rest);)
     replay.add(*record);
-  log::Recovered recovered = replay.finish(promise);
+  log::Recovered recovered = replay.finish(standing_promise());
   recovered.was_kept = resumes;
   return recovered;
 }

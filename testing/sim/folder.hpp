@@ -31,6 +31,8 @@ struct Folder {
 
   // At least one of the promise, the checkpoint, and all or the start of the log.
   void delete_some(Dice& dice);
+  // What a start takes from its promise.
+  log::Promise standing_promise() const;
   // Whether a start finds that its files do not belong together.
   bool is_refused() const;
 

@@ -34,6 +34,11 @@ Flaw find_flaw(const log::Promise& promise, const CheckpointLabel& checkpoint,
   return log->second < checkpoint.end.position ? Flaw::log_ends_early : Flaw::none;
 }
 
+log::Promise promise_for_old_files(log::Promise promise, Position old_end) {
+  if (promise.is_member && old_end == Position{}) promise.founded = false;
+  return promise;
+}
+
 Contents::Contents(const Folder& folder, std::optional<Position> known_end)
     : Contents(folder, read_promise(folder), known_end) {}
 
@@ -44,6 +49,8 @@ Contents::Contents(const Folder& folder, const PromiseFile& file, std::optional<
       log(wal::survey(folder.path(), checkpoint.first_segment, known_end,
                       end_number(folder, manifest, checkpoint))),
       catalog(folder.directory(), log, checkpoint.log_start()) {
+  if (manifest.is_remaking(checkpoint.first_segment))
+    promise = promise_for_old_files(promise, manifest.old_log.position);
   const auto held = catalog.summary();
   const auto span = log.segments.empty() ? std::nullopt : std::optional(std::pair{held.start, held.end});
   switch (find_flaw(promise, checkpoint, span)) {
@@ -109,6 +116,7 @@ PromiseFile settle(const Folder& folder, const Contents& contents) {
   // From the last, since a gap before a spare would look like a loss in a folder without a manifest.
   for (const auto& file : contents.log.unused | std::views::reverse) directory.remove(file.filename());
   PromiseFile promise(folder.promise(), wal::File::Mode::update);
+  if (promise.promise() != contents.promise) promise.save(contents.promise);
   promise.settle(contents.catalog.end());
   return promise;
 }

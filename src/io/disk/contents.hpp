@@ -14,6 +14,10 @@ enum class Flaw { none, no_log, log_starts_late, log_ends_early };
 Flaw find_flaw(const log::Promise& promise, const CheckpointLabel& checkpoint,
                std::optional<std::pair<Position, Position>> log);
 
+// What a start takes from the promise of a folder whose remake did not finish, if the old files ended at
+// `old_end`. A voter may have joined with the new ones only, and a folder that holds nothing has not.
+log::Promise promise_for_old_files(log::Promise promise, Position old_end);
+
 // What a used folder holds. Reading it changes nothing, and throws wal::Damage if its parts do not agree.
 struct Contents {
   // `known_end` is where a clean stop left its log, if one did.

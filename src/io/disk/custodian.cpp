@@ -14,7 +14,9 @@ constexpr Duration kRetryInterval = 1s;
 
 template <class Predicate>
 void remove_segments(const wal::Directory& folder, Predicate is_unwanted) {
-  for (const std::string& name : folder.names()) {
+  std::vector<std::string> names = folder.names();
+  std::ranges::sort(names, std::greater{});  // A start takes a gap for a loss.
+  for (const std::string& name : names) {
     if (const auto number = wal::segment_number(name); number && is_unwanted(*number)) folder.remove(name);
   }
 }
@@ -65,9 +67,12 @@ void Custodian::run(const std::stop_token& stop, std::shared_ptr<Parts> parts) {
       if (!parts) parts = make_blank();
       watch(stop, parts);
       if (stop.stop_requested()) return;
+      parts->log.await_end();
+      const wal::Catalog& catalog = parts->contents->catalog;
       successor_ = {.folder_id = folder_id_,
                     .remade_from = parts->keeper.unused_number(),
-                    .old_log = parts->contents->catalog.end()};
+                    .old_log = {catalog.end().segment, catalog.summary().end}};
+      promise_saves_ = parts->promise.saves();
       const std::string cause = parts->failure.cause();
       if (!remake_) set_trouble(cause + ": this voter confirms no write until it has made its folder again");
       parts.reset();
@@ -127,13 +132,13 @@ std::shared_ptr<Parts> Custodian::make_blank() {
   folder_.remove_unfinished();
   const Manifest manifest = !remake_ || has_remake_stood() ? successor_ : *remake_;
   remake_ = successor_ = manifest;
-  // Of a try that failed.
-  remove_segments(folder_.directory(), [&](std::uint64_t number) { return number >= manifest.remade_from; });
+  // Those of a try that failed, and the old spares, whose room the new ones may need.
+  remove_segments(folder_.directory(), [&](std::uint64_t number) { return number > manifest.old_log.segment; });
 
   std::unique_lock lock(mutex_);
   const log::Promise promise = promise_;
   lock.unlock();
-  PromiseFile draft = PromiseFile::draft(folder_, promise, manifest);
+  PromiseFile draft = PromiseFile::draft(folder_, promise, manifest, promise_saves_);
   auto contents = std::make_shared<Contents>(folder_, manifest.remade_from);
   auto parts = std::make_shared<Parts>(around_, folder_, std::move(draft), std::move(contents));
   lock.lock();

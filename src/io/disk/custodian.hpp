@@ -53,6 +53,7 @@ class Custodian {
   const std::uint64_t folder_id_;
   std::optional<Manifest> remake_;  // Of the new files, until their checkpoint is in place.
   Manifest successor_;              // For files that would replace the last ones given up.
+  std::uint64_t promise_saves_ = 0;  // Of those files. No copy of their promise may pass for a new one.
   std::set<std::string> touched_;   // And not yet checked.
 
   std::atomic<std::uint64_t> free_bytes_{0};

@@ -1,4 +1,3 @@
-#include "base/test_open_bug.hpp"
 #include "disk/checkpoint_file.hpp"
 #include "disk/test_power_cuts.hpp"
 
@@ -180,7 +179,39 @@ TEST_F(WatchTest, AnEmptyFolderStillStartsIfItsVoterJoinsWhileItIsMadeAgain) {
     for (; voter.disk.progress().commands_done == 0; std::this_thread::sleep_for(1ms))
       voter.disk.remake(voter.applied, voter.end);
   }
-  expect_open_bug("K163", [&] { EXPECT_EQ(error_of([&] { const Voter voter(options); }), "no error"); });
+  for (int start = 0; start < 2; ++start) {
+    const log::Promise promise = Voter(options).disk.recovered().promise;
+    EXPECT_EQ(promise.epoch, Epoch{1});
+    EXPECT_FALSE(promise.founded);
+  }
+}
+
+TEST_F(WatchTest, AFolderThatLostItsOnlyCheckpointDoesNotPassForAnEmptyOne) {
+  {
+    Voter voter(options);
+    voter.install(log);
+    voter.save({.epoch = Epoch{1}, .founded = true, .cluster = ClusterId{7}, .is_member = true});
+    fs::remove(checkpoint);
+    ASSERT_TRUE(notices(voter));
+    voter.disk.save({.epoch = Epoch{2}, .founded = true, .cluster = ClusterId{7}, .is_member = true});
+    for (; voter.disk.progress().commands_done == voter.commands; std::this_thread::sleep_for(1ms))
+      voter.disk.remake(voter.applied, voter.end);
+  }
+  EXPECT_THAT(error_of([&] { const Voter voter(options); }), testing::HasSubstr("its log is missing"));
+}
+
+TEST_F(WatchTest, APromiseFromBeforeARemakeDoesNotPassForTheNewOne) {
+  options.proofread_rest = 1h;
+  const fs::path promise = options.folder / "promise";
+  Voter voter(options);
+  for (std::uint64_t epoch = 1; epoch < 10; ++epoch) voter.save({.epoch = Epoch{epoch}});
+  write(voter, 1);
+  const std::string earlier = bytes_in(promise);
+  fs::remove(promise);
+  ASSERT_TRUE(notices(voter));
+  remake(voter);
+  overwrite(promise, earlier);
+  EXPECT_TRUE(notices(voter));
 }
 
 TEST_F(WatchTest, CountsOutlastTheFiles) {

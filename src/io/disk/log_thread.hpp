@@ -41,7 +41,10 @@ class LogThread {
   log::DiskProgress progress() const;
 
   // Once the disk has failed: returns when the last write has.
-  void await_end() { thread_.join(); }
+  void await_end() {
+    work_.ring();
+    thread_.join();
+  }
 
   // Any thread.
   std::uint64_t commands_done() const { return commands_done_; }

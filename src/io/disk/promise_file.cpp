@@ -32,10 +32,10 @@ void PromiseFile::create(const Folder& folder, const log::Promise& promise, cons
   draft(folder, promise, {new_folder_id(), log}).publish(folder);
 }
 
-PromiseFile PromiseFile::draft(const Folder& folder, const log::Promise& promise, const Manifest& manifest) {
+PromiseFile PromiseFile::draft(const Folder& folder, const log::Promise& promise, const Manifest& manifest, std::uint64_t saves) {
   wal::File file(folder.unfinished("promise"), wal::File::Mode::create);
-  write(file, 0, promise, manifest);
-  write(file, 1, promise, manifest);
+  write(file, saves, promise, manifest);
+  write(file, saves + 1, promise, manifest);
   return {folder.unfinished("promise"), wal::File::Mode::update};  // Opening it syncs it.
 }
 

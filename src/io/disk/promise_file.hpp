@@ -15,7 +15,7 @@ struct Manifest {
   // If the folder has been made again: the first segment of the new log, and where the old one ended. The old
   // log stands until a checkpoint names the new one.
   std::uint64_t remade_from = 0;
-  wal::LogEnd old_log;
+  wal::LogEnd old_log;  // Without a segment, its position is the checkpoint's end.
 
   bool is_remaking(std::uint64_t checkpoints_first_segment) const {
     return checkpoints_first_segment < remade_from;
@@ -27,8 +27,8 @@ struct Manifest {
 class PromiseFile {
  public:
   static void create(const Folder& folder, const log::Promise& promise, const wal::LogEnd& log = {});
-  // Under an unfinished name, so that it counts only after publish().
-  static PromiseFile draft(const Folder& folder, const log::Promise& promise, const Manifest& manifest);
+  // Under an unfinished name, so that it counts only after publish(). Its count of saves goes on from `saves`.
+  static PromiseFile draft(const Folder& folder, const log::Promise& promise, const Manifest& manifest, std::uint64_t saves = 0);
 
   // Throws wal::Damage.
   PromiseFile(const wal::Entry& entry, wal::File::Mode mode);

@@ -18,6 +18,8 @@ struct Segment {
   bool is_used_exact = true;         // Otherwise `used` is only its size.
   bool is_tail_freed = false;        // The blocks beyond `used` take no room.
 
+  // All its blocks are known to be there.
+  bool is_reserved() const { return is_used_exact && !is_tail_freed; }
   // Freeing its unused end is worth a change of the file system's metadata.
   bool has_long_tail() const { return !is_tail_freed && size - used > size / 16; }
 };

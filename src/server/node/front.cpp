@@ -37,7 +37,8 @@ Vitals Front::vitals() const {
 }
 
 resp::Fields Front::info() {
-  resp::Fields fields = vitals().info(config_.node);
+  const Vitals latest = vitals();
+  resp::Fields fields = latest.info(config_.node);
   add(fields,
       {{"staleness_us", static_cast<std::uint64_t>(config_.timers.staleness / 1us)},
        {"unix_us", static_cast<std::uint64_t>(std::chrono::system_clock::now().time_since_epoch() / 1us)},
@@ -45,8 +46,8 @@ resp::Fields Front::info() {
        {"snapshots_given", machine_.donor().snapshots_given()},
        {"logs_given", machine_.donor().logs_given()}});
   if (const Secrets* secrets = secrets_) add(fields, secrets->info());
-  if (const disk::Disk* disk = machine_.disk()) {
-    const auto statistics = disk->statistics();
+  if (latest.disk) {
+    const disk::Disk::Statistics& statistics = *latest.disk;
     const disk::LogDuties& log = machine_.log_duties();
     add(fields, {{"log_busy_us", log.writing.microseconds()},
                  {"log_busy_turns", log.writing.turns()},

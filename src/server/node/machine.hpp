@@ -52,6 +52,7 @@ class Machine final : public replication::Host {
   snapshot::Feed& feed() { return feed_; }
   const disk::LogDuties& log_duties() const { return *log_duties_; }
   disk::Disk* disk() { return disk_ ? &*disk_ : nullptr; }
+  const disk::Disk* disk() const { return disk_ ? &*disk_ : nullptr; }
   const transfer::Donor& donor() const { return *donor_; }
   // Its keys may be replaced, and the frames then follow.
   const transfer::Options& transfer_options() const { return transfer_options_; }

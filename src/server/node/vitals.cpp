@@ -96,6 +96,7 @@ void Vitals::take(Instant now, replication::Peer& peer, const Machine& machine, 
   if (peer.table_is_whole()) state_hash = {log.applied().sequence, table.hash()};
   directory.assign(peer.directory().entries().begin(), peer.directory().entries().end());
   voters = machine.voters();
+  if (machine.disk()) disk = machine.disk()->statistics();
   series = meters.series();
   refusal_episodes = meters.episodes();
 }

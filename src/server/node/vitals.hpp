@@ -35,6 +35,7 @@ struct Vitals {
   std::optional<resp::Backend::StateHash> state_hash;
   std::vector<std::pair<NodeId, replication::Directory::Entry>> directory;
   VoterAddresses voters;
+  std::optional<disk::Disk::Statistics> disk;
   resp::Series series;
   std::uint64_t refusal_episodes = 0;
 };
