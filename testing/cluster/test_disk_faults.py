@@ -1,6 +1,7 @@
 """Torn, damaged, full and hung disks under a running cluster."""
 import os
 import re
+import shutil
 import struct
 import subprocess
 from contextlib import contextmanager, suppress
@@ -19,9 +20,9 @@ BATCH_HEADER = 48
 MIB = 1 << 20
 
 
-def write_some(lab, count=20, size=10):
+def write_some(lab, count=20, size=10, keys=20):
     with lab.client() as client:
-        return [client.call("PUT", f"key{i % 20}", os.urandom(size)) for i in range(count)][-1]
+        return [client.call("PUT", f"key{i % keys}", os.urandom(size)) for i in range(count)][-1]
 
 
 def batches(folder):
@@ -190,9 +191,10 @@ def frozen(mount_point):
 
 
 def fill_up(folder):
-    with open(folder / "ballast", "wb", buffering=0) as ballast, suppress(OSError):
-        while True:
-            ballast.write(bytes(MIB))
+    """Plain writes would be refused while megabytes are still free."""
+    with open(folder / "ballast", "wb") as ballast, pytest.raises(OSError):
+        os.posix_fallocate(ballast.fileno(), 0, shutil.disk_usage(folder).total)
+    assert shutil.disk_usage(folder).free < 100 * BLOCK
 
 
 def test_a_voter_waits_for_room_for_a_snapshot(new_lab, tmp_path):
@@ -200,7 +202,7 @@ def test_a_voter_waits_for_room_for_a_snapshot(new_lab, tmp_path):
     with loop_disk(tmp_path / "disk.img", lab.dir / "node-4" / "data", "80M") as disk:
         lab.up(4, settings={**SMALL_LOG, **SMALL_BUFFER})
         lab.run("stop", 4)
-        last = write_some(lab, 400, 100_000)
+        last = write_some(lab, 400, 100_000, keys=100)  # More than a start frees by removing its spares.
         eventually(lambda: all(int(lab.info(node)["oldest_logged_seq"]) > 10 for node in range(4)))
         fill_up(disk.folder)
         lab.run("start", 4)
@@ -241,10 +243,7 @@ def test_equal_disks_that_cannot_hold_the_retained_log_go_on_taking_writes(start
 @NEEDS_ROOT
 def test_on_small_disks_the_log_leaves_room_for_a_checkpoint(start_lab):
     lab = start_lab(4, "--memory-disks", "56MiB", settings=STEADY)
-    with lab.client() as client:
-        for i in range(1200):
-            last = client.call("PUT", f"key{i % 200}", os.urandom(100_000))
-    lab.converge(last)
+    lab.converge(write_some(lab, 1200, 100_000, keys=200))
 
 
 @NEEDS_ROOT
