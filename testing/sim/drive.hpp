@@ -32,6 +32,7 @@ class Drive {
   void pause();
   void resume();
   void set_acknowledged(Position acknowledged);
+  void set_stranded(bool is_stranded) { is_stranded_ = is_stranded; }
   log::DiskProgress progress();
   void remake(const log::Point& applied, Position end);
   void abandon_checkpoint();
@@ -129,7 +130,7 @@ class Drive {
   std::optional<Buffer> staged_;  // That write's records, once the ring may have changed.
   Instant hung_until_{}, slow_until_{};
   Duration slowness_{};
-  bool is_full_ = false, is_cramped_ = false;
+  bool is_full_ = false, is_cramped_ = false, is_stranded_ = false;
 };
 
 }  // namespace tidecast::sim

@@ -124,7 +124,14 @@ bool Nemesis::strike_process(Event fault, Process& process, Duration length) {
       process.lose_files(dice_.spread(1us, length));
       return true;
     case Event::full_disk:
-      if (drive) drive->set_full(true);
+      if (drive && dice_.chance(0.5)) {
+        drive->set_full(true);
+      } else if (drive) {
+        // Equal disks fill together.
+        for (Machine& each : cluster_.machines) {
+          if (each.process && each.process->drive() && dice_.chance(0.7)) each.process->drive()->cramp();
+        }
+      }
       return drive;
     case Event::hung_disk:
       if (drive) drive->hang_until(until);

@@ -292,7 +292,7 @@ std::int64_t Checkpointer::room_bytes() {
 
 bool Checkpointer::could_shorten_log() const {
   const auto log = catalog_.summary();
-  return rewinds_due_ == 0 && log.file_bytes > 0 &&
+  return !is_stranded_ && rewinds_due_ == 0 && log.file_bytes > 0 &&
          (is_under_way_ || Position{acknowledged_} > log.checkpoint || log.end > logged_before_.load());
 }
 

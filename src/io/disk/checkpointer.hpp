@@ -22,6 +22,7 @@ class Checkpointer {
 
   // Any thread; these never block.
   void set_acknowledged(Position position) { acknowledged_.store(position.value, std::memory_order_relaxed); }
+  void set_stranded(bool is_stranded) { is_stranded_.store(is_stranded, std::memory_order_relaxed); }
   bool is_under_way() const { return is_under_way_; }
   // The one under way needs next to no more room.
   bool has_scanned() const { return has_scanned_; }
@@ -109,6 +110,7 @@ class Checkpointer {
   Failure& failure_;
   Totals& totals_;
   alignas(kCacheLine) std::atomic<std::uint64_t> acknowledged_{0};
+  std::atomic<bool> is_stranded_{false};
   alignas(kCacheLine) std::atomic<std::uint64_t> stream_bytes_;
   std::atomic<std::uint64_t> unfinished_bytes_{0};
   std::atomic<std::uint64_t> unfreed_bytes_{0};  // Of replaced checkpoints.

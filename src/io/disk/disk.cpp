@@ -120,6 +120,10 @@ void Disk::set_electing(bool is_electing) {
   if (state_->parts) state_->parts->checkpointer.log_limit().set_lifted(is_electing);
 }
 
+void Disk::set_stranded(bool is_stranded) {
+  if (state_->parts) state_->parts->checkpointer.set_stranded(is_stranded);
+}
+
 void Disk::set_acknowledged(Position acknowledged) {
   if (state_->parts) state_->parts->checkpointer.set_acknowledged(acknowledged);
 }

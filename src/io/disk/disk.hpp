@@ -44,6 +44,8 @@ class Disk {
   void set_acknowledged(Position acknowledged);
   // With no primary the log does not grow, and an election waits for it. So no checkpoint holds it back.
   void set_electing(bool is_electing);
+  // With no whole table and no open epoch there is no checkpoint, so the log is not kept waiting for one.
+  void set_stranded(bool is_stranded);
   // Table::used(), by which it tells whether a checkpoint would be much smaller than the log.
   void set_table_bytes(std::uint64_t used);
   // Throws once any write or sync has failed. If a file has gone, it says `is_lost` instead.

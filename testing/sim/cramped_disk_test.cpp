@@ -1,0 +1,60 @@
+#include "sim/test_directed.hpp"
+
+namespace tidecast::sim {
+namespace {
+
+// Disks that have room for a checkpoint, and none for the log until that is in place.
+class CrampedDisk : public Directed {
+ protected:
+  void cramp(const fault::NodeSet& voters) {
+    for (NodeId voter = 0; voter < kVoters; voter++) {
+      if (voters[voter] && machine(voter).process) process(voter).drive()->cramp();
+    }
+  }
+  void await_writes() {
+    const auto writes = count(Event::acknowledged_write);
+    run_until([&] { return count(Event::acknowledged_write) > writes + 10; });
+  }
+};
+
+TEST_F(CrampedDisk, AStandbyServesReadsAndLogsAgainThoughTheWritesEnd) {
+  start();
+  cramp(nodes({3}));
+  run_until([&] { return log(3).applied().position > log(3).synced() + 100; });
+  trial->stop_writing();
+  run_until([&] {
+    EXPECT_TRUE(process(3).is_serving());
+    return !process(3).drive()->is_cramped() && log(3).synced() == log(0).end().position;
+  });
+}
+
+TEST_F(CrampedDisk, AnyVotersAtOnceCarryOnByThemselves) {
+  start();
+  for (unsigned voters = 1; voters < 1 << kVoters; voters++) {
+    cramp(voters);
+    await_writes();
+  }
+  trial->settle();
+}
+
+TEST_F(CrampedDisk, FiveThatStartOnSuchDisksOpenAnEpoch) {
+  start();
+  for (NodeId voter = 0; voter < kVoters; voter++) kill(voter);
+  for (NodeId voter = 0; voter < kVoters; voter++) cluster().start(machine(voter));
+  cramp(nodes({0, 1, 2, 3, 4}));
+  await_writes();
+  trial->settle();
+}
+
+TEST_F(CrampedDisk, AVoterThatReturnsToOneJoins) {
+  start();
+  kill(3);
+  run(20);
+  cluster().start(machine(3));
+  cramp(nodes({3}));
+  trial->stop_writing();
+  run_until([&] { return log(3).joined(); });
+}
+
+}  // namespace
+}  // namespace tidecast::sim
