@@ -14,16 +14,16 @@ A reservation that failed while a snapshot was saved was recorded as a failure t
 
 ## Fix
 
-None yet.
+A checkpoint's writer reserves room before it takes any bytes, so a call that is refused can be made again. The saver of a snapshot does so until there is room or the snapshot is cancelled.
 
 ## Test
 
-`test_a_voter_waits_for_room_for_a_snapshot`.
+`test_a_voter_waits_for_room_for_a_snapshot`, which was seen to fail without the fix.
 
 ## Cost
 
-None.
+Such a voter refuses reads until there is room, since its table is not whole before the snapshot is saved.
 
 ## Tries and wrong guesses
 
-One try had the saver wait for its reservation. It was run only together with the try for K151, and there the test never saw the disk refuse the snapshot.
+An earlier try was dropped because the test never saw the disk refuse the snapshot. That snapshot of 2 MB fitted in the room of the spares that a start removes, so it now has 10 MB.

@@ -1,4 +1,4 @@
-# K162: `INFO` hangs if the node's thread sticks in one of the disk's locks
+# K162: `INFO` hung if the node's thread stuck in one of the disk's locks
 
 ## Found by
 
@@ -10,20 +10,20 @@ A probe stopped a voter's thread again and again. After 892 to 1,335 stops, in t
 
 ## Cause
 
-The node's thread takes the disk's locks to report on it, and `INFO` and the metrics need those locks too.
+The node's thread takes the disk's locks to report on it, and `INFO` and the metrics needed those locks too.
 
 ## Fix
 
-It is open.
+The node's thread copies the disk's figures into its bulletin, with the rest of what `INFO` shows.
 
 ## Test
 
-`test_a_voter_answers_info_wherever_its_thread_sticks` is expected to fail, and shows the bug in most runs.
+`test_a_voter_answers_info_wherever_its_thread_sticks`, which showed the bug in most runs.
 
 ## Cost
 
-None yet.
+While that thread is stuck, the disk's figures are as old as the others.
 
 ## Tries and wrong guesses
 
-None yet.
+None.

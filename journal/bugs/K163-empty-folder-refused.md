@@ -1,4 +1,4 @@
-# K163: an empty folder is refused if its voter joins while it is made again
+# K163: an empty folder was refused if its voter joined while it was made again
 
 ## Found by
 
@@ -6,7 +6,7 @@ Fresh seeds of the simulator: 913100478.
 
 ## How it showed
 
-A voter that had started empty lost a file, and joined while it made its folder again. After a crash at that point, a start says "its log is missing".
+A voter that had started empty lost a file, and joined while it made its folder again. After a crash at that point, a start said "its log is missing".
 The folder held no data, and the voter had confirmed nothing.
 
 ## Cause
@@ -15,12 +15,12 @@ The new promise says that the voter has joined, and a start ignores the new log 
 
 ## Fix
 
-None yet. Taking such a folder as it is would let a voter with no log pass for one that has joined. The simulator's check for spoiled folders leaves out
-those that never held anything.
+The promise records where the old files ended, even if they had only a checkpoint. If they held nothing, a start keeps the epoch and the vote, and takes the folder for an empty one that has not joined.
+The simulator applies the same function, and its check for spoiled folders no longer leaves any out.
 
 ## Test
 
-`WatchTest.AnEmptyFolderStillStartsIfItsVoterJoinsWhileItIsMadeAgain`, which is expected to fail.
+`WatchTest.AnEmptyFolderStillStartsIfItsVoterJoinsWhileItIsMadeAgain`, which was seen to fail without the fix, and `AFolderThatLostItsOnlyCheckpointDoesNotPassForAnEmptyOne`.
 
 ## Cost
 
@@ -28,4 +28,4 @@ None.
 
 ## Tries and wrong guesses
 
-None.
+Saving the promise as not joined until the remake ends was considered. A second save would then have to follow the checkpoint's rename, and the voter could confirm between the two.

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import SMALL_BUFFER, SMALL_LOG, STEADY, Cluster, names
+from cluster import SMALL_BUFFER, SMALL_LOG, STEADY, VOTERS, Cluster, names
 from harness import NEEDS_ROOT, eventually, tidecast
 from load import Load
 from loop_disk import loop_disk
@@ -244,6 +244,37 @@ def test_equal_disks_that_cannot_hold_the_retained_log_go_on_taking_writes(start
 def test_on_small_disks_the_log_leaves_room_for_a_checkpoint(start_lab):
     lab = start_lab(4, "--memory-disks", "56MiB", settings=STEADY)
     lab.converge(write_some(lab, 1200, 100_000, keys=200))
+
+
+@NEEDS_ROOT
+def test_small_disks_carry_on_though_more_writes_are_in_flight_than_their_logs_have_room_for(start_lab):
+    lab = start_lab(4, "--memory-disks", "52MiB")
+    for _ in range(4):
+        eventually(lambda: write_some(lab))
+        with lab.client() as client, suppress(ReplyError):  # The primary may give way.
+            client.pipeline((("PUT", f"key{i % 200}", os.urandom(100_000)) for i in range(400)), 400)
+    lab.converge(eventually(lambda: write_some(lab)))
+    eventually(lambda: all(int(lab.info(voter)["sync_ms"]) < 1000 for voter in VOTERS))
+    lab.run("kill", "all")
+    lab.run("start", "all")
+    lab.converge(eventually(lambda: write_some(lab)))
+
+
+def test_five_voters_start_once_the_one_with_a_full_disk_has_room(new_lab, tmp_path):
+    lab = new_lab()
+    with loop_disk(tmp_path / "disk.img", lab.dir / "node-4" / "data", "80M") as disk:
+        lab.up(4, settings={**SMALL_LOG, **SMALL_BUFFER, "timers.election": "100ms", "timers.sync_overdue": "500ms"})
+        lab.run("kill", 4)
+        last = write_some(lab, 400, 100_000, keys=100)
+        eventually(lambda: all(int(lab.info(node)["oldest_logged_seq"]) > 10 for node in range(4)))
+        fill_up(disk.folder)
+        lab.run("kill", "0-3")
+        lab.run("start", "all")
+        # Each needs voter 4 to save a snapshot, and so never opens.
+        eventually(lambda: int(lab.info(0)["epoch"]) > 3)
+        (disk.folder / "ballast").unlink()
+        assert lab.read(4, "key99", after=last)[1]
+        lab.converge(eventually(lambda: write_some(lab)))
 
 
 @NEEDS_ROOT

@@ -36,6 +36,16 @@ TEST_F(CheckpointCycleTest, OneIsPublishedOnceItsEndIsSyncedAndAcknowledgedAndNo
   EXPECT_EQ(poll(), Action::publish);
 }
 
+TEST_F(CheckpointCycleTest, OneThatLeavesTheLogNoRoomWaitsForNeitherAnAcknowledgementNorARewind) {
+  facts = {.synced = {kAfter}, .is_room_short = true, .is_log_stuck = true};
+  write_one({kAfter});
+  EXPECT_EQ(poll(), Action::publish);
+  write_one({kAfter});
+  facts.is_rewinding = true;
+  poll();
+  EXPECT_EQ(poll(), Action::give_up);
+}
+
 TEST_F(CheckpointCycleTest, ADemandOutlastsAFailureAndACancellation) {
   facts = {};
   cycle.demand();
