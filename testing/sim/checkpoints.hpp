@@ -29,7 +29,10 @@ class Checkpoints {
     facts_.is_room_short = is_short;
     facts_.is_log_stuck = is_log_stuck;
   }
-  bool has_scanned() const { return cycle_.is_under_way() && (writer_ ? writer_->has_scanned() : cycle_.state() == disk::CheckpointCycle::State::written); }
+  bool has_scanned() const {
+    return cycle_.is_under_way() &&
+           (writer_ ? writer_->has_scanned() : cycle_.state() == disk::CheckpointCycle::State::written);
+  }
 
   // A little more work, if some is due. True if it has put a checkpoint in `folder`.
   bool step(Folder& folder, bool is_rewinding);

@@ -225,7 +225,7 @@ State Checkpointer::advance() {
                                        .table_bytes = totals_.table_bytes,
                                        .is_rewinding = is_rewinding,
                                        .is_room_short = is_room_short_,
-.is_log_stuck = is_log_stuck()};
+                                       .is_log_stuck = is_log_stuck()};
     switch (cycle_.poll(Clock::now(), facts)) {
       case Action::publish: publish_own(*std::exchange(file_, {})); break;
       case Action::offer: set_fresh({std::move(file_), label_.end}); break;

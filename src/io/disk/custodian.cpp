@@ -133,7 +133,8 @@ std::shared_ptr<Parts> Custodian::make_blank() {
   const Manifest manifest = !remake_ || has_remake_stood() ? successor_ : *remake_;
   remake_ = successor_ = manifest;
   // Those of a try that failed, and the old spares, whose room the new ones may need.
-  remove_segments(folder_.directory(), [&](std::uint64_t number) { return number > manifest.old_log.segment; });
+  remove_segments(folder_.directory(),
+                  [&](std::uint64_t number) { return number > manifest.old_log.segment; });
 
   std::unique_lock lock(mutex_);
   const log::Promise promise = promise_;

@@ -51,10 +51,10 @@ class Custodian {
   // Its own thread only.
   Folder folder_;
   const std::uint64_t folder_id_;
-  std::optional<Manifest> remake_;  // Of the new files, until their checkpoint is in place.
-  Manifest successor_;              // For files that would replace the last ones given up.
+  std::optional<Manifest> remake_;   // Of the new files, until their checkpoint is in place.
+  Manifest successor_;               // For files that would replace the last ones given up.
   std::uint64_t promise_saves_ = 0;  // Of those files. No copy of their promise may pass for a new one.
-  std::set<std::string> touched_;   // And not yet checked.
+  std::set<std::string> touched_;    // And not yet checked.
 
   std::atomic<std::uint64_t> free_bytes_{0};
   std::atomic<bool> is_blind_{false};

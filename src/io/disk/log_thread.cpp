@@ -78,8 +78,12 @@ void LogThread::push(Command command) {
 log::DiskProgress LogThread::progress() const {
   const std::uint64_t done = commands_done_.load(std::memory_order_acquire);
   const Position synced = synced_.load(std::memory_order_acquire);
-  return {done < last_rewind_ ? std::min(synced, rewind_limit_) : synced, done, false,
-          parts_.checkpointer.fresh_end(), parts_.checkpointer.is_under_way(), parts_.checkpointer.is_log_stuck()};
+  return {done < last_rewind_ ? std::min(synced, rewind_limit_) : synced,
+          done,
+          false,
+          parts_.checkpointer.fresh_end(),
+          parts_.checkpointer.is_under_way(),
+          parts_.checkpointer.is_log_stuck()};
 }
 
 void LogThread::run(const std::stop_token& stop) {

@@ -32,7 +32,8 @@ void PromiseFile::create(const Folder& folder, const log::Promise& promise, cons
   draft(folder, promise, {new_folder_id(), log}).publish(folder);
 }
 
-PromiseFile PromiseFile::draft(const Folder& folder, const log::Promise& promise, const Manifest& manifest, std::uint64_t saves) {
+PromiseFile PromiseFile::draft(const Folder& folder, const log::Promise& promise, const Manifest& manifest,
+                               std::uint64_t saves) {
   wal::File file(folder.unfinished("promise"), wal::File::Mode::create);
   write(file, saves, promise, manifest);
   write(file, saves + 1, promise, manifest);

@@ -27,8 +27,10 @@ struct Manifest {
 class PromiseFile {
  public:
   static void create(const Folder& folder, const log::Promise& promise, const wal::LogEnd& log = {});
-  // Under an unfinished name, so that it counts only after publish(). Its count of saves goes on from `saves`.
-  static PromiseFile draft(const Folder& folder, const log::Promise& promise, const Manifest& manifest, std::uint64_t saves = 0);
+  // Under an unfinished name, so that it counts only after publish(). Its count of saves goes on from
+  // `saves`.
+  static PromiseFile draft(const Folder& folder, const log::Promise& promise, const Manifest& manifest,
+                           std::uint64_t saves = 0);
 
   // Throws wal::Damage.
   PromiseFile(const wal::Entry& entry, wal::File::Mode mode);

@@ -153,7 +153,8 @@ wal::Spare SegmentKeeper::make_spare() {
     if (!doomed_ && removed_.empty()) return make_spare_in_little_room(room);
     if (doomed_) {
       const auto size = static_cast<std::int64_t>(doomed_->size);
-      const bool fits = room >= (doomed_->is_reserved() ? 0 : size) && doomed_->size <= segment_size_in(room + size);
+      const bool fits =
+          room >= (doomed_->is_reserved() ? 0 : size) && doomed_->size <= segment_size_in(room + size);
       if (fits || checkpointer_.is_hopeless()) return recycle_doomed();
     }
     remove_doomed();
@@ -161,8 +162,8 @@ wal::Spare SegmentKeeper::make_spare() {
   }
 }
 
-// Only a checkpoint lets the log reuse its segments, so the log waits rather than take its room. It takes that
-// only if a checkpoint cannot help, and then no more than it needs now.
+// Only a checkpoint lets the log reuse its segments, so the log waits rather than take its room. It takes
+// that only if a checkpoint cannot help, and then no more than it needs now.
 wal::Spare SegmentKeeper::make_spare_in_little_room(std::int64_t room) {
   const wal::Directory& folder = catalog_.folder();
   const bool is_hopeless = checkpointer_.is_hopeless();
@@ -170,7 +171,8 @@ wal::Spare SegmentKeeper::make_spare_in_little_room(std::int64_t room) {
   if (can_help) checkpointer_.hurry();
   if (std::cmp_less(room, wal::kLeastSegmentBytes) && (can_help || has_spare()))
     throw wal::Blocked(fmt::format("the room left in {} is needed for a checkpoint", folder.string()));
-  const std::uint64_t size = segment_size_in(is_hopeless ? static_cast<std::int64_t>(folder.free_bytes()) : room);
+  const std::uint64_t size =
+      segment_size_in(is_hopeless ? static_cast<std::int64_t>(folder.free_bytes()) : room);
   return wal::create_spare(folder, next_made_, std::min(size, largest_));
 }
 

@@ -54,13 +54,15 @@ void Saver::carry_out(Job& job) {
   job.has_begun = true;
   progressed_.ring();
   try {
-    disk_.receive_snapshot([&](const Sink& save) {
-      for (Bytes bytes; !(bytes = job.intake.await_bytes(job.stop.get_token())).empty();) {
-        bytes = bytes.first(std::min(bytes.size(), kStepBytes));
-        save(bytes);
-        job.intake.consume(bytes.size());
-      }
-    }, job.stop.get_token());
+    disk_.receive_snapshot(
+        [&](const Sink& save) {
+          for (Bytes bytes; !(bytes = job.intake.await_bytes(job.stop.get_token())).empty();) {
+            bytes = bytes.first(std::min(bytes.size(), kStepBytes));
+            save(bytes);
+            job.intake.consume(bytes.size());
+          }
+        },
+        job.stop.get_token());
     job.is_synced = true;
   } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): cancelled, or the disk has recorded it.
   }

@@ -12,9 +12,7 @@ constexpr std::uint64_t kMostZeroingBatch = 128 * 1024;
 static_assert(kMostZeroingBatch + kZeroedAhead <= kMaxBatchBytes);
 
 // A reservation that fails would keep all that was free.
-void reserve(File& file, std::uint64_t size) try {
-  file.allocate(0, size);
-} catch (const Blocked&) {
+void reserve(File& file, std::uint64_t size) try { file.allocate(0, size); } catch (const Blocked&) {
   file.resize(0);
   throw;
 }
