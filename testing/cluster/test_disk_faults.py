@@ -251,7 +251,7 @@ def test_small_disks_carry_on_though_more_writes_are_in_flight_than_their_logs_h
     lab = start_lab(4, "--memory-disks", "52MiB")
     for _ in range(4):
         eventually(lambda: write_some(lab))
-        with lab.client() as client, suppress(ReplyError):  # The primary may give way.
+        with lab.client() as client, suppress(ReplyError, ConnectionError):  # The primary may give way.
             client.pipeline((("PUT", f"key{i % 200}", os.urandom(100_000)) for i in range(400)), 400)
     lab.converge(eventually(lambda: write_some(lab)))
     eventually(lambda: all(int(lab.info(voter)["sync_ms"]) < 1000 for voter in VOTERS))
@@ -263,15 +263,17 @@ def test_small_disks_carry_on_though_more_writes_are_in_flight_than_their_logs_h
 def test_five_voters_start_once_the_one_with_a_full_disk_has_room(new_lab, tmp_path):
     lab = new_lab()
     with loop_disk(tmp_path / "disk.img", lab.dir / "node-4" / "data", "80M") as disk:
-        lab.up(4, settings={**SMALL_LOG, **SMALL_BUFFER, "timers.election": "100ms", "timers.sync_overdue": "500ms"})
+        lab.up(4, settings={**SMALL_LOG, **SMALL_BUFFER})
         lab.run("kill", 4)
         last = write_some(lab, 400, 100_000, keys=100)
         eventually(lambda: all(int(lab.info(node)["oldest_logged_seq"]) > 10 for node in range(4)))
         fill_up(disk.folder)
         lab.run("kill", "0-3")
         lab.run("start", "all")
-        # Each needs voter 4 to save a snapshot, and so never opens.
-        eventually(lambda: int(lab.info(0)["epoch"]) > 3)
+        for _ in range(3):  # No epoch opens until voter 4 has saved a snapshot.
+            eventually(lambda: "a snapshot waits to be saved" in lab.log(4).rpartition("starts at write")[2])
+            lab.run("kill", "all")
+            lab.run("start", "all")
         (disk.folder / "ballast").unlink()
         assert lab.read(4, "key99", after=last)[1]
         lab.converge(eventually(lambda: write_some(lab)))

@@ -171,6 +171,7 @@ void Checkpointer::run(const std::stop_token& stop) {
         continue;
       }
       logged_at_start_ = catalog_.summary().end;
+      table_at_start_ = totals_.table_bytes.load();
       Pace pace = make_pace();
       write(pace, stop);
       while (!stop.stop_requested() && !failure_.happened() && advance() == State::written)
@@ -193,10 +194,9 @@ Pace Checkpointer::make_pace() {
 
 void Checkpointer::free_some() {
   while (true) {
-    const std::uint64_t size = freeing_ ? freeing_->size() : 0;
-    if (freeing_ && freeing_->shrink_if_removed()) {
-      unfreed_bytes_ -= std::min(unfreed_bytes_.load(), size - freeing_->size());
-      return;
+    if (freeing_) {
+      unfreed_bytes_ -= std::min({unfreed_bytes_.load(), freeing_->size(), wal::File::kShrinkBytes});
+      if (freeing_->shrink_if_removed()) return;
     }
     freeing_.reset();
     const std::lock_guard lock(mutex_);
@@ -241,6 +241,7 @@ State Checkpointer::advance() {
 }
 
 void Checkpointer::write(Pace& pace, const std::stop_token& stop) {
+  has_carried_ = false;
   try {
     on_own_file([&] { file_ = std::make_unique<CheckpointWriter>(folder_.unfinished("checkpoint")); });
     const auto scope = cycle_.scope();
@@ -252,11 +253,12 @@ void Checkpointer::write(Pace& pace, const std::stop_token& stop) {
   } catch (const Error& error) {
     // An error of the disk has been recorded, and ends the node.
     if (!failure_.happened()) options_.warn(fmt::format("a checkpoint was given up: {}", error.what()));
-    file_.reset();
     if (dynamic_cast<const wal::Blocked*>(&error) || dynamic_cast<const wal::Missing*>(&error))
       not_before_ = Clock::now() + kRetryInterval;
     change([&] { cycle_.on_failed(); });
-    if (dynamic_cast<const wal::Blocked*>(&error) && room_bytes() < 0) {
+    file_.reset();  // Only now, or its room would count twice.
+    // One that was carrying records may fit when there are fewer.
+    if (dynamic_cast<const wal::Blocked*>(&error) && !has_carried_ && room_bytes() < 0) {
       is_hopeless_ = true;
       is_room_short_ = false;
     }
@@ -280,14 +282,18 @@ void Checkpointer::on_own_file(const std::function<void()>& work) {
   }
 }
 
-std::int64_t Checkpointer::room_bytes() {
-  // In this order, what changes meanwhile only makes it less.
-  const std::uint64_t table = has_scanned_ ? 0 : totals_.table_bytes.load();
-  const std::uint64_t wanted = table - std::min(table, unfinished_bytes_.load()) + kOverheadBytes;
+std::int64_t Checkpointer::room_bytes(std::uint64_t growth) {
+  // A scan and the freeing go on meanwhile. In this order they only make it less.
+  const std::lock_guard lock(mutex_);
+  const std::uint64_t table = totals_.table_bytes;
+  const std::uint64_t most = std::max(table, std::min(table + growth, feed_.table().capacity()));
+  // What this one lets go will hold the one after it, but for what the table has grown by.
+  const std::uint64_t covered = has_scanned_ ? table_at_start_ : unfinished_bytes_;
+  const std::uint64_t wanted = table - std::min(table, covered) + kOverheadBytes;
   const std::uint64_t free = folder_.directory().free_bytes();
   const auto room = static_cast<std::int64_t>(free + unfreed_bytes_ - wanted);
   if (room >= 0) is_hopeless_ = false;
-  return room;
+  return room - static_cast<std::int64_t>(most - table);
 }
 
 bool Checkpointer::could_shorten_log() const {
@@ -306,6 +312,7 @@ bool Checkpointer::scan(snapshot::SnapshotWriter& snapshot, Pace& pace, const st
   using Step = snapshot::SnapshotWriter::Step;
   const std::uint64_t most_carried = most_carried_bytes();
   const Sink sink = [&](Bytes bytes) {
+    has_carried_ = snapshot.record_bytes() > 0;
     // Nothing slows the writes meanwhile, so on a disk that is about as fast as they are it would never end.
     if (snapshot.record_bytes() > most_carried) throw wal::Blocked("the disk is too slow for these writes");
     on_own_file([&] { file_->append(bytes); });

@@ -36,8 +36,8 @@ class Checkpointer {
   std::uint64_t interval_bytes() const { return std::max(options_.checkpoint_after, state_bytes()); }
 
   // For the thread that makes segments.
-  // What the file system has free beside the next checkpoint. Negative if that seems not to fit.
-  std::int64_t room_bytes();
+  // What the file system has free beside the next checkpoint, if the table grows by up to `growth` first. Negative if that seems not to fit.
+  std::int64_t room_bytes(std::uint64_t growth = 0);
   // The last one did not fit, and there has been no room for one since.
   bool is_hopeless() const { return is_hopeless_; }
   // Whether the next one might let the log reuse a segment, even if the log cannot move until then.
@@ -114,6 +114,7 @@ class Checkpointer {
   alignas(kCacheLine) std::atomic<std::uint64_t> stream_bytes_;
   std::atomic<std::uint64_t> unfinished_bytes_{0};
   std::atomic<std::uint64_t> unfreed_bytes_{0};  // Of replaced checkpoints.
+  std::atomic<std::uint64_t> table_at_start_{0};  // Of the one under way.
   std::atomic<Position> logged_before_{};        // Where the log ended when the last of its own began.
   std::atomic<std::uint64_t> snapshots_begun_{0};
   std::atomic<bool> is_demanded_{false};
@@ -141,6 +142,7 @@ class Checkpointer {
   std::unique_ptr<CheckpointWriter> file_;
   CheckpointLabel label_;
   Position logged_at_start_;
+  bool has_carried_ = false;
   Instant not_before_;  // After one could not be written.
 
   std::jthread thread_;

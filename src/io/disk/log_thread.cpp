@@ -167,6 +167,7 @@ void LogThread::carry_out(Command& command) {
     writer_.truncate(truncate->end);
     parts_.checkpointer.on_rewound();
   } else if (std::holds_alternative<Pause>(command.action)) {
+    parts_.keeper.stop_waiting();
     parts_.checkpointer.start_afresh();
   } else if (const auto* remake = std::get_if<Remake>(&command.action)) {
     carry_out(*remake);

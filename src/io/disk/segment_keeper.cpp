@@ -27,12 +27,13 @@ std::uint64_t segment_size_in(std::int64_t room) {
 }  // namespace
 
 SegmentKeeper::SegmentKeeper(const Options& options, Contents& contents, Checkpointer& checkpointer,
-                             Failure& failure)
+                             Failure& failure, std::uint64_t in_flight)
     : options_(options),
       catalog_(contents.catalog),
       checkpointer_(checkpointer),
       failure_(failure),
       largest_(segment_size_near(options.checkpoint_after / 16)),
+      in_flight_(in_flight),
       next_made_(contents.log.next_number),
       next_taken_(contents.log.next_number),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
@@ -44,11 +45,6 @@ bool SegmentKeeper::wait_for_spare(std::unique_lock<std::mutex>& lock) {
   return false;
 }
 
-bool SegmentKeeper::has_spare() {
-  const std::lock_guard lock(mutex_);
-  return !spares_.empty();
-}
-
 wal::Spare SegmentKeeper::take_spare() {
   std::unique_lock lock(mutex_);
   while (!wait_for_spare(lock)) {
@@ -57,7 +53,7 @@ wal::Spare SegmentKeeper::take_spare() {
   spares_.pop_front();
   ++next_taken_;
   spare_bytes_ -= spare.label.size;
-  taken_bytes_ += spare.label.size;
+  taken_bytes_ += last_taken_bytes_ = spare.label.size;
   changed_.notify_all();
   return spare;
 }
@@ -141,7 +137,9 @@ wal::Spare SegmentKeeper::make_spare() {
   // Segments grow with use, so that an idle voter takes little room.
   const std::uint64_t usual = std::min(segment_size_near(taken_bytes_ / 2), largest_);
   while (true) {
-    const std::int64_t room = checkpointer_.room_bytes();
+    // Whatever the log has been given room for may all go to make the table larger. So may what is in flight, but a checkpoint that is written needs that logged.
+    const std::uint64_t in_flight = checkpointer_.has_scanned() ? 0 : in_flight_;
+    const std::int64_t room = checkpointer_.room_bytes(in_flight + spare_bytes_ + last_taken_bytes_);
     const bool is_room_short = std::cmp_less(room, kShortSegments * usual);
     if (!doomed_) doomed_ = catalog_.take_abandoned();
     if (!doomed_) doomed_ = trim(is_room_short);
@@ -169,7 +167,7 @@ wal::Spare SegmentKeeper::make_spare_in_little_room(std::int64_t room) {
   const bool is_hopeless = checkpointer_.is_hopeless();
   const bool can_help = !is_hopeless && checkpointer_.could_shorten_log();
   if (can_help) checkpointer_.hurry();
-  if (std::cmp_less(room, wal::kLeastSegmentBytes) && (can_help || has_spare()))
+  if (std::cmp_less(room, wal::kLeastSegmentBytes) && (can_help || !is_awaited_))
     throw wal::Blocked(fmt::format("the room left in {} is needed for a checkpoint", folder.string()));
   const std::uint64_t size =
       segment_size_in(is_hopeless ? static_cast<std::int64_t>(folder.free_bytes()) : room);

@@ -11,12 +11,15 @@ namespace tidecast::disk {
 // for the file system's metadata.
 class SegmentKeeper {
  public:
-  SegmentKeeper(const Options& options, Contents& contents, Checkpointer& checkpointer, Failure& failure);
+  // The log and the table may each be `in_flight` bytes of records ahead of the other.
+  SegmentKeeper(const Options& options, Contents& contents, Checkpointer& checkpointer, Failure& failure, std::uint64_t in_flight);
 
   // For the log's thread. Throws once the disk has failed.
   wal::Spare take_spare();
   // Waits until take_spare() would not. False, after a short while, if none can be made for now.
   bool await_spare();
+  // The log is paused, and needs none until it waits again.
+  void stop_waiting() { is_awaited_ = false; }
   // Of the segment that take_spare() returns next.
   std::uint64_t next_number() const { return next_taken_; }
 
@@ -40,7 +43,6 @@ class SegmentKeeper {
   wal::Spare recycle_doomed();
   // For the log's thread, with mutex_.
   bool wait_for_spare(std::unique_lock<std::mutex>& lock);
-  bool has_spare();
   // One step of giving space back.
   void free_some();
   void remove_doomed();
@@ -52,7 +54,7 @@ class SegmentKeeper {
   wal::Catalog& catalog_;
   Checkpointer& checkpointer_;
   Failure& failure_;
-  const std::uint64_t largest_;
+  const std::uint64_t largest_, in_flight_;
   std::atomic<std::uint64_t> next_made_;
   std::uint64_t next_taken_;
   // Out of the log, and still on disk. It must go before any later one, or a start would find a gap.
@@ -63,6 +65,7 @@ class SegmentKeeper {
   std::atomic<bool> is_awaited_{false};  // The log has waited for a spare, and none has come since.
   std::atomic<std::uint64_t> spare_bytes_{0};
   std::atomic<std::uint64_t> taken_bytes_{0};
+  std::atomic<std::uint64_t> last_taken_bytes_{0};
 
   std::mutex mutex_;
   std::condition_variable_any changed_;

@@ -86,11 +86,10 @@ void File::put_to_rest() {
 void File::evict() { ::posix_fadvise(fd_.get(), 0, 0, POSIX_FADV_DONTNEED); }
 
 bool File::shrink_if_removed() {
-  constexpr std::uint64_t kStep = 4 << 20;
   const struct statx status = status_of(fd_, path());
   const std::uint64_t size = status.stx_size;
   if (status.stx_nlink > 0 || size == 0) return false;
-  resize(size - std::min(size, kStep));
+  resize(size - std::min(size, kShrinkBytes));
   return true;
 }
 

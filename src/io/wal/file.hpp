@@ -48,6 +48,7 @@ class File {
   // Frees a few megabytes of a file that has no name left. False if there is nothing to free. Closing a large
   // one frees it at once, which can hold up the disk's other writes for tens of milliseconds.
   bool shrink_if_removed();
+  static constexpr std::uint64_t kShrinkBytes = 4 << 20;
   // These are for a file of a Directory.
   // Replaces any file of that name in the same folder. Durable on return.
   void rename(const std::filesystem::path& to);
