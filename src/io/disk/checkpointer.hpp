@@ -36,7 +36,8 @@ class Checkpointer {
   std::uint64_t interval_bytes() const { return std::max(options_.checkpoint_after, state_bytes()); }
 
   // For the thread that makes segments.
-  // What the file system has free beside the next checkpoint, if the table grows by up to `growth` first. Negative if that seems not to fit.
+  // What the file system has free beside the next checkpoint, if the table grows by up to `growth` first.
+  // Negative if that seems not to fit.
   std::int64_t room_bytes(std::uint64_t growth = 0);
   // The last one did not fit, and there has been no room for one since.
   bool is_hopeless() const { return is_hopeless_; }
@@ -113,9 +114,9 @@ class Checkpointer {
   std::atomic<bool> is_stranded_{false};
   alignas(kCacheLine) std::atomic<std::uint64_t> stream_bytes_;
   std::atomic<std::uint64_t> unfinished_bytes_{0};
-  std::atomic<std::uint64_t> unfreed_bytes_{0};  // Of replaced checkpoints.
+  std::atomic<std::uint64_t> unfreed_bytes_{0};   // Of replaced checkpoints.
   std::atomic<std::uint64_t> table_at_start_{0};  // Of the one under way.
-  std::atomic<Position> logged_before_{};        // Where the log ended when the last of its own began.
+  std::atomic<Position> logged_before_{};         // Where the log ended when the last of its own began.
   std::atomic<std::uint64_t> snapshots_begun_{0};
   std::atomic<bool> is_demanded_{false};
   std::atomic<bool> is_under_way_{false};

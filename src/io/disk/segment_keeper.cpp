@@ -137,7 +137,8 @@ wal::Spare SegmentKeeper::make_spare() {
   // Segments grow with use, so that an idle voter takes little room.
   const std::uint64_t usual = std::min(segment_size_near(taken_bytes_ / 2), largest_);
   while (true) {
-    // Whatever the log has been given room for may all go to make the table larger. So may what is in flight, but a checkpoint that is written needs that logged.
+    // Whatever the log has been given room for may all go to make the table larger. So may what is in flight,
+    // but a checkpoint that is written needs that logged.
     const std::uint64_t in_flight = checkpointer_.has_scanned() ? 0 : in_flight_;
     const std::int64_t room = checkpointer_.room_bytes(in_flight + spare_bytes_ + last_taken_bytes_);
     const bool is_room_short = std::cmp_less(room, kShortSegments * usual);

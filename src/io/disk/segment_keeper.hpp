@@ -12,7 +12,8 @@ namespace tidecast::disk {
 class SegmentKeeper {
  public:
   // The log and the table may each be `in_flight` bytes of records ahead of the other.
-  SegmentKeeper(const Options& options, Contents& contents, Checkpointer& checkpointer, Failure& failure, std::uint64_t in_flight);
+  SegmentKeeper(const Options& options, Contents& contents, Checkpointer& checkpointer, Failure& failure,
+                std::uint64_t in_flight);
 
   // For the log's thread. Throws once the disk has failed.
   wal::Spare take_spare();

@@ -105,6 +105,7 @@ class Log {
   Position committed_;
 };
 
+// NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): the members are in the order of their making.
 struct Voter {
   explicit Voter(const Options& options, std::size_t ring_bytes = 4 << 20)
       : ring(ring_bytes), disk(options, table, ring, feed, doorbell) {}
