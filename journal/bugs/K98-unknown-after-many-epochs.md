@@ -28,4 +28,6 @@ None beyond K44's.
 
 ## Tries and wrong guesses
 
-None.
+A fix for the rest is built, in [K98-last-reigns.patch](../../experiments/K98-last-reigns.patch). A sleeping primary leads no later epoch, so five entries are enough: each point records where every voter's last epoch as primary ended, and a welcome carries the receiver's.
+With it the open test passes, as do the simulator's tests and 2,200 fresh seeds. It grows a stored point by 240 bytes, and came too late in the release to be tested on old folders, so it was left out.
+It is not complete: `read_checkpoint_label` must still migrate the labels of versions 2 and 3, with `point_bytes(version)`, and `folder.md` must give the new offsets.

@@ -76,3 +76,16 @@ def test_two_standbys_with_slow_disks_do_not_hold_up_an_election(start_lab):
             client.call("PUT", "churn", os.urandom(100_000))
     lab.run("kill", primary)
     eventually(lambda: any(cluster.info(voter)["role"] == "primary" for voter in standbys), 3)
+
+
+@open_bug("K198", always=False)
+def test_two_syncs_that_are_each_in_time_make_no_disk_overdue(start_lab):
+    """The first batch of a segment, as after a start, is followed by a sync of the promise."""
+    lab = start_lab(4, "--machine-faults", settings={"timers.sync_overdue": "2s"})
+    last = lab.client().call("PUT", "limit", "set")
+    lab.run("kill", "all")
+    lab.run("disk", names(VOTERS), "--sync-delay", "1100ms")
+    lab.run("start", "all")
+    eventually(lambda: lab.info(0)["serving"])
+    assert lab.read(0, "limit", after=last)[1] == b"set"
+    assert not any("its disk does not answer" in lab.log(voter) for voter in VOTERS)

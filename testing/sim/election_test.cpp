@@ -341,6 +341,16 @@ TEST_F(Directed, AReplicaThatNeverJoinedIsNotOnTheRoll) {
     EXPECT_EQ(std::ranges::count(machine(voter).folder.promise.replicas, stranger), 0) << voter;
 }
 
+TEST_F(Directed, APrimaryThatStopsHasSavedEachReplicaThatItLetServe) {
+  scenario.timers.probe = 100 * kTimeout;  // So beacons are rare.
+  start();
+  const NodeId added = scenario.nodes;
+  cluster().start(cluster().add_machine(added, {}));
+  while (!process(added).is_serving() && world.now() < Instant(1s)) run(0.01);
+  cluster().stop(machine(0), kForEver);
+  EXPECT_EQ(std::ranges::count(machine(0).folder.promise.replicas, added), 1);
+}
+
 TEST_F(Directed, EveryVoterLearnsOfAReplicaThatOnlyAStandbyHasSaved) {
   start();
   const NodeId added = kMaxNodes - 1;

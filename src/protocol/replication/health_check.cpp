@@ -24,6 +24,10 @@ void HealthCheck::on_beacon(Instant now, NodeId sender, const health::Beacon& be
   if (const auto present = take<health::Roll::Present>(tail)) roll_.on_present(now, *present);
 }
 
+void HealthCheck::call_roll() {
+  present({}).ever.for_each([&](NodeId replica) { roll_.add(replica); });
+}
+
 void HealthCheck::on_take_over(Epoch epoch, std::uint16_t wait) {
   handed_ = epoch.next();
   if (wait > 0) wait_.inherit(handed_, wait);
@@ -72,7 +76,7 @@ void HealthCheck::send_beacon(Instant now, const Role& role) {
   trial_commits_.on_sent(number);
   if (role.primary) {
     wait_.lead(now, role.epoch);
-    present(now).now.for_each([&](NodeId replica) { roll_.add(replica); });
+    call_roll();
   }
   const NodeId node = context_.settings.node, primary = role.heard.value_or(kEveryone);
   const std::size_t backers =
