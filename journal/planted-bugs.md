@@ -11,12 +11,12 @@ Each bug was run against the check that was expected to catch it, on the last co
 |---|---|
 | A unit test | `undo-skips-removal`, `undo-keeps-wrong-number`, `undo-retires-early`, `read-unpublished`, `list-unpublished`, `snapshot-ends-early`, `stream-uncommitted`, `draft-ignores-add`, `trust-old-guess`, `trust-moved-entry`, `ignore-key-end`, `half-write-kept`, `forget-once`, `list-twice`, `share-receipts`, `read-past-value` |
 | Simulator | `confirm-before-sync` 1, `one-confirmation` 1, `reuse-lost-numbers` 1, `trust-arrival` 1, `vote-by-length` 1, `vote-for-restored` 6, `skip-gap` 8, `accept-old-epoch` 8, `ignore-drift` 18, `vote-for-unrelated` 27, `keep-clock-bound` 88, `vote-before-joining` 108, `resume-past-table` 163, `vote-twice` 616, `resume-on-any-folder` by a crash, `confirm-from-new-log` |
-| A directed test | `answer-before-opening`, `answer-lost-write`, `answer-unvouched`, `commit-before-opening`, `forget-good-donor`, `keep-half-loaded-table`, `keep-ring-full`, `win-on-old-votes`, and the four that begin with `pause-` |
+| A directed test | `answer-before-opening`, `answer-lost-write`, `answer-unvouched`, `commit-before-opening`, `forget-good-donor`, `keep-half-loaded-table`, `keep-ring-full`, `win-on-old-votes`, `compare-by-history`, and the four that begin with `pause-` |
 | Power-cut test | `skip-log-sync`, `skip-vote-sync` |
 | Torture | `half-write-published` by `atomic`; `trust-future-stamps` (with `--only bad-clocks`) by `fresh` |
 
 - **The script first reported ten false catches.** It stops at the first failed assertion, and a test of an open bug fails one on purpose. `expect_open_bug` now keeps that from stopping the run, and the ten were run again.
-- **`confirm-from-new-log` is new.** The simulator's check that a start never takes a half-made folder for a whole one compared the old log's end with itself, and could not fire. It now also counts what the voter has confirmed since, and so catches this bug.
+- **`confirm-from-new-log` is new.** The simulator's check that a start never takes a half-made folder for a whole one compared the old log's end with itself, and could not fire. It now also counts what the voter has confirmed since, and so catches this bug, which had passed the directed tests and 2,000 seeds.
 - **`vote-twice` has become rare**: its first seed was 21.
 
 ## Results for 0.5.0

@@ -33,6 +33,8 @@ class Drive {
   void resume();
   void set_acknowledged(Position acknowledged);
   void set_stranded(bool is_stranded) { is_stranded_ = is_stranded; }
+  // Its voter has told a primary that so much is synced.
+  void on_confirmed(Position synced);
   log::DiskProgress progress();
   void remake(const log::Point& applied, Position end);
   void abandon_checkpoint();
@@ -117,6 +119,7 @@ class Drive {
   struct Loss {
     Position log_end;  // Of the files that were given up.
     bool could_start = false;
+    Position confirmed;  // As synced, since then.
   };
   std::optional<Loss> loss_;
   Instant notices_loss_ = Instant::max(), may_remake_{};

@@ -10,6 +10,12 @@ constexpr std::size_t kMostForgetful = 2;
 bool is_of_network(Event fault) { return fault >= Event::partition && fault <= Event::replay; }
 bool spoils_folder(Event fault) { return fault >= Event::empty_disk && fault <= Event::corrupt_disk; }
 
+// Work that was charged at another speed must not outlast the fault.
+void set_slowdown(Machine& machine, double slowdown) {
+  if (machine.process) machine.process->set_slowdown(slowdown);
+  machine.slowdown = slowdown;
+}
+
 }  // namespace
 
 Nemesis::Nemesis(Cluster& cluster) : cluster_(cluster), world_(cluster.world), dice_(world_.dice) {
@@ -113,7 +119,7 @@ bool Nemesis::strike_process(Event fault, Process& process, Duration length) {
     case Event::short_of_cpu:
     case Event::deaf_to_replicas:
     case Event::unheard_by_replicas: return afflict(cluster_, fault, process, length).has_value();
-    case Event::bit_flip: process.flip_bit(); return process.has_flipped_bit();
+    case Event::bit_flip: return process.flip_bit();
     case Event::stray_write:
       // The voters' tables are judged by a majority, and a checkpoint may keep the damage.
       if (drive && strayed_voter_.value_or(process.node) != process.node) return false;
@@ -150,8 +156,8 @@ void Nemesis::slow_down(NodeId victim, Duration length) {
   const auto slowdown = static_cast<double>(dice_.spread(2, 200));
   for (Machine& machine : cluster_.machines) {
     if (!side[machine.node]) continue;
-    machine.slowdown = slowdown;
-    world_.after(length, [&machine] { machine.slowdown = 1; });
+    set_slowdown(machine, slowdown);
+    world_.after(length, [&machine] { set_slowdown(machine, 1); });
   }
 }
 
@@ -301,7 +307,7 @@ void Nemesis::heal() {
   for (Machine& machine : cluster_.machines) {
     empty_if_misplaced(machine);
     machine.starts = Instant::max();
-    machine.slowdown = 1;
+    set_slowdown(machine, 1);
     machine.shares_core_until = {};
     Process* process = machine.process;
     if (!process) continue;

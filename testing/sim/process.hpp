@@ -48,10 +48,11 @@ class Process final : public Port, public replication::Host {
   void set_slowdown(double slowdown);
   // Changes the table behind the protocol's back: through its methods, or in its memory.
   bool make_stray_write();
-  void flip_bit();
-  // Until a load, or a write that leaves no trace of it.
+  bool flip_bit();
+  // Of a key that it may not have. No write takes that damage away.
+  void damage_value();
+  // Until a load, unless it is harmless.
   bool has_flipped_bit();
-  bool keeps_flipping = false;  // Flips another whenever a write has replaced it, until the node notices.
   // Deletes some of a voter's files, which it notices after `delay`.
   void lose_files(Duration delay);
   // Just before end(), for a clean stop. False if the table is not worth keeping.
@@ -106,6 +107,8 @@ class Process final : public Port, public replication::Host {
   }
   void check_snapshots();
   void scrub(Instant now);
+  void on_bit_flipped();
+  void on_loaded(const log::Point& point);
   void publish();
 
   Cluster& cluster_;
@@ -135,7 +138,8 @@ class Process final : public Port, public replication::Host {
   std::uint64_t clock_faults_ = 0;
   Instant last_scrub_ = last_turn_;
   bool has_flipped_bit_ = false;
-  bool had_damaged_donor_ = false;  // For a snapshot that ended in this turn.
+  bool is_flip_in_blank_table_ = false;  // A load does not write such a table's index afresh.
+  bool had_damaged_donor_ = false;       // For a snapshot that ended in this turn.
 };
 
 }  // namespace tidecast::sim

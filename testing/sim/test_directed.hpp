@@ -67,8 +67,7 @@ class Directed : public testing::Test {
     for (NodeId voter = 0; voter < kVoters; voter++) cluster().kill(machine(voter), kTimeout);
   }
   void damage(NodeId node) {
-    while (!process(node).has_flipped_bit()) process(node).flip_bit();
-    process(node).keeps_flipping = true;
+    while (!process(node).has_flipped_bit()) process(node).damage_value();
   }
   // The same, and the node finds it at once.
   void lose_table(NodeId node) {
