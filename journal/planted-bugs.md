@@ -10,7 +10,7 @@ Each bug was run against the check that was expected to catch it, on the last co
 | Check | Bugs, with the first failing seed or the torture's check |
 |---|---|
 | A unit test | `undo-skips-removal`, `undo-keeps-wrong-number`, `undo-retires-early`, `read-unpublished`, `list-unpublished`, `snapshot-ends-early`, `stream-uncommitted`, `draft-ignores-add`, `trust-old-guess`, `trust-moved-entry`, `ignore-key-end`, `half-write-kept`, `forget-once`, `list-twice`, `share-receipts`, `read-past-value` |
-| Simulator | `confirm-before-sync` 1, `one-confirmation` 1, `reuse-lost-numbers` 1, `trust-arrival` 1, `vote-by-length` 1, `vote-for-restored` 6, `skip-gap` 8, `accept-old-epoch` 8, `ignore-drift` 18, `vote-for-unrelated` 27, `keep-clock-bound` 88, `vote-before-joining` 108, `resume-past-table` 163, `vote-twice` 616, `resume-on-any-folder` by a crash, `confirm-from-new-log` |
+| Simulator | `confirm-before-sync` 1, `one-confirmation` 1, `reuse-lost-numbers` 1, `trust-arrival` 1, `vote-by-length` 1, `vote-for-restored` 6, `skip-gap` 8, `accept-old-epoch` 8, `ignore-drift` 18, `vote-for-unrelated` 27, `keep-clock-bound` 88, `vote-before-joining` 108, `resume-past-table` 163, `vote-twice` 616, `resume-on-any-folder` by a crash, `confirm-from-new-log` 1 |
 | A directed test | `answer-before-opening`, `answer-lost-write`, `answer-unvouched`, `commit-before-opening`, `forget-good-donor`, `keep-half-loaded-table`, `keep-ring-full`, `win-on-old-votes`, `compare-by-history`, and the four that begin with `pause-` |
 | Power-cut test | `skip-log-sync`, `skip-vote-sync` |
 | Torture | `half-write-published` by `atomic`; `trust-future-stamps` (with `--only bad-clocks`) by `fresh` |
