@@ -1,4 +1,4 @@
-"""A small ext4 file system of a test's own, which can lose power."""
+"""A small file system of a test's own. One of ext4 can lose power."""
 import fcntl
 import os
 import struct
@@ -10,6 +10,7 @@ import pytest
 # From ext4's header: stop the file system at once, flushing neither its journal nor any data.
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2
+MKFS_OPTIONS = {"ext4": ["-b", "4096", "-m", "0"], "btrfs": []}
 
 
 class LoopDisk:
@@ -44,10 +45,11 @@ class LoopDisk:
 
 
 @contextmanager
-def loop_disk(image, folder, size):
+def loop_disk(image, folder, size, kind="ext4"):
     """Skips the test where it cannot be mounted."""
     folder.mkdir(parents=True)
-    subprocess.run(["mkfs.ext4", "-q", "-b", "4096", "-m", "0", image, size], check=True)
+    subprocess.run(["truncate", "--size", size, image], check=True)
+    subprocess.run([f"mkfs.{kind}", "-q", *MKFS_OPTIONS[kind], image], check=True)
     disk = LoopDisk(image, folder)
     try:
         mounted = disk.mount()

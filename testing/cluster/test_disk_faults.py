@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from cluster import SMALL_BUFFER, SMALL_LOG, STEADY, VOTERS, Cluster, names
-from harness import NEEDS_ROOT, eventually, tidecast
+from harness import NEEDS_ROOT, eventually, open_bug, tidecast
 from load import Load
 from loop_disk import loop_disk
 from resp_client import ReplyError
@@ -73,6 +73,34 @@ def test_a_torn_tail_is_repaired(lab):
     wait_until_serving(lab, 2, write_some(lab))
     lab.run("stop", 2)
     assert "torn" not in tidecast("inspect", folder).stdout
+
+
+def damage_the_last_batch(lab, verb):
+    lab.run("pause", "3,4")  # So voter 2 has synced all that is acknowledged.
+    last = write_some(lab)
+    lab.run("resume", "3,4")
+    lab.run(verb, 2)
+    segment, offset = batches(lab.node(2)["data"])[-1]
+    flip_byte(segment, offset + BATCH_HEADER)
+    return segment, last
+
+
+def test_damage_to_the_last_batch_of_a_clean_stop_stops_the_voter(lab):
+    assert_refuses_to_start_until_emptied(lab, 2, *damage_the_last_batch(lab, "stop"))
+
+
+@open_bug("K171")
+def test_damage_to_a_synced_last_batch_is_found_after_a_crash(lab):
+    damage_the_last_batch(lab, "kill")
+    assert tidecast("inspect", lab.node(2)["data"], check=False).returncode == 1
+
+
+def test_a_cold_start_with_a_damaged_folder_is_told_the_way_on(lab):
+    segment, last = damage_the_last_batch(lab, "stop")
+    lab.run("kill", "voters")
+    lab.run("start", "0,1,3,4")
+    assert_refuses_to_start_until_emptied(lab, 2, segment, last)
+    assert "or all are stopped and three others still have their own folders" in lab.log(2)
 
 
 def test_damage_inside_the_log_stops_the_voter(lab):
@@ -195,6 +223,20 @@ def fill_up(folder):
     with open(folder / "ballast", "wb") as ballast, pytest.raises(OSError):
         os.posix_fallocate(ballast.fileno(), 0, shutil.disk_usage(folder).total)
     assert shutil.disk_usage(folder).free < 100 * BLOCK
+
+
+def test_a_voter_outlives_a_full_disk_that_copies_on_write(new_lab, tmp_path):
+    lab = new_lab()
+    with loop_disk(tmp_path / "disk.img", lab.dir / "node-4" / "data", "300M", "btrfs") as disk:
+        lab.up(4, settings=SMALL_LOG)
+        write_some(lab, 200, 100_000)  # So that its segments are written again.
+        for _ in range(4):
+            subprocess.run("dd if=/dev/zero of=ballast bs=64k oflag=append conv=notrunc,fsync".split(),
+                           cwd=disk.folder, capture_output=True)
+            last = write_some(lab, 100, 9000)
+        (disk.folder / "ballast").unlink()
+        assert lab.node(4)["up"]
+        wait_until_serving(lab, 4, last)
 
 
 def test_a_voter_waits_for_room_for_a_snapshot(new_lab, tmp_path):

@@ -73,7 +73,8 @@ Disk::Disk(const Options& options, table::Table& table, log::Ring& ring, snapsho
   } catch (const wal::Damage& damage) {
     fail(
         "{}. Keep {}: it may hold the last copy of a write. Only if the cluster takes writes without this "
-        "voter, move that aside and start this voter with an empty folder, which it fills from its peers",
+        "voter, or all are stopped and three others still have their own folders, which `tidecast inspect` "
+        "passes, move that aside and start this voter with an empty folder, which it fills from its peers",
         damage.what(), options.folder.string());
   }
 }

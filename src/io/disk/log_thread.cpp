@@ -96,7 +96,7 @@ void LogThread::run(const std::stop_token& stop) {
       if (step()) {
         if (idle != Idle::sleep) awake_until = Clock::now() + kStayAwake;
       } else if (is_stopping) {
-        return;
+        return parts_.promise.seal(parts_.catalog.end());
       } else if (Clock::now() < awake_until) {
         std::this_thread::yield();  // Even with Idle::spin: its core may be shared.
       } else {

@@ -72,6 +72,13 @@ void PromiseFile::settle(const wal::LogEnd& log) {
   if (manifest != manifest_) save(promise_, manifest);
 }
 
+void PromiseFile::seal(const wal::LogEnd& log) {
+  if (manifest_.remade_from != 0) return;
+  Manifest manifest = manifest_;
+  if (log.segment == manifest.log.segment) manifest.log = log;
+  save(promise_, manifest);
+}
+
 void PromiseFile::save(const log::Promise& promise, const Manifest& manifest) {
   write(file_, ++saves_, promise, manifest);
   file_.sync();

@@ -1,6 +1,8 @@
 #include "wal/file.hpp"
 
 #include <fcntl.h>
+#include <linux/fs.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 
 namespace tidecast::wal {
@@ -12,6 +14,15 @@ struct statx status_of(const Fd& fd, const std::filesystem::path& path) {
   if (::statx(fd.get(), "", AT_EMPTY_PATH, STATX_NLINK | STATX_SIZE, &status) != 0)
     fail_errno("cannot examine {}", path.string());
   return status;
+}
+
+// Room that is reserved once must serve every later write. On btrfs that takes this flag, which other file
+// systems refuse and do not need.
+void write_in_place(const Fd& empty) {
+  int flags = 0;
+  if (::ioctl(empty.get(), FS_IOC_GETFLAGS, &flags) != 0) return;
+  flags |= FS_NOCOW_FL;
+  ::ioctl(empty.get(), FS_IOC_SETFLAGS, &flags);
 }
 
 }  // namespace
@@ -29,6 +40,7 @@ File::File(Entry entry, Mode mode) : entry_(std::move(entry)) {
   const int flags = access | creation | direct | O_CLOEXEC;
   fd_ = entry_.directory() ? directory().open(entry_.name(), flags) : Fd(::open(path().c_str(), flags, 0600));
   if (!fd_) fail_on_name(fmt::format("cannot open {}{}", path().string(), direct ? " for direct I/O" : ""));
+  if (mode == Mode::create) write_in_place(fd_);
   if (mode == Mode::read_shared) ::posix_fadvise(fd_.get(), 0, 0, POSIX_FADV_RANDOM);
 }
 
