@@ -1,4 +1,6 @@
+#include "base/test_open_bug.hpp"
 #include "sim/test_directed.hpp"
+#include "snapshot/snapshot.hpp"
 
 namespace tidecast::sim {
 namespace {
@@ -179,6 +181,26 @@ TEST_F(Loading, AGapThatNeverFillsIsFetchedFromAStandby) {
   run_until([&] { return log(kReplica).applied().position >= committed; });
   EXPECT_EQ(count(Event::log_fetch), 1U);
   await_recovery(kReplica);
+}
+
+// An idle primary goes on showing the hash that it has published, which the standbys agree with.
+TEST_F(Directed, ACopyOfATableWithAnEntryOutsideItsHashDoesNotEndOrCanBeLoaded) {
+  using Step = snapshot::SnapshotWriter::Step;
+  start();
+  trial->stop_writing();
+  run(5);
+  ASSERT_TRUE(process(0).make_stray_write());
+  Pipe file;
+  snapshot::SnapshotWriter writer(process(0).feed(), {}, 65536, snapshot::Records::carried,
+                                  snapshot::Purpose::client);
+  Step step = Step::waiting;
+  for (int tries = 0; tries < 100 && step != Step::done; tries++, run(0.1)) step = writer.step(file.sink());
+  expect_open_bug("K204", [&] {
+    if (step != Step::done) return;
+    table::Table copy(scenario.capacity);
+    snapshot::read_preamble(file.source());
+    EXPECT_NO_THROW(snapshot::load(file.source(), copy));
+  });
 }
 
 }  // namespace
