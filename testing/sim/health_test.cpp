@@ -150,6 +150,20 @@ TEST_F(Health, APrimaryWhoseLinkCarriesOnlyHeartbeatsGivesWay) {
   expect_one_handover();
 }
 
+TEST_F(Health, APrimaryWhoseLinkCarriesOnlyHeartbeatsEitherWayGivesWay) {
+  start();
+  impose(fault::Rule{.from = nodes({0}), .mtu = 600});
+  impose(fault::Rule{.to = nodes({0}), .mtu = 600});
+  expect_one_handover();
+}
+
+TEST_F(Health, APrimaryThatReceivesNoBeaconGivesWayForItsSlowDisk) {
+  start();
+  impose(fault::Rule{.to = nodes({0}), .mtu = 600});
+  slow_disk(0);
+  expect_one_handover();
+}
+
 TEST_F(Health, APrimaryWhoseClockDriftsGivesWay) {
   start();
   cluster().clock_faults.drift(process(0), 50'000, kForEver);

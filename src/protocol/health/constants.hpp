@@ -52,6 +52,9 @@ constexpr std::chrono::hours kRollMemory{1};
 
 // Every link carries this, so beacons are this large: a path that loses only full frames loses them too.
 constexpr std::size_t kBaseMtu = 1400;
+// A standby whose primary has echoed none of this many sends it small copies, so that it can still judge
+// itself.
+constexpr unsigned kUnechoedBeacons = 16;
 // The primary tries its own MTU and those of these that are smaller. They lie just under the usual limits.
 constexpr std::array<std::size_t, 4> kTrialMtus{8000, 3500, 1500, kBaseMtu};
 constexpr unsigned kBeaconsPerTrial = 4;

@@ -21,8 +21,9 @@ struct Beacon {
   std::uint16_t wait = 0;             // From the primary: the wait between handovers, in beacons.
   // Its longest sync beside its last checkpoint, or the one under way. Zero if it has begun none.
   std::int64_t checkpoint_sync_ns = 0;
-  Address catchup_b;  // On a second network.
-  std::array<std::uint8_t, 6> unused{};
+  Address catchup_b;         // On a second network.
+  std::uint8_t is_copy = 0;  // Unpadded, and only for a primary that echoes none of the real ones.
+  std::array<std::uint8_t, 5> unused{};
 };
 
 // A voter's immediate answer to another's beacon.

@@ -15,10 +15,10 @@ std::uint16_t in_permille(double share) { return static_cast<std::uint16_t>(1000
 }  // namespace
 
 void HealthCheck::on_beacon(Instant now, NodeId sender, const health::Beacon& beacon, Bytes tail) {
-  listener_.on_beacon(sender, beacon);
+  if (!beacon.is_copy) listener_.on_beacon(sender, beacon);
   if (beacon.trial_mtu != 0) return;
   voters_[sender] = {beacon, now};
-  if (!context_.settings.is_voter()) return;
+  if (beacon.is_copy || !context_.settings.is_voter()) return;
   context_.send(sender, frame::Kind::echo, health::Echo{beacon.epoch, beacon.number});
   if (beacon.primary == sender) wait_.inherit(beacon.epoch, beacon.wait);
   if (const auto present = take<health::Roll::Present>(tail)) roll_.on_present(now, *present);
@@ -81,20 +81,25 @@ void HealthCheck::send_beacon(Instant now, const Role& role) {
   const NodeId node = context_.settings.node, primary = role.heard.value_or(kEveryone);
   const std::size_t backers =
       count_nodes(now, primary, [&](const health::Hearing& hearing) { return hearing.better >> node & 1; });
-  broadcast({.epoch = role.epoch,
-             .number = static_cast<std::uint64_t>(number),
-             .sync_ns = syncs_.lag(now).count(),
-             .primary = primary,
-             .backers = static_cast<std::uint16_t>(backers),
-             .doubts_clock = role.doubts_clock,
-             .can_lead = role.can_lead,
-             .catchup = context_.settings.catchup,
-             .count = ++beacons_sent_,
-             .missed_permille = in_permille(trial_commits_.missed_share(now)),
-             .wait = role.primary ? wait_.current(now) : std::uint16_t{},
-             .checkpoint_sync_ns = std::max(last_checkpoint_sync_, checkpoint_sync_.value_or(0ns)).count(),
-             .catchup_b = context_.settings.catchup_b},
-            health::kBaseMtu, bytes_of(role.primary ? present(now) : roll_.saved()));
+  health::Beacon beacon{
+      .epoch = role.epoch,
+      .number = static_cast<std::uint64_t>(number),
+      .sync_ns = syncs_.lag(now).count(),
+      .primary = primary,
+      .backers = static_cast<std::uint16_t>(backers),
+      .doubts_clock = role.doubts_clock,
+      .can_lead = role.can_lead,
+      .catchup = context_.settings.catchup,
+      .count = ++beacons_sent_,
+      .missed_permille = in_permille(trial_commits_.missed_share(now)),
+      .wait = role.primary ? wait_.current(now) : std::uint16_t{},
+      .checkpoint_sync_ns = std::max(last_checkpoint_sync_, checkpoint_sync_.value_or(0ns)).count(),
+      .catchup_b = context_.settings.catchup_b};
+  broadcast(beacon, health::kBaseMtu, bytes_of(role.primary ? present(now) : roll_.saved()));
+  if (!role.primary && primary < kVoters && ++unechoed_[primary] > health::kUnechoedBeacons) {
+    beacon.is_copy = 1;
+    context_.send(primary, frame::Kind::beacon, beacon);
+  }
   if (!role.primary) return;
   if (beacons_sent_ % health::kBeaconsPerTrial == 0) try_sizes();
   fit_frames(now, *role.primary);

@@ -37,6 +37,7 @@ class HealthCheck {
   void on_beacon(Instant now, NodeId sender, const health::Beacon& beacon, Bytes tail);
   void on_echo(Instant now, NodeId sender, const health::Echo& echo) {
     trial_commits_.on_echo(now, sender, echo.number);
+    unechoed_[sender] = 0;
   }
   // As this node stands at its primary's call.
   void on_take_over(Epoch epoch, std::uint16_t wait);
@@ -97,6 +98,7 @@ class HealthCheck {
   health::Roll roll_;
   Buffer padded_;
   std::array<Heard, kVoters> voters_;
+  std::array<unsigned, kVoters> unechoed_{};  // Its own beacons, sent while that voter led.
   Instant next_beacon_ = context_.settings.is_voter() ? Instant{} : Instant::max();
   std::uint16_t beacons_sent_ = 0;
   health::HandoverWait wait_{context_.timers().beacon()};
