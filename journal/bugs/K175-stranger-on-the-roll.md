@@ -18,7 +18,7 @@ Only a replica that has reported as a member of this cluster goes on the roll. A
 
 ## Test
 
-`Directed.AReplicaThatNeverJoinedIsNotOnTheRoll` fails without the fix, and `Directed.APrimaryThatStopsHasSavedEachReplicaThatItLetServe` without its second half.
+`Directed.AReplicaThatNeverJoinedIsNotOnTheRoll` fails without the fix, and `NewReplica.IsSavedByAPrimaryThatStops` without its second half. `NewReplica.IsSavedByAPrimaryThatIsKilled` is expected to fail.
 
 ## Cost
 

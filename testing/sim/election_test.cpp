@@ -341,14 +341,26 @@ TEST_F(Directed, AReplicaThatNeverJoinedIsNotOnTheRoll) {
     EXPECT_EQ(std::ranges::count(machine(voter).folder.promise.replicas, stranger), 0) << voter;
 }
 
-TEST_F(Directed, APrimaryThatStopsHasSavedEachReplicaThatItLetServe) {
-  scenario.timers.probe = 100 * kTimeout;  // So beacons are rare.
-  start();
-  const NodeId added = scenario.nodes;
-  cluster().start(cluster().add_machine(added, {}));
-  while (!process(added).is_serving() && world.now() < Instant(1s)) run(0.01);
+// A replica that has only just begun to serve.
+class NewReplica : public Directed {
+ protected:
+  void SetUp() override {
+    scenario.timers.probe = 100 * kTimeout;  // So beacons are rare.
+    start();
+    cluster().start(cluster().add_machine(scenario.nodes, {}));
+    while (!process(scenario.nodes).is_serving() && world.now() < Instant(1s)) run(0.01);
+  }
+  bool is_saved() { return std::ranges::count(machine(0).folder.promise.replicas, scenario.nodes) == 1; }
+};
+
+TEST_F(NewReplica, IsSavedByAPrimaryThatStops) {
   cluster().stop(machine(0), kForEver);
-  EXPECT_EQ(std::ranges::count(machine(0).folder.promise.replicas, added), 1);
+  EXPECT_TRUE(is_saved());
+}
+
+TEST_F(NewReplica, IsSavedByAPrimaryThatIsKilled) {
+  kill(0);
+  expect_open_bug("K175", [&] { EXPECT_TRUE(is_saved()); });
 }
 
 TEST_F(Directed, EveryVoterLearnsOfAReplicaThatOnlyAStandbyHasSaved) {
