@@ -25,6 +25,7 @@ If the checkpoint is written and the log is still out of room, there are two way
 Otherwise the voter pauses its log, as one with a slow disk does, and resumes from a checkpoint that needs no log. A primary steps down first.
 
 A disk that cannot hold two checkpoints still stops its voter's confirmations until it has room. No voter can do better without giving up its only checkpoint before it has the next.
+By the code, so may a slightly larger disk if its voter lags while the table grows, has a truncation pending, or needs a snapshot much larger than its old table. Those were not staged.
 
 ## Test
 
@@ -33,7 +34,7 @@ In the simulator, `CrampedDisk` and half of the `full_disk` faults give a log no
 
 ## Cost
 
-None on disks of the documented size. Five disks of 128 MiB with 45 MB of values took 1 GiB in 15 s from a client with 20 MB in flight. The primary changed twice, and the longest wait was 2.3 s.
+None on disks of the documented size. Five disks of 128 MiB with 45 MB of values took 1 GiB in 15 s from a client with 20 MB in flight. The primary changed twice, and the longest wait was 2.3 s. That was before the room for the table's growth was added. With less room than is in flight, the primary changes at most checkpoints.
 
 ## Tries and wrong guesses
 

@@ -201,6 +201,14 @@ def test_a_copy_that_differs_from_the_source_is_not_overwritten(site):
     assert site.configure() == ""
 
 
+@pytest.mark.parametrize("name", ["cluster.key", "passwords", "ca.pem", "ca.key"])
+def test_a_lost_secret_is_not_made_anew(site, name):
+    (site.out / name).unlink()
+    before = site.files()
+    assert f"{name} is missing" in site.configure()
+    assert site.files() == before
+
+
 def test_a_certificate_from_another_authority_is_kept(site):
     own, renewed = site.out / "node-1", site.out / "node-2/node.pem"
     run("openssl", "req", "-x509", "-newkey", "ed25519", "-noenc", "-subj", "/CN=alpha",

@@ -73,6 +73,21 @@ void complete_passwords(const fs::path& folder) {
   replace_file(file, resp::stamped(file));
 }
 
+// A new one would cut the next host that is deployed off from the rest, or lock its clients out.
+void require_no_lost_secret(const fs::path& folder) {
+  const auto require_beside = [&](const char* name, const char* other) {
+    if (fs::exists(folder / name) || !fs::exists(folder / other)) return;
+    fail(
+        "{} is missing, and hosts may still use it: put it back from a backup or from a host. Only for a new "
+        "cluster, give a new --out",
+        (folder / name).string());
+  };
+  require_beside("cluster.key", "node-0/node.toml");
+  require_beside("passwords", "node-0/node.toml");
+  require_beside("ca.pem", "ca.key");
+  require_beside("ca.key", "ca.pem");
+}
+
 void make_missing_secrets(const fs::path& folder) {
   if (!fs::exists(folder / "cluster.key")) frame::generate_key_file(folder / "cluster.key");
   complete_passwords(folder);
@@ -224,6 +239,7 @@ void configure(const std::vector<Host>& hosts, const Options& options) {
   fs::create_directories(folder);
   require_same_numbers(hosts, folder);
   require_no_other_copies(folder);
+  require_no_lost_secret(folder);
   for (const Host& host : hosts) fs::create_directory(folder_of(folder, host.node));
   link_shared_files(folder);
   make_missing_secrets(folder);
