@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from cluster import STEADY, Cluster
-from harness import NEEDS_ROOT, eventually, tidecast
+from harness import NEEDS_ROOT, eventually, open_bug, tidecast
 from load import Load
 from operating import BRISK, can_stop, states, status
 from test_restore import assert_cluster_holds, back_up, deposit, lose_voters, start_voters
@@ -107,12 +107,15 @@ def test_voters_with_less_memory_than_the_restored_one_start_again(start_lab, tm
     assert lab.read(4, "balance", after=last)[1] == b"8"
 
 
-def test_a_number_that_the_survivor_and_the_lost_voters_gave_to_two_writes_is_refused(start_lab, tmp_path):
-    lab = start_lab(6, settings=STEADY)
+STRAY_WRITE = ("WRITE", "ONCE", "stray", 1, "PUT", "note", "never acknowledged")
+
+
+def recover_a_primary_that_was_cut_off(lab, tmp_path):
+    """Returns the number that both its last write and a lost one were given."""
     deposit(lab, [0])
     survivor, stray = lab.primary(), lab.client()
     lab.run("partition", survivor)
-    stray.send("PUT", "note", "never acknowledged")
+    stray.send(*STRAY_WRITE)
     eventually(lambda: lab.primary() != survivor)
     lost = eventually(lambda: lab.client().call("PUT", "balance", 1))
     folders = lose_voters(lab, tmp_path / "old")
@@ -120,7 +123,19 @@ def test_a_number_that_the_survivor_and_the_lost_voters_gave_to_two_writes_is_re
     shutil.move(tmp_path / "old" / str(survivor), folders[survivor])
     tidecast("recover", "--accept-loss", "--data", folders[survivor])
     start_voters(lab, folders)
-    assert_cluster_holds(lab, 0, lost)
+    return lost
+
+
+def test_a_number_that_the_survivor_and_the_lost_voters_gave_to_two_writes_is_refused(start_lab, tmp_path):
+    lab = start_lab(6, settings=STEADY)
+    assert_cluster_holds(lab, 0, recover_a_primary_that_was_cut_off(lab, tmp_path))
+
+
+@open_bug("K207")
+def test_a_write_that_recover_kept_is_not_answered_with_a_lost_writes_number(start_lab, tmp_path):
+    lab = start_lab(6, settings=STEADY)
+    lost = recover_a_primary_that_was_cut_off(lab, tmp_path)
+    assert eventually(lambda: lab.client().call(*STRAY_WRITE)) != lost
 
 
 def test_recover_keeps_the_number_of_the_last_write_before_a_pause(start_lab, tmp_path):

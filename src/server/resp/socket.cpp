@@ -155,11 +155,15 @@ std::size_t Socket::send_tls(std::string_view bytes) {
   return total;
 }
 
-std::size_t Socket::bytes_waiting() const {
+std::size_t Socket::bytes_in_kernel() const {
   int bytes = 0;
   ioctl(fd_.get(), FIONREAD, &bytes);
+  return bytes;
+}
+
+std::size_t Socket::bytes_waiting() const {
   // OpenSSL does not say how much it has read ahead.
-  return bytes + (tls_ && SSL_has_pending(tls_.get()) != 0 ? 2 * SSL3_RT_MAX_PLAIN_LENGTH : 0);
+  return bytes_in_kernel() + (tls_ && SSL_has_pending(tls_.get()) != 0 ? 2 * SSL3_RT_MAX_PLAIN_LENGTH : 0);
 }
 
 std::size_t Socket::room_to_send() const {
