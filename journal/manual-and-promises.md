@@ -21,7 +21,8 @@ Where the product could keep the stronger statement, it was mended. Where it cou
 | A cut export is never imported | It held, since `import` refuses an empty file. The guide now says so. |
 | Numbers stay below 2^53 | It held, since a restore refuses to pass that. The guide now says so. |
 | A restore to a time, when clocks run back | It held, since the restore stops at the first later stamp. The guide now says so. |
-| Clocks, timers, when writers wait, the longest wait between handovers, the jump after a power cut, the log that is kept, the number of replicas, system calls in a local read, exactly once, the bindings' options, Java's exceptions, an open passwords file, and the assumption about restores | Slips of wording |
+| Only freshness depends on clocks | K12, for the date of a restore |
+| Timers, when writers wait, the longest wait between handovers, the jump after a power cut, the log that is kept, the number of replicas, system calls in a local read, exactly once, the bindings' options, Java's exceptions, an open passwords file, and the assumption about restores | Slips of wording |
 
 ## Less than the goal
 
