@@ -17,16 +17,19 @@ The node's thread still answered the steward while it waited for its clock. A be
 The steward counts a clock that reads earlier than before as no pulse, so the rules for a stuck node apply: a replica is restarted, and a voter only while others serve.
 A beacon carries both catch-up addresses, and a stuck voter asks at each.
 
-**A frozen voter is still not restarted.** No thread of its own runs, and systemd's timer cannot ask whether the others serve. A timer of any length would cost three seats when three voters freeze, and the cluster would then wait for all five. It takes a watcher outside the process.
+A voter with a watchdog forks a sentry before any thread starts. Each tick, the steward tells it whom to ask. If the voter uses no CPU for the watchdog's time, and another voter serves,
+the sentry asks systemd for the restart. The unit has `NotifyAccess=all` for that.
 
 ## Test
 
-`testing/cluster/test_watchdog.py`. The tests of the clock and of network A fail without the fixes. That of the frozen voter is expected to fail.
+`testing/cluster/test_watchdog.py`. The tests of the clock, of network A and of the frozen voter fail without the fixes.
 
 ## Cost
 
-A beacon's head grows by 24 bytes, within its padding.
+A beacon's head grows by 24 bytes, within its padding. A voter under systemd has a second, idle process.
 
 ## Tries and wrong guesses
 
-None.
+- systemd's own timer cannot ask whether the others serve. A timer of any length would cost three seats when three voters freeze, and the cluster would then wait for all five.
+- The first design had the sentry count the steward's missing pulses. But the steward can wait on a hung disk during a reload while the node works, and then the others may serve only thanks to this voter.
+  The process's CPU clock stands still only if no thread runs.

@@ -1,5 +1,7 @@
 """Which nodes of a lab have themselves restarted. The tests stand in for systemd."""
 import os
+import select
+import signal
 import socket
 import struct
 import tempfile
@@ -12,7 +14,7 @@ import pytest
 
 from cluster import always
 from deployed import stuck
-from harness import NEEDS_ROOT, eventually, open_bug
+from harness import NEEDS_ROOT, eventually
 
 pytestmark = NEEDS_ROOT
 WATCHDOG_SECONDS = 1
@@ -84,10 +86,22 @@ def test_a_stuck_voter_asks_the_others_over_either_network(manager, start_lab, d
         eventually(lambda: manager.is_asked_to_restart(pid), 5)
 
 
-@open_bug("K28")
-def test_a_frozen_voter_is_restarted_while_the_others_serve(manager, start_lab):
+def test_a_frozen_voter_is_restarted_only_while_the_others_serve(manager, start_lab):
+    lab = start_lab(4, settings={"timers.transfer_idle": "300ms"}, env=manager.environment)
+    pids = [node["pid"] for node in lab.status()["nodes"]]
+    eventually(lambda: all(lab.info(node)["uptime_ms"] > 2500 for node in (1, 2, 3)))
+    lab.run("pause", "1,2,3")
+    always(lambda: not any(map(manager.is_asked_to_restart, pids)), 4 * WATCHDOG_SECONDS)
+    lab.run("resume", "1")
+    eventually(lambda: manager.is_asked_to_restart(pids[2]) and manager.is_asked_to_restart(pids[3]), 20)
+    assert not any(manager.is_asked_to_restart(pids[node]) for node in (0, 1, 4))
+
+
+def test_a_voter_s_sentry_ends_with_it(manager, start_lab):
     lab = start_lab(4, env=manager.environment)
-    pid = lab.node(3)["pid"]
-    lab.run("pause", 3)
-    has_timer = "WATCHDOG_USEC=0" not in manager.notices[pid]
-    eventually(lambda: has_timer or manager.is_asked_to_restart(pid), 3 * WATCHDOG_SECONDS)
+    for node, ending in ((3, signal.SIGKILL), (4, signal.SIGTERM)):
+        pid = lab.node(node)["pid"]
+        [sentry] = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+        with open(os.pidfd_open(int(sentry))) as its_end:
+            os.kill(pid, ending)
+            assert select.select([its_end], [], [], 10)[0]

@@ -38,9 +38,11 @@ void Steward::block_signals() {
 Steward::Steward(const config::Config& config)
     : is_voter_(config.node < kVoters),
       stop_limit_(config.timers.longest_handover() + kLongestStop),
-      watchdog_(watchdog_limit()),
-      thread_(start_thread("steward", config.background_cores,
-                           [this](const std::stop_token& stop) { run(stop); })) {}
+      watchdog_(watchdog_limit()) {
+  if (is_voter_ && watchdog_ > Duration{}) sentry_.emplace(config, watchdog_);
+  thread_ =
+      start_thread("steward", config.background_cores, [this](const std::stop_token& stop) { run(stop); });
+}
 
 Steward::~Steward() {
   thread_.request_stop();
@@ -103,6 +105,7 @@ void Steward::watch(Ward& ward) {
     spdlog::error("the node's thread has been stuck for {} s", stuck_ / 1s);
   if (has_answered) has_said_why_it_stays_ = false;
   if (watchdog_ == Duration{} || should_stop_) return;
+  if (sentry_) sentry_->tell(ward.witnesses());
 
   if (stuck_ < watchdog_) {
     sd_notify(0, "WATCHDOG=1");

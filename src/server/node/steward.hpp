@@ -2,9 +2,11 @@
 
 #include <atomic>
 #include <mutex>
+#include <optional>
 #include <thread>
 
 #include "config/config.hpp"
+#include "node/sentry.hpp"
 
 namespace tidecast::node {
 
@@ -18,7 +20,7 @@ class Steward {
     // Hurries the node's thread, and says for how long it has not answered.
     virtual Duration check_pulse() = 0;
     virtual void reload() = 0;
-    // Whether another node is serving reads now, which takes three joined voters that are running.
+    virtual Witnesses witnesses() = 0;
     virtual bool do_others_serve() = 0;
 
    protected:
@@ -28,6 +30,7 @@ class Steward {
   // Call it before any thread starts, so that none of them takes a signal.
   static void block_signals();
 
+  // No thread may have started.
   explicit Steward(const config::Config& config);
   ~Steward();
 
@@ -55,6 +58,7 @@ class Steward {
   Instant latest_{};  // Of the clock's readings.
   bool wants_reload_ = false;
   bool has_said_why_it_stays_ = false;
+  std::optional<Sentry> sentry_;  // For a voter with a watchdog, in case this thread stops too.
 
   std::mutex mutex_;
   Ward* ward_ = nullptr;

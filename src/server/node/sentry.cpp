@@ -1,0 +1,94 @@
+#include "node/sentry.hpp"
+
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <systemd/sd-daemon.h>
+
+#include <csignal>
+#include <thread>
+
+namespace tidecast::node {
+namespace {
+
+constexpr Duration kTick = 100ms;
+
+static_assert(std::is_trivially_copyable_v<Witnesses>);
+
+// Only a voter that uses no CPU at all is frozen. If any thread ran, it could be the very voter that lets the
+// others serve.
+class Watch {
+ public:
+  Watch(const config::Config& config, Duration limit, pid_t voter)
+      : config_(config), limit_(limit), voter_(voter) {
+    require(clock_getcpuclockid(voter, &clock_) == 0, "a child can read its parent's CPU time");
+  }
+
+  // Counts in ticks, so that a pause of the whole machine adds nothing.
+  void run() {
+    for (Duration frozen{}; listen(); std::this_thread::sleep_for(kTick)) {
+      frozen = has_run() ? Duration{} : frozen + kTick;
+      // Asking takes time. The others may serve just because a freeze that this voter shared has ended.
+      if (frozen < limit_ || !do_others_serve() || has_run()) continue;
+      sd_pid_notify(voter_, 0, "WATCHDOG=trigger");
+      std::fputs("no thread of this voter runs: asking systemd to restart it\n", stderr);
+      frozen = {};
+    }
+  }
+
+ private:
+  // False once the voter has hung up.
+  bool listen() {
+    ssize_t size = 0;
+    while ((size = recv(STDIN_FILENO, &witnesses_, sizeof witnesses_, MSG_DONTWAIT)) > 0) continue;
+    return size != 0;
+  }
+
+  bool has_run() {
+    timespec time{};
+    clock_gettime(clock_, &time);
+    const Duration before = std::exchange(used_, std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+    return used_ != before;
+  }
+
+  bool do_others_serve() const try {
+    return witnesses_.is_any_serving(
+        {.keys = frame::Keyring::load(config_.key_file), .idle_limit = config_.timers.transfer_idle});
+  } catch (const Error&) {
+    return false;
+  }
+
+  const config::Config& config_;
+  const Duration limit_;
+  const pid_t voter_;
+  clockid_t clock_{};
+  Duration used_{};
+  Witnesses witnesses_{};
+};
+
+}  // namespace
+
+Sentry::Sentry(const config::Config& config, Duration limit) {
+  std::array<int, 2> ends{};
+  if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0)
+    fail_errno("cannot start the voter's sentry");
+  line_ = Fd(ends[0]);
+  const Fd far_end(ends[1]);
+  Watch watch(config, limit, getpid());
+  const pid_t child = fork();
+  if (child < 0) fail_errno("cannot start the voter's sentry");
+  if (child > 0) return;
+  [&]() noexcept {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    prctl(PR_SET_NAME, "sentry");
+    dup2(far_end.get(), STDIN_FILENO);
+    close_range(STDERR_FILENO + 1, ~0U, 0);  // It must hold none of the voter's ports.
+    watch.run();
+    _exit(0);
+  }();
+}
+
+void Sentry::tell(const Witnesses& witnesses) {
+  send(line_.get(), &witnesses, sizeof witnesses, MSG_DONTWAIT | MSG_NOSIGNAL);
+}
+
+}  // namespace tidecast::node

@@ -1,0 +1,24 @@
+// Whom a voter that may be restarted asks whether the cluster can do without it.
+#pragma once
+
+#include <algorithm>
+#include <ranges>
+
+#include "node/machine.hpp"
+#include "transfer/witness.hpp"
+
+namespace tidecast::node {
+
+struct Witnesses {
+  ClusterId cluster;
+  VoterAddresses voters;
+
+  // That takes three joined voters that are running.
+  bool is_any_serving(const transfer::Options& options) const {
+    return std::ranges::any_of(voters | std::views::join, [&](const Address& voter) {
+      return voter && transfer::is_serving(options, voter, cluster);
+    });
+  }
+};
+
+}  // namespace tidecast::node
