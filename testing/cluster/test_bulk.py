@@ -276,7 +276,8 @@ def test_changes_shows_each_write_with_its_client(lab):
     assert (add["seq"], add["client"], add["request"]) == (first + 1, "desk", 1)
     assert (guard["guard"], guard["changes"]) == ({"index": 1, "reason": "missing"}, [])
     assert changes(lab, first + 1, "--until", first + 1, node=2) == [add]
-    assert changes(lab, first + 1000) == []
+    assert changes(lab, first + 3) == []
+    assert f"ends at write {first + 2}" in refusal(lab, "changes", "--from", first + 4)
     text = on(lab, "changes", "--from", first).stdout.splitlines()
     assert text[2] == f'{first + 2} {guard["time"]} "desk"#2 by "{guard["user"]}" guard 1 missing'
     assert text[0].endswith(rf' - by "uid {os.geteuid()}" put "a\x0a" 0')

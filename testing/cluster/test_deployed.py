@@ -1,6 +1,7 @@
 """Deploying, checking, reloading and watching a cluster that runs as in production."""
 import shutil
 import signal
+import subprocess
 import threading
 import time
 from pathlib import Path
@@ -76,6 +77,24 @@ def test_a_bad_list_of_hosts_is_refused(tmp_path, hosts, complaint):
     (tmp_path / "hosts").write_text(hosts)
     result = tidecast("configure", tmp_path / "hosts", "--out", tmp_path / "o", "--memory=1GB", check=False)
     assert result.returncode == 1 and complaint in result.stderr
+
+
+@pytest.mark.parametrize("node", [4, 5])
+def test_the_unit_starts_after_root_has_run_its_node(deploy, node):
+    cluster = deploy()
+    cluster.processes[node].terminate()
+    cluster.processes[node].wait()
+    for name in ("table*", "cluster"):  # As before its first start.
+        for file in cluster.data(node).parent.glob(name):
+            file.unlink()
+    with subprocess.Popen([cluster.program, "serve", "--config", cluster.etc(node) / "node.toml"]) as by_root:
+        try:
+            eventually(lambda: cluster.info(node)["serving"], 20)
+        finally:
+            by_root.terminate()
+    assert {file.owner() for file in cluster.data(node).parent.rglob("*")} == {"nobody"}
+    cluster.start(node)
+    eventually(lambda: cluster.info(node)["serving"])
 
 
 def test_a_reload_changes_users_and_certificates(deploy):

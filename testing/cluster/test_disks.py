@@ -7,6 +7,7 @@ from harness import eventually, open_bug, tidecast
 from loop_disk import loop_disk
 from operating import BRISK, can_stop, status
 from test_catch_up import MIB
+from test_disk_faults import fill_up, write_some
 
 
 def test_a_disk_that_is_filling_shows_in_status_and_the_metrics(start_lab, tmp_path):
@@ -36,6 +37,23 @@ def test_can_stop_knows_of_a_disk_that_fails_while_nobody_writes(start_lab, tmp_
         eventually(lambda: can_stop(lab, asked))
         disk.turn_read_only()
         eventually(lambda: "its disk fails writes" in str(status(lab)["warnings"]))
+        assert not can_stop(lab, asked)
+        lab.run("kill", "all")
+        lab.down()
+
+
+def test_can_stop_counts_no_voter_that_has_paused_its_log(start_lab, tmp_path):
+    with loop_disk(tmp_path / "disk.img", tmp_path / "data" / "node-1", "40M") as disk:
+        (disk.folder / "lost+found").rmdir()
+        lab = start_lab(5, "--data", tmp_path / "data",
+                        settings={**BRISK, **STEADY, **SMALL_LOG, **SMALL_BUFFER})
+        if lab.primary() == 1:
+            tidecast("handover", "--server", lab.address(1), 0)
+        spare, asked = [node for node in (2, 3, 4) if node != lab.primary()][:2]
+        lab.run("stop", spare)
+        eventually(lambda: can_stop(lab, asked))
+        fill_up(disk.folder)
+        eventually(lambda: write_some(lab, 1, 100_000) and lab.info(1)["log_paused"])
         assert not can_stop(lab, asked)
         lab.run("kill", "all")
         lab.down()

@@ -1,7 +1,10 @@
 """Files that are cut short, hold integers or repeat keys, imported into a running cluster."""
+import os
+import subprocess
+
 import pytest
 
-from harness import tidecast
+from harness import TIDECAST, tidecast
 from resp_client import ReplyError, int64
 
 MARKER = "tidecast:import"
@@ -69,3 +72,13 @@ def test_a_look_alike_key_or_a_row_with_no_value_stores_nothing(lab, book, cause
     result = tidecast("import", "-", "--server", lab.address(5), input=book, encoding="utf-8", check=False)
     assert result.returncode == 1 and cause in result.stderr
     assert lab.client().call("PUT", "next", 1) == last + 1
+
+
+def test_a_command_does_its_work_though_nobody_reads_its_messages(lab, tmp_path):
+    (tmp_path / "book.csv").write_text("key,value\nlimit,100")  # It draws a warning.
+    read_end, write_end = os.pipe()
+    os.close(read_end)
+    with open(write_end) as broken:
+        codes = [subprocess.run([TIDECAST, "import", tmp_path / name, "--server", lab.address(5)],
+                                stderr=broken).returncode for name in ("book.csv", "missing.csv")]
+    assert codes == [0, 1] and lab.client().call("READ", "limit")[1] == b"100"

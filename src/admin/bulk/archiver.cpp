@@ -1,6 +1,7 @@
 #include "bulk/archiver.hpp"
 
 #include "base/cluster_id.hpp"
+#include "base/say.hpp"
 #include "base/start_thread.hpp"
 #include "base/wall_time.hpp"
 #include "bulk/appender.hpp"
@@ -145,7 +146,7 @@ void run_archive(const ArchiveOptions& options) {
       tail_log(contacts, tail, [&](Bytes records) { store.add(records); });
       fail("the log has ended");
     } catch (const wal::Missing& loss) {
-      fmt::print(stderr, "tidecast: {}, so the archive goes on from what is left\n", loss.what());
+      say("tidecast: {}, so the archive goes on from what is left\n", loss.what());
       std::this_thread::sleep_for(100ms);  // Whatever removed one file may be removing more.
     }
   }

@@ -5,6 +5,7 @@
 
 #include "base/cluster_id.hpp"
 #include "base/random.hpp"
+#include "base/say.hpp"
 #include "bulk/marker.hpp"
 #include "bulk/primary.hpp"
 #include "bulk/progress.hpp"
@@ -85,8 +86,7 @@ class Importer {
     try {
       client_.forget();
     } catch (const Unavailable& error) {
-      fmt::print(stderr, "tidecast: {}. The import is whole, but the next may ask for --restart\n",
-                 error.what());
+      say("tidecast: {}. The import is whole, but the next may ask for --restart\n", error.what());
     }
   }
 

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/cluster_id.hpp"
+#include "base/say.hpp"
 #include "disk/stored_log.hpp"
 
 namespace tidecast::bulk {
@@ -61,7 +62,7 @@ class Tail {
       if (Clock::now() > deadline) {
         const std::string trouble = fmt::format("no voter gives write {}: {}", next_.value, round.trouble);
         if (!options_.endures) fail("{}", trouble);
-        fmt::print(stderr, "tidecast: {}\n", trouble);
+        say("tidecast: {}\n", trouble);
         deadline = Clock::now() + kPatience;
       }
       if (round.was_refused) {
@@ -182,9 +183,11 @@ class Tail {
 
   // A node calls itself primary before it knows all that was acknowledged, and after it has been deposed.
   // Only one that is neither answers this.
-  static void await_acknowledgements(client::Connection& primary) {
+  void await_acknowledgements(client::Connection& primary) const {
     primary.set_timeout(kPatience / 3);
     primary.call({"LASTONCE", "changes"});
+    const Sequence end{primary.info().number("applied_seq")};
+    if (end.next() < next_) fail("the log ends at write {}, before write {}", end.value, next_.value);
   }
 
   // False if this log does not go on from the last record.

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include "base/say.hpp"
+
 namespace tidecast::bulk {
 
 Progress::Progress(std::string_view label, std::uint64_t total_bytes)
@@ -23,8 +25,7 @@ void Progress::draw(std::uint64_t bytes) {
     const std::uint64_t percent = std::min(bytes, total_) * 100 / total_;
     bar = fmt::format("[{:<{}}] {:3}% ", std::string(percent * kWidth / 100, '#'), kWidth, percent);
   }
-  fmt::print(stderr, "\r{} {}{} MB, {} MB/s\x1b[K", label_, bar, bytes / 1'000'000,
-             bytes / ((now - started_) / 1us));
+  say("\r{} {}{} MB, {} MB/s\x1b[K", label_, bar, bytes / 1'000'000, bytes / ((now - started_) / 1us));
 }
 
 }  // namespace tidecast::bulk

@@ -4,6 +4,8 @@
 
 #include <csignal>
 
+#include "base/say.hpp"
+
 namespace tidecast::cli {
 
 namespace {
@@ -36,14 +38,13 @@ int run_command(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     const CLI::App& group = app.get_subcommands().empty() ? app : *app.get_subcommands().front();
     if (group.get_require_subcommand_min() > group.get_subcommands().size() && error.get_exit_code() != 0) {
-      if (!group.remaining().empty())
-        fmt::print(stderr, "tidecast: {:?} is not a command\n", group.remaining()[0]);
-      fmt::print(stderr, "{}", app.help());
+      if (!group.remaining().empty()) say("tidecast: {:?} is not a command\n", group.remaining()[0]);
+      say("{}", app.help());
       return error.get_exit_code();
     }
     return app.exit(error);
   } catch (const std::exception& error) {
-    fmt::print(stderr, "tidecast: {}\n", error.what());
+    say("tidecast: {}\n", error.what());
     return 1;
   }
   return 0;

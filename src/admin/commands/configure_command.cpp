@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "base/say.hpp"
 #include "cli/command.hpp"
 #include "deploy/configure.hpp"
 
@@ -24,8 +25,8 @@ const Command kConfigure("configure", "Write every node's settings, key and cert
     deploy::configure(hosts, *options);
     for (const deploy::Host& host : hosts)
       fmt::print("{} {}\n", host.name, (options->folder / fmt::format("node-{}", host.node)).string());
-    fmt::print(stderr, "Install each of these folders as /etc/tidecast on its host. Keep {} private.\n",
-               options->folder.string());
+    say("Install each of these folders as /etc/tidecast on its host. Keep {} private.\n",
+        options->folder.string());
   });
 });
 

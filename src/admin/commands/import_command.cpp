@@ -1,3 +1,4 @@
+#include "base/say.hpp"
 #include "bulk/import.hpp"
 #include "bulk/text.hpp"
 #include "cli/command.hpp"
@@ -9,14 +10,14 @@ namespace {
 
 void report_doubts(const bulk::RowReader& reader) {
   if (reader.ends_in_doubt()) {
-    fmt::print(stderr, "{}:{}: the last row has no line end, so check that the file was not cut short\n",
-               reader.lines().name(), reader.lines().number());
+    say("{}:{}: the last row has no line end, so check that the file was not cut short\n",
+        reader.lines().name(), reader.lines().number());
   }
   const bulk::Duplicates& duplicates = reader.duplicates();
   for (const auto& [line, key] : duplicates.first_few())
-    fmt::print(stderr, "{}:{}: duplicate key {}\n", reader.lines().name(), line, bulk::excerpt(key));
+    say("{}:{}: duplicate key {}\n", reader.lines().name(), line, bulk::excerpt(key));
   if (duplicates.count() > 0)
-    fmt::print(stderr, "Rows with a duplicate key: {}. The last row of each key wins.\n", duplicates.count());
+    say("Rows with a duplicate key: {}. The last row of each key wins.\n", duplicates.count());
 }
 
 const Command kImport("import", "Load keys and values from a CSV or JSON Lines file", [](CLI::App& app) {
@@ -40,7 +41,7 @@ const Command kImport("import", "Load keys and values from a CSV or JSON Lines f
       reading.spaces = spaces->as<std::string>() == "trim" ? bulk::Spaces::trim : bulk::Spaces::keep;
     bulk::RowReader reader(file->as<std::string>(), reading);
     if (*check) {
-      const auto report = [](const bulk::BadRow& row) { fmt::print(stderr, "{}\n", row.what()); };
+      const auto report = [](const bulk::BadRow& row) { say("{}\n", row.what()); };
       fmt::print("{} rows can be imported.\n", bulk::check_rows(reader, report));
       return report_doubts(reader);
     }

@@ -4,6 +4,7 @@
 #include <array>
 #include <filesystem>
 
+#include "base/say.hpp"
 #include "cli/command.hpp"
 
 namespace {
@@ -28,8 +29,8 @@ int main(int argc, char** argv) {
       const auto program =
           std::filesystem::read_symlink("/proc/self/exe").replace_filename("tidecast-testing");
       execv(program.c_str(), argv);
-      fmt::print(stderr, "tidecast: cannot run {}: {}\n", program.string(),
-                 std::generic_category().message(errno));
+      tidecast::say("tidecast: cannot run {}: {}\n", program.string(),
+                    std::generic_category().message(errno));
       return 1;
     }
     const tidecast::cli::Command listed_in_help(name, summary, [](CLI::App&) {});

@@ -12,6 +12,7 @@
 
 #include "base/error.hpp"
 #include "base/random.hpp"
+#include "base/say.hpp"
 #include "config/config.hpp"
 #include "config/section.hpp"
 #include "deploy/authority.hpp"
@@ -203,8 +204,7 @@ void write_node(const Host& host, const Options& options, const toml::table& com
   fs::rename(folder / "node.toml.new", folder / "node.toml");
   const std::string subject = "Tidecast node ";
   if (fs::exists(folder / "node.pem") && !is_own(read_file(folder / "node.pem"), authority, subject)) {
-    fmt::print(stderr, "{} is not from this command, so it is kept and not renewed.\n",
-               (folder / "node.pem").string());
+    say("{} is not from this command, so it is kept and not renewed.\n", (folder / "node.pem").string());
     return;
   }
   const std::string names = "IP:" + host.ip() + (host.name == host.ip() ? "" : ",DNS:" + host.name);

@@ -119,7 +119,7 @@ bool is_sound_voter(const NodeStatus& node) {
   // These two come and go within milliseconds on a healthy node.
   const bool keeps_up = node.state == State::serving || node.reason == "silent" || node.reason == "gap";
   return node.node < kVoters && node.joined && keeps_up && node.refused_permille < kMostlyRefusingPermille &&
-         !node.has_lost_folder && !node.has_failed_disk && node.sync_ms < kStalledMs;
+         !node.has_lost_folder && !node.has_paused_log && !node.has_failed_disk && node.sync_ms < kStalledMs;
 }
 
 std::string unreachable_primary(const Survey& survey) {

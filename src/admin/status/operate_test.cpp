@@ -42,7 +42,7 @@ TEST(Stop, NeedsThreeOtherSoundVoters) {
        {kUnheard, kJoining, std::string_view("serving:0\r\nreason:catching_up\r\n"),
         std::string_view("heard_ms_ago:250\r\n"), std::string_view("serving:0\r\nreason:gap\r\n"),
         std::string_view("folder_lost:1\r\n"), std::string_view("sync_ms:900\r\n"),
-        std::string_view("disk_failed:1\r\n")}) {
+        std::string_view("disk_failed:1\r\n"), std::string_view("log_paused:1\r\n")}) {
     const Survey survey = survey_of(kLeading, 7, {{1, kUnheard}, {2, unsound}});
     EXPECT_FALSE(may_stop(survey, 3)) << unsound;
     EXPECT_TRUE(may_stop(survey, 2)) << unsound;

@@ -60,6 +60,7 @@ NodeStatus read_node(const client::Fields& fields, Duration asked_probe, bool ha
           .uptime_ms = fields.number("uptime_ms"),
           .troubles = split_phrases(fields.text("trouble")),
           .has_lost_folder = fields.number("folder_lost") != 0,
+          .has_paused_log = fields.number("log_paused") != 0,
           .has_failed_disk = fields.number("disk_failed") != 0,
           .refused_permille = fields.number("refused_permille"),
           .missed_permille = fields.number("missed_permille"),

@@ -33,6 +33,7 @@ struct NodeStatus {
   std::uint64_t uptime_ms = 0;
   std::vector<std::string> troubles;  // Phrases, such as "its thread is stuck".
   bool has_lost_folder = false;
+  bool has_paused_log = false;
   bool has_failed_disk = false;
   std::uint64_t refused_permille = 0;  // Of the last second.
   std::uint64_t missed_permille = 0;   // Of a voter's last trial commits.

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "base/owner.hpp"
 #include "wal/segment.hpp"
 
 namespace tidecast::disk {
@@ -22,7 +23,7 @@ void create_durably(const fs::path& folder) {
   const wal::Directory above(folder.parent_path());
   const Fd parent = above.open(".", O_RDONLY);
   if (::mkdirat(parent.get(), folder.filename().c_str(), 0700) == 0) {
-    wal::give_to_owner(above.open(folder.filename(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW), parent);
+    give_to_owner(above.open(folder.filename(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW), parent);
   } else if (errno != EEXIST) {
     fail_errno("cannot create {}", folder.string());
   }

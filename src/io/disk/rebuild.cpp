@@ -6,6 +6,7 @@
 
 #include "base/cluster_id.hpp"
 #include "base/random.hpp"
+#include "base/say.hpp"
 #include "disk/fresh_start.hpp"
 #include "disk/snapshot_file.hpp"
 #include "disk/stored_log.hpp"
@@ -53,8 +54,7 @@ OpeningRecord make_opening(const log::Point& end, Sequence committed, const Seen
   const WallTime now = std::chrono::system_clock::now();
   const FreshStart start = plan_fresh_start(seen, now, ignores_dates);
   if (start.time > now + 1s)
-    fmt::print(stderr, "Waiting {} s for the clock to pass the old cluster's numbers.\n",
-               (start.time - now) / 1s);
+    say("Waiting {} s for the clock to pass the old cluster's numbers.\n", (start.time - now) / 1s);
   std::this_thread::sleep_for(start.time - now);
   return {.header = {.size = sizeof(OpeningRecord),
                      .kind = log::RecordKind::opening,

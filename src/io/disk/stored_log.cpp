@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/say.hpp"
 #include "base/wall_time.hpp"
 #include "disk/archive.hpp"
 #include "disk/log_reader.hpp"
@@ -97,7 +98,7 @@ void StoredLog::expect_to_match(const table::Table& table, const log::Point& poi
     return matches && record.header.last() < point.sequence;
   });
   if (!matches || !shows_the_last) fail("{} and the backup are of different clusters", name());
-  fmt::print(stderr, "{} does not name its cluster, so it is taken to be the backup's.\n", name());
+  say("{} does not name its cluster, so it is taken to be the backup's.\n", name());
 }
 
 }  // namespace tidecast::disk

@@ -8,6 +8,8 @@
 #include <mutex>
 #include <span>
 
+#include "base/owner.hpp"
+
 namespace tidecast::wal {
 namespace {
 
@@ -94,18 +96,6 @@ struct Directory::State {
   std::map<std::string, Known> known;
   std::set<std::string> touched;
 };
-
-void give_to_owner(const Fd& made, const Fd& above) {
-  struct stat owner{};
-  struct stat status{};
-  if (::geteuid() != 0 || ::fstat(above.get(), &owner) != 0 || ::fstat(made.get(), &status) != 0) return;
-  // The owner could have put a link there, so nothing with a second name is given away.
-  const bool is_plain = S_ISDIR(status.st_mode) || (S_ISREG(status.st_mode) && status.st_nlink == 1);
-  // Giving fails only where root has no say, as over an owner from outside its user namespace.
-  if (!is_plain || owner.st_uid == 0 || ::fchown(made.get(), owner.st_uid, owner.st_gid) != 0) return;
-  // A later fdatasync() need not save the owner.
-  if (::fsync(made.get()) != 0) fail_errno("cannot sync the owner of a new file");
-}
 
 Directory::Directory(const std::filesystem::path& path) : state_(std::make_shared<State>()) {
   state_->path = path;

@@ -56,9 +56,6 @@ class Directory {
   std::shared_ptr<State> state_;
 };
 
-// If root has made this file or folder, gives it to the owner of the folder above, who will run the node.
-void give_to_owner(const Fd& made, const Fd& above);
-
 // The name of a file: in a Directory, or else a path, which is good only for reading and writing.
 class Entry {
  public:

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <grp.h>
 
+#include "base/say.hpp"
 #include "disk/contents.hpp"
 #include "disk/durability.hpp"
 #include "disk/inspect.hpp"
@@ -65,7 +66,7 @@ Ports check_interfaces(const config::Config& config, bool is_running) {
       ports.emplace_back("catch-up", address);
     } catch (const Error& error) {
       if (std::exchange(has_one_failed, true)) throw;
-      fmt::print(stderr, "warning: {}\n", error.what());
+      say("warning: {}\n", error.what());
     }
   }
   return ports;

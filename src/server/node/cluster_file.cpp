@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "base/fd.hpp"
 #include "base/io.hpp"
+#include "base/owner.hpp"
 #include "disk/durability.hpp"
 #include "wal/file.hpp"
 
@@ -56,7 +57,7 @@ ClusterId bound_cluster(const config::Config& config) {
 void remember_cluster(const config::Config& config, ClusterId cluster) try {
   const std::string text = to_string(cluster) + '\n', draft = config.cluster_file.string() + ".new";
   if (config.node < kVoters || text_of(config.cluster_file) == text) return;
-  const Fd file(::open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW | O_CLOEXEC, 0644));
+  const Fd file = create_for_owner(draft, O_WRONLY | O_TRUNC, 0644);
   if (!file || ::write(file.get(), text.data(), text.size()) != std::ssize(text) || ::fsync(file.get()) != 0)
     fail_errno("cannot write {}", draft);
   std::filesystem::rename(draft, config.cluster_file);

@@ -9,6 +9,7 @@
 #include "base/error.hpp"
 #include "base/fd.hpp"
 #include "base/io.hpp"
+#include "base/owner.hpp"
 #include "node/check.hpp"
 #include "replication/capacity.hpp"
 #include "table/layout.hpp"
@@ -60,7 +61,7 @@ void leave_note(const config::Config& config, const KeptTable& kept) {
   append(rest, bytes_of(kept.place));
   append(rest, kept.bookkeeping);
   const std::string path = path_of_note(config);
-  const Fd file(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  const Fd file = create_for_owner(path, O_WRONLY | O_EXCL);
   if (!file) fail_errno("cannot create {}", path);
   Buffer note;
   append(note, bytes_of(head_for(config, rest)));

@@ -36,6 +36,7 @@ resp::Fields describe(NodeId node, const Report& report, std::optional<NodeId> p
           {"troubles", static_cast<std::uint64_t>(std::popcount(report.troubles))},
           {"trouble", describe_troubles(report.troubles)},
           {"folder_lost", static_cast<std::uint64_t>((report.troubles & bit(Trouble::folder_lost)) != 0)},
+          {"log_paused", static_cast<std::uint64_t>((report.troubles & bit(Trouble::log_paused)) != 0)},
           {"disk_failed", static_cast<std::uint64_t>((report.troubles & bit(Trouble::disk_failed)) != 0)},
           {"keys", report.keys},
           {"memory_used", report.memory_used},

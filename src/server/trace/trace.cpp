@@ -5,12 +5,13 @@
 #include <algorithm>
 
 #include "base/fd.hpp"
+#include "base/owner.hpp"
 
 namespace tidecast::trace {
 namespace {
 
 Mapping map_to_write(const std::filesystem::path& file) {
-  const Fd fd(::open(file.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
+  const Fd fd = create_for_owner(file, O_RDWR);
   if (!fd) fail_errno("cannot create {}", file.string());
   // Allocated now, so that a full file system is an error here and not a SIGBUS later.
   errno = ::posix_fallocate(fd.get(), 0, sizeof(Ring));

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/owner.hpp"
 #include "table/clock_identity.hpp"
 
 namespace tidecast::table {
@@ -18,7 +19,7 @@ constexpr int kReadWrite = PROT_READ | PROT_WRITE;
 
 Fd lock(const std::string& file) {
   const std::string path = file + ".lock";
-  Fd fd(::open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
+  Fd fd = create_for_owner(path, O_RDWR);
   if (!fd) fail_errno("cannot create {}", path);
   if (::flock(fd.get(), LOCK_EX | LOCK_NB) == 0) return fd;
   if (errno == EWOULDBLOCK) fail("a running node already uses the table {}: give each node its own", file);
@@ -83,7 +84,7 @@ std::string draft_of(const std::string& file) { return file + ".new"; }
 Fd create_draft(const std::string& file) {
   const std::string draft = draft_of(file);
   ::unlink(draft.c_str());
-  Fd fd(::open(draft.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  Fd fd = create_for_owner(draft, O_RDWR | O_EXCL);
   if (!fd) fail_errno("cannot create {}", draft);
   return fd;
 }
