@@ -88,7 +88,7 @@ was the same and the plain replicas' was not. The test now takes every page from
 `test_a_backup_and_an_archive_outlive_all_five_voters` failed in 5 of 66 runs with six labs on four cores. Each time the restarted archiver said that the log no longer reached back to its next write.
 The test wrote 7.5 MB a second and kept 8 MiB, so it gave the archiver about a second to restart. An archiver that misses more than `storage.retain_log` cannot resume, as the guide says (K14).
 
-The test now bounds that outage in writes. The archiver catches up, is killed while writes flow, and misses from 100 to 1,200 of them. The load runs freely again once it has resumed. The rate, the retention,
+The test now bounds that outage in writes. The archiver catches up, is killed while writes flow, and misses from 100 to 1,200 of them. The load runs freely again once it has stored its first new write, so it catches up under the full load. The rate, the retention,
 the time limits and every assertion are unchanged. The search also found [K159](bugs/K159-new-archive-misses-its-start.md), which could end the test's first archiver.
 
 ## A stuck voter that said nothing

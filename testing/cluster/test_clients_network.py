@@ -6,7 +6,7 @@ import socket
 import sys
 import threading
 import time
-from contextlib import suppress
+from contextlib import closing, nullcontext, suppress
 from pathlib import Path
 
 import pytest
@@ -18,6 +18,8 @@ from relay import Relay
 sys.path.insert(0, str(Path(__file__).parents[2] / "clients/python"))
 from tidecast import Client, Error, Fenced, InDoubt, Refused, Status, Unavailable, Write  # noqa: E402
 from tidecast.cluster import Cluster  # noqa: E402
+from tidecast.connection import ConnectionLost  # noqa: E402
+from tidecast.dialer import Dialer  # noqa: E402
 
 
 @pytest.fixture
@@ -308,6 +310,21 @@ def test_a_node_that_refuses_the_login_is_passed_over(lab, relay):
     for call in (lambda: alone.write(Write()), lambda: alone.read("k")):
         with pytest.raises(Error, match="WRONGPASS"):
             call()
+
+
+@pytest.mark.parametrize("has_restarted", [False, True])
+def test_a_login_that_outlasts_its_try_is_kept_until_its_node_ends(has_restarted):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        server = "%s:%d" % listener.getsockname()
+        with closing(Dialer([server], "ops", "right", None)) as dialer:
+            with pytest.raises(ConnectionLost):
+                dialer.open(server, 0.02)
+            with listener.accept()[0] as first:
+                first.sendall(b"+OK\r\n")
+                if has_restarted:
+                    first.shutdown(socket.SHUT_WR)
+                with pytest.raises(ConnectionLost) if has_restarted else nullcontext():
+                    dialer.open(server, 0.02).close()  # Nobody answers a new login.
 
 
 def test_a_read_that_one_node_forbids_is_tried_on_another(lab, relay):

@@ -54,6 +54,17 @@ TEST(Cluster, ALoginThatOutlastsItsTryKeepsItsPlace) {
   EXPECT_EQ(local_address(dialer.open(server, 20ms).fd()), remote_address(first.get()));
 }
 
+TEST(Cluster, AKeptLoginEndsWithItsNode) {
+  const Fd listener = listen_on(Address::parse("127.0.0.1:0"));
+  const std::string server = local_address(listener.get()).to_string();
+  Dialer dialer({server}, {.password = "right"});
+  EXPECT_THROW(dialer.open(server, 20ms), ConnectionLost);
+  const Fd first(accept(listener.get(), nullptr, nullptr));
+  ASSERT_EQ(send(first.get(), "+OK\r\n", 5, MSG_NOSIGNAL), 5);
+  shutdown(first.get(), SHUT_WR);
+  EXPECT_THROW(dialer.open(server, 20ms), ConnectionLost) << "nobody answers its new login";
+}
+
 TEST(Cluster, AnotherClustersEpochDeposesNoPrimary) {
   ScriptedNode live({":0"}, "role:primary\r\nepoch:1\r\ncluster_id:aa");
   std::atomic<int> copies = 0;

@@ -65,11 +65,15 @@ Connection Dialer::connect(const std::string& server, Duration timeout) {
 std::optional<Connection> Dialer::take_admitted(const std::string& server) {
   const std::lock_guard lock(mutex_);
   auto entry = waiting_.extract(server);
-  if (!entry) return std::nullopt;
+  if (!entry || Clock::now() - entry.mapped().began > kLongestLogin) return std::nullopt;
   try {
-    const Reply* reply = entry.mapped().connection.try_receive();
-    if (reply && !reply->is_error()) return std::move(entry.mapped().connection);
-    if (!reply && Clock::now() - entry.mapped().began < kLongestLogin) waiting_.insert(std::move(entry));
+    Connection& connection = entry.mapped().connection;
+    const Reply* reply = connection.try_receive();
+    if (reply && !reply->is_error()) {
+      connection.require_quiet();  // Its node may have ended since.
+      return std::move(connection);
+    }
+    if (!reply) waiting_.insert(std::move(entry));
   } catch (const Error&) {
     return std::nullopt;  // A new connection finds out why.
   }

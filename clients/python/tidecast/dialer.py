@@ -82,12 +82,13 @@ class Dialer:
             return None
         connection, since = waiting
         connection.timeout = timeout
-        with suppress(ConnectionLost, Error):  # A new connection finds out why.
-            if connection.has_input():
+        if time.monotonic() - since < _LONGEST_LOGIN:
+            with suppress(ConnectionLost, Error):  # A new connection finds out why.
+                if not connection.has_input():
+                    self._waiting[server] = waiting
+                    return None
                 if not isinstance(connection.receive(), ErrorReply):
+                    connection.require_quiet()  # Its node may have ended since.
                     return connection
-            elif time.monotonic() - since < _LONGEST_LOGIN:
-                self._waiting[server] = waiting
-                return None
         connection.close()
         return None
