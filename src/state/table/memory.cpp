@@ -58,12 +58,16 @@ Fd open_earlier_table(const std::string& file, Identity& earlier, struct stat& s
   return fd;
 }
 
+// The tables of all releases have these where withdraw() writes them.
+static_assert(offsetof(Header, deadline_ns) == 128 && offsetof(Header, generation) == 152 &&
+              offsetof(Header, condition) == 168 && kIndexOffset == 12288);
+
 // Returns its file, if it had memory to give back.
 Fd retire_earlier_table(const std::string& file) {
   Identity earlier;
   struct stat status{};
   Fd fd = open_earlier_table(file, earlier, status);
-  if (!fd || earlier.version != Identity::kVersion || std::cmp_less(status.st_size, kIndexOffset)) return {};
+  if (!fd || earlier.version > Identity::kVersion || std::cmp_less(status.st_size, kIndexOffset)) return {};
   const Mapping header(kIndexOffset, kReadWrite, MAP_SHARED, fd.get());
   retire(fd.get(), *reinterpret_cast<Header*>(header.data()), status.st_size);
   return fd;
