@@ -1,4 +1,5 @@
 """The procedures of docs/guide/operations.md. test_package.py deploys, and test_restore.py restores."""
+import json
 import shutil
 import subprocess
 import sys
@@ -8,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from cluster import STEADY, Cluster
-from harness import NEEDS_ROOT, eventually, open_bug, tidecast
+from harness import NEEDS_ROOT, eventually, tidecast
 from load import Load
 from operating import BRISK, can_stop, states, status
 from test_restore import assert_cluster_holds, back_up, deposit, lose_voters, start_voters
@@ -111,7 +112,7 @@ STRAY_WRITE = ("WRITE", "ONCE", "stray", 1, "PUT", "note", "never acknowledged")
 
 
 def recover_a_primary_that_was_cut_off(lab, tmp_path):
-    """Returns the number that both its last write and a lost one were given."""
+    """Returns it, and the number that both its last write and a lost one were given."""
     deposit(lab, [0])
     survivor, stray = lab.primary(), lab.client()
     lab.run("partition", survivor)
@@ -123,19 +124,35 @@ def recover_a_primary_that_was_cut_off(lab, tmp_path):
     shutil.move(tmp_path / "old" / str(survivor), folders[survivor])
     tidecast("recover", "--accept-loss", "--data", folders[survivor])
     start_voters(lab, folders)
-    return lost
+    return survivor, lost
 
 
 def test_a_number_that_the_survivor_and_the_lost_voters_gave_to_two_writes_is_refused(start_lab, tmp_path):
     lab = start_lab(6, settings=STEADY)
-    assert_cluster_holds(lab, 0, recover_a_primary_that_was_cut_off(lab, tmp_path))
+    assert_cluster_holds(lab, 0, recover_a_primary_that_was_cut_off(lab, tmp_path)[1])
 
 
-@open_bug("K207")
 def test_a_write_that_recover_kept_is_not_answered_with_a_lost_writes_number(start_lab, tmp_path):
     lab = start_lab(6, settings=STEADY)
-    lost = recover_a_primary_that_was_cut_off(lab, tmp_path)
-    assert eventually(lambda: lab.client().call(*STRAY_WRITE)) != lost
+    survivor, lost = recover_a_primary_that_was_cut_off(lab, tmp_path)
+    last = eventually(lambda: lab.client().call("PUT", "reopened", 1))
+    client = lab.client()
+    assert client.call(*STRAY_WRITE) == client.call("RECEIPT", "stray", 1) == 0
+    assert eventually(lambda: client.call("ONCENAMES")) == [[b"stray", 1, 0]]
+
+    def check_changes(*source):
+        def lines(*options):
+            printed = tidecast("changes", "--json", *source, *options).stdout
+            return [json.loads(line) for line in printed.splitlines()]
+
+        assert [line["seq_discarded"] for line in lines("--from", lost, "--until", lost)] == [True]
+        after = lines("--from", lost + 1, "--until", last)
+        assert after[0]["seq"] - after[0]["discarded"] <= lost
+        assert not any("seq_discarded" in line for line in after)
+
+    check_changes("--server", lab.address(lab.primary()))
+    lab.run("stop", "voters")
+    check_changes("--log", lab.node(survivor)["data"])
 
 
 def test_recover_keeps_the_number_of_the_last_write_before_a_pause(start_lab, tmp_path):

@@ -121,8 +121,9 @@ void append_json(std::string& to, const writes::Write& write, std::span<const Sh
 }
 
 // Shown so that every number is accounted for.
-std::string describe_opening(const log::RecordHeader& header, bool as_json) {
-  const std::uint64_t discarded = header.count - 1;
+std::string describe_opening(const log::Record& opening, bool as_json) {
+  const log::RecordHeader& header = opening.header;
+  const std::uint64_t discarded = header.last() - log::first_discarded(opening);
   return as_json ? fmt::format(R"(,"event":"new_epoch","discarded":{},"changes":[])", discarded)
                  : fmt::format(" - new_epoch {} discarded {}", header.epoch.value, discarded);
 }
@@ -130,7 +131,7 @@ std::string describe_opening(const log::RecordHeader& header, bool as_json) {
 }  // namespace
 
 void append_change_lines(std::string& to, const log::Record& record, const LineStyle& style) {
-  const auto& [from, until, filter, as_json, before] = style;
+  const auto& [from, until, filter, as_json, before, doubts] = style;
   const log::RecordHeader& header = record.header;
   if (header.count == 0 || header.last() < from) return;
   const std::string time = format_time(header.unix_ns);
@@ -143,7 +144,7 @@ void append_change_lines(std::string& to, const log::Record& record, const LineS
     to += as_json ? "}\n" : "\n";
   };
   if (header.kind == log::RecordKind::opening && filter.is_open()) {
-    append_line(header.last(), [&] { to += describe_opening(header, as_json); });
+    append_line(header.last(), [&] { to += describe_opening(record, as_json); });
   }
   std::optional<Values> values;
   if (before) values.emplace(*before);
@@ -156,7 +157,11 @@ void append_change_lines(std::string& to, const log::Record& record, const LineS
           {change, values && !change.names_client() ? std::optional(values->apply(change)) : std::nullopt});
     }
     if (shown.empty() && !filter.is_open()) return;
-    append_line(write.sequence, [&] { (as_json ? append_json : append_text)(to, write, shown); });
+    append_line(write.sequence, [&] {
+      (as_json ? append_json : append_text)(to, write, shown);
+      if (doubts.last_sure(write.sequence) < write.sequence)
+        to += as_json ? R"(,"seq_discarded":true)" : " seq_discarded";
+    });
   });
 }
 

@@ -4,7 +4,7 @@
 #include <set>
 #include <string>
 
-#include "log/record.hpp"
+#include "disk/doubts.hpp"
 #include "table/table.hpp"
 
 namespace tidecast::bulk {
@@ -24,6 +24,7 @@ struct LineStyle {
   KeyFilter filter;      // Unless it is open, so are other keys, and writes that change none that it admits.
   bool as_json = false;
   const table::Table* before = nullptr;  // The state before the record. With it, changes show whole values.
+  disk::Doubts doubts;
 };
 
 void append_change_lines(std::string& to, const log::Record& record, const LineStyle& style);

@@ -99,6 +99,7 @@ class Printer {
  private:
   struct PastTheEnd {};
   struct IdleAtTheEnd {};
+  struct FarEnough {};
 
   void load_book() {
     disk::SnapshotFile file(options_.backup);
@@ -112,6 +113,7 @@ class Printer {
   void read_folder() {
     const Sequence end = stored_->last() ? stored_->last()->last() : Sequence{};
     if (end.next() < style_.from) fail("{}", stored_->describe_end());
+    style_.doubts = stored_->doubts(reached_);
     stored_->for_each_record(reached_, [&](const log::Record& record) {
       print(record);
       output_.write(std::exchange(text_, {}));
@@ -129,7 +131,8 @@ class Printer {
     TailOptions tail{.from = looks_back ? reached_ : reached_.next(),
                      .until = style_.until,
                      .follow = options_.follow,
-                     .cluster = book_ ? book_->cluster : ClusterId{}};
+                     .cluster = book_ ? book_->cluster : ClusterId{},
+                     .on_voter = [&](Epoch epoch) { newest_ = std::max(newest_, epoch); }};
     std::optional<std::int64_t> whole_before = read_tail(tail);
     // An idle cluster logs no record past --until-time, so the primary is asked until its clock has passed
     // that.
@@ -154,6 +157,8 @@ class Printer {
       if (records.empty() && tail.follow && now_us > options_.until_unix_us.value_or(INT64_MAX))
         throw IdleAtTheEnd{};
       while (const auto record = log::take_record(records)) {
+        if (log::spans_restore(std::max(record->header.epoch, looked_to_), newest_))
+          look_ahead(record->header.first(), tail.cluster);
         print(*record);
         last_ = record->header;
       }
@@ -161,6 +166,18 @@ class Printer {
     });
   } catch (const IdleAtTheEnd&) {
     return std::nullopt;
+  }
+
+  void look_ahead(Sequence from, ClusterId cluster) try {
+    style_.doubts = disk::Doubts(looked_to_ = newest_);
+    Contacts contacts(*contacts_);
+    tail_log(contacts, {.from = from, .cluster = cluster}, [&](Bytes records) {
+      while (const auto record = log::take_record(records)) {
+        if (!style_.doubts.look_at(*record)) throw FarEnough{};
+      }
+    });
+    fail("no voter gives the log after write {}, which shows whether its number was discarded", from.value);
+  } catch (const FarEnough&) {  // NOLINT(bugprone-empty-catch)
   }
 
   void check_time(const log::RecordHeader& header) {
@@ -199,6 +216,7 @@ class Printer {
   LineStyle style_;
   Sequence reached_;
   std::optional<log::RecordHeader> last_;  // From the cluster.
+  Epoch newest_, looked_to_;               // Of the voters read, and of `style_.doubts`.
   std::string text_;
   bool has_seen_record_ = false;
   bool has_begun_ = false;

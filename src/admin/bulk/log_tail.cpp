@@ -162,6 +162,7 @@ class Tail {
       const bool had_reached = std::exchange(round.reached, true);
       const bool is_final = is_primary && !options_.follow;
       if (is_final) await_acknowledgements(*voter);
+      options_.on_voter(Epoch{info.number("epoch")});
       const std::string from = std::to_string(next_.value);
       if (read(options_.follow ? client::BulkStream(*voter, {"LOG", from, "FOLLOW"})
                                : client::BulkStream(*voter, {"LOG", from}),

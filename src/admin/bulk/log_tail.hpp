@@ -20,6 +20,8 @@ struct TailOptions {
   bool endures = false;
   // Until it has given a record, it goes on from the oldest write that is kept if `from` no longer is.
   bool may_start_later = false;
+  // Is told the epoch of each voter, before any record of its log is given.
+  std::function<void(Epoch)> on_voter = [](Epoch) {};
 };
 
 // Gives `take` whole records, each once and in order, but none that only seats a voter. The first may begin

@@ -32,8 +32,8 @@ WallTime modified(const std::filesystem::path& file) {
 
 WallTime time_of(const log::RecordHeader& header) { return WallTime(Duration(header.unix_ns)); }
 
-// The last number up to `end` that a voter's log shows to be committed, and so to name no other write.
-Sequence last_committed(Contents& old, Sequence end) {
+// The last number that a voter's log shows to be committed. A recovery calls all before it so.
+Sequence last_committed(Contents& old) {
   Sequence committed = old.checkpoint.end.sequence;
   Position at = old.checkpoint.end.position;
   std::deque<std::pair<Position, Sequence>> waiting;
@@ -41,13 +41,16 @@ Sequence last_committed(Contents& old, Sequence end) {
     const log::RecordHeader& header = record.header;
     for (; !waiting.empty() && waiting.front().first <= header.committed; waiting.pop_front())
       committed = waiting.front().second;
-    // An earlier recovery calls all before it committed.
-    if (header.kind == log::RecordKind::opening && header.previous >= end)
-      end = std::min(end, log::first_discarded(record) - 1);
     at = at + header.size;
     waiting.emplace_back(at, header.last());
   });
-  return std::min(committed, end);
+  return committed;
+}
+
+// The last number up to `end` that names no other write than the log's.
+Sequence last_sure(StoredLog& old, Sequence backed_up, Sequence end) {
+  const Sequence committed = old.voter() ? std::max(backed_up, last_committed(*old.voter())) : end;
+  return std::min(committed, old.doubts(end).last_sure(end));
 }
 
 OpeningRecord make_opening(const log::Point& end, Sequence committed, const Seen& seen, bool ignores_dates) {
@@ -194,7 +197,8 @@ Rebuilt restore(const RestoreOptions& options) {
 
   table::Table table(options.memory.value_or(backup.capacity()));
   log::Point point = backup.load(table, old && old->voter() ? &old->voter()->catalog : nullptr);
-  const Sequence backed_up = point.sequence;
+  // A checkpoint may end among writes whose numbers only its log shows to be discarded.
+  const Sequence backed_up = read_magic(options.backup) == kBackupMagic ? point.sequence : Sequence{};
   if (options.until && *options.until < point.sequence) {
     fail("the backup ends at write {}, after {}: use an older backup", point.sequence.value,
          options.until->value);
@@ -208,9 +212,7 @@ Rebuilt restore(const RestoreOptions& options) {
   expect_room(table, backup.capacity());
   point.capacity = 0;  // The new cluster's voters set their own.
   seen.time = std::max(seen.time, modified(options.backup));
-  const Sequence committed = old && old->voter()
-                                 ? std::max(backed_up, last_committed(*old->voter(), point.sequence))
-                                 : point.sequence;
+  const Sequence committed = old ? last_sure(*old, backed_up, point.sequence) : backed_up;
   const OpeningRecord opening = make_opening(point, committed, seen, options.ignores_dates);
 
   CheckpointWriter checkpoint(folder.unfinished("checkpoint"));
@@ -234,8 +236,7 @@ Rebuilt recover_accepting_loss(const std::filesystem::path& path, bool ignores_d
   const std::optional<log::RecordHeader> last = last_record(contents.catalog);
   const Seen seen{std::max(end.epoch, contents.promise.epoch), end.sequence,
                   last ? time_of(*last) : WallTime{}};
-  const OpeningRecord opening =
-      make_opening(end, last_committed(contents, end.sequence), seen, ignores_dates);
+  const OpeningRecord opening = make_opening(end, last_committed(contents), seen, ignores_dates);
 
   PromiseFile promise = settle(folder, contents);
   // First, so that the old cluster never takes a folder with this opening for one of its own.

@@ -259,6 +259,28 @@ TEST_F(RebuildTest, OnlyNumbersThatTheLogShowsAsCommittedStay) {
   EXPECT_THAT(describe(recover_accepting_loss(old)), HasSubstr("the writes after 11 were committed"));
   expect_to_stay(old, {11});
   expect_to_stay(restore_until({13}), {11});
+
+  // The folder of a restore has a checkpoint that ends among such numbers.
+  fs::rename(options.folder, scratch / "restored");
+  options.log = scratch / "restored";
+  options.backup = options.log / "checkpoint";
+  expect_to_stay(restore_until({13}), {11});
+  options.log.clear();
+  expect_to_stay(restore_until({13}), {0});
+}
+
+TEST_F(RebuildTest, ARecoveryBeforeTheCheckpointStillDiscardsItsNumbers) {
+  const Rebuilt recovered = recover_accepting_loss(old);
+  ASSERT_EQ(recovered.committed, Sequence{5});
+  {
+    Voter voter({.folder = old, .checkpoint_after = 1});
+    voter.apply();
+    voter.disk.set_acknowledged(voter.end);
+    voter.until([&] { return voter.disk.statistics().checkpoints > 0; });
+  }
+  options.log = old;
+  options.until = Sequence{8};
+  EXPECT_EQ(restore(options).committed, Sequence{5});
 }
 
 TEST_F(RebuildTest, RecoveryNeedsAStoppedVoterWithData) {

@@ -78,6 +78,12 @@ void StoredLog::for_each_record(Sequence from, const std::function<bool(const lo
              [&](const log::Record& record) { return record.header.last() < from || visit(record); });
 }
 
+Doubts StoredLog::doubts(Sequence from) {
+  Doubts doubts(last_ ? last_->epoch : Epoch{});
+  for_each_record(from, [&](const log::Record& record) { return doubts.look_at(record); });
+  return doubts;
+}
+
 void StoredLog::expect_to_match(const table::Table& table, const log::Point& point) {
   bool matches = true;
   bool shows_the_last = true;

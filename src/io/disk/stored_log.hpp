@@ -1,6 +1,7 @@
 #pragma once
 
 #include "disk/contents.hpp"
+#include "disk/doubts.hpp"
 #include "table/table.hpp"
 
 namespace tidecast::disk {
@@ -36,6 +37,9 @@ class StoredLog {
   // Visits the records from the one that holds `from`, until `visit` returns false. A log that starts right
   // after that one will do. Throws if it starts later.
   void for_each_record(Sequence from, const std::function<bool(const log::Record&)>& visit);
+
+  // Of the writes from that one on.
+  Doubts doubts(Sequence from);
 
   // For a log that names no cluster. Throws if the table is not what its writes up to `point` would leave.
   void expect_to_match(const table::Table& table, const log::Point& point);

@@ -10,7 +10,7 @@ namespace {
 using Entries = std::span<const EpochStart>;
 
 bool is_restore(const EpochStart& before, const EpochStart& start) {
-  return (start.epoch - before.epoch) >> kRestoreEpochBits != 0;
+  return spans_restore(before.epoch, start.epoch);
 }
 
 bool has_restore(Entries entries) { return std::ranges::adjacent_find(entries, is_restore) != entries.end(); }

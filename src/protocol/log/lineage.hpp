@@ -8,6 +8,11 @@ namespace tidecast::log {
 // A restore or a recovery raises the epoch by more than 2 to this power. Elections raise it by a few.
 constexpr int kRestoreEpochBits = 20;
 
+// Whether one may lie between these two epochs of a log.
+inline bool spans_restore(Epoch earlier, Epoch later) {
+  return later > earlier && (later - earlier) >> kRestoreEpochBits != 0;
+}
+
 // What a voter without a cluster is judged by: the history of the log with these epochs. If nothing but
 // opening records follows a restore, it ends with that restore, however many they are.
 History lineage(std::span<const EpochStart> epochs, Position end);
