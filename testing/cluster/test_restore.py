@@ -102,6 +102,21 @@ def test_recover_starts_again_from_a_survivor_that_lacks_writes(lab, tmp_path):
     assert_cluster_holds(lab, 99, lost=later[0])
 
 
+@pytest.mark.parametrize("second", ["recover", "restore"])
+def test_a_recovered_folder_can_be_recovered_or_restored_again(lab, tmp_path, second):
+    back_up(lab, tmp_path / "backup")
+    last = deposit(lab, range(100))[-1]
+    survivor = tmp_path / "old" / str(lab.primary())
+    folders = lose_voters(lab, tmp_path / "old")
+    tidecast("recover", "--accept-loss", "--data", survivor)
+    if second == "recover":
+        tidecast("recover", "--accept-loss", "--data", shutil.move(survivor, folders[0]))
+    else:
+        tidecast("restore", tmp_path / "backup", "--log", survivor, "--data", folders[0])
+    start_voters(lab, folders)
+    assert_cluster_holds(lab, 99, lost=last + 1)
+
+
 def test_two_restores_of_a_restored_cluster_s_backup_share_no_number(lab, tmp_path):
     def restore(backup, aside):
         folders = lose_voters(lab, tmp_path / aside)

@@ -29,7 +29,10 @@ History lineage(Entries epochs, Position end) {
   // A restore's opening is longer than others, but by less than any record.
   for (Entries rest = epochs; rest.size() >= 2; rest = rest.first(rest.size() - 1)) {
     if (end - rest.back().position >= kOpeningBytes + sizeof(RecordHeader)) break;
-    if (has_restore(rest.last(2))) size = rest.size();
+    if (has_restore(rest.last(2))) {
+      size = rest.size();
+      break;
+    }
     end = rest.back().position;
   }
   return History::of(std::as_bytes(epochs.first(size).last(std::min(size, History::length))));

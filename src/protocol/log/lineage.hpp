@@ -14,7 +14,7 @@ inline bool spans_restore(Epoch earlier, Epoch later) {
 }
 
 // What a voter without a cluster is judged by: the history of the log with these epochs. If nothing but
-// opening records follows a restore, it ends with that restore, however many they are.
+// opening records follows its last restore, it ends with that one, however many they are.
 History lineage(std::span<const EpochStart> epochs, Position end);
 
 // Whether the log is empty or ends with a restore, so that no primary has added to it.

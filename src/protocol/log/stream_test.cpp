@@ -61,6 +61,16 @@ TEST(Lineage, RestoresOfOneStateStayRelatedThroughAnElectionThatOpensNothing) {
   EXPECT_FALSE(are_related(used, restored_later));
 }
 
+TEST(Lineage, EndsWithTheLastOfSeveralRestores) {
+  const Point twice = log_of({{1, 0},
+                              {kRestored, 500},
+                              {kRestored + 1, 500 + kOpeningBytes},
+                              {2 * kRestored, 500 + 2 * kOpeningBytes},
+                              {2 * kRestored + 1, 500 + 3 * kOpeningBytes}},
+                             500 + 4 * kOpeningBytes);
+  EXPECT_EQ(lineage(twice.history.entries(), twice.position).entries().back().epoch, Epoch{2 * kRestored});
+}
+
 TEST(SharedPrefix, EndsWhereEitherLogLeavesTheirLastCommonEpoch) {
   const History primary = log_of({{1, 0}, {2, 500}, {5, 900}}, 2000).history;
   EXPECT_EQ(shared_prefix(log_of({{1, 0}, {2, 500}, {5, 900}}, 1200), primary), Position{1200});
