@@ -23,7 +23,7 @@ A replay of a voter's own log that fails begins again, and then looks up all of 
 
 ## Test
 
-`test_a_write_to_a_key_that_only_the_primary_has_is_left_out_whole` puts a removed key back into the primary's table, with and without a crash of all nodes afterwards. Before the fix, no node served again in either case. `Applier.LeavesOutAllOfAMisfitAndOfTheWritesThatRestOnIt` and `Applier.TellsAMisfitFromDamage` cover the rest. The finder's script passes since K170's fix.
+`test_a_write_to_bytes_that_only_the_primary_has_is_left_out_whole` puts an old value back into the primary's table, forged to pass the shadow of [K204](K204-entry-outside-the-hash.md), with and without a crash of all nodes afterwards. Before the fix, no node served again in either case. `Applier.LeavesOutAllOfAMisfitAndOfTheWritesThatRestOnIt` and `Applier.TellsAMisfitFromDamage` cover the rest. The finder's script passes since K170's fix.
 
 ## Cost
 

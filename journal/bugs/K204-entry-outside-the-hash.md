@@ -1,31 +1,39 @@
-# K204: a whole entry that the hash does not count spoils a checkpoint
+# K204: a whole but old entry spoiled a checkpoint, and decided writes
 
 ## Found by
 
-The simulator, on the last 20,000 fresh seeds: 885005364, the only one that failed.
+The simulator, on seed 885005364, with a stray write. A reading of [K191](K191-a-patch-that-no-table-can-apply.md) showed that old pages do the same on a real node.
 
 ## How it showed
 
-The simulator made a stray write in the primary's table, and the primary ended a checkpoint just afterwards. The standbys deposed it within a millisecond, but it was killed before a snapshot had replaced that checkpoint. Its start then refused the folder, so it counted as a bad disk. No write was lost.
+With old pages put back in a table's file, a backup succeeded and `restore` refused it. On a primary, a guard passed on a limit that had since been lowered, `ABSENT` passed on a key that existed, and a patch was acknowledged that every node then left out. The scrub never found such an entry.
+
+In the simulator, an idle primary ended a checkpoint just after a stray write, and its next start refused the folder.
 
 ## Cause
 
-The stray entry has a valid check and a valid slot, so the scan copies it. The hash at the checkpoint's end was published before it, so that hash agrees with the standbys' and leaves the entry out. Nothing compares the entries with the running hash, short of a load.
+Every check of an entry, a hole or a slot lay in the table's own bytes, so it showed that they were whole, and not that they were current. Nothing compared the entries with the running hash, short of a load.
 
-A flipped bit cannot make such an entry. A bug could, or old pages that are put back in the table's file. A backup is spoiled in the same way, and `inspect` or `restore` then refuses it.
+The simulator's stray write has a second cause. It changes the hash with no record, and a snapshot ended on an agreement that had been reached at the same position before that change.
 
 ## Fix
 
-It is open. It was found too late for a fix to be built and tested.
+The writer keeps a [shadow](../../docs/design/table.md#the-shadow) of every cell and every run of slots in its own memory. The sequencer, every change, the scan and the scrub compare the table with it. So a primary steps down before it decides by old bytes, and a snapshot that meets them fails. A kept table is used only if it gives the shadow that its last writer had.
+
+A snapshot also fails if the hash changes while the position does not, or if a primary's table takes a put between two runs of writes.
+
+Two things remain. Old bytes pass once in four billion times, as any damage does, and K191's fix is still there for that. And readers have no shadow, so they are served from old pages until a write meets those or the scrub does, within a minute. Whatever a local reader can see is shared memory, which can be put back together with the entry. Only a chain of checks up to the header would always show that, and each read would have to walk it while every write changes it.
 
 ## Test
 
-`Directed.ACopyOfATableWithAnEntryOutsideItsHashDoesNotEndOrCanBeLoaded`, which is expected to fail.
+`test_old_pages_in_the_primarys_table_decide_no_write` and `test_a_backup_of_old_pages_fails_or_can_be_restored` failed before the fix, in all four cases. `OldPages` in `shadow_test.cpp` puts back random pages and cache lines. `Directed.ACopyOfATableWithAnEntryOutsideItsHashDoesNotEnd` was marked as expected to fail for a primary, and now covers a standby too.
+
+`test_no_read_is_served_from_old_pages` is expected to fail.
 
 ## Cost
 
-None.
+A node takes 2.6% of `memory` more. Each change touches one more cache line, and a new or removed key two. A start with a kept table reads its index and the head of each entry.
 
 ## Tries and wrong guesses
 
-None was built. A scan that met no write could add up its entries' terms, and compare the sum with the hash. Under writes that needs the terms of the entries that changed meanwhile.
+These were weighed and not built. A sum over a whole scan would guard snapshots and no decision, and needs the terms of the entries that change meanwhile. Holding each answer until a standby's hash has agreed would catch a patch, and not a guard that passes wrongly. A shadow inside the file would come back with the pages.

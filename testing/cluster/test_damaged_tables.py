@@ -1,12 +1,16 @@
 """A running node's table is damaged from outside."""
+import contextlib
 import mmap
 import os
+import struct
 
 import pytest
 
 from cluster import Cluster, first_served
-from harness import eventually, tidecast
+from harness import eventually, open_bug, tidecast
 from resp_client import ReplyError, int64
+
+HEADER_BYTES = 12288
 
 
 @pytest.fixture
@@ -17,9 +21,30 @@ def cluster(start_lab):
     return cluster
 
 
+@contextlib.contextmanager
+def mapped_table(cluster, node):
+    with open(cluster.entries[node]["table"], "r+b") as file, mmap.mmap(file.fileno(), 0) as table:
+        yield table
+
+
+def outcome_of(cluster, *clauses):
+    """None if no primary has decided the write."""
+    with cluster.lab.client() as client:
+        client.send("WRITE", "ONCE", "desk", 1, *clauses)
+        reply = client.receive()
+        return reply if isinstance(reply, int) or reply.code == "GUARD" else None
+
+
+def expect_no_bad_backup(cluster, folder):
+    if tidecast("backup", "--server", cluster.lab.address(5), folder / "backup", check=False).returncode:
+        assert not (folder / "backup").exists()
+    else:
+        tidecast("restore", folder / "backup", "--data", folder / "restored")
+
+
 def overwrite(cluster, node, offset, data):
     """At this offset from the key `limit:7`. Its sizes are at -8, and its value at 16."""
-    with open(cluster.entries[node]["table"], "r+b") as file, mmap.mmap(file.fileno(), 0) as table:
+    with mapped_table(cluster, node) as table:
         start = table.find(b"limit:7") + offset
         table[start:start + len(data)] = data
 
@@ -30,22 +55,13 @@ def test_a_damaged_limit_is_neither_served_nor_used_by_a_guard(cluster):
     with cluster.reader(primary, "resp") as reader:
         reply = reader.read("limit:7")
         assert isinstance(reply, ReplyError) or reply[1] == int64(1000)
-
-    def verdict():
-        with cluster.lab.client() as client:
-            client.send("WRITE", "ONCE", "desk", 1, "ATLEAST", "limit:7", 0, 5000, "PUT", "order", "approved")
-            reply = client.receive()
-            return reply if isinstance(reply, int) or reply.code == "GUARD" else None
-
-    assert str(eventually(verdict)) == "GUARD 1 limit"
+    clauses = ("ATLEAST", "limit:7", 0, 5000, "PUT", "order", "approved")
+    assert str(eventually(lambda: outcome_of(cluster, *clauses))) == "GUARD 1 limit"
 
 
 def test_a_backup_of_a_damaged_table_fails_or_can_be_restored(cluster, tmp_path):
     overwrite(cluster, 5, -8, b"\xff" * 4)
-    if tidecast("backup", "--server", cluster.lab.address(5), tmp_path / "backup", check=False).returncode:
-        assert not (tmp_path / "backup").exists()
-    else:
-        tidecast("restore", tmp_path / "backup", "--data", tmp_path / "restored")
+    expect_no_bad_backup(cluster, tmp_path)
 
 
 @pytest.mark.parametrize("size", [0, 1 << 20])
@@ -57,23 +73,67 @@ def test_a_node_and_its_reader_outlive_the_truncation_of_its_table(cluster, size
     cluster.lab.converge(cluster.lab.client().call("PUT", "after", 1))
 
 
-@pytest.mark.parametrize("crashes", [False, True])
-def test_a_write_to_a_key_that_only_the_primary_has_is_left_out_whole(start_lab, crashes):
-    """Old bytes are put back in the primary's table, so a removed key is there and passes every check."""
-    cluster = Cluster(start_lab(5, memory="16MiB", settings={"timers.scale": 10}))
-    lab, primary = cluster.lab, cluster.await_primary()
-    with lab.client() as client, open(cluster.entries[primary]["table"], "r+b") as file:
-        lab.converge(client.call("WRITE", "PUT", "gone", "blocked", "PUT", "kept", "value"))
-        with mmap.mmap(file.fileno(), 0) as table:
-            entry = table.find(b"gone") - 16
-            slot = table.find((entry // 16).to_bytes(4, "little"), 12288)
-            old = {at: table[at:at + 16] for at in (entry, slot)}
-            lab.converge(client.call("REMOVE", "gone"))
-            for at, data in old.items():
-                table[at:at + 16] = data
-        client.send("WRITE", "PATCH", "kept", 0, "V", "PATCH", "gone", 0, "B", "PATCH", "kept", 1, "A")
+def put_back_pages(cluster, node, *write):
+    """Makes the write, and then undoes it in all of that node's table but its header."""
+    with cluster.lab.client() as client, mapped_table(cluster, node) as table:
+        end = table.find(b"limit:7") + (1 << 20)
+        old = table[HEADER_BYTES:end]
+        cluster.lab.converge(client.call(*write))
+        table[HEADER_BYTES:end] = old
+
+
+@pytest.mark.parametrize("undone, clauses, verdict", [
+    (("PUT", "limit:7", ""), ("PATCH", "limit:7", 0, "B"), "GUARD 1 range"),
+    (("PUTINT", "limit:7", 10), ("ATLEAST", "limit:7", 0, 1000), "GUARD 1 limit"),
+    (("PUT", "halt", 1), ("ABSENT", "halt"), "GUARD 1 exists")])
+def test_old_pages_in_the_primarys_table_decide_no_write(cluster, undone, clauses, verdict):
+    put_back_pages(cluster, cluster.await_primary(), *undone)
+    assert str(eventually(lambda: outcome_of(cluster, *clauses, "PUT", "order", "approved"))) == verdict
+
+
+def test_a_backup_of_old_pages_fails_or_can_be_restored(cluster, tmp_path):
+    put_back_pages(cluster, 5, "PUTINT", "limit:7", 10)
+    expect_no_bad_backup(cluster, tmp_path)
+    with cluster.reader(5, "resp") as reader:
+        eventually(lambda: first_served(reader, "limit:7") == int64(10))
+
+
+@open_bug("K204", always=False)
+def test_no_read_is_served_from_old_pages(cluster):
+    put_back_pages(cluster, 5, "PUTINT", "limit:7", 10)
+    with cluster.reader(5, "resp") as reader:
+        assert first_served(reader, "limit:7") == int64(10)
+
+
+def with_check(head, check):
+    """An entry's first 16 bytes, given this check by a change of the write's number, whose term is a CRC."""
+    written, sizes, own = struct.unpack("<QII", head)
+    bits = own ^ check
+    for _ in range(48):
+        bits = (bits ^ 0x82f63b78) << 1 | 1 if bits >> 31 else bits << 1
+    return struct.pack("<QII", written ^ bits << 16, sizes, check)
+
+
+def commit_a_misfit(cluster):
+    """The primary gets an old, longer value back, forged to have the check of the present one."""
+    lab = cluster.lab
+    with lab.client() as client, mapped_table(cluster, cluster.await_primary()) as table:
+        lab.converge(client.call("WRITE", "PUT", "cut", "blocked", "PUT", "kept", "value"))
+        entry = table.find(b"cut\0") - 16
+        old = table[entry:entry + 48]
+        lab.converge(client.call("PUT", "cut", ""))
+        check, = struct.unpack_from("<I", table, entry + 12)
+        table[entry:entry + 48] = with_check(old[:16], check) + old[16:]
+        client.send("WRITE", "PATCH", "kept", 0, "V", "PATCH", "cut", 0, "B", "PATCH", "kept", 1, "A")
         client.receive()
     eventually(lambda: "patches bytes that" in lab.log(5))
+
+
+@pytest.mark.parametrize("crashes", [False, True])
+def test_a_write_to_bytes_that_only_the_primary_has_is_left_out_whole(start_lab, crashes):
+    cluster = Cluster(start_lab(5, memory="16MiB", settings={"timers.scale": 10}))
+    lab = cluster.lab
+    commit_a_misfit(cluster)
     if crashes:
         lab.run("kill", "all")
         lab.run("start", "all")
@@ -85,4 +145,4 @@ def test_a_write_to_a_key_that_only_the_primary_has_is_left_out_whole(start_lab,
     lab.converge(eventually(write))
     for node in range(6):
         with cluster.reader(node, "resp") as reader:
-            assert (first_served(reader, "gone"), first_served(reader, "kept")) == (None, b"value")
+            assert (first_served(reader, "cut"), first_served(reader, "kept")) == (b"", b"value")

@@ -30,7 +30,8 @@ std::uint64_t choose_memory(const Options& options) {
   const auto voters = std::ranges::lower_bound(options.nodes, kVoters) - options.nodes.begin();
   const auto need = [&](std::uint64_t capacity) {
     return static_cast<double>(options.nodes.size()) *
-               (table::Table::footprint(capacity) + std::min(capacity / 4, kMostKeptFrames) + kNodeOverhead) +
+               (table::Table::footprint(capacity) + table::Table::private_bytes(capacity) +
+                std::min(capacity / 4, kMostKeptFrames) + kNodeOverhead) +
            static_cast<double>(voters) * options.memory_disks.value_or(0);
   };
   std::uint64_t capacity = options.memory.value_or(kMostByDefault);

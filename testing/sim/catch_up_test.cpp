@@ -1,4 +1,3 @@
-#include "base/test_open_bug.hpp"
 #include "sim/test_directed.hpp"
 #include "snapshot/snapshot.hpp"
 
@@ -183,24 +182,24 @@ TEST_F(Loading, AGapThatNeverFillsIsFetchedFromAStandby) {
   await_recovery(kReplica);
 }
 
-// An idle primary goes on showing the hash that it has published, which the standbys agree with.
-TEST_F(Directed, ACopyOfATableWithAnEntryOutsideItsHashDoesNotEndOrCanBeLoaded) {
-  using Step = snapshot::SnapshotWriter::Step;
+// An idle node's hash has agreed at its position already, and a primary goes on showing that one.
+TEST_F(Directed, ACopyOfATableWithAnEntryOutsideItsHashDoesNotEnd) {
   start();
   trial->stop_writing();
   run(5);
-  ASSERT_TRUE(process(0).make_stray_write());
-  Pipe file;
-  snapshot::SnapshotWriter writer(process(0).feed(), {}, 65536, snapshot::Records::carried,
-                                  snapshot::Purpose::client);
-  Step step = Step::waiting;
-  for (int tries = 0; tries < 100 && step != Step::done; tries++, run(0.1)) step = writer.step(file.sink());
-  expect_open_bug("K204", [&] {
-    if (step != Step::done) return;
-    table::Table copy(scenario.capacity);
-    snapshot::read_preamble(file.source());
-    EXPECT_NO_THROW(snapshot::load(file.source(), copy));
-  });
+  for (const NodeId node : {0, 1}) {
+    Pipe file;
+    snapshot::SnapshotWriter writer(process(node).feed(), {}, 65536);
+    // The primary's scan meets the entry, and the standby's has passed.
+    for (run(0.1); node != 0 && !writer.has_scanned();) writer.step(file.sink());
+    ASSERT_TRUE(process(node).make_stray_write());
+    const auto finish = [&] {
+      for (int tries = 0; tries < 100 && writer.step(file.sink()) != snapshot::SnapshotWriter::Step::done;
+           tries++)
+        run(0.1);
+    };
+    EXPECT_THROW(finish(), Error) << node;
+  }
 }
 
 }  // namespace

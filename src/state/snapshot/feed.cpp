@@ -34,8 +34,13 @@ void Feed::copy_to_taps(Bytes records) {
 }
 
 void Feed::poll_taps(const log::Point& applied, const Agreement& agreed) {
+  const std::pair before = std::exchange(polled_, {applied.position, table_.hash()});
+  // The hash that agreed at this position is no longer the table's.
+  const bool has_strayed = before.first == polled_.first && before.second != polled_.second;
   for_each_tap([&](Tap& tap, State state) {
-    if (state == State::waiting && applied.position >= tap.least_start_) {
+    if (state == State::flowing && has_strayed) {
+      tap.state_ = State::aborted;
+    } else if (state == State::waiting && applied.position >= tap.least_start_) {
       tap.start_ = applied;
       tap.reached_ = applied.sequence;
       tap.state_ = State::flowing;

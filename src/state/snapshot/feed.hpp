@@ -57,6 +57,7 @@ class Feed {
   void for_each_tap(const Visit& visit);
 
   const table::Table& table_;
+  std::pair<Position, std::uint64_t> polled_;  // With the table's hash there.
   std::atomic<std::size_t> tap_count_{0};
   // In the order of their purposes.
   std::array<std::atomic<Tap*>, kMostTaps + kMostCatchUps + 1> taps_{};

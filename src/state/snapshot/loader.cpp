@@ -52,7 +52,7 @@ void Loader::put_entries(Bytes block) {
     block = block.subspan(header->key_size + header->value_size);
   }
   // In one burst, so that the waits for their addresses' translations overlap.
-  for (const Parsed& each : entries_) table_.view().prefetch_slot(each.key.hash);
+  for (const Parsed& each : entries_) table_.prefetch_to_index(each.key.hash);
   // Records that were replayed may have brought a key already.
   for (const auto& [key, entry] : entries_) {
     if (const std::uint64_t place = table_.view().guess(key.hash))

@@ -48,6 +48,8 @@ class Heap {
   void restore(Bytes& saved);
   // Of the cells in use.
   std::uint64_t total_cost() const { return total_cost_; }
+  // No cell has reached beyond this offset since clear().
+  std::uint64_t end() const { return offset_ + pages_touched_ * kPageBytes; }
 
   // The cells in use in one page of a class.
   struct Cells {
@@ -63,6 +65,11 @@ class Heap {
   Cells cells_in(SizeClass size_class, std::uint64_t level) const;
   std::uint64_t lease(SizeClass size_class, std::uint64_t level) const {
     return word(size_class, level) >> kPageShift;
+  }
+  template <class Visit>
+  void for_each_page(const Visit& visit) const {
+    for (SizeClass size_class = 0; size_class < classes(); ++size_class)
+      for (std::uint64_t level = 0; level < height(size_class); ++level) visit(cells_in(size_class, level));
   }
 
  private:

@@ -3,8 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "table/heap.hpp"
-#include "table/hole.hpp"
+#include "table/shadow.hpp"
 
 namespace tidecast::table {
 
@@ -13,8 +12,8 @@ namespace tidecast::table {
 // it is the likeliest to be in the cache.
 class Holes {
  public:
-  Holes(std::byte* table, std::uint64_t size)
-      : table_(table), last_entry_(size - kTailBytes), newest_(Heap::classes()) {}
+  Holes(std::byte* table, std::uint64_t size, Shadow& shadow)
+      : table_(table), shadow_(shadow), last_entry_(size - kTailBytes), newest_(Heap::classes()) {}
 
   // Zero if the class has none.
   std::uint64_t newest(Heap::SizeClass size_class) const { return newest_[size_class]; }
@@ -25,7 +24,7 @@ class Holes {
     const std::uint64_t older = newest_[size_class];
     if (older != 0 && !is_hole(older)) return false;
     newest_[size_class] = offset;
-    Hole{.older = older}.store(table_, offset);
+    store(offset, {.older = older});
     if (older != 0) set_newer(older, offset);
     return true;
   }
@@ -49,16 +48,21 @@ class Holes {
 
  private:
   bool is_hole(std::uint64_t offset) const {
-    return offset <= last_entry_ && offset % kBlock == 0 && Hole::is_at(table_, offset);
+    return offset <= last_entry_ && offset % kBlock == 0 && shadow_.has_hole(offset);
+  }
+  void store(std::uint64_t offset, const Hole& hole) {
+    hole.store(table_, offset);
+    shadow_.on_hole(offset, hole);
   }
   void set_older(std::uint64_t offset, std::uint64_t older) {
-    Hole{older, Hole::at(table_ + offset).newer}.store(table_, offset);
+    store(offset, {older, Hole::at(table_ + offset).newer});
   }
   void set_newer(std::uint64_t offset, std::uint64_t newer) {
-    Hole{Hole::at(table_ + offset).older, newer}.store(table_, offset);
+    store(offset, {Hole::at(table_ + offset).older, newer});
   }
 
   std::byte* table_;
+  Shadow& shadow_;
   std::uint64_t last_entry_;
   std::vector<std::uint64_t> newest_;
 };

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/start_thread.hpp"
-#include "table/hole.hpp"
 #include "table/verify.hpp"
 
 namespace tidecast::table {
@@ -81,12 +80,12 @@ std::size_t Scrubber::check_entries() {
     // The processor does not fetch ahead across pages.
     constexpr std::uint64_t kBytesAhead = 4096;
     view_.prefetch(cells.at(next_.index + at) + kBytesAhead, std::min(cells.size, kBytesAhead));
-    hashes[at] = hash_if_whole(view_, cells.at(next_.index + at));
+    hashes[at] = hash_if_current(cells.at(next_.index + at));
     view_.prefetch_slot(hashes[at].value_or(0));
   }
   for (const std::optional<std::uint64_t>& hash : std::span(hashes).first(count)) {
     const std::uint64_t offset = cells.at(next_.index);
-    const bool is_sound = hash ? is_indexed(*hash, offset) : Hole::is_at(view_.at(0), offset);
+    const bool is_sound = hash ? is_indexed(*hash, offset) : shadow_.has_hole(offset);
     if (!is_sound && !suspects_.try_push(next_)) return 0;
     ++next_.index;
   }
@@ -117,12 +116,16 @@ bool Scrubber::is_sound(const Suspect& suspect) const {
   const Heap::Cells cells = heap_.cells_in(suspect.size_class, suspect.level);
   if (suspect.index >= cells.count) return true;
   const std::uint64_t offset = cells.at(suspect.index);
-  return Hole::is_at(view_.at(0), offset) || is_sound_entry(offset);
+  return shadow_.has_hole(offset) || is_sound_entry(offset);
 }
 
 bool Scrubber::is_sound_entry(std::uint64_t offset) const {
-  const std::optional<std::uint64_t> hash = hash_if_whole(view_, offset);
+  const std::optional<std::uint64_t> hash = hash_if_current(offset);
   return hash && is_indexed(*hash, offset);
+}
+
+std::optional<std::uint64_t> Scrubber::hash_if_current(std::uint64_t offset) const {
+  return shadow_.has_entry(offset, Shape::at(view_.at(offset))) ? hash_if_whole(view_, offset) : std::nullopt;
 }
 
 bool Scrubber::is_indexed(std::uint64_t key_hash, std::uint64_t offset) const {
@@ -136,6 +139,8 @@ bool Scrubber::is_indexed(std::uint64_t key_hash, std::uint64_t offset) const {
 }
 
 bool Scrubber::is_sound_slot(std::uint64_t index) const {
+  // The first slot of a run answers for its age.
+  if (index % View::kStripeSlots == 0 && !shadow_.has_slots(index, index)) return false;
   const Slot slot = view_.slot(index);
   if (slot.empty()) return view_.is_vacant(slot);
   KeyCopy copy;

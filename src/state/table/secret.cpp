@@ -37,15 +37,13 @@ void Table::set_secret(SlotSecret secret) {
   fixtures_.set_secret(secret);
   fixtures_.store_hashing(memory_.header());
   if (!blank_) empty_index();
-  for (Heap::SizeClass size_class = 0; size_class < Heap::classes(); ++size_class) {
-    for (std::uint64_t level = 0; level < heap_.height(size_class); ++level)
-      index_cells(heap_.cells_in(size_class, level));
-  }
+  heap_.for_each_page([&](const Heap::Cells& cells) { index_cells(cells); });
   withdraw(condition());  // Again, for a reader that saw the first and then hashed with the old secret.
 }
 
 void Table::empty_index() {
   std::fill_n(reinterpret_cast<Word*>(at(kIndexOffset)), view_.slots(), fixtures_.identity.vacant);
+  shadow_.clear_slots();
 }
 
 // In two passes, so that the misses of a page's slots overlap.
@@ -54,12 +52,14 @@ void Table::index_cells(const Heap::Cells& cells) {
   std::size_t count = 0;
   for (std::uint64_t cell = 0; cell < cells.count; ++cell) {
     const std::uint64_t offset = cells.at(cell);
-    if (Hole::is_at(view_.at(0), offset)) continue;
+    if (shadow_.has_hole(offset)) continue;
     // Only its old slot could tell whose entry a damaged one is.
     Shape shape;
-    if (!view_.load_shape(offset, shape) || !has_true_head(view_, offset, shape)) return on_damage();
+    if (!view_.load_shape(offset, shape) || !shadow_.has_entry(offset, shape) ||
+        !has_true_head(view_, offset, shape))
+      return on_damage();
     const std::uint64_t key_hash = view_.key(key_at(at(offset), shape)).hash;
-    view_.prefetch_slot(key_hash);
+    prefetch_to_index(key_hash);
     found[count++] = {key_hash, offset};
   }
   for (const auto& [key_hash, offset] : std::span(found).first(count)) {

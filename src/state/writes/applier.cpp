@@ -44,7 +44,7 @@ void Applier::prepare(const log::Record& record) {
 void Applier::guess(Prepared& prepared) {
   if (prepared.guessed) return;
   prepared.guessed = table_.compactions();
-  prefetch_entries(table_.view(), prepared.plan.steps());
+  prefetch_entries(table_, prepared.plan.steps());
 }
 
 bool Applier::apply(const log::Record& record) {
@@ -93,7 +93,7 @@ bool Applier::follow_unprepared(Plan& plan, bool skip_misfits) {
     const std::span burst = rest.first(std::min(kPrefetchBurst, rest.size()));
     rest = rest.subspan(burst.size());
     prefetch_slots(table_.view(), burst);
-    prefetch_entries(table_.view(), burst);
+    prefetch_entries(table_, burst);
     if (!follow(plan, burst, table_.compactions(), skip_misfits)) return false;
   }
   return true;

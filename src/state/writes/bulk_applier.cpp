@@ -93,7 +93,7 @@ void BulkApplier::patch(std::span<Patch> patches, Worker& worker) {
     const std::span burst = patches.subspan(first, std::min(kPrefetchBurst, patches.size() - first));
     for (const Patch& patch : burst) __builtin_prefetch(patch.key);
     prefetch_slots(table_.view(), burst);
-    prefetch_entries(table_.view(), burst);
+    prefetch_entries(table_, burst);
     for (const Patch& patch : burst) {
       const bool fits = (patch.is_usual && patcher.try_usual(patch, patch.by)) ||
                         patcher.patch(patch.user_key(), patch.offset, {patch.bytes, patch.size}, patch.by);

@@ -6,7 +6,7 @@
 
 #include <span>
 
-#include "table/patcher.hpp"
+#include "table/table.hpp"
 
 namespace tidecast::writes {
 
@@ -21,12 +21,14 @@ template <std::derived_from<table::Touch> T>
 
 // Also makes the guesses.
 template <std::derived_from<table::Touch> T>
-void prefetch_entries(const table::View table, std::span<T> touches) {
+void prefetch_entries(const table::Table& written, std::span<T> touches) {
+  const table::View table = written.view();
   for (table::Touch& touch : touches) touch.guess = table.guess(touch.hash);
 #pragma GCC unroll 4
   for (const table::Touch& touch : touches) __builtin_prefetch(table.at(touch.guess), 1);
   for (const table::Touch& touch : touches) {
     const std::byte* const entry = table.at(touch.guess);
+    written.shadow().prefetch_cell(touch.guess);
     __builtin_prefetch(entry + table::kKeyOffset - 1 + touch.key_size, 1);
     if (touch.size > kCacheLine) [[unlikely]] {
       // With no entry, the guess is the table's header, which readers need.

@@ -1,0 +1,61 @@
+#include "table/shadow.hpp"
+
+namespace tidecast::table {
+
+Shadow::Shadow(const View& view)
+    : view_(view),
+      vacant_(view.vacant().bits),
+      words_(size_for(view.slots(), view.size()), PROT_READ | PROT_WRITE,
+             MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE),
+      cells_(run(view.slots())) {
+  ::madvise(words_.data(), words_.size(), words_.size() < kHugePageBytes ? MADV_NOHUGEPAGE : MADV_HUGEPAGE);
+}
+
+std::uint64_t Shadow::size_for(std::uint64_t slots, std::uint64_t table_size) {
+  return (slots / kRunSlots + table_size / Heap::kLeastCell + 1) * sizeof(std::uint32_t);
+}
+
+void Shadow::reserve() {
+  if (::madvise(words_.data(), words_.size(), MADV_POPULATE_WRITE) != 0)
+    fail_errno("no room in memory for {} bytes beside the table: lower `memory`", words_.size());
+}
+
+std::uint32_t Shadow::sum_of_run(std::uint64_t first) const {
+  std::uint32_t sum = 0;
+  for (std::uint64_t index = first; index < first + kRunSlots; ++index) sum ^= term(index, view_.slot(index));
+  return sum;
+}
+
+bool Shadow::has_slots(std::uint64_t first, std::uint64_t last) const {
+  std::uint64_t start = first - first % kRunSlots;
+  for (std::uint64_t runs = (first - start + view_.distance(first, last)) / kRunSlots + 1; runs > 0; --runs) {
+    if (read(run(start)) != sum_of_run(start)) return false;
+    start = view_.after(start + kRunSlots - 1);
+  }
+  return true;
+}
+
+void Shadow::clear_slots() { std::fill(run(0), cells_, 0); }
+
+void Shadow::clear_cells(const Heap& heap) { std::fill(cell(view_.first_entry()), cell(heap.end()), 0); }
+
+std::uint32_t Shadow::digest(const Heap& heap) const {
+  std::uint32_t crc = 0;
+  for (const std::uint32_t word : std::span(run(0), cell(heap.end()))) crc = _mm_crc32_u32(crc, word);
+  return crc;
+}
+
+void Shadow::learn(const Heap& heap) {
+  for (std::uint64_t first = 0; first < view_.slots(); first += kRunSlots) *run(first) = sum_of_run(first);
+  heap.for_each_page([&](const Heap::Cells& cells) {
+    constexpr std::uint64_t kCellsAhead = 16;
+    for (std::uint64_t each = 0; each < cells.count; ++each) {
+      __builtin_prefetch(view_.at(cells.at(std::min(each + kCellsAhead, cells.count - 1))));
+      const std::uint64_t offset = cells.at(each);
+      const Shape shape = Shape::at(view_.at(offset));
+      shape.is_hole() ? on_hole(offset, Hole::at(view_.at(offset))) : on_entry(offset, shape);
+    }
+  });
+}
+
+}  // namespace tidecast::table

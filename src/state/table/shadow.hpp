@@ -1,0 +1,77 @@
+#pragma once
+
+#include "base/mapping.hpp"
+#include "table/heap.hpp"
+#include "table/hole.hpp"
+#include "table/view.hpp"
+
+namespace tidecast::table {
+
+// Four bytes that the writer remembers of each cell, and of each run of slots. Old pages that come back into
+// a table's file pass every check that the file holds, so these lie in the process's own memory.
+//
+// Other threads may ask while the writer runs. What it is changing then looks out of date.
+class Shadow {
+ public:
+  // Of an empty table.
+  explicit Shadow(const View& view);
+  static std::uint64_t size_for(std::uint64_t slots, std::uint64_t table_size);
+  // Takes all its memory now, so that no change waits for a page.
+  void reserve();
+
+  // Whether the cell has the entry, or the hole, that the writer last left there.
+  bool has_entry(std::uint64_t offset, Shape shape) const { return read(cell(offset)) == shape.check(); }
+  bool has_hole(std::uint64_t offset) const {
+    return Hole::is_at(view_.at(0), offset) && read(cell(offset)) == print(Hole::at(view_.at(offset)));
+  }
+  // The same for the slots from `first` to `last`, which may go round the index's end.
+  bool has_slots(std::uint64_t first, std::uint64_t last) const;
+
+  void on_entry(std::uint64_t offset, Shape shape) { *cell(offset) = shape.check(); }
+  void on_hole(std::uint64_t offset, const Hole& hole) { *cell(offset) = print(hole); }
+  void on_unused(std::uint64_t offset) { *cell(offset) = 0; }
+  // These two leave a difference from the table as it was, so no change hides one. Threads may patch
+  // different entries at once.
+  void on_patch(std::uint64_t offset, std::uint32_t flipped) { *cell(offset) ^= flipped; }
+  void on_slot(std::uint64_t index, Slot before, Slot after) {
+    *run(index) ^= term(index, before) ^ term(index, after);
+  }
+  void clear_slots();
+  void clear_cells(const Heap& heap);
+
+  // A kept table's next writer believes its bytes only if they give the same digest.
+  std::uint32_t digest(const Heap& heap) const;
+  void learn(const Heap& heap);
+
+  [[gnu::always_inline]] void prefetch_cell(std::uint64_t offset) const {
+    __builtin_prefetch(cell(offset), 1);
+  }
+  [[gnu::always_inline]] void prefetch_run(std::uint64_t index) const { __builtin_prefetch(run(index), 1); }
+
+ private:
+  static constexpr std::uint64_t kRunSlots = View::kStripeSlots;
+
+  static std::uint32_t read(const std::uint32_t* word) {
+    return peek_half(reinterpret_cast<const std::byte*>(word));
+  }
+  static std::uint32_t print(const Hole& hole) {
+    return _mm_crc32_u64(_mm_crc32_u64(UINT32_MAX, hole.older), hole.newer);
+  }
+  // Zero for an empty slot.
+  std::uint32_t term(std::uint64_t index, Slot slot) const {
+    return fold_product(slot.bits ^ vacant_, (2 * (index % kRunSlots) + 1) * 0x9e3779b97f4a7c15) >> 16;
+  }
+  std::uint32_t sum_of_run(std::uint64_t first) const;
+  std::uint32_t* run(std::uint64_t index) const {
+    return reinterpret_cast<std::uint32_t*>(words_.data()) + index / kRunSlots;
+  }
+  // No two cells start within kLeastCell bytes.
+  std::uint32_t* cell(std::uint64_t offset) const { return cells_ + offset / Heap::kLeastCell; }
+
+  const View view_;
+  const std::uint64_t vacant_;
+  Mapping words_;  // Those of the runs, and then those of the cells.
+  std::uint32_t* const cells_;
+};
+
+}  // namespace tidecast::table
