@@ -27,7 +27,7 @@ void Connection::deliver(const WriteBatch& batch) {
 }
 
 Wait Connection::advance() {
-  if (wait_ != Wait::input) awaited_since_ = context_.now;
+  if (!awaits_client()) awaited_since_ = context_.now;
   Wait wait = Wait::nothing;
   if (phase_ == Phase::open && !socket_.broken()) wait = serve();
   context_.submitter.flush();
@@ -110,6 +110,7 @@ bool Connection::send() {
   ByteQueue& ready = session_.replies().ready();
   const std::size_t sent = socket_.send(ready.view());
   ready.consume(sent);
+  if (sent > 0) awaited_since_ = context_.now;
   return sent > 0;
 }
 

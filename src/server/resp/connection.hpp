@@ -31,9 +31,12 @@ class Connection {
   std::size_t memory_held() const { return input_.charged() + session_.memory_held(); }
   // It is the node that keeps it from freeing that, and not its client.
   bool waits_for_node();
-  // It has a grant, and its client has sent nothing for that long.
+  // The node has waited that long for its client to send or take a byte.
+  bool has_stalled(Duration time) {
+    return awaits_client() && context_.now - awaited_since_ >= time && !waits_for_node();
+  }
   bool sits_on_grant(Duration time) {
-    return session_.grant().size() > 0 && wait_ == Wait::input && context_.now - awaited_since_ >= time;
+    return session_.grant().size() > 0 && wait_ == Wait::input && has_stalled(time);
   }
   // If not, it is in the line for a grant.
   bool has_memory_for_reply(std::size_t bytes);
@@ -46,6 +49,7 @@ class Connection {
  private:
   enum class Phase { open, answering, lingering };
 
+  bool awaits_client() const { return wait_ == Wait::input || wait_ == Wait::output; }
   Wait serve();
   std::size_t share() const;
   bool has_memory_for_input(std::size_t bytes);
@@ -67,7 +71,7 @@ class Connection {
   Phase phase_ = Phase::open;
   Wait wait_ = Wait::nothing;  // As advance() last returned.
   Instant phase_began_;
-  Instant awaited_since_;  // When the node began to wait for its next bytes.
+  Instant awaited_since_;  // When the node began to wait for its client.
   Session session_;
 };
 

@@ -24,7 +24,10 @@ Grant::~Grant() {
 bool Grant::covers(std::size_t bytes) {
   if (bytes <= std::max(size_, Memory::kAllowance) || grants_.is_plentiful(bytes)) return true;
   release();  // Nobody waits with a grant, or those before it could be waiting for that.
-  if (wanted_ == 0) place_ = grants_.line_.insert(grants_.line_.end(), this);
+  if (wanted_ == 0) {
+    place_ = grants_.line_.insert(grants_.line_.end(), this);
+    ticket_ = ++grants_.tickets_;
+  }
   wanted_ = std::max(bytes, kWholeRequest);
   if (grants_.line_.front() == this && grants_.has_room_for_next()) grants_.grant_next();
   return size_ > 0;

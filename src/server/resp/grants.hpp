@@ -58,6 +58,7 @@ class Grant {
   Connection& owner_;
   std::size_t size_ = 0;
   std::size_t wanted_ = 0;             // Not zero just while it is in the line.
+  std::uint64_t ticket_ = 0;           // Numbers its place in the line.
   std::list<Grant*>::iterator place_;  // In the line, or among the holders.
 };
 
@@ -86,6 +87,9 @@ class Grants {
   bool waits_for_others() const { return in_overdraft_line_ && !is_overdrawn_; }
   // All that is in use belongs to connections in the line, so waiting frees nothing.
   void on_stalemate() { is_stalemate_ = !line_.empty(); }
+  // Hoarders have been found, so more may be among those who are in the line now.
+  void suspect_line() { last_suspect_ = tickets_; }
+  bool has_suspects() const { return !line_.empty() && line_.front()->ticket_ <= last_suspect_; }
 
  private:
   friend class Grant;
@@ -102,6 +106,8 @@ class Grants {
   std::list<Grant*> holders_;
   const Grant* passing_ = nullptr;
   std::size_t granted_ = 0;
+  std::uint64_t tickets_ = 0;
+  std::uint64_t last_suspect_ = 0;
   bool in_overdraft_line_ = false;
   bool is_overdrawn_ = false;
   bool is_stalemate_ = false;

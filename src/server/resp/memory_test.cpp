@@ -84,6 +84,20 @@ TEST_F(SmallBudget, HoardersHoldUpNoLargeWrite) {
   expect_open_bug("K32", [&] { EXPECT_EQ(evicted(), 0) << "the write had to wait for an eviction"; });
 }
 
+TEST_F(SmallBudget, HoardersAreEvictedThoughSomeRequestsGetThrough) {
+  config.clients.buffer_memory = 32 << 20;
+  node->time_per_batch = 2ms;
+  const auto hoarders = stall(170, 70'000, connect());  // They leave room for two grants.
+  std::vector<std::jthread> writers;
+  while (writers.size() < 60) {
+    writers.emplace_back([&, client = connect()](const std::stop_token& stop) {
+      while (!stop.stop_requested() && client.ask(large).starts_with(":")) continue;
+    });
+  }
+  EXPECT_TRUE(eventually([&] { return evicted() > 0; }));
+  for (std::jthread& writer : writers) writer.request_stop();
+}
+
 TEST_F(SmallBudget, HoardersOfSmallBlocksAreEvictedToo) {
   config.clients.buffer_memory = 1 << 20;
   const TestClient honest = connect();
@@ -131,7 +145,7 @@ TEST_F(SmallBudget, AStalledClientKeepsNoGrantOnceMemoryIsPlentiful) {
   ASSERT_NE(await_events(reader.fd(), POLLIN, 20s), 0);
 }
 
-TEST_F(SmallBudget, AClientIsNotSilentWhileItWaitsForItsGrant) {
+TEST_F(SmallBudget, AClientIsNotSilentWhileItWaitsForItsGrantOrItsThread) {
   Services services{config, *node, Replaceable(std::make_shared<const Credentials>(config.clients)),
                     Ration(1)};
   Context context(services, 0);
@@ -157,6 +171,8 @@ TEST_F(SmallBudget, AClientIsNotSilentWhileItWaitsForItsGrant) {
   EXPECT_FALSE(connection.sits_on_grant(40ms));
   context.now += 40ms;
   EXPECT_TRUE(connection.sits_on_grant(40ms));
+  ASSERT_EQ(send(client.get(), "EXEC", 4, 0), 4);
+  EXPECT_FALSE(connection.sits_on_grant(40ms)) << "it is the thread that has not read";
 }
 
 TEST_F(SmallBudget, ALoneTransactionMayExceedAThreadsShare) {

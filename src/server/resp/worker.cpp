@@ -99,7 +99,7 @@ void Worker::poll(Duration most) {
 void Worker::turn() {
   // A thread that did not run gave nobody a chance to free memory.
   if (const Instant before = std::exchange(context_.now, Clock::now()); context_.now - before > kHousekeeping)
-    last_had_memory_ = context_.now;
+    last_had_memory_ = last_had_plenty_ = context_.now;
   if (context_.services.credentials.renew(context_.credentials)) close_removed_users();
   take_arrivals();
   context_.submitter.collect([&](Connection& connection, const WriteBatch& batch) {
@@ -133,7 +133,9 @@ void Worker::share_memory() {
   if (context_.submitter.idle()) last_answer_ = context_.now;
   const bool is_stalled = context_.now - last_answer_ > kHousekeeping;
   if (is_stalled || (has_room && context_.now > last_eviction_ + kRefill)) last_had_memory_ = context_.now;
-  if (last_eviction_ > last_had_memory_ && context_.now >= last_search_ + kLater) {
+  if (is_stalled || !grants.is_full() || grants.waits_for_others()) last_had_plenty_ = context_.now;
+  const bool seeks_more = last_eviction_ > last_had_memory_ || grants.has_suspects();
+  if (seeks_more && context_.now >= last_search_ + kLater) {
     last_search_ = context_.now;
     evict(select([](Connection& each) { return each.sits_on_grant(kHoardersSilence); }));
   }
@@ -203,13 +205,23 @@ void Worker::keep_house() {
     move(*connection, ready_);
   }
   context_.services.audit.report_dropped_lines();
-  if (context_.now - last_had_memory_ > kLongestWithoutMemory) evict_hoarders();
+  evict_hoarders();
 }
 
-// Memory that stays full is held by clients that neither finish their requests nor read their replies.
+// Memory that stays full is held by clients that neither finish their requests nor read their replies. While
+// some requests still get through, only those count who have stalled all that time.
 void Worker::evict_hoarders() {
-  auto hoarders = select([](Connection& each) { return each.memory_held() > 0 && !each.waits_for_node(); });
-  if (hoarders.empty()) context_.grants.on_stalemate();
+  const bool is_stuck = context_.now - last_had_memory_ > kLongestWithoutMemory;
+  if (!is_stuck && context_.now - last_had_plenty_ <= kLongestWithoutMemory) return;
+  auto hoarders = select([&](Connection& each) {
+    return each.memory_held() > 0 &&
+           (is_stuck ? !each.waits_for_node() : each.has_stalled(kLongestWithoutMemory));
+  });
+  if (!hoarders.empty()) {
+    context_.grants.suspect_line();
+  } else if (is_stuck) {
+    context_.grants.on_stalemate();
+  }
   evict(std::move(hoarders));
 }
 

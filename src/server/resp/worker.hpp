@@ -53,6 +53,7 @@ class Worker {
   Instant last_later_;
   Instant last_housekeeping_;
   Instant last_had_memory_;
+  Instant last_had_plenty_;  // Nobody waited for any.
   Instant last_eviction_;
   Instant last_search_;  // For those that sit on grants.
   std::jthread thread_;
