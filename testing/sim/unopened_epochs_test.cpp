@@ -24,6 +24,11 @@ class UnopenedEpochs : public Directed {
   }
   void link(const fault::NodeSet& group) { drop(group, group, 0); }
   bool leads(NodeId node) { return process(node).peer().is_primary(); }
+  bool warns_of_its_ring(NodeId node) {
+    return std::ranges::any_of(
+        process(node).peer().warnings(process(node).clock().now()),
+        [](const auto& text) { return text.find("raise `retransmit_buffer`") != std::string::npos; });
+  }
 
   // After a power cut, node 4 starts empty again and again, and lasts only until it has voted.
   void fail_elections_by_all_five(const std::function<bool()>& is_enough) {
@@ -99,6 +104,9 @@ TEST_F(UnopenedEpochs, DoNotDiscardTheWritesBeforeThem) {
   for (NodeId voter = 0; voter < kVoters; voter++) {
     EXPECT_FALSE(process(voter).table().is_discarded(written));
     EXPECT_TRUE(process(voter).table().is_discarded(written.next()));
+    // One for each power cut, so no number of elections brings the limit nearer.
+    const auto spans = process(voter).table().find({table::Space::system, table::kSpansKey});
+    EXPECT_EQ(spans.value().value.size(), 2 * sizeof(table::Span));
   }
 }
 
@@ -108,6 +116,29 @@ TEST_F(UnopenedEpochs, ComeEverMoreSlowlyAndLeaveRoomForTheOneThatOpens) {
   const Instant end = world.now() + 2000 * kTimeout;
   fail_elections_by_all_five([&] { return world.now() > end || log(0).is_full(); });
   ASSERT_GT(count(Event::all_five_election), 80U);
+  settle_idle();
+}
+
+TEST_F(UnopenedEpochs, AreWarnedOfBeforeTheyFillTheRing) {
+  scenario.ring_bytes = 16 << 10;
+  start_idle();
+  fail_elections_by_all_five([&] { return warns_of_its_ring(0); });
+  EXPECT_FALSE(log(0).is_full());
+  cluster().start(machine(4));
+  run(200);
+  EXPECT_TRUE(process(0).is_serving());
+  EXPECT_FALSE(warns_of_its_ring(0));
+}
+
+// As release 0.5.1 could leave one. This ring is so small that it is full before elections are slowed.
+TEST_F(UnopenedEpochs, ARingThatIsFullOfThemIsWarnedOfAndALargerOneHelps) {
+  scenario.ring_bytes = 8 << 10;
+  start_idle();
+  fail_elections_by_all_five([&] { return log(0).is_full(); });
+  EXPECT_TRUE(warns_of_its_ring(0));
+  cluster().doubled.set();
+  restart_voters();
+  run(2);
   settle_idle();
 }
 

@@ -356,7 +356,7 @@ Sequence open_after(Table& table, Sequence previous, std::uint64_t numbers = kAl
 TEST(Table, EpochsWithoutWritesDiscardOnlyTheirOwnSpans) {
   Table table(4096);
   std::vector<Sequence> kept{open_after(table, {5}) + 10};
-  while (kept.size() < 2 * kMaxOldSpans) kept.push_back(open_after(table, kept.back()));
+  while (kept.size() < 2 * kMaxSpans) kept.push_back(open_after(table, kept.back()));
   const Sequence written = kept.back() + 1;
   table.publish(open_after(table, written));
   serve(table);
