@@ -20,6 +20,7 @@ The last would wait for years, so no fault fills the ring, and the cluster start
 ## Test
 
 `UnopenedEpochs.ComeEverMoreSlowlyAndLeaveRoomForTheOneThatOpens` fails without the fix. `OpeningPace.NoFaultLastsLongEnoughToFillARing` checks a hundred years of failures for three sizes of ring.
+`UnopenedEpochs.AreWarnedOfBeforeTheyFillTheRing` keeps the ring of 16 KiB and the time limit that first showed the bug. `UnopenedEpochs.ARingThatIsFullOfThemIsWarnedOfAndALargerOneHelps` checks the warning and its advice on a ring that is full.
 
 ## Cost
 

@@ -23,7 +23,7 @@ Beyond any limit, some old numbers must be either refused though kept, or served
 
 ## Test
 
-`UnopenedEpochs.DoNotDiscardTheWritesBeforeThem`, `Table.EpochsWithoutWritesDiscardOnlyTheirOwnSpans` and `Table.TheOpeningsOfOlderLogsKeepASpanEach`. `Table.TheFirstWritesOutlastAnyNumberOfPowerCuts` shows what remains, and is expected to fail.
+`UnopenedEpochs.DoNotDiscardTheWritesBeforeThem`, `Table.EpochsWithoutWritesDiscardOnlyTheirOwnSpans` and `Table.TheOpeningsOfOlderLogsKeepASpanEach`. The first counts the spans, the second goes to twice the limit, and both were seen to fail without runs. `Table.TheFirstWritesOutlastAnyNumberOfPowerCuts` shows what remains, and is expected to fail.
 
 ## Cost
 

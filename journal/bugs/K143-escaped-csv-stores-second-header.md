@@ -20,7 +20,7 @@ A file that states no manifest gets the whole rule of K74, whatever its columns.
 
 ## Test
 
-`Rows.TheHeaderOfAnyOtherFileIsNoRow`.
+`Rows.TheHeaderOfAnyOtherFileIsNoRow`. At first it passed with the mark left in the comparison, since the whole rule caught its case. It now also joins such a file to an export that states no digest, and was seen to fail without the fix.
 
 ## Cost
 

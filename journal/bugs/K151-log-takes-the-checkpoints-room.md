@@ -30,7 +30,7 @@ By the code, so may a slightly larger disk if its voter lags while the table gro
 ## Test
 
 `test_on_small_disks_the_log_leaves_room_for_a_checkpoint` and `test_small_disks_carry_on_though_more_writes_are_in_flight_than_their_logs_have_room_for`. Both were seen to fail without the fix.
-In the simulator, `CrampedDisk` and half of the `full_disk` faults give a log no room until a checkpoint is in place.
+In the simulator, `CrampedDisk` and half of the `full_disk` faults give a log no room until a checkpoint is in place. All four `CrampedDisk` tests were seen to fail with the two ways on taken out.
 
 ## Cost
 

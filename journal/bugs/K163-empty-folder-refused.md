@@ -20,7 +20,7 @@ The simulator applies the same function, and its check for spoiled folders no lo
 
 ## Test
 
-`WatchTest.AnEmptyFolderStillStartsIfItsVoterJoinsWhileItIsMadeAgain`, which showed the bug while it was open, and was changed with the fix. That form was not run without it, and nor was `AFolderThatLostItsOnlyCheckpointDoesNotPassForAnEmptyOne`.
+`WatchTest.AnEmptyFolderStillStartsIfItsVoterJoinsWhileItIsMadeAgain`, which showed the bug while it was open, and was changed with the fix. That form was seen to fail without the fix. `AFolderThatLostItsOnlyCheckpointDoesNotPassForAnEmptyOne` guards the other side, and was seen to fail when a start ignored where the old files ended.
 
 ## Cost
 

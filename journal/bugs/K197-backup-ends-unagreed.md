@@ -18,7 +18,7 @@ The excuse is passed apart from the position, and only a checkpoint takes it.
 
 ## Test
 
-`Snapshot.EndsOnlyOnceItsHashHasAgreedUnlessItIsForAPeer` checks each purpose under the excuse. The old interface could not tell them apart, so it was not run on that.
+`Snapshot.EndsOnlyOnceItsHashHasAgreedUnlessItIsForAPeer` checks each purpose under the excuse. It was seen to fail when every purpose took the excuse, as before the fix.
 
 ## Cost
 

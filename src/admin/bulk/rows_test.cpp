@@ -263,6 +263,7 @@ TEST(Rows, TheHeaderOfAnyOtherFileIsNoRow) {
   }
   const std::string marked = "\xef\xbb\xbfkey_escaped,value_escaped\na,1\n";
   EXPECT_EQ(rows_before_failure(marked + marked, {}), (Pairs{{"a", "1"}}));
+  EXPECT_EQ(rows_before_failure(csv_header({.rows = 3}) + "b,2\n" + marked, {}), (Pairs{{"b", "2"}}));
   // As an earlier release exported it.
   EXPECT_EQ(read(csv_header({.rows = 1}) + "key,value\n"), (Pairs{{"key", "value"}}));
 }
