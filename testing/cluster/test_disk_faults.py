@@ -258,6 +258,55 @@ def test_a_voter_waits_for_room_for_a_snapshot(new_lab, tmp_path):
         wait_until_serving(lab, 4, last)
 
 
+@pytest.fixture
+def long_log(new_lab, tmp_path):
+    """A lab and the disk of its voter 4. That holds 55 MB of log for a table of 2 MB, and has 4 MiB free. So
+    it is large enough for two checkpoints of 25 MB, but not for one beside that log."""
+    lab = new_lab()
+    with loop_disk(tmp_path / "disk.img", lab.dir / "node-4" / "data", "200M") as disk:
+        lab.up(4, memory="64MiB",
+               settings={**SMALL_LOG, **SMALL_BUFFER, **STEADY, "storage.checkpoint_after": "60MiB"})
+        for _ in range(55):
+            last = write_some(lab, 10, 100_000)
+            eventually(lambda: lab.read(4, "key0", after=last))
+        with open(disk.folder / "ballast", "wb") as ballast:
+            os.posix_fallocate(ballast.fileno(), 0, shutil.disk_usage(disk.folder).free - 4 * MIB)
+        yield lab, disk.folder
+
+
+def outgrow_the_room(lab):
+    grown = write_some(lab, 250, 100_000, keys=250)
+    eventually(lambda: write_some(lab, 50, 100_000)
+               and all(int(lab.info(node)["oldest_logged_seq"]) > grown - 200 for node in range(4)))
+
+
+def assert_voter_4_confirms(lab):
+    eventually(lambda: "loaded a snapshot" in lab.log(4))
+    lab.converge(eventually(lambda: write_some(lab)))
+    assert "folded" in lab.log(4)
+    lab.run("kill", "all")
+    assert "no damage found" in tidecast("inspect", lab.node(4)["data"]).stdout
+    lab.run("start", "all")  # No epoch opens without it.
+    lab.converge(eventually(lambda: write_some(lab)))
+
+
+def test_a_voter_makes_room_for_the_snapshot_of_a_table_that_has_grown(long_log):
+    lab, _ = long_log
+    lab.run("stop", 4)
+    outgrow_the_room(lab)
+    lab.run("stop", "0-3")
+    lab.run("start", "all")
+    assert_voter_4_confirms(lab)
+
+
+def test_a_paused_log_makes_room_for_a_table_that_has_grown(long_log):
+    lab, folder = long_log
+    with frozen(folder):
+        outgrow_the_room(lab)
+        eventually(lambda: "cannot keep up" in lab.log(4))
+    assert_voter_4_confirms(lab)
+
+
 def test_a_full_disk_moves_the_primary_and_its_voter_carries_on_once_there_is_room(own_disk):
     lab, folder = own_disk
     fill_up(folder)

@@ -106,6 +106,7 @@ class Voter final : Host {
   std::int64_t unix_ns() override { return 0; }
   void note(Level /*level*/, std::string_view /*text*/) override {}
   void reload_table(Position /*to*/) override { fail("there is no disk"); }
+  log::Point fold_log(Position /*to*/) override { fail("there is no disk"); }
 
   NodeId node_;
   Instant now_{1000s};

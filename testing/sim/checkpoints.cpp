@@ -1,5 +1,7 @@
 #include "sim/checkpoints.hpp"
 
+#include "snapshot/snapshot.hpp"
+
 namespace tidecast::sim {
 
 using Action = disk::CheckpointCycle::Action;
@@ -47,6 +49,15 @@ void Checkpoints::install(Folder& folder, const log::Point& end, Buffer snapshot
   folder = {.promise = folder.promise, .log_start = end.position};
   publish(folder, {.end = end}, std::move(snapshot));
   cycle_.on_installed();
+}
+
+log::Point Checkpoints::fold(Folder& folder, table::Table& table, Position to) {
+  const log::Point state = folder.reload(table, std::max(to, folder.label.end.position));
+  Pipe file;
+  snapshot::write_still(table, state, file.sink());
+  publish(folder, {.has_log = folder.has_log(), .end = state}, file.take());
+  folder.trim(state.position);
+  return state;
 }
 
 void Checkpoints::publish(Folder& folder, const disk::CheckpointLabel& label, Buffer snapshot) {

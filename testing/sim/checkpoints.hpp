@@ -42,6 +42,7 @@ class Checkpoints {
   // The checkpoint that is offered.
   std::pair<log::Point, Buffer> take_fresh() { return {label_.end, file_.take()}; }
   void install(Folder& folder, const log::Point& end, Buffer snapshot);
+  log::Point fold(Folder& folder, table::Table& table, Position to);
 
  private:
   void scan();

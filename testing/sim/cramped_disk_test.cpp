@@ -1,3 +1,5 @@
+#include <ranges>
+
 #include "sim/test_directed.hpp"
 
 namespace tidecast::sim {
@@ -54,6 +56,42 @@ TEST_F(CrampedDisk, AVoterThatReturnsToOneJoins) {
   cramp(nodes({3}));
   trial->stop_writing();
   run_until([&] { return log(3).joined(); });
+}
+
+// Their tables have outgrown the room that their logs left for a checkpoint.
+TEST_F(CrampedDisk, AnyVotersAtOnceFoldTheirLogsAndNeedNoSnapshot) {
+  start();
+  for (unsigned voters = 1; voters < 1 << kVoters; voters++) {
+    for (NodeId voter = 0; voter < kVoters; voter++) {
+      if (voters >> voter & 1) process(voter).drive()->crowd();
+    }
+    cramp(voters);
+    await_writes();
+    run_until([&] {
+      return std::ranges::none_of(cluster().machines | std::views::take(kVoters),
+                                  [](const Machine& each) { return each.process->drive()->is_crowded(); });
+    });
+  }
+  trial->settle();
+  EXPECT_EQ(count(Event::snapshot_fetch), 0U);
+}
+
+TEST_F(CrampedDisk, AVoterMakesRoomForTheSnapshotThatAnEpochWaitsFor) {
+  scenario.checkpoint_after = 4096;
+  scenario.retain_log = 0;
+  start();
+  const Position left_at = log(3).end().position;
+  kill(3);
+  run_until([&] {
+    return std::ranges::all_of(std::array{0, 1, 2, 4},
+                               [&](NodeId voter) { return machine(voter).folder.log_start > left_at; });
+  });
+  for (const NodeId voter : {0, 1, 2, 4}) kill(voter);
+  for (NodeId voter = 0; voter < kVoters; voter++) cluster().start(machine(voter));
+  process(3).drive()->crowd();
+  await_writes();
+  EXPECT_GT(count(Event::snapshot_fetch), 1U);
+  trial->settle();
 }
 
 }  // namespace

@@ -37,6 +37,7 @@ class Drive {
   void on_confirmed(Position synced);
   log::DiskProgress progress();
   void remake(const log::Point& applied, Position end);
+  log::Point fold(table::Table& table, Position to);
   void abandon_checkpoint();
   // The last that it was asked to save, which outlasts its files.
   const log::Promise& promise() const { return custody_.promise(); }
@@ -58,6 +59,11 @@ class Drive {
   // Its log has no room for another record until a new checkpoint is in place.
   void cramp() { is_cramped_ = true; }
   bool is_cramped() const { return is_cramped_; }
+  // It has no room for a snapshot, or for the checkpoint that ends a pause, until its checkpoint is replaced.
+  void crowd() { is_crowded_ = true; }
+  bool is_crowded() const { return is_crowded_; }
+  // If not, it asks for a fold.
+  bool has_room_for_table();
   // Deletes some of the folder's files. They are written as before, until the loss is noticed at `noticed`.
   // If it is only a spare, a start would still take the rest.
   void lose_files(Instant noticed, bool is_only_a_spare = false);
@@ -134,6 +140,7 @@ class Drive {
   Instant hung_until_{}, slow_until_{};
   Duration slowness_{};
   bool is_full_ = false, is_cramped_ = false, is_stranded_ = false;
+  bool is_crowded_ = false, wants_fold_ = false;
 };
 
 }  // namespace tidecast::sim

@@ -135,7 +135,9 @@ bool Nemesis::strike_process(Event fault, Process& process, Duration length) {
       } else if (drive) {
         // Equal disks fill together.
         for (Machine& each : cluster_.machines) {
-          if (each.process && each.process->drive() && dice_.chance(0.7)) each.process->drive()->cramp();
+          if (!each.process || !each.process->drive() || !dice_.chance(0.7)) continue;
+          each.process->drive()->cramp();
+          if (dice_.chance(0.5)) each.process->drive()->crowd();
         }
       }
       return drive;

@@ -81,11 +81,12 @@ class Process final : public Port, public replication::Host {
   void pause_log() override { drive_->pause(); }
   void resume_log() override { drive_->resume(); }
   void reload_table(Position to) override;
+  log::Point fold_log(Position to) override;
   void fetch(log::Transfer kind, const Address& donor, Epoch epoch, Position from) override;
   void cancel_fetch(log::Transfer kind) override;
   log::Fetched fetched(log::Transfer kind) override { return slot(kind)->fetched(); }
   void consume(log::Transfer kind, std::size_t bytes) override { slot(kind)->consume(bytes); }
-  bool can_save_snapshot() override { return world_.now() >= saves_at_; }
+  bool can_save_snapshot() override { return world_.now() >= saves_at_ && drive_->has_room_for_table(); }
   void save_snapshot(Bytes bytes) override;
   bool sync_snapshot() override { return can_save_snapshot(); }
   void on_applied(Bytes records) override;

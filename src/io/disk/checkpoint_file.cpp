@@ -62,11 +62,16 @@ void CheckpointWriter::finish() {
   file_.sync();
 }
 
-void CheckpointWriter::publish(const wal::Entry& entry, CheckpointLabel label) {
+std::filesystem::path CheckpointWriter::seal(CheckpointLabel label) {
   label.stream_bytes = stream_bytes_;
   wal::write_label(file_, 0, kCheckpointMagic, bytes_of(label));
   file_.sync();
   file_.expect_whole(file_bytes_);
+  return file_.path();
+}
+
+void CheckpointWriter::publish(const wal::Entry& entry, const CheckpointLabel& label) {
+  seal(label);
   published_ = true;  // Before the rename, which can fail after taking effect.
   file_.rename(entry.name());
 }

@@ -47,8 +47,10 @@ class CheckpointWriter {
   std::uint64_t stream_bytes() const { return stream_bytes_; }
   // Ends the stream, and syncs it.
   void finish();
+  // Makes it a whole checkpoint under its present name, and returns its path.
+  std::filesystem::path seal(CheckpointLabel label);
   // Atomically makes it that file. Durable on return.
-  void publish(const wal::Entry& entry, CheckpointLabel label);
+  void publish(const wal::Entry& entry, const CheckpointLabel& label);
 
  private:
   void reserve(std::uint64_t stream_bytes);

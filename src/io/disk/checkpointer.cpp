@@ -2,6 +2,9 @@
 
 #include "base/start_thread.hpp"
 #include "base/threads.hpp"
+#include "disk/recovery.hpp"
+#include "disk/snapshot_file.hpp"
+#include "snapshot/snapshot.hpp"
 
 namespace tidecast::disk {
 namespace {
@@ -13,6 +16,7 @@ constexpr std::uint64_t kLeastCarriedBytes = 8 << 20;
 // For a checkpoint's label and end, and what it reserves ahead.
 constexpr std::uint64_t kOverheadBytes = 1 << 20;
 constexpr Duration kRetryInterval = 1s;
+constexpr int kTriesWhileFreeing = 10;
 constexpr Duration kLeastHoldReported = 100ms;
 
 using Action = CheckpointCycle::Action;
@@ -29,6 +33,7 @@ Checkpointer::Checkpointer(const Options& options, const Folder& folder, Content
       failure_(failure),
       totals_(totals),
       stream_bytes_(contents.checkpoint.stream_bytes),
+      kept_bytes_(totals.table_bytes.load()),
       cycle_(options.voter, options.checkpoint_after),
       in_place_(contents.checkpoint),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
@@ -45,6 +50,7 @@ void Checkpointer::change(const Change& apply) {
 
 bool Checkpointer::receive(const std::function<void(const Sink&)>& receive, const std::stop_token& stop) {
   abandon();
+  received_bytes_ = 0;
   std::unique_ptr<CheckpointWriter> writer;
   const auto save = [&](const auto& work) {
     try {
@@ -58,6 +64,7 @@ bool Checkpointer::receive(const std::function<void(const Sink&)>& receive, cons
   save([&] { writer = std::make_unique<CheckpointWriter>(file); });
   receive([&](Bytes bytes) {
     if (writer) save([&] { writer->append(bytes); });
+    received_bytes_ += bytes.size();
   });
   if (writer) save([&] { writer->finish(); });
   const std::lock_guard lock(received_mutex_);
@@ -65,19 +72,79 @@ bool Checkpointer::receive(const std::function<void(const Sink&)>& receive, cons
   return received_ != nullptr;
 }
 
-void Checkpointer::await_room(const std::function<void()>& work, const std::stop_token& stop) {
-  for (bool has_warned = false; true; has_warned = true) {
+void Checkpointer::await_freeing(const std::function<void()>& work, const std::stop_token& stop) {
+  for (int tries = 1; true; ++tries) {
     try {
       return work();
-    } catch (const wal::Blocked& error) {
-      if (!has_warned) options_.warn(fmt::format("a snapshot waits to be saved: {}", error.what()));
+    } catch (const wal::Blocked&) {
+      if (tries == kTriesWhileFreeing || !sleep_unless_stopped(5 * kPollInterval, stop)) throw;
     } catch (const std::exception& error) {
       failure_.record(error);
       throw;
     }
-    if (!sleep_unless_stopped(10 * kPollInterval, stop)) fail("the snapshot was stopped");
     failure_.check();
   }
+}
+
+void Checkpointer::await_room(const std::function<void()>& work, const std::stop_token& stop) {
+  for (bool has_warned = false; true; has_warned = true) {
+    try {
+      return await_freeing(work, stop);
+    } catch (const wal::Blocked& error) {
+      if (!has_warned) options_.warn(fmt::format("a snapshot waits to be saved: {}", error.what()));
+    }
+    if (could_fold(spare_room_bytes() + received_bytes_)) wants_fold_ = true;
+    if (stop.stop_requested()) fail("the snapshot was stopped");
+  }
+}
+
+log::Point Checkpointer::reload(table::Table& table, Position to) {
+  abandon();
+  const log::Point state = replay_to(folder_, catalog_, table, to);
+  folder_.directory().check();  // Or it may have read another's files.
+  wants_fold_ = false;
+  return state;
+}
+
+bool Checkpointer::could_fold(std::uint64_t free) const {
+  return !is_demanded_ && catalog_.summary().end != folded_at_.load() && free >= fold_bytes_;
+}
+
+log::Point Checkpointer::fold(table::Table& table, Position to) {
+  folded_at_ = catalog_.summary().end;
+  wants_fold_ = false;
+  change([&] {
+    cycle_.cancel();
+    to = std::max(to, in_place_.end.position);
+  });
+  const log::Point state = reload(table, to);
+  try {
+    save_folded(table, state);
+  } catch (const wal::Blocked& error) {
+    options_.warn(fmt::format("the log cannot be folded yet: {}", error.what()));
+    folded_at_ = Position{};
+    fold_bytes_ = std::max(table.used(), spare_room_bytes()) + kOverheadBytes;
+  }
+  wants_fold_ = false;  // A snapshot that was being stopped may have asked again.
+  return state;
+}
+
+void Checkpointer::save_folded(table::Table& table, const log::Point& state) {
+  std::optional<CheckpointWriter> file;
+  await_freeing([&] { file.emplace(folder_.unfinished("checkpoint-folded")); });
+  snapshot::write_still(table, state, [&](Bytes bytes) { await_freeing([&] { file->append(bytes); }); });
+  await_freeing([&] { file->finish(); });
+  std::filesystem::path path;
+  on_own_file([&] { path = file->seal({.end = state}); });
+  SnapshotFile(path).load(table, nullptr);  // No other node has vouched for this table's hash.
+  change([&] {
+    const bool has_log = catalog_.end().segment != 0;
+    const CheckpointLabel label{.first_segment = in_place_.first_segment, .has_log = has_log, .end = state};
+    on_own_file([&] { publish(*file, label); });
+    catalog_.note_checkpoint(state);
+    kept_bytes_ = table.used();
+    ++totals_.checkpoints;
+  });
 }
 
 void Checkpointer::abandon() {
@@ -145,7 +212,8 @@ void Checkpointer::publish(CheckpointWriter& writer, const CheckpointLabel& labe
   in_place_ = label;
   stream_bytes_ = in_place_.stream_bytes = writer.stream_bytes();
   is_demanded_ = false;
-  is_room_short_ = is_hopeless_ = false;
+  is_room_short_ = is_hopeless_ = wants_fold_ = false;
+  fold_bytes_ = 0;
 }
 
 void Checkpointer::publish_own(CheckpointWriter& writer) try {
@@ -257,16 +325,32 @@ void Checkpointer::write(Pace& pace, const std::stop_token& stop) {
       not_before_ = Clock::now() + kRetryInterval;
     change([&] { cycle_.on_failed(); });
     file_.reset();  // Only now, or its room would count twice.
-    // One that was carrying records may fit when there are fewer.
-    if (dynamic_cast<const wal::Blocked*>(&error) && !has_carried_ && room_bytes() < 0) {
-      is_hopeless_ = true;
-      is_room_short_ = false;
-    }
+    if (dynamic_cast<const wal::Blocked*>(&error) && room_bytes() < 0) on_no_room();
     return;
   }
   if (const Duration held = log_limit_.take_held(); held >= kLeastHoldReported)
     options_.warn(fmt::format("the log waited {} ms in all for a checkpoint to keep up", held / 1ms));
   change([&] { cycle_.on_written(label_.end.position); });
+}
+
+// A fold costs a whole table for a while, so it must be likely to fit, and to leave room for this one.
+void Checkpointer::on_no_room() {
+  const std::uint64_t free = spare_room_bytes();
+  const std::uint64_t freed = stream_bytes_ + catalog_.summary().file_bytes;
+  wants_fold_ = could_fold(free) && free >= kept_bytes_ && free + freed >= kept_bytes_ + totals_.table_bytes;
+  if (wants_fold_ || has_carried_) return;  // One that was carrying records may fit when there are fewer.
+  is_hopeless_ = true;
+  is_room_short_ = false;
+}
+
+std::uint64_t Checkpointer::spare_room_bytes() const {
+  return folder_.directory().free_bytes() + unfreed_bytes_ + unfinished_bytes_;
+}
+
+void Checkpointer::on_segment_made() {
+  if (room_bytes() < 0) return;
+  const std::uint64_t free = spare_room_bytes();
+  kept_bytes_ = std::min(totals_.table_bytes.load(), free - std::min(free, kOverheadBytes));
 }
 
 void Checkpointer::on_own_file(const std::function<void()>& work) {
@@ -324,6 +408,8 @@ bool Checkpointer::scan(snapshot::SnapshotWriter& snapshot, Pace& pace, const st
     has_scanned_ = snapshot.has_scanned();
     if (step == Step::done) return true;
     if (step == Step::waiting) {
+      // It may wait for a table, whose snapshot waits for that room.
+      if (before == 0) failure_.watch([&] { free_some(); });
       pace.wait_for_feed();
       continue;
     }

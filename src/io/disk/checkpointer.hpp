@@ -26,8 +26,12 @@ class Checkpointer {
   bool is_under_way() const { return is_under_way_; }
   // The one under way needs next to no more room.
   bool has_scanned() const { return has_scanned_; }
-  // The log waits for room, and the one under way has left it none.
-  bool is_log_stuck() const { return is_log_stuck_ && has_scanned_; }
+  // A snapshot or a checkpoint did not fit, and may after fold().
+  bool wants_fold() const { return wants_fold_; }
+  // More scanning will bring the log no room.
+  bool frees_no_more() const { return has_scanned_ || wants_fold_; }
+  // The log waits for room meanwhile.
+  bool is_log_stuck() const { return is_log_stuck_ && frees_no_more(); }
   // Of the checkpoint in place, and of the one under way.
   std::uint64_t file_bytes() const { return stream_bytes_ + unfinished_bytes_; }
   // About the size of a checkpoint.
@@ -45,6 +49,7 @@ class Checkpointer {
   bool could_shorten_log() const;
   // The disk is nearly full, so the next one is due now.
   void hurry() { is_room_short_ = true; }
+  void on_segment_made();
   void set_log_stuck(bool is_stuck) { is_log_stuck_ = is_stuck; }
 
   // The folder cannot be recovered until the next checkpoint is in place.
@@ -60,6 +65,9 @@ class Checkpointer {
   void expect_rewind() { ++rewinds_due_; }
   // Gives up the checkpoint under way and the snapshot received last, if any. It may wait for the disk.
   void abandon();
+  // As Disk's. No truncation or install may be under way.
+  log::Point reload(table::Table& table, Position to);
+  log::Point fold(table::Table& table, Position to);
 
   // A checkpoint that needs no log, and is not yet in place.
   struct Fresh {
@@ -89,8 +97,16 @@ class Checkpointer {
   // Asks the cycle, and does what it says unless that is a scan. Returns its state.
   CheckpointCycle::State advance();
   Pace make_pace();
-  // Calls `work` again while it is wal::Blocked. Throws once `stop` is requested.
+  // Calls `work` again while it is wal::Blocked, for as long as freeing may take, or until `stop`.
+  void await_freeing(const std::function<void()>& work, const std::stop_token& stop = {});
+  // The same without end, for a snapshot. Throws once `stop` is requested.
   void await_room(const std::function<void()>& work, const std::stop_token& stop);
+  void save_folded(table::Table& table, const log::Point& state);
+  // What the file system would have free without the checkpoints that are replaced or unfinished.
+  std::uint64_t spare_room_bytes() const;
+  // Whether a fold is worth a try, if `free` bytes are there for it.
+  bool could_fold(std::uint64_t free) const;
+  void on_no_room();
   // Stops early if the checkpoint is cancelled, or fails.
   void write(Pace& pace, const std::stop_token& stop);
   // Records what `work` throws as a failure, unless that harms only the checkpoint under way.
@@ -117,7 +133,14 @@ class Checkpointer {
   std::atomic<std::uint64_t> unfreed_bytes_{0};   // Of replaced checkpoints.
   std::atomic<std::uint64_t> table_at_start_{0};  // Of the one under way.
   std::atomic<Position> logged_before_{};         // Where the log ended when the last of its own began.
+  // The room that the log left when it last grew. It holds the state at the log's end, whatever the table has
+  // become since.
+  std::atomic<std::uint64_t> kept_bytes_;
+  std::atomic<Position> folded_at_{};         // Where the log ended when it was last folded.
+  std::atomic<std::uint64_t> fold_bytes_{0};  // What the last fold needed, if it did not fit.
   std::atomic<std::uint64_t> snapshots_begun_{0};
+  std::atomic<std::uint64_t> received_bytes_{0};  // Of the last of them.
+  std::atomic<bool> wants_fold_{false};
   std::atomic<bool> is_demanded_{false};
   std::atomic<bool> is_under_way_{false};
   std::atomic<bool> has_scanned_{false};

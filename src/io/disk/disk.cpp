@@ -178,9 +178,12 @@ void Disk::remake(const log::Point& applied, Position end) {
 
 void Disk::reload(table::Table& table, Position to) {
   if (!state_->parts) fail("a file of its folder has gone");
-  state_->parts->checkpointer.abandon();
-  replay_to(state_->parts->folder, state_->parts->contents->catalog, table, to);
-  state_->parts->folder.directory().check();  // Or it may have read another's files.
+  state_->parts->checkpointer.reload(table, to);
+}
+
+log::Point Disk::fold(table::Table& table, Position to) {
+  require(state_->parts != nullptr, "only files ask for a fold");
+  return state_->parts->checkpointer.fold(table, to);
 }
 
 void Disk::receive_snapshot(const std::function<void(const Sink&)>& receive, const std::stop_token& stop) {

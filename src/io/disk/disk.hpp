@@ -58,6 +58,9 @@ class Disk {
   bool could_start();
   // Fills the table anew with the state at `to`, which is committed and synced. This one blocks, and throws.
   void reload(table::Table& table, Position to);
+  // The same, or with the checkpoint's state if that is later. It then saves that state as the checkpoint, if
+  // there is room, so that the log before it can go. Returns the state.
+  log::Point fold(table::Table& table, Position to);
 
   // For other threads. These block, and throw.
 

@@ -83,7 +83,8 @@ log::DiskProgress LogThread::progress() const {
           false,
           parts_.checkpointer.fresh_end(),
           parts_.checkpointer.is_under_way(),
-          parts_.checkpointer.is_log_stuck()};
+          parts_.checkpointer.is_log_stuck(),
+          parts_.checkpointer.wants_fold()};
 }
 
 void LogThread::run(const std::stop_token& stop) {

@@ -95,14 +95,15 @@ log::Recovered replay(const Folder& folder, Contents& contents, table::Table& ta
   });
 }
 
-void replay_to(const Folder& folder, wal::Catalog& catalog, table::Table& table, Position to) {
-  load_whole_writes([&](Misfits misfits) {
+log::Point replay_to(const Folder& folder, wal::Catalog& catalog, table::Table& table, Position to) {
+  return load_whole_writes([&](Misfits misfits) {
     table.clear();
     log::Point applied;
     if (std::filesystem::exists(folder.checkpoint()))
       applied = SnapshotFile(folder.checkpoint()).load(table, &catalog);
     apply_log(catalog, table, applied, to, misfits);
     if (applied.position != to) fail("{} does not hold the log up to {}", folder.path().string(), to.value);
+    return applied;
   });
 }
 

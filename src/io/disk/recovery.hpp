@@ -12,6 +12,6 @@ log::Recovered replay(const Folder& folder, Contents& contents, table::Table& ta
                       const std::optional<log::Kept>& kept);
 
 // For a folder that is in use: clears the table, and loads the state at `to`, which is committed. Throws.
-void replay_to(const Folder& folder, wal::Catalog& catalog, table::Table& table, Position to);
+log::Point replay_to(const Folder& folder, wal::Catalog& catalog, table::Table& table, Position to);
 
 }  // namespace tidecast::disk

@@ -92,7 +92,7 @@ void SegmentKeeper::run(const std::stop_token& stop) {
   try {
     place_thread("segments", options_.background_cores);
     for (Instant warned{}; !stop.stop_requested() && !failure_.happened();) {
-      const bool had_scanned = checkpointer_.has_scanned();
+      const bool had_to_wait = checkpointer_.frees_no_more();
       try {
         if (is_blocked_) {
           if (doomed_ && !catalog_.folder().holds(wal::segment_name(doomed_->number))) doomed_.reset();
@@ -103,7 +103,7 @@ void SegmentKeeper::run(const std::stop_token& stop) {
         checkpointer_.set_log_stuck(false);
       } catch (const wal::Blocked& error) {
         is_blocked_ = true;
-        checkpointer_.set_log_stuck(had_scanned && is_awaited_);
+        checkpointer_.set_log_stuck(had_to_wait && is_awaited_);
         if (const Instant now = Clock::now(); warned == Instant{} || now - warned > kWarningInterval) {
           options_.warn(fmt::format("the log may have to wait for a segment: {}", error.what()));
           warned = now;
@@ -118,14 +118,16 @@ void SegmentKeeper::run(const std::stop_token& stop) {
 
 void SegmentKeeper::step(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
-  // Freeing slows the log's syncs. It is urgent only for segments that the log cannot reuse meanwhile.
-  const Duration pause = is_freeing_abandoned_ ? 1ms : kPollInterval;
+  // Freeing slows the log's syncs. It is urgent only for segments that the log cannot reuse meanwhile, or
+  // whose room a checkpoint needs.
+  const Duration pause = is_freeing_urgent_ ? 1ms : kPollInterval;
   const bool is_short = changed_.wait_for(lock, stop, pause, [&] { return spares_.size() < kSpares; });
   lock.unlock();
   if (failure_.happened()) return;
   if (!is_short) return free_some();
   wal::Spare spare = make_spare();
   ++next_made_;
+  checkpointer_.on_segment_made();
   lock.lock();
   spare_bytes_ += spare.label.size;
   spares_.push_back(std::move(spare));
@@ -187,11 +189,12 @@ void SegmentKeeper::free_some() {
     removed_.pop_back();
   }
   if (!doomed_) doomed_ = catalog_.take_abandoned();
-  is_freeing_abandoned_ = doomed_.has_value();
+  const bool is_abandoned = doomed_.has_value();
   // What the log will fill again before the next checkpoint stays, to be recycled.
   const std::uint64_t reusable = options_.retain_log + checkpointer_.interval_bytes() + largest_;
   const bool is_room_short = checkpointer_.room_bytes() < 0;
   if (!doomed_ && (is_room_short || catalog_.summary().file_bytes > reusable)) doomed_ = trim(is_room_short);
+  is_freeing_urgent_ = doomed_ && (is_abandoned || is_room_short);
   if (doomed_) return remove_doomed();
   if (const auto place = catalog_.find_untidy()) tidy(*place);
 }

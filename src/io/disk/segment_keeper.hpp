@@ -61,7 +61,7 @@ class SegmentKeeper {
   // Out of the log, and still on disk. It must go before any later one, or a start would find a gap.
   std::optional<wal::Segment> doomed_;
   std::vector<wal::File> removed_;
-  bool is_freeing_abandoned_ = false;
+  bool is_freeing_urgent_ = false;
   std::atomic<bool> is_blocked_{false};
   std::atomic<bool> is_awaited_{false};  // The log has waited for a spare, and none has come since.
   std::atomic<std::uint64_t> spare_bytes_{0};

@@ -51,8 +51,10 @@ struct DiskProgress {
   // Once a pause is done: the end of the new checkpoint that the log could resume from, or zero.
   Position resumable;
   bool is_checkpointing = false;
-  // The log has no room to go on until the checkpoint under way is in place, which is all but written.
+  // The log has no room to go on until a checkpoint is in place that is all but written, or until a fold.
   bool is_out_of_room = false;
+  // A checkpoint or a snapshot has no room until the folder's log has been folded into its checkpoint.
+  bool wants_fold = false;
 };
 
 }  // namespace tidecast::log

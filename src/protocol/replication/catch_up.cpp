@@ -110,7 +110,27 @@ bool CatchUp::choose_source(Instant now, const Backlog& backlog) {
   return false;
 }
 
+// A table that was whole comes back from the ring. If that does not reach so far, three other voters have
+// synced more than this one, and a snapshot will fit now.
+void CatchUp::make_room(Instant now) try {
+  cover<"catch-up: a voter folds its log to make room">();
+  context_.note(
+      Host::Level::warning,
+      "this voter's disk has no room for a newer table beside its log, so it does nothing else until "
+      "it has folded that into its checkpoint");
+  const bool was_whole = is_whole();
+  want_snapshot(table::Condition::loading);
+  if (is_loading()) give_up(now, "this node's disk has no room for it");
+  const log::Point folded = context_.log.fold();
+  if (!was_whole || !context_.log.rebase(folded)) return;
+  cover<"catch-up: a table comes back from the ring after a fold">();
+  enter(State::whole);
+} catch (const Error& error) {
+  context_.note(Host::Level::error, "cannot fold this voter's log: {}", error.what());
+}
+
 bool CatchUp::poll(Instant now, bool is_matched) {
+  if (context_.log.wants_fold() && (!is_whole() || context_.log.is_paused())) make_room(now);
   if (!is_loading()) return false;
   is_matched |= is_borrowing();
   // It has no readers to keep fresh, and on a shared core each turn costs as much as a small step.

@@ -81,6 +81,8 @@ class CatchUp {
   void enter(State next);
   const NamedDonor& donor() const { return wants_snapshot() ? snapshot_donor_ : log_fetch_.donor(); }
   Host& host();
+  // Lends the table to the disk, to fold the log into the checkpoint.
+  void make_room(Instant now);
   bool step(Instant now, bool is_matched);
   bool take_block(Instant now);
   bool replay_records();

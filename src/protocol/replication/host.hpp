@@ -28,8 +28,10 @@ class Host {
   virtual void pause_log() = 0;
   virtual void resume_log() = 0;
 
-  // The same as in disk::Disk. It alone blocks, so it is called only while the cluster has no primary.
+  // The same as in disk::Disk. These alone block, so they are called only while the cluster has no primary,
+  // or this voter cannot confirm.
   virtual void reload_table(Position to) = 0;
+  virtual log::Point fold_log(Position to) = 0;
 
   // These mean what they do in transfer::Fetcher. A snapshot starts at `from` or later, and needs no epoch.
   virtual void fetch(log::Transfer kind, const Address& donor, Epoch epoch, Position from) = 0;

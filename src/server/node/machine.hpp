@@ -7,6 +7,7 @@
 #include "link/network.hpp"
 #include "node/disk_probe.hpp"
 #include "node/kept_table.hpp"
+#include "node/long_task.hpp"
 #include "node/table_file.hpp"
 #include "replication/peer.hpp"
 #include "trace/trace.hpp"
@@ -56,6 +57,8 @@ class Machine final : public replication::Host {
   const transfer::Donor& donor() const { return *donor_; }
   // Its keys may be replaced, and the frames then follow.
   const transfer::Options& transfer_options() const { return transfer_options_; }
+  // Whether the node's thread is loading the table from the disk, and has got on since the last call.
+  bool is_reloading() { return reloading_.has_got_on(); }
   // Bits of Trouble, to report beside those that it knows itself.
   void set_troubles(std::uint32_t troubles) { troubles_.store(troubles, std::memory_order_relaxed); }
   // How far the log is known to be both acknowledged and the primary's.
@@ -73,6 +76,7 @@ class Machine final : public replication::Host {
   void truncate_log(Position end) override { disk_->truncate(end); }
   void install_snapshot(const log::Point& end) override { disk_->install(end); }
   void reload_table(Position to) override;
+  log::Point fold_log(Position to) override;
   void fetch(log::Transfer kind, const Address& donor, Epoch epoch, Position from) override;
   void cancel_fetch(log::Transfer kind) override;
   log::Fetched fetched(log::Transfer kind) override { return fetcher(kind).fetched(); }
@@ -127,6 +131,7 @@ class Machine final : public replication::Host {
   VoterAddresses voters_;
 
   const Instant started_ = Clock::now();
+  LongTask reloading_;
   std::atomic<std::uint32_t> troubles_{0};
   std::atomic<std::uint64_t> acknowledged_{0};
 };
