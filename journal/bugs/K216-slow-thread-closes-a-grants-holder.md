@@ -14,7 +14,8 @@ K206 spared a client whose bytes the thread had not read yet, but only in the ev
 
 ## Fix
 
-Both ask `Connection::has_stalled`, which looks at the socket.
+Both ask `Connection::has_stalled`, which looks at the socket. A holder's silence counts from its last read, and not from the start of that turn.
+With the primary paused for 45 ms in every 90, the finder's script had 10 of 2,828 honest writes closed, and now has none of 2,197.
 
 ## Test
 

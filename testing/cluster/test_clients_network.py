@@ -183,6 +183,25 @@ def test_a_release_that_is_forbidden_when_sent_again_fences_nobody(relayed, rela
     assert client.write(Write()) and client.last_request() == 1
 
 
+def test_a_claim_that_is_forbidden_when_sent_again_takes_no_name_back(relayed, relay):
+    def forbid(link, data):
+        return link.client.sendall(b"-NOPERM not that name\r\n") if b"CLAIM" in data else data
+
+    def lose_answer(link, _):
+        relay.on_request = forbid
+        link.cut()
+
+    earlier, later = connect(relay.address), connect(relayed.address(0))
+    on_next_number(relay, lose_answer)
+    with pytest.raises(Error, match="NOPERM"):
+        earlier.last_request()
+    relay.on_request = lambda link, data: data
+    assert later.write(Write())
+    with pytest.raises(Fenced):
+        earlier.write(Write())
+    assert later.write(Write())
+
+
 def test_a_reply_that_no_node_gives_is_taken_for_no_outcome_or_value(relayed, relay):
     client = connect(relay.address, read_tries=1)
     client.last_request()

@@ -32,16 +32,16 @@ Claimant::Progress Claimant::on_reply(const Reply& reply) {
     errand_ = Errand::none;
     return Progress::done;
   }
+  const bool may_be_applied = holder_ && sends_ > 1;  // By an earlier copy.
   const bool is_free = reply.is_error("OUTDATED");
   if (!is_free && !reply.is_error("FENCED")) {
-    // An earlier copy may have ended this client's claim, and a write under that would be fenced.
-    if (claim_ == 0 || sends_ == 1) errand_ = Errand::none;
+    if (!may_be_applied) errand_ = Errand::none;
     throw Rejected(std::string(reply.text));
   }
   if (is_free) free_at_ = parse_number(reply.word(1));
   const std::uint64_t successor = is_free ? 0 : parse_number(reply.word(1));
   // If an earlier copy gave this client the name, whoever has it now is its replacement.
-  const bool may_have_held = holder_ && sends_ > 1 && reply.word(2) != "unapplied" && successor != 0;
+  const bool may_have_held = may_be_applied && reply.word(2) != "unapplied" && successor != 0;
   if (claim_ != 0 || may_have_held) {
     errand_ = Errand::none;
     return Progress::fenced;

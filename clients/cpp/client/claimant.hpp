@@ -24,8 +24,8 @@ class Claimant {
   void begin(Errand errand);
   // Call it for each send.
   std::vector<std::string> command();
-  // Any error but FENCED or OUTDATED is thrown as Rejected. It ends the errand, unless a copy may have ended
-  // the claim.
+  // Any error but FENCED or OUTDATED is thrown as Rejected. It ends the errand, unless a copy may have been
+  // applied.
   Progress on_reply(const Reply& reply);
 
  private:

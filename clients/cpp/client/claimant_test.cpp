@@ -56,6 +56,13 @@ TEST_F(Claims, AClientThatMayHaveHadTheNameLeavesItToItsReplacement) {
   EXPECT_THAT(named_, ElementsAre(1, 1));
 }
 
+TEST_F(Claims, AClaimThatIsForbiddenWhenSentAgainStillLeavesTheNameToItsReplacement) {
+  answer_with({ScriptedNode::kHangUp, "-NOPERM this user may not use that name", "-FENCED 7 unknown"});
+  EXPECT_THROW(client_.last_request(), Rejected);
+  EXPECT_EQ(client_.write(Write()).status, Status::fenced);
+  EXPECT_THAT(named_, ElementsAre(1, 1, 1));
+}
+
 TEST_F(Claims, AForgetThatMayHaveBeenAppliedSparesTheNextHolder) {
   answer_with({ScriptedNode::kHangUp, "-FENCED 7 unknown"});
   EXPECT_THROW(client_.forget(), Rejected);

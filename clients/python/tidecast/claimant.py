@@ -56,6 +56,7 @@ class Claimant:
     def on_reply(self, reply: Any) -> None:
         assert self._errand
         verb, holder, sends = self._errand
+        may_be_applied = holder is not None and sends > 1  # By an earlier copy.
         if isinstance(reply, int):
             self.claim, self.must_renew, self._errand = reply if verb == "CLAIM" else 0, False, None
         elif isinstance(reply, ErrorReply) and reply.startswith("OUTDATED"):
@@ -63,13 +64,12 @@ class Claimant:
         elif isinstance(reply, ErrorReply) and reply.startswith("FENCED"):
             _, successor, verdict, *_ = reply.split()
             # If an earlier copy gave this client the name, whoever has it now is its replacement.
-            may_have_held = holder is not None and sends > 1 and verdict != "unapplied" and successor != "0"
+            may_have_held = may_be_applied and verdict != "unapplied" and successor != "0"
             if self.claim or may_have_held:
                 self.fenced_by, self._errand = str(reply), None
             else:
                 self._errand = _Errand(verb, int(successor))
         else:
-            # An earlier copy may have ended this client's claim, and a write under that would be fenced.
-            if not self.claim or sends == 1:
+            if not may_be_applied:
                 self._errand = None
             raise Error(str(reply))

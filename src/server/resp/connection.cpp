@@ -34,6 +34,8 @@ Wait Connection::advance() {
   if (!socket_.broken() && send() && wait == Wait::output) wait = Wait::turn;
   if (phase_ != Phase::open || socket_.broken()) wait = leave();
   wait_ = wait;
+  // A grant's holder is allowed little silence, and this turn may have begun long ago.
+  if (session_.grant().size() > 0 && awaited_since_ == context_.now) awaited_since_ = Clock::now();
   tidy_memory();
   return wait;
 }

@@ -163,13 +163,14 @@ TEST_F(SmallBudget, AClientIsNotSilentWhileItWaitsForItsGrantOrItsThread) {
   const std::string queued = "MULTI\n" + repeated(request({"PUT", "k", std::string(2500, 'v')}), 2);
   ASSERT_EQ(send(client.get(), queued.data(), queued.size(), 0), queued.size());
   ASSERT_EQ(settle(), Wait::memory);
-  context.now += 1s;
+  context.now = Clock::now() - 1s;  // The turn began long ago.
   context.memory.refund(1);
   ASSERT_TRUE(context.grants.has_room_for_next());
   context.grants.grant_next();
   ASSERT_EQ(settle(), Wait::input);
+  context.now += 1s;
   EXPECT_FALSE(connection.sits_on_grant(40ms));
-  context.now += 40ms;
+  context.now = Clock::now() + 40ms;
   EXPECT_TRUE(connection.sits_on_grant(40ms));
   ASSERT_EQ(send(client.get(), "EXEC", 4, 0), 4);
   EXPECT_FALSE(connection.sits_on_grant(40ms)) << "it is the thread that has not read";
