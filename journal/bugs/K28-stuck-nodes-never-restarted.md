@@ -23,6 +23,7 @@ the sentry asks systemd for the restart. The unit has `NotifyAccess=all` for tha
 ## Test
 
 `testing/cluster/test_watchdog.py`. The tests of the clock, of network A and of the frozen voter fail without the fixes.
+Under systemd 252, a small program that does as the voter and its sentry do was restarted with `NotifyAccess=all`, and not with `main`.
 
 ## Cost
 
