@@ -26,4 +26,4 @@ None.
 
 ## Tries and wrong guesses
 
-None.
+The first fix knew a used folder by `node-0/node.toml` alone, which an operator deletes to renumber that host. Any node's settings count now, and the test deletes that folder.

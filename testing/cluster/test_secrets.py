@@ -203,6 +203,7 @@ def test_a_copy_that_differs_from_the_source_is_not_overwritten(site):
 
 @pytest.mark.parametrize("name", ["cluster.key", "passwords", "ca.pem", "ca.key"])
 def test_a_lost_secret_is_not_made_anew(site, name):
+    shutil.rmtree(site.out / "node-0")  # As to renumber its host.
     (site.out / name).unlink()
     before = site.files()
     assert f"{name} is missing" in site.configure()

@@ -75,18 +75,18 @@ void complete_passwords(const fs::path& folder) {
 }
 
 // A new one would cut the next host that is deployed off from the rest, or lock its clients out.
-void require_no_lost_secret(const fs::path& folder) {
-  const auto require_beside = [&](const char* name, const char* other) {
-    if (fs::exists(folder / name) || !fs::exists(folder / other)) return;
+void require_no_lost_secret(const fs::path& folder, bool has_nodes) {
+  const auto require_if = [&](bool was_made, const char* name) {
+    if (!was_made || fs::exists(folder / name)) return;
     fail(
         "{} is missing, and hosts may still use it: put it back from a backup or from a host. Only for a new "
         "cluster, give a new --out",
         (folder / name).string());
   };
-  require_beside("cluster.key", "node-0/node.toml");
-  require_beside("passwords", "node-0/node.toml");
-  require_beside("ca.pem", "ca.key");
-  require_beside("ca.key", "ca.pem");
+  require_if(has_nodes, "cluster.key");
+  require_if(has_nodes, "passwords");
+  require_if(fs::exists(folder / "ca.key"), "ca.pem");
+  require_if(fs::exists(folder / "ca.pem"), "ca.key");
 }
 
 void make_missing_secrets(const fs::path& folder) {
@@ -239,7 +239,7 @@ void configure(const std::vector<Host>& hosts, const Options& options) {
   fs::create_directories(folder);
   require_same_numbers(hosts, folder);
   require_no_other_copies(folder);
-  require_no_lost_secret(folder);
+  require_no_lost_secret(folder, !numbered_addresses(folder).empty());
   for (const Host& host : hosts) fs::create_directory(folder_of(folder, host.node));
   link_shared_files(folder);
   make_missing_secrets(folder);

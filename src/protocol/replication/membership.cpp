@@ -211,7 +211,7 @@ std::vector<std::string> Membership::warnings(Instant now, bool hears_primary) c
   if (const std::vector<NodeId> empty = uninitialised(now); !empty.empty()) {
     return {
         fmt::format("no voter has a log, and these have no folder from `init` either: {}. If one should hold "
-                    "a restore, stop it "
+                    "a restore, stop it, move its folder aside, "
                     "and run `restore` there. Only for a new cluster with no keys, stop them, remove their "
                     "folders, and run `init`",
                     fmt::join(empty, ", "))};
