@@ -75,7 +75,7 @@ That does not prove that it was the cause. So readers then read flat out through
 - On the same slow host, 64 replicas on a bad network did not all serve within 60 s. That test passes on two cores only when they are not slowed.
 - The tests of a lost burst count NACKs against a hold-off of 200 ms, so a stall of about half that draws too many. One run drew 19, at three times CI's load.
 - The tests of an ailing primary use an election timeout of 250 ms, so a host that stalls for longer fails them. That happened once, at four times CI's load.
-- `SlowCheckpoints.HoldBackALogThatWouldOutgrowItsBound` failed once, at a low priority on an overloaded host, with two segments too many. It did not fail in 48 more runs on three crowded cores. The log has no limit until the checkpoint's thread has begun one, so a starved thread may be the cause.
+- `SlowCheckpoints.HoldBackALogThatWouldOutgrowItsBound` failed once, at a low priority on an overloaded host, with two segments too many. It did not fail in 48 more runs on three crowded cores. The log had no limit while the checkpoint's thread slept, so a starved thread was the likely cause ([K223](bugs/K223-starved-checkpoint-thread.md)).
 
 ## A listing's order, on a replica that loaded a snapshot
 

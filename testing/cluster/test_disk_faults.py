@@ -331,6 +331,35 @@ def test_equal_disks_that_cannot_hold_the_retained_log_go_on_taking_writes(start
     lab.converge(write_some(lab, 1000, 100_000))
 
 
+def test_a_file_that_lies_on_a_small_disk_for_a_while_leaves_room_for_a_checkpoint(new_lab, tmp_path):
+    lab = new_lab()
+    with loop_disk(tmp_path / "disk.img", lab.dir / "node-4" / "data", "104M") as disk:
+        lab.up(4, memory="64MiB", settings={**STEADY, "storage.checkpoint_after": "2MiB"})
+        lab.converge(write_some(lab, 700, 65_000, keys=540))
+        assert 2 * int(lab.info(4)["memory_used"]) + 16 * MIB < shutil.disk_usage(disk.folder).total
+        lab.run("stop", 4)
+        with open(disk.folder / "ballast", "wb") as ballast:  # Smaller than the table.
+            os.posix_fallocate(ballast.fileno(), 0, shutil.disk_usage(disk.folder).total - 64 * MIB)
+        lab.run("start", 4)
+        for _ in range(6):
+            write_some(lab, 100, 100_000)
+        eventually(lambda: re.search("checkpoint.tmp: No space left", lab.log(4)))
+        (disk.folder / "ballast").unlink()
+        lab.run("kill", names([node for node in range(4) if node != lab.primary()][:2]))
+        lab.converge(eventually(lambda: write_some(lab, 100, 100_000)))
+
+
+@NEEDS_ROOT
+def test_a_large_buffer_costs_no_retained_log_on_disks_of_the_documented_size(start_lab):
+    sizes = {"storage.checkpoint_after": "16MiB", "storage.retain_log": "16MiB"}
+    lab = start_lab(4, "--memory-disks", "80MiB", memory="128MiB",
+                    settings={**STEADY, **sizes, "retransmit_buffer": "256MiB"})
+    last = write_some(lab, 400, 100_000)
+    lab.converge(last)
+    for voter in VOTERS:
+        assert (last - int(lab.info(voter)["oldest_logged_seq"])) * 100_000 > 15 * MIB
+
+
 @NEEDS_ROOT
 def test_on_small_disks_the_log_leaves_room_for_a_checkpoint(start_lab):
     lab = start_lab(4, "--memory-disks", "56MiB", settings=STEADY)

@@ -34,6 +34,7 @@ Checkpointer::Checkpointer(const Options& options, const Folder& folder, Content
       totals_(totals),
       stream_bytes_(contents.checkpoint.stream_bytes),
       kept_bytes_(totals.table_bytes.load()),
+      log_limit_(std::max(options.checkpoint_after / 2, wal::kLeastSegmentBytes)),
       cycle_(options.voter, options.checkpoint_after),
       in_place_(contents.checkpoint),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
@@ -234,12 +235,15 @@ void Checkpointer::run(const std::stop_token& stop) {
     lower_priority();
     while (!stop.stop_requested() && !failure_.happened()) {
       if (Clock::now() < not_before_ || advance() != State::scanning) {
+        const std::uint64_t logged = catalog_.summary().since_checkpoint;
+        log_limit_.release(options_.checkpoint_after - std::min(options_.checkpoint_after, logged));
         free_some();
         std::this_thread::sleep_for(kPollInterval);
         continue;
       }
       logged_at_start_ = catalog_.summary().end;
       table_at_start_ = totals_.table_bytes.load();
+      log_limit_.take_held();
       Pace pace = make_pace();
       write(pace, stop);
       while (!stop.stop_requested() && !failure_.happened() && advance() == State::written)
@@ -344,7 +348,8 @@ void Checkpointer::on_no_room() {
 }
 
 std::uint64_t Checkpointer::spare_room_bytes() const {
-  return folder_.directory().free_bytes() + unfreed_bytes_ + unfinished_bytes_;
+  const std::uint64_t held = unfreed_bytes_ + unfinished_bytes_;
+  return held + folder_.directory().free_bytes();
 }
 
 void Checkpointer::on_segment_made() {
@@ -378,6 +383,16 @@ std::int64_t Checkpointer::room_bytes(std::uint64_t growth) {
   const auto room = static_cast<std::int64_t>(free + unfreed_bytes_ - wanted);
   if (room >= 0) is_hopeless_ = false;
   return room - static_cast<std::int64_t>(most - table);
+}
+
+std::uint64_t Checkpointer::space_bytes() {
+  const std::lock_guard lock(mutex_);
+  return stream_bytes_ + spare_room_bytes();
+}
+
+std::uint64_t Checkpointer::unapplied_bytes() const {
+  const Position end = catalog_.summary().end;
+  return end - std::min(end, totals_.applied.load());
 }
 
 bool Checkpointer::could_shorten_log() const {

@@ -43,6 +43,11 @@ class Checkpointer {
   // What the file system has free beside the next checkpoint, if the table grows by up to `growth` first.
   // Negative if that seems not to fit.
   std::int64_t room_bytes(std::uint64_t growth = 0);
+  // What is free, and what checkpoints take.
+  std::uint64_t space_bytes();
+  std::uint64_t table_bytes() const { return totals_.table_bytes; }
+  // Of records that the log has, and the table has not.
+  std::uint64_t unapplied_bytes() const;
   // The last one did not fit, and there has been no room for one since.
   bool is_hopeless() const { return is_hopeless_; }
   // Whether the next one might let the log reuse a segment, even if the log cannot move until then.

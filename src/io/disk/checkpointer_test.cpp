@@ -55,7 +55,7 @@ TEST_F(CheckpointerTest, ALogThatOutgrowsItsBoundIsReportedUntilItIsTrimmed) {
 }
 
 TEST(Pace, LetsTheLogGoOnlyIfTheScanWaitsForLong) {
-  LogLimit limit;
+  LogLimit limit(1000);
   Pace pace(limit, 1000, Pace::Speed::full);
   limit.set_logged(2000);
   pace.wait_for_feed();

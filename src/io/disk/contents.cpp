@@ -89,16 +89,11 @@ void Contents::for_each_record(Position from, const Visit& visit) {
 }
 
 log::Point Contents::find_end() {
-  return find_end(checkpoint.log_start().position, [](const log::Record&) {});
-}
-
-log::Point Contents::find_end(Position from, const Visit& visit) {
   log::Point end = checkpoint.end;
-  Position at = from;
-  for_each_record(from, [&](const log::Record& record) {
+  Position at = checkpoint.log_start().position;
+  for_each_record(at, [&](const log::Record& record) {
     if (at >= checkpoint.end.position) end.advance(record);
     at = at + record.header.size;
-    visit(record);
   });
   return end;
 }

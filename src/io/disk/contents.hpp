@@ -33,8 +33,6 @@ struct Contents {
   void for_each_record(Position from, const Visit& visit);
   // Checks the log that recovery needs, and returns its end.
   log::Point find_end();
-  // The same from `from`, which is not past the checkpoint's end, visiting each record.
-  log::Point find_end(Position from, const Visit& visit);
 
   bool has_checkpoint() const { return checkpoint.stream_bytes > 0; }
 

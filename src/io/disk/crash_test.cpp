@@ -11,6 +11,8 @@ namespace {
 
 // Delays writes to a checkpoint, and no other call.
 std::atomic<bool> checkpoints_are_slow{false}, checkpoints_hang{false};
+// Their thread does not wake.
+std::atomic<bool> checkpoints_starve{false};
 
 template <class... Arguments>
 long hooked(const Call& call, long number, Arguments... arguments) {
@@ -234,25 +236,49 @@ TEST(SlowCheckpoints, HoldBackALogThatWouldOutgrowItsBound) {
   EXPECT_EQ(voter.table.hash(), log.hash_at(log.end().position));
 }
 
+bool syncs_within(Voter& voter, Duration limit) {
+  voter.until(
+      [&, end = Clock::now() + limit] { return voter.progress.synced == voter.end || Clock::now() > end; });
+  return voter.progress.synced == voter.end;
+}
+
+bool is_starved() {
+  std::array<char, 16> name{};
+  return checkpoints_starve && pthread_getname_np(pthread_self(), name.data(), name.size()) == 0 &&
+         std::string_view(name.data()) == "checkpoint";
+}
+
+// Writes until the log is held, and returns how much.
+std::uint64_t write_until_held(Voter& voter, Log& log, std::uint64_t most) {
+  for (voter.submit(log); syncs_within(voter, 1s) && log.end().position.value < most; voter.submit(log)) {
+    voter.acknowledge(log);
+    log.write(4, 256 << 10);
+  }
+  return log.end().position.value;
+}
+
+TEST(SlowCheckpoints, HoldBackTheLogThoughTheirThreadGetsNoCpu) {
+  const Scratch scratch;
+  const Options options{.folder = scratch / "voter", .checkpoint_after = 2 << 20, .retain_log = 0};
+  Log log(1);
+  log.open(Epoch{1});
+  checkpoints_starve = true;
+  Voter voter(options);
+  EXPECT_LT(write_until_held(voter, log, 32 << 20), 8U << 20);
+  checkpoints_starve = false;
+  EXPECT_TRUE(syncs_within(voter, 30s));
+}
+
 TEST(SlowCheckpoints, HoldNoLogThatAnElectionWaitsFor) {
   const Scratch scratch;
   const Options options{.folder = scratch / "voter", .checkpoint_after = 2 << 20, .retain_log = 0};
   Log log(1);
   log.open(Epoch{1});
   Voter voter(options);
-  const auto syncs_within = [&](Duration limit) {
-    voter.until(
-        [&, end = Clock::now() + limit] { return voter.progress.synced == voter.end || Clock::now() > end; });
-    return voter.progress.synced == voter.end;
-  };
   checkpoints_hang = true;
-  for (voter.submit(log); syncs_within(1s) && log.end().position.value < 256 << 20; voter.submit(log)) {
-    voter.acknowledge(log);
-    log.write(4, 256 << 10);
-  }
-  EXPECT_LT(log.end().position.value, 256U << 20) << "the log was never held";
+  EXPECT_LT(write_until_held(voter, log, 256 << 20), 256U << 20) << "the log was never held";
   voter.disk.set_electing(true);
-  EXPECT_TRUE(syncs_within(30s));
+  EXPECT_TRUE(syncs_within(voter, 30s));
   checkpoints_hang = false;
 }
 
@@ -264,6 +290,10 @@ ssize_t pwrite(int fd, const void* data, std::size_t size, off_t offset) {
   while (checkpoints_hang && path_of(fd).filename() == "checkpoint.tmp") std::this_thread::sleep_for(1ms);
   return hooked({Call::Kind::write, fd, static_cast<std::uint64_t>(offset), size}, SYS_pwrite64, fd, data,
                 size, offset);
+}
+int nanosleep(const timespec* time, timespec* left) {
+  while (is_starved()) ::syscall(SYS_nanosleep, time, nullptr);
+  return static_cast<int>(::syscall(SYS_nanosleep, time, left));
 }
 int fdatasync(int fd) { return hooked({Call::Kind::sync, fd}, SYS_fdatasync, fd); }
 int fsync(int fd) { return hooked({Call::Kind::sync, fd}, SYS_fsync, fd); }

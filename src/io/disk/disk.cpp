@@ -133,6 +133,8 @@ void Disk::set_table_bytes(std::uint64_t used) {
   state_->totals.table_bytes.store(used, std::memory_order_relaxed);
 }
 
+void Disk::set_applied(Position applied) { state_->totals.applied.store(applied, std::memory_order_relaxed); }
+
 log::DiskProgress Disk::progress() {
   State& state = *state_;
   if (state.parts && state.parts->failure.happened()) [[unlikely]] {

@@ -48,6 +48,8 @@ class Disk {
   void set_stranded(bool is_stranded);
   // Table::used(), by which it tells whether a checkpoint would be much smaller than the log.
   void set_table_bytes(std::uint64_t used);
+  // The table may grow by all the log beyond that.
+  void set_applied(Position applied);
   // Throws once any write or sync has failed. If a file has gone, it says `is_lost` instead.
   log::DiskProgress progress();
   // Call it on every turn in which the table holds the state at `applied`, and the ring the log from there to

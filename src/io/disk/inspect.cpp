@@ -73,11 +73,13 @@ void inspect_folder(const fs::path& path, const Report& report) {
 
   const auto log = contents.catalog.summary();
   report("log", fmt::format("{} segments, {} bytes", contents.log.segments.size(), log.file_bytes));
-  std::optional<std::int64_t> last_unix_ns;
-  const log::Point end =
-      contents.find_end(log.start, [&](const log::Record& record) { last_unix_ns = record.header.unix_ns; });
+  // A recovery needs no older segment, so damage to one must not hide this survivor's end.
+  const log::Point end = contents.find_end();
   if (log.first <= end.sequence) report("log starts at", fmt::format("write {}", log.first.value));
   report("log ends at", fmt::format("{}, position {}", to_string(end), end.position.value));
+  std::optional<std::int64_t> last_unix_ns;
+  contents.for_each_record(log.start,
+                           [&](const log::Record& record) { last_unix_ns = record.header.unix_ns; });
   if (last_unix_ns) report_last_record(*last_unix_ns, report);
   report_tail(contents.log.torn, report);
 }

@@ -23,6 +23,7 @@ struct Totals {
   alignas(kCacheLine) std::atomic<std::uint64_t> syncs{0};
   std::atomic<std::uint64_t> checkpoints{0};
   alignas(kCacheLine) std::atomic<std::uint64_t> table_bytes{0};  // Table::used(), a moment ago.
+  std::atomic<Position> applied{Position{UINT64_MAX}};            // By that table.
 };
 
 struct Options {

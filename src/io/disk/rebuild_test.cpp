@@ -87,6 +87,24 @@ TEST_F(RebuildTest, NothingStartsFromARestoreWhoseBackupIsMissing) {
               HasSubstr("has not finished"));
 }
 
+TEST_F(RebuildTest, InspectShowsTheEndOfASurvivorWhoseOldLogIsDamaged) {
+  {
+    Voter voter({.folder = old, .checkpoint_after = 1 << 20});
+    while (voter.disk.statistics().checkpoints < 5) {
+      log.write(4, 20'000);
+      voter.acknowledge(log);
+    }
+  }
+  flip_byte(wal::segment_path(old, 1), wal::kBlock + 100);
+  std::string shown;
+  const Report report = [&](std::string_view name, const std::string& value) {
+    if (name == "log ends at") shown = value;
+  };
+  EXPECT_THAT(error_of([&] { inspect(old, report); }), HasSubstr(wal::segment_name(1)));
+  EXPECT_THAT(shown, HasSubstr(fmt::format("write {} in epoch 1", log.end().sequence.value)));
+  EXPECT_EQ(recover_accepting_loss(old, false).kept, log.end().sequence);
+}
+
 TEST_F(RebuildTest, InspectKnowsAnArchivesLabel) {
   const ArchiveWriter archive(scratch / "archive", ClusterId{7});
   EXPECT_EQ(facts(scratch / "archive" / "archive")["kind"], "archive's label");

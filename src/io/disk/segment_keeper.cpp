@@ -12,6 +12,7 @@ constexpr std::size_t kSpares = 3;
 constexpr std::uint64_t kSlackSegments = 8;  // Spare, part-filled, or about to be trimmed.
 constexpr std::uint64_t kShortSegments = 6;  // Room is short below this many, beside a checkpoint.
 constexpr std::uint64_t kMostSegmentBytes = 64 << 20;
+constexpr std::uint64_t kLeastLogBytes = kSlackSegments * wal::kLeastSegmentBytes;
 constexpr Duration kPollInterval = 20ms;
 constexpr Duration kWarningInterval = 10s;
 constexpr Duration kPinIdleLimit = 10s;
@@ -33,7 +34,8 @@ SegmentKeeper::SegmentKeeper(const Options& options, Contents& contents, Checkpo
       checkpointer_(checkpointer),
       failure_(failure),
       largest_(segment_size_near(options.checkpoint_after / 16)),
-      in_flight_(in_flight),
+      // The folder's documented size has room for no more. Beyond it, a fold makes room.
+      in_flight_(std::min(in_flight, options.checkpoint_after)),
       next_made_(contents.log.next_number),
       next_taken_(contents.log.next_number),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
@@ -142,7 +144,9 @@ wal::Spare SegmentKeeper::make_spare() {
     // Whatever the log has been given room for may all go to make the table larger. So may what is in flight,
     // but a checkpoint that is written needs that logged.
     const std::uint64_t in_flight = checkpointer_.has_scanned() ? 0 : in_flight_;
-    const std::int64_t room = checkpointer_.room_bytes(in_flight + spare_bytes_ + last_taken_bytes_);
+    const std::int64_t room = checkpointer_.room_bytes(std::max(in_flight, checkpointer_.unapplied_bytes()) +
+                                                       spare_bytes_ + last_taken_bytes_);
+    const bool may_take_room = may_take_its_room(room);
     const bool is_room_short = std::cmp_less(room, kShortSegments * usual);
     if (!doomed_) doomed_ = catalog_.take_abandoned();
     if (!doomed_) doomed_ = trim(is_room_short);
@@ -151,29 +155,50 @@ wal::Spare SegmentKeeper::make_spare() {
       remove_doomed();
       return wal::create_spare(catalog_.folder(), next_made_, usual);
     }
-    if (!doomed_ && removed_.empty()) return make_spare_in_little_room(room);
+    if (!doomed_ && removed_.empty()) return make_spare_in_little_room(room, may_take_room);
     if (doomed_) {
       const auto size = static_cast<std::int64_t>(doomed_->size);
       const bool fits =
           room >= (doomed_->is_reserved() ? 0 : size) && doomed_->size <= segment_size_in(room + size);
-      if (fits || checkpointer_.is_hopeless()) return recycle_doomed();
+      if (fits || may_take_room) return recycle_doomed();
     }
     remove_doomed();
     removed_.clear();
   }
 }
 
+std::uint64_t SegmentKeeper::measure_lost_room() {
+  // Otherwise a segment may take less than its size.
+  const bool is_exact = !catalog_.find_untidy();
+  const std::uint64_t log_bytes = catalog_.summary().file_bytes;
+  const std::uint64_t space = log_bytes + spare_bytes_ + checkpointer_.space_bytes();
+  if (is_exact) most_space_ = std::max(most_space_, space);
+  const bool is_freeing = doomed_ || !removed_.empty();
+  return is_freeing ? 0 : most_space_ - std::min(most_space_, space);
+}
+
+// Nothing but a checkpoint gives that room back. So the log takes it only if the checkpoint will still fit
+// once others have returned half of what they took, or if the disk can never hold two.
+bool SegmentKeeper::may_take_its_room(std::int64_t room) {
+  const auto returned = static_cast<std::int64_t>(measure_lost_room() / 2);
+  return checkpointer_.is_hopeless() &&
+         (std::cmp_greater_equal(room + returned, wal::kLeastSegmentBytes) ||
+          2 * checkpointer_.table_bytes() + kLeastLogBytes > catalog_.folder().total_bytes());
+}
+
 // Only a checkpoint lets the log reuse its segments, so the log waits rather than take its room. It takes
-// that only if a checkpoint cannot help, and then no more than it needs now.
-wal::Spare SegmentKeeper::make_spare_in_little_room(std::int64_t room) {
+// that only if a checkpoint cannot help, and then no more than it needs now. A start gets one segment, since
+// an epoch may be waiting to open.
+wal::Spare SegmentKeeper::make_spare_in_little_room(std::int64_t room, bool may_take_room) {
   const wal::Directory& folder = catalog_.folder();
   const bool is_hopeless = checkpointer_.is_hopeless();
-  const bool can_help = !is_hopeless && checkpointer_.could_shorten_log();
-  if (can_help) checkpointer_.hurry();
-  if (std::cmp_less(room, wal::kLeastSegmentBytes) && (can_help || !is_awaited_))
+  const bool can_help = checkpointer_.could_shorten_log();
+  if (can_help && !is_hopeless) checkpointer_.hurry();
+  const bool may_have_one = may_take_room || !can_help || (is_hopeless && taken_bytes_ == 0);
+  if (std::cmp_less(room, wal::kLeastSegmentBytes) && !(may_have_one && is_awaited_))
     throw wal::Blocked(fmt::format("the room left in {} is needed for a checkpoint", folder.string()));
   const std::uint64_t size =
-      segment_size_in(is_hopeless ? static_cast<std::int64_t>(folder.free_bytes()) : room);
+      segment_size_in(may_take_room ? static_cast<std::int64_t>(folder.free_bytes()) : room);
   return wal::create_spare(folder, next_made_, std::min(size, largest_));
 }
 

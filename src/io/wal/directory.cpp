@@ -33,6 +33,12 @@ struct Directory::State {
     throw Blocked(fmt::format("in {}, {}", path.string(), error.what()));
   }
 
+  struct statvfs file_system() const {
+    struct statvfs system{};
+    if (::fstatvfs(fd.get(), &system) != 0) fail_on_name("cannot examine " + path.string());
+    return system;
+  }
+
   std::optional<Known> recall(const std::string& name) {
     const std::lock_guard lock(known_mutex);
     const auto file = known.find(name);
@@ -136,9 +142,13 @@ bool Directory::is_at_its_path() const {
 }
 
 std::uint64_t Directory::free_bytes() const {
-  struct statvfs system{};
-  if (::fstatvfs(state_->fd.get(), &system) != 0) fail_on_name("cannot examine " + string());
+  const struct statvfs system = state_->file_system();
   return system.f_bavail * system.f_frsize;
+}
+
+std::uint64_t Directory::total_bytes() const {
+  const struct statvfs system = state_->file_system();
+  return (system.f_blocks - system.f_bfree + system.f_bavail) * system.f_frsize;
 }
 
 void Directory::sync() const {

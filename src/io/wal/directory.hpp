@@ -27,7 +27,9 @@ class Directory {
   std::vector<std::string> names() const;
   bool holds(const std::string& name) const;
   bool is_at_its_path() const;
+  // Of its file system.
   std::uint64_t free_bytes() const;
+  std::uint64_t total_bytes() const;
 
   // These are durable on return.
   void sync() const;
