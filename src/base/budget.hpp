@@ -16,6 +16,9 @@ class Budget {
   Instant free_at() const { return free_at_; }
   void spend(Instant now, Duration cost) { free_at_ = std::max(free_at_, now - burst_) + cost; }
   void keep_at_most(Instant now, Duration saved) { free_at_ = std::max(free_at_, now - saved); }
+  void scale_debt(Instant now, double share) {
+    if (free_at_ > now) free_at_ = now + std::chrono::duration_cast<Duration>(share * (free_at_ - now));
+  }
 
  private:
   Duration burst_;

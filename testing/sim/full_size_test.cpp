@@ -2,7 +2,6 @@
 // for, and what flow control promises.
 #include <gtest/gtest.h>
 
-#include "base/test_open_bug.hpp"
 #include "sim/steady_writer.hpp"
 #include "sim/test_seed.hpp"
 
@@ -219,6 +218,19 @@ TEST_P(FullSize, FourTimesWhatIsHeldIsRefusedToNoReader) {
   EXPECT_EQ(phase.transfers, 0U);
 }
 
+TEST_P(FullSize, FourTimesWhatIsHeldLeavesAQuarterOfTheBoundToSpare) {
+  slow(last(64), 2.5);
+  run(10ms);
+  writer.emplace(trial->cluster, SteadyWriter::Load{4 * 2.5 * kRate, kValueBytes, 20us});
+  run(15ms);
+  Duration least = scenario.timers.staleness;
+  for (int step = 0; step < 2000; step++) {
+    writer->write_for(20us);
+    least = std::min(least, process(kVoters).table().deadline() - process(kVoters).clock().now());
+  }
+  EXPECT_GT(least / 1us, scenario.timers.staleness / 4 / 1us);
+}
+
 TEST_P(FullSize, SlowStandbysSetThePaceButTwoDoNot) {
   const fault::NodeSet standbys = last(64) & ~last(60), two = last(62) & ~last(60);
   slow(two, 0.8);
@@ -277,13 +289,11 @@ TEST_P(FullSize, RandomLossIsNotCongestion) {
 
 TEST_P(FullSize, HeavyLossAtEveryReplicaRefusesNextToNoRead) {
   impose(fault::Rule{.to = last(60), .drop = 0.3}, 1s);
-  const Phase phase = run(20ms, last(60));
-  expect_open_bug("K30", [&] { EXPECT_LT(phase.refusing, 0.01); });
+  EXPECT_LT(run(20ms, last(60)).refusing, 0.01);
 }
 
 TEST_P(FullSize, SixThatKeepLosingFramesStopDrawingRepairs) {
   impose(fault::Rule{.to = last(6), .drop = 0.3}, 1s);
-  // One that repairs keep serving has no reason to stop.
   fault::NodeSet have_refused;
   for (Duration time{}; time < 70ms; time += 100us) {
     writer->write_for(100us);

@@ -2,7 +2,6 @@
 // what they send. Once its ring is full, the NACKs must not keep it so.
 #include <gtest/gtest.h>
 
-#include "base/test_open_bug.hpp"
 #include "sim/steady_writer.hpp"
 #include "sim/test_seed.hpp"
 
@@ -34,12 +33,17 @@ class StarvedPrimary : public testing::Test {
     refusing(300ms);  // For the backlog, and for the pace to rise again.
     EXPECT_LT(refusing(50ms), 0.02);
   }
+  void stall() {
+    primary().slowdown = 20 * kSlowdown;
+    EXPECT_GT(refusing(100ms), 0.5);
+  }
   // With a slowdown at which it keeps up until then.
   double refusing_after_a_stall(double slowdown) {
     primary().slowdown = slowdown;
     EXPECT_LT(refusing(50ms), 0.1);
     primary().slowdown = 3 * kSlowdown;
     refusing(150ms);
+    stall();
     primary().slowdown = slowdown;
     refusing(300ms);
     return refusing(50ms);
@@ -64,7 +68,8 @@ class StarvedPrimary : public testing::Test {
 
 TEST_F(StarvedPrimary, AllServeAgainAfterItWasSlowerStill) {
   primary().slowdown = 3 * kSlowdown;
-  EXPECT_GT(refusing(150ms), 0.5);
+  refusing(150ms);
+  stall();
   primary().slowdown = kSlowdown;
   expect_recovery();
 }
@@ -80,8 +85,7 @@ TEST_F(StarvedPrimary, AllServeAgainThoughItHasLittleTimeToSpare) {
 }
 
 TEST_F(StarvedPrimary, AllServeAgainThoughItHasNextToNoTimeToSpare) {
-  const double share = refusing_after_a_stall(60);
-  expect_open_bug("K23", [&] { EXPECT_LT(share, 0.02); });
+  EXPECT_LT(refusing_after_a_stall(60), 0.02);
 }
 
 }  // namespace

@@ -39,6 +39,8 @@ class Control {
   void on_written(Instant now, std::uint64_t bytes);
   // When the next frame may leave, if it is not full. A full one leaves at once.
   Instant next_frame(Instant last_frame, Cargo cargo) const;
+  // Whether the pace has room for a frame that nobody has asked for. If so, it is taken to be sent.
+  bool admit_copy(Instant now, std::uint64_t bytes) { return pace_.take_spare(now, bytes); }
   bool may_repair(Instant now) { return pace_.allows_repair(now); }
   // Of a broadcast, which costs every replica as much as new writes do. While many are behind, also of a
   // unicast, which takes a broadcast's turn. A commit waits for an urgent one.

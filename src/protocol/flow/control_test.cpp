@@ -62,6 +62,29 @@ TEST_F(Flow, ATenthOfTheReplicasDelayNoWriteAndNoFrame) {
   EXPECT_EQ(statistics.gap, kTiming.frame_gap);
 }
 
+TEST_F(Flow, ALargeWriteAtTheLowestPaceHoldsUpNoneOnceThePaceHasRisen) {
+  run(10ms, 7, late(1000));
+  control.on_written(now, 1 << 20);  // Four seconds of it.
+  run(50ms);
+  EXPECT_DOUBLE_EQ(run(10ms), 200e6);
+}
+
+TEST_F(Flow, CopiesTakeOnlyWhatWritersLeaveOfThePace) {
+  // The bytes a second of copies, beside writes that add `written` to the log in each step.
+  const auto copied = [&](std::uint64_t written) {
+    std::uint64_t bytes = 0;
+    for (int step = 0; step < 10'000; step++) {
+      run(kStep, 7, late(20'000'000), written);
+      if (control.admit_copy(now, 1000)) bytes += 1000;
+    }
+    return static_cast<double>(bytes) / to_seconds(10'000 * kStep);
+  };
+  run(10ms, 7, late(20'000'000), 100);
+  EXPECT_NEAR(copied(100), 0.9 * 20e6 - 10e6, 0.3e6);
+  EXPECT_EQ(statistics.waited[static_cast<std::size_t>(Wait::replicas)], 0s);
+  EXPECT_LT(copied(kBatch), 0.1e6);
+}
+
 TEST_F(Flow, MoreSetThePaceForAsLongAsTheyAreLateAndNoLonger) {
   run(5s, 7, late(20'000'000));
   EXPECT_NEAR(run(100ms, 7, late(20'000'000)), 0.9 * 20e6, 0.3e6);

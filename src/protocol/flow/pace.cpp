@@ -20,7 +20,15 @@ bool needs_room(const Load& load) { return load.is_far_behind && !load.is_lossy;
 }  // namespace
 
 void Pace::on_written(Instant now, std::uint64_t bytes) {
-  if (rate_) budget_.spend(now, time_for(bytes, *rate_));
+  if (!rate_) return;
+  for (Budget* budget : {&budget_, &spare_}) budget->spend(now, time_for(bytes, *rate_));
+}
+
+bool Pace::take_spare(Instant now, std::uint64_t bytes) {
+  if (!rate_) return true;
+  if (!spare_.allows(now)) return false;
+  spare_.spend(now, time_for(bytes, *rate_));
+  return true;
 }
 
 bool Pace::allows_repair(Instant now) {
@@ -66,18 +74,25 @@ void Pace::end_round(Instant now, bool was_reached, std::span<Load> loads, std::
   overload_ = std::clamp(overload_ + (is_overloaded ? round : -round), {}, 2 * timing_.patience());
   if (const auto rate = law(loads, plain_replicas)) {
     cover<"flow: followers set a pace">();
-    rate_ = rate;
+    set_rate(now, *rate);
     last_set_ = now;
   } else if (now - last_set_ > timing_.memory()) {
     rate_.reset();
   } else if (was_reached) {
     cover<"flow: the pace rises while followers are silent">();
-    *rate_ *= 1 + kRise;
+    set_rate(now, *rate_ * (1 + kRise));
   }
 }
 
+// What is owed is bytes. As a time, one large write at a low pace would hold up the next for seconds after
+// the pace had risen.
+void Pace::set_rate(Instant now, double rate) {
+  for (Budget* budget : {&budget_, &repairs_, &spare_}) budget->scale_debt(now, rate_.value_or(0) / rate);
+  rate_ = rate;
+}
+
 void Pace::limit_to(Instant now, double bytes_per_second) {
-  rate_ = std::max(std::min(rate_.value_or(bytes_per_second), bytes_per_second), kFloor);
+  set_rate(now, std::max(std::min(rate_.value_or(bytes_per_second), bytes_per_second), kFloor));
   last_set_ = now;
 }
 

@@ -27,7 +27,8 @@ namespace tidecast::flow {
 // Invariant: a pace is at least kFloor.
 class Pace {
  public:
-  explicit Pace(const Timing& timing) : timing_(timing), budget_(timing.late()), repairs_(timing.heartbeat) {}
+  explicit Pace(const Timing& timing)
+      : timing_(timing), budget_(timing.late()), repairs_(timing.heartbeat), spare_(timing.late()) {}
 
   std::optional<double> bytes_per_second() const { return rate_; }
   bool allows(Instant now) const { return !rate_ || budget_.allows(now); }
@@ -41,6 +42,8 @@ class Pace {
   bool allows_repair(Instant now);
   // Repairs may take `share` of the pace.
   void on_repaired(Instant now, std::uint64_t bytes, double share);
+  // Takes `bytes` from what writes and repairs leave unused, if there is any. They never wait for that.
+  bool take_spare(Instant now, std::uint64_t bytes);
 
   // Reorders `loads`.
   void end_round(Instant now, bool was_reached, std::span<Load> loads, std::size_t plain_replicas);
@@ -50,10 +53,11 @@ class Pace {
  private:
   // None unless many followers report a load.
   std::optional<double> law(std::span<Load> loads, std::size_t plain_replicas) const;
+  void set_rate(Instant now, double rate);
 
   const Timing timing_;
   std::optional<double> rate_;
-  Budget budget_, repairs_;
+  Budget budget_, repairs_, spare_;
   Instant last_reached_{}, last_set_{};
   Duration overload_{};  // For how long writers have been held back while a follower was far behind.
 };

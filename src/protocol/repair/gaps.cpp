@@ -90,10 +90,10 @@ void Gaps::on_frame(Instant now) {
   losses_ -= std::min({losses_, now - std::exchange(last_frame_, now), timing_.retry / kChronicFrames});
 }
 
-bool Gaps::is_loss_chronic(Instant now, bool is_serving, bool is_congested) {
+bool Gaps::is_loss_chronic(Instant now, bool is_fresh, bool is_congested) {
   if (losses_ == Duration{}) is_chronic_ = false;
   const Duration most = kLossMemory * timing_.retry;
-  if (is_chronic_ || !is_serving) counts_until_ = now + most;
+  if (is_chronic_ || !is_fresh) counts_until_ = now + most;
   if (const int found = std::exchange(new_gaps_, 0); now < counts_until_ && !is_congested)
     losses_ = std::min(losses_ + found * timing_.retry, most);
   return is_chronic_ |= losses_ == most;

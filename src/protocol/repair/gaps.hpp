@@ -44,10 +44,10 @@ class Gaps {
   // a queue full for ever, and confirmations wait in it too. So a plain replica leaves twice that between its
   // own.
   void set_primary_delay(Duration delay) { quiet_ = 2 * std::min(delay, kLongestQuiet * timing_.retry / 2); }
-  // Whether it loses so many frames, for so long, that repairs cost the primary much and still leave it
-  // refusing reads. Loss from congestion does not count, since a transfer would add to it. Call it on every
-  // turn.
-  bool is_loss_chronic(Instant now, bool is_serving, bool is_congested);
+  // Whether it loses so many frames, for so long, that repairs cost the primary much and still do not keep it
+  // fresh, which means well within the bound. Loss from congestion does not count, since a transfer would add
+  // to it. Call it on every turn.
+  bool is_loss_chronic(Instant now, bool is_fresh, bool is_congested);
   bool is_lossy() const { return is_chronic_; }  // What that last said.
 
   // The gaps that begin under `limit` to ask for now, each whole. Valid until the next call.
@@ -82,7 +82,7 @@ class Gaps {
   Instant private_until_{};
 
   int new_gaps_ = 0;        // Since the last turn.
-  Instant counts_until_{};  // A while after it last refused.
+  Instant counts_until_{};  // A while after it last was not fresh.
   Duration losses_{};       // Each gap that it finds until then adds one retry time, and frames wear it down.
   Instant last_frame_{};
   bool is_chronic_ = false;

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/random.hpp"
+#include "repair/copies.hpp"
 #include "repair/gaps.hpp"
 #include "repair/scheduler.hpp"
 
@@ -159,7 +160,7 @@ TEST(Gaps, OnlyAUnicastRepairOfWhatWasLostShortensTheNextHoldoff) {
 }
 
 // Whether its loss is chronic after 100 ms of one gap in each `interval`, in which `frames` arrive.
-bool lose(Gaps& gaps, Instant from, Duration interval, bool is_serving, int frames = 50,
+bool lose(Gaps& gaps, Instant from, Duration interval, bool is_fresh, int frames = 50,
           bool is_congested = false) {
   bool is_chronic = false;
   for (Instant now = from; now < from + 100ms; now += interval) {
@@ -167,12 +168,12 @@ bool lose(Gaps& gaps, Instant from, Duration interval, bool is_serving, int fram
     const Range lost{gaps.known(), gaps.known() + 100};
     gaps.expect(lost.to);
     gaps.fill(now, lost, Arrival::unicast_repair);
-    is_chronic = gaps.is_loss_chronic(now, is_serving, is_congested);
+    is_chronic = gaps.is_loss_chronic(now, is_fresh, is_congested);
   }
   return is_chronic;
 }
 
-TEST(Gaps, LossIsChronicOnlyIfHeavyAndRepairsDoNotKeepItServing) {
+TEST(Gaps, LossIsChronicOnlyIfHeavyAndRepairsDoNotKeepItFresh) {
   Gaps gaps(kAsking, kPlain);
   EXPECT_FALSE(lose(gaps, kStart, 200us, true));
   EXPECT_FALSE(lose(gaps, kStart + 100ms, 1ms, false));
@@ -267,6 +268,25 @@ TEST(Scheduler, APrimaryThatComesLateMakesUpForItAndStillServesNodesInTurn) {
   };
   EXPECT_EQ(turn(kStart), (std::map<NodeId, int>{{7, 5}, {8, 4}}));
   EXPECT_EQ(turn(kStart + 1ms), (std::map<NodeId, int>{{7, 16}, {8, 17}}));
+}
+
+// The copies after `windows`, in each of which `nodes` drew `repairs` in turn.
+int copies_after(Copies& copies, int windows, int repairs, NodeId nodes) {
+  for (int window = 0; window < windows; window++) {
+    for (int repair = 0; repair < repairs; repair++) copies.on_repair(kVoters + repair % nodes);
+    for (int frame = 0; frame < kCopyWindow; frame++) copies.on_frame(6);
+  }
+  return copies.count();
+}
+
+TEST(Copies, AreSentOnlyWhileManyNodesDrawARepairForEachFrame) {
+  Copies copies;
+  EXPECT_EQ(copies_after(copies, 100, 100, 6), 0);
+  EXPECT_EQ(copies_after(copies, 100, kCopyWindow - 1, 60), 0);
+  EXPECT_EQ(copies_after(copies, 1, kCopyWindow, 60), 1);
+  EXPECT_EQ(copies_after(copies, 100, 100, 60), kMostCopies);
+  EXPECT_EQ(copies_after(copies, kCopyMemory, 1, 60), kMostCopies - 1);
+  EXPECT_EQ(copies_after(copies, kMostCopies * kCopyMemory, 1, 60), 0);
 }
 
 }  // namespace

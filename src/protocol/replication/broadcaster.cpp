@@ -40,6 +40,8 @@ bool Broadcaster::send(Instant now, Position last_record, Position tail) {
     transmit(now, kEveryone, frame::Kind::data, range);
     context_.counters.frames_sent++;
     context_.counters.bytes_sent += range.size();
+    send_copies(now, kEveryone, range);
+    copies_.on_frame(flow::tolerated(flow_.advice().plain_replicas));
   }
 
   if (frames == 0 && now >= next_frame(tail)) {
@@ -50,13 +52,23 @@ bool Broadcaster::send(Instant now, Position last_record, Position tail) {
   for (; !repairs_.idle() && flow_.may_repair(now); frames++) {
     const auto piece = repairs_.next(now, log.oldest());
     if (!piece) break;
-    transmit(now, piece->to, frame::Kind::repair, piece->range);
+    retransmit(now, piece->to, piece->range);
     if (piece->to == kEveryone || flow_.advice().many_are_behind)
       flow_.on_repaired(now, piece->range.size(), piece->is_urgent);
-    context_.counters.frames_retransmitted++;
-    if (piece->to != kEveryone) context_.directory[piece->to].frames_retransmitted++;
+    if (repairs_.idle()) send_copies(now, piece->to, piece->range);
   }
   return frames > 0;
+}
+
+void Broadcaster::send_copies(Instant now, NodeId to, const repair::Range& range) {
+  for (int copy = 0; copy < copies_.count() && flow_.admit_copy(now, range.size()); copy++)
+    retransmit(now, to, range);
+}
+
+void Broadcaster::retransmit(Instant now, NodeId to, const repair::Range& range) {
+  transmit(now, to, frame::Kind::repair, range);
+  context_.counters.frames_retransmitted++;
+  if (to != kEveryone) context_.directory[to].frames_retransmitted++;
 }
 
 void Broadcaster::transmit(Instant now, NodeId to, frame::Kind kind, const repair::Range& range) {
@@ -85,8 +97,8 @@ void Broadcaster::on_nack(Instant now, NodeId node, const Nack& nack, Bytes rang
     const auto asked = take<repair::Range>(ranges);
     if (!asked) break;
     const repair::Range range = asked->within({context_.log.oldest(), sent_});
-    if (!range.empty())
-      repairs_.on_nack(now, {node, range, heard, node < kVoters && range.to > context_.log.committed()});
+    const bool is_urgent = node < kVoters && range.to > context_.log.committed();
+    if (!range.empty() && repairs_.on_nack(now, {node, range, heard, is_urgent})) copies_.on_repair(node);
   }
 }
 

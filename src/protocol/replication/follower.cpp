@@ -81,6 +81,8 @@ void Follower::on_frame(Instant now, const Marks& marks, Bytes bytes, repair::Ar
   if (!hash_check_ && marks.hashed >= log.applied().position)
     hash_check_ = HashCheck{marks.hashed, marks.hash};
 
+  // A copy may fill a gap before another frame reveals it. The loss must still show.
+  context_.counters.gaps += arrival != repair::Arrival::original && marks.position == gaps_.known();
   context_.counters.gaps += gaps_.expect(marks.position);
   store(now, marks.position, bytes, arrival);
   context_.counters.gaps += gaps_.expect(marks.sent);
@@ -183,15 +185,22 @@ bool Follower::confirm(Instant now) {
   return true;
 }
 
+std::size_t Follower::apply_budget(Instant now) const {
+  constexpr std::size_t kUsual = Log::kApplyBudget;
+  if (!monitor_.was_turn_short(now)) return kUsual;
+  // A plain replica confirms nothing, so it may take a burst in one turn, while its prefetches are warm.
+  if (!context_.settings.is_voter()) return 3 * kUsual;
+  // Commits that wait for a standby's long turn come in a clump, which would make its next turn long too.
+  const Log& log = context_.log;
+  return std::clamp<std::size_t>((log.end().position - log.applied().position) / 4, kUsual / 4, kUsual);
+}
+
 bool Follower::apply(Instant now) {
   Log& log = context_.log;
   check_hash(now);
   const bool has_work = log.can_apply();
-  // A plain replica confirms nothing, so it may take a burst in one turn, while its prefetches are warm.
-  const bool may_take_more = !context_.settings.is_voter() && monitor_.was_turn_short(now);
-  const std::size_t budget = (may_take_more ? 3 : 1) * Log::kApplyBudget;
   const std::uint64_t misfits = log.misfits();
-  if (has_work && !log.apply(hash_check_ ? hash_check_->position : Position{}, budget)) {
+  if (has_work && !log.apply(hash_check_ ? hash_check_->position : Position{}, apply_budget(now))) {
     // If it is the primary's table that is wrong, the standbys depose it by then.
     if (log.misfits() != misfits) objects_until_ = now + 2 * context_.timers().election;
     context_.on_damage("a write does not fit it");
@@ -253,7 +262,8 @@ void Follower::fill_gaps(Instant now) {
   if (!is_compared()) return;
   if (!takes_log()) return request_snapshot(now);
   const bool is_voter = context_.settings.is_voter();
-  const bool is_lossy = gaps_.is_loss_chronic(now, now < context_.serves_until, monitor_.is_congested());
+  const bool is_fresh = now + context_.timers().staleness / 2 < context_.serves_until;
+  const bool is_lossy = gaps_.is_loss_chronic(now, is_fresh, monitor_.is_congested());
   const Backlog backlog{epoch_, gaps_, primary_oldest_, is_lossy, monitor_.advice().many_are_behind != 0};
   if (!catch_up_.choose_source(now, backlog) || gaps_.empty()) return;
   const Log& log = catch_up_.receiving();

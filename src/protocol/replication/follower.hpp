@@ -72,6 +72,7 @@ class Follower {
   bool take_fetched(Instant now);
   void take_records();
   bool confirm(Instant now);
+  std::size_t apply_budget(Instant now) const;
   bool apply(Instant now);
   void check_hash(Instant now);
   void report_flow(Instant now, Position before);

@@ -1,0 +1,29 @@
+#include "repair/copies.hpp"
+
+#include <algorithm>
+
+#include "base/coverage.hpp"
+#include "repair/constants.hpp"
+
+namespace tidecast::repair {
+
+void Copies::on_repair(NodeId node) {
+  repairs_++;
+  askers_[node] = true;
+}
+
+void Copies::on_frame(std::size_t few) {
+  if (++frames_ < kCopyWindow) return;
+  if (repairs_ >= frames_ && askers_.count() > few) {
+    cover<"repair: new frames are sent more than once">();
+    count_ = std::min(count_ + 1, kMostCopies);
+    quiet_windows_ = 0;
+  } else if (count_ > 0 && ++quiet_windows_ == kCopyMemory) {
+    count_--;
+    quiet_windows_ = 0;
+  }
+  askers_.reset();
+  frames_ = repairs_ = 0;
+}
+
+}  // namespace tidecast::repair
