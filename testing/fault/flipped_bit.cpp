@@ -11,7 +11,7 @@ using table::View;
 
 std::uint64_t in_header(Random& random) {
   const double kind = random.fraction();
-  if (kind < 0.6) return random.below(offsetof(Header, condition) + 1);
+  if (kind < 0.6) return random.below(offsetof(Header, last_discarded) + sizeof(Header::last_discarded));
   if (kind < 0.8) return offsetof(Header, decided) + random.below(2 * sizeof(Header::decided));
   return random.below(sizeof(Header));
 }

@@ -33,10 +33,11 @@ void Feed::copy_to_taps(Bytes records) {
   });
 }
 
-void Feed::poll_taps(const log::Point& applied, const Agreement& agreed) {
+bool Feed::poll_taps(const log::Point& applied, const Agreement& agreed) {
   const std::pair before = std::exchange(polled_, {applied.position, table_.hash()});
   // The hash that agreed at this position is no longer the table's.
   const bool has_strayed = before.first == polled_.first && before.second != polled_.second;
+  bool has_doubts = false;
   for_each_tap([&](Tap& tap, State state) {
     if (state == State::flowing && has_strayed) {
       tap.state_ = State::aborted;
@@ -52,8 +53,10 @@ void Feed::poll_taps(const log::Point& applied, const Agreement& agreed) {
     const bool is_excused = tap.purpose_ == Purpose::catch_up ||
                             (tap.purpose_ == Purpose::checkpoint && agreed.excuses_checkpoint);
     if (state == State::doubtful && (agreed.right_at >= tap.end_.position || is_excused))
-      tap.state_ = State::ended;
+      tap.state_ = state = State::ended;
+    has_doubts |= state == State::doubtful;
   });
+  return has_doubts;
 }
 
 void Feed::abort() {

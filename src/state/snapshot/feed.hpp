@@ -32,7 +32,7 @@ class Feed {
   static constexpr std::size_t kMostCatchUps = 2;
   class Tap;
 
-  explicit Feed(const table::Table& table) : table_(table) {}
+  explicit Feed(table::Table& table) : table_(table) {}
 
   // Whole records, just applied.
   void on_applied(Bytes records) {
@@ -41,7 +41,7 @@ class Feed {
   // Between records, at least every few milliseconds while the table is whole: starts and ends snapshots.
   // Every record before `applied` has been through on_applied().
   void poll(const log::Point& applied, const Agreement& agreed = {}) {
-    if (is_tapped()) poll_taps(applied, agreed);
+    table_.set_hash_in_doubt(is_tapped() && poll_taps(applied, agreed));
   }
   // The table is about to be cleared, or the node is stopping: snapshots under way or waiting fail.
   void abort();
@@ -52,11 +52,12 @@ class Feed {
  private:
   bool is_tapped() const { return tap_count_.load(std::memory_order_relaxed) != 0; }
   void copy_to_taps(Bytes records);
-  void poll_taps(const log::Point& applied, const Agreement& agreed);
+  // True if one is left doubtful.
+  bool poll_taps(const log::Point& applied, const Agreement& agreed);
   template <class Visit>
   void for_each_tap(const Visit& visit);
 
-  const table::Table& table_;
+  table::Table& table_;
   std::pair<Position, std::uint64_t> polled_;  // With the table's hash there.
   std::atomic<std::size_t> tap_count_{0};
   // In the order of their purposes.

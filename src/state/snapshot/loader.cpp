@@ -28,7 +28,7 @@ std::optional<log::Point> Loader::load(const BlockReader::Block& block) {
   switch (kind) {
     case BlockKind::start:
       replayed_ = block.as_point<log::Point>();
-      table_.clear();
+      table_.clear_for_load();
       return std::nullopt;
     case BlockKind::entries:
       if (loaded_since_replay_ >= table_.capacity() / kRunsToFill) replay_omitted();

@@ -86,6 +86,12 @@ TEST_F(Damage, APutOrARemovalFindsAnyFlippedBitOfWhatItReplaces) {
   }
 }
 
+TEST_F(Damage, ClearingAnEmptyTableEmptiesItsIndex) {
+  flip(View::slot_offset(3), 5);
+  table.clear();
+  EXPECT_TRUE(table.verify());
+}
+
 TEST_F(Damage, ARewindDoesNotGoByTheHeader) {
   fill();
   const Totals published = table.latest();
@@ -137,13 +143,14 @@ TEST_F(Damage, AnyFieldOfTheHeaderThatCanMisleadIsFoundAndWrittenAgain) {
   const std::pair<std::size_t, std::size_t> fields[] = {{offsetof(Header, identity), sizeof(Identity)},
                                                         {offsetof(Header, hasher), sizeof(Hasher)},
                                                         {offsetof(Header, stride), 8},
-                                                        {offsetof(Header, deadline_ns), 8},
-                                                        {offsetof(Header, applied), 8},
-                                                        {offsetof(Header, last_discarded), 8},
+                                                        {offsetof(Header, stride_inverted), 8},
+                                                        {offsetof(Header, deadline_ns), 16},
+                                                        {offsetof(Header, applied), 16},
+                                                        {offsetof(Header, last_discarded), 16},
                                                         {offsetof(Header, condition), 1},
                                                         {offsetof(Header, compacted), 8},
                                                         {offsetof(Header, stripes) + 800, 8},
-                                                        {offsetof(Header, decided), 16}};
+                                                        {offsetof(Header, decided), 32}};
   const std::uint64_t key_hash = hash_in(table, name_of(1));
   for (const auto& [offset, size] : fields) {
     for (std::size_t byte = offset; byte < offset + size; ++byte) {
@@ -231,6 +238,40 @@ TEST_F(DamagedReads, NoBitOfAnEntryItsSlotOrTheHasherMakesOneWrong) {
   }
 }
 
+// Every value of each of its bytes, and then zeros, ones and noise over each half and the whole.
+std::vector<std::uint64_t> spoilt(std::uint64_t word, Random& random) {
+  std::vector<std::uint64_t> words;
+  for (int shift = 0; shift < 64; shift += 8)
+    for (std::uint64_t bits = 1; bits < 256; ++bits) words.push_back(word ^ bits << shift);
+  for (const std::uint64_t part : {0xffffffffULL, ~0xffffffffULL, ~0ULL}) {
+    words.insert(words.end(), {word & ~part, word | part});
+    for (int noise = 0; noise < 100; ++noise) words.push_back(word ^ (random.next() & part));
+  }
+  return words;
+}
+
+TEST_F(DamagedReads, NorDoSeveralBitsOfASlotOrOfTheStride) {
+  table.set_secret({1, 2});
+  fill();
+  for (int key = 0; key < kKeys; key += 4) {
+    const std::string name = name_of(key);
+    const std::string_view wanted = name;
+    for (const std::uint64_t offset : {View::slot_offset(place_of(key).index), offsetof(Header, stride)}) {
+      const std::uint64_t word = peek(at(offset));
+      for (const std::uint64_t other : spoilt(word, random)) {
+        if (other == 0 && offset >= kIndexOffset) continue;  // That is an empty slot, but not in a file.
+        poke(at(offset), other);
+        const Reading reading = viewer.read(Clock::now(), 0, {&wanted, 1});
+        ASSERT_TRUE(!reading || reading.values[0]) << std::hex << offset << ' ' << (word ^ other);
+        Lister lister;
+        const Listing page = lister.list(table.view(), Clock::now(), name, 0);
+        ASSERT_TRUE(!page || page.cursor != 0 || page.values.size() == 1) << std::hex << (word ^ other);
+      }
+      poke(at(offset), word);
+    }
+  }
+}
+
 TEST_F(DamagedReads, NorDoesABitOfASlotThatARemovalPassesOver) {
   for (std::size_t bit = 0; bit < 64; ++bit) {
     SCOPED_TRACE(bit);
@@ -278,7 +319,7 @@ TEST_F(DamagedReads, NorDoesASlotThatHasComeToNameAnOldCopyOfItsKey) {
 }
 
 // The table is a primary's. Its published state has discarded numbers, and it has removed a key since.
-TEST_F(DamagedReads, NorDoesABitOfTheNumbersInTheHeader) {
+TEST_F(DamagedReads, NorDoesDamageToTheNumbersInTheHeader) {
   fill();
   table.discard({2}, {4});
   table.publish({5});
@@ -291,22 +332,28 @@ TEST_F(DamagedReads, NorDoesABitOfTheNumbersInTheHeader) {
   table.remove(user(name), {6});
   table.end_writes({6});
   const std::size_t stripe = View::stripe_of(table.view().home(hash_in(table, name)));
-  for (const std::size_t word :
-       {offsetof(Header, deadline_ns), offsetof(Header, applied), offsetof(Header, last_discarded),
-        offsetof(Header, decided), offsetof(Header, stripes) + stripe * sizeof(Mark)}) {
-    for (std::size_t bit = 0; bit < 64; ++bit) {
-      SCOPED_TRACE(fmt::format("bit {} at {}", bit, word));
-      flip(word, bit);
-      const Reading nothing = viewer.read(now, 0, {});
-      EXPECT_TRUE(!nothing || nothing.sequence == 5);
-      EXPECT_FALSE(viewer.read(now + 1ms, 0, {}));
-      EXPECT_FALSE(viewer.read(now, 3, {}));
-      EXPECT_FALSE(viewer.read(now, 0, {&removed, 1}));
-      const Listing page = Lister().list(table.view(), now, "none", 0);
-      EXPECT_FALSE(page);
-      flip(word, bit);
-    }
+  const auto expect_no_wrong_read = [&](std::size_t offset, std::uint64_t other) {
+    const std::uint64_t word = peek(at(offset));
+    SCOPED_TRACE(fmt::format("bits {:x} at {}", word ^ other, offset));
+    poke(at(offset), other);
+    const Reading nothing = viewer.read(now, 0, {});
+    // A read of no keys is right at any number that has been reached.
+    EXPECT_TRUE(!nothing || nothing.sequence == 5 ||
+                (!std::has_single_bit(word ^ other) && nothing.sequence < 5));
+    EXPECT_FALSE(viewer.read(now + 1ms, 0, {}));
+    EXPECT_FALSE(viewer.read(now, 3, {}));
+    EXPECT_FALSE(viewer.read(now, 0, {&removed, 1}));
+    const Listing page = Lister().list(table.view(), now, "none", 0);
+    EXPECT_TRUE(!page || (!std::has_single_bit(word ^ other) && page.cursor != 0));
+    poke(at(offset), word);
+  };
+  for (const std::size_t offset : {offsetof(Header, deadline_ns), offsetof(Header, applied),
+                                   offsetof(Header, last_discarded), offsetof(Header, decided)}) {
+    for (const std::uint64_t other : spoilt(peek(at(offset)), random))
+      if (!HasFailure()) expect_no_wrong_read(offset, other);
   }
+  const std::size_t mark = offsetof(Header, stripes) + stripe * sizeof(Mark);
+  for (std::size_t bit = 0; bit < 64; ++bit) expect_no_wrong_read(mark, peek(at(mark)) ^ 1ULL << bit);
 }
 
 TEST_F(DamagedReads, NorDoesABitOfALargeValue) {

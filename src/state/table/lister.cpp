@@ -39,9 +39,8 @@ constexpr Reading kBadCursor{.refusal = Refusal::invalid, .reason = "bad_cursor"
 
 // For the slot at `index`, which is `walked` slots after the first of a run.
 bool is_of_another_run(const View& view, std::uint64_t index, std::uint64_t walked) {
-  const std::uint64_t distance = view.slot(index).distance();
-  if (distance < Slot::kFar) return walked - distance >= View::kStripeSlots;
-  return walked < Slot::kFar || true_distance(view, index);
+  const std::optional<std::uint64_t> distance = true_distance(view, index);
+  return distance && walked - *distance >= View::kStripeSlots;
 }
 
 }  // namespace
@@ -77,7 +76,7 @@ Listing Lister::list(const View& view, Instant now, std::string_view prefix, std
   if ((!is_last && next <= place) || header.generation.load(std::memory_order_acquire) != generation ||
       header.last_discarded.load(std::memory_order_acquire) != last_discarded)
     return {Viewer::stale(view, now, Viewer::kBusy)};
-  if (!Mark::is_intact(sequence | last_discarded | header.stride))
+  if (!Mark::is_intact(sequence | last_discarded) || !header.has_sound_hashing())
     return {Viewer::stale(view, now, name(Condition::damaged))};
   // The earlier pages may lack a key whose removal was discarded, or have been in another order.
   if (!is_ours) return {kBadCursor};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <bit>
 #include <cstdint>
@@ -37,5 +38,32 @@ class Sealed {
 
 // The number of a write.
 using Mark = Sealed<std::uint64_t>;
+
+// The way in which a wrong number can only make a reader refuse.
+enum class Safer { lower, higher };
+
+// A Sealed word and its inverse, for a number that a reader believes by itself. Parity misses half of all
+// damage to several bits. Where the two differ, as they also do during a store, it loads the safer.
+template <class T, Safer kSafer>
+class Twinned {
+ public:
+  [[gnu::always_inline]] T load(std::memory_order order = std::memory_order_seq_cst) const {
+    const std::uint64_t first = first_.load(order), second = ~inverse_.load(order);
+    if (!Mark::is_intact(first)) [[unlikely]]
+      return static_cast<T>(first);
+    return static_cast<T>(kSafer == Safer::lower ? std::min(first, second) : std::max(first, second));
+  }
+  [[gnu::always_inline]] void store(T value, std::memory_order order = std::memory_order_seq_cst) {
+    inverse_.store(~static_cast<std::uint64_t>(value), order);
+    first_.store(static_cast<std::uint64_t>(value), order);
+  }
+  // Whether both words have that number.
+  bool holds(T value) const { return first_ == static_cast<std::uint64_t>(value) && ~inverse_ == first_; }
+  operator T() const { return load(); }  // NOLINT(google-explicit-constructor): as std::atomic.
+
+ private:
+  Mark first_;
+  std::atomic<std::uint64_t> inverse_{UINT64_MAX};
+};
 
 }  // namespace tidecast::table

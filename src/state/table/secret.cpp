@@ -28,6 +28,7 @@ void Fixtures::set_secret(SlotSecret secret) {
 void Fixtures::store_hashing(Header& header) const {
   header.hasher = hasher;
   header.stride.store(stride, std::memory_order_relaxed);
+  header.stride_inverted.store(~stride, std::memory_order_relaxed);
   header.secrets.store(unused_number(), std::memory_order_release);
 }
 

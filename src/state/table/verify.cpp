@@ -6,11 +6,19 @@
 namespace tidecast::table {
 namespace {
 
-// For a slot that has the wanted key's bits of the hash.
-bool is_of_another_key(const View& view, Slot slot) {
-  KeyCopy key;
-  return view.copy_key(slot.offset(), key) && slot.matches(view.key(key.key()).hash) &&
-         has_true_head(view, slot.offset(), key.shape);
+// Each slot on the way must agree in every bit with the key that it names. That key could be the wanted one,
+// damaged, only if the slot has the wanted bits of the hash.
+bool has_only_other_keys(const View& view, const Key& key) {
+  std::uint64_t index = view.home(key.hash);
+  for (std::uint64_t left = view.slots(); left > 0; --left, index = view.after(index)) {
+    const Slot slot = view.slot(index);
+    if (view.is_vacant(slot)) break;
+    if (!true_distance(view, index)) return false;
+    if (Shape shape; slot.matches(key.hash) &&
+                     !(view.load_shape(slot.offset(), shape) && has_true_head(view, slot.offset(), shape)))
+      return false;
+  }
+  return true;
 }
 
 }  // namespace
@@ -38,21 +46,13 @@ std::optional<std::uint64_t> hash_if_whole(const View& view, std::uint64_t offse
   return is_sound ? std::optional(view.key(key.key()).hash) : std::nullopt;
 }
 
-// The key's slot would have its hash's bits, its distance and its entry's offset. Any two give it away.
+// The removal of another key can spoil a try, and leaves no mark in this key's stripe. Damage spoils them
+// all.
 bool is_truly_missing(const View& view, const Key& key) {
-  std::uint64_t index = view.home(key.hash);
-  for (std::uint64_t distance = 0; distance < view.slots(); ++distance, index = view.after(index)) {
-    const Slot slot = view.slot(index);
-    if (view.is_vacant(slot)) break;
-    const std::uint64_t entry = slot.offset();
-    if (!slot.is_even() || entry < view.first_entry() || entry > view.size() - kTailBytes) return false;
-    if (slot.matches(key.hash)) {
-      if (!is_of_another_key(view, slot)) return false;
-    } else if (Shape shape; slot.bits == slot.at_distance(distance).bits && view.holds(entry, key, shape)) {
-      return false;
-    }
-  }
-  return view.header().hasher.is_sound() && Mark::is_intact(view.header().stride);
+  constexpr int kTries = 64;
+  for (int tries = 0; tries < kTries; ++tries)
+    if (has_only_other_keys(view, key)) return view.header().has_sound_hashing();
+  return false;
 }
 
 }  // namespace tidecast::table

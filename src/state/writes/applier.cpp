@@ -103,7 +103,7 @@ bool Applier::follow(const Plan& plan, std::span<Plan::Step> steps, std::uint64_
                      bool skip_misfits) {
   const Plan::Step* const end = steps.data() + steps.size();
   for (Plan::Step* step = steps.data(); step != end;) {
-    if (step->action == Plan::Action::usual_patch) {
+    if (step->action == Plan::Action::usual_patch && !table_.verifies_changes()) {
       const bool is_outdated = guessed != table_.compactions();
       if (is_outdated) step->guess = table_.view().guess(step->hash);
       Plan::Step* const left = patch_run(table_, step, is_outdated ? step + 1 : end, plan.header().previous);
