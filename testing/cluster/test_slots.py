@@ -71,6 +71,17 @@ def test_a_restored_cluster_has_another_order_and_refuses_the_old_cursors(lab, t
     assert_refuses(lab, cursor)
 
 
+def test_a_recovered_cluster_refuses_the_old_cursors_however_few_numbers_it_discards(lab, tmp_path):
+    fill(lab)
+    cursor, _ = page(lab, 5, 0)
+    order = listing(lab)
+    folders = lose_voters(lab, tmp_path / "old")
+    tidecast("recover", "--accept-loss", "--data", shutil.move(tmp_path / "old" / "0", folders[0]))
+    start_voters(lab, folders)
+    assert len(set(listing(lab)[:500]) & set(order[:500])) < 150  # So it has a new secret.
+    assert_refuses(lab, cursor)
+
+
 def test_the_order_outlasts_a_new_cluster_key_and_the_loss_of_every_process(lab, tmp_path):
     fill(lab)
     before = [pages(lab, node) for node in range(7)]

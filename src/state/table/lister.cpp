@@ -64,7 +64,9 @@ Listing Lister::list(const View& view, Instant now, std::string_view prefix, std
   const std::uint64_t least_hash = place << kPlaceShift;
   const std::uint64_t first = view.rank(least_hash) / View::kStripeSlots * View::kStripeSlots;
   std::uint64_t end = first;
-  while (end < view.slots() && end - first < kMostSlots && !is_page_full() && list_run(view, end, prefix))
+  // The first run may be the one that filled the last page.
+  const auto has_room = [&] { return end - first <= View::kStripeSlots || !is_page_full(); };
+  while (end < view.slots() && end - first < kMostSlots && has_room() && list_run(view, end, prefix))
     end += View::kStripeSlots;
 
   // Every hash under `next` has its rank before `end`.

@@ -73,7 +73,9 @@ std::shared_ptr<const MappedTable> MappedTable::open(const std::filesystem::path
   std::erase_if(mapped(), [](const auto& entry) { return entry.second.expired(); });
   std::weak_ptr<const MappedTable>& known = mapped()[{status.st_dev, status.st_ino}];
   std::shared_ptr<const MappedTable> table = known.lock();
-  if (!table || table->has_let_go_) known = table = std::make_shared<const MappedTable>(fd.get(), identity);
+  // The word that names the clock may have been damaged when it was last read.
+  if (!table || table->has_let_go_ || table->clock_ != identity.clock)
+    known = table = std::make_shared<const MappedTable>(fd.get(), identity);
   return table;
 }
 

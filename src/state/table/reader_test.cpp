@@ -300,6 +300,17 @@ TEST_F(ReaderTest, ATableFromAnotherBootNeverServes) {
   expect_new_life_is_read(reader);
 }
 
+TEST_F(ReaderTest, OneThatOpenedAtADamagedClockReadsOnceThatIsMended) {
+  Table table(file, kCapacity);
+  overwrite(offsetof(Identity, clock), 1);
+  Reader reader = Reader::open(file);
+  EXPECT_EQ(reader.read({}).reason, "other_clock");
+  table.clear();
+  serve(table);
+  std::this_thread::sleep_for(5ms);
+  EXPECT_TRUE(reader.read({}));
+}
+
 TEST_F(ReaderTest, RejectsWhatIsNotAWholeTable) {
   expect_unreadable("No such file");
   const std::vector<std::tuple<std::size_t, std::uint64_t, const char*>> damages{

@@ -44,6 +44,29 @@ TEST(Secret, KeysChosenForOneSlotAreSpreadInAnyOtherTable) {
   }
 }
 
+// A page starts with the run in which the one before ended.
+TEST(Secret, ARunThatFillsAPageDoesNotStopAListing) {
+  Table table(1 << 20);
+  std::string key(kMaxKeyBytes, 'k');
+  for (std::uint32_t number = 0; table.keys() < 130; ++number) {
+    std::memcpy(key.data(), &number, sizeof number);
+    if (table.view().rank(hash_in(table, key)) / View::kStripeSlots != 2) continue;
+    ASSERT_TRUE(table.put(user(key), {}, {1}));
+  }
+  table.publish({1});
+  serve(table);
+  Lister lister;
+  std::size_t listed = 0;
+  std::uint64_t cursor = 0;
+  do {
+    const Listing page = lister.list(table.view(), Clock::now(), "", cursor);
+    ASSERT_TRUE(page) << page.reason;
+    listed += page.values.size();
+    cursor = page.cursor;
+  } while (cursor != 0);
+  EXPECT_EQ(listed, table.keys());
+}
+
 // It keeps only the keys of a listing's first page, whose hashes are the lowest.
 TEST(Secret, AWriterThatCanListBuildsNoLongRun) {
   Table table(1 << 20);
