@@ -109,7 +109,12 @@ bool Fetch::give_snapshot() {
     is_written_ = writer_->step(pipe_.sink()) == Step::done;
     in_flight_ += pipe_.unread().size() - before;
     has_begun_ |= pipe_.unread().size() > before;
-    if (is_written_) writer_.reset();
+    if (is_written_) {
+      const log::Point& end = writer_->end();
+      has_wrong_hash_ = had_damaged_donor_ &&
+                        cluster_.oracle.find(end.epoch, end.sequence).fate.hash != writer_->end_hash();
+      writer_.reset();
+    }
   }
   if (in_flight_ == 0) return false;
   carry();

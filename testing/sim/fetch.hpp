@@ -20,8 +20,8 @@ class Fetch {
         Position position);
 
   bool is_from(const Process& donor) const { return donor_ == &donor; }
-  // Then its snapshot may be refused.
-  bool had_damaged_donor() const { return had_damaged_donor_; }
+  // Its snapshot ends with a hash that is not that write's, since the donor has patched damaged bytes.
+  bool has_wrong_hash() const { return has_wrong_hash_; }
   // Moves a piece, if one is due.
   void step();
   Instant due() const { return due_; }
@@ -53,7 +53,7 @@ class Fetch {
   Pipe pipe_;
   std::size_t in_flight_ = 0;  // Of the bytes in the pipe.
   std::unique_ptr<snapshot::SnapshotWriter> writer_;
-  bool is_written_ = false, had_damaged_donor_ = false;
+  bool is_written_ = false, has_wrong_hash_ = false, had_damaged_donor_ = false;
   bool is_in_memory_ = false;  // The log has come from the donor's ring, so it may stand inside a record.
   std::optional<log::FetchEnd> end_;
   Instant due_, heard_, stalled_until_{};

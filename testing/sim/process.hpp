@@ -139,8 +139,7 @@ class Process final : public Port, public replication::Host {
   std::uint64_t clock_faults_ = 0;
   Instant last_scrub_ = last_turn_;
   bool has_flipped_bit_ = false;
-  bool is_flip_in_blank_table_ = false;  // A load does not write such a table's index afresh.
-  bool had_damaged_donor_ = false;       // For a snapshot that ended in this turn.
+  bool had_wrong_hash_ = false;  // For a snapshot that ended in this turn.
 };
 
 }  // namespace tidecast::sim
