@@ -7,6 +7,7 @@ The outside check of 0.6.0, on the clients.
 ## How it showed
 
 In 16 MiB, 120 clients stalled inside large requests, gave up after 5 s and tried again. Another client's write of 200 kB waited 8.4 s, where K32 allows 2 to 4.
+That was on busy cores. On quiet ones the script did not differ from its control, so its finder called it a lead. In another run, pipelines waited 28 s with a single eviction.
 
 ## Cause
 

@@ -49,13 +49,9 @@ void Connection::tidy_memory() {
   if (memory_held() == 0) grant.end_pass();
 }
 
+// A thread that is short of CPU may not have come round to what the client has sent.
 bool Connection::waits_for_node() {
-  const bool has_writes_out = session_.replies().awaited() > 0;
-  // A thread that is short of CPU may not have come round to what the client has sent.
-  const bool is_due = wait_ == Wait::turn || (wait_ == Wait::input && socket_.bytes_in_kernel() > 0);
-  return session_.replies().ready().empty() &&
-         (is_due || wait_ == Wait::memory || wait_ == Wait::channel ||
-          (has_writes_out && (wait_ == Wait::answers || wait_ == Wait::progress)));
+  return session_.replies().ready().empty() && (wait_ != Wait::input || socket_.bytes_in_kernel() > 0);
 }
 
 Wait Connection::serve() {

@@ -98,6 +98,20 @@ TEST_F(SmallBudget, HoardersAreEvictedThoughSomeRequestsGetThrough) {
   for (std::jthread& writer : writers) writer.request_stop();
 }
 
+TEST_F(SmallBudget, AReadThatWaitsForTheNodeIsNoHoarder) {
+  const TestClient reader = connect();
+  reader.expect("PATIENCE 60000000\n", "+OK\r\n");
+  std::vector<std::string> words(200, std::string(1000, 'k'));
+  words[0] = "READAFTER";
+  words[1] = "1";
+  reader.send(request(words));  // It holds more than any of the others.
+  const TestClient writer = connect();
+  const auto hoarders = stall(140, 70'000, writer);
+  ASSERT_TRUE(eventually([&] { return evicted() > 0; }));
+  writer.expect("PUT k v\n", ":1\r\n");
+  EXPECT_EQ(reader.line(), "*199");
+}
+
 TEST_F(SmallBudget, HoardersOfSmallBlocksAreEvictedToo) {
   config.clients.buffer_memory = 1 << 20;
   const TestClient honest = connect();
