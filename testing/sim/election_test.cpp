@@ -360,7 +360,7 @@ TEST_F(NewReplica, IsSavedByAPrimaryThatStops) {
 
 TEST_F(NewReplica, IsSavedByAPrimaryThatIsKilled) {
   kill(0);
-  expect_open_bug("K175", [&] { EXPECT_TRUE(is_saved()); });
+  EXPECT_TRUE(is_saved());
 }
 
 TEST_F(Directed, EveryVoterLearnsOfAReplicaThatOnlyAStandbyHasSaved) {

@@ -24,10 +24,6 @@ void HealthCheck::on_beacon(Instant now, NodeId sender, const health::Beacon& be
   if (const auto present = take<health::Roll::Present>(tail)) roll_.on_present(now, *present);
 }
 
-void HealthCheck::call_roll() {
-  present({}).ever.for_each([&](NodeId replica) { roll_.add(replica); });
-}
-
 void HealthCheck::on_take_over(Epoch epoch, std::uint16_t wait) {
   handed_ = epoch.next();
   if (wait > 0) wait_.inherit(handed_, wait);
@@ -74,10 +70,7 @@ void HealthCheck::send_beacon(Instant now, const Role& role) {
   next_beacon_ = Instant((number + 1) * interval);
   if (!role.is_member) return;
   trial_commits_.on_sent(number);
-  if (role.primary) {
-    wait_.lead(now, role.epoch);
-    call_roll();
-  }
+  if (role.primary) wait_.lead(now, role.epoch);
   const NodeId node = context_.settings.node, primary = role.heard.value_or(kEveryone);
   const std::size_t backers =
       count_nodes(now, primary, [&](const health::Hearing& hearing) { return hearing.better >> node & 1; });

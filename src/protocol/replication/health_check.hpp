@@ -32,8 +32,7 @@ class HealthCheck {
   // The plain replicas that any primary of this cluster is known to have heard.
   const std::vector<NodeId>& replicas() const { return roll_.ever(); }
 
-  // As primary, with each beacon and as its reign ends: adds the replicas that it has heard.
-  void call_roll();
+  void enroll(NodeId replica) { roll_.add(replica); }
   void on_beacon(Instant now, NodeId sender, const health::Beacon& beacon, Bytes tail);
   void on_echo(Instant now, NodeId sender, const health::Echo& echo) {
     trial_commits_.on_echo(now, sender, echo.number);

@@ -166,7 +166,11 @@ void Peer::on_probe(Instant now, NodeId sender, const Probe& probe) {
   entry.heard = now;
   entry.lag_writes = std::max(context_.log.applied().sequence, probe.report.applied) - probe.report.applied;
   if (!primary_) return;
-  primary_->on_probe(now, sender, probe);
+  // Without its nonce in the answer, a replica follows the log but cannot serve, and asks again. So no crash
+  // forgets one that serves.
+  const bool is_new = sender >= kVoters && !std::ranges::binary_search(durable_replicas_, sender);
+  if (is_new) health_.enroll(sender);
+  primary_->on_probe(now, sender, is_new ? Probe{} : probe);
   health_.on_report(now, probe.report, *primary_);
 }
 
