@@ -14,19 +14,21 @@ Without a primary, a voter lists the reports of empty nodes for `status`. The ne
 
 ## Fix
 
-Only a replica that has reported as a member of this cluster goes on the roll. A primary brings the roll up to date with each beacon, and as its reign ends.
+Only a replica that has reported as a member of this cluster goes on the roll, and the primary puts it there at its first report. Until that is synced, the primary's welcomes leave out the replica's nonce.
+So it follows the log, but cannot bound its clock or serve a read, and no crash forgets a replica that has served.
 
 ## Test
 
-`Directed.AReplicaThatNeverJoinedIsNotOnTheRoll` fails without the fix, and `NewReplica.IsSavedByAPrimaryThatStops` without its second half. `NewReplica.IsSavedByAPrimaryThatIsKilled` is expected to fail.
+`Directed.AReplicaThatNeverJoinedIsNotOnTheRoll` fails without the first half, and `NewReplica.IsSavedByAPrimaryThatStops` and `NewReplica.IsSavedByAPrimaryThatIsKilled` without the second. The last was an expected failure until the fix.
 
 ## Cost
 
-None.
+A replica that the cluster has never had serves one sync and one more probe later.
 
 ## Tries and wrong guesses
 
 At first a member reached the roll only with the primary's next beacon, so one could serve and be forgotten by a primary that stopped just then. `test_replicas_that_are_cut_off_while_the_voters_grow_carry_on` found that. The replicas' earlier reports as empty nodes had hidden the gap.
 
-Saving the roll at a member's first report would also narrow the gap for a primary that is killed, which is one beacon, or 10 ms, and lasts until that replica reports to the next. That was built. The earlier sync moved `AllServeAgainAfterTheSwitchHeld…` onto one of
-[K39](K39-scenarios-fail-on-other-seeds.md)'s misses, with 2.14% of reads refused for 2%, so it waits for that bug's fix.
+Saving the roll at the first report, with no wait, only narrowed the gap to one sync.
+
+Giving no welcome at all until the sync made a new cluster's replica miss the first writes and load a snapshot, which `Loading.WritesThatTheBroadcastLostComeFromAStandby` showed.

@@ -1,5 +1,4 @@
 // What a change of primary costs, and what the deposed primary tells its clients.
-#include "base/test_open_bug.hpp"
 #include "sim/test_directed.hpp"
 
 namespace tidecast::sim {
@@ -94,7 +93,7 @@ TEST_F(Deposed, APrimaryAnswersThoughTheNextHasForgottenItsEpoch) {
   });
   run(3);
   stall(0);
-  expect_open_bug("K98", [&] { EXPECT_EQ(answer_to(*lost), Status::not_primary); });
+  EXPECT_EQ(answer_to(*lost), Status::not_primary);
 }
 
 TEST_F(Deposed, APrimaryAnswersAfterMoreEpochsThanAHistoryHolds) {

@@ -35,6 +35,7 @@ void Outline::add(const Excerpt& excerpt) {
   const auto starts = excerpt.starts;
   if (starts.empty()) return;
   if (excerpt.is_oldest) oldest_ = starts.front();
+  if (excerpt.reign.start.epoch != Epoch{}) stretches_.try_emplace(excerpt.reign.start.epoch, excerpt.reign);
   for (std::size_t index = 0; index + 1 < starts.size(); index++)
     stretches_.try_emplace(starts[index].epoch, starts[index], starts[index + 1]);
   if (starts.back().epoch == epoch_)
@@ -43,7 +44,7 @@ void Outline::add(const Excerpt& excerpt) {
 
 std::optional<Shared> Outline::compare(std::span<const EpochStart> own, Position end) {
   for (const EpochStart& start : std::views::reverse(own)) {
-    if (oldest_ && start.epoch < oldest_->epoch) {
+    if (oldest_ && start.epoch < oldest_->epoch && !stretches_.contains(start.epoch)) {
       end = std::min(end, oldest_->position);
       break;
     }

@@ -15,6 +15,7 @@ namespace tidecast::log {
 struct Excerpt {
   std::span<const EpochStart> starts;
   bool is_oldest = false;  // The log's node knows of none before them.
+  Stretch reign;           // The last of the node that asks, which may be before them too, or zeros.
 };
 
 // The epochs of a node's own log, oldest first, with none left out.
@@ -60,11 +61,6 @@ class Outline {
   Epoch question() const { return question_; }
 
  private:
-  // An epoch, and the start of the next.
-  struct Stretch {
-    EpochStart start, next;
-  };
-
   Epoch epoch_;
   std::map<Epoch, Stretch> stretches_;
   std::optional<EpochStart> oldest_;

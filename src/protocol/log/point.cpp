@@ -30,7 +30,12 @@ void Point::advance(const Record& record) {
   }
   if (opens) {
     const auto opening = load<Opening>(record.body.data());
-    history.push({header.epoch, position, opening.tag});
+    const EpochStart start{header.epoch, position, opening.tag};
+    if (history.size > 0) {
+      const EpochStart& ended = history.entries().back();
+      reigns[primary_of(ended.tag)] = {ended, start};
+    }
+    history.push(start);
     roster = opening.roster;
   } else if (header.kind == RecordKind::joining) {
     roster = load<Roster>(record.body.data());
@@ -42,10 +47,10 @@ void Point::advance(const Record& record) {
   epoch = header.epoch;
 }
 
-Buffer migrate_point(Bytes stored, std::size_t offset) {
+Buffer migrate_point(Bytes stored, std::size_t offset, std::size_t size) {
   Buffer migrated(stored.begin(), stored.end());
-  const auto at = static_cast<std::ptrdiff_t>(std::min(offset + offsetof(Point, capacity), stored.size()));
-  migrated.insert(migrated.begin() + at, sizeof(Point::capacity), std::byte{});
+  const auto at = static_cast<std::ptrdiff_t>(std::min(offset + size, stored.size()));
+  migrated.insert(migrated.begin() + at, sizeof(Point) - size, std::byte{});
   return migrated;
 }
 

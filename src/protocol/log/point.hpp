@@ -15,6 +15,18 @@ struct EpochStart {
   bool operator==(const EpochStart&) const = default;
 };
 
+// An epoch, and the start of the next.
+struct Stretch {
+  EpochStart start, next;
+};
+
+// An opening's tag is random, but for naming the voter that wrote it. That of a restore, or from before version
+// 4, names any voter. None of them can have writes in doubt from before such an opening.
+constexpr std::uint64_t tag_for(NodeId primary, std::uint64_t random) {
+  return random / 8 / kVoters * kVoters + primary;
+}
+constexpr NodeId primary_of(std::uint64_t tag) { return tag % kVoters; }
+
 // A log's newest epochs, oldest first. Two logs that share an entry are equal as far as both stay in it.
 struct History {
   static constexpr std::size_t kMost = 48;  // Fits in a frame.
@@ -39,12 +51,19 @@ struct Point {
   Roster roster{};
   History history;
   std::uint64_t capacity = 0;  // Of the cluster's tables, in bytes. Zero until its log sets one.
+  // The last epoch that each voter led and that has ended. A primary that slept through more epochs than a
+  // history holds learns from its own how much of its log was kept.
+  std::array<Stretch, kVoters> reigns{};
 
   // Moves past `record`. Throws if it does not follow this point.
   void advance(const Record& record);
 };
 
-// Stored bytes of format version 1, whose point at `offset` ends before `capacity`, as they would be now.
-Buffer migrate_point(Bytes stored, std::size_t offset);
+// A point ends before `capacity` in format version 1, and before `reigns` up to version 3.
+constexpr std::size_t point_bytes(std::uint32_t version) {
+  return version == 1 ? offsetof(Point, capacity) : version <= 3 ? offsetof(Point, reigns) : sizeof(Point);
+}
+// Stored bytes whose point at `offset` has only `size` bytes, as they would be now.
+Buffer migrate_point(Bytes stored, std::size_t offset, std::size_t size);
 
 }  // namespace tidecast::log

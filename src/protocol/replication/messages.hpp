@@ -5,6 +5,7 @@
 #include "flow/messages.hpp"
 #include "freshness/stamp.hpp"
 #include "health/messages.hpp"
+#include "log/point.hpp"
 #include "repair/range.hpp"
 #include "table/condition.hpp"
 
@@ -111,6 +112,7 @@ struct Welcome {
   Address snapshot_donor;
   std::uint16_t is_oldest = 0;  // The primary knows of no epoch before the excerpt.
   SlotSecret secret;            // Of the primary's table, and so the cluster's.
+  log::Stretch reign;           // The last that the receiver has had in the primary's log, or zeros.
 };
 
 struct TakeOver {

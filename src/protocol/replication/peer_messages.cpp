@@ -82,7 +82,7 @@ bool Peer::dispatch(Instant now, const frame::Message& message) {
       const auto history = log::History::of(message.tail());
       if (history.size == 0 || history.entries().back().epoch > welcome.epoch) return false;
       if (!accept_primary(now, message, welcome.epoch)) return true;
-      follower_->on_welcome(now, welcome, {history.entries(), welcome.is_oldest != 0});
+      follower_->on_welcome(now, welcome, {history.entries(), welcome.is_oldest != 0, welcome.reign});
       health_.on_welcome();
       return true;
     }

@@ -64,10 +64,14 @@ class BlockReader {
       if (body.size() != sizeof(T)) fail("the snapshot is malformed: a block has the wrong size");
       return load<T>(body.data());
     }
-    // For a T that begins with a point, which version 1 stored shorter.
+    // For a T that begins with a point, which earlier versions stored shorter.
     template <Plain T>
     T as_point() const {
-      return body.size() == sizeof(T) ? as<T>() : Block{kind, log::migrate_point(body, 0)}.as<T>();
+      for (const std::size_t size : {log::point_bytes(1), log::point_bytes(3)}) {
+        if (body.size() + sizeof(log::Point) == sizeof(T) + size)
+          return Block{kind, log::migrate_point(body, 0, size)}.as<T>();
+      }
+      return as<T>();
     }
   };
   // Both throw on damage. The body is valid until the next read().
