@@ -16,16 +16,27 @@ The promise named the newest segment, but not where the log ended in it.
 
 A clean stop saves the promise once more, with the log's end. A start and `inspect` then miss the last batch. Both labels hold the same vote afterwards, so damage to one of them loses nothing either.
 
-**After a crash it is open.** Take a voter that lost power while it wrote a batch, and one that synced that batch, crashed, and later had the same bytes damaged. Their folders are equal, and the first must start. Only a second sync before each confirmation could tell them apart, and its own record would then be the last thing written. The voter counts as having an old disk, which the cluster tolerates on two at once.
+After each sync, and before it confirms anything, a voter copies the batch's header to the file `last-batch`, with no sync. The kernel keeps that through any crash of the process, so a start, `inspect`, `recover` and `restore --log` miss the batch.
+The header has its segment's random salt and a checksum, so an old, torn or foreign copy refuses nothing.
+
+A power cut may lose that copy. But a primary logs a mark when writes pause, so the last batch holds a write only if the power failed under load, or within `timers.probe` of a write.
+
+**That case is open.** Take a voter that lost power while it wrote a batch, and one that synced the batch, lost power before its next write reached the disk, and later had the same bytes damaged. A torn block may hold anything, so their folders are equal, and the first must start.
+So no fix is possible with one sync for each confirmation. Syncing `last-batch` too would double the latency of every write, and fail again if the damage took both.
+The voter counts as having an old disk, which the cluster tolerates on two at once. The damaged writes cannot be read from that folder either way.
 
 ## Test
 
-`test_damage_to_the_last_batch_of_a_clean_stop_stops_the_voter` fails without the fix. `test_damage_to_a_synced_last_batch_is_found_after_a_crash` is expected to fail.
+`test_damage_to_the_last_batch_of_a_clean_stop_stops_the_voter` and `test_damage_to_a_synced_last_batch_is_found_after_a_crash` fail without the fix, as does `DiskTest.DamageToASyncedLastBatchStopsTheStartAfterACrashToo`.
+`CrashTest` tears the new file with all others. `test_damage_to_a_synced_last_batch_is_found_after_a_power_cut` is expected to fail.
+
+Two tests stage a torn write by flipping a byte of a synced batch, which is now rightly called damage. They also remove `last-batch`, which a real torn write would not have reached.
 
 ## Cost
 
-One more sync at each clean stop.
+One more sync at each clean stop, and a write of 48 bytes to the page cache for each sync of the log.
 
 ## Tries and wrong guesses
 
-None.
+The first account called every crash hopeless. That holds only for a crash of the machine.
+Writing the end into the promise's spare label, with no sync, would need no new file, but would put the vote at risk thousands of times a second.

@@ -1,4 +1,4 @@
-# K198: a segment's first two syncs count as one (open)
+# K198: a segment's first two syncs counted as one
 
 ## Found by
 
@@ -10,15 +10,15 @@ With syncs of 1.2 and 1.7 s, the first primary after a start of all five stepped
 
 ## Cause
 
-The first batch of a segment is followed by a sync of the promise, and the log's thread reports no progress between the two.
+The first batch of a segment is followed by a sync of the promise, and the log's thread reported no progress between the two.
 
 ## Fix
 
-None yet. `DiskProgress` should count the batch's sync, so that `Log::is_overdue` starts its wait again.
+`DiskProgress` counts each synced batch or command before the promise's sync that may follow it, and `Log::is_overdue` starts its wait again at each. That also covers a truncation, which begins a segment too.
 
 ## Test
 
-`test_two_syncs_that_are_each_in_time_make_no_disk_overdue` is expected to fail.
+`test_two_syncs_that_are_each_in_time_make_no_disk_overdue`, which was an expected failure until the fix.
 
 ## Cost
 
@@ -26,4 +26,4 @@ None.
 
 ## Tries and wrong guesses
 
-None was built.
+None.

@@ -67,6 +67,7 @@ def test_a_torn_tail_is_repaired(lab):
     lab.run("kill", 2)
     folder = lab.node(2)["data"]
     segment, offset = batches(folder)[-1]
+    (Path(folder) / "last-batch").unlink()  # It names no batch that was being written.
     flip_byte(segment, offset + BATCH_HEADER)
     assert "torn" in tidecast("inspect", folder).stdout
     lab.run("start", 2)
@@ -75,12 +76,18 @@ def test_a_torn_tail_is_repaired(lab):
     assert "torn" not in tidecast("inspect", folder).stdout
 
 
-def damage_the_last_batch(lab, verb):
+def damage_the_last_batch(lab, verb, is_power_cut=False):
     lab.run("pause", "3,4")  # So voter 2 has synced all that is acknowledged.
     last = write_some(lab)
     lab.run("resume", "3,4")
     lab.run(verb, 2)
-    segment, offset = batches(lab.node(2)["data"])[-1]
+    folder = Path(lab.node(2)["data"])
+    segment, offset = batches(folder)[-1]
+    if is_power_cut:
+        (folder / "last-batch").unlink()  # It is never synced.
+    elif verb == "kill":  # That may have cut short the sync of a later mark.
+        offset, = struct.unpack_from("<Q", (folder / "last-batch").read_bytes(), 8)
+        assert (segment, offset) in batches(folder)[-2:]
     flip_byte(segment, offset + BATCH_HEADER)
     return segment, last
 
@@ -89,10 +96,19 @@ def test_damage_to_the_last_batch_of_a_clean_stop_stops_the_voter(lab):
     assert_refuses_to_start_until_emptied(lab, 2, *damage_the_last_batch(lab, "stop"))
 
 
+def test_damage_to_a_synced_last_batch_is_found_after_a_crash(lab, tmp_path):
+    tidecast("backup", "--server", lab.address(lab.primary()), tmp_path / "backup")
+    segment, last = damage_the_last_batch(lab, "kill")
+    for words in (["recover", "--accept-loss", "--data"],
+                  ["restore", tmp_path / "backup", "--data", tmp_path / "new", "--log"]):
+        assert f"{segment.name} is damaged" in tidecast(*words, segment.parent, check=False).stderr
+    assert_refuses_to_start_until_emptied(lab, 2, segment, last)
+
+
 @open_bug("K171")
-def test_damage_to_a_synced_last_batch_is_found_after_a_crash(lab):
-    damage_the_last_batch(lab, "kill")
-    assert tidecast("inspect", lab.node(2)["data"], check=False).returncode == 1
+def test_damage_to_a_synced_last_batch_is_found_after_a_power_cut(lab):
+    segment, _ = damage_the_last_batch(lab, "kill", is_power_cut=True)
+    assert tidecast("inspect", segment.parent, check=False).returncode == 1
 
 
 def test_a_cold_start_with_a_damaged_folder_is_told_the_way_on(lab):

@@ -96,7 +96,6 @@ def test_two_standbys_with_slow_disks_do_not_hold_up_an_election(start_lab):
     eventually(lambda: any(cluster.info(voter)["role"] == "primary" for voter in standbys), 3)
 
 
-@open_bug("K198", always=False)
 def test_two_syncs_that_are_each_in_time_make_no_disk_overdue(start_lab):
     """The first batch of a segment, as after a start, is followed by a sync of the promise."""
     lab = start_lab(4, "--machine-faults", settings={"timers.sync_overdue": "2s"})

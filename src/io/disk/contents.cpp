@@ -4,6 +4,7 @@
 
 #include "disk/log_reader.hpp"
 #include "disk/old_folders.hpp"
+#include "wal/last_batch.hpp"
 
 namespace tidecast::disk {
 namespace {
@@ -65,6 +66,7 @@ Contents::Contents(const Folder& folder, const PromiseFile& file, std::optional<
                         "the log ends there, before the checkpoint does");
   }
   expect_newest_segment(folder);
+  wal::expect_last_batch(folder.directory(), log);
 }
 
 void Contents::expect_newest_segment(const Folder& folder) const {

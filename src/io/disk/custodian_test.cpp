@@ -1,5 +1,6 @@
 #include "disk/checkpoint_file.hpp"
 #include "disk/test_power_cuts.hpp"
+#include "wal/last_batch.hpp"
 
 namespace tidecast::disk::test {
 namespace {
@@ -386,6 +387,7 @@ TEST_F(WatchTest, ASegmentWhoseFirstBatchWasTornIsNotDamaged) {
   // As a power cut during that write leaves them.
   flip_byte(segment(2), 5000);
   std::ofstream(options.folder / "promise", std::ios::binary) << promise;
+  fs::remove(options.folder / wal::kLastBatchFile);
   log.cut(kept);
 
   Voter voter(options);

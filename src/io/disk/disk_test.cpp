@@ -3,6 +3,7 @@
 
 #include "disk/promise_file.hpp"
 #include "disk/test_voter.hpp"
+#include "wal/last_batch.hpp"
 
 namespace tidecast::disk::test {
 namespace {
@@ -127,6 +128,24 @@ TEST_F(DiskTest, DamageBeforeTheLastBatchStopsTheStart) {
       }
     }
   }
+  Voter voter(options);
+  expect_whole_log(voter);
+}
+
+TEST_F(DiskTest, DamageToASyncedLastBatchStopsTheStartAfterACrashToo) {
+  const fs::path promise = options.folder / "promise";
+  {
+    Voter voter(options);
+    fill(voter, 3, 900);
+    fs::copy_file(promise, scratch / "before the stop");
+  }
+  fs::rename(scratch / "before the stop", promise);
+  for (const int offset : {0, 20, 1000}) {
+    flip_byte(segment(1), 3 * wal::kBlock + offset);
+    EXPECT_THAT(start_error(), AllOf(HasSubstr(segment(1).string()), HasSubstr("it was synced")));
+    flip_byte(segment(1), 3 * wal::kBlock + offset);
+  }
+  flip_byte(options.folder / wal::kLastBatchFile, 10);  // A power cut may tear that file.
   Voter voter(options);
   expect_whole_log(voter);
 }

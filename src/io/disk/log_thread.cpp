@@ -84,7 +84,8 @@ log::DiskProgress LogThread::progress() const {
           parts_.checkpointer.fresh_end(),
           parts_.checkpointer.is_under_way(),
           parts_.checkpointer.is_log_stuck(),
-          parts_.checkpointer.wants_fold()};
+          parts_.checkpointer.wants_fold(),
+          steps_.load(std::memory_order_relaxed)};
 }
 
 void LogThread::run(const std::stop_token& stop) {
@@ -157,6 +158,8 @@ bool LogThread::step() {
 }
 
 void LogThread::note_end() {
+  steps_.fetch_add(1, std::memory_order_relaxed);
+  if (const auto& batch = writer_.last_batch()) last_batch_.note(*batch);
   parts_.promise.note(parts_.catalog.end(), parts_.checkpointer.is_demanded());
   promise_saves_.store(parts_.promise.saves(), std::memory_order_release);
 }

@@ -5,6 +5,7 @@
 #include "base/spsc_queue.hpp"
 #include "disk/segment_keeper.hpp"
 #include "log/ring.hpp"
+#include "wal/last_batch.hpp"
 
 namespace tidecast::disk {
 
@@ -76,13 +77,14 @@ class LogThread {
 
   void run(const std::stop_token& stop);
   bool step();
-  // Before any progress is reported, so that a start misses the segment if it has gone.
+  // Before any progress is reported, so that a start misses the segment or the batch if it has gone.
   void note_end();
   void carry_out(Command& command);
   void carry_out(const Remake& remake);
 
   const Parts parts_;
   wal::SegmentWriter writer_;
+  wal::LastBatch last_batch_{parts_.folder.directory()};
   SpscQueue<std::unique_ptr<Command>, 4096> commands_;
   Doorbell work_;
 
@@ -99,6 +101,7 @@ class LogThread {
   alignas(kCacheLine) std::atomic<Position> wanted_{};
   alignas(kCacheLine) std::atomic<Position> synced_;
   std::atomic<std::uint64_t> commands_done_{0};
+  std::atomic<std::uint64_t> steps_{0};
   std::atomic<std::uint64_t> promise_saves_{parts_.promise.saves()};
 
   std::jthread thread_;

@@ -15,6 +15,8 @@ std::uint32_t checksum_of(const BatchHeader& header) {
 
 }  // namespace
 
+bool BatchHeader::is_intact() const { return header_checksum == checksum_of(*this); }
+
 std::string segment_name(std::uint64_t number) { return fmt::format("{}{:012}", kPrefix, number); }
 
 std::filesystem::path segment_path(const std::filesystem::path& folder, std::uint64_t number) {
@@ -60,7 +62,7 @@ std::optional<BatchHeader> SegmentReader::header_at(std::uint64_t offset) {
   if (offset >= label_.size) return std::nullopt;
   const auto header = load<BatchHeader>(view(offset, offset + kBlock).data());
   const bool valid = header.salt == label_.salt && header.offset == offset &&
-                     header.header_checksum == checksum_of(header) &&
+                     header.is_intact() &&
                      header.size <= kMaxBatchBytes - sizeof header && header.next_offset() <= label_.size;
   return valid ? std::optional(header) : std::nullopt;
 }

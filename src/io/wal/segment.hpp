@@ -28,6 +28,7 @@ struct BatchHeader {
   std::uint32_t records_checksum = 0;
   std::uint32_t header_checksum = 0;
 
+  bool is_intact() const;
   Position end() const { return position + size; }
   std::uint64_t next_offset() const { return offset + whole_blocks(sizeof(BatchHeader) + size); }
 };

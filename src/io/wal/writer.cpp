@@ -126,6 +126,7 @@ void SegmentWriter::write_staged() {
   segment_->file.sync();
   segment_->file.expect_whole(segment_->label.size);
   catalog_.note_batch(segment_->label, batch);
+  last_batch_ = batch;
   offset_ = batch.next_offset();
   end_ = batch.end();
 }

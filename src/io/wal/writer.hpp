@@ -24,6 +24,8 @@ class SegmentWriter {
   SegmentWriter(Catalog& catalog, std::function<Spare()> take_spare);
 
   Position end() const { return end_; }
+  // The last that it has synced.
+  const std::optional<BatchHeader>& last_batch() const { return last_batch_; }
   // Bytes of segments that it has used up.
   std::uint64_t footprint() const { return left_behind_ + offset_; }
 
@@ -56,6 +58,7 @@ class SegmentWriter {
   Mapping memory_;
   std::optional<Spare> segment_;       // Never one from an earlier start, whose end may be torn.
   std::optional<BatchHeader> staged_;  // In `memory_`.
+  std::optional<BatchHeader> last_batch_;
   std::uint64_t offset_ = 0;
   std::uint64_t left_behind_ = 0;
   Position end_;

@@ -55,6 +55,8 @@ struct DiskProgress {
   bool is_out_of_room = false;
   // A checkpoint or a snapshot has no room until the folder's log has been folded into its checkpoint.
   bool wants_fold = false;
+  // Changes with each batch or command that is synced, even if it does not count until the promise is too.
+  std::uint64_t steps = 0;
 };
 
 }  // namespace tidecast::log

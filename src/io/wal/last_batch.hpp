@@ -1,0 +1,29 @@
+// A copy of the header of a log's last synced batch, in a file of its own. With it, damage to that batch does
+// not pass for a torn write.
+//
+// It is written after the batch's sync and is never synced itself, so it costs no wait for the disk. It may
+// be old, torn or missing, and then shows less. But it never names a batch that was not synced.
+#pragma once
+
+#include "wal/survey.hpp"
+
+namespace tidecast::wal {
+
+constexpr const char* kLastBatchFile = "last-batch";
+
+class LastBatch {
+ public:
+  explicit LastBatch(Directory folder) : folder_(std::move(folder)) {}
+
+  // The log goes on without it if that fails, as on a full disk.
+  void note(const BatchHeader& synced);
+
+ private:
+  Directory folder_;
+  Fd file_;
+};
+
+// For a log that nobody writes. Throws Damage if it ends before a batch of its newest segment that was synced.
+void expect_last_batch(const Directory& folder, const Survey& log);
+
+}  // namespace tidecast::wal
