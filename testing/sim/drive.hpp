@@ -10,6 +10,7 @@
 namespace tidecast::sim {
 
 // Stands in for disk::Disk during one incarnation: one slow operation at a time, and checkpoints beside them.
+// NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): its checkpoints are aligned.
 class Drive {
  public:
   struct Parts {

@@ -78,9 +78,10 @@ void CheckpointWriter::publish(const wal::Entry& entry, const CheckpointLabel& l
 
 CheckpointLabel read_checkpoint_label(const wal::File& file) {
   const auto stored = wal::read_first_label<CheckpointLabel>(file, kCheckpointMagic);
-  const auto label = load<CheckpointLabel>(
-      log::migrate_point(bytes_of(stored), offsetof(CheckpointLabel, end), log::point_bytes(wal::version_of(file)))
-          .data());
+  const auto label =
+      load<CheckpointLabel>(log::migrate_point(bytes_of(stored), offsetof(CheckpointLabel, end),
+                                               log::point_bytes(wal::version_of(file)))
+                                .data());
   const std::uint64_t size = wal::kBlock + wal::whole_blocks(label.stream_bytes);
   if (file.size() != size)
     throw wal::Damage(file.path(), fmt::format("it has {} bytes, not {}", file.size(), size));

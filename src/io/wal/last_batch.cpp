@@ -15,8 +15,10 @@ void expect_last_batch(const Directory& folder, const Survey& log) {
   if (log.segments.empty() || ::pread(file.get(), &synced, sizeof synced, 0) != sizeof synced) return;
   const Segment& newest = log.segments.back();
   const Entry segment = segment_path(folder, newest.number);
-  if (synced.is_intact() && synced.offset >= newest.used && synced.salt == SegmentReader(segment).label().salt)
-    throw Damage(segment, fmt::format("the batch at byte {} is not valid, though it was synced", newest.used));
+  if (synced.is_intact() && synced.offset >= newest.used &&
+      synced.salt == SegmentReader(segment).label().salt)
+    throw Damage(segment,
+                 fmt::format("the batch at byte {} is not valid, though it was synced", newest.used));
 }
 
 }  // namespace tidecast::wal

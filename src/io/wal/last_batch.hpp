@@ -23,7 +23,8 @@ class LastBatch {
   Fd file_;
 };
 
-// For a log that nobody writes. Throws Damage if it ends before a batch of its newest segment that was synced.
+// For a log that nobody writes. Throws Damage if it ends before a batch of its newest segment that was
+// synced.
 void expect_last_batch(const Directory& folder, const Survey& log);
 
 }  // namespace tidecast::wal

@@ -61,8 +61,7 @@ SegmentReader::SegmentReader(const Entry& entry, File::Mode mode)
 std::optional<BatchHeader> SegmentReader::header_at(std::uint64_t offset) {
   if (offset >= label_.size) return std::nullopt;
   const auto header = load<BatchHeader>(view(offset, offset + kBlock).data());
-  const bool valid = header.salt == label_.salt && header.offset == offset &&
-                     header.is_intact() &&
+  const bool valid = header.salt == label_.salt && header.offset == offset && header.is_intact() &&
                      header.size <= kMaxBatchBytes - sizeof header && header.next_offset() <= label_.size;
   return valid ? std::optional(header) : std::nullopt;
 }

@@ -20,8 +20,8 @@ struct Stretch {
   EpochStart start, next;
 };
 
-// An opening's tag is random, but for naming the voter that wrote it. That of a restore, or from before version
-// 4, names any voter. None of them can have writes in doubt from before such an opening.
+// An opening's tag is random, but for naming the voter that wrote it. That of a restore, or from before
+// version 4, names any voter. None of them can have writes in doubt from before such an opening.
 constexpr std::uint64_t tag_for(NodeId primary, std::uint64_t random) {
   return random / 8 / kVoters * kVoters + primary;
 }
