@@ -94,5 +94,14 @@ TEST_F(CrampedDisk, AVoterMakesRoomForTheSnapshotThatAnEpochWaitsFor) {
   trial->settle();
 }
 
+// The next may hold fewer writes.
+TEST_F(CrampedDisk, ASnapshotWhoseEndHasNoRoomIsFetchedAgain) {
+  start();
+  process(3).refuse_next_snapshot();
+  lose_table(3);
+  run_until([&] { return process(3).is_serving(); });
+  EXPECT_GT(count(Event::snapshot_fetch), 1U);
+}
+
 }  // namespace
 }  // namespace tidecast::sim

@@ -53,6 +53,8 @@ class Process final : public Port, public replication::Host {
   void damage_value();
   // Until a load, unless it is harmless.
   bool has_flipped_bit();
+  // Its disk never has room for the last bytes of the next snapshot.
+  void refuse_next_snapshot() { refuses_snapshot_ = true; }
   // Deletes some of a voter's files, which it notices after `delay`.
   void lose_files(Duration delay);
   // Just before end(), for a clean stop. False if the table is not worth keeping.
@@ -88,7 +90,7 @@ class Process final : public Port, public replication::Host {
   void consume(log::Transfer kind, std::size_t bytes) override { slot(kind)->consume(bytes); }
   bool can_save_snapshot() override { return world_.now() >= saves_at_ && drive_->has_room_for_table(); }
   void save_snapshot(Bytes bytes) override;
-  bool sync_snapshot() override { return can_save_snapshot(); }
+  bool sync_snapshot() override;
   void on_applied(Bytes records) override;
   void complete(replication::Report& report) override;
   std::int64_t unix_ns() override { return 1'800'000'000'000'000'000; }  // In 2027.
@@ -138,6 +140,7 @@ class Process final : public Port, public replication::Host {
   Instant last_turn_;  // On its own clock.
   std::uint64_t clock_faults_ = 0;
   Instant last_scrub_ = last_turn_;
+  bool refuses_snapshot_ = false;
   bool has_flipped_bit_ = false;
   bool had_wrong_hash_ = false;  // For a snapshot that ended in this turn.
 };

@@ -1,10 +1,6 @@
 #include "disk/checkpointer.hpp"
 
-#include "base/start_thread.hpp"
 #include "base/threads.hpp"
-#include "disk/recovery.hpp"
-#include "disk/snapshot_file.hpp"
-#include "snapshot/snapshot.hpp"
 
 namespace tidecast::disk {
 namespace {
@@ -13,10 +9,7 @@ constexpr Duration kPollInterval = 10ms;
 // Freeing goes twice as fast as writing, so a third checkpoint adds nothing to the space taken.
 constexpr std::uint64_t kWrittenPerFreeingStep = 2 << 20;
 constexpr std::uint64_t kLeastCarriedBytes = 8 << 20;
-// For a checkpoint's label and end, and what it reserves ahead.
-constexpr std::uint64_t kOverheadBytes = 1 << 20;
 constexpr Duration kRetryInterval = 1s;
-constexpr int kTriesWhileFreeing = 10;
 constexpr Duration kLeastHoldReported = 100ms;
 
 using Action = CheckpointCycle::Action;
@@ -39,8 +32,7 @@ Checkpointer::Checkpointer(const Options& options, const Folder& folder, Content
       in_place_(contents.checkpoint),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
-template <class Change>
-void Checkpointer::change(const Change& apply) {
+void Checkpointer::change(const std::function<void()>& apply) {
   const std::lock_guard lock(mutex_);
   apply();
   is_under_way_ = cycle_.is_under_way();
@@ -52,6 +44,7 @@ void Checkpointer::change(const Change& apply) {
 bool Checkpointer::receive(const std::function<void(const Sink&)>& receive, const std::stop_token& stop) {
   abandon();
   received_bytes_ = 0;
+  is_snapshot_blocked_ = false;
   std::unique_ptr<CheckpointWriter> writer;
   const auto save = [&](const auto& work) {
     try {
@@ -68,84 +61,10 @@ bool Checkpointer::receive(const std::function<void(const Sink&)>& receive, cons
     received_bytes_ += bytes.size();
   });
   if (writer) save([&] { writer->finish(); });
+  if (writer) save([&] { expect_room_after(*writer, totals_.loaded_bytes); });
   const std::lock_guard lock(received_mutex_);
   std::swap(received_, writer);
   return received_ != nullptr;
-}
-
-void Checkpointer::await_freeing(const std::function<void()>& work, const std::stop_token& stop) {
-  for (int tries = 1; true; ++tries) {
-    try {
-      return work();
-    } catch (const wal::Blocked&) {
-      if (tries == kTriesWhileFreeing || !sleep_unless_stopped(5 * kPollInterval, stop)) throw;
-    } catch (const std::exception& error) {
-      failure_.record(error);
-      throw;
-    }
-    failure_.check();
-  }
-}
-
-void Checkpointer::await_room(const std::function<void()>& work, const std::stop_token& stop) {
-  for (bool has_warned = false; true; has_warned = true) {
-    try {
-      return await_freeing(work, stop);
-    } catch (const wal::Blocked& error) {
-      if (!has_warned) options_.warn(fmt::format("a snapshot waits to be saved: {}", error.what()));
-    }
-    if (could_fold(spare_room_bytes() + received_bytes_)) wants_fold_ = true;
-    if (stop.stop_requested()) fail("the snapshot was stopped");
-  }
-}
-
-log::Point Checkpointer::reload(table::Table& table, Position to) {
-  abandon();
-  const log::Point state = replay_to(folder_, catalog_, table, to);
-  folder_.directory().check();  // Or it may have read another's files.
-  wants_fold_ = false;
-  return state;
-}
-
-bool Checkpointer::could_fold(std::uint64_t free) const {
-  return !is_demanded_ && catalog_.summary().end != folded_at_.load() && free >= fold_bytes_;
-}
-
-log::Point Checkpointer::fold(table::Table& table, Position to) {
-  folded_at_ = catalog_.summary().end;
-  wants_fold_ = false;
-  change([&] {
-    cycle_.cancel();
-    to = std::max(to, in_place_.end.position);
-  });
-  const log::Point state = reload(table, to);
-  try {
-    save_folded(table, state);
-  } catch (const wal::Blocked& error) {
-    options_.warn(fmt::format("the log cannot be folded yet: {}", error.what()));
-    folded_at_ = Position{};
-    fold_bytes_ = std::max(table.used(), spare_room_bytes()) + kOverheadBytes;
-  }
-  wants_fold_ = false;  // A snapshot that was being stopped may have asked again.
-  return state;
-}
-
-void Checkpointer::save_folded(table::Table& table, const log::Point& state) {
-  std::optional<CheckpointWriter> file;
-  await_freeing([&] { file.emplace(folder_.unfinished("checkpoint-folded")); });
-  snapshot::write_still(table, state, [&](Bytes bytes) { await_freeing([&] { file->append(bytes); }); });
-  await_freeing([&] { file->finish(); });
-  std::filesystem::path path;
-  on_own_file([&] { path = file->seal({.end = state}); });
-  SnapshotFile(path).load(table, nullptr);  // No other node has vouched for this table's hash.
-  change([&] {
-    const bool has_log = catalog_.end().segment != 0;
-    const CheckpointLabel label{.first_segment = in_place_.first_segment, .has_log = has_log, .end = state};
-    on_own_file([&] { publish(*file, label); });
-    catalog_.note_checkpoint(state);
-    kept_bytes_ = table.used();
-    ++totals_.checkpoints;
-  });
 }
 
 void Checkpointer::abandon() {
@@ -322,6 +241,7 @@ void Checkpointer::write(Pace& pace, const std::stop_token& stop) {
     if (!scan(snapshot, pace, stop)) return;
     label_ = CheckpointLabel::of_scan(snapshot.start(), snapshot.end());
     on_own_file([&] { file_->finish(); });
+    if (has_carried_) expect_room_after(*file_, totals_.table_bytes);
   } catch (const Error& error) {
     // An error of the disk has been recorded, and ends the node.
     if (!failure_.happened()) options_.warn(fmt::format("a checkpoint was given up: {}", error.what()));
@@ -337,27 +257,6 @@ void Checkpointer::write(Pace& pace, const std::stop_token& stop) {
   change([&] { cycle_.on_written(label_.end.position); });
 }
 
-// A fold costs a whole table for a while, so it must be likely to fit, and to leave room for this one.
-void Checkpointer::on_no_room() {
-  const std::uint64_t free = spare_room_bytes();
-  const std::uint64_t freed = stream_bytes_ + catalog_.summary().file_bytes;
-  wants_fold_ = could_fold(free) && free >= kept_bytes_ && free + freed >= kept_bytes_ + totals_.table_bytes;
-  if (wants_fold_ || has_carried_) return;  // One that was carrying records may fit when there are fewer.
-  is_hopeless_ = true;
-  is_room_short_ = false;
-}
-
-std::uint64_t Checkpointer::spare_room_bytes() const {
-  const std::uint64_t held = unfreed_bytes_ + unfinished_bytes_;
-  return held + folder_.directory().free_bytes();
-}
-
-void Checkpointer::on_segment_made() {
-  if (room_bytes() < 0) return;
-  const std::uint64_t free = spare_room_bytes();
-  kept_bytes_ = std::min(totals_.table_bytes.load(), free - std::min(free, kOverheadBytes));
-}
-
 void Checkpointer::on_own_file(const std::function<void()>& work) {
   try {
     work();
@@ -369,36 +268,6 @@ void Checkpointer::on_own_file(const std::function<void()>& work) {
     failure_.record(error);
     throw;
   }
-}
-
-std::int64_t Checkpointer::room_bytes(std::uint64_t growth) {
-  // A scan and the freeing go on meanwhile. In this order they only make it less.
-  const std::lock_guard lock(mutex_);
-  const std::uint64_t table = totals_.table_bytes;
-  const std::uint64_t most = std::max(table, std::min(table + growth, feed_.table().capacity()));
-  // What this one lets go will hold the one after it, but for what the table has grown by.
-  const std::uint64_t covered = has_scanned_ ? table_at_start_ : unfinished_bytes_;
-  const std::uint64_t wanted = table - std::min(table, covered) + kOverheadBytes;
-  const std::uint64_t free = folder_.directory().free_bytes();
-  const auto room = static_cast<std::int64_t>(free + unfreed_bytes_ - wanted);
-  if (room >= 0) is_hopeless_ = false;
-  return room - static_cast<std::int64_t>(most - table);
-}
-
-std::uint64_t Checkpointer::space_bytes() {
-  const std::lock_guard lock(mutex_);
-  return stream_bytes_ + spare_room_bytes();
-}
-
-std::uint64_t Checkpointer::unapplied_bytes() const {
-  const Position end = catalog_.summary().end;
-  return end - std::min(end, totals_.applied.load());
-}
-
-bool Checkpointer::could_shorten_log() const {
-  const auto log = catalog_.summary();
-  return !is_stranded_ && rewinds_due_ == 0 && log.file_bytes > 0 &&
-         (is_under_way_ || Position{acknowledged_} > log.checkpoint || log.end > logged_before_.load());
 }
 
 std::uint64_t Checkpointer::most_carried_bytes() const {

@@ -28,6 +28,7 @@ class Checkpointer {
   bool has_scanned() const { return has_scanned_; }
   // A snapshot or a checkpoint did not fit, and may after fold().
   bool wants_fold() const { return wants_fold_; }
+  bool is_snapshot_blocked() const { return is_snapshot_blocked_; }
   // More scanning will bring the log no room.
   bool frees_no_more() const { return has_scanned_ || wants_fold_; }
   // The log waits for room meanwhile.
@@ -45,7 +46,8 @@ class Checkpointer {
   std::int64_t room_bytes(std::uint64_t growth = 0);
   // What is free, and what checkpoints take.
   std::uint64_t space_bytes();
-  std::uint64_t table_bytes() const { return totals_.table_bytes; }
+  // Even if it were empty, it could not hold two checkpoints and a little log.
+  bool is_disk_too_small() const;
   // Of records that the log has, and the table has not.
   std::uint64_t unapplied_bytes() const;
   // The last one did not fit, and there has been no room for one since.
@@ -97,8 +99,7 @@ class Checkpointer {
   // One step of freeing replaced checkpoints.
   void free_some();
   // Changes the cycle under mutex_, and shows the result to the node's thread.
-  template <class Change>
-  void change(const Change& apply);
+  void change(const std::function<void()>& apply);
   // Asks the cycle, and does what it says unless that is a scan. Returns its state.
   CheckpointCycle::State advance();
   Pace make_pace();
@@ -106,6 +107,9 @@ class Checkpointer {
   void await_freeing(const std::function<void()>& work, const std::stop_token& stop = {});
   // The same without end, for a snapshot. Throws once `stop` is requested.
   void await_room(const std::function<void()>& work, const std::stop_token& stop);
+  // For a whole file that would replace the checkpoint and the log. Throws wal::Blocked if the records that
+  // it carries take the room of the next checkpoint, since nothing could free that.
+  void expect_room_after(const CheckpointWriter& file, std::uint64_t table_bytes) const;
   void save_folded(table::Table& table, const log::Point& state);
   // What the file system would have free without the checkpoints that are replaced or unfinished.
   std::uint64_t spare_room_bytes() const;
@@ -145,6 +149,7 @@ class Checkpointer {
   std::atomic<std::uint64_t> fold_bytes_{0};  // What the last fold needed, if it did not fit.
   std::atomic<std::uint64_t> snapshots_begun_{0};
   std::atomic<std::uint64_t> received_bytes_{0};  // Of the last of them.
+  std::atomic<bool> is_snapshot_blocked_{false};
   std::atomic<bool> wants_fold_{false};
   std::atomic<bool> is_demanded_{false};
   std::atomic<bool> is_under_way_{false};

@@ -2,6 +2,7 @@
 // two of them, and made to fail.
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <sys/syscall.h>
 
 #include "disk/test_power_cuts.hpp"
@@ -13,6 +14,8 @@ namespace {
 std::atomic<bool> checkpoints_are_slow{false}, checkpoints_hang{false};
 // Their thread does not wake.
 std::atomic<bool> checkpoints_starve{false};
+// What every file system says is free, unless zero.
+std::atomic<std::uint64_t> claimed_free_bytes{0};
 
 template <class... Arguments>
 long hooked(const Call& call, long number, Arguments... arguments) {
@@ -282,9 +285,35 @@ TEST(SlowCheckpoints, HoldNoLogThatAnElectionWaitsFor) {
   checkpoints_hang = false;
 }
 
+TEST(SmallDisk, TakesNoSnapshotWhoseWritesLeaveNoRoomForTheNextCheckpoint) {
+  const Scratch scratch;
+  Voter voter({.folder = scratch / "voter"});
+  voter.disk.set_loaded_bytes(8 << 20);
+  const auto is_taken = [&](std::size_t bytes) {
+    claimed_free_bytes = (32 << 20) - bytes;
+    std::atomic<bool> is_saved{false};
+    const std::jthread saver([&](const std::stop_token& stop) {
+      error_of([&] {
+        voter.disk.receive_snapshot([&](const Sink& sink) { sink(Buffer(bytes)); }, stop);
+        is_saved = true;
+      });
+    });
+    voter.until([&] { return is_saved || voter.disk.is_snapshot_blocked(); });
+    return is_saved.load();
+  };
+  EXPECT_TRUE(is_taken(12 << 20));
+  EXPECT_FALSE(is_taken(24 << 20));
+  claimed_free_bytes = 0;
+}
+
 }  // namespace
 
 extern "C" {
+int fstatvfs(int fd, struct statvfs* system) noexcept {
+  const int result = ::statvfs(fmt::format("/proc/self/fd/{}", fd).c_str(), system);
+  if (const std::uint64_t free = claimed_free_bytes; free > 0) system->f_bavail = free / system->f_frsize;
+  return result;
+}
 ssize_t pwrite(int fd, const void* data, std::size_t size, off_t offset) {
   if (checkpoints_are_slow && path_of(fd).filename() == "checkpoint.tmp") std::this_thread::sleep_for(40ms);
   while (checkpoints_hang && path_of(fd).filename() == "checkpoint.tmp") std::this_thread::sleep_for(1ms);

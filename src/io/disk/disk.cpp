@@ -135,6 +135,12 @@ void Disk::set_table_bytes(std::uint64_t used) {
 
 void Disk::set_applied(Position applied) { state_->totals.applied.store(applied, std::memory_order_relaxed); }
 
+void Disk::set_loaded_bytes(std::uint64_t used) { state_->totals.loaded_bytes = used; }
+
+bool Disk::is_snapshot_blocked() const {
+  return state_->parts && state_->parts->checkpointer.is_snapshot_blocked();
+}
+
 log::DiskProgress Disk::progress() {
   State& state = *state_;
   if (state.parts && state.parts->failure.happened()) [[unlikely]] {

@@ -50,6 +50,10 @@ class Disk {
   void set_table_bytes(std::uint64_t used);
   // The table may grow by all the log beyond that.
   void set_applied(Position applied);
+  // Before the stream of a snapshot ends: Table::used() once it is loaded.
+  void set_loaded_bytes(std::uint64_t used);
+  // The snapshot that is being received waits for room.
+  bool is_snapshot_blocked() const;
   // Throws once any write or sync has failed. If a file has gone, it says `is_lost` instead.
   log::DiskProgress progress();
   // Call it on every turn in which the table holds the state at `applied`, and the ring the log from there to

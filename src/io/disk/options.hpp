@@ -24,6 +24,7 @@ struct Totals {
   std::atomic<std::uint64_t> checkpoints{0};
   alignas(kCacheLine) std::atomic<std::uint64_t> table_bytes{0};  // Table::used(), a moment ago.
   std::atomic<Position> applied{Position{UINT64_MAX}};            // By that table.
+  std::atomic<std::uint64_t> loaded_bytes{0};  // Of the table that the last snapshot has made.
 };
 
 struct Options {

@@ -12,7 +12,6 @@ constexpr std::size_t kSpares = 3;
 constexpr std::uint64_t kSlackSegments = 8;  // Spare, part-filled, or about to be trimmed.
 constexpr std::uint64_t kShortSegments = 6;  // Room is short below this many, beside a checkpoint.
 constexpr std::uint64_t kMostSegmentBytes = 64 << 20;
-constexpr std::uint64_t kLeastLogBytes = kSlackSegments * wal::kLeastSegmentBytes;
 constexpr Duration kPollInterval = 20ms;
 constexpr Duration kWarningInterval = 10s;
 constexpr Duration kPinIdleLimit = 10s;
@@ -181,9 +180,8 @@ std::uint64_t SegmentKeeper::measure_lost_room() {
 // once others have returned half of what they took, or if the disk can never hold two.
 bool SegmentKeeper::may_take_its_room(std::int64_t room) {
   const auto returned = static_cast<std::int64_t>(measure_lost_room() / 2);
-  return checkpointer_.is_hopeless() &&
-         (std::cmp_greater_equal(room + returned, wal::kLeastSegmentBytes) ||
-          2 * checkpointer_.table_bytes() + kLeastLogBytes > catalog_.folder().total_bytes());
+  return checkpointer_.is_hopeless() && (std::cmp_greater_equal(room + returned, wal::kLeastSegmentBytes) ||
+                                         checkpointer_.is_disk_too_small());
 }
 
 // Only a checkpoint lets the log reuse its segments, so the log waits rather than take its room. It takes

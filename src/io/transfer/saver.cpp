@@ -34,7 +34,7 @@ void Saver::cancel() {
 }
 
 bool Saver::has_room() const {
-  return current_->has_begun &&
+  return current_->has_begun && !disk_.is_snapshot_blocked() &&
          current_->intake.room().size() >= sizeof(snapshot::BlockHeader) + snapshot::kMaxBlockBytes;
 }
 

@@ -20,7 +20,7 @@ class Saver {
   // Drops the snapshot, unless it is finished.
   void cancel();
 
-  // For a block of any size.
+  // For a block of any size. False too while the disk has no room for those that it was given.
   bool has_room() const;
   void append(Bytes bytes);
   // Ends the snapshot. True once it is synced: call it until then.

@@ -152,7 +152,12 @@ bool CatchUp::conclude(Instant now) {
     }
     cover<"catch-up: a borrowed table goes with the voter's own log">();
   } else {
-    if (context_.settings.is_voter() && !host().sync_snapshot()) return false;
+    if (context_.settings.is_voter() && !host().sync_snapshot()) {
+      // One that holds fewer writes may fit.
+      if (!host().can_save_snapshot() && now - load_->progressed > context_.timers().transfer_idle)
+        give_up(now, "this node's disk does not take it");
+      return false;
+    }
     if (is_borrowing()) {
       cover<"catch-up: a borrowed table replaces the voter's log">();
       log.part_by(end.position);

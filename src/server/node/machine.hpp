@@ -83,7 +83,7 @@ class Machine final : public replication::Host {
   void consume(log::Transfer kind, std::size_t bytes) override { fetcher(kind).consume(bytes); }
   bool can_save_snapshot() override { return saver_->has_room(); }
   void save_snapshot(Bytes bytes) override { saver_->append(bytes); }
-  bool sync_snapshot() override { return saver_->finish(); }
+  bool sync_snapshot() override;
   void on_numbered(Sequence last, Instant admitted) override { trace_->note(last, admitted); }
   void on_applied(Bytes records) override { feed_.on_applied(records); }
   void complete(replication::Report& report) override;
