@@ -17,12 +17,16 @@ The node's thread still answered the steward while it waited for its clock. A be
 The steward counts a clock that reads earlier than before as no pulse, so the rules for a stuck node apply: a replica is restarted, and a voter only while others serve.
 A beacon carries both catch-up addresses, and a stuck voter asks at each.
 
-A voter with a watchdog forks a sentry before any thread starts. Each tick, the steward tells it whom to ask. If the voter uses no CPU for the watchdog's time, and another voter serves,
+A voter with a watchdog forks a sentry before any thread starts. Each tick, the steward tells it whom to ask, and with which keys. If the voter uses no CPU for the watchdog's time, and another voter serves,
 the sentry asks systemd for the restart. The unit has `NotifyAccess=all` for that.
+
+**What remains.** The sentry is in the unit, so it freezes with the voter under `systemctl freeze` or `systemctl kill -s STOP`, which an operator means. Nor can it help a voter that freezes before it has heard where the others are, in its first second.
+A sentry that is killed is not replaced, since a process with threads cannot fork one safely. The voter logs that.
 
 ## Test
 
 `testing/cluster/test_watchdog.py`. The tests of the clock, of network A and of the frozen voter fail without the fixes.
+That of a voter which freezes with its sentry is expected to fail.
 Under systemd 252, a small program that does as the voter and its sentry do was restarted with `NotifyAccess=all`, and not with `main`.
 
 ## Cost
@@ -34,3 +38,4 @@ A beacon's head grows by 24 bytes, within its padding. A voter under systemd has
 - systemd's own timer cannot ask whether the others serve. A timer of any length would cost three seats when three voters freeze, and the cluster would then wait for all five.
 - The first design had the sentry count the steward's missing pulses. But the steward can wait on a hung disk during a reload while the node works, and then the others may serve only thanks to this voter.
   The process's CPU clock stands still only if no thread runs.
+- The sentry first read the key file for each question. The outside check of this fix moved that file away, and the voter stayed frozen.

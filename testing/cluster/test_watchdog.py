@@ -14,7 +14,7 @@ import pytest
 
 from cluster import always
 from deployed import stuck
-from harness import NEEDS_ROOT, eventually
+from harness import NEEDS_ROOT, eventually, open_bug
 
 pytestmark = NEEDS_ROOT
 WATCHDOG_SECONDS = 1
@@ -60,6 +60,10 @@ def run_clock_back(lab, node):
     lab.run("resume", node)
 
 
+def sentry_of(pid):
+    return int(Path(f"/proc/{pid}/task/{pid}/children").read_text())
+
+
 def test_a_node_whose_clock_ran_back_is_restarted_unless_its_seat_is_needed(manager, start_lab):
     lab = start_lab(5, "--machine-faults", settings={"timers.transfer_idle": "500ms"},
                     env=manager.environment)
@@ -91,6 +95,8 @@ def test_a_frozen_voter_is_restarted_only_while_the_others_serve(manager, start_
     pids = [node["pid"] for node in lab.status()["nodes"]]
     eventually(lambda: all(lab.info(node)["uptime_ms"] > 2500 for node in (1, 2, 3)))
     lab.run("pause", "1,2,3")
+    for key_file in lab.dir.rglob("*.key"):
+        key_file.unlink()  # The keys that count are those in memory.
     always(lambda: not any(map(manager.is_asked_to_restart, pids)), 4 * WATCHDOG_SECONDS)
     lab.run("resume", "1")
     eventually(lambda: manager.is_asked_to_restart(pids[2]) and manager.is_asked_to_restart(pids[3]), 20)
@@ -101,7 +107,22 @@ def test_a_voter_s_sentry_ends_with_it(manager, start_lab):
     lab = start_lab(4, env=manager.environment)
     for node, ending in ((3, signal.SIGKILL), (4, signal.SIGTERM)):
         pid = lab.node(node)["pid"]
-        [sentry] = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
-        with open(os.pidfd_open(int(sentry))) as its_end:
+        with open(os.pidfd_open(sentry_of(pid))) as its_end:
             os.kill(pid, ending)
             assert select.select([its_end], [], [], 10)[0]
+
+
+@open_bug("K28")
+def test_a_voter_that_is_frozen_with_its_sentry_is_restarted(manager, start_lab):
+    lab = start_lab(4, env=manager.environment)
+    pid = lab.node(3)["pid"]
+    eventually(lambda: lab.info(3)["uptime_ms"] > 2500)
+    os.kill(sentry_of(pid), signal.SIGSTOP)
+    lab.run("pause", 3)
+    eventually(lambda: manager.is_asked_to_restart(pid), 3 * WATCHDOG_SECONDS)
+
+
+def test_a_voter_says_that_its_sentry_has_ended(manager, start_lab):
+    lab = start_lab(4, env=manager.environment)
+    os.kill(sentry_of(lab.node(3)["pid"]), signal.SIGKILL)
+    eventually(lambda: "sentry has ended" in lab.log(3), 10)

@@ -12,7 +12,7 @@ namespace {
 
 constexpr Duration kTick = 100ms;
 
-static_assert(std::is_trivially_copyable_v<Witnesses>);
+constexpr std::size_t kLongestMessage = 64 * 1024;
 
 // Only a voter that uses no CPU at all is frozen. If any thread ran, it could be the very voter that lets the
 // others serve.
@@ -28,7 +28,7 @@ class Watch {
     for (Duration frozen{}; listen(); std::this_thread::sleep_for(kTick)) {
       frozen = has_run() ? Duration{} : frozen + kTick;
       // Asking takes time. The others may serve just because a freeze that this voter shared has ended.
-      if (frozen < limit_ || !do_others_serve() || has_run()) continue;
+      if (frozen < limit_ || !witnesses_.is_any_serving(config_.timers.transfer_idle) || has_run()) continue;
       sd_pid_notify(voter_, 0, "WATCHDOG=trigger");
       std::fputs("no thread of this voter runs: asking systemd to restart it\n", stderr);
       frozen = {};
@@ -39,7 +39,12 @@ class Watch {
   // False once the voter has hung up.
   bool listen() {
     ssize_t size = 0;
-    while ((size = recv(STDIN_FILENO, &witnesses_, sizeof witnesses_, MSG_DONTWAIT)) > 0) continue;
+    while ((size = recv(STDIN_FILENO, message_.data(), message_.size(), MSG_DONTWAIT)) > 0) {
+      Bytes rest = Bytes(message_).first(size);
+      witnesses_ = {take<ClusterId>(rest).value_or(ClusterId{}),
+                    take<VoterAddresses>(rest).value_or(VoterAddresses{})};
+      while (const auto key = take<frame::Secret>(rest)) witnesses_.keys.keys.push_back(*key);
+    }
     return size != 0;
   }
 
@@ -50,18 +55,12 @@ class Watch {
     return used_ != before;
   }
 
-  bool do_others_serve() const try {
-    return witnesses_.is_any_serving(
-        {.keys = frame::Keyring::load(config_.key_file), .idle_limit = config_.timers.transfer_idle});
-  } catch (const Error&) {
-    return false;
-  }
-
   const config::Config& config_;
   const Duration limit_;
   const pid_t voter_;
   clockid_t clock_{};
   Duration used_{};
+  Buffer message_ = Buffer(kLongestMessage);
   Witnesses witnesses_{};
 };
 
@@ -87,8 +86,13 @@ Sentry::Sentry(const config::Config& config, Duration limit) {
   }();
 }
 
-void Sentry::tell(const Witnesses& witnesses) {
-  send(line_.get(), &witnesses, sizeof witnesses, MSG_DONTWAIT | MSG_NOSIGNAL);
+bool Sentry::tell(const Witnesses& witnesses) {
+  Buffer message;
+  append(message, bytes_of(witnesses.cluster));
+  append(message, bytes_of(witnesses.voters));
+  for (const frame::Secret& key : witnesses.keys.keys) append(message, bytes_of(key));
+  return send(line_.get(), message.data(), message.size(), MSG_DONTWAIT | MSG_NOSIGNAL) >= 0 ||
+         errno == EAGAIN;
 }
 
 }  // namespace tidecast::node

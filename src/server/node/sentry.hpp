@@ -13,8 +13,8 @@ class Sentry {
   // It forks, so no thread may have started.
   Sentry(const config::Config& config, Duration limit);
 
-  // Never waits. Until the first call, the sentry has nobody to ask.
-  void tell(const Witnesses& witnesses);
+  // Never waits. Until the first call, the sentry has nobody to ask. False if it has ended.
+  bool tell(const Witnesses& witnesses);
 
  private:
   Fd line_;

@@ -38,6 +38,7 @@ void Steward::block_signals() {
 Steward::Steward(const config::Config& config)
     : is_voter_(config.node < kVoters),
       stop_limit_(config.timers.longest_handover() + kLongestStop),
+      transfer_idle_(config.timers.transfer_idle),
       watchdog_(watchdog_limit()) {
   if (is_voter_ && watchdog_ > Duration{}) sentry_.emplace(config, watchdog_);
   thread_ =
@@ -105,11 +106,14 @@ void Steward::watch(Ward& ward) {
     spdlog::error("the node's thread has been stuck for {} s", stuck_ / 1s);
   if (has_answered) has_said_why_it_stays_ = false;
   if (watchdog_ == Duration{} || should_stop_) return;
-  if (sentry_) sentry_->tell(ward.witnesses());
+  if (sentry_ && !sentry_->tell(ward.witnesses())) {
+    spdlog::error("this voter's sentry has ended, so nothing restarts it if its whole process freezes");
+    sentry_.reset();
+  }
 
   if (stuck_ < watchdog_) {
     sd_notify(0, "WATCHDOG=1");
-  } else if (!is_voter_ || (ward.do_others_serve() && !has_pulse(ward))) {
+  } else if (!is_voter_ || (ward.witnesses().is_any_serving(transfer_idle_) && !has_pulse(ward))) {
     // Asking takes time. The others may serve just because a stall that this voter shared has ended.
     spdlog::error("the node's thread is still stuck: asking systemd to restart the node");
     sd_notify(0, "WATCHDOG=trigger");

@@ -21,7 +21,6 @@ class Steward {
     virtual Duration check_pulse() = 0;
     virtual void reload() = 0;
     virtual Witnesses witnesses() = 0;
-    virtual bool do_others_serve() = 0;
 
    protected:
     ~Ward() = default;
@@ -48,6 +47,7 @@ class Steward {
 
   const bool is_voter_;
   const Duration stop_limit_;
+  const Duration transfer_idle_;
   const Duration watchdog_;  // Zero if systemd has none for this process.
   std::atomic<bool> should_stop_{false};
   std::atomic<bool> is_prolonged_{false};

@@ -12,9 +12,11 @@ namespace tidecast::node {
 struct Witnesses {
   ClusterId cluster;
   VoterAddresses voters;
+  frame::Keyring keys;
 
   // That takes three joined voters that are running.
-  bool is_any_serving(const transfer::Options& options) const {
+  bool is_any_serving(Duration idle_limit) const {
+    const transfer::Options options{.keys = keys, .idle_limit = idle_limit};
     return std::ranges::any_of(voters | std::views::join, [&](const Address& voter) {
       return voter && transfer::is_serving(options, voter, cluster);
     });
