@@ -21,6 +21,11 @@ void remove_segments(const wal::Directory& folder, Predicate is_unwanted) {
   }
 }
 
+// The first command of new parts demands it.
+bool has_its_checkpoint(const Parts& remade) {
+  return remade.log.commands_done() > 0 && !remade.checkpointer.is_demanded();
+}
+
 }  // namespace
 
 Custodian::Custodian(const Parts::Surroundings& around, std::shared_ptr<Parts> first)
@@ -73,6 +78,8 @@ void Custodian::run(const std::stop_token& stop, std::shared_ptr<Parts> parts) {
                     .remade_from = parts->keeper.unused_number(),
                     .old_log = {catalog.end().segment, catalog.summary().end}};
       promise_saves_ = parts->promise.saves();
+      // The voter may have confirmed writes to these files, though their checkpoint has gone again.
+      if (remake_ && has_its_checkpoint(*parts)) remake_.reset();
       const std::string cause = parts->failure.cause();
       if (!remake_) set_trouble(cause + ": this voter confirms no write until it has made its folder again");
       parts.reset();
@@ -118,8 +125,7 @@ void Custodian::look(Parts& parts, TailWatch& tail) {
     around_.options.warn(fmt::format("the files in {} are as they were", folder_.path().string()));
     around_.progressed.ring();
   }
-  // The first command of new parts demands their checkpoint.
-  if (remake_ && parts.log.commands_done() > 0 && !parts.checkpointer.is_demanded()) finish_remaking();
+  if (remake_ && has_its_checkpoint(parts)) finish_remaking();
 }
 
 std::shared_ptr<Parts> Custodian::make_blank() {

@@ -201,6 +201,26 @@ TEST_F(WatchTest, AFolderThatLostItsOnlyCheckpointDoesNotPassForAnEmptyOne) {
   EXPECT_THAT(error_of([&] { const Voter voter(options); }), testing::HasSubstr("its log is missing"));
 }
 
+TEST_F(WatchTest, AnEmptyFolderThatIsLostAgainJustAfterItsRemakeDoesNotPassForEmpty) {
+  {
+    Voter voter(options);
+    fs::remove(options.folder / "promise");
+    ASSERT_TRUE(notices(voter));
+    voter.disk.save({.epoch = Epoch{1}, .founded = true, .cluster = ClusterId{7}, .is_member = true});
+    voter.submit(log);
+    voter.until([&] {
+      voter.disk.remake(voter.applied, voter.end);
+      return !voter.progress.is_lost;
+    });
+    fs::remove(checkpoint);  // Most likely before the folder is next looked at.
+    ASSERT_TRUE(notices(voter));
+    voter.disk.save({.epoch = Epoch{2}, .founded = true, .cluster = ClusterId{7}, .is_member = true});
+    for (; voter.disk.progress().commands_done < 2; std::this_thread::sleep_for(1ms))
+      voter.disk.remake(voter.applied, voter.end);
+  }
+  expect_to_start();  // That log reaches back to the empty state.
+}
+
 TEST_F(WatchTest, APromiseFromBeforeARemakeDoesNotPassForTheNewOne) {
   options.proofread_rest = 1h;
   const fs::path promise = options.folder / "promise";
