@@ -14,16 +14,18 @@ Each name keeps the outcomes of its last 8,192 requests, which take about 112 Ki
 
 ## Fix
 
-It is open, and no complete fix exists. Three promises cannot all hold in a table of fixed size: any number of names may write, each may ask again for its last 8,192 outcomes, and an overwrite always fits. `FULL` gives up the only one whose loss gives no wrong answer.
+It is fixed in part. Every table has a margin beyond its capacity, of 4 MiB and a 256th, which a load has not needed since [K46](K46-checkpoint-does-not-fit.md). The records of names in use may now grow into it. So 32 more such names fit from a capacity of 4 MiB, and one more for each 30 MiB: about 500 in all in a table of 13 GB, where it was about 70. `restore` takes a book that is that full.
+
+No complete fix exists. A table may hold a name for each 1.3 KiB, each name may ask again for its last 8,192 outcomes, and an outcome takes 12 bytes that nothing can derive. So the names of a full table can come to need 80 times its size, whatever room is kept. One of three promises must then give way: that such names are admitted, that they get their outcomes, or that an overwrite fits. `FULL` gives up the only one whose loss gives no wrong answer and turns no working program away.
 
 ## Test
 
-`test_a_full_table_takes_numbered_overwrites_from_every_name_in_use` is expected to fail.
+`Room.EvenASmallTableTakesOverwritesFrom32NamesInUse` goes on to 64 names, which is expected to fail. `test_a_full_table_takes_numbered_overwrites_past_its_capacity_and_loads_again` failed before.
 
 ## Cost
 
-None.
+`memory_used` can pass `memory_capacity` by that margin. No node takes more memory.
 
 ## Tries and wrong guesses
 
-Charging each name for its whole window when it first writes would spare the names in use. It was not built: a full table would then take 73 names in place of 3,000, and a stored table with many small names might no longer fit.
+Charging each name for its whole window when it first writes would spare the names in use. A full table would then take about 70 names in place of 3,000, and a stored table with many small names might no longer fit.

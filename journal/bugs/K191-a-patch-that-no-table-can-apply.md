@@ -19,7 +19,7 @@ A patch that does not fit is verified. If the key's entry or slot is damaged, th
 
 A replay of a voter's own log that fails begins again, and then looks up all of a write's keys before its first change. It leaves out every change of a misfit, and of later writes that no longer fit without it. Usual applying does no more work than before, and no snapshot spans a write that is left out.
 
-`restore --log` and `changes --backup` still refuse such a record, since their log may simply not be the backup's. `--until` stops before it, and the error in the nodes' logs asks for a new backup.
+`restore --log` and `changes --backup` do the same since [K230](K230-restore-stops-at-a-misfit.md).
 
 ## Test
 

@@ -1,5 +1,6 @@
 """A running node's table is damaged from outside."""
 import contextlib
+import json
 import mmap
 import os
 import struct
@@ -9,6 +10,7 @@ import pytest
 from cluster import Cluster, first_served
 from harness import eventually, open_bug, tidecast
 from resp_client import ReplyError, int64
+from test_restore import lose_voters, start_voters
 
 HEADER_BYTES = 12288
 
@@ -62,6 +64,21 @@ def test_a_damaged_limit_is_neither_served_nor_used_by_a_guard(cluster):
 def test_a_backup_of_a_damaged_table_fails_or_can_be_restored(cluster, tmp_path):
     overwrite(cluster, 5, -8, b"\xff" * 4)
     expect_no_bad_backup(cluster, tmp_path)
+
+
+def test_a_patch_of_damaged_bytes_gives_no_other_statehash_and_one_mismatch(start_lab):
+    cluster = Cluster(start_lab(5, memory="256MiB", settings={"timers.scale": 20}))
+    with cluster.lab.client() as primary, cluster.lab.client(5) as replica:
+        hashes = dict([cluster.lab.converge(primary.call("PUT", "limit:7", bytes(32)))])
+        reloads = cluster.lab.info(5)["snapshot_catchups"]
+        overwrite(cluster, 5, 16 + 9, b"\4")
+        primary.call("PATCH", "limit:7", 0, "five")
+        hashes.update([primary.call("STATEHASH")])
+        while cluster.lab.info(5)["snapshot_catchups"] == reloads:
+            replica.send("STATEHASH")
+            reply = replica.receive()
+            assert isinstance(reply, ReplyError) or hashes[reply[0]] == reply[1]
+    assert cluster.lab.info(5)["hash_mismatches"] == 1
 
 
 @pytest.mark.parametrize("size", [0, 1 << 20])
@@ -146,3 +163,24 @@ def test_a_write_to_bytes_that_only_the_primary_has_is_left_out_whole(start_lab,
     for node in range(6):
         with cluster.reader(node, "resp") as reader:
             assert (first_served(reader, "cut"), first_served(reader, "kept")) == (b"", b"value")
+
+
+def test_restore_and_changes_leave_out_a_write_that_the_cluster_left_out(start_lab, tmp_path):
+    cluster = Cluster(start_lab(5, memory="16MiB", settings={"timers.scale": 10}))
+    lab, backup = cluster.lab, tmp_path / "backup"
+    lab.converge(lab.client().call("PUT", "before", 1))
+    tidecast("backup", "--server", lab.address(5), backup)
+    commit_a_misfit(cluster)
+    lab.converge(eventually(lambda: lab.client().call("PUT", "kept", "later")))
+    old = tmp_path / "old" / str(cluster.await_primary())
+    folders = lose_voters(lab, tmp_path / "old")
+
+    printed = tidecast("changes", "--log", old, "--backup", backup, "--json").stdout
+    writes = [write for write in map(json.loads, printed.splitlines()) if write["changes"]]
+    misfit, = (write["seq"] for write in writes if write.get("left_out"))
+    assert next(write for write in writes if write["seq"] > misfit)["changes"][0]["before"] == "value"
+
+    restored = tidecast("restore", backup, "--log", old, "--until", misfit, "--data", folders[0])
+    assert f"Write {misfit} " in restored.stderr
+    start_voters(lab, folders)
+    assert lab.read(0, "cut", "kept")[1:] == [b"", b"value"]

@@ -3,8 +3,9 @@ import random
 from collections import Counter
 
 from cluster import VOTERS, Cluster
-from harness import eventually, open_bug
+from harness import eventually, tidecast
 from resp_client import ReplyError
+from test_restore import lose_voters, start_voters
 
 
 def test_a_full_table_keeps_what_it_took_and_nothing_that_it_refused(start_lab):
@@ -50,9 +51,9 @@ def test_a_full_table_keeps_what_it_took_and_nothing_that_it_refused(start_lab):
             assert eventually(lambda: cluster.call(node, "READ", *some))[1:] == list(map(expected.get, some))
 
 
-@open_bug("K172")
-def test_a_full_table_takes_numbered_overwrites_from_every_name_in_use(start_lab):
-    client, names = start_lab(4, memory="8MiB").client(), [f"desk-{number}" for number in range(8)]
+def test_a_full_table_takes_numbered_overwrites_past_its_capacity_and_loads_again(start_lab, tmp_path):
+    lab = start_lab(5, memory="8MiB")
+    client, names = lab.client(), [f"desk-{number}" for number in range(8)]
     for name in names:
         client.call("WRITE", "ONCE", name, 1, "PUT", "halt", "0")
     for size in (100_000, 1000, 0):
@@ -64,3 +65,10 @@ def test_a_full_table_takes_numbered_overwrites_from_every_name_in_use(start_lab
             for request in range(first, first + 1000):
                 client.send("WRITE", "ONCE", name, request, "PUT", "halt", "1")
             assert [reply for _ in range(1000) if isinstance(reply := client.receive(), ReplyError)] == []
+    lab.converge()
+    assert lab.info(5)["memory_used"] > 8 << 20
+    tidecast("backup", "--server", lab.address(5), tmp_path / "backup")
+    folders = lose_voters(lab, tmp_path / "old")
+    tidecast("restore", tmp_path / "backup", "--data", folders[0])
+    start_voters(lab, folders)
+    lab.converge(eventually(lambda: lab.client().call("WRITE", "ONCE", names[0], 8002, "PUT", "halt", "2")))

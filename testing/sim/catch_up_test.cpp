@@ -182,6 +182,20 @@ TEST_F(Loading, AGapThatNeverFillsIsFetchedFromAStandby) {
   await_recovery(kReplica);
 }
 
+TEST_F(Directed, AFollowerWithAWrongHashNeverCallsItProvenAndCountsItsTableOnce) {
+  start();
+  stray(1);
+  damage(1);
+  while (process(1).peer().table_is_whole()) {
+    const auto [sequence, hash] = log(1).proven();
+    ASSERT_EQ(cluster().oracle.find(log(1).applied().epoch, sequence).fate.hash, hash);
+    process(1).table().scrubber().run_for(kTimeout);
+    trial->run_for(scenario.latency);
+  }
+  trial->settle();
+  EXPECT_EQ(process(1).peer().counters().hash_mismatches, 1U);
+}
+
 // An idle node's hash has agreed at its position already, and a primary goes on showing that one.
 TEST_F(Directed, ACopyOfATableWithAnEntryOutsideItsHashDoesNotEnd) {
   start();

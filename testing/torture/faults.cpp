@@ -185,7 +185,7 @@ void Faults::damage_tables(const Nodes& nodes, std::string_view value, Random& r
   run_.has_damaged_tables = true;
   for (const int node : nodes) {
     const Instant since = Clock::now();
-    run_.is_damaged[node] = run_.may_differ[node] = true;
+    run_.is_damaged[node] = true;
     const std::uint64_t byte = flip_bits(nodes_[node].table, value, random);
     note(Kind::fault, since, fmt::format("damage the table of {}, also at byte {}", node, byte));
   }

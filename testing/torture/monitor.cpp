@@ -61,18 +61,15 @@ void Monitor::check_info(std::size_t node, Info info, bool is_same_process) {
     totals_["snapshots from a primary"] +=
         number_in(info, "snapshots_given") - number_in(before, "snapshots_given");
   // The node mends this by reloading, which could hide it from every read.
-  if (number_in(info, "hash_mismatches") > number_in(before, "hash_mismatches")) {
-    run_.is_damaged[node] = false;
-    if (!run_.may_differ[node])
-      lane_.add(complaint(Promise::replay,
-                          fmt::format("node {} found that its state was not the primary's", node)));
-  } else if (!run_.is_damaged[node] && info["serving"] == "1") {
-    run_.may_differ[node] = false;
-  }
+  const std::uint64_t found = number_in(info, "hash_mismatches"),
+                      known = number_in(before, "hash_mismatches");
+  if (found > known && (!run_.is_damaged[node].exchange(false) || found > known + 1))
+    lane_.add(
+        complaint(Promise::replay, fmt::format("node {} found that its state was not the primary's", node)));
 }
 
 void Monitor::check_hash(std::size_t node, const Reply& reply) {
-  if (reply.items.size() != 2 || !reply.items[1].text || run_.may_differ[node]) return;
+  if (reply.items.size() != 2 || !reply.items[1].text) return;
   const std::int64_t sequence = reply.items[0].number;
   const std::pair state{sequence, nodes_[node].info["version"]};
   const auto& [other, hash] = hashes_.try_emplace(state, node, *reply.items[1].text).first->second;

@@ -71,8 +71,6 @@ struct Run {
       std::vector<std::atomic<Instant>>(options.servers.size());
   // For each node, whether its table was damaged on purpose, and it has yet to report that.
   std::vector<std::atomic<bool>> is_damaged = std::vector<std::atomic<bool>>(options.servers.size());
-  // The same, until it serves after that. A patch of damaged bytes gives it a hash of its own meanwhile.
-  std::vector<std::atomic<bool>> may_differ = std::vector<std::atomic<bool>>(options.servers.size());
   std::atomic<bool> has_damaged_tables = false;  // At any time in the run.
   // Of some write that was acknowledged lately.
   std::atomic<std::uint64_t> acknowledged = 0;

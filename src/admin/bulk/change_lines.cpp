@@ -131,7 +131,7 @@ std::string describe_opening(const log::Record& opening, bool as_json) {
 }  // namespace
 
 void append_change_lines(std::string& to, const log::Record& record, const LineStyle& style) {
-  const auto& [from, until, filter, as_json, before, doubts] = style;
+  const auto& [from, until, filter, as_json, before, doubts, left_out] = style;
   const log::RecordHeader& header = record.header;
   if (header.count == 0 || header.last() < from) return;
   const std::string time = format_time(header.unix_ns);
@@ -151,16 +151,19 @@ void append_change_lines(std::string& to, const log::Record& record, const LineS
   std::vector<Shown> shown;
   writes::for_each_write(record, [&](const writes::Write& write) {
     shown.clear();
+    const bool is_left_out = left_out.contains(write.sequence);
     for (const writes::Change& change : write.changes) {
       if (change.names_client() ? !filter.is_open() : !filter.admits(change.key)) continue;
-      shown.push_back(
-          {change, values && !change.names_client() ? std::optional(values->apply(change)) : std::nullopt});
+      shown.push_back({change, values && !is_left_out && !change.names_client()
+                                   ? std::optional(values->apply(change))
+                                   : std::nullopt});
     }
     if (shown.empty() && !filter.is_open()) return;
     append_line(write.sequence, [&] {
       (as_json ? append_json : append_text)(to, write, shown);
       if (doubts.last_sure(write.sequence) < write.sequence)
         to += as_json ? R"(,"seq_discarded":true)" : " seq_discarded";
+      if (is_left_out) to += as_json ? R"(,"left_out":true)" : " left_out";
     });
   });
 }

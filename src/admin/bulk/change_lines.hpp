@@ -25,6 +25,7 @@ struct LineStyle {
   bool as_json = false;
   const table::Table* before = nullptr;  // The state before the record. With it, changes show whole values.
   disk::Doubts doubts;
+  std::set<Sequence> left_out;  // The record's misfits, which change no value.
 };
 
 void append_change_lines(std::string& to, const log::Record& record, const LineStyle& style);

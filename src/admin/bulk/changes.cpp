@@ -7,6 +7,7 @@
 #include "disk/snapshot_file.hpp"
 #include "disk/stored_log.hpp"
 #include "writes/applier.hpp"
+#include "writes/misfits.hpp"
 
 namespace tidecast::bulk {
 namespace {
@@ -19,20 +20,30 @@ struct Book {
         cluster(file.cluster()),
         applier(std::in_place, *table) {}
 
+  // Before apply(). Returns the record's misfits, which that leaves out, as a node does.
+  std::set<Sequence> prepare(const log::Record& record) {
+    if (record.header.kind != log::RecordKind::writes) return {};
+    if (!plan.make(record, table->view())) fail_to_fit(record);
+    std::set<Sequence> misfits = writes::leave_out_misfits(plan, *table);
+    if (!misfits.empty() && !cluster) fail_to_fit(record);  // The log may be another cluster's.
+    return misfits;
+  }
+
   // The cluster's capacity may have risen since the backup, so a table that is full moves to a larger one.
   void apply(const log::Record& record) {
-    if (applier->apply(record)) return;
+    if (applier->run(record, plan, true)) return;
     if (table->used() < table->capacity()) fail_to_fit(record);
     constexpr std::uint64_t kRoomForARecord = 128 * log::kMaxRecordBytes;
     auto larger = std::make_unique<table::Table>(
         std::min(2 * table->capacity() + kRoomForARecord, table::Table::kMaxCapacity));
+    larger->set_secret(table->secret());  // The plan's keys are hashed.
     const table::Table::Visitor copy = [&](const table::BareKey& key, const table::Entry& entry) {
       require(larger->put(key, entry.value, entry.written), "a table fits in a larger one");
     };
     for (std::optional<std::uint64_t> cursor = 0; cursor;) cursor = table->scan(*cursor, 1 << 20, copy);
     applier.emplace(*larger);
     table = std::move(larger);
-    if (!applier->replay(record)) fail_to_fit(record);
+    if (!applier->run(record, plan, true)) fail_to_fit(record);
   }
 
   [[noreturn]] static void fail_to_fit(const log::Record& record) {
@@ -43,6 +54,7 @@ struct Book {
   log::Point point;
   ClusterId cluster;
   std::optional<writes::Applier> applier;
+  writes::Plan plan;
 };
 
 Sequence oldest_logged(Contacts& contacts) {
@@ -202,6 +214,7 @@ class Printer {
     if (book_ && disk::is_within(record.header, book_->point.epoch, book_->point.sequence)) return;
     if (book_ && book_->cluster) disk::pass_idle_epochs(book_->point, record.header);
     if (book_) book_->point.advance(record);
+    if (book_) style_.left_out = book_->prepare(record);
     if (book_) style_.before = book_->table.get();
     if (has_begun_) append_change_lines(text_, record, style_);
     if (book_) book_->apply(record);

@@ -140,9 +140,14 @@ Sequence last_write_by(std::int64_t unix_ns, StoredLog& log, Sequence backup) {
   return *last;
 }
 
+using Misfits = writes::Applier::Misfits;
+
+// It shows only once the table holds part of it.
+struct MetMisfit {};
+
 // Applies the old log to the state at `point`.
 Seen roll_forward(const RestoreOptions& options, StoredLog& old, ClusterId backed_up, table::Table& table,
-                  log::Point& point) {
+                  log::Point& point, Misfits misfits) {
   const std::string name = old.name();
   const Epoch epoch = old.voter() ? check_voter(old, point, backed_up) : check_archive(old, backed_up);
   if (point.sequence.next() < old.first()) {
@@ -158,21 +163,31 @@ Seen roll_forward(const RestoreOptions& options, StoredLog& old, ClusterId backe
 
   const Sequence until = options.until_unix_ns ? last_write_by(*options.until_unix_ns, old, point.sequence)
                                                : options.until.value_or(end);
-  if (!old.voter() && !old.cluster()) old.expect_to_match(table, point);
-  writes::Applier applier(table);
+  const bool is_unnamed = !old.voter() && !old.cluster();
+  if (is_unnamed) old.expect_to_match(table, point);
+  writes::Applier applier(table, misfits);
   old.for_each_record(point.sequence, [&](const log::Record& whole) {
     if (point.sequence >= until) return false;
     if (is_within(whole.header, point.epoch, point.sequence)) return true;
     const log::Record record = writes::cut_after(whole, until);
     pass_idle_epochs(point, record.header);
     point.advance(record);
-    if (!applier.apply(record))
-      fail(
-          "write {} in the log of {} does not fit the table: if `memory` was raised since the backup, give "
-          "--memory",
-          record.header.first().value, name);
-    return true;
+    if (applier.apply(record)) return true;
+    const std::optional<Sequence> misfit = applier.take_misfit();
+    if (misfit && is_unnamed)
+      fail("write {} of {} does not fit the backup: is it of that cluster?", misfit->value, name);
+    if (misfit) throw MetMisfit{};
+    fail(
+        "write {} in the log of {} does not fit the table: if `memory` was raised since the backup, give "
+        "--memory",
+        record.header.first().value, name);
   });
+  for (const Sequence write : applier.left_out()) {
+    fmt::print(
+        stderr,
+        "Write {} patches bytes that the book does not have, so all of it is left out, as on a node.\n",
+        write.value);
+  }
   return {std::max(epoch, point.epoch), end, old.last() ? time_of(*old.last()) : WallTime{}};
 }
 
@@ -180,7 +195,8 @@ Seen roll_forward(const RestoreOptions& options, StoredLog& old, ClusterId backe
 // names.
 void expect_room(const table::Table& table, std::uint64_t backups_memory) {
   const std::uint64_t memory = table.capacity();
-  if (table.used() <= (memory < backups_memory ? writes::Room(memory).values : memory)) return;
+  const writes::Room room(memory);
+  if (table.used() <= (memory < backups_memory ? room.values : room.known_names)) return;
   const std::uint64_t kept = std::min(table.used() / 15 + 1, writes::Room::kMostKept);
   fail("the book takes {} bytes, which a `memory` of {} has no room for: give --memory {} or more",
        table.used(), memory, table.used() + kept);
@@ -196,15 +212,21 @@ Rebuilt restore(const RestoreOptions& options) {
   if (!options.log.empty()) old.emplace(options.log);
 
   table::Table table(options.memory.value_or(backup.capacity()));
-  log::Point point = backup.load(table, old && old->voter() ? &old->voter()->catalog : nullptr);
+  wal::Catalog* const voters_log = old && old->voter() ? &old->voter()->catalog : nullptr;
+  log::Point point = backup.load(table, voters_log);
   // A checkpoint may end among writes whose numbers only its log shows to be discarded.
   const Sequence backed_up = read_magic(options.backup) == kBackupMagic ? point.sequence : Sequence{};
   if (options.until && *options.until < point.sequence) {
     fail("the backup ends at write {}, after {}: use an older backup", point.sequence.value,
          options.until->value);
   }
-  Seen seen =
-      old ? roll_forward(options, *old, backup.cluster(), table, point) : Seen{point.epoch, point.sequence};
+  Seen seen{point.epoch, point.sequence};
+  try {
+    if (old) seen = roll_forward(options, *old, backup.cluster(), table, point, Misfits::stop);
+  } catch (const MetMisfit&) {
+    point = SnapshotFile(options.backup).load(table, voters_log);
+    seen = roll_forward(options, *old, backup.cluster(), table, point, Misfits::leave_out);
+  }
   if (options.until && *options.until > point.sequence) {
     fail("the backup ends at write {}, before {}: name an archive or a voter's old folder with --log",
          point.sequence.value, options.until->value);

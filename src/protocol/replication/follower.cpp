@@ -225,10 +225,12 @@ void Follower::check_hash(Instant now) {
   agrees_ = !suspect_;
   if (!suspect_) {
     agreed_ = applied;
+    context_.log.on_hash_proven();
+    context_.is_mismatch_counted = false;
     disagrees_since_.reset();
   } else if (!disagrees_since_) {
     disagrees_since_ = now;
-    context_.counters.hash_mismatches++;
+    context_.count_mismatch();
     context_.withdraw(table::Condition::damaged);
   } else if (context_.log.acknowledged() == Position{}) {
     disagrees_since_ = now;  // The primary heeds no disagreement before its epoch opens.

@@ -94,7 +94,13 @@ void Vitals::take(Instant now, replication::Peer& peer, const Machine& machine, 
   once_names = table.once_names();
   once_bytes = table.once_bytes();
   state_hash.reset();
-  if (peer.table_is_whole()) state_hash = {log.applied().sequence, table.hash()};
+  if (peer.table_is_whole() && report.condition != table::Condition::damaged) {
+    // Once a standby has agreed with a primary's opening, the sequencer keeps its hash right.
+    const bool is_right =
+        peer.is_primary() && peer.agreed().right_at > log.end().history.entries().back().position;
+    state_hash = {is_right ? log.applied().sequence : log.proven().sequence,
+                  is_right ? table.hash() : log.proven().hash};
+  }
   directory.assign(peer.directory().entries().begin(), peer.directory().entries().end());
   voters = machine.voters();
   if (machine.disk()) disk = machine.disk()->statistics();

@@ -1,6 +1,5 @@
 // Changing a table's secret. Entries stay where they are, and only the index is made again.
 #include "table/table.hpp"
-#include "table/verify.hpp"
 
 namespace tidecast::table {
 namespace {
@@ -56,9 +55,7 @@ void Table::index_cells(const Heap::Cells& cells) {
     if (shadow_.has_hole(offset)) continue;
     // Only its old slot could tell whose entry a damaged one is.
     Shape shape;
-    if (!view_.load_shape(offset, shape) || !shadow_.has_entry(offset, shape) ||
-        !has_true_head(view_, offset, shape))
-      return on_damage();
+    if (!view_.load_shape(offset, shape) || !is_sound_head(offset, shape)) return on_damage();
     const std::uint64_t key_hash = view_.key(key_at(at(offset), shape)).hash;
     prefetch_to_index(key_hash);
     found[count++] = {key_hash, offset};

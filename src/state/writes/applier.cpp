@@ -14,7 +14,7 @@ constexpr std::size_t kMostPreparedBytes = 64 * 1024;
   table::Patcher patcher = table.patcher();
   const std::byte* const start = table.view().at(0);
   while (patcher.try_usual(*step, previous + step->write)) {
-    prefetch_again(start, step[Plan::kStepsAhead]);
+    prefetch_again(start, table.shadow(), step[Plan::kStepsAhead]);
     ++step;
     if (step == end || step->action != Plan::Action::usual_patch) break;
   }
@@ -50,7 +50,7 @@ void Applier::guess(Prepared& prepared) {
 bool Applier::apply(const log::Record& record) {
   if (misfits_ == Misfits::stop || record.header.kind != log::RecordKind::writes) return run(record, false);
   if (!unprepared_.make(record, table_.view())) return false;
-  leave_out_misfits(unprepared_, table_);
+  left_out_.merge(leave_out_misfits(unprepared_, table_));
   return !table_.is_damaged() && run(record, unprepared_, true);  // A receipt may have no record to go to.
 }
 
@@ -109,7 +109,7 @@ bool Applier::follow(const Plan& plan, std::span<Plan::Step> steps, std::uint64_
       Plan::Step* const left = patch_run(table_, step, is_outdated ? step + 1 : end, plan.header().previous);
       if (std::exchange(step, left) != left) continue;
     }
-    prefetch_again(table_.view().at(0), step[Plan::kStepsAhead]);
+    prefetch_again(table_.view().at(0), table_.shadow(), step[Plan::kStepsAhead]);
     if (!perform(plan, *step++, skip_misfits)) return false;
   }
   return true;

@@ -2,6 +2,7 @@
 
 #include <list>
 #include <optional>
+#include <set>
 
 #include "log/record.hpp"
 #include "table/table.hpp"
@@ -36,6 +37,8 @@ class Applier {
 
   // The write at which apply() has stopped since the last call, if it is a misfit and the table not damaged.
   std::optional<Sequence> take_misfit() { return std::exchange(misfit_, std::nullopt); }
+  // Those that apply() has left out.
+  const std::set<Sequence>& left_out() const { return left_out_; }
 
  private:
   static constexpr std::size_t kMostPrepared = 64;
@@ -57,6 +60,7 @@ class Applier {
   table::Table& table_;
   const Misfits misfits_;
   std::optional<Sequence> misfit_;
+  std::set<Sequence> left_out_;
   Plan unprepared_;
   std::list<Prepared> prepared_;  // In the records' order.
   std::list<Prepared> spare_;     // The one last used, which is still in the cache, comes first.

@@ -1,7 +1,6 @@
 #include "writes/misfits.hpp"
 
 #include <map>
-#include <set>
 
 namespace tidecast::writes {
 namespace {
@@ -18,8 +17,9 @@ bool changes_key(const Plan::Step& step) {
   return is_patch(step) || step.action == Action::put || step.action == Action::remove;
 }
 
-std::set<std::uint32_t> find_misfits(std::span<const Plan::Step> steps, table::Table& table) {
-  std::set<std::uint32_t> misfits;
+std::set<Sequence> find_misfits(Plan& plan, table::Table& table) {
+  const Sequence previous = plan.header().previous;
+  std::set<Sequence> misfits;
   Sizes before, within;  // What earlier writes have changed, and what this one has.
   const auto size_of = [&](const table::Key& key) -> Size {
     for (const Sizes* sizes : {&within, &before})
@@ -28,10 +28,10 @@ std::set<std::uint32_t> find_misfits(std::span<const Plan::Step> steps, table::T
     return entry ? Size(entry->value.size()) : std::nullopt;
   };
   std::uint32_t write = 0;
-  for (const Plan::Step& step : steps) {
+  for (const Plan::Step& step : plan.steps()) {
     if (!changes_key(step)) continue;
     if (step.write != write) {
-      if (!misfits.contains(write))
+      if (!misfits.contains(previous + write))
         for (const auto& [key, size] : within) before[key] = size;
       within.clear();
       write = step.write;
@@ -39,7 +39,7 @@ std::set<std::uint32_t> find_misfits(std::span<const Plan::Step> steps, table::T
     if (!is_patch(step)) {
       within[step.user_key().bytes] = step.action == Action::put ? Size(step.size) : std::nullopt;
     } else if (size_of(step.user_key()) < std::size_t{step.offset} + step.size) {
-      misfits.insert(write);
+      misfits.insert(previous + write);
     }
   }
   return misfits;
@@ -47,12 +47,13 @@ std::set<std::uint32_t> find_misfits(std::span<const Plan::Step> steps, table::T
 
 }  // namespace
 
-void leave_out_misfits(Plan& plan, table::Table& table) {
-  const std::set<std::uint32_t> misfits = find_misfits(plan.steps(), table);
+std::set<Sequence> leave_out_misfits(Plan& plan, table::Table& table) {
+  std::set<Sequence> misfits = find_misfits(plan, table);
   plan.drop_steps([&](const Plan::Step& step) {
     const bool is_change = changes_key(step) || step.action == Action::forget || step.action == Action::claim;
-    return is_change && misfits.contains(step.write);
+    return is_change && misfits.contains(plan.header().previous + step.write);
   });
+  return misfits;
 }
 
 }  // namespace tidecast::writes

@@ -2,13 +2,15 @@
 // decides one. It may be committed all the same, and no table can apply it whole.
 #pragma once
 
+#include <set>
+
 #include "table/table.hpp"
 #include "writes/plan.hpp"
 
 namespace tidecast::writes {
 
 // Takes all the changes of each misfit out of the plan, and leaves its receipt. It looks up every key, so it
-// is slow. The table may turn out to be damaged.
-void leave_out_misfits(Plan& plan, table::Table& table);
+// is slow. The table may turn out to be damaged. Returns their numbers.
+std::set<Sequence> leave_out_misfits(Plan& plan, table::Table& table);
 
 }  // namespace tidecast::writes

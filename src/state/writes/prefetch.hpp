@@ -26,9 +26,12 @@ void prefetch_entries(const table::Table& written, std::span<T> touches) {
   for (table::Touch& touch : touches) touch.guess = table.guess(touch.hash);
 #pragma GCC unroll 4
   for (const table::Touch& touch : touches) __builtin_prefetch(table.at(touch.guess), 1);
+#pragma GCC unroll 4
+  for (const table::Touch& touch : touches) written.shadow().prefetch_cell(touch.guess);
   for (const table::Touch& touch : touches) {
+    // A new key or a removal changes a slot.
+    if (touch.guess == 0 || touch.size == 0) written.shadow().prefetch_run(table.home(touch.hash));
     const std::byte* const entry = table.at(touch.guess);
-    written.shadow().prefetch_cell(touch.guess);
     __builtin_prefetch(entry + table::kKeyOffset - 1 + touch.key_size, 1);
     if (touch.size > kCacheLine) [[unlikely]] {
       // With no entry, the guess is the table's header, which readers need.
@@ -41,7 +44,9 @@ void prefetch_entries(const table::Table& written, std::span<T> touches) {
 }
 
 // For a change that is a few steps away. The processor may have dropped the first prefetch, or lost its line.
-[[gnu::always_inline]] inline void prefetch_again(const std::byte* table, const table::Touch& touch) {
+[[gnu::always_inline]] inline void prefetch_again(const std::byte* table, const table::Shadow& shadow,
+                                                  const table::Touch& touch) {
+  shadow.prefetch_cell(touch.guess);
   const std::byte* const entry = table + touch.guess;
   __builtin_prefetch(entry, 1);
   __builtin_prefetch(entry + table::kKeyOffset - 1 + touch.key_size, 1);

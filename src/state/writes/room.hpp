@@ -5,20 +5,23 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "table/table.hpp"
+
 namespace tidecast::writes {
 
 struct Room {
   // Each half holds the whole windows of 32 names, or 3,000 names that write little.
   static constexpr std::uint64_t kMostKept = 8 << 20;
 
-  explicit constexpr Room(std::uint64_t capacity)
+  explicit Room(std::uint64_t capacity)
       : values(capacity - std::min(capacity / 16, kMostKept)),
         new_names((values + capacity) / 2),
-        known_names(capacity) {}
+        known_names(capacity + (table::Table::limit(capacity) - capacity) * 15 / 16) {}
 
   std::uint64_t values;
-  std::uint64_t new_names;    // Short of the end, so that a flood of names cannot stop those in use.
-  std::uint64_t known_names;  // Also for a new name's write that frees memory.
+  std::uint64_t new_names;  // Short of the end, so that a flood of names cannot stop those in use.
+  // Past the capacity, into the margin that every table has. Also for a new name's write that frees memory.
+  std::uint64_t known_names;
 };
 
 }  // namespace tidecast::writes
