@@ -14,7 +14,12 @@ The command sees one folder. The other survivor is on another host, with its nod
 
 ## Fix
 
-It stays open, because a folder that stopped early has the same bytes whether or not the cluster went on without it. `recover` now ends by naming the
+It stays open, because no fix is possible. Take two histories in which voter 4 stops after write 1. In the first, the others take 100 more writes, and voter 3 survives, stopped, on a host that cannot be reached. In the second, all four others are destroyed.
+Voter 4's folder has the same bytes in both, its host hears the same silence, and the operator gives the same command. In the second, `recover` must succeed, since that is what it is for. So it succeeds in the first.
+
+Nothing that the voter could have saved helps, such as that it had a primary when it stopped, because the histories part only afterwards. Nor does asking the network, since the runbook stops every voter first. Only the operator knows that the other folder exists.
+
+The 100 writes are not destroyed: no command changes the other folder, and every message says to keep it. `recover` ends by naming the
 epoch and write at which the log ended, and says to recover another survivor instead if `inspect` shows a later end. That is still possible then,
 since no other folder has been touched.
 

@@ -28,7 +28,7 @@ Receipts, claims and records keep their old numbers. Only the recovery's opening
 ## Test
 
 `test_a_write_that_recover_kept_is_not_answered_with_a_lost_writes_number`, `Sequencer.GivesNoNumberThatARecoveryHasDiscarded`, `RebuildTest.ARecoveryBeforeTheCheckpointStillDiscardsItsNumbers`
-and the end of `RebuildTest.OnlyNumbersThatTheLogShowsAsCommittedStay`. Each was seen to fail without the fix.
+and the end of `RebuildTest.OnlyNumbersThatTheLogShowsAsCommittedStay`. `Commands.ATruncatedListOfNamesGivesNoDiscardedNumber` covers more names than are listed. Each was seen to fail without the fix.
 
 ## Cost
 
@@ -38,3 +38,6 @@ A resend that is older than the last power cut looks up the discarded spans. `ch
 
 Answering with the recovery's own number was the first idea. It would name several writes, and `UNCHANGED` with it would miss a later one of them.
 Logging the writes again under new numbers would mean cutting the only copy of the log, in more than one step.
+
+The outside check of this fix found two faults in it. `ONCENAMES` ended its scan at 100,000 names, perhaps before it had met the discarded spans, so it now scans on.
+And `changes` looked ahead on a second stream, so many at once could hold all of a node's streams and wait for more. It now closes the first meanwhile.

@@ -154,6 +154,22 @@ def test_power_cuts_between_two_restores_give_no_number_to_two_writes(lab, tmp_p
         lab.client(5, patience=10).call("READAFTER", lost, "balance")
 
 
+def test_a_restore_that_is_started_after_a_later_one_shares_no_number_with_it(lab, tmp_path):
+    deposit(lab, [0])
+    back_up(lab, tmp_path / "backup")
+    numbers = {}
+    for name in ("earlier", "later"):
+        tidecast("restore", tmp_path / "backup", "--data", tmp_path / name)
+    for name in ("later", "earlier"):
+        folders = lose_voters(lab, tmp_path / f"before-{name}")
+        shutil.move(tmp_path / name, folders[0])
+        start_voters(lab, folders)
+        numbers[name] = lab.converge(eventually(lambda: lab.client().call("PUT", "balance", name)))[0]
+    assert numbers["earlier"] > numbers["later"]
+    with pytest.raises(ReplyError, match="discarded"):
+        lab.client(5, patience=10).call("READAFTER", numbers["later"], "balance")
+
+
 def test_a_restore_that_fails_on_an_option_founds_no_empty_cluster(lab, tmp_path):
     deposit(lab, [7])
     back_up(lab, tmp_path / "backup")

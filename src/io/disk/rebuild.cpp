@@ -1,6 +1,5 @@
 #include "disk/rebuild.hpp"
 
-#include <deque>
 #include <map>
 #include <thread>
 
@@ -31,21 +30,6 @@ WallTime modified(const std::filesystem::path& file) {
 }
 
 WallTime time_of(const log::RecordHeader& header) { return WallTime(Duration(header.unix_ns)); }
-
-// The last number that a voter's log shows to be committed. A recovery calls all before it so.
-Sequence last_committed(Contents& old) {
-  Sequence committed = old.checkpoint.end.sequence;
-  Position at = old.checkpoint.end.position;
-  std::deque<std::pair<Position, Sequence>> waiting;
-  old.for_each_record(at, [&](const log::Record& record) {
-    const log::RecordHeader& header = record.header;
-    for (; !waiting.empty() && waiting.front().first <= header.committed; waiting.pop_front())
-      committed = waiting.front().second;
-    at = at + header.size;
-    waiting.emplace_back(at, header.last());
-  });
-  return committed;
-}
 
 // The last number up to `end` that names no other write than the log's.
 Sequence last_sure(StoredLog& old, Sequence backed_up, Sequence end) {
@@ -126,16 +110,18 @@ Epoch check_archive(const StoredLog& archive, ClusterId backed_up) {
 // whether the cluster was idle or went on without it.
 Sequence last_write_by(std::int64_t unix_ns, StoredLog& log, Sequence backup) {
   std::optional<Sequence> last;
-  bool is_reached = false;
+  std::optional<log::RecordHeader> reached;
   log.for_each_record(backup, [&](const log::Record& record) {
-    is_reached |= record.header.unix_ns / 1000 >= unix_ns / 1000;  // Times are shown in microseconds.
+    // Times are shown in microseconds.
+    if (!reached && record.header.unix_ns / 1000 >= unix_ns / 1000) reached = record.header;
     if (record.header.unix_ns <= unix_ns) last = record.header.last();
     return record.header.unix_ns <= unix_ns;
   });
-  if (!is_reached) {
+  if (!reached) {
     fail("{}, before that time, so it may lack later writes: to keep all that it has, leave out --until-time",
          log.describe_end());
   }
+  log.expect_to_prove_time(*reached);
   if (!last) fail("the backup may hold writes from after that time: use an older backup");
   return *last;
 }

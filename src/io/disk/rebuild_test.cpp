@@ -194,6 +194,20 @@ TEST_F(RebuildTest, RefusesATimeThatTheLogDoesNotReach) {
   expect_rebuilt(options.folder, restore(options), Sequence{11});
 }
 
+TEST_F(RebuildTest, OnlyACommittedRecordShowsThatAVotersLogReachesATime) {
+  log.commit();
+  log.unix_ns = 9000;  // As a primary stamps it that wakes after it was replaced.
+  log.write(1, 100);
+  Voter({.folder = old}).sync(log);
+  options.log = old;
+  options.until_unix_ns = 5000;
+  EXPECT_THAT(restore_error(), HasSubstr("may lack earlier writes"));
+  log.commit();
+  log.write(1, 100);
+  Voter({.folder = old}).sync(log);
+  EXPECT_EQ(restore(options).kept, Sequence{11});
+}
+
 TEST_F(RebuildTest, ACheckpointTakenUnderWritesNeedsItsLog) {
   options.backup = old / "checkpoint";
   // Another checkpoint may follow the first, and see no write.

@@ -1,5 +1,6 @@
 #include "disk/stored_log.hpp"
 
+#include <deque>
 #include <map>
 
 #include "base/say.hpp"
@@ -50,6 +51,20 @@ std::optional<log::RecordHeader> last_record(wal::Catalog& catalog) {
   return last;
 }
 
+Sequence last_committed(Contents& old) {
+  Sequence committed = old.checkpoint.end.sequence;
+  Position at = old.checkpoint.end.position;
+  std::deque<std::pair<Position, Sequence>> waiting;
+  old.for_each_record(at, [&](const log::Record& record) {
+    const log::RecordHeader& header = record.header;
+    for (; !waiting.empty() && waiting.front().first <= header.committed; waiting.pop_front())
+      committed = waiting.front().second;
+    at = at + header.size;
+    waiting.emplace_back(at, header.last());
+  });
+  return committed;
+}
+
 StoredLog::StoredLog(const std::filesystem::path& path) : path_(path) {
   ArchiveLabel label;
   if (is_archive(path)) {
@@ -76,6 +91,15 @@ void StoredLog::for_each_record(Sequence from, const std::function<bool(const lo
   if (!start) fail("the log in {} starts at write {}, after {}", name(), first().value, from.next().value);
   visit_from(*catalog_, *start,
              [&](const log::Record& record) { return record.header.last() < from || visit(record); });
+}
+
+void StoredLog::expect_to_prove_time(const log::RecordHeader& header) {
+  if (voter_ && header.first() > last_committed(*voter_)) {
+    fail(
+        "{}, and does not show that what it has from after that time was committed, so it may lack earlier "
+        "writes: to keep all that it has, leave out --until-time",
+        describe_end());
+  }
 }
 
 Doubts StoredLog::doubts(Sequence from) {

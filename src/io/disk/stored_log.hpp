@@ -18,6 +18,9 @@ void pass_idle_epochs(log::Point& point, const log::RecordHeader& next);
 // Empty if the log has none.
 std::optional<log::RecordHeader> last_record(wal::Catalog& catalog);
 
+// The last number that a voter's log shows to be committed. A recovery calls all before it so.
+Sequence last_committed(Contents& old);
+
 // The log in a stopped voter's folder or in an archive, for reading by number. An archive may be growing, and
 // is read as far as it reached at first. Throws wal::Damage.
 class StoredLog {
@@ -38,6 +41,9 @@ class StoredLog {
   // after that one will do. Throws if it starts later.
   void for_each_record(Sequence from, const std::function<bool(const log::Record&)>& visit);
 
+  // Throws unless this record shows that the log has every write that was stamped before it. A primary that
+  // was frozen may stamp one long after the others have gone on without it.
+  void expect_to_prove_time(const log::RecordHeader& header);
   // Of the writes from that one on.
   Doubts doubts(Sequence from);
 

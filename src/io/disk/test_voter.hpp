@@ -41,6 +41,8 @@ class Log {
  public:
   explicit Log(std::uint64_t seed) : random_(seed) {}
 
+  std::int64_t unix_ns = 0;  // Of later records.
+
   const log::Point& end() const { return end_; }
   Bytes range(Position from, Position to) const { return Bytes(bytes_).subspan(from.value, to - from); }
 
@@ -93,7 +95,8 @@ class Log {
                                    end_.epoch,
                                    end_.sequence,
                                    count,
-                                   committed_};
+                                   committed_,
+                                   unix_ns};
     append(bytes_, bytes_of(header));
     append(bytes_, body);
     end_.advance({header, body});

@@ -14,6 +14,10 @@ constexpr std::uint64_t kFreeOpenings = 64;
 constexpr double kDoublings = 32;
 constexpr std::chrono::duration<double> kLongestWait = std::chrono::years(10);
 
+Sequence number_at(std::int64_t unix_ns) {
+  return {log::numbers_in(log::WallTime(Duration(unix_ns)) - log::kOrigin)};
+}
+
 }  // namespace
 
 Duration OpeningPace::wait_for_room(std::uint64_t unopened, std::uint64_t room, Duration timeout) {
@@ -26,9 +30,17 @@ Duration OpeningPace::wait_for_room(std::uint64_t unopened, std::uint64_t room, 
 
 bool OpeningPace::may_skip(Instant now, const log::Point& end, std::int64_t unix_ns) const {
   const bool was_restored = end.epoch.value >> log::kRestoreEpochBits != 0;
-  return !was_restored ||
-         end.sequence.value <= log::numbers_in(log::WallTime(Duration(unix_ns)) - log::kOrigin) ||
+  return !was_restored || end.sequence <= number_at(unix_ns) ||
          has_waited(now, log::time_for(table::kAllFiveNumbers));
+}
+
+std::uint64_t OpeningPace::skip(const log::Point& end, std::int64_t unix_ns) {
+  // With an empty log, no opening ever reached all five, so no number was ever seen.
+  if (end.position == Position{}) return 0;
+  const Sequence now = number_at(unix_ns);
+  const bool is_late =
+      log::is_unused(end.history) && end.sequence < now && now.value + table::kAllFiveNumbers < kMaxSequence;
+  return table::kAllFiveNumbers + (is_late ? now - end.sequence : 0);
 }
 
 }  // namespace tidecast::replication

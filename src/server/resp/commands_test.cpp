@@ -2,6 +2,7 @@
 
 #include "base/random.hpp"
 #include "resp/test_server.hpp"
+#include "writes/once_record.hpp"
 
 namespace tidecast::resp {
 namespace {
@@ -191,6 +192,19 @@ TEST_F(Commands, RefusalsAreNamedAndCounted) {
   node->change([](table::Table& table) { table.withdraw(table::Condition::gap); });
   EXPECT_THAT(client.ask("READ k\n"), StartsWith("-STALE gap "));
   EXPECT_THAT(client.receive(std::stoi(client.ask("INFO\n").substr(1))), HasSubstr("\nreads_refused:1\r\n"));
+}
+
+TEST_F(Commands, ATruncatedListOfNamesGivesNoDiscardedNumber) {
+  node->change([](table::Table& table) {
+    for (int name = 0; name < 130'000; ++name)
+      ASSERT_TRUE(writes::OnceRecord(std::to_string(100'000 + name), false).claim(table, {}, {1}));
+    for (std::uint64_t first = 1; first < 100; first += 2) table.discard({first}, {first});  // Scanned last.
+    table.publish({100});
+  });
+  const TestClient client = connect();
+  client.expect("ONCENAMES\n", "*100000\r\n*3\r\n$6\r\n");
+  client.line();
+  client.expect("", ":0\r\n:0\r\n");
 }
 
 TEST_F(Commands, AHigherNumberInMultiDoesNotHideADiscardedOne) {
