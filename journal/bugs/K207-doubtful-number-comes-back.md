@@ -40,4 +40,4 @@ Answering with the recovery's own number was the first idea. It would name sever
 Logging the writes again under new numbers would mean cutting the only copy of the log, in more than one step.
 
 The outside check of this fix found two faults in it. `ONCENAMES` ended its scan at 100,000 names, perhaps before it had met the discarded spans, so it now scans on.
-And `changes` looked ahead on a second stream, so many at once could hold all of a node's streams and wait for more. It now closes the first meanwhile.
+And `changes` looked ahead on a second stream, so many at once could hold all of a node's streams and wait for more. It now closes the first meanwhile, and `test_changes_needs_only_one_stream_to_look_past_a_recovery` fails without that.

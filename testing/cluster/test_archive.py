@@ -191,6 +191,8 @@ def test_changes_shows_whole_values_of_one_prefix_from_any_source(lab, archived)
         (2, '{"limit": 100}', '{"limit": 900}'), (3, '{"limit": 900}', '{"limit": 950}'),
         (5, '{"limit": 950}', "")]
     assert "ends before write 6" in refusal("changes", "--server", lab.address(5), "--from", 1, "--until", 6)
+    beyond = refusal("changes", "--server", lab.address(5), "--backup", backup, "--from", 9)
+    assert "ends at write 5" in beyond
     lab.run("stop", 1)
     for log in (archive, lab.node(1)["data"]):
         assert changes("--log", log, "--backup", backup, "--prefix", "limit:") == live

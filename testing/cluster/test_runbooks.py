@@ -4,6 +4,7 @@ import shutil
 import subprocess
 import sys
 import time
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -153,6 +154,22 @@ def test_a_write_that_recover_kept_is_not_answered_with_a_lost_writes_number(sta
     check_changes("--server", lab.address(lab.primary()))
     lab.run("stop", "voters")
     check_changes("--log", lab.node(survivor)["data"])
+
+
+def test_changes_needs_only_one_stream_to_look_past_a_recovery(start_lab, tmp_path):
+    lab = start_lab(6, settings=STEADY)
+    survivor, lost = recover_a_primary_that_was_cut_off(lab, tmp_path)
+    lab.converge(last := eventually(lambda: lab.client().call("PUT", "reopened", 1)))
+    cluster = Cluster(lab)
+    with ExitStack() as streams:
+        for voter in range(5):
+            for _ in range(15 if voter == survivor else 16):
+                stream = streams.enter_context(cluster.client(voter))
+                stream.send("LOG", last, "FOLLOW")
+                assert not stream.socket.recv(1).startswith(b"-")
+        printed = tidecast("changes", "--server", lab.address(survivor), "--follow", "--from", lost,
+                           "--until", lost)
+    assert printed.stdout.endswith("seq_discarded\n")
 
 
 def test_recover_keeps_the_number_of_the_last_write_before_a_pause(start_lab, tmp_path):

@@ -112,6 +112,9 @@ class Printer {
   struct PastTheEnd {};
   struct IdleAtTheEnd {};
   struct FarEnough {};
+  struct MustLookAhead {
+    Sequence from;
+  };
 
   void load_book() {
     disk::SnapshotFile file(options_.backup);
@@ -155,6 +158,8 @@ class Printer {
       whole_before = read_tail(tail);
     }
     if (!whole_before) fail("no primary answers, so newer writes may exist");
+    if (!options_.follow && reached_.next() < style_.from)
+      fail("the log ends at write {}, before write {}", reached_.value, style_.from.value);
     if (options_.from_unix_us && !options_.from && !has_seen_record_ && reached_ > Sequence{})
       fail("no voter has write {} any more, which may be after --from-time", reached_.value);
     if (options_.until_unix_us >= whole_before) {
@@ -163,14 +168,25 @@ class Printer {
     }
   }
 
-  std::optional<std::int64_t> read_tail(const TailOptions& tail) try {
+  // It holds one stream at a time, since a node has only so many.
+  std::optional<std::int64_t> read_tail(TailOptions tail) {
+    for (;; tail.after = last_) {
+      try {
+        return print_tail(tail);
+      } catch (const MustLookAhead& ahead) {
+        look_ahead(ahead.from, tail.cluster);
+      }
+    }
+  }
+
+  std::optional<std::int64_t> print_tail(const TailOptions& tail) try {
     return tail_log(*contacts_, tail, [&](Bytes records) {
       const std::int64_t now_us = std::chrono::system_clock::now().time_since_epoch() / 1us;
       if (records.empty() && tail.follow && now_us > options_.until_unix_us.value_or(INT64_MAX))
         throw IdleAtTheEnd{};
       while (const auto record = log::take_record(records)) {
         if (log::spans_restore(std::max(record->header.epoch, looked_to_), newest_))
-          look_ahead(record->header.first(), tail.cluster);
+          throw MustLookAhead{record->header.first()};
         print(*record);
         last_ = record->header;
       }
@@ -182,8 +198,7 @@ class Printer {
 
   void look_ahead(Sequence from, ClusterId cluster) try {
     style_.doubts = disk::Doubts(looked_to_ = newest_);
-    Contacts contacts(*contacts_);
-    tail_log(contacts, {.from = from, .cluster = cluster}, [&](Bytes records) {
+    tail_log(*contacts_, {.from = from, .cluster = cluster}, [&](Bytes records) {
       while (const auto record = log::take_record(records)) {
         if (!style_.doubts.look_at(*record)) throw FarEnough{};
       }
@@ -203,9 +218,12 @@ class Printer {
            header.first().value, format_time(header.unix_ns));
     }
     has_begun_ |= !options_.from_unix_us || unix_us >= *options_.from_unix_us;
-    if (!options_.until_unix_us || unix_us <= *options_.until_unix_us) return;
+    if (!options_.until_unix_us || unix_us < *options_.until_unix_us) return;
+    if (!at_until_time_) at_until_time_ = header;
+    if (unix_us == *options_.until_unix_us) return;
     if (is_backed_up || (book_ && is_first && header.previous > Sequence{}))
       fail("the backup may hold writes from after --until-time: use an older backup");
+    if (stored_) stored_->expect_to_prove_time(*at_until_time_);
     throw PastTheEnd{};
   }
 
@@ -228,8 +246,9 @@ class Printer {
   std::optional<Book> book_;
   LineStyle style_;
   Sequence reached_;
-  std::optional<log::RecordHeader> last_;  // From the cluster.
-  Epoch newest_, looked_to_;               // Of the voters read, and of `style_.doubts`.
+  std::optional<log::RecordHeader> last_;           // From the cluster.
+  Epoch newest_, looked_to_;                        // Of the voters read, and of `style_.doubts`.
+  std::optional<log::RecordHeader> at_until_time_;  // The first that is stamped then or later.
   std::string text_;
   bool has_seen_record_ = false;
   bool has_begun_ = false;
