@@ -34,6 +34,8 @@ Two things remain. Old bytes pass once in four billion times, as any damage does
 
 A node takes 2.6% of `memory` more. Each change touches one more cache line, and a new or removed key two. A start with a kept table reads its index and the head of each entry.
 
+As first built, the most writes a second fell from about 1.15 to 0.75 million. A run's word was not prefetched, and the writer made the reader's check of a missing key as well as its own. Both were then mended.
+
 ## Tries and wrong guesses
 
 These were weighed and not built. A sum over a whole scan would guard snapshots and no decision, and needs the terms of the entries that change meanwhile. Holding each answer until a standby's hash has agreed would catch a patch, and not a guard that passes wrongly. A shadow inside the file would come back with the pages.

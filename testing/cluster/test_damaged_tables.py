@@ -74,10 +74,15 @@ def test_a_patch_of_damaged_bytes_gives_no_other_statehash_and_one_mismatch(star
         overwrite(cluster, 5, 16 + 9, b"\4")
         primary.call("PATCH", "limit:7", 0, "five")
         hashes.update([primary.call("STATEHASH")])
+        replica.send("STATEHASH")
+        replies = [replica.receive()]
+        eventually(lambda: cluster.lab.info(5)["hash_mismatches"])
+        primary.call("PATCH", "limit:7", 0, bytes(4))  # This sets its hash right again.
+        hashes.update([primary.call("STATEHASH")])
         while cluster.lab.info(5)["snapshot_catchups"] == reloads:
             replica.send("STATEHASH")
-            reply = replica.receive()
-            assert isinstance(reply, ReplyError) or hashes[reply[0]] == reply[1]
+            replies.append(replica.receive())
+    assert all(isinstance(reply, ReplyError) or hashes[reply[0]] == reply[1] for reply in replies)
     assert cluster.lab.info(5)["hash_mismatches"] == 1
 
 

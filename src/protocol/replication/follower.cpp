@@ -226,11 +226,11 @@ void Follower::check_hash(Instant now) {
   if (!suspect_) {
     agreed_ = applied;
     context_.log.on_hash_proven();
-    context_.is_mismatch_counted = false;
+    if (context_.differed_in != epoch_) context_.differed_in.reset();
     disagrees_since_.reset();
   } else if (!disagrees_since_) {
     disagrees_since_ = now;
-    context_.count_mismatch();
+    context_.counters.hash_mismatches += !std::exchange(context_.differed_in, epoch_);
     context_.withdraw(table::Condition::damaged);
   } else if (context_.log.acknowledged() == Position{}) {
     disagrees_since_ = now;  // The primary heeds no disagreement before its epoch opens.
