@@ -17,7 +17,7 @@ struct Report {
   std::uint32_t gap_ns = 0;    // The gap that it needs.
   std::uint32_t wait_us = 0;   // From when the newest frame was due until it will be applied.
   std::uint32_t is_far_behind = 0;  // It misses more than repairs usually bring.
-  std::uint32_t is_lossy = 0;       // It keeps losing frames, so a slower pace would not end that.
+  std::uint32_t wants_room = 0;     // It is catching up, and does not gain at the present pace.
 };
 
 }  // namespace tidecast::flow

@@ -29,6 +29,20 @@ std::optional<Report> Monitor::on_turn(Instant now, const State& state) {
   return now < round_ends_ ? std::nullopt : end_round(now, state);
 }
 
+std::optional<Report> Monitor::on_chase(Instant now, const std::optional<Chase::Progress>& progress) {
+  chase_.on_turn(now, progress);
+  if (!chase_.wants_room() || now < reported_ + (kRoundsHeld - 1) * timing_.round(advice_.plain_replicas))
+    return std::nullopt;
+  reported_ = now;
+  return request_for_room();
+}
+
+// Its link's figure would leave out the transfer, which shares that link.
+Report Monitor::request_for_room() const {
+  const double speed = work_.seconds() > 0 ? work_.bytes_per_second() : kBoundless;
+  return {.capacity = static_cast<std::uint64_t>(speed), .wants_room = 1};
+}
+
 void Monitor::measure_load(Report& report) const {
   if (work_.seconds() <= 0 || round_.time <= 0s) return;
   const double speed = work_.bytes_per_second();
@@ -48,8 +62,10 @@ std::optional<Report> Monitor::end_round(Instant now, const State& state) {
   round_ends_ = now + round;
   const double busy_share = to_seconds(round_.busy) / to_seconds(std::max(round_.time, 1ns));
   path_.end_round(round, busy_share < 1 - kMargin);
-  Report report{.is_far_behind = state.is_far_behind, .is_lossy = state.is_lossy};
-  measure_load(report);
+  const bool wants_room = chase_.wants_room() && !advice_.many_are_behind;
+  Report report = wants_room ? request_for_room() : Report{};
+  report.is_far_behind = state.is_far_behind;
+  if (!wants_room) measure_load(report);
   work_.fade(std::exp(-to_seconds(round_.busy) / to_seconds(kRoundsHeld * round)));
   round_ = {};
 

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "flow/chase.hpp"
 #include "flow/messages.hpp"
 #include "flow/path.hpp"
 
@@ -14,13 +15,15 @@ namespace tidecast::flow {
 //   lost frame are no backlog, since loss is not congestion.
 class Monitor {
  public:
-  explicit Monitor(const Timing& timing) : timing_(timing), path_(timing) {}
+  explicit Monitor(const Timing& timing) : timing_(timing), path_(timing), chase_(timing) {}
 
   // Any frame with `bytes` of the log.
   void on_frame(freshness::Stamp stamp, const Advice& advice, std::size_t bytes, bool is_repair);
   void on_nack_sent() { has_asked_ = true; }
   // Frames wait in a queue on their way, so those that are lost have probably overflowed it.
   bool is_congested() const { return path_.wait() > timing_.late(); }
+  // Its link has lately been full, while it had time to spare.
+  bool is_link_narrow() const { return path_.capacity().has_value(); }
   const Advice& advice() const { return advice_; }
 
   // How long a standby lets pass after a confirmation. Full frames ignore the gap, and answering each of them
@@ -36,11 +39,13 @@ class Monitor {
     Position applicable;  // Both committed and here.
     Position before;      // What was applied as the turn began.
     Position applied;
-    bool is_far_behind = false, is_lossy = false;
+    bool is_far_behind = false;
   };
   // After each turn's applying, with the time at which the turn began. Returns what to tell the primary, if
   // anything.
   std::optional<Report> on_turn(Instant now, const State& state);
+  // On every turn too, even while it has no table. Returns a report if on_turn() has left one to make.
+  std::optional<Report> on_chase(Instant now, const std::optional<Chase::Progress>& progress);
 
  private:
   struct Round {
@@ -49,12 +54,14 @@ class Monitor {
   };
 
   std::optional<Report> end_round(Instant now, const State& state);
+  Report request_for_room() const;
   void measure_load(Report& report) const;
 
   const Timing timing_;
   Advice advice_;
   freshness::Stamp advised_;
   Path path_;
+  Chase chase_;
   Meter work_;
 
   Instant last_turn_;

@@ -15,7 +15,9 @@ auto first_of_many(std::span<Load> loads, std::size_t plain_replicas) {
   });
 }
 
-bool needs_room(const Load& load) { return load.is_far_behind && !load.is_lossy; }
+bool is_outlier(const Load& load, double common_capacity) {
+  return load.capacity < (load.node < kVoters ? kOutlyingStandby : kOutlyingReplica) * common_capacity;
+}
 
 }  // namespace
 
@@ -43,38 +45,43 @@ void Pace::on_repaired(Instant now, std::uint64_t bytes, double share) {
   if (rate_) repairs_.spend(now, time_for(bytes, share * *rate_));
 }
 
-std::optional<double> Pace::law(std::span<Load> loads, std::size_t plain_replicas) const {
+double Pace::law(const Load& load, std::size_t plain_replicas) const {
+  const double drain_time = to_seconds(kRoundsHeld * timing_.round(plain_replicas));
+  return load.capacity * std::max(1 - to_seconds(load.wait - timing_.aim()) / drain_time, kLeastShare);
+}
+
+const Load* Pace::slowest(std::span<Load> loads, std::size_t plain_replicas) const {
   std::ranges::sort(loads, {}, &Load::capacity);
   const auto common = first_of_many(loads, plain_replicas);
-  if (common == loads.end()) return std::nullopt;
+  if (common == loads.end()) return nullptr;
   const double common_capacity = common->capacity;
 
-  const double drain_time = to_seconds(kRoundsHeld * timing_.round(plain_replicas));
-  const auto is_given_room = [&](const Load& load) {
-    return needs_room(load) && overload_ > timing_.patience();
-  };
-  const auto rate = [&](const Load& load) {
-    if (is_given_room(load)) return load.capacity * kLeastShare;
-    return load.capacity * std::max(1 - to_seconds(load.wait - timing_.aim()) / drain_time, kLeastShare);
-  };
-  const auto is_heeded = [&](const Load& load) {
-    const double least = load.node < kVoters ? kOutlyingStandby : kOutlyingReplica;
-    return load.capacity >= least * common_capacity && (!load.is_far_behind || is_given_room(load));
-  };
-  std::ranges::sort(loads, {}, rate);
+  std::ranges::sort(loads, {}, [&](const Load& load) { return law(load, plain_replicas); });
   const auto many = first_of_many(loads, plain_replicas);
   require(many != loads.end(), "followers are many in any order");
-  const auto slowest = std::find_if(loads.begin(), many, is_heeded);
-  return std::max(rate(*slowest), kFloor);
+  return &*std::find_if(loads.begin(), many, [&](const Load& load) {
+    return !load.is_far_behind && !is_outlier(load, common_capacity);
+  });
+}
+
+void Pace::make_room(Instant now, std::span<const Load> loads) {
+  is_making_room_ = false;
+  if (overload_ <= timing_.patience()) return;
+  for (const Load& load : loads) {
+    if (!load.wants_room || is_outlier(load, held_capacity_)) continue;
+    cover<"flow: writers make room for a follower that does not gain">();
+    is_making_room_ = true;
+    limit_to(now, kLeastShare * std::min(load.capacity, held_capacity_));
+  }
 }
 
 void Pace::end_round(Instant now, bool was_reached, std::span<Load> loads, std::size_t plain_replicas) {
   const Duration round = timing_.round(plain_replicas);
-  const bool is_overloaded = was_reached && std::ranges::any_of(loads, needs_room);
-  overload_ = std::clamp(overload_ + (is_overloaded ? round : -round), {}, 2 * timing_.patience());
-  if (const auto rate = law(loads, plain_replicas)) {
+  overload_ = std::clamp(overload_ + (was_reached ? round : -round), {}, 2 * timing_.patience());
+  if (const Load* load = slowest(loads, plain_replicas)) {
     cover<"flow: followers set a pace">();
-    set_rate(now, *rate);
+    if (!is_making_room_) held_capacity_ += kGain * (load->capacity - held_capacity_);
+    set_rate(now, std::max(law(*load, plain_replicas), kFloor));
     last_set_ = now;
   } else if (now - last_set_ > timing_.memory()) {
     rate_.reset();
@@ -82,6 +89,7 @@ void Pace::end_round(Instant now, bool was_reached, std::span<Load> loads, std::
     cover<"flow: the pace rises while followers are silent">();
     set_rate(now, *rate_ * (1 + kRise));
   }
+  make_room(now, loads);
 }
 
 // What is owed is bytes. As a time, one large write at a low pace would hold up the next for seconds after

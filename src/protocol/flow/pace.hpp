@@ -21,8 +21,9 @@ namespace tidecast::flow {
 // when it expires.
 //
 // The tolerated few are passed over if they are outliers, or are fetching what they missed. But an overload
-// leaves them no time to gain. So once it has lasted, each that is not lossy counts as having the longest
-// wait.
+// may leave them no time to gain. So once it has lasted, and while one of them asks for room, the pace is at
+// most kLeastShare of the capacity that held it until then, and of that follower's. The first figure is kept
+// meanwhile, since links that are no longer full would seem to have grown.
 //
 // Invariant: a pace is at least kFloor.
 class Pace {
@@ -51,15 +52,19 @@ class Pace {
   void limit_to(Instant now, double bytes_per_second);
 
  private:
-  // None unless many followers report a load.
-  std::optional<double> law(std::span<Load> loads, std::size_t plain_replicas) const;
+  // The follower that sets the pace. None unless many report a load.
+  const Load* slowest(std::span<Load> loads, std::size_t plain_replicas) const;
+  double law(const Load& load, std::size_t plain_replicas) const;
+  void make_room(Instant now, std::span<const Load> loads);
   void set_rate(Instant now, double rate);
 
   const Timing timing_;
   std::optional<double> rate_;
   Budget budget_, repairs_, spare_;
   Instant last_reached_{}, last_set_{};
-  Duration overload_{};  // For how long writers have been held back while a follower was far behind.
+  Duration overload_{};      // For how long writers have been held back, less the time since.
+  double held_capacity_ = 0;  // On average, of the followers that held them back.
+  bool is_making_room_ = false;
 };
 
 inline Duration time_for(std::uint64_t bytes, double bytes_per_second) {

@@ -4,11 +4,6 @@
 #include "freshness/proof.hpp"
 
 namespace tidecast::flow {
-namespace {
-
-constexpr double kBoundless = 1e11;  // No link carries this many bytes a second.
-
-}  // namespace
 
 void Path::on_frame(freshness::Stamp stamp, std::size_t bytes, bool is_repair) {
   newest_ = std::max(newest_, stamp);

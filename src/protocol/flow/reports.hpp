@@ -14,7 +14,7 @@ struct Load {
   double capacity;  // In bytes of log a second.
   Duration wait;
   bool is_far_behind;
-  bool is_lossy;
+  bool wants_room;
 };
 
 // What the followers say, with each counted once. "Many" are more than the tolerated few.

@@ -114,10 +114,11 @@ Duration Gaps::holdoff(Instant now, const Gap& gap, std::size_t plain_replicas) 
   return std::max(least, std::chrono::duration_cast<Duration>(timing_.holdoff * share));
 }
 
-std::span<Range> Gaps::due(Instant now, Position limit, std::size_t plain_replicas) {
-  const auto first = std::span(gaps_).first(std::min(gaps_.size(), kMostRanges));
-  const std::span open(first.begin(), std::ranges::lower_bound(
-                                          first, limit, {}, [](const Gap& gap) { return gap.range.from; }));
+std::span<Range> Gaps::due(Instant now, Position limit, std::size_t plain_replicas, Position from) {
+  const auto start = [](const Gap& gap) { return gap.range.from; };
+  const std::span rest(std::ranges::lower_bound(gaps_, from, {}, start), gaps_.end());
+  const auto first = rest.first(std::min(rest.size(), kMostRanges));
+  const std::span open(first.begin(), std::ranges::lower_bound(first, limit, {}, start));
   const bool is_retry = now >= retry_at_;
   if (is_retry) {
     retry_at_ = Instant::max();

@@ -50,8 +50,9 @@ class Gaps {
   bool is_loss_chronic(Instant now, bool is_fresh, bool is_congested);
   bool is_lossy() const { return is_chronic_; }  // What that last said.
 
-  // The gaps that begin under `limit` to ask for now, each whole. Valid until the next call.
-  std::span<Range> due(Instant now, Position limit, std::size_t plain_replicas);
+  // The gaps that begin under `limit` to ask for now, each whole. Valid until the next call. Those that
+  // begin under `from` are left to a transfer.
+  std::span<Range> due(Instant now, Position limit, std::size_t plain_replicas, Position from = {});
   // When due() may next have any.
   Instant next_wakeup(Instant now) const {
     const Instant next = std::min(ask_at_, retry_at_);

@@ -31,6 +31,8 @@ class CatchUp {
   bool is_loading() const { return state_ >= State::requested; }
   bool is_far_behind() const { return log_fetch_.state() != LogFetch::State::near; }
   bool is_fetching_log() const { return log_fetch_.state() == LogFetch::State::fetching; }
+  // Of the snapshot under way.
+  std::uint64_t loaded_bytes() const { return load_ ? load_->bytes : 0; }
   // A probe would bring one.
   bool wants_donor() const { return donor().is_awaited(); }
   const Address& failed_donor() const { return donor().failed(); }

@@ -124,6 +124,7 @@ bool Follower::poll(Instant now, bool may_confirm) {
   const Position before = context_.log.applied().position;
   if (matched_ && catch_up_.is_whole()) worked |= apply(now);
   if (matched_ && catch_up_.is_whole()) report_flow(now, before);
+  report_chase(now);
   fill_gaps(now);
   return worked;
 }
@@ -247,9 +248,21 @@ void Follower::report_flow(Instant now, Position before) {
                                    std::min(log.committed(), log.end().position),
                                    before,
                                    log.applied().position,
-                                   catch_up_.is_far_behind(),
-                                   gaps_.is_lossy()};
+                                   catch_up_.is_far_behind()};
   if (const auto report = monitor_.on_turn(now, state))
+    context_.send(primary_, frame::Kind::flow_report, FlowReport{epoch_, *report});
+}
+
+// A slower pace would not help one that keeps losing frames.
+void Follower::report_chase(Instant now) {
+  std::optional<flow::Chase::Progress> progress;
+  if ((catch_up_.is_far_behind() || catch_up_.is_loading()) && !gaps_.is_lossy()) {
+    const std::uint64_t missing = gaps_.missing_under(gaps_.known());
+    progress = {gaps_.known(), static_cast<std::int64_t>(missing - catch_up_.loaded_bytes())};
+    if (monitor_.is_link_narrow())
+      progress->room = repair::Range{gaps_.known(), catch_up_.receiving().reach().to}.size();
+  }
+  if (const auto report = monitor_.on_chase(now, progress))
     context_.send(primary_, frame::Kind::flow_report, FlowReport{epoch_, *report});
 }
 
@@ -260,6 +273,12 @@ void Follower::request_snapshot(Instant now) {
   catch_up_.request_snapshot(now, std::max(context_.log.needed(), primary_applied_));
 }
 
+// A transfer that fills the link makes it drop live frames. It goes in order, so to bring those it would have to
+// bring all that were kept too, and a link that also carries the broadcast has no room for that.
+bool Follower::mends_kept_frames() const {
+  return catch_up_.is_fetching_log() && monitor_.is_link_narrow() && !gaps_.is_lossy();
+}
+
 void Follower::fill_gaps(Instant now) {
   if (!is_compared()) return;
   if (!takes_log()) return request_snapshot(now);
@@ -267,11 +286,13 @@ void Follower::fill_gaps(Instant now) {
   const bool is_fresh = now + context_.timers().staleness / 2 < context_.serves_until;
   const bool is_lossy = gaps_.is_loss_chronic(now, is_fresh, monitor_.is_congested());
   const Backlog backlog{epoch_, gaps_, primary_oldest_, is_lossy, monitor_.advice().many_are_behind != 0};
-  if (!catch_up_.choose_source(now, backlog) || gaps_.empty()) return;
+  const bool is_left_to_nacks = catch_up_.choose_source(now, backlog);
+  if (gaps_.empty() || !(is_left_to_nacks || mends_kept_frames())) return;
+  const Position from = is_left_to_nacks ? Position{} : std::max(gaps_.contiguous() + 1, primary_oldest_);
   const Log& log = catch_up_.receiving();
   // A plain replica asks only for a gap in what is committed: the standbys ask for the rest, for everyone.
   const Position limit = std::min(log.reach().to, is_voter ? gaps_.known() : log.committed());
-  const std::span<repair::Range> ranges = gaps_.due(now, limit, monitor_.advice().plain_replicas);
+  const std::span<repair::Range> ranges = gaps_.due(now, limit, monitor_.advice().plain_replicas, from);
   if (ranges.empty()) return;
   for (repair::Range& range : ranges) range = range.within(log.reach());
   context_.send(primary_, frame::Kind::nack, Nack{epoch_, newest_stamp_}, std::as_bytes(ranges));

@@ -76,7 +76,9 @@ class Follower {
   bool apply(Instant now);
   void check_hash(Instant now);
   void report_flow(Instant now, Position before);
+  void report_chase(Instant now);
   void request_snapshot(Instant now);
+  bool mends_kept_frames() const;
   void fill_gaps(Instant now);
 
   Context& context_;
