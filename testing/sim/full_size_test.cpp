@@ -152,6 +152,17 @@ TEST_P(FullSize, APausedReplicaCatchesUpWhileAnOverloadLasts) {
   EXPECT_GT(after.written, 0.8 * 0.33);
 }
 
+TEST_P(FullSize, APausedReplicaThatGainsByItselfTakesNothingFromAnOverload) {
+  slow(last(60), 0.4);
+  run(50ms);
+  process(kNodes - 1).pause_until(world.now() + 350ms);
+  run(500ms);
+  const double lag = written() - written(kNodes - 1);
+  EXPECT_GT(run(100ms).written, 0.8 * 0.4);
+  EXPECT_LT(written() - written(kNodes - 1), lag - 100'000);
+  EXPECT_FALSE(process(kNodes - 1).is_serving());
+}
+
 TEST_P(FullSize, ALossyReplicaTakesNothingFromAnOverload) {
   slow(last(60), 0.4);
   impose(fault::Rule{.to = last(1), .drop = 0.5}, 1s);
@@ -170,6 +181,15 @@ TEST_P(FullSize, AllServeSoonAfterThePrimaryIsKilledUnderLoadAndLoss) {
   EXPECT_LT(writer->write_for(30ms, last(64)), 0.1);
   for (const auto& [time, text] : world.diary)
     EXPECT_EQ(text.find("sending frames of"), std::string::npos) << text;
+}
+
+TEST_P(FullSize, AllServeSoonAfterANewPrimaryWasSlowToHearThem) {
+  trial->cluster.kill(trial->cluster.machines[0], 1h);
+  const Duration slow_for = 3 * scenario.timers.election;
+  impose(fault::Rule{.from = last(60), .delay = 2 * scenario.timers.staleness}, slow_for);
+  trial->run_for(slow_for + scenario.timers.probe / 4 + 3ms);
+  writer.emplace(trial->cluster, SteadyWriter::Load{kRate, kValueBytes, 20us});
+  EXPECT_EQ(writer->write_for(5ms, last(64)), 0);
 }
 
 TEST_P(FullSize, ASlowConsumerWhoseRingRunsDryFindsItsGapsAndSlowsNobody) {

@@ -26,6 +26,21 @@ class Health : public Directed {
     EXPECT_EQ(process(0).peer().counters().health_handovers, 1U);
     EXPECT_EQ(cluster().sum_over_voters(&replication::Counters::failovers), 0U);
   }
+  // Each primary in turn ails, as its predecessor recovers.
+  void expect_no_longer_wait(const std::function<void(NodeId)>& ail) {
+    start();
+    std::vector<Duration> waits;
+    for (int count = 0; count < 5; count++) {
+      const NodeId ailing = cluster().primary()->node;
+      const Instant began = world.now();
+      cluster().network.heal();
+      for (NodeId voter = 0; voter < kVoters; voter++) process(voter).drive()->slow_until({}, {});
+      ail(ailing);
+      run_until([&] { return cluster().primary() && cluster().primary()->node != ailing; });
+      waits.push_back(world.now() - began);
+    }
+    EXPECT_LT(waits.back() / 1ms, 2 * waits.front() / 1ms);
+  }
   void expect_no_handover() {
     run(300);
     EXPECT_EQ(cluster().sum_over_voters(&replication::Counters::health_handovers), 0U);
@@ -113,17 +128,16 @@ TEST_F(Health, ASuccessorThatAilsAsItsPredecessorRecoversGivesWayToo) {
 }
 
 TEST_F(Health, AnAilingPrimaryGivesWayAsSoonAfterSeveralHandoversAsAtFirst) {
-  start();
-  std::vector<Duration> waits;
-  for (int count = 0; count < 5; count++) {
-    const NodeId ailing = cluster().primary()->node;
-    const Instant began = world.now();
-    cluster().network.heal();
-    impose(fault::Rule{.to = nodes({ailing}), .delay = 1100us});
-    run_until([&] { return cluster().primary() && cluster().primary()->node != ailing; });
-    waits.push_back(world.now() - began);
-  }
-  expect_open_bug("K34", [&] { EXPECT_LT(waits.back() / 1ms, 2 * waits.front() / 1ms); });
+  expect_no_longer_wait([&](NodeId node) { impose(fault::Rule{.to = nodes({node}), .delay = 1100us}); });
+}
+
+TEST_F(Health, APrimaryThatHearsNoReplicaGivesWayAsSoonAfterSeveralHandovers) {
+  expect_no_longer_wait(
+      [&](NodeId node) { impose(fault::Rule{.from = ~fault::voters(), .to = nodes({node}), .drop = 1}); });
+}
+
+TEST_F(Health, APrimaryThatStillServesGivesWayAsSoonAfterSeveralHandovers) {
+  expect_open_bug("K34", [&] { expect_no_longer_wait([&](NodeId node) { slow_disk(node); }); });
 }
 
 TEST_F(Health, TheWaitOutlivesAFailoverWhichIsCountedApart) {

@@ -15,7 +15,7 @@ class Chase {
 
   struct Progress {
     Position sent;      // By the primary.
-    std::int64_t owed;  // What it has yet to fetch, in bytes. Of a snapshot only the changes are known.
+    std::int64_t owed;  // Its backlog, in bytes. Of a snapshot only the changes are known.
     // For how many more bytes of live frames it has room, if a transfer must not bring those again.
     std::optional<std::uint64_t> room;
   };

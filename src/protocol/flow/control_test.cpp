@@ -292,6 +292,26 @@ std::vector<Report> follow(std::uint16_t replicas, const std::function<std::uint
   return reports;
 }
 
+// The share of 10 s in which a follower asks for room, if it gains that share of what is written.
+double asking(double gain, std::optional<std::uint64_t> room = {}) {
+  Chase chase(kTiming);
+  int asked = 0;
+  for (std::uint64_t ms = 0; ms < 10'000; ms++) {
+    const auto owed = static_cast<std::int64_t>(1e7 - gain * 1000 * static_cast<double>(ms));
+    chase.on_turn(Instant{1000s} + ms * 1ms, Chase::Progress{{1000 * ms}, owed, room});
+    asked += chase.wants_room();
+  }
+  return asked / 1e4;
+}
+
+TEST(Chase, AsksForRoomOnlyIfItGainsTooLittleAndSeldomIfThatDoesNotHelp) {
+  EXPECT_EQ(asking(0.1), 0);
+  EXPECT_EQ(asking(0.1, 300'000'000), 0);
+  EXPECT_GT(asking(0.1, 100'000'000), 0.99);
+  EXPECT_GT(asking(0), 0);
+  EXPECT_LT(asking(0), 0.1);
+}
+
 TEST(Monitor, IsNotLateWhileItKeepsUp) {
   for (const Report& report : follow(60, [](Duration) { return 1000; }))
     EXPECT_LE(report.wait_us * 1us, kStep);

@@ -81,7 +81,10 @@ void ClockBound::keep(const Sample& sample) {
     samples_.pop_back();
   }
   samples_.push_back(sample);
-  if (sample.answered - sample.asked < timing_.tight || ++loose_samples_ == kMostLooseSamples) {
+  // One that leaves reads too little of their bound is never settled for: a new primary is slowest at first.
+  const bool is_of_use = samples_.front().round_trip() < 2 * timing_.tight;
+  loose_samples_ = std::min(loose_samples_ + 1, kMostLooseSamples);
+  if (sample.round_trip() < timing_.tight || (is_of_use && loose_samples_ == kMostLooseSamples)) {
     loose_samples_ = 0;
     renew_at_ = sample.answered + timing_.renewal;
   }

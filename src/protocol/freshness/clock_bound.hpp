@@ -19,7 +19,7 @@ class ClockBound {
   struct Timing {
     Duration renewal;  // After which a new bound is wanted.
     Duration life;     // After which a bound is dropped.
-    Duration tight;    // A round trip that is not worth improving on.
+    Duration tight;    // A round trip that is not worth improving on. Twice that is not good enough.
   };
 
   explicit ClockBound(const Timing& timing) : timing_(timing) {}
@@ -50,6 +50,7 @@ class ClockBound {
     Instant asked, answered;
     Stamp answer;
 
+    Duration round_trip() const { return answered - asked; }
     Instant earliest(Stamp stamp) const;
     Instant latest(Stamp stamp) const;
   };

@@ -122,10 +122,19 @@ TEST_F(Clocks, ADriftingClockStaysInDoubtUntilItHasKeptTimeForAWhile) {
   EXPECT_FALSE(bound.is_in_doubt());
 }
 
+TEST_F(Clocks, ProbesAreWantedForAsLongAsTheBestBoundIsTooLooseToServeBy) {
+  for (int probes = 0; probes < 20; probes++) {
+    probe(1ms);
+    EXPECT_TRUE(bound.wants_probe());
+  }
+  probe(200us);
+  EXPECT_FALSE(bound.wants_probe());
+}
+
 TEST_F(Clocks, ProbesAreWantedUntilABoundIsTightOrFourWereLooseAndAgainBeforeItExpires) {
   for (int probes = 0; probes < 4; probes++) {
     EXPECT_TRUE(bound.wants_probe());
-    probe(1ms);
+    probe(200us);
   }
   EXPECT_FALSE(bound.wants_probe());
   hear(101ms);

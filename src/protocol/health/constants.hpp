@@ -37,7 +37,7 @@ constexpr double kToleratedMisses = 0.1;
 constexpr unsigned kLastingBeacons = 120;
 
 // The wait between handovers starts at about the time of one verdict, and doubles up to this cap. The cap is
-// also the longest that an ailing primary can keep its role.
+// also the longest that an ailing primary which still serves can keep its role.
 constexpr unsigned kLeastWaitBeacons = 128, kMostWaitBeacons = 2048;
 // It shrinks by a second in this many, so it grows only while handovers are under 5 s apart, or come as soon
 // as they may.

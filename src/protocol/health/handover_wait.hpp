@@ -34,7 +34,10 @@ class HandoverWait {
   std::uint16_t current(Instant now) const {
     return std::max<std::int64_t>(inherited_ - age(now) / kWaitDecay, 0);
   }
-  bool is_over(Instant now) const { return age(now) >= current(now); }
+  // A primary under which no read is served leaves nothing for a longer wait to protect.
+  bool is_over(Instant now, bool stops_reads = false) const {
+    return age(now) >= current(now) || (stops_reads && age(now) >= kLeastWaitBeacons);
+  }
   std::uint16_t for_successor(Instant now) const {
     return std::clamp(2U * current(now), kLeastWaitBeacons, kMostWaitBeacons);
   }

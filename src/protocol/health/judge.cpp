@@ -20,6 +20,11 @@ bool is_heard_better(const Standby& standby, const Self& self) {
   return standby.beacon.backers > standby.opponents + self.plain_replicas / 2;
 }
 
+// No traffic of its own keeps it from hearing them.
+bool is_cut_off(const Standby& standby, const Self& self) {
+  return standby.beacon.backers > self.plain_replicas + kVoters - 2;
+}
+
 }  // namespace
 
 std::optional<Verdict> Judge::weigh(Instant now, const Self& self, std::span<const Standby> standbys) {
@@ -31,7 +36,7 @@ std::optional<Verdict> Judge::weigh(Instant now, const Self& self, std::span<con
   for (const Standby& standby : standbys) {
     const char* reason = advantage(now, self, standby);
     if (!reason || (verdict && *standby.received <= most_received)) continue;
-    verdict = {standby.node, reason};
+    verdict = {standby.node, reason, is_cut_off(standby, self) || bad_clock_.is_enough()};
     most_received = *standby.received;
   }
   return verdict;
@@ -83,9 +88,7 @@ const char* Judge::advantage(Instant now, const Self& self, const Standby& stand
       is_slower(sync, own_sync) || misses_more(missed_share(standby), self.missed_share)) {
     return nullptr;
   }
-  // No traffic of its own keeps it from hearing them.
-  const bool is_cut_off = backers > self.plain_replicas + kVoters - 2;
-  if (is_heard_better(standby, self) && (lost_frames_.is_enough() || is_cut_off))
+  if (is_heard_better(standby, self) && (lost_frames_.is_enough() || is_cut_off(standby, self)))
     return "its link to the other nodes is better than this node's";
   if (missed_commits_.is_enough() && misses_more(self.missed_share, missed_share(standby)))
     return "this node's commits are late: it is short of CPU, or its link is slow or lossy";

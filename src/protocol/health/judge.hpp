@@ -29,6 +29,7 @@ struct Self {
 struct Verdict {
   NodeId successor;
   const char* reason;
+  bool stops_reads = false;  // At every replica, and no load can be the cause.
 };
 
 // Decides whether the cluster would make better progress under another primary. It never asks whether this

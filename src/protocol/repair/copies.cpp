@@ -1,6 +1,7 @@
 #include "repair/copies.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/coverage.hpp"
 #include "repair/constants.hpp"
@@ -14,7 +15,8 @@ void Copies::on_repair(NodeId node) {
 
 void Copies::on_frame(std::size_t few) {
   if (++frames_ < kCopyWindow) return;
-  if (repairs_ >= frames_ && askers_.count() > few) {
+  const bool is_busy = repairs_ >= frames_ && askers_.count() > few;
+  if (std::exchange(was_busy_, is_busy) && is_busy) {
     cover<"repair: new frames are sent more than once">();
     count_ = std::min(count_ + 1, kMostCopies);
     quiet_windows_ = 0;

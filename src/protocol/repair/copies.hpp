@@ -10,7 +10,7 @@ namespace tidecast::repair {
 //
 // Where many replicas each lose frames of their own, nearly every frame is asked for and sent again anyway. A
 // copy costs the network no more than that repair, and spares the primary the NACKs and the replicas the
-// wait. So there is one more copy whenever new frames have drawn as many repairs, for many nodes. Copies hide
+// wait. So there is one more copy while new frames have drawn as many repairs, for many nodes. Copies hide
 // whether they are still needed, so one is left out now and then.
 class Copies {
  public:
@@ -23,6 +23,7 @@ class Copies {
 
  private:
   int count_ = 0;
+  bool was_busy_ = false;  // The last window. One alone may have held a burst, or a long silence.
   int quiet_windows_ = 0;  // Since the count last changed.
 
   int frames_ = 0, repairs_ = 0;  // In this window.

@@ -58,6 +58,15 @@ TEST(Gaps, AsksForAWholeGapThatBeginsUnderTheLimitAndAgainIfNothingComes) {
   EXPECT_EQ(gaps.due(kStart + 1s + 1013us, kFar, kReplicas).front(), range(0, 500));
 }
 
+TEST(Gaps, LeavesToATransferThoseThatBeginTooEarly) {
+  Gaps gaps(kAsking, 1);
+  gaps.expect({500});
+  gaps.fill(kStart, range(300, 400), Arrival::original);
+  gaps.due(kStart, kFar, kReplicas, {1});
+  const auto asked = gaps.due(kStart + 100us, kFar, kReplicas, {1});
+  EXPECT_EQ(std::vector(asked.begin(), asked.end()), std::vector{range(400, 500)});
+}
+
 TEST(Gaps, RepairsOfALaterGapDoNotPutOffTheRetryForTheFirst) {
   Gaps gaps(kAsking, 1);
   gaps.expect(kFar);
@@ -283,6 +292,7 @@ TEST(Copies, AreSentOnlyWhileManyNodesDrawARepairForEachFrame) {
   Copies copies;
   EXPECT_EQ(copies_after(copies, 100, 100, 6), 0);
   EXPECT_EQ(copies_after(copies, 100, kCopyWindow - 1, 60), 0);
+  EXPECT_EQ(copies_after(copies, 1, 100, 60), 0);
   EXPECT_EQ(copies_after(copies, 1, kCopyWindow, 60), 1);
   EXPECT_EQ(copies_after(copies, 100, 100, 60), kMostCopies);
   EXPECT_EQ(copies_after(copies, kCopyMemory, 1, 60), kMostCopies - 1);

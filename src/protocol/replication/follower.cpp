@@ -257,10 +257,14 @@ void Follower::report_flow(Instant now, Position before) {
 void Follower::report_chase(Instant now) {
   std::optional<flow::Chase::Progress> progress;
   if ((catch_up_.is_far_behind() || catch_up_.is_loading()) && !gaps_.is_lossy()) {
-    const std::uint64_t missing = gaps_.missing_under(gaps_.known());
-    progress = {gaps_.known(), static_cast<std::int64_t>(missing - catch_up_.loaded_bytes())};
-    if (monitor_.is_link_narrow())
-      progress->room = repair::Range{gaps_.known(), catch_up_.receiving().reach().to}.size();
+    const Log& log = catch_up_.receiving();
+    const Position sent = gaps_.known();
+    // Behind a narrow link, applying what has arrived takes no time.
+    const bool is_narrow = monitor_.is_link_narrow();
+    const std::uint64_t lag =
+        is_narrow ? gaps_.missing_under(sent) : repair::Range{log.applied().position, sent}.size();
+    progress = {sent, static_cast<std::int64_t>(lag - catch_up_.loaded_bytes())};
+    if (is_narrow) progress->room = repair::Range{sent, log.reach().to}.size();
   }
   if (const auto report = monitor_.on_chase(now, progress))
     context_.send(primary_, frame::Kind::flow_report, FlowReport{epoch_, *report});

@@ -41,6 +41,7 @@ void HealthCheck::on_report(Instant now, const Report& report, Primary& primary)
 
 void HealthCheck::measure(Instant now, const Primary* primary) {
   refusals_.on_turn(now, context_.serves_until);
+  if (now < context_.serves_until) last_served_ = now;
   if (!context_.settings.is_voter()) return;
   const Log& log = context_.log;
   syncs_.on_turn(now, log.end().position, log.synced());
@@ -193,7 +194,11 @@ void HealthCheck::judge(Instant now, Primary& primary) {
                          context_.directory.plain_replicas(now - timers.report_life()),
                          checkpoint_sync_.has_value()};
   const auto verdict = judge_.weigh(now, own, std::span(standbys).first(count));
-  if (!verdict || !wait_.is_over(now)) return;
+  if (!verdict) return;
+  // No node has a newer proof than the primary.
+  const bool serves_none = last_served_ < now - health::kCommitWindow * timers.beacon();
+  const bool hears_none = own.plain_replicas == 0 && known_nodes().size() > kVoters;
+  if (!wait_.is_over(now, verdict->stops_reads || serves_none || hears_none)) return;
   cover<"health: giving way">();
   context_.note(Host::Level::warning, "giving way to node {}: {}", verdict->successor, verdict->reason);
   context_.counters.health_handovers++;

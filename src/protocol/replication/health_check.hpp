@@ -94,6 +94,7 @@ class HealthCheck {
   Duration last_checkpoint_sync_{};
   health::TrialCommits trial_commits_{context_.timers().beacon(), context_.timers().staleness};
   health::RefusalMeter refusals_;
+  Instant last_served_ = Instant::min();
   health::Roll roll_;
   Buffer padded_;
   std::array<Heard, kVoters> voters_;
