@@ -11,7 +11,7 @@ namespace tidecast::flow {
 // gain on the log by itself, and goes on asking until it has caught up, unless that does not help either.
 class Chase {
  public:
-  explicit Chase(const Timing& timing) : span_(timing.chase_span()) {}
+  explicit Chase(const Timing& timing) : span_(timing.patience()) {}
 
   struct Progress {
     Position sent;      // By the primary.

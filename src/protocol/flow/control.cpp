@@ -75,7 +75,7 @@ void Control::poll(Instant now) {
   if (now < round_began_ + timing_.round(advice_.plain_replicas)) return;
   Summary& summary = reports_.end_round(advice_.plain_replicas);
   const bool is_paced = pace_.was_reached_since(round_began_);
-  pace_.end_round(now, is_paced, summary.loads, advice_.plain_replicas);
+  pace_.end_round(now, is_paced, summary, advice_.plain_replicas);
   // With a higher pace, writers would take what repairs cannot, and the replicas might never gain.
   if (summary.many_are_behind) pace_.limit_to(now, timing_.repair_rate / kCrowdRepairShare);
   statistics_.pace = static_cast<std::uint64_t>(pace_.bytes_per_second().value_or(0));

@@ -195,6 +195,13 @@ TEST_F(Flow, WritersMakeWayForAReplicaThatStalledButNotForOneThatIsFarBehind) {
               0.3e6);
 }
 
+TEST_F(Flow, WritersMakeRoomForOneThatAsksUnlessItIsAnOutlier) {
+  EXPECT_NEAR(run_beside_busy_ones({.capacity = 5'000'000, .wants_room = 1}), 20e6, 0.3e6);
+  EXPECT_NEAR(run_beside_busy_ones({.capacity = 15'000'000, .wants_room = 1}), kLeastShare * 15e6, 0.3e6);
+  EXPECT_NEAR(run_beside_busy_ones({.capacity = 900'000'000, .wants_room = 1}), kLeastShare * 20e6 / kHeldShare, 0.3e6);
+  EXPECT_NEAR(run_beside_busy_ones({}), 20e6, 0.3e6);
+}
+
 TEST_F(Flow, ThreeStandbysAreManyAmongAnyNumberOfReplicas) {
   for (const NodeId standby : {1, 2}) control.on_report(standby, late(20'000'000));
   run(1ms);

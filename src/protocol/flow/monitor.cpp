@@ -31,7 +31,7 @@ std::optional<Report> Monitor::on_turn(Instant now, const State& state) {
 
 std::optional<Report> Monitor::on_chase(Instant now, const std::optional<Chase::Progress>& progress) {
   chase_.on_turn(now, progress);
-  if (!chase_.wants_room() || now < reported_ + (kRoundsHeld - 1) * timing_.round(advice_.plain_replicas))
+  if (!wants_room() || now < reported_ + (kRoundsHeld - 1) * timing_.round(advice_.plain_replicas))
     return std::nullopt;
   reported_ = now;
   return request_for_room();
@@ -62,10 +62,9 @@ std::optional<Report> Monitor::end_round(Instant now, const State& state) {
   round_ends_ = now + round;
   const double busy_share = to_seconds(round_.busy) / to_seconds(std::max(round_.time, 1ns));
   path_.end_round(round, busy_share < 1 - kMargin);
-  const bool wants_room = chase_.wants_room() && !advice_.many_are_behind;
-  Report report = wants_room ? request_for_room() : Report{};
+  Report report = wants_room() ? request_for_room() : Report{};
   report.is_far_behind = state.is_far_behind;
-  if (!wants_room) measure_load(report);
+  if (!wants_room()) measure_load(report);
   work_.fade(std::exp(-to_seconds(round_.busy) / to_seconds(kRoundsHeld * round)));
   round_ = {};
 

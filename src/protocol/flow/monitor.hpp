@@ -54,6 +54,8 @@ class Monitor {
   };
 
   std::optional<Report> end_round(Instant now, const State& state);
+  // A crowd is heeded anyway.
+  bool wants_room() const { return chase_.wants_room() && !advice_.many_are_behind; }
   Report request_for_room() const;
   void measure_load(Report& report) const;
 

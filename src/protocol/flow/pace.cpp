@@ -1,5 +1,7 @@
 #include "flow/pace.hpp"
 
+#include <cmath>
+
 #include "base/coverage.hpp"
 #include "base/error.hpp"
 
@@ -23,6 +25,7 @@ bool is_outlier(const Load& load, double common_capacity) {
 
 void Pace::on_written(Instant now, std::uint64_t bytes) {
   if (!rate_) return;
+  written_ += bytes;
   for (Budget* budget : {&budget_, &spare_}) budget->spend(now, time_for(bytes, *rate_));
 }
 
@@ -45,43 +48,52 @@ void Pace::on_repaired(Instant now, std::uint64_t bytes, double share) {
   if (rate_) repairs_.spend(now, time_for(bytes, share * *rate_));
 }
 
-double Pace::law(const Load& load, std::size_t plain_replicas) const {
-  const double drain_time = to_seconds(kRoundsHeld * timing_.round(plain_replicas));
-  return load.capacity * std::max(1 - to_seconds(load.wait - timing_.aim()) / drain_time, kLeastShare);
-}
-
-const Load* Pace::slowest(std::span<Load> loads, std::size_t plain_replicas) const {
+std::optional<double> Pace::law(std::span<Load> loads, std::size_t plain_replicas) const {
   std::ranges::sort(loads, {}, &Load::capacity);
   const auto common = first_of_many(loads, plain_replicas);
-  if (common == loads.end()) return nullptr;
+  if (common == loads.end()) return std::nullopt;
   const double common_capacity = common->capacity;
 
-  std::ranges::sort(loads, {}, [&](const Load& load) { return law(load, plain_replicas); });
+  const double drain_time = to_seconds(kRoundsHeld * timing_.round(plain_replicas));
+  const auto rate = [&](const Load& load) {
+    return load.capacity * std::max(1 - to_seconds(load.wait - timing_.aim()) / drain_time, kLeastShare);
+  };
+  const auto is_heeded = [&](const Load& load) {
+    return !load.is_far_behind && !is_outlier(load, common_capacity);
+  };
+  std::ranges::sort(loads, {}, rate);
   const auto many = first_of_many(loads, plain_replicas);
   require(many != loads.end(), "followers are many in any order");
-  return &*std::find_if(loads.begin(), many, [&](const Load& load) {
-    return !load.is_far_behind && !is_outlier(load, common_capacity);
-  });
+  const auto slowest = std::find_if(loads.begin(), many, is_heeded);
+  return std::max(rate(*slowest), kFloor);
 }
 
-void Pace::make_room(Instant now, std::span<const Load> loads) {
+void Pace::measure_overload(Instant now, bool was_reached) {
+  const Duration round = std::min(now - std::exchange(round_began_, now), timing_.patience());
+  const std::uint64_t written = std::exchange(written_, 0);
+  overload_ = std::clamp(overload_ + (was_reached ? round : -round), {}, 2 * timing_.patience());
+  if (is_making_room_ || !rate_) return;
+  held_.fade(std::exp(-to_seconds(round) / to_seconds(timing_.patience())));
+  held_.add(round, written);
+}
+
+void Pace::make_room(Instant now, std::span<const Load> askers) {
   is_making_room_ = false;
-  if (overload_ <= timing_.patience()) return;
-  for (const Load& load : loads) {
-    if (!load.wants_room || is_outlier(load, held_capacity_)) continue;
+  if (overload_ <= timing_.patience() || held_.seconds() <= 0) return;
+  const double common_capacity = held_.bytes_per_second() / kHeldShare;
+  for (const Load& asker : askers) {
+    if (is_outlier(asker, common_capacity)) continue;
     cover<"flow: writers make room for a follower that does not gain">();
     is_making_room_ = true;
-    limit_to(now, kLeastShare * std::min(load.capacity, held_capacity_));
+    limit_to(now, kLeastShare * std::min(asker.capacity, common_capacity));
   }
 }
 
-void Pace::end_round(Instant now, bool was_reached, std::span<Load> loads, std::size_t plain_replicas) {
-  const Duration round = timing_.round(plain_replicas);
-  overload_ = std::clamp(overload_ + (was_reached ? round : -round), {}, 2 * timing_.patience());
-  if (const Load* load = slowest(loads, plain_replicas)) {
+void Pace::end_round(Instant now, bool was_reached, Summary& summary, std::size_t plain_replicas) {
+  measure_overload(now, was_reached);
+  if (const auto rate = law(summary.loads, plain_replicas)) {
     cover<"flow: followers set a pace">();
-    if (!is_making_room_) held_capacity_ += kGain * (load->capacity - held_capacity_);
-    set_rate(now, std::max(law(*load, plain_replicas), kFloor));
+    set_rate(now, *rate);
     last_set_ = now;
   } else if (now - last_set_ > timing_.memory()) {
     rate_.reset();
@@ -89,7 +101,7 @@ void Pace::end_round(Instant now, bool was_reached, std::span<Load> loads, std::
     cover<"flow: the pace rises while followers are silent">();
     set_rate(now, *rate_ * (1 + kRise));
   }
-  make_room(now, loads);
+  make_room(now, summary.askers);
 }
 
 // What is owed is bytes. As a time, one large write at a low pace would hold up the next for seconds after

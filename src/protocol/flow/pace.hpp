@@ -4,6 +4,7 @@
 #include <span>
 
 #include "base/budget.hpp"
+#include "flow/meter.hpp"
 #include "flow/reports.hpp"
 
 namespace tidecast::flow {
@@ -22,8 +23,8 @@ namespace tidecast::flow {
 //
 // The tolerated few are passed over if they are outliers, or are fetching what they missed. But an overload
 // may leave them no time to gain. So once it has lasted, and while one of them asks for room, the pace is at
-// most kLeastShare of the capacity that held it until then, and of that follower's. The first figure is kept
-// meanwhile, since links that are no longer full would seem to have grown.
+// most kLeastShare of the capacity that held it until then, and of that follower's. The first figure comes
+// from what was written, and is kept meanwhile, since links that are not full report ever more.
 //
 // Invariant: a pace is at least kFloor.
 class Pace {
@@ -46,24 +47,27 @@ class Pace {
   // Takes `bytes` from what writes and repairs leave unused, if there is any. They never wait for that.
   bool take_spare(Instant now, std::uint64_t bytes);
 
-  // Reorders `loads`.
-  void end_round(Instant now, bool was_reached, std::span<Load> loads, std::size_t plain_replicas);
+  // Reorders its loads.
+  void end_round(Instant now, bool was_reached, Summary& summary, std::size_t plain_replicas);
   // For the round that begins, even if no follower needs a pace.
   void limit_to(Instant now, double bytes_per_second);
 
  private:
-  // The follower that sets the pace. None unless many report a load.
-  const Load* slowest(std::span<Load> loads, std::size_t plain_replicas) const;
-  double law(const Load& load, std::size_t plain_replicas) const;
-  void make_room(Instant now, std::span<const Load> loads);
+  // None unless many followers report a load.
+  std::optional<double> law(std::span<Load> loads, std::size_t plain_replicas) const;
+  void measure_overload(Instant now, bool was_reached);
+  void make_room(Instant now, std::span<const Load> askers);
   void set_rate(Instant now, double rate);
 
   const Timing timing_;
   std::optional<double> rate_;
   Budget budget_, repairs_, spare_;
   Instant last_reached_{}, last_set_{};
-  Duration overload_{};      // For how long writers have been held back, less the time since.
-  double held_capacity_ = 0;  // On average, of the followers that held them back.
+
+  Instant round_began_{};
+  std::uint64_t written_ = 0;  // In this round.
+  Duration overload_{};        // For how long writers have been held back, less the time since.
+  Meter held_;                 // What they wrote lately, while no room was made.
   bool is_making_room_ = false;
 };
 

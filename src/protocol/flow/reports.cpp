@@ -19,22 +19,20 @@ Summary& Reports::end_round(std::size_t plain_replicas) {
   const std::size_t few = tolerated(plain_replicas);
   std::size_t behind = 0;
   summary_.loads.clear();
+  summary_.askers.clear();
   gaps_.clear();
   for (auto& [node, age, report] : entries_) {
     behind += report.is_far_behind != 0 && node >= kVoters;  // A few standbys are better off with donors.
     if (report.capacity > 0) {
-      summary_.loads.push_back({node, static_cast<double>(report.capacity), report.wait_us * 1us,
-                                report.is_far_behind != 0, report.wants_room != 0});
+      (report.wants_room ? summary_.askers : summary_.loads)
+          .push_back({node, static_cast<double>(report.capacity), report.wait_us * 1us, report.is_far_behind != 0});
     }
     if (age++ == 0) gaps_.emplace_back(report.gap_ns);
   }
   summary_.many_are_behind = behind > few;
   // One that a crowd left behind could not gain once the others serve, if writers then take all that they
   // can.
-  for (Load& load : summary_.loads) {
-    load.is_far_behind = (load.is_far_behind || load.wants_room) && !summary_.many_are_behind;
-    load.wants_room &= !summary_.many_are_behind;
-  }
+  for (Load& load : summary_.loads) load.is_far_behind &= !summary_.many_are_behind;
   std::ranges::sort(gaps_, std::greater{});
   summary_.gap = gaps_.size() > few ? gaps_[few] : Duration{};
   return summary_;

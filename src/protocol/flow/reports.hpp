@@ -14,12 +14,12 @@ struct Load {
   double capacity;  // In bytes of log a second.
   Duration wait;
   bool is_far_behind;
-  bool wants_room;
 };
 
 // What the followers say, with each counted once. "Many" are more than the tolerated few.
 struct Summary {
   std::vector<Load> loads;
+  std::vector<Load> askers;  // For room, which are not among those.
   bool many_are_behind = false;
   Duration gap{};  // That many asked for in the last round.
 };
