@@ -12,20 +12,39 @@ Under an overload, a replica that had been paused and was no faster than the res
 
 The pace passed over the few that were catching up. An overload holds it at what the others can take, which leaves such a replica nothing to spare.
 
+Behind a full link there were two more causes. Every replica's figure for its link rises until the link is full again, so a share of that figure left the transfer no room. And the transfer made the link drop live frames, which the replica did not ask for. The transfer goes in order, so it then had to bring the whole log a second time.
+
 ## Fix
 
-Once writers have waited for the pace for 128 times `staleness` while a follower is far behind, that follower is heeded, at two thirds of its capacity. A lighter load never waits that long, so it is not slowed. An outlier is still passed over, and so is a follower that keeps losing frames, which now says so in its report.
+Catching up and slowing nobody cannot both hold when the log grows as fast as the replica can take it: its backlog then never shrinks. Three designs were built.
 
-**Where links limit the pace, the replica still stays behind.** Every replica lets its estimate of its link rise until the link is full again, so the pace keeps returning to the link's rate, and the transfer's TCP gets little. With links of 10 MB/s, a replica that was paused for 2 s fetched 0.7 MB/s, turned to a snapshot, and still refused after 20 s. Mending that needs a measure of a link that counts the transfer's bytes too.
+| Design | Writers | The paused replica |
+|---|---|---|
+| It is passed over, as in 0.5.1 | Never slowed | Refuses until the overload ends, unless it has time to spare |
+| Any that is far behind in an overload gets room | A third less, even if it needed none | Catches up, unless its link is the limit |
+| **Only one that does not gain asks for room** | A third less, only then | Catches up |
+
+A follower measures its own gain (`flow::Chase`), also while it loads a snapshot. It asks if its backlog shrinks by under 4% of what is written, or too slowly for the live frames that it can keep. The primary then holds the pace at two thirds of the capacity that the overload showed. A follower that gains nothing by that asks for about 6% of the time.
+
+Behind a narrow link, a replica also sends NACKs for the live frames that it loses during a transfer.
 
 ## Test
 
-`FullSize.APausedReplicaCatchesUpWhileAnOverloadLasts` fails without the fix. `ALossyReplicaTakesNothingFromAnOverload` holds the exception. `test_a_paused_replica_catches_up_while_writers_fill_its_link` in `test_narrow_links.py` is expected to fail.
+`test_a_paused_replica_catches_up_while_writers_fill_its_link` was expected to fail, and passes: a replica that was paused for 2 s serves after 3.5 to 4.5 s. `FullSize.APausedReplicaThatGainsByItselfTakesNothingFromAnOverload` fails if every such replica gets room.
+`FullSize.APausedReplicaCatchesUpWhileAnOverloadLasts` and `ALossyReplicaTakesNothingFromAnOverload` hold the rest.
 
 ## Cost
 
-During an overload, writers get up to a third less for as long as a replica catches up. In the simulator they fell from 17 to 14 MB/s, and a replica as fast as the rest, paused for 300 ms, served after 1.0 s in place of 1.3.
+During an overload, writers get about a third less for as long as a replica catches up that could not otherwise. Behind links of 10 MB/s they fell from 9.4 to about 6.2 MB/s for 3 s.
+A replica as fast as the rest slows nobody, and gains 13% of what is written. So after a pause it needs about eight times the pause's length, where it needed three with room.
 
 ## Tries and wrong guesses
 
 The first test paused a replica that was as fast as the rest, and passed without the fix: the simulated pace leaves such a node about a tenth to spare. So did the second, whose pause the replica's ring covered: once its gap is filled, it is heeded like any other.
+
+| Try | Result |
+|---|---|
+| Room, without NACKs for the kept frames | It filled its first gap, never the later ones, and loaded a snapshot after 10 s. |
+| The pace is a share of the reported capacities, averaged | That average was 11 to 36 MB/s for links of 10, so in most runs no room was made. |
+| Gain is measured by the bytes that are missing | Where CPU is the limit they swing with the ring, and a replica that was gaining asked for room. |
+| Room after 128 times `staleness` of overload | The kept frames nearly filled the ring first. It is now 32. |

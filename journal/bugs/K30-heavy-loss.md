@@ -18,11 +18,13 @@ The lossy voter forgot its donor's name when a transfer failed, and the log was 
 
 A node that has lately lost a beacon names no size until the primary has tried each eight times. A node that keeps losing frames tries the donors that it was named earlier, in turn.
 
-**Heavy loss still costs reads.** About 6 to 20% are refused at 30% loss, since a repair that is lost twice comes after the bound. Loss that begins just as a node's first trials arrive can still shrink the frames, which happened in 1 run of 24. The 16% that an overload refused on real machines was not traced.
+A repair that was lost twice came after the bound, which refused 5 to 20% of reads at 30% loss. The primary now [sends copies](K23-primary-stays-buried.md) of new frames and of repairs, and under 1% are refused, counting the moments before the copies begin.
+
+Loss that begins just as a node's first trials arrive shrank the frames in 1 earlier run of 24, and nothing was changed for that. The 16% that an overload refused on real machines was not traced, though [K39](K39-scenarios-fail-on-other-seeds.md) found one cause of refusals in an overload.
 
 ## Test
 
-`FullSize.AllServeSoonAfterThePrimaryIsKilledUnderLoadAndLoss` and `LossyVoter.FollowsAStandbysLogAndDoesNotKeepReloading` fail without the fixes. `FullSize.HeavyLossAtEveryReplicaRefusesNextToNoRead` is expected to fail.
+`FullSize.AllServeSoonAfterThePrimaryIsKilledUnderLoadAndLoss`, `LossyVoter.FollowsAStandbysLogAndDoesNotKeepReloading` and `FullSize.HeavyLossAtEveryReplicaRefusesNextToNoRead` fail without the fixes.
 
 ## Cost
 
@@ -31,3 +33,5 @@ On a path that is both narrow and lossy, large writes wait 0.4 s after a change 
 ## Tries and wrong guesses
 
 The repairs in the bad runs were slivers, so they were first all broadcast, and then rounded to whole frames. Neither helped. A trace then showed that the slivers were whole frames of the smaller size. Falling back on only one earlier donor left 4 of 48 runs reloading, when both had paused their logs.
+
+Copies of new frames alone left 2 to 5% refused, since the repair of what all three copies had missed was lost as often as any frame.

@@ -10,21 +10,23 @@ On a shared host at 1.5 million writes a second, reads took up to 394 ms to retu
 
 ## Cause
 
-**Not found.** In the simulator, 65 nodes at about 90% of the replicas' capacity all served within 35 ms of a kill in each of 36 seeds, with an election timeout of 25 ms. So no missed timer showed. The runs on the real host left no trace.
+A node needs a bound on each new primary's clock, and the bound is as loose as its probe was slow. After four slow probes the node settled for the best, and sent no other for `probe`, which is 100 ms. All four left within a few milliseconds of the election, when the primary is busiest.
+If each had waited for longer than `staleness`, the node refused every read for those 100 ms, though the primary had long recovered. It could happen again with the next four.
 
-Two faults that could give such a tail were found apart from it: [a checkpoint that holds the log](K21-two-slow-disks-block-election.md), and [frames that shrink](K30-heavy-loss.md) when a new primary's first trials are lost.
+This was found by reading and shown in the simulator. The runs on the real host left no trace, so it is not known that they had this cause. It cannot well explain the 4 s.
+Two other faults that could give such a tail were [a checkpoint that holds the log](K21-two-slow-disks-block-election.md), and [frames that shrink](K30-heavy-loss.md).
 
 ## Fix
 
-Those two are mended. The real runs were not repeated.
+A node never settles for a bound whose round trip is over half of `staleness`. It goes on probing, at most 25 ms apart. The real runs were not repeated.
 
 ## Test
 
-None shows the tail. `FullSize.AllServeSoonAfterThePrimaryIsKilledUnderLoadAndLoss` holds the simulated figure.
+`FullSize.AllServeSoonAfterANewPrimaryWasSlowToHearThem` fails without the fix, and `Clocks.ProbesAreWantedForAsLongAsTheBestBoundIsTooLooseToServeBy` holds the rule.
 
 ## Cost
 
-None.
+On a path that slow a node sends 40 probes a second, where it sent about as many in bunches.
 
 ## Tries and wrong guesses
 

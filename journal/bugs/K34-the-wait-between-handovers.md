@@ -14,16 +14,19 @@ The wait between handovers doubles.
 
 ## Fix
 
-**This is open.** A symptom that follows the role, and a new fault on each holder in turn, give every voter the same measurements. A rule that stops the first from moving the role leaves the second in place for ever, and one that ends the second at once moves the role every second for the first. The wait bounds both costs, and the judge's code showed no timer that is missed.
+The wait protects a cluster from a role that keeps moving, but there is nothing to protect while no read is served. So a primary waits for 1.3 s at most if it has served no read for 64 beacons, hears no replica, or has a clock that most voters doubt.
+The wait runs on the primary's own clock, so a slow clock still stretches it in proportion.
+
+**It is open for a primary that still serves**, such as one with a slow disk. A symptom that follows the role, and a new fault on each holder in turn, give every voter the same measurements. So any rule treats them alike: it cannot both end the second at once and keep the first from moving the role as often. The wait bounds both costs.
 
 ## Test
 
-`Health.AnAilingPrimaryGivesWayAsSoonAfterSeveralHandoversAsAtFirst` is expected to fail.
+`Health.AnAilingPrimaryGivesWayAsSoonAfterSeveralHandoversAsAtFirst` and `APrimaryThatHearsNoReplicaGivesWayAsSoon…` fail without the fix. The rule for clocks has no test of its own. `APrimaryThatStillServesGivesWayAsSoon…` is expected to fail.
 
 ## Cost
 
-None.
+If the role stops all reads on whoever holds it, or three voters' clocks drift apart, it now moves every 1.3 s. Each move pauses writes briefly.
 
 ## Tries and wrong guesses
 
-No fix was built.
+The first attempt asked whether the primary's deadline had moved. It does move under a primary that serves nothing, but always to a time that has passed.

@@ -12,25 +12,35 @@ Eight scenarios each failed on a few seeds in 200. Any change to the protocol mo
 
 | Scenario | Cause |
 |---|---|
-| `ASlowConsumerWhoseRingRunsDry…`, as with seed 9006 | The simulator charges a turn as it begins. So a 400-fold slowdown went on for up to 40 of the 50 ms allowed after it was lifted. In a trace, the replica served 32 ms after it really ran again, having applied at full speed throughout. |
+| `SixThatKeepLosingFrames…`, 10 seeds in 130 | Loss counted as chronic only after a refused read. A replica that lost 30% of its frames refused only now and then, so by luck it could draw 10,000 repairs a second for long. |
+| `FourTimesWhatIsHeld…`, 1 in about 650 | A busy standby applied up to 24 KB between two confirmations. Commits then came in clumps of 40 KB, which made its next turn long too. Readers had 535 µs of the bound to spare on average, and sometimes none. |
+| `AllServeAgainAfterTheSwitchHeld…`, 3 in about 450 | Once the pace had risen, the writer's backlog came at three times the usual rate, and the NACKs for it overloaded the primary again. This is [K23](K23-primary-stays-buried.md). |
+| `ASlowConsumerWhoseRingRunsDry…` | The simulator charged a turn as it began, so a slowdown went on after it was lifted. |
 | `SnapshotsSpliceInTheWritesOfANewEpoch` | The donor had written the whole of its tiny snapshot before the handover, so the scene was missed. |
-| `SixThatKeepLosingFrames…`, 5 seeds in 125 | This is the bound that was [put back](K40-weakened-tests-and-promises.md). A lossy replica turns to a donor only once it has refused reads, so one that repairs keep serving goes on drawing them. Those seeds were not traced. |
-| `AllServeAgainAfterTheSwitchHeld…`, 2 in 125, and `FourTimesWhatIsHeld…`, 1 in 125 | Not traced. They refused 2.7% and 0.8% of reads in the seeds that were read, where 2% and 0.5% are allowed. |
-
-The other four did not fail in 125 seeds.
 
 ## Fix
 
-Lifting a slowdown now shortens the turn under way, and the donor holds its scan until the new epoch is applied. No limit changed. **The last three scenarios are open.**
+- Loss also counts while a replica has used over half of `staleness`. Under a loose bound, which repairs keep with ease, it still stays with repairs.
+- A standby applies a quarter of its backlog in a turn, from 4 to 16 KiB. Readers now have 690 µs to spare on average, and had 370 or more in each of 64 seeds.
+- The primary sends copies of frames, as K23 describes.
+- Lifting a slowdown shortens the turn under way, and the donor holds its scan until the new epoch is applied.
+
+No limit or seed changed.
 
 ## Test
 
-The first two scenarios, which now pass 125 and 300 seeds. The open ones have no test that is expected to fail, since the next change to the protocol would move its seed.
+`sim_k39_lossy` and `sim_k39_held` run seeds 3, 4 and 299, which failed before. The seed that had failed the third scenario no longer did, so `FullSize.FourTimesWhatIsHeldLeavesAQuarterOfTheBoundToSpare` holds the margin itself. It fails without the fix.
 
 ## Cost
 
-None.
+A standby that is not behind takes more turns for the same bytes. That was not measured on a real machine. In the simulator, an overload's pace rose from 117 to 121 MB/s.
 
 ## Tries and wrong guesses
 
 Holding the donor's scan did nothing at first: the hold was set after the donor's first step, which had already written the whole table.
+
+| Try | Result |
+|---|---|
+| A standby's turn is limited by its measured speed | The same margin. It was dropped, since on a shared core a lower limit would lower the measured speed, and so the limit again. |
+| Shorter turns at the primary too | No change. |
+| Frames that come in a bunch share the time before them, so that light loss does not pass for chronic | A slow replica that lost half of its frames was then never found lossy, and slowed the writers. Undone. |

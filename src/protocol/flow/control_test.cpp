@@ -198,7 +198,8 @@ TEST_F(Flow, WritersMakeWayForAReplicaThatStalledButNotForOneThatIsFarBehind) {
 TEST_F(Flow, WritersMakeRoomForOneThatAsksUnlessItIsAnOutlier) {
   EXPECT_NEAR(run_beside_busy_ones({.capacity = 5'000'000, .wants_room = 1}), 20e6, 0.3e6);
   EXPECT_NEAR(run_beside_busy_ones({.capacity = 15'000'000, .wants_room = 1}), kLeastShare * 15e6, 0.3e6);
-  EXPECT_NEAR(run_beside_busy_ones({.capacity = 900'000'000, .wants_room = 1}), kLeastShare * 20e6 / kHeldShare, 0.3e6);
+  EXPECT_NEAR(run_beside_busy_ones({.capacity = 900'000'000, .wants_room = 1}),
+              kLeastShare * 20e6 / kHeldShare, 0.3e6);
   EXPECT_NEAR(run_beside_busy_ones({}), 20e6, 0.3e6);
 }
 

@@ -25,7 +25,8 @@ Summary& Reports::end_round(std::size_t plain_replicas) {
     behind += report.is_far_behind != 0 && node >= kVoters;  // A few standbys are better off with donors.
     if (report.capacity > 0) {
       (report.wants_room ? summary_.askers : summary_.loads)
-          .push_back({node, static_cast<double>(report.capacity), report.wait_us * 1us, report.is_far_behind != 0});
+          .push_back(
+              {node, static_cast<double>(report.capacity), report.wait_us * 1us, report.is_far_behind != 0});
     }
     if (age++ == 0) gaps_.emplace_back(report.gap_ns);
   }

@@ -244,11 +244,8 @@ void Follower::check_hash(Instant now) {
 
 void Follower::report_flow(Instant now, Position before) {
   const Log& log = context_.log;
-  const flow::Monitor::State state{gaps_.known(),
-                                   std::min(log.committed(), log.end().position),
-                                   before,
-                                   log.applied().position,
-                                   catch_up_.is_far_behind()};
+  const flow::Monitor::State state{gaps_.known(), std::min(log.committed(), log.end().position), before,
+                                   log.applied().position, catch_up_.is_far_behind()};
   if (const auto report = monitor_.on_turn(now, state))
     context_.send(primary_, frame::Kind::flow_report, FlowReport{epoch_, *report});
 }
@@ -277,8 +274,8 @@ void Follower::request_snapshot(Instant now) {
   catch_up_.request_snapshot(now, std::max(context_.log.needed(), primary_applied_));
 }
 
-// A transfer that fills the link makes it drop live frames. It goes in order, so to bring those it would have to
-// bring all that were kept too, and a link that also carries the broadcast has no room for that.
+// A transfer that fills the link makes it drop live frames. It goes in order, so to bring those it would have
+// to bring all that were kept too, and a link that also carries the broadcast has no room for that.
 bool Follower::mends_kept_frames() const {
   return catch_up_.is_fetching_log() && monitor_.is_link_narrow() && !gaps_.is_lossy();
 }
