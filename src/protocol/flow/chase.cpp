@@ -21,8 +21,8 @@ void Chase::on_turn(Instant now, const std::optional<Progress>& progress) {
   // At this rate, it would use over half of its room.
   const bool is_too_slow = progress->room && gain * static_cast<double>(*progress->room) <
                                                  2 * grown * static_cast<double>(progress->owed);
-  wants_room_ |= !has_gained || is_too_slow;
   vain_spans_ = has_gained ? 0 : vain_spans_ + 1;
+  wants_room_ |= vain_spans_ > 1 || is_too_slow;  // One span may have gone on starting a transfer.
   if (vain_spans_ > kVainSpans) rests_until_ = now + kRestSpans * span_;
 }
 

@@ -16,7 +16,7 @@ void Copies::on_repair(NodeId node) {
 void Copies::on_frame(std::size_t few) {
   if (++frames_ < kCopyWindow) return;
   const bool is_busy = repairs_ >= frames_ && askers_.count() > few;
-  if (std::exchange(was_busy_, is_busy) && is_busy) {
+  if ((std::exchange(was_busy_, is_busy) || count_ > 0) && is_busy) {
     cover<"repair: new frames are sent more than once">();
     count_ = std::min(count_ + 1, kMostCopies);
     quiet_windows_ = 0;
