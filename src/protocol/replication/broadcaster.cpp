@@ -61,7 +61,8 @@ bool Broadcaster::send(Instant now, Position last_record, Position tail) {
 }
 
 void Broadcaster::send_copies(Instant now, NodeId to, const repair::Range& range) {
-  for (int copy = 0; copy < copies_.count() && flow_.admit_copy(now, range.size()); copy++)
+  const std::uint64_t cost = to == kEveryone ? range.size() : 0;  // As with repairs.
+  for (int copy = 0; copy < copies_.count() && flow_.admit_copy(now, cost); copy++)
     retransmit(now, to, range);
 }
 
