@@ -18,7 +18,7 @@ The rest was the NACKs. When 60 replicas each lose a tenth, every frame is asked
 
 One of a crowd repeats that it is far behind only in every third round.
 
-While new frames draw as many repairs, for many nodes, the primary sends each frame again without being asked, once or twice (`repair::Copies`). Those frames were being sent anyway, and NACKs fall from 12 a millisecond to about 1. Copies take only what writes and repairs leave of the pace, so they do not fill a link that is known to be narrow.
+While new frames draw as many repairs, for many nodes, the primary sends each frame twice more without being asked, and leaves out a copy now and then (`repair::Copies`). Those frames were being sent anyway, and NACKs fall from 12 a millisecond to about 1. Copies take only what writes and repairs leave of the pace, so they do not fill a link that is known to be narrow.
 
 The pace's debt is now owed in bytes. As a time, 1 MiB at the lowest pace held up all writers for 4 s, though the pace rose meanwhile.
 

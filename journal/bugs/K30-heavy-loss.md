@@ -18,7 +18,7 @@ The lossy voter forgot its donor's name when a transfer failed, and the log was 
 
 A node that has lately lost a beacon names no size until the primary has tried each eight times. A node that keeps losing frames tries the donors that it was named earlier, in turn.
 
-A repair that was lost twice came after the bound, which refused 5 to 20% of reads at 30% loss. The primary now [sends copies](K23-primary-stays-buried.md) of new frames and of repairs, and under 1% are refused, counting the moments before the copies begin.
+A repair that was lost twice came after the bound, which refused 5 to 20% of reads at 30% loss. The primary now [sends copies](K23-primary-stays-buried.md) of new frames and of repairs, and under 1% are refused in 199 seeds of 200, counting the moments before the copies begin. The other refused 1.2%, and was not traced.
 
 Loss that begins just as a node's first trials arrive shrank the frames in 1 earlier run of 24, and nothing was changed for that. The 16% that an overload refused on real machines was not traced, though [K39](K39-scenarios-fail-on-other-seeds.md) found one cause of refusals in an overload.
 
@@ -34,4 +34,4 @@ On a path that is both narrow and lossy, large writes wait 0.4 s after a change 
 
 The repairs in the bad runs were slivers, so they were first all broadcast, and then rounded to whole frames. Neither helped. A trace then showed that the slivers were whole frames of the smaller size. Falling back on only one earlier donor left 4 of 48 runs reloading, when both had paused their logs.
 
-Copies of new frames alone left 2 to 5% refused, since the repair of what all three copies had missed was lost as often as any frame.
+Copies of new frames alone left 2 to 5% refused, since the repair of what all three copies had missed was lost as often as any frame. Adding the copies one at a time missed 1% in 3 seeds of 100.

@@ -1,6 +1,5 @@
 #include "repair/copies.hpp"
 
-#include <algorithm>
 #include <utility>
 
 #include "base/coverage.hpp"
@@ -18,7 +17,7 @@ void Copies::on_frame(std::size_t few) {
   const bool is_busy = repairs_ >= frames_ && askers_.count() > few;
   if ((std::exchange(was_busy_, is_busy) || count_ > 0) && is_busy) {
     cover<"repair: new frames are sent more than once">();
-    count_ = std::min(count_ + 1, kMostCopies);
+    count_ = kMostCopies;
     quiet_windows_ = 0;
   } else if (count_ > 0 && ++quiet_windows_ == kCopyMemory) {
     count_--;

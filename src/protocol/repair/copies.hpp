@@ -10,7 +10,7 @@ namespace tidecast::repair {
 //
 // Where many replicas each lose frames of their own, nearly every frame is asked for and sent again anyway. A
 // copy costs the network no more than that repair, and spares the primary the NACKs and the replicas the
-// wait. So there is one more copy while new frames have drawn as many repairs, for many nodes. Copies hide
+// wait. So there are copies once new frames have drawn as many repairs, for many nodes. Copies hide
 // whether they are still needed, so one is left out now and then.
 class Copies {
  public:

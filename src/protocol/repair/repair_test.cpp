@@ -293,7 +293,7 @@ TEST(Copies, AreSentOnlyWhileManyNodesDrawARepairForEachFrame) {
   EXPECT_EQ(copies_after(copies, 100, 100, 6), 0);
   EXPECT_EQ(copies_after(copies, 100, kCopyWindow - 1, 60), 0);
   EXPECT_EQ(copies_after(copies, 1, 100, 60), 0);
-  EXPECT_EQ(copies_after(copies, 1, kCopyWindow, 60), 1);
+  EXPECT_EQ(copies_after(copies, 1, kCopyWindow, 60), kMostCopies);
   EXPECT_EQ(copies_after(copies, 100, 100, 60), kMostCopies);
   EXPECT_EQ(copies_after(copies, kCopyMemory, 1, 60), kMostCopies - 1);
   EXPECT_EQ(copies_after(copies, kMostCopies * kCopyMemory, 1, 60), 0);
