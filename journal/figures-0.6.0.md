@@ -52,5 +52,6 @@ the wider body hash (K19), the stride of the index (K38) and the mark after a pa
 | All nodes, after all were killed | 4,145, 4,138, 4,133 | 4,147, 4,086, 4,190 |
 
 - The p99 is seven times that of 0.5.1 in every run. It was not traced, and the first comparison did not record it, so no fix can be named for it.
+  A later search of the changes found no new timer or sleep on a write's path. In a lab of five nodes on eight shared cores, writes waited for nothing, and the primary's thread was 69% busy at 250,000 writes a second, against 40% in 0.5.1. That points to queueing, but the lab was too noisy to show the p99.
 - No run had an election or a wrong answer.
 - The libraries' costs, such as one more `recv` for each read (K180), are not in these figures, which use the benchmark's own connections.

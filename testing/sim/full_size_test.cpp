@@ -2,6 +2,7 @@
 // for, and what flow control promises.
 #include <gtest/gtest.h>
 
+#include "base/test_open_bug.hpp"
 #include "sim/steady_writer.hpp"
 #include "sim/test_seed.hpp"
 
@@ -310,6 +311,12 @@ TEST_P(FullSize, RandomLossIsNotCongestion) {
 TEST_P(FullSize, HeavyLossAtEveryReplicaRefusesNextToNoRead) {
   impose(fault::Rule{.to = last(60), .drop = 0.3}, 1s);
   EXPECT_LT(run(20ms, last(60)).refusing, 0.01);
+}
+
+TEST_P(FullSize, LosingHalfOfAllFramesRefusesNextToNoRead) {
+  impose(fault::Rule{.to = last(60), .drop = 0.5}, 1s);
+  const Phase phase = run(20ms, last(60));
+  expect_open_bug("K30", [&] { EXPECT_LT(phase.refusing, 0.01); });
 }
 
 TEST_P(FullSize, SixThatKeepLosingFramesStopDrawingRepairs) {
