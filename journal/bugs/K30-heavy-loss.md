@@ -20,7 +20,7 @@ A node that has lately lost a beacon names no size until the primary has tried e
 
 A repair that was lost twice came after the bound, which refused 5 to 20% of reads at 30% loss. The primary now [sends copies](K23-primary-stays-buried.md) of new frames and of repairs, and under 1% are refused in 199 seeds of 200, counting the moments before the copies begin. The other refused 1.2%, and was not traced.
 
-**Heavier loss still costs reads**, since there are at most two copies. Loss that begins just as a node's first trials arrive shrank the frames in 1 earlier run of 24, and nothing was changed for that. The 16% that an overload refused on real machines was not traced, though [K39](K39-scenarios-fail-on-other-seeds.md) found one cause of refusals in an overload.
+**Heavier loss still costs reads**, since there are at most two copies. At 50% loss, 12 seeds of 16 refused 57 to 82% and the rest under 5%. Without copies, 8 seeds refused 67 to 91%. Loss that begins just as a node's first trials arrive shrank the frames in 1 earlier run of 24, and nothing was changed for that. The 16% that an overload refused on real machines was not traced, though [K39](K39-scenarios-fail-on-other-seeds.md) found one cause of refusals in an overload.
 
 ## Test
 
