@@ -20,8 +20,8 @@ struct Voter {
       : table(table::Table::cost(16, kValueBytes) * keys + (1 << 20)),
         disk(options, table, ring, feed, doorbell) {}
 
-  Doorbell doorbell;
   table::Table table;
+  Doorbell doorbell;
   log::Ring ring{32 << 20};
   snapshot::Feed feed{table};
   Disk disk;
