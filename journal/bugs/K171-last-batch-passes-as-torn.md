@@ -21,13 +21,17 @@ The header has its segment's random salt and a checksum, so an old, torn or fore
 
 A power cut may lose that copy. But a primary logs a mark when writes pause, so the last batch holds a write only if the power failed under load, or within `timers.probe` of a write.
 
-**That case is open.** Take a voter that lost power while it wrote a batch, and one that synced the batch, lost power before its next write reached the disk, and later had the same bytes damaged. A torn block may hold anything, so their folders are equal, and the first must start.
-So no fix is possible with one sync for each confirmation. Syncing `last-batch` too would double the latency of every write, and fail again if the damage took both.
+So `recover` and `restore --log` no longer take any log's end on trust. Each says where the log ended, and that it cannot show that no later write was acknowledged.
+If any part of a batch follows, even half a header, they say that it is left out and may hold acknowledged writes, and `inspect` calls the tail torn. That holds for an archive too.
+
+**A start still cannot tell, and no fix for that is complete.** Take a voter that lost power while it wrote a batch, and one that synced the batch, lost power before its next write reached the disk, and later had the same bytes damaged. A torn block may hold anything, so their folders are equal, and the first must start.
+With any number of syncs for a batch, damage to what the last of them wrote leaves a folder that a power cut leaves too.
 The voter counts as having an old disk, which the cluster tolerates on two at once. The damaged writes cannot be read from that folder either way.
 
 ## Test
 
 `test_damage_to_the_last_batch_of_a_clean_stop_stops_the_voter` and `test_damage_to_a_synced_last_batch_is_found_after_a_crash` fail without the fix, as does `DiskTest.DamageToASyncedLastBatchStopsTheStartAfterACrashToo`.
+`RebuildTest.NoLastBatchIsLeftOutInSilence` was seen to fail without the tools' part.
 `CrashTest` tears the new file with all others. `test_damage_to_a_synced_last_batch_is_found_after_a_power_cut` is expected to fail.
 
 Two tests stage a torn write by flipping a byte of a synced batch, which is now rightly called damage. They also remove `last-batch`, which a real torn write would not have reached.
@@ -39,4 +43,8 @@ One more sync at each clean stop, and a write of 48 bytes to the page cache for 
 ## Tries and wrong guesses
 
 The first account called every crash hopeless. That holds only for a crash of the machine.
+Syncing `last-batch` before each confirmation was built, and finds the damage unless it takes that file too. It saves no write, since the batch is unreadable either way, and the tools can speak without it.
+At 2,000 writes a second on a busy host, the median acknowledgement took 29 to 51 ms in place of 9 to 25, and with 5 ms added to each sync, 33 to 67 ms in place of 21 to 28.
+It also halves what a slow disk can log, and as built it brought back [K198](K198-two-syncs-count-as-one.md), whose test failed. So it was undone.
+
 Writing the end into the promise's spare label, with no sync, would need no new file, but would put the vote at risk thousands of times a second.

@@ -20,7 +20,7 @@ const Command kRecover(
         }
         const disk::Rebuilt rebuilt =
             disk::recover_accepting_loss(data->as<std::string>(), ignores_dates->count() > 0);
-        fmt::print("{}{}", disk::describe(rebuilt), disk::describe_choice(rebuilt));
+        fmt::print("{}", disk::describe(rebuilt));
       });
     });
 

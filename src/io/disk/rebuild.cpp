@@ -19,6 +19,8 @@
 namespace tidecast::disk {
 namespace {
 
+using LogEnd = Rebuilt::LogEnd;
+
 struct OpeningRecord {
   log::RecordHeader header;
   log::Opening body;
@@ -188,6 +190,21 @@ void expect_room(const table::Table& table, std::uint64_t backups_memory) {
        table.used(), memory, table.used() + kept);
 }
 
+LogEnd reached_end(bool is_torn) { return is_torn ? LogEnd::torn : LogEnd::reached; }
+
+// No log proves that it is whole: its voter may have been behind, and damage may leave no trace of a batch.
+std::string describe_log_end(const Rebuilt& rebuilt) {
+  if (rebuilt.log_end == LogEnd::not_reached) return "";
+  const std::string_view torn =
+      "A batch after it cannot be read, and is left out. It may never have been finished, but if it was "
+      "damaged later, its writes may have been acknowledged.\n";
+  return fmt::format(
+      "This log ended at write {} in epoch {}, and cannot show that no later write was acknowledged.\n{}"
+      "If `tidecast inspect` shows a later end in another survivor or an archive, that one has writes that "
+      "this one lacks: use it instead, before you start any voter.\n",
+      rebuilt.kept.value, rebuilt.kept_epoch.value, rebuilt.log_end == LogEnd::torn ? torn : "");
+}
+
 }  // namespace
 
 Rebuilt restore(const RestoreOptions& options) {
@@ -229,7 +246,8 @@ Rebuilt restore(const RestoreOptions& options) {
   const CheckpointLabel label{.has_log = 1, .end = point};
   checkpoint.publish(folder.checkpoint(), label);
   wal::Catalog catalog(folder.directory(), {}, point);
-  const Rebuilt rebuilt = append(opening, catalog, label.first_segment);
+  Rebuilt rebuilt = append(opening, catalog, label.first_segment);
+  if (old && !options.until && !options.until_unix_ns) rebuilt.log_end = reached_end(old->is_torn());
   PromiseFile::create(folder, {.epoch = rebuilt.epoch, .founded = true}, catalog.end());
   folder.end_restore();
   return rebuilt;
@@ -249,17 +267,10 @@ Rebuilt recover_accepting_loss(const std::filesystem::path& path, bool ignores_d
   PromiseFile promise = settle(folder, contents);
   // First, so that the old cluster never takes a folder with this opening for one of its own.
   promise.save({.epoch = opening.header.epoch, .founded = true});
-  const Rebuilt rebuilt = append(opening, contents.catalog, contents.log.next_number);
+  Rebuilt rebuilt = append(opening, contents.catalog, contents.log.next_number);
+  rebuilt.log_end = reached_end(contents.log.torn);
   promise.note(contents.catalog.end());
   return rebuilt;
-}
-
-std::string describe_choice(const Rebuilt& rebuilt) {
-  return fmt::format(
-      "This log ended at write {} in epoch {}. If `tidecast inspect` shows a later end in another survivor, "
-      "that one "
-      "has writes that this one lacks: recover it instead, before you start any voter.\n",
-      rebuilt.kept.value, rebuilt.kept_epoch.value);
 }
 
 std::string describe(const Rebuilt& rebuilt) {
@@ -268,12 +279,12 @@ std::string describe(const Rebuilt& rebuilt) {
       "discarded, since the other voters may have given them to other writes.\n",
       rebuilt.committed.value);
   return fmt::format(
-      "Kept every write up to {}. Numbers resume after {}, in epoch {}.\n{}"
+      "Kept every write up to {}. Numbers resume after {}, in epoch {}.\n{}{}"
       "Next, run `tidecast init` on a new folder for each of the other four voters, and start all five.\n"
       "They form a new cluster, with a new id: remove any `cluster` setting from the voters.\n"
       "Then set `cluster` on each replica to the id that `tidecast status` shows, and restart it.\n",
       rebuilt.kept.value, rebuilt.resumes.value, rebuilt.epoch.value,
-      rebuilt.committed < rebuilt.kept ? doubt : "");
+      rebuilt.committed < rebuilt.kept ? doubt : "", describe_log_end(rebuilt));
 }
 
 }  // namespace tidecast::disk

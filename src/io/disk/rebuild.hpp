@@ -18,6 +18,8 @@ struct Rebuilt {
   // Up to here the old log shows that its writes were committed. The other voters may have given the later
   // ones' numbers to other writes, so those numbers are discarded too, though their writes are kept.
   Sequence committed;
+  // Whether it was the old log's end that set `kept`. A torn end may also be a synced batch that was damaged.
+  enum class LogEnd { not_reached, reached, torn } log_end = LogEnd::not_reached;
 };
 
 struct RestoreOptions {
@@ -35,8 +37,6 @@ Rebuilt restore(const RestoreOptions& options);
 // Keeps the whole log of a stopped voter, committed or not.
 Rebuilt recover_accepting_loss(const std::filesystem::path& folder, bool ignores_dates = false);
 
-// For people: how to tell whether the right survivor was recovered.
-std::string describe_choice(const Rebuilt& rebuilt);
 // What happened and what to do next, for people.
 std::string describe(const Rebuilt& rebuilt);
 

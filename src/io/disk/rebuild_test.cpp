@@ -315,6 +315,35 @@ TEST_F(RebuildTest, ARecoveryBeforeTheCheckpointStillDiscardsItsNumbers) {
   EXPECT_EQ(restore(options).committed, Sequence{5});
 }
 
+// After a power cut, nothing else in the folder shows that its last batch was synced.
+TEST_F(RebuildTest, NoLastBatchIsLeftOutInSilence) {
+  const fs::path cut = scratch / "cut";
+  Voter voter({.folder = old});
+  for (int batch = 0; batch < 2; ++batch) {
+    log.write(1, 100);
+    voter.sync(log);
+  }
+  const auto expect_told = [&](std::size_t from, std::size_t size, bool leaves_trace) {
+    SCOPED_TRACE(fmt::format("{} bytes at {}", size, from));
+    for (const fs::path& folder : {cut, options.folder}) fs::remove_all(folder);
+    fs::create_directory(cut);
+    const fs::path segment = wal::segment_path(cut, 2);
+    for (const fs::path& file : {cut / "promise", wal::segment_path(cut, 1), segment})
+      fs::copy_file(old / file.filename(), file);
+    for (std::size_t byte = from; byte < from + size; ++byte) flip_byte(segment, 2 * wal::kBlock + byte);
+    EXPECT_EQ(facts(cut)["tail"] != "whole", leaves_trace);
+    options.log = cut;
+    for (const Rebuilt& rebuilt : {restore(options), recover_accepting_loss(cut)}) {
+      EXPECT_THAT(describe(rebuilt), HasSubstr("ended at write 12 in epoch 1, and cannot show"));
+      EXPECT_EQ(describe(rebuilt).find("may have been acknowledged") != std::string::npos, leaves_trace);
+    }
+  };
+  expect_told(sizeof(wal::BatchHeader), 1, true);
+  expect_told(offsetof(wal::BatchHeader, salt), 1, true);
+  expect_told(offsetof(wal::BatchHeader, position), 1, true);
+  expect_told(0, sizeof(wal::BatchHeader), false);
+}
+
 TEST_F(RebuildTest, RecoveryNeedsAStoppedVoterWithData) {
   const Voter voter({.folder = old});
   EXPECT_THAT(error_of([&] { recover_accepting_loss(old); }), HasSubstr("in use"));

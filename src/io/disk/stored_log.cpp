@@ -70,9 +70,12 @@ StoredLog::StoredLog(const std::filesystem::path& path) : path_(path) {
   if (is_archive(path)) {
     label = read_archive_label(path);
     cluster_ = label.cluster;
-    catalog_ = &archive_.emplace(path, wal::survey(path, 0), log::Point{});
+    const wal::Survey log = wal::survey(path, 0);
+    is_torn_ = log.torn;
+    catalog_ = &archive_.emplace(path, log, log::Point{});
   } else {
     catalog_ = &voter_.emplace(folder_.emplace(path, Folder::Access::read)).catalog;
+    is_torn_ = voter_->log.torn;
     if (voter_->promise.is_member) cluster_ = voter_->promise.cluster;
   }
   last_ = last_record(*catalog_);

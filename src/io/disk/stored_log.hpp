@@ -34,6 +34,8 @@ class StoredLog {
   Contents* voter() { return voter_ ? &*voter_ : nullptr; }
   Sequence first() const { return catalog_->summary().first; }
   const std::optional<log::RecordHeader>& last() const { return last_; }
+  // Whether a batch that cannot be read follows it.
+  bool is_torn() const { return is_torn_; }
   // For messages: "the log in DIR ends at write 5, stamped TIME".
   std::string describe_end() const;
 
@@ -58,6 +60,7 @@ class StoredLog {
   wal::Catalog* catalog_;
   ClusterId cluster_;
   std::optional<log::RecordHeader> last_;
+  bool is_torn_ = false;
 };
 
 }  // namespace tidecast::disk

@@ -78,6 +78,12 @@ std::optional<Bytes> SegmentReader::records_of(const BatchHeader& batch) {
   return checksum(records) == batch.records_checksum ? std::optional(records) : std::nullopt;
 }
 
+bool SegmentReader::has_trace_at(std::uint64_t offset, std::optional<Position> position) {
+  if (offset >= label_.size) return false;
+  const auto header = load<BatchHeader>(view(offset, offset + kBlock).data());
+  return header.salt == label_.salt || (header.offset == offset && header.position == position);
+}
+
 Bytes SegmentReader::view(std::uint64_t from, std::uint64_t to) {
   if (from < from_ || to > to_) {
     const std::size_t kept = from >= from_ && from < to_ ? to_ - from : 0;

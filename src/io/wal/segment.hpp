@@ -59,6 +59,8 @@ class SegmentReader {
   std::optional<BatchHeader> first_header_in(std::uint64_t from, std::uint64_t to);
   // Valid until the next call.
   std::optional<Bytes> records_of(const BatchHeader& batch);
+  // Whether any part of a header shows that a batch was begun there. It would start at `position`.
+  bool has_trace_at(std::uint64_t offset, std::optional<Position> position);
 
  private:
   Bytes view(std::uint64_t from, std::uint64_t to);

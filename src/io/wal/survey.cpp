@@ -31,12 +31,13 @@ Extent follow_batches(SegmentReader& reader) {
   Extent extent;
   while (const auto batch = reader.header_at(extent.used)) {
     if (extent.batches == 0) extent.start = extent.end = batch->position;
-    extent.torn = batch->position != extent.end || !reader.records_of(*batch);
-    if (extent.torn) break;
+    if (batch->position != extent.end || !reader.records_of(*batch)) break;
     ++extent.batches;
     extent.used = batch->next_offset();
     extent.end = batch->end();
   }
+  extent.torn =
+      reader.has_trace_at(extent.used, extent.batches > 0 ? std::optional(extent.end) : std::nullopt);
   return extent;
 }
 
