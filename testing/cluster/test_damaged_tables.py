@@ -12,7 +12,7 @@ from harness import eventually, open_bug, tidecast
 from resp_client import ReplyError, int64
 from test_restore import lose_voters, start_voters
 
-HEADER_BYTES = 12288
+HEADER_BYTES = 20480
 
 
 @pytest.fixture

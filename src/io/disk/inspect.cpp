@@ -101,7 +101,9 @@ void inspect_table(const fs::path& path, const Report& report) {
   const bool is_fresh =
       mapped->shares_our_clock() && Clock::now().time_since_epoch().count() < header.deadline_ns;
   report("size", fmt::format("{} bytes", mapped->view().size()));
-  report("state at", fmt::format("write {}", header.applied.load()));
+  const std::uint64_t applied = header.applied;
+  if (!table::Mark::is_intact(applied)) throw wal::Damage(path, "its header is damaged");
+  report("state at", fmt::format("write {}", applied));
   report("serving", is_fresh ? "yes" : fmt::format("no: {}", table::name(header.condition)));
   report("entries", "not checked here: a running node checks them all the time");
   if (header.condition == table::Condition::damaged) throw wal::Damage(path, "its node found it so");

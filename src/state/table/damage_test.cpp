@@ -1,4 +1,5 @@
 #include "table/lister.hpp"
+#include "table/spans.hpp"
 #include "table/test_table.hpp"
 #include "table/viewer.hpp"
 
@@ -86,6 +87,21 @@ TEST_F(Damage, APutOrARemovalFindsAnyFlippedBitOfWhatItReplaces) {
   }
 }
 
+// Reading all of it for each patch would leave a follower far behind its primary.
+TEST(HashInDoubt, APatchReadsOnlyTheStretchesThatItTouches) {
+  Table table(1 << 20);
+  ASSERT_TRUE(table.put(user("book"), Buffer(kMaxValueBytes), {1}));
+  constexpr std::size_t kDamaged = 100'000;
+  const_cast<std::byte&>(table.find(user("book")).value().value[kDamaged]) = std::byte{1};
+  table.set_hash_in_doubt(true);
+  for (std::size_t offset = 0; offset + 8 <= kMaxValueBytes; offset += 100) {
+    if (offset + 8 + kStretchBytes > kDamaged && offset < kDamaged + kStretchBytes) continue;
+    ASSERT_TRUE(table.patch(user("book"), offset, to_bytes("8 bytes."), {2})) << offset;
+  }
+  EXPECT_FALSE(table.patch(user("book"), kDamaged - 2, to_bytes("8 bytes."), {2}));
+  EXPECT_TRUE(table.is_damaged());
+}
+
 TEST_F(Damage, ClearingAnEmptyTableEmptiesItsIndex) {
   flip(View::slot_offset(3), 5);
   table.clear();
@@ -148,8 +164,8 @@ TEST_F(Damage, AnyFieldOfTheHeaderThatCanMisleadIsFoundAndWrittenAgain) {
                                                         {offsetof(Header, applied), 16},
                                                         {offsetof(Header, last_discarded), 16},
                                                         {offsetof(Header, condition), 1},
-                                                        {offsetof(Header, compacted), 8},
-                                                        {offsetof(Header, stripes) + 800, 8},
+                                                        {offsetof(Header, compacted), 16},
+                                                        {offsetof(Header, stripes) + 800, 16},
                                                         {offsetof(Header, decided), 32}};
   const std::uint64_t key_hash = hash_in(table, name_of(1));
   for (const auto& [offset, size] : fields) {
@@ -319,41 +335,76 @@ TEST_F(DamagedReads, NorDoesASlotThatHasComeToNameAnOldCopyOfItsKey) {
 }
 
 // The table is a primary's. Its published state has discarded numbers, and it has removed a key since.
-TEST_F(DamagedReads, NorDoesDamageToTheNumbersInTheHeader) {
+TEST_F(DamagedReads, NorDoesDamageToAnyWordOfTheHeader) {
   fill();
-  table.discard({2}, {4});
-  table.publish({5});
+  table.discard({2}, {kAllFiveNumbers});
+  const Sequence applied{kAllFiveNumbers + 1};
+  table.publish(applied);
   const Instant now = Clock::now();
   table.serve_until(now + 1ms, now);
-  const std::string name = name_of(7);
-  const std::string_view removed = name;
+  const std::string name = name_of(7), other_name = name_of(8);
+  const std::string_view removed = name, kept = other_name;
   table.run_ahead();
-  table.begin_writes({6});
-  table.remove(user(name), {6});
-  table.end_writes({6});
-  const std::size_t stripe = View::stripe_of(table.view().home(hash_in(table, name)));
+  table.begin_writes(applied.next());
+  table.remove(user(name), applied.next());
+  table.end_writes(applied.next());
   const auto expect_no_wrong_read = [&](std::size_t offset, std::uint64_t other) {
     const std::uint64_t word = peek(at(offset));
     SCOPED_TRACE(fmt::format("bits {:x} at {}", word ^ other, offset));
     poke(at(offset), other);
     const Reading nothing = viewer.read(now, 0, {});
-    // A read of no keys is right at any number that has been reached.
-    EXPECT_TRUE(!nothing || nothing.sequence == 5 ||
-                (!std::has_single_bit(word ^ other) && nothing.sequence < 5));
+    EXPECT_TRUE(!nothing || nothing.sequence == applied.value);
+    const Reading one = viewer.read(now, 0, {&kept, 1});
+    EXPECT_TRUE(!one || (one.sequence == applied.value && one.values[0]));
     EXPECT_FALSE(viewer.read(now + 1ms, 0, {}));
     EXPECT_FALSE(viewer.read(now, 3, {}));
     EXPECT_FALSE(viewer.read(now, 0, {&removed, 1}));
-    const Listing page = Lister().list(table.view(), now, "none", 0);
-    EXPECT_TRUE(!page || (!std::has_single_bit(word ^ other) && page.cursor != 0));
+    EXPECT_FALSE(Lister().list(table.view(), now, "none", 0));
     poke(at(offset), word);
   };
-  for (const std::size_t offset : {offsetof(Header, deadline_ns), offsetof(Header, applied),
-                                   offsetof(Header, last_discarded), offsetof(Header, decided)}) {
+  const std::size_t stripes = offsetof(Header, stripes);
+  const std::size_t own = stripes + View::stripe_of(table.view().home(hash_in(table, name))) * sizeof(Mark);
+  for (std::size_t offset = 0; offset < offsetof(Header, begun) + sizeof(Mark); offset += sizeof(Word)) {
+    if (offset - stripes < sizeof(Header::stripes) && offset - own >= sizeof(Mark)) continue;
     for (const std::uint64_t other : spoilt(peek(at(offset)), random))
       if (!HasFailure()) expect_no_wrong_read(offset, other);
   }
-  const std::size_t mark = offsetof(Header, stripes) + stripe * sizeof(Mark);
-  for (std::size_t bit = 0; bit < 64; ++bit) expect_no_wrong_read(mark, peek(at(mark)) ^ 1ULL << bit);
+}
+
+TEST(DamagedHeader, MakesNoCursorABadOne) {
+  Table table(16 << 20);
+  table.discard({2}, {kAllFiveNumbers});
+  table.publish({kAllFiveNumbers + 1});
+  serve(table);
+  Lister lister;
+  const std::uint64_t cursor = lister.list(table.view(), Clock::now(), "", 0).cursor;
+  ASSERT_NE(cursor, 0U);
+  for (std::size_t byte = 0; byte < sizeof(Mark); ++byte) {
+    for (const std::byte bits : {std::byte{4}, std::byte{12}}) {
+      table.memory().data()[offsetof(Header, last_discarded) + byte] ^= bits;
+      EXPECT_EQ(lister.list(table.view(), Clock::now(), "", cursor).refusal, Refusal::stale) << byte;
+      table.memory().data()[offsetof(Header, last_discarded) + byte] ^= bits;
+    }
+  }
+}
+
+TEST(Twinned, NeverLooksDamagedDuringAStore) {
+  Mark mark;
+  const std::jthread writer = repeat([&] { mark.store(mark + 0x1'0001); });
+  for (const Instant end = Clock::now() + 100ms; Clock::now() < end;) ASSERT_TRUE(Mark::is_intact(mark));
+}
+
+TEST_F(DamagedReads, AListingDoesNotTakeACopyOfAnotherSlotForAKeysOwn) {
+  fill();
+  for (int key = 0; key < kKeys * kKeys; ++key) {
+    std::byte* const slot = at(View::slot_offset(place_of(key / kKeys).index));
+    const std::uint64_t word = peek(slot);
+    poke(slot, table.view().slot(place_of(key % kKeys).index).bits);
+    Lister lister;
+    const Listing page = lister.list(table.view(), Clock::now(), name_of(key / kKeys), 0);
+    ASSERT_TRUE(!page || page.cursor != 0 || page.values.size() == 1) << key;
+    poke(slot, word);
+  }
 }
 
 TEST_F(DamagedReads, NorDoesABitOfALargeValue) {

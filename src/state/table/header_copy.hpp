@@ -29,8 +29,8 @@ struct Publication {
   Condition condition = Condition::starting;
 
   bool agrees_with(const Header& header) const {
-    return header.applied.holds(applied.value) && header.last_discarded.holds(last_discarded.value) &&
-           header.deadline_ns.holds(deadline_ns) && header.condition == condition;
+    return header.applied == applied.value && header.last_discarded == last_discarded.value &&
+           header.deadline_ns == deadline_ns && header.condition == condition;
   }
 };
 
@@ -42,7 +42,7 @@ struct Marks {
   bool agrees_with(const Header& header) const {
     const auto is_known = [&](const Mark& mark) { return mark <= highest.value; };
     return std::ranges::all_of(header.stripes, is_known) && is_known(header.compacted) &&
-           header.decided.holds(decided.value) && header.begun.holds(begun.value);
+           header.decided == decided.value && header.begun == begun.value;
   }
 };
 

@@ -37,12 +37,6 @@ constexpr std::uint64_t kRanksAhead = 128;
 
 constexpr Reading kBadCursor{.refusal = Refusal::invalid, .reason = "bad_cursor"};
 
-// For the slot at `index`, which is `walked` slots after the first of a run.
-bool is_of_another_run(const View& view, std::uint64_t index, std::uint64_t walked) {
-  const std::optional<std::uint64_t> distance = true_distance(view, index);
-  return distance && walked - *distance >= View::kStripeSlots;
-}
-
 }  // namespace
 
 Listing Lister::list(const View& view, Instant now, std::string_view prefix, std::uint64_t cursor) {
@@ -122,7 +116,7 @@ bool Lister::list_run(const View& view, std::uint64_t rank, std::string_view pre
   for (std::uint64_t walked = 0; walked < view.slots(); ++walked, index = view.after(index)) {
     const Slot slot = view.slot(index);
     if (!slot.empty()) {
-      is_sound &= look_at(view, slot, first, prefix) || is_of_another_run(view, index, walked);
+      is_sound &= look_at(view, index, first, prefix);
     } else {
       is_sound &= view.is_vacant(slot);
       if (walked + 1 >= View::kStripeSlots) break;
@@ -134,16 +128,17 @@ bool Lister::list_run(const View& view, std::uint64_t rank, std::string_view pre
   return false;
 }
 
-// True if the slot's key is of this run. The entry may be changing, if its key is of another stripe. Then its
-// hash does not fit its slot.
-bool Lister::look_at(const View& view, Slot slot, std::uint64_t first, std::string_view prefix) {
+// Adds the slot's key if it is of this run. False if the two disagree, as they also do while a key of another
+// stripe changes.
+bool Lister::look_at(const View& view, std::uint64_t index, std::uint64_t first, std::string_view prefix) {
   ++keys_seen_;
   KeyCopy copy;
-  if (!view.copy_key(slot.offset(), copy)) return false;
-  const Key key = view.key(copy.key());
-  if (!slot.matches(key.hash) || view.home(key.hash) - first >= View::kStripeSlots) return false;
-  if (key.space == Space::user && key.bytes.starts_with(prefix)) {
-    found_.push_back({key.hash, text_.size(), key.bytes.size()});
+  const std::optional<std::uint64_t> hash = true_hash(view, index, copy);
+  if (!hash) return false;
+  const BareKey key = copy.key();
+  if (view.home(*hash) - first < View::kStripeSlots && key.space == Space::user &&
+      key.bytes.starts_with(prefix)) {
+    found_.push_back({*hash, text_.size(), key.bytes.size()});
     text_ += key.bytes;
   }
   return true;

@@ -33,7 +33,7 @@ class Lister {
   };
 
   bool list_run(const View& view, std::uint64_t rank, std::string_view prefix);
-  bool look_at(const View& view, Slot slot, std::uint64_t first, std::string_view prefix);
+  bool look_at(const View& view, std::uint64_t index, std::uint64_t first, std::string_view prefix);
   bool is_page_full() const;
 
   std::optional<Early> early_;

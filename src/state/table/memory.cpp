@@ -60,14 +60,14 @@ Fd open_earlier_table(const std::string& file, Identity& earlier, struct stat& s
 
 // The tables of all releases have these where withdraw() writes them.
 static_assert(offsetof(Header, deadline_ns) == 128 && offsetof(Header, generation) == 152 &&
-              offsetof(Header, condition) == 168 && kIndexOffset == 12288);
+              offsetof(Header, condition) == 168);
 
 // Returns its file, if it had memory to give back.
 Fd retire_earlier_table(const std::string& file) {
   Identity earlier;
   struct stat status{};
   Fd fd = open_earlier_table(file, earlier, status);
-  if (!fd || earlier.version > Identity::kVersion || std::cmp_less(status.st_size, kIndexOffset)) return {};
+  if (!fd || earlier.version > Identity::kVersion || std::cmp_less(status.st_size, kPageBytes)) return {};
   const Mapping header(kIndexOffset, kReadWrite, MAP_SHARED, fd.get());
   retire(fd.get(), *reinterpret_cast<Header*>(header.data()), status.st_size);
   return fd;
@@ -155,9 +155,7 @@ Memory::Memory(const Identity& identity)
   prefaulter_.emplace(MutableBytes(data(), identity.size),
                       round_up(heap_offset(identity.slots, identity.size), kHugePageBytes) + kWorthThreads);
   ::madvise(data(), identity.size, identity.size < kWorthHugePages ? MADV_NOHUGEPAGE : MADV_HUGEPAGE);
-  // Fresh pages are zeros already: constructing a Header would touch them all.
-  header().identity = identity;
-  header().condition = Condition::starting;
+  new (data()) Header{.identity = identity};
 }
 
 Memory::Memory(const Identity& identity, const std::filesystem::path& file, const std::string& group,

@@ -1,6 +1,10 @@
 #pragma once
 
-#include <algorithm>
+#include <immintrin.h>
+#ifdef __SANITIZE_THREAD__
+#include <sanitizer/tsan_interface.h>
+#endif
+
 #include <atomic>
 #include <bit>
 #include <cstdint>
@@ -10,8 +14,7 @@ namespace tidecast::table {
 // A word of the header, for a number under 2^63, whose top bit holds its parity. Readers act on the header
 // before the writer can compare it with its own copy.
 //
-// With a bit flipped it loads with its top bit set. So a deadline has passed, and a mark is above every
-// write, and most tests of one refuse with no more care. Zeros hold 0.
+// With a bit flipped it loads with its top bit set. Zeros hold 0.
 template <class T>
 class Sealed {
  public:
@@ -36,34 +39,38 @@ class Sealed {
   std::atomic<std::uint64_t> word_{0};
 };
 
-// The number of a write.
-using Mark = Sealed<std::uint64_t>;
-
-// The way in which a wrong number can only make a reader refuse.
-enum class Safer { lower, higher };
-
-// A Sealed word and its inverse, for a number that a reader believes by itself. Parity misses half of all
-// damage to several bits. Where the two differ, as they also do during a store, it loads the safer.
-template <class T, Safer kSafer>
+// A number under 2^63 and its inverse. A reader acts on it alone, and parity misses half of all damage to
+// several bits. Processors with AVX move 16 aligned bytes at once, so the two differ only by damage, and it
+// then loads as all ones: a deadline that has passed, or a mark above every write.
+template <class T>
 class Twinned {
  public:
-  [[gnu::always_inline]] T load(std::memory_order order = std::memory_order_seq_cst) const {
-    const std::uint64_t first = first_.load(order), second = ~inverse_.load(order);
-    if (!Mark::is_intact(first)) [[unlikely]]
-      return static_cast<T>(first);
-    return static_cast<T>(kSafer == Safer::lower ? std::min(first, second) : std::max(first, second));
+  static constexpr bool is_intact(T loaded) { return Sealed<T>::is_intact(loaded); }
+
+  [[gnu::always_inline]] T load(std::memory_order order = std::memory_order_acquire) const {
+    __m128i pair;
+    asm volatile("vmovdqa %1, %0" : "=x"(pair) : "m"(pair_));
+    std::atomic_signal_fence(order);
+#ifdef __SANITIZE_THREAD__
+    if (order != std::memory_order_relaxed) __tsan_acquire(const_cast<Twinned*>(this));
+#endif
+    return static_cast<T>(pair[0] == ~pair[1] ? pair[0] : -1);
   }
-  [[gnu::always_inline]] void store(T value, std::memory_order order = std::memory_order_seq_cst) {
-    inverse_.store(~static_cast<std::uint64_t>(value), order);
-    first_.store(static_cast<std::uint64_t>(value), order);
+  [[gnu::always_inline]] void store(T value, std::memory_order order = std::memory_order_release) {
+#ifdef __SANITIZE_THREAD__
+    if (order != std::memory_order_relaxed) __tsan_release(this);
+#endif
+    std::atomic_signal_fence(order);
+    const auto bits = static_cast<std::int64_t>(value);
+    asm volatile("vmovdqa %1, %0" : "=m"(pair_) : "x"(_mm_set_epi64x(~bits, bits)));
   }
-  // Whether both words have that number.
-  bool holds(T value) const { return first_ == static_cast<std::uint64_t>(value) && ~inverse_ == first_; }
   operator T() const { return load(); }  // NOLINT(google-explicit-constructor): as std::atomic.
 
  private:
-  Mark first_;
-  std::atomic<std::uint64_t> inverse_{UINT64_MAX};
+  __m128i pair_{0, -1};
 };
+
+// The number of a write.
+using Mark = Twinned<std::uint64_t>;
 
 }  // namespace tidecast::table

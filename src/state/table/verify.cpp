@@ -28,14 +28,19 @@ bool has_true_head(const View& view, std::uint64_t offset, Shape shape) {
   return shape.is_large() ? sum_owed(view, offset, shape, {end, end}) == 0 : is_whole(view.at(offset), shape);
 }
 
-std::optional<std::uint64_t> true_distance(const View& view, std::uint64_t index) {
+std::optional<std::uint64_t> true_hash(const View& view, std::uint64_t index, KeyCopy& key) {
   const Slot slot = view.slot(index);
-  KeyCopy key;
   if (slot.offset() < view.first_entry() || !view.copy_key(slot.offset(), key)) return std::nullopt;
   const std::uint64_t hash = view.key(key.key()).hash;
   const std::uint64_t distance = view.distance(view.home(hash), index);
   if (slot.bits != Slot::of(hash, slot.offset()).at_distance(distance).bits) return std::nullopt;
-  return distance;
+  return hash;
+}
+
+std::optional<std::uint64_t> true_distance(const View& view, std::uint64_t index) {
+  KeyCopy key;
+  const std::optional<std::uint64_t> hash = true_hash(view, index, key);
+  return hash ? std::optional(view.distance(view.home(*hash), index)) : std::nullopt;
 }
 
 std::optional<std::uint64_t> hash_if_whole(const View& view, std::uint64_t offset) {

@@ -10,7 +10,9 @@ namespace tidecast::table {
 // Whether an entry's number, shape and key are undamaged. A large value is not read.
 bool has_true_head(const View& view, std::uint64_t offset, Shape shape);
 
-// How far a slot in use is from its home, if it agrees with the key that it names.
+// The hash of the key that a slot in use names, which it copies, if the two agree in every bit.
+std::optional<std::uint64_t> true_hash(const View& view, std::uint64_t index, KeyCopy& key);
+// How far such a slot is from its home.
 std::optional<std::uint64_t> true_distance(const View& view, std::uint64_t index);
 
 // The hash of the key at `offset`, if its entry is whole, subtotals included.
