@@ -16,13 +16,11 @@ The checks were made for one flipped bit. A lookup looked at a slot's entry only
 
 A key is missing only if each slot on the way agrees in every bit with the key that it names, and a listing passes a slot only on the same test. The writer also has the shadow of [K204](K204-entry-outside-the-hash.md).
 
-The stride is stored twice, once inverted. So are the deadline, the applied and the discarded number, `decided` and `begun`, of which a reader takes whichever copy can only make it refuse.
-
-The stripes keep their one parity bit. A lowered stripe misleads only between the write that raised it and that write's publication.
+The stride is stored twice, once inverted, and so are the deadline and the writes' numbers.
 
 ## Test
 
-`DamagedReads.NorDoSeveralBitsOfASlotOrOfTheStride` and `DamagedReads.NorDoesDamageToTheNumbersInTheHeader` try every value of every byte, and noise. Both fail with the fix taken out. The finder's scripts pass.
+`DamagedReads.NorDoSeveralBitsOfASlotOrOfTheStride` and `DamagedReads.NorDoesDamageToAnyWordOfTheHeader` try every value of every byte, and noise. Both fail with the fix taken out. The finder's scripts pass.
 
 ## Cost
 
@@ -30,4 +28,4 @@ A read of a missing key looks at the entry of each slot that it passes, which is
 
 ## Tries and wrong guesses
 
-None.
+At first a reader took the safer of two copies that differed, which caused [K237](K237-one-bit-lowers-a-reads-number.md).

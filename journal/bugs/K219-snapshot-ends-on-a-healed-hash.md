@@ -14,7 +14,7 @@ A patch of damaged bytes leaves a wrong check, and so a wrong hash. Since [K7](K
 
 ## Fix
 
-From a snapshot's end until that agreement, the node verifies the whole of each entry that it changes. An entry with a wrong check always fails that, so either the damage is found or the hash stays wrong.
+From a snapshot's end until that agreement, the node verifies what each change replaces. Bytes whose patch left a wrong check always fail that, so either the damage is found or the hash stays wrong.
 
 ## Test
 
@@ -22,8 +22,10 @@ From a snapshot's end until that agreement, the node verifies the whole of each 
 
 ## Cost
 
-For about a heartbeat at the end of each checkpoint or backup, a follower applies as slowly as a primary decides.
+From the end of each checkpoint or backup until it has applied what the primary had then, a follower verifies up to 4 KiB for each patch.
 
 ## Tries and wrong guesses
+
+At first each patch verified its whole entry, which caused [K236](K236-snapshot-end-stalls-a-follower.md).
 
 Ending exactly where the hash has agreed was weighed. A primary learns of that position later, and keeps no old states to end at.
