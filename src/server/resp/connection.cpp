@@ -54,6 +54,18 @@ bool Connection::waits_for_node() {
   return session_.replies().ready().empty() && (wait_ != Wait::input || socket_.bytes_in_kernel() > 0);
 }
 
+void Connection::look_for_progress() {
+  if (!has_unsent_replies()) return;
+  const std::size_t undelivered = socket_.bytes_undelivered();
+  if (std::exchange(undelivered_, undelivered) != undelivered) awaited_since_ = context_.now;
+}
+
+bool Connection::evict() {
+  const bool closes = !has_patient_read({});
+  closes ? abort() : session_.end_patience();
+  return closes;
+}
+
 Wait Connection::serve() {
   Wait wait = session_.attend_background(socket_.hung_up());
   if (wait == Wait::nothing) wait = run_requests();

@@ -35,9 +35,14 @@ class Connection {
   bool has_stalled(Duration time) {
     return awaits_client() && context_.now - awaited_since_ >= time && !waits_for_node();
   }
+  // The kernel wakes nobody for a client that takes its replies slowly, so has_stalled() needs these looks.
+  void look_for_progress();
+  bool has_patient_read(Duration time) const { return wait_ == Wait::progress && session_.has_patient_read(time); }
   bool sits_on_grant(Duration time) {
-    return session_.grant().size() > 0 && wait_ == Wait::input && has_stalled(time);
+    return session_.grant().size() > 0 && (has_patient_read(time) || (wait_ == Wait::input && has_stalled(time)));
   }
+  // Refuses its read if that waits, and otherwise closes it. True if it closed.
+  bool evict();
   // If not, it is in the line for a grant.
   bool has_memory_for_reply(std::size_t bytes);
   bool has_unsent_replies() { return !socket_.broken() && session_.replies().size() > 0; }
@@ -72,6 +77,7 @@ class Connection {
   Wait wait_ = Wait::nothing;  // As advance() last returned.
   Instant phase_began_;
   Instant awaited_since_;  // When the node began to wait for its client.
+  std::size_t undelivered_ = 0;  // At the last look.
   Session session_;
 };
 

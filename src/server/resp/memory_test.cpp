@@ -112,6 +112,49 @@ TEST_F(SmallBudget, AReadThatWaitsForTheNodeIsNoHoarder) {
   EXPECT_EQ(reader.line(), "*199");
 }
 
+TEST_F(SmallBudget, WaitingReadsAreRefusedBeforeTheyHoldUpAWriteForLong) {
+  std::vector<std::string> words(200, std::string(1000, 'k'));
+  words[0] = "READAFTER";
+  words[1] = "1000";
+  const std::string read = request(words);
+  std::vector<TestClient> readers;
+  while (readers.size() < 80) readers.emplace_back(connect()).expect("PATIENCE 60000000\n", "+OK\r\n");
+  std::vector<std::jthread> senders;
+  senders.reserve(readers.size());
+  for (const TestClient& reader : readers) senders.emplace_back([&] { reader.send(read); });
+  senders.clear();
+  const std::string value(kMaxValueBytes, 'v');
+  connect().expect(request({"WRITE", "PUT", "a", value, "PUT", "b", value, "PUT", "c", value}), ":1\r\n");
+  EXPECT_GT(node->client_counters.reads_refused, 0);
+  EXPECT_EQ(evicted(), 0);
+}
+
+TEST_F(SmallBudget, AClientThatTakesItsRepliesSlowlyHasNotStalled) {
+  connect().expect(request({"PUT", "k", std::string(9000, 'v')}), ":1\r\n");
+  Services services{config, *node, Replaceable(std::make_shared<const Credentials>(config.clients)),
+                    Ration(1)};
+  Context context(services, 1);
+  std::array<int, 2> ends{};
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends.data()), 0);
+  const Fd client(ends[0]);
+  Connection connection(context, {nullptr, Socket(Fd(ends[1]), nullptr), {Role::write}});
+  const std::string reads = repeated(read_of(1), 2000);
+  ASSERT_EQ(send(client.get(), reads.data(), reads.size(), 0), reads.size());
+  Wait wait = Wait::turn;
+  while (wait == Wait::turn) wait = connection.advance();
+  ASSERT_EQ(wait, Wait::output);
+  connection.look_for_progress();
+
+  context.now += 2s;
+  std::string part(70'000, 0);  // Too little for the kernel to call the socket writable.
+  ASSERT_EQ(recv(client.get(), part.data(), part.size(), 0), part.size());
+  connection.look_for_progress();
+  EXPECT_FALSE(connection.has_stalled(2s));
+  context.now += 2s;
+  connection.look_for_progress();
+  EXPECT_TRUE(connection.has_stalled(2s));
+}
+
 TEST_F(SmallBudget, HoardersOfSmallBlocksAreEvictedToo) {
   config.clients.buffer_memory = 1 << 20;
   const TestClient honest = connect();

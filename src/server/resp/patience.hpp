@@ -23,6 +23,10 @@ class Patience {
     if (ride_out > Duration{} && !busy_since_) busy_since_ = now;
     return now - *waiting_since_ < left_ || (busy_since_ && now - *busy_since_ < ride_out);
   }
+  bool has_kept_a_read(Instant now, Duration time) const {
+    return waiting_since_ && left_ > Duration{} && now - *waiting_since_ >= time;
+  }
+  void end() { left_ = {}; }
   // The read is served or refused.
   void stop() {
     if (!waiting_since_) return;

@@ -25,6 +25,9 @@ class Session {
   void reject(std::string_view error);
   // Reads that arrive from now on get a fresh allowance of patience.
   void renew_patience() { patience_.renew(); }
+  // A read has waited that long, and end_patience() would have it refused.
+  bool has_patient_read(Duration time) const { return patience_.has_kept_a_read(context_.now, time); }
+  void end_patience() { patience_.end(); }
 
   // Moves a running background command's output to the replies. No request may be executed until this returns
   // nothing.

@@ -166,12 +166,18 @@ std::size_t Socket::bytes_waiting() const {
   return bytes_in_kernel() + (tls_ && SSL_has_pending(tls_.get()) != 0 ? 2 * SSL3_RT_MAX_PLAIN_LENGTH : 0);
 }
 
+std::size_t Socket::bytes_undelivered() const {
+  int bytes = 0;
+  ioctl(fd_.get(), TIOCOUTQ, &bytes);
+  return bytes;
+}
+
 std::size_t Socket::room_to_send() const {
-  int buffer = 0, unsent = 0;
+  int buffer = 0;
   socklen_t size = sizeof buffer;
   getsockopt(fd_.get(), SOL_SOCKET, SO_SNDBUF, &buffer, &size);
-  ioctl(fd_.get(), TIOCOUTQ, &unsent);
-  return writable_ ? std::max(buffer / 2 - unsent, 0) : 0;  // The other half is for the kernel's own use.
+  const std::size_t room = buffer / 2;  // The other half is for the kernel's own use.
+  return writable_ ? room - std::min(room, bytes_undelivered()) : 0;
 }
 
 void Socket::finish() {

@@ -55,6 +55,7 @@ class Socket {
   void close();
 
   std::size_t bytes_in_kernel() const;  // That have arrived, and are not read yet.
+  std::size_t bytes_undelivered() const;
   // Estimates of what receive() could give, and send() would take, with no help from the client.
   std::size_t bytes_waiting() const;
   std::size_t room_to_send() const;

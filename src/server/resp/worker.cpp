@@ -205,11 +205,13 @@ void Worker::keep_house() {
     move(*connection, ready_);
   }
   context_.services.audit.report_dropped_lines();
+  for (Connection& connection : for_event_) connection.look_for_progress();
   evict_hoarders();
 }
 
 // Memory that stays full is held by clients that neither finish their requests nor read their replies. While
-// some requests still get through, only those count who have stalled all that time.
+// some requests still get through, only those count who have stalled all that time. Reads that wait for their
+// numbers come last.
 void Worker::evict_hoarders() {
   const bool is_stuck = context_.now - last_had_memory_ > kLongestWithoutMemory;
   if (!is_stuck && context_.now - last_had_plenty_ <= kLongestWithoutMemory) return;
@@ -217,28 +219,33 @@ void Worker::evict_hoarders() {
     return each.memory_held() > 0 &&
            (is_stuck ? !each.waits_for_node() : each.has_stalled(kLongestWithoutMemory));
   });
-  if (!hoarders.empty()) {
+  auto readers = select([&](Connection& each) {
+    return is_stuck && each.memory_held() > 0 && each.waits_for_node() && each.has_patient_read(kHoardersSilence);
+  });
+  if (!hoarders.empty() || !readers.empty()) {
     context_.grants.suspect_line();
   } else if (is_stuck) {
     context_.grants.on_stalemate();
   }
   evict(std::move(hoarders));
+  evict(std::move(readers));
 }
 
 void Worker::evict(std::vector<Connection*> hoarders) {
   std::ranges::sort(hoarders, std::greater{}, &Connection::memory_held);
-  std::size_t evicted = 0;
+  std::size_t evicted = 0, closed = 0;
   // Counted down, since a large read frees its memory only once its thread has ended.
   for (std::size_t left = context_.grants.committed();
        evicted < hoarders.size() && left > context_.memory.budget() / 2; ++evicted) {
     left -= hoarders[evicted]->memory_held();
-    hoarders[evicted]->abort();
+    closed += hoarders[evicted]->evict() ? 1 : 0;
     move(*hoarders[evicted], ready_);
   }
   if (evicted == 0) return;
   last_eviction_ = context_.now;
-  context_.services.backend.client_counters.connections_evicted += evicted;
-  spdlog::warn("clients.buffer_memory ran out: closed the {} largest connections", evicted);
+  context_.services.backend.client_counters.connections_evicted += closed;
+  if (closed > 0) spdlog::warn("clients.buffer_memory ran out: closed the {} largest connections", closed);
+  if (closed < evicted) spdlog::warn("clients.buffer_memory ran out: refused {} waiting reads", evicted - closed);
 }
 
 void Worker::wind_down() {
