@@ -22,7 +22,7 @@ The rule is turned round. A client is at fault only while it has replies to take
 
 ## Cost
 
-A read that waits for a number keeps its memory for as long as its patience lasts. If such reads fill the memory, other large requests go through one at a time.
+A read that waits for a number keeps its memory for as long as its patience lasts. Such reads could then hold up every large request, which is [K240](K240-waiting-reads-hold-up-large-writes.md).
 
 ## Tries and wrong guesses
 

@@ -37,9 +37,12 @@ class Connection {
   }
   // The kernel wakes nobody for a client that takes its replies slowly, so has_stalled() needs these looks.
   void look_for_progress();
-  bool has_patient_read(Duration time) const { return wait_ == Wait::progress && session_.has_patient_read(time); }
+  bool has_patient_read(Duration time) const {
+    return wait_ == Wait::progress && session_.has_patient_read(time);
+  }
   bool sits_on_grant(Duration time) {
-    return session_.grant().size() > 0 && (has_patient_read(time) || (wait_ == Wait::input && has_stalled(time)));
+    return session_.grant().size() > 0 &&
+           (has_patient_read(time) || (wait_ == Wait::input && has_stalled(time)));
   }
   // Refuses its read if that waits, and otherwise closes it. True if it closed.
   bool evict();
@@ -76,7 +79,7 @@ class Connection {
   Phase phase_ = Phase::open;
   Wait wait_ = Wait::nothing;  // As advance() last returned.
   Instant phase_began_;
-  Instant awaited_since_;  // When the node began to wait for its client.
+  Instant awaited_since_;        // When the node began to wait for its client.
   std::size_t undelivered_ = 0;  // At the last look.
   Session session_;
 };

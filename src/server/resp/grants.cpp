@@ -67,7 +67,7 @@ bool Grants::is_as_free_as_it_gets(std::size_t wanted) const {
 
 // One grant at a time may exceed the budget, which may be smaller than the largest request.
 bool Grants::has_room_for_next() {
-  while (!holders_.empty() && is_plentiful(0)) holders_.front()->release();
+  while (!holders_.empty() && is_plentiful(0)) holders_.front()->finish();
   const std::size_t wanted = line_.empty() ? 0 : line_.front()->wanted_;
   const bool must_overdraw = wanted > 0 && !fits(wanted) && is_as_free_as_it_gets(wanted);
   const bool needs_turn = must_overdraw && wanted > Grant::kWholeRequest;

@@ -47,7 +47,7 @@ class Grant {
   void end_pass();
   void leave_line();
   void release();
-  // Releases it because its request has run.
+  // Releases it because its request has run, or can now run without it.
   void finish();
   std::size_t size() const { return size_; }
 
@@ -81,7 +81,7 @@ class Grants {
   // that are no longer needed.
   bool has_room_for_next();
   Connection& grant_next();
-  // Whether a request has run on a grant since the last call.
+  // Whether a grant has been finished since the last call.
   bool has_progressed() { return std::exchange(has_progressed_, false); }
   // Only other threads keep the head of the line waiting.
   bool waits_for_others() const { return in_overdraft_line_ && !is_overdrawn_; }

@@ -202,6 +202,22 @@ TEST_F(SmallBudget, AStalledClientKeepsNoGrantOnceMemoryIsPlentiful) {
   ASSERT_NE(await_events(reader.fd(), POLLIN, 20s), 0);
 }
 
+TEST_F(SmallBudget, AGrantThatPlentyEndsCountsAsProgress) {
+  Services services{config, *node, Replaceable(std::make_shared<const Credentials>(config.clients)),
+                    Ration(1)};
+  Context context(services, 0);
+  Connection connection(context,
+                        {nullptr, Socket(Fd(socket(AF_UNIX, SOCK_STREAM, 0)), nullptr), {Role::write}});
+  Grant grant(context.grants, connection);
+  const std::size_t most = config.clients.buffer_memory / 10 * 7;
+  context.memory.charge(most);
+  ASSERT_TRUE(grant.covers(100'000));
+  ASSERT_GT(grant.size(), 0);
+  context.memory.refund(most);
+  context.grants.has_room_for_next();
+  EXPECT_TRUE(context.grants.has_progressed());
+}
+
 TEST_F(SmallBudget, AClientIsNotSilentWhileItWaitsForItsGrantOrItsThread) {
   Services services{config, *node, Replaceable(std::make_shared<const Credentials>(config.clients)),
                     Ration(1)};

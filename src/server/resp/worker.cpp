@@ -220,7 +220,8 @@ void Worker::evict_hoarders() {
            (is_stuck ? !each.waits_for_node() : each.has_stalled(kLongestWithoutMemory));
   });
   auto readers = select([&](Connection& each) {
-    return is_stuck && each.memory_held() > 0 && each.waits_for_node() && each.has_patient_read(kHoardersSilence);
+    return is_stuck && each.memory_held() > 0 && each.waits_for_node() &&
+           each.has_patient_read(kHoardersSilence);
   });
   if (!hoarders.empty() || !readers.empty()) {
     context_.grants.suspect_line();
@@ -245,7 +246,8 @@ void Worker::evict(std::vector<Connection*> hoarders) {
   last_eviction_ = context_.now;
   context_.services.backend.client_counters.connections_evicted += closed;
   if (closed > 0) spdlog::warn("clients.buffer_memory ran out: closed the {} largest connections", closed);
-  if (closed < evicted) spdlog::warn("clients.buffer_memory ran out: refused {} waiting reads", evicted - closed);
+  if (closed < evicted)
+    spdlog::warn("clients.buffer_memory ran out: refused {} waiting reads", evicted - closed);
 }
 
 void Worker::wind_down() {

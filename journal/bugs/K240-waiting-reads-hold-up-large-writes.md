@@ -1,0 +1,29 @@
+# K240: Waiting reads held up large writes for their whole patience
+
+## Found by
+
+The outside check of 0.6.0, on the client port.
+
+## How it showed
+
+64 connections set `PATIENCE` to 20 s, and each sent a `READAFTER` of 200 kB for a number that did not come. Another client's write of 600 kB waited 19 s, even once those clients had gone.
+
+## Cause
+
+The fix of K232 spared every connection that waits for the node. Such a read keeps its request and its grant, and nothing else could free them.
+
+## Fix
+
+When the memory has been stuck for 2 s, and closing the stalled clients does not free half, the largest waiting reads are refused as if their patience had ended. Their connections stay open. The write now waits under 2 s.
+
+## Test
+
+`SmallBudget.WaitingReadsAreRefusedBeforeTheyHoldUpAWriteForLong` fails without the fix.
+
+## Cost
+
+While memory is stuck, a read that holds some can be refused before its patience ends.
+
+## Tries and wrong guesses
+
+Taking only the grant from a waiting read was not built. The requests themselves fill the memory, so a write would still wait behind every reader in the line.
