@@ -241,6 +241,11 @@ def fill_up(folder):
     assert shutil.disk_usage(folder).free < 100 * BLOCK
 
 
+def occupy(path, size):
+    """Makes a file of that size. False if there is no room."""
+    return subprocess.run(["fallocate", "--length", str(size), path], capture_output=True).returncode == 0
+
+
 def test_a_voter_outlives_a_full_disk_that_copies_on_write(new_lab, tmp_path):
     lab = new_lab()
     with loop_disk(tmp_path / "disk.img", lab.dir / "node-4" / "data", "300M", "btrfs") as disk:
@@ -285,8 +290,7 @@ def long_log(new_lab, tmp_path):
         for _ in range(55):
             last = write_some(lab, 10, 100_000)
             eventually(lambda: lab.read(4, "key0", after=last))
-        with open(disk.folder / "ballast", "wb") as ballast:
-            os.posix_fallocate(ballast.fileno(), 0, shutil.disk_usage(disk.folder).free - 4 * MIB)
+        assert occupy(disk.folder / "ballast", shutil.disk_usage(disk.folder).free - 4 * MIB)
         yield lab, disk.folder
 
 
@@ -347,6 +351,7 @@ def test_equal_disks_that_cannot_hold_the_retained_log_go_on_taking_writes(start
     lab.converge(write_some(lab, 1000, 100_000))
 
 
+@NEEDS_ROOT
 def test_a_file_that_lies_on_a_small_disk_for_a_while_leaves_room_for_a_checkpoint(new_lab, tmp_path):
     lab = new_lab()
     with loop_disk(tmp_path / "disk.img", lab.dir / "node-4" / "data", "104M") as disk:
@@ -354,9 +359,26 @@ def test_a_file_that_lies_on_a_small_disk_for_a_while_leaves_room_for_a_checkpoi
         lab.converge(write_some(lab, 700, 65_000, keys=540))
         assert 2 * int(lab.info(4)["memory_used"]) + 16 * MIB < shutil.disk_usage(disk.folder).total
         lab.run("stop", 4)
-        with open(disk.folder / "ballast", "wb") as ballast:  # Smaller than the table.
-            os.posix_fallocate(ballast.fileno(), 0, shutil.disk_usage(disk.folder).total - 64 * MIB)
+        # Smaller than the table.
+        assert occupy(disk.folder / "ballast", shutil.disk_usage(disk.folder).total - 64 * MIB)
         lab.run("start", 4)
+        for _ in range(6):
+            write_some(lab, 100, 100_000)
+        eventually(lambda: re.search("checkpoint.tmp: No space left", lab.log(4)))
+        (disk.folder / "ballast").unlink()
+        lab.run("kill", names([node for node in range(4) if node != lab.primary()][:2]))
+        lab.converge(eventually(lambda: write_some(lab, 100, 100_000)))
+
+
+@NEEDS_ROOT
+def test_a_passing_file_leaves_room_for_a_checkpoint_though_a_larger_one_stays(new_lab, tmp_path):
+    lab = new_lab()
+    with loop_disk(tmp_path / "disk.img", lab.dir / "node-4" / "data", "240M") as disk:
+        lab.up(4, memory="64MiB", settings={**STEADY, "storage.checkpoint_after": "2MiB"})
+        lab.converge(write_some(lab))
+        assert occupy(disk.folder / "lasting", shutil.disk_usage(disk.folder).total - 90 * MIB)
+        lab.converge(write_some(lab, 700, 65_000, keys=540))
+        eventually(lambda: occupy(disk.folder / "ballast", 24 * MIB))  # Once no checkpoint is under way.
         for _ in range(6):
             write_some(lab, 100, 100_000)
         eventually(lambda: re.search("checkpoint.tmp: No space left", lab.log(4)))

@@ -80,6 +80,10 @@ class Drive {
   bool is_checkpoint_long = false;  // A scenario sets it to stand in for the checkpoint of a large table.
 
  private:
+  struct Truncate {
+    Position end;
+    bool is_rewind = false;  // The disk may hold some of what it cuts.
+  };
   struct Install {
     log::Point end;
     Buffer snapshot;
@@ -91,7 +95,7 @@ class Drive {
     Buffer records;
     std::size_t steps_done = 0;
   };
-  using Action = std::variant<log::Promise, Position, Install, Pause, Remake>;
+  using Action = std::variant<log::Promise, Truncate, Install, Pause, Remake>;
   struct Command {
     Position after;  // The log is written up to here first.
     Action action;

@@ -44,8 +44,6 @@ class Checkpointer {
   // What the file system has free beside the next checkpoint, if the table grows by up to `growth` first.
   // Negative if that seems not to fit.
   std::int64_t room_bytes(std::uint64_t growth = 0);
-  // What is free, and what checkpoints take.
-  std::uint64_t space_bytes();
   // Even if it were empty, it could not hold two checkpoints and a little log.
   bool is_disk_too_small() const;
   // Of records that the log has, and the table has not.

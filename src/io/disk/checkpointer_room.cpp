@@ -30,11 +30,6 @@ std::int64_t Checkpointer::room_bytes(std::uint64_t growth) {
   return room - static_cast<std::int64_t>(most - table);
 }
 
-std::uint64_t Checkpointer::space_bytes() {
-  const std::lock_guard lock(mutex_);
-  return stream_bytes_ + spare_room_bytes();
-}
-
 std::uint64_t Checkpointer::spare_room_bytes() const {
   const std::uint64_t held = unfreed_bytes_ + unfinished_bytes_;
   return held + folder_.directory().free_bytes();

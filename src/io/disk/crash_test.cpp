@@ -306,6 +306,26 @@ TEST(SmallDisk, TakesNoSnapshotWhoseWritesLeaveNoRoomForTheNextCheckpoint) {
   claimed_free_bytes = 0;
 }
 
+TEST(SmallDisk, KeepsACheckpointsRoomFromABacklogThatATruncationWaitsBehind) {
+  const Scratch scratch;
+  Log log(1);
+  log.open(Epoch{1});
+  checkpoints_starve = true;
+  Voter voter({.folder = scratch / "voter"}, 32 << 20);
+  voter.acknowledge(log);
+  voter.disk.set_table_bytes(8 << 20);
+  claimed_free_bytes = 9 << 20;
+  for (int i = 0; i < 16; ++i) log.write(4, 256 << 10);
+  const Position kept = log.end().position;
+  log.write(1, 100);
+  voter.submit(log);
+  voter.disk.truncate(voter.end = kept);
+  EXPECT_FALSE(syncs_within(voter, 1500ms));
+  claimed_free_bytes = 0;
+  checkpoints_starve = false;
+  EXPECT_TRUE(syncs_within(voter, 30s));
+}
+
 }  // namespace
 
 extern "C" {

@@ -16,6 +16,7 @@ LogThread::LogThread(const Parts& parts)
     : parts_(parts),
       writer_(parts.catalog, [&keeper = parts.keeper] { return keeper.take_spare(); }),
       asked_(writer_.end()),
+      taken_to_(writer_.end()),
       synced_(writer_.end()),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
@@ -33,31 +34,39 @@ void LogThread::write_to(Position end) {
 
 void LogThread::save(const log::Promise& promise) { push({asked_, promise}); }
 
+// Records that the disk never got hold no checkpoint up. The backlog before them may need one for its room.
 void LogThread::truncate(Position end) {
   const Position kept = std::min(asked_, end);
-  parts_.checkpointer.expect_rewind();
-  push_rewind({kept, Truncate{end}}, kept, kept);
+  const std::lock_guard lock(ring_mutex_);
+  const bool is_rewind = end < taken_to_;
+  if (is_rewind) parts_.checkpointer.expect_rewind();
+  push_rewind({kept, Truncate{end, is_rewind}}, kept, kept, lock);
 }
 
 void LogThread::install(const log::Point& end) {
-  push_rewind({{}, Install{parts_.checkpointer.take_received(), end}}, {}, end.position);
+  push_restart(Install{parts_.checkpointer.take_received(), end}, end.position);
 }
 
-void LogThread::pause() { push_rewind({{}, Pause{}}, {}, {}); }
+void LogThread::pause() { push_restart(Pause{}, {}); }
 
 void LogThread::resume() {
   auto [checkpoint, end] = parts_.checkpointer.take_fresh();
-  push_rewind({{}, Install{std::move(checkpoint), end}}, {}, end.position);
+  push_restart(Install{std::move(checkpoint), end}, end.position);
 }
 
 void LogThread::remake(const log::Promise& promise, const log::Point& start, Bytes records) {
   parts_.checkpointer.expect_rewind();
-  push_rewind({{}, Remake{promise, start, Buffer(records.begin(), records.end())}}, {},
-              start.position + records.size());
+  push_restart(Remake{promise, start, Buffer(records.begin(), records.end())},
+               start.position + records.size());
 }
 
-void LogThread::push_rewind(Command command, Position still_valid, Position new_end) {
+void LogThread::push_restart(Action action, Position new_end) {
   const std::lock_guard lock(ring_mutex_);
+  taken_to_ = std::max(taken_to_, new_end);
+  push_rewind({{}, std::move(action)}, {}, new_end, lock);
+}
+
+void LogThread::push_rewind(Command command, Position still_valid, Position new_end, const RingLock&) {
   const bool is_rewinding = commands_done_.load(std::memory_order_acquire) < last_rewind_;
   rewind_limit_ = is_rewinding ? std::min(rewind_limit_, still_valid) : still_valid;
   asked_ = new_end;
@@ -123,8 +132,10 @@ bool LogThread::step() {
   LogLimit& log_limit = parts_.checkpointer.log_limit();
   // A command is never held: an election may be waiting for it.
   const bool is_held = target > writer_.end() && !command && log_limit.is_reached();
-  if (target > writer_.end() && !is_held)
+  if (target > writer_.end() && !is_held) {
     writer_.stage(parts_.ring.range(writer_.end(), std::min(target, writer_.end() + parts_.ring.size())));
+    taken_to_ = writer_.staged_end();
+  }
   lock.unlock();
 
   if (is_held) {
@@ -168,8 +179,9 @@ void LogThread::carry_out(Command& command) {
   if (const auto* promise = std::get_if<log::Promise>(&command.action)) {
     parts_.promise.save(*promise);
   } else if (const auto* truncate = std::get_if<Truncate>(&command.action)) {
+    require(truncate->is_rewind || truncate->end >= writer_.end(), "checkpoints wait for a cut of the disk");
     writer_.truncate(truncate->end);
-    parts_.checkpointer.on_rewound();
+    if (truncate->is_rewind) parts_.checkpointer.on_rewound();
   } else if (std::holds_alternative<Pause>(command.action)) {
     parts_.keeper.stop_waiting();
     parts_.checkpointer.start_afresh();

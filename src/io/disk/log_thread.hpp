@@ -54,6 +54,7 @@ class LogThread {
  private:
   struct Truncate {
     Position end;
+    bool is_rewind = false;  // The disk may hold some of what it cuts.
   };
   struct Install {
     std::unique_ptr<CheckpointWriter> snapshot;
@@ -65,15 +66,19 @@ class LogThread {
     log::Point start;
     Buffer records;  // A copy, since the ring need not keep what is applied and was synced once.
   };
+  using Action = std::variant<log::Promise, Truncate, Install, Pause, Remake>;
   struct Command {
     Position after;  // The log is written this far first.
-    std::variant<log::Promise, Truncate, Install, Pause, Remake> action;
+    Action action;
   };
+  using RingLock = std::lock_guard<std::mutex>;
 
   void push(Command command);
   // For a command that moves the log's end. Until it is done, the ring is read no further than `still_valid`,
   // and progress() reports no more.
-  void push_rewind(Command command, Position still_valid, Position new_end);
+  void push_rewind(Command command, Position still_valid, Position new_end, const RingLock&);
+  // For one that keeps nothing of the log.
+  void push_restart(Action action, Position new_end);
 
   void run(const std::stop_token& stop);
   bool step();
@@ -93,10 +98,11 @@ class LogThread {
   std::uint64_t commands_given_ = 0;
 
   // Held by the log's thread while it reads the ring, and never while it waits for the disk. The node's
-  // thread takes it only to change these two.
+  // thread takes it only to change these three.
   alignas(kCacheLine) std::mutex ring_mutex_;
   alignas(kCacheLine) std::uint64_t last_rewind_ = 0;
   Position rewind_limit_;
+  Position taken_to_;  // The disk holds no more than this, unless it reads the ring again.
 
   alignas(kCacheLine) std::atomic<Position> wanted_{};
   alignas(kCacheLine) std::atomic<Position> synced_;

@@ -145,7 +145,8 @@ wal::Spare SegmentKeeper::make_spare() {
     const std::uint64_t in_flight = checkpointer_.has_scanned() ? 0 : in_flight_;
     const std::int64_t room = checkpointer_.room_bytes(std::max(in_flight, checkpointer_.unapplied_bytes()) +
                                                        spare_bytes_ + last_taken_bytes_);
-    const bool may_take_room = may_take_its_room(room);
+    // Nothing but a checkpoint gives that room back, and nobody knows how much others will return.
+    const bool may_take_room = checkpointer_.is_hopeless() && checkpointer_.is_disk_too_small();
     const bool is_room_short = std::cmp_less(room, kShortSegments * usual);
     if (!doomed_) doomed_ = catalog_.take_abandoned();
     if (!doomed_) doomed_ = trim(is_room_short);
@@ -164,24 +165,6 @@ wal::Spare SegmentKeeper::make_spare() {
     remove_doomed();
     removed_.clear();
   }
-}
-
-std::uint64_t SegmentKeeper::measure_lost_room() {
-  // Otherwise a segment may take less than its size.
-  const bool is_exact = !catalog_.find_untidy();
-  const std::uint64_t log_bytes = catalog_.summary().file_bytes;
-  const std::uint64_t space = log_bytes + spare_bytes_ + checkpointer_.space_bytes();
-  if (is_exact) most_space_ = std::max(most_space_, space);
-  const bool is_freeing = doomed_ || !removed_.empty();
-  return is_freeing ? 0 : most_space_ - std::min(most_space_, space);
-}
-
-// Nothing but a checkpoint gives that room back. So the log takes it only if the checkpoint will still fit
-// once others have returned half of what they took, or if the disk can never hold two.
-bool SegmentKeeper::may_take_its_room(std::int64_t room) {
-  const auto returned = static_cast<std::int64_t>(measure_lost_room() / 2);
-  return checkpointer_.is_hopeless() && (std::cmp_greater_equal(room + returned, wal::kLeastSegmentBytes) ||
-                                         checkpointer_.is_disk_too_small());
 }
 
 // Only a checkpoint lets the log reuse its segments, so the log waits rather than take its room. It takes

@@ -41,10 +41,6 @@ class SegmentKeeper {
   void step(const std::stop_token& stop);
   wal::Spare make_spare();
   wal::Spare make_spare_in_little_room(std::int64_t room, bool may_take_room);
-  // What other programs have taken of the most that this voter has had since its start.
-  std::uint64_t measure_lost_room();
-  // Whether the log may have room that the next checkpoint lacks, when `room` is what is left beside that.
-  bool may_take_its_room(std::int64_t room);
   wal::Spare recycle_doomed();
   // For the log's thread, with mutex_.
   bool wait_for_spare(std::unique_lock<std::mutex>& lock);
@@ -65,7 +61,6 @@ class SegmentKeeper {
   // Out of the log, and still on disk. It must go before any later one, or a start would find a gap.
   std::optional<wal::Segment> doomed_;
   std::vector<wal::File> removed_;
-  std::uint64_t most_space_ = 0;  // Free, or taken by this folder.
   bool is_freeing_urgent_ = false;
   std::atomic<bool> is_blocked_{false};
   std::atomic<bool> is_awaited_{false};  // The log has waited for a spare, and none has come since.

@@ -35,6 +35,7 @@ class SegmentWriter {
   // If the segment is full, they begin the next one instead.
   void stage(Bytes records);
   bool is_staged() const { return staged_.has_value(); }
+  Position staged_end() const { return staged_ ? staged_->end() : end_; }
   void write_staged();
   // Durable on return.
   void truncate(Position end);
