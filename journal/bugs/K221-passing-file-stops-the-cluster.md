@@ -14,8 +14,7 @@ Once one checkpoint had not fitted, the log was given that checkpoint's room. On
 
 ## Fix
 
-The log takes a checkpoint's room only as far as the checkpoint would fit once half of what others have taken is returned. That is measured from the most that the voter has had since its start,
-and the other half is slack for errors in the measure. It takes all of it only if the file system is smaller than two checkpoints, where waiting cannot help. A start always gets one segment, so that an epoch can open.
+The log does not take a checkpoint's room. It does so only if the file system is smaller than two checkpoints, where waiting cannot help. A start always gets one segment, so that an epoch can open.
 
 ## Test
 
@@ -28,4 +27,4 @@ It used to go on until the disk was full, and then needed a larger one.
 
 ## Tries and wrong guesses
 
-None.
+The first fix let the log take half of what others had taken since the voter's start. That was [K238](K238-passing-file-beside-a-lasting-one.md).

@@ -11,6 +11,11 @@ namespace {
 using testing::AllOf;
 using testing::HasSubstr;
 
+std::uint64_t allocated_bytes(const fs::path& file) {
+  struct stat status{};
+  return ::stat(file.c_str(), &status) == 0 ? status.st_blocks * 512 : 0;
+}
+
 class DiskTest : public testing::Test {
  protected:
   DiskTest() { log.open(Epoch{1}); }
@@ -290,10 +295,29 @@ TEST_F(DiskTest, RestartsCostNeitherTheRetainedLogNorRoom) {
   EXPECT_GT(voter.end - cursor->position(), options.retain_log * 0.95);
   expect_reads(*cursor, voter.end);
   std::uint64_t bytes = 0;
-  for (const fs::path& file : fs::directory_iterator(options.folder)) {
-    if (struct stat status{}; ::stat(file.c_str(), &status) == 0) bytes += status.st_blocks * 512;
-  }
+  for (const fs::path& file : fs::directory_iterator(options.folder)) bytes += allocated_bytes(file);
   EXPECT_LE(bytes, 26 << 20);
+}
+
+TEST_F(DiskTest, FreeingTheEndOfASegmentKeepsItsTornFirstBatch) {
+  Voter(options).acknowledge(log);
+  fs::copy(options.folder / "promise", scratch / "promise");
+  const log::Point kept = log.end();
+  log.write(2, 3000);
+  Voter(options).sync(log);
+  // As a power cut during that write leaves them.
+  flip_byte(segment(2), 5000);
+  fs::rename(scratch / "promise", options.folder / "promise");
+  fs::remove(options.folder / wal::kLastBatchFile);
+  log.cut(kept);
+  for (int start = 0; start < 3; ++start) {
+    Voter voter(options);
+    expect_whole_log(voter);
+    fill(voter, 1, 10);
+    const Instant limit = Clock::now() + 20s;
+    voter.until([&] { return allocated_bytes(segment(2)) < 1 << 20 || Clock::now() > limit; });
+    ASSERT_LT(allocated_bytes(segment(2)), 1 << 20);
+  }
 }
 
 TEST_F(DiskTest, WhatRootMakesGoesToTheOwnerOfTheFolderAbove) {

@@ -207,7 +207,10 @@ void SegmentKeeper::free_some() {
 
 void SegmentKeeper::tidy(wal::Catalog::Place place) {
   wal::Segment& segment = place.segment;
-  if (!segment.is_used_exact) segment.used = wal::measure_used(catalog_, place).value_or(segment.size);
+  // A first batch stays even if it is torn, since a start takes a segment without one for a gap in the log.
+  if (!segment.is_used_exact || segment.used == wal::kBlock)
+    segment.used = wal::measure_used(catalog_, place).value_or(segment.size);
+  require(segment.used > wal::kBlock, "a segment of the log keeps its first batch");
   segment.is_used_exact = true;
   if (segment.has_long_tail()) {
     wal::File file(wal::segment_path(catalog_.folder(), segment.number), wal::File::Mode::update);
