@@ -15,7 +15,7 @@ No checkpoint is published while a truncation waits, so the log was not held for
 ## Fix
 
 A truncation holds checkpoints up only if the disk has been given some of what it cuts, and then no backlog comes before it. Otherwise the log is held, or paused, as at any other time.
-The simulator's disk follows the same rule, and both assert that no other truncation cuts anything. The model has no checkpoints.
+The simulator's disk follows the same rule, and both assert that no other truncation cuts anything. The model does not trim its logs, so it is unchanged.
 
 ## Test
 
