@@ -21,6 +21,8 @@ So it follows the log, but cannot bound its clock or serve a read, and no crash 
 
 `Directed.AReplicaThatNeverJoinedIsNotOnTheRoll` fails without the first half, and `NewReplica.IsSavedByAPrimaryThatStops` and `NewReplica.IsSavedByAPrimaryThatIsKilled` without the second. The last was an expected failure until the fix.
 
+The model cannot express this. Its state is the five voters' logs and votes, with no plain replica, and the roll takes no part in an election, a commit or a voter's joining.
+
 ## Cost
 
 A replica that the cluster has never had serves one sync and one more probe later.

@@ -20,6 +20,8 @@ The first batch of a segment is followed by a sync of the promise, and the log's
 
 `test_two_syncs_that_are_each_in_time_make_no_disk_overdue`, which was an expected failure until the fix.
 
+The model cannot express this, since it has no time. Any voter there may stand at any moment, so it already covers a primary that steps down too early, which costs only time.
+
 ## Cost
 
 None.

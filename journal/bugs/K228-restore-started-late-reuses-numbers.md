@@ -19,10 +19,11 @@ The first election after a restore or a recovery skips from the clock's number, 
 ## Test
 
 `test_a_restore_that_is_started_after_a_later_one_shares_no_number_with_it` was seen to fail without the fix.
+The model breaks `restore_shares_no_number` without its rule `late_restore_skips_from_clock`. There it is the old cluster that goes on giving out numbers after the restore.
 
 ## Cost
 
-That start needs the right date too. The model has no clock, and a longer skip only discards more.
+That start needs the right date too.
 
 ## Tries and wrong guesses
 

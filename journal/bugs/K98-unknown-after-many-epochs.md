@@ -22,6 +22,7 @@ Each point records where every voter's last epoch as primary ended, and a welcom
 ## Test
 
 `Deposed.APrimaryAnswersAfterMoreEpochsThanAHistoryHolds` and `Deposed.APrimaryAnswersThoughTheNextHasForgottenItsEpoch`. The second was an expected failure until the fix.
+The model breaks `deposed_primary_is_told` without its rule `reigns_are_remembered`.
 `test_files_written_by_an_earlier_release_open_whole` covers the shorter points of older folders and backups.
 
 ## Cost
@@ -30,4 +31,4 @@ A stored point is 240 bytes longer, and a welcome 48, in version 4. A tag has 3 
 
 ## Tries and wrong guesses
 
-The first fix stopped at the 65,536 epochs in memory. The model is unchanged, since the new entry only shows more of the primary's true log.
+The first fix stopped at the 65,536 epochs in memory.

@@ -7,7 +7,7 @@
 
 mtype = { STANDS, VOTES_IN, WINS, WRITES_ONE, FOLLOWS, SYNCS, IS_SEATED, JOINS, RESTARTS_INTACT, LOSES_DISK,
           GETS_TWIN, CUTS_POWER, GETS_RESTORED_OR_OLD_FOREIGN_DISK, GETS_FOREIGN_DISK, GETS_INIT, VOTES_AGAIN,
-          MATCHES, LOADS_SNAPSHOT, LOSES_FILES, FINISHES_FOLDER };
+          MATCHES, LOADS_SNAPSHOT, LOSES_FILES, FINISHES_FOLDER, MAKES_RESTORE, STARTS_RESTORED };
 mtype step;
 
 /* Offers a step for each reign that allows it. */
@@ -82,6 +82,12 @@ inline choose_other_step() {
     :: step = GETS_FOREIGN_DISK
     fi
   :: inits < INITS && MAY_SPOIL -> step = GETS_INIT
+#if RESTORES > 0
+  :: restores_made < RESTORES && s == 0 -> select (choice : 1 .. records); step = MAKES_RESTORE
+  :: restores_started < RESTORES && s == 0 ->
+    select (choice : 1 .. records);
+    step = (HAS(restores, choice) -> STARTS_RESTORED : 0)
+#endif
   :: power_cuts < POWER_CUTS && s + l == 0 -> step = CUTS_POWER
   :: else
   fi;
@@ -136,6 +142,10 @@ inline take_step() {
     make_wrong_disk((step == GETS_FOREIGN_DISK))
   :: step == GETS_INIT -> inits++; seat[s].has_bad_disk = true; restart_with_bad_disk(); ME.founded = true
 #endif
+#if RESTORES > 0
+  :: step == MAKES_RESTORE -> restores_made++; make_restore()
+  :: step == STARTS_RESTORED -> restores_started++; start_restored()
+#endif
   :: step == CUTS_POWER ->
     power_cuts++;
     EACH_LIFE(s = i; l = j; if :: ME.exists -> restart() :: else fi)
@@ -186,6 +196,7 @@ inline run_step() {
   take_step();
   settle();
   check_invariants();
+  check_restored();
   sort_seats()
 }
 

@@ -6,6 +6,7 @@
 hidden byte log_is_a_prefix;               /* Of the primary's, once it is matched. */
 hidden byte snapshot_holds_what_is_shared; /* No voter gives up a record that its primary has. */
 hidden byte voter_gets_its_snapshot;       /* Or an opening that needs this voter would wait for ever. */
+hidden byte deposed_primary_is_told;       /* How much of its log was kept, however long it slept. */
 
 hidden short mine, theirs; /* Sets of opening records. */
 hidden byte most, is_exact, oldest, copy;
@@ -47,11 +48,18 @@ inline list_epochs(log, applied, set) {
   od
 }
 
-/* Outline::compare(), once every question is answered. */
-inline compare(log, applied) {
+/* Outline::compare(), once every question is answered. If `led` opens the asker's last reign, the welcome also
+   says where that ended. */
+inline compare(log, applied, led) {
   list_epochs(log, applied, mine);
   list_epochs(reign[c].end, primary_applied, theirs);
   for (oldest : 1 .. records) { if :: HAS(theirs, oldest) -> break :: else fi }
+  if
+  :: led != 0 && HOLDS(reign[c].end, led) && RULE(reigns_are_remembered) ->
+    for (m : led + 1 .. records) { if :: IS_OPENING(m) && HOLDS(reign[c].end, m) -> break :: else fi }
+    theirs = theirs | 1 << led | 1 << m
+  :: else
+  fi;
   most = DEPTH(log);
   is_exact = false;
   k = log;
@@ -61,7 +69,7 @@ inline compare(log, applied) {
     :: HAS(mine, k) ->
       for (m : 1 .. records) { if :: HAS(theirs, m) && EPOCH_OF(m) > EPOCH_OF(k) -> lower(START(m)) :: else fi }
       if
-      :: EPOCH_OF(k) < EPOCH_OF(oldest) -> break
+      :: EPOCH_OF(k) < EPOCH_OF(oldest) && !HAS(theirs, k) -> break
       :: HAS(theirs, k) -> is_exact = true
       :: else -> lower(START(k))
       fi
@@ -76,10 +84,22 @@ inline compare(log, applied) {
 
 #define CAN_COMPARE(r) (HEARS(r) && !RUNS(s, r))
 
+/* InDoubt::on_marks(), for a voter whose log is the last of a reign that ends in a write. It may have led it. */
+inline decide_doubts() {
+  earlier = record[ME.tail].by;
+  if
+  :: record[ME.tail].is_write && reign[earlier].end == ME.tail && earlier != c && DECIDES_DOUBTS(c) ->
+    compare(ME.tail, choice, reign[earlier].opening);
+    check(deposed_primary_is_told, is_exact && (most == DEPTH(ME.tail)) == IS_KEPT(ME.tail, c))
+  :: else
+  fi
+}
+
 /* Log::match(), for a voter that has applied the log in `choice`. */
 inline match() {
   enter_epoch_of_reign();
-  compare(ME.tail, choice);
+  decide_doubts();
+  compare(ME.tail, choice, 0);
   if
   :: is_exact && most >= DEPTH(choice) ->
     do :: DEPTH(ME.tail) > most -> ME.tail = record[ME.tail].parent :: else -> break od;
@@ -99,7 +119,7 @@ inline match() {
    would take, if there is one. */
 inline load_snapshot() {
   enter_epoch_of_reign();
-  compare(ME.tail, choice);
+  compare(ME.tail, choice, 0);
   check_progress(is_exact || most <= DEPTH(primary_applied));
   copy = 0;
   k = reign[c].end;
@@ -109,7 +129,7 @@ inline load_snapshot() {
     k = record[k].parent
   :: else -> break
   od;
-  compare(copy, copy);
+  compare(copy, copy, 0);
   if
   :: copy == 0
   :: copy != 0 && is_exact && most == DEPTH(copy) ->

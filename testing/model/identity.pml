@@ -10,6 +10,9 @@
 #define ARE_RELATED(own, other) \
   ((record[own].line & record[other].line) > 1 && ((record[own].line ^ record[other].line) & restores) == 0)
 
+/* Whether log::lineage() reaches the end of an unused log. */
+#define ENDS_ITS_LINEAGE(log) (!HAS(restores, record[log].parent) || RULE(lineage_ends_at_last_restore))
+
 /* log::is_unused_but_for_openings(), for a voter that has voted in a founding. */
 #define RESUMES_FOUNDING(r) (ME.cluster != 0 && reign[r].cluster != 0 && IS_BLANK(reign[r].end))
 #define IS_PLAIN_OPENING(r) (reign[record[r].by].opening == (r))
@@ -24,7 +27,8 @@
    (!ME.is_member && \
     (IS_EMPTY -> ME.cluster == 0 || !reign[r].of_member : \
      (ME.tail == 0 -> \
-      (!reign[r].of_member && (IS_UNUSED(reign[r].end) || RESUMES_FOUNDING(r))) || !RULE(init_only_founds) : \
+      (!reign[r].of_member && ((IS_UNUSED(reign[r].end) && ENDS_ITS_LINEAGE(reign[r].end)) || \
+                               RESUMES_FOUNDING(r))) || !RULE(init_only_founds) : \
       !reign[r].of_member && (ARE_RELATED(ME.tail, reign[r].end) || !RULE(founder_is_related))))))
 #define IS_MEMBERS(r) (reign[r].of_member || IS_OPEN(r))
 #define ADMITS_PRIMARY(r) \
@@ -51,18 +55,22 @@ inline take_cluster_of_disk() {
   ME.is_member = false
 }
 
-/* A folder that ends in an opening record of its own making, in a higher epoch than any so far. After the log
-   in `choice` it is a restored one. After the empty log it is another cluster's, with an id or without. */
-inline make_wrong_disk(has_id) {
+/* An opening record that no primary wrote, in a higher epoch than any so far, after the log in `choice`. */
+inline append_restore() {
   reigns++;
   c = reigns;
   highest_epoch++;
   reign[c].epoch = highest_epoch;
-  stop_running(s, l);
   ME.tail = choice;
   append(0);
   restores = restores | (choice != 0) << records;
-  EACH_LIFE(set_named(EACH, 0));
+  EACH_LIFE(set_named(EACH, 0))
+}
+
+/* After the empty log it is another cluster's folder, with an id or without, and otherwise a restored one. */
+inline make_wrong_disk(has_id) {
+  stop_running(s, l);
+  append_restore();
   choice = records;
   restart_with_bad_disk();
   ME.cluster = has_id * c;

@@ -11,8 +11,6 @@ hidden byte one_cluster_opens;           /* So no two members differ in their cl
 
 hidden byte earlier, later;
 
-#define check(invariant, holds) invariant = (holds); assert(invariant)
-
 inline check_disks() {
   count = 0;
   EACH_LIFE(count = count + HOLDS(EACH.disk, reign[earlier].acknowledged));

@@ -29,6 +29,9 @@
 #define no_epoch_is_left_out 27
 #define unknown_is_not_zero 28
 #define new_log_confirms_nothing 29
+#define reigns_are_remembered 30
+#define lineage_ends_at_last_restore 31
+#define late_restore_skips_from_clock 32
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -38,6 +41,7 @@
 #define RULE(rule) (WITHOUT != rule && ALSO_WITHOUT != rule)
 
 #include "identity.pml"
+#include "restore.pml"
 
 /* Peer::leave_epoch() */
 inline stop_running(seat_index, life_index) {
@@ -127,9 +131,10 @@ inline set_named(who, is_named) { who.named = who.named & ~(1 << records) | (is_
 inline win() {
   c = ME.runs;
   reign[c].all_five = !HAS_MAJORITY(c);
-  count = reign[c].all_five && ME.tail != 0 && RULE(opening_spans);
-  append(count * (MOST_UNACKNOWLEDGED + 1));
-  record[records].spans = count;
+  count = (reign[c].all_five && ME.tail != 0 && RULE(opening_spans)) * (MOST_UNACKNOWLEDGED + 1);
+  skip_from_clock();
+  append(count);
+  record[records].spans = count > 0;
   reign[c].opening = records;
   if
   :: reign[c].all_five ->

@@ -30,8 +30,11 @@
 #ifndef INITS
 #define INITS 0 /* Restarts with a folder fresh from `tidecast init`. */
 #endif
+#ifndef RESTORES
+#define RESTORES 0 /* Restores and recoveries, and as many starts of a new cluster from one. */
+#endif
 
-#if WRONG_DISKS > 0 || INITS > 0 || defined(NEW_CLUSTER) || defined(UPGRADE)
+#if WRONG_DISKS > 0 || INITS > 0 || RESTORES > 0 || defined(NEW_CLUSTER) || defined(UPGRADE)
 #define IDENTITY 1
 #else
 #define IDENTITY 0
@@ -43,7 +46,7 @@
 #else
 #define LIVES 1
 #endif
-#define REIGNS (1 + CAMPAIGNS + WRONG_DISKS)
+#define REIGNS (1 + CAMPAIGNS + WRONG_DISKS + RESTORES)
 #define RECORDS (1 + REIGNS + WRITES + SEATINGS)
 #define MOST_UNACKNOWLEDGED 1
 #if REIGNS > 5 || RECORDS > 12
@@ -121,6 +124,10 @@ byte campaigns, wrong_disks, inits;
 #if REMAKES > 0
 byte remakes;
 #endif
+#if RESTORES > 0
+byte restores_made, restores_started;
+byte given_out; /* The highest number of a write of the clusters that were given up. */
+#endif
 short restores;      /* The set of records that a restore wrote. */
 bit three_were_lost; /* At once, ever. */
 
@@ -148,6 +155,8 @@ hidden byte name[SEATS]; /* Follows each seat through the sorting, so that a tra
 #define SPOILED_SEATS (IS_SPOILED(0) + IS_SPOILED(1) + IS_SPOILED(2) + IS_SPOILED(3) + IS_SPOILED(4))
 #define EACH_LIFE(body) for (i : 0 .. SEATS - 1) { for (j : 0 .. LIVES - 1) { body } }
 #define EACH seat[i].life[j]
+
+#define check(invariant, holds) invariant = (holds); assert(invariant)
 
 inline sort_seats() {
   c_code {

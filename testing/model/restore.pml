@@ -1,0 +1,65 @@
+/* Restores and recoveries, and the new clusters that their folders found. A folder may be made from any log,
+   and started at any later time, in place of whichever cluster then runs. */
+
+#if RESTORES > 0
+
+hidden byte restore_shares_no_number; /* With a write of a cluster that ran before it was started. */
+hidden byte restore_can_found;        /* Folders from `init` vote for it. */
+hidden byte clock, started;
+
+/* log::numbers_in(). A right clock is at or past every number in use. */
+inline read_clock() {
+  clock = 0;
+  for (k : 1 .. records) { clock = (record[k].number > clock -> record[k].number : clock) }
+}
+
+/* disk::make_opening(), after the log in `choice`. */
+inline make_restore() {
+  read_clock();
+  m = ME.tail;
+  append_restore();
+  record[records].number = clock + 1;
+  ME.tail = m
+}
+
+/* One voter gets the folder that ends in `choice`, and four get one from `tidecast init`. The old cluster's
+   reigns are forgotten, since it is given up. */
+inline start_restored() {
+  for (k : 1 .. records) {
+    if :: record[k].is_write && record[k].number > given_out -> given_out = record[k].number :: else fi
+  }
+  started = choice;
+  for (s : 0 .. SEATS - 1) {
+    choice = (s == 0 -> started : 0);
+    restart_with_bad_disk();
+    ME.cluster = 0;
+    ME.founded = true
+  }
+  for (c : 1 .. reigns) { reign[c].opening = 0 }
+}
+
+/* OpeningPace::skip() */
+inline skip_from_clock() {
+  if
+  :: HAS(restores, ME.tail) && RULE(late_restore_skips_from_clock) ->
+    read_clock();
+    count = count + clock - record[ME.tail].number
+  :: else
+  fi
+}
+
+inline check_restored() {
+  check(restore_shares_no_number, step != WRITES_ONE || record[records].number > given_out);
+  if
+  :: step == STANDS && HAS(restores, reign[reigns].end) ->
+    for (s : 0 .. SEATS - 1) { check(restore_can_found, ME.cluster != 0 || ADMITS_CANDIDATE(reigns)) }
+  :: else
+  fi
+}
+
+#else
+
+#define skip_from_clock() skip
+#define check_restored() skip
+
+#endif
