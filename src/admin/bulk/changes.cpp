@@ -134,6 +134,7 @@ class Printer {
       output_.write(std::exchange(text_, {}));
       return reached_ < style_.until;
     });
+    if (reached_ < style_.until) stored_->expect_no_lost_end();
     const auto latest = std::max(options_.from_unix_us, options_.until_unix_us);
     if (latest && (!stored_->last() || stored_->last()->unix_ns / 1000 < *latest) && reached_ < style_.until)
       fail("{}, before that time, so it may lack later writes", stored_->describe_end());

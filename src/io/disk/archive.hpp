@@ -5,6 +5,7 @@
 
 #include "base/address.hpp"
 #include "disk/folder.hpp"
+#include "wal/last_batch.hpp"
 #include "wal/writer.hpp"
 
 namespace tidecast::disk {
@@ -54,6 +55,7 @@ class ArchiveWriter {
   wal::Catalog catalog_;
   std::optional<log::RecordHeader> resumes_after_;
   wal::SegmentWriter writer_;
+  wal::LastBatch last_batch_{folder_.directory()};
   mutable std::mutex mutex_;  // For what follows.
   ArchiveLabel label_;
   std::map<std::uint64_t, std::optional<wal::Identity>> segments_;  // By number, as each was first seen.

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/say.hpp"
 #include "disk/log_reader.hpp"
 #include "disk/old_folders.hpp"
 #include "wal/last_batch.hpp"
@@ -41,14 +42,16 @@ log::Promise promise_for_old_files(log::Promise promise, Position old_end) {
 }
 
 Contents::Contents(const Folder& folder, std::optional<Position> known_end)
-    : Contents(folder, read_promise(folder), known_end) {}
+    : Contents(folder, read_promise(folder), known_end, false) {}
 
-Contents::Contents(const Folder& folder, const PromiseFile& file, std::optional<Position> known_end)
+Contents::Contents(const Folder& folder, Salvage) : Contents(folder, read_promise(folder), {}, true) {}
+
+Contents::Contents(const Folder& folder, const PromiseFile& file, std::optional<Position> known_end,
+                   bool salvages)
     : promise(file.promise()),
       manifest(file.manifest()),
       checkpoint(read_checkpoint_label(folder)),
-      log(wal::survey(folder.path(), checkpoint.first_segment, known_end,
-                      end_number(folder, manifest, checkpoint))),
+      log(survey(folder, known_end, salvages)),
       catalog(folder.directory(), log, checkpoint.log_start()) {
   if (manifest.is_remaking(checkpoint.first_segment))
     promise = promise_for_old_files(promise, manifest.old_log.position);
@@ -67,6 +70,27 @@ Contents::Contents(const Folder& folder, const PromiseFile& file, std::optional<
   }
   expect_newest_segment(folder);
   wal::expect_last_batch(folder.directory(), log);
+}
+
+wal::Survey Contents::survey(const Folder& folder, std::optional<Position> known_end, bool salvages) {
+  const std::uint64_t end = end_number(folder, manifest, checkpoint);
+  try {
+    return wal::survey(folder.path(), checkpoint.first_segment, known_end, end);
+  } catch (const wal::Damage& damage) {
+    if (!salvages) throw;
+    const std::optional<wal::Segment> oldest = wal::oldest_in_unbroken_run(folder.path(), end);
+    if (!oldest || oldest->number <= checkpoint.first_segment ||
+        oldest->start > checkpoint.log_start().position)
+      throw;
+    old_damage = damage;
+    return wal::survey(folder.path(), oldest->number, known_end, end);
+  }
+}
+
+void Contents::tell_of_old_damage() const {
+  if (!old_damage) return;
+  say("{}. The checkpoint does not need it, so the log is taken from {} on.\n", old_damage->what(),
+      wal::segment_name(log.segments.front().number));
 }
 
 void Contents::expect_newest_segment(const Folder& folder) const {

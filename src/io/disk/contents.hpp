@@ -22,6 +22,10 @@ log::Promise promise_for_old_files(log::Promise promise, Position old_end);
 struct Contents {
   // `known_end` is where a clean stop left its log, if one did.
   explicit Contents(const Folder& folder, std::optional<Position> known_end = {});
+  // For a survivor, whose checkpoint and later log are enough. If an older segment cannot be opened, the log
+  // starts after it.
+  struct Salvage {};
+  Contents(const Folder& folder, Salvage salvage);
   // Ignores whatever the folder holds, for a log that will start at `first_segment`.
   Contents(const Folder& folder, std::uint64_t first_segment)
       : checkpoint{.first_segment = first_segment},
@@ -35,15 +39,18 @@ struct Contents {
   log::Point find_end();
 
   bool has_checkpoint() const { return checkpoint.stream_bytes > 0; }
+  void tell_of_old_damage() const;
 
   log::Promise promise;
   Manifest manifest;
-  CheckpointLabel checkpoint;  // Without one, it ends at the empty state.
+  CheckpointLabel checkpoint;             // Without one, it ends at the empty state.
+  std::optional<wal::Damage> old_damage;  // What a salvage has passed over.
   wal::Survey log;
   wal::Catalog catalog;
 
  private:
-  Contents(const Folder& folder, const PromiseFile& file, std::optional<Position> known_end);
+  Contents(const Folder& folder, const PromiseFile& file, std::optional<Position> known_end, bool salvages);
+  wal::Survey survey(const Folder& folder, std::optional<Position> known_end, bool salvages);
   void expect_newest_segment(const Folder& folder) const;
 };
 

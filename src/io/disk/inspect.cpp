@@ -48,7 +48,7 @@ void inspect_snapshot(const fs::path& path, wal::Catalog* log, const Report& rep
 }
 
 void report_tail(bool torn, const Report& report) {
-  report("tail", torn ? "torn by a crash; the next start drops that batch" : "whole");
+  report("tail", torn ? "torn, as by a crash; the next start drops that batch" : "whole");
 }
 
 void report_last_record(std::int64_t unix_ns, const Report& report) {
@@ -66,7 +66,7 @@ void inspect_segment(const fs::path& path, const Report& report) {
 
 void inspect_folder(const fs::path& path, const Report& report) {
   const Folder folder(path, Folder::Access::read);
-  Contents contents(folder);
+  Contents contents(folder, Contents::Salvage{});
   report_promise(contents.promise, report);
   report("checkpoint", contents.has_checkpoint() ? "yes" : "none");
   if (contents.has_checkpoint()) inspect_snapshot(folder.checkpoint(), &contents.catalog, report);
@@ -82,6 +82,7 @@ void inspect_folder(const fs::path& path, const Report& report) {
                            [&](const log::Record& record) { last_unix_ns = record.header.unix_ns; });
   if (last_unix_ns) report_last_record(*last_unix_ns, report);
   report_tail(contents.log.torn, report);
+  if (contents.old_damage) throw wal::Damage(*contents.old_damage);
 }
 
 void inspect_archive(const fs::path& path, const Report& report) {
@@ -93,6 +94,8 @@ void inspect_archive(const fs::path& path, const Report& report) {
   report("log ends at",
          fmt::format("write {} in epoch {}", log.last()->last().value, log.last()->epoch.value));
   report_last_record(log.last()->unix_ns, report);
+  log.expect_no_lost_end();
+  report_tail(log.is_torn(), report);
 }
 
 void inspect_table(const fs::path& path, const Report& report) {

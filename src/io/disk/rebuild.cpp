@@ -120,6 +120,7 @@ Sequence last_write_by(std::int64_t unix_ns, StoredLog& log, Sequence backup) {
     return record.header.unix_ns <= unix_ns;
   });
   if (!reached) {
+    log.expect_no_lost_end();
     fail("{}, before that time, so it may lack later writes: to keep all that it has, leave out --until-time",
          log.describe_end());
   }
@@ -213,6 +214,8 @@ Rebuilt restore(const RestoreOptions& options) {
   SnapshotFile backup(options.backup);
   std::optional<StoredLog> old;
   if (!options.log.empty()) old.emplace(options.log);
+  const bool takes_whole_log = old && !options.until && !options.until_unix_ns;
+  if (takes_whole_log) old->expect_no_lost_end();
 
   table::Table table(options.memory.value_or(backup.capacity()));
   wal::Catalog* const voters_log = old && old->voter() ? &old->voter()->catalog : nullptr;
@@ -247,7 +250,7 @@ Rebuilt restore(const RestoreOptions& options) {
   checkpoint.publish(folder.checkpoint(), label);
   wal::Catalog catalog(folder.directory(), {}, point);
   Rebuilt rebuilt = append(opening, catalog, label.first_segment);
-  if (old && !options.until && !options.until_unix_ns) rebuilt.log_end = reached_end(old->is_torn());
+  if (takes_whole_log) rebuilt.log_end = reached_end(old->is_torn());
   PromiseFile::create(folder, {.epoch = rebuilt.epoch, .founded = true}, catalog.end());
   folder.end_restore();
   return rebuilt;
@@ -255,7 +258,8 @@ Rebuilt restore(const RestoreOptions& options) {
 
 Rebuilt recover_accepting_loss(const std::filesystem::path& path, bool ignores_dates) {
   const Folder folder(path, Folder::Access::write);
-  Contents contents(folder);
+  Contents contents(folder, Contents::Salvage{});
+  contents.tell_of_old_damage();
   if (contents.has_checkpoint()) SnapshotFile(folder.checkpoint()).check();
   const log::Point end = contents.find_end();
   if (end.position == Position{}) fail("{} holds no writes: recover another survivor", path.string());

@@ -105,6 +105,74 @@ TEST_F(RebuildTest, InspectShowsTheEndOfASurvivorWhoseOldLogIsDamaged) {
   EXPECT_EQ(recover_accepting_loss(old, false).kept, log.end().sequence);
 }
 
+TEST_F(RebuildTest, NoLossOfASegmentThatTheCheckpointHasPassedBlocksASurvivor) {
+  {
+    Voter voter({.folder = old, .checkpoint_after = 1 << 20});
+    while (voter.disk.statistics().checkpoints < 3 || log.end().position.value < 10 << 20) {
+      log.write(4, 20'000);
+      voter.acknowledge(log);
+    }
+    const std::uint64_t checkpoints = voter.disk.statistics().checkpoints;
+    for (; voter.disk.statistics().checkpoints < checkpoints + 2; voter.acknowledge(log))
+      log.write(4, 20'000);
+  }
+  const fs::path survivor = scratch / "survivor";
+  options.log = survivor;
+  options.backup = survivor / "checkpoint";
+  using Harm = std::function<void(const fs::path&)>;
+  const auto harm_copy = [&](const Harm& harm, std::uint64_t segment) {
+    for (const fs::path& folder : {survivor, options.folder}) fs::remove_all(folder);
+    fs::copy(old, survivor);
+    harm(wal::segment_path(survivor, segment));
+  };
+  const std::uint64_t newest = wal::survey(old, 0).segments.back().number;
+  for (const Harm& harm : {Harm([](const fs::path& file) { flip_byte(file, 30); }),
+                           Harm([](const fs::path& file) { flip_byte(file, wal::kBlock + 4); }),
+                           Harm([](const fs::path& file) { fs::resize_file(file, 1 << 20); }),
+                           Harm([](const fs::path& file) { fs::remove(file); })}) {
+    harm_copy(harm, newest);
+    EXPECT_THAT(error_of([&] { recover_accepting_loss(survivor); }), HasSubstr("is damaged"));
+
+    harm_copy(harm, 3);
+    std::string shown;
+    const Report report = [&](std::string_view name, const std::string& value) {
+      if (name == "log ends at") shown = value;
+    };
+    EXPECT_THAT(error_of([&] { inspect(survivor, report); }), HasSubstr(wal::segment_name(3)));
+    EXPECT_THAT(shown, HasSubstr(fmt::format("write {} in epoch 1", log.end().sequence.value)));
+    EXPECT_THAT(error_of([&] { const Voter voter({.folder = survivor}); }), HasSubstr("is damaged"));
+    expect_rebuilt(options.folder, restore(options), log.end().sequence);
+    expect_rebuilt(survivor, recover_accepting_loss(survivor), log.end().sequence);
+  }
+}
+
+TEST_F(RebuildTest, AnArchiveThatHasLostItsLastBatchIsUsedOnlyUpToANumberBeforeIt) {
+  options.log = scratch / "archive";
+  const Position first = log.end().position;
+  log.write(1, 100);
+  const auto archive = [&](Position from, Position to) {
+    ArchiveWriter(options.log, ClusterId{7}).append(log.range(from, to));
+  };
+  archive({}, first);
+  archive(first, log.end().position);
+  const fs::path newest = wal::segment_path(options.log, wal::segment_numbers(options.log).back());
+  const auto expect_refusal = [&] {
+    EXPECT_THAT(error_of([&] { facts(options.log); }), HasSubstr("writes after 11, which cannot be read"));
+    EXPECT_THAT(restore_error(), HasSubstr("--until 11"));
+  };
+  for (const std::size_t offset : {0UL, sizeof(wal::BatchHeader)}) {
+    flip_byte(newest, wal::kBlock + offset);
+    expect_refusal();
+    flip_byte(newest, wal::kBlock + offset);
+  }
+  fs::remove(newest);
+  expect_refusal();
+  options.until = Sequence{11};
+  EXPECT_EQ(restore(options).kept, options.until);
+  archive(first, log.end().position);
+  EXPECT_EQ(facts(options.log)["tail"], "whole");
+}
+
 TEST_F(RebuildTest, InspectKnowsAnArchivesLabel) {
   const ArchiveWriter archive(scratch / "archive", ClusterId{7});
   EXPECT_EQ(facts(scratch / "archive" / "archive")["kind"], "archive's label");

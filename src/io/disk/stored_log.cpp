@@ -7,6 +7,7 @@
 #include "base/wall_time.hpp"
 #include "disk/archive.hpp"
 #include "disk/log_reader.hpp"
+#include "wal/last_batch.hpp"
 #include "writes/changes.hpp"
 
 namespace tidecast::disk {
@@ -70,17 +71,29 @@ StoredLog::StoredLog(const std::filesystem::path& path) : path_(path) {
   if (is_archive(path)) {
     label = read_archive_label(path);
     cluster_ = label.cluster;
+    const std::optional<wal::BatchHeader> synced = wal::read_last_batch(path);  // First, since it may grow.
     const wal::Survey log = wal::survey(path, 0);
+    has_lost_end_ = synced && synced->end() > log.end;
     is_torn_ = log.torn;
     catalog_ = &archive_.emplace(path, log, log::Point{});
   } else {
-    catalog_ = &voter_.emplace(folder_.emplace(path, Folder::Access::read)).catalog;
+    catalog_ = &voter_.emplace(folder_.emplace(path, Folder::Access::read), Contents::Salvage{}).catalog;
+    voter_->tell_of_old_damage();
     is_torn_ = voter_->log.torn;
     if (voter_->promise.is_member) cluster_ = voter_->promise.cluster;
   }
   last_ = last_record(*catalog_);
   if (!last_ && label.first != Sequence{})
     fail("{} began at write {}, and holds none: its segments are missing", name(), label.first.value);
+}
+
+void StoredLog::expect_no_lost_end() const {
+  if (!has_lost_end_) return;
+  throw wal::Damage(path_,
+                    fmt::format("it held acknowledged writes after {0}, which cannot be read. `tidecast "
+                                "archive` fetches them again if the voters still have them. To do "
+                                "without them, give `restore` or `changes` --until {0}",
+                                last_ ? last_->last().value : 0));
 }
 
 std::string StoredLog::describe_end() const {

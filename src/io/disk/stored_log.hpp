@@ -36,6 +36,8 @@ class StoredLog {
   const std::optional<log::RecordHeader>& last() const { return last_; }
   // Whether a batch that cannot be read follows it.
   bool is_torn() const { return is_torn_; }
+  // For a reader that wants all of it. Throws wal::Damage if an archive once reached further.
+  void expect_no_lost_end() const;
   // For messages: "the log in DIR ends at write 5, stamped TIME".
   std::string describe_end() const;
 
@@ -60,7 +62,7 @@ class StoredLog {
   wal::Catalog* catalog_;
   ClusterId cluster_;
   std::optional<log::RecordHeader> last_;
-  bool is_torn_ = false;
+  bool is_torn_ = false, has_lost_end_ = false;
 };
 
 }  // namespace tidecast::disk

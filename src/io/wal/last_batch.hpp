@@ -1,8 +1,8 @@
 // A copy of the header of a log's last synced batch, in a file of its own. With it, damage to that batch does
 // not pass for a torn write.
 //
-// It is written after the batch's sync and is never synced itself, so it costs no wait for the disk. It may
-// be old, torn or missing, and then shows less. But it never names a batch that was not synced.
+// It is written after the batch's sync. A voter never syncs it, so it costs no wait for the disk. It may be
+// old, torn or missing, and then shows less. But it never names a batch that was not synced.
 #pragma once
 
 #include "wal/survey.hpp"
@@ -17,11 +17,15 @@ class LastBatch {
 
   // The log goes on without it if that fails, as on a full disk.
   void note(const BatchHeader& synced);
+  void sync();
 
  private:
   Directory folder_;
   Fd file_;
+  bool is_name_synced_ = false;
 };
+
+std::optional<BatchHeader> read_last_batch(const Directory& folder);
 
 // For a log that nobody writes. Throws Damage if it ends before a batch of its newest segment that was
 // synced.

@@ -1,6 +1,7 @@
 #include "wal/survey.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 namespace tidecast::wal {
 namespace {
@@ -103,6 +104,21 @@ Survey survey(const std::filesystem::path& folder, std::uint64_t first_number,
   }
   std::ranges::sort(found.unused);
   return found;
+}
+
+std::optional<Segment> oldest_in_unbroken_run(const std::filesystem::path& folder, std::uint64_t end_number) {
+  const std::vector<std::uint64_t> numbers = segment_numbers(folder);
+  std::optional<Segment> oldest;
+  for (const std::uint64_t number : numbers | std::views::reverse) try {
+      if (number >= end_number) continue;
+      SegmentReader reader(segment_path(folder, number));
+      const std::optional<Segment> segment = read_start(reader);
+      if (oldest && (!segment || number + 1 != oldest->number)) break;
+      oldest = segment;
+    } catch (const Damage&) {
+      break;
+    }
+  return oldest;
 }
 
 }  // namespace tidecast::wal

@@ -47,6 +47,9 @@ struct Survey {
 Survey survey(const std::filesystem::path& folder, std::uint64_t first_number,
               std::optional<Position> known_end = {}, std::uint64_t end_number = UINT64_MAX);
 
+// Goes back from the newest segment before `end_number`, as far as none is missing, blank or fails to open.
+std::optional<Segment> oldest_in_unbroken_run(const std::filesystem::path& folder, std::uint64_t end_number);
+
 // In order.
 std::vector<std::uint64_t> segment_numbers(const std::filesystem::path& folder);
 
