@@ -12,8 +12,8 @@
 
 namespace tidecast::client {
 
-// A primary that serves one connection at a time. It gives each command but INFO, NODES and CLAIM its next
-// answer.
+// A primary that gives each command but INFO, NODES and CLAIM its next answer. It serves its connections side
+// by side, since a client that finds another node slow opens one more.
 class ScriptedNode {
  public:
   static constexpr const char* kHangUp = "hang up";
@@ -25,11 +25,13 @@ class ScriptedNode {
         answers_(std::move(answers)),
         info_(std::move(info)),
         thread_([this] {
-          while (const Fd socket{accept(listener_.get(), nullptr, nullptr)}) serve(socket.get());
+          std::vector<std::jthread> servers;
+          while (Fd socket{accept(listener_.get(), nullptr, nullptr)})
+            servers.emplace_back([this, socket = std::move(socket)] { serve(socket.get()); });
         }) {}
   ~ScriptedNode() { shutdown(listener_.get(), SHUT_RDWR); }
 
-  // It sees each command first, on the node's thread, and may answer it.
+  // It sees each command first, on a thread of the node's, and may answer it.
   using Override = std::function<std::optional<std::string>(const Reply& command)>;
   void override_with(Override function) {
     const std::lock_guard lock(mutex_);
