@@ -12,6 +12,9 @@
 #include <string_view>
 
 namespace tidecast {
+namespace table {
+struct OwnReader;
+}
 
 enum class Refusal : std::uint8_t {
   none,
@@ -114,6 +117,7 @@ class Reader : public ReadForms<Reader> {
   void set_patience(std::chrono::microseconds patience);
 
  private:
+  friend table::OwnReader;
   struct State;
   explicit Reader(std::unique_ptr<State> state);
   std::unique_ptr<State> state_;

@@ -20,19 +20,21 @@ The simulator's stray write has a second cause. It changes the hash with no reco
 
 The writer keeps a [shadow](../../docs/design/table.md#the-shadow) of every cell and every run of slots in its own memory. The sequencer, every change, the scan and the scrub compare the table with it. So a primary steps down before it decides by old bytes, and a snapshot that meets them fails. A kept table is used only if it gives the shadow that its last writer had.
 
+Reads and listings through the node's port are compared with the shadow too, and refused if they differ.
+
 A snapshot also fails if the hash changes while the position does not, or if a primary's table takes a put between two runs of writes.
 
-Two things remain. Old bytes pass once in four billion times, as any damage does, and K191's fix is still there for that. And readers have no shadow, so they are served from old pages until a write meets those or the scrub does, within a minute. Whatever a local reader can see is shared memory, which can be put back together with the entry. Only a chain of checks up to the header would always show that, and each read would have to walk it while every write changes it.
+Two things remain. Old bytes pass once in four billion times, as any damage does, and K191's fix is still there for that. And local readers have no shadow, so they are served from old pages until a write meets those or the scrub does, within a minute. Whatever a local reader can see is shared memory, which can be put back together with the entry. Only a chain of checks up to the header would always show that, and each read would have to walk it while every write changes it.
 
 ## Test
 
 `test_old_pages_in_the_primarys_table_decide_no_write` and `test_a_backup_of_old_pages_fails_or_can_be_restored` failed before the fix, in all four cases. `OldPages` in `shadow_test.cpp` puts back random pages and cache lines. `Directed.ACopyOfATableWithAnEntryOutsideItsHashDoesNotEnd` was marked as expected to fail for a primary, and now covers a standby too.
 
-`test_no_read_is_served_from_old_pages` is expected to fail.
+`test_no_read_through_a_nodes_port_is_served_from_old_pages` failed on a primary and on a replica before those reads had the shadow. `test_no_local_read_is_served_from_old_pages` is expected to fail.
 
 ## Cost
 
-A node takes 2.6% of `memory` more. Each change touches one more cache line, and a new or removed key two. A start with a kept table reads its index and the head of each entry.
+A node takes 2.6% of `memory` more. Each change touches one more cache line, and a new or removed key two. So does each key of a read through the port. A start with a kept table reads its index and the head of each entry.
 
 As first built, the most writes a second fell from about 1.15 to 0.75 million. A run's word was not prefetched, and the writer made the reader's check of a missing key as well as its own. Both were then mended.
 

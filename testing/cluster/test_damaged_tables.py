@@ -120,10 +120,29 @@ def test_a_backup_of_old_pages_fails_or_can_be_restored(cluster, tmp_path):
         eventually(lambda: first_served(reader, "limit:7") == int64(10))
 
 
+@pytest.mark.parametrize("on_primary", [False, True])
+def test_no_read_through_a_nodes_port_is_served_from_old_pages(cluster, on_primary):
+    node = cluster.await_primary() if on_primary else 5
+    put_back_pages(cluster, node, "WRITE", "PUTINT", "limit:7", 10, "PUT", "halt", 1)
+    with cluster.reader(node, "resp") as reader:
+        for key, value in ("limit:7", int64(10)), ("halt", b"1"):
+            reply = reader.read(key)
+            assert isinstance(reply, ReplyError) or reply[1] == value
+        cursor, keys = 0, []
+        while True:
+            reader.send("LIST", "halt", cursor)
+            if isinstance(page := reader.receive(), ReplyError):
+                break
+            cursor, keys = page[1], keys + page[2:]
+            if cursor == 0:
+                assert keys == [b"halt"]
+                break
+
+
 @open_bug("K204", always=False)
-def test_no_read_is_served_from_old_pages(cluster):
+def test_no_local_read_is_served_from_old_pages(cluster):
     put_back_pages(cluster, 5, "PUTINT", "limit:7", 10)
-    with cluster.reader(5, "resp") as reader:
+    with cluster.reader(5, "local") as reader:
         assert first_served(reader, "limit:7") == int64(10)
 
 

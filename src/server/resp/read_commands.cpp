@@ -95,9 +95,7 @@ struct LargeRead {
 
   // No failure here is the request's fault, so another node may serve it. The file is missing while the node
   // makes it again, and is no table if it has been cut short.
-  Reader open_table() const try {
-    return Reader::open(services.config.table);
-  } catch (const std::system_error& error) {
+  Reader open_table() const try { return services.open_reader(); } catch (const std::system_error& error) {
     refuse(error.code() == std::errc::no_such_file_or_directory ? "loading" : "busy");
   } catch (const std::runtime_error&) {
     refuse("damaged");

@@ -1,5 +1,6 @@
 #include <thread>
 
+#include "table/own_reader.hpp"
 #include "table/test_table.hpp"
 #include "tidecast/reader.hpp"
 
@@ -75,7 +76,7 @@ TEST_F(TableFileTest, EveryReadIsTheStateAtItsNumber) {
 
   const auto check_reads = [&](std::uint64_t seed) {
     Random random(seed);
-    Reader reader = Reader::open(file);
+    Reader reader = seed == 1 ? Reader::open(file) : OwnReader::open(file, table.shadow());
     for (int served = 0; served < (kThreadSanitizer ? 5'000 : 100'000);) {
       std::vector<std::string_view> keys(1 + random.below(4));
       for (std::string_view& key : keys) key = ledger.names[random.below(Ledger::kAccounts)];
@@ -144,9 +145,10 @@ TEST_F(TableFileTest, AListingHasEachKeyThatStaysExactlyOnce) {
     table.publish(by);
   });
 
-  Reader reader = Reader::open(file);
-  reader.set_patience(60s);
+  std::array readers{Reader::open(file), OwnReader::open(file, table.shadow())};
   for (int round = 0; round < (kThreadSanitizer ? 20 : 300); ++round) {
+    Reader& reader = readers[round % 2];
+    reader.set_patience(60s);
     std::vector<int> counts(kKeys);
     std::uint64_t cursor = 0;
     do {

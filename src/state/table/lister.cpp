@@ -122,6 +122,7 @@ bool Lister::list_run(const View& view, std::uint64_t rank, std::string_view pre
       if (walked + 1 >= View::kStripeSlots) break;
     }
   }
+  is_sound &= !are_old_slots(view, first, index);
   fence<std::memory_order_acquire>();
   if (is_sound && Mark::is_intact(sequence) && view.stripe(first) <= sequence) return true;
   found_.resize(found_before);

@@ -8,6 +8,8 @@
 
 #include "table/lister.hpp"
 #include "table/mapped_table.hpp"
+#include "table/own_reader.hpp"
+#include "table/shadow.hpp"
 #include "table/viewer.hpp"
 
 namespace tidecast {
@@ -29,10 +31,19 @@ struct Waiting {
 }  // namespace
 
 struct Reader::State {
-  explicit State(const std::filesystem::path& path)
+  explicit State(const std::filesystem::path& path, const table::Shadow* writers = nullptr)
       : file(std::filesystem::absolute(path)),
-        table(table::MappedTable::open(file)),
-        viewers{table::Viewer(table->view()), table::Viewer(table->view())} {}
+        shadow(writers),
+        table(open()),
+        viewers{table::Viewer(view()), table::Viewer(view())} {}
+
+  std::shared_ptr<const table::MappedTable> open() const {
+    auto opened = table::MappedTable::open(file);
+    if (shadow && !shadow->fits(opened->view()))
+      throw std::runtime_error(file.string() + " is another table");
+    return opened;
+  }
+  table::View view() const { return table->view().with(shadow); }
 
   // Reads take turns with two viewers, since a read's keys may lie in the result of the one before.
   table::Viewer& next_viewer() {
@@ -52,14 +63,14 @@ struct Reader::State {
     if (now < next_look || (table->shares_our_clock() && now - kFollowEvery < deadline)) return false;
     next_look = now + kFollowEvery;
     try {
-      auto latest = table::MappedTable::open(file);
+      auto latest = open();
       if (latest == table) return false;
       table = std::move(latest);
     } catch (const std::runtime_error&) {
       if (was_removed()) table->let_go(table->view().header().condition);
       return false;  // The old table's refusal stands until there is a good new one.
     }
-    for (table::Viewer& viewer : viewers) viewer.move_to(table->view());
+    for (table::Viewer& viewer : viewers) viewer.move_to(view());
     lister.leave_table();
     return true;
   }
@@ -108,6 +119,7 @@ struct Reader::State {
   }
 
   std::filesystem::path file;
+  const table::Shadow* shadow;
   std::shared_ptr<const table::MappedTable> table;
   std::array<table::Viewer, 2> viewers;
   std::size_t reads = 0;
@@ -123,6 +135,10 @@ Reader& Reader::operator=(Reader&&) noexcept = default;
 Reader::~Reader() = default;
 
 Reader Reader::open(const std::filesystem::path& table) { return Reader(std::make_unique<State>(table)); }
+
+Reader table::OwnReader::open(const std::filesystem::path& file, const Shadow& shadow) {
+  return Reader(std::make_unique<Reader::State>(file, &shadow));
+}
 
 Reading Reader::read_after(std::uint64_t sequence, Keys keys) {
   Waiting waiting{Clock::now()};
@@ -156,10 +172,9 @@ Listing Reader::list(std::string_view prefix, std::uint64_t cursor) {
   Waiting waiting{Clock::now()};
   table::BusGuard::admit_thread();
   prefix = state_->prefix.assign(prefix.substr(0, kMaxKeyBytes + 1));
-  Listing listing = state_->lister.list(state_->table->view(), waiting.start, prefix, cursor);
-  state_->persist(listing, waiting, [&](Instant now) {
-    return state_->lister.retry(state_->table->view(), now, prefix, cursor);
-  });
+  Listing listing = state_->lister.list(state_->view(), waiting.start, prefix, cursor);
+  state_->persist(listing, waiting,
+                  [&](Instant now) { return state_->lister.retry(state_->view(), now, prefix, cursor); });
   if (!listing) listing.cursor = cursor;
   return listing;
 }

@@ -20,21 +20,6 @@ void Shadow::reserve() {
     fail_errno("no room in memory for {} bytes beside the table: lower `memory`", words_.size());
 }
 
-std::uint32_t Shadow::sum_of_run(std::uint64_t first) const {
-  std::uint32_t sum = 0;
-  for (std::uint64_t index = first; index < first + kRunSlots; ++index) sum ^= term(index, view_.slot(index));
-  return sum;
-}
-
-bool Shadow::has_slots(std::uint64_t first, std::uint64_t last) const {
-  std::uint64_t start = first - first % kRunSlots;
-  for (std::uint64_t runs = (first - start + view_.distance(first, last)) / kRunSlots + 1; runs > 0; --runs) {
-    if (read(run(start)) != sum_of_run(start)) return false;
-    start = view_.after(start + kRunSlots - 1);
-  }
-  return true;
-}
-
 void Shadow::clear_slots() { std::fill(run(0), cells_, 0); }
 
 void Shadow::clear_cells(const Heap& heap) { std::fill(cell(view_.first_entry()), cell(heap.end()), 0); }

@@ -19,6 +19,8 @@ class Shadow {
   // Takes all its memory now, so that no change waits for a page.
   void reserve();
 
+  bool fits(const View& view) const { return view.slots() == view_.slots() && view.size() == view_.size(); }
+
   // Whether the cell has the entry, or the hole, that the writer last left there.
   bool has_entry(std::uint64_t offset, Shape shape) const { return read(cell(offset)) == shape.check(); }
   bool has_hole(std::uint64_t offset) const {
@@ -73,5 +75,20 @@ class Shadow {
   Mapping words_;  // Those of the runs, and then those of the cells.
   std::uint32_t* const cells_;
 };
+
+inline std::uint32_t Shadow::sum_of_run(std::uint64_t first) const {
+  std::uint32_t sum = 0;
+  for (std::uint64_t index = first; index < first + kRunSlots; ++index) sum ^= term(index, view_.slot(index));
+  return sum;
+}
+
+inline bool Shadow::has_slots(std::uint64_t first, std::uint64_t last) const {
+  std::uint64_t start = first - first % kRunSlots;
+  for (std::uint64_t runs = (first - start + view_.distance(first, last)) / kRunSlots + 1; runs > 0; --runs) {
+    if (read(run(start)) != sum_of_run(start)) return false;
+    start = view_.after(start + kRunSlots - 1);
+  }
+  return true;
+}
 
 }  // namespace tidecast::table

@@ -1,5 +1,7 @@
 // Old bytes come back into a table, and pass every check that the table itself holds.
+#include "table/lister.hpp"
 #include "table/test_table.hpp"
+#include "table/viewer.hpp"
 
 namespace tidecast::table {
 namespace {
@@ -81,6 +83,39 @@ class OldPages : public testing::Test {
 TEST_F(OldPages, DecideNoWrite) {
   for_each_aging([&] {
     for (int count = 0; count < 4 * kKeys && write();) ++count;
+  });
+}
+
+TEST_F(OldPages, AreNotReadInTheWritersProcess) {
+  Viewer viewer(table->view().with(&table->shadow()));
+  int refused = 0;
+  for_each_aging([&] {
+    serve(*table);
+    for (int key = 0; key < kKeys; ++key) {
+      const std::string name = name_of(key);
+      const std::string_view wanted = name;
+      const Reading reading = viewer.read(Clock::now(), 0, {&wanted, 1});
+      refused += !reading;
+      ASSERT_TRUE(!reading ||
+                  reading.values[0].value_or("") == (contents.contains(name) ? contents[name] : ""));
+    }
+  });
+  EXPECT_GT(refused, 100);
+}
+
+TEST_F(OldPages, AreNotListedThere) {
+  const View view = table->view().with(&table->shadow());
+  for_each_aging([&] {
+    serve(*table);
+    Lister lister;
+    std::size_t listed = 0;
+    Listing page;
+    do {
+      page = lister.list(view, Clock::now(), "", page.cursor);
+      for (const auto& key : page.values) ASSERT_TRUE(contents.contains(std::string(key.value())));
+      listed += page.values.size();
+    } while (page && page.cursor != 0);
+    EXPECT_TRUE(!page || listed == contents.size());
   });
 }
 

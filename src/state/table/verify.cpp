@@ -9,7 +9,8 @@ namespace {
 // Each slot on the way must agree in every bit with the key that it names. That key could be the wanted one,
 // damaged, only if the slot has the wanted bits of the hash.
 bool has_only_other_keys(const View& view, const Key& key) {
-  std::uint64_t index = view.home(key.hash);
+  const std::uint64_t home = view.home(key.hash);
+  std::uint64_t index = home;
   for (std::uint64_t left = view.slots(); left > 0; --left, index = view.after(index)) {
     const Slot slot = view.slot(index);
     if (view.is_vacant(slot)) break;
@@ -18,7 +19,7 @@ bool has_only_other_keys(const View& view, const Key& key) {
                      !(view.load_shape(slot.offset(), shape) && has_true_head(view, slot.offset(), shape)))
       return false;
   }
-  return true;
+  return !are_old_slots(view, home, index);
 }
 
 }  // namespace

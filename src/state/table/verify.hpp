@@ -3,9 +3,17 @@
 
 #include <optional>
 
-#include "table/view.hpp"
+#include "table/shadow.hpp"
 
 namespace tidecast::table {
+
+// Whether an entry, or the slots from `first` to `last`, are known to be old. Only a shadow can tell.
+inline bool is_old_entry(const View& view, const View::Place& place) {
+  return view.shadow() && !view.shadow()->has_entry(place.offset, place.shape);
+}
+inline bool are_old_slots(const View& view, std::uint64_t first, std::uint64_t last) {
+  return view.shadow() && !view.shadow()->has_slots(first, last);
+}
 
 // Whether an entry's number, shape and key are undamaged. A large value is not read.
 bool has_true_head(const View& view, std::uint64_t offset, Shape shape);

@@ -7,6 +7,8 @@
 
 namespace tidecast::table {
 
+class Shadow;
+
 // Finds entries in a table's memory, which it does not own. It stays within that memory whatever it holds.
 class View {
  public:
@@ -20,6 +22,14 @@ class View {
 
   View(const std::byte* base, std::uint64_t slots, std::uint64_t size)
       : base_(base), slots_(slots), last_entry_(size - kTailBytes) {}
+
+  // For reads in the writer's process, which can then tell old bytes from current ones.
+  View with(const Shadow* shadow) const {
+    View shadowed = *this;
+    shadowed.shadow_ = shadow;
+    return shadowed;
+  }
+  const Shadow* shadow() const { return shadow_; }
 
   const Header& header() const { return *reinterpret_cast<const Header*>(base_); }
   const std::byte* at(std::uint64_t offset) const { return base_ + offset; }
@@ -207,6 +217,7 @@ class View {
   const std::byte* base_;
   std::uint64_t slots_;
   std::uint64_t last_entry_;
+  const Shadow* shadow_ = nullptr;
 };
 
 }  // namespace tidecast::table
