@@ -2,6 +2,7 @@
 import itertools
 import json
 import os
+import re
 import time
 from datetime import datetime, timedelta, timezone
 
@@ -54,6 +55,19 @@ def test_whole_values_are_shown_after_the_capacity_has_risen(start_lab, tmp_path
     assert [write["changes"][0]["before_int64"] for write in writes] == list(range(100))
 
 
+def test_the_stamp_of_a_write_that_was_never_committed_proves_no_time(lab):
+    primary = lab.primary()
+    client = lab.client(primary)
+    client.call("PUT", "k", "acknowledged")
+    for voter in set(VOTERS) - {primary}:
+        lab.run("kill", voter)
+    client.send("PUT", "k", "late")
+    lab.run("stop", primary)
+    folder = ("changes", "--log", lab.node(primary)["data"], "--from", 1, "--until-time")
+    stamp = re.search(r"stamped (\S+Z)", refusal(*folder, "2200-01-01T00:00:00Z"))[1]
+    assert "may lack earlier writes" in refusal(*folder, stamp)
+
+
 def test_a_range_of_times_is_whole_or_refused(lab):
     server, client = ("--server", lab.address(5)), lab.client()
     for value in range(5):
@@ -67,7 +81,8 @@ def test_a_range_of_times_is_whole_or_refused(lab):
         assert numbers(*source, "--from-time", stamp[2], "--until-time", stamp[4]) == [2, 3, 4]
     for source in (server, folder):
         assert numbers(*source, "--from-time", "1999-01-01T00:00:00+01:00") == [1, 2, 3, 4, 5]
-        assert numbers(*source, "--from", 4, "--until-time", stamp[5]) == [4, 5]
+        assert numbers(*source, "--from", 3, "--until-time", stamp[4]) == [3, 4]
+    assert numbers(*server, "--from", 4, "--until-time", stamp[5]) == [4, 5]
     soon = (datetime.now(timezone.utc) + timedelta(seconds=1)).isoformat()
     for idle_end in (soon, stamp[5]):
         followed = tidecast("changes", *server, "--follow", "--from", 4, "--until-time", idle_end, timeout=30)

@@ -70,6 +70,21 @@ def test_a_client_whose_claim_was_not_answered_leaves_the_name_to_its_replacemen
     assert replacement.write(Write()) and replacement.read("k").values == [b"replacement"]
 
 
+@open_bug("K253")
+def test_such_a_client_stays_out_though_its_replacement_has_forgotten_the_name(relayed, relay):
+    earlier, replacement = connect(relay.address), connect(relayed.address(0))
+
+    def replace(link, _):
+        replacement.write(Write().put("k", "replacement"))
+        replacement.forget()
+        link.cut()
+
+    on_next_number(relay, replace)
+    with suppress(Fenced):
+        earlier.write(Write().put("k", "earlier"))
+    assert replacement.read("k").values == [b"replacement"]
+
+
 def test_a_claim_that_is_sent_again_costs_the_last_holder_no_outcome(relayed, relay):
     older, newer = connect(relayed.address(0)), connect(relay.address)
     older.submit(Write())

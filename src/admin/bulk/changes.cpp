@@ -134,9 +134,11 @@ class Printer {
       output_.write(std::exchange(text_, {}));
       return reached_ < style_.until;
     });
-    if (reached_ < style_.until) stored_->expect_no_lost_end();
+    if (reached_ >= style_.until) return;
+    stored_->expect_no_lost_end();
+    if (at_until_time_) stored_->expect_to_prove_time(*at_until_time_);
     const auto latest = std::max(options_.from_unix_us, options_.until_unix_us);
-    if (latest && (!stored_->last() || stored_->last()->unix_ns / 1000 < *latest) && reached_ < style_.until)
+    if (latest && (!stored_->last() || stored_->last()->unix_ns / 1000 < *latest))
       fail("{}, before that time, so it may lack later writes", stored_->describe_end());
   }
 

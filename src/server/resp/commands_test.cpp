@@ -207,6 +207,15 @@ TEST_F(Commands, ATruncatedListOfNamesGivesNoDiscardedNumber) {
   client.expect("", ":0\r\n:0\r\n");
 }
 
+TEST_F(Commands, ATruncatedListOfNamesHasTheLongestIdle) {
+  node->change([](table::Table& table) {
+    for (std::uint64_t name = 1; name <= 130'000; ++name)
+      ASSERT_TRUE(writes::OnceRecord(std::to_string(name), false).claim(table, {}, {name}));
+    table.publish({130'000});
+  });
+  connect().expect("ONCENAMES\n", "*100000\r\n*3\r\n$1\r\n1\r\n:0\r\n:1\r\n*3\r\n$1\r\n2\r\n");
+}
+
 TEST_F(Commands, AHigherNumberInMultiDoesNotHideADiscardedOne) {
   const TestClient client = connect();
   node->change([](table::Table& table) {
