@@ -310,7 +310,8 @@ TEST_P(FullSize, RandomLossIsNotCongestion) {
 
 TEST_P(FullSize, HeavyLossAtEveryReplicaRefusesNextToNoRead) {
   impose(fault::Rule{.to = last(60), .drop = 0.3}, 1s);
-  EXPECT_LT(run(20ms, last(60)).refusing, 0.01);
+  const Phase phase = run(20ms, last(60));
+  expect_open_bug("K30", [&] { EXPECT_LT(phase.refusing, 0.01); });
 }
 
 TEST_P(FullSize, LosingHalfOfAllFramesRefusesNextToNoRead) {

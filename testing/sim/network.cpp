@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "flow/pace.hpp"
+
 namespace tidecast::sim {
 
 Network::Network(World& world, const Scenario& scenario) : world_(world) {
@@ -55,15 +57,26 @@ void Network::carry(std::size_t side, const Frame& frame) {
     receivers = std::ranges::equal_range(ports_, header.receiver, {}, &Port::node);
   for (Port* port : receivers) {
     if (port->incarnation == header.incarnation) continue;
+    const auto passed = pass_link(port->node, frame->size());
+    if (!passed) continue;
     const fault::Fate fate = is_quiet ? fault::Fate{} : injector.fate(port->node);
     if (fate.flipped_bit && fate.copies > 0 && switches_.size() > 1) {
       const auto damaged = std::make_shared<Buffer>(*frame);
       fate.damage(*damaged);
-      port->receive(world_.now() + latency + fate.delays[0], side, damaged);
+      port->receive(*passed + latency + fate.delays[0], side, damaged);
     }
     for (int copy = fate.flipped_bit ? 1 : 0; copy < fate.copies; copy++)
-      port->receive(world_.now() + latency + fate.delays[copy], side, frame);
+      port->receive(*passed + latency + fate.delays[copy], side, frame);
   }
+}
+
+std::optional<Instant> Network::pass_link(NodeId node, std::size_t bytes) {
+  const auto found = links_.find(node);
+  if (found == links_.end()) return world_.now();
+  auto& [rate, queue_bytes, busy_until] = found->second;
+  const Instant passed = std::max(busy_until, world_.now()) + flow::time_for(bytes, rate);
+  if (to_seconds(passed - world_.now()) * rate > queue_bytes) return std::nullopt;
+  return busy_until = passed;
 }
 
 void Network::carry_through_tree(const frame::Header& header, const Frame& frame) {

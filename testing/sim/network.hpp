@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 #include <memory>
 
 #include "fault/injector.hpp"
@@ -40,6 +41,10 @@ class Network {
   void send(std::size_t side, const Frame& frame);
   bool is_cut(std::size_t side, NodeId one, NodeId other) const;
 
+  // Gives the switch's port towards that node a rate, and a queue that drops the frames that do not fit.
+  void narrow(NodeId node, double bytes_per_second, std::size_t queue_bytes) {
+    links_[node] = {bytes_per_second, static_cast<double>(queue_bytes)};
+  }
   void impose(const fault::Change& change, Duration length, Sides sides = Sides().set());
   // Both, or one of two.
   Sides draw_sides();
@@ -61,6 +66,10 @@ class Network {
     Duration latency;
     Instant dead_until{};
   };
+  struct Link {
+    double bytes_per_second, queue_bytes;
+    Instant busy_until{};
+  };
   // A fair sample of one kind's frames.
   struct Sample {
     std::uint64_t seen = 0;
@@ -69,12 +78,15 @@ class Network {
 
   void apply(const fault::Change& change, Sides sides);
   void carry(std::size_t side, const Frame& frame);
+  // When the frame has passed that node's link, unless it is dropped.
+  std::optional<Instant> pass_link(NodeId node, std::size_t bytes);
   void carry_through_tree(const frame::Header& header, const Frame& frame);
   void lift_expired();
 
   World& world_;
   std::optional<Tree> tree_;
   std::vector<Switch> switches_;
+  std::map<NodeId, Link> links_;
   std::list<Imposed> imposed_;
   std::vector<Port*> ports_;  // In order of node number.
   std::array<Sample, 16> past_;

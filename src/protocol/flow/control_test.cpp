@@ -69,22 +69,6 @@ TEST_F(Flow, ALargeWriteAtTheLowestPaceHoldsUpNoneOnceThePaceHasRisen) {
   EXPECT_DOUBLE_EQ(run(10ms), 200e6);
 }
 
-TEST_F(Flow, CopiesTakeOnlyWhatWritersLeaveOfThePace) {
-  // The bytes a second of copies, beside writes that add `written` to the log in each step.
-  const auto copied = [&](std::uint64_t written) {
-    std::uint64_t bytes = 0;
-    for (int step = 0; step < 10'000; step++) {
-      run(kStep, 7, late(20'000'000), written);
-      if (control.admit_copy(now, 1000)) bytes += 1000;
-    }
-    return static_cast<double>(bytes) / to_seconds(10'000 * kStep);
-  };
-  run(10ms, 7, late(20'000'000), 100);
-  EXPECT_NEAR(copied(100), 0.9 * 20e6 - 10e6, 0.3e6);
-  EXPECT_EQ(statistics.waited[static_cast<std::size_t>(Wait::replicas)], 0s);
-  EXPECT_LT(copied(kBatch), 0.1e6);
-}
-
 TEST_F(Flow, MoreSetThePaceForAsLongAsTheyAreLateAndNoLonger) {
   run(5s, 7, late(20'000'000));
   EXPECT_NEAR(run(100ms, 7, late(20'000'000)), 0.9 * 20e6, 0.3e6);
@@ -106,6 +90,27 @@ TEST_F(Flow, LateConfirmationsSpaceFramesAndDelayNoWrite) {
   confirm_delay.reset();  // Standbys that hear nothing are not helped by fewer frames.
   run(30ms);
   EXPECT_EQ(statistics.gap, kTiming.frame_gap);
+}
+
+TEST_F(Flow, WritersWaitForRepairsOnlyWhileManyNodesKeepThePrimaryLateWithThem) {
+  // The bytes a second that are admitted at last, while `nodes` draw `repairs` for each byte.
+  const auto admitted = [&](NodeId nodes, double repairs, Duration delay) {
+    confirm_delay = delay;
+    double rate = 0;
+    for (int step = 0; step < 500; step++) {
+      for (NodeId node = 0; node < nodes; node++) control.on_nack(kVoters + node);
+      rate = run(100us);
+      control.on_resent(static_cast<std::uint64_t>(repairs * rate * 100e-6));
+    }
+    return run(500us);
+  };
+  EXPECT_DOUBLE_EQ(admitted(60, 2, 50us), 200e6);
+  EXPECT_DOUBLE_EQ(admitted(6, 2, 1ms), 200e6);
+  EXPECT_DOUBLE_EQ(admitted(60, 0.5, 1ms), 200e6);
+  EXPECT_LT(admitted(7, 2, 1ms), 20e6);
+  admitted(7, 2, 50us);
+  EXPECT_DOUBLE_EQ(admitted(7, 2, 50us), 200e6);
+  EXPECT_EQ(statistics.pace, 0U);
 }
 
 TEST_F(Flow, RepairsTakeMoreOfThePaceForACrowdAndAllOfItForACommit) {

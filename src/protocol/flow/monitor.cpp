@@ -61,7 +61,7 @@ std::optional<Report> Monitor::end_round(Instant now, const State& state) {
   const Duration round = timing_.round(advice_.plain_replicas);
   round_ends_ = now + round;
   const double busy_share = to_seconds(round_.busy) / to_seconds(std::max(round_.time, 1ns));
-  path_.end_round(round, busy_share < 1 - kMargin);
+  path_.end_round(round, round_.time, busy_share < 1 - kMargin);
   Report report = wants_room() ? request_for_room() : Report{};
   report.is_far_behind = state.is_far_behind;
   if (!wants_room()) measure_load(report);

@@ -26,14 +26,7 @@ bool is_outlier(const Load& load, double common_capacity) {
 void Pace::on_written(Instant now, std::uint64_t bytes) {
   if (!rate_) return;
   written_ += bytes;
-  for (Budget* budget : {&budget_, &spare_}) budget->spend(now, time_for(bytes, *rate_));
-}
-
-bool Pace::take_spare(Instant now, std::uint64_t bytes) {
-  if (!rate_) return true;
-  if (!spare_.allows(now)) return false;
-  spare_.spend(now, time_for(bytes, *rate_));
-  return true;
+  budget_.spend(now, time_for(bytes, *rate_));
 }
 
 bool Pace::allows_repair(Instant now) {
@@ -107,7 +100,7 @@ void Pace::end_round(Instant now, bool was_reached, Summary& summary, std::size_
 // What is owed is bytes. As a time, one large write at a low pace would hold up the next for seconds after
 // the pace had risen.
 void Pace::set_rate(Instant now, double rate) {
-  for (Budget* budget : {&budget_, &repairs_, &spare_}) budget->scale_debt(now, rate_.value_or(0) / rate);
+  for (Budget* budget : {&budget_, &repairs_}) budget->scale_debt(now, rate_.value_or(0) / rate);
   rate_ = rate;
 }
 

@@ -30,7 +30,7 @@ namespace tidecast::flow {
 class Pace {
  public:
   explicit Pace(const Timing& timing)
-      : timing_(timing), budget_(timing.late()), repairs_(timing.heartbeat), spare_(timing.late()) {}
+      : timing_(timing), budget_(timing.late()), repairs_(timing.heartbeat) {}
 
   std::optional<double> bytes_per_second() const { return rate_; }
   bool allows(Instant now) const { return !rate_ || budget_.allows(now); }
@@ -44,8 +44,6 @@ class Pace {
   bool allows_repair(Instant now);
   // Repairs may take `share` of the pace.
   void on_repaired(Instant now, std::uint64_t bytes, double share);
-  // Takes `bytes` from what writes and repairs leave unused, if there is any. They never wait for that.
-  bool take_spare(Instant now, std::uint64_t bytes);
 
   // Reorders its loads.
   void end_round(Instant now, bool was_reached, Summary& summary, std::size_t plain_replicas);
@@ -61,7 +59,7 @@ class Pace {
 
   const Timing timing_;
   std::optional<double> rate_;
-  Budget budget_, repairs_, spare_;
+  Budget budget_, repairs_;
   Instant last_reached_{}, last_set_{};
 
   Instant round_began_{};

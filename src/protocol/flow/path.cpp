@@ -8,6 +8,7 @@ namespace tidecast::flow {
 void Path::on_frame(freshness::Stamp stamp, std::size_t bytes, bool is_repair) {
   newest_ = std::max(newest_, stamp);
   bytes_ += bytes;
+  if (!is_repair) new_bytes_ += bytes;
   if (queue_ && !is_repair) queue_->arrived += static_cast<double>(bytes);
 }
 
@@ -25,17 +26,26 @@ void Path::on_turn(Instant now, Position sent) {
     queue_->delivered.add(now - read_, bytes_);
     queue_->sent += static_cast<double>(std::max(sent, sent_) - sent_);
   }
+  overflow_.on_turn({std::max(sent, sent_) - sent_, new_bytes_, bytes_});
   timed_ = newest_;
   read_ = now;
   sent_ = sent;
-  bytes_ = 0;
+  bytes_ = new_bytes_ = 0;
 }
 
-void Path::end_round(Duration round, bool has_time) {
+void Path::end_round(Duration round, Duration length, bool has_time) {
   rise_ += kLinkRise;
   if (capacity_) *capacity_ *= 1 + rise_;
   if (capacity_ > kBoundless) capacity_.reset();
-  if (!has_time) queue_.reset();
+  if (!capacity_) overflow_.forget();
+  if (!has_time) {
+    queue_.reset();
+    overflow_.discard();
+  }
+  if (const auto delivered = overflow_.end_round(length)) {
+    on_full(kShallowShare * *delivered);
+    rise_ = 0;  // It took many frames to find, and as many would be lost before it was found again.
+  }
   // Most of a round will do, since the meter leaves out one step.
   if (!queue_ || queue_->delivered.seconds() < to_seconds(round * 3 / 4)) return;
   // A stall on the way adds its own length to the wait, once.
@@ -43,12 +53,17 @@ void Path::end_round(Duration round, bool has_time) {
       to_seconds(wait_ - queue_->first_wait - timing_.late() / 4) > queue_->delivered.longest_seconds();
   const bool overflows = queue_->arrived < (1 - kMargin) * queue_->sent;
   if (is_growing || overflows) {
-    cover<"flow: a link is full">();
-    // The first finding may be false, so the figure rises fast until more confirm it.
-    rise_ = capacity_ ? rise_ / 2 : kGain / 2;
-    capacity_ = std::max(queue_->delivered.bytes_per_second(), kFloor);
+    on_full(queue_->delivered.bytes_per_second());
+    overflow_.discard();
   }
   queue_ = Queue{is_growing ? wait_ : std::min(wait_, queue_->first_wait)};
+}
+
+void Path::on_full(double capacity) {
+  cover<"flow: a link is full">();
+  // The first finding may be false, so the figure rises fast until more confirm it.
+  rise_ = capacity_ ? rise_ / 2 : kGain / 2;
+  capacity_ = std::max(capacity, kFloor);
 }
 
 }  // namespace tidecast::flow

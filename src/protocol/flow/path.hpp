@@ -4,6 +4,7 @@
 
 #include "flow/constants.hpp"
 #include "flow/meter.hpp"
+#include "flow/overflow.hpp"
 #include "freshness/stamp.hpp"
 
 namespace tidecast::flow {
@@ -12,7 +13,7 @@ namespace tidecast::flow {
 //
 // A frame is due when it would have arrived had it taken as little time as the quickest so far. A link is
 // full if frames stay late for a round while their wait grows or they overflow, and it then delivers its
-// capacity. Lateness alone may be a longer route, and loss alone may be a bad cable.
+// capacity. Lateness alone may be a longer route, and loss alone is for Overflow to judge.
 class Path {
  public:
   explicit Path(const Timing& timing) : timing_(timing) {}
@@ -21,8 +22,9 @@ class Path {
   void on_frame(freshness::Stamp stamp, std::size_t bytes, bool is_repair);
   // After a turn's frames. `sent` is how far the primary is known to have sent its log.
   void on_turn(Instant now, Position sent);
-  // Frames also queue for a follower that has no time to spare, which says nothing of its link.
-  void end_round(Duration round, bool has_time);
+  // Frames also queue for a follower that has no time to spare, which says nothing of its link. The round
+  // has taken `length`.
+  void end_round(Duration round, Duration length, bool has_time);
 
   // How long after it was due the newest frame was read.
   Duration wait() const { return wait_; }
@@ -37,12 +39,15 @@ class Path {
     double sent = 0, arrived = 0;  // Bytes, without repairs.
   };
 
+  void on_full(double capacity);
+
   const Timing timing_;
   freshness::Stamp newest_, timed_;
   Instant due_, read_;  // Of the frame that was timed.
   Duration wait_{};
   Position sent_;
-  std::uint64_t bytes_ = 0;  // Since that frame.
+  std::uint64_t bytes_ = 0, new_bytes_ = 0;  // Since that frame.
+  Overflow overflow_;
   std::optional<Queue> queue_;
 
   std::optional<double> capacity_;

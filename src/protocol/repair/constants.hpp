@@ -27,9 +27,5 @@ constexpr int kBurstSlots = 8;
 // The same while repairs are waiting, which bounds one turn's. A turn may read as many NACKs, so with fewer a
 // primary that is short of time would spend it on requests that it never answers.
 constexpr int kOverdueSlots = 32;
-// Repairs are counted over this many new frames. A copy that so many windows have not asked for is left out.
-constexpr int kCopyWindow = 8, kCopyMemory = 32;
-// With these, a replica that loses 30% of its frames still lacks under 3% of them.
-constexpr int kMostCopies = 2;
 
 }  // namespace tidecast::repair

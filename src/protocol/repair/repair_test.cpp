@@ -3,7 +3,6 @@
 #include <map>
 
 #include "base/random.hpp"
-#include "repair/copies.hpp"
 #include "repair/gaps.hpp"
 #include "repair/scheduler.hpp"
 
@@ -277,26 +276,6 @@ TEST(Scheduler, APrimaryThatComesLateMakesUpForItAndStillServesNodesInTurn) {
   };
   EXPECT_EQ(turn(kStart), (std::map<NodeId, int>{{7, 5}, {8, 4}}));
   EXPECT_EQ(turn(kStart + 1ms), (std::map<NodeId, int>{{7, 16}, {8, 17}}));
-}
-
-// The copies after `windows`, in each of which `nodes` drew `repairs` in turn.
-int copies_after(Copies& copies, int windows, int repairs, NodeId nodes) {
-  for (int window = 0; window < windows; window++) {
-    for (int repair = 0; repair < repairs; repair++) copies.on_repair(kVoters + repair % nodes);
-    for (int frame = 0; frame < kCopyWindow; frame++) copies.on_frame(6);
-  }
-  return copies.count();
-}
-
-TEST(Copies, AreSentOnlyWhileManyNodesDrawARepairForEachFrame) {
-  Copies copies;
-  EXPECT_EQ(copies_after(copies, 100, 100, 6), 0);
-  EXPECT_EQ(copies_after(copies, 100, kCopyWindow - 1, 60), 0);
-  EXPECT_EQ(copies_after(copies, 1, 100, 60), 0);
-  EXPECT_EQ(copies_after(copies, 1, kCopyWindow, 60), kMostCopies);
-  EXPECT_EQ(copies_after(copies, 100, 100, 60), kMostCopies);
-  EXPECT_EQ(copies_after(copies, kCopyMemory, 1, 60), kMostCopies - 1);
-  EXPECT_EQ(copies_after(copies, kMostCopies * kCopyMemory, 1, 60), 0);
 }
 
 }  // namespace

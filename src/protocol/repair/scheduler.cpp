@@ -28,7 +28,7 @@ void Scheduler::cut(std::vector<Job>& jobs, const Range& range, Filter filter) {
   std::erase_if(jobs, [](const Job& job) { return job.range.empty(); });
 }
 
-bool Scheduler::on_nack(Instant now, const Nack& nack) {
+void Scheduler::on_nack(Instant now, const Nack& nack) {
   require(nack.node < kMaxNodes && !nack.range.empty(), "a NACK names a node and some bytes");
   if (jobs_.empty()) budget_.keep_at_most(now, kBurstSlots * timing_.slot);
   const bool is_shared = find_wanted(now, nack);
@@ -43,7 +43,6 @@ bool Scheduler::on_nack(Instant now, const Nack& nack) {
     }
     enqueue(job);
   }
-  return !wanted_.empty();
 }
 
 bool Scheduler::find_wanted(Instant now, const Nack& nack) {

@@ -31,8 +31,7 @@ class Scheduler {
     Instant heard;  // When the newest frame that the node has was sent. Later ones may be on their way.
     bool is_urgent = false;  // A commit is waiting for it.
   };
-  // False if all of it is queued or on its way already.
-  bool on_nack(Instant now, const Nack& nack);
+  void on_nack(Instant now, const Nack& nack);
 
   struct Piece {
     NodeId to;  // Or kEveryone.

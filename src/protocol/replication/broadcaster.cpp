@@ -40,8 +40,6 @@ bool Broadcaster::send(Instant now, Position last_record, Position tail) {
     transmit(now, kEveryone, frame::Kind::data, range);
     context_.counters.frames_sent++;
     context_.counters.bytes_sent += range.size();
-    send_copies(now, kEveryone, range);
-    copies_.on_frame(flow::tolerated(flow_.advice().plain_replicas));
   }
 
   if (frames == 0 && now >= next_frame(tail)) {
@@ -52,24 +50,14 @@ bool Broadcaster::send(Instant now, Position last_record, Position tail) {
   for (; !repairs_.idle() && flow_.may_repair(now); frames++) {
     const auto piece = repairs_.next(now, log.oldest());
     if (!piece) break;
-    retransmit(now, piece->to, piece->range);
+    transmit(now, piece->to, frame::Kind::repair, piece->range);
     if (piece->to == kEveryone || flow_.advice().many_are_behind)
       flow_.on_repaired(now, piece->range.size(), piece->is_urgent);
-    if (repairs_.idle()) send_copies(now, piece->to, piece->range);
+    context_.counters.frames_retransmitted++;
+    flow_.on_resent(piece->range.size());
+    if (piece->to != kEveryone) context_.directory[piece->to].frames_retransmitted++;
   }
   return frames > 0;
-}
-
-void Broadcaster::send_copies(Instant now, NodeId to, const repair::Range& range) {
-  const std::uint64_t cost = to == kEveryone ? range.size() : 0;  // As with repairs.
-  for (int copy = 0; copy < copies_.count() && flow_.admit_copy(now, cost); copy++)
-    retransmit(now, to, range);
-}
-
-void Broadcaster::retransmit(Instant now, NodeId to, const repair::Range& range) {
-  transmit(now, to, frame::Kind::repair, range);
-  context_.counters.frames_retransmitted++;
-  if (to != kEveryone) context_.directory[to].frames_retransmitted++;
 }
 
 void Broadcaster::transmit(Instant now, NodeId to, frame::Kind kind, const repair::Range& range) {
@@ -93,13 +81,14 @@ void Broadcaster::transmit(Instant now, NodeId to, frame::Kind kind, const repai
 void Broadcaster::on_nack(Instant now, NodeId node, const Nack& nack, Bytes ranges) {
   context_.counters.repair_requests_received++;
   context_.directory[node].repair_requests++;
+  flow_.on_nack(node);
   const Instant heard = stamper_.when(std::clamp(nack.heard, stamper_.at({}), stamper_.at(now)));
   for (std::size_t count = 0; count < repair::kMostRanges; count++) {
     const auto asked = take<repair::Range>(ranges);
     if (!asked) break;
     const repair::Range range = asked->within({context_.log.oldest(), sent_});
-    const bool is_urgent = node < kVoters && range.to > context_.log.committed();
-    if (!range.empty() && repairs_.on_nack(now, {node, range, heard, is_urgent})) copies_.on_repair(node);
+    if (!range.empty())
+      repairs_.on_nack(now, {node, range, heard, node < kVoters && range.to > context_.log.committed()});
   }
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "flow/control.hpp"
-#include "repair/copies.hpp"
 #include "repair/scheduler.hpp"
 #include "replication/context.hpp"
 
@@ -31,8 +30,6 @@ class Broadcaster {
  private:
   // When a frame that is not full may go, with the log filled to `end`.
   Instant next_frame(Position end) const;
-  void retransmit(Instant now, NodeId to, const repair::Range& range);
-  void send_copies(Instant now, NodeId to, const repair::Range& range);
   void transmit(Instant now, NodeId to, frame::Kind kind, const repair::Range& range);
 
   Context& context_;
@@ -40,7 +37,6 @@ class Broadcaster {
   flow::Control& flow_;
   std::size_t frame_bytes_;
   repair::Scheduler repairs_;
-  repair::Copies copies_;
   Marks marks_;  // As last sent.
   Position sent_;
   Position sent_whole_;  // The end of the last record that has been sent whole.

@@ -81,8 +81,6 @@ void Follower::on_frame(Instant now, const Marks& marks, Bytes bytes, repair::Ar
   if (!hash_check_ && marks.hashed >= log.applied().position)
     hash_check_ = HashCheck{marks.hashed, marks.hash};
 
-  // A copy may fill a gap before another frame reveals it. The loss must still show.
-  context_.counters.gaps += arrival != repair::Arrival::original && marks.position == gaps_.known();
   context_.counters.gaps += gaps_.expect(marks.position);
   store(now, marks.position, bytes, arrival);
   context_.counters.gaps += gaps_.expect(marks.sent);
