@@ -99,8 +99,14 @@ TEST_F(NarrowLinks, LossAtOthersDoesNotFillAHealthyLink) {
   EXPECT_LT(run(0.48, 1s).refusing, 0.01);
 }
 
-TEST_F(NarrowLinks, BadCablesDoNotPassForFullLinksForLong) {
+TEST_F(NarrowLinks, BadCablesDoNotPassForFullLinks) {
   trial->cluster.network.impose(fault::Rule{.to = nodes(kVoters, kNodes), .drop = 0.6}, 1h);
+  EXPECT_GT(run(0.5, 500ms).written, 0.48);
+}
+
+TEST_F(NarrowLinks, BadCablesDoNotPassForFullLinksForLongThoughFramesAlsoWait) {
+  const auto replicas = nodes(kVoters, kNodes);
+  trial->cluster.network.impose(fault::Rule{.to = replicas, .drop = 0.6, .delay = 1ms}, 1h);
   run(0.5, 1s);
   EXPECT_GT(run(0.5, 1s).written, 0.45);
 }

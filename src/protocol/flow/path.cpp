@@ -8,7 +8,7 @@ namespace tidecast::flow {
 void Path::on_frame(freshness::Stamp stamp, std::size_t bytes, bool is_repair) {
   newest_ = std::max(newest_, stamp);
   bytes_ += bytes;
-  if (!is_repair) new_bytes_ += bytes;
+  overflow_.on_frame(bytes, is_repair);
   if (queue_ && !is_repair) queue_->arrived += static_cast<double>(bytes);
 }
 
@@ -26,11 +26,11 @@ void Path::on_turn(Instant now, Position sent) {
     queue_->delivered.add(now - read_, bytes_);
     queue_->sent += static_cast<double>(std::max(sent, sent_) - sent_);
   }
-  overflow_.on_turn({std::max(sent, sent_) - sent_, new_bytes_, bytes_});
+  overflow_.on_turn(std::max(sent, sent_) - sent_, wait_);
   timed_ = newest_;
   read_ = now;
   sent_ = sent;
-  bytes_ = new_bytes_ = 0;
+  bytes_ = 0;
 }
 
 void Path::end_round(Duration round, Duration length, bool has_time) {

@@ -46,7 +46,7 @@ class Path {
   Instant due_, read_;  // Of the frame that was timed.
   Duration wait_{};
   Position sent_;
-  std::uint64_t bytes_ = 0, new_bytes_ = 0;  // Since that frame.
+  std::uint64_t bytes_ = 0;  // Since that frame.
   Overflow overflow_;
   std::optional<Queue> queue_;
 
