@@ -83,7 +83,9 @@ class NarrowLinks : public testing::Test {
 
 TEST_F(NarrowLinks, AllServeAgainAfterABurstOverflowsAShallowQueue) { expect_recovery_from_a_burst(30'000); }
 
-TEST_F(NarrowLinks, AllServeAgainAfterABurstOverflowsAQueueOfTwoFrames) { expect_recovery_from_a_burst(20'000); }
+TEST_F(NarrowLinks, AllServeAgainAfterABurstOverflowsAQueueOfTwoFrames) {
+  expect_recovery_from_a_burst(20'000);
+}
 
 TEST_F(NarrowLinks, AnOverloadOfAShallowQueueSlowsWritersAndNotReaders) {
   narrow(nodes(kVoters, kNodes), 20'000);

@@ -61,7 +61,8 @@ class Control {
   void poll(Instant now);
   // When a write that waits may be admitted, if only time is wanting.
   Instant next_wakeup() const {
-    return statistics_.waiting == Wait::replicas ? std::max(pace_.free_at(), relief_.free_at()) : Instant::max();
+    return statistics_.waiting == Wait::replicas ? std::max(pace_.free_at(), relief_.free_at())
+                                                 : Instant::max();
   }
 
  private:

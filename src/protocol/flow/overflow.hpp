@@ -27,12 +27,12 @@ class Overflow {
 
  private:
   struct Window {
-    int steps = 0;                    // Turns that learned of new bytes.
-    double sent = 0, arrived = 0;     // New bytes.
-    double longest_gap = 0;           // Left out, since it may be a stall or a cut.
-    double delivered = 0;  // With repairs.
-    double waited = 0;                // Seconds, by all the frames that brought those.
-    Duration time{};                  // Of the rounds in which there were any.
+    int steps = 0;                 // Turns that learned of new bytes.
+    double sent = 0, arrived = 0;  // New bytes.
+    double longest_gap = 0;        // Left out, since it may be a stall or a cut.
+    double delivered = 0;          // With repairs.
+    double waited = 0;             // Seconds, by all the frames that brought those.
+    Duration time{};               // Of the rounds in which there were any.
   };
 
   bool was_full() const { return most_delivered_ > 0; }

@@ -29,8 +29,7 @@ namespace tidecast::flow {
 // Invariant: a pace is at least kFloor.
 class Pace {
  public:
-  explicit Pace(const Timing& timing)
-      : timing_(timing), budget_(timing.late()), repairs_(timing.heartbeat) {}
+  explicit Pace(const Timing& timing) : timing_(timing), budget_(timing.late()), repairs_(timing.heartbeat) {}
 
   std::optional<double> bytes_per_second() const { return rate_; }
   bool allows(Instant now) const { return !rate_ || budget_.allows(now); }

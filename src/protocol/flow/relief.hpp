@@ -42,8 +42,8 @@ class Relief {
 
   double written_ = 0, repaired_ = 0, seconds_ = 0;  // Of the last rounds, each with less weight.
   std::bitset<kMaxNodes> askers_;                    // In this round.
-  std::optional<Duration> delay_;  // Of this round's last few confirmations.
-  Duration least_delay_ = Duration::max();  // That much is no queue.
+  std::optional<Duration> delay_;                    // Of this round's last few confirmations.
+  Duration least_delay_ = Duration::max();           // That much is no queue.
   int buried_rounds_ = 0;                            // In a row.
 };
 
