@@ -14,6 +14,13 @@ class Pipeline;
 // Clauses that run in order, all or none. It copies its arguments. The node checks the limits on size.
 class Write {
  public:
+  Write() = default;
+  Write(const Write&) = default;
+  Write& operator=(const Write&) = default;
+  // These leave `other` empty, and ready to be filled again.
+  Write(Write&& other) noexcept;
+  Write& operator=(Write&& other) noexcept;
+
   Write& put(std::string_view key, std::string_view value);
   // Sets the value only if the key is missing.
   Write& put_default(std::string_view key, std::string_view value);

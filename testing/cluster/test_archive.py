@@ -45,6 +45,17 @@ def refusal(*arguments):
     return result.stderr
 
 
+def test_an_archive_may_be_a_disks_top_folder_and_inspect_knows_each_of_its_files(lab, tmp_path):
+    archive = tmp_path / "archive"
+    (archive / "lost+found").mkdir(parents=True)
+    with Archiver(lab, archive) as archiver:
+        archiver.reach(lab.client().call("PUT", "k", "v"))
+    for name in ("", "archive", "last-batch"):
+        assert "no damage found" in tidecast("inspect", archive / name).stdout
+    (archive / "last-batch").write_bytes(b"torn" * 12)
+    assert "names no batch" in tidecast("inspect", archive / "last-batch").stdout
+
+
 def test_a_backup_and_an_archive_outlive_all_five_voters(start_lab, tmp_path):
     lab = start_lab(6, settings={**SMALL_LOG, "storage.retain_log": "8MiB"})
     cluster, archive, backup = Cluster(lab), tmp_path / "archive", tmp_path / "book.backup"

@@ -33,6 +33,18 @@ TEST(Client, ResumesItsNumbersAndSpellsEveryClause) {
                   "RELEASE c 2", "LASTONCE c"));
 }
 
+TEST(Client, AWriteThatWasMovedIsEmpty) {
+  ScriptedNode node({":0", ":1", ":2"});
+  ClientOptions brief = options({node.server()});
+  brief.timeout = 10s;
+  Client client(brief);
+  std::array<Write, 2> writes;
+  writes[1] = std::move(writes[0].remove("a"));
+  for (const Write& write : {writes[1], writes[0].remove("b")}) EXPECT_TRUE(client.write(write));
+  EXPECT_THAT(node.heard(), ElementsAre("LASTONCE c", "WRITE ONCE c 1 CLAIM 2 REMOVE a",
+                                        "WRITE ONCE c 2 CLAIM 2 REMOVE b"));
+}
+
 TEST(Client, SendsAgainExactlyWhatWasNotAnswered) {
   ScriptedNode old({":0", ":5", "-UNKNOWN", "-NOTPRIMARY"});
   ScriptedNode successor({":6", ":7"});

@@ -1,12 +1,21 @@
 #include "tidecast/write.hpp"
 
 #include <stdexcept>
+#include <utility>
 
 #include "base/bytes.hpp"
 #include "base/text_number.hpp"
 #include "client/wire.hpp"
 
 namespace tidecast {
+
+Write::Write(Write&& other) noexcept { *this = std::move(other); }
+
+Write& Write::operator=(Write&& other) noexcept {
+  encoded_ = std::exchange(other.encoded_, {});
+  words_ = std::exchange(other.words_, 0);
+  return *this;
+}
 
 Write& Write::put(std::string_view key, std::string_view value) { return word("PUT").word(key).word(value); }
 

@@ -31,12 +31,18 @@ bool has_label(const fs::path& folder, const ArchiveLabel& label) try {
   return false;
 }
 
+// The top folder of a new file system counts.
+bool is_blank(const fs::path& folder) {
+  return std::ranges::all_of(fs::directory_iterator(folder),
+                             [](const auto& entry) { return entry.path().filename() == "lost+found"; });
+}
+
 // Removes what a crash left behind, and syncs the rest.
 wal::Survey prepare(const Folder& folder, ClusterId cluster, const std::optional<ArchiveLabel>& earlier) {
   require(cluster != ClusterId{}, "an archive names its cluster");
   folder.remove_unfinished();
   if (!is_archive(folder.path())) {
-    if (!earlier && !fs::is_empty(folder.path()))
+    if (!earlier && !is_blank(folder.path()))
       fail("{} holds files, and is no archive: name a new folder", folder.path().string());
     save_label(folder, earlier.value_or(ArchiveLabel{.cluster = cluster}));
   }

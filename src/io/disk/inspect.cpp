@@ -8,6 +8,7 @@
 #include "disk/stored_log.hpp"
 #include "frame/keys.hpp"
 #include "table/mapped_table.hpp"
+#include "wal/last_batch.hpp"
 
 namespace tidecast::disk {
 namespace {
@@ -124,7 +125,15 @@ bool starts_like_key_file(std::string_view start) {
   return start.find_first_not_of("0123456789abcdefABCDEF \t\r\n") == std::string_view::npos;
 }
 
+// A power cut may leave it empty or torn, so that is no damage.
+void inspect_last_batch(const fs::path& path, const Report& report) {
+  report("kind", "copy of a log's last batch header");
+  const auto synced = wal::read_last_batch(fs::absolute(path).parent_path());
+  report("batch", synced ? fmt::format("follows write {}", synced->previous.value) : "it names no batch");
+}
+
 void inspect_file(const fs::path& path, const Report& report) {
+  if (path.filename() == wal::kLastBatchFile && fs::exists(path)) return inspect_last_batch(path, report);
   const std::string magic = read_magic(path);
   if (magic.empty()) fail("{} is empty", path.string());
   if (magic == wal::kSegmentMagic) {
