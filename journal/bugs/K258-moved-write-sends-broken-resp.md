@@ -18,7 +18,7 @@ A move leaves the `Write` empty.
 
 ## Test
 
-`Client.AWriteThatWasMovedIsEmpty` fails without the fix.
+`Client.AWriteThatWasMovedIsEmpty` never gets its answer without the fix.
 
 ## Cost
 

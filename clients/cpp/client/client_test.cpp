@@ -35,9 +35,7 @@ TEST(Client, ResumesItsNumbersAndSpellsEveryClause) {
 
 TEST(Client, AWriteThatWasMovedIsEmpty) {
   ScriptedNode node({":0", ":1", ":2"});
-  ClientOptions brief = options({node.server()});
-  brief.timeout = 10s;
-  Client client(brief);
+  Client client(options({node.server()}));
   std::array<Write, 2> writes;
   writes[1] = std::move(writes[0].remove("a"));
   for (const Write& write : {writes[1], writes[0].remove("b")}) EXPECT_TRUE(client.write(write));
