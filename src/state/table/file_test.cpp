@@ -106,6 +106,22 @@ TEST_F(BlockedSignals, NorIfItBlocksThemAfterItsFirstRead) {
   expect_open_bug("K25", [&] { EXPECT_EQ(status, 0); });
 }
 
+TEST_F(TableFileTest, EmptySlotsFromElsewhereInTheIndexHideNoKey) {
+  Table table(file, kCapacity);
+  Reader reader = Reader::open(file);
+  reader.set_patience({});
+  fill(table, "value");
+  const std::uint64_t own = table.view().locate(user("key")).index;
+  std::byte* const slot = table.memory().data() + View::slot_offset(own);
+  for (std::uint64_t distance = 1; distance < table.view().slots(); distance *= 2) {
+    poke(slot, table.view().slot((own + distance) % table.view().slots()).bits);
+    EXPECT_EQ(reader.read({"key"}).reason, "damaged");
+    Listing page = reader.list("", 0);
+    while (page && page.cursor != 0) page = reader.list("", page.cursor);
+    EXPECT_EQ(page.refusal, Refusal::stale);
+  }
+}
+
 // A truncation zeroes the rest of a huge page, which a mapping may go on reading with no fault.
 TEST_F(TableFileTest, ZerosInTheIndexAreNotTakenForMissingKeys) {
   Table table(file, kCapacity);

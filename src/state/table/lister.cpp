@@ -118,7 +118,7 @@ bool Lister::list_run(const View& view, std::uint64_t rank, std::string_view pre
     if (!slot.empty()) {
       is_sound &= look_at(view, index, first, prefix);
     } else {
-      is_sound &= view.is_vacant(slot);
+      is_sound &= view.is_vacant(slot, index);
       if (walked + 1 >= View::kStripeSlots) break;
     }
   }

@@ -142,7 +142,7 @@ bool Scrubber::is_sound_slot(std::uint64_t index) const {
   // The first slot of a run answers for its age.
   if (index % View::kStripeSlots == 0 && !shadow_.has_slots(index, index)) return false;
   const Slot slot = view_.slot(index);
-  if (slot.empty()) return view_.is_vacant(slot);
+  if (slot.empty()) return view_.is_vacant(slot, index);
   KeyCopy copy;
   return true_distance(view_, index) && view_.copy_key(slot.offset(), copy) &&
          view_.locate(copy.key()).index == index;

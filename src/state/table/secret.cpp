@@ -42,7 +42,9 @@ void Table::set_secret(SlotSecret secret) {
 }
 
 void Table::empty_index() {
-  std::fill_n(reinterpret_cast<Word*>(at(kIndexOffset)), view_.slots(), fixtures_.identity.vacant);
+  const std::span slots(reinterpret_cast<Word*>(at(kIndexOffset)), view_.slots());
+  const std::uint64_t first = fixtures_.identity.vacant;
+  for (std::uint64_t index = 0; index < slots.size(); ++index) slots[index] = Slot::vacant(first, index).bits;
   shadow_.clear_slots();
 }
 

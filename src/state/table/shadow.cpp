@@ -4,7 +4,7 @@ namespace tidecast::table {
 
 Shadow::Shadow(const View& view)
     : view_(view),
-      vacant_(view.vacant().bits),
+      vacant_(view.vacant(0).bits),
       words_(size_for(view.slots(), view.size()), PROT_READ | PROT_WRITE,
              MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE),
       cells_(run(view.slots())) {

@@ -61,7 +61,9 @@ class Shadow {
   }
   // Zero for an empty slot.
   std::uint32_t term(std::uint64_t index, Slot slot) const {
-    return fold_product(slot.bits ^ vacant_, (2 * (index % kRunSlots) + 1) * 0x9e3779b97f4a7c15) >> 16;
+    return fold_product(slot.bits ^ Slot::vacant(vacant_, index).bits,
+                        (2 * (index % kRunSlots) + 1) * 0x9e3779b97f4a7c15) >>
+           16;
   }
   std::uint32_t sum_of_run(std::uint64_t first) const;
   std::uint32_t* run(std::uint64_t index) const {

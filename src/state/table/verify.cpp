@@ -13,7 +13,7 @@ bool has_only_other_keys(const View& view, const Key& key) {
   std::uint64_t index = home;
   for (std::uint64_t left = view.slots(); left > 0; --left, index = view.after(index)) {
     const Slot slot = view.slot(index);
-    if (view.is_vacant(slot)) break;
+    if (view.is_vacant(slot, index)) break;
     if (!true_distance(view, index)) return false;
     if (Shape shape; slot.matches(key.hash) &&
                      !(view.load_shape(slot.offset(), shape) && has_true_head(view, slot.offset(), shape)))

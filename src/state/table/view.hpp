@@ -75,8 +75,10 @@ class View {
     return subtotals_offset(slots_) + offset / kStretchBytes * kSubtotalBytes;
   }
   // Any other empty slot is damaged.
-  Slot vacant() const { return {peek(bytes_of(header().identity.vacant).data())}; }
-  bool is_vacant(Slot slot) const { return slot.bits == vacant().bits; }
+  Slot vacant(std::uint64_t index) const {
+    return Slot::vacant(peek(bytes_of(header().identity.vacant).data()), index);
+  }
+  bool is_vacant(Slot slot, std::uint64_t index) const { return slot.bits == vacant(index).bits; }
 
   // After a copy from `entry`, or after finding no entry (0) for the key: whether a write later than
   // `sequence` has reached the key. The stripe comes last, since it vouches that the entry was still this

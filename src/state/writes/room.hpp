@@ -16,11 +16,13 @@ struct Room {
   explicit Room(std::uint64_t capacity)
       : values(capacity - std::min(capacity / 16, kMostKept)),
         new_names((values + capacity) / 2),
+        removing_names(capacity),
         known_names(capacity + (table::Table::limit(capacity) - capacity) * 15 / 16) {}
 
   std::uint64_t values;
-  std::uint64_t new_names;  // Short of the end, so that a flood of names cannot stop those in use.
-  // Past the capacity, into the margin that every table has. Also for a new name's write that frees memory.
+  std::uint64_t new_names;       // Short of the end, so that a flood of names cannot stop those in use.
+  std::uint64_t removing_names;  // For a new name whose write frees memory, but less than its record takes.
+  // Past the capacity, into the margin that every table has. Also for a write that frees more than that.
   std::uint64_t known_names;
 };
 

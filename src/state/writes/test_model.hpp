@@ -71,8 +71,8 @@ class Model {
     if (has_once) {
       const std::uint64_t before = after.used();
       after.clients[client].last_request = request;
-      if (after.used() > std::max(before, before < used() ? room_.known_names : limit_for(client)))
-        return kFull;
+      const std::uint64_t room = std::max(limit_for(client), before < used() ? room_.removing_names : 0);
+      if (after.used() > std::max({before, used(), room})) return kFull;
       answers_[{client, request}] = {describe(clauses), outcome};
     }
     state_ = after;
