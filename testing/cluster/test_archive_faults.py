@@ -127,6 +127,25 @@ def test_it_resumes_after_more_than_the_kept_log_was_written(start_lab, tmp_path
         archiver.reach(lab.converge()[0])
 
 
+def test_it_resumes_after_every_voter_has_taken_a_snapshot(start_lab, tmp_path):
+    lab, archive = start_lab(5, memory="8MiB"), tmp_path / "archive"
+    cluster = Cluster(lab)
+    lab.converge(cluster.call(cluster.await_primary(), "PUT", "limit", "one million"))
+    with Archiver(lab, archive) as archiver:
+        archiver.reach(1)
+    with Load(cluster, rate=500) as load:
+        for voter in VOTERS:
+            load.await_writes(50)
+            before = cluster.info(voter)["snapshot_catchups"]
+            cluster.damage(voter, b"one million")
+            eventually(lambda: lab.read(voter, "limit") and cluster.info(voter)["snapshot_catchups"] > before)
+        load.await_writes(50)
+    eventually(lambda: all(cluster.info(voter)["oldest_logged_seq"] > 2 for voter in VOTERS))
+    with Archiver(lab, archive) as archiver:
+        archiver.reach(load.numbers[-1])
+    assert set(load.numbers) <= {change["seq"] for change in changes("--log", archive)}
+
+
 def test_old_segments_may_go_but_none_between_others(lab, tmp_path):
     archive = tmp_path / "archive"
     for _ in range(3):  # Each start begins a segment.

@@ -91,9 +91,9 @@ class Voter final : Host {
   void write_log(Position end) override { disk_.synced = end; }
   void save(const log::Promise& /*promise*/) override { disk_.commands_done++; }
   void truncate_log(Position end) override { disk_ = {end, disk_.commands_done + 1}; }
-  void install_snapshot(const log::Point& end) override { truncate_log(end.position); }
+  void install_snapshot(const log::Point& end, Position) override { truncate_log(end.position); }
   void pause_log() override { disk_.commands_done++; }
-  void resume_log() override { disk_.commands_done++; }
+  void resume_log(Position) override { disk_.commands_done++; }
   void fetch(log::Transfer /*kind*/, const Address& /*donor*/, Epoch /*epoch*/, Position /*from*/) override {}
   void cancel_fetch(log::Transfer /*kind*/) override {}
   log::Fetched fetched(log::Transfer /*kind*/) override { return {}; }

@@ -29,9 +29,9 @@ class Drive {
   void write_to(Position end) { asked_ = std::max(asked_, end); }
   void save(const log::Promise& promise);
   void truncate(Position end);
-  void install(const log::Point& end, Buffer snapshot);
+  void install(const log::Point& end, Position shared, Buffer snapshot);
   void pause();
-  void resume();
+  void resume(Position shared);
   void set_acknowledged(Position acknowledged);
   void set_stranded(bool is_stranded) { is_stranded_ = is_stranded; }
   // Its voter has told a primary that so much is synced.
@@ -86,6 +86,7 @@ class Drive {
   };
   struct Install {
     log::Point end;
+    Position shared;
     Buffer snapshot;
   };
   struct Pause {};
@@ -118,6 +119,8 @@ class Drive {
   bool continue_remake(Remake& remake);
   // At every step of a remake.
   void check_half_made() const;
+  // A real disk gives readers what its log holds before `shared`.
+  void check_shared(const Install& install) const;
   void finish_remake_if_due();
   void give_up_files();
 

@@ -29,6 +29,7 @@ class Oracle {
   Oracle(World& world, Duration staleness);
 
   Version& find(Epoch epoch, Sequence sequence);
+  bool descends(const Version& version, const Version& ancestor) const;
   const Version& newest() const { return *trunk_.back(); }
   // What the epoch's primary has made so far.
   Version& last_of(Epoch epoch) { return *reigns_.at(epoch).back(); }
@@ -62,7 +63,6 @@ class Oracle {
     return version.depth < trunk_.size() && trunk_[version.depth] == &version;
   }
   const Version& trunk_ancestor(const Version& version) const;
-  bool descends(const Version& version, const Version& ancestor) const;
   // The newest opening that enough voters have synced for it to be acknowledged, if it is after `epoch`.
   const Version* durable_opening_after(Epoch epoch) const;
   Epoch first_to_inherit(const Version& version) const;

@@ -156,17 +156,14 @@ class Tail {
       }
       const Sequence oldest{info.number("oldest_logged_seq")};
       if (oldest > next_) {
+        read_retained(*voter, info, cluster);
         round.note_late_start(info.number("node"), oldest);
         return std::nullopt;
       }
       const bool had_reached = std::exchange(round.reached, true);
       const bool is_final = is_primary && !options_.follow;
       if (is_final) await_acknowledgements(*voter);
-      options_.on_voter(Epoch{info.number("epoch")});
-      const std::string from = std::to_string(next_.value);
-      if (read(options_.follow ? client::BulkStream(*voter, {"LOG", from, "FOLLOW"})
-                               : client::BulkStream(*voter, {"LOG", from}),
-               cluster, is_primary))
+      if (read(*voter, info, cluster, is_primary))
         return is_final ? std::optional<std::int64_t>(info.number("unix_us")) : std::nullopt;
       round.reached = had_reached;
       round.note_late_start(info.number("node"), std::max(oldest, next_.next()));
@@ -182,6 +179,18 @@ class Tail {
     return std::nullopt;
   }
 
+  // A voter may retain a log that a snapshot has replaced. It is asked once for each write, since it logs that.
+  void read_retained(client::Connection& voter, const client::Fields& info, ClusterId cluster) {
+    Sequence& asked = asked_for_retained_.at(info.number("node"));
+    const Sequence from = next_;
+    try {
+      if (asked != from) read(voter, info, cluster, info.text("role") == "primary");
+    } catch (const client::Rejected& refusal) {
+      if (std::string_view(refusal.what()).starts_with("NOPERM")) throw;
+    }
+    asked = from;
+  }
+
   // A node calls itself primary before it knows all that was acknowledged, and after it has been deposed.
   // Only one that is neither answers this.
   void await_acknowledgements(client::Connection& primary) const {
@@ -192,7 +201,11 @@ class Tail {
   }
 
   // False if this log does not go on from the last record.
-  bool read(client::BulkStream stream, ClusterId cluster, bool is_primary) {
+  bool read(client::Connection& voter, const client::Fields& info, ClusterId cluster, bool is_primary) {
+    options_.on_voter(Epoch{info.number("epoch")});
+    const std::string from = std::to_string(next_.value);
+    client::BulkStream stream = options_.follow ? client::BulkStream(voter, {"LOG", from, "FOLLOW"})
+                                                : client::BulkStream(voter, {"LOG", from});
     Buffer held;
     Lap lap;
     while (next_ <= options_.until) {
@@ -242,6 +255,7 @@ class Tail {
   ClusterId source_;  // Of `last_`.
   Sequence next_;
   std::optional<client::Connection> primary_;
+  std::array<Sequence, kVoters> asked_for_retained_{};
   Buffer fresh_;
   bool was_served_ = false;
 };

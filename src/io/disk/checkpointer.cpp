@@ -115,10 +115,10 @@ bool Checkpointer::has_its_label() {
                   in_place_.omitted_bytes);
 }
 
-void Checkpointer::install(CheckpointWriter& received, const log::Point& end, std::uint64_t first_segment) {
+void Checkpointer::install(CheckpointWriter& received, const log::Point& end, Position shared, std::uint64_t first_segment) {
   change([&] {
     publish(received, {.first_segment = first_segment, .end = end});
-    catalog_.restart(end);
+    catalog_.restart(end, shared);
     cycle_.on_installed();
     set_fresh({});
     --rewinds_due_;

@@ -97,11 +97,11 @@ void Disk::truncate(Position end) {
   if (state_->parts) state_->parts->log.truncate(end);
 }
 
-void Disk::install(const log::Point& end) {
+void Disk::install(const log::Point& end, Position shared) {
   set_acknowledged({});  // It was a position in the old log.
   state_->custody.on_install();
   if (!state_->parts) return;
-  if (state_->is_snapshot_saved) return state_->parts->log.install(end);
+  if (state_->is_snapshot_saved) return state_->parts->log.install(end, shared);
   state_->parts->failure.record(wal::Missing("a snapshot arrived while the folder was gone"));
 }
 
@@ -110,9 +110,9 @@ void Disk::pause() {
   if (state_->parts) state_->parts->log.pause();
 }
 
-void Disk::resume() {
+void Disk::resume(Position shared) {
   state_->custody.on_install();
-  state_->parts->log.resume();
+  state_->parts->log.resume(shared);
 }
 
 bool Disk::is_paused() const { return state_->custody.is_paused(); }
@@ -217,7 +217,7 @@ std::unique_ptr<Disk::Cursor> Disk::read_from(Sequence from) {
   if (!parts) return nullptr;
   const wal::Cursor pin(parts->contents->catalog, {});
   const auto position = wal::find_position(parts->contents->catalog, from);
-  return position ? read_from(*position) : nullptr;
+  return position ? std::make_unique<LogCursor>(parts->contents, *position) : nullptr;
 }
 
 Disk::Statistics Disk::statistics() const {

@@ -32,13 +32,14 @@ class Disk {
   // Drops the records beyond `end`.
   void truncate(Position end);
   // Makes the snapshot received last the only checkpoint, and restarts the log at its end.
-  // `synced` reads 0 until this is done.
-  void install(const log::Point& end);
+  // `synced` reads 0 until this is done. The old log is of that history up to `shared`, and that part is
+  // retained for read_from(Sequence).
+  void install(const log::Point& end, Position shared = {});
   // Drops the records that are not yet written, and leaves the folder as it is. Then takes a checkpoint that
   // needs no log, and reports its end as `resumable`. Only an install or resume() ends the pause.
   void pause();
   // Installs that checkpoint.
-  void resume();
+  void resume(Position shared = {});
   bool is_paused() const;
   // A checkpoint counts only once its end is acknowledged.
   void set_acknowledged(Position acknowledged);
@@ -86,7 +87,8 @@ class Disk {
   };
   // From a record boundary. Null if the log no longer reaches back that far.
   std::unique_ptr<Cursor> read_from(Position from);
-  // From the record that holds this number, or one shortly before it. Null likewise.
+  // From the record that holds this number, or one shortly before it. Null likewise. In a log that a
+  // snapshot has replaced, the cursor throws at the end of what is retained, even if that is before the number.
   std::unique_ptr<Cursor> read_from(Sequence from);
 
   struct Statistics {

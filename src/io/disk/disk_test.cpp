@@ -408,5 +408,32 @@ TEST_F(DiskTest, ACursorFollowsTheTailThroughATruncationButNotAnInstall) {
   EXPECT_EQ(voter.disk.read_from(log.end().sequence.next())->position(), voter.end);
 }
 
+TEST_F(DiskTest, WhatAReplacedLogSharesWithTheSnapshotIsRetainedLikeAnyOther) {
+  options.retain_log = 4 << 20;
+  options.checkpoint_after = 1 << 20;
+  Voter voter(options);
+  fill(voter, 3, 100'000);
+  const log::Point shared = log.end();
+  log.write(2, 10);
+  voter.sync(log);
+  log.cut(shared);
+  log.open(Epoch{2});
+  log.write(2, 10);
+  voter.install(log, shared.position);
+  fill(voter, 1, 10);
+
+  EXPECT_EQ(voter.disk.read_from(Position{}), nullptr);
+  const auto cursor = voter.disk.read_from(Sequence{1});
+  ASSERT_NE(cursor, nullptr);
+  while (cursor->position() < shared.position) cursor->read(voter.end);
+  EXPECT_EQ(cursor->position(), shared.position);
+  EXPECT_THAT(error_of([&] { cursor->read(voter.end); }), HasSubstr("no longer reaches"));
+  expect_reads(*voter.disk.read_from(Sequence{1}), shared.position);
+
+  for (int i = 0; i < 200 && fs::exists(segment(1)); ++i) fill(voter, 1, 100'000);
+  EXPECT_GT(voter.end.value, options.retain_log / 2);
+  EXPECT_EQ(voter.disk.read_from(Sequence{1}), nullptr);
+}
+
 }  // namespace
 }  // namespace tidecast::disk::test

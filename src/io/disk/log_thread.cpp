@@ -43,15 +43,15 @@ void LogThread::truncate(Position end) {
   push_rewind({kept, Truncate{end, is_rewind}}, kept, kept, lock);
 }
 
-void LogThread::install(const log::Point& end) {
-  push_restart(Install{parts_.checkpointer.take_received(), end}, end.position);
+void LogThread::install(const log::Point& end, Position shared) {
+  push_restart(Install{parts_.checkpointer.take_received(), end, shared}, end.position);
 }
 
 void LogThread::pause() { push_restart(Pause{}, {}); }
 
-void LogThread::resume() {
+void LogThread::resume(Position shared) {
   auto [checkpoint, end] = parts_.checkpointer.take_fresh();
-  push_restart(Install{std::move(checkpoint), end}, end.position);
+  push_restart(Install{std::move(checkpoint), end, shared}, end.position);
 }
 
 void LogThread::remake(const log::Promise& promise, const log::Point& start, Bytes records) {
@@ -190,7 +190,7 @@ void LogThread::carry_out(Command& command) {
     parts_.checkpointer.on_rewound();
   } else {
     const Install install = std::move(std::get<Install>(command.action));
-    parts_.checkpointer.install(*install.snapshot, install.end,
+    parts_.checkpointer.install(*install.snapshot, install.end, install.shared,
                                 writer_.blank_segment().value_or(parts_.keeper.next_number()));
     writer_.restart(install.end.position);
   }

@@ -33,9 +33,9 @@ class LogThread {
   void write_to(Position end);
   void save(const log::Promise& promise);
   void truncate(Position end);
-  void install(const log::Point& end);
+  void install(const log::Point& end, Position shared);
   void pause();
-  void resume();
+  void resume(Position shared);
   // One command, for blank parts: publishes the promise, starts the log with `records` at `start`, and
   // demands a checkpoint.
   void remake(const log::Promise& promise, const log::Point& start, Bytes records);
@@ -59,6 +59,7 @@ class LogThread {
   struct Install {
     std::unique_ptr<CheckpointWriter> snapshot;
     log::Point end;
+    Position shared;
   };
   struct Pause {};
   struct Remake {

@@ -158,14 +158,14 @@ struct Voter {
     await_command();
   }
 
-  void install(const Log& other) {
+  void install(const Log& other, Position shared = {}) {
     feed.abort();
     disk.receive_snapshot([&](const Sink& sink) { other.write_snapshot(sink); });
     table.clear();
     other.apply({}, other.end().position, table);
     applied = other.end();
     end = applied.position;
-    disk.install(applied);
+    disk.install(applied, shared);
     await_command();
   }
 

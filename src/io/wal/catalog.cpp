@@ -13,10 +13,21 @@ void add(std::deque<Catalog::Place>& places, const Segment& segment) {
 
 bool holds_records(const Catalog::Place& place) { return place.segment.start < place.end; }
 
+std::uint64_t file_bytes(const Catalog::Place& place) {
+  return place.segment.is_tail_freed ? place.segment.used : place.segment.size;
+}
+
 // At least how many bytes its batches take. Each start and truncation leaves a segment that is far from full.
 std::uint64_t filled_bytes(const Catalog::Place& place) {
   if (place.segment.is_used_exact) return place.segment.used;
   return holds_records(place) ? place.end - place.segment.start : 0;
+}
+
+std::optional<Catalog::Place> find_in(const std::deque<Catalog::Place>& places, Sequence sequence) {
+  const auto place = std::find_if(places.rbegin(), places.rend(), [&](const Catalog::Place& candidate) {
+    return holds_records(candidate) && candidate.segment.previous && *candidate.segment.previous < sequence;
+  });
+  return place == places.rend() ? std::nullopt : std::optional(*place);
 }
 
 }  // namespace
@@ -46,10 +57,20 @@ void Catalog::note_checkpoint(const log::Point& checkpoint) {
   checkpoint_sequence_ = checkpoint.sequence;
 }
 
-void Catalog::restart(const log::Point& checkpoint) {
+void Catalog::restart(const log::Point& checkpoint, Position shared) {
+  require(shared <= checkpoint.position, "what is retained of an abandoned log comes before the new one");
   const std::lock_guard lock(mutex_);
-  for (const Place& place : places_) abandoned_.push_back(place.segment);
+  std::deque<Place> old = std::exchange(retained_, {});
+  old.insert(old.end(), places_.begin(), places_.end());
   places_.clear();
+  for (Place& place : old) {
+    place.end = std::min(place.end, shared);
+    if (holds_records(place)) {
+      retained_.push_back(place);
+    } else {
+      abandoned_.push_back(place.segment);
+    }
+  }
   for (Pin& pin : pins_) pin.broken = true;
   checkpoint_ = checkpoint.position;
   checkpoint_sequence_ = checkpoint.sequence;
@@ -83,8 +104,9 @@ Catalog::Summary Catalog::summary() const {
     summary.start = oldest->segment.start;
     summary.first = oldest->segment.previous.value_or(checkpoint_sequence_).next();
   }
+  for (const Place& place : retained_) summary.file_bytes += file_bytes(place);
   for (const Place& place : places_) {
-    summary.file_bytes += place.segment.is_tail_freed ? place.segment.used : place.segment.size;
+    summary.file_bytes += file_bytes(place);
     if (place.segment.start >= checkpoint_) summary.since_checkpoint += filled_bytes(place);
   }
   if (end > checkpoint_) summary.since_checkpoint = std::max(summary.since_checkpoint, end - checkpoint_);
@@ -94,15 +116,18 @@ Catalog::Summary Catalog::summary() const {
 
 std::optional<Segment> Catalog::take_oldest(const Retention& retention, Instant now) {
   const std::lock_guard lock(mutex_);
-  if (places_.size() < 2 || places_.front().end > checkpoint_) return std::nullopt;
-  const Place oldest = places_.front();
+  if (retained_.empty() && (places_.size() < 2 || places_.front().end > checkpoint_)) return std::nullopt;
+  std::deque<Place>& log = retained_.empty() ? places_ : retained_;
+  const Place oldest = log.front();
   std::uint64_t remaining = 0;
-  for (std::size_t i = 1; i < places_.size(); ++i) remaining += filled_bytes(places_[i]);
+  for (const Place& place : retained_) remaining += filled_bytes(place);
+  for (const Place& place : places_) remaining += filled_bytes(place);
+  remaining -= filled_bytes(oldest);
   const bool pinned = std::ranges::any_of(pins_, [&](const Pin& pin) {
     return !pin.broken && pin.position < oldest.end && now - pin.used < retention.pinned_idle;
   });
   if (remaining < (pinned ? retention.pinned_bytes : retention.least_bytes)) return std::nullopt;
-  places_.pop_front();
+  log.pop_front();
   return oldest.segment;
 }
 
@@ -157,18 +182,21 @@ std::optional<Catalog::Place> Catalog::move(PinId pin, Position position, Instan
   if (is_closed_) fail("the log was given up, because a file of its folder has gone");
   if (pin->broken) fail("the log was replaced by a snapshot");
   if (position >= (places_.empty() ? checkpoint_ : places_.back().end)) return std::nullopt;
-  const auto place = std::ranges::upper_bound(places_, position, {}, &Place::end);
-  if (place == places_.end() || place->segment.start > position)
+  const auto& log = !retained_.empty() && position < retained_.back().end ? retained_ : places_;
+  const auto place = std::ranges::upper_bound(log, position, {}, &Place::end);
+  if (place == log.end() || place->segment.start > position)
     fail("the log no longer reaches back to position {}", position.value);
   return *place;
 }
 
 std::optional<Catalog::Place> Catalog::find(Sequence sequence) const {
   const std::lock_guard lock(mutex_);
-  const auto place = std::find_if(places_.rbegin(), places_.rend(), [&](const Place& candidate) {
-    return holds_records(candidate) && candidate.segment.previous && *candidate.segment.previous < sequence;
-  });
-  return place == places_.rend() ? std::nullopt : std::optional(*place);
+  return find_in(places_, sequence);
+}
+
+std::optional<Catalog::Place> Catalog::find_retained(Sequence sequence) const {
+  const std::lock_guard lock(mutex_);
+  return find_in(retained_, sequence);
 }
 
 }  // namespace tidecast::wal

@@ -22,8 +22,9 @@ class Catalog {
   void note_batch(const SegmentLabel& label, const BatchHeader& batch);
   // Recovery no longer needs the log before `checkpoint`.
   void note_checkpoint(const log::Point& checkpoint);
-  // Abandons the whole log for one that starts at `checkpoint`. Pins on the old log break.
-  void restart(const log::Point& checkpoint);
+  // Abandons the whole log for one that starts at `checkpoint`. Pins on the old log break. What that holds
+  // before `shared` is of the same history, and is retained for new readers. No start needs it.
+  void restart(const log::Point& checkpoint, Position shared = {});
   // Its voter has given this log up, so it hears of no truncation any more. Every pin breaks, now and later.
   void close();
 
@@ -66,6 +67,8 @@ class Catalog {
   std::optional<Place> move(PinId pin, Position position, Instant now);
   // The last segment with a record before number `sequence`, or the record that holds it.
   std::optional<Place> find(Sequence sequence) const;
+  // The same in what restart() has retained, which may have gaps, and ends before that number if it is in one.
+  std::optional<Place> find_retained(Sequence sequence) const;
   std::deque<Place> places() const;
   // False once that segment has been trimmed or abandoned, and so may be reused.
   bool holds(std::uint64_t number) const;
@@ -79,6 +82,7 @@ class Catalog {
   const Directory folder_;
   mutable std::mutex mutex_;
   std::deque<Place> places_;  // Their ends never fall. One that a truncation voided ends before it starts.
+  std::deque<Place> retained_;  // Of abandoned logs. They are like places_, and come before them.
   std::vector<Segment> abandoned_;
   std::list<Pin> pins_;
   bool is_closed_ = false;

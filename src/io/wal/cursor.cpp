@@ -87,10 +87,11 @@ Bytes Cursor::rest_of_batch(const Catalog::Place& place) {
 std::optional<Position> find_position(const Catalog& catalog, Sequence sequence) {
   sequence = std::max(sequence, Sequence{1});
   const Sequence before{sequence.value - 1};
-  const auto place = catalog.find(before);
+  auto place = catalog.find(before);
   if (!place) {
-    const auto log = catalog.summary();
-    return sequence < log.first ? std::nullopt : std::optional(log.start);
+    if (const auto log = catalog.summary(); sequence >= log.first) return log.start;
+    place = catalog.find_retained(sequence);
+    if (!place) return std::nullopt;
   }
   SegmentReader reader(segment_path(catalog.folder(), place->segment.number));
   const auto batch = last_batch(reader, place->segment.used, [&](const BatchHeader& candidate) {

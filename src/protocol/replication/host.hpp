@@ -24,9 +24,9 @@ class Host {
   virtual void write_log(Position end) = 0;
   virtual void save(const log::Promise& promise) = 0;
   virtual void truncate_log(Position end) = 0;
-  virtual void install_snapshot(const log::Point& end) = 0;
+  virtual void install_snapshot(const log::Point& end, Position shared) = 0;
   virtual void pause_log() = 0;
-  virtual void resume_log() = 0;
+  virtual void resume_log(Position shared) = 0;
 
   // The same as in disk::Disk. These alone block, so they are called only while the cluster has no primary,
   // or this voter cannot confirm.

@@ -72,9 +72,9 @@ class Machine final : public replication::Host {
   void write_log(Position end) override { disk_->write_to(end); }
   void save(const log::Promise& promise) override { disk_->save(promise); }
   void pause_log() override { disk_->pause(); }
-  void resume_log() override { disk_->resume(); }
+  void resume_log(Position shared) override { disk_->resume(shared); }
   void truncate_log(Position end) override { disk_->truncate(end); }
-  void install_snapshot(const log::Point& end) override { disk_->install(end); }
+  void install_snapshot(const log::Point& end, Position shared) override { disk_->install(end, shared); }
   void reload_table(Position to) override;
   log::Point fold_log(Position to) override;
   void fetch(log::Transfer kind, const Address& donor, Epoch epoch, Position from) override;
