@@ -143,7 +143,7 @@ def test_it_resumes_after_every_voter_has_taken_a_snapshot(start_lab, tmp_path):
     eventually(lambda: all(cluster.info(voter)["oldest_logged_seq"] > 2 for voter in VOTERS))
     with Archiver(lab, archive) as archiver:
         archiver.reach(load.numbers[-1])
-    assert set(load.numbers) <= {change["seq"] for change in changes("--log", archive)}
+    assert set(load.numbers) <= {change["seq"] for change in changes("--log", archive, "--from", 1)}
 
 
 def test_old_segments_may_go_but_none_between_others(lab, tmp_path):
