@@ -79,7 +79,9 @@ class Process final : public Port, public replication::Host {
   void write_log(Position end) override { drive_->write_to(end); }
   void save(const log::Promise& promise) override;
   void truncate_log(Position end) override;
-  void install_snapshot(const log::Point& end, Position shared) override { drive_->install(end, shared, std::move(received_)); }
+  void install_snapshot(const log::Point& end, Position shared) override {
+    drive_->install(end, shared, std::move(received_));
+  }
   void pause_log() override { drive_->pause(); }
   void resume_log(Position shared) override { drive_->resume(shared); }
   void reload_table(Position to) override;

@@ -179,7 +179,8 @@ class Tail {
     return std::nullopt;
   }
 
-  // A voter may retain a log that a snapshot has replaced. It is asked once for each write, since it logs that.
+  // A voter may retain a log that a snapshot has replaced. It is asked once for each write, since it logs
+  // that.
   void read_retained(client::Connection& voter, const client::Fields& info, ClusterId cluster) {
     Sequence& asked = asked_for_retained_.at(info.number("node"));
     const Sequence from = next_;

@@ -115,7 +115,8 @@ bool Checkpointer::has_its_label() {
                   in_place_.omitted_bytes);
 }
 
-void Checkpointer::install(CheckpointWriter& received, const log::Point& end, Position shared, std::uint64_t first_segment) {
+void Checkpointer::install(CheckpointWriter& received, const log::Point& end, Position shared,
+                           std::uint64_t first_segment) {
   change([&] {
     publish(received, {.first_segment = first_segment, .end = end});
     catalog_.restart(end, shared);

@@ -88,7 +88,8 @@ class Disk {
   // From a record boundary. Null if the log no longer reaches back that far.
   std::unique_ptr<Cursor> read_from(Position from);
   // From the record that holds this number, or one shortly before it. Null likewise. In a log that a
-  // snapshot has replaced, the cursor throws at the end of what is retained, even if that is before the number.
+  // snapshot has replaced, the cursor throws at the end of what is retained, even if that is before the
+  // number.
   std::unique_ptr<Cursor> read_from(Sequence from);
 
   struct Statistics {

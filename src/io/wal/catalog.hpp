@@ -67,7 +67,8 @@ class Catalog {
   std::optional<Place> move(PinId pin, Position position, Instant now);
   // The last segment with a record before number `sequence`, or the record that holds it.
   std::optional<Place> find(Sequence sequence) const;
-  // The same in what restart() has retained, which may have gaps, and ends before that number if it is in one.
+  // The same in what restart() has retained, which may have gaps, and ends before that number if it is in
+  // one.
   std::optional<Place> find_retained(Sequence sequence) const;
   std::deque<Place> places() const;
   // False once that segment has been trimmed or abandoned, and so may be reused.
@@ -81,7 +82,7 @@ class Catalog {
  private:
   const Directory folder_;
   mutable std::mutex mutex_;
-  std::deque<Place> places_;  // Their ends never fall. One that a truncation voided ends before it starts.
+  std::deque<Place> places_;    // Their ends never fall. One that a truncation voided ends before it starts.
   std::deque<Place> retained_;  // Of abandoned logs. They are like places_, and come before them.
   std::vector<Segment> abandoned_;
   std::list<Pin> pins_;
