@@ -17,8 +17,9 @@ An export stated only its number of rows. Other files state nothing.
 An export's first line has a digest: the sum of a hash of each row, so that sorted or joined exports still pass. `import` reads such a file through
 before it writes, and checks a pipe before `done`. `--rows` marks an export as edited, and replaces the check.
 
-The cut row of another program's file stays open, because no fix is possible. `exposure:7,950` with no line end is, byte for byte, also a whole and
-ordinary file, which RFC 4180 allows. `import` warns of it.
+The cut row of another program's file stays open, because **no fix keeps the promise that CSV follows RFC 4180**. That lets the last row go without a line end. So the file that ends in `exposure:7,950` must be imported
+if it is whole, and must be refused if it was cut from `exposure:7,9500000`. The two are the same bytes with the same number of rows, and nothing else reaches `import`.
+Refusing both would turn away valid files that 0.5.1 took. `import` warns of such a row. In JSON Lines a cut row never parses.
 
 ## Test
 

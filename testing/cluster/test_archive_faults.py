@@ -127,7 +127,8 @@ def test_it_resumes_after_more_than_the_kept_log_was_written(start_lab, tmp_path
         archiver.reach(lab.converge()[0])
 
 
-def test_it_resumes_after_every_voter_has_taken_a_snapshot(start_lab, tmp_path):
+@pytest.mark.parametrize("restarts", [False, pytest.param(True, marks=open_bug("K14"))])
+def test_it_resumes_after_every_voter_has_taken_a_snapshot(start_lab, tmp_path, restarts):
     lab, archive = start_lab(5, memory="8MiB"), tmp_path / "archive"
     cluster = Cluster(lab)
     lab.converge(cluster.call(cluster.await_primary(), "PUT", "limit", "one million"))
@@ -141,6 +142,9 @@ def test_it_resumes_after_every_voter_has_taken_a_snapshot(start_lab, tmp_path):
             eventually(lambda: lab.read(voter, "limit") and cluster.info(voter)["snapshot_catchups"] > before)
         load.await_writes(50)
     eventually(lambda: all(cluster.info(voter)["oldest_logged_seq"] > 2 for voter in VOTERS))
+    if restarts:
+        lab.run("stop", "voters")
+        lab.run("start", "voters")
     with Archiver(lab, archive) as archiver:
         archiver.reach(load.numbers[-1])
     assert set(load.numbers) <= {change["seq"] for change in changes("--log", archive, "--from", 1)}
