@@ -24,18 +24,21 @@ unless `--ignore-dates` is given.
 Each election by all five voters skips 4 s of numbers, so several in a row put a restored cluster ahead of the clock. Now such an election waits until the clock has reached the log's numbers, or until the log has stood still for
 4 s, which comes to the same if the clock is behind. So no number is ever more than one skip ahead, and the next restored cluster's first election discards that many. A restore also discards its own number, which lies before that skip.
 
-**No fix is possible for a date that is wrong, but later than the input.** Restore a backup at noon, use the cluster and lose it. Then restore the same backup on a machine whose clock says noon. Both runs have the same inputs,
-so they choose from the same numbers. A random choice would only make a collision rarer, and all the 2^53 numbers are needed for the years until 2042. The promise therefore assumes a right date.
+One machine's date could still be wrong, but later than the input. So each vote carries its voter's date, and a restored cluster's first election, which takes all five, skips from the median. Two dates that are behind then change nothing. The latest of the five would let one date that is ahead use up the numbers.
+
+**No fix is possible if most of the dates are wrong alike.** Restore a backup at noon, use the cluster and lose it. Then restore the same backup on machines whose clocks say noon. Both runs have the same inputs,
+so they choose from the same numbers. A random choice would only make a collision rarer, and all the 2^53 numbers are needed for the years until 2042. The promise therefore assumes a right date on three voters. The restoring machine's date must not be ahead either, since numbers never go back.
 
 ## Test
 
 `FreshStart.NoChainOfRestoresGivesANumberToTwoWrites`, `test_two_restores_of_a_restored_cluster_s_backup_share_no_number` and
 `RebuildTest.RefusesABackupFromTheFutureUnlessItsDateIsWrong`. `test_power_cuts_between_two_restores_give_no_number_to_two_writes` fails without the wait, which the `Skips` tests check for right and wrong clocks.
+`Founding.AFolderThatWasRestoredTwiceTakesItsNumbersFromTheDateOfThreeVoters` was seen to fail without the median. On real nodes, with the restored voter's date 200 s behind, a second restore began 197 s of numbers before the first, and now begins after it.
 `FreshStart.ItPassesAnEarlierOneUnderAClockThatIsWrongButLaterThanTheBackup` is expected to fail.
 
 ## Cost
 
-The wait of `restore`, and one more option. A start of all five voters takes up to 4 s longer just after a restore, or while the restored numbers are ahead of the voters' clocks.
+The wait of `restore`, one more option, and 8 bytes in a vote. A start of all five voters takes up to 4 s longer just after a restore, or while the restored numbers are ahead of the voters' clocks.
 
 ## Tries and wrong guesses
 

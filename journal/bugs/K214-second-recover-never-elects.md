@@ -19,7 +19,7 @@ The lineage ends at the last restore.
 ## Test
 
 `Lineage.EndsWithTheLastOfSeveralRestores` was seen to fail without the fix. `test_a_recovered_folder_can_be_recovered_or_restored_again` runs the first two cases on a cluster.
-The model breaks `restore_can_found` without its rule `lineage_ends_at_last_restore`.
+In the simulator, `Founding.AFolderThatWasRestoredTwice…` fails without the fix. The model breaks `restore_can_found` without its rule `lineage_ends_at_last_restore`.
 
 ## Cost
 

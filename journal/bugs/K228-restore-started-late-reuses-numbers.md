@@ -23,7 +23,7 @@ The model breaks `restore_shares_no_number` without its rule `late_restore_skips
 
 ## Cost
 
-That start needs the right date too.
+That start needs the right date too, on three of the voters ([K12](K12-restore-reuses-numbers.md)).
 
 ## Tries and wrong guesses
 

@@ -1,4 +1,5 @@
 // Foundings whose first primary is lost before its epoch opens.
+#include "log/calendar.hpp"
 #include "sim/ailments.hpp"
 #include "sim/test_directed.hpp"
 #include "sim/wrong_folders.hpp"
@@ -91,6 +92,30 @@ TEST_F(Founding, EndsThoughAVoterIsRestoredAgainAfterManyElectionsThatOpenedNoth
   }
   restore(4);
   run_until([&] { return process(4).is_serving() && process(0).is_serving(); });
+}
+
+TEST_F(Founding, AFolderThatWasRestoredTwiceTakesItsNumbersFromTheDateOfThreeVoters) {
+  start();
+  trial->stop_writing();
+  run(10);
+  const auto number_now = [&] {
+    return log::numbers_in(log::WallTime(Duration(process(4).unix_ns())) - log::kOrigin);
+  };
+  const std::uint64_t before = number_now();
+  for (NodeId node = 0; node < scenario.nodes; node++) kill(node);
+  Folder& folder = machine(0).folder;
+  for (int restores = 0; restores < 2; restores++) {
+    const std::size_t end = folder.log.size();
+    folder = restored_folder(world.dice, folder, 0);
+    cluster().oracle.on_elected(0, load<log::RecordHeader>(&folder.log[end]));
+  }
+  machine(0).date_error = -24h;
+  machine(1).date_error = 24h;
+  for (NodeId voter = 1; voter < kVoters; voter++) machine(voter).folder = fresh_folder();
+  for (NodeId voter = 0; voter < kVoters; voter++) cluster().start(machine(voter));
+  run_until([&] { return process(4).is_serving(); });
+  EXPECT_GT(log(4).end().sequence.value, before);
+  EXPECT_LT(log(4).end().sequence.value, number_now() + log::numbers_in(1min));
 }
 
 TEST_F(Founding, AVoterThatStartedEmptyCountsAsFoundedFromTheMomentThatItJoins) {

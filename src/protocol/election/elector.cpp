@@ -81,7 +81,7 @@ VoteRequest Elector::start(Instant now, bool trial, const Standing& self) {
   const VoteRequest vote_request{trial ? epoch().next() : epoch(), self.log.epoch, self.log.position,
                                  ++rounds_, trial};
   campaign_ = Campaign{vote_request, now + timeout_ / 8};
-  campaign_->count(node_, incarnation_, self.joined, promise_.founded, self);
+  campaign_->count(node_, incarnation_, {.joined = self.joined, .founded = promise_.founded, .unix_ns = self.unix_ns}, self);
   return vote_request;
 }
 
@@ -114,7 +114,7 @@ Vote Elector::on_vote_request(Instant now, Incarnation candidate, const VoteRequ
       postpone(now);
     }
   }
-  return {epoch(), candidate, vote_request.round, granted, self.joined, promise_.founded};
+  return {epoch(), candidate, vote_request.round, granted, self.joined, promise_.founded, 0, self.unix_ns};
 }
 
 void Elector::on_vote(NodeId voter, Incarnation incarnation, const Vote& vote, const Standing& self) {
@@ -122,20 +122,26 @@ void Elector::on_vote(NodeId voter, Incarnation incarnation, const Vote& vote, c
   if (!vote.granted || vote.candidate != incarnation_) return;
   for (std::optional<Campaign>* each : {&campaign_, &overdue_}) {
     if (*each && vote.round == (*each)->vote_request.round)
-      (*each)->count(voter, incarnation, vote.joined, vote.founded, self);
+      (*each)->count(voter, incarnation, vote, self);
   }
   if (overdue_ && (overdue_->joined.count() >= kMajority || overdue_->has_all_five()))
     campaign_ = std::exchange(overdue_, std::nullopt);
 }
 
-void Elector::Campaign::count(NodeId voter, Incarnation incarnation, bool has_joined, bool is_founded,
-                              const Standing& self) {
+void Elector::Campaign::count(NodeId voter, Incarnation incarnation, const Vote& vote, const Standing& self) {
   // A second process with the same number does not displace the one that holds the seat.
   if (joined[voter]) return;
   granted[voter] = true;
   incarnations[voter] = incarnation;
-  joined[voter] = has_joined && self.log.roster[voter] == incarnation;
-  founded[voter] = is_founded;
+  joined[voter] = vote.joined && self.log.roster[voter] == incarnation;
+  founded[voter] = vote.founded;
+  dates[voter] = vote.unix_ns;
+}
+
+std::int64_t Elector::Campaign::median_date() const {
+  std::array sorted = dates;
+  std::ranges::sort(sorted);
+  return sorted[kVoters / 2];
 }
 
 std::optional<Victory> Elector::tally(const Standing& self) const {
@@ -143,7 +149,7 @@ std::optional<Victory> Elector::tally(const Standing& self) const {
   if (campaign_->joined.count() >= kMajority) return self.joined ? std::optional(Victory{}) : std::nullopt;
   if (campaign_->has_all_five() && self.may_skip &&
       (!is_candidate() || campaign_->earlier == campaign_->incarnations))
-    return Victory{campaign_->incarnations};
+    return Victory{campaign_->incarnations, campaign_->median_date()};
   return std::nullopt;
 }
 

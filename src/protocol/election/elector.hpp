@@ -20,12 +20,15 @@ struct Standing {
   // opening record.
   bool is_syncing = false;
   bool may_skip = true;  // It may win an election by all five, which discards numbers.
+  std::int64_t unix_ns = 0;  // Its date, unless it hears a primary.
 };
 
 struct Victory {
   // Won with all five voters rather than three joined ones. Committed writes may have been lost, and the
   // opening record names these incarnations.
   std::optional<log::Roster> all_five;
+  // With all five, the median of their dates, which two wrong clocks cannot mislead.
+  std::int64_t unix_ns = 0;
 };
 
 // A node's epoch, and a voter's part in elections: Raft's rules with pre-vote, with votes by and to
@@ -69,9 +72,11 @@ class Elector {
     Instant repeat_at;
     log::Roster incarnations{};  // Of those who granted.
     std::bitset<kVoters> granted, joined, founded;
+    std::array<std::int64_t, kVoters> dates{};
     std::optional<log::Roster> earlier;  // The five that granted the round before, in the same epoch.
 
-    void count(NodeId voter, Incarnation incarnation, bool has_joined, bool is_founded, const Standing& self);
+    void count(NodeId voter, Incarnation incarnation, const Vote& vote, const Standing& self);
+    std::int64_t median_date() const;
     bool has_all_five() const {
       // Among blank folders, an empty one may be that of a restore which has failed.
       const std::size_t needed = vote_request.end == Position{} ? kVoters : kMajority;

@@ -29,6 +29,7 @@ struct Vote {
   std::uint8_t joined = 0;
   std::uint8_t founded = 0;
   std::uint8_t unused = 0;
+  std::int64_t unix_ns = 0;  // The voter's date, if it grants.
 };
 
 }  // namespace tidecast::election
