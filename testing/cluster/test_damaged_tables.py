@@ -106,6 +106,7 @@ def put_back_pages(cluster, node, *write):
 
 @pytest.mark.parametrize("undone, clauses, verdict", [
     (("PUT", "limit:7", ""), ("PATCH", "limit:7", 0, "B"), "GUARD 1 range"),
+    (("REMOVE", "limit:7"), ("PATCH", "limit:7", 0, "B"), "GUARD 1 missing"),
     (("PUTINT", "limit:7", 10), ("ATLEAST", "limit:7", 0, 1000), "GUARD 1 limit"),
     (("PUT", "halt", 1), ("ABSENT", "halt"), "GUARD 1 exists")])
 def test_old_pages_in_the_primarys_table_decide_no_write(cluster, undone, clauses, verdict):

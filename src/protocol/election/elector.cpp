@@ -81,7 +81,8 @@ VoteRequest Elector::start(Instant now, bool trial, const Standing& self) {
   const VoteRequest vote_request{trial ? epoch().next() : epoch(), self.log.epoch, self.log.position,
                                  ++rounds_, trial};
   campaign_ = Campaign{vote_request, now + timeout_ / 8};
-  campaign_->count(node_, incarnation_, {.joined = self.joined, .founded = promise_.founded, .unix_ns = self.unix_ns}, self);
+  campaign_->count(node_, incarnation_,
+                   {.joined = self.joined, .founded = promise_.founded, .unix_ns = self.unix_ns}, self);
   return vote_request;
 }
 
@@ -121,8 +122,7 @@ void Elector::on_vote(NodeId voter, Incarnation incarnation, const Vote& vote, c
   observe(vote.epoch);
   if (!vote.granted || vote.candidate != incarnation_) return;
   for (std::optional<Campaign>* each : {&campaign_, &overdue_}) {
-    if (*each && vote.round == (*each)->vote_request.round)
-      (*each)->count(voter, incarnation, vote, self);
+    if (*each && vote.round == (*each)->vote_request.round) (*each)->count(voter, incarnation, vote, self);
   }
   if (overdue_ && (overdue_->joined.count() >= kMajority || overdue_->has_all_five()))
     campaign_ = std::exchange(overdue_, std::nullopt);

@@ -19,7 +19,7 @@ struct Standing {
   // Its disk has yet to sync some of its log, or its promise. A vote would wait behind that, and so would an
   // opening record.
   bool is_syncing = false;
-  bool may_skip = true;  // It may win an election by all five, which discards numbers.
+  bool may_skip = true;      // It may win an election by all five, which discards numbers.
   std::int64_t unix_ns = 0;  // Its date, unless it hears a primary.
 };
 

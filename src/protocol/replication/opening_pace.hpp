@@ -25,8 +25,8 @@ class OpeningPace {
   // of the clock by more than one such skip. A clock that is behind costs only the time that a skip stands
   // for.
   bool may_skip(Instant now, const log::Point& end, std::int64_t unix_ns) const;
-  // The numbers that their opening uses. The first after a restore counts from the voters' date, since a later
-  // restore may have been started meanwhile, and the restore's own date may have been wrong.
+  // The numbers that their opening uses. The first after a restore counts from the voters' date, since a
+  // later restore may have been started meanwhile, and the restore's own date may have been wrong.
   static std::uint64_t skip(const log::Point& end, std::int64_t unix_ns);
 
  private:
