@@ -99,7 +99,8 @@ TEST_F(Founding, AFolderThatWasRestoredTwiceTakesItsNumbersFromTheDateOfThreeVot
   trial->stop_writing();
   run(10);
   const auto number_now = [&] {
-    return log::numbers_in(log::WallTime(Duration(process(4).unix_ns())) - log::kOrigin);
+    replication::Host& host = process(4);
+    return log::numbers_in(log::WallTime(Duration(host.unix_ns())) - log::kOrigin);
   };
   const std::uint64_t before = number_now();
   for (NodeId node = 0; node < scenario.nodes; node++) kill(node);
