@@ -108,7 +108,11 @@ TEST_F(Founding, AFolderThatWasRestoredTwiceTakesItsNumbersFromTheDateOfThreeVot
   for (int restores = 0; restores < 2; restores++) {
     const std::size_t end = folder.log.size();
     folder = restored_folder(world.dice, folder, 0);
-    cluster().oracle.on_elected(0, load<log::RecordHeader>(&folder.log[end]));
+    const auto opening = load<log::RecordHeader>(&folder.log[end]);
+    cluster().oracle.on_elected(0, opening);
+    // A restore calls all before it committed, with no voter's word.
+    for (NodeId voter = 0; restores == 0 && voter < kMajority; voter++)
+      Oracle::on_held(voter, cluster().oracle.find(opening.epoch, opening.last()));
   }
   machine(0).date_error = -24h;
   machine(1).date_error = 24h;

@@ -64,6 +64,24 @@ TEST(Elector, OtherwiseItTakesAllFiveWithAtMostTwoEmpty) {
   }
 }
 
+TEST(Elector, TwoWrongDatesDoNotMisleadAllFive) {
+  using Dates = std::array<std::int64_t, kVoters>;
+  for (const Dates& dates : {Dates{1, 50, 2, 50, 50}, Dates{99, 50, 50, 50, 98}, Dates{50, 50, 1, 99, 50}}) {
+    Candidate candidate(false);
+    candidate.self.unix_ns = dates[0];
+    do {
+      for (NodeId node = 1; node < kVoters; node++) {
+        Elector voter(node, incarnation_of(node), {Epoch{3}, {}, true}, 25ms, 1, kStart);
+        Standing its = candidate.self;
+        its.unix_ns = dates[node];
+        const Vote vote = voter.on_vote_request(kStart, incarnation_of(0), candidate.vote_request, its);
+        candidate.elector.on_vote(node, incarnation_of(node), vote, candidate.self);
+      }
+    } while (!candidate.victory() && candidate.ask_again());
+    EXPECT_EQ(candidate.victory().value().unix_ns, 50);
+  }
+}
+
 TEST(Elector, AllFiveElectOnlyIfTheSameIncarnationsGrantTwoRounds) {
   Candidate candidate(false);
   const auto grant_all = [&](Incarnation fourth) {
