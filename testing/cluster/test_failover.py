@@ -112,3 +112,13 @@ def test_a_flapping_standby_does_not_unseat_the_primary(lab, leave, come_back):
             cluster.run(*come_back)
             load.await_reads()
     assert set(cluster.counts("epoch").values()) == {1}
+
+
+def test_a_handover_may_follow_another_at_once(start_lab):
+    lab = start_lab(4, "--machine-faults")
+    primary, clients = lab.primary(), [lab.client(voter) for voter in range(5)]
+    lab.run("disk", "voters", "--sync-delay", "20ms")  # A successor's epoch opens after it has taken over.
+    for _ in range(10):
+        successor = (primary + 2) % 5
+        assert clients[primary].call("HANDOVER", successor) == successor
+        primary = successor

@@ -68,17 +68,23 @@ std::vector<resp::Fields> Front::nodes() {
 }
 
 NodeId Front::hand_over(std::optional<NodeId> to) {
-  const Epoch epoch = mailbox_.ask([&] {
-    const Instant now = Clock::now();
+  const Duration patience = 10 * config_.timers.election;
+  Epoch epoch;
+  const auto begin = [&] {
     expect_primary(peer_);
-    if (to != config_.node && !peer_.hand_over(now, to)) {
+    epoch = peer_.epoch();
+    return to == config_.node || peer_.hand_over(Clock::now(), to);
+  };
+  // A new primary has no successor until its epoch is open and that standby has confirmed it.
+  for (const Instant limit = Clock::now() + patience; !mailbox_.ask(begin);) {
+    if (Clock::now() >= limit) {
       if (to) fail("ERR node {} is not a joined standby in contact with the primary", *to);
       fail("ERR no joined standby is in contact with the primary");
     }
-    return peer_.epoch();
-  });
+    std::this_thread::sleep_for(config_.timers.heartbeat);
+  }
   if (to == config_.node) return *to;
-  for (const Instant limit = Clock::now() + 10 * config_.timers.election; Clock::now() < limit;) {
+  for (const Instant limit = Clock::now() + patience; Clock::now() < limit;) {
     const auto primary =
         mailbox_.ask([&] { return peer_.epoch() > epoch ? peer_.primary(Clock::now()) : std::nullopt; });
     if (primary && to && primary != to) fail("ERR node {} became primary instead", *primary);
