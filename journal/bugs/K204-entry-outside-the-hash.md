@@ -24,7 +24,7 @@ Reads and listings through the node's port are compared with the shadow too, and
 
 A snapshot also fails if the hash changes while the position does not, or if a primary's table takes a put between two runs of writes.
 
-Two things remain. Old bytes pass once in four billion times, as any damage does, and K191's fix is still there for that. And local readers have no shadow, so they are served from old pages until a write meets those or the scrub does, within a minute. Whatever a local reader can see is shared memory, which can be put back together with the entry. Only a chain of checks up to the header would always show that, and each read would have to walk it while every write changes it.
+Two things remain. Old bytes pass once in four billion times, as any damage does, and K191's fix is still there for that. And local readers have no shadow, so they are served from old pages until a write meets those or the scrub does, within a minute. One attempt to give them the shadow failed, as told below. That is no proof that none can succeed.
 
 ## Test
 
@@ -40,4 +40,8 @@ As first built, the most writes a second fell from about 1.15 to 0.75 million. A
 
 ## Tries and wrong guesses
 
-These were weighed and not built. A sum over a whole scan would guard snapshots and no decision, and needs the terms of the entries that change meanwhile. Holding each answer until a standby's hash has agreed would catch a patch, and not a guard that passes wrongly. A shadow inside the file would come back with the pages.
+[The shadow was built as a System V segment](../../experiments/shadow-in-a-segment.patch), which has no file to put back, and which local readers attach. On a lab, a local read of old pages was then refused, where it gave the old value. But a reader in another IPC namespace, as in a container that mounts the tables' folder, could not open the table at all, and it works today. Nor could any reader while the node was stopped. Going on without the shadow would leave the bug for those readers, unseen. So it was not taken.
+
+Two other ways for local readers were not built. A shadow in a second file would come back with a copy of the folder. A chain of version numbers from each page up to the header would always show old pages, but every read would walk it while every write changes it, and the file would outgrow its promised size.
+
+These were weighed and not built either. A sum over a whole scan would guard snapshots and no decision, and needs the terms of the entries that change meanwhile. Holding each answer until a standby's hash has agreed would catch a patch, and not a guard that passes wrongly. A shadow inside the file would come back with the pages.

@@ -18,7 +18,8 @@ Both map the file, and a page past its end cannot be touched.
 The node empties the file, header first, and gives it its size back. It then finds its header damaged, and reloads.
 
 The kernel ends a process whose thread faults with `SIGBUS` blocked, whatever its handler, and many servers block every signal in their workers. So a thread's first read unblocks it.
-A thread that blocks it again after that still dies. Only a system call in every read could see that, and reads promise to make none. Nor can the truncation be prevented: only a file without a name can be sealed.
+
+A thread that blocks it again after that still dies, and no fix keeps the promises. A read promises to make no system call, so it must touch the mapping, and can neither see nor change its signal mask, which only the kernel holds. So the touch must not fault, and the file must be one that cannot shrink. Only a file without a name can be made so, and a table needs its name to be opened by other users and to outlast a clean stop.
 
 ## Test
 
@@ -32,3 +33,5 @@ A process that opens a `Reader` has a handler of `SIGBUS`. A thread's first read
 ## Tries and wrong guesses
 
 A first version let a start replace an empty file. `AnotherKindOfFileIsLeftAlone` forbids that, so it was taken out.
+
+Sealing was tried by itself. The kernel refuses to seal a named file of a tmpfs (`EPERM`). A sealed `memfd` does refuse the truncation, but cannot be linked into a folder (`EXDEV`). [K204](K204-entry-outside-the-hash.md#tries-and-wrong-guesses) shows what System V memory would cost.

@@ -7,10 +7,12 @@
 namespace tidecast {
 
 // Whether its bytes are all digits and signs that amounts have in Windows-1252, which is not UTF-8: the euro,
-// a curly apostrophe, a no-break space, the pound and the yen.
+// a curly apostrophe, a no-break space, the pound and the yen. Or each has a zero before it, as in big-endian
+// UTF-16.
 constexpr bool is_amount_in_code_page(std::int64_t number) {
   constexpr std::string_view kBytes = "0123456789 +-.,'\x80\x92\xa0\xa3\xa5";
-  for (int shift = 0; shift < 64; shift += 8)
+  const int width = (number & 0x00ff00ff00ff00ff) == 0 ? 16 : 8;
+  for (int shift = width - 8; shift < 64; shift += width)
     if (kBytes.find(static_cast<char>(number >> shift)) == std::string_view::npos) return false;
   return true;
 }

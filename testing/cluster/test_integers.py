@@ -44,6 +44,7 @@ def test_text_is_refused_with_its_reason_and_left_alone(lab):
 def test_python_and_the_server_agree_on_what_is_text(lab):
     edges = b"\x00\t\x0b ~\x7f\x80\xa0\xbf\xc1\xc2\xe0\xf0\xf4\xf5\xff"
     values = [bytes(some).rjust(8, b"0") for some in itertools.product(edges, repeat=3)]
+    values += [bytes([0, edge]) + "000".encode("utf-16-be") for edge in edges]
     values += [value[::-1] for value in values]
     client = lab.client()
     for value in values:

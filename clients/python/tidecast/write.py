@@ -12,12 +12,13 @@ Data = bytes | str  # Text is sent as UTF-8.
 
 _INT64 = struct.Struct("<q")
 # The server's rule: UTF-8 with no control character but tab, CR and LF. The last character may be cut short.
-# Or else an amount in Windows-1252.
+# Or else an amount in Windows-1252, or with a zero before each byte, as in big-endian UTF-16.
 _TEXT = re.compile(rb"""(?: [\t\n\r\x20-\x7e]
                           | [\xc2-\xdf] (?:[\x80-\xbf]|\Z)
                           | [\xe0-\xef] (?:[\x80-\xbf]|\Z){2}
                           | [\xf0-\xf4] (?:[\x80-\xbf]|\Z){3} )*
-                       | [0-9\x20+\-.,'\x80\x92\xa0\xa3\xa5]*""", re.VERBOSE)
+                       | [0-9\x20+\-.,'\x80\x92\xa0\xa3\xa5]*
+                       | (?:\x00 [0-9\x20+\-.,'\x80\x92\xa0\xa3\xa5])*""", re.VERBOSE)
 
 
 def encode_int64(number: int) -> bytes:
