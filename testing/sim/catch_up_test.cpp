@@ -196,6 +196,23 @@ TEST_F(Directed, AFollowerWithAWrongHashNeverCallsItProvenAndCountsItsTableOnce)
   EXPECT_EQ(process(1).peer().counters().hash_mismatches, 1U);
 }
 
+TEST_F(Directed, ACleanRestartDoesNotMakeAWrongHashAProvenOne) {
+  scenario.nodes = kVoters + 1;
+  start();
+  for (const NodeId node : {NodeId{1}, NodeId{kVoters}}) {
+    const Epoch epoch = log(node).applied().epoch;
+    const auto kept = count(Event::kept_table);
+    ASSERT_TRUE(process(node).make_stray_write());
+    cluster().stop(machine(node), kTimeout);
+    cluster().start(machine(node));
+    ASSERT_EQ(count(Event::kept_table), kept + 1);
+    const auto [sequence, hash] = log(node).proven();
+    EXPECT_EQ(cluster().oracle.find(epoch, sequence).fate.hash, hash);
+    run_until([&] { return process(node).peer().counters().hash_mismatches > 0; });
+  }
+  trial->settle();
+}
+
 // An idle node's hash has agreed at its position already, and a primary goes on showing that one.
 TEST_F(Directed, ACopyOfATableWithAnEntryOutsideItsHashDoesNotEnd) {
   start();

@@ -88,7 +88,7 @@ log::Recovered Folder::recover(table::Table& table, log::Ring& ring,
   for (Bytes rest = log_from(applied.position); const auto record = log::take_record(rest);)
     replay.add(*record);
   log::Recovered recovered = replay.finish(standing_promise());
-  recovered.was_kept = resumes;
+  if (resumes) recovered.kept_proof = kept->proven;
   return recovered;
 }
 

@@ -80,7 +80,7 @@ log::Recovered replay(const Folder& folder, Contents& contents, table::Table& ta
   Replay replay(table, ring, start, folder.path().string(), misfits);
   contents.for_each_record(start.position, [&](const log::Record& record) { replay.add(record); });
   log::Recovered recovered = replay.finish(contents.promise);
-  recovered.was_kept = resumes;
+  if (resumes) recovered.kept_proof = kept->proven;
   return recovered;
 }
 

@@ -20,11 +20,18 @@ struct Promise {
   bool operator==(const Promise&) const = default;
 };
 
+// A table's hash, after that write.
+struct Hashed {
+  Sequence sequence;
+  std::uint64_t hash = 0;
+};
+
 // Where a node stood when it stopped cleanly. Its table, left in place, holds the state at `applied`.
 struct Kept {
   ClusterId cluster;
   Point applied;
-  Point end;  // Of its log.
+  Point end;      // Of its log.
+  Hashed proven;  // The last that was known to be right.
 };
 
 // What a start found. The table holds the state at `applied`, and the ring holds the whole records
@@ -33,12 +40,13 @@ struct Recovered {
   Promise promise;
   Point applied;
   Position end;
-  bool was_kept = false;  // The table comes from the last run, and not from the disk.
+  // Kept::proven, if the table comes from the last run and not from the disk.
+  std::optional<Hashed> kept_proof;
 
   // For a plain replica.
   static Recovered without_disk(const std::optional<Kept>& kept) {
     if (!kept) return {};
-    return {{.cluster = kept->cluster}, kept->applied, kept->applied.position, true};
+    return {{.cluster = kept->cluster}, kept->applied, kept->applied.position, kept->proven};
   }
 };
 

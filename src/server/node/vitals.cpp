@@ -95,9 +95,7 @@ void Vitals::take(Instant now, replication::Peer& peer, const Machine& machine, 
   once_bytes = table.once_bytes();
   state_hash.reset();
   if (peer.table_is_whole() && report.condition != table::Condition::damaged) {
-    // Once a standby has agreed with a primary's opening, the sequencer keeps its hash right.
-    const bool is_right =
-        peer.is_primary() && peer.agreed().right_at > log.end().history.entries().back().position;
+    const bool is_right = peer.leads_with_right_hash();
     state_hash = {is_right ? log.applied().sequence : log.proven().sequence,
                   is_right ? table.hash() : log.proven().hash};
   }
