@@ -73,24 +73,22 @@ Contents::Contents(const Folder& folder, const PromiseFile& file, std::optional<
 }
 
 wal::Survey Contents::survey(const Folder& folder, std::optional<Position> known_end, bool salvages) {
-  const std::uint64_t end = end_number(folder, manifest, checkpoint);
+  std::uint64_t first = checkpoint.first_segment, end = end_number(folder, manifest, checkpoint);
   try {
-    return wal::survey(folder.path(), checkpoint.first_segment, known_end, end);
+    return wal::survey(folder.path(), first, known_end, end);
   } catch (const wal::Damage& damage) {
     if (!salvages) throw;
-    const std::optional<wal::Segment> oldest = wal::oldest_in_unbroken_run(folder.path(), end);
-    if (!oldest || oldest->number <= checkpoint.first_segment ||
-        oldest->start > checkpoint.log_start().position)
-      throw;
     old_damage = damage;
-    return wal::survey(folder.path(), oldest->number, known_end, end);
   }
+  if (manifest.folder_id != 0 && !manifest.is_remaking(first))
+    end = wal::first_damaged_spare(folder.path(), manifest.log.segment).value_or(end);
+  const std::optional<wal::Segment> oldest = wal::oldest_in_unbroken_run(folder.path(), end);
+  if (oldest && oldest->start <= checkpoint.log_start().position) first = std::max(first, oldest->number);
+  return wal::survey(folder.path(), first, known_end, end);
 }
 
 void Contents::tell_of_old_damage() const {
-  if (!old_damage) return;
-  say("{}. The checkpoint does not need it, so the log is taken from {} on.\n", old_damage->what(),
-      wal::segment_name(log.segments.front().number));
+  if (old_damage) say("{}. This folder's state does not need it, so it is passed over.\n", old_damage->what());
 }
 
 void Contents::expect_newest_segment(const Folder& folder) const {

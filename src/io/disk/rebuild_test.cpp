@@ -146,6 +146,30 @@ TEST_F(RebuildTest, NoLossOfASegmentThatTheCheckpointHasPassedBlocksASurvivor) {
   }
 }
 
+TEST_F(RebuildTest, NoDamagedSpareBlocksASurvivor) {
+  const std::uint64_t spare = wal::survey(old, 0).next_number;
+  for (const std::uint64_t number : {spare, spare + 1})
+    std::ofstream(wal::segment_path(old, number)) << std::string(wal::kBlock, 'x');
+  options.log = old;
+  EXPECT_THAT(error_of([&] { facts(old); }), HasSubstr(wal::segment_name(spare)));
+  expect_rebuilt(options.folder, restore(options), Sequence{11});
+  expect_rebuilt(old, recover_accepting_loss(old), Sequence{11});
+}
+
+TEST_F(RebuildTest, DamageToTheCheckpointsLastWriteInTheLogBlocksNoRestore) {
+  {
+    Voter voter({.folder = old, .checkpoint_after = 1});
+    voter.acknowledge(log);
+    voter.until([&] { return voter.disk.statistics().checkpoints > 0; });
+  }
+  log.write(1, 100);
+  Voter({.folder = old}).sync(log);
+  flip_byte(wal::segment_path(old, 1), wal::kBlock + 100);
+  options.log = old;
+  options.backup = old / "checkpoint";
+  expect_rebuilt(options.folder, restore(options), Sequence{12});
+}
+
 TEST_F(RebuildTest, AnArchiveThatHasLostItsLastBatchIsUsedOnlyUpToANumberBeforeIt) {
   options.log = scratch / "archive";
   const Position first = log.end().position;

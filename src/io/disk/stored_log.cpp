@@ -22,6 +22,14 @@ void visit_from(wal::Catalog& catalog, Position from, const std::function<bool(c
   }
 }
 
+bool is_readable(wal::Catalog& catalog, Position from, Position to) try {
+  for (LogReader reader(catalog, from, to); !reader.next().empty();) {
+  }
+  return true;
+} catch (const wal::Damage&) {
+  return false;
+}
+
 bool shows(const std::optional<table::Entry>& entry, const writes::Change& change) {
   if (change.kind == writes::ChangeKind::remove) return !entry;
   const std::size_t offset = change.kind == writes::ChangeKind::patch ? change.offset : 0;
@@ -103,8 +111,13 @@ std::string StoredLog::describe_end() const {
 }
 
 void StoredLog::for_each_record(Sequence from, const std::function<bool(const log::Record&)>& visit) {
-  const std::optional<Position> start = wal::find_position(*catalog_, from.next());
+  std::optional<Position> start = wal::find_position(*catalog_, from.next());
   if (!start) fail("the log in {} starts at write {}, after {}", name(), first().value, from.next().value);
+  if (voter_) {
+    const log::Point& needed = voter_->checkpoint.log_start();
+    if (needed.sequence == from && *start < needed.position && !is_readable(*catalog_, *start, needed.position))
+      start = needed.position;
+  }
   visit_from(*catalog_, *start,
              [&](const log::Record& record) { return record.header.last() < from || visit(record); });
 }

@@ -50,6 +50,9 @@ Survey survey(const std::filesystem::path& folder, std::uint64_t first_number,
 // Goes back from the newest segment before `end_number`, as far as none is missing, blank or fails to open.
 std::optional<Segment> oldest_in_unbroken_run(const std::filesystem::path& folder, std::uint64_t end_number);
 
+// The first segment after `newest` that fails to open, unless a later one has been written to.
+std::optional<std::uint64_t> first_damaged_spare(const std::filesystem::path& folder, std::uint64_t newest);
+
 // In order.
 std::vector<std::uint64_t> segment_numbers(const std::filesystem::path& folder);
 
