@@ -88,7 +88,8 @@ wal::Survey Contents::survey(const Folder& folder, std::optional<Position> known
 }
 
 void Contents::tell_of_old_damage() const {
-  if (old_damage) say("{}. This folder's state does not need it, so it is passed over.\n", old_damage->what());
+  if (old_damage)
+    say("{}. This folder's state does not need it, so it is passed over.\n", old_damage->what());
 }
 
 void Contents::expect_newest_segment(const Folder& folder) const {

@@ -159,7 +159,8 @@ TEST_F(RebuildTest, NoDamagedSpareBlocksASurvivor) {
 TEST_F(RebuildTest, DamageToTheCheckpointsLastWriteInTheLogBlocksNoRestore) {
   {
     Voter voter({.folder = old, .checkpoint_after = 1});
-    voter.acknowledge(log);
+    voter.apply();
+    voter.disk.set_acknowledged(voter.end);
     voter.until([&] { return voter.disk.statistics().checkpoints > 0; });
   }
   log.write(1, 100);

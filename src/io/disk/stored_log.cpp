@@ -114,8 +114,9 @@ void StoredLog::for_each_record(Sequence from, const std::function<bool(const lo
   std::optional<Position> start = wal::find_position(*catalog_, from.next());
   if (!start) fail("the log in {} starts at write {}, after {}", name(), first().value, from.next().value);
   if (voter_) {
-    const log::Point& needed = voter_->checkpoint.log_start();
-    if (needed.sequence == from && *start < needed.position && !is_readable(*catalog_, *start, needed.position))
+    const log::Point needed = voter_->checkpoint.log_start();
+    if (needed.sequence == from && *start < needed.position &&
+        !is_readable(*catalog_, *start, needed.position))
       start = needed.position;
   }
   visit_from(*catalog_, *start,

@@ -124,12 +124,12 @@ std::optional<Segment> oldest_in_unbroken_run(const std::filesystem::path& folde
 std::optional<std::uint64_t> first_damaged_spare(const std::filesystem::path& folder, std::uint64_t newest) {
   std::optional<std::uint64_t> damaged;
   for (const std::uint64_t number : segment_numbers(folder)) try {
-    if (number <= newest) continue;
-    SegmentReader reader(segment_path(folder, number));
-    if (read_start(reader) && damaged) return std::nullopt;
-  } catch (const Damage&) {
-    damaged = damaged.value_or(number);
-  }
+      if (number <= newest) continue;
+      SegmentReader reader(segment_path(folder, number));
+      if (read_start(reader) && damaged) return std::nullopt;
+    } catch (const Damage&) {
+      damaged = damaged.value_or(number);
+    }
   return damaged;
 }
 
