@@ -215,6 +215,22 @@ def test_it_leaves_a_standby_whose_disk_lags(start_lab, tmp_path):
     lab.run("disk", standby, "--sync-delay", 0)
 
 
+@pytest.mark.parametrize("fault", ["partition", "pause"])
+def test_it_leaves_a_silent_standby_for_the_primary(start_lab, tmp_path, fault):
+    """The next standby may be as silent, and the voters trim their logs meanwhile."""
+    lab = start_lab(5, settings=STEADY)
+    primary = lab.primary()
+    standby = (primary + 1) % 5
+    lab.converge(deposit(lab, [0])[-1])
+    with Load(Cluster(lab), rate=200) as load, Archiver(lab, tmp_path / "archive", server=standby) as archiver:
+        archiver.reach(1)
+        lab.run(fault, standby)
+        load.await_writes(100)
+        archiver.reach(load.numbers[-1])
+        assert "runs LOG" in lab.log(primary)
+        lab.run(*(["heal"] if fault == "partition" else ["resume", standby]))
+
+
 def test_it_resumes_while_the_server_that_it_names_is_down(lab, tmp_path):
     standby = (lab.primary() + 1) % 5
     with Archiver(lab, tmp_path / "archive", server=standby) as archiver:

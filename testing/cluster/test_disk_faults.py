@@ -327,6 +327,25 @@ def test_a_paused_log_makes_room_for_a_table_that_has_grown(long_log):
     assert_voter_4_confirms(lab)
 
 
+@NEEDS_ROOT
+@pytest.mark.parametrize("checkpoint_after", ["2MiB", pytest.param("60MiB", marks=open_bug("K260"))])
+def test_a_folder_is_made_again_though_its_old_log_has_the_room(new_lab, tmp_path, checkpoint_after):
+    """With 60 MiB it has taken no checkpoint, so a start needs all of that log."""
+    lab = new_lab()
+    with loop_disk(tmp_path / "disk.img", lab.dir / "node-4" / "data", "200M") as disk:
+        lab.up(4, "--machine-faults", memory="64MiB",
+               settings={**STEADY, "storage.checkpoint_after": checkpoint_after})
+        lab.converge(write_some(lab, 550, 100_000, keys=150))
+        eventually(lambda: checkpoint_after == "60MiB" or int(lab.info(4)["checkpoints"]) > 1)
+        lab.run("disk", 4, "--sync-delay", "2s")
+        (disk.folder / "promise").unlink()
+        eventually(lambda: "made its folder again" in lab.log(4))
+        eventually(lambda: occupy(disk.folder / "ballast", shutil.disk_usage(disk.folder).free - 4 * MIB))
+        lab.run("disk", 4, "--sync-delay", 0)
+        eventually(lambda: "made again" in lab.log(4) or lab.log(4).count("checkpoint.tmp: No space") > 5)
+        assert "made again" in lab.log(4)
+
+
 def test_a_full_disk_moves_the_primary_and_its_voter_carries_on_once_there_is_room(own_disk):
     lab, folder = own_disk
     fill_up(folder)

@@ -119,9 +119,9 @@ BulkStream::BulkStream(Connection& connection, Connection::Words command) : conn
   connection_.send();
 }
 
-Bytes BulkStream::next() {
+Bytes BulkStream::next(const std::function<Duration(Duration)>& on_silence) {
   while (left_.empty() && !ended_) {
-    const Reply& reply = connection_.receive();
+    const Reply& reply = connection_.receive(on_silence);
     reject_error(reply);
     ended_ = reply.type != Reply::Type::bulk;
     if (!ended_) left_ = to_bytes(reply.text);

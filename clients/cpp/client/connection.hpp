@@ -95,7 +95,11 @@ class BulkStream {
   BulkStream(Connection& connection, Connection::Words command);
 
   // Whatever comes next, valid until the next call. Empty at the end.
-  Bytes next();
+  Bytes next() {
+    return next([](Duration) { return Duration::max(); });
+  }
+  // As Connection::receive().
+  Bytes next(const std::function<Duration(Duration)>& on_silence);
   // Fills all the bytes, or throws.
   void read(MutableBytes bytes);
   // Valid while this stream is.

@@ -13,10 +13,12 @@ namespace {
 
 constexpr Duration kElectionWait = 2s;
 constexpr Duration kPatience = 30s;   // While no voter gives the next write.
+constexpr Duration kMostSilence = 1s;
 constexpr Duration kMostLag = 250ms;  // The voters keep only a second or two of their log at full rate.
 
 // A voter that is cut off cannot be told from an idle cluster, so a silent one is left for the next. So is a
-// standby that keeps the tail waiting while the primary goes ahead.
+// standby that keeps the tail waiting while the primary goes ahead. The other standbys may be no better, and the
+// voters trim their logs meanwhile, so the primary is next.
 class Tail {
  public:
   Tail(Contacts& contacts, const TailOptions& options, const std::function<void(Bytes)>& take)
@@ -34,10 +36,12 @@ class Tail {
       Round round;
       // The primary comes last: it has the most to do, and only its log is sure to be complete.
       find_primary();
+      round.is_hurried = has_our_place(primary_info());
       const std::string primary = primary_ ? primary_->server() : "";
       std::vector<std::string> servers = contacts_->servers();
       std::ranges::partition(servers, [&](const std::string& server) { return server != primary; });
       for (const std::string& server : servers) {
+        if (round.was_held_back && server != primary) continue;
         take_({});
         const std::optional<std::int64_t> whole_before = read_from(server, server == primary, round);
         if (next_ > options_.until) return INT64_MAX;
@@ -78,6 +82,8 @@ class Tail {
     bool reached = false;             // Some log holds the next write, or will.
     std::optional<Sequence> oldest;   // In the logs that start too late.
     std::set<std::uint64_t> lacking;  // Their voters.
+    bool is_hurried = false;  // The primary could give the next write.
+    bool was_held_back = false;  // By another node.
     bool was_refused = false;
     bool has_stranger = false;  // Another cluster has a primary at these addresses.
     std::string trouble = "none that answers has it";
@@ -86,6 +92,10 @@ class Tail {
       oldest = std::min(oldest.value_or(start), start);
       lacking.insert(voter);
     }
+  };
+
+  struct HeldBack : client::ConnectionLost {
+    using ConnectionLost::ConnectionLost;
   };
 
   // A stretch of reading from one standby.
@@ -124,14 +134,23 @@ class Tail {
     const bool lags = next_ <= lap.goal && lap.waited > length / 2;
     const std::optional<client::Fields> primary = primary_info();
     lap = {.goal = Sequence{primary ? primary->number("applied_seq") : 0}};
-    return lags && primary && Sequence{primary->number("oldest_logged_seq")} <= next_;
+    return lags && has_our_place(primary);
+  }
+
+  bool has_our_place(const std::optional<client::Fields>& primary) const {
+    return primary && Sequence{primary->number("oldest_logged_seq")} <= next_;
   }
 
   // Nodes get new passwords and certificates one by one, so what one refuses another may take.
-  std::optional<client::Connection> connect(const std::string& server, Round& round) {
+  std::optional<client::Connection> connect(const std::string& server, bool is_primary, Round& round) {
+    const bool is_hurried = round.is_hurried && !is_primary;
+    const Instant began = Clock::now();
     try {
-      return contacts_->connect(server);
+      client::Connection voter = contacts_->connect(server, is_hurried ? kMostLag : kMostSilence);
+      voter.set_timeout(kMostSilence);
+      return voter;
     } catch (const client::ConnectionLost&) {
+      round.was_held_back |= is_hurried && Clock::now() - began >= kMostLag;
       throw;
     } catch (const Error& error) {
       if (!options_.endures) throw;
@@ -144,7 +163,7 @@ class Tail {
   // If it read the primary's log to the end, returns that node's time from before it did.
   std::optional<std::int64_t> read_from(const std::string& server, bool is_primary, Round& round) {
     try {
-      std::optional<client::Connection> voter = connect(server, round);
+      std::optional<client::Connection> voter = connect(server, is_primary, round);
       if (!voter) return std::nullopt;
       const client::Fields info = voter->info();
       if (info.number("node") >= kVoters) return std::nullopt;
@@ -168,6 +187,7 @@ class Tail {
       round.reached = had_reached;
       round.note_late_start(info.number("node"), std::max(oldest, next_.next()));
     } catch (const client::ConnectionLost& error) {
+      round.was_held_back |= dynamic_cast<const HeldBack*>(&error) != nullptr;
       round.trouble = error.what();
     } catch (const client::Rejected& refusal) {
       if (std::string_view(refusal.what()).starts_with("NOPERM")) {
@@ -209,10 +229,18 @@ class Tail {
                                                 : client::BulkStream(voter, {"LOG", from});
     Buffer held;
     Lap lap;
+    Instant asked;
+    // A standby that is cut off or frozen sends nothing, so this runs during a wait too.
+    const auto judge = [&](Duration) {
+      lap.waited += Clock::now() - asked;
+      if (!is_primary && holds_us_back(lap)) throw HeldBack("a standby's log lags");
+      asked = Clock::now();
+      return kMostLag / 4;
+    };
     while (next_ <= options_.until) {
-      if (!is_primary && holds_us_back(lap)) throw client::ConnectionLost("a standby's log lags");
-      const Instant asked = Clock::now();
-      const Bytes piece = stream.next();
+      asked = Clock::now();
+      judge({});
+      const Bytes piece = stream.next(judge);
       lap.waited += Clock::now() - asked;
       if (piece.empty()) break;
       was_served_ = true;

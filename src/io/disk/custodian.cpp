@@ -12,10 +12,11 @@ namespace {
 constexpr Duration kWatchInterval = 100ms;
 constexpr Duration kRetryInterval = 1s;
 
-template <class Predicate>
-void remove_segments(const wal::Directory& folder, Predicate is_unwanted) {
+// A start takes a gap for a loss, so they go from one end.
+template <class Order, class Predicate>
+void remove_segments(const wal::Directory& folder, Order order, Predicate is_unwanted) {
   std::vector<std::string> names = folder.names();
-  std::ranges::sort(names, std::greater{});  // A start takes a gap for a loss.
+  std::ranges::sort(names, order);
   for (const std::string& name : names) {
     if (const auto number = wal::segment_number(name); number && is_unwanted(*number)) folder.remove(name);
   }
@@ -80,6 +81,7 @@ void Custodian::run(const std::stop_token& stop, std::shared_ptr<Parts> parts) {
       promise_saves_ = parts->promise.saves();
       // The voter may have confirmed writes to these files, though their checkpoint has gone again.
       if (remake_ && has_its_checkpoint(*parts)) remake_.reset();
+      if (!remake_) old_ = parts->contents;
       const std::string cause = parts->failure.cause();
       if (!remake_) set_trouble(cause + ": this voter confirms no write until it has made its folder again");
       parts.reset();
@@ -126,6 +128,7 @@ void Custodian::look(Parts& parts, TailWatch& tail) {
     around_.progressed.ring();
   }
   if (remake_ && has_its_checkpoint(parts)) finish_remaking();
+  if (old_ && parts.checkpointer.room_bytes() < 0) trim_old_log();
 }
 
 std::shared_ptr<Parts> Custodian::make_blank() {
@@ -139,7 +142,7 @@ std::shared_ptr<Parts> Custodian::make_blank() {
   const Manifest manifest = !remake_ || has_remake_stood() ? successor_ : *remake_;
   remake_ = successor_ = manifest;
   // Those of a try that failed, and the old spares, whose room the new ones may need.
-  remove_segments(folder_.directory(),
+  remove_segments(folder_.directory(), std::greater{},
                   [&](std::uint64_t number) { return number > manifest.old_log.segment; });
 
   std::unique_lock lock(mutex_);
@@ -187,10 +190,29 @@ bool Custodian::has_remake_stood() const try {
   return false;
 }
 
+void Custodian::trim_old_log() {
+  const auto log = old_->catalog.summary();
+  Position needed = log.checkpoint;
+  try {
+    // With an older checkpoint, or with none, a start needs more, if the log has that much.
+    const Position start = read_checkpoint_label(folder_).log_start().position;
+    if (start >= log.start) needed = std::min(needed, start);
+  } catch (const wal::Damage&) {  // NOLINT(bugprone-empty-catch): a start refuses this folder.
+  }
+  std::uint64_t first = 0;
+  for (const wal::Catalog::Place& place : old_->catalog.places()) {
+    first = place.segment.number;
+    if (place.end > needed) break;
+  }
+  remove_segments(folder_.directory(), std::less{}, [&](std::uint64_t number) { return number < first; });
+  old_.reset();
+}
+
 void Custodian::finish_remaking() {
   const std::uint64_t first = remake_.value().remade_from;
-  remove_segments(folder_.directory(), [&](std::uint64_t number) { return number < first; });
+  remove_segments(folder_.directory(), std::greater{}, [&](std::uint64_t number) { return number < first; });
   remake_.reset();
+  old_.reset();
   set_trouble({});
   around_.options.warn(fmt::format("{} has been made again from memory", folder_.path().string()));
 }

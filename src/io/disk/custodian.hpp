@@ -6,7 +6,7 @@
 namespace tidecast::disk {
 
 // Owns a voter's Parts. On a thread of its own it watches their files, and replaces Parts that the node's
-// thread has given up with blank ones. It removes nothing old until the new files can stand alone.
+// thread has given up with blank ones. It removes nothing that a start needs until the new files can stand alone.
 class Custodian {
  public:
   Custodian(const Parts::Surroundings& around, std::shared_ptr<Parts> first);
@@ -42,6 +42,8 @@ class Custodian {
   bool has_others_promise() const;
   // Whether the checkpoint on disk is of the log that `remake_` begins.
   bool has_remake_stood() const;
+  // Gives the new checkpoint the room of the old segments that no start needs.
+  void trim_old_log();
   void finish_remaking();
   void set_trouble(const std::string& trouble, const std::string& obstacle = {});
   void pause(const std::stop_token& stop, Duration time);
@@ -53,6 +55,7 @@ class Custodian {
   const std::uint64_t folder_id_;
   std::optional<Manifest> remake_;   // Of the new files, until their checkpoint is in place.
   Manifest successor_;               // For files that would replace the last ones given up.
+  std::shared_ptr<const Contents> old_;  // Of the files that `remake_` replaces, until they are trimmed.
   std::uint64_t promise_saves_ = 0;  // Of those files. No copy of their promise may pass for a new one.
   std::set<std::string> touched_;    // And not yet checked.
 

@@ -121,6 +121,7 @@ void CatchUp::make_room(Instant now) try {
   const bool was_whole = is_whole();
   want_snapshot(table::Condition::loading);
   if (is_loading()) give_up(now, "this node's disk has no room for it");
+  if (!context_.log.wants_fold()) return;  // Without its tail it has matched the primary, and is being cut.
   const log::Point folded = context_.log.fold();
   if (!was_whole || !context_.log.rebase(folded)) return;
   cover<"catch-up: a table comes back from the ring after a fold">();
