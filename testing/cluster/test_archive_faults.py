@@ -222,7 +222,7 @@ def test_it_leaves_a_silent_standby_for_the_primary(start_lab, tmp_path, fault):
     primary = lab.primary()
     standby = (primary + 1) % 5
     lab.converge(deposit(lab, [0])[-1])
-    with Load(Cluster(lab), rate=200) as load, Archiver(lab, tmp_path / "archive", server=standby) as archiver:
+    with Load(Cluster(lab), rate=200) as load, Archiver(lab, tmp_path / "log", server=standby) as archiver:
         archiver.reach(1)
         lab.run(fault, standby)
         load.await_writes(100)

@@ -339,7 +339,7 @@ def test_a_folder_is_made_again_though_its_old_log_has_the_room(new_lab, tmp_pat
         eventually(lambda: checkpoint_after == "60MiB" or int(lab.info(4)["checkpoints"]) > 1)
         lab.run("disk", 4, "--sync-delay", "2s")
         (disk.folder / "promise").unlink()
-        eventually(lambda: "made its folder again" in lab.log(4))
+        eventually(lambda: any(disk.folder.glob("promise*")))  # By then its old spares have gone.
         eventually(lambda: occupy(disk.folder / "ballast", shutil.disk_usage(disk.folder).free - 4 * MIB))
         lab.run("disk", 4, "--sync-delay", 0)
         eventually(lambda: "made again" in lab.log(4) or lab.log(4).count("checkpoint.tmp: No space") > 5)
@@ -404,6 +404,20 @@ def test_a_passing_file_leaves_room_for_a_checkpoint_though_a_larger_one_stays(n
         (disk.folder / "ballast").unlink()
         lab.run("kill", names([node for node in range(4) if node != lab.primary()][:2]))
         lab.converge(eventually(lambda: write_some(lab, 100, 100_000)))
+
+
+@NEEDS_ROOT
+@open_bug("K264")
+def test_five_voters_start_though_one_has_no_room_for_a_checkpoint(new_lab, tmp_path):
+    lab = new_lab()
+    with loop_disk(tmp_path / "disk.img", lab.dir / "node-4" / "data", "200M") as disk:
+        lab.up(4, memory="64MiB", settings=STEADY)
+        lab.converge(write_some(lab, 300, 100_000, keys=300))
+        assert occupy(disk.folder / "ballast", shutil.disk_usage(disk.folder).free - 20 * MIB)
+        write_some(lab, 160, 100_000)
+        lab.run("kill", "all")
+        lab.run("start", "all")
+        eventually(lambda: lab.info(0)["serving"], 6)
 
 
 @NEEDS_ROOT

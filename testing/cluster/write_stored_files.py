@@ -36,6 +36,8 @@ def write_every_kind_of_record(lab, request):
 
 def write_files(lab, out):
     with Archiver(lab, out / "archive") as archiver:
+        lab.client().call("HANDOVER")  # So that the backup and the checkpoint hold a reign.
+        eventually(lambda: lab.client().call("PUT", "filler", ""))
         request = write_every_kind_of_record(lab, 0)
         lab.converge()
         tidecast("backup", "--server", lab.address(5), out / "backup")

@@ -12,13 +12,13 @@ namespace tidecast::bulk {
 namespace {
 
 constexpr Duration kElectionWait = 2s;
-constexpr Duration kPatience = 30s;   // While no voter gives the next write.
+constexpr Duration kPatience = 30s;  // While no voter gives the next write.
 constexpr Duration kMostSilence = 1s;
 constexpr Duration kMostLag = 250ms;  // The voters keep only a second or two of their log at full rate.
 
 // A voter that is cut off cannot be told from an idle cluster, so a silent one is left for the next. So is a
-// standby that keeps the tail waiting while the primary goes ahead. The other standbys may be no better, and the
-// voters trim their logs meanwhile, so the primary is next.
+// standby that keeps the tail waiting while the primary goes ahead. The other standbys may be no better, and
+// the voters trim their logs meanwhile, so the primary is next.
 class Tail {
  public:
   Tail(Contacts& contacts, const TailOptions& options, const std::function<void(Bytes)>& take)
@@ -82,8 +82,8 @@ class Tail {
     bool reached = false;             // Some log holds the next write, or will.
     std::optional<Sequence> oldest;   // In the logs that start too late.
     std::set<std::uint64_t> lacking;  // Their voters.
-    bool is_hurried = false;  // The primary could give the next write.
-    bool was_held_back = false;  // By another node.
+    bool is_hurried = false;          // The primary could give the next write.
+    bool was_held_back = false;       // By another node.
     bool was_refused = false;
     bool has_stranger = false;  // Another cluster has a primary at these addresses.
     std::string trouble = "none that answers has it";

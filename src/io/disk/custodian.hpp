@@ -6,7 +6,8 @@
 namespace tidecast::disk {
 
 // Owns a voter's Parts. On a thread of its own it watches their files, and replaces Parts that the node's
-// thread has given up with blank ones. It removes nothing that a start needs until the new files can stand alone.
+// thread has given up with blank ones. It removes nothing that a start needs until the new files can stand
+// alone.
 class Custodian {
  public:
   Custodian(const Parts::Surroundings& around, std::shared_ptr<Parts> first);
@@ -53,11 +54,11 @@ class Custodian {
   // Its own thread only.
   Folder folder_;
   const std::uint64_t folder_id_;
-  std::optional<Manifest> remake_;   // Of the new files, until their checkpoint is in place.
-  Manifest successor_;               // For files that would replace the last ones given up.
+  std::optional<Manifest> remake_;       // Of the new files, until their checkpoint is in place.
+  Manifest successor_;                   // For files that would replace the last ones given up.
   std::shared_ptr<const Contents> old_;  // Of the files that `remake_` replaces, until they are trimmed.
-  std::uint64_t promise_saves_ = 0;  // Of those files. No copy of their promise may pass for a new one.
-  std::set<std::string> touched_;    // And not yet checked.
+  std::uint64_t promise_saves_ = 0;      // Of those files. No copy of their promise may pass for a new one.
+  std::set<std::string> touched_;        // And not yet checked.
 
   std::atomic<std::uint64_t> free_bytes_{0};
   std::atomic<bool> is_blind_{false};
