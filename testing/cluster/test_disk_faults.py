@@ -411,10 +411,10 @@ def test_a_passing_file_leaves_room_for_a_checkpoint_though_a_larger_one_stays(n
 def test_five_voters_start_though_one_has_no_room_for_a_checkpoint(new_lab, tmp_path):
     lab = new_lab()
     with loop_disk(tmp_path / "disk.img", lab.dir / "node-4" / "data", "200M") as disk:
-        lab.up(4, memory="64MiB", settings=STEADY)
+        lab.up(4, memory="64MiB", settings={**STEADY, "storage.checkpoint_after": "2MiB"})
         lab.converge(write_some(lab, 300, 100_000, keys=300))
-        assert occupy(disk.folder / "ballast", shutil.disk_usage(disk.folder).free - 20 * MIB)
-        write_some(lab, 160, 100_000)
+        assert occupy(disk.folder / "ballast", shutil.disk_usage(disk.folder).free - 10 * MIB)
+        write_some(lab, 200, 100_000)
         lab.run("kill", "all")
         lab.run("start", "all")
         eventually(lambda: lab.info(0)["serving"], 6)
