@@ -56,7 +56,8 @@ std::vector<std::string> complaints_of(const Survey& survey, const NodeStatus& n
                        : std::vector<std::string>{};
   std::vector<std::string> found = node.troubles;
   if (node.sync_ms >= kStalledMs)
-    found.push_back(fmt::format("its disk takes {} ms over a sync, or has no room for its log", node.sync_ms));
+    found.push_back(
+        fmt::format("its disk takes {} ms over a sync, or has no room for its log", node.sync_ms));
   if (has_primary && node.missed_permille >= kOftenLatePermille)
     found.emplace_back("late in reaching the other voters, so short of CPU or on a slow or lossy link");
   const NodeStatus* primary = survey.primary ? survey.find(*survey.primary) : nullptr;
