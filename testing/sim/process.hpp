@@ -95,10 +95,7 @@ class Process final : public Port, public replication::Host {
   bool sync_snapshot() override;
   void on_applied(Bytes records) override;
   void complete(replication::Report& report) override;
-  // In 2027. Its timeouts are far shorter than real ones, so the calendar runs fast.
-  std::int64_t unix_ns() override {
-    return 1'800'000'000'000'000'000 + 2000 * world_.now().time_since_epoch().count();
-  }
+  std::int64_t unix_ns() override;
   void note(Level level, std::string_view text) override;
 
   // One that missed a rise of the capacity exits, and starts again with its new settings. So does one that
