@@ -208,6 +208,14 @@ TEST_F(Flow, WritersMakeRoomForOneThatAsksUnlessItIsAnOutlier) {
   EXPECT_NEAR(run_beside_busy_ones({}), 20e6, 0.3e6);
 }
 
+TEST_F(Flow, WritersMakeRoomThoughThePaceHoldsThemBackOnlyAThirdOfTheTime) {
+  for (int count = 0; count < 402; count++) {
+    control.on_report(40, {.capacity = 150'000'000, .wants_room = 1});
+    run(1ms, 7, {.capacity = count % 6 < 2 ? 100'000'000U : 900'000'000U, .wait_us = kAimUs});
+  }
+  EXPECT_LE(statistics.pace, 100'000'000U);
+}
+
 TEST_F(Flow, ThreeStandbysAreManyAmongAnyNumberOfReplicas) {
   for (const NodeId standby : {1, 2}) control.on_report(standby, late(20'000'000));
   run(1ms);

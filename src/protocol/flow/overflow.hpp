@@ -24,6 +24,8 @@ class Overflow {
   void discard() { window_ = {}; }
   // The link has not been full for long.
   void forget() { most_delivered_ = 0; }
+  // Until then, or until the finding proves false.
+  bool was_full() const { return most_delivered_ > 0; }
 
  private:
   struct Window {
@@ -35,7 +37,6 @@ class Overflow {
     Duration time{};               // Of the rounds in which there were any.
   };
 
-  bool was_full() const { return most_delivered_ > 0; }
   std::optional<double> judge(const Window& window);
 
   Window window_;

@@ -63,7 +63,7 @@ class Pace {
 
   Instant round_began_{};
   std::uint64_t written_ = 0;  // In this round.
-  Duration overload_{};        // For how long writers have been held back, less the time since.
+  Duration overload_{};        // For how long writers have been held back, less a share of the rest.
   Meter held_;                 // What they wrote lately, while no room was made.
   bool is_making_room_ = false;
 };

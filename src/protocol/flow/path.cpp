@@ -42,9 +42,12 @@ void Path::end_round(Duration round, Duration length, bool has_time) {
     queue_.reset();
     overflow_.discard();
   }
+  const bool was_full = overflow_.was_full();
   if (const auto delivered = overflow_.end_round(length)) {
     on_full(kShallowShare * *delivered);
     rise_ = 0;  // It took many frames to find, and as many would be lost before it was found again.
+  } else if (was_full && !overflow_.was_full()) {
+    capacity_.reset();
   }
   // Most of a round will do, since the meter leaves out one step.
   if (!queue_ || queue_->delivered.seconds() < to_seconds(round * 3 / 4)) return;
