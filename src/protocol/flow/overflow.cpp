@@ -35,9 +35,12 @@ std::optional<double> Overflow::judge(const Window& window) {
   const bool has_queued = window.waited > kLeastQueue * to_seconds(window.time);
   const bool is_lossy = share < usual_share_ * (was_full() ? kOverflowingShare : kCollapsedShare);
   usual_share_ += std::max((share - usual_share_) / 4, (1 - usual_share_) / kCableMemory);
-  if (!is_lossy || !has_queued) return std::nullopt;
-  most_delivered_ = std::max(most_delivered_, delivered);
-  if (delivered > kLeastShare * most_delivered_) return delivered;
+  if (!is_lossy) return std::nullopt;
+  if (delivered > kLeastShare * most_delivered_) {
+    if (!has_queued) return std::nullopt;
+    most_delivered_ = std::max(most_delivered_, delivered);
+    return delivered;
+  }
   cover<"flow: a lower load is lost as well">();
   usual_share_ = share;
   if (share < kLeastShare) forget();  // So much loss varies by more than kOverflowingShare allows.
