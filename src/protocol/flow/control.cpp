@@ -12,7 +12,6 @@ Control::Control(const Timing& timing, Statistics& statistics, Instant now)
       statistics_(statistics),
       last_asked_(now),
       pace_(timing),
-      relief_(timing),
       reserve_(timing.staleness),
       round_began_(now) {
   space_frames({});
@@ -27,11 +26,6 @@ Wait Control::admit(Instant now, const Demand& demand) {
   return statistics_.waiting = judge(now, demand);
 }
 
-std::optional<double> Control::write_rate() const {
-  const auto pace = pace_.bytes_per_second(), relief = relief_.bytes_per_second();
-  return pace && relief ? std::min(pace, relief) : std::max(pace, relief);
-}
-
 Wait Control::judge(Instant now, const Demand& demand) {
   if (demand.is_opening) return Wait::opening;
   if (demand.is_handing_over) return Wait::handover;
@@ -43,12 +37,11 @@ Wait Control::judge(Instant now, const Demand& demand) {
   if (wait == Wait::none || !demand.is_sparse || demand.most_bytes > kSmallWrite || !reserve_.allows(now))
     return wait;
   cover<"flow: an idle connection passes the pace">();
-  reserve_.spend(now, time_for(demand.most_bytes, kReserve * write_rate().value()));
+  reserve_.spend(now, time_for(demand.most_bytes, kReserve * pace_.bytes_per_second().value()));
   return Wait::none;
 }
 
 Wait Control::judge_by_pace(Instant now, const Demand& demand) {
-  if (!relief_.admits(now)) return Wait::replicas;
   const auto rate = pace_.bytes_per_second();
   if (!rate) return Wait::none;
   // What piles up behind a stall of the standbys reaches the replicas all at once. It is not held back for
@@ -63,10 +56,7 @@ Wait Control::judge_by_pace(Instant now, const Demand& demand) {
   return Wait::replicas;
 }
 
-void Control::on_written(Instant now, std::uint64_t bytes) {
-  pace_.on_written(now, bytes);
-  relief_.on_written(now, bytes);
-}
+void Control::on_written(Instant now, std::uint64_t bytes) { pace_.on_written(now, bytes); }
 
 Instant Control::next_frame(Instant last_frame, Cargo cargo) const {
   Duration wait = statistics_.gap;
@@ -88,12 +78,11 @@ void Control::poll(Instant now) {
   pace_.end_round(now, is_paced, summary, advice_.plain_replicas);
   // With a higher pace, writers would take what repairs cannot, and the replicas might never gain.
   if (summary.many_are_behind) pace_.limit_to(now, timing_.repair_rate / kCrowdRepairShare);
+  statistics_.pace = static_cast<std::uint64_t>(pace_.bytes_per_second().value_or(0));
   // Writers should not wait while frames cost more than they must. Nor should confirmations, whose queue no
   // follower can see.
   const bool are_confirmations_late = std::exchange(confirm_delay_, {}) > 2 * timing_.late();
   space_frames(is_paced || are_confirmations_late ? timing_.widest_gap() : summary.gap);
-  relief_.end_round(now, now - round_began_, advice_.plain_replicas);
-  statistics_.pace = static_cast<std::uint64_t>(write_rate().value_or(0));
   if (summary.many_are_behind) cover<"flow: many replicas are far behind">();
   advice_.many_are_behind = summary.many_are_behind;
   round_began_ = now;

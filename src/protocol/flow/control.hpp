@@ -2,7 +2,6 @@
 
 #include "flow/messages.hpp"
 #include "flow/pace.hpp"
-#include "flow/relief.hpp"
 #include "flow/reports.hpp"
 #include "flow/statistics.hpp"
 
@@ -40,9 +39,6 @@ class Control {
   void on_written(Instant now, std::uint64_t bytes);
   // When the next frame may leave, if it is not full. A full one leaves at once.
   Instant next_frame(Instant last_frame, Cargo cargo) const;
-  void on_nack(NodeId node) { relief_.on_nack(node); }
-  // Of any repair.
-  void on_resent(std::uint64_t bytes) { relief_.on_repaired(bytes); }
   bool may_repair(Instant now) { return pace_.allows_repair(now); }
   // Of a broadcast, which costs every replica as much as new writes do. While many are behind, also of a
   // unicast, which takes a broadcast's turn. A commit waits for an urgent one.
@@ -53,7 +49,7 @@ class Control {
   }
 
   // Enough standbys have confirmed a newer frame, this long after it left.
-  void on_confirmed(Duration delay) { relief_.on_confirmed(confirm_delay_ = delay); }
+  void on_confirmed(Duration delay) { confirm_delay_ = delay; }
   void on_report(NodeId node, const Report& report);
   void set_plain_replicas(std::size_t count) { advice_.plain_replicas = static_cast<std::uint16_t>(count); }
   const Advice& advice() const { return advice_; }
@@ -61,13 +57,10 @@ class Control {
   void poll(Instant now);
   // When a write that waits may be admitted, if only time is wanting.
   Instant next_wakeup() const {
-    return statistics_.waiting == Wait::replicas ? std::max(pace_.free_at(), relief_.free_at())
-                                                 : Instant::max();
+    return statistics_.waiting == Wait::replicas ? pace_.free_at() : Instant::max();
   }
 
  private:
-  // The lower of the two limits on writes, if there is one.
-  std::optional<double> write_rate() const;
   Wait judge(Instant now, const Demand& demand);
   Wait judge_by_pace(Instant now, const Demand& demand);
   void space_frames(Duration needed);
@@ -78,7 +71,6 @@ class Control {
   Advice advice_;
 
   Pace pace_;
-  Relief relief_;
   Budget reserve_;  // By which small writes on idle connections may overdraw the pace.
   Reports reports_;
   Instant round_began_;

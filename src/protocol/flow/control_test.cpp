@@ -92,27 +92,6 @@ TEST_F(Flow, LateConfirmationsSpaceFramesAndDelayNoWrite) {
   EXPECT_EQ(statistics.gap, kTiming.frame_gap);
 }
 
-TEST_F(Flow, WritersWaitForRepairsOnlyWhileManyNodesKeepThePrimaryLateWithThem) {
-  // The bytes a second that are admitted at last, while `nodes` draw `repairs` for each byte.
-  const auto admitted = [&](NodeId nodes, double repairs, Duration delay) {
-    confirm_delay = delay;
-    double rate = 0;
-    for (int step = 0; step < 500; step++) {
-      for (NodeId node = 0; node < nodes; node++) control.on_nack(kVoters + node);
-      rate = run(100us);
-      control.on_resent(static_cast<std::uint64_t>(repairs * rate * 100e-6));
-    }
-    return run(500us);
-  };
-  EXPECT_DOUBLE_EQ(admitted(60, 2, 50us), 200e6);
-  EXPECT_DOUBLE_EQ(admitted(6, 2, 1ms), 200e6);
-  EXPECT_DOUBLE_EQ(admitted(60, 0.5, 1ms), 200e6);
-  EXPECT_LT(admitted(7, 2, 1ms), 20e6);
-  admitted(7, 2, 50us);
-  EXPECT_DOUBLE_EQ(admitted(7, 2, 50us), 200e6);
-  EXPECT_EQ(statistics.pace, 0U);
-}
-
 TEST_F(Flow, RepairsTakeMoreOfThePaceForACrowdAndAllOfItForACommit) {
   const auto repaired_share = [&](bool is_far_behind, bool is_urgent) {
     run(10ms, 7, {.capacity = 20'000'000, .wait_us = kAimUs, .is_far_behind = is_far_behind});

@@ -54,7 +54,6 @@ bool Broadcaster::send(Instant now, Position last_record, Position tail) {
     if (piece->to == kEveryone || flow_.advice().many_are_behind)
       flow_.on_repaired(now, piece->range.size(), piece->is_urgent);
     context_.counters.frames_retransmitted++;
-    flow_.on_resent(piece->range.size());
     if (piece->to != kEveryone) context_.directory[piece->to].frames_retransmitted++;
   }
   return frames > 0;
@@ -81,7 +80,6 @@ void Broadcaster::transmit(Instant now, NodeId to, frame::Kind kind, const repai
 void Broadcaster::on_nack(Instant now, NodeId node, const Nack& nack, Bytes ranges) {
   context_.counters.repair_requests_received++;
   context_.directory[node].repair_requests++;
-  flow_.on_nack(node);
   const Instant heard = stamper_.when(std::clamp(nack.heard, stamper_.at({}), stamper_.at(now)));
   for (std::size_t count = 0; count < repair::kMostRanges; count++) {
     const auto asked = take<repair::Range>(ranges);
