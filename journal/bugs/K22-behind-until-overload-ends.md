@@ -22,17 +22,18 @@ Catching up and slowing nobody cannot both hold when the log grows as fast as th
 |---|---|---|
 | It is passed over, as in 0.5.1 | Never slowed | Refuses until the overload ends, unless it has time to spare |
 | Any that is far behind in an overload gets room | A third less, even if it needed none | Catches up, unless its link is the limit |
-| **Only one that does not gain asks for room** | A third less, only then | Catches up, behind a full link too in most runs |
+| **Only one that does not gain asks for room** | A third less, only then | Catches up, behind a full link too |
 
 A follower measures its own gain (`flow::Chase`), also while it loads a snapshot. It asks if its backlog shrinks by under 4% of what is written, or too slowly for the live frames that it can keep. The primary then holds the pace at two thirds of the capacity that the overload showed. A follower that gains nothing by that asks for about 6% of the time.
 
 Behind a narrow link, a replica also sends NACKs for the live frames that it loses during a transfer.
 
-**Behind a full link it can still take long.** In one run of five on the final design, the replica had filled its large gap after 5.4 s, began a second transfer that stalled, and still refused at 8 s. That was not traced. It probably lost its room too early, since it stops asking as soon as it is near. Asking until it serves is the next thing to try.
+Behind full links, writers wait for the pace only in some rounds, since the links' figures keep rising past what they carry. It took waiting in half of them to count as an overload, so room came late, or came and went. A fifth is enough now.
 
 ## Test
 
-`test_a_paused_replica_catches_up_while_writers_fill_its_link` is still marked as one that may fail. In three traced runs, a replica that was paused for 2 s served after 3.5 to 4.5 s. `FullSize.APausedReplicaThatGainsByItselfTakesNothingFromAnOverload` fails if every such replica gets room.
+`test_a_paused_replica_catches_up_while_writers_fill_its_link` holds it on real links. In 12 traced runs, a replica that was paused for 2 s served after 2.5 to 4.1 s. Before the last change, 2 of 6 took over 7 s.
+`Flow.WritersMakeRoomThoughThePaceHoldsThemBackOnlyAThirdOfTheTime` holds that rule. `FullSize.APausedReplicaThatGainsByItselfTakesNothingFromAnOverload` fails if every such replica gets room.
 `FullSize.APausedReplicaCatchesUpWhileAnOverloadLasts` and `ALossyReplicaTakesNothingFromAnOverload` hold the rest.
 
 ## Cost
@@ -50,3 +51,5 @@ The first test paused a replica that was as fast as the rest, and passed without
 | The pace is a share of the reported capacities, averaged | That average was 11 to 36 MB/s for links of 10, so in most runs no room was made. |
 | Gain is measured by the bytes that are missing | Where CPU is the limit they swing with the ring, and a replica that was gaining asked for room. |
 | Room after 128 times `staleness` of overload | The kept frames nearly filled the ring first. It is now 32. |
+
+The slow runs were first put down to a replica that stops asking once it is near. A trace showed one that kept asking for 1.7 s while the primary saw no overload.

@@ -18,27 +18,17 @@ The rest was the NACKs. When 60 replicas each lose a tenth, every frame is asked
 
 One of a crowd repeats that it is far behind only in every third round.
 
-While new frames draw as many repairs, for many nodes, the primary sends each frame twice more without being asked, and leaves out a copy now and then (`repair::Copies`). Those frames were being sent anyway, and NACKs fall from 12 a millisecond to about 1. Copies take only what writes and repairs leave of the pace, so they do not fill a link that is known to be narrow.
+**The NACKs are still open.** A primary with next to no time to spare stays overloaded: at a slowdown of 60, 72 to 92% of reads are refused 300 ms after the stall. At 50 it recovers. Two fixes for this were built, and both were undone, since each caused a worse bug.
 
 The pace's debt is now owed in bytes. As a time, 1 MiB at the lowest pace held up all writers for 4 s, though the pace rose meanwhile.
 
 ## Test
 
-`StarvedPrimary.AllServeAgainThoughItHasNextToNoTimeToSpare` and `Flow.ALargeWriteAtTheLowestPaceHoldsUpNoneOnceThePaceHasRisen` fail without the fixes. A primary at a third of its speed now refuses nothing, so those scenarios go on to a twentieth of it.
-
-The simulator charges nothing for sending, which flatters copies. So they were also tried, with four seeds, in a build that charged as much for sending a frame as for reading one. These are the shares of reads refused 300 ms after the fault:
-
-| Slowdown | After a stall, before | Now | After the switch held frames, before | Now |
-|---|---|---|---|---|
-| 35 | None | None | 15 to 25% | None |
-| 45 | 50 to 82% | None | 56 to 73% | Under 1% |
-| 55 | 80 to 95% | None | 82 to 95% | 8 to 27% |
-
-In the one run of the last cell that was traced, the share was falling steadily as the writer's backlog drained.
+`StarvedPrimary.AllServeAgainThoughItHasLittleTimeToSpare` holds the recovery at 50, and `Flow.ALargeWriteAtTheLowestPaceHoldsUpNoneOnceThePaceHasRisen` fails without its fix. `AllServeAgainThoughItHasNextToNoTimeToSpare` is expected to fail.
 
 ## Cost
 
-Under such loss the network carries each frame up to three times, which is about what the repairs took. Copies go on for up to 512 frames after the loss has ended.
+None is known.
 
 ## Tries and wrong guesses
 
@@ -52,5 +42,9 @@ These are the shares that refused at a slowdown of 55, over two seeds, before th
 | NACKs spaced by four times the primary's delay, or by eight | 50 to 75% |
 | Reports spaced by the primary's delay, as NACKs are | 85 to 92%: a round was longer than that already |
 
-Copies first began after one window of eight frames. In 2 seeds of 32, a burst that was lost everywhere then drew more repairs than it had frames, so they now need two windows in a row.
-Copies also hid the loss from the `gaps` counter, which now counts a repair that arrives before its gap is seen.
+| Fix that was undone | What it gained | Why it went |
+|---|---|---|
+| While many nodes draw repairs, each frame is sent twice more, unasked | NACKs fell from 12 a millisecond to 1, and nothing was refused. | Three times the load fills links: [K234](K234-shallow-queue-never-recovers.md) and [K235](K235-copies-flood-healthy-replicas.md). |
+| While confirmations are late and repairs outnumber new frames, new writes are limited | Nothing was refused, with writers at a third to four fifths of their load. | It had to react to a sixteenth of `staleness`, or 6 to 26% were refused. Other delays are as large: [K262](K262-relief-never-lets-go.md). |
+
+The second might hold if it measured how long NACKs themselves wait at the primary, and gave up when a lower load does not shorten that.

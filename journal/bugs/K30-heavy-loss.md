@@ -18,13 +18,11 @@ The lossy voter forgot its donor's name when a transfer failed, and the log was 
 
 A node that has lately lost a beacon names no size until the primary has tried each eight times. A node that keeps losing frames tries the donors that it was named earlier, in turn.
 
-A repair that was lost twice came after the bound, which refused 5 to 20% of reads at 30% loss. The primary now [sends copies](K23-primary-stays-buried.md) of new frames and of repairs, and under 1% are refused in 199 seeds of 200, counting the moments before the copies begin. The other refused 1.2%, and was not traced.
-
-**Heavier loss still costs reads**, since there are at most two copies. At 50% loss, 12 seeds of 16 refused 57 to 82% and the rest under 5%. Without copies, 8 seeds refused 67 to 91%. Loss that begins just as a node's first trials arrive shrank the frames in 1 earlier run of 24, and nothing was changed for that. The 16% that an overload refused on real machines was not traced, though [K39](K39-scenarios-fail-on-other-seeds.md) found one cause of refusals in an overload.
+**Heavy loss still costs reads.** A repair that is lost comes again only after the bound. That refuses 5 to 20% of reads at 30% loss, and 67 to 91% at 50%. Loss that begins just as a node's first trials arrive shrank the frames in 1 earlier run of 24, and nothing was changed for that. The 16% that an overload refused on real machines was not traced, though [K39](K39-scenarios-fail-on-other-seeds.md) found one cause of refusals in an overload.
 
 ## Test
 
-`FullSize.AllServeSoonAfterThePrimaryIsKilledUnderLoadAndLoss`, `LossyVoter.FollowsAStandbysLogAndDoesNotKeepReloading` and `FullSize.HeavyLossAtEveryReplicaRefusesNextToNoRead` fail without the fixes. `FullSize.LosingHalfOfAllFramesRefusesNextToNoRead` is expected to fail.
+`FullSize.AllServeSoonAfterThePrimaryIsKilledUnderLoadAndLoss` and `LossyVoter.FollowsAStandbysLogAndDoesNotKeepReloading` fail without the fixes. `FullSize.HeavyLossAtEveryReplicaRefusesNextToNoRead` and `LosingHalfOfAllFramesRefusesNextToNoRead` are expected to fail.
 
 ## Cost
 
@@ -34,4 +32,4 @@ On a path that is both narrow and lossy, large writes wait 0.4 s after a change 
 
 The repairs in the bad runs were slivers, so they were first all broadcast, and then rounded to whole frames. Neither helped. A trace then showed that the slivers were whole frames of the smaller size. Falling back on only one earlier donor left 4 of 48 runs reloading, when both had paused their logs.
 
-Copies of new frames alone left 2 to 5% refused, since the repair of what all three copies had missed was lost as often as any frame. Adding the copies one at a time missed 1% in 3 seeds of 100.
+Sending every new frame and repair three times brought 30% loss under 1% of reads, and left 50% loss at 57 to 82% in most seeds. Copies of new frames alone left 2 to 5%. All copies were undone, since they filled links: [K234](K234-shallow-queue-never-recovers.md) and [K235](K235-copies-flood-healthy-replicas.md).

@@ -22,14 +22,14 @@ Eight scenarios each failed on a few seeds in 200. Any change to the protocol mo
 
 - Loss also counts while a replica has used over half of `staleness`. Under a loose bound, which repairs keep with ease, it still stays with repairs.
 - A standby applies a quarter of its backlog in a turn, from 4 to 16 KiB. Readers now have 690 µs to spare on average, and had 370 or more in each of 64 seeds.
-- The primary sends copies of frames, as K23 describes.
+- The third is open again as part of K23, whose fix was undone. It fails on about 1 seed in 13, such as seed 6, where 2.3% are refused against a limit of 2%.
 - Lifting a slowdown shortens the turn under way, and the donor holds its scan until the new epoch is applied.
 
 No limit or seed changed.
 
 ## Test
 
-`sim_k39_lossy` and `sim_k39_held` run seeds 3, 4 and 299, which failed before. The seed that had failed the third scenario no longer did, so `FullSize.FourTimesWhatIsHeldLeavesAQuarterOfTheBoundToSpare` holds the margin itself. It fails without the fix.
+`sim_k39_lossy` and `sim_k39_held` run seeds 3, 4 and 299, which failed before. Seed 299 passes by chance, and not by a fix. The seed that had failed the third scenario no longer did, so `FullSize.FourTimesWhatIsHeldLeavesAQuarterOfTheBoundToSpare` holds the margin itself. It fails without the fix.
 
 ## Cost
 

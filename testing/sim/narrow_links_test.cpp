@@ -1,6 +1,7 @@
 // Replicas behind switch ports that have a rate and a queue, under steady writes of one frame each.
 #include <gtest/gtest.h>
 
+#include "base/test_open_bug.hpp"
 #include "sim/steady_writer.hpp"
 #include "sim/test_seed.hpp"
 
@@ -93,6 +94,12 @@ TEST_F(NarrowLinks, AnOverloadOfAShallowQueueSlowsWritersAndNotReaders) {
   const Phase phase = run(2, 2s);
   EXPECT_LT(phase.refusing, 0.02);
   EXPECT_GT(phase.written, 0.6);
+}
+
+TEST_F(NarrowLinks, TheStartOfAnOverloadOfAShallowQueueRefusesNextToNoRead) {
+  narrow(nodes(kVoters, kNodes), 20'000);
+  const Phase phase = run(2, 500ms);
+  expect_open_bug("K241", [&] { EXPECT_LT(phase.refusing, 0.02); });
 }
 
 TEST_F(NarrowLinks, LossAtOthersDoesNotFillAHealthyLink) {

@@ -64,7 +64,8 @@ std::optional<double> Pace::law(std::span<Load> loads, std::size_t plain_replica
 void Pace::measure_overload(Instant now, bool was_reached) {
   const Duration round = std::min(now - std::exchange(round_began_, now), timing_.patience());
   const std::uint64_t written = std::exchange(written_, 0);
-  overload_ = std::clamp(overload_ + (was_reached ? round : -round / kOverloadMemory), {}, 2 * timing_.patience());
+  overload_ =
+      std::clamp(overload_ + (was_reached ? round : -round / kOverloadMemory), {}, 2 * timing_.patience());
   if (is_making_room_ || !rate_) return;
   held_.fade(std::exp(-to_seconds(round) / to_seconds(timing_.patience())));
   held_.add(round, written);

@@ -1,0 +1,39 @@
+# K241: Repairs alone collapsed a link with a very shallow queue
+
+## Found by
+
+The outside check of 0.6.0, on flow control.
+
+## How it showed
+
+With a queue of two frames before each replica, reads were refused for as long as the 6 s watched after a short overload. Several frames were sent again for each new one, and no writer was slowed.
+
+## Cause
+
+A link counted as full only while frames were late, and such a queue drops them first. So no pace was set, and the repairs overflowed the queue again.
+
+## Fix
+
+`flow::Overflow` finds a link full when half of the new frames are lost while the rest queue. The replica reports four fifths of what the link delivered, and the usual law sets the pace. If a much lower load is lost as well, the finding is dropped.
+
+**It is open in part.** The finding takes 64 frames or more, and reads are refused until then and while the backlog is repaired: 40 to 70% during the first case's second of overload.
+A replica forgets a link that has not been full for about a second there, so each later burst costs as much. On a busy machine, whose stalls make bursts, up to 16% were refused over 4 s with two frames of queue.
+Where such links also lose a tenth at random, a lasting overload refused 4 to 22% in the simulator. A policer, which has no queue at all, is not found.
+
+## Test
+
+`NarrowLinks.AllServeAgainAfterABurstOverflowsAQueueOfTwoFrames` and `AnOverloadOfAShallowQueueSlowsWritersAndNotReaders` refused every read before the fix, in a build that still sent [copies](K234-shallow-queue-never-recovers.md).
+The two `BadCablesDoNotPass…` scenarios hold the other side. `TheStartOfAnOverloadOfAShallowQueueRefusesNextToNoRead` is expected to fail.
+
+## Cost
+
+In an overload, writers get about three quarters of such a link. Many replicas that lose over half of their frames at random, while frames also wait, slow writers and repairs until the finding is dropped. That is tried again every few thousand frames.
+
+## Tries and wrong guesses
+
+| Try | Result |
+|---|---|
+| A window without loss clears the record of what the link delivered | With a tenth lost at random too, the pace sank to a fifth of the link and stayed there. |
+| Loss alone, with no sign of a queue | Random loss of 60% set a pace that starved the repairs: 71% refused, against 5%. |
+| The figure rises as fast as a deep queue's | The link collapsed again and again: 9% refused in a steady overload. |
+| Dropping a finding also takes a queue | A lower load has none, so a false finding stayed, in 2 seeds of 40. |
