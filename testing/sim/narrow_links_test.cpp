@@ -1,4 +1,4 @@
-// Replicas behind switch ports that have a rate and a queue, under steady writes of one frame each.
+// Replicas behind switch ports that have a rate and a queue, under steady writes.
 #include <gtest/gtest.h>
 
 #include "base/test_open_bug.hpp"
@@ -10,7 +10,7 @@ namespace {
 
 constexpr NodeId kNodes = 17;
 constexpr double kLink = 10e6;  // Bytes a second.
-constexpr std::uint32_t kValueBytes = 8000;
+constexpr std::uint32_t kValueBytes = 8000;  // One frame.
 
 fault::NodeSet nodes(NodeId from, NodeId to) {
   fault::NodeSet set;
@@ -43,8 +43,8 @@ class NarrowLinks : public testing::Test {
     double written;   // As a share of the link.
   };
   // Writers offer that share of the link, and do not make up for an earlier phase.
-  Phase run(double load, Duration length) {
-    SteadyWriter writer(trial->cluster, {load * kLink, kValueBytes, 200us});
+  Phase run(double load, Duration length, std::uint32_t value_bytes = kValueBytes) {
+    SteadyWriter writer(trial->cluster, {load * kLink, value_bytes, 200us});
     const double refusing = writer.write_for(length, watched);
     return {refusing, writer.written() / to_seconds(length) / kLink};
   }
@@ -100,6 +100,15 @@ TEST_F(NarrowLinks, TheStartOfAnOverloadOfAShallowQueueRefusesNextToNoRead) {
   narrow(nodes(kVoters, kNodes), 20'000);
   const Phase phase = run(2, 500ms);
   expect_open_bug("K241", [&] { EXPECT_LT(phase.refusing, 0.02); });
+}
+
+TEST_F(NarrowLinks, AnOverloadOfWritesLargerThanTheQueueSlowsWritersAndNotReaders) {
+  constexpr std::uint32_t kLarge = 100'000;
+  narrow(nodes(kVoters, kNodes), 30'000);
+  run(0.3, 500ms, kLarge);
+  run(1.5, 1s, kLarge);
+  const Phase phase = run(1.5, 1s, kLarge);
+  expect_open_bug("K268", [&] { EXPECT_LT(phase.refusing, 0.02); });
 }
 
 TEST_F(NarrowLinks, LossAtOthersDoesNotFillAHealthyLink) {
