@@ -9,7 +9,7 @@ namespace tidecast::sim {
 namespace {
 
 constexpr NodeId kNodes = 17;
-constexpr double kLink = 10e6;  // Bytes a second.
+constexpr double kLink = 10e6;               // Bytes a second.
 constexpr std::uint32_t kValueBytes = 8000;  // One frame.
 
 fault::NodeSet nodes(NodeId from, NodeId to) {
