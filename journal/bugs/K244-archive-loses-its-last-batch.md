@@ -15,7 +15,7 @@ The fix of [K171](K171-last-batch-passes-as-torn.md) left out archives. Nothing 
 ## Fix
 
 The archiver writes `last-batch` too, and syncs it before it reports a write, so this holds after a power cut as well. An archive's positions only rise, so a reader compares that batch's end with the log's, which also finds a lost newest segment.
-`inspect` then calls the archive damaged. `restore` and `changes` fail if they need its end, and name the `--until` with which the rest can be used. An archiver that resumes fetches the writes again.
+`inspect` then calls the archive damaged. `restore` and `changes` fail if they need its end, and name the `--until` with which the rest can be used. The same holds for any other damage to the newest segment, which at first made the tools refuse the whole archive. An archiver that resumes fetches a lost last batch again.
 
 ## Test
 

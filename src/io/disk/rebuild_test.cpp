@@ -190,6 +190,10 @@ TEST_F(RebuildTest, AnArchiveThatHasLostItsLastBatchIsUsedOnlyUpToANumberBeforeI
     expect_refusal();
     flip_byte(newest, wal::kBlock + offset);
   }
+  fs::resize_file(newest, 1 << 20);
+  EXPECT_THAT(error_of([&] { facts(options.log); }), HasSubstr(newest.string() + " is damaged"));
+  EXPECT_THAT(restore_error(), HasSubstr("--until 11"));
+  EXPECT_EQ(restore({options.backup, scratch / "part", options.log, Sequence{11}}).kept, Sequence{11});
   fs::remove(newest);
   expect_refusal();
   options.until = Sequence{11};

@@ -80,7 +80,7 @@ StoredLog::StoredLog(const std::filesystem::path& path) : path_(path) {
     label = read_archive_label(path);
     cluster_ = label.cluster;
     const std::optional<wal::BatchHeader> synced = wal::read_last_batch(path);  // First, since it may grow.
-    const wal::Survey log = wal::survey(path, 0);
+    const wal::Survey log = survey_archive();
     has_lost_end_ = synced && synced->end() > log.end;
     is_torn_ = log.torn;
     catalog_ = &archive_.emplace(path, log, log::Point{});
@@ -95,13 +95,26 @@ StoredLog::StoredLog(const std::filesystem::path& path) : path_(path) {
     fail("{} began at write {}, and holds none: its segments are missing", name(), label.first.value);
 }
 
+// Damage to its newest segment costs only that one.
+wal::Survey StoredLog::survey_archive() try {
+  return wal::survey(path_, 0);
+} catch (const wal::Damage& damage) {
+  wal::Survey older = wal::survey(path_, 0, {}, wal::segment_numbers(path_).back());
+  if (older.segments.empty()) throw;
+  newest_damage_ = damage.what();
+  return older;
+}
+
 void StoredLog::expect_no_lost_end() const {
+  const std::uint64_t end = last_ ? last_->last().value : 0;
+  if (newest_damage_)
+    fail("{}. To use the segments before it, give `restore` or `changes` --until {}", *newest_damage_, end);
   if (!has_lost_end_) return;
   throw wal::Damage(path_,
                     fmt::format("it held acknowledged writes after {0}, which cannot be read. `tidecast "
                                 "archive` fetches them again if the voters still have them. To do "
                                 "without them, give `restore` or `changes` --until {0}",
-                                last_ ? last_->last().value : 0));
+                                end));
 }
 
 std::string StoredLog::describe_end() const {

@@ -36,7 +36,7 @@ class StoredLog {
   const std::optional<log::RecordHeader>& last() const { return last_; }
   // Whether a batch that cannot be read follows it.
   bool is_torn() const { return is_torn_; }
-  // For a reader that wants all of it. Throws wal::Damage if an archive once reached further.
+  // For a reader that wants all of it. Throws if an archive once reached further.
   void expect_no_lost_end() const;
   // For messages: "the log in DIR ends at write 5, stamped TIME".
   std::string describe_end() const;
@@ -55,6 +55,8 @@ class StoredLog {
   void expect_to_match(const table::Table& table, const log::Point& point);
 
  private:
+  wal::Survey survey_archive();
+
   std::filesystem::path path_;
   std::optional<Folder> folder_;  // A voter's.
   std::optional<Contents> voter_;
@@ -63,6 +65,7 @@ class StoredLog {
   ClusterId cluster_;
   std::optional<log::RecordHeader> last_;
   bool is_torn_ = false, has_lost_end_ = false;
+  std::optional<std::string> newest_damage_;  // Of an archive.
 };
 
 }  // namespace tidecast::disk
