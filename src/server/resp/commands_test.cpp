@@ -207,6 +207,36 @@ TEST_F(Commands, ATruncatedListOfNamesGivesNoDiscardedNumber) {
   client.expect("", ":0\r\n:0\r\n");
 }
 
+TEST_F(Commands, AListOfNamesCountsALaterClaimAsAWrite) {
+  node->change([](table::Table& table) {
+    ASSERT_TRUE(writes::OnceRecord("a", false).claim(table, {}, {1}));
+    ASSERT_TRUE(writes::OnceRecord("b", false).claim(table, {}, {2}));
+    ASSERT_TRUE(writes::OnceRecord("a", false).claim(table, {.first_claim = 1}, {3}));
+    table.publish({3});
+  });
+  connect().expect("ONCENAMES\n", "*2\r\n*3\r\n$1\r\nb\r\n:0\r\n:2\r\n*3\r\n$1\r\na\r\n:0\r\n:3\r\n");
+}
+
+// The reload begins a little later each time, and so sometimes just as the command's thread starts.
+TEST_F(Commands, AListOfNamesIsWholeOrRefusedAsAReloadBegins) {
+  const TestClient client = connect();
+  client.expect("PATIENCE 0\n", "+OK\r\n");
+  for (Duration delay{}; delay < 300us && !HasFailure(); delay += 2us) {
+    node->change([&](table::Table& table) {
+      ASSERT_TRUE(writes::OnceRecord("a", false).claim(table, {}, {1}));
+      table.publish({1});
+      table::serve(table);
+      client.send("ONCENAMES\n");
+      for (const Instant end = Clock::now() + delay; Clock::now() < end;) continue;
+      table.clear();
+    });
+    if (const std::string reply = client.line(); !reply.starts_with('-')) {
+      ASSERT_EQ(reply, "*1");
+      client.expect("", "*3\r\n$1\r\na\r\n:0\r\n:1\r\n");
+    }
+  }
+}
+
 TEST_F(Commands, ATruncatedListOfNamesHasTheLongestIdle) {
   node->change([](table::Table& table) {
     for (std::uint64_t name = 1; name <= 130'000; ++name)

@@ -6,7 +6,8 @@
 
 namespace tidecast::table {
 
-constexpr std::uint8_t kOnceHead = 255;  // The last byte of its key.
+constexpr std::uint8_t kOnceHead = 255;   // The last byte of its key.
+constexpr std::uint8_t kOnceClaim = 254;  // The same for the name's claim, whose key differs in that alone.
 
 inline bool is_once_head(const BareKey& key) {
   return key.space == Space::system && key.bytes.ends_with(static_cast<char>(kOnceHead));
