@@ -319,6 +319,25 @@ def test_a_voter_makes_room_for_the_snapshot_of_a_table_that_has_grown(long_log)
     assert_voter_4_confirms(lab)
 
 
+@NEEDS_ROOT
+def test_a_voter_folds_the_start_of_a_log_whose_end_has_no_room(new_lab, tmp_path):
+    lab = new_lab()
+    with loop_disk(tmp_path / "disk.img", lab.dir / "node-4" / "data", "240M") as disk:
+        lab.up(4, memory="64MiB",
+               settings={**SMALL_LOG, **SMALL_BUFFER, **STEADY, "storage.checkpoint_after": "60MiB"})
+        for turn in range(55):
+            with lab.client() as client:
+                keys = [f"key{i + 10 * max(turn - 40, 0)}" for i in range(10)]  # 15 MB in the end.
+                last = [client.call("PUT", key, os.urandom(100_000)) for key in keys][-1]
+            eventually(lambda: lab.read(4, "key0", after=last))
+        assert occupy(disk.folder / "ballast", shutil.disk_usage(disk.folder).free - 4 * MIB)
+        lab.run("stop", 4)
+        outgrow_the_room(lab)
+        lab.run("start", 4)
+        assert_voter_4_confirms(lab)
+        assert "cannot be folded yet" in lab.log(4)
+
+
 def test_a_paused_log_makes_room_for_a_table_that_has_grown(long_log):
     lab, folder = long_log
     with frozen(folder):

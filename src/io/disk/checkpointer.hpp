@@ -109,6 +109,8 @@ class Checkpointer {
   // For a whole file that would replace the checkpoint and the log. Throws wal::Blocked if the records that
   // it carries take the room of the next checkpoint, since nothing could free that.
   void expect_room_after(const CheckpointWriter& file, std::uint64_t table_bytes) const;
+  // Folds the first half of the log between those, or less: the table may have grown only since.
+  void fold_start(table::Table& table, Position from, Position to);
   void save_folded(table::Table& table, const log::Point& state);
   // What the file system would have free without the checkpoints that are replaced or unfinished.
   std::uint64_t spare_room_bytes() const;

@@ -122,20 +122,34 @@ log::Point Checkpointer::reload(table::Table& table, Position to) {
 log::Point Checkpointer::fold(table::Table& table, Position to) {
   folded_at_ = catalog_.summary().end;
   wants_fold_ = false;
+  Position from;
   change([&] {
     cycle_.cancel();
-    to = std::max(to, in_place_.end.position);
+    from = in_place_.end.position;
   });
-  const log::Point state = reload(table, to);
+  to = std::max(to, from);
+  log::Point state = reload(table, to);
   try {
     save_folded(table, state);
   } catch (const wal::Blocked& error) {
     options_.warn(fmt::format("the log cannot be folded yet: {}", error.what()));
     folded_at_ = Position{};
     fold_bytes_ = std::max(table.used(), spare_room_bytes()) + kOverheadBytes;
+    fold_start(table, from, to);
+    state = reload(table, to);
   }
   wants_fold_ = false;  // A snapshot that was being stopped may have asked again.
   return state;
+}
+
+void Checkpointer::fold_start(table::Table& table, Position from, Position to) {
+  const std::vector<Position> bounds = catalog_.split(from, to);
+  for (std::size_t segments = (bounds.size() - 1) / 2; segments > 0; segments /= 2) {
+    try {
+      return save_folded(table, reload(table, bounds[segments]));
+    } catch (const wal::Blocked&) {  // NOLINT(bugprone-empty-catch): an earlier state may be smaller.
+    }
+  }
 }
 
 void Checkpointer::save_folded(table::Table& table, const log::Point& state) {
