@@ -20,7 +20,7 @@ If that state has no room, the voter folds the first half of its log, or a quart
 
 ## Test
 
-`test_a_voter_folds_the_start_of_a_log_whose_end_has_no_room`, which was seen to fail without the fix. Two seeds of the fuzz that had failed pass.
+`test_a_voter_folds_the_start_of_a_log_whose_end_has_no_room`, which was seen to fail without the fix. The fuzz depends on timing. It had failed in two runs of two; four later runs passed, of which one met a fold that did not fit.
 
 ## Cost
 
