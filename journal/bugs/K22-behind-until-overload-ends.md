@@ -22,7 +22,7 @@ Catching up and slowing nobody cannot both hold when the log grows as fast as th
 |---|---|---|
 | It is passed over, as in 0.5.1 | Never slowed | Refuses until the overload ends, unless it has time to spare |
 | Any that is far behind in an overload gets room | A third less, even if it needed none | Catches up, unless its link is the limit |
-| **Only one that does not gain asks for room** | A third less, only then | Catches up, behind a full link too |
+| **Only one that does not gain asks for room** | A third less, only then | Catches up, behind a full link too in most runs |
 
 A follower measures its own gain (`flow::Chase`), also while it loads a snapshot. It asks if its backlog shrinks by under 4% of what is written, or too slowly for the live frames that it can keep. The primary then holds the pace at two thirds of the capacity that the overload showed. A follower that gains nothing by that asks for about 6% of the time.
 
@@ -30,9 +30,11 @@ Behind a narrow link, a replica also sends NACKs for the live frames that it los
 
 Behind full links, writers wait for the pace only in some rounds, since the links' figures keep rising past what they carry. It took waiting in half of them to count as an overload, so room came late, or came and went. A fifth is enough now.
 
+**Behind a full link it can still take long.** In 1 of 18 runs of the test since then, the replica went from one transfer to the next and still refused at 8 s. That run was not traced. Asking for room until it serves has not been tried.
+
 ## Test
 
-`test_a_paused_replica_catches_up_while_writers_fill_its_link` holds it on real links. In 12 traced runs, a replica that was paused for 2 s served after 2.5 to 4.1 s. Before the last change, 2 of 6 took over 7 s.
+`test_a_paused_replica_catches_up_while_writers_fill_its_link` is still marked as one that may fail. In 12 traced runs, a replica that was paused for 2 s served after 2.5 to 4.1 s. Before the last change, 2 of 6 took over 7 s.
 `Flow.WritersMakeRoomThoughThePaceHoldsThemBackOnlyAThirdOfTheTime` holds that rule. `FullSize.APausedReplicaThatGainsByItselfTakesNothingFromAnOverload` fails if every such replica gets room.
 `FullSize.APausedReplicaCatchesUpWhileAnOverloadLasts` and `ALossyReplicaTakesNothingFromAnOverload` hold the rest.
 

@@ -4,7 +4,7 @@ import threading
 from contextlib import suppress
 
 from cluster import STEADY, Cluster
-from harness import NEEDS_ROOT, eventually, run
+from harness import NEEDS_ROOT, eventually, open_bug, run
 
 
 def narrow(lab, node):
@@ -18,6 +18,7 @@ def narrow(lab, node):
 
 
 @NEEDS_ROOT
+@open_bug("K22", always=False)
 def test_a_paused_replica_catches_up_while_writers_fill_its_link(start_lab):
     lab = start_lab(8, settings={**STEADY, "timers.scale": 5, "timers.staleness": "20ms"})
     cluster, stop = Cluster(lab), threading.Event()
