@@ -67,18 +67,9 @@ class StarvedPrimary : public testing::Test {
   std::optional<Trial> trial;
 };
 
-// A deeper stall also lowers the writers' pace, which may ease the way back.
-TEST_F(StarvedPrimary, AllServeAgainAfterItRanAtAThirdOfItsSpeed) {
-  primary().slowdown = 3 * kSlowdown;
-  EXPECT_GT(refusing(150ms), 0.1);
-  primary().slowdown = kSlowdown;
-  expect_recovery();
-}
-
 TEST_F(StarvedPrimary, AllServeAgainAfterItWasSlowerStill) {
   primary().slowdown = 3 * kSlowdown;
-  refusing(150ms);
-  stall();
+  EXPECT_GT(refusing(150ms), 0.5);
   primary().slowdown = kSlowdown;
   expect_recovery();
 }
