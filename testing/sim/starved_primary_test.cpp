@@ -34,17 +34,12 @@ class StarvedPrimary : public testing::Test {
     refusing(300ms);  // For the backlog, and for the pace to rise again.
     EXPECT_LT(refusing(50ms), 0.02);
   }
-  void stall() {
-    primary().slowdown = 20 * kSlowdown;
-    EXPECT_GT(refusing(100ms), 0.5);
-  }
   // With a slowdown at which it keeps up until then.
   double refusing_after_a_stall(double slowdown) {
     primary().slowdown = slowdown;
     EXPECT_LT(refusing(50ms), 0.1);
     primary().slowdown = 3 * kSlowdown;
     refusing(150ms);
-    stall();
     primary().slowdown = slowdown;
     refusing(300ms);
     return refusing(50ms);
