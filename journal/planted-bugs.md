@@ -18,6 +18,8 @@ Each bug was run against the check that was expected to catch it, on the last co
 - **The script first reported ten false catches.** It stops at the first failed assertion, and a test of an open bug fails one on purpose. `expect_open_bug` now keeps that from stopping the run, and the ten were run again.
 - **`confirm-from-new-log` is new.** The simulator's check that a start never takes a half-made folder for a whole one compared the old log's end with itself, and could not fire. It now also counts what the voter has confirmed since, and so catches this bug, which had passed the directed tests and 2,000 seeds.
 - **`vote-twice` has become rare**: its first seed was 21.
+- **The bugs whose files had changed since were run again at the end**, and their first seeds have moved. `win-on-old-votes` then escaped the directed tests: with another random wait, its scenario's candidate gave up before it had the votes.
+  The scenario now pauses the candidate sooner, and checks that it still stands. The bug again makes it lose an acknowledged write.
 
 ## Results for 0.5.0
 

@@ -180,24 +180,25 @@ TEST_F(Directed, APausedCandidateDoesNotWinOnTheVotesOfDisksThatWereLostSince) {
     cluster().start(machine(voter));
   };
   // It runs for too short a time to give its campaign up.
-  const auto collect_votes = [&](const fault::NodeSet& voters) {
+  const auto collect_votes = [&](const fault::NodeSet& voters, double timeouts) {
     isolate(voters | nodes({2}));
     run(2);
     process(2).pause_until(world.now());
-    run(0.7);
+    run(timeouts);
     process(2).pause_until(world.now() + kForEver);
   };
   trial->stop_writing();
   run(5);
   impose(fault::Rule{.from = nodes({2}), .drop = 1});
   process(0).hand_over(2);
-  run_until([&] { return process(2).peer().epoch() == Epoch{2}; });
+  for (int step = 0; step < 100 && process(2).peer().epoch() != Epoch{2}; step++) run(0.01);
   process(2).pause_until(world.now() + kForEver);
 
   for (const NodeId voter : {3, 4}) {
     if (voter == 4) replace(4, old[2]);
-    collect_votes(nodes({voter}));
+    collect_votes(nodes({voter}), 0.1);
     ASSERT_EQ(process(voter).peer().epoch(), Epoch{2});
+    ASSERT_TRUE(process(2).peer().takes_writes()) << "it is no longer a candidate";
     replace(voter, {});
     isolate(nodes({2}));
     run_until([&] { return log(voter).joined(); });
@@ -208,7 +209,7 @@ TEST_F(Directed, APausedCandidateDoesNotWinOnTheVotesOfDisksThatWereLostSince) {
   run(2);
 
   for (const NodeId voter : {0, 1}) replace(voter, old[voter]);
-  collect_votes(nodes({0, 1}));
+  collect_votes(nodes({0, 1}), 0.7);
   EXPECT_EQ(process(0).peer().epoch(), Epoch{2});
   EXPECT_FALSE(process(2).peer().is_primary());
   settle_idle();
