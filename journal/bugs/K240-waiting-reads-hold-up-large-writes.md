@@ -14,16 +14,18 @@ The fix of K232 spared every connection that waits for the node. Such a read kee
 
 ## Fix
 
-When the memory has been stuck for 2 s, and closing the stalled clients does not free half, the largest waiting reads are refused as if their patience had ended. Their connections stay open. The write now waits under 2 s.
+When the memory has been full for 2 s, and closing the stalled clients does not free half, the largest waiting reads are refused as if their patience had ended. Their connections stay open. The write now waits under 2 s.
 
 ## Test
 
-`SmallBudget.WaitingReadsAreRefusedBeforeTheyHoldUpAWriteForLong` fails without the fix.
+`SmallBudget.WaitingReadsAreRefusedBeforeTheyHoldUpAWriteForLong` fails without the fix, and `WaitingReadsAreRefusedThoughSomeRequestsGetThrough` with the first one.
 
 ## Cost
 
-While memory is stuck, a read that holds some can be refused before its patience ends.
+In such a spell, a read that holds some can be refused before its patience ends.
 
 ## Tries and wrong guesses
+
+The first fix acted only when no request got through. The next outside check showed that reads with a patience under 2 s keep the line moving, so slowly that a write waited over 30 s. Refusing only those that hold a grant was built next, and barely shortened that wait.
 
 Taking only the grant from a waiting read was not built. The requests themselves fill the memory, so a write would still wait behind every reader in the line.

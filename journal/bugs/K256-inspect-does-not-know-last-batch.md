@@ -14,7 +14,7 @@ The file came with the fix of K171, and has no magic by which `inspect` could kn
 
 ## Fix
 
-`inspect` knows it by its name, and says which batch it names, if any.
+`inspect` knows it by its name and size, and says which batch it names, if any.
 
 ## Test
 
@@ -26,4 +26,4 @@ None.
 
 ## Tries and wrong guesses
 
-None.
+The first fix went by the name alone. The next outside check showed that a cut backup of that name then passed, which the test now covers.

@@ -54,6 +54,8 @@ def test_an_archive_may_be_a_disks_top_folder_and_inspect_knows_each_of_its_file
         assert "no damage found" in tidecast("inspect", archive / name).stdout
     (archive / "last-batch").write_bytes(b"torn" * 12)
     assert "names no batch" in tidecast("inspect", archive / "last-batch").stdout
+    (archive / "last-batch").write_bytes(b"some other file" * 12)
+    assert "not one of Tidecast's files" in refusal("inspect", archive / "last-batch")
 
 
 def test_a_backup_and_an_archive_outlive_all_five_voters(start_lab, tmp_path):

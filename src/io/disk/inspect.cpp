@@ -133,8 +133,9 @@ void inspect_last_batch(const fs::path& path, const Report& report) {
 }
 
 void inspect_file(const fs::path& path, const Report& report) {
-  if (path.filename() == wal::kLastBatchFile && fs::exists(path)) return inspect_last_batch(path, report);
   const std::string magic = read_magic(path);
+  if (path.filename() == wal::kLastBatchFile && fs::file_size(path) <= sizeof(wal::BatchHeader))
+    return inspect_last_batch(path, report);
   if (magic.empty()) fail("{} is empty", path.string());
   if (magic == wal::kSegmentMagic) {
     report("kind", "log segment");

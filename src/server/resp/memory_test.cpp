@@ -26,6 +26,31 @@ class SmallBudget : public ServerTest {
     }
     return stalled;
   }
+  // Of 200 kB each, for a number that does not come.
+  std::vector<TestClient> start_waiting_reads(std::size_t count) {
+    std::vector<std::string> words(200, std::string(1000, 'k'));
+    words[0] = "READAFTER";
+    words[1] = "1000000000";
+    const std::string read = request(words);
+    std::vector<TestClient> readers;
+    while (readers.size() < count) readers.emplace_back(connect()).expect("PATIENCE 60000000\n", "+OK\r\n");
+    std::vector<std::jthread> senders;
+    senders.reserve(readers.size());
+    for (const TestClient& reader : readers) senders.emplace_back([&] { reader.send(read); });
+    senders.clear();
+    return readers;
+  }
+  bool comes_during_overload(const std::function<bool()>& condition) {
+    std::vector<std::jthread> writers;
+    while (writers.size() < 60) {
+      writers.emplace_back([&, client = connect()](const std::stop_token& stop) {
+        while (!stop.stop_requested() && client.ask(large).starts_with(":")) continue;
+      });
+    }
+    const bool came = eventually(condition);
+    for (std::jthread& writer : writers) writer.request_stop();
+    return came;
+  }
   static std::string read_of(std::size_t values) { return "READ" + repeated(" k", values) + "\n"; }
 
   const std::string large = request({"PUT", "k", std::string(kMaxValueBytes, 'v')});
@@ -88,14 +113,7 @@ TEST_F(SmallBudget, HoardersAreEvictedThoughSomeRequestsGetThrough) {
   config.clients.buffer_memory = 32 << 20;
   node->time_per_batch = 2ms;
   const auto hoarders = stall(170, 70'000, connect());  // They leave room for two grants.
-  std::vector<std::jthread> writers;
-  while (writers.size() < 60) {
-    writers.emplace_back([&, client = connect()](const std::stop_token& stop) {
-      while (!stop.stop_requested() && client.ask(large).starts_with(":")) continue;
-    });
-  }
-  EXPECT_TRUE(eventually([&] { return evicted() > 0; }));
-  for (std::jthread& writer : writers) writer.request_stop();
+  EXPECT_TRUE(comes_during_overload([&] { return evicted() > 0; }));
 }
 
 TEST_F(SmallBudget, AReadThatWaitsForTheNodeIsNoHoarder) {
@@ -113,20 +131,18 @@ TEST_F(SmallBudget, AReadThatWaitsForTheNodeIsNoHoarder) {
 }
 
 TEST_F(SmallBudget, WaitingReadsAreRefusedBeforeTheyHoldUpAWriteForLong) {
-  std::vector<std::string> words(200, std::string(1000, 'k'));
-  words[0] = "READAFTER";
-  words[1] = "1000";
-  const std::string read = request(words);
-  std::vector<TestClient> readers;
-  while (readers.size() < 80) readers.emplace_back(connect()).expect("PATIENCE 60000000\n", "+OK\r\n");
-  std::vector<std::jthread> senders;
-  senders.reserve(readers.size());
-  for (const TestClient& reader : readers) senders.emplace_back([&] { reader.send(read); });
-  senders.clear();
+  const auto readers = start_waiting_reads(80);
   const std::string value(kMaxValueBytes, 'v');
   connect().expect(request({"WRITE", "PUT", "a", value, "PUT", "b", value, "PUT", "c", value}), ":1\r\n");
   EXPECT_GT(node->client_counters.reads_refused, 0);
   EXPECT_EQ(evicted(), 0);
+}
+
+TEST_F(SmallBudget, WaitingReadsAreRefusedThoughSomeRequestsGetThrough) {
+  config.clients.buffer_memory = 32 << 20;
+  node->time_per_batch = 2ms;
+  const auto readers = start_waiting_reads(84);  // They leave room for two grants.
+  EXPECT_TRUE(comes_during_overload([&] { return node->client_counters.reads_refused > 0; }));
 }
 
 TEST_F(SmallBudget, AClientThatTakesItsRepliesSlowlyHasNotStalled) {

@@ -220,8 +220,7 @@ void Worker::evict_hoarders() {
            (is_stuck ? !each.waits_for_node() : each.has_stalled(kLongestWithoutMemory));
   });
   auto readers = select([&](Connection& each) {
-    return is_stuck && each.memory_held() > 0 && each.waits_for_node() &&
-           each.has_patient_read(kHoardersSilence);
+    return each.memory_held() > 0 && each.waits_for_node() && each.has_patient_read(kHoardersSilence);
   });
   if (!hoarders.empty() || !readers.empty()) {
     context_.grants.suspect_line();
