@@ -16,6 +16,8 @@ The fix of K232 spared every connection that waits for the node. Such a read kee
 
 When the memory has been full for 2 s, and closing the stalled clients does not free half, the largest waiting reads are refused as if their patience had ended. Their connections stay open. The write now waits under 2 s.
 
+A write still waits for the line ahead of it. Behind 300 such readers in 16 MiB, that took 12 and 15 s on a busy host, which the README lists under K32.
+
 ## Test
 
 `SmallBudget.WaitingReadsAreRefusedBeforeTheyHoldUpAWriteForLong` fails without the fix, and `WaitingReadsAreRefusedThoughSomeRequestsGetThrough` with the first one.
