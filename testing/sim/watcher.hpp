@@ -5,6 +5,9 @@
 
 namespace tidecast::sim {
 
+// What a fault puts into one table alone.
+constexpr std::string_view kStrayKey = "stray";
+
 // Follows one process from outside: tells the oracle what it holds, and the world what it goes through.
 class Watcher {
  public:

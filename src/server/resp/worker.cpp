@@ -214,7 +214,8 @@ void Worker::keep_house() {
 // numbers come last.
 void Worker::evict_hoarders() {
   const bool is_stuck = context_.now - last_had_memory_ > kLongestWithoutMemory;
-  if (!is_stuck && context_.now - last_had_plenty_ <= kLongestWithoutMemory) return;
+  // The extra round lets stuck memory show first, or a small client could be closed in place of a large one.
+  if (!is_stuck && context_.now - last_had_plenty_ <= kLongestWithoutMemory + kHousekeeping) return;
   auto hoarders = select([&](Connection& each) {
     return each.memory_held() > 0 &&
            (is_stuck ? !each.waits_for_node() : each.has_stalled(kLongestWithoutMemory));
