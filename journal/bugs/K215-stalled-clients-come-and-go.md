@@ -28,3 +28,5 @@ A client that holds memory and is silent for 2 s, as inside a `MULTI`, can now b
 ## Tries and wrong guesses
 
 Searching for as long as anyone waits would close honest clients on slow links all through an overload, so the search is bound to the line as it stood.
+
+This rule first began at the same 2 s as the rule for stuck memory, and could come one turn before it. It then closed a small client that had stalled for 2 s, in place of the large one that had stalled a moment less. `AnEvictionStopsOnceHalfIsFree` showed that once on a busy host, so the rule now begins half a second later. No test stages that race.

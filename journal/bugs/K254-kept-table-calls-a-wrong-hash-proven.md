@@ -27,3 +27,5 @@ Until it hears a primary, a restarted node's `STATEHASH` can be older than its t
 ## Tries and wrong guesses
 
 Keeping no table with an unproven hash was weighed. Under load, most clean stops would then cost a reload.
+
+The test first failed on three seeds of five, through a fault of the simulator: its oracle took a version's hash from the table with the stray write. It no longer does.

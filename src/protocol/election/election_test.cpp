@@ -64,21 +64,28 @@ TEST(Elector, OtherwiseItTakesAllFiveWithAtMostTwoEmpty) {
   }
 }
 
+using Dates = std::array<std::int64_t, kVoters>;
+
+std::optional<Victory> ask_all_five(const Dates& dates, std::int64_t skips_from_ns) {
+  Candidate candidate(false);
+  candidate.self.unix_ns = dates[0];
+  candidate.self.skips_from_ns = skips_from_ns;
+  do {
+    for (NodeId node = 1; node < kVoters; node++) {
+      Elector voter(node, incarnation_of(node), {Epoch{3}, {}, true}, 25ms, 1, kStart);
+      Standing its = candidate.self;
+      its.unix_ns = dates[node];
+      const Vote vote = voter.on_vote_request(kStart, incarnation_of(0), candidate.vote_request, its);
+      candidate.elector.on_vote(node, incarnation_of(node), vote, candidate.self);
+    }
+  } while (!candidate.victory() && candidate.ask_again());
+  return candidate.victory();
+}
+
 TEST(Elector, TwoWrongDatesDoNotMisleadAllFive) {
-  using Dates = std::array<std::int64_t, kVoters>;
   for (const Dates& dates : {Dates{1, 50, 2, 50, 50}, Dates{99, 50, 50, 50, 98}, Dates{50, 50, 1, 99, 50}}) {
-    Candidate candidate(false);
-    candidate.self.unix_ns = dates[0];
-    do {
-      for (NodeId node = 1; node < kVoters; node++) {
-        Elector voter(node, incarnation_of(node), {Epoch{3}, {}, true}, 25ms, 1, kStart);
-        Standing its = candidate.self;
-        its.unix_ns = dates[node];
-        const Vote vote = voter.on_vote_request(kStart, incarnation_of(0), candidate.vote_request, its);
-        candidate.elector.on_vote(node, incarnation_of(node), vote, candidate.self);
-      }
-    } while (!candidate.victory() && candidate.ask_again());
-    EXPECT_EQ(candidate.victory().value().unix_ns, 50);
+    EXPECT_EQ(ask_all_five(dates, 50).value().unix_ns, 50);
+    EXPECT_FALSE(ask_all_five(dates, 51)) << "the numbers would run ahead of the true date";
   }
 }
 

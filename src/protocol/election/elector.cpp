@@ -56,8 +56,7 @@ std::optional<VoteRequest> Elector::poll(Instant now, const Standing& self) {
     return std::nullopt;
   }
   if (campaign_ && campaign_->vote_request.trial && tally(self)) return stand_now(now, self);
-  if (is_candidate() && campaign_->has_all_five() && self.may_skip && !tally(self))
-    return ask_again(now, self);
+  if (is_candidate() && campaign_->may_skip(self) && !tally(self)) return ask_again(now, self);
   if (now >= due_) {
     if (is_candidate() && campaign_->joined.count() < kMajority) overdue_ = campaign_;
     return start(now, true, self);
@@ -147,8 +146,7 @@ std::int64_t Elector::Campaign::median_date() const {
 std::optional<Victory> Elector::tally(const Standing& self) const {
   // Three joined voters need no help: an unjoined candidate leaves the election to them.
   if (campaign_->joined.count() >= kMajority) return self.joined ? std::optional(Victory{}) : std::nullopt;
-  if (campaign_->has_all_five() && self.may_skip &&
-      (!is_candidate() || campaign_->earlier == campaign_->incarnations))
+  if (campaign_->may_skip(self) && (!is_candidate() || campaign_->earlier == campaign_->incarnations))
     return Victory{campaign_->incarnations, campaign_->median_date()};
   return std::nullopt;
 }

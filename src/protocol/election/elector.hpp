@@ -19,7 +19,8 @@ struct Standing {
   // Its disk has yet to sync some of its log, or its promise. A vote would wait behind that, and so would an
   // opening record.
   bool is_syncing = false;
-  bool may_skip = true;      // It may win an election by all five, which discards numbers.
+  // It may win an election by all five, which discards numbers, once the voters' date has reached this.
+  std::int64_t skips_from_ns = INT64_MIN;
   std::int64_t unix_ns = 0;  // Its date, unless it hears a primary.
 };
 
@@ -77,6 +78,9 @@ class Elector {
 
     void count(NodeId voter, Incarnation incarnation, const Vote& vote, const Standing& self);
     std::int64_t median_date() const;
+    bool may_skip(const Standing& self) const {
+      return has_all_five() && median_date() >= self.skips_from_ns;
+    }
     bool has_all_five() const {
       // Among blank folders, an empty one may be that of a restore which has failed.
       const std::size_t needed = vote_request.end == Position{} ? kVoters : kMajority;

@@ -28,10 +28,10 @@ Duration OpeningPace::wait_for_room(std::uint64_t unopened, std::uint64_t room, 
   return std::chrono::duration_cast<Duration>(std::min(wait, kLongestWait));
 }
 
-bool OpeningPace::may_skip(Instant now, const log::Point& end, std::int64_t unix_ns) const {
+std::int64_t OpeningPace::skips_from(Instant now, const log::Point& end) const {
   const bool was_restored = end.epoch.value >> log::kRestoreEpochBits != 0;
-  return !was_restored || end.sequence <= number_at(unix_ns) ||
-         has_waited(now, log::time_for(table::kAllFiveNumbers));
+  if (!was_restored || has_waited(now, log::time_for(table::kAllFiveNumbers))) return INT64_MIN;
+  return (log::kOrigin + log::time_for(end.sequence.value)).time_since_epoch() / 1ns;
 }
 
 std::uint64_t OpeningPace::skip(const log::Point& end, std::int64_t unix_ns) {

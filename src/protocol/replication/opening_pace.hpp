@@ -21,10 +21,10 @@ class OpeningPace {
   static Duration wait_for_room(std::uint64_t unopened, std::uint64_t room, Duration timeout);
   bool has_waited(Instant now, Duration wait) const { return now - since_ >= wait; }
 
-  // Whether all five voters may discard more numbers. A restore counts on no cluster's numbers running ahead
-  // of the clock by more than one such skip. A clock that is behind costs only the time that a skip stands
-  // for.
-  bool may_skip(Instant now, const log::Point& end, std::int64_t unix_ns) const;
+  // The date from which all five voters may discard more numbers, in Unix nanoseconds. A restore counts on no
+  // cluster's numbers running ahead of the clock by more than one such skip. A clock that is behind costs
+  // only the time that a skip stands for.
+  std::int64_t skips_from(Instant now, const log::Point& end) const;
   // The numbers that their opening uses. The first after a restore counts from the voters' date, since a
   // later restore may have been started meanwhile, and the restore's own date may have been wrong.
   static std::uint64_t skip(const log::Point& end, std::int64_t unix_ns);

@@ -30,7 +30,7 @@ class Skips : public testing::Test {
     for (Instant now{}; now < Instant(1min); now += 10ms) {
       const log::WallTime today = kRestored + now.time_since_epoch();
       pace.on_log(now, end);
-      if (!pace.may_skip(now, end, (today + clock_error).time_since_epoch() / 1ns)) continue;
+      if ((today + clock_error).time_since_epoch() / 1ns < pace.skips_from(now, end)) continue;
       end.epoch = end.epoch.next();
       end.sequence = end.sequence + table::kAllFiveNumbers;
       lead = std::max(lead, log::kOrigin + log::time_for(end.sequence.value) - today);
