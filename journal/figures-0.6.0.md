@@ -55,3 +55,36 @@ the wider body hash (K19), the stride of the index (K38) and the mark after a pa
   A later search of the changes found no new timer or sleep on a write's path. In a lab of five nodes on eight shared cores, writes waited for nothing, and the primary's thread was 69% busy at 250,000 writes a second, against 40% in 0.5.1. That points to queueing, but the lab was too noisy to show the p99.
 - No run had an election or a wrong answer.
 - The libraries' costs, such as one more `recv` for each read (K180), are not in these figures, which use the benchmark's own connections.
+
+## With the shadow and the twins
+
+The same commands ran on 540fc14, which also has the writer's shadow (K204), the header's twins (K218, K237), the standby's shorter turns (K39) and `last-batch` (K171). The host withheld at most 1.1% of the time.
+The last column is an earlier comparison, at b442d93, before three prefetches of the shadow were mended. Release 0.5.1 then carried 1.68, 1.61 and 1.77 million.
+
+| Figure | 0.5.1 | 540fc14 | b442d93 |
+|---|---|---|---|
+| Most writes a second, in millions | 1.82, 2.02, 1.93 | **0.79**, 0.89, 1.03 | 0.67, 0.82, 0.75 |
+| The sequencer's ns a write | 375, 289, 312 | 1,271, 1,125, 963 | 1,501, 1,218, 1,335 |
+| The primary's thread | 418, 388, 337 | 883, 783, 628 | 1,057, 862, 932 |
+| A standby | 482, 452, 477 | 995, 990, 789 | 1,321, 1,081, 1,197 |
+| A replica | 430, 465, 341 | 641, 614, 617 | 955, 718, 812 |
+| At 500,000 writes/s: median `send_to_serve`, µs | 104, 92, 97 | 211, 369, **745** | 860, 672, 160 |
+| Its p99 | 295, 209, 217 | 1,835, **2,294**, 1,917 | 4,129, 2,359, 1,933 |
+| Reads refused there, % | 0.038, 0, 0 | 0.016, 0.040, 0.001 | |
+| A local read there, made alone, ns | 847, 791, 815 | 1,135, 1,135, 1,023 | 1,727, 1,535, 1,647 |
+| A still table, ns a check of whole values, 16 a call | 220, 185, 187 | 297, 306, 279 | 317, 296, 337 |
+| By range, 16 a call | 106, 95, 96 | 244, 267, 244 | 277, 261, 293 |
+
+The times to restart are from the comparison at b442d93, in ms.
+
+| Until all serve | 0.5.1 | b442d93 |
+|---|---|---|
+| After a standby's clean stop | 130, 162, 123 | 176, 176, 159 |
+| After a standby's kill | 970, 4,080, 2,110 | 2,411, 2,432, 2,329 |
+| After a replica's kill | 759, 672, 612 | 690, 658, 688 |
+| After all were killed | 4,306, 5,391, 4,084 | 4,982, 5,313, 5,125 |
+
+- No run had an election or a wrong answer. The fixes were again measured together.
+- A later comparison, at ae3eed5, met a host that withheld 6 to 12% of the time. It gave 0.68, 0.68 and 0.84 million writes a second, against 1.31, 1.57 and 1.56, and both releases had needless elections.
+  It then killed the primary ten times with 1.5 million writes a second offered. That ended only once, when the host was quieter, with all nodes serving within 8.2 ms of each kill.
+  In another run a restarted voter was still catching up when the benchmark gave up. The third, and all three of 0.5.1, ran out of their five minutes. None was traced.

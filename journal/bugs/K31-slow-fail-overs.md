@@ -18,7 +18,7 @@ Two other faults that could give such a tail were [a checkpoint that holds the l
 
 ## Fix
 
-A node never settles for a bound whose round trip is over half of `staleness`. It goes on probing, at most 25 ms apart. The real runs were not repeated.
+A node never settles for a bound whose round trip is over half of `staleness`. It goes on probing, at most 25 ms apart. The real runs were repeated only [in part](../figures-0.6.0.md#with-the-shadow-and-the-twins), so the bug stays listed.
 
 ## Test
 
