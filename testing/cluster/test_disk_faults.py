@@ -389,6 +389,16 @@ def test_equal_disks_that_cannot_hold_the_retained_log_go_on_taking_writes(start
     lab.converge(write_some(lab, 1000, 100_000))
 
 
+def expect_to_outlast_the_ballast(lab, disk):
+    """Node 4 runs out of room for a checkpoint, gets it back, and is then needed for a write."""
+    for _ in range(6):
+        write_some(lab, 100, 100_000)
+    eventually(lambda: re.search("checkpoint.tmp: No space left", lab.log(4)))
+    (disk.folder / "ballast").unlink()
+    lab.run("kill", names([node for node in range(4) if node != lab.primary()][:2]))
+    lab.converge(eventually(lambda: write_some(lab, 100, 100_000)))
+
+
 @NEEDS_ROOT
 def test_a_file_that_lies_on_a_small_disk_for_a_while_leaves_room_for_a_checkpoint(new_lab, tmp_path):
     lab = new_lab()
@@ -400,12 +410,7 @@ def test_a_file_that_lies_on_a_small_disk_for_a_while_leaves_room_for_a_checkpoi
         # Smaller than the table.
         assert occupy(disk.folder / "ballast", shutil.disk_usage(disk.folder).total - 64 * MIB)
         lab.run("start", 4)
-        for _ in range(6):
-            write_some(lab, 100, 100_000)
-        eventually(lambda: re.search("checkpoint.tmp: No space left", lab.log(4)))
-        (disk.folder / "ballast").unlink()
-        lab.run("kill", names([node for node in range(4) if node != lab.primary()][:2]))
-        lab.converge(eventually(lambda: write_some(lab, 100, 100_000)))
+        expect_to_outlast_the_ballast(lab, disk)
 
 
 @NEEDS_ROOT
@@ -417,12 +422,7 @@ def test_a_passing_file_leaves_room_for_a_checkpoint_though_a_larger_one_stays(n
         assert occupy(disk.folder / "lasting", shutil.disk_usage(disk.folder).total - 90 * MIB)
         lab.converge(write_some(lab, 700, 65_000, keys=540))
         eventually(lambda: occupy(disk.folder / "ballast", 24 * MIB))  # Once no checkpoint is under way.
-        for _ in range(6):
-            write_some(lab, 100, 100_000)
-        eventually(lambda: re.search("checkpoint.tmp: No space left", lab.log(4)))
-        (disk.folder / "ballast").unlink()
-        lab.run("kill", names([node for node in range(4) if node != lab.primary()][:2]))
-        lab.converge(eventually(lambda: write_some(lab, 100, 100_000)))
+        expect_to_outlast_the_ballast(lab, disk)
 
 
 @NEEDS_ROOT
