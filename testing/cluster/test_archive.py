@@ -39,6 +39,21 @@ def changes(*arguments):
     return [json.loads(line) for line in tidecast("changes", "--json", *arguments).stdout.splitlines()]
 
 
+def stop_once_committed(lab, voter):
+    """Stops a voter of an idle cluster, and returns its folder, which shows every write as committed."""
+    folder = lab.node(voter)["data"]
+
+    def shows_it():
+        lab.converge()
+        lab.run("stop", voter)
+        if not any("uncommitted" in line for line in changes("--log", folder, "--from", 1, "--uncommitted")):
+            return True
+        lab.run("start", voter)
+
+    eventually(shows_it)
+    return folder
+
+
 def refusal(*arguments):
     result = tidecast(*arguments, check=False)
     assert result.returncode == 1, result
@@ -206,8 +221,7 @@ def test_changes_shows_whole_values_of_one_prefix_from_any_source(lab, archived)
     assert "ends before write 6" in refusal("changes", "--server", lab.address(5), "--from", 1, "--until", 6)
     beyond = refusal("changes", "--server", lab.address(5), "--backup", backup, "--from", 9)
     assert "ends at write 5" in beyond
-    lab.run("stop", 1)
-    for log in (archive, lab.node(1)["data"]):
+    for log in (archive, stop_once_committed(lab, 1)):
         assert changes("--log", log, "--backup", backup, "--prefix", "limit:") == live
         assert [line["seq"] for line in changes("--log", log, "--from", 3, "--until", 4)] == [3, 4]
         assert "ends before write 6" in refusal("changes", "--log", log, "--from", 1, "--until", 6)

@@ -8,8 +8,8 @@ from datetime import datetime, timedelta, timezone
 
 from cluster import SMALL_LOG, STEADY, VOTERS
 from harness import eventually, tidecast
-from test_archive import changes, refusal
-from test_restore import back_up
+from test_archive import changes, refusal, stop_once_committed
+from test_restore import back_up, lose_voters, start_voters
 
 
 def numbers(*arguments):
@@ -63,9 +63,41 @@ def test_the_stamp_of_a_write_that_was_never_committed_proves_no_time(lab):
         lab.run("kill", voter)
     client.send("PUT", "k", "late")
     lab.run("stop", primary)
-    folder = ("changes", "--log", lab.node(primary)["data"], "--from", 1, "--until-time")
+    folder = ("changes", "--log", lab.node(primary)["data"], "--uncommitted", "--from", 1, "--until-time")
     stamp = re.search(r"stamped (\S+Z)", refusal(*folder, "2200-01-01T00:00:00Z"))[1]
     assert "may lack earlier writes" in refusal(*folder, stamp)
+
+
+def test_a_folders_write_that_was_never_committed_is_not_listed_as_made(start_lab):
+    lab = start_lab(5, settings=STEADY)
+    primary, client = lab.primary(), lab.client()
+    made = client.call("PUT", "made", 1)
+    lab.run("partition", primary)
+    client.send("PUT", "phantom", 1)
+    eventually(lambda: lab.primary() != primary)
+    lab.run("kill", primary)
+    folder = ("--log", lab.node(primary)["data"], "--from", made)
+    for options in ((), ("--key", "made", "--until", made + 1)):
+        run = tidecast("changes", *folder, *options, check=False)
+        assert run.returncode == 1 and f"the writes after {made} took effect" in run.stderr
+        assert '"made"' in run.stdout and "phantom" not in run.stdout
+    assert numbers(*folder, "--until", made) == [made]
+    assert [write.get("uncommitted") for write in changes(*folder, "--uncommitted")] == [None, True]
+    assert tidecast("changes", *folder, "--uncommitted").stdout.endswith('"phantom" "1" uncommitted\n')
+
+
+def test_no_filter_hides_that_a_write_was_lost(lab, tmp_path):
+    lab.converge(lab.client().call("PUT", "order:0", 1))
+    back_up(lab, tmp_path / "backup")
+    seen = lab.client().call("PUT", "order:1", 900)
+    folders = lose_voters(lab, tmp_path / "old")
+    tidecast("restore", tmp_path / "backup", "--data", folders[0])
+    start_voters(lab, folders)
+    eventually(lambda: lab.client().call("PUT", "other", 1))
+    for options in (("--prefix", "order:"), ("--key", "order:1"), ("--until", seen + 100)):
+        lines = changes("--server", lab.address(0), "--from", seen + 1, *options)
+        assert {line["event"] for line in lines} == {"new_epoch"}
+        assert lines[0]["seq"] - lines[0]["discarded"] == seen
 
 
 def test_a_range_of_times_is_whole_or_refused(lab):
@@ -74,9 +106,7 @@ def test_a_range_of_times_is_whole_or_refused(lab):
         time.sleep(0.002)
         client.call("PUT", "k", value)
     stamp = {write["seq"]: write["time"] for write in changes(*server, "--from", 1)}
-    lab.converge()
-    lab.run("stop", 1)
-    folder = ("--log", lab.node(1)["data"])
+    folder = ("--log", stop_once_committed(lab, 1))
     for source in (server, (*server, "--follow"), folder):
         assert numbers(*source, "--from-time", stamp[2], "--until-time", stamp[4]) == [2, 3, 4]
     for source in (server, folder):

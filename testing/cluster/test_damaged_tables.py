@@ -200,7 +200,7 @@ def test_restore_and_changes_leave_out_a_write_that_the_cluster_left_out(start_l
     old = tmp_path / "old" / str(cluster.await_primary())
     folders = lose_voters(lab, tmp_path / "old")
 
-    printed = tidecast("changes", "--log", old, "--backup", backup, "--json").stdout
+    printed = tidecast("changes", "--log", old, "--uncommitted", "--backup", backup, "--json").stdout
     writes = [write for write in map(json.loads, printed.splitlines()) if write["changes"]]
     misfit, = (write["seq"] for write in writes if write.get("left_out"))
     assert next(write for write in writes if write["seq"] > misfit)["changes"][0]["before"] == "value"

@@ -153,7 +153,7 @@ def test_a_write_that_recover_kept_is_not_answered_with_a_lost_writes_number(sta
 
     check_changes("--server", lab.address(lab.primary()))
     lab.run("stop", "voters")
-    check_changes("--log", lab.node(survivor)["data"])
+    check_changes("--log", lab.node(survivor)["data"], "--uncommitted")
 
 
 def test_changes_needs_only_one_stream_to_look_past_a_recovery(start_lab, tmp_path):

@@ -120,7 +120,8 @@ void append_json(std::string& to, const writes::Write& write, std::span<const Sh
   to += ']';
 }
 
-// Shown so that every number is accounted for.
+// Shown so that every number is accounted for. The writes that it discards may have changed any key, so no
+// filter hides it.
 std::string describe_opening(const log::Record& opening, bool as_json) {
   const log::RecordHeader& header = opening.header;
   const std::uint64_t discarded = header.last() - log::first_discarded(opening);
@@ -131,19 +132,19 @@ std::string describe_opening(const log::Record& opening, bool as_json) {
 }  // namespace
 
 void append_change_lines(std::string& to, const log::Record& record, const LineStyle& style) {
-  const auto& [from, until, filter, as_json, before, doubts, left_out] = style;
+  const auto& [from, until, filter, as_json, before, doubts, left_out, is_uncommitted] = style;
   const log::RecordHeader& header = record.header;
-  if (header.count == 0 || header.last() < from) return;
+  if (header.count == 0 || header.last() < from || header.first() > until) return;
   const std::string time = format_time(header.unix_ns);
   const std::string stamp =
       as_json ? fmt::format(R"(,"time":"{}","epoch":{})", time, header.epoch.value) : " " + time;
   const auto append_line = [&](Sequence sequence, const auto& append_body) {
-    if (sequence < from || sequence > until) return;
     to.append(as_json ? R"({"seq":)" : "").append(std::to_string(sequence.value)).append(stamp);
     append_body();
+    if (is_uncommitted) to += as_json ? R"(,"uncommitted":true)" : " uncommitted";
     to += as_json ? "}\n" : "\n";
   };
-  if (header.kind == log::RecordKind::opening && filter.is_open()) {
+  if (header.kind == log::RecordKind::opening) {
     append_line(header.last(), [&] { to += describe_opening(record, as_json); });
   }
   std::optional<Values> values;
@@ -158,7 +159,7 @@ void append_change_lines(std::string& to, const log::Record& record, const LineS
                                    ? std::optional(values->apply(change))
                                    : std::nullopt});
     }
-    if (shown.empty() && !filter.is_open()) return;
+    if (write.sequence < from || write.sequence > until || (shown.empty() && !filter.is_open())) return;
     append_line(write.sequence, [&] {
       (as_json ? append_json : append_text)(to, write, shown);
       if (doubts.last_sure(write.sequence) < write.sequence)

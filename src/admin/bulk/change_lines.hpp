@@ -20,12 +20,13 @@ struct KeyFilter {
 };
 
 struct LineStyle {
-  Sequence from, until;  // Writes outside these are left out.
+  Sequence from, until;  // Writes outside these are left out. An opening is shown if it uses any of them.
   KeyFilter filter;      // Unless it is open, so are other keys, and writes that change none that it admits.
   bool as_json = false;
   const table::Table* before = nullptr;  // The state before the record. With it, changes show whole values.
   disk::Doubts doubts;
   std::set<Sequence> left_out;  // The record's misfits, which change no value.
+  bool is_uncommitted = false;  // The record may never have taken effect.
 };
 
 void append_change_lines(std::string& to, const log::Record& record, const LineStyle& style);

@@ -129,6 +129,7 @@ class Printer {
     const Sequence end = stored_->last() ? stored_->last()->last() : Sequence{};
     if (end.next() < style_.from) fail("{}", stored_->describe_end());
     style_.doubts = stored_->doubts(reached_);
+    if (stored_->voter()) committed_ = disk::last_committed(*stored_->voter());
     stored_->for_each_record(reached_, [&](const log::Record& record) {
       print(record);
       output_.write(std::exchange(text_, {}));
@@ -230,9 +231,19 @@ class Printer {
     throw PastTheEnd{};
   }
 
+  void check_commit(const log::RecordHeader& header) {
+    style_.is_uncommitted = header.last() > committed_;
+    if (!style_.is_uncommitted || options_.shows_uncommitted) return;
+    fail(
+        "{}, and does not show that the writes after {} took effect: read them from the cluster or an "
+        "archive, or give --uncommitted to see them marked",
+        stored_.value().describe_end(), committed_.value);
+  }
+
   void print(const log::Record& record) {
     check_time(record.header);
     if (book_ && disk::is_within(record.header, book_->point.epoch, book_->point.sequence)) return;
+    check_commit(record.header);
     if (book_ && book_->cluster) disk::pass_idle_epochs(book_->point, record.header);
     if (book_) book_->point.advance(record);
     if (book_) style_.left_out = book_->prepare(record);
@@ -249,6 +260,7 @@ class Printer {
   std::optional<Book> book_;
   LineStyle style_;
   Sequence reached_;
+  Sequence committed_{UINT64_MAX};                  // Only a voter's folder holds later writes.
   std::optional<log::RecordHeader> last_;           // From the cluster.
   Epoch newest_, looked_to_;                        // Of the voters read, and of `style_.doubts`.
   std::optional<log::RecordHeader> at_until_time_;  // The first that is stamped then or later.

@@ -18,6 +18,7 @@ struct ChangesOptions {
   // Clocks can go back, so each of these acts once, at the first record that passes it.
   std::optional<std::int64_t> from_unix_us, until_unix_us;
   bool follow = false;
+  bool shows_uncommitted = false;  // The end of a voter's log, which is otherwise refused.
   KeyFilter filter;
   bool as_json = false;
 };

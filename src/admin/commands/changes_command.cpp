@@ -27,6 +27,9 @@ const Command kChanges("changes", "Print the ordered record of writes", [](CLI::
       ->allow_extra_args(false);
   app.add_option("--prefix", options->filter.prefix, "Print only changes to keys that start with this");
   app.add_flag("--follow", options->follow, "Go on printing new writes")->excludes(log);
+  app.add_flag("--uncommitted", options->shows_uncommitted,
+               "Also print a folder's last writes, which may never have taken effect")
+      ->needs(log);
   app.add_flag("--json", options->as_json, "Print one JSON object for each write");
   app.callback([=] {
     std::signal(SIGPIPE, SIG_DFL);  // For `| head`.

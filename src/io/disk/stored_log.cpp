@@ -61,17 +61,20 @@ std::optional<log::RecordHeader> last_record(wal::Catalog& catalog) {
 }
 
 Sequence last_committed(Contents& old) {
-  Sequence committed = old.checkpoint.end.sequence;
-  Position at = old.checkpoint.end.position;
+  // An earlier record may show more than the last, whose primary may have been new.
+  const std::optional<log::RecordHeader> last = last_record(old.catalog);
+  Position at = std::max(old.checkpoint.end.position, last ? last->committed : Position{});
+  std::optional<Sequence> committed;
   std::deque<std::pair<Position, Sequence>> waiting;
   old.for_each_record(at, [&](const log::Record& record) {
     const log::RecordHeader& header = record.header;
+    if (!committed) committed = header.previous;
     for (; !waiting.empty() && waiting.front().first <= header.committed; waiting.pop_front())
       committed = waiting.front().second;
     at = at + header.size;
     waiting.emplace_back(at, header.last());
   });
-  return committed;
+  return committed.value_or(old.checkpoint.end.sequence);
 }
 
 StoredLog::StoredLog(const std::filesystem::path& path) : path_(path) {
