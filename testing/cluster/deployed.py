@@ -67,9 +67,9 @@ class Deployed(ExitStack):
         for node in self.nodes:
             eventually(lambda: self.info(node)["serving"])
 
-    def configure(self):
-        tidecast("configure", self.folder / "hosts", "--out", self.site, "--memory", "8MiB",
-                 "--settings", self.folder / "common.toml")
+    def configure(self, *options):
+        return tidecast("configure", self.folder / "hosts", "--out", self.site, "--memory", "8MiB",
+                        "--settings", self.folder / "common.toml", *options)
 
     def _enter_a_network(self):
         home = self.enter_context(open("/proc/thread-self/ns/net"))
@@ -173,6 +173,10 @@ class Deployed(ExitStack):
 
     def status(self, asked=0):
         return json.loads(self.command("status", "--json", "--server", f"{self.ip(asked)}:7400").stdout)
+
+    def id(self):
+        eventually(lambda: self.info(0)["serving"])
+        return self.status()["cluster_id"]
 
     def warns(self, words, asked=0):
         return any(words in warning for warning in self.status(asked)["warnings"])

@@ -84,9 +84,11 @@ def test_limits_are_guarded_listed_and_audited_and_outlive_the_site(cluster):
         shutil.rmtree(cluster.data(voter))
         making = ("restore", backup, "--log", archive) if voter == 0 else ("init",)
         tidecast(*making, "--data", cluster.data(voter))
+        cluster.start(voter)
+    cluster.configure("--cluster", cluster.id())
+    cluster.copy_files(5, "node.toml")
     (cluster.etc(5) / "../var/cluster").unlink()
-    for node in cluster.nodes:
-        cluster.start(node)
+    cluster.start(5)
     values = eventually(lambda: cluster.client(5, "reader").call("READ", "limit:7", "exposure:7"))[1:]
     assert values == [b'{"limit": 900}', b"250"]
     assert eventually(lambda: cluster.client(0, "gateway").call("LASTONCE", "gateway-1")) == 1

@@ -151,11 +151,11 @@ class Site:
     def __init__(self, folder):
         self.hosts, self.out = folder / "hosts", folder / "site"
 
-    def configure(self, hosts="1234567"):
+    def configure(self, hosts="1234567", *options):
         """Each character is a line: the last digit of an address, or `-`. Returns any complaint."""
         self.hosts.write_text("".join("-\n" if host == "-" else f"10.0.0.{host}\n" for host in hosts))
         result = tidecast("configure", self.hosts, "--out", self.out, "--memory=1GB", "--interface=eth1",
-                          check=False)
+                          *options, check=False)
         return result.stderr if result.returncode != 0 else ""
 
     def files(self):
@@ -174,6 +174,14 @@ def test_a_list_that_renumbers_a_host_is_refused(site, hosts):
     before = site.files()
     assert "this list would make it node" in site.configure(hosts)
     assert site.files() == before
+
+
+def test_a_bad_cluster_id_is_refused(site):
+    before = site.files()
+    assert "16 hex digits" in site.configure("1234567", "--cluster", "0123")
+    assert site.files() == before
+    (site.out / "cluster.prefix").write_text("")
+    assert "cluster.prefix is damaged" in site.configure()
 
 
 def test_hosts_are_replaced_removed_added_and_renumbered_on_purpose(site):

@@ -20,6 +20,9 @@ const Command kConfigure("configure", "Write every node's settings, key and cert
       ->required();
   app.add_option("--interface", options->interface, "For the hosts that name none")->type_name("NAME");
   app.add_option("--settings", options->settings, "More settings for every node, in TOML")->type_name("FILE");
+  app.add_option("--cluster", options->cluster,
+                 "The cluster's id after a restore, or `new`. Later runs keep it")
+      ->type_name("ID");
   app.callback([options, file] {
     const auto hosts = deploy::read_hosts(file->as<std::string>());
     deploy::configure(hosts, *options);

@@ -10,6 +10,7 @@
 #include <span>
 #include <sstream>
 
+#include "base/cluster_id.hpp"
 #include "base/error.hpp"
 #include "base/random.hpp"
 #include "base/say.hpp"
@@ -87,6 +88,37 @@ void require_no_lost_secret(const fs::path& folder, bool has_nodes) {
   require_if(has_nodes, "passwords");
   require_if(fs::exists(folder / "ca.key"), "ca.pem");
   require_if(fs::exists(folder / "ca.pem"), "ca.key");
+}
+
+// Empty if it is not known: a key that is already here may be that of a cluster which drew its own id.
+std::string settle_prefix(const fs::path& folder, const std::string& cluster) {
+  const fs::path file = folder / "cluster.prefix";
+  if (const auto id = parse_cluster_id(cluster)) {
+    replace_file(file, prefix_of(*id) + "\n");
+  } else if (!cluster.empty() && cluster != "new") {
+    fail("--cluster must be `new`, or the 16 hex digits of the id that `tidecast status` shows");
+  } else if (cluster == "new" || (!fs::exists(file) && !fs::exists(folder / "cluster.key"))) {
+    replace_file(file, random_hex().substr(0, kClusterPrefixDigits) + "\n");
+  }
+  std::string prefix;
+  if (!fs::exists(file)) return prefix;
+  std::istringstream(read_file(file)) >> prefix;
+  if (!is_cluster_prefix(prefix))
+    fail("{} is damaged: give --cluster with the id that `tidecast status` shows", file.string());
+  return prefix;
+}
+
+void tell_of_prefix(const toml::table& common) {
+  if (common.contains("cluster")) return;
+  if (const auto prefix = common["cluster_prefix"].value<std::string>()) {
+    say("A new node joins only a cluster whose id begins with {}. A restore or a recovery makes another id, "
+        "which you must then give as --cluster.\n",
+        *prefix);
+  } else {
+    say("warning: these settings name no cluster, so a new node may follow a drill. Give --cluster with the "
+        "id "
+        "that `tidecast status` shows, or `--cluster new` if the cluster has yet to be founded.\n");
+  }
 }
 
 void make_missing_secrets(const fs::path& folder) {
@@ -233,13 +265,15 @@ std::string environment(const std::vector<Host>& hosts, std::string_view user, c
 }  // namespace
 
 void configure(const std::vector<Host>& hosts, const Options& options) {
-  const toml::table common = options.settings.empty() ? toml::table{} : config::parse_file(options.settings);
+  toml::table common = options.settings.empty() ? toml::table{} : config::parse_file(options.settings);
   const fs::path folder = fs::absolute(options.folder);
   ::umask(S_IRWXG | S_IRWXO);
   fs::create_directories(folder);
   require_same_numbers(hosts, folder);
   require_no_other_copies(folder);
   require_no_lost_secret(folder, !numbered_addresses(folder).empty());
+  if (const std::string prefix = settle_prefix(folder, options.cluster); !prefix.empty())
+    common.insert("cluster_prefix", prefix);
   for (const Host& host : hosts) fs::create_directory(folder_of(folder, host.node));
   link_shared_files(folder);
   make_missing_secrets(folder);
@@ -247,6 +281,7 @@ void configure(const std::vector<Host>& hosts, const Options& options) {
   for (const Host& host : hosts) write_node(host, options, common, authority);
   write_file(folder / "ops.env", environment(hosts, "ops", folder));
   write_file(folder / fmt::format("{}.env", kHostUser), environment(hosts, kHostUser, "/etc/tidecast"));
+  tell_of_prefix(common);
 }
 
 }  // namespace tidecast::deploy

@@ -10,11 +10,12 @@ struct Options {
   std::string interface;           // For hosts that name none.
   std::string memory;              // As the setting takes it.
   std::filesystem::path settings;  // TOML, laid over each node's own. It may be empty.
+  std::string cluster;             // The id of a cluster that exists, "new", or empty to keep the folder's.
 };
 
-// Keeps the cluster key, the passwords and the authority that the folder holds, and makes those that it
-// lacks. Each node's folder links to them, and gets its settings and a new certificate. Throws, with nothing
-// changed, if a host would get another number than it has in the folder.
+// Keeps the cluster's key and prefix, the passwords and the authority that the folder holds, and makes those
+// that it lacks. Each node's folder links to them, and gets its settings and a new certificate. Throws, with
+// nothing changed, if a host would get another number than it has in the folder.
 void configure(const std::vector<Host>& hosts, const Options& options);
 
 }  // namespace tidecast::deploy

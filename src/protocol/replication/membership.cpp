@@ -124,6 +124,7 @@ void Membership::note_offer(Instant now, const frame::Message& message) {
   const auto [cluster, their_stage] = message.affiliation;
   if (stage() != Stage::empty || !cluster || their_stage != Stage::member || message.sender >= kVoters)
     return;
+  if (!fits_prefix(cluster)) return;
   Offer& offer = offers_[cluster];
   offer.voters[message.sender] = true;
   offer.has_primary |= frame::is_primarys(message.kind);
@@ -142,10 +143,23 @@ std::vector<ClusterId> Membership::offers(Instant now) const {
   return found;
 }
 
+bool Membership::fits_prefix(ClusterId cluster) const {
+  return !cluster || to_string(cluster).starts_with(context_.settings.cluster_prefix);
+}
+
+std::optional<std::string> Membership::prefix_warning() const {
+  if (!is_member_ || context_.settings.cluster || fits_prefix(cluster_)) return std::nullopt;
+  return fmt::format(
+      "this is cluster {0}, but `cluster_prefix` is {1}, so a new node with these settings would not join "
+      "it. "
+      "Unless this is a drill, run `tidecast configure` with `--cluster {0}`, and deploy the settings",
+      to_string(cluster_), context_.settings.cluster_prefix);
+}
+
 bool Membership::is_free_to_choose(Instant now, ClusterId cluster) const {
   const ClusterId named = context_.settings.cluster;
   if (named) return cluster == named;
-  return now >= listens_until_ &&
+  return now >= listens_until_ && fits_prefix(cluster) &&
          std::ranges::all_of(offers(now), [&](ClusterId offered) { return offered == cluster; });
 }
 
@@ -182,7 +196,12 @@ bool Membership::may_stand(Instant now) const {
 }
 
 void Membership::on_standing() {
-  if (!cluster_) settle({context_.random.next() | 1}, false);
+  if (cluster_) return;
+  // Settings get copied and used again, so they never give the whole id, and give a restore none of it.
+  const std::string prefix =
+      context_.log.end().position == Position{} ? context_.settings.cluster_prefix : "";
+  const std::string drawn = to_string(ClusterId{context_.random.next() | 1});
+  settle(parse_cluster_id(prefix + drawn.substr(prefix.size())).value(), false);
 }
 
 void Membership::on_joined() {
@@ -216,8 +235,12 @@ std::vector<std::string> Membership::warnings(Instant now, bool hears_primary) c
                     "folders, and run `init`",
                     fmt::join(empty, ", "))};
   }
-  return strangers_.describe(
-      now, {{cluster_ ? cluster_ : named, stage()}, context_.settings.is_voter(), hears_primary});
+  std::vector<std::string> found = strangers_.describe(now, {{cluster_ ? cluster_ : named, stage()},
+                                                             context_.settings.is_voter(),
+                                                             hears_primary,
+                                                             context_.settings.cluster_prefix});
+  if (const auto text = prefix_warning()) found.push_back(*text);
+  return found;
 }
 
 void Membership::report(Instant now, bool hears_primary) {

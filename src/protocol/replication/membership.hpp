@@ -60,6 +60,9 @@ class Membership {
   std::vector<ClusterId> offers(Instant now) const;
   // By a primary or a candidate that is not known to be of its cluster.
   void on_called(Instant now);
+  bool fits_prefix(ClusterId cluster) const;
+  // Empty unless it is a member of a cluster that an empty node with its settings would not join.
+  std::optional<std::string> prefix_warning() const;
   bool is_free_to_choose(Instant now, ClusterId cluster) const;
   bool may_vote_for(Instant now, const frame::Message& message) const;
   bool adopts(Instant now, ClusterId cluster);

@@ -30,6 +30,14 @@ std::string as_outsider(const Listener& listener, const Affiliation& theirs) {
   const auto [own, stage] = listener.affiliation;
   const std::string others = theirs.stage == Stage::member ? "cluster " + to_string(theirs.cluster)
                                                            : "voters whose logs are of another history";
+  if (!own && stage == Stage::empty) {
+    return fmt::format(
+        "this node waits for a cluster whose id begins with {}, and hears only {}. If that is a restore "
+        "which it "
+        "should follow, and not a drill, give its id to `tidecast configure --cluster`, and deploy this node "
+        "again",
+        listener.cluster_prefix, others);
+  }
   if (!listener.is_voter && theirs.stage == Stage::member) {
     return fmt::format(
         "this replica is bound to cluster {}, and hears only {}. If that is a restore which it should "
@@ -104,12 +112,13 @@ std::vector<std::string> Strangers::describe(Instant now, const Listener& listen
     // An empty voter has yet to learn which cluster is its own.
     const bool is_either_empty = theirs.stage == Stage::empty || listener.affiliation.stage == Stage::empty;
     if (is_cluster && !listener.hears_primary) {
-      if (listener.affiliation.cluster || listener.affiliation.stage != Stage::empty)
+      if (listener.affiliation.cluster || listener.affiliation.stage != Stage::empty ||
+          !listener.cluster_prefix.empty())
         found.push_back(as_outsider(listener, theirs));
     } else if (has_primary) {
       found.push_back(
           fmt::format("cluster {} shares this segment and key, and is ignored. A node that starts "
-                      "empty needs the `cluster` setting to choose",
+                      "empty needs the `cluster` or `cluster_prefix` setting to choose",
                       to_string(theirs.cluster)));
     } else if (listener.is_voter && (listener.hears_primary || !is_either_empty)) {
       const bool is_dispensable = listener.hears_primary || hears_majority(now);

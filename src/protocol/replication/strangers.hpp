@@ -27,6 +27,7 @@ class Strangers {
     frame::Affiliation affiliation;
     bool is_voter;
     bool hears_primary;
+    std::string_view cluster_prefix;
   };
   // One sentence for each group of them, with advice. A voter is told to give its folder up only for a
   // cluster that is known to hold all of its own acknowledged writes without it.
