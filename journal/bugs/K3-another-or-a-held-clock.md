@@ -18,16 +18,24 @@ A forked child compares the clocks again.
 
 **No fix is possible for the held clock.** Take a run without faults in which a replica serves a read. Now hold that machine with all its clocks just before the read, for 500 ms in which the primary applies a write, and delay its frames by as much.
 Its memory, its clocks and the frames that it has are the same in both runs, so it serves the read in both or in neither. Only an answer to a question sent after the read began could tell them apart. A local read is promised to make no system call,
-and 20 million reads a second cannot each ask the primary. A hold that any clock of the machine counts is already refused.
+and 20 million reads a second cannot each ask the primary.
+
+**A suspend is not such a hold**, since the kernel counts it. Release 0.6.0 claimed here that any hold which some clock counts was refused, but it read only `CLOCK_MONOTONIC_RAW`, which stops in a suspend.
+`Clock` now adds the lead of `CLOCK_BOOTTIME` over `CLOCK_MONOTONIC`, which is the sum of all suspends. It measures that lead again whenever `CLOCK_REALTIME_COARSE` has moved, as it does at each tick and in each suspend.
+So deadlines, clock bounds, stamps and election timers all see a suspend as a pause, with no rule of their own. A reader now compares both offsets of its time namespace, and not only the first.
 
 ## Test
 
-`TableFileTest.AReaderThatIsForkedOntoAnotherClockRefuses`. The held clock has a test in `test_clocks.py` that is expected to fail.
+`TableFileTest.AReaderThatIsForkedOntoAnotherClockRefuses`. `TheClockOfDeadlinesCountsASuspend` uses a time namespace, which moves the real kernel's clocks apart as a suspend does, and two tests in `test_clocks.py` use `lab clock --suspend`.
+All failed without the fix. No real machine was suspended. The held clock has a test in `test_clocks.py` that is expected to fail.
 
 ## Cost
 
-A process that has a table open reads two files of `/proc` after each fork.
+A process that has a table open reads two files of `/proc` after each fork. Counting suspends takes a reading of the clock from 26.7, 27.5 and 27.8 ns to 28.4, 29.5 and 29.6, in a loop on a busy EPYC of family 26.
 
 ## Tries and wrong guesses
 
-None.
+Two other designs for suspends were weighed, and not built.
+
+- `CLOCK_BOOTTIME` as the one clock costs nothing, but time daemons slew it, by far more than the 500 ppm that the proof allows.
+- Publishing only the deadline on `CLOCK_BOOTTIME`, a tenth short for that slewing, would give up 100 µs of every 1 ms bound. It also needs a second rule that drops the clock bounds.

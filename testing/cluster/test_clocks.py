@@ -35,19 +35,27 @@ def test_a_replica_whose_clock_was_held_notices_and_serves_nothing_stale(cluster
     assert_no_stale_read_when_frames_are_late(cluster, 5)
 
 
-@open_bug("K3", always=False)
-def test_a_replica_serves_nothing_stale_if_its_frames_become_late_as_its_clock_is_held(start_lab):
+@pytest.mark.parametrize("stop", ["--suspend", pytest.param("--hold", marks=open_bug("K3", always=False))])
+def test_a_replica_serves_nothing_stale_if_its_frames_become_late_as_its_machine_stops(start_lab, stop):
     cluster = Cluster(start_lab(5, "--machine-faults", settings={**STEADY, "timers.probe": "600ms"}))
     cluster.await_serving([5])
     with cluster.client(cluster.await_primary()) as writer, cluster.reader(5, "resp") as reader:
         cluster.run("fault", "--to", 5, "--delay", "520ms")
-        cluster.run("clock", 5, "--hold", "500ms")
+        cluster.run("clock", 5, stop, "500ms")
         end = time.monotonic() + 1
         while time.monotonic() < end:
             written = writer.call("PUT", "limit", "0")
             cluster.outlast_the_bound()
             reply = reader.read("limit")
             assert isinstance(reply, ReplyError) or reply[0] >= written
+
+
+def test_a_suspend_of_the_primary_or_a_replica_is_only_a_pause(cluster):
+    for node in (cluster.await_primary(), 5):
+        cluster.run("clock", node, "--suspend", "300ms")
+        assert_no_stale_read_when_frames_are_late(cluster, 5)
+    eventually(lambda: not cluster.refuses(5))
+    assert not any(cluster.counts("clock_faults").values())
 
 
 def test_every_follower_notices_when_the_primarys_clock_stops_and_then_jumps(cluster):

@@ -8,7 +8,7 @@ namespace tidecast::cli {
 namespace {
 
 struct ClockOptions {
-  std::string nodes, hold;
+  std::string nodes, hold, suspend;
   lab::ClockChange change;
 };
 
@@ -18,14 +18,18 @@ const Command kLabClock(
       command.add_option("nodes", options->nodes, "Like 3, 5-9,12, primary or all")->required();
       command.add_option("--hold", options->hold,
                          "Stop them and their clocks for this long, as a hypervisor does");
+      command
+          .add_option("--suspend", options->suspend, "Stop them for this long, as a suspend to memory does")
+          ->excludes("--hold");
       command.add_option("--slow", options->change.slow,
                          "The fraction of each second that their clocks lose");
       command.add_flag("--reset", options->change.resets, "Jump ahead to the machine's time and rate");
       command.callback([options, dir = add_lab_dir(command)] {
         lab::ClockChange change = options->change;
         if (!options->hold.empty()) change.hold = parse_duration(options->hold);
-        if (change.hold <= 0s && !change.slow && !change.resets)
-          fail("name a change: --hold, --slow or --reset");
+        if (!options->suspend.empty()) change.suspend = parse_duration(options->suspend);
+        if (change.hold + change.suspend <= 0s && !change.slow && !change.resets)
+          fail("name a change: --hold, --suspend, --slow or --reset");
         const lab::Lab lab(*dir);
         lab::change_clocks(lab, lab.select(options->nodes), change);
       });

@@ -26,6 +26,7 @@ Mapping map_state(const NodeState& node) {
 void apply(const ClockChange& change, Instant stopped, MachineState& state) {
   const std::int64_t from = stopped.time_since_epoch() / 1ns, to = Clock::now().time_since_epoch() / 1ns;
   state.lag_ns = (change.resets ? 0 : state.lag_at(from)) + (change.hold > 0s ? to - from : 0);
+  if (change.suspend > 0s) state.suspended_ns += to - from;
   state.since_ns = to;
   state.slow = change.slow.value_or(change.resets ? 0 : state.slow.load());
   state.version++;
@@ -59,7 +60,7 @@ void change_clocks(const Lab& lab, const fault::NodeSet& nodes, const ClockChang
   }
   lab.pause(running, std::nullopt);
   const Instant stopped = Clock::now();
-  std::this_thread::sleep_for(change.hold);
+  std::this_thread::sleep_for(change.hold + change.suspend);
   for (const Mapping& state : states) apply(change, stopped, *reinterpret_cast<MachineState*>(state.data()));
   lab.resume(running);
 }

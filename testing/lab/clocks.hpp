@@ -8,6 +8,7 @@ namespace tidecast::lab {
 struct ClockChange {
   bool resets = false;         // First jumps ahead to the machine's time and rate.
   Duration hold{};             // Stops the nodes and their clocks for this long.
+  Duration suspend{};          // Likewise, but their kernel counts that time.
   std::optional<double> slow;  // The share of each second to lose from then on.
 };
 

@@ -17,6 +17,7 @@ struct MachineState {
   std::atomic<std::int64_t> lag_ns;    // At that time.
   std::atomic<double> slow;            // The share of each second that it loses from then on.
   std::atomic<std::int64_t> sync_delay_ns;
+  std::atomic<std::int64_t> suspended_ns;  // It is missing from the raw clock, and shows in CLOCK_BOOTTIME.
 
   std::int64_t lag_at(std::int64_t machine_ns) const {
     return lag_ns + static_cast<std::int64_t>(slow * static_cast<double>(machine_ns - since_ns));

@@ -14,7 +14,7 @@ inline std::uint64_t clock_identity() {
   if (!std::getline(std::ifstream("/proc/sys/kernel/random/boot_id"), boot))
     throw std::runtime_error("cannot read /proc/sys/kernel/random/boot_id: mount /proc");
   std::string shift;
-  std::getline(std::ifstream("/proc/self/timens_offsets"), shift);
+  std::getline(std::ifstream("/proc/self/timens_offsets"), shift, '\0');
   const std::string both = boot + shift;
   return XXH3_64bits(both.data(), both.size());
 }

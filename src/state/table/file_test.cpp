@@ -205,17 +205,37 @@ int in_child(const std::function<int()>& work) {
   return WIFEXITED(status) ? WEXITSTATUS(status) : -1;
 }
 
+constexpr int kNoNamespace = 2;
+
+int in_time_namespace(const char* offset, const auto& check) {
+  return in_child([&] {
+    if (::unshare(CLONE_NEWTIME) != 0 ||
+        !(std::ofstream("/proc/self/timens_offsets") << offset << std::flush))
+      return kNoNamespace;
+    return in_child([&] { return check() ? 0 : 1; });
+  });
+}
+
 TEST_F(TableFileTest, AReaderThatIsForkedOntoAnotherClockRefuses) {
-  constexpr int kNoNamespace = 2;
   Table table(file, kCapacity);
   fill(table, "value");
   Reader reader = Reader::open(file);
   EXPECT_EQ(in_child([&] { return reader.read({"key"}) ? 0 : 1; }), 0);
-  const int status = in_child([&] {
-    if (::unshare(CLONE_NEWTIME) != 0 ||
-        !(std::ofstream("/proc/self/timens_offsets") << "monotonic -1 0" << std::flush))
-      return kNoNamespace;
-    return in_child([&] { return reader.read({"key"}).reason == "other_clock" ? 0 : 1; });
+  for (const char* offset : {"monotonic -1 0", "boottime -1 0"}) {
+    const int status =
+        in_time_namespace(offset, [&] { return reader.read({"key"}).reason == "other_clock"; });
+    if (status == kNoNamespace) GTEST_SKIP() << "it needs a time namespace";
+    EXPECT_EQ(status, 0) << offset;
+  }
+}
+
+// The namespace moves the kernel's clocks apart just as a suspend of an hour does.
+TEST_F(TableFileTest, TheClockOfDeadlinesCountsASuspend) {
+  const Instant before = Clock::now();
+  const int status = in_time_namespace("boottime 3600 0", [&] {
+    std::this_thread::sleep_for(20ms);  // A suspend moves the date too.
+    const Duration passed = Clock::now() - before;
+    return passed > 1h && passed < 1h + 1min;
   });
   if (status == kNoNamespace) GTEST_SKIP() << "it needs a time namespace";
   EXPECT_EQ(status, 0);

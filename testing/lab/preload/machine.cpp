@@ -1,5 +1,4 @@
-// Preloaded into the nodes of a lab that has --machine-faults, to set their CLOCK_MONOTONIC_RAW back and slow
-// their syncs.
+// Preloaded into the nodes of a lab that has --machine-faults, to change their clocks and slow their syncs.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/mman.h>
@@ -37,14 +36,16 @@ decltype(&clock_gettime) next = nullptr;
 extern "C" int clock_gettime(clockid_t clock, timespec* time) {
   // Another library's constructor may ask before ours has run.
   if (!state) map_state();
-  if (clock != CLOCK_MONOTONIC_RAW) return next(clock, time);
+  if (clock != CLOCK_MONOTONIC_RAW && clock != CLOCK_BOOTTIME) return next(clock, time);
   std::uint64_t version = 0;
   std::int64_t now = 0;
   do {  // Again, if the node was stopped and its clock set in between.
     version = state->version;
     next(clock, time);
     now = time->tv_sec * kSecond + time->tv_nsec;
-    now -= state->lag_at(now);
+    // A real suspend stops CLOCK_MONOTONIC, but timed waits need the kernel's, so CLOCK_BOOTTIME gains
+    // instead.
+    now += clock == CLOCK_BOOTTIME ? state->suspended_ns.load() : -state->suspended_ns - state->lag_at(now);
   } while (version != state->version);
   *time = {now / kSecond, now % kSecond};
   return 0;
