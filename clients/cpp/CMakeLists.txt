@@ -21,6 +21,7 @@ add_library(tidecast_library STATIC ${sources}
   ${root}/src/base/address.cpp
   ${root}/src/state/table/bus_guard.cpp
   ${root}/src/state/table/entry_check.cpp
+  ${root}/src/state/table/import_marker.cpp
   ${root}/src/state/table/lister.cpp
   ${root}/src/state/table/mapped_table.cpp
   ${root}/src/state/table/reader.cpp

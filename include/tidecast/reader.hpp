@@ -24,6 +24,10 @@ enum class Refusal : std::uint8_t {
   invalid,    // Too many keys, a key that is too long, or a cursor that no longer holds: list again from 0.
 };
 
+// The reason for a stale refusal of a missing key, or of a listing, while an import is unfinished. It comes
+// at once, and every node would say the same.
+inline constexpr std::string_view kImporting = "importing";
+
 // Views into the Reader that made it, valid until that Reader's next read returns. So they may be its keys.
 struct Reading {
   Refusal refusal = Refusal::none;

@@ -1,4 +1,5 @@
 """Files that are cut short, hold integers or repeat keys, imported into a running cluster."""
+import json
 import os
 import subprocess
 
@@ -25,8 +26,10 @@ def test_an_export_that_was_cut_short_is_never_done(lab, tmp_path, name):
     for cut in (middle + 3, whole.index("\n", middle) + 1):
         result = tidecast("import", "-", *server, input=whole[:cut], check=False)
         assert result.returncode == 1 and "cut short" in result.stderr and "200 rows" in result.stderr
-        _, marker, *values = client.call("READ", MARKER, *keys)
-        assert marker.startswith(b"loading") and set(values) == {None, b"9500000"}
+        assert client.call("READ", MARKER)[1].startswith(b"loading")
+        lab.converge()
+        half = tidecast("export", "-", "--half-loaded", "--format", "jsonl", *server)
+        assert {json.loads(row)["value"] for row in half.stdout.splitlines()} == {"9500000"}
     assert "Resumed after row" in tidecast("import", file, *server).stdout
     _, marker, *values = client.call("READ", MARKER, *keys)
     assert marker.startswith(b"done") and set(values) == {b"9500000"}

@@ -155,9 +155,10 @@ Reading Replicas::ask_any(Scratch& scratch) {
       continue;
     }
     is_answered = true;
-    const bool is_refused = reading.refusal == Refusal::stale || reading.refusal == Refusal::behind;
-    finish(std::move(*attempt), is_refused ? kShunAfterRefusal : Duration{});
-    if (!is_refused) break;
+    const bool lags = reading.refusal == Refusal::behind ||
+                      (reading.refusal == Refusal::stale && reading.reason != kImporting);
+    finish(std::move(*attempt), lags ? kShunAfterRefusal : Duration{});
+    if (!lags) break;
   }
   if (failure && !is_answered) std::rethrow_exception(failure);
   return reading;

@@ -132,6 +132,8 @@ def _is_sound(replies: list[Any], least: int, keys: int | None) -> bool:
 
 
 def _reason_to_try_another(error: str) -> str:
+    if error.startswith("STALE importing"):  # Every node would say so.
+        raise Refused("importing")
     if error.startswith("STALE"):
         return (*error.split(), "stale")[1]
     if error.startswith("busy:"):

@@ -111,7 +111,7 @@ class Importer {
     marker_.cluster = cluster_;
   }
 
-  void finish_from(const Row& first) {
+  void finish_from(const Row& first) try {
     try {
       load_from(first);
     } catch (const BadRow& bad) {
@@ -123,6 +123,9 @@ class Importer {
     mark_done();
     submit();
     settle(0);
+  } catch (const std::exception&) {
+    say("While an import is unfinished, the cluster refuses missing keys: see `tidecast status`.\n");
+    throw;
   }
 
   // Also guards the first write, so that it fails if the marker has moved since.

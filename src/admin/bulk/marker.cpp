@@ -18,8 +18,8 @@ void Marker::count(const Row& row) {
 }
 
 std::string Marker::encode() const {
-  return fmt::format("{} run={:08x} rows={} digest={:016x}{}{}", done ? "done" : "loading", run, rows, digest,
-                     cluster ? " cluster=" : "", to_string(cluster));
+  return fmt::format("{}run={:08x} rows={} digest={:016x}{}{}", done ? "done " : table::kUnfinished, run,
+                     rows, digest, cluster ? " cluster=" : "", to_string(cluster));
 }
 
 std::optional<Marker> Marker::decode(std::string_view text) {

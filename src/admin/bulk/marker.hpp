@@ -5,13 +5,14 @@
 
 #include "base/types.hpp"
 #include "bulk/rows.hpp"
+#include "table/import_marker.hpp"
 
 namespace tidecast::bulk {
 
 // The value of the key that says how far the latest import has come. Every write of an import sets it, so it
 // is exact at every sequence number.
 struct Marker {
-  static constexpr std::string_view kKey = "tidecast:import";
+  static constexpr std::string_view kKey = table::kImportKey;
   // While loading, the run's eight characters are here, where a guard can compare them.
   static constexpr std::uint32_t kRunOffset = 12;
 

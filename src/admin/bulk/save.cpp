@@ -21,11 +21,11 @@ constexpr Duration kTimeout = 30s;
 constexpr std::size_t kChunkBytes = 256 * 1024;
 
 // A node applies a write before it is on any disk, so a power cut could still take back a snapshot's end.
-// `await` returns once all that the primary has applied is acknowledged. The user may read `key`.
-void confirm(client::Cluster& cluster, Sequence end, std::string_view key, auto await) try {
+// `await` returns once all that the primary has applied is acknowledged.
+void confirm(client::Cluster& cluster, Sequence end, auto await) try {
   ask_primary(cluster, Clock::now() + kTimeout, [&](client::Connection& primary) {
     await(primary);
-    primary.call({"READAFTER", std::to_string(end.value), key});  // It refuses a discarded number.
+    primary.call({"READRANGEAFTER", std::to_string(end.value)});  // It refuses a discarded number.
   });
 } catch (const Error& error) {
   fail("the snapshot ends at write {}, which the cluster has not acknowledged: {}", end.value, error.what());
@@ -72,8 +72,7 @@ class Download {
   void finish(Sequence end) {
     progress_.reset();
     if (!stream_.next().empty()) fail("other bytes follow the snapshot's end");
-    confirm(cluster_, end, Marker::kKey,
-            [](client::Connection& primary) { primary.call({"LASTONCE", "backup"}); });
+    confirm(cluster_, end, [](client::Connection& primary) { primary.call({"LASTONCE", "backup"}); });
   }
 
  private:
@@ -85,11 +84,9 @@ class Download {
 };
 
 void require_whole(const table::Table& table) {
-  const auto entry = table.find({table::Space::user, Marker::kKey});
-  const auto marker = entry ? Marker::decode(to_text(entry->value)) : std::nullopt;
-  if (marker && !marker->done) {
-    fail("an import is unfinished, after {} rows; --half-loaded exports the book anyway", marker->rows);
-  }
+  if (table::is_unfinished_import(table.find({table::Space::user, Marker::kKey})))
+    fail(
+        "an import is unfinished, so keys may be lacking: finish it, or give --half-loaded to export anyway");
 }
 
 void for_each_row(const table::Table& table, const char* step, auto visit) {
@@ -131,12 +128,12 @@ snapshot::Excerpt fetch_excerpt(const std::string& server, const client::Access&
                                 const ExportOptions& options) {
   client::Connection connection(server, access, kTimeout);
   const std::string& prefix = options.prefix.value();
-  client::BulkStream stream(connection, {"EXPORT", prefix, options.half_loaded ? prefix : Marker::kKey});
+  client::BulkStream stream(connection, {"EXPORT", prefix});
   snapshot::Excerpt excerpt = snapshot::load_excerpt(stream.source());
   std::erase_if(excerpt.values,
                 [&](const auto& row) { return !row.first.starts_with(prefix) && row.first != Marker::kKey; });
   client::Cluster cluster({server}, access);
-  confirm(cluster, excerpt.sequence, prefix,
+  confirm(cluster, excerpt.sequence,
           [&](client::Connection& primary) { watch_acknowledgements(primary, excerpt.sequence); });
   return excerpt;
 }

@@ -126,6 +126,7 @@ Survey make_survey(const client::Fields& info, const std::vector<client::Fields>
                 .primary = leads ? std::optional(asked) : std::nullopt,
                 .primary_address = primary_address,
                 .is_partial = !leads && !primary_address.empty(),
+                .is_importing = info.number("importing") != 0,
                 .report_interval = primary_address.empty() ? kSlowdownWithoutPrimary * probe : probe,
                 .epoch = info.number("epoch"),
                 .applied_seq = info.number("applied_seq"),

@@ -48,6 +48,7 @@ struct Survey {
   std::string primary_address;  // Set whenever there is a primary.
   // Only a primary hears the others, so a node that follows one can speak for itself alone.
   bool is_partial = false;
+  bool is_importing = false;
   Duration report_interval{};  // The longest that a running voter goes without reporting.
   std::uint64_t epoch = 0;
   std::uint64_t applied_seq = 0;

@@ -58,6 +58,10 @@ std::int64_t to_integer(std::string_view key, std::string_view bytes) {
   return number;
 }
 
+bool is_worth_a_wait(const Reading& refused) {
+  return refused.refusal != Refusal::discarded && refused.reason != kImporting;
+}
+
 std::string describe_refusal(const Reading& reading, std::uint64_t wanted) {
   if (reading.refusal == Refusal::discarded)
     return "ERR DISCARDED that sequence number was discarded by a power cut, a restore or a recovery";
@@ -111,7 +115,7 @@ struct LargeRead {
         std::chrono::duration_cast<std::chrono::microseconds>(std::min(patience, kLargeReadSpin)));
     for (const Instant end = Clock::now() + patience;; std::this_thread::sleep_for(kLargeReadSpin)) {
       const Reading reading = reader.read_ranges_after(after, ranges);
-      const bool is_final = reading || reading.refusal == Refusal::discarded;
+      const bool is_final = reading || !is_worth_a_wait(reading);
       if (is_final || Clock::now() >= end || stop.stop_requested()) return reading;
     }
   }
@@ -255,12 +259,12 @@ void Session::end_waiting_read() {
 }
 
 Wait Session::refuse_read(const Reading& reading, std::uint64_t wanted) {
-  if (reading.refusal != Refusal::discarded) {
+  if (is_worth_a_wait(reading)) {
     const bool awaits_commit = reading.reason == table::Viewer::kBusy && context_.table.header().decided != 0;
     if (patience_.lasts(Clock::now(), awaits_commit ? table::Viewer::ride_out(context_.table) : Duration{}))
       return Wait::progress;
-    ++context_.reads_refused;
   }
+  if (reading.refusal != Refusal::discarded) ++context_.reads_refused;
   replies_.next().error(describe_refusal(reading, wanted));
   return Wait::nothing;
 }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "table/import_marker.hpp"
+
 namespace tidecast::snapshot {
 namespace {
 
@@ -65,9 +67,14 @@ void ExcerptWriter::take_block(const BlockReader::Block& block) {
   }
 }
 
-void ExcerptWriter::add(const writes::Change& change) {
+void ExcerptWriter::add(writes::Change change) {
   const auto matches = [&](const std::string& prefix) { return change.key.starts_with(prefix); };
-  if (change.names_client() || std::ranges::none_of(prefixes_, matches)) return;
+  if (change.names_client()) return;
+  if (std::ranges::none_of(prefixes_, matches)) {
+    if (change.key != table::kImportKey || change.offset >= table::kUnfinished.size()) return;
+    change.bytes =
+        change.bytes.first(std::min(change.bytes.size(), table::kUnfinished.size() - change.offset));
+  }
   append(steps_,
          bytes_of(Step{static_cast<std::uint16_t>(change.kind), static_cast<std::uint16_t>(change.key.size()),
                        static_cast<std::uint32_t>(change.bytes.size()), change.offset}));

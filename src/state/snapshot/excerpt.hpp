@@ -1,6 +1,6 @@
 // The part of a snapshot that concerns some keys. It is a run of steps, each a header, a key and bytes.
 // Taking them in order, and passing over patches that do not fit, gives those keys' state at the snapshot's
-// end.
+// end. Whatever was asked for, it has enough of the import's marker to tell whether keys may be lacking.
 #pragma once
 
 #include <map>
@@ -21,7 +21,7 @@ class ExcerptWriter {
 
  private:
   void take_block(const BlockReader::Block& block);
-  void add(const writes::Change& change);
+  void add(writes::Change change);
 
   const std::vector<std::string> prefixes_;
   const Sink sink_;

@@ -1,5 +1,6 @@
 #include "table/lister.hpp"
 
+#include "table/import_marker.hpp"
 #include "table/spans.hpp"
 #include "table/verify.hpp"
 #include "table/viewer.hpp"
@@ -51,6 +52,9 @@ Listing Lister::list(const View& view, Instant now, std::string_view prefix, std
   const std::uint64_t last_discarded = header.last_discarded.load(std::memory_order_acquire);
   const std::uint64_t place = cursor >> kCodeBits;
   const bool is_ours = cursor == cursor_at(header, place, last_discarded);
+  // Before the keys, or the import could end after the page had passed their places.
+  const Import loading = import_at(view, newest_whole(header));
+  if (loading == Import::unfinished) return {Viewer::stale(view, now, kImporting)};
 
   keys_seen_ = 0;
   found_.clear();
@@ -69,10 +73,12 @@ Listing Lister::list(const View& view, Instant now, std::string_view prefix, std
   const std::uint64_t sequence = newest_whole(header);
   const std::uint64_t next_cursor = cursor_at(header, next, last_discarded);
   fence<std::memory_order_acquire>();
-  if ((!is_last && next <= place) || header.generation.load(std::memory_order_acquire) != generation ||
+  if (loading == Import::changed || (!is_last && next <= place) ||
+      header.generation.load(std::memory_order_acquire) != generation ||
       header.last_discarded.load(std::memory_order_acquire) != last_discarded)
     return {Viewer::stale(view, now, Viewer::kBusy)};
-  if (!Mark::is_intact(sequence | last_discarded) || !header.has_sound_hashing())
+  if (loading == Import::damaged || !Mark::is_intact(sequence | last_discarded) ||
+      !header.has_sound_hashing())
     return {Viewer::stale(view, now, name(Condition::damaged))};
   // The earlier pages may lack a key whose removal was discarded, or have been in another order.
   if (!is_ours) return {kBadCursor};

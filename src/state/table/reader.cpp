@@ -94,6 +94,7 @@ struct Reader::State {
     for (bool has_retried = false;; has_retried = true) {
       if (!table->shares_our_clock()) static_cast<Reading&>(reading) = kOtherClock;
       if (reading.refusal != Refusal::stale && reading.refusal != Refusal::behind) return;
+      if (reading.reason == kImporting) return;
       const Instant now = Clock::now();
       if (reading.refusal != Refusal::stale || !follow(now)) {
         const bool busy = reading.reason == table::Viewer::kBusy;

@@ -83,6 +83,7 @@ std::string_view name(GuardReason reason) {
     case GuardReason::future: return "future";
     case GuardReason::text: return "text";
     case GuardReason::differs: return "differs";
+    case GuardReason::importing: return "importing";
   }
   return "unknown";
 }

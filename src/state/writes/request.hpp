@@ -100,6 +100,7 @@ enum class GuardReason : std::uint8_t {
   future,     // or one that has not been given out yet.
   text,       // The int64 is eight bytes of text, or the sum would be.
   differs,    // EQUALS.
+  importing,  // The key is missing, and an import is unfinished.
 };
 std::string_view name(GuardReason reason);
 

@@ -1,0 +1,73 @@
+"""While an import is unfinished, no interface takes a key that it has not reached for absent."""
+import ctypes
+import sys
+from pathlib import Path
+
+import pytest
+
+from harness import TIDECAST, eventually
+from resp_client import ReplyError, int64
+from test_bulk import MARKER, on, refusal, restore_all
+
+sys.path.insert(0, str(Path(__file__).parents[2] / "clients/python"))
+from tidecast import Client, Reader, Refused, Status, Write  # noqa: E402
+
+HALF = "key,value_int64\nlimit:42,1000\n"
+RESERVE = "DEFAULTINT exposure:42 0 ADD exposure:42 0 250 ATMOSTKEY exposure:42 0 limit:42 0".split()
+
+
+def import_half(lab):
+    stopped = on(lab, "import", "-", "--rows", 2, input=HALF, check=False)
+    assert stopped.returncode == 1
+    lab.converge()
+    return stopped.stderr
+
+
+def reserve(lab, request):
+    try:
+        return lab.client().call("WRITE", "ONCE", "desk", request, *RESERVE)
+    except ReplyError as error:
+        return str(error)
+
+
+def test_a_serving_cluster_refuses_only_missing_keys_until_the_import_is_abandoned(lab):
+    lab.client().call("PUT", "earlier", "kept")
+    said = import_half(lab)
+    assert reserve(lab, 1) == "GUARD 1 importing"
+    assert "refuses missing keys" in said and f"REMOVE {MARKER}" in on(lab, "status", "--json").stdout
+    for node in (lab.primary(), 6):
+        client = lab.client(node)
+        assert client.call("READ", "earlier", "limit:42")[1:] == [b"kept", int64(1000)]
+        for command in ("READ limit:42 exposure:42", "READINT exposure:42 0", "READRANGE exposure:42 0 8",
+                        "READAFTER 1 exposure:42", "LIST exposure: 0"):
+            with pytest.raises(ReplyError, match="STALE importing"):
+                client.call(*command.split())
+    ctypes.CDLL(str(TIDECAST.with_name("libtidecast_c.so.0")))  # Where the package will find it.
+    with Client([lab.address(6)], name="gateway", patience=10) as library:
+        for source in (library, Reader(lab.node(6)["table"], patience=10)):
+            assert source.read("earlier").values == [b"kept"]
+            with pytest.raises(Refused, match="importing"):
+                source.read("exposure:42")
+        [outcome] = library.write_all([Write().absent("blocked:42").put("order:1", "x")])
+        assert (outcome.status, outcome.reason) == (Status.GUARD_FAILED, "importing")
+    assert "import is unfinished" in refusal(lab, "export", "-", "--prefix", "exposure:")
+    assert "limit:42" in on(lab, "export", "-", "--prefix", "limit:", "--half-loaded").stdout
+
+    abandoned = lab.client().call("REMOVE", MARKER)
+    assert lab.read(6, "exposure:42", after=abandoned)[1] is None
+    assert reserve(lab, 2) == abandoned + 1
+    assert "import" not in on(lab, "status").stdout
+
+
+def test_the_refusal_outlasts_a_fail_over_and_a_restore_until_the_import_is_resumed(lab, tmp_path):
+    import_half(lab)
+    lab.run("kill", lab.primary())
+    eventually(lambda: reserve(lab, 1) == "GUARD 1 importing")
+    eventually(lambda: on(lab, "backup", tmp_path / "backup", check=False).returncode == 0)
+    restore_all(lab, tmp_path / "backup")
+    eventually(lambda: reserve(lab, 2) == "GUARD 1 importing")
+    lab.converge()
+    with pytest.raises(ReplyError, match="STALE importing"):
+        lab.client(6).call("READ", "exposure:42")
+    assert "Resumed" in on(lab, "import", "-", "--rows", 2, input=HALF + "exposure:42,1000\n").stdout
+    assert reserve(lab, 3) == "GUARD 3 limit"
