@@ -120,20 +120,22 @@ def test_nothing_is_acknowledged_while_three_folders_cannot_be_made_again(start_
     assert eventually(lambda: lab.client().call("PUT", "c", "3")) > before
 
 
-def test_a_wrong_mode_for_a_moment_costs_no_file(new_lab):
+@pytest.mark.parametrize("name, wrong, right", [(".", 0o600, 0o700), (".", 0o500, 0o700),
+                                                ("promise", 0o400, 0o600)])
+def test_a_wrong_mode_for_a_moment_costs_no_file(new_lab, name, wrong, right):
     as_any_user = ("setpriv", "--bounding-set=-dac_override,-dac_read_search") if os.geteuid() == 0 else ()
     lab = new_lab(program=(*as_any_user, TIDECAST))
     lab.up(4)
     cluster = Cluster(lab)
     lab.converge(lab.client().call("PUT", "a", "1"))
     for node in VOTERS:
-        folder_of(cluster, node).chmod(0o600)
+        (folder_of(cluster, node) / name).chmod(wrong)
     try:
         for node in VOTERS:
             eventually(lambda: cluster.info(node)["folder_lost"])
     finally:
         for node in VOTERS:
-            folder_of(cluster, node).chmod(0o700)
+            (folder_of(cluster, node) / name).chmod(right)
     for node in VOTERS:
         eventually(lambda: not cluster.info(node)["folder_lost"])
         assert (folder_of(cluster, node) / "log-000000000001").exists() and REMADE not in lab.log(node)

@@ -340,6 +340,21 @@ ssize_t pwrite(int fd, const void* data, std::size_t size, off_t offset) {
   return hooked({Call::Kind::write, fd, static_cast<std::uint64_t>(offset), size}, SYS_pwrite64, fd, data,
                 size, offset);
 }
+// The library's header defines a function of that name.
+ssize_t failing_pread(int fd, void* data, std::size_t size, off_t offset) __asm__("pread");
+ssize_t failing_pread(int fd, void* data, std::size_t size, off_t offset) {
+  struct stat status{};
+  if (unreadable_file != 0 && ::fstat(fd, &status) == 0 && status.st_ino == unreadable_file &&
+      offset <= unreadable_byte && std::cmp_less(unreadable_byte - offset, size)) {
+    errno = EIO;
+    return -1;
+  }
+  return ::syscall(SYS_pread64, fd, data, size, offset);
+}
+int fallocate(int fd, int mode, off_t offset, off_t size) {
+  for (; freeing_hangs; std::this_thread::sleep_for(1ms)) freeing_has_hung = true;
+  return static_cast<int>(::syscall(SYS_fallocate, fd, mode, offset, size));
+}
 int nanosleep(const timespec* time, timespec* left) {
   while (is_starved()) ::syscall(SYS_nanosleep, time, nullptr);
   return static_cast<int>(::syscall(SYS_nanosleep, time, left));

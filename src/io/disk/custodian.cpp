@@ -211,6 +211,7 @@ void Custodian::trim_old_log() {
 void Custodian::finish_remaking() {
   const std::uint64_t first = remake_.value().remade_from;
   remove_segments(folder_.directory(), std::greater{}, [&](std::uint64_t number) { return number < first; });
+  folder_.end_restore();  // Its mark may have been copied here.
   remake_.reset();
   old_.reset();
   set_trouble({});

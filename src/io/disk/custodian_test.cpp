@@ -397,6 +397,81 @@ TEST_F(WatchTest, RotThatChangesNoTimeIsFoundAndMended) {
   }
 }
 
+struct Rot {
+  const char* name;
+  std::uint64_t segment;  // Zero for the promise.
+  std::uint64_t byte;
+  bool is_unreadable = false;  // Otherwise it changes.
+};
+
+class RotTest : public WatchTest, public testing::WithParamInterface<Rot> {
+ protected:
+  void TearDown() override { unreadable_file = 0; }
+
+  static fs::path file_in(const fs::path& folder) {
+    return GetParam().segment == 0 ? folder / "promise" : wal::segment_path(folder, GetParam().segment);
+  }
+  static void spoil(const fs::path& file) {
+    if (GetParam().is_unreadable) {
+      unreadable_byte = static_cast<off_t>(GetParam().byte);
+      unreadable_file = inode_of(file);
+      return;
+    }
+    const auto written = fs::last_write_time(file);
+    flip_byte(file, GetParam().byte);
+    fs::last_write_time(file, written);
+  }
+};
+
+TEST_P(RotTest, WhatAStartRefusesARunningVoterMends) {
+  options.proofread_rest = 10ms;
+  {
+    // Segment 2 is voided by a truncation, 3 is in use, and the rest are spares.
+    Voter voter(options);
+    write(voter, 1);
+    for (const log::Point kept = log.end(); [[maybe_unused]] const int next : {2, 3}) {
+      ASSERT_TRUE(syncs_a_write(voter));
+      log.cut(kept);
+      voter.truncate(kept.position);
+    }
+    write(voter, 1);
+    // By then it has freed the ends of the first two, for which it opens them.
+    const Instant tidy = Clock::now() + 250ms;
+    voter.until([&] { return fs::exists(segment(6)) && Clock::now() > tidy; });
+
+    const fs::path copy = scratch / "copy";
+    fs::copy(options.folder, copy);
+    spoil(file_in(copy));
+    ASSERT_THAT(error_of([&] { const Voter other({.folder = copy}); }),
+                testing::HasSubstr(file_in(copy).string()));
+
+    spoil(file_in(options.folder));
+    ASSERT_TRUE(notices(voter));
+    unreadable_file = 0;
+    remake(voter);
+  }
+  expect_to_start();
+}
+
+INSTANTIATE_TEST_SUITE_P(Places, RotTest,
+                         testing::Values(Rot{"LabelOfASpare", 6, 20},
+                                         Rot{"HeaderOfAVoidedSegment", 2, wal::kBlock + 20},
+                                         Rot{"SectorOfASpare", 5, 1 << 20, true},
+                                         Rot{"SectorAfterTheLog", 3, 1 << 20, true},
+                                         Rot{"SectorOfThePromise", 0, 20, true}),
+                         [](const auto& test) { return test.param.name; });
+
+TEST_F(WatchTest, AStrayMarkOfARestoreIsPutAside) {
+  {
+    Voter voter(options);
+    write(voter, 1);
+    std::ofstream(options.folder / "restoring").close();
+    ASSERT_TRUE(notices(voter));
+    remake(voter);
+  }
+  expect_to_start();
+}
+
 TEST_F(WatchTest, ASegmentWhoseFirstBatchWasTornIsNotDamaged) {
   options.proofread_rest = 1ms;
   Voter(options).acknowledge(log);

@@ -14,7 +14,6 @@ namespace {
 
 namespace fs = std::filesystem;
 constexpr std::string_view kUnfinished = ".tmp";
-constexpr const char* kRestoring = "restoring";
 
 void create_durably(const fs::path& folder) {
   if (fs::exists(folder)) return;
@@ -73,7 +72,9 @@ void Folder::begin_restore() const {
   directory_.sync();
 }
 
-void Folder::end_restore() const { directory_.remove(kRestoring); }
+void Folder::end_restore() const {
+  if (directory_.holds(kRestoring)) directory_.remove(kRestoring);
+}
 
 void Folder::expect_no_restore() const {
   if (directory_.holds(kRestoring))

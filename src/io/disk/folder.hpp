@@ -29,11 +29,14 @@ class Folder {
   void begin_restore() const;
   void end_restore() const;
   void expect_no_restore() const;
-  // Has its Directory guard the promise, the checkpoint and the log.
-  void guard() const { directory_.guard(is_data); }
+  // Has its Directory guard every name that decides whether a start takes the folder.
+  void guard() const {
+    directory_.guard([](const std::string& name) { return is_data(name) || name == kRestoring; });
+  }
 
  private:
   static constexpr std::string_view kPromise = "promise", kCheckpoint = "checkpoint";
+  static constexpr const char* kRestoring = "restoring";
   static bool is_data(const std::string& name);
   void expect_no_data() const;
 

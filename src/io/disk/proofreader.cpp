@@ -1,5 +1,7 @@
 #include "disk/proofreader.hpp"
 
+#include <map>
+
 #include "base/threads.hpp"
 #include "disk/checkpoint_file.hpp"
 #include "disk/promise_file.hpp"
@@ -34,12 +36,11 @@ void Proofreader::run(const std::stop_token& stop) {
       for (const Instant end = Clock::now() + rest; !is_hurried_.exchange(false) && Clock::now() < end;)
         pause(std::min(rest, kRestStep));
       const Instant began = Clock::now();
-      const auto places = catalog_.places();
       try {
-        if (folder_.directory().watches(folder_.promise().name()))
-          const PromiseFile promise(folder_.promise(), wal::File::Mode::read);
+        proofread(folder_.promise(),
+                  [](const wal::Entry& file) { const PromiseFile promise(file, wal::File::Mode::read); });
         read_checkpoint();
-        for (const wal::Catalog::Place& place : places) read_segment(place);
+        read_segments();
       } catch (const wal::Blocked&) {  // NOLINT(bugprone-empty-catch): the next round tries again.
       }
       rest = std::max(options_.proofread_rest, kRestPerRound * (Clock::now() - began));
@@ -83,28 +84,60 @@ void Proofreader::read_checkpoint() {
   }
 }
 
-void Proofreader::read_segment(const wal::Catalog::Place& place) {
-  const wal::Entry file = wal::segment_path(folder_.directory(), place.segment.number);
-  try {
-    wal::SegmentReader reader(file);
-    reader.set_settled(place.segment.used);
-    // What lies beyond its part of the log may be torn.
-    std::uint64_t offset = wal::kBlock;
-    for (Position reached = place.segment.start; reached < place.end;) {
-      const auto batch = reader.header_at(offset);
-      if (!batch || !reader.records_of(*batch))
-        throw wal::Damage(file, fmt::format("the batch at byte {} is not valid", offset));
-      reached = batch->end();
-      pace(batch->next_offset() - offset);
-      offset = batch->next_offset();
-    }
-  } catch (const wal::Blocked&) {
-    throw;
-  } catch (const Error& error) {
-    if (!catalog_.holds(place.segment.number)) return;
-    if (dynamic_cast<const wal::Damage*>(&error) || dynamic_cast<const wal::Missing*>(&error)) throw;
-    throw wal::Damage(file, error.what());
+// A start opens every segment, and searches the spares and the log's unwritten end for batches.
+void Proofreader::read_segments() {
+  std::map<std::uint64_t, std::optional<wal::Catalog::Place>> segments;
+  for (const wal::Catalog::Place& place : catalog_.places()) segments[place.segment.number] = place;
+  for (const std::string& name : folder_.directory().names()) {
+    if (const auto number = wal::segment_number(name)) segments.try_emplace(*number);
   }
+  for (const auto& [number, place] : segments) {
+    proofread(wal::segment_path(folder_.directory(), number), [&](const wal::Entry& file) {
+      wal::SegmentReader reader(file);
+      const std::uint64_t end = place ? read_batches(reader, *place) : wal::kBlock;
+      if (!place || !place->segment.is_tail_freed) read_unused(file, end);
+    });
+  }
+}
+
+// Even one that holds no records needs its first header. What lies beyond its part of the log may be torn.
+std::uint64_t Proofreader::read_batches(wal::SegmentReader& reader, const wal::Catalog::Place& place) {
+  reader.set_settled(place.segment.used);
+  std::uint64_t offset = wal::kBlock;
+  const auto damage = [&] {
+    return wal::Damage(reader.path(), fmt::format("the batch at byte {} is not valid", offset));
+  };
+  if (!reader.header_at(offset)) throw damage();
+  for (Position reached = place.segment.start; reached < place.end;) {
+    const auto batch = reader.header_at(offset);
+    if (!batch || !reader.records_of(*batch)) throw damage();
+    reached = batch->end();
+    pace(batch->next_offset() - offset);
+    offset = batch->next_offset();
+  }
+  return offset;
+}
+
+void Proofreader::read_unused(const wal::Entry& entry, std::uint64_t from) {
+  const wal::File file(entry, wal::File::Mode::read);
+  const Mapping memory = wal::aligned_memory(kStepBytes);
+  for (const std::uint64_t size = file.size(); from < size; from += kStepBytes) {
+    const MutableBytes step{memory.data(), std::min(kStepBytes, size - from)};
+    file.read(from, step);
+    pace(step.size());
+  }
+}
+
+void Proofreader::proofread(const wal::Entry& file, const std::function<void(const wal::Entry&)>& read) const
+    try {
+  if (folder_.directory().watches(file.name())) read(file);
+} catch (const wal::Blocked&) {
+  throw;
+} catch (const Error& error) {
+  // A segment loses its name before it is freed or reused. The Custodian finds any other loss.
+  if (!folder_.holds(file)) return;
+  if (dynamic_cast<const wal::Damage*>(&error)) throw;
+  throw wal::Damage(file, error.what());
 }
 
 void Proofreader::pace(std::uint64_t bytes_read) {

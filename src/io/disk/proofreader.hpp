@@ -24,7 +24,12 @@ class Proofreader {
 
   void run(const std::stop_token& stop);
   void read_checkpoint();
-  void read_segment(const wal::Catalog::Place& place);
+  void read_segments();
+  // Returns the offset after the last batch that holds part of the log.
+  std::uint64_t read_batches(wal::SegmentReader& reader, const wal::Catalog::Place& place);
+  void read_unused(const wal::Entry& entry, std::uint64_t from);
+  // Whatever stops `read` is damage, if the folder still has that file.
+  void proofread(const wal::Entry& file, const std::function<void(const wal::Entry&)>& read) const;
   // Both throw Stopped.
   void pace(std::uint64_t bytes_read);
   void pause(Duration time);

@@ -28,6 +28,13 @@ inline void set_hook(Hook next) {
   hook = std::move(next);
 }
 
+// While there is such a file, each read that covers that byte of it fails, as at a bad sector.
+inline std::atomic<ino_t> unreadable_file{0};
+inline std::atomic<off_t> unreadable_byte{0};
+
+// A call that frees part of a file waits for as long as the first is set, and sets the second if it does.
+inline std::atomic<bool> freeing_hangs{false}, freeing_has_hung{false};
+
 inline ino_t inode_of(const fs::path& file) {
   struct stat status{};
   require(::stat(file.c_str(), &status) == 0, "the file exists");

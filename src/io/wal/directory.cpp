@@ -39,6 +39,13 @@ struct Directory::State {
     return system;
   }
 
+  // Files that are open need no permission, but the next start does.
+  void expect_access(const std::string& name) const {
+    if (::faccessat(fd.get(), name.c_str(), R_OK | W_OK, AT_EACCESS) != 0 &&
+        (errno == EACCES || errno == EPERM))
+      fail_on_name("cannot read and write " + (path / name).string());
+  }
+
   std::optional<Known> recall(const std::string& name) {
     const std::lock_guard lock(known_mutex);
     const auto file = known.find(name);
@@ -218,6 +225,10 @@ void Directory::check() const {
     if (state_->is_as_left(name)) continue;
     const std::lock_guard names_lock(state_->names_mutex);
     state_->expect_as_left(name);
+  }
+  state_->expect_access(".");
+  for (const std::string& name : present) {
+    if (watches(name)) state_->expect_access(name);
   }
 }
 

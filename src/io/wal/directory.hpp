@@ -46,6 +46,7 @@ class Directory {
   bool watches(const std::string& name) const;
   // Throws Missing unless the folder is at its path, and has just the files that it guards, of the sizes
   // that they had. Writes and syncs cannot tell: they succeed on a file that has no name.
+  // Throws Blocked if it may not read and write them all.
   void check() const;
   // The files whose time of writing has changed since the last call, though no write of ours did that.
   std::set<std::string> take_touched() const;
