@@ -30,7 +30,7 @@ The refusal uses no patience, and the libraries do not pass a node over for it. 
 
 A read of keys that exist tests one flag of its own for each group of up to 48 keys, and a drafted write of them does nothing new. A miss, a page of a listing, and `ABSENT` or `DEFAULT` on a missing key each take one more lookup. None of this was timed.
 
-During an import into a serving cluster, no program can create a key with `DEFAULT`, or pass an `ABSENT`.
+During an import into a serving cluster, no program can create a key with `DEFAULT`, or pass an `ABSENT`. So that a typing mistake cannot start such a stop, every file is now checked before its first row is sent, which parses it twice, as only exports were before.
 
 ## Tries and wrong guesses
 

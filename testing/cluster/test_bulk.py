@@ -155,9 +155,10 @@ def test_an_import_outlives_the_primary_that_it_was_given(lab, tmp_path, spawn):
 
 def test_a_resumed_import_outlives_the_node_that_it_was_given(lab):
     rows = ["key,value\n", *(f"account:{row},{'v' * 1000}\n" for row in range(2000))]
-    assert on(lab, "import", "-", input="".join(rows[:1500]) + "bad\n", check=False).returncode == 1
+    command = ("import", "-", "--rows", "2000")
+    assert on(lab, *command, input="".join(rows[:1500]) + "bad\n", check=False).returncode == 1
     primary = lab.primary()
-    with subprocess.Popen([TIDECAST, "import", "-", "--server", lab.address(primary)], stdin=subprocess.PIPE,
+    with subprocess.Popen([TIDECAST, *command, "--server", lab.address(primary)], stdin=subprocess.PIPE,
                           stdout=subprocess.PIPE, text=True) as process:
         process.stdin.write("".join(rows[:1000]))  # More than a pipe holds, so it is comparing them.
         lab.run("kill", primary)
@@ -193,7 +194,10 @@ def test_an_import_goes_on_after_its_bad_row_is_mended(lab, tmp_path):
     checked = tidecast("import", "--check", file, check=False)
     assert checked.returncode == 1 and "book.csv:702:" in checked.stderr and "book.csv:902:" in checked.stderr
     assert "book.csv:702: the row has 3 cells" in refusal(lab, "import", file)
-    assert "Resumed after row 700." in on(lab, "import", "-", input=good).stdout
+    assert lab.client().call("READ", MARKER, "account:0")[1:] == [None, None]
+    piped = ("import", "-", "--rows", 1000)
+    assert "-:702: the row has 3 cells" in on(lab, *piped, input=file.read_text(), check=False).stderr
+    assert "Resumed after row 700." in on(lab, *piped, input=good).stdout
     lab.converge()
     assert exported(lab) == book
 

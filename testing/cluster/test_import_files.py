@@ -52,6 +52,17 @@ def test_an_export_with_a_changed_byte_is_never_done(lab, tmp_path, name):
     assert client.call("READ", "state:7")[1] == b"limit=90000000"
 
 
+def test_a_pipe_needs_its_number_of_rows_and_a_doubtful_file_stores_nothing(lab, tmp_path):
+    server, file = ["--server", lab.address(5)], tmp_path / "book.csv"
+    for book in ("key,value\nlimit,1\n", "key,value\n", '{"key":"limit","value":"1"}\n'):
+        assert "--rows" in tidecast("import", "-", *server, input=book, check=False).stderr
+    for book, cause in (("key,value\nlimit,1\nexposure,95".ljust(512, "0"), "boundary of 512 bytes"),
+                        ('key,value\nlimit,1\na,"Big\nb,20"\n', "line 4 looks like a row")):
+        file.write_text(book)
+        assert cause in tidecast("import", file, *server, check=False).stderr
+    assert lab.client().call("READ", MARKER, "limit")[1:] == [None, None]
+
+
 def test_imported_integers_work_in_guards_and_duplicates_are_reported(lab):
     book = "key, value_int64\rlimit:42, 5\rexposure:42, -3\rlimit:42, 10000000\r"
     server = ["--server", lab.address(5)]

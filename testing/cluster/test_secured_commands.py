@@ -58,7 +58,7 @@ def test_status_and_changes_follow_a_handover(login):
             tidecast("handover", 3, *login("ops"))
             eventually(lambda: status(login)["primary"] == 3)
             eventually(lambda: "Yes" in tidecast("status", "--can-stop=3", *login("ops"), check=False).stdout)
-            tidecast("import", "-", *login("desk"), input="key,value\nlate,row\n")
+            tidecast("import", "-", "--rows", 1, *login("desk"), input="key,value\nlate,row\n")
             assert any('put "late" "row"' in line for line in changes.stdout)
         finally:
             changes.kill()

@@ -37,6 +37,14 @@ TEST(Client, ReportsRefusalsAndDropsADiscardedNumber) {
   EXPECT_EQ(client.sequence(), 0);
 }
 
+TEST(Client, ANodeIsNotPassedOverForAnUnfinishedImport) {
+  ScriptedNode first({"-STALE importing 5", kServed}), second({kServed});
+  Client client(options({first.server(), second.server()}));
+  EXPECT_EQ(client.read({"a"}).reason, kImporting);
+  EXPECT_TRUE(client.read({"b"}));
+  EXPECT_THAT(first.heard(), ElementsAre("READAFTER 0 a", "READAFTER 0 b"));
+}
+
 TEST(Client, AReadWithNoKeysTellsTheNumber) {
   ScriptedNode node({"*1\r\n:12", "*1\r\n:13", "*1\r\n:13"});
   Client client(options({node.server()}));

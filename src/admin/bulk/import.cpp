@@ -66,9 +66,9 @@ class Importer {
         client_(client_for(options, marker_.run)) {}
 
   void run(const std::function<void(const Imported&)>& report) {
-    // Read first, so that a file that is wrong from the start changes nothing.
+    // Read first, so that a bad file, or a pipe that is wrong from the start, changes nothing.
     std::optional<Row> first = reader_.next();
-    reader_.verify_export();
+    reader_.check_ahead();
     const std::optional<Marker> earlier = read_marker();
     // Only now, since a new cluster's id is not final until it serves.
     cluster_ = ask([](client::Connection& primary) {

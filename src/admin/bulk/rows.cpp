@@ -15,6 +15,9 @@
 namespace tidecast::bulk {
 namespace {
 
+// An interrupted copy or a full disk leaves a whole number of these.
+constexpr std::uint64_t kSectorBytes = 512;
+
 void check_limits(const Row& row) {
   if (row.key.size() > kMaxKeyBytes)
     fail("the key has {} bytes; the limit is {}", row.key.size(), kMaxKeyBytes);
@@ -80,6 +83,8 @@ std::optional<Row> RowReader::next() {
       has_ended_ = true;
       duplicates_.finish();
       check_count();
+      if (const auto cut = expected_rows() ? std::nullopt : sign_of_cut(rows_))
+        throw BadRow(lines_.name(), lines_.number(), *cut);  // In a line that holds no row.
       check_digest();
       break;
     }
@@ -94,48 +99,78 @@ std::optional<Row> RowReader::next() {
     } catch (const Error& error) {
       ++rows_;
       has_bad_row_ = true;
-      has_ended_ = is_cut_short();
-      throw BadRow(lines_.name(), number, has_ended_ ? cut_short() : error.what());
+      const auto cut = sign_of_cut(rows_);
+      has_ended_ = cut.has_value();
+      throw BadRow(lines_.name(), number, cut.value_or(error.what()));
     }
   }
   return std::nullopt;
 }
 
-void RowReader::verify_export() const {
-  if (!parser_->stated_digest() || options_.rows || !lines_.is_file()) return;
-  RowReader ahead(lines_.again(), options_);
-  for (Progress progress("Checking", lines_.size()); ahead.next();) progress.show(ahead.lines().offset());
+void RowReader::check_ahead() const {
+  if (lines_.is_file()) {
+    RowReader ahead(lines_.again(), options_);
+    for (Progress progress("Checking", lines_.size()); ahead.next();) progress.show(ahead.lines().offset());
+  } else if (!expected_rows()) {
+    fail(
+        "a pipe does not show whether it has ended early: give its number of rows with --rows, or import a "
+        "file");
+  }
 }
 
 std::optional<Row> RowReader::parse(std::string_view line) {
+  const std::uint64_t first_line = lines_.number();
   const auto row = parser_->parse(line, lines_);
   if (!row) return std::nullopt;
+  if (lines_.number() != first_line) check_quotes(first_line);
   check_limits(*row);
-  if (!lines_.is_unterminated() || !parser_->takes_part_of_a_row()) return row;
-  // Every row of an export has its line end. The last row of another file need not.
-  if (parser_->stated_rows() || rows_ + 1 < options_.rows.value_or(0)) fail("{}", cut_short());
+  if (const auto cut = parser_->takes_part_of_a_row() ? sign_of_cut(rows_ + 1) : std::nullopt)
+    fail("{}", *cut);
   return row;
+}
+
+// A count of rows settles the doubt, but that of a pipe only once the row has been stored.
+void RowReader::check_quotes(std::uint64_t first_line) {
+  const auto swallowed = stray_quote_.empty() ? parser_->swallowed_row() : std::nullopt;
+  if (!swallowed) return;
+  const std::string doubt = fmt::format(
+      "the quotes on lines {} and {} make one cell of all between them, though line {} looks like a row",
+      first_line, lines_.number(), first_line + *swallowed);
+  if (!options_.rows || !lines_.is_file()) {
+    fail("{}. If they are text, double each and quote its cell. If it is one cell, {}give --rows", doubt,
+         lines_.is_file() ? "" : "save this as a file, and ");
+  }
+  stray_quote_ = doubt;
 }
 
 std::optional<std::uint64_t> RowReader::expected_rows() const {
   return options_.rows ? options_.rows : parser_->stated_rows();
 }
 
-bool RowReader::is_cut_short() const {
-  return lines_.is_unterminated() && (parser_->stated_rows() || rows_ < options_.rows.value_or(0));
+// Every row of an export has its line end. The last row of a typed file need not.
+std::optional<std::string> RowReader::sign_of_cut(std::uint64_t row) const {
+  if (!lines_.is_unterminated()) return std::nullopt;
+  if (parser_->stated_rows() || row < options_.rows.value_or(0)) {
+    return fmt::format("{}: it should have {} rows, and it ends inside this one", why_short(),
+                       expected_rows().value_or(0));
+  }
+  if (lines_.is_file() && lines_.size() % kSectorBytes != 0) return std::nullopt;
+  return fmt::format(
+      "this looks cut short: the last line has no line end, and {}. If it is whole, add the line end",
+      lines_.is_file() ? "the file ends on a boundary of 512 bytes, as an interrupted copy does"
+                       : "comes from a pipe, whose writer may have stopped");
 }
 
-std::string RowReader::cut_short() const {
-  return fmt::format("the file is cut short: it should have {} rows, and it ends inside this one",
-                     expected_rows().value_or(0));
+std::string RowReader::why_short() const {
+  return stray_quote_.empty() ? "the file is cut short" : stray_quote_ + ", or else the file is cut short";
 }
 
 void RowReader::check_count() const {
   const std::uint64_t expected = expected_rows().value_or(rows_);
   if (rows_ == expected) return;
+  const std::string cause = rows_ > expected ? "the file is too long" : why_short();
   throw BadRow(lines_.name(), lines_.number(),
-               fmt::format("the file {}: it should have {} rows, and it has {}{}",
-                           rows_ < expected ? "is cut short" : "is too long", expected, rows_,
+               fmt::format("{}: it should have {} rows, and it has {}{}", cause, expected, rows_,
                            options_.rows ? "" : ". If this export was edited on purpose, give --rows"));
 }
 

@@ -31,6 +31,8 @@ class RowParser {
   virtual std::optional<Row> parse(std::string_view line, Lines& lines) = 0;
   // Whether a row that has been cut short can still parse.
   virtual bool takes_part_of_a_row() const = 0;
+  // Which line of the last row, counted from 0, lies in quotes but looks like a row of its own.
+  virtual std::optional<std::size_t> swallowed_row() const { return std::nullopt; }
 
   // The sum over the manifests met so far. Empty unless this is an export.
   std::optional<std::uint64_t> stated_rows() const { return stated_rows_; }
@@ -68,9 +70,9 @@ class RowReader {
   // Empty at the end. Valid until the next call. Throws BadRow, also once at the end of a file that has not
   // as many rows as it should, or an Error if they are not those that were exported.
   std::optional<Row> next();
-  // Call after the first row. Throws what next() would in the end, if this is an export with a digest, in a
-  // file that can be read twice.
-  void verify_export() const;
+  // Call after the first row. Throws what next() would later, if this is a file. A pipe cannot be read twice,
+  // and is only refused if nothing would show that it had ended early.
+  void check_ahead() const;
   // At the end: whether the last row may have been cut short, unseen.
   bool ends_in_doubt() const { return lines_.is_unterminated() && parser_->takes_part_of_a_row(); }
   const Lines& lines() const { return lines_; }
@@ -80,9 +82,10 @@ class RowReader {
   std::optional<std::string_view> next_filled_line();
   std::optional<std::uint64_t> expected_rows() const;
   std::optional<Row> parse(std::string_view line);
-  // Whether the row that was just counted, and is bad, is so because the file ends inside it.
-  bool is_cut_short() const;
-  std::string cut_short() const;
+  void check_quotes(std::uint64_t first_line);
+  // Why the file seems to have been cut in the last line given, if that is row number `row`.
+  std::optional<std::string> sign_of_cut(std::uint64_t row) const;
+  std::string why_short() const;
   void check_count() const;
   void check_digest() const;
 
@@ -92,6 +95,7 @@ class RowReader {
   std::optional<std::string_view> first_row_;
   std::uint64_t rows_ = 0;  // Bad ones too.
   std::uint64_t digest_ = 0;
+  std::string stray_quote_;  // The first suspect, for when the count of rows falls short.
   bool has_bad_row_ = false;
   bool has_ended_ = false;
   Duplicates duplicates_;

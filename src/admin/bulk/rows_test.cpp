@@ -34,6 +34,16 @@ Pairs read(std::string_view text, const ReadOptions& options = {}) {
   return read_file(fmt::format("/proc/self/fd/{}", file.get()), options);
 }
 
+Pairs read_pipe(std::string_view text, const ReadOptions& options = {}) {
+  std::array<int, 2> ends{};
+  EXPECT_EQ(::pipe(ends.data()), 0);
+  const Fd out(ends[0]);
+  EXPECT_EQ(::write(Fd(ends[1]).get(), text.data(), text.size()), std::ssize(text));
+  return read_file(fmt::format("/proc/self/fd/{}", out.get()), options);
+}
+
+auto is_bad_row(const char* cause) { return testing::ThrowsMessage<BadRow>(testing::HasSubstr(cause)); }
+
 Manifest manifest_of(const Pairs& pairs) {
   std::uint64_t digest = 0;
   for (const auto& [key, value] : pairs) digest += digest_of({key, value});
@@ -228,6 +238,48 @@ TEST(Rows, AnExportWithAnyByteChangedFailsOrGivesItsRows) {
   }
   EXPECT_NE(manifest_of({{"a", "1"}, {"b", "2"}}).digest, manifest_of({{"a", "2"}, {"b", "1"}}).digest);
   EXPECT_EQ(digest_of({"limit:7", "open"}), 12002655212735499755U);  // Stored exports depend on it.
+}
+
+TEST(Rows, AFileThatEndsInsideALineIsRefusedOnlyAtASectorsEnd) {
+  const auto sized = [](const std::string& text, std::size_t size) {
+    return std::string(size - text.size(), '\n') + text;
+  };
+  for (const std::string text :
+       {"key,value_int64\na,950", "key,value\na,1\n,", "key,value\na,1\n ", R"({"key":"a","value":"1"})"}) {
+    EXPECT_THAT([&] { read(sized(text, 1536)); }, is_bad_row("512 bytes")) << text;
+    EXPECT_EQ(read(sized(text, 1535)).size(), 1);
+    EXPECT_EQ(read(sized(text + "\n", 1536)).size(), 1);
+  }
+  for (const char* text : {"key,value_int64\na,950", "key,value_int64\na"})
+    EXPECT_THAT([&] { read(sized(text, 512), {.rows = 1}); }, is_bad_row("512 bytes"));
+}
+
+TEST(Rows, APipeThatEndsInsideARowIsRefused) {
+  EXPECT_THAT([] { read_pipe("key,value_int64\na,950", {.rows = 1}); }, is_bad_row("from a pipe"));
+  EXPECT_EQ(read_pipe("key,value_int64\na,950\n", {.rows = 1}).size(), 1);
+  EXPECT_EQ(read_pipe(R"({"key":"a","value":"1"})", {.rows = 1}).size(), 1);
+}
+
+TEST(Rows, StrayQuotesSwallowNoRow) {
+  for (const char* text :
+       {"key,value\na,\"Big\nb,Fund\nc,20\"\n", "key\tvalue\r\na\t\"Big\r\n\r\nc\t20\"\r\n",
+        "key,value\n\"Big,1\n\n20\",2\n", "value;key\r\"Big;a\r\r20\";c\r", "key, value\na, \"\nb, x\nc, \"",
+        "key,value,value_int64\na,\"Big,\nb,,5\nc,20\",\n"}) {
+    const auto names_lines = is_bad_row("quotes on lines 2 and 4");
+    EXPECT_THAT([&] { read(text); }, names_lines) << text;
+    EXPECT_THAT([&] { read(text, {.rows = 3}); }, names_lines) << text;
+    EXPECT_THAT([&] { read_pipe(text + "\n"s, {.rows = 1}); }, names_lines) << text;
+    EXPECT_EQ(read(text, {.rows = 1}).size(), 1);
+  }
+}
+
+TEST(Rows, OrdinaryTextMaySpanLines) {
+  for (const char* cell : {"one\ntwo", "12 Main St\nSpringfield, IL\nUSA", "Dear Sir,\nthanks,\nJo",
+                           "{\n\"\"a\"\":1,\"\"b\"\":2\n}"}) {
+    EXPECT_EQ(read(fmt::format("key,value\na,\"{}\"\n", cell)).size(), 1);
+    EXPECT_EQ(read(fmt::format("key, value, value_int64\na, \"{}\",\n", cell)).size(), 1);
+    EXPECT_EQ(read(fmt::format("value,key\n\"{}\",a\n", cell)).size(), 1);
+  }
 }
 
 TEST(Rows, AnotherProgramsFileCutInsideItsLastRowFails) {

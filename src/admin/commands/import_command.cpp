@@ -28,7 +28,10 @@ const Command kImport("import", "Load keys and values from a CSV or JSON Lines f
   auto* restart =
       app.add_flag("--restart")->description("Start at the first row, even if an import is unfinished");
   auto* rate = app.add_option("--rate", "The most rows a second")->type_name("N");
-  auto* rows = app.add_option("--rows", "Fail unless the file has exactly this many rows")->type_name("N");
+  auto* rows =
+      app.add_option("--rows",
+                     "Fail unless it has exactly this many rows. A pipe that is no export needs this")
+          ->type_name("N");
   auto* spaces =
       app.add_option("--spaces",
                      "What to do with spaces around CSV cells. keep also allows invisible ones around keys")
