@@ -70,8 +70,10 @@ def test_a_client_whose_claim_was_not_answered_leaves_the_name_to_its_replacemen
     assert replacement.write(Write()) and replacement.read("k").values == [b"replacement"]
 
 
-@open_bug("K253")
-def test_such_a_client_stays_out_though_its_replacement_has_forgotten_the_name(relayed, relay):
+@pytest.mark.parametrize("was_held", [False, True])
+def test_such_a_client_stays_out_though_its_replacement_has_forgotten_the_name(relayed, relay, was_held):
+    if was_held:
+        relayed.client().call("CLAIM", "desk")
     earlier, replacement = connect(relay.address), connect(relayed.address(0))
 
     def replace(link, _):
@@ -80,9 +82,23 @@ def test_such_a_client_stays_out_though_its_replacement_has_forgotten_the_name(r
         link.cut()
 
     on_next_number(relay, replace)
-    with suppress(Fenced):
+    with pytest.raises(Fenced):
         earlier.write(Write().put("k", "earlier"))
     assert replacement.read("k").values == [b"replacement"]
+
+
+def test_claims_that_never_arrive_fence_nobody_through_a_release_and_a_change_of_primary(relayed, relay):
+    def lose(link, data):
+        words, none = data.decode().split("\r\n")[2::2], str(2**53 - 1)
+        if words[0] != "CLAIM" or words[2] == none or (words[2], words[4]) == ("0", none):
+            return data  # It cannot take the name.
+        relayed.client().pipeline(meanwhile.pop(0))
+        link.cut()
+
+    holder = relayed.client().call("CLAIM", "desk")
+    meanwhile = [[("RELEASE", "desk", holder)], [("CLAIM", "job"), ("WRITE", "FORGET", "job"), ("HANDOVER",)]]
+    relay.on_request = lose
+    assert connect(relay.address).write(Write()) and not meanwhile
 
 
 def test_a_claim_that_is_sent_again_costs_the_last_holder_no_outcome(relayed, relay):

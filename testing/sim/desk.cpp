@@ -12,9 +12,19 @@ std::shared_ptr<Batch> Batch::alone(const Write& write, const Version& known, Co
 void Desk::add(std::shared_ptr<Batch> batch) {
   batch->count = batch->writes.size();
   batch->origin = batch->connection.get();
+  if (batch->origin->caller.id == 0) {
+    batch->origin->caller.id = ++connections_;
+    unaccepted_.push_back(batch->connection);
+  }
   intake_.add(*batch);
   Held& held = held_[batch.get()];
   held.batch = std::move(batch);
+}
+
+bool Desk::submit(Instant now, replication::Peer& peer) {
+  for (const Batch::Connection& connection : std::exchange(unaccepted_, {}))
+    connection->caller.opened_at = peer.table().applied();
+  return intake_.submit(now, peer);
 }
 
 void Desk::on_submitted(writes::Batch& submitted, const replication::Ticket& ticket) {
@@ -32,6 +42,8 @@ void Desk::show(Held& held) {
   Batch& batch = *held.batch;
   const replication::Ticket& ticket = batch.ticket;
   for (std::size_t i = 0; i < batch.writes.size(); i++) {
+    held.is_turned_away = batch.outcomes.at(i).status == writes::Status::not_primary;
+    if (held.is_turned_away) break;
     const Write& write = batch.writes[i];
     const bool is_repeat =
         write.request && write.request <= oracle_.last_of(ticket.epoch).last_requests[write.client];
@@ -54,9 +66,10 @@ void Desk::on_answered(writes::Batch& answered) {
   const Held held = std::move(held_.extract(&answered).mapped());
   Batch& batch = *held.batch;
   const writes::Status status = batch.outcomes.front().status;
+  const bool is_undecided = held.is_turned_away && !batch.decided;
   if (status == writes::Status::unknown || status == writes::Status::not_primary) {
     if (status == writes::Status::unknown) world_.count(Event::unknown_write, batch.count);
-    if (status == writes::Status::not_primary && batch.ticket.epoch != Epoch{}) {
+    if (status == writes::Status::not_primary && batch.ticket.epoch != Epoch{} && !is_undecided) {
       oracle_.on_denied(node_, batch.ticket.epoch, held.first);
       world_.count(Event::absent_write, batch.count);
     }
@@ -69,7 +82,8 @@ void Desk::on_answered(writes::Batch& answered) {
   const bool is_inherited = batch.ticket.epoch != reign_;
   if (is_inherited) world_.count(Event::inherited_write, batch.count);
   oracle_.on_answered(node_, *batch.decided, *batch.known, is_inherited);
-  batch.state = Batch::State::answered;
+  batch.state = held.is_turned_away ? Batch::State::failed : Batch::State::answered;
+  if (held.is_turned_away) failed_.insert(batch.connection);
   world_.count(Event::acknowledged_write, held.numbered);
   world_.count(Event::failed_guard, held.failed_guards);
   world_.count(Event::repeated_once, held.repeats);

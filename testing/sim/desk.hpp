@@ -33,7 +33,7 @@ class Desk final : replication::Intake::Listener {
   Desk(World& world, Oracle& oracle, NodeId node) : world_(world), oracle_(oracle), node_(node) {}
 
   void add(std::shared_ptr<Batch> batch);
-  bool submit(Instant now, replication::Peer& peer) { return intake_.submit(now, peer); }
+  bool submit(Instant now, replication::Peer& peer);
   // Call before the table can have applied what the sequencer has decided.
   void show_decisions();
   void answer(const replication::Peer& peer);
@@ -42,7 +42,8 @@ class Desk final : replication::Intake::Listener {
   struct Held {
     std::shared_ptr<Batch> batch;
     std::uint64_t numbered = 0, failed_guards = 0, repeats = 0;
-    Version* first = nullptr;  // That its writes made.
+    Version* first = nullptr;     // That its writes made.
+    bool is_turned_away = false;  // The sequencer refused its last writes, which the model is not shown.
   };
 
   void on_submitted(writes::Batch& submitted, const replication::Ticket& ticket) override;
@@ -54,6 +55,8 @@ class Desk final : replication::Intake::Listener {
   NodeId node_;
   std::map<const writes::Batch*, Held> held_;
   std::deque<Held*> undecided_;
+  std::vector<Batch::Connection> unaccepted_;
+  std::uint64_t connections_ = 0;
   std::set<Batch::Connection> failed_;
   Epoch reign_;  // Zero unless the node is primary.
   replication::Intake intake_{*this};

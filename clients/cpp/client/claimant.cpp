@@ -38,10 +38,11 @@ Claimant::Progress Claimant::on_reply(const Reply& reply) {
     if (!may_be_applied) errand_ = Errand::none;
     throw Rejected(std::string(reply.text));
   }
-  if (is_free) free_at_ = parse_number(reply.word(1));
+  // No write has the highest number, so no copy with that is applied, and the refusal names a write.
+  free_at_ = is_free ? parse_number(reply.word(1)) : kMaxSequence;
   const std::uint64_t successor = is_free ? 0 : parse_number(reply.word(1));
-  // If an earlier copy gave this client the name, whoever has it now is its replacement.
-  const bool may_have_held = may_be_applied && reply.word(2) != "unapplied" && successor != 0;
+  // If an earlier copy gave this client the name, another has taken or forgotten it since.
+  const bool may_have_held = may_be_applied && reply.word(2) == "unknown";
   if (claim_ != 0 || may_have_held) {
     errand_ = Errand::none;
     return Progress::fenced;

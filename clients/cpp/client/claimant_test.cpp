@@ -56,6 +56,21 @@ TEST_F(Claims, AClientThatMayHaveHadTheNameLeavesItToItsReplacement) {
   EXPECT_THAT(named_, ElementsAre(1, 1));
 }
 
+TEST_F(Claims, ItStaysOutThoughItsReplacementHasForgottenTheName) {
+  answer_with({ScriptedNode::kHangUp, "-FENCED 0 unknown"});
+  EXPECT_EQ(client_.write(Write()).status, Status::fenced);
+}
+
+TEST_F(Claims, ItStaysOutOfAFreeNameThatHasBeenForgottenSince) {
+  answer_with({ScriptedNode::kHangUp, "-OUTDATED 7 unknown"});
+  EXPECT_EQ(client_.write(Write()).status, Status::fenced);
+}
+
+TEST_F(Claims, ItGoesOnIfTheHolderThatItNamedHasForgottenTheName) {
+  answer_with({ScriptedNode::kHangUp, "-FENCED 0 unapplied"});
+  EXPECT_TRUE(client_.write(Write()));
+}
+
 TEST_F(Claims, AClaimThatIsForbiddenWhenSentAgainStillLeavesTheNameToItsReplacement) {
   answer_with({ScriptedNode::kHangUp, "-NOPERM this user may not use that name", "-FENCED 7 unknown"});
   EXPECT_THROW(client_.last_request(), Rejected);

@@ -8,11 +8,13 @@ from .connection import ErrorReply, encode_command
 from .errors import Error
 
 _NO_SUCH_CLAIM = 2**53 - 1  # The refusal of it names the holder.
+_NO_SUCH_WRITE = 2**53 - 1  # No copy with it is applied, and the refusal names a write.
 
 
 class _Errand(NamedTuple):
     verb: str
     holder: int | None  # The claim that it replaces, once that is known.
+    free_at: int = _NO_SUCH_WRITE
     sends: int = 0  # Of its present command.
 
 
@@ -30,7 +32,6 @@ class Claimant:
         self.fenced_by = ""  # The node's error. Nothing is written after that.
         self._name = name
         self._token = 0  # Drawn on first use, since a client may be made before a fork.
-        self._free_at = 0
         self._errand: _Errand | None = None
 
     @property
@@ -46,29 +47,29 @@ class Claimant:
     def command(self) -> bytes:
         """Call it for each send."""
         assert self._errand
-        verb, holder, sends = self._errand
-        self._errand = _Errand(verb, holder, sends + 1)
+        verb, holder, free_at, sends = self._errand
+        self._errand = _Errand(verb, holder, free_at, sends + 1)
         if holder is None:
             return encode_command("CLAIM", self._name, _NO_SUCH_CLAIM)
-        more = [self._token, self._free_at] if verb == "CLAIM" else []
+        more = [self._token, free_at] if verb == "CLAIM" else []
         return encode_command(verb, self._name, holder, *more)
 
     def on_reply(self, reply: Any) -> None:
         assert self._errand
-        verb, holder, sends = self._errand
+        verb, holder, _, sends = self._errand
         may_be_applied = holder is not None and sends > 1  # By an earlier copy.
         if isinstance(reply, int):
             self.claim, self.must_renew, self._errand = reply if verb == "CLAIM" else 0, False, None
-        elif isinstance(reply, ErrorReply) and reply.startswith("OUTDATED"):
-            self._free_at, self._errand = int(reply.split()[1]), _Errand(verb, 0)
-        elif isinstance(reply, ErrorReply) and reply.startswith("FENCED"):
-            _, successor, verdict, *_ = reply.split()
-            # If an earlier copy gave this client the name, whoever has it now is its replacement.
-            may_have_held = may_be_applied and verdict != "unapplied" and successor != "0"
+        elif isinstance(reply, ErrorReply) and reply.startswith(("FENCED", "OUTDATED")):
+            code, number, *words = reply.split()
+            # If an earlier copy gave this client the name, another has taken or forgotten it since.
+            may_have_held = may_be_applied and words[:1] == ["unknown"]
             if self.claim or may_have_held:
                 self.fenced_by, self._errand = str(reply), None
+            elif code == "OUTDATED":
+                self._errand = _Errand(verb, 0, int(number))
             else:
-                self._errand = _Errand(verb, int(successor))
+                self._errand = _Errand(verb, int(number))
         else:
             if not may_be_applied:
                 self._errand = None

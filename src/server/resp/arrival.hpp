@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/types.hpp"
 #include "resp/passwords.hpp"
 #include "resp/ration.hpp"
 #include "resp/socket.hpp"
@@ -23,6 +24,7 @@ struct Arrival {
   Visitor visitor;
   Instant accepted;
   bool is_one_too_many = false;  // It is only to be told so.
+  Sequence applied;              // By the node, when it was accepted.
 };
 
 }  // namespace tidecast::resp

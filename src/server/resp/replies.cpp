@@ -17,8 +17,9 @@ std::string describe_failure(const writes::Outcome& outcome, const Address& prim
     case writes::Status::full: return "FULL the table has no room for this write";
     case writes::Status::different_body: return "ERR this ONCE number was used for a different write";
     case writes::Status::outdated:
-      return fmt::format("OUTDATED {} this name has no claim: send CLAIM again with this number",
-                         outcome.number);
+    case writes::Status::outdated_in_doubt:
+      return fmt::format("OUTDATED {} {} this name has no claim at that number", outcome.number,
+                         outcome.status == writes::Status::outdated ? "unapplied" : "unknown");
     case writes::Status::too_old:
       return fmt::format("ERR this ONCE number was used, but only the last {} outcomes are kept",
                          kOnceWindow);

@@ -85,6 +85,7 @@ Duration Server::State::accept_one(const std::stop_token& stop) {
   }
   Fd client{accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)};
   if (!client) return errno == EAGAIN ? Duration{} : kPause;
+  const std::uint64_t applied = services.backend.table().view().header().applied;
 
   const auto tls = services.credentials.get()->tls;
   Ration::Share place = take_place();
@@ -99,8 +100,12 @@ Duration Server::State::accept_one(const std::stop_token& stop) {
   setsockopt(client.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
   setsockopt(client.get(), SOL_SOCKET, SO_KEEPALIVE, &on, sizeof on);
   const Visitor visitor = local_users ? local_users->identify(client.get()) : Visitor{};
-  Arrival arrival{place ? std::move(place) : turned_away.take(), Socket(std::move(client), tls.get()),
-                  visitor, Clock::now(), is_one_too_many};
+  Arrival arrival{place ? std::move(place) : turned_away.take(),
+                  Socket(std::move(client), tls.get()),
+                  visitor,
+                  Clock::now(),
+                  is_one_too_many,
+                  {table::Mark::is_intact(applied) ? applied : 0}};
   tls ? handshakes.begin(std::move(arrival)) : pass_on(std::move(arrival), stop);
   return {};
 }

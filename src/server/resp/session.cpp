@@ -112,7 +112,8 @@ const Session::Command* Session::find_command(std::string_view verb) {
   return found == kCommands.end() ? nullptr : found;
 }
 
-Session::Session(Context& context, Connection& connection, const Visitor& visitor, const Address& peer)
+Session::Session(Context& context, Connection& connection, const Visitor& visitor, const Address& peer,
+                 Sequence opened_at)
     : context_(context),
       replies_(context.memory),
       role_(visitor.role),
@@ -120,7 +121,9 @@ Session::Session(Context& context, Connection& connection, const Visitor& visito
       patience_(context.services.config.clients.patience),
       grant_(context.grants, connection),
       id_(++context.services.sessions_opened),
-      writer_{.connection = &connection, .user = visitor.user} {}
+      writer_{.origin = {.caller = {.id = id_, .opened_at = opened_at}},
+              .connection = &connection,
+              .user = visitor.user} {}
 
 Session::~Session() {
   end_background();

@@ -77,7 +77,7 @@ TEST(Claim, ALateCopyOfAFirstOneDoesNotMakeItsRecordAgain) {
     return Clauses{clause};
   };
   const auto outdated = [](std::uint64_t last) {
-    return Outcome{.status = Status::outdated, .number = last};
+    return Outcome{.status = Status::outdated_in_doubt, .number = last};
   };
   Primary primary;
   primary.write({claim("other")});
@@ -86,7 +86,8 @@ TEST(Claim, ALateCopyOfAFirstOneDoesNotMakeItsRecordAgain) {
   EXPECT_EQ(primary.write(first(0)), done(3));
   EXPECT_EQ(primary.write({release("c", 3)}), done(4));
   for (const std::uint64_t last : {4, 5}) {
-    for (const std::uint64_t since : {0, 3, 99}) EXPECT_EQ(primary.write(first(since)), outdated(last));
+    for (const std::uint64_t since : {0, 3}) EXPECT_EQ(primary.write(first(since)), outdated(last));
+    EXPECT_EQ(primary.write(first(99)), (Outcome{.status = Status::outdated, .number = last}));
     primary.apply_all();
     EXPECT_EQ(primary.table.used(), 0);
     primary.fail_over(1);

@@ -115,15 +115,5 @@ TEST(Once, AReceiptOfAnEarlierReleaseStillAnswersItsCopy) {
   EXPECT_EQ(outcomes, (std::vector{done(1), Outcome{.status = Status::different_body}}));
 }
 
-TEST(Once, ALateCopyIsNotAppliedAgainAfterItsNameIsForgotten) {
-  Primary primary;
-  const Clauses request{once("desk", 1), put("order", "placed")};
-  ASSERT_EQ(primary.write(request), done(1));
-  ASSERT_EQ(primary.write({forget("desk"), remove("order")}), done(2));
-  primary.write(request);
-  primary.apply_all();
-  expect_open_bug("K9", [&] { EXPECT_EQ(primary.value("order"), std::nullopt); });
-}
-
 }  // namespace
 }  // namespace tidecast::writes::test

@@ -83,9 +83,10 @@ enum class Status : std::uint8_t {
   too_old,         // The request number was used, but its outcome has left the window.
   not_primary,
   unknown,
-  fenced,           // The name is held by claim `number`, or by none. No copy of this request was applied.
-  fenced_in_doubt,  // The same, but the record does not say whether an earlier copy was applied.
-  outdated,         // A claim's `since` is too old. The name has no holder at write `number`.
+  fenced,             // The name is held by claim `number`, or by none. No copy of this request was applied.
+  fenced_in_doubt,    // The same, but the record does not say whether an earlier copy was applied.
+  outdated,           // A claim's `since` has not been given out. The name has no holder at write `number`.
+  outdated_in_doubt,  // It is too old instead, so an earlier copy may have been applied and forgotten.
 };
 
 enum class GuardReason : std::uint8_t {

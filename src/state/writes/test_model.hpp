@@ -84,7 +84,12 @@ class Model {
   struct State {
     std::map<std::string, Value> values;
     std::map<std::string, NameState> clients;
+    std::map<std::string, std::uint64_t> last_claims;  // Of forgotten names.
     std::int64_t loaded = 0;
+
+    void forget(const std::string& client) {
+      if (const auto gone = clients.extract(client)) last_claims[client] = gone.mapped().claim;
+    }
 
     std::uint64_t used() const {
       std::uint64_t sum = 0;
@@ -112,13 +117,16 @@ class Model {
     if (clause.verb == Verb::release && !held.is_known()) return done(last_);
     if (clause.claim != held.claim && clause.claim != kAnyClaim) {
       if (is_holder) return done(held.claim);
+      const auto last = state_.last_claims.find(client);
+      if (held.claim == 0 && last != state_.last_claims.end() && last->second == clause.claim)
+        return fenced(0);
       return first <= clause.claim && clause.claim < held.claim ? fenced(held.claim)
                                                                 : fenced_in_doubt(held.claim);
     }
     State after = state_;
     after.clients[client] = {held.last_request, last_ + 1, {{held.claim, held.last_request}, token}};
     if (is_holder) after.clients[client].tenure = {held.tenure.predecessor, token, first};
-    if (clause.verb == Verb::release) after.clients.erase(client);
+    if (clause.verb == Verb::release) after.forget(client);
     if (after.used() > std::max(used(), limit_for(client))) return kFull;
     state_ = after;
     return done(++last_);
@@ -140,7 +148,7 @@ class Model {
       state.values[key] = {std::string(clause.bytes), last_ + 1};
     }
     if (clause.verb == Verb::remove) state.values.erase(key);
-    if (clause.verb == Verb::forget) state.clients.erase(key);
+    if (clause.verb == Verb::forget) state.forget(key);
     if (clause.verb == Verb::absent && exists) return GuardReason::exists;
     if (clause.verb < Verb::patch || clause.verb == Verb::absent || names_client(clause.verb))
       return GuardReason::none;
