@@ -184,6 +184,9 @@ int tidecast_write_clause(tidecast_write* write, int verb, const char* key, size
       case TIDECAST_ABSENT: return write->absent(name);
       case TIDECAST_AT_MOST_KEY: return write->at_most_key(name, offset, value, to_offset(number));
       case TIDECAST_AT_LEAST_KEY: return write->at_least_key(name, offset, value, to_offset(number));
+      case TIDECAST_PUT_INT: return write->put_int(name, number);
+      case TIDECAST_DEFAULT_INT: return write->put_default_int(name, number);
+      case TIDECAST_PATCH_INT: return write->patch_int(name, offset, number);
       default: throw std::invalid_argument("there is no verb " + std::to_string(verb));
     }
   });

@@ -32,14 +32,14 @@ def bookings(count_key: str, lines: Iterable[tuple[int, str]], bad_lines: list[s
         account, instrument, quantity = fill.groups()
         key = f"position:{account}:{instrument}"
         write = Write().equals(count_key, 0, encode_int64(booked)).add(count_key, 0, 1)
-        yield write.put_default(key, encode_int64(0)).add(key, 0, int(quantity))
+        yield write.put_default_int(key, 0).add(key, 0, int(quantity))
 
 
 def main(server: str, name: str, path: str) -> None:
     count_key = f"booked:{name}"
     with connect(server, name) as client, open(path) as fills:
         # A name with requests but no count has booked a line with each request.
-        client.write(Write().put_default(count_key, encode_int64(client.last_request())))
+        client.write(Write().put_default_int(count_key, client.last_request()))
         booked = int64_at(client.read(count_key).values[0] or b"")
         print(f"resuming after line {booked}", flush=True)
         rest = itertools.islice(enumerate(fills), booked, None)

@@ -78,8 +78,11 @@ enum {
   TIDECAST_EQUALS,    /* offset, bytes */
   TIDECAST_UNCHANGED, /* number */
   TIDECAST_ABSENT,
-  TIDECAST_AT_MOST_KEY, /* offset; the bound's key in bytes, and its offset in number */
-  TIDECAST_AT_LEAST_KEY /* the same */
+  TIDECAST_AT_MOST_KEY,  /* offset; the bound's key in bytes, and its offset in number */
+  TIDECAST_AT_LEAST_KEY, /* the same */
+  TIDECAST_PUT_INT,      /* number */
+  TIDECAST_DEFAULT_INT,  /* number */
+  TIDECAST_PATCH_INT     /* offset, number */
 };
 
 tidecast_write* tidecast_write_new(void);

@@ -26,6 +26,10 @@ class Write {
   Write& put_default(std::string_view key, std::string_view value);
   Write& remove(std::string_view key);
   Write& patch(std::string_view key, std::uint32_t offset, std::string_view bytes);
+  // As put(), put_default() and patch(), for the int64 that add() and the guards work on.
+  Write& put_int(std::string_view key, std::int64_t value);
+  Write& put_default_int(std::string_view key, std::int64_t value);
+  Write& patch_int(std::string_view key, std::uint32_t offset, std::int64_t value);
   // Adds to the little-endian int64 at `offset`.
   Write& add(std::string_view key, std::uint32_t offset, std::int64_t delta);
 

@@ -6,24 +6,27 @@
 
 namespace tidecast {
 
-// Whether its bytes are all digits and signs that amounts have in Windows-1252, which is not UTF-8: the euro,
-// a curly apostrophe, a no-break space, the pound and the yen. Or each has a zero before it, as in big-endian
-// UTF-16.
-constexpr bool is_amount_in_code_page(std::int64_t number) {
-  constexpr std::string_view kBytes = "0123456789 +-.,'\x80\x92\xa0\xa3\xa5";
-  const int width = (number & 0x00ff00ff00ff00ff) == 0 ? 16 : 8;
-  for (int shift = width - 8; shift < 64; shift += width)
-    if (kBytes.find(static_cast<char>(number >> shift)) == std::string_view::npos) return false;
+// Whether its characters of `width` bits are all digits and signs that amounts have. Those beyond ASCII are
+// the euro, a curly apostrophe, no-break spaces, the pound and the yen, in Windows-1252 and in UTF-16, which
+// may begin with a byte order mark.
+constexpr bool is_amount(std::uint64_t bytes, int width) {
+  constexpr std::u16string_view kSigns = u"0123456789 +-.,'$\x80\x92\xa0\xa3\xa5\u20ac\u2019\u202f";
+  for (int shift = 0; shift < 64; shift += width) {
+    const auto sign = static_cast<char16_t>((bytes >> shift) % (1U << width));
+    if (kSigns.find(sign) == std::u16string_view::npos && (shift != 0 || sign != u'\ufeff')) return false;
+  }
   return true;
 }
 
 // Whether the little-endian bytes of `number` are UTF-8 with no control character but tab, CR and LF, or such
-// an amount. The last character may be cut short. No number from -7.9e17 to 6.4e17 is text, since its last
-// byte is not.
+// an amount, in either byte order. The last character may be cut short. No number within ±2^53 is text.
 constexpr bool is_text(std::int64_t number) {
-  if (number >> 56 == number >> 63) [[likely]]
+  if (number >> 53 == number >> 63) [[likely]]
     return false;
-  if (is_amount_in_code_page(number)) return true;
+  constexpr std::uint64_t kEven = 0x00ff00ff00ff00ff;
+  const auto bytes = static_cast<std::uint64_t>(number);
+  const std::uint64_t swapped = (bytes & kEven) << 8 | (bytes >> 8 & kEven);
+  if (is_amount(bytes, 8) || is_amount(bytes, 16) || is_amount(swapped, 16)) return true;
   int continuations = 0;  // That the current character still needs.
   for (int shift = 0; shift < 64; shift += 8) {
     const auto byte = static_cast<std::uint8_t>(number >> shift);

@@ -9,7 +9,7 @@ from resp_client import ReplyError, int64
 from test_commands import refusal, run_tool
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "clients/python"))
-from tidecast import int64_at  # noqa: E402
+from tidecast import Client, Write, int64_at  # noqa: E402
 
 
 def test_integers_are_typed_and_shown_as_numbers(lab):
@@ -41,10 +41,19 @@ def test_text_is_refused_with_its_reason_and_left_alone(lab):
     assert refusal(client, "WRITE", "EQUALS", "limit", 0, "2") == "GUARD 0 differs"
 
 
+def test_python_has_the_integer_verbs(lab):
+    with Client([lab.address(5)], name="desk", patience=10, timeout=60) as client:
+        client.write(Write().put_int("a", -7).put_default_int("a", 1).put_default_int("b", 2)
+                     .put("c", bytes(16)).patch_int("c", 8, 3))
+        assert client.read("a", "b", "c").values == [int64(-7), int64(2), int64(0, 3)]
+
+
 def test_python_and_the_server_agree_on_what_is_text(lab):
     edges = b"\x00\t\x0b ~\x7f\x80\xa0\xbf\xc1\xc2\xe0\xf0\xf4\xf5\xff"
     values = [bytes(some).rjust(8, b"0") for some in itertools.product(edges, repeat=3)]
     values += [bytes([0, edge]) + "000".encode("utf-16-be") for edge in edges]
+    values += [text.encode(encoding) for sign in "$€’\u202f\ufeffx" for text in (sign + "100", "100" + sign)
+               for encoding in ("utf-16-le", "utf-16-be")]
     values += [value[::-1] for value in values]
     client = lab.client()
     for value in values:

@@ -29,6 +29,18 @@ Write& Write::patch(std::string_view key, std::uint32_t offset, std::string_view
   return word("PATCH").word(key).number(offset).word(bytes);
 }
 
+Write& Write::put_int(std::string_view key, std::int64_t value) {
+  return word("PUTINT").word(key).number(value);
+}
+
+Write& Write::put_default_int(std::string_view key, std::int64_t value) {
+  return word("DEFAULTINT").word(key).number(value);
+}
+
+Write& Write::patch_int(std::string_view key, std::uint32_t offset, std::int64_t value) {
+  return word("PATCHINT").word(key).number(offset).number(value);
+}
+
 Write& Write::add(std::string_view key, std::uint32_t offset, std::int64_t delta) {
   return word("ADD").word(key).number(offset).number(delta);
 }
@@ -87,7 +99,7 @@ std::int64_t int64_at(std::string_view value, std::size_t offset) {
   if (!number) throw std::out_of_range("the value has no int64 at that offset");
   if (is_text(*number)) {
     throw std::invalid_argument(
-        "the value has text at that offset, not an int64: store numbers with encode_int64()");
+        "the value has text at that offset, not an int64: store numbers with put_int()");
   }
   return *number;
 }

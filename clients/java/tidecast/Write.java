@@ -7,7 +7,8 @@ import java.util.Objects;
 /** Clauses that run in order, all or none. Keys are sent as UTF-8. Close it, or clear it and use it again. */
 public final class Write extends Handle {
   private enum Verb {
-    PUT, DEFAULT, REMOVE, PATCH, ADD, AT_MOST, AT_LEAST, EQUALS, UNCHANGED, ABSENT, AT_MOST_KEY, AT_LEAST_KEY
+    PUT, DEFAULT, REMOVE, PATCH, ADD, AT_MOST, AT_LEAST, EQUALS, UNCHANGED, ABSENT, AT_MOST_KEY, AT_LEAST_KEY,
+    PUT_INT, DEFAULT_INT, PATCH_INT
   }
 
   public Write() {
@@ -33,6 +34,19 @@ public final class Write extends Handle {
 
   public Write patch(String key, int offset, byte[] bytes) {
     return clause(Verb.PATCH, key, offset, 0, Objects.requireNonNull(bytes));
+  }
+
+  /** This and the next two store the int64 that add and the guards work on. */
+  public Write putInt(String key, long number) {
+    return clause(Verb.PUT_INT, key, 0, number, null);
+  }
+
+  public Write putDefaultInt(String key, long number) {
+    return clause(Verb.DEFAULT_INT, key, 0, number, null);
+  }
+
+  public Write patchInt(String key, int offset, long number) {
+    return clause(Verb.PATCH_INT, key, offset, number, null);
   }
 
   public Write add(String key, int offset, long number) {

@@ -12,13 +12,17 @@ Data = bytes | str  # Text is sent as UTF-8.
 
 _INT64 = struct.Struct("<q")
 # The server's rule: UTF-8 with no control character but tab, CR and LF. The last character may be cut short.
-# Or else an amount in Windows-1252, or with a zero before each byte, as in big-endian UTF-16.
+# Or else an amount in Windows-1252, or in UTF-16 of either byte order.
 _TEXT = re.compile(rb"""(?: [\t\n\r\x20-\x7e]
                           | [\xc2-\xdf] (?:[\x80-\xbf]|\Z)
                           | [\xe0-\xef] (?:[\x80-\xbf]|\Z){2}
-                          | [\xf0-\xf4] (?:[\x80-\xbf]|\Z){3} )*
-                       | [0-9\x20+\-.,'\x80\x92\xa0\xa3\xa5]*
-                       | (?:\x00 [0-9\x20+\-.,'\x80\x92\xa0\xa3\xa5])*""", re.VERBOSE)
+                          | [\xf0-\xf4] (?:[\x80-\xbf]|\Z){3} )*""", re.VERBOSE)
+_AMOUNT = re.compile(r"\ufeff?[0-9 +\-.,'$\x80\x92\xa0\xa3\xa5\u20ac\u2019\u202f]*")
+
+
+def _is_text(data: bytes) -> bool:
+    readings = (data.decode(encoding, "replace") for encoding in ("latin-1", "utf-16-le", "utf-16-be"))
+    return bool(_TEXT.fullmatch(data)) or any(map(_AMOUNT.fullmatch, readings))
 
 
 def encode_int64(number: int) -> bytes:
@@ -29,8 +33,8 @@ def encode_int64(number: int) -> bytes:
 def int64_at(value: bytes, offset: int = 0) -> int:
     """Raises ValueError if those eight bytes are all text."""
     number: int = _INT64.unpack_from(value, offset)[0]
-    if abs(number) >> 56 and _TEXT.fullmatch(text := _INT64.pack(number)):
-        raise ValueError(f"{text!r} is text, not an int64: store numbers with encode_int64()")
+    if abs(number) >> 53 and _is_text(text := _INT64.pack(number)):
+        raise ValueError(f"{text!r} is text, not an int64: store numbers with put_int()")
     return number
 
 
@@ -50,7 +54,8 @@ def encode_number(number: int) -> bytes:
 _encode_offset = functools.lru_cache(1024, typed=True)(encode_number)
 _PUT, _DEFAULT, _REMOVE, _PATCH, _ADD, _ATMOST, _ATLEAST, _EQUALS, _UNCHANGED, _ABSENT = map(
     encode_word, "PUT DEFAULT REMOVE PATCH ADD ATMOST ATLEAST EQUALS UNCHANGED ABSENT".split())
-_ATMOSTKEY, _ATLEASTKEY = map(encode_word, ("ATMOSTKEY", "ATLEASTKEY"))
+_ATMOSTKEY, _ATLEASTKEY, _PUTINT, _DEFAULTINT, _PATCHINT = map(
+    encode_word, "ATMOSTKEY ATLEASTKEY PUTINT DEFAULTINT PATCHINT".split())
 
 
 class Write:
@@ -76,6 +81,19 @@ class Write:
 
     def patch(self, key: Data, offset: int, data: Data) -> Write:
         self.words += _PATCH, encode_word(key), _encode_offset(offset), encode_word(data)
+        return self
+
+    def put_int(self, key: Data, number: int) -> Write:
+        """This and the next two store the int64 that add() and the guards work on."""
+        self.words += _PUTINT, encode_word(key), encode_number(number)
+        return self
+
+    def put_default_int(self, key: Data, number: int) -> Write:
+        self.words += _DEFAULTINT, encode_word(key), encode_number(number)
+        return self
+
+    def patch_int(self, key: Data, offset: int, number: int) -> Write:
+        self.words += _PATCHINT, encode_word(key), _encode_offset(offset), encode_number(number)
         return self
 
     def add(self, key: Data, offset: int, delta: int) -> Write:

@@ -21,11 +21,11 @@ public final class Gateway {
         Reader reader = new Reader(Path.of(arguments[1]));
         Write write = new Write()) {
       reader.setPatience(java.time.Duration.ofSeconds(10));
-      write.putDefault("exposure:é", Write.int64(0)).add("exposure:é", 0, 600).atMost("exposure:é", 0, 1000);
+      write.putDefaultInt("exposure:é", 0).add("exposure:é", 0, 600).atMost("exposure:é", 0, 1000);
       System.out.println(client.write(write).status());
       Outcome second = client.write(write);
       System.out.println(second.status() + " " + second.clause() + " " + second.reason());
-      write.clear().put("limit", Write.int64(601)).atMostKey("exposure:é", 0, "limit", 0);
+      write.clear().putInt("limit", 0).patchInt("limit", 0, 601).atMostKey("exposure:é", 0, "limit", 0);
       Outcome third = client.write(write.atLeastKey("exposure:é", 0, "limit", 0));
       System.out.println(third.clause() + " " + third.reason());
       client.write(write.clear().put("exposure:text", "10000000".getBytes()).put("empty", new byte[0]));
