@@ -16,7 +16,7 @@ later restores count.
 
 ## Fix
 
-`plan_fresh_start` always takes the number from the clock, to the nanosecond, and waits until that has passed the input's number plus a skip. The skip
+In 0.6.0, `plan_fresh_start` always takes the number from the clock, to the nanosecond, and waits until that has passed the input's number plus a skip. The skip
 is what the old cluster can have used since its own restore, which its epoch dates, and at most 2^32. So an ordinary restore waits for nothing, and
 one that follows another waits about 5 s. A clock that is over 5 minutes behind the input's numbers, its last record or the backup's file is refused,
 unless `--ignore-dates` is given.
@@ -27,18 +27,20 @@ Each election by all five voters skips 4 s of numbers, so several in a row put a
 One machine's date could still be wrong, but later than the input. So each vote carries its voter's date, and a restored cluster's first election, which takes all five, skips from the median. Two dates that are behind then change nothing. The latest of the five would let one date that is ahead use up the numbers.
 
 **No fix is possible if most of the dates are wrong alike.** Restore a backup at noon, use the cluster and lose it. Then restore the same backup on machines whose clocks say noon. Both runs have the same inputs,
-so they choose from the same numbers. A random choice would only make a collision rarer, and all the 2^53 numbers are needed for the years until 2042. The promise therefore assumes a right date on three voters. The restoring machine's date must not be ahead either, since numbers never go back.
+so they choose from the same numbers. A random choice would only make a collision rarer, and all the 2^53 numbers are needed for the years until 2042. The promise therefore assumes a right date on three voters.
+
+That left a restoring machine whose date was ahead, since numbers never go back. Since 0.7.0 the command takes no number from its clock, and waits for nothing. The founding election alone reads the date, and checks it against the input: see [Numbers after a restore](../numbers-after-a-restore.md).
 
 ## Test
 
-`FreshStart.NoChainOfRestoresGivesANumberToTwoWrites`, `test_two_restores_of_a_restored_cluster_s_backup_share_no_number` and
-`RebuildTest.RefusesABackupFromTheFutureUnlessItsDateIsWrong`. `test_power_cuts_between_two_restores_give_no_number_to_two_writes` fails without the wait, which the `Skips` tests check for right and wrong clocks.
+`RestoreChain.GivesNoNumberToTwoWritesWhateverTheRestoringMachinesDate`, `test_two_restores_of_a_restored_cluster_s_backup_share_no_number` and
+`Founding.WaitsAndSaysWhyWhileThreeDatesCannotBeRight`. `test_power_cuts_between_two_restores_give_no_number_to_two_writes` fails without the wait, which the `Skips` tests check for right and wrong clocks.
 `Founding.AFolderThatWasRestoredTwiceTakesItsNumbersFromTheDateOfThreeVoters` was seen to fail without the median. On real nodes, with the restored voter's date 200 s behind, a second restore began 197 s of numbers before the first, and now begins after it.
-`FreshStart.ItPassesAnEarlierOneUnderAClockThatIsWrongButLaterThanTheBackup` is expected to fail.
+`RestoreChain.PassesAnEarlierClusterUnderThreeDatesThatAreWrongButLaterThanTheBackup` is expected to fail.
 
 ## Cost
 
-The wait of `restore`, one more option, and 8 bytes in a vote. A start of all five voters takes up to 4 s longer just after a restore, or while the restored numbers are ahead of the voters' clocks.
+One more option, and 8 bytes in a vote. A start of all five voters takes up to 4 s longer just after a restore, or while the restored numbers are ahead of the voters' clocks.
 
 ## Tries and wrong guesses
 
@@ -46,4 +48,4 @@ Waiting out the whole 2^32 would hold up a second recovery for four minutes. Run
 the next restore is of an older backup. Both were worked out on paper only.
 
 For a short while the refusal advised `--ignore-dates` before the commands had it, which an outside check found.
-`test_a_clock_that_is_behind_the_backup_is_refused` now runs both commands with it.
+`test_voters_whose_clocks_are_behind_the_backup_found_no_cluster` now runs both commands with it.

@@ -16,6 +16,8 @@ Since K228, a restored cluster's first election moves its numbers up to the cloc
 
 The guide and the changelog state the wait. It arises only from files whose numbers are within about four minutes of the clock.
 
+Since 0.7.0 neither command waits: see [Numbers after a restore](../numbers-after-a-restore.md).
+
 ## Test
 
 None, since the product did not change.

@@ -193,14 +193,38 @@ def test_an_empty_path_is_not_taken_for_none(tmp_path, words):
     assert refused.returncode != 0 and f"{words[-1]}: the name is empty" in refused.stderr
 
 
-def test_a_clock_that_is_behind_the_backup_is_refused(lab, tmp_path):
-    deposit(lab, [0])
+@pytest.mark.parametrize("command", ["restore", "recover"])
+def test_voters_whose_clocks_are_behind_the_backup_found_no_cluster(lab, tmp_path, command):
+    deposit(lab, [7])
     back_up(lab, tmp_path / "backup")
     os.utime(tmp_path / "backup", (0, (tmp_path / "backup").stat().st_mtime + 3600))
-    restore = ("restore", tmp_path / "backup", "--data", tmp_path / "new")
-    assert "--ignore-dates" in tidecast(*restore, check=False).stderr
-    tidecast(*restore, "--ignore-dates")
-    tidecast("recover", "--accept-loss", "--data", tmp_path / "new", "--ignore-dates")
+    folders = lose_voters(lab, tmp_path / "old")
+    tidecast("restore", tmp_path / "backup", "--data", folders[0])
+    start_voters(lab, folders)
+    eventually(lambda: "--ignore-dates" in lab.info(0).get("membership", ""))
+    eventually(lambda: "--ignore-dates" in Path(lab.node(0)["log"]).read_text())
+    assert lab.info(0)["role"] != "primary"
+    lab.run("kill", 0)
+    if command == "restore":
+        shutil.rmtree(folders[0])
+    source = tmp_path / "backup" if command == "restore" else "--accept-loss"
+    tidecast(command, source, "--data", folders[0], "--ignore-dates")
+    lab.run("start", 0)
+    assert_cluster_holds(lab, 7, lost=100)
+
+
+def test_a_recovered_survivor_gives_no_hash_until_its_cluster_opens(lab, tmp_path):
+    deposit(lab, [7])
+    survivor = lab.primary()
+    folders = lose_voters(lab, tmp_path / "old")
+    shutil.move(tmp_path / "old" / str(survivor), folders[0])
+    tidecast("recover", "--accept-loss", "--data", folders[0])
+    lab.run("start", 0)
+    eventually(lambda: lab.info(0)["keys"] == 1)
+    with pytest.raises(ReplyError, match="STALE"):
+        lab.client(0).call("STATEHASH")
+    start_voters(lab, folders)
+    assert_cluster_holds(lab, 7, lost=100)
 
 
 @open_bug("K17")

@@ -7,7 +7,8 @@
 
 mtype = { STANDS, VOTES_IN, WINS, WRITES_ONE, FOLLOWS, SYNCS, IS_SEATED, JOINS, RESTARTS_INTACT, LOSES_DISK,
           GETS_TWIN, CUTS_POWER, GETS_RESTORED_OR_OLD_FOREIGN_DISK, GETS_FOREIGN_DISK, GETS_INIT, VOTES_AGAIN,
-          MATCHES, LOADS_SNAPSHOT, LOSES_FILES, FINISHES_FOLDER, MAKES_RESTORE, STARTS_RESTORED };
+          MATCHES, LOADS_SNAPSHOT, LOSES_FILES, FINISHES_FOLDER, MAKES_RESTORE, STARTS_RESTORED,
+          IS_OVERTAKEN };
 mtype step;
 
 /* Offers a step for each reign that allows it. */
@@ -87,6 +88,7 @@ inline choose_other_step() {
   :: restores_started < RESTORES && s == 0 ->
     select (choice : 1 .. records);
     step = (HAS(restores, choice) -> STARTS_RESTORED : 0)
+  :: s == 0 && MAY_BE_OVERTAKEN -> step = IS_OVERTAKEN
 #endif
   :: power_cuts < POWER_CUTS && s + l == 0 -> step = CUTS_POWER
   :: else
@@ -145,6 +147,7 @@ inline take_step() {
 #if RESTORES > 0
   :: step == MAKES_RESTORE -> restores_made++; make_restore()
   :: step == STARTS_RESTORED -> restores_started++; start_restored()
+  :: step == IS_OVERTAKEN -> overtakings++; overtake()
 #endif
   :: step == CUTS_POWER ->
     power_cuts++;

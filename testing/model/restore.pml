@@ -9,16 +9,15 @@ hidden byte clock, started;
 
 /* log::numbers_in(). A right clock is at or past every number in use. */
 inline read_clock() {
-  clock = 0;
+  clock = given_out;
   for (k : 1 .. records) { clock = (record[k].number > clock -> record[k].number : clock) }
 }
 
-/* disk::make_opening(), after the log in `choice`. */
+/* disk::make_opening(), after the log in `choice`. It reads no clock. */
 inline make_restore() {
-  read_clock();
   m = ME.tail;
   append_restore();
-  record[records].number = clock + 1;
+  record[records].number++;
   ME.tail = m
 }
 
@@ -38,10 +37,23 @@ inline start_restored() {
   for (c : 1 .. reigns) { reign[c].opening = 0 }
 }
 
+/* The restored cluster is stopped before any epoch has opened, and another gives out numbers meanwhile. */
+#define MAY_BE_OVERTAKEN (restores_started > overtakings && !IS_OPEN(reigns) && !IS_OPEN(reigns - 1) && \
+                          IS_UNOPENED_RESTORE(records) && overtakings < OVERTAKINGS)
+inline overtake() {
+  read_clock();
+  given_out = clock + MOST_UNACKNOWLEDGED + 2;
+  EACH_LIFE(s = i; l = j; if :: ME.exists -> restart() :: else fi)
+}
+
+/* Log::unopened_restore() */
+#define IS_UNOPENED_RESTORE(log) (IS_BLANK(log) && (record[log].line & restores) != 0)
+
 /* OpeningPace::skip() */
 inline skip_from_clock() {
   if
-  :: HAS(restores, ME.tail) && RULE(late_restore_skips_from_clock) ->
+  :: IS_UNOPENED_RESTORE(ME.tail) && reign[c].all_five && RULE(late_restore_skips_from_clock) &&
+     (HAS(restores, ME.tail) || RULE(every_founding_skips_from_clock)) ->
     read_clock();
     count = count + clock - record[ME.tail].number
   :: else

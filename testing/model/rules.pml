@@ -32,6 +32,7 @@
 #define reigns_are_remembered 30
 #define lineage_ends_at_last_restore 31
 #define late_restore_skips_from_clock 32
+#define every_founding_skips_from_clock 33
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif

@@ -33,6 +33,9 @@
 #ifndef RESTORES
 #define RESTORES 0 /* Restores and recoveries, and as many starts of a new cluster from one. */
 #endif
+#ifndef OVERTAKINGS
+#define OVERTAKINGS 0 /* Times that another cluster runs before a restored one has opened. */
+#endif
 
 #if WRONG_DISKS > 0 || INITS > 0 || RESTORES > 0 || defined(NEW_CLUSTER) || defined(UPGRADE)
 #define IDENTITY 1
@@ -125,7 +128,7 @@ byte campaigns, wrong_disks, inits;
 byte remakes;
 #endif
 #if RESTORES > 0
-byte restores_made, restores_started;
+byte restores_made, restores_started, overtakings;
 byte given_out; /* The highest number of a write of the clusters that were given up. */
 #endif
 short restores;      /* The set of records that a restore wrote. */

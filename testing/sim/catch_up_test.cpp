@@ -187,7 +187,7 @@ TEST_F(Directed, AFollowerWithAWrongHashNeverCallsItProvenAndCountsItsTableOnce)
   stray(1);
   damage(1);
   while (process(1).peer().table_is_whole()) {
-    const auto [sequence, hash] = log(1).proven();
+    const auto [sequence, hash] = log(1).proven().value();
     ASSERT_EQ(cluster().oracle.find(log(1).applied().epoch, sequence).fate.hash, hash);
     process(1).table().scrubber().run_for(kTimeout);
     trial->run_for(scenario.latency);
@@ -206,7 +206,7 @@ TEST_F(Directed, ACleanRestartDoesNotMakeAWrongHashAProvenOne) {
     cluster().stop(machine(node), kTimeout);
     cluster().start(machine(node));
     ASSERT_EQ(count(Event::kept_table), kept + 1);
-    const auto [sequence, hash] = log(node).proven();
+    const auto [sequence, hash] = log(node).proven().value();
     EXPECT_EQ(cluster().oracle.find(epoch, sequence).fate.hash, hash);
     run_until([&] { return process(node).peer().counters().hash_mismatches > 0; });
   }

@@ -30,6 +30,28 @@ class Founding : public Directed {
   void start_again() {
     for (const NodeId voter : {0, 2}) cluster().start(machine(voter));
   }
+
+  // Stops a cluster that has taken writes. Node 0 gets a restore of its folder, and the others one from
+  // `init`.
+  void restore_node_0() {
+    start();
+    trial->stop_writing();
+    run(10);
+    for (NodeId node = 0; node < scenario.nodes; node++) kill(node);
+    Folder& folder = machine(0).folder;
+    const std::size_t end = folder.log.size();
+    folder = restored_folder(world.dice, folder);
+    cluster().oracle.on_elected(0, load<log::RecordHeader>(&folder.log[end]));
+    for (NodeId voter = 1; voter < kVoters; voter++) machine(voter).folder = fresh_folder();
+  }
+  void start_voters() {
+    for (NodeId voter = 0; voter < kVoters; voter++) cluster().start(machine(voter));
+  }
+  // By the clock of node 4.
+  Sequence number_now() {
+    replication::Host& host = process(4);
+    return log::number_at(log::WallTime(Duration(host.unix_ns())));
+  }
 };
 
 TEST_F(Founding, EndsThoughAVoterHasSinceVotedForAnotherId) {
@@ -98,11 +120,7 @@ TEST_F(Founding, AFolderThatWasRestoredTwiceTakesItsNumbersFromTheDateOfThreeVot
   start();
   trial->stop_writing();
   run(10);
-  const auto number_now = [&] {
-    replication::Host& host = process(4);
-    return log::numbers_in(log::WallTime(Duration(host.unix_ns())) - log::kOrigin);
-  };
-  const std::uint64_t before = number_now();
+  const Sequence before = number_now();
   for (NodeId node = 0; node < scenario.nodes; node++) kill(node);
   Folder& folder = machine(0).folder;
   for (int restores = 0; restores < 2; restores++) {
@@ -117,10 +135,63 @@ TEST_F(Founding, AFolderThatWasRestoredTwiceTakesItsNumbersFromTheDateOfThreeVot
   machine(0).date_error = -24h;
   machine(1).date_error = 24h;
   for (NodeId voter = 1; voter < kVoters; voter++) machine(voter).folder = fresh_folder();
-  for (NodeId voter = 0; voter < kVoters; voter++) cluster().start(machine(voter));
+  start_voters();
   run_until([&] { return process(4).is_serving(); });
-  EXPECT_GT(log(4).end().sequence.value, before);
-  EXPECT_LT(log(4).end().sequence.value, number_now() + log::numbers_in(1min));
+  EXPECT_GT(log(4).end().sequence, before);
+  EXPECT_LT(log(4).end().sequence, number_now() + log::numbers_in(1min));
+}
+
+TEST_F(Founding, AfterAFailedStartDiscardsEveryNumberThatAnotherClusterCanHaveUsed) {
+  restore_node_0();
+  start_voters();
+  const Sequence kept = log(0).applied().sequence;
+  at_next(Event::all_five_election, [&] { kill(4); });
+  run_until([&] { return log(0).synced() == log(0).end().position; });
+  const Sequence unopened = log(0).end().sequence;
+  for (NodeId voter = 0; voter < kVoters; voter++) {
+    kill(voter);
+    machine(voter).date_error = 24h;  // A day passes.
+  }
+  start_voters();
+  const Sequence used = number_now();
+  run_until([&] { return process(4).is_serving(); });
+  EXPECT_GT(log(4).end().sequence, used);
+  for (const Sequence number : {kept.next(), unopened, used})
+    EXPECT_TRUE(process(4).table().is_discarded(number));
+  for (const Sequence number : {kept, log(4).end().sequence})
+    EXPECT_FALSE(process(4).table().is_discarded(number));
+}
+
+TEST_F(Founding, WaitsAndSaysWhyWhileThreeDatesCannotBeRight) {
+  restore_node_0();
+  start_voters();
+  for (const auto& [error, warning] : {std::pair<Duration, std::string>{-24h, "s behind the dates"},
+                                       {std::chrono::years(20), "past 2^53"}}) {
+    for (const NodeId voter : {1, 2, 3}) machine(voter).date_error = error;
+    run(50);
+    ASSERT_EQ(cluster().primary(), nullptr);
+    EXPECT_NE(process(0).peer().warnings(process(0).clock().now()).at(0).find(warning), std::string::npos);
+  }
+  machine(3).date_error = {};
+  run_until([&] { return process(4).is_serving(); });
+  EXPECT_LT(log(4).end().sequence, number_now() + log::numbers_in(1min));
+  EXPECT_TRUE(process(0).peer().warnings(process(0).clock().now()).empty());
+}
+
+TEST_F(Founding, NoVoterGivesAHashForANumberOfTheLostCluster) {
+  restore_node_0();
+  start_voters();
+  const Sequence lost = number_now();
+  for (std::size_t hashes = 0; hashes < kVoters; trial->run_for(scenario.latency / 4)) {
+    ASSERT_LT(world.now(), Instant(2s));
+    hashes = 0;
+    for (NodeId voter = 0; voter < kVoters; voter++) {
+      const std::optional<log::Hashed> hashed = process(voter).peer().state_hash();
+      if (!hashed || hashed->sequence == Sequence{}) continue;
+      ASSERT_GT(hashed->sequence, lost);
+      hashes++;
+    }
+  }
 }
 
 TEST_F(Founding, AVoterThatStartedEmptyCountsAsFoundedFromTheMomentThatItJoins) {

@@ -1,21 +1,19 @@
 #include "sim/wrong_folders.hpp"
 
+#include "disk/fresh_start.hpp"
 #include "log/lineage.hpp"
 
 namespace tidecast::sim {
 namespace {
 
-// Makes `epoch` the folder's last, after a record that ends at write `previous` of `previous_epoch`.
-void open_epoch(Dice& dice, Folder& folder, Epoch previous_epoch, Sequence previous, Epoch epoch) {
-  const log::RecordHeader header{.size = sizeof(log::RecordHeader) + sizeof(log::Opening),
-                                 .kind = log::RecordKind::opening,
-                                 .epoch = epoch,
-                                 .previous_epoch = previous_epoch,
-                                 .previous = previous,
-                                 .committed = folder.log_end()};
+// Ends the folder's log with an opening that no election made. A long one discards no number before its own.
+void open_epoch(Dice& dice, Folder& folder, log::RecordHeader header) {
+  header.kind = log::RecordKind::opening;
+  header.committed = folder.log_end();
   append(folder.log, bytes_of(header));
   append(folder.log, bytes_of(log::Opening{.tag = dice.next()}));
-  folder.promise = {.epoch = epoch, .founded = true};
+  if (header.size == log::kLongOpeningBytes) append(folder.log, bytes_of(header.first()));
+  folder.promise = {.epoch = header.epoch, .founded = true};
 }
 
 }  // namespace
@@ -26,13 +24,22 @@ Folder restored_folder(Dice& dice, const Folder& original, std::uint64_t seconds
   Folder folder = original;
   log::RecordHeader last;
   for (Bytes rest = folder.log; const auto record = log::take_record(rest);) last = record->header;
-  open_epoch(dice, folder, last.epoch, last.last(), last.epoch + ((2 + seconds) << log::kRestoreEpochBits));
+  // Its epoch is left out, since that is drawn from no seed.
+  const disk::FreshStart start =
+      disk::plan_fresh_start({last.epoch, last.last(), log::WallTime(Duration(last.unix_ns))}, {}, false);
+  open_epoch(dice, folder,
+             {.size = log::kLongOpeningBytes,
+              .epoch = last.epoch + ((2 + seconds) << log::kRestoreEpochBits),
+              .previous_epoch = last.epoch,
+              .previous = last.last(),
+              .count = start.sequence - last.last(),
+              .unix_ns = start.time.time_since_epoch() / 1ns});
   return folder;
 }
 
 Folder foreign_folder(Dice& dice, Epoch epoch) {
   Folder folder;
-  open_epoch(dice, folder, {}, {}, epoch);
+  open_epoch(dice, folder, {.size = log::kOpeningBytes, .epoch = epoch});
   if (dice.chance(0.5)) {
     folder.promise.cluster = {dice.next() | 1};
     folder.promise.is_member = true;

@@ -10,8 +10,8 @@ const Command kRecover(
       auto* data = app.add_option("--data", "The stopped survivor's folder")->type_name("DIR")->required();
       auto* accepted =
           app.add_flag("--accept-loss")->description("Agree to lose the writes that this folder lacks");
-      auto* ignores_dates =
-          app.add_flag("--ignore-dates")->description("Go on even if the clock is behind the old files");
+      auto* ignores_dates = app.add_flag("--ignore-dates")
+                                ->description("The old files' dates are ahead, so do not wait for them");
       app.callback([=] {
         if (!accepted->as<bool>()) {
           fail(

@@ -22,7 +22,8 @@ const Command kRestore("restore", "Rebuild a cluster's first voter from a backup
                    ->needs("--log");
   auto* memory =
       app.add_option("--memory", "The new cluster's `memory`, if it is not the backup's")->type_name("SIZE");
-  app.add_flag("--ignore-dates", options->ignores_dates, "Go on even if the clock is behind the old files");
+  app.add_flag("--ignore-dates", options->ignores_dates,
+               "The old files' dates are ahead, so do not wait for them");
   app.callback([options, until, time, memory] {
     if (*memory) options->memory = parse_size(memory->as<std::string>());
     // `changes` shows microseconds, and a write that it shows at this time is kept.

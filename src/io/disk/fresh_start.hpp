@@ -1,8 +1,7 @@
-// Where the epochs and numbers of a restored or recovered cluster begin.
+// The opening record of a restore or a recovery.
 //
-// What became of the old cluster is unknown, so the wall clock bounds it: for each second since 2025 it can
-// have used 2^20 epochs and 2^24 numbers. A start never runs ahead of the clock, or the next could not count
-// on that.
+// Its number only passes those in its input. What became of the old cluster after that is unknown, so the
+// election that founds the new one skips on to the voters' date. One machine's date never sets a number.
 #pragma once
 
 #include "log/calendar.hpp"
@@ -21,11 +20,10 @@ struct Seen {
 struct FreshStart {
   Epoch epoch;
   Sequence sequence;
-  WallTime time;  // It may not be used before this.
+  WallTime time;  // Known to have passed. Voters whose date is far behind it found no cluster.
 };
 
-// Throws if the clock is minutes behind what was seen. With `ignores_dates` it runs ahead of the clock
-// instead, and never waits.
+// With `ignores_dates`, `now` is right and the old cluster's dates were not.
 FreshStart plan_fresh_start(const Seen& seen, WallTime now, bool ignores_dates);
 
 }  // namespace tidecast::disk

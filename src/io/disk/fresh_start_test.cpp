@@ -3,64 +3,32 @@
 #include <gmock/gmock.h>
 
 #include "base/error.hpp"
-#include "base/random.hpp"
-#include "base/test_open_bug.hpp"
 
 namespace tidecast::disk {
 namespace {
 
 constexpr WallTime kToday = std::chrono::sys_days(std::chrono::year(2027) / 1 / 5);
 constexpr Seen kFirstBackup{Epoch{3}, Sequence{1000}, kToday};
-constexpr std::uint64_t kAllFiveOpening = (1 << 26) + 1;
 
-TEST(FreshStart, AnOrdinaryOneWaitsForNothing) {
-  const FreshStart start = plan_fresh_start(kFirstBackup, kToday, false);
-  EXPECT_EQ(start.time, kToday);
-  EXPECT_EQ(start.sequence.value, 734ULL * 86400 << 24);
-  EXPECT_EQ(start.epoch.value >> 20, 734 * 86400);
-}
-
-TEST(FreshStart, NoChainOfRestoresGivesANumberToTwoWrites) {
-  Random random(1);
-  std::vector<Seen> backups{kFirstBackup};
-  Seen highest = kFirstBackup;
-  WallTime now = kToday;
-  for (int restore = 0; restore < 2000; ++restore) {
-    const Seen& backup = backups[backups.size() - 1 - random.below(std::min<std::size_t>(backups.size(), 5))];
-    const FreshStart start = plan_fresh_start(backup, now, false);
-    EXPECT_LT(start.time - now, 15s);
-    EXPECT_GT(start.epoch - backup.epoch, 1 << 20);
-    EXPECT_GT(start.sequence, backup.sequence);
-    Sequence last = start.sequence + kAllFiveOpening;
-    ASSERT_GE(last, highest.sequence);
-    now = start.time + 1ms;
-    for (int step = 0; step < 2; ++step) {
-      const std::uint64_t milliseconds = random.below(3000);
-      now += milliseconds * 1ms;
-      last = last + milliseconds * random.below(16'000);
-      highest = {start.epoch + 1, last, now};
-      if (step == 0) backups.push_back(highest);
-    }
+TEST(FreshStart, OnlyItsEpochDependsOnThisMachinesDate) {
+  for (const WallTime now : {WallTime{}, kToday - 1h, kToday, kToday + std::chrono::years(30)}) {
+    const FreshStart start = plan_fresh_start(kFirstBackup, now, false);
+    EXPECT_EQ(start.sequence, Sequence{1002});
+    EXPECT_EQ(start.time, kToday);
+    EXPECT_GT(start.epoch - kFirstBackup.epoch, 1 << 20);
   }
+  EXPECT_EQ(plan_fresh_start(kFirstBackup, kToday, false).epoch.value >> 20, 734 * 86400);
 }
 
-TEST(FreshStart, AClockThatIsBehindTheFilesIsRefusedUnlessTheyAreWrong) {
-  const FreshStart later = plan_fresh_start(kFirstBackup, kToday + 1h, false);
+TEST(FreshStart, TakesTheLatestDateOrNumberOfItsInputUnlessTheyAreWrong) {
   for (const Seen& seen :
-       {Seen{Epoch{3}, Sequence{1000}, kToday + 1h}, Seen{later.epoch, later.sequence, kToday}}) {
-    EXPECT_THAT([&] { plan_fresh_start(seen, kToday, false); },
-                testing::ThrowsMessage<Error>(testing::HasSubstr("clock is 360")));
+       {Seen{Epoch{3}, Sequence{1000}, kToday + 1h}, Seen{Epoch{3}, log::number_at(kToday + 1h), kToday}}) {
+    EXPECT_EQ((plan_fresh_start(seen, kToday, false).time - kToday) / 1s, 3600);
     const FreshStart start = plan_fresh_start(seen, kToday, true);
     EXPECT_EQ(start.time, kToday);
     EXPECT_GE(start.sequence, seen.sequence + (1ULL << 32));
-    EXPECT_GT(start.epoch - seen.epoch, 1 << 20);
+    EXPECT_THROW(plan_fresh_start(seen, WallTime{}, true), Error);
   }
-}
-
-TEST(FreshStart, ItPassesAnEarlierOneUnderAClockThatIsWrongButLaterThanTheBackup) {
-  const Sequence first = plan_fresh_start(kFirstBackup, kToday + 1h, false).sequence;
-  const Sequence second = plan_fresh_start(kFirstBackup, kToday + 30min, false).sequence;
-  expect_open_bug("K12", [&] { EXPECT_GT(second, first); });
 }
 
 }  // namespace

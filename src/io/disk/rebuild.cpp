@@ -1,11 +1,9 @@
 #include "disk/rebuild.hpp"
 
 #include <map>
-#include <thread>
 
 #include "base/cluster_id.hpp"
 #include "base/random.hpp"
-#include "base/say.hpp"
 #include "disk/fresh_start.hpp"
 #include "disk/snapshot_file.hpp"
 #include "disk/stored_log.hpp"
@@ -40,11 +38,7 @@ Sequence last_sure(StoredLog& old, Sequence backed_up, Sequence end) {
 }
 
 OpeningRecord make_opening(const log::Point& end, Sequence committed, const Seen& seen, bool ignores_dates) {
-  const WallTime now = std::chrono::system_clock::now();
-  const FreshStart start = plan_fresh_start(seen, now, ignores_dates);
-  if (start.time > now + 1s)
-    say("Waiting {} s for the clock to pass the old cluster's numbers.\n", (start.time - now) / 1s);
-  std::this_thread::sleep_for(start.time - now);
+  const FreshStart start = plan_fresh_start(seen, std::chrono::system_clock::now(), ignores_dates);
   return {.header = {.size = sizeof(OpeningRecord),
                      .kind = log::RecordKind::opening,
                      .epoch = start.epoch,
@@ -283,12 +277,12 @@ std::string describe(const Rebuilt& rebuilt) {
       "discarded, since the other voters may have given them to other writes.\n",
       rebuilt.committed.value);
   return fmt::format(
-      "Kept every write up to {}. Numbers resume after {}, in epoch {}.\n{}{}"
+      "Kept every write up to {}. Numbers resume from the voters' date, after epoch {}.\n{}{}"
       "Next, run `tidecast init` on a new folder for each of the other four voters, and start all five.\n"
       "They form a new cluster, with a new id: remove any `cluster` setting from the voters.\n"
       "Then set `cluster` on each replica to the id that `tidecast status` shows, and restart it.\n",
-      rebuilt.kept.value, rebuilt.resumes.value, rebuilt.epoch.value,
-      rebuilt.committed < rebuilt.kept ? doubt : "", describe_log_end(rebuilt));
+      rebuilt.kept.value, rebuilt.epoch.value, rebuilt.committed < rebuilt.kept ? doubt : "",
+      describe_log_end(rebuilt));
 }
 
 }  // namespace tidecast::disk

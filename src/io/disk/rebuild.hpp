@@ -1,5 +1,5 @@
 // The two ways to start a cluster again from less than a majority. Each ends the folder's log with an opening
-// record whose epoch and number lie beyond any that the old cluster used, so that this folder wins the
+// record whose epoch and number lie beyond any in its input, so that this folder wins the
 // election.
 #pragma once
 

@@ -49,7 +49,6 @@ class RebuildTest : public testing::Test {
     EXPECT_GT(voter.applied.epoch.value, 1 << 20);
     EXPECT_TRUE(voter.table.is_discarded(kept.next()));
     EXPECT_TRUE(voter.table.is_discarded(rebuilt.resumes));
-    EXPECT_TRUE(voter.table.is_discarded(log.end().sequence + 4'000'000'000));
   }
   static std::map<std::string, std::string> facts(const fs::path& path) {
     std::map<std::string, std::string> found;
@@ -347,23 +346,12 @@ TEST_F(RebuildTest, RefusesAMemoryWithNoRoomForTheBook) {
   EXPECT_EQ(restore(options).kept, log.end().sequence);
 }
 
-TEST_F(RebuildTest, RefusesABackupFromTheFutureUnlessItsDateIsWrong) {
-  fs::last_write_time(options.backup, fs::file_time_type::clock::now() + 1h);
-  EXPECT_THAT(restore_error(), HasSubstr("clock is"));
-  options.ignores_dates = true;
-  expect_rebuilt(options.folder, restore(options), Sequence{5});
-}
-
 TEST_F(RebuildTest, RecoveryKeepsTheUncommittedTailAndCanBeRepeated) {
   const Rebuilt first = recover_accepting_loss(old);
   expect_rebuilt(old, first, Sequence{11});
   const Rebuilt second = recover_accepting_loss(old);
   expect_rebuilt(old, second, first.resumes);
-  // Above whatever a cluster that never paused can have reached, at the most writes that a primary takes.
-  const auto age = std::chrono::system_clock::now() - std::chrono::sys_days(std::chrono::year(2025) / 1 / 1);
-  EXPECT_GT(first.resumes.value, age / 1s * 16'000'000);
   EXPECT_GT(second.epoch, first.epoch);
-  EXPECT_LE(second.resumes.value >> 24, age / 1s);  // Or a third, from the old folder, could repeat them.
 }
 
 TEST_F(RebuildTest, OnlyNumbersThatTheLogShowsAsCommittedStay) {

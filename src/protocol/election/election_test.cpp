@@ -64,12 +64,12 @@ TEST(Elector, OtherwiseItTakesAllFiveWithAtMostTwoEmpty) {
   }
 }
 
-using Dates = std::array<std::int64_t, kVoters>;
+using FiveDates = std::array<std::int64_t, kVoters>;
 
-std::optional<Victory> ask_all_five(const Dates& dates, std::int64_t skips_from_ns) {
+std::optional<Victory> ask_all_five(const FiveDates& dates, std::int64_t skips_from_ns) {
   Candidate candidate(false);
   candidate.self.unix_ns = dates[0];
-  candidate.self.skips_from_ns = skips_from_ns;
+  candidate.self.skip_dates.from_ns = skips_from_ns;
   do {
     for (NodeId node = 1; node < kVoters; node++) {
       Elector voter(node, incarnation_of(node), {Epoch{3}, {}, true}, 25ms, 1, kStart);
@@ -83,7 +83,8 @@ std::optional<Victory> ask_all_five(const Dates& dates, std::int64_t skips_from_
 }
 
 TEST(Elector, TwoWrongDatesDoNotMisleadAllFive) {
-  for (const Dates& dates : {Dates{1, 50, 2, 50, 50}, Dates{99, 50, 50, 50, 98}, Dates{50, 50, 1, 99, 50}}) {
+  for (const FiveDates& dates :
+       {FiveDates{1, 50, 2, 50, 50}, FiveDates{99, 50, 50, 50, 98}, FiveDates{50, 50, 1, 99, 50}}) {
     EXPECT_EQ(ask_all_five(dates, 50).value().unix_ns, 50);
     EXPECT_FALSE(ask_all_five(dates, 51)) << "the numbers would run ahead of the true date";
   }

@@ -125,6 +125,8 @@ void Elector::on_vote(NodeId voter, Incarnation incarnation, const Vote& vote, c
   }
   if (overdue_ && (overdue_->joined.count() >= kMajority || overdue_->has_all_five()))
     campaign_ = std::exchange(overdue_, std::nullopt);
+  if (campaign_ && campaign_->has_all_five())
+    refused_date_ = campaign_->may_skip(self) ? std::nullopt : std::optional(campaign_->median_date());
 }
 
 void Elector::Campaign::count(NodeId voter, Incarnation incarnation, const Vote& vote, const Standing& self) {

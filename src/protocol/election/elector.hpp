@@ -10,6 +10,14 @@
 
 namespace tidecast::election {
 
+// In Unix nanoseconds.
+struct Dates {
+  std::int64_t from_ns = INT64_MIN;
+  std::int64_t until_ns = INT64_MAX;
+
+  bool holds(std::int64_t unix_ns) const { return from_ns <= unix_ns && unix_ns <= until_ns; }
+};
+
 // A voter's situation at the moment of a decision.
 struct Standing {
   const log::Point& log;
@@ -19,8 +27,8 @@ struct Standing {
   // Its disk has yet to sync some of its log, or its promise. A vote would wait behind that, and so would an
   // opening record.
   bool is_syncing = false;
-  // It may win an election by all five, which discards numbers, once the voters' date has reached this.
-  std::int64_t skips_from_ns = INT64_MIN;
+  // It may win an election by all five, which discards numbers, only if the voters' date is among these.
+  Dates skip_dates;
   std::int64_t unix_ns = 0;  // Its date, unless it hears a primary.
 };
 
@@ -64,6 +72,9 @@ class Elector {
                        const Standing& self);
   void on_vote(NodeId voter, Incarnation incarnation, const Vote& vote, const Standing& self);
   std::optional<Victory> victory(const Standing& self) const;
+  // The voters' date when all five last granted this one's request, if it was one at which they may not
+  // elect.
+  std::optional<std::int64_t> refused_date() const { return refused_date_; }
 
   Instant next_wakeup() const { return campaign_ ? std::min(due_, campaign_->repeat_at) : due_; }
 
@@ -79,7 +90,7 @@ class Elector {
     void count(NodeId voter, Incarnation incarnation, const Vote& vote, const Standing& self);
     std::int64_t median_date() const;
     bool may_skip(const Standing& self) const {
-      return has_all_five() && median_date() >= self.skips_from_ns;
+      return has_all_five() && self.skip_dates.holds(median_date());
     }
     bool has_all_five() const {
       // Among blank folders, an empty one may be that of a restore which has failed.
@@ -108,6 +119,7 @@ class Elector {
   std::optional<Campaign> campaign_;
   // This epoch's, once it has timed out. A slow disk's vote may still win it, while pre-votes are tried.
   std::optional<Campaign> overdue_;
+  std::optional<std::int64_t> refused_date_;
 };
 
 }  // namespace tidecast::election

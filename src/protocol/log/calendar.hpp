@@ -1,4 +1,4 @@
-// The wall clock bounds the numbers that a lost cluster can have used, so a restore takes its own from there.
+// The wall clock bounds the numbers that a lost cluster can have used, so a restored one starts there.
 #pragma once
 
 #include <algorithm>
@@ -22,5 +22,9 @@ inline std::uint64_t numbers_in(Duration time) {
 }
 
 inline Duration time_for(std::uint64_t numbers) { return std::chrono::ceil<Duration>(Numbers(numbers)); }
+
+inline Sequence number_at(WallTime date) { return {numbers_in(std::max(date, kOrigin) - kOrigin)}; }
+
+inline WallTime date_of(Sequence number) { return kOrigin + time_for(number.value); }
 
 }  // namespace tidecast::log

@@ -8,9 +8,7 @@ namespace {
 bool is_well_formed(const RecordHeader& header) {
   switch (header.kind) {
     case RecordKind::writes: return header.size >= sizeof header && header.size <= kMaxRecordBytes;
-    case RecordKind::opening:
-      return header.size == sizeof header + sizeof(Opening) ||
-             header.size == sizeof header + sizeof(Opening) + sizeof(Sequence);
+    case RecordKind::opening: return header.size == kOpeningBytes || header.size == kLongOpeningBytes;
     case RecordKind::mark: return header.size == sizeof header && header.count == 0;
     case RecordKind::joining: return header.size == sizeof header + sizeof(Roster) && header.count == 0;
     case RecordKind::capacity:
@@ -27,7 +25,12 @@ Sequence first_discarded(const Record& opening) {
 }
 
 Sequence last_discarded(const Record& opening) {
-  return opening.header.last() - (opening.body.size() > sizeof(Opening) ? 0 : 1);
+  return opening.header.last() - (opening.body.size() > sizeof(Opening) && is_restore(opening) ? 0 : 1);
+}
+
+bool is_restore(const Record& record) {
+  return record.header.kind == RecordKind::opening && record.header.count > 0 &&
+         load<Opening>(record.body.data()).roster == Roster{};
 }
 
 std::optional<Record> take_record(Bytes& bytes) {

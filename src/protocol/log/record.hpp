@@ -41,6 +41,9 @@ struct Opening {
 };
 
 constexpr std::size_t kOpeningBytes = sizeof(RecordHeader) + sizeof(Opening);
+// Those of a restore, and of the elections that found its cluster, end with the first number that they
+// discard.
+constexpr std::size_t kLongOpeningBytes = kOpeningBytes + sizeof(Sequence);
 constexpr std::size_t kMaxRecordBytes = 1536 * 1024;
 
 // A view of one whole record.
@@ -49,11 +52,12 @@ struct Record {
   Bytes body;
 };
 
-// Of an opening that uses numbers. That of a restore or a recovery may name an earlier one than its own
-// first, after its Opening.
+// Of an opening that uses numbers. A long one may name an earlier one than its own first.
 Sequence first_discarded(const Record& opening);
-// It also discards its own last number, which no client sees and the lost cluster may have used.
+// A restore also discards its own last number, which no client sees and the lost cluster may have used.
 Sequence last_discarded(const Record& opening);
+// Whether it is the opening of a restore or a recovery, which seats no voter.
+bool is_restore(const Record& record);
 
 // Takes the first record off `bytes`. Empty if it is not all there. Throws if it is malformed.
 std::optional<Record> take_record(Bytes& bytes);

@@ -1,8 +1,9 @@
 #include "replication/opening_pace.hpp"
 
+#include <fmt/format.h>
+
 #include <cmath>
 
-#include "log/calendar.hpp"
 #include "log/lineage.hpp"
 #include "table/spans.hpp"
 
@@ -13,9 +14,15 @@ namespace {
 constexpr std::uint64_t kFreeOpenings = 64;
 constexpr double kDoublings = 32;
 constexpr std::chrono::duration<double> kLongestWait = std::chrono::years(10);
+// By which the clocks that dated a restore's input may have been ahead.
+constexpr Duration kDateSlack = 5min;
 
-Sequence number_at(std::int64_t unix_ns) {
-  return {log::numbers_in(log::WallTime(Duration(unix_ns)) - log::kOrigin)};
+std::int64_t to_unix_ns(log::WallTime date) { return date.time_since_epoch() / 1ns; }
+
+election::Dates founding_dates(const log::Point& end, log::WallTime restore) {
+  // Numbers beyond the restore's date are those of failed elections, or were declared to be ahead.
+  return {to_unix_ns(std::clamp(log::date_of(end.sequence), restore - kDateSlack, restore)),
+          to_unix_ns(log::date_of(Sequence{kMaxSequence} - 2 * table::kAllFiveNumbers))};
 }
 
 }  // namespace
@@ -28,19 +35,37 @@ Duration OpeningPace::wait_for_room(std::uint64_t unopened, std::uint64_t room, 
   return std::chrono::duration_cast<Duration>(std::min(wait, kLongestWait));
 }
 
-std::int64_t OpeningPace::skips_from(Instant now, const log::Point& end) const {
+election::Dates OpeningPace::skip_dates(Instant now, const log::Point& end,
+                                        std::optional<log::WallTime> restore) const {
+  election::Dates dates = restore ? founding_dates(end, *restore) : election::Dates{};
   const bool was_restored = end.epoch.value >> log::kRestoreEpochBits != 0;
-  if (!was_restored || has_waited(now, log::time_for(table::kAllFiveNumbers))) return INT64_MIN;
-  return (log::kOrigin + log::time_for(end.sequence.value)).time_since_epoch() / 1ns;
+  if (was_restored && !has_waited(now, log::time_for(table::kAllFiveNumbers)))
+    dates.from_ns = std::max(dates.from_ns, to_unix_ns(log::date_of(end.sequence)));
+  return dates;
 }
 
-std::uint64_t OpeningPace::skip(const log::Point& end, std::int64_t unix_ns) {
+std::optional<std::string> OpeningPace::explain(const log::Point& end, log::WallTime restore,
+                                                std::int64_t unix_ns) {
+  const election::Dates dates = founding_dates(end, restore);
+  if (unix_ns > dates.until_ns)
+    return "the restored cluster cannot start, since most voters' dates would take its numbers past 2^53: "
+           "set their clocks";
+  // Right clocks may be one skip behind the old cluster's numbers.
+  if (unix_ns >= dates.from_ns - log::time_for(table::kAllFiveNumbers) / 1ns) return std::nullopt;
+  return fmt::format(
+      "the restored cluster waits, since most voters' dates are {} s behind the dates or numbers in the old "
+      "cluster's files, so numbers could be used again: set their clocks. If they are right and the files "
+      "are "
+      "not, stop the voters, and repeat the restore or the recovery with --ignore-dates",
+      restore.time_since_epoch() / 1s - Duration(unix_ns) / 1s);
+}
+
+std::uint64_t OpeningPace::skip(const log::Point& end, std::optional<log::WallTime> restore,
+                                std::int64_t unix_ns) {
   // With an empty log, no opening ever reached all five, so no number was ever seen.
   if (end.position == Position{}) return 0;
-  const Sequence now = number_at(unix_ns);
-  const bool is_late =
-      log::is_unused(end.history) && end.sequence < now && now.value + table::kAllFiveNumbers < kMaxSequence;
-  return table::kAllFiveNumbers + (is_late ? now - end.sequence : 0);
+  const Sequence dated = restore ? log::number_at(log::WallTime(Duration(unix_ns))) : Sequence{};
+  return std::max(dated, end.sequence) - end.sequence + table::kAllFiveNumbers;
 }
 
 }  // namespace tidecast::replication

@@ -3,6 +3,8 @@
 #include <utility>
 
 #include "base/clock.hpp"
+#include "election/elector.hpp"
+#include "log/calendar.hpp"
 #include "log/point.hpp"
 
 namespace tidecast::replication {
@@ -21,13 +23,19 @@ class OpeningPace {
   static Duration wait_for_room(std::uint64_t unopened, std::uint64_t room, Duration timeout);
   bool has_waited(Instant now, Duration wait) const { return now - since_ >= wait; }
 
-  // The date from which all five voters may discard more numbers, in Unix nanoseconds. A restore counts on no
-  // cluster's numbers running ahead of the clock by more than one such skip. A clock that is behind costs
-  // only the time that a skip stands for.
-  std::int64_t skips_from(Instant now, const log::Point& end) const;
-  // The numbers that their opening uses. The first after a restore counts from the voters' date, since a
-  // later restore may have been started meanwhile, and the restore's own date may have been wrong.
-  static std::uint64_t skip(const log::Point& end, std::int64_t unix_ns);
+  // Below, `restore` is Log::unopened_restore().
+  //
+  // The dates at which all five voters may discard more numbers. A restored cluster counts on no other's
+  // numbers running ahead of the clock by more than one such skip. Once it has opened, a clock that is behind
+  // costs only the time that a skip stands for. Until then, a date that is known to be wrong elects nobody.
+  election::Dates skip_dates(Instant now, const log::Point& end, std::optional<log::WallTime> restore) const;
+  // For an operator: what is wrong with that date of the voters, if it keeps a restored cluster from opening.
+  static std::optional<std::string> explain(const log::Point& end, log::WallTime restore,
+                                            std::int64_t unix_ns);
+  // The numbers that their opening uses. Until a restored cluster has opened, each counts from the voters'
+  // date, and so passes all that any other cluster has given out.
+  static std::uint64_t skip(const log::Point& end, std::optional<log::WallTime> restore,
+                            std::int64_t unix_ns);
 
  private:
   std::pair<Epoch, Position> seen_;

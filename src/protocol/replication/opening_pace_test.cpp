@@ -30,7 +30,7 @@ class Skips : public testing::Test {
     for (Instant now{}; now < Instant(1min); now += 10ms) {
       const log::WallTime today = kRestored + now.time_since_epoch();
       pace.on_log(now, end);
-      if ((today + clock_error).time_since_epoch() / 1ns < pace.skips_from(now, end)) continue;
+      if (!pace.skip_dates(now, end, {}).holds((today + clock_error).time_since_epoch() / 1ns)) continue;
       end.epoch = end.epoch.next();
       end.sequence = end.sequence + table::kAllFiveNumbers;
       lead = std::max(lead, log::kOrigin + log::time_for(end.sequence.value) - today);
@@ -54,6 +54,18 @@ TEST_F(Skips, StayWithinOneOfTheClock) {
 TEST_F(Skips, GoOnUnderAClockThatIsFarBehind) {
   EXPECT_LE(lead_with(-std::chrono::years(50)), log::time_for(table::kAllFiveNumbers));
   EXPECT_EQ(skips, 14);
+}
+
+TEST_F(Skips, OfAFoundingNeedADateThatFitsTheRestoresInput) {
+  const auto founds = [&](log::WallTime restore, log::WallTime date) {
+    return pace.skip_dates(Instant(1h), end, restore).holds(date.time_since_epoch() / 1ns);
+  };
+  EXPECT_TRUE(founds(kRestored, kRestored));
+  EXPECT_FALSE(founds(kRestored, kRestored - 1s)) << "behind its numbers";
+  EXPECT_TRUE(founds(kRestored + 1h, kRestored + 56min));
+  EXPECT_FALSE(founds(kRestored + 1h, kRestored + 54min)) << "far behind its dates";
+  EXPECT_TRUE(founds(kRestored - 1h, kRestored - 1h)) << "its numbers were declared to be ahead";
+  EXPECT_FALSE(founds(kRestored, log::date_of({kMaxSequence})));
 }
 
 TEST_F(Skips, NeedNoClockInAClusterThatWasNeverRestored) {

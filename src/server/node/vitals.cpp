@@ -95,9 +95,7 @@ void Vitals::take(Instant now, replication::Peer& peer, const Machine& machine, 
   once_bytes = table.once_bytes();
   state_hash.reset();
   if (peer.table_is_whole() && report.condition != table::Condition::damaged) {
-    const bool is_right = peer.leads_with_right_hash();
-    state_hash = {is_right ? log.applied().sequence : log.proven().sequence,
-                  is_right ? table.hash() : log.proven().hash};
+    if (const auto hashed = peer.state_hash()) state_hash = {hashed->sequence, hashed->hash};
   }
   directory.assign(peer.directory().entries().begin(), peer.directory().entries().end());
   voters = machine.voters();

@@ -31,8 +31,13 @@ struct Span {
     return !is_run() || place + (numbers.last - numbers.first()) < kAllFiveNumbers - 1;
   }
 
-  // Takes in `next`, if together they are a run.
+  // Takes in `next`, if together they are a run, or if it begins with this one's last number. Only the
+  // founding of a restored cluster does that, and no log before version 5.
   bool extend(Span next) {
+    if (!is_run() && next.first() == last) {
+      last = next.last;
+      return true;
+    }
     if (!is_of_all_five() || !next.is_of_all_five() || next.first() != last + 2) return false;
     marked_first.value |= kRun;
     last = next.last;

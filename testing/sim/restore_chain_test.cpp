@@ -1,0 +1,55 @@
+// The numbers of one restored cluster after another, from the command and the founding election together.
+#include <gtest/gtest.h>
+
+#include "base/test_open_bug.hpp"
+#include "disk/fresh_start.hpp"
+#include "replication/opening_pace.hpp"
+#include "sim/test_seed.hpp"
+
+namespace tidecast::sim {
+namespace {
+
+using disk::Seen;
+using log::WallTime;
+using replication::OpeningPace;
+
+constexpr WallTime kToday = std::chrono::sys_days(std::chrono::year(2027) / 1 / 5);
+constexpr Seen kFirstBackup{Epoch{3}, Sequence{1000}, kToday};
+
+// Where and when the new cluster opens, if the voters' date is `date`.
+Seen found(const Seen& backup, WallTime date, Duration restorers_error = {}) {
+  const disk::FreshStart start = disk::plan_fresh_start(backup, date + restorers_error, false);
+  const log::Point end{.position = {1}, .sequence = start.sequence, .epoch = start.epoch};
+  const auto unix_ns = [&] { return date.time_since_epoch() / 1ns; };
+  for (Instant now{}; !OpeningPace().skip_dates(now, end, start.time).holds(unix_ns()); now += 10ms)
+    date += 10ms;
+  return {start.epoch.next(), end.sequence + OpeningPace::skip(end, start.time, unix_ns()), date};
+}
+
+TEST(RestoreChain, GivesNoNumberToTwoWritesWhateverTheRestoringMachinesDate) {
+  Random random(test_seed());
+  std::vector<Seen> backups{kFirstBackup};
+  Seen lost = kFirstBackup;
+  for (int restore = 0; restore < 2000; ++restore) {
+    const Seen backup = backups[backups.size() - 1 - random.below(std::min<std::size_t>(backups.size(), 5))];
+    const Seen opened = found(backup, lost.time + 1ms, static_cast<int>(random.below(3)) * 1h - 1h);
+    ASSERT_LT(opened.time - lost.time, 5s);
+    ASSERT_GT(opened.sequence, lost.sequence);
+    lost = opened;
+    for (int step = 0; step < 2; ++step) {
+      const std::uint64_t milliseconds = random.below(3000);
+      lost.time += milliseconds * 1ms;
+      lost.sequence = lost.sequence + milliseconds * random.below(16'000);
+      if (step == 0) backups.push_back(lost);
+    }
+  }
+}
+
+TEST(RestoreChain, PassesAnEarlierClusterUnderThreeDatesThatAreWrongButLaterThanTheBackup) {
+  const Sequence first = found(kFirstBackup, kToday + 1h).sequence;
+  const Sequence second = found(kFirstBackup, kToday + 30min).sequence;
+  expect_open_bug("K12", [&] { EXPECT_GT(second, first); });
+}
+
+}  // namespace
+}  // namespace tidecast::sim
