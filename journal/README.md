@@ -42,6 +42,7 @@ Each bug has a file of its own in [bugs](bugs), named by its id: who found it, h
 | [clock-faults.md](clock-faults.md) | How does a replica notice a clock that was held, or that jumps or drifts? |
 | [cluster-identity.md](cluster-identity.md) | How is a wrong folder kept from replacing a cluster's data? |
 | [stuck-founding.md](stuck-founding.md) | How does a founding end when its first primary is lost? |
+| [numbers-after-a-restore.md](numbers-after-a-restore.md) | Whose date gives a restored cluster its numbers, and when? |
 
 ## The table and its writes
 
