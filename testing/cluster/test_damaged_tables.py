@@ -167,8 +167,15 @@ def commit_a_misfit(cluster):
         check, = struct.unpack_from("<I", table, entry + 12)
         table[entry:entry + 48] = with_check(old[:16], check) + old[16:]
         client.send("WRITE", "PATCH", "kept", 0, "V", "PATCH", "cut", 0, "B", "PATCH", "kept", 1, "A")
-        client.receive()
+        reply = client.receive()
     eventually(lambda: "patches bytes that" in lab.log(5))
+    return reply
+
+
+@open_bug("K296", always=False)
+def test_a_write_that_is_left_out_was_not_acknowledged(start_lab):
+    cluster = Cluster(start_lab(5, memory="16MiB", settings={"timers.scale": 10}))
+    assert not isinstance(commit_a_misfit(cluster), int)
 
 
 @pytest.mark.parametrize("crashes", [False, True])

@@ -7,7 +7,8 @@ import socket
 import subprocess
 import sys
 
-from harness import NEEDS_ROOT, run, tidecast
+from harness import NEEDS_ROOT, open_bug, run, tidecast
+from relay import Relay
 
 pytestmark = NEEDS_ROOT
 NOBODY = pwd.getpwnam("nobody")
@@ -49,6 +50,12 @@ def test_a_client_that_has_closed_is_not_taken_for_root(start_lab):
         own.sendall(request)
         own.shutdown(socket.SHUT_WR)
         assert own.recv(1) == b":"
+
+
+@open_bug("K298")
+def test_a_proxy_of_root_s_lets_no_outsider_write(lab):
+    with Relay(lab.node(0)["port"]) as proxy:
+        assert call(OUTSIDER, proxy.address.split(":")[1], "PUT", "limit", "theirs").startswith("NOPERM")
 
 
 def test_the_log_names_the_local_user_of_each_write(lab):
