@@ -63,6 +63,7 @@ Each bug has a file of its own in [bugs](bugs), named by its id: who found it, h
 | [changed-bytes.md](changed-bytes.md) | Should a `PUT` be sent whole, or as the bytes that differ? |
 | [text-is-not-a-number.md](text-is-not-a-number.md) | How are eight digits kept from passing for an int64, when values have no types? |
 | [stored-bounds-and-names.md](stored-bounds-and-names.md) | How does a guard read a second key, and what can the record of a name prove? |
+| [recent-forgets.md](recent-forgets.md) | How is a late copy told from a new request, once its name has left the table? |
 
 ## Disks and catch-up
 

@@ -33,4 +33,4 @@ nothing of them.
 
 ## What it does not catch
 
-Text padded with zero bytes, UTF-16, text in an 8-bit code page, and an offset that is simply wrong.
+Text padded with zero bytes, big-endian integers, doubles, and an offset that is simply wrong. Of UTF-16 and 8-bit code pages it catches only amounts, which lowers the safe range to ±2^53 ([K18](bugs/K18-text-passes-for-an-integer.md)).

@@ -17,7 +17,7 @@ claim.
 ## Fix
 
 A `CLAIM` may name a write at which the name was free. The primary remembers, for each of 4,096 buckets of names, the last write that forgot one, and takes the start of its own epoch for that at first. A claim from none that names an earlier write gets `OUTDATED` and the present number. A live client sends it again with that, and a late copy cannot.
-Nothing is stored, since a refusal that is not needed only costs a round trip. Both libraries send the new form.
+Nothing is stored, since a refusal that is not needed only costs a round trip. Both libraries send the new form. An [exact record](../recent-forgets.md) has since replaced the buckets.
 
 ## Test
 

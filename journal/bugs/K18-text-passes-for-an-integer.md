@@ -14,20 +14,21 @@ Values have no type, so text is told from an int64 by its bytes, and only UTF-8 
 
 ## Fix
 
-Eight bytes that are all digits, separators and currency signs of Windows-1252 now count as text too. That takes one more int64 in 500 million, none of them between -6.5 × 10^18 and 2.3 × 10^18.
+Eight bytes that are all digits, separators and currency signs of Windows-1252 now count as text too. That takes one more int64 in 400 million, none of them between -6.5 × 10^18 and 2.3 × 10^18.
 
-So does such an amount with a zero before each byte, which is how big-endian UTF-16 writes it. That takes 160,000 more numbers, all outside the same range.
+So does such an amount in UTF-16 of either byte order, with or without a byte order mark. That takes under a million more numbers. `1000` in little-endian UTF-16 is 1.35 × 10^16, so the range in which no number is text shrinks from 6.4 × 10^17 to 2^53.
 
-Text that ends in a zero cannot be refused. One client stores `1000` padded with four zeros, by `PUT`. Another stores the int64 808,464,433, which it packed itself, also by `PUT`, as every client does for a record with fields. The two requests are the same bytes, so a later guard does the same for both, and the manual promises to accept the second.
-`1000` in little-endian UTF-16 is likewise 1.35 × 10^16. Marking the values that `PUTINT` wrote would not help, since neither of these is one.
+Text that is padded with zeros cannot be refused. One client stores `1000` padded with four zeros, by `PUT`. Another stores the int64 808,464,433, which it packed itself, also by `PUT`, as every client does for a record with fields. The two requests are the same bytes, so a later guard does the same for both, and the manual promises to accept the second.
+Marking the values that `PUTINT` wrote would not help, since neither of these is one. A big-endian integer or a double is likewise some other int64: one million in either form approves 500 million.
+The libraries now have the integer verbs, and every example uses them.
 
 ## Test
 
-`Sequencer.TextIsNoNumber` and `Sequencer.AnAmountInBigEndianUtf16IsNoNumber`. `Sequencer.TextThatHasZerosIsNoNumber` is expected to fail.
+`Sequencer.TextIsNoNumber`, `Sequencer.AnAmountInBigEndianUtf16IsNoNumber` and `Sequencer.AnAmountInLittleEndianUtf16IsNoNumber`. `Sequencer.PaddedTextAndOtherKindsOfNumberAreNoInt64` is expected to fail.
 
 ## Cost
 
-None for numbers under 7 × 10^16.
+None for numbers within ±2^53. The log holds each write's result and not its clauses, so old logs replay as they did.
 
 ## Tries and wrong guesses
 

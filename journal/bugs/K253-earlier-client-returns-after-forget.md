@@ -10,22 +10,21 @@ A client's first `CLAIM` was applied, and its answer lost. A second client took 
 
 ## Cause
 
-A forgotten name leaves no record. The node knows only that some name was forgotten since the claim was first sent, and answers `OUTDATED`.
+A forgotten name leaves no record. The node knew only that some name was forgotten since the claim was first sent, and answered `OUTDATED`.
 
 ## Fix
 
-None is possible while forgetting frees a name's memory. Take two histories. In one, the claim was applied, displaced and released. In the other, it never arrived, and some other name was forgotten. The node's state and its answer are the same in both, and the client must be fenced in the first and go on in the second.
-
-The outcome is the same as if the first claim had been delayed until after the `forget()`, which no client can rule out. The first client's call spans the second client's whole life, and no write is lost or doubled.
+Every voter remembers [recent forgets](../recent-forgets.md) by name. So `OUTDATED` and `FENCED 0` say `unknown` only if this very name may have been taken and forgotten since, and a library that hears so of a copy is fenced.
 
 ## Test
 
-`test_such_a_client_stays_out_though_its_replacement_has_forgotten_the_name` is expected to fail.
+`test_such_a_client_stays_out_though_its_replacement_has_forgotten_the_name` failed before, and `claimant_test.cpp` has the same for C++, which C and Java use.
+`test_claims_that_never_arrive_fence_nobody_through_a_release_and_a_change_of_primary` covers the clients that must go on.
 
 ## Cost
 
-None.
+A client whose first claim is unanswered while all voters restart is fenced, though nobody may have replaced it.
 
 ## Tries and wrong guesses
 
-Fencing on every such `OUTDATED` was not built. In a cluster whose jobs forget their names, each fail-over would then stop new clients for good that nobody had replaced.
+No fix was thought possible while forgetting frees a name's memory. A bounded memory is enough, if the client is fenced where that does not reach.

@@ -14,22 +14,17 @@ A forgotten name starts again at 1.
 
 ## Fix
 
-None is possible while `FORGET` keeps its promise that a name's numbers start again at 1. Take two runs, in each of which connection A is open and idle while connection B sends `WRITE ONCE n 1 PUT k v` and then `WRITE FORGET n`. After that, the same write arrives on A.
-
-1. In the first run it is a late copy, which the client sent on A before it gave up on that connection. It must not be applied.
-2. In the second it is the first write of a new client that takes the name, through a pool that holds A. It must be applied.
-
-The server gets the same bytes on the same connections at the same times in both, so it does the same in both, and is wrong in one. No memory of forgotten names changes that.
-Only the request can tell them apart, and a claim does, since its number is never used again. The libraries always claim, and since [K150](K150-late-claim-undoes-forget.md) a late copy of the claim is refused too.
+Every voter remembers [recent forgets](../recent-forgets.md). A bare `ONCE` gets `NOTPRIMARY`, and its connection is closed, if another connection may have forgotten the name since this one was opened.
+A live client sends it again on a new connection, and nobody does so for a late copy. [K294](K294-late-connection-passes-for-new.md) is what remains.
 
 ## Test
 
-`Once.ALateCopyIsNotAppliedAgainAfterItsNameIsForgotten`, which is expected to fail.
+`test_a_late_copy_is_turned_away_with_all_that_follows_it` and `test_a_new_primary_knows_which_names_were_forgotten` failed before. `forgets_test.cpp` covers later requests, rewinds, snapshots and a full memory.
 
 ## Cost
 
-None.
+A name's next user, if it writes through a connection that is older than the forget, must open a new one. A voter keeps up to about 7 MB.
 
 ## Tries and wrong guesses
 
-None.
+No fix was thought possible, since a late copy and the first write of a new user of that pooled connection are the same bytes at the same time. That overlooked an answer that is right for both.
