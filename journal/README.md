@@ -78,6 +78,7 @@ Each bug has a file of its own in [bugs](bugs), named by its id: who found it, h
 | [catch-up.md](catch-up.md) | How does a node catch up under heavy writes, without pulling its donors behind? |
 | [returning-replica.md](returning-replica.md) | Why did a paused replica not come back during a burst, and what limits it now? |
 | [lost-files.md](lost-files.md) | What should a running node do when its files are removed? |
+| [accounting-for-survivors.md](accounting-for-survivors.md) | How does a recovery find the newest writes, even in a replica's memory? |
 | [archive.md](archive.md) | How is the whole log kept outside the cluster? |
 
 ## Clients and operators

@@ -14,6 +14,7 @@ from harness import NEEDS_ROOT, eventually, open_bug, tidecast
 from load import Load
 from loop_disk import loop_disk
 from resp_client import ReplyError
+from test_restore import RECOVER_ALONE
 
 BLOCK = 4096
 BATCH_HEADER = 48
@@ -99,7 +100,7 @@ def test_damage_to_the_last_batch_of_a_clean_stop_stops_the_voter(lab):
 def test_damage_to_a_synced_last_batch_is_found_after_a_crash(lab, tmp_path):
     tidecast("backup", "--server", lab.address(lab.primary()), tmp_path / "backup")
     segment, last = damage_the_last_batch(lab, "kill")
-    for words in (["recover", "--accept-loss", "--data"],
+    for words in ([*RECOVER_ALONE, "--data"],
                   ["restore", tmp_path / "backup", "--data", tmp_path / "new", "--log"]):
         assert f"{segment.name} is damaged" in tidecast(*words, segment.parent, check=False).stderr
     assert_refuses_to_start_until_emptied(lab, 2, segment, last)

@@ -6,8 +6,11 @@ from pathlib import Path
 
 import pytest
 
-from harness import eventually, open_bug, tidecast
+from harness import eventually, tidecast
 from resp_client import ReplyError
+
+# For any voter's folder, if nothing else is left. test_recover.py accounts for other nodes.
+RECOVER_ALONE = ("recover", "--accept-loss", "--node", 0, "--lost", "0-6")
 
 
 def back_up(lab, file):
@@ -89,14 +92,14 @@ def test_restore_rolls_forward_from_an_old_log(lab, tmp_path, until):
 def test_recover_starts_again_from_a_survivor_that_lacks_writes(lab, tmp_path):
     deposit(lab, range(100))
     survivor = lab.node(4)["data"]
-    assert "in use" in tidecast("recover", "--accept-loss", "--data", survivor, check=False).stderr
+    assert "in use" in tidecast(*RECOVER_ALONE, "--data", survivor, check=False).stderr
     lab.run("stop", 4)
     later = deposit(lab, range(100, 200))
     folders = lose_voters(lab, tmp_path / "old")
     shutil.move(tmp_path / "old" / "4", survivor)
     refused = tidecast("recover", "--data", survivor, check=False)
     assert refused.returncode == 1 and "--accept-loss" in refused.stderr
-    recovered = tidecast("recover", "--accept-loss", "--data", survivor)
+    recovered = tidecast(*RECOVER_ALONE, "--data", survivor)
     assert "This log ended at write" in recovered.stdout
     start_voters(lab, folders)
     assert_cluster_holds(lab, 99, lost=later[0])
@@ -108,9 +111,9 @@ def test_a_recovered_folder_can_be_recovered_or_restored_again(lab, tmp_path, se
     last = deposit(lab, range(100))[-1]
     survivor = tmp_path / "old" / str(lab.primary())
     folders = lose_voters(lab, tmp_path / "old")
-    tidecast("recover", "--accept-loss", "--data", survivor)
+    tidecast(*RECOVER_ALONE, "--data", survivor)
     if second == "recover":
-        tidecast("recover", "--accept-loss", "--data", shutil.move(survivor, folders[0]))
+        tidecast(*RECOVER_ALONE, "--data", shutil.move(survivor, folders[0]))
     else:
         tidecast("restore", tmp_path / "backup", "--log", survivor, "--data", folders[0])
     start_voters(lab, folders)
@@ -207,8 +210,8 @@ def test_voters_whose_clocks_are_behind_the_backup_found_no_cluster(lab, tmp_pat
     lab.run("kill", 0)
     if command == "restore":
         shutil.rmtree(folders[0])
-    source = tmp_path / "backup" if command == "restore" else "--accept-loss"
-    tidecast(command, source, "--data", folders[0], "--ignore-dates")
+    words = ("restore", tmp_path / "backup") if command == "restore" else RECOVER_ALONE
+    tidecast(*words, "--data", folders[0], "--ignore-dates")
     lab.run("start", 0)
     assert_cluster_holds(lab, 7, lost=100)
 
@@ -218,22 +221,13 @@ def test_a_recovered_survivor_gives_no_hash_until_its_cluster_opens(lab, tmp_pat
     survivor = lab.primary()
     folders = lose_voters(lab, tmp_path / "old")
     shutil.move(tmp_path / "old" / str(survivor), folders[0])
-    tidecast("recover", "--accept-loss", "--data", folders[0])
+    tidecast(*RECOVER_ALONE, "--data", folders[0])
     lab.run("start", 0)
     eventually(lambda: lab.info(0)["keys"] == 1)
     with pytest.raises(ReplyError, match="STALE"):
         lab.client(0).call("STATEHASH")
     start_voters(lab, folders)
     assert_cluster_holds(lab, 7, lost=100)
-
-
-@open_bug("K17")
-def test_recover_refuses_a_survivor_that_is_behind_another(lab):
-    deposit(lab, [0])
-    lab.run("stop", 4)
-    deposit(lab, [1])
-    lab.run("stop", "0-3")
-    assert tidecast("recover", "--accept-loss", "--data", lab.node(4)["data"], check=False).returncode == 1
 
 
 # Each archive names its state by the hash of its own format, which loading verifies. These are the same

@@ -13,7 +13,7 @@ from cluster import STEADY, Cluster
 from harness import NEEDS_ROOT, eventually, tidecast
 from load import Load
 from operating import BRISK, can_stop, states, status
-from test_restore import assert_cluster_holds, back_up, deposit, lose_voters, start_voters
+from test_restore import RECOVER_ALONE, assert_cluster_holds, back_up, deposit, lose_voters, start_voters
 
 
 @pytest.fixture
@@ -123,7 +123,7 @@ def recover_a_primary_that_was_cut_off(lab, tmp_path):
     folders = lose_voters(lab, tmp_path / "old")
     lab.run("heal")
     shutil.move(tmp_path / "old" / str(survivor), folders[survivor])
-    tidecast("recover", "--accept-loss", "--data", folders[survivor])
+    tidecast(*RECOVER_ALONE, "--data", folders[survivor])
     start_voters(lab, folders)
     return survivor, lost
 
@@ -184,7 +184,7 @@ def test_recover_keeps_the_number_of_the_last_write_before_a_pause(start_lab, tm
     survivor = lab.primary()
     folders = lose_voters(lab, tmp_path / "old")
     shutil.move(tmp_path / "old" / str(survivor), folders[survivor])
-    assert "does not show" not in tidecast("recover", "--accept-loss", "--data", folders[survivor]).stdout
+    assert "does not show" not in tidecast(*RECOVER_ALONE, "--data", folders[survivor]).stdout
     start_voters(lab, folders)
     assert_cluster_holds(lab, 0, lost=last + 1)
     assert lab.read(5, "balance", after=last)[1] == b"0"

@@ -10,7 +10,7 @@ import pytest
 from harness import TIDECAST, eventually, run, tidecast
 from resp_client import ReplyError
 from test_bindings import JNA, ROOT, WITH_LIBRARY
-from test_restore import lose_voters, start_voters
+from test_restore import RECOVER_ALONE, lose_voters, start_voters
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "clients/python"))
 from tidecast import Client, Reader, Refused  # noqa: E402
@@ -76,7 +76,7 @@ def test_a_recovered_cluster_refuses_the_old_cursors_however_few_numbers_it_disc
     cursor, _ = page(lab, 5, 0)
     order = listing(lab)
     folders = lose_voters(lab, tmp_path / "old")
-    tidecast("recover", "--accept-loss", "--data", shutil.move(tmp_path / "old" / "0", folders[0]))
+    tidecast(*RECOVER_ALONE, "--data", shutil.move(tmp_path / "old" / "0", folders[0]))
     start_voters(lab, folders)
     assert len(set(listing(lab)[:500]) & set(order[:500])) < 150  # So it has a new secret.
     assert_refuses(lab, cursor)

@@ -49,13 +49,14 @@ void watch_acknowledgements(client::Connection& primary, Sequence end) {
 // A node's snapshot stream, as it arrives.
 class Download {
  public:
-  Download(const std::string& server, const client::Access& access)
+  Download(const std::string& server, const client::Access& access,
+           client::Connection::Words command = {"SNAPSHOT"})
       : connection_(server, access, kTimeout),
         cluster_({server}, access),
         progress_(std::in_place, "Fetching", connection_.info().number("memory_used")),
-        stream_(connection_, {"SNAPSHOT"}) {}
+        stream_(connection_, command) {}
 
-  // After finish().
+  // After its end.
   ClusterId cluster() {
     return parse_cluster_id(connection_.info().text("cluster_id")).value_or(ClusterId{});
   }
@@ -69,9 +70,22 @@ class Download {
     progress_->show(bytes_ += to.size());
   }
 
-  void finish(Sequence end) {
+  snapshot::End copy_to(OutputFile& output) {
+    const Source copying = [&](MutableBytes to) {
+      read(to);
+      output.write(to_text(to));
+    };
+    snapshot::read_preamble(copying);
+    return snapshot::check(copying);
+  }
+
+  void expect_end() {
     progress_.reset();
     if (!stream_.next().empty()) fail("other bytes follow the snapshot's end");
+  }
+
+  void finish(Sequence end) {
+    expect_end();
     confirm(cluster_, end, [](client::Connection& primary) { primary.call({"LASTONCE", "backup"}); });
   }
 
@@ -82,6 +96,17 @@ class Download {
   client::BulkStream stream_;
   std::uint64_t bytes_ = 0;
 };
+
+// The last number at which the node knows that its state was the cluster's. Zero if it knows of none.
+Sequence last_compared(const std::string& server, const client::Access& access) {
+  client::Connection connection(server, access, kTimeout);
+  try {
+    return {connection.call({"STATEHASH"}).number_at(0)};
+  } catch (const client::Rejected& refusal) {
+    if (!std::string_view(refusal.what()).starts_with("STALE")) throw;
+    return {};
+  }
+}
 
 void require_whole(const table::Table& table) {
   if (table::is_unfinished_import(table.find({table::Space::user, Marker::kKey})))
@@ -160,16 +185,23 @@ Exported export_excerpt(const snapshot::Excerpt& excerpt, const ExportOptions& o
 
 snapshot::End back_up(const std::string& server, const client::Access& access, OutputFile& output) {
   Download download(server, access);
-  const Source copying = [&](MutableBytes to) {
-    download.read(to);
-    output.write(to_text(to));
-  };
-  snapshot::read_preamble(copying);
-  const snapshot::End end = snapshot::check(copying);
+  const snapshot::End end = download.copy_to(output);
   download.finish(end.point.sequence);
   output.write(to_text(bytes_of(disk::BackupTrailer{download.cluster()})));
   output.commit();
   return end;
+}
+
+LastKnown back_up_last_known(const std::string& server, const client::Access& access, OutputFile& output) {
+  // First, so that it is of this state or an earlier one.
+  const Sequence compared = last_compared(server, access);
+  Download download(server, access, {"SNAPSHOT", "LASTKNOWN"});
+  const snapshot::End end = download.copy_to(output);
+  download.expect_end();
+  const Sequence proven = std::min(compared, end.point.sequence);
+  output.write(to_text(bytes_of(disk::LastKnownTrailer{.body = {download.cluster(), proven}})));
+  output.commit();
+  return {end, proven};
 }
 
 Exported export_rows(const std::string& server, const client::Access& access, const ExportOptions& options,

@@ -7,9 +7,18 @@
 
 namespace tidecast::bulk {
 
-// Both commit `output` only once the stream is verified and the cluster has acknowledged its last write.
+// This and export_rows() commit `output` only once the stream is verified and the cluster has acknowledged
+// its last write.
 
 snapshot::End back_up(const std::string& server, const client::Access& access, OutputFile& output);
+
+struct LastKnown {
+  snapshot::End end;
+  Sequence proven;  // A restore discards the later numbers.
+};
+
+// From a node that need not serve, and with no word from a primary. The file says so.
+LastKnown back_up_last_known(const std::string& server, const client::Access& access, OutputFile& output);
 
 struct ExportOptions {
   bool as_json = false;

@@ -11,6 +11,7 @@ class ServerOptions {
  public:
   explicit ServerOptions(CLI::App& app);
 
+  bool is_given() const { return !server_->empty(); }
   // Throws if none was given.
   std::vector<std::string> servers() const;
   // Of several, it is one that serves now, or at least answers.

@@ -1,26 +1,94 @@
 #include "base/error.hpp"
+#include "base/say.hpp"
 #include "cli/command.hpp"
+#include "cli/option_kinds.hpp"
+#include "cli/server_options.hpp"
 #include "disk/rebuild.hpp"
+#include "disk/survivor.hpp"
+#include "status/roll_call.hpp"
 
 namespace tidecast::cli {
 namespace {
 
+NodeId node_number(const CLI::Option& option, std::string_view text, std::uint64_t limit) {
+  const auto number = parse_whole<std::uint64_t>(text);
+  if (!number || *number >= limit)
+    fail("{} takes {}, and {:?} is not a number from 0 to {}", option.get_name(), option.get_type_name(),
+         text, limit - 1);
+  return static_cast<NodeId>(*number);
+}
+
+void add_lost(status::RollCall& roll, const CLI::Option& option) {
+  for (const std::string_view run : option.results()) {
+    const std::size_t dash = run.find('-');
+    const NodeId first = node_number(option, run.substr(0, dash), kMaxNodes);
+    const NodeId last =
+        dash == std::string_view::npos ? first : node_number(option, run.substr(dash + 1), kMaxNodes);
+    if (last < first) fail("{} takes a range from its lower end, unlike {:?}", option.get_name(), run);
+    for (int node = first; node <= last; ++node) roll.add_lost(static_cast<NodeId>(node));
+  }
+}
+
+void add_folders(status::RollCall& roll, const CLI::Option& option, const std::filesystem::path& own) {
+  std::set<std::filesystem::path> named{canonical(own)};
+  for (const std::string_view pair : option.results()) {
+    const std::size_t equals = pair.find('=');
+    if (equals == std::string_view::npos) fail("{} takes NODE=DIR, not {:?}", option.get_name(), pair);
+    const NodeId voter = node_number(option, pair.substr(0, equals), kVoters);
+    const std::filesystem::path folder = pair.substr(equals + 1);
+    const disk::Survivor other = disk::read_survivor(folder);
+    if (!named.insert(canonical(folder)).second) fail("{} is named for two voters", folder.string());
+    roll.add_folder(voter, other.cluster, other.held);
+    roll.expect(other.replicas);
+  }
+}
+
+// The usual list of servers names the lost voters too.
+void add_running(status::RollCall& roll, const ServerOptions& running) {
+  if (!running.is_given()) return;
+  for (const std::string& server : running.servers()) {
+    try {
+      roll.add_running(status::take_fresh_survey(server, running.access()));
+    } catch (const client::ConnectionLost& error) {
+      say("Going on without an answer: {}\n", error.what());
+    }
+  }
+}
+
 const Command kRecover(
     "recover", "Start again from one survivor, when three voters are gone for good", [](CLI::App& app) {
       auto* data = app.add_option("--data", "The stopped survivor's folder")->type_name("DIR")->required();
+      auto* node = app.add_option("--node", "Which voter that is")->type_name("NODE");
+      const ServerOptions running(app);
+      auto* survivors = app.add_option("--survivor", "Another stopped voter, and its folder")
+                            ->type_name("NODE=DIR")
+                            ->take_all();
+      auto* lost = app.add_option("--lost", "The nodes whose data is gone for good, like 0-2,7")
+                       ->type_name("NODES")
+                       ->delimiter(',')
+                       ->take_all();
       auto* accepted =
-          app.add_flag("--accept-loss")->description("Agree to lose the writes that this folder lacks");
+          app.add_flag("--accept-loss")->description("Agree to lose the writes that only those nodes had");
       auto* ignores_dates = app.add_flag("--ignore-dates")
                                 ->description("The old files' dates are ahead, so do not wait for them");
       app.callback([=] {
-        if (!accepted->as<bool>()) {
+        if (!accepted->as<bool>() || !*node) {
           fail(
-              "this loses any acknowledged write that the folder lacks. Stop every voter, find the survivor "
-              "with the newest log by `tidecast inspect`, and run this on it with --accept-loss");
+              "this loses any acknowledged write that the folder lacks, so it needs --accept-loss, this "
+              "voter's number with --node, and an account of every other node: --server for those that "
+              "run, --survivor for a stopped voter's folder, and --lost for the rest. Leave the replicas "
+              "running, since they may hold the newest writes");
         }
-        const disk::Rebuilt rebuilt =
-            disk::recover_accepting_loss(data->as<std::string>(), ignores_dates->count() > 0);
-        fmt::print("{}", disk::describe(rebuilt));
+        const auto folder = data->as<std::string>();
+        const NodeId voter = node_number(*node, node->as<std::string>(), kVoters);
+        const disk::Survivor own = disk::read_survivor(folder);
+        status::RollCall roll(voter, own.cluster, own.held);
+        roll.expect(own.replicas);
+        add_lost(roll, *lost);
+        add_folders(roll, *survivors, folder);
+        add_running(roll, running);
+        roll.expect_none_with_more();
+        fmt::print("{}", disk::describe(disk::recover_accepting_loss(folder, ignores_dates->count() > 0)));
       });
     });
 

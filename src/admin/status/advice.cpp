@@ -23,22 +23,38 @@ constexpr std::uint64_t kMostlyRefusingPermille = 500;
 constexpr std::uint64_t kOftenLatePermille = 250;
 constexpr std::size_t kLongestList = 40;
 
+Held held_if_heard(const NodeStatus& node) { return node.state == State::unheard ? Held{} : node.held; }
+
+std::string how_to_save(const Survey& survey) {
+  const auto most = std::ranges::max_element(survey.nodes, {}, held_if_heard);
+  if (held_if_heard(*most) == Held{}) return "";
+  return fmt::format(
+      " If three voters have lost their data, stop no node yet. Of those heard, node {} holds the most, up "
+      "to write {}: save its table with `tidecast backup --last-known`, and then see `tidecast recover`.",
+      most->node, most->held.sequence.value);
+}
+
 std::string no_primary(const Survey& survey) {
-  std::size_t joined = 0;
+  std::size_t joined = 0, holding = 0;
   std::vector<NodeId> missing;
   for (const NodeStatus& node : survey.nodes) {
     if (node.node >= kVoters) continue;
     if (node.state == State::unheard) missing.push_back(node.node);
     joined += node.state != State::unheard && node.joined;
+    holding += held_if_heard(node) != Held{};
   }
   if (joined >= kMajority) return "Enough joined voters were heard for an election: see their logs.";
   if (missing.empty())
     return "All five voters are heard, and they elect a primary unless three are empty, or one is and none "
-           "has a log.";
+           "has a log." +
+           (holding < kMajority ? how_to_save(survey) : "");
+  if (missing.size() == kVoters)
+    return "This node hears no voter, so it may be cut off: ask a voter, or start them." +
+           how_to_save(survey);
   return fmt::format(
       "An election needs 3 joined voters or all 5. Start or reconnect: {}. If one is lost, a voter with an "
-      "empty folder will do, for up to two of the five.",
-      fmt::join(missing, ", "));
+      "empty folder will do, for up to two of the five.{}",
+      fmt::join(missing, ", "), holding < kMajority ? how_to_save(survey) : "");
 }
 
 std::string stalled_writes(const Survey& survey) {

@@ -25,6 +25,8 @@ Json describe(const Survey& survey, const NodeStatus& node) {
           {"joined", node.joined},
           {"epoch", node.epoch},
           {"applied_seq", node.applied_seq},
+          {"held_seq", node.held.sequence.value},
+          {"held_epoch", node.held.epoch.value},
           {"lag_writes", node.lag_writes},
           {"gaps", node.gaps},
           {"ring_drops", node.ring_drops},

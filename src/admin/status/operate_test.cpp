@@ -5,6 +5,7 @@
 
 #include "status/advice.hpp"
 #include "status/can_stop.hpp"
+#include "status/roll_call.hpp"
 #include "status/screen.hpp"
 
 namespace tidecast::status {
@@ -132,6 +133,32 @@ TEST(Repairs, SentBetweenTheTwoQuestionsAreCounted) {
   const std::string info = fmt::format("{}frames_retransmitted:0\r\n", kLeading);
   EXPECT_THAT(to_screen(survey_of(info, 7, {{5, "frames_retransmitted:80\r\n"}})),
               HasSubstr("80 frames resent, 100% for node 5"));
+}
+
+TEST(RollCall, GoesByEpochFirstAndTakesNoSilentOrForeignNodeAtItsWord) {
+  using State = NodeStatus::State;
+  const auto verdict = [](const NodeStatus& replica, std::string cluster = "") -> std::string {
+    try {
+      RollCall roll(4, ClusterId{7}, {Epoch{2}, Sequence{10}});
+      for (NodeId voter = 0; voter < 4; ++voter) roll.add_lost(voter);
+      roll.add_running({.cluster = std::move(cluster), .nodes = {replica}});
+      roll.expect_none_with_more();
+    } catch (const Error& error) {
+      return error.what();
+    }
+    return "";
+  };
+  const auto heard = [](Epoch epoch, Sequence last) {
+    return NodeStatus{.node = 9, .state = State::refusing, .held = {epoch, last}};
+  };
+  EXPECT_EQ(verdict(heard({1}, {99})), "");
+  EXPECT_EQ(verdict(heard({2}, {10})), "");
+  EXPECT_THAT(verdict(heard({2}, {11})), HasSubstr("node 9 holds up to write 11"));
+  EXPECT_THAT(verdict(heard({3}, {5})), HasSubstr("node 9 holds up to write 5"));
+  EXPECT_THAT(verdict(heard({1}, {1}), "0000000000000008"), HasSubstr("is of cluster"));
+  EXPECT_THAT(verdict({.node = 9}), HasSubstr("lacks: 9."));
+  EXPECT_THAT(verdict({.node = 9, .state = State::refusing, .troubles = {"its thread is stuck"}}),
+              HasSubstr("lacks: 9."));
 }
 
 TEST(Screen, HoldsALargeClusterInTrouble) {

@@ -46,6 +46,7 @@ NodeStatus read_node(const client::Fields& fields, Duration asked_probe, bool ha
           .joined = fields.number("joined") != 0,
           .epoch = fields.number("epoch"),
           .applied_seq = fields.number("applied_seq"),
+          .held = {{fields.number("held_epoch")}, {fields.number("held_seq")}},
           .lag_writes = fields.number("lag_writes"),
           .gaps = fields.number("gaps"),
           .ring_drops = fields.number("ring_drops"),
@@ -92,11 +93,15 @@ Survey ask_primary(const std::string& server, const client::Access& access) {
   return own;
 }
 
+bool is_older_than(const Survey& survey, const NodeStatus& node, Duration age) {
+  return node.node != survey.asked && node.state != State::unheard &&
+         std::chrono::milliseconds(node.heard_ms_ago.value() + 1) > age;
+}
+
 // Without a primary nobody serves, so a refusal of any age still holds.
 bool has_refusal_older_than(const Survey& survey, Duration age) {
   return survey.primary && std::ranges::any_of(survey.nodes, [&](const NodeStatus& node) {
-           return node.node != survey.asked && node.state == State::refusing &&
-                  std::chrono::milliseconds(*node.heard_ms_ago + 1) > age;
+           return node.state == State::refusing && is_older_than(survey, node, age);
          });
 }
 
@@ -162,6 +167,20 @@ Survey take_survey(const std::string& server, const client::Access& access) {
     const Duration waited = Clock::now() - began;
     Survey survey = ask_primary(server, access);
     if (!has_refusal_older_than(survey, waited)) return survey;
+    std::this_thread::sleep_for(survey.report_interval / kLooksPerReport);
+  }
+}
+
+Survey take_fresh_survey(const std::string& server, const client::Access& access) {
+  client::Connection connection(server, access, kTimeout);
+  for (const Instant began = Clock::now();;) {
+    const Duration waited = Clock::now() - began;
+    const std::vector<client::Fields> nodes = connection.nodes();
+    if (nodes.empty() || nodes.front().text("held_seq").empty())
+      fail("{} runs a release that does not say which writes it holds", server);
+    Survey survey = make_survey(connection.info(), nodes);
+    const auto is_old = [&](const NodeStatus& node) { return is_older_than(survey, node, waited); };
+    if (!survey.primary_address.empty() || std::ranges::none_of(survey.nodes, is_old)) return survey;
     std::this_thread::sleep_for(survey.report_interval / kLooksPerReport);
   }
 }

@@ -19,6 +19,7 @@ struct NodeStatus {
   bool joined = false;
   std::uint64_t epoch = 0;
   std::uint64_t applied_seq = 0;
+  Held held;
   std::uint64_t lag_writes = 0;
   std::uint64_t gaps = 0;
   std::uint64_t ring_drops = 0;
@@ -76,5 +77,9 @@ Survey make_survey(const client::Fields& info, const std::vector<client::Fields>
 // A node's first report to a primary is always a refusal, so this waits, for up to three report intervals,
 // until every refusal in it was reported after the call began.
 Survey take_survey(const std::string& server, const client::Access& access);
+
+// Asks only the node at `server`. Unless that has a primary, it waits until each other node has reported
+// since the call began, or counts as unheard.
+Survey take_fresh_survey(const std::string& server, const client::Access& access);
 
 }  // namespace tidecast::status

@@ -14,6 +14,6 @@ namespace tidecast::disk {
 // In that case it runs ahead, into a spool under $TMPDIR or /var/tmp. That leaves a voter's `disk` the room
 // that it may need.
 void send_backup(snapshot::Feed& feed, const Sink& sink, const std::stop_token& stop,
-                 const Disk* disk = nullptr);
+                 const Disk* disk = nullptr, snapshot::Purpose purpose = snapshot::Purpose::client);
 
 }  // namespace tidecast::disk

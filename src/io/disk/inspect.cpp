@@ -40,10 +40,13 @@ void inspect_snapshot(const fs::path& path, wal::Catalog* log, const Report& rep
   if (file.cluster()) report("cluster", tidecast::to_string(file.cluster()));
   report("state at", to_string(end.point));
   report("state hash", fmt::format("{:016x}", end.hash));
+  if (const auto proven = file.last_proven())
+    report("last known",
+           fmt::format("it may lack acknowledged writes, and is proven up to write {}", proven->value));
   if (file.is_proven_by_checksums()) return;
   if (file.needs_log() && !log)
     fail("{} cannot be checked without its log: inspect its folder", path.string());
-  report("contents", "loading them, since an earlier release may have saved a damaged table");
+  report("contents", "loading them, since its node may have saved a damaged table");
   table::Table table(file.capacity());
   SnapshotFile(path).load(table, log);
 }

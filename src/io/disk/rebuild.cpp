@@ -5,6 +5,7 @@
 #include "base/cluster_id.hpp"
 #include "base/random.hpp"
 #include "disk/fresh_start.hpp"
+#include "disk/log_reader.hpp"
 #include "disk/snapshot_file.hpp"
 #include "disk/stored_log.hpp"
 #include "log/lineage.hpp"
@@ -77,14 +78,31 @@ log::History history_around(Contents& old, Position position) {
   return history;
 }
 
+// A power cut can take back a backup's last records if they use no number, as a mark does. If it has only
+// such after `parting`, this moves its point back there, which is the same state.
+bool return_to(Position parting, Contents& old, log::Point& point) {
+  const auto summary = old.catalog.summary();
+  if (parting < summary.start) return false;
+  LogReader reader(old.catalog, parting, summary.end);
+  Bytes records = reader.next();
+  const std::optional<log::Record> opening = log::take_record(records);
+  if (!opening || opening->header.previous != point.sequence) return false;
+  point.position = parting;
+  point.epoch = opening->header.previous_epoch;
+  while (point.history.size > 0 && point.history.entries().back().position >= parting) --point.history.size;
+  return true;
+}
+
 // A voter's log shows by its epochs whose it is. If the start of the backup's epoch is no longer among them,
 // the cluster's id does, and each record must still follow the last. Returns its newest epoch.
-Epoch check_voter(StoredLog& log, const log::Point& point, ClusterId backed_up) {
+Epoch check_voter(StoredLog& log, log::Point& point, ClusterId backed_up) {
   Contents& old = *log.voter();
   const log::Point old_end = old.find_end();
   std::optional<Position> shared = log::shared_prefix(point, old_end.history);
   if (!shared) shared = log::shared_prefix(point, history_around(old, point.position));
-  if (shared ? *shared != point.position : !backed_up || backed_up != log.cluster())
+  const bool is_same = shared ? *shared == point.position || return_to(*shared, old, point)
+                              : backed_up && backed_up == log.cluster();
+  if (!is_same)
     fail("the log of {} is not of the backup's history: name a voter of the cluster that was backed up",
          log.name());
   return std::max(old_end.epoch, old.promise.epoch);
@@ -215,7 +233,8 @@ Rebuilt restore(const RestoreOptions& options) {
   wal::Catalog* const voters_log = old && old->voter() ? &old->voter()->catalog : nullptr;
   log::Point point = backup.load(table, voters_log);
   // A checkpoint may end among writes whose numbers only its log shows to be discarded.
-  const Sequence backed_up = read_magic(options.backup) == kBackupMagic ? point.sequence : Sequence{};
+  const Sequence backed_up =
+      read_magic(options.backup) == kBackupMagic ? backup.last_proven().value_or(point.sequence) : Sequence{};
   if (options.until && *options.until < point.sequence) {
     fail("the backup ends at write {}, after {}: use an older backup", point.sequence.value,
          options.until->value);
@@ -273,14 +292,15 @@ Rebuilt recover_accepting_loss(const std::filesystem::path& path, bool ignores_d
 
 std::string describe(const Rebuilt& rebuilt) {
   const std::string doubt = fmt::format(
-      "The log does not show that the writes after {} were committed. They are kept, but their numbers are "
-      "discarded, since the other voters may have given them to other writes.\n",
+      "The log or backup does not show that the writes after {} were committed. They are kept, but their "
+      "numbers are discarded, since the other voters may have given them to other writes.\n",
       rebuilt.committed.value);
   return fmt::format(
       "Kept every write up to {}. Numbers resume from the voters' date, after epoch {}.\n{}{}"
       "Next, run `tidecast init` on a new folder for each of the other four voters, and start all five.\n"
       "They form a new cluster, with a new id: remove any `cluster` setting from the voters.\n"
-      "Then set `cluster` on each replica to the id that `tidecast status` shows, and restart it.\n",
+      "Then set `cluster` on each replica to the id that `tidecast status` shows, and restart it.\n"
+      "That empties its table, so first save any later writes with `tidecast backup --last-known`.\n",
       rebuilt.kept.value, rebuilt.epoch.value, rebuilt.committed < rebuilt.kept ? doubt : "",
       describe_log_end(rebuilt));
 }

@@ -6,6 +6,7 @@
 #include "disk/inspect.hpp"
 #include "disk/promise_file.hpp"
 #include "disk/snapshot_file.hpp"
+#include "disk/survivor.hpp"
 #include "disk/test_voter.hpp"
 #include "frame/keys.hpp"
 
@@ -244,6 +245,62 @@ TEST_F(RebuildTest, RefusesALogThatDoesNotContinueTheBackup) {
   other.open(Epoch{1});
   back_up(other);
   EXPECT_THAT(restore_error(), HasSubstr("history"));
+}
+
+// A node applies a mark before any disk has it, so a power cut can take it back from under a backup.
+TEST_F(RebuildTest, RollsForwardFromALogThatLacksOnlyTheBackupsRecordsWithoutANumber) {
+  options.log = old;
+  const log::Point synced = log.end();
+  Log backed_up = log;
+  log.open(Epoch{3}, 1 << 26);
+  log.write(2, 100);
+  Voter({.folder = old}).sync(log);
+  const auto expect_to_roll_forward = [&] {
+    back_up(backed_up);
+    EXPECT_EQ(restore(options).kept, log.end().sequence);
+    EXPECT_EQ(facts(options.folder)["state hash"], fmt::format("{:016x}", log.hash_at(log.end().position)));
+    fs::remove_all(options.folder);
+  };
+  backed_up.mark();
+  expect_to_roll_forward();
+  backed_up.open(Epoch{2}, 0);
+  expect_to_roll_forward();
+
+  backed_up.cut(synced);
+  backed_up.write(1, 100);
+  back_up(backed_up);
+  EXPECT_THAT(restore_error(), HasSubstr("history"));
+}
+
+TEST_F(RebuildTest, ALastKnownStateKeepsItsWritesAndLosesItsUnprovenNumbers) {
+  {
+    std::ofstream file(options.backup, std::ios::binary);
+    log.write_snapshot([&](Bytes bytes) { file << to_text(bytes); });
+    file << to_text(bytes_of(LastKnownTrailer{.body = {ClusterId{7}, Sequence{8}}}));
+  }
+  EXPECT_THAT(facts(options.backup)["last known"], HasSubstr("up to write 8"));
+  EXPECT_EQ(restore(options).kept, Sequence{11});
+  Voter voter({.folder = options.folder});
+  EXPECT_EQ(voter.table.hash(), log.hash_at(log.end().position));
+  voter.apply();
+  EXPECT_FALSE(voter.table.is_discarded(Sequence{8}));
+  EXPECT_TRUE(voter.table.is_discarded(Sequence{9}));
+
+  const std::uint64_t size = fs::file_size(options.backup);
+  for (std::uint64_t byte = size - sizeof(LastKnownTrailer); byte < size; ++byte) {
+    flip_byte(options.backup, byte);
+    EXPECT_THAT(error_of([&] { facts(options.backup); }), HasSubstr("is damaged"));
+    flip_byte(options.backup, byte);
+  }
+  fs::resize_file(options.backup, size - sizeof(LastKnownTrailer) + sizeof(BackupTrailer));
+  EXPECT_THAT(error_of([&] { facts(options.backup); }), HasSubstr("cut short"));
+}
+
+TEST_F(RebuildTest, ARecoveryAddsNothingToWhatASurvivorHolds) {
+  const Held held{Epoch{1}, Sequence{11}};
+  EXPECT_EQ(read_survivor(old).held, held);
+  recover_accepting_loss(old);
+  EXPECT_EQ(read_survivor(old).held, held);
 }
 
 TEST_F(RebuildTest, RollsForwardThroughMoreEpochsThanAHistoryHolds) {

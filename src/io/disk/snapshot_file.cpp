@@ -110,11 +110,21 @@ void SnapshotFile::expect_end() {
     if (has_trailer_) fail("it is cut short, or `backup` never finished it");
     return;
   }
-  BackupTrailer trailer;
-  source_(std::as_writable_bytes(std::span(&trailer, 1)));
-  if (trailer.checksum != BackupTrailer{trailer.cluster}.checksum || has_more())
-    fail("other bytes follow its end");
-  cluster_ = trailer.cluster;
+  std::array<std::byte, sizeof(LastKnownTrailer)> bytes{};
+  source_(std::span(bytes).first(sizeof(BackupTrailer)));
+  bool is_sound = false;
+  if (tidecast::load<LastKnownTrailer>(bytes.data()).magic == LastKnownTrailer::kMagic) {
+    source_(std::span(bytes).subspan(sizeof(BackupTrailer)));
+    const auto trailer = tidecast::load<LastKnownTrailer>(bytes.data());
+    is_sound = trailer.checksum == LastKnownTrailer{.body = trailer.body}.checksum;
+    cluster_ = trailer.body.cluster;
+    last_proven_ = trailer.body.proven;
+  } else {
+    const auto trailer = tidecast::load<BackupTrailer>(bytes.data());
+    is_sound = trailer.checksum == BackupTrailer{trailer.cluster}.checksum;
+    cluster_ = trailer.cluster;
+  }
+  if (!is_sound || has_more()) fail("other bytes follow its end");
 }
 
 }  // namespace tidecast::disk

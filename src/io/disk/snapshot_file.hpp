@@ -15,6 +15,19 @@ struct BackupTrailer {
   std::uint64_t checksum = wal::checksum(bytes_of(cluster));
 };
 
+// Takes its place in a backup of a node's last known state, whose last writes may not have been acknowledged.
+struct LastKnownTrailer {
+  static constexpr std::array kMagic{'L', 'A', 'S', 'T', 'K', 'N', 'W', 'N'};
+  struct Body {
+    ClusterId cluster;
+    Sequence proven;  // The last number at which the node's state is known to have been the cluster's.
+  };
+
+  std::array<char, 8> magic = kMagic;
+  Body body;
+  std::uint64_t checksum = wal::checksum(bytes_of(body));
+};
+
 // The first eight bytes of a file, which say what it is.
 std::string read_magic(const std::filesystem::path& file);
 
@@ -34,10 +47,13 @@ class SnapshotFile {
   log::Point load(table::Table& table, wal::Catalog* log);
   // Checks every checksum, without the memory for a table.
   snapshot::End check();
-  // Whether that shows that it loads. Before version 4, a node could save a table that was damaged.
-  bool is_proven_by_checksums() const { return version_ >= 4; }
+  // Whether that shows that it loads. Before version 4, a node could save a table that was damaged,
+  // and no other node has vouched for a last known state.
+  bool is_proven_by_checksums() const { return version_ >= 4 && !last_proven_; }
   // After one of those two. Zero for a checkpoint, and for a backup of format 1.
   ClusterId cluster() const { return cluster_; }
+  // After one of those two. Empty unless it is a backup of a last known state.
+  std::optional<Sequence> last_proven() const { return last_proven_; }
 
  private:
   template <class Read>
@@ -53,6 +69,7 @@ class SnapshotFile {
   std::uint32_t version_ = 0;
   bool has_trailer_ = false;
   ClusterId cluster_;
+  std::optional<Sequence> last_proven_;
 };
 
 }  // namespace tidecast::disk

@@ -54,6 +54,8 @@ class Log {
     add(log::RecordKind::opening, epoch, numbers, bytes_of(log::Opening{.tag = random_.next()}));
   }
 
+  void mark() { add(log::RecordKind::mark, end_.epoch, 0, {}); }
+
   void write(std::size_t count, std::size_t value_bytes) {
     Buffer body(count * (value_bytes + 64));
     writes::ChangeEncoder encoder(body.data());

@@ -20,6 +20,9 @@ constexpr std::string_view kHowToEmpty =
     "stop it, move its folder away and start it with none, without `init`. Keep the old folder: its writes "
     "are not carried over";
 
+constexpr std::string_view kSaveFirst =
+    "That empties a replica's table, so save any newer writes first, with `tidecast backup --last-known`";
+
 std::string origin(const Affiliation& affiliation) {
   if (affiliation.stage == Stage::member) return "belongs to cluster " + to_string(affiliation.cluster);
   return "has a folder from `init`, `restore`, `recover` or release 0.3.0";
@@ -42,8 +45,8 @@ std::string as_outsider(const Listener& listener, const Affiliation& theirs) {
     return fmt::format(
         "this replica is bound to cluster {}, and hears only {}. If that is a restore which it should "
         "follow, and "
-        "not a drill, restart it with `cluster = \"{}\"`",
-        to_string(own), others, to_string(theirs.cluster));
+        "not a drill, restart it with `cluster = \"{}\"`. {}",
+        to_string(own), others, to_string(theirs.cluster), kSaveFirst);
   }
   if (stage == Stage::empty || !listener.is_voter)
     return fmt::format("this node waits for cluster {}, and hears only {}. Check its `cluster` setting",
@@ -69,8 +72,8 @@ std::string about_replicas(const std::vector<NodeId>& nodes, const Affiliation& 
     return fmt::format("these replicas follow no cluster, so see their logs: {}", fmt::join(nodes, ", "));
   return fmt::format(
       "these replicas belong to cluster {}, and follow this one only once restarted with `cluster` set to "
-      "it: {}",
-      to_string(theirs.cluster), fmt::join(nodes, ", "));
+      "it: {}. {}",
+      to_string(theirs.cluster), fmt::join(nodes, ", "), kSaveFirst);
 }
 
 }  // namespace

@@ -114,6 +114,13 @@ void Front::send_snapshot(const Sink& sink, const std::stop_token& stop) {
   disk::send_backup(machine_.feed(), sink, stop, machine_.disk());
 }
 
+void Front::send_last_known(const Sink& sink, const std::stop_token& stop) {
+  const Report report = mailbox_.ask([&] { return peer_.report(Clock::now()); });
+  if (report.applied == Sequence{} || report.condition == table::Condition::damaged)
+    fail("ERR this node's table is empty, half loaded or damaged");
+  disk::send_backup(machine_.feed(), sink, stop, machine_.disk(), snapshot::Purpose::last_known);
+}
+
 void Front::send_log(Sequence from, bool follow, const Sink& sink, const std::stop_token& stop) {
   disk::Disk* disk = machine_.disk();
   if (!disk) fail("ERR only voters (nodes 0 to {}) keep a log", kVoters - 1);

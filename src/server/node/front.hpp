@@ -38,6 +38,7 @@ class Front final : public resp::Backend {
   NodeId hand_over(std::optional<NodeId> to) override;
   void raise_capacity(std::uint64_t bytes, const std::set<NodeId>& without) override;
   void send_snapshot(const Sink& sink, const std::stop_token& stop) override;
+  void send_last_known(const Sink& sink, const std::stop_token& stop) override;
   void send_log(Sequence from, bool follow, const Sink& sink, const std::stop_token& stop) override;
 
  private:

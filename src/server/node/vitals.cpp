@@ -166,6 +166,8 @@ std::vector<resp::Fields> Vitals::nodes(NodeId own, Instant now) const {
          {"probe_us", entry.report.probe_us},
          {"lossy_from_a", lossy_sender(entry.report, 0)},
          {"lossy_from_b", lossy_sender(entry.report, 1)},
+         {"held_seq", entry.report.held.sequence.value},
+         {"held_epoch", entry.report.held.epoch.value},
          {"lag_writes", entry.lag_writes},
          {"repair_requests_received", entry.repair_requests},
          {"frames_retransmitted", entry.frames_retransmitted}});

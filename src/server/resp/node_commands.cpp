@@ -98,11 +98,15 @@ Wait Session::capacity(Words words) {
       });
 }
 
-Wait Session::snapshot(Words /*words*/) {
-  return start_stream([&backend = context_.services.backend](const Sink& sink, const std::stop_token& stop) {
-    backend.send_snapshot(sink, stop);
-    return std::nullopt;
-  });
+Wait Session::snapshot(Words words) {
+  const bool last_known = words.size() == 2;
+  if (last_known && !is(words[1], "LASTKNOWN"))
+    fail("ERR unknown option {}: SNAPSHOT takes LASTKNOWN", quote(words[1]));
+  return start_stream(
+      [&backend = context_.services.backend, last_known](const Sink& sink, const std::stop_token& stop) {
+        last_known ? backend.send_last_known(sink, stop) : backend.send_snapshot(sink, stop);
+        return std::nullopt;
+      });
 }
 
 Wait Session::export_keys(Words words) {

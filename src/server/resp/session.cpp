@@ -104,7 +104,7 @@ const Session::Command* Session::find_command(std::string_view verb) {
       {"HANDOVER", &Session::hand_over, Role::admin, Command::after_all, 1, 2, " [node]"},
       {"CAPACITY", &Session::capacity, Role::admin, Command::after_all, 2, 3, " bytes [node,...]"},
       {"ONCENAMES", &Session::once_names, Role::admin, Command::after_all, 1, 1, ""},
-      {"SNAPSHOT", &Session::snapshot, Role::admin, Command::after_all, 1, 1, ""},
+      {"SNAPSHOT", &Session::snapshot, Role::admin, Command::after_all, 1, 2, " [LASTKNOWN]"},
       {"LOG", &Session::log, Role::admin, Command::after_all, 2, 3, " from [FOLLOW]"},
   });
   const auto* found =

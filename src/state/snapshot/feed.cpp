@@ -50,7 +50,7 @@ bool Feed::poll_taps(const log::Point& applied, const Agreement& agreed) {
       tap.end_hash_ = table_.hash();
       tap.state_ = state = State::doubtful;
     }
-    const bool is_excused = tap.purpose_ == Purpose::catch_up ||
+    const bool is_excused = tap.purpose_ == Purpose::catch_up || tap.purpose_ == Purpose::last_known ||
                             (tap.purpose_ == Purpose::checkpoint && agreed.excuses_checkpoint);
     if (state == State::doubtful && (agreed.right_at >= tap.end_.position || is_excused))
       tap.state_ = state = State::ended;

@@ -15,7 +15,8 @@ namespace tidecast::snapshot {
 enum class Records { carried, omitted };
 
 // Each has places of its own, so that clients cannot keep a node from catching up or trimming its log.
-enum class Purpose { client, catch_up, checkpoint };
+// `last_known` is a client's too, from a node that may have no other to compare its hash with.
+enum class Purpose { client, last_known, catch_up, checkpoint };
 
 // What is known of the table's hash.
 struct Agreement {

@@ -1,0 +1,60 @@
+#include "status/roll_call.hpp"
+
+#include <algorithm>
+
+#include "base/cluster_id.hpp"
+#include "status/group.hpp"
+
+namespace tidecast::status {
+
+RollCall::RollCall(NodeId survivor, ClusterId cluster, Held held) : cluster_(cluster), held_(held) {
+  for (NodeId voter = 0; voter < kVoters; ++voter) expected_.insert(voter);
+  add(survivor, held);
+}
+
+void RollCall::expect_ours(NodeId node, ClusterId cluster) const {
+  if (cluster && cluster_ && cluster != cluster_)
+    fail("node {} is of cluster {}, and this folder of {}", node, to_string(cluster), to_string(cluster_));
+}
+
+void RollCall::add_folder(NodeId voter, ClusterId cluster, Held held) {
+  expect_ours(voter, cluster);
+  add(voter, held);
+}
+
+void RollCall::add_running(const Survey& survey) {
+  expect_ours(survey.asked, parse_cluster_id(survey.cluster).value_or(ClusterId{}));
+  if (!survey.primary_address.empty())
+    fail("the cluster has a primary, at {}, so it needs no recovery", survey.primary_address);
+  for (const NodeStatus& node : survey.nodes) {
+    expected_.insert(node.node);
+    // A stuck node answers with an old report.
+    const bool is_stuck = std::ranges::count(node.troubles, "its thread is stuck") > 0;
+    if (node.state != NodeStatus::State::unheard && !is_stuck) add(node.node, node.held);
+  }
+}
+
+void RollCall::expect_none_with_more() const {
+  std::vector<NodeId> missing;
+  std::ranges::copy_if(expected_, std::back_inserter(missing),
+                       [&](NodeId node) { return !found_.contains(node); });
+  if (!missing.empty()) {
+    fail(
+        "these nodes may hold writes that this folder lacks: {}. Start each as it is, and name a running "
+        "node that hears it with --server, or name a voter's folder with --survivor NODE=DIR. List with "
+        "--lost only those whose data is gone for good",
+        list_of(missing, SIZE_MAX));
+  }
+  // Of equals this is the first, and so a voter if one will do.
+  const auto& [node, most] =
+      *std::ranges::max_element(found_, {}, [](const auto& each) { return each.second; });
+  if (most == held_) return;
+  fail("node {} holds up to write {} in epoch {}, and this folder only up to write {} in epoch {}. {}", node,
+       most.sequence.value, most.epoch.value, held_.sequence.value, held_.epoch.value,
+       node < kVoters ? "Recover that voter instead. If it runs, save its table with `tidecast backup "
+                        "--last-known` before you stop it"
+                      : "Leave that replica running, save its table with `tidecast backup --last-known`, and "
+                        "restore that file instead");
+}
+
+}  // namespace tidecast::status

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "status/survey.hpp"
+
+namespace tidecast::status {
+
+// Decides whether a cluster may start again from one voter's folder. Every other node must be heard, be read
+// from its folder or be declared lost, and none may hold more. So a needless loss takes a false declaration.
+class RollCall {
+ public:
+  // A cluster of zero is not known, and passes for any.
+  RollCall(NodeId survivor, ClusterId cluster, Held held);
+
+  // The voters are expected from the start.
+  void expect(const std::vector<NodeId>& replicas) { expected_.insert(replicas.begin(), replicas.end()); }
+  // These two throw if it is of another cluster, and the second if it shows a primary.
+  void add_folder(NodeId voter, ClusterId cluster, Held held);
+  void add_running(const Survey& survey);
+  // It still counts if it is heard.
+  void add_lost(NodeId node) { add(node, {}); }
+
+  // Throws, and says what to do instead.
+  void expect_none_with_more() const;
+
+ private:
+  void add(NodeId node, Held held) { found_[node] = std::max(found_[node], held); }
+  void expect_ours(NodeId node, ClusterId cluster) const;
+
+  ClusterId cluster_;
+  Held held_;
+  std::set<NodeId> expected_;
+  std::map<NodeId, Held> found_;
+};
+
+}  // namespace tidecast::status

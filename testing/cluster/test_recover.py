@@ -1,0 +1,132 @@
+"""The runbook "Recover from a survivor" of docs/guide/backup.md: no step of it destroys newer data."""
+import shutil
+import threading
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+from harness import eventually, tidecast
+from operating import BRISK, status
+from resp_client import ReplyError
+from test_restore import assert_cluster_holds, deposit, lose_voters, start_voters
+
+
+@pytest.fixture
+def lab(start_lab):
+    return start_lab(6, settings=BRISK)
+
+
+def recover(lab, voter, *account):
+    return tidecast("recover", "--accept-loss", "--node", voter, "--data", lab.node(voter)["data"], *account,
+                    check=False)
+
+
+def assert_refused(done, words):
+    assert done.returncode == 1 and words in done.stderr, done
+
+
+def test_recover_refuses_a_survivor_that_is_behind_another(lab, tmp_path):
+    deposit(lab, [0])
+    lab.run("stop", 4)
+    ask = ("--server", f"{lab.address(0)},{lab.address(5)}")
+    assert_refused(recover(lab, 4, *ask, "--lost", "0-3"), "needs no recovery")
+    last = deposit(lab, range(100))[-1]
+    lab.run("stop", 3)
+    lab.run("kill", "all")
+    lab.run("wipe", "0-2")
+    lab.run("start", "replicas")
+    eventually(lambda: any(node["node"] == 6 for node in status(lab, asked=5)["nodes"]))
+    behind, ahead = Path(lab.node(4)["data"]), Path(lab.node(3)["data"])
+    before = tidecast("inspect", behind).stdout
+
+    assert_refused(tidecast("recover", "--accept-loss", "--data", behind, check=False), "every other node")
+    assert_refused(recover(lab, 4, "--lost", "0-2"), "this folder lacks: 3,5-6.")
+    assert_refused(recover(lab, 4, *ask, "--lost", "0-2"), "this folder lacks: 3.")
+    has_more = f"node 3 holds up to write {last} "
+    assert_refused(recover(lab, 4, "--lost", "0-2,5,6", "--survivor", f"3={ahead}"), has_more)
+    assert_refused(recover(lab, 4, "--lost", "0-2,5,6", "--survivor", f"3={behind}"), "for two voters")
+    (tmp_path / "mount").mkdir()
+    assert_refused(recover(lab, 4, "--lost", "0-2,5,6", "--survivor", f"3={tmp_path}/mount"), "mounted")
+    for wrong in ("0-", "3-0", "0-99999", "all"):
+        assert_refused(recover(lab, 4, "--lost", wrong), "--lost takes")
+    lab.run("start", 3)
+    eventually(lambda: "node 3 holds the most" in " ".join(status(lab, asked=5)["warnings"]))
+    assert_refused(recover(lab, 4, *ask, "--lost", "0-3"), has_more)
+    assert tidecast("inspect", behind).stdout == before
+
+    lab.run("stop", 3)
+    assert recover(lab, 3, "--lost", "0-2,5-6", "--survivor", f"4={behind}").returncode == 0
+    folders = [Path(lab.node(n)["data"]) for n in range(5)]
+    shutil.move(behind, tmp_path / "behind")
+    for folder in folders[:3]:
+        shutil.rmtree(folder, ignore_errors=True)
+    start_voters(lab, folders)
+    assert_cluster_holds(lab, 99, lost=last + 1)
+
+
+@pytest.mark.parametrize("was_restarted", [False, True])
+def test_writes_that_only_a_replica_holds_are_kept(lab, tmp_path, was_restarted):
+    deposit(lab, [0])
+    lab.run("stop", 4)
+    deposit(lab, range(50))
+    lab.run("partition", 5)
+    last = lab.client().pipeline(("PUT", "balance", amount) for amount in range(50, 100))[-1]
+    eventually(lambda: lab.client(6).call("STATEHASH")[0] >= last)
+    folders = lose_voters(lab, tmp_path / "old")
+    shutil.move(tmp_path / "old" / "4", folders[4])
+    lab.run("heal")
+    if was_restarted:
+        lab.run("stop", 6)
+        lab.run("start", 6)
+
+    eventually(lambda: "node 6 holds the most" in " ".join(status(lab, asked=5)["warnings"]))
+    refused = recover(lab, 4, "--server", lab.address(5), "--lost", "0-3")
+    assert_refused(refused, f"node 6 holds up to write {last} ")
+    assert "backup --last-known" in refused.stderr
+    backup = tmp_path / "last.backup"
+    assert_refused(tidecast("backup", "--server", lab.address(6), backup, check=False), "STALE")
+    tidecast("backup", "--last-known", "--server", lab.address(6), backup)
+    assert "may lack acknowledged writes" in tidecast("inspect", backup).stdout
+
+    shutil.move(folders[4], tmp_path / "old" / "4")
+    tidecast("restore", backup, "--data", folders[4])
+    start_voters(lab, folders)
+    assert_cluster_holds(lab, 99, lost=last + 1)
+    assert lab.read(5, "balance", after=last)[1] == b"99"
+
+
+def test_every_role_gives_a_whole_state_after_voters_are_lost_under_load(lab, tmp_path):
+    acknowledged = []
+
+    def write():
+        with suppress(OSError, ReplyError):
+            while all(isinstance(number, int) for number in client.pipeline(batch)):
+                acknowledged.append(client.call("PUT", "last", 1))
+
+    primary, client = lab.primary(), lab.client()
+    batch = [("PUT", f"key{number}", number) for number in range(50)]
+    standby, *lost = (voter for voter in range(5) if voter != primary)
+    writer = threading.Thread(target=write)
+    writer.start()
+    eventually(lambda: len(acknowledged) > 5)
+    lab.run("kill", ",".join(map(str, lost)))
+    eventually(lambda: not any(lab.info(node)["primary"] for node in (primary, standby, 5)))
+    for node in (primary, standby, 5):
+        tidecast("backup", "--last-known", "--server", lab.address(node), tmp_path / str(node))
+        shown = tidecast("inspect", tmp_path / str(node)).stdout
+        assert f"write {lab.info(node)['applied_seq']} in" in shown and "loading them" in shown
+    assert lab.info(primary)["applied_seq"] >= acknowledged[-1]
+    lab.run("kill", primary)
+    writer.join()
+
+
+def test_an_empty_replica_has_no_last_known_state(lab, tmp_path):
+    deposit(lab, [0])
+    lab.run("kill", "all")
+    lab.run("start", 5)
+    eventually(lambda: lab.info(5))
+    save = ("backup", "--last-known", tmp_path / "backup", "--server")
+    assert_refused(tidecast(*save, lab.address(5), check=False), "table is empty")
+    assert_refused(tidecast(*save, f"{lab.address(5)},{lab.address(6)}", check=False), "one --server")
+    assert not list(tmp_path.glob("backup*"))
