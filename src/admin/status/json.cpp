@@ -60,6 +60,8 @@ std::string to_json(const Survey& survey) {
               {"keys", survey.keys},
               {"memory_used", survey.memory_used},
               {"memory_capacity", survey.memory_capacity},
+              {"log_bytes", survey.log_bytes},
+              {"log_lasts_ms", survey.log_lasts_ms > 0 ? Json(survey.log_lasts_ms) : Json()},
               {"frames_retransmitted", survey.frames_retransmitted},
               {"writes_stalled_ms", survey.writes_stalled_ms},
               {"repair_culprit", culprit ? Json(culprit->node) : Json()},

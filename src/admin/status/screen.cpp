@@ -24,6 +24,16 @@ std::string size_of(std::uint64_t bytes) {
   return bytes >= kGiB ? fmt::format("{:.1f} GiB", size / kGiB) : fmt::format("{:.1f} MiB", size / (1 << 20));
 }
 
+// Rounded down.
+std::string length_of(std::uint64_t ms) {
+  constexpr std::array<std::pair<std::uint64_t, const char*>, 4> kUnits{
+      {{86'400'000, "days"}, {3'600'000, "h"}, {60'000, "min"}, {1000, "s"}}};
+  for (const auto& [unit_ms, name] : kUnits) {
+    if (ms >= 2 * unit_ms) return fmt::format("{} {}", ms / unit_ms, name);
+  }
+  return fmt::format("{} ms", ms);
+}
+
 // At most five characters, up to ten million million.
 std::string brief(std::uint64_t count) {
   constexpr std::uint64_t kLargestInFull = 99'999;
@@ -105,6 +115,13 @@ std::string nodes_line(const Survey& survey) {
                      count(State::serving), count(State::refusing), count(State::unheard), joined, kVoters);
 }
 
+std::string log_line(const Survey& survey) {
+  return fmt::format("Log      {} on disk; {}\n", size_of(survey.log_bytes),
+                     survey.log_lasts_ms == 0
+                         ? "nothing was written in the last minute"
+                         : fmt::format("lasts {} at the last minute's rate", length_of(survey.log_lasts_ms)));
+}
+
 std::string repairs_line(const Survey& survey) {
   std::string blame;
   if (const NodeStatus* culprit = repair_culprit(survey)) {
@@ -150,7 +167,7 @@ std::string to_screen(const Survey& survey) {
       fmt::format("Room     {} left of {}, with {} keys\n",
                   size_of(survey.memory_capacity - std::min(survey.memory_used, survey.memory_capacity)),
                   size_of(survey.memory_capacity), survey.keys);
-  if (survey.primary) screen += repairs_line(survey);
+  if (survey.primary) screen += log_line(survey) + repairs_line(survey);
   screen += versions_line(survey);
   for (const std::string& warning : warnings(survey)) screen += warning_lines(warning);
   screen += "\n" + fmt::format(kRow, "node", "role", "state", "lag", "gaps", "drops", "resent", "where");

@@ -138,6 +138,8 @@ Survey make_survey(const client::Fields& info, const std::vector<client::Fields>
                 .keys = info.number("keys"),
                 .memory_used = info.number("memory_used"),
                 .memory_capacity = info.number("memory_capacity"),
+                .log_bytes = info.number("log_bytes"),
+                .log_lasts_ms = info.number("log_lasts_ms"),
                 .frames_retransmitted = info.number("frames_retransmitted"),
                 .writes_stalled_ms = info.number("writes_stalled_ms"),
                 .writes_wait_for = std::string(info.text("writes_wait_for")),

@@ -56,6 +56,8 @@ struct Survey {
   std::uint64_t keys = 0;
   std::uint64_t memory_used = 0;
   std::uint64_t memory_capacity = 0;
+  std::uint64_t log_bytes = 0;
+  std::uint64_t log_lasts_ms = 0;  // At the last minute's rate. Zero if that wrote nothing.
   std::uint64_t frames_retransmitted = 0;
   std::uint64_t writes_stalled_ms = 0;
   std::string writes_wait_for;  // Before they are admitted.

@@ -272,7 +272,8 @@ void Checkpointer::on_own_file(const std::function<void()>& work) {
 }
 
 std::uint64_t Checkpointer::most_carried_bytes() const {
-  const std::uint64_t allowed = options_.retain_log + 2 * options_.checkpoint_after + 3 * totals_.table_bytes;
+  const std::uint64_t allowed =
+      totals_.retained_bytes + 2 * options_.checkpoint_after + 3 * totals_.table_bytes;
   const std::uint64_t taken = catalog_.summary().file_bytes + stream_bytes_;
   return std::max(allowed - std::min(allowed, taken), kLeastCarriedBytes);
 }

@@ -208,7 +208,9 @@ std::unique_ptr<Disk::Cursor> Disk::read_from(Position from) {
   const auto parts = state_->custodian.current();
   if (!parts) return nullptr;
   auto cursor = std::make_unique<LogCursor>(parts->contents, from);  // Pins before looking.
-  if (from < parts->contents->catalog.summary().start) return nullptr;
+  const auto log = parts->contents->catalog.summary();
+  if (from < log.start || (from < log.checkpoint && log.end - from > parts->keeper.longest_catch_up()))
+    return nullptr;
   return cursor;
 }
 
@@ -231,7 +233,8 @@ Disk::Statistics Disk::statistics() const {
           .log_bound_bytes = parts->keeper.bound_bytes(),
           .free_bytes = state_->custodian.free_bytes(),
           .needed_bytes = parts->keeper.needed_bytes(),
-          .oldest = log.first};
+          .oldest = log.first,
+          .log_lasts = parts->keeper.log_lasts()};
 }
 
 std::uint64_t Disk::growth_bytes_beside(const std::filesystem::path& folder) const {

@@ -85,9 +85,9 @@ class Disk {
     // yet. Valid until the next call. Throws if they are gone or damaged.
     virtual Bytes read(Position limit) = 0;
   };
-  // From a record boundary. Null if the log no longer reaches back that far.
+  // From a record boundary. Null if the log no longer reaches back that far, or a snapshot would be quicker.
   std::unique_ptr<Cursor> read_from(Position from);
-  // From the record that holds this number, or one shortly before it. Null likewise. In a log that a
+  // From the record that holds this number, or one shortly before it. Null if that is gone. In a log that a
   // snapshot has replaced, the cursor throws at the end of what is retained, even if that is before the
   // number.
   std::unique_ptr<Cursor> read_from(Sequence from);
@@ -97,9 +97,10 @@ class Disk {
     std::uint64_t checkpoints = 0;
     std::uint64_t log_bytes = 0;  // On disk now.
     std::uint64_t log_bound_bytes = 0;
-    std::uint64_t free_bytes = 0;    // Of the file system, a moment ago.
-    std::uint64_t needed_bytes = 0;  // Of those, to go on taking checkpoints.
-    Sequence oldest;                 // The first number that the log holds.
+    std::uint64_t free_bytes = 0;           // Of the file system, a moment ago.
+    std::uint64_t needed_bytes = 0;         // Of those, to go on taking checkpoints.
+    Sequence oldest;                        // The first number that the log holds.
+    std::chrono::milliseconds log_lasts{};  // At the last minute's rate. Zero if that wrote nothing.
 
     bool is_log_too_long() const { return log_bytes > log_bound_bytes; }
     bool is_filling() const { return free_bytes < needed_bytes; }

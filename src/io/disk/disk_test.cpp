@@ -251,7 +251,7 @@ TEST_F(DiskTest, AnAbortedCheckpointIsReportedAndTriedAgain) {
 }
 
 TEST_F(DiskTest, DiskUseIsBoundedAndRecycledSegmentsHoldNoStaleLog) {
-  options.checkpoint_after = options.retain_log = 2 << 20;
+  options.retain_log = options.checkpoint_after = 2 << 20;
   {
     Voter voter(options);
     for (int round = 0; round < 12; ++round) {
@@ -292,11 +292,25 @@ TEST_F(DiskTest, RestartsCostNeitherTheRetainedLogNorRoom) {
   const Instant limit = Clock::now() + 20s;
   voter.until([&] { return voter.disk.statistics().log_bytes < 20 << 20 || Clock::now() > limit; });
   const auto cursor = voter.disk.read_from(voter.disk.statistics().oldest);
-  EXPECT_GT(voter.end - cursor->position(), options.retain_log * 0.95);
+  EXPECT_GT(voter.end - cursor->position(), *options.retain_log * 0.95);
   expect_reads(*cursor, voter.end);
   std::uint64_t bytes = 0;
   for (const fs::path& file : fs::directory_iterator(options.folder)) bytes += allocated_bytes(file);
   EXPECT_LE(bytes, 26 << 20);
+}
+
+TEST_F(DiskTest, PaddingDoesNotCountAsRetainedLog) {
+  options.checkpoint_after = 1 << 20;
+  options.retain_log = 1 << 20;
+  {
+    Voter voter(options);
+    fill(voter, 5000, 10);
+    ASSERT_LT(voter.end.value, 1 << 20);
+    voter.until([&] { return voter.disk.statistics().checkpoints > 0; });
+    EXPECT_EQ(voter.disk.statistics().oldest, Sequence{1});
+    EXPECT_FALSE(voter.disk.statistics().is_log_too_long());
+  }
+  EXPECT_FALSE(Voter(options).disk.statistics().is_log_too_long());
 }
 
 TEST_F(DiskTest, FreeingTheEndOfASegmentKeepsItsTornFirstBatch) {
@@ -346,7 +360,7 @@ TEST_F(DiskTest, CursorsShareOneReadOfTheDisk) {
 }
 
 TEST_F(DiskTest, ACursorAtTheTailSeesNoStalePageOfARecycledSegment) {
-  options.checkpoint_after = options.retain_log = 2 << 20;
+  options.retain_log = options.checkpoint_after = 2 << 20;
   Voter voter(options);
   const auto cursor = voter.disk.read_from(Position{});
   for (Random random(3); voter.end.value < 32 << 20;) {
@@ -431,7 +445,7 @@ TEST_F(DiskTest, WhatAReplacedLogSharesWithTheSnapshotIsRetainedLikeAnyOther) {
   expect_reads(*voter.disk.read_from(Sequence{1}), shared.position);
 
   for (int i = 0; i < 200 && fs::exists(segment(1)); ++i) fill(voter, 1, 100'000);
-  EXPECT_GT(voter.end.value, options.retain_log / 2);
+  EXPECT_GT(voter.end.value, *options.retain_log / 2);
   EXPECT_EQ(voter.disk.read_from(Sequence{1}), nullptr);
 }
 

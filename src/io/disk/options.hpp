@@ -24,16 +24,19 @@ struct Totals {
   std::atomic<std::uint64_t> checkpoints{0};
   alignas(kCacheLine) std::atomic<std::uint64_t> table_bytes{0};  // Table::used(), a moment ago.
   std::atomic<Position> applied{Position{UINT64_MAX}};            // By that table.
-  std::atomic<std::uint64_t> loaded_bytes{0};  // Of the table that the last snapshot has made.
+  std::atomic<std::uint64_t> loaded_bytes{0};    // Of the table that the last snapshot has made.
+  std::atomic<std::uint64_t> retained_bytes{0};  // Of disk, that the log may take for its readers.
 };
+
+constexpr std::uint64_t kLeastDefaultRetention = 1ULL << 30;
 
 struct Options {
   std::filesystem::path folder;
   // A checkpoint starts when the log has grown by this much, and takes longer to replay than the last
   // checkpoint does to load.
   std::uint64_t checkpoint_after = 1ULL << 30;
-  // The least log that is kept, even if recovery needs none of it: for catch-up and `tidecast changes`.
-  std::uint64_t retain_log = 1ULL << 30;
+  // The bytes of records that are kept for readers, even if recovery needs none. Empty: as suits the disk.
+  std::optional<std::uint64_t> retain_log;
   std::vector<int> log_cores;         // Empty: anywhere.
   std::vector<int> background_cores;  // Empty: anywhere.
   Idle idle = Idle::sleep;

@@ -24,7 +24,7 @@ struct Parts {
         promise(std::move(opened)),
         failure(around.progressed),
         checkpointer(around.options, folder, *contents, around.feed, failure, around.totals),
-        keeper(around.options, *contents, checkpointer, failure, around.ring.size() / 2),
+        keeper(around.options, *contents, checkpointer, failure, around.totals, around.ring.size() / 2),
         proofreader(around.options, folder, contents->catalog, failure),
         log({around.options, around.ring, folder, contents->catalog, promise, checkpointer, keeper, failure,
              around.progressed, around.totals}) {}

@@ -27,17 +27,21 @@ std::uint64_t segment_size_in(std::int64_t room) {
 }  // namespace
 
 SegmentKeeper::SegmentKeeper(const Options& options, Contents& contents, Checkpointer& checkpointer,
-                             Failure& failure, std::uint64_t in_flight)
+                             Failure& failure, Totals& totals, std::uint64_t in_flight)
     : options_(options),
       catalog_(contents.catalog),
       checkpointer_(checkpointer),
       failure_(failure),
+      totals_(totals),
       largest_(segment_size_near(options.checkpoint_after / 16)),
       // The folder's documented size has room for no more. Beyond it, a fold makes room.
       in_flight_(std::min(in_flight, options.checkpoint_after)),
+      retention_(options, largest_),
       next_made_(contents.log.next_number),
-      next_taken_(contents.log.next_number),
-      thread_([this](const std::stop_token& stop) { run(stop); }) {}
+      next_taken_(contents.log.next_number) {
+  totals_.retained_bytes = with_unfilled(retention_.bytes(catalog_, room_for_log()));
+  thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
+}
 
 bool SegmentKeeper::wait_for_spare(std::unique_lock<std::mutex>& lock) {
   if (changed_.wait_for(lock, kPollInterval, [&] { return !spares_.empty(); })) return true;
@@ -81,12 +85,22 @@ std::uint64_t SegmentKeeper::growth_bytes() const {
 }
 
 std::uint64_t SegmentKeeper::bound_bytes() const {
-  return options_.retain_log + 2 * options_.checkpoint_after + 3 * checkpointer_.state_bytes() +
+  return totals_.retained_bytes + 2 * options_.checkpoint_after + 3 * checkpointer_.state_bytes() +
          kSlackSegments * largest_;
 }
 
 std::uint64_t SegmentKeeper::needed_bytes() const {
   return 2 * checkpointer_.state_bytes() + kSlackSegments * largest_;
+}
+
+std::uint64_t SegmentKeeper::room_for_log() const {
+  const std::uint64_t room = catalog_.summary().file_bytes + catalog_.folder().free_bytes();
+  return room - std::min(room, 2 * checkpointer_.state_bytes());
+}
+
+std::uint64_t SegmentKeeper::with_unfilled(std::uint64_t retained) const {
+  const auto log = catalog_.summary();
+  return retained + log.file_bytes - log.filled_bytes;
 }
 
 void SegmentKeeper::run(const std::stop_token& stop) {
@@ -125,6 +139,8 @@ void SegmentKeeper::step(const std::stop_token& stop) {
   const bool is_short = changed_.wait_for(lock, stop, pause, [&] { return spares_.size() < kSpares; });
   lock.unlock();
   if (failure_.happened()) return;
+  retention_.note_written(Clock::now(), catalog_.written());
+  log_lasts_ = retention_.lasts(room_for_log());
   if (!is_short) return free_some();
   wal::Spare spare = make_spare();
   ++next_made_;
@@ -196,12 +212,15 @@ void SegmentKeeper::free_some() {
   }
   if (!doomed_) doomed_ = catalog_.take_abandoned();
   const bool is_abandoned = doomed_.has_value();
+  const std::uint64_t retained = retention_.bytes(catalog_, room_for_log());
   // What the log will fill again before the next checkpoint stays, to be recycled.
-  const std::uint64_t reusable = options_.retain_log + checkpointer_.interval_bytes() + largest_;
+  const std::uint64_t reusable = retained + checkpointer_.interval_bytes() + largest_;
   const bool is_room_short = checkpointer_.room_bytes() < 0;
   if (!doomed_ && (is_room_short || catalog_.summary().file_bytes > reusable)) doomed_ = trim(is_room_short);
   is_freeing_urgent_ = doomed_ && (is_abandoned || is_room_short);
   if (doomed_) return remove_doomed();
+  // It falls only once the log has, so a share that shrinks reports no trouble.
+  totals_.retained_bytes = with_unfilled(retained);
   if (const auto place = catalog_.find_untidy()) tidy(*place);
 }
 
@@ -231,8 +250,9 @@ void SegmentKeeper::remove_doomed() {
 
 std::optional<wal::Segment> SegmentKeeper::trim(bool is_room_short) {
   if (is_room_short) return catalog_.take_oldest({}, Clock::now());
-  const std::uint64_t pinned_bytes = options_.retain_log + 2 * checkpointer_.interval_bytes() + 2 * largest_;
-  return catalog_.take_oldest({options_.retain_log, pinned_bytes, kPinIdleLimit}, Clock::now());
+  const std::uint64_t retained = retention_.bytes(catalog_, room_for_log());
+  totals_.retained_bytes = std::max(totals_.retained_bytes.load(), with_unfilled(retained));
+  return catalog_.take_oldest({retained, with_pins(retained), kPinIdleLimit}, Clock::now());
 }
 
 }  // namespace tidecast::disk

@@ -3,6 +3,7 @@
 #include <condition_variable>
 
 #include "disk/checkpointer.hpp"
+#include "disk/retention.hpp"
 #include "wal/writer.hpp"
 
 namespace tidecast::disk {
@@ -13,7 +14,7 @@ class SegmentKeeper {
  public:
   // The table of a voter that keeps up may be `in_flight` bytes of records ahead of its log.
   SegmentKeeper(const Options& options, Contents& contents, Checkpointer& checkpointer, Failure& failure,
-                std::uint64_t in_flight);
+                Totals& totals, std::uint64_t in_flight);
 
   // For the log's thread. Throws once the disk has failed.
   wal::Spare take_spare();
@@ -28,6 +29,12 @@ class SegmentKeeper {
   std::uint64_t spare_bytes() const { return spare_bytes_; }
   // The most that the log's files take while checkpoints keep up.
   std::uint64_t bound_bytes() const;
+  // Beyond this many bytes of records, a snapshot is a quicker way to catch up.
+  std::uint64_t longest_catch_up() const {
+    return with_pins(options_.retain_log.value_or(kLeastDefaultRetention));
+  }
+  // See Retention::lasts().
+  std::chrono::milliseconds log_lasts() const { return log_lasts_; }
   // The free space that the next checkpoint takes, with the log that is written meanwhile.
   std::uint64_t needed_bytes() const;
   std::optional<std::uint64_t> salt_of_spare(std::uint64_t number);
@@ -48,6 +55,14 @@ class SegmentKeeper {
   void free_some();
   void remove_doomed();
   void tidy(wal::Catalog::Place place);
+  // What the log takes, and what is free beside two checkpoints.
+  std::uint64_t room_for_log() const;
+  // The disk that so many bytes of batches may take: ends of segments are unused, or not yet measured.
+  std::uint64_t with_unfilled(std::uint64_t retained) const;
+  // How long the log may grow while a reader is at work in its oldest part.
+  std::uint64_t with_pins(std::uint64_t retained) const {
+    return retained + 2 * checkpointer_.interval_bytes() + 2 * largest_;
+  }
   // With too little room, it keeps no log that a start does not need.
   std::optional<wal::Segment> trim(bool is_room_short = false);
 
@@ -55,7 +70,10 @@ class SegmentKeeper {
   wal::Catalog& catalog_;
   Checkpointer& checkpointer_;
   Failure& failure_;
+  Totals& totals_;
   const std::uint64_t largest_, in_flight_;
+  Retention retention_;
+  std::atomic<std::chrono::milliseconds> log_lasts_{};
   std::atomic<std::uint64_t> next_made_;
   std::uint64_t next_taken_;
   // Out of the log, and still on disk. It must go before any later one, or a start would find a gap.

@@ -1,6 +1,7 @@
 #include "wal/catalog.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 namespace tidecast::wal {
 namespace {
@@ -47,6 +48,8 @@ void Catalog::note_batch(const SegmentLabel& label, const BatchHeader& batch) {
   Place& last = places_.back();
   last.end = batch.end();
   before_last_batch_ = batch.previous;
+  written_.records += batch.size;
+  written_.padded += batch.next_offset() - batch.offset;
   last.segment.used = batch.next_offset();
   if (!last.segment.previous && batch.size > 0) last.segment.previous = batch.previous;
 }
@@ -104,14 +107,37 @@ Catalog::Summary Catalog::summary() const {
     summary.start = oldest->segment.start;
     summary.first = oldest->segment.previous.value_or(checkpoint_sequence_).next();
   }
-  for (const Place& place : retained_) summary.file_bytes += file_bytes(place);
-  for (const Place& place : places_) {
+  const auto count = [&](const Place& place) {
     summary.file_bytes += file_bytes(place);
+    summary.filled_bytes += filled_bytes(place);
+  };
+  for (const Place& place : retained_) count(place);
+  for (const Place& place : places_) {
+    count(place);
     if (place.segment.start >= checkpoint_) summary.since_checkpoint += filled_bytes(place);
   }
   if (end > checkpoint_) summary.since_checkpoint = std::max(summary.since_checkpoint, end - checkpoint_);
   summary.writes_since_checkpoint = std::max(before_last_batch_, checkpoint_sequence_) - checkpoint_sequence_;
   return summary;
+}
+
+std::uint64_t Catalog::padding_of_newest(std::uint64_t records) const {
+  const std::lock_guard lock(mutex_);
+  std::uint64_t padding = 0;
+  for (const std::deque<Place>* log : {&places_, &retained_}) {
+    for (const Place& place : *log | std::views::reverse | std::views::filter(holds_records)) {
+      const std::uint64_t held = place.end - place.segment.start;
+      if (held >= records) return padding + (filled_bytes(place) - held) * records / held;
+      padding += filled_bytes(place) - held;
+      records -= held;
+    }
+  }
+  return padding;
+}
+
+Catalog::Written Catalog::written() const {
+  const std::lock_guard lock(mutex_);
+  return written_;
 }
 
 std::optional<Segment> Catalog::take_oldest(const Retention& retention, Instant now) {

@@ -34,11 +34,21 @@ class Catalog {
     Position checkpoint;
     Sequence first;
     std::uint64_t file_bytes = 0;
+    std::uint64_t filled_bytes = 0;             // Of those, that batches are known to take.
     std::uint64_t since_checkpoint = 0;         // Bytes, with the padding of batches.
     std::uint64_t writes_since_checkpoint = 0;  // Roughly.
   };
   Summary summary() const;
   LogEnd end() const;
+  // How many bytes of padding the newest `records` bytes of the log come with, as far as that is measured.
+  std::uint64_t padding_of_newest(std::uint64_t records) const;
+
+  // Bytes, since it was made.
+  struct Written {
+    std::uint64_t records = 0;
+    std::uint64_t padded = 0;
+  };
+  Written written() const;
 
   struct Retention {
     std::uint64_t least_bytes = 0;   // Kept even if nobody needs it.
@@ -90,6 +100,7 @@ class Catalog {
   Position checkpoint_;
   Sequence checkpoint_sequence_;
   Sequence before_last_batch_;
+  Written written_;
 };
 
 }  // namespace tidecast::wal

@@ -56,6 +56,7 @@ resp::Fields Front::info() {
                  {"checkpoints", statistics.checkpoints},
                  {"log_bytes", statistics.log_bytes},
                  {"log_bound_bytes", statistics.log_bound_bytes},
+                 {"log_lasts_ms", static_cast<std::uint64_t>(statistics.log_lasts.count())},
                  {"disk_free_bytes", statistics.free_bytes},
                  {"oldest_logged_seq", statistics.oldest.value}});
   }
