@@ -53,3 +53,18 @@ at every start, until somebody is paged.
 
 The alert compares the archive's number with the nodes' own of a minute earlier. An archiver that cannot reach the cluster does not
 know how far behind it is, so a gauge of its own lag would be silent when it matters.
+
+## Going on after a gap
+
+An archiver that had missed a write used to exit at every start ([K14](bugs/K14-archive-breaks-for-good.md)), so one reboot left the site without an archive until a person made a new one.
+
+| Question | Options | Choice |
+|---|---|---|
+| Whether voters keep log for it | A slot that holds the log from the archiver's position; nothing | Nothing. A slot only moves the bound, and lets a dead consumer take the voters' disks. The log is [longer by default](retained-log.md) instead. |
+| Where it goes on | A new folder for each stretch; the same segments | The same segments. Scripts and the unit keep their path, and each record names the number before it, so a reader finds a gap even if every other file has been removed. |
+| How the gap is recorded | In the label; as a new kind of record; by the backup's name | By the backup's name. One rename stores the backup and records the gap, so no crash leaves one without the other. |
+| From which write | After the backup's last; from the oldest that is kept | The oldest that is kept. With a log of hours, the other way would turn a gap of a second into one of hours. The price is that an archiver which is always slower than the cluster meets its next gap sooner, and stores more backups. |
+| When to give a write up | Once all five voters lack it; once three do; three, and a wait | Three, and a wait of five minutes unless all five have answered. A voter that is rebooting may have the write, but waiting for one that is dead would leave everything unarchived. |
+| What the alert watches | A counter; the time of the newest backup | The time, read from the folder. It survives restarts, and a counter that is already 1 at its first scrape shows no rise. |
+
+These were chosen by reasoning, and only the chosen design was built.

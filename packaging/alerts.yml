@@ -116,6 +116,12 @@ groups:
         annotations:
           summary: "The archive {{ $labels.instance }} is down or over a minute behind. See journalctl -u tidecast-archive."
 
+      - alert: TidecastArchiveGap
+        expr: time() - tidecast_archive_gap_timestamp_seconds < 3600
+        labels: {severity: page}
+        annotations:
+          summary: "The archive {{ $labels.instance }} lacks writes that the voters had dropped, and goes on from a new backup. See journalctl -u tidecast-archive."
+
       - alert: TidecastElectionsRepeating
         expr: max(delta(tidecast_epoch[15m])) > 3
         labels: {severity: ticket}

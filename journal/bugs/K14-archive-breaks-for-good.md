@@ -1,4 +1,4 @@
-# K14: an archiver that is away for too long loses its place
+# K14: an archiver that was away for too long never ran again
 
 ## Found by
 
@@ -6,32 +6,30 @@ The project's own documents.
 
 ## How it showed
 
-With `retain_log` at 4 MiB, 40 MB of writes during a stop ended the archive. The archiver exits with 1 and names the cause.
+With `retain_log` at 4 MiB, 40 MB of writes during a stop ended the archive: the archiver exited with 1 at every start. The default of 1 GiB lasted about 3 s at the full rate.
 
 ## Cause
 
-The voters keep `storage.retain_log` of their log, and know nothing of an archive.
+The voters keep a bounded log, and the archiver had no way to go on without a write.
 
 ## Fix
 
-**No fix keeps the other promises.** A voter's folder is promised to need no more than `R + 2A + 4S + 512 MiB`. Let the archiver be dead while clients overwrite one key with random bytes, more than all five folders may hold.
-Those writes cannot be stored anywhere, so the cluster must either drop some or stop taking writes, and it promises to serve whenever its own nodes are sound.
-A slot that keeps more for an archiver only moves that bound, as raising `retain_log` does today.
+The archiver stores a backup, [records the gap and goes on](../archive.md#going-on-after-a-gap). An alert fires, and every reader of an archive refuses to cross the gap, by one rule in `StoredLog`.
+The [retained log](../retained-log.md) suits the disk by default, and `status` shows how long it lasts.
 
-A shorter absence is too long if no voter has kept its log. Nothing can help if all five folders were replaced meanwhile. The log that a snapshot replaces is retained since
+Gaps themselves cannot be ruled out. Let the archiver be dead while clients overwrite one key with more random bytes than all five disks hold. The cluster must then either drop some of that log or stop taking writes.
+A shorter absence also leaves a gap if no voter has kept its log. The log that a snapshot replaces is retained since
 [K246](K246-snapshots-leave-a-gap-in-the-archive.md), but only until the voter's next start. Keeping it longer is possible, with a record of it in the checkpoint's label, and was not built.
-
-The absences that the product itself caused are gone with K52. The guide says to size `retain_log` for the longest outage, and the example alerts page
-when an archiver is down.
 
 ## Test
 
-`test_it_resumes_after_more_than_the_kept_log_was_written` is expected to fail, and so is the case of `test_it_resumes_after_every_voter_has_taken_a_snapshot` with restarts.
+`test_archive_gaps.py`, which replaces `test_it_resumes_after_more_than_the_kept_log_was_written`. The case of `test_it_resumes_after_every_voter_has_taken_a_snapshot` with restarts
+was expected to fail, and asked for every write. It now asks for a refused gap and a restore from the stored backup.
 
 ## Cost
 
-None.
+Each gap takes a backup's room on the archive's disk, and a node's scan of its table.
 
 ## Tries and wrong guesses
 
-None.
+This file once said that no fix could keep the other promises. That holds for the missed writes, but not for the later ones.

@@ -1,6 +1,7 @@
 """An archiver whose files are removed or whose cluster is serviced, and restores beyond a log."""
 import json
 import os
+import re
 import shutil
 import signal
 import socket
@@ -12,7 +13,7 @@ from datetime import datetime, timezone
 import pytest
 
 from cluster import SMALL_LOG, STEADY, VOTERS, Cluster, always
-from harness import TIDECAST, eventually, open_bug, tidecast
+from harness import TIDECAST, eventually, tidecast
 from load import Load
 from test_archive import changes, refusal
 from test_package import UNITS, root, run  # noqa: F401 (fixtures)
@@ -112,22 +113,7 @@ def test_a_loss_that_the_voters_cannot_make_good_outlasts_a_restart(start_lab, t
     assert "no longer reaches back to write 1" in refusal("archive", archive, "--server", lab.address(5))
 
 
-@open_bug("K14")
-def test_it_resumes_after_more_than_the_kept_log_was_written(start_lab, tmp_path):
-    lab, archive = start_lab(5, settings=SMALL_LOG), tmp_path / "archive"
-    with Archiver(lab, archive) as archiver:
-        archiver.reach(deposit(lab, [0])[-1])
-
-    def is_trimmed():
-        deposit(lab, [os.urandom(100_000) for _ in range(20)])
-        return all(lab.info(voter)["oldest_logged_seq"] > 2 for voter in VOTERS)
-
-    eventually(is_trimmed)
-    with Archiver(lab, archive) as archiver:
-        archiver.reach(lab.converge()[0])
-
-
-@pytest.mark.parametrize("restarts", [False, pytest.param(True, marks=open_bug("K14"))])
+@pytest.mark.parametrize("restarts", [False, True])
 def test_it_resumes_after_every_voter_has_taken_a_snapshot(start_lab, tmp_path, restarts):
     lab, archive = start_lab(5, memory="8MiB"), tmp_path / "archive"
     cluster = Cluster(lab)
@@ -146,8 +132,22 @@ def test_it_resumes_after_every_voter_has_taken_a_snapshot(start_lab, tmp_path, 
         lab.run("stop", "voters")
         lab.run("start", "voters")
     with Archiver(lab, archive) as archiver:
-        archiver.reach(load.numbers[-1])
-    assert set(load.numbers) <= {change["seq"] for change in changes("--log", archive, "--from", 1)}
+        archiver.reach(eventually(lambda: lab.client().call("PUT", "limit", "none")))
+    if restarts:  # A start drops a log that a snapshot has replaced.
+        assert "has a gap" in refusal("changes", "--log", archive, "--from", 1)
+        restored = tidecast("restore", archive / "gap-2.backup", "--data", tmp_path / "new", "--log", archive)
+        assert int(re.search(r"up to (\d+)", restored.stdout)[1]) >= load.numbers[-1]
+    else:
+        assert set(load.numbers) <= {change["seq"] for change in changes("--log", archive, "--from", 1)}
+
+
+def test_a_start_frees_the_room_that_the_last_one_reserved(lab, tmp_path):
+    archive = tmp_path / "archive"
+    for _ in range(4):
+        with Archiver(lab, archive) as archiver:
+            archiver.reach(deposit(lab, [0])[-1])
+    assert sum(file.stat().st_blocks * 512 for file in archive.iterdir()) < 70 << 20
+    assert [write["seq"] for write in changes("--log", archive, "--from", 1)] == [1, 2, 3, 4]
 
 
 def test_old_segments_may_go_but_none_between_others(lab, tmp_path):

@@ -54,7 +54,7 @@ def test_alert_rules_name_only_metrics_that_exist(lab):
     rules = (Path(__file__).parents[2] / "packaging" / "alerts.yml").read_text()
     named = set(re.findall(r"tidecast_\w+", rules))
     named.remove("tidecast_certificate_expiry_timestamp_seconds")  # Only with TLS: see test_deployed.py.
-    named.remove("tidecast_archived_seq")  # The archiver's: see test_archive_faults.py.
+    named -= {"tidecast_archived_seq", "tidecast_archive_gap_timestamp_seconds"}  # The archiver's own.
     assert named and named <= {name.split("{")[0] for name in scrape(lab, lab.primary())}
 
 

@@ -130,11 +130,15 @@ class Printer {
     if (end.next() < style_.from) fail("{}", stored_->describe_end());
     style_.doubts = stored_->doubts(reached_);
     if (stored_->voter()) committed_ = disk::last_committed(*stored_->voter());
-    stored_->for_each_record(reached_, [&](const log::Record& record) {
+    const auto visit = [&](const log::Record& record) {
       print(record);
       output_.write(std::exchange(text_, {}));
       return reached_ < style_.until;
-    });
+    };
+    const auto is_before_the_range = [&](Sequence, const log::RecordHeader& after_gap) {
+      return !book_ && !has_begun_ && after_gap.unix_ns / 1000 < options_.from_unix_us;
+    };
+    stored_->for_each_record(reached_, visit, is_before_the_range);
     if (reached_ >= style_.until) return;
     stored_->expect_no_lost_end();
     if (at_until_time_) stored_->expect_to_prove_time(*at_until_time_);

@@ -23,6 +23,7 @@ class Contacts {
         cluster_(std::make_unique<client::Cluster>(other.cluster_->servers(), access_)) {}
 
   client::Cluster* operator->() { return cluster_.get(); }
+  const client::Access& access() const { return access_; }
 
   // Throws unless one of the nodes answers and takes the login.
   void expect_answer() {

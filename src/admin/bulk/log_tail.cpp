@@ -1,5 +1,7 @@
 #include "bulk/log_tail.hpp"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <set>
 #include <thread>
@@ -14,7 +16,12 @@ namespace {
 constexpr Duration kElectionWait = 2s;
 constexpr Duration kPatience = 30s;  // While no voter gives the next write.
 constexpr Duration kMostSilence = 1s;
-constexpr Duration kMostLag = 250ms;  // The voters keep only a second or two of their log at full rate.
+constexpr Duration kMostLag = 250ms;  // On small disks, the log lasts only seconds at full rate.
+
+bool says_trimmed(std::string_view refusal) {
+  return refusal.find("log starts at write") != std::string_view::npos ||
+         refusal.find("log no longer reaches back") != std::string_view::npos;
+}
 
 // A voter that is cut off cannot be told from an idle cluster, so a silent one is left for the next. So is a
 // standby that keeps the tail waiting while the primary goes ahead. The other standbys may be no better, and
@@ -48,17 +55,10 @@ class Tail {
         if (whole_before) return whole_before;
       }
       if (round.has_stranger && !round.reached) fail("{}", round.trouble);
-      // A voter that was rebuilt starts late, and one that is down may have more.
-      const bool has_asked_enough = !options_.endures || round.lacking.size() == kVoters;
-      if (round.oldest && !round.reached && next_ == before && has_asked_enough) {
-        if (options_.may_start_later && !last_) {
-          next_ = *round.oldest;
-          continue;
-        }
-        fail(
-            "the log no longer reaches back to write {}: it starts at {}. storage.retain_log sets how much "
-            "is kept",
-            next_.value, round.oldest->value);
+      if (next_ > before) round.lacking.clear();
+      if (has_asked_enough(round)) {
+        start_later(round);
+        continue;
       }
       if (!options_.follow && primary.empty() && round.reached) return std::nullopt;
       const bool is_idle = options_.follow && round.reached && !round.oldest;
@@ -69,6 +69,7 @@ class Tail {
         say("tidecast: {}\n", trouble);
         deadline = Clock::now() + kPatience;
       }
+      if (round.was_put_off) std::this_thread::sleep_for(kMostLag);  // Nodes log each request.
       if (round.was_refused) {
         std::this_thread::sleep_for(1s);  // Nodes log each refusal.
         contacts_.renew_login();
@@ -80,8 +81,11 @@ class Tail {
   // What asking every voter once has shown.
   struct Round {
     bool reached = false;             // Some log holds the next write, or will.
+    bool was_put_off = false;         // By a voter that may retain it.
     std::optional<Sequence> oldest;   // In the logs that start too late.
     std::set<std::uint64_t> lacking;  // Their voters.
+    std::uint64_t longest = 0;        // The one that has `oldest`.
+    bool has_diverged = false;        // Some log has that number, but does not go on from the last record.
     bool is_hurried = false;          // The primary could give the next write.
     bool was_held_back = false;       // By another node.
     bool was_refused = false;
@@ -90,6 +94,7 @@ class Tail {
 
     void note_late_start(std::uint64_t voter, Sequence start) {
       oldest = std::min(oldest.value_or(start), start);
+      if (oldest == start) longest = voter;
       lacking.insert(voter);
     }
   };
@@ -104,6 +109,40 @@ class Tail {
     Duration waited{};  // For that standby.
     Sequence goal;      // The primary's newest write as it began.
   };
+
+  bool may_start_later() const { return options_.latest_start && !last_; }
+
+  // Whether to give the next write up. A voter that was rebuilt starts late, and one that is down may have
+  // more.
+  bool has_asked_enough(const Round& round) {
+    if (!options_.endures) return !round.lacking.empty() && !round.reached && !round.was_put_off;
+    if (round.lacking.size() < kMajority) {
+      lacked_since_.reset();
+      return false;
+    }
+    if (round.lacking.size() == kVoters) return true;
+    const Duration wait = may_start_later() ? kElectionWait : options_.waits_for_the_rest;
+    if (!lacked_since_) {
+      lacked_since_ = Clock::now();
+      say("tidecast: voters {} no longer have write {}. The others get {} s to give it\n",
+          fmt::join(round.lacking, ", "), next_.value, wait / 1s);
+    }
+    return Clock::now() - *lacked_since_ >= wait;
+  }
+
+  // Throws if it may not.
+  void start_later(const Round& round) {
+    if (round.has_diverged) fail("the voters' log does not go on from write {}", next_.value - 1);
+    const Sequence oldest = round.oldest.value();
+    if (!may_start_later() || oldest > options_.latest_start) {
+      throw Trimmed(fmt::format("the log no longer reaches back to write {}: it starts at {}. "
+                                "storage.retain_log sets how much is kept",
+                                next_.value, oldest.value),
+                    oldest);
+    }
+    next_ = oldest;
+    starts_with_ = round.longest;
+  }
 
   void find_primary() {
     primary_.reset();
@@ -174,8 +213,13 @@ class Tail {
         return std::nullopt;
       }
       const Sequence oldest{info.number("oldest_logged_seq")};
+      // A busy voter trims its log faster than a round may take.
+      if (may_start_later() && starts_with_ == info.number("node") && oldest <= options_.latest_start)
+        next_ = std::max(next_, oldest);
       if (oldest > next_) {
+        const bool was_put_off = std::exchange(round.was_put_off, true);
         read_retained(*voter, info, cluster);
+        round.was_put_off = was_put_off;
         round.note_late_start(info.number("node"), oldest);
         return std::nullopt;
       }
@@ -185,6 +229,7 @@ class Tail {
       if (read(*voter, info, cluster, is_primary))
         return is_final ? std::optional<std::int64_t>(info.number("unix_us")) : std::nullopt;
       round.reached = had_reached;
+      round.has_diverged |= last_.has_value();
       round.note_late_start(info.number("node"), std::max(oldest, next_.next()));
     } catch (const client::ConnectionLost& error) {
       round.was_held_back |= dynamic_cast<const HeldBack*>(&error) != nullptr;
@@ -199,15 +244,15 @@ class Tail {
     return std::nullopt;
   }
 
-  // A voter may retain a log that a snapshot has replaced. It is asked once for each write, since it logs
-  // that.
+  // A voter may retain a log that a snapshot has replaced. It logs each request, so it is asked for a
+  // write only until it says that it lacks it. Any other refusal may pass, and is thrown.
   void read_retained(client::Connection& voter, const client::Fields& info, ClusterId cluster) {
     Sequence& asked = asked_for_retained_.at(info.number("node"));
     const Sequence from = next_;
     try {
       if (asked != from) read(voter, info, cluster, info.text("role") == "primary");
     } catch (const client::Rejected& refusal) {
-      if (std::string_view(refusal.what()).starts_with("NOPERM")) throw;
+      if (!says_trimmed(refusal.what())) throw;
     }
     asked = from;
   }
@@ -285,6 +330,8 @@ class Tail {
   Sequence next_;
   std::optional<client::Connection> primary_;
   std::array<Sequence, kVoters> asked_for_retained_{};
+  std::optional<Instant> lacked_since_;       // By a majority.
+  std::optional<std::uint64_t> starts_with_;  // The voter whose oldest write is to be the first.
   Buffer fresh_;
   bool was_served_ = false;
 };

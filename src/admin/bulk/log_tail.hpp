@@ -15,13 +15,20 @@ struct TailOptions {
   // A record that was given earlier. The first one given now must follow it, and `from` is ignored.
   std::optional<log::RecordHeader> after;
   ClusterId cluster;  // If not zero, other clusters' voters are passed over.
-  // Waits for as long as any voter may yet give the next write, through outages and refused logins, and says
-  // why on standard error.
+  // Waits through outages and refused logins, and says why on standard error.
   bool endures = false;
-  // Until it has given a record, it goes on from the oldest write that is kept if `from` no longer is.
-  bool may_start_later = false;
+  // Once three voters lack the next write, how long such a tail waits for others that are down or refuse.
+  Duration waits_for_the_rest{};
+  // If `from` is no longer kept, it starts at the oldest write that is, unless that is later than this.
+  std::optional<Sequence> latest_start;
   // Is told the epoch of each voter, before any record of its log is given.
   std::function<void(Epoch)> on_voter = [](Epoch) {};
+};
+
+// The voters no longer have the next write.
+struct Trimmed : Error {
+  Trimmed(const std::string& text, Sequence start) : Error(text), oldest(start) {}
+  Sequence oldest;  // That they do have.
 };
 
 // Gives `take` whole records, each once and in order, but none that only seats a voter. The first may begin

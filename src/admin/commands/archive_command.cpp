@@ -16,6 +16,8 @@ const Command kArchive("archive", "Follow the log into a folder, for restores an
                    ->type_name("SEQ");
   add_time(app, "--report-every", options->report_every,
            "How often to say how far behind it is (default 10s)");
+  add_time(app, "--gap-after", options->gap_after,
+           "How long to wait for a voter that may have what the others lack (default 5m)");
   auto* metrics = app.add_option("--metrics", "Serve /metrics at this address")
                       ->type_name("HOST:PORT")
                       ->envname("TIDECAST_ARCHIVE_METRICS");

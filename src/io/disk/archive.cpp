@@ -11,6 +11,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kLabelName = "archive";
+constexpr std::string_view kGapPrefix = "gap-", kGapSuffix = ".backup";
 // Small enough to read whole at each start, and large enough that a day at peak rate is a folder that lists.
 constexpr std::uint64_t kSegmentBytes = 64 << 20;
 
@@ -37,7 +38,7 @@ bool is_blank(const fs::path& folder) {
                              [](const auto& entry) { return entry.path().filename() == "lost+found"; });
 }
 
-// Removes what a crash left behind, and syncs the rest.
+// Removes what a crash left behind, frees what the last writer reserved in vain, and syncs the rest.
 wal::Survey prepare(const Folder& folder, ClusterId cluster, const std::optional<ArchiveLabel>& earlier) {
   require(cluster != ClusterId{}, "an archive names its cluster");
   folder.remove_unfinished();
@@ -57,11 +58,18 @@ wal::Survey prepare(const Folder& folder, ClusterId cluster, const std::optional
     fail("{} is the archive of cluster {}, not of {}: name a new folder", folder.path().string(),
          to_string(own), to_string(cluster));
   }
+  for (const std::string& name : folder.directory().names()) {
+    if (name.starts_with(kGapPrefix) && fs::path(name).extension().string().starts_with(".partial-"))
+      folder.directory().remove(name);
+  }
   wal::Survey survey = wal::survey(folder.path(), 0);
   for (const fs::path& file : survey.unused) wal::remove_file(file);
-  if (!survey.segments.empty())
-    wal::File(wal::segment_path(folder.path(), survey.segments.back().number), wal::File::Mode::update)
-        .sync();
+  if (survey.segments.empty()) return survey;
+  // A writer begins a new segment. A torn batch stays, since a segment without its first would be a hole.
+  const wal::Segment& last = survey.segments.back();
+  wal::File file(wal::segment_path(folder.directory(), last.number), wal::File::Mode::update);
+  file.free_from(std::min(last.size, last.used + (survey.torn ? wal::kMaxBatchBytes : 0)));
+  file.sync();
   return survey;
 }
 
@@ -72,6 +80,23 @@ bool is_archive(const fs::path& folder) { return fs::exists(folder / kLabelName)
 ArchiveLabel read_archive_label(const fs::path& folder) {
   return wal::read_first_label<ArchiveLabel>(wal::File(folder / kLabelName, wal::File::Mode::read),
                                              kArchiveMagic);
+}
+
+fs::path gap_backup_path(const fs::path& folder, Sequence first_missing) {
+  return folder / fmt::format("{}{}{}", kGapPrefix, first_missing.value, kGapSuffix);
+}
+
+std::vector<log::WallTime> gap_times(const fs::path& folder) {
+  std::vector<log::WallTime> times;
+  std::error_code gone;  // ArchiveWriter::check() reports a lost folder.
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder, gone)) {
+    const std::string name = entry.path().filename();
+    if (!name.starts_with(kGapPrefix) || !name.ends_with(kGapSuffix)) continue;
+    const fs::file_time_type stored = entry.last_write_time(gone);
+    if (!gone) times.push_back(std::chrono::file_clock::to_sys(stored));
+  }
+  std::ranges::sort(times);
+  return times;
 }
 
 ArchiveWriter::ArchiveWriter(const fs::path& path, ClusterId cluster,

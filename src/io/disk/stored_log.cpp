@@ -112,6 +112,12 @@ void StoredLog::expect_no_lost_end() const {
   const std::uint64_t end = last_ ? last_->last().value : 0;
   if (newest_damage_)
     fail("{}. To use the segments before it, give `restore` or `changes` --until {}", *newest_damage_, end);
+  if (const auto backup = gap_backup_path(path_, Sequence{end + 1}); std::filesystem::exists(backup)) {
+    fail(
+        "{}, where it has a gap. To stop before that, give `restore` or `changes` --until {}. For a later "
+        "state, restore {} without --log",
+        describe_end(), end, backup.string());
+  }
   if (!has_lost_end_) return;
   throw wal::Damage(path_,
                     fmt::format("it held acknowledged writes after {0}, which cannot be read. `tidecast "
@@ -126,7 +132,18 @@ std::string StoredLog::describe_end() const {
                      last_ ? ", stamped " + format_time(last_->unix_ns) : "");
 }
 
-void StoredLog::for_each_record(Sequence from, const std::function<bool(const log::Record&)>& visit) {
+void StoredLog::fail_at_gap(Sequence first, Sequence last) const {
+  const std::filesystem::path backup = gap_backup_path(path_, first);
+  fail(
+      "{0} has a gap: it lacks writes {1} to {2}. To stop before it, give --until {3}. To begin after it, "
+      "give "
+      "`changes` --from {4}, or use a backup of write {2} or later{5}",
+      name(), first.value, last.value, first.value - 1, last.next().value,
+      std::filesystem::exists(backup) ? ", such as " + backup.string() : "");
+}
+
+void StoredLog::for_each_record(Sequence from, const std::function<bool(const log::Record&)>& visit,
+                                const GapRule& may_cross) {
   std::optional<Position> start = wal::find_position(*catalog_, from.next());
   if (!start) fail("the log in {} starts at write {}, after {}", name(), first().value, from.next().value);
   if (voter_) {
@@ -135,8 +152,14 @@ void StoredLog::for_each_record(Sequence from, const std::function<bool(const lo
         !is_readable(*catalog_, *start, needed.position))
       start = needed.position;
   }
-  visit_from(*catalog_, *start,
-             [&](const log::Record& record) { return record.header.last() < from || visit(record); });
+  std::optional<Sequence> reached;
+  visit_from(*catalog_, *start, [&](const log::Record& record) {
+    const log::RecordHeader& header = record.header;
+    const Sequence before = std::exchange(reached, header.last()).value_or(from);
+    if (header.previous > std::max(before, from) && !(may_cross && may_cross(before.next(), header)))
+      fail_at_gap(before.next(), header.previous);
+    return header.last() < from || visit(record);
+  });
 }
 
 void StoredLog::expect_to_prove_time(const log::RecordHeader& header) {

@@ -36,14 +36,16 @@ class StoredLog {
   const std::optional<log::RecordHeader>& last() const { return last_; }
   // Whether a batch that cannot be read follows it.
   bool is_torn() const { return is_torn_; }
-  // For a reader that wants all of it. Throws if an archive once reached further.
+  // For a reader that wants all of it. Throws if an archive once reached further, or ends in a gap.
   void expect_no_lost_end() const;
   // For messages: "the log in DIR ends at write 5, stamped TIME".
   std::string describe_end() const;
 
   // Visits the records from the one that holds `from`, until `visit` returns false. A log that starts right
-  // after that one will do. Throws if it starts later.
-  void for_each_record(Sequence from, const std::function<bool(const log::Record&)>& visit);
+  // after that one will do. Throws if it starts later, and at an archive's gap unless `may_cross` allows it.
+  using GapRule = std::function<bool(Sequence first_missing, const log::RecordHeader& next)>;
+  void for_each_record(Sequence from, const std::function<bool(const log::Record&)>& visit,
+                       const GapRule& may_cross = {});
 
   // Throws unless this record shows that the log has every write that was stamped before it. A primary that
   // was frozen may stamp one long after the others have gone on without it.
@@ -56,6 +58,7 @@ class StoredLog {
 
  private:
   wal::Survey survey_archive();
+  [[noreturn]] void fail_at_gap(Sequence first, Sequence last) const;
 
   std::filesystem::path path_;
   std::optional<Folder> folder_;  // A voter's.

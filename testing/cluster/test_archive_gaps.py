@@ -1,0 +1,150 @@
+"""An archiver that was away for longer than the voters' log lasts."""
+import json
+import os
+import re
+import socket
+import time
+import urllib.request
+from contextlib import ExitStack
+
+import pytest
+
+from cluster import SMALL_LOG, STEADY, VOTERS, Cluster, always
+from harness import ReplyError, eventually, tidecast
+from test_archive import changes, refusal
+from test_archive_faults import Archiver
+from test_restore import back_up, deposit, lose_voters, start_voters
+
+
+def outrun(lab, write, voters=VOTERS):
+    """Writes until these voters have dropped the write after that one. Returns the last."""
+    def is_trimmed():
+        last = deposit(lab, [os.urandom(100_000) for _ in range(20)])[-1]
+        return all(lab.info(voter)["oldest_logged_seq"] > write + 1 for voter in voters) and last
+
+    return eventually(is_trimmed)
+
+
+@pytest.fixture
+def away(start_lab, tmp_path):
+    """A cluster, a backup of write 1, and an archive that ends at write 3."""
+    lab, archive = start_lab(6, settings={**STEADY, **SMALL_LOG}), tmp_path / "archive"
+    lab.converge(deposit(lab, [1])[-1])
+    back_up(lab, tmp_path / "old.backup")
+    with Archiver(lab, archive) as archiver:
+        archiver.reach(deposit(lab, [2, 3])[-1])
+        assert archiver.reports[-1]["gaps"] == 0
+    return lab, archive
+
+
+def test_it_goes_on_from_a_backup_and_nothing_crosses_the_gap(away, tmp_path):
+    lab, archive = away
+    old, stored = tmp_path / "old.backup", archive / "gap-4.backup"
+    lab.client().call("PUT", "in the gap", "kept")
+    missed_time = changes("--server", lab.address(0), "--from", 4)[0]["time"]
+    back = outrun(lab, 4)
+    (archive / "gap-4.backup.partial-AbCdEf").write_text("left by a kill")
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        address = f"127.0.0.1:{probe.getsockname()[1]}"
+    for amount in (7, 8):  # The gap is remembered, and not met again.
+        with Archiver(lab, archive, "--metrics", address) as archiver:
+            archiver.reach(back)
+            archiver.reach(last := deposit(lab, [amount])[-1])
+            assert archiver.reports[-1]["gaps"] == 1 and list(archive.glob("gap-*")) == [stored]
+            with urllib.request.urlopen(f"http://{address}/metrics") as page:
+                stamp = re.search(r"\ntidecast_archive_gap_timestamp_seconds (\d+)", page.read().decode())[1]
+            assert abs(time.time() - int(stamp)) < 600
+
+    end = int(re.search(r"writes 4 to (\d+)", refusal("changes", "--log", archive, "--from", 1))[1])
+    assert end < back  # It has fetched what the voters still had.
+    after = changes("--log", archive, "--from", end + 1)
+    assert [write["seq"] for write in after] == list(range(end + 1, last + 1))
+    assert changes("--log", archive, "--from-time", after[-1]["time"]) == after[-1:]
+    assert [write["seq"] for write in changes("--log", archive, "--from", 1, "--until", 3)] == [1, 2, 3]
+    assert changes("--log", archive, "--backup", stored)[-1]["changes"][0]["before"] == "7"
+    gap = f"has a gap: it lacks writes 4 to {end}"
+    for options in (("--from", 1), ("--from", 4), ("--from", end), ("--from", 1, "--until", 4),
+                    ("--from", 1, "--key", "in the gap"), ("--from-time", missed_time),
+                    ("--from", 1, "--until-time", missed_time), ("--backup", old, "--from", last)):
+        assert gap in refusal("changes", "--log", archive, *options), options
+
+    def restore(backup, name, *options):
+        return ("restore", backup, "--data", tmp_path / name, "--log", archive, *options)
+
+    for options in ((), ("--until", 4), ("--until", last), ("--until-time", missed_time)):
+        assert re.search(f"{gap}.*{stored.name}", refusal(*restore(old, "across", *options))), options
+    by_time = restore(stored, "after", "--until-time", after[-2]["time"])
+    assert f"up to {last - 1}." in tidecast(*by_time).stdout
+    folders = lose_voters(lab, tmp_path / "lost")
+    assert f"up to {last}." in tidecast(*restore(stored, folders[0])).stdout
+    start_voters(lab, folders)
+    assert eventually(lambda: lab.client().call("READ", "in the gap", "balance"))[1:] == [b"kept", b"8"]
+
+
+def test_it_waits_for_a_stopped_voter_but_not_for_ever(away, tmp_path):
+    lab, archive = away
+    stopped = (lab.primary() + 1) % 5
+    lab.run("stop", stopped)
+    last = outrun(lab, 3, set(VOTERS) - {stopped})
+    with Archiver(lab, archive) as archiver:
+        archiver.reach(3)
+        always(lambda: archiver.process.poll() is None and not list(archive.glob("gap-*")), 2)
+    for gaps in (1, 2):
+        with Archiver(lab, archive, "--gap-after", "200ms") as archiver:
+            archiver.reach(last)
+            assert archiver.reports[-1]["gaps"] == gaps
+        last = outrun(lab, last, set(VOTERS) - {stopped})
+
+    # As if it had been killed as soon as it had stored the first backup.
+    for file in [archive / "last-batch", *sorted(archive.glob("log-*"))[1:]]:
+        file.unlink()
+    assert "where it has a gap" in refusal("changes", "--log", archive, "--from", 1)
+    assert "where it has a gap" in refusal("restore", tmp_path / "old.backup", "--data", tmp_path / "new",
+                                           "--log", archive)
+
+
+def test_a_passing_refusal_of_a_retained_log_makes_no_gap(start_lab, tmp_path):
+    lab = start_lab(5, memory="8MiB", settings={"clients.threads": 1})
+    cluster, archive = Cluster(lab), tmp_path / "archive"
+
+    def write(key):
+        return eventually(lambda: lab.client().call("PUT", key, f"{key} of one million"))
+
+    lab.converge(write("limit"))
+    with Archiver(lab, archive) as archiver:
+        archiver.reach(1)
+    for voter in VOTERS:
+        lab.converge(write("other"))
+        cluster.damage(voter, b"limit of one million")
+        eventually(lambda: lab.read(voter, "limit") and cluster.info(voter)["oldest_logged_seq"] > 2)
+    lab.converge(last := write("other"))
+
+    with ExitStack() as streams:
+        def is_busy(voter):
+            client = streams.enter_context(lab.client(voter))
+            client.send("LOG", last, "FOLLOW")
+            reply = client.receive()
+            return isinstance(reply, ReplyError) and "busy" in str(reply)
+
+        for voter in VOTERS:
+            eventually(lambda: is_busy(voter))
+        with Archiver(lab, archive) as archiver:
+            archiver.reach(1)
+            always(lambda: archiver.process.poll() is None, 2)
+            streams.close()
+            archiver.reach(last)
+    assert [write["seq"] for write in changes("--log", archive, "--from", 1)] == list(range(1, last + 1))
+
+
+def test_status_says_how_long_the_log_lasts(start_lab):
+    began = time.monotonic()
+    lab = start_lab(5, settings={**STEADY, "storage.retain_log": "100MB"})
+
+    def status(*options):
+        return tidecast("status", "--server", lab.address(5), *options).stdout
+
+    deposit(lab, [os.urandom(100_000) for _ in range(10)])
+    time.sleep(1)
+    # A hundredth of the log was written in the time since the voters' start.
+    eventually(lambda: 1 < json.loads(status("--json"))["log_lasts_ms"] / 100_000 < time.monotonic() - began)
+    assert re.search(r"\nLog +[\d.]+ MiB on disk; lasts \d+ (s|min) at the last minute's rate\n", status())
