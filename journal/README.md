@@ -80,6 +80,7 @@ Each bug has a file of its own in [bugs](bugs), named by its id: who found it, h
 | [lost-files.md](lost-files.md) | What should a running node do when its files are removed? |
 | [accounting-for-survivors.md](accounting-for-survivors.md) | How does a recovery find the newest writes, even in a replica's memory? |
 | [archive.md](archive.md) | How is the whole log kept outside the cluster? |
+| [retained-log.md](retained-log.md) | How much log should a voter retain? |
 
 ## Clients and operators
 
