@@ -22,10 +22,11 @@ public final class Gateway {
         Write write = new Write()) {
       reader.setPatience(java.time.Duration.ofSeconds(10));
       write.putDefaultInt("exposure:é", 0).add("exposure:é", 0, 600).atMost("exposure:é", 0, 1000);
+      write.putInt("desk", 1).patchInt("desk", 0, 2).atLeast("desk", 0, 2);
       System.out.println(client.write(write).status());
       Outcome second = client.write(write);
       System.out.println(second.status() + " " + second.clause() + " " + second.reason());
-      write.clear().putInt("limit", 0).patchInt("limit", 0, 601).atMostKey("exposure:é", 0, "limit", 0);
+      write.clear().putInt("limit", 601).atMostKey("exposure:é", 0, "limit", 0);
       Outcome third = client.write(write.atLeastKey("exposure:é", 0, "limit", 0));
       System.out.println(third.clause() + " " + third.reason());
       client.write(write.clear().put("exposure:text", "10000000".getBytes()).put("empty", new byte[0]));
