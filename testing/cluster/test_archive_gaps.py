@@ -55,7 +55,7 @@ def test_it_goes_on_from_a_backup_and_nothing_crosses_the_gap(away, tmp_path):
                 stamp = re.search(r"\ntidecast_archive_gap_timestamp_seconds (\d+)", page.read().decode())[1]
             assert abs(time.time() - int(stamp)) < 600
 
-    end = int(re.search(r"writes 4 to (\d+)", refusal("changes", "--log", archive, "--from", 1))[1])
+    end = int(re.search(r"gap: +writes 4 to (\d+)", tidecast("inspect", archive).stdout)[1])
     assert end < back  # It has fetched what the voters still had.
     after = changes("--log", archive, "--from", end + 1)
     assert [write["seq"] for write in after] == list(range(end + 1, last + 1))
@@ -73,6 +73,7 @@ def test_it_goes_on_from_a_backup_and_nothing_crosses_the_gap(away, tmp_path):
 
     for options in ((), ("--until", 4), ("--until", last), ("--until-time", missed_time)):
         assert re.search(f"{gap}.*{stored.name}", refusal(*restore(old, "across", *options))), options
+    assert "up to 3." in tidecast(*restore(old, "before", "--until", 3)).stdout
     by_time = restore(stored, "after", "--until-time", after[-2]["time"])
     assert f"up to {last - 1}." in tidecast(*by_time).stdout
     folders = lose_voters(lab, tmp_path / "lost")
@@ -94,6 +95,7 @@ def test_it_waits_for_a_stopped_voter_but_not_for_ever(away, tmp_path):
             archiver.reach(last)
             assert archiver.reports[-1]["gaps"] == gaps
         last = outrun(lab, last, set(VOTERS) - {stopped})
+    assert tidecast("inspect", archive).stdout.count("gap:") == 2
 
     # As if it had been killed as soon as it had stored the first backup.
     for file in [archive / "last-batch", *sorted(archive.glob("log-*"))[1:]]:

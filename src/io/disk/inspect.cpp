@@ -93,7 +93,11 @@ void inspect_archive(const fs::path& path, const Report& report) {
   StoredLog log(path);
   report("cluster", tidecast::to_string(log.cluster()));
   if (!log.last()) return report("log", "empty");
-  log.for_each_record(log.first(), [](const log::Record&) { return true; });
+  const auto report_gap = [&](Sequence first, const log::RecordHeader& next) {
+    report("gap", fmt::format("writes {} to {}", first.value, next.previous.value));
+    return true;
+  };
+  log.for_each_record(log.first(), [](const log::Record&) { return true; }, report_gap);
   report("log starts at", fmt::format("write {}", log.first().value));
   report("log ends at",
          fmt::format("write {} in epoch {}", log.last()->last().value, log.last()->epoch.value));

@@ -173,7 +173,7 @@ Seen roll_forward(const RestoreOptions& options, StoredLog& old, ClusterId backe
     const log::Record record = writes::cut_after(whole, until);
     pass_idle_epochs(point, record.header);
     point.advance(record);
-    if (applier.apply(record)) return true;
+    if (applier.apply(record)) return point.sequence < until;  // A gap may follow.
     const std::optional<Sequence> misfit = applier.take_misfit();
     if (misfit && is_unnamed)
       fail("write {} of {} does not fit the backup: is it of that cluster?", misfit->value, name);
