@@ -1,5 +1,10 @@
 #include "link/link.hpp"
 
+#include <linux/if_xdp.h>
+#include <sys/socket.h>
+
+#include <filesystem>
+
 #include "link/sending.hpp"
 #include "link/test_cable.hpp"
 
@@ -145,6 +150,44 @@ TEST_P(Traffic, OutlivesEitherEndGoingDown) {
     EXPECT_EQ(next_frame(*far), numbered_frame(kFrames)) << end;
     send_frame(*far, numbered_frame(kFrames));
     EXPECT_EQ(next_frame(*near), numbered_frame(kFrames)) << end;
+  }
+}
+
+// The word in which the kernel shows how many frames it has taken from an xdp link's send ring.
+std::uint32_t& shown_as_taken(const Link& link) {
+  xdp_mmap_offsets offsets{};
+  socklen_t size = sizeof offsets;
+  if (::getsockopt(link.fd(), SOL_XDP, XDP_MMAP_OFFSETS, &offsets, &size) != 0) fail_errno("no ring offsets");
+  const std::string socket = std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", link.fd()));
+  std::ifstream maps("/proc/self/maps");
+  for (std::string line; std::getline(maps, line);) {
+    if (!line.ends_with(socket) || line.find(fmt::format(" {:x} ", XDP_PGOFF_TX_RING)) == std::string::npos)
+      continue;
+    return *std::bit_cast<std::uint32_t*>(std::stoull(line, nullptr, 16) + offsets.tx.consumer);
+  }
+  fail("the send ring is not mapped");
+}
+
+using XdpTraffic = OnEachType;
+INSTANTIATE_TEST_SUITE_P(Links, XdpTraffic, testing::Values(Type::xdp), testing::PrintToStringParamName());
+
+// Linux 6.1 shows nothing as taken until it has sent a whole backlog. This makes any kernel look like that.
+TEST_P(XdpTraffic, QueuesBehindABacklogWhoseSlotsAreNotYetShownFree) {
+  constexpr std::size_t kFrames = 1000;
+  lay_cable();
+  const auto near = plug("near"), far = plug("far");
+  for (std::size_t round = 1; round <= 3; ++round) {
+    ip("link set near down");
+    const std::uint32_t sent_before = (round - 1) * kFrames - near->send_drops();
+    for (std::size_t number = 0; number < kFrames; ++number) queue_frame(*near, numbered_frame(number));
+    ip("link set near up");
+    for (int flushes = 0; flushes < 10; ++flushes) near->flush();
+    std::size_t late = 0;
+    for (Bytes frame; !(frame = far->receive()).empty(); ++late)
+      ASSERT_EQ(Buffer(frame.begin(), frame.end()), numbered_frame(late));
+    ASSERT_GT(late, 0);
+    ASSERT_EQ(sent_before + late + near->send_drops(), round * kFrames);
+    shown_as_taken(*near) = sent_before;
   }
 }
 

@@ -107,8 +107,10 @@ class XdpLink final : public Link {
   }
 
   void bind_socket(const Interface& interface, std::uint32_t ring_size) {
+    // Twice the size, because a kernel that stops a send early may hand back every chunk that it took before
+    // it shows that their slots are free.
     const xsk_socket_config config{.rx_size = ring_size,
-                                   .tx_size = kSendChunks,
+                                   .tx_size = 2 * kSendChunks,
                                    .libxdp_flags = XSK_LIBXDP_FLAGS__INHIBIT_PROG_LOAD,
                                    .bind_flags = XDP_COPY};
     xsk_socket* socket = nullptr;
