@@ -2,6 +2,8 @@
 
 #include <openssl/crypto.h>
 
+#include <limits>
+
 #include "base/error.hpp"
 #include "frame/header.hpp"
 
@@ -10,6 +12,8 @@
 
 namespace tidecast::frame {
 namespace {
+
+static_assert(std::numeric_limits<decltype(Header::body_size)>::max() <= Cipher::kMaxBytes);
 
 // The library's table of routines for this processor. The direct GCM calls keep no state in it.
 const IMB_MGR* routines() {
@@ -33,50 +37,98 @@ std::array<std::byte, 16> initial_vector(std::uint64_t nonce) {
   return vector;
 }
 
+// AES-256-GCM under one key.
+class Gcm {
+ public:
+  Gcm() = default;
+  explicit Gcm(Bytes key) { IMB_AES256_GCM_PRE(routines_, key.data(), &schedule_); }
+  Gcm(const Gcm&) = default;
+  Gcm& operator=(const Gcm&) = default;
+  ~Gcm() { OPENSSL_cleanse(&schedule_, sizeof schedule_); }
+
+  void seal(std::uint64_t nonce, Bytes clear, std::initializer_list<Bytes> parts, std::byte* out) const {
+    const auto vector = initial_vector(nonce);
+    gcm_context_data context;
+    IMB_AES256_GCM_INIT(routines_, &schedule_, &context, octets(vector.data()), octets(clear.data()),
+                        clear.size());
+    for (const Bytes part : parts) {
+      if (part.empty()) continue;
+      IMB_AES256_GCM_ENC_UPDATE(routines_, &schedule_, &context, octets(out), octets(part.data()),
+                                part.size());
+      out += part.size();
+    }
+    IMB_AES256_GCM_ENC_FINALIZE(routines_, &schedule_, &context, octets(out), kTagBytes);
+  }
+
+  bool open(std::uint64_t nonce, Bytes clear, Bytes sealed, std::byte* out) const {
+    if (sealed.size() < kTagBytes) return false;
+    const std::size_t size = sealed.size() - kTagBytes;
+    // The library would return without computing a tag.
+    require(out != nullptr || size == 0, "a body is opened into a buffer");
+    const auto vector = initial_vector(nonce);
+    gcm_context_data context;
+    std::array<std::byte, kTagBytes> tag{};
+    IMB_AES256_GCM_DEC(routines_, &schedule_, &context, octets(out), octets(sealed.data()), size,
+                       octets(vector.data()), octets(clear.data()), clear.size(), octets(tag.data()),
+                       tag.size());
+    return CRYPTO_memcmp(tag.data(), sealed.data() + size, tag.size()) == 0;
+  }
+
+ private:
+  gcm_key_data schedule_{};
+  const IMB_MGR* routines_ = routines();
+};
+
+std::int64_t run_of(std::uint64_t nonce) { return static_cast<std::int64_t>(nonce / Cipher::kNoncesPerKey); }
+
 }  // namespace
 
 struct Cipher::State {
-  gcm_key_data schedule;
-  const IMB_MGR* gcm = routines();
+  struct Key {
+    Gcm gcm;
+    std::int64_t run = -1;  // Below every run, until it has one.
+  };
 
-  ~State() { OPENSSL_cleanse(&schedule, sizeof schedule); }
+  ~State() { OPENSSL_cleanse(secret.data(), secret.size()); }
+
+  Key& newest_for(std::uint64_t nonce) { return newest[nonce >> 63]; }
+
+  // The secret encrypts nothing else, so its key stream serves as keys.
+  [[gnu::noinline]] Key key_for(std::uint64_t nonce) const {
+    static constexpr Secret kZeros{};
+    std::array<std::byte, sizeof(Secret) + kTagBytes> stream{};
+    Gcm(secret).seal(run_of(nonce), {}, {kZeros}, stream.data());
+    Key key{Gcm(Bytes(stream).first(sizeof(Secret))), run_of(nonce)};
+    OPENSSL_cleanse(stream.data(), stream.size());
+    return key;
+  }
+
+  Secret secret;
+  std::array<Key, 2> newest{};
 };
 
-Cipher::Cipher(const Secret& key) : state_(std::make_unique<State>()) {
-  IMB_AES256_GCM_PRE(state_->gcm, key.data(), &state_->schedule);
-}
+Cipher::Cipher(const Secret& secret) : state_(new State{secret}) {}
 
 Cipher::Cipher(Cipher&&) noexcept = default;
 Cipher& Cipher::operator=(Cipher&&) noexcept = default;
 Cipher::~Cipher() = default;
 
-void Cipher::seal(std::uint64_t nonce, Bytes clear, std::initializer_list<Bytes> parts,
-                  std::byte* out) const {
-  const auto vector = initial_vector(nonce);
-  gcm_context_data context;
-  IMB_AES256_GCM_INIT(state_->gcm, &state_->schedule, &context, octets(vector.data()), octets(clear.data()),
-                      clear.size());
-  for (const Bytes part : parts) {
-    if (part.empty()) continue;
-    IMB_AES256_GCM_ENC_UPDATE(state_->gcm, &state_->schedule, &context, octets(out), octets(part.data()),
-                              part.size());
-    out += part.size();
-  }
-  IMB_AES256_GCM_ENC_FINALIZE(state_->gcm, &state_->schedule, &context, octets(out), kTagBytes);
+void Cipher::seal(std::uint64_t nonce, Bytes clear, std::initializer_list<Bytes> parts, std::byte* out) {
+  State::Key& newest = state_->newest_for(nonce);
+  if (newest.run != run_of(nonce)) [[unlikely]]
+    newest = state_->key_for(nonce);
+  newest.gcm.seal(nonce, clear, parts, out);
 }
 
-bool Cipher::open(std::uint64_t nonce, Bytes clear, Bytes sealed, std::byte* out) const {
-  if (sealed.size() < kTagBytes) return false;
-  const std::size_t size = sealed.size() - kTagBytes;
-  // The library would return without computing a tag.
-  require(out != nullptr || size == 0, "a body is opened into a buffer");
-  const auto vector = initial_vector(nonce);
-  gcm_context_data context;
-  std::array<std::byte, kTagBytes> tag{};
-  IMB_AES256_GCM_DEC(state_->gcm, &state_->schedule, &context, octets(out), octets(sealed.data()), size,
-                     octets(vector.data()), octets(clear.data()), clear.size(), octets(tag.data()),
-                     tag.size());
-  return CRYPTO_memcmp(tag.data(), sealed.data() + size, tag.size()) == 0;
+bool Cipher::open(std::uint64_t nonce, Bytes clear, Bytes sealed, std::byte* out) {
+  State::Key& newest = state_->newest_for(nonce);
+  if (newest.run == run_of(nonce)) [[likely]]
+    return newest.gcm.open(nonce, clear, sealed, out);
+
+  const State::Key other = state_->key_for(nonce);
+  if (!other.gcm.open(nonce, clear, sealed, out)) return false;
+  if (other.run > newest.run) newest = other;
+  return true;
 }
 
 }  // namespace tidecast::frame

@@ -7,18 +7,27 @@
 
 namespace tidecast::frame {
 
-// AES-256-GCM under one key. A nonce must never be used twice with a key.
+// AES-256-GCM under keys that come from one secret. A nonce must never be used twice with a secret.
+//
+// Each run of kNoncesPerKey nonces has its own key, so no key seals more than RFC 8446 allows. Nonces may
+// come in any order. They cost least in two rising series, one with the top bit set, since each series keeps
+// its newest key. Any other key takes one fixed step to make, with no allocation or lock.
 class Cipher {
  public:
-  explicit Cipher(const Secret& key);
+  static constexpr std::uint64_t kNoncesPerKey = 1 << 20;
+  // What one nonce may seal, for a key to seal at most 2^38 bytes.
+  static constexpr std::size_t kMaxBytes = (std::uint64_t{1} << 38) / kNoncesPerKey;
+
+  explicit Cipher(const Secret& secret);
   Cipher(Cipher&&) noexcept;
   Cipher& operator=(Cipher&&) noexcept;
   ~Cipher();
 
   // Writes the encrypted parts, then a tag of kTagBytes, to `out`.
-  void seal(std::uint64_t nonce, Bytes clear, std::initializer_list<Bytes> parts, std::byte* out) const;
-  // `sealed` ends with its tag. False if it is not authentic, and then `out` holds rubbish.
-  [[nodiscard]] bool open(std::uint64_t nonce, Bytes clear, Bytes sealed, std::byte* out) const;
+  void seal(std::uint64_t nonce, Bytes clear, std::initializer_list<Bytes> parts, std::byte* out);
+  // `sealed` ends with its tag. False if it is not authentic, and then `out` holds rubbish and nothing
+  // else has changed.
+  [[nodiscard]] bool open(std::uint64_t nonce, Bytes clear, Bytes sealed, std::byte* out);
 
  private:
   struct State;

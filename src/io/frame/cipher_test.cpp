@@ -27,9 +27,14 @@ Buffer seal_with_openssl(const Secret& key, std::uint64_t nonce, Bytes clear, By
   return sealed;
 }
 
+// As docs/reference/frames.md gives it.
+Secret key_of_run(const Secret& secret, std::uint64_t nonce) {
+  return load<Secret>(seal_with_openssl(secret, nonce >> 20, {}, Secret{}).data());
+}
+
 TEST(CipherTest, AgreesWithOpenSslAtEverySizeAndSplit) {
   const Secret key{std::byte{1}, std::byte{2}};
-  const Cipher cipher(key);
+  Cipher cipher(key);
   Random random(1);
   Buffer noise(100'000);
   for (std::byte& byte : noise) byte = static_cast<std::byte>(random.next());
@@ -40,12 +45,27 @@ TEST(CipherTest, AgreesWithOpenSslAtEverySizeAndSplit) {
     const std::uint64_t nonce = random.next();
     Buffer sealed(size + kTagBytes);
     cipher.seal(nonce, clear, {body.first(cut), body.subspan(cut)}, sealed.data());
-    ASSERT_TRUE(sealed == seal_with_openssl(key, nonce, clear, body)) << size << " cut at " << cut;
+    ASSERT_TRUE(sealed == seal_with_openssl(key_of_run(key, nonce), nonce, clear, body))
+        << size << " cut at " << cut;
 
     Buffer opened(size);
     ASSERT_FALSE(cipher.open(nonce + 1, clear, sealed, opened.data()));
     ASSERT_TRUE(cipher.open(nonce, clear, sealed, opened.data()));
     ASSERT_EQ(to_text(opened), to_text(body));
+  }
+}
+
+TEST(CipherTest, AKeySealsOnlyItsOwnRunOfNonces) {
+  const Secret secret{std::byte{1}};
+  const Bytes body = to_bytes("body");
+  constexpr std::uint64_t kRun = 1 << 20;
+  Cipher cipher(secret);
+  for (const std::uint64_t nonce : {kRun - 1, kRun, kUnicastBit + kRun, 2 * kRun - 1, 2 * kRun}) {
+    Buffer sealed(body.size() + kTagBytes);
+    cipher.seal(nonce, {}, {body}, sealed.data());
+    EXPECT_NE(sealed, seal_with_openssl(secret, nonce, {}, body)) << nonce;
+    EXPECT_EQ(sealed == seal_with_openssl(key_of_run(secret, kRun), nonce, {}, body), nonce / kRun == 1)
+        << nonce;
   }
 }
 

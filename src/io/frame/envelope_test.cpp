@@ -167,6 +167,30 @@ TEST_F(EnvelopeTest, OpensReorderedFramesOnceEach) {
   EXPECT_EQ(receiver.rejections().replayed, frames.size());
 }
 
+TEST_F(EnvelopeTest, OpensFramesOnceEachInAnyOrderWhileTheirKeyChangesAndCountersAreDamaged) {
+  constexpr std::size_t kEachWay = 100;
+  ASSERT_TRUE(receiver.open(sender.frame()));
+  Buffer lost(sizeof(Header) + kTagBytes);
+  for (std::size_t serial = 1; serial < 2 * Cipher::kNoncesPerKey / kSides - kEachWay; ++serial)
+    sender.seal(kEveryone, Kind::heartbeat, {}, {}, lost);
+  std::vector<Buffer> frames(4 * kEachWay);
+  for (std::size_t i = 0; i < frames.size(); ++i) frames[i] = sender.frame(i % 2 == 0 ? kEveryone : 1);
+
+  Random random(1);
+  while (!frames.empty()) {
+    std::swap(frames[random.below(frames.size())], frames.back());
+    Buffer damaged = frames.back();
+    store_at(&damaged[offsetof(Header, counter)], random.next());
+    ASSERT_FALSE(receiver.open(damaged));
+    ASSERT_EQ(to_text(receiver.open(frames.back()).value().body), "headtail");
+    ASSERT_FALSE(receiver.open(frames.back()));
+    frames.pop_back();
+  }
+  EXPECT_EQ(receiver.rejections().unauthentic, 4 * kEachWay);
+  EXPECT_EQ(receiver.rejections().replayed, 4 * kEachWay);
+  EXPECT_TRUE(Node(2, 120).open(sender.frame())) << "a node that starts late";
+}
+
 TEST_F(EnvelopeTest, NeighbouringStepsOfARotationUnderstandEachOther) {
   const std::vector<Keyring> steps{{{kOldKey}}, {{kOldKey, kNewKey}}, {{kNewKey, kOldKey}}, {{kNewKey}}};
   for (std::size_t step = 1; step < steps.size(); ++step) {

@@ -48,6 +48,7 @@ struct MessageHeader {
   std::uint32_t size = 0;  // Of the body, without its tag.
 };
 constexpr std::size_t kMaxMessageBytes = 256 * 1024;
+static_assert(kMaxMessageBytes <= frame::Cipher::kMaxBytes);
 
 // All that a fetcher ever sends. Its fixed size bounds what a stranger can make a donor hold.
 struct Approach {
