@@ -19,13 +19,13 @@ A password that has just been found wrong is no guess, so the last eight neither
 Someone who really guesses, from the same host and on over ten connections, still made the libraries hang up and lose their places. Now a login that outlasts its try stays open, one for each node, and a later try takes it
 once it is answered. So a library gets in however long the line is, and gives up on a frozen node as soon as before.
 
-**What remains, and why no fix exists.** The login still waits 0.1 s for each of the guesser's connections, so a call can time out before a later one gets in. Until its password is checked, the honest connection differs from the guesser's in nothing: it has the
-same host and user. A node that checks a right password sooner than a wrong one tells the guesser which it has sent, by not answering at once, and so checks guesses at any rate.
+That still left the login waiting 0.1 s for each of the guesser's connections. Now a password of 48 lower-case hex digits, which is what `configure` and the guide generate, is checked and answered at once, whether right or wrong.
+No rate of guessing finds 192 random bits. A password of any other form still waits, which `security.md` states: a node that checked a right one sooner than a wrong one would let it be guessed at any rate.
 
 ## Test
 
 `BusyUser.RetriesOfAnOldPasswordHoldUpNoLogin`, `Cluster.ALoginThatOutlastsItsTryKeepsItsPlace` and `test_a_client_gets_in_while_its_password_is_being_guessed`, which raises `Unavailable` without the fix.
-`AGuesserOnItsHostHoldsUpNoLogin` is expected to fail, for what remains.
+`AGuesserOnItsHostHoldsUpNoLoginWithAGeneratedPassword` and `WrongPasswordsOfTheGeneratedFormAreRefusedAndHoldUpNoLogin` fail without the last step, and `APasswordThatMayBeTheDigestOfAWordWaitsItsTurn` guards its edge.
 
 ## Cost
 
@@ -34,3 +34,8 @@ One more SHA-256 for each login. A client may keep one more connection to each n
 ## Tries and wrong guesses
 
 The first fix's test used a client that waits for 20 s, and so missed that the libraries do not. Having them wait longer would also make them wait longer for a frozen node, whose kernel accepts connections.
+
+Release 0.6.0 argued that no fix exists, since the honest connection differs from the guesser's only in its password. That assumed that every password can be guessed.
+
+The next design let any 32 or more hex digits through, and delayed only their refusal. But 32, 40 and 64 digits are the lengths of common digests, and the digest of a word is as weak as the word.
+And a late refusal hides nothing once success is prompt, while it would hold up other logins, and let a guesser hang up before its failure was logged.

@@ -17,10 +17,12 @@ constexpr const char* kRedisVersion = "6.0.0";
 bool Session::log_in(std::string_view user, std::string_view password) {
   const auto& passwords = context_.credentials->passwords;
   if (!passwords) fail("ERR AUTH called without any password configured: this node has no passwords_file");
-  if (!login_) login_.emplace(context_.services.guesses, peer_, user, password);
-  if (!login_->is_due(context_.now) || !context_.services.audit.has_room(context_.now)) return false;
+  if (!login_ && !Guesses::is_generated(password))
+    login_.emplace(context_.services.guesses, peer_, user, password);
+  if ((login_ && !login_->is_due(context_.now)) || !context_.services.audit.has_room(context_.now))
+    return false;
   const Role role = passwords->check(user, password);
-  if (role == Role::none) login_->on_failure(context_.now);
+  if (login_ && role == Role::none) login_->on_failure(context_.now);
   login_.reset();
   if (role == Role::none) {
     ++context_.services.backend.client_counters.auth_failures;

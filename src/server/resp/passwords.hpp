@@ -14,6 +14,9 @@ namespace tidecast::resp {
 // Each role may do all that those before it may.
 enum class Role { none, read, write, admin };
 
+// A generated password is this many random bytes, in lower-case hex.
+constexpr std::size_t kGeneratedPasswordBytes = 24;
+
 // The users of a passwords file. docs/guide/security.md gives its format.
 class Passwords {
  public:

@@ -7,7 +7,6 @@
 
 #include <fstream>
 
-#include "base/test_open_bug.hpp"
 #include "resp/passwords.hpp"
 #include "resp/test_server.hpp"
 
@@ -85,24 +84,40 @@ TEST_F(Security, ASlowedLoginIsAnsweredThoughItsClientHasSentAllItWill) {
 
 class BusyUser : public Security {
  protected:
-  // Whether the right password gets in soon, behind 100 other logins of its user.
-  bool overtakes(const std::function<std::string(int)>& password) {
-    write_passwords("desk write right\n");
+  // Whether the right password gets in within `wait`, behind 100 other logins of its user.
+  bool overtakes(const std::string& right, const std::function<std::string(int)>& password,
+                 Duration wait = 4s) {
+    write_passwords("desk write " + right + "\n");
     std::vector<TestClient> others;
     for (int other = 0; other < 100; ++other)
       others.emplace_back(connect()).send("AUTH desk " + password(other) + "\n");
     const TestClient honest = connect();
-    honest.send("AUTH desk right\n");
-    return await_events(honest.fd(), POLLIN, 4s) != 0 && honest.line() == "+OK";
+    honest.send("AUTH desk " + right + "\n");
+    return await_events(honest.fd(), POLLIN, wait) != 0 && honest.line() == "+OK";
   }
+
+  const std::string generated = "6f1c09d7b24e83a5f0d19c7e42b86a3d5e07c1f98b2a64d3";
 };
 
 TEST_F(BusyUser, RetriesOfAnOldPasswordHoldUpNoLogin) {
-  EXPECT_TRUE(overtakes([](int) { return "old"; }));
+  EXPECT_TRUE(overtakes("right", [](int) { return "old"; }));
 }
 
-TEST_F(BusyUser, AGuesserOnItsHostHoldsUpNoLogin) {
-  expect_open_bug("K135", [&] { EXPECT_TRUE(overtakes([](int guess) { return std::to_string(guess); })); });
+TEST_F(BusyUser, AGuesserOnItsHostHoldsUpNoLoginWithAGeneratedPassword) {
+  EXPECT_TRUE(overtakes(generated, [](int guess) { return std::to_string(guess); }));
+}
+
+TEST_F(BusyUser, WrongPasswordsOfTheGeneratedFormAreRefusedAndHoldUpNoLogin) {
+  EXPECT_TRUE(overtakes("right", [](int guess) { return fmt::format("{:048x}", guess); }));
+  const TestClient client = connect();
+  for (int i = 0; i < 5; ++i)
+    EXPECT_THAT(client.ask("AUTH desk " + generated + "\n"), StartsWith("-WRONGPASS"));
+  EXPECT_EQ(client.line(), "<closed>");
+}
+
+TEST_F(BusyUser, APasswordThatMayBeTheDigestOfAWordWaitsItsTurn) {
+  EXPECT_FALSE(
+      overtakes(generated.substr(0, 32), [](int guess) { return fmt::format("{:032x}", guess); }, 300ms));
 }
 
 // A node's log, whose reader is slow or has stopped.
