@@ -18,7 +18,7 @@ from tidecast import Client, Status, Write, encode_int64, int64_at
 def connect(server: str, name: str) -> Client:
     password_file = os.environ.get("TIDECAST_PASSWORD_FILE")
     return Client([server], name=name, patience=10, user=os.environ.get("TIDECAST_USER", "default"),
-                  password=Path(password_file).read_text().partition("\n")[0] if password_file else None,
+                  password=Path(password_file).read_text("utf-8-sig").split()[0] if password_file else None,
                   tls_ca=os.environ.get("TIDECAST_TLS_CA"))
 
 

@@ -18,8 +18,9 @@ tidecast::ClientOptions options_for(const std::string& server, const std::string
   if (const char* authority = std::getenv("TIDECAST_TLS_CA")) options.tls_ca = authority;
   if (const char* path = std::getenv("TIDECAST_PASSWORD_FILE")) {
     std::ifstream file(path);
-    if (!std::getline(file, options.password))
+    if (!(file >> options.password))
       throw std::runtime_error(std::string("cannot read a password from ") + path);
+    if (options.password.starts_with("\xef\xbb\xbf")) options.password.erase(0, 3);  // A byte-order mark.
   }
   options.patience = std::chrono::milliseconds(100);
   return options;

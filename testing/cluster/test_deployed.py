@@ -71,6 +71,7 @@ def test_one_command_configures_a_cluster_and_check_finds_what_is_wrong(deploy):
     ("10.0.0.1\n10.0.0.2\n", "lists 2 hosts"),
     ("10.0.0.1\n\n10.0.0.1:7400\n", "hosts:3: 10.0.0.1:7400 is listed twice"),
     ("10.0.0.1 eth1 eth2\n", "hosts:1: expected"),
+    ("10.0.0.1 eth1\u00a0\n", "hosts:1: the line has U+00A0"),
     ("".join(f"10.0.0.{n}\r\n" for n in range(1, 6)), "give --interface"),
 ])
 def test_a_bad_list_of_hosts_is_refused(tmp_path, hosts, complaint):

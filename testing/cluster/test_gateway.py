@@ -98,8 +98,10 @@ def test_a_read_leaves_its_only_replica_for_the_voters(lab, reads, spawn, fault)
 def test_the_examples_log_in_to_a_deployed_cluster(cpp, tmp_path):  # noqa: F811
     with Deployed() as cluster:
         cluster.deploy(settings=STEADY)
+        from_windows = tmp_path / "password"
+        from_windows.write_text((cluster.site / "writer.password").read_text(), "utf-8-sig", newline="\r\n")
         login = {**os.environ, "PYTHONPATH": ENVIRONMENT["PYTHONPATH"], "TIDECAST_USER": "writer",
-                 "TIDECAST_PASSWORD_FILE": str(cluster.site / "writer.password"),
+                 "TIDECAST_PASSWORD_FILE": str(from_windows),
                  "TIDECAST_TLS_CA": str(cluster.site / "ca.pem")}
         server, primary = f"{cluster.ip(5)}:7400", cluster.client(0, "writer")
         number = primary.call("WRITE", "PUTINT", "limit:7", 10, "PUTINT", "exposure:7", 0)

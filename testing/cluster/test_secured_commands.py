@@ -75,6 +75,24 @@ def test_the_environment_stands_in_for_the_options(lab, login, tmp_path):
     tidecast("bench", "--dir", lab.dir, *LOAD, "--event", "export", env=environment)
 
 
+def test_files_of_secrets_may_be_saved_as_windows_tools_save_them(start_lab, files, tmp_path):  # noqa: F811
+    password = tmp_path / "password"
+    password.write_text(f"\n {SECRETS['ops']} \n")
+    for file in (password, *files.values()):
+        file.write_text(file.read_text(), "utf-8-sig", newline="\r\n")
+    lab = start_lab(4, settings={**STEADY, **{f"clients.{name}": files[name] for name in files}})
+
+    def export():
+        return tidecast("export", "-", "--server", lab.address(0), "--tls-ca", files["tls_certificate"],
+                        "--user", "ops", "--password-file", password, check=False)
+
+    assert export().returncode == 0
+    for ending, encoding, cause in (("", "utf-16", "save the file as UTF-8"), ("\u00a0", "utf-8", "U+00A0")):
+        password.write_text(SECRETS["ops"] + ending, encoding)
+        result = export()
+        assert result.returncode != 0 and cause in result.stderr and SECRETS["ops"] not in result.stderr
+
+
 def test_a_history_is_recorded(login, tmp_path):
     tidecast("torture", "record", "--seconds", 1, "--writes", 1000, "--out", tmp_path / "history",
              *login("desk", VOTERS))

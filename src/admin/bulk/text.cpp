@@ -7,43 +7,14 @@
 
 #include <algorithm>
 #include <array>
-#include <bit>
 #include <cstring>
 
 #include "base/bytes.hpp"
 #include "base/error.hpp"
+#include "base/text.hpp"
 #include "base/text_number.hpp"
 
 namespace tidecast::bulk {
-namespace {
-
-// White_Space, Default_Ignorable_Code_Point, Cc and Cf in Unicode 15, and the blank Braille cell. ICU would
-// add 30 MB to what every node locks in memory.
-constexpr std::pair<char32_t, char32_t> kUnseen[] = {
-    {0x0, 0x20},        {0x7f, 0xa0},       {0xad, 0xad},       {0x34f, 0x34f},     {0x600, 0x605},
-    {0x61c, 0x61c},     {0x6dd, 0x6dd},     {0x70f, 0x70f},     {0x890, 0x891},     {0x8e2, 0x8e2},
-    {0x115f, 0x1160},   {0x1680, 0x1680},   {0x17b4, 0x17b5},   {0x180b, 0x180f},   {0x2000, 0x200f},
-    {0x2028, 0x202f},   {0x205f, 0x206f},   {0x2800, 0x2800},   {0x3000, 0x3000},   {0x3164, 0x3164},
-    {0xfe00, 0xfe0f},   {0xfeff, 0xfeff},   {0xffa0, 0xffa0},   {0xfff0, 0xfffb},   {0x110bd, 0x110bd},
-    {0x110cd, 0x110cd}, {0x13430, 0x1343f}, {0x1bca0, 0x1bca3}, {0x1d173, 0x1d17a}, {0xe0000, 0xe0fff}};
-
-bool is_unseen(char32_t character) {
-  const auto* range =
-      std::ranges::find_if(kUnseen, [&](const auto& each) { return character <= each.second; });
-  return range != std::end(kUnseen) && range->first <= character;
-}
-
-bool continues_character(char byte) { return (byte & 0xc0) == 0x80; }
-
-char32_t take_character(std::string_view& text) {
-  const auto lead = static_cast<unsigned char>(text.front());
-  char32_t character = lead & (0x7f >> std::countl_one(lead));
-  for (text.remove_prefix(1); !text.empty() && continues_character(text.front()); text.remove_prefix(1))
-    character = character << 6 | (text.front() & 0x3f);
-  return character;
-}
-
-}  // namespace
 
 bool is_blank(std::string_view text) {
   while (!text.empty()) {

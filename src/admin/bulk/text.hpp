@@ -9,8 +9,7 @@ namespace tidecast::bulk {
 
 // UTF-8 with no ASCII control characters, so it fits on one line.
 bool is_printable(std::string_view bytes);
-// These three take UTF-8. Unseen characters are Unicode's spaces, controls, format characters and others that
-// it says to draw as nothing.
+// These three take UTF-8, and look for the characters of is_unseen().
 bool is_blank(std::string_view text);
 // The unseen character that the text starts or ends with, apart from plain spaces.
 std::optional<char32_t> unseen_edge(std::string_view text);

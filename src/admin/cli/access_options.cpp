@@ -1,6 +1,9 @@
 #include "cli/access_options.hpp"
 
 #include <fstream>
+#include <sstream>
+
+#include "base/text.hpp"
 
 namespace tidecast::cli {
 namespace {
@@ -9,9 +12,16 @@ namespace {
 std::string read_password(const std::string& path) {
   std::ifstream file(path);
   if (!file) fail_errno("cannot read {}", path);
-  std::string password;
-  if (!(file >> password)) fail("{} holds no password", path);
-  return password;
+  for (std::string line, password; std::getline(file, line);) {
+    if (!(std::istringstream(std::string(without_byte_order_mark(line))) >> password)) continue;
+    try {
+      require_visible(password);
+    } catch (const Error& error) {
+      fail("{}: {}", path, error.what());
+    }
+    return password;
+  }
+  fail("{} holds no password", path);
 }
 
 }  // namespace

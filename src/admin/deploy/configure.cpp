@@ -14,6 +14,7 @@
 #include "base/error.hpp"
 #include "base/random.hpp"
 #include "base/say.hpp"
+#include "base/text.hpp"
 #include "config/config.hpp"
 #include "config/section.hpp"
 #include "deploy/authority.hpp"
@@ -42,7 +43,8 @@ void write_file(const fs::path& file, std::string_view text) {
 }
 
 std::string random_hex() {
-  return fmt::format("{:02x}", fmt::join(unpredictable<std::array<std::uint8_t, 24>>(), ""));
+  return fmt::format("{:02x}",
+                     fmt::join(unpredictable<std::array<std::uint8_t, resp::kGeneratedPasswordBytes>>(), ""));
 }
 
 // Returns its line for the passwords file.
@@ -102,7 +104,7 @@ std::string settle_prefix(const fs::path& folder, const std::string& cluster) {
   }
   std::string prefix;
   if (!fs::exists(file)) return prefix;
-  std::istringstream(read_file(file)) >> prefix;
+  std::istringstream(std::string(without_byte_order_mark(read_file(file)))) >> prefix;
   if (!is_cluster_prefix(prefix))
     fail("{} is damaged: give --cluster with the id that `tidecast status` shows", file.string());
   return prefix;

@@ -39,6 +39,7 @@ std::vector<Host> read_hosts(const std::filesystem::path& file) {
     std::string address;
     if (!(words >> address)) continue;
     try {
+      require_visible(words.view());
       if (node == kMaxNodes) fail("a cluster has at most {} nodes", kMaxNodes);
       if (address != "-" || node < kVoters) {
         const Host host = read_host(node, address, words);

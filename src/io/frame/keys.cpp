@@ -68,12 +68,16 @@ Keyring Keyring::load(const std::filesystem::path& file) {
   for (int number = 1; std::getline(lines, line); ++number) {
     const std::string_view hex = without_comment_and_blanks(without_byte_order_mark(line));
     if (hex.empty()) continue;
-    const std::optional<Secret> key = parse_key(hex);
-    if (!key) fail("{}:{}: a key is 64 hex digits, as `tidecast keygen` writes", file.string(), number);
-    if (ring.find(key_id(*key)) != nullptr)
-      fail("{}:{}: this key has the same id as an earlier one: remove it, or make another", file.string(),
-           number);
-    ring.keys.push_back(*key);
+    try {
+      require_visible(hex);
+      const std::optional<Secret> key = parse_key(hex);
+      if (!key) fail("a key is 64 hex digits, as `tidecast keygen` writes");
+      if (ring.find(key_id(*key)) != nullptr)
+        fail("this key has the same id as an earlier one: remove it, or make another");
+      ring.keys.push_back(*key);
+    } catch (const Error& error) {
+      fail("{}:{}: {}", file.string(), number, error.what());
+    }
   }
   if (ring.keys.empty()) fail("{} holds no key: make one with `tidecast keygen`", file.string());
   return ring;

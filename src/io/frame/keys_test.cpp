@@ -65,6 +65,8 @@ TEST_F(KeyFileTest, NamesABadLineWithoutShowingIt) {
     write("\n" + line);
     EXPECT_THAT(refusal(), AllOf(HasSubstr(":2: a key is 64 hex digits"), Not(HasSubstr("aaaa"))));
   }
+  write(most + "a\u200b");
+  EXPECT_THAT(refusal(), AllOf(HasSubstr(":1: the line has U+200B"), Not(HasSubstr("aaaa"))));
 }
 
 TEST_F(KeyFileTest, RefusesAFileThatIsMissingEmptyAmbiguousOrExposed) {

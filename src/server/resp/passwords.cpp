@@ -68,6 +68,7 @@ void require_private(const std::filesystem::path& file) {
 
 Passwords::Hash Passwords::Hash::parse(const std::string& word) {
   constexpr std::string_view kHashed = "sha256:";
+  require_visible(word);
   // Each is what a template makes of an empty variable.
   if (is_limit(word) || word == R"("")" || word == "''")
     fail("the password is missing: expected USER ROLE PASSWORD before any prefix");
@@ -137,8 +138,9 @@ Passwords::BadLines Passwords::read(const std::filesystem::path& file) {
 void Passwords::add_user(const std::string& name, std::istringstream& line, std::optional<Hash>& hash) {
   std::string role;
   std::string password;
-  if (!(line >> role >> password)) fail("expected three words: USER ROLE PASSWORD");
-  hash = Hash::parse(password);
+  if (line >> role >> password) hash = Hash::parse(password);
+  require_visible(line.view());
+  if (!hash) fail("expected three words: USER ROLE PASSWORD");
   if (name.size() > kMaxUserBytes) fail("a user's name is at most {} bytes", kMaxUserBytes);
   User user{parse_role(role)};
   for (std::string word; line >> word;) add_limit(word, user.role, user.scope);

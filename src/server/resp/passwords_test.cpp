@@ -48,6 +48,30 @@ TEST_F(PasswordsFile, WhatATemplateMakesOfAnEmptyVariableIsRefused) {
   EXPECT_EQ(passwords.check("b", "read=x"), Role::read);
 }
 
+TEST_F(PasswordsFile, WhatOnlyLooksLikeASpaceIsRefusedWhereverItStands) {
+  // The last two are a no-break space and a soft hyphen as Windows-1252 saves them.
+  for (const std::string odd : {"\u00a0", "\u2003", "\u200b", "\u202f", "\u2060", "\u3000", "\u3164",
+                                "\ufeff", "\U000e0020", "\x1f", "\xa0", "\xad"}) {
+    for (const std::string& line : {"desk write secret" + odd + "write=k",
+                                    "desk write " + hash_password("s", "secret") + odd + "write=k",
+                                    "desk write secret write=k" + odd + "read=j",
+                                    "desk" + odd + "write secret", "desk admin secret" + odd}) {
+      EXPECT_THAT([&] { const Passwords passwords(holding("ops admin a\n" + line + "\n")); },
+                  ThrowsMessage<Error>(testing::AllOf(HasSubstr("passwords:2: the line has U+"),
+                                                      testing::Not(HasSubstr("secret")))))
+          << line;
+    }
+  }
+}
+
+TEST_F(PasswordsFile, TabsLettersOfAnyScriptAndOddSpacesInCommentsAreTaken) {
+  const Passwords passwords(
+      holding("#\u00a0Users\r\na\twrite\tvoil\u00e0\twrite=\u53e3:\r\nb read caf\xe9\n"));
+  EXPECT_EQ(passwords.check("a", "voil\u00e0"), Role::write);
+  EXPECT_THAT(passwords.scope_of("a").writable, testing::ElementsAre("\u53e3:"));
+  EXPECT_EQ(passwords.check("b", "caf\xe9"), Role::read);
+}
+
 TEST_F(PasswordsFile, APrefixThatLostItsVariableGrantsNoOtherAccount) {
   const Passwords passwords(holding("branch read pw read=account:\n"));  // From read=account:$ID.
   expect_open_bug("K37", [&] { EXPECT_THROW(passwords.scope_of("branch").check_read("account:8"), Error); });
