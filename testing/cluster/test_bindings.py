@@ -4,9 +4,7 @@ import shutil
 import sys
 from pathlib import Path
 
-import pytest
-
-from harness import TIDECAST, open_bug, run
+from harness import TIDECAST, run
 
 ROOT = Path(__file__).parents[2]
 JNA = "/usr/share/java/jna.jar"
@@ -63,10 +61,9 @@ def test_c_results_outlive_their_threads(lab, tmp_path):
     assert result.stdout == keys.upper() + "\n"
 
 
-@pytest.mark.parametrize("most", [250, pytest.param(10, marks=open_bug("K168"))])
-def test_an_ended_thread_leaves_little_memory_behind(lab, tmp_path, most):
+def test_an_ended_thread_leaves_little_memory_behind(lab, tmp_path):
     lab.converge(lab.client().call("PUTINT", "k", 7))
-    assert int(run(*build_c(tmp_path, "thread_memory"), lab.address(5), env=WITH_LIBRARY).stdout) <= most
+    assert int(run(*build_c(tmp_path, "thread_memory"), lab.address(5), env=WITH_LIBRARY).stdout) <= 10
 
 
 def test_c_calls_may_come_during_exit(lab, tmp_path):
