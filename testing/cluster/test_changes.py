@@ -4,7 +4,9 @@ import json
 import os
 import re
 import time
+from contextlib import suppress
 from datetime import datetime, timedelta, timezone
+from pathlib import Path
 
 from cluster import SMALL_LOG, STEADY, VOTERS
 from harness import eventually, tidecast
@@ -178,3 +180,27 @@ def test_a_write_that_only_the_dead_primary_knew_to_be_acknowledged_is_shown(sta
         return done.returncode == 0 and done.stdout
 
     assert json.loads(eventually(printed).splitlines()[-1])["seq"] == last
+
+
+def test_the_log_holds_a_write_that_the_primary_has_answered_and_not_yet_applied(start_lab):
+    lab = start_lab(4, settings={"timers.election": "5s"})
+    primary, client = lab.primary(), lab.client()
+    # So that a request overtakes the node's thread. It does by itself too, but less often.
+    for thread in Path(f"/proc/{lab.node(primary)['pid']}/task").iterdir():
+        with suppress(OSError):
+            os.sched_setaffinity(int(thread.name), {min(os.sched_getaffinity(0))})
+            if (thread / "comm").read_text() == "clients\n":
+                os.sched_setscheduler(int(thread.name), os.SCHED_FIFO, os.sched_param(1))
+    writers = [lab.client() for _ in range(50)]
+    for turn in range(5):
+        first = client.call("PUT", "first", 1)
+        lab.run("fault", "--to", primary, "--drop", 1)
+        for writer in writers:
+            writer.send("PUT", "large", os.urandom(65_000))
+        eventually(lambda: lab.info(primary)["unacknowledged_bytes"] > 3_000_000)
+        client.send("PUT", last := b"last of turn %d" % turn, 1)
+        client.send("LOG", first)
+        time.sleep(0.1)  # For the voters' syncs, so that one confirmation acknowledges it all.
+        lab.run("heal")
+        assert all(writer.receive() > first for writer in (*writers, client))
+        assert b"".join(iter(client.receive, "OK")).count(last) == 1
