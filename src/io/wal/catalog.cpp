@@ -168,9 +168,13 @@ std::optional<Catalog::Place> Catalog::find_untidy() const {
 
 void Catalog::note_tidied(const Segment& segment) {
   const std::lock_guard lock(mutex_);
-  for (Place& place : places_) {
-    if (place.segment.number == segment.number) place.segment = segment;
-  }
+  const auto update = [&](Segment& known) {
+    if (known.number == segment.number) known = segment;
+  };
+  for (Place& place : places_) update(place.segment);
+  // restart() may have moved it meanwhile.
+  for (Place& place : retained_) update(place.segment);
+  std::ranges::for_each(abandoned_, update);
 }
 
 std::vector<Position> Catalog::split(Position from, Position to) const {
