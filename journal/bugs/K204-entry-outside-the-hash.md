@@ -26,15 +26,21 @@ A snapshot also fails if the hash changes while the position does not, or if a p
 
 Two things remain. Old bytes pass once in four billion times, as any damage does, and K191's fix is still there for that. And local readers have no shadow, so they are served from old pages until a write meets those or the scrub does, within a minute. One attempt to give them the shadow failed, as told below. That is no proof that none can succeed.
 
+The packaged unit keeps such pages out instead. It makes `/run/tidecast/table` immutable once the node has started, so that not even root can open it for writing, and clears the flag before a stop and after a crash.
+So the bug remains for a node that is run otherwise or has its table elsewhere, and for a program that opened the file for writing while the flag was clear.
+
 ## Test
 
 `test_old_pages_in_the_primarys_table_decide_no_write` and `test_a_backup_of_old_pages_fails_or_can_be_restored` failed before the fix, in all four cases. `OldPages` in `shadow_test.cpp` puts back random pages and cache lines. `Directed.ACopyOfATableWithAnEntryOutsideItsHashDoesNotEnd` was marked as expected to fail for a primary, and now covers a standby too.
 
-`test_no_read_through_a_nodes_port_is_served_from_old_pages` failed on a primary and on a replica before those reads had the shadow. `test_no_local_read_is_served_from_old_pages` is expected to fail.
+`test_no_read_through_a_nodes_port_is_served_from_old_pages` failed on a primary and on a replica before those reads had the shadow. `test_no_local_read_is_served_from_old_pages` runs without the unit, and is expected to fail.
+`test_the_unit_keeps_a_table_from_other_writers_only_while_its_node_runs` runs the unit's commands around a node, and fails without them.
 
 ## Cost
 
 A node takes 2.6% of `memory` more. Each change touches one more cache line, and a new or removed key two. So does each key of a read through the port. A start with a kept table reads its index and the head of each entry.
+
+The unit needs a tmpfs that has the flag, as that of Linux 6.1 does, and a root that may set it. A node that gets `SIGTERM` other than from `systemctl stop` or `restart` reloads its table, since the flag is then cleared after it has noted the file's time.
 
 As first built, the most writes a second fell from about 1.15 to 0.75 million. A run's word was not prefetched, and the writer made the reader's check of a missing key as well as its own. Both were then mended.
 
@@ -45,3 +51,19 @@ As first built, the most writes a second fell from about 1.15 to 0.75 million. A
 Two other ways for local readers were not built. A shadow in a second file would come back with a copy of the folder. A chain of version numbers from each page up to the header would always show old pages, but every read would walk it while every write changes it, and the file would outgrow its promised size.
 
 These were weighed and not built either. A sum over a whole scan would guard snapshots and no decision, and needs the terms of the entries that change meanwhile. Holding each answer until a standby's hash has agreed would catch a patch, and not a guard that passes wrongly. A shadow inside the file would come back with the pages.
+
+### The immutable flag
+
+Three ways to set it ran on an emulated Debian 12 machine, with Linux 6.1.0-50, systemd 252 and the packaged tmpfs. A replica ran under the unit, beside five voters.
+In each, the node went on writing through its mapping while the file was immutable. For the first and the last, root's `dd`, `truncate` and `rm` were tried, and all were refused.
+
+| Who sets and clears it | Clean restart | Crash, then `rm` | Also |
+|---|---|---|---|
+| [The node](../../experiments/immutable-table.patch), with `CAP_LINUX_IMMUTABLE` | Reloaded | Refused | Without that capability it did not start, and a lab or a container usually lacks it. After a crash, a program without the patch did not start either. |
+| The unit, after the start and after the stop | Reloaded | Worked | |
+| The unit, which clears it before a stop too, and only if it is set | Kept its table | Worked | It also came back after a crash and after the watchdog, kept its table through a start with a bad setting, and ran with a table elsewhere. |
+
+The last was taken. The first two reloaded because a change of flags changes the file's `ctime`, by which a start tells that a kept table is untouched. A probe of the flag alone had missed that.
+The node could have mended it by clearing the flag earlier, but it cannot clear one after its own crash, nor run everywhere without a fallback.
+
+`systemctl reload` runs `serve --check`, which opened the table for writing. It now only reads a running node's.

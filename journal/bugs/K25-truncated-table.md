@@ -19,7 +19,10 @@ The node empties the file, header first, and gives it its size back. It then fin
 
 The kernel ends a process whose thread faults with `SIGBUS` blocked, whatever its handler, and many servers block every signal in their workers. So a thread's first read unblocks it.
 
-A thread that blocks it again after that still dies, and no fix keeps the promises. A read promises to make no system call, so it must touch the mapping, and can neither see nor change its signal mask, which only the kernel holds. So the touch must not fault, and the file must be one that cannot shrink. Only a file without a name can be made so, and a table needs its name to be opened by other users and to outlast a clean stop.
+A thread that blocks it again after that still dies. A read promises to make no system call, so it must touch the mapping, and can neither see nor change its signal mask, which only the kernel holds. So the touch must not fault, and the file must be one that cannot shrink. Only a file without a name can be sealed so, and a table needs its name to be opened by other users and to outlast a clean stop.
+
+Root can also make a named file immutable, and the packaged unit [does so](K204-entry-outside-the-hash.md#the-immutable-flag) while its node runs. An immutable file cannot be removed either, so a stopped node's table goes without the flag.
+The bug remains for that table, and for a node that runs without the unit.
 
 ## Test
 

@@ -73,7 +73,7 @@ class Segment(ExitStack):
         super().__init__()
         self.root, self.link, self.program = root, link, root / "usr/bin/tidecast"
         self.folder = Path(self.enter_context(tempfile.TemporaryDirectory(dir=root.parent)))
-        self.processes, self.ports = {}, {}
+        self.processes, self.ports, self.tables = {}, {}, {}
 
     def spawn(self, command, **options):
         process = self.enter_context(subprocess.Popen(command, cwd="/", **options))
@@ -108,7 +108,8 @@ class Segment(ExitStack):
         for old, new in {"#node = 0": f"node = {node}\nlink = '{self.link}'\n{timers}\n"
                                       f"catchup.listen = '127.0.0.1:{7500 + node}'",
                          '#interface = "eth1"': f"interface = 'nic{node}'",
-                         "/var/lib/tidecast/data": f"data{node}", "/run/tidecast/table": f"table{node}",
+                         "/var/lib/tidecast/data": f"data{node}",
+                         "/run/tidecast/table": str(self.tables.get(node, f"table{node}")),
                          "/var/lib/tidecast/cluster": f"cluster{node}",
                          '"tidecast-readers"': '"nogroup"', '"1GiB"': '"8MiB"',
                          "[clients]": f"[clients]\nlisten_fd = {listener.fileno()}\n"
@@ -124,6 +125,9 @@ class Segment(ExitStack):
         self.ip(f"add nic{node} up type veth peer name port{node}", f"set port{node} up master segment")
         if node in VOTERS:
             run(*AS_NOBODY, self.program, "init", "--data", self.folder / f"data{node}")
+        self.start(node)
+
+    def start(self, node):
         with socket.create_server(("127.0.0.1", 0)) as listener, sock_diag() as diag:
             self.ports[node] = listener.getsockname()[1]
             self.processes[node] = self.spawn(
@@ -156,3 +160,46 @@ def test_a_cluster_runs_without_root(root, link):
         assert segment.processes[0].wait() == 0
         number = segment.call(2, "PUT", "limit", "2000")
         assert segment.call(5, "READAFTER", number, "limit")[1] == b"2000"
+
+
+@NEEDS_ROOT
+def test_the_unit_keeps_a_table_from_other_writers_only_while_its_node_runs(root):
+    with Segment(root, "packet") as segment:
+        segment.lay()
+        table = segment.tables[5] = segment.folder / "run/table"
+        run("mount", "--mkdir", "-t", "tmpfs", "-o", f"uid={NOBODY},mode=755", "tidecast", table.parent)
+        segment.callback(run, "umount", "--lazy", table.parent)
+
+        def step(name):
+            for line in re.findall(rf"(?m)^{name}=\+(.*)", (root / UNITS / "tidecast.service").read_text()):
+                run(*line.replace("/run/tidecast", str(table.parent)).split())
+
+        def start(launch=segment.start):
+            launch(5)
+            segment.call(5, "PING")
+            step("ExecStartPost")
+            for harm in (lambda: table.open("r+b"), lambda: os.truncate(table, 0), table.unlink):
+                pytest.raises(PermissionError, harm)
+            number = segment.call(0, "PUT", "limit", value := os.urandom(100_000))
+            assert segment.call(5, "READAFTER", number, "limit")[1] == value
+            return table.stat().st_ino
+
+        for node in VOTERS:
+            segment.add(node)
+        first = start(segment.add)
+        run(*segment.inside, *AS_NOBODY, *segment.capabilities(), segment.program, "serve", "--check",
+            "--config", segment.folder / "5.toml")
+        step("ExecStop")
+        segment.processes[5].terminate()
+        assert segment.processes[5].wait() == 0
+        step("ExecStopPost")
+        assert start() == first, "the kept table is used"
+
+        segment.processes[5].kill()
+        segment.processes[5].wait()
+        step("ExecStopPost")
+        assert start() != first
+        segment.processes[5].kill()
+        segment.processes[5].wait()
+        step("ExecStopPost")
+        table.unlink()

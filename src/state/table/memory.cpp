@@ -46,8 +46,8 @@ void regrow(int fd, const Identity& identity) {
 }
 
 // None if there is no such file.
-Fd open_earlier_table(const std::string& file, Identity& earlier, struct stat& status) {
-  Fd fd(::open(file.c_str(), O_RDWR | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+Fd open_earlier_table(const std::string& file, int access, Identity& earlier, struct stat& status) {
+  Fd fd(::open(file.c_str(), access | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
   if (!fd && errno == ENOENT) return {};
   if (!fd || ::fstat(fd.get(), &status) != 0) fail_errno("cannot replace the table {}", file);
 
@@ -66,7 +66,7 @@ static_assert(offsetof(Header, deadline_ns) == 128 && offsetof(Header, generatio
 Fd retire_earlier_table(const std::string& file) {
   Identity earlier;
   struct stat status{};
-  Fd fd = open_earlier_table(file, earlier, status);
+  Fd fd = open_earlier_table(file, O_RDWR, earlier, status);
   if (!fd || earlier.version > Identity::kVersion || std::cmp_less(status.st_size, kPageBytes)) return {};
   const Mapping header(kIndexOffset, kReadWrite, MAP_SHARED, fd.get());
   retire(fd.get(), *reinterpret_cast<Header*>(header.data()), status.st_size);
@@ -138,13 +138,15 @@ Mapping map_file(int fd, std::uint64_t size, const std::string& file) {
 }  // namespace
 
 std::optional<Identity> check_path(const std::string& file, std::uint64_t size) {
+  Fd lock(::open((file + ".lock").c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC));
+  const bool is_running = lock && ::flock(lock.get(), LOCK_SH | LOCK_NB) != 0;
+  lock = Fd();  // A node may be about to start.
   Identity earlier;
   struct stat status{};
-  const Fd table = open_earlier_table(file, earlier, status);
+  // The packaged unit keeps a running node's table immutable.
+  const Fd table = open_earlier_table(file, is_running ? O_RDONLY : O_RDWR, earlier, status);
   expect_room(size, file);
-  const Fd lock(::open((file + ".lock").c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC));
-  if (!lock || ::flock(lock.get(), LOCK_SH | LOCK_NB) == 0) return std::nullopt;
-  return earlier;
+  return is_running ? std::optional(earlier) : std::nullopt;
 }
 
 Memory::Memory(const Identity& identity)
