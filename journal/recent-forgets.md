@@ -26,6 +26,7 @@ The sequencer itself refuses all that follows on that connection, because later 
 - **Checking only request 1 is not enough.** If the name is used again, a late copy of request 2 of its earlier life is the one expected. So each bare `ONCE` that looks its record up is checked, which is once for each run of one name in a batch.
   That is one comparison if nothing was forgotten since the connection opened, and otherwise a hash of the name and at most one look-up. Claimed writes are never checked. The cost was not timed.
 - That would have closed every steady bare writer's connection once in 65,536 forgets of other names. So a connection remembers the last name for which it was cleared.
+  That did nothing for a program that takes a new name for each job ([K328](bugs/K328-own-forgets-turn-a-connection-away.md)).
 - The libraries began with `since` 0, which is outdated for any name that was ever forgotten. Fencing on that would have stopped a nightly job whose first answer was lost. They now begin with a number that no write has, so that copy is surely unapplied.
 - A client whose claim never arrived, and whose named holder then released the name, also hears `FENCED 0`. The stored claim tells the two cases apart.
 - The simulator's clients never forget a name, yet it met the refusal: a voter folded its log, which reloads its table, and later led again with an old connection open. Its oracle had taken every `NOTPRIMARY` for the end of a reign.

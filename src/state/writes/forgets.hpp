@@ -56,16 +56,20 @@ class Forgets {
   struct Added {
     std::uint64_t name;
     Sequence by;
+    std::uint64_t caller;
     Forget replaced;
   };
 
   std::uint64_t hash(std::string_view name) const { return hasher_.hash(table::Space::system, name); }
-  // For a name that it does not hold, the latest that there may have been.
-  Forget last_of(std::uint64_t name) const;
+  // For a name that it does not hold, the latest that there may have been, leaving out those of `caller`.
+  Forget last_of(std::uint64_t name, std::uint64_t caller = 0) const;
   bool clear(std::string_view name, Caller& caller) const;
 
   table::Hasher hasher_;
   Sequence reach_, newest_, applied_;
+  // That caller, unless it is 0, made all the forgets after `run_start_`, up to `reach_`.
+  std::uint64_t run_caller_ = 0;
+  Sequence run_start_;
   std::unordered_map<std::uint64_t, Forget> last_;  // By the name's hash.
   std::deque<Added> added_;                         // Oldest first.
 };

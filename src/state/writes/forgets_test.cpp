@@ -96,6 +96,25 @@ TEST(Forgets, PastTheirReachOnlyAConnectionThatKeptWritingGoesOn) {
   EXPECT_EQ(forgets.last_claim("2"), 2);
 }
 
+TEST(Forgets, AConnectionsOwnNeverTurnItAwayHoweverManyTheyAre) {
+  Forgets forgets({3, 4});
+  Caller jobs{.id = 1}, idle{.id = 2};
+  std::uint64_t write = 0;
+  const auto run_jobs = [&](std::size_t count) {
+    while (count-- > 0) {
+      const std::string name = std::to_string(++write);
+      ASSERT_FALSE(forgets.may_be_late(name, jobs)) << name;
+      forgets.add(name, {write}, 0, &jobs);
+    }
+  };
+  run_jobs(2 * Forgets::kMost);
+  EXPECT_TRUE(forgets.may_be_late("1", idle));
+  forgets.add("desk", {++write}, 0, &idle);
+  run_jobs(Forgets::kMost);
+  forgets.add("one more", {++write}, 0, &jobs);
+  EXPECT_TRUE(forgets.may_be_late("desk", jobs));
+}
+
 TEST(Claim, OneThatNamesAForgottenHolderIsUnappliedOnlyIfThatWasTheLast) {
   Primary primary;
   primary.write({claim("desk")});
