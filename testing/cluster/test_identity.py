@@ -94,6 +94,36 @@ def test_a_wrong_folder_changes_nothing_in_a_running_cluster_or_at_a_cold_start(
     assert status(lab)["cluster_id"] == before["cluster_id"]
 
 
+def test_a_replaced_voter_never_regains_its_seat(lab, tmp_path):
+    def put_back(name):
+        lab.run("wipe", 4)
+        shutil.copytree(tmp_path / name, folder_of(lab, 4), dirs_exist_ok=True)
+
+    lab.run("kill", 4)
+    shutil.copytree(folder_of(lab, 4), tmp_path / "old")
+    lab.run("wipe", 4)
+    lab.run("start", 4)
+    write(lab, "late")
+    assert_all_hold(lab, "late")
+    lab.run("kill", 4)
+    shutil.copytree(folder_of(lab, 4), tmp_path / "new")
+
+    put_back("old")
+    lab.run("start", 4)
+    await_warning(lab, lab.primary(), "replaced as voter 4 is running")
+    await_warning(lab, 4, "this machine has been replaced")
+    always(lambda: not lab.info(4)["joined"], 1)
+
+    lab.run("kill", "all")
+    put_back("old")
+    lab.run("start", "all")
+    await_warning(lab, 1, "replaced as voter 4 is running")
+    always(lambda: has_no_primary(lab), 1)
+    put_back("new")
+    lab.run("start", 4)
+    assert_all_hold(lab, "late")
+
+
 def test_init_does_not_hide_three_lost_disks(lab):
     lab.run("kill", "3-4")
     write(lab, "on three disks")

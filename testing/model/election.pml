@@ -8,7 +8,7 @@
 mtype = { STANDS, VOTES_IN, WINS, WRITES_ONE, FOLLOWS, SYNCS, IS_SEATED, JOINS, RESTARTS_INTACT, LOSES_DISK,
           GETS_TWIN, CUTS_POWER, GETS_RESTORED_OR_OLD_FOREIGN_DISK, GETS_FOREIGN_DISK, GETS_INIT, VOTES_AGAIN,
           MATCHES, LOADS_SNAPSHOT, LOSES_FILES, FINISHES_FOLDER, MAKES_RESTORE, STARTS_RESTORED,
-          IS_OVERTAKEN };
+          IS_OVERTAKEN, HEARS_BEACON };
 mtype step;
 
 /* Offers a step for each reign that allows it. */
@@ -72,6 +72,9 @@ inline choose_other_step() {
   :: remakes < REMAKES -> step = LOSES_FILES
   :: IS_REMAKING(ME) -> step = FINISHES_FOLDER
 #endif
+#ifdef REPLACEMENT
+  :: CAN_HEAR_BEACON -> step = HEARS_BEACON
+#endif
   FOR_REIGNS(CAN_BE_SEATED, IS_SEATED)
   FOR_REIGNS(CAN_JOIN, JOINS)
   :: restarts < RESTARTS -> step = RESTARTS_INTACT
@@ -131,6 +134,9 @@ inline take_step() {
 #if REMAKES > 0
   :: step == LOSES_FILES -> lose_files()
   :: step == FINISHES_FOLDER -> finish_remake()
+#endif
+#ifdef REPLACEMENT
+  :: step == HEARS_BEACON -> KNOWS(ME) = true
 #endif
   :: step == IS_SEATED -> be_seated()
   :: step == JOINS -> join()

@@ -33,6 +33,8 @@
 #define lineage_ends_at_last_restore 31
 #define late_restore_skips_from_clock 32
 #define every_founding_skips_from_clock 33
+#define replaced_is_ignored 34
+#define votes_carry_tenures 35
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -43,6 +45,7 @@
 
 #include "identity.pml"
 #include "restore.pml"
+#include "succession.pml"
 
 /* Peer::leave_epoch() */
 inline stop_running(seat_index, life_index) {
@@ -68,7 +71,7 @@ inline enter_epoch_of_reign() {
   (EPOCH_OF(log) > EPOCH_OF(other) || (EPOCH_OF(log) == EPOCH_OF(other) && log >= other))
 #define CAN_VOTE(r) \
   (reign[r].is_running && reign[r].opening == 0 && !RUNS(s, r) && reign[r].epoch >= ME.epoch && \
-   ADMITS_CANDIDATE(r) && \
+   ADMITS_CANDIDATE(r) && IS_HEARD_BY(r) && \
    (BALLOT(s, r) & (AS_JOINED | BY_LIFE(l))) == 0 && \
    (reign[ME.voted].epoch < reign[r].epoch || ME.voted == r || !RULE(one_vote_an_epoch)) && \
    (COVERS(reign[r].end, ME.tail) || !RULE(vote_for_complete_log)))
@@ -76,6 +79,7 @@ inline vote() {
   enter_epoch_of_reign();
   take_cluster();
   ME.voted = c;
+  tell_candidate();
   for (k : 0 .. SEATS - 1) { BALLOT(k, c) = BALLOT(k, c) & ~AGAIN }
   BALLOT(s, c) = GRANTED | BY_LIFE(l) | AS_FOUNDED * ME.founded |
     AS_JOINED * ((ME.joined && (HAS(ME.named, reign[c].end) || !RULE(only_seated_vote))) ||
@@ -91,6 +95,7 @@ inline stand() {
   reign[c].end = ME.tail;
   reign[c].is_running = true;
   propose_cluster();
+  note_replacement();
   vote();
   ME.runs = c
 }
@@ -119,14 +124,14 @@ inline set_named(who, is_named) { who.named = who.named & ~(1 << records) | (is_
 #define FOUNDED_NEEDED(r) (reign[r].end == 0 -> 5 : 3)
 #define HAS_ALL(r) (VOTES(r, GRANTED) >= ALL && (VOTES(r, AS_FOUNDED) >= FOUNDED_NEEDED(r) || !RULE(three_founded)))
 #define CAN_WIN \
-  (ME.runs != 0 && reign[ME.runs].opening == 0 && \
+  (ME.runs != 0 && reign[ME.runs].opening == 0 && IS_HEARD_BY(ME.runs) && \
    (HAS_MAJORITY(ME.runs) -> ME.joined || !RULE(only_joined_vote) : \
       HAS_ALL(ME.runs) && (VOTES(ME.runs, AGAIN) >= ALL - 1 || !RULE(all_five_vote_again))))
 
 /* Elector::ask_again(). A vote by another life begins yet another round. */
 #define CAN_VOTE_AGAIN(r) \
   (RULE(all_five_vote_again) && reign[r].epoch == ME.epoch && !RUNS(s, r) && HAS_ALL(r) && !HAS_MAJORITY(r) && \
-   (BALLOT(s, r) & (BY_LIFE(l) | AGAIN)) == BY_LIFE(l))
+   (BALLOT(s, r) & (BY_LIFE(l) | AGAIN)) == BY_LIFE(l) && IS_HEARD_BY(r))
 
 /* Primary::Primary() */
 inline win() {
@@ -142,6 +147,7 @@ inline win() {
     EACH_LIFE(set_named(EACH, (BALLOT(i, c) & BY_LIFE(j)) != 0 || (BALLOT(i, c) == 0 && j == 0)))
   :: else
   fi;
+  check_succession();
   for (i : 0 .. SEATS - 1) { BALLOT(i, c) = 0 }
 }
 
@@ -160,7 +166,7 @@ inline write() {
    have seen that it lost its seat. */
 #define CAN_BE_SEATED(r) \
   (seatings < SEATINGS && reign[r].is_running && IS_OPEN(r) && !RUNS(s, r) && ME.epoch == reign[r].epoch && \
-   record[ME.tail].by == r && !ME.joined && !HAS(ME.named, reign[r].end) && \
+   record[ME.tail].by == r && !ME.joined && !HAS(ME.named, reign[r].end) && IS_HEARD_BY(r) && \
    ((record[reign[r].end].line & ME.named) >> ME.tail == 0 || !RULE(seat_after_unseating)))
 inline be_seated() {
   seatings++;
@@ -170,7 +176,8 @@ inline be_seated() {
   append(0);
   for (j : 0 .. LIVES - 1) { set_named(seat[k].life[j], j == m) }
   RECEIVED(k, c) = 0;
-  SYNCED(k, c) = 0
+  SYNCED(k, c) = 0;
+  check_succession()
 }
 
 /* Peer::accept_primary(), Follower::match() and Seat::on_log_end(): cuts the log back to what it shares with
@@ -202,6 +209,7 @@ inline follow() {
 inline join() {
   if :: ME.runs != c -> enter_epoch_of_reign() :: else fi;
   ME.joined = true;
+  take_tenure();
   ME.founded = true;
   take_cluster();
   become_member();

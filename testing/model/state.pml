@@ -79,6 +79,9 @@ typedef Reign {
   bit is_running; /* Its life still stands or leads. Its frames may arrive for ever. */
   unsigned cluster : 3;
   bit of_member; /* Its life was a member when it stood. */
+#ifdef REPLACEMENT
+  bit follows_replacement; /* Three of the other voters knew of it by then. */
+#endif
 };
 
 typedef Life {
@@ -93,6 +96,10 @@ typedef Life {
   bit exists;
 #if REMAKES > 0
   bit is_remaking;
+#endif
+#ifdef REPLACEMENT
+  bit knows_replacement; /* On disk. */
+  bit is_replaced;
 #endif
 #if IDENTITY
   unsigned cluster : 3; /* On disk, */

@@ -3,7 +3,7 @@ tidecast_layer(sim USES replication snapshot disk link fault)
 # `sim` runs every scenario with seed 1.
 if(TIDECAST_TESTS AND NOT TIDECAST_SANITIZE)
   foreach(seed RANGE 2 5)
-    add_test(NAME sim_seed_${seed} COMMAND sim_test --gtest_filter=Directed.*:NewReplica.*:Deposed.*:Health.*:Founding.*:UnopenedEpochs.*)
+    add_test(NAME sim_seed_${seed} COMMAND sim_test --gtest_filter=Directed.*:NewReplica.*:Deposed.*:Health.*:Founding.*:UnopenedEpochs.*:ReplacedVoters.*)
     set_tests_properties(sim_seed_${seed} PROPERTIES ENVIRONMENT SEED=${seed})
   endforeach()
   # With these seeds, those scenarios showed K39.

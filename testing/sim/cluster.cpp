@@ -70,6 +70,12 @@ std::uint64_t Cluster::sum_over_voters(std::uint64_t replication::Counters::* co
   return sum;
 }
 
+bool Cluster::is_replaced(const Machine& voter) const {
+  const log::Promise& promise = voter.folder.promise;
+  const Tenure stored = promise.founded ? promise.held[voter.node] : kNewcomer;
+  return (voter.process ? voter.process->affiliation.tenure : stored) < newest_tenures[voter.node];
+}
+
 Process* Cluster::primary() {
   for (const Machine& machine : machines) {
     Process* process = machine.process;

@@ -52,6 +52,7 @@ class Cluster {
   std::size_t settings_scale(NodeId node) const { return doubled[node] ? 2 : 1; }
   // The live primary of the newest epoch that has had one.
   Process* primary();
+  bool is_replaced(const Machine& voter) const;
   // For the counters that only a primary raises.
   std::uint64_t sum_over_voters(std::uint64_t replication::Counters::* counter) const;
 
@@ -64,6 +65,7 @@ class Cluster {
   fault::NodeSet doubled = scenario.doubled;  // At each node's next start.
   // By founding or by an operator's order. Until then, no node may exit for want of memory.
   bool may_have_double_capacity = (doubled & fault::voters()).count() >= kMajority;
+  Tenures newest_tenures{};  // That any voter has shown.
   bool has_stray_writes = false;
   Duration transfer_step = scenario.transfer_step;
 

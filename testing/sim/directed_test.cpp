@@ -290,7 +290,7 @@ TEST_F(Directed, TheVoteOfAReplacedIncarnationDoesNotCount) {
   scenario.receive_frames = 0;
   start();
   process(4).pause_until(world.now() + kForEver);
-  Machine& twin = cluster().add_machine(4, {});
+  Machine& twin = cluster().add_machine(4, machine(4).folder);
   cluster().start(twin);
   run_until([&] { return twin.process->peer().log().joined(); });
   cluster().retire(twin);

@@ -192,7 +192,12 @@ bool Nemesis::start_twin(Machine& victim, Duration length) {
 }
 
 void Nemesis::end_twin(NodeId node) {
-  if (const auto twins = twins_.extract(node)) cluster_.retire(*dice_.pick(twins.mapped()));
+  const auto twins = twins_.extract(node);
+  if (!twins) return;
+  cluster_.retire(*dice_.pick(twins.mapped()));
+  for (Machine* each : twins.mapped()) {
+    if (node < kVoters && cluster_.is_replaced(*each)) empty_if_misplaced(*each);
+  }
 }
 
 void Nemesis::note_rejoined() {
@@ -214,7 +219,8 @@ bool Nemesis::has_rejoined(NodeId voter) {
     const Process* process = machine.process;
     return process && !machine.is_corrupt &&
            process->incarnation == primary->peer().log().end().roster[voter] &&
-           process->peer().log().joined() && process->peer().log().applied().epoch == primary->peer().epoch();
+           !cluster_.is_replaced(machine) && process->peer().log().joined() &&
+           process->peer().log().applied().epoch == primary->peer().epoch();
   });
 }
 

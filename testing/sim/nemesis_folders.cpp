@@ -49,7 +49,7 @@ void Nemesis::empty_if_misplaced(Machine& machine) {
     return other.node < kVoters && !forgetful_[other.node] && !other.is_retired &&
            other.folder.promise.cluster == promise.cluster && other.folder.promise.is_member;
   });
-  if (belongs || promise == log::Promise{}) return;
+  if ((belongs && !cluster_.is_replaced(machine)) || promise == log::Promise{}) return;
   world_.note("node {}: its folder is moved away", machine.node);
   cluster_.kill(machine, cluster_.scenario.timers.election);
   machine.folder = {};
@@ -96,6 +96,7 @@ bool Nemesis::upgrade(Duration length) {
     strip_identity(machine.folder);
   }
   for (Folder& backup : backups_) strip_identity(backup);
+  cluster_.newest_tenures = {};
   cluster_.network.forget_past();
   cut_power(cluster_.scenario.nodes, 1, length);
   return true;

@@ -26,7 +26,8 @@ void Network::send(const Port& from, NodeId to, frame::Kind kind, Bytes head, By
                              .incarnation = from.incarnation,
                              .cluster = from.affiliation.cluster,
                              .head_size = static_cast<std::uint16_t>(head.size()),
-                             .stage = from.affiliation.stage};
+                             .stage = from.affiliation.stage,
+                             .tenure = from.affiliation.tenure};
   const auto frame = std::make_shared<Buffer>();
   frame->reserve(sizeof header + head.size() + tail.size());
   for (const Bytes part : {bytes_of(header), head, tail}) append(*frame, part);

@@ -50,6 +50,7 @@ Folder foreign_folder(Dice& dice, Epoch epoch) {
 void strip_identity(Folder& folder) {
   folder.promise.cluster = {};
   folder.promise.is_member = false;
+  folder.promise.held = folder.promise.newest = {};
 }
 
 }  // namespace tidecast::sim

@@ -136,7 +136,7 @@ bool Faults::may_lose_disk(int node) {
 void Faults::lose_disk(int node, bool with_old_copy) {
   if (!may_lose_disk(node)) return;
   command(fmt::format("wipe {}", node));
-  if (with_old_copy) put_back_copy(node);
+  refill_folder(node, with_old_copy);
 }
 
 void Faults::lose_folder(int node, bool with_old_copy) {
@@ -144,7 +144,7 @@ void Faults::lose_folder(int node, bool with_old_copy) {
   const Instant since = Clock::now();
   fs::remove_all(nodes_[node].data);
   note(Kind::fault, since, fmt::format("remove the folder of {}", node));
-  if (with_old_copy) put_back_copy(node);
+  refill_folder(node, with_old_copy);
 }
 
 void Faults::remove_folders(const Nodes& voters) {
@@ -195,8 +195,11 @@ void Faults::damage_tables(const Nodes& nodes, std::string_view value, Random& r
     complain(Promise::recovers, "these did not find the damage in their tables: " + listed(unaware()));
 }
 
-void Faults::put_back_copy(int node) {
-  if (!fs::exists(copy_of(node)) || run_.failed) return;
+void Faults::refill_folder(int node, bool with_old_copy) {
+  replaced_.erase(node);
+  if (!with_old_copy) replaced_copies_.insert(node);
+  if (!with_old_copy || !fs::exists(copy_of(node)) || run_.failed) return;
+  if (replaced_copies_.contains(node)) replaced_.insert(node);
   const Instant since = Clock::now();
   fs::copy(copy_of(node), nodes_[node].data, fs::copy_options::recursive);
   note(Kind::fault, since, fmt::format("put back the old disk of {}", node));
@@ -226,6 +229,7 @@ void Faults::copy_disk(int voter) {
   const Instant since = Clock::now();
   fs::create_directories(copies_);
   fs::remove_all(copy_of(voter));
+  if (!replaced_.contains(voter)) replaced_copies_.erase(voter);
   fs::copy(nodes_[voter].data, copy_of(voter), fs::copy_options::recursive);
   note(Kind::fault, since, fmt::format("copy the disk of {}", voter));
 }
@@ -277,6 +281,10 @@ bool Faults::await_acknowledgement(Duration most) {
 }
 
 void Faults::await_recovery() {
+  for (const int voter : Nodes(replaced_)) {
+    lose_disk(voter, false);
+    start({voter});
+  }
   const Instant since = Clock::now();
   Nodes silent;
   for (std::size_t node = 0; node < nodes_.size(); ++node) silent.insert(static_cast<int>(node));

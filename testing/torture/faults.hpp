@@ -63,6 +63,7 @@ class Faults {
   // Ends every fault.
   void end_all();
   // Waits until every node serves and a new write is acknowledged, and complains if that takes too long.
+  // It first empties any folder that was replaced, as an operator must.
   void await_recovery();
   // Whether a write sent from now on was acknowledged within `most`.
   bool await_acknowledgement(Duration most);
@@ -71,7 +72,7 @@ class Faults {
  private:
   void command(const std::string& words);
   bool may_lose_disk(int node);
-  void put_back_copy(int node);
+  void refill_folder(int node, bool with_old_copy);
   void note(Kind kind, Instant since, std::string text = {});
   // Complains of any node that has ended by itself.
   std::vector<LabNode> checked_status();
@@ -89,6 +90,8 @@ class Faults {
   // Voters, since all last served.
   Nodes restarted_;
   Nodes lost_disks_;
+  // Voters whose copy is of a folder that an empty one has replaced, and those that now have such a copy.
+  Nodes replaced_copies_, replaced_;
   Duration longest_recovery_{};
 };
 

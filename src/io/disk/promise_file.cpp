@@ -15,6 +15,7 @@ struct Fields {
   SlotSecret secret;                                   // Zero before version 3.
   Manifest manifest;                                   // Zero before version 4.
   std::array<std::uint8_t, kMaxNodes / 8> replicas{};  // Likewise. A bit for each node.
+  Tenures held{}, newest{};                            // Zero before version 5.
 };
 
 std::uint64_t new_folder_id() { return unpredictable<std::uint64_t>() | 1; }
@@ -22,6 +23,8 @@ std::uint64_t new_folder_id() { return unpredictable<std::uint64_t>() | 1; }
 void write(wal::File& file, std::uint64_t saves, const log::Promise& promise, const Manifest& manifest) {
   Fields fields{saves,           promise.epoch,     promise.voted_for, promise.founded,
                 promise.cluster, promise.is_member, promise.secret,    manifest};
+  fields.held = promise.held;
+  fields.newest = promise.newest;
   for (const NodeId node : promise.replicas) fields.replicas.at(node / 8) |= 1U << node % 8;
   wal::write_label(file, saves % 2 * wal::kBlock, kPromiseMagic, bytes_of(fields));
 }
@@ -55,6 +58,8 @@ PromiseFile::PromiseFile(const wal::Entry& entry, wal::File::Mode mode) : file_(
   for (NodeId node = kVoters; node < kMaxNodes; node++) {
     if (newest->replicas[node / 8] >> node % 8 & 1) promise_.replicas.push_back(node);
   }
+  promise_.held = newest->held;
+  promise_.newest = newest->newest;
   manifest_ = newest->manifest;
   if (mode != wal::File::Mode::read) file_.sync();  // The last process may have died before its sync.
 }

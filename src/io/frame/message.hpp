@@ -16,7 +16,7 @@ struct Message {
         sender(header.sender),
         is_broadcast(header.receiver == kEveryone),
         incarnation(header.incarnation),
-        affiliation{header.cluster, header.stage},
+        affiliation{header.cluster, header.stage, header.tenure},
         body(clear_body),
         head_size(std::min<std::size_t>(header.head_size, clear_body.size())) {}
 

@@ -30,6 +30,8 @@ struct Vote {
   std::uint8_t founded = 0;
   std::uint8_t unused = 0;
   std::int64_t unix_ns = 0;  // The voter's date, if it grants.
+  Tenures newest{};
+  std::uint32_t padding = 0;
 };
 
 }  // namespace tidecast::election

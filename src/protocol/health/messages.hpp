@@ -23,7 +23,8 @@ struct Beacon {
   std::int64_t checkpoint_sync_ns = 0;
   Address catchup_b;         // On a second network.
   std::uint8_t is_copy = 0;  // Unpadded, and only for a primary that echoes none of the real ones.
-  std::array<std::uint8_t, 5> unused{};
+  std::uint8_t unused = 0;
+  Tenures newest{};
 };
 
 // A voter's immediate answer to another's beacon.

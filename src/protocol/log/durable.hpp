@@ -17,6 +17,8 @@ struct Promise {
   bool is_member = false;        // That cluster has opened an epoch, so its id is final.
   SlotSecret secret;             // Of a member's table, so that the next start need not change it.
   std::vector<NodeId> replicas;  // The plain replicas that its cluster has ever had, in order.
+  Tenures held{};    // This folder's, for each number, so that a wrong `node` setting replaces nobody.
+  Tenures newest{};  // That it has heard of, for each voter.
   bool operator==(const Promise&) const = default;
 };
 

@@ -88,7 +88,8 @@ void HealthCheck::send_beacon(Instant now, const Role& role) {
       .missed_permille = in_permille(trial_commits_.missed_share(now)),
       .wait = role.primary ? wait_.current(now) : std::uint16_t{},
       .checkpoint_sync_ns = std::max(last_checkpoint_sync_, checkpoint_sync_.value_or(0ns)).count(),
-      .catchup_b = context_.settings.catchup_b};
+      .catchup_b = context_.settings.catchup_b,
+      .newest = context_.succession.newest()};
   broadcast(beacon, health::kBaseMtu, bytes_of(role.primary ? present(now) : roll_.saved()));
   if (!role.primary && primary < kVoters && ++unechoed_[primary] > health::kUnechoedBeacons) {
     beacon.is_copy = 1;

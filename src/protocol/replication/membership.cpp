@@ -47,8 +47,10 @@ Membership::Membership(Context& context, const log::Promise& promise, Instant no
   const ClusterId named = context.settings.cluster;
   if (!context.settings.is_voter() && named && named != cluster_) cluster_ = {};
   expect_named_cluster(named, cluster_, stage() == Stage::empty);
-  context_.host.set_affiliation({cluster_, stage()});
+  announce();
 }
+
+void Membership::announce() { context_.host.set_affiliation({cluster_, stage(), context_.succession.own()}); }
 
 Stage Membership::stage() const {
   if (is_member_) return Stage::member;
@@ -62,11 +64,12 @@ log::Promise Membership::stamp(log::Promise promise) const {
   promise.is_member = is_member_;
   if (is_newcomer_) promise.founded = false;  // Or a start would take its log for lost.
   promise.secret = is_member_ ? context_.table.secret() : SlotSecret{};
+  context_.succession.stamp(promise);
   return promise;
 }
 
 bool Membership::admits(Instant now, const frame::Message& message) {
-  const auto [cluster, their_stage] = message.affiliation;
+  const auto [cluster, their_stage, tenure] = message.affiliation;
   if (!is_member_ && message.sender < kVoters) note_founder(now, message);
   if (cluster_ && cluster == cluster_) [[likely]] {
     if (their_stage != Stage::member || message.sender >= kVoters) return true;
@@ -86,7 +89,7 @@ bool Membership::admits(Instant now, const frame::Message& message) {
   // A probe does not show whether two folders without a cluster are related, nor does an empty log.
   const bool shows_log = message.kind == Kind::vote_request && !message.tail().empty();
   const bool may_be_related = !is_member_ && their_stage != Stage::member && !shows_log;
-  if (!may_be_related) strangers_.hear(now, message.affiliation, message.sender, is_running);
+  if (!may_be_related) strangers_.hear(now, {cluster, their_stage}, message.sender, is_running);
   return false;
 }
 
@@ -121,7 +124,7 @@ std::vector<NodeId> Membership::uninitialised(Instant now) const {
 }
 
 void Membership::note_offer(Instant now, const frame::Message& message) {
-  const auto [cluster, their_stage] = message.affiliation;
+  const auto [cluster, their_stage, tenure] = message.affiliation;
   if (stage() != Stage::empty || !cluster || their_stage != Stage::member || message.sender >= kVoters)
     return;
   if (!fits_prefix(cluster)) return;
@@ -164,7 +167,7 @@ bool Membership::is_free_to_choose(Instant now, ClusterId cluster) const {
 }
 
 bool Membership::may_vote_for(Instant now, const frame::Message& message) const {
-  const auto [cluster, their_stage] = message.affiliation;
+  const auto [cluster, their_stage, tenure] = message.affiliation;
   if (is_member_ || !context_.settings.is_voter()) return false;
   if (stage() == Stage::empty)
     return is_free_to_choose(now, cluster) && (!cluster_ || their_stage != Stage::member);
@@ -192,6 +195,7 @@ bool Membership::adopts(Instant now, ClusterId cluster) {
 }
 
 bool Membership::may_stand(Instant now) const {
+  if (context_.succession.is_replaced()) return false;
   return cluster_ || stage() != Stage::empty || is_free_to_choose(now, {});
 }
 
@@ -207,6 +211,10 @@ void Membership::on_standing() {
 void Membership::on_joined() {
   settle(cluster_, true);
   is_newcomer_ = false;
+  context_.succession.on_seated();
+  if (context_.succession.own() != kNewcomer || !context_.log.joined()) return;
+  context_.succession.on_joined();
+  announce();
 }
 
 void Membership::settle(ClusterId cluster, bool is_member) {
@@ -216,7 +224,7 @@ void Membership::settle(ClusterId cluster, bool is_member) {
   is_member_ = is_member;
   if (is_member) context_.note(Host::Level::info, "this node is a member of cluster {}", to_string(cluster));
   is_newcomer_ = is_member && context_.log.end().position == Position{};
-  context_.host.set_affiliation({cluster_, stage()});
+  announce();
 }
 
 std::vector<std::string> Membership::warnings(Instant now, bool hears_primary) const {
@@ -235,16 +243,20 @@ std::vector<std::string> Membership::warnings(Instant now, bool hears_primary) c
                     "folders, and run `init`",
                     fmt::join(empty, ", "))};
   }
+  const std::vector<std::string> replaced =
+      context_.succession.warnings(now - kBeaconsRemembered * context_.timers().beacon());
   std::vector<std::string> found = strangers_.describe(now, {{cluster_ ? cluster_ : named, stage()},
                                                              context_.settings.is_voter(),
                                                              hears_primary,
                                                              context_.settings.cluster_prefix});
+  found.insert(found.end(), replaced.begin(), replaced.end());
   if (const auto text = prefix_warning()) found.push_back(*text);
   return found;
 }
 
 void Membership::report(Instant now, bool hears_primary) {
-  if (!strangers_.take_news()) return;
+  if (!strangers_.take_news() && now < next_report_) return;
+  next_report_ = now + context_.timers().probe;
   const std::vector<std::string> last = std::exchange(reported_, warnings(now, hears_primary));
   for (const std::string& text : reported_) {
     if (std::ranges::find(last, text) == last.end()) context_.note(Host::Level::warning, "{}", text);

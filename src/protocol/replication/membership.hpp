@@ -41,7 +41,7 @@ class Membership {
 
   // What is wrong, and what an operator can do about it.
   std::vector<std::string> warnings(Instant now, bool hears_primary) const;
-  // Logs them, if there is a new stranger.
+  // Logs those that are new. Call it for each message that is ignored.
   void report(Instant now, bool hears_primary);
 
  private:
@@ -66,6 +66,7 @@ class Membership {
   bool is_free_to_choose(Instant now, ClusterId cluster) const;
   bool may_vote_for(Instant now, const frame::Message& message) const;
   bool adopts(Instant now, ClusterId cluster);
+  void announce();
   void settle(ClusterId cluster, bool is_member);
 
   Context& context_;
@@ -83,6 +84,7 @@ class Membership {
   Instant heard_log_ = Instant::min();
   Strangers strangers_;
   std::vector<std::string> reported_;
+  Instant next_report_{};
 };
 
 }  // namespace tidecast::replication

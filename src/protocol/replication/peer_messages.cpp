@@ -23,7 +23,10 @@ repair::Arrival arrival_of(const frame::Message& message) {
 
 void Peer::on_message(Instant now, const frame::Message& message) {
   if (!admits(now, message)) return;
-  if (message.sender == context_.settings.node) {
+  if (!context_.succession.admits(now, message)) {
+    context_.counters.old_epoch_frames += frame::is_primarys(message.kind) && message.head<Epoch>() < epoch();
+    membership_.report(now, hears_primary(now));
+  } else if (message.sender == context_.settings.node) {
     if (now < next_twin_warning_) return;
     next_twin_warning_ = now + 10s;
     context_.note(Host::Level::warning, "another process is sending as node {}", message.sender);
@@ -177,7 +180,8 @@ void Peer::on_probe(Instant now, NodeId sender, const Probe& probe) {
 void Peer::on_vote_request(Instant now, const frame::Message& message,
                            const election::VoteRequest& vote_request) {
   if (!vote_request.trial) observe(vote_request.epoch);
-  const election::Vote vote = elector_.on_vote_request(now, message.incarnation, vote_request, standing(now));
+  election::Vote vote = elector_.on_vote_request(now, message.incarnation, vote_request, standing(now));
+  vote.newest = context_.succession.newest();
   if (vote.granted && !vote_request.trial) {
     membership_.on_granted(message.affiliation.cluster);
     held_vote_ = HeldVote{message.sender, vote};

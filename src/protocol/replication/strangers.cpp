@@ -30,7 +30,7 @@ std::string origin(const Affiliation& affiliation) {
 
 // The others are a cluster that runs or can, and the listener has no primary.
 std::string as_outsider(const Listener& listener, const Affiliation& theirs) {
-  const auto [own, stage] = listener.affiliation;
+  const auto [own, stage, tenure] = listener.affiliation;
   const std::string others = theirs.stage == Stage::member ? "cluster " + to_string(theirs.cluster)
                                                            : "voters whose logs are of another history";
   if (!own && stage == Stage::empty) {

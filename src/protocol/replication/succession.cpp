@@ -1,0 +1,73 @@
+#include "replication/succession.hpp"
+
+#include <fmt/format.h>
+
+#include "election/messages.hpp"
+#include "replication/messages.hpp"
+
+namespace tidecast::replication {
+
+using frame::Kind;
+
+Succession::Succession(NodeId node, const log::Promise& promise)
+    : node_(node),
+      held_(promise.held),
+      newest_(promise.newest),
+      own_(node < kVoters && promise.founded ? held_[node] : kNewcomer) {
+  if (node < kVoters) learn(node, own_);
+}
+
+void Succession::stamp(log::Promise& promise) const {
+  promise.held = held_;
+  promise.newest = newest_;
+}
+
+void Succession::learn(NodeId voter, Tenure tenure) {
+  if (tenure != kNewcomer) newest_[voter] = std::max(newest_[voter], tenure);
+}
+
+void Succession::learn(const Tenures& tenures) {
+  for (NodeId voter = 0; voter < kVoters; voter++) learn(voter, tenures[voter]);
+}
+
+bool Succession::admits(Instant now, const frame::Message& message) {
+  if (message.sender >= kVoters) return !is_replaced();
+  learn(message.sender, message.affiliation.tenure);
+  if (message.kind == Kind::beacon) learn(message.head<health::Beacon>().newest);
+  // So a primary knows all that its voters did, and a newcomer all that its primary does of its seat.
+  if (message.kind == Kind::vote) learn(message.head<election::Vote>().newest);
+  if (message.kind == Kind::welcome && node_ < kVoters) learn(node_, message.head<Welcome>().newest);
+  if (message.affiliation.tenure >= newest_[message.sender]) return !is_replaced();
+  heard_replaced_[message.sender] = now;
+  return false;
+}
+
+void Succession::on_seated() {
+  if (!std::exchange(has_chosen_, true)) held_[node_] = newest_[node_] + 1;
+}
+
+void Succession::on_joined() {
+  own_ = held_[node_];
+  learn(node_, own_);
+}
+
+std::vector<std::string> Succession::warnings(Instant since) const {
+  if (is_replaced()) {
+    return {
+        fmt::format("this machine has been replaced as voter {}, and takes no part. Stop it for good. Only "
+                    "if its replacement "
+                    "is gone for good, move its folder away, keep it, and start it with none",
+                    node_)};
+  }
+  std::vector<std::string> found;
+  for (NodeId voter = 0; voter < kVoters; voter++) {
+    if (heard_replaced_[voter] < since) continue;
+    found.push_back(
+        fmt::format("a machine that was replaced as voter {} is running, and is ignored. Its own log says "
+                    "so: stop it for good",
+                    voter));
+  }
+  return found;
+}
+
+}  // namespace tidecast::replication

@@ -1,0 +1,52 @@
+/* A twin that joins from empty replaces the other folder of its seat, as replication::Succession has it. One
+   replacement is modelled, so one bit on each disk stands for the newest tenures. */
+
+#ifdef REPLACEMENT
+
+#if TWINS != 1 || BAD_DISKS > 0
+#error "REPLACEMENT needs one twin, and no other bad disk"
+#endif
+
+hidden byte replaced_folder_stays_out;
+
+#define KNOWS(life) life.knows_replacement
+#define LEADER(r, field) \
+  (OF_LEADER(0, r, field) || OF_LEADER(1, r, field) || OF_LEADER(2, r, field) || OF_LEADER(3, r, field) || \
+   OF_LEADER(4, r, field))
+#define OF_LEADER(at, r, field) \
+  ((seat[at].life[0].runs == (r) && seat[at].life[0].field) || (seat[at].life[1].runs == (r) && seat[at].life[1].field))
+#define IS_TOLD(at) \
+  ((KNOWS(seat[at].life[0]) && !seat[at].life[0].is_replaced) || (KNOWS(seat[at].life[1]) && !seat[at].life[1].is_replaced))
+#define SEATS_TOLD (IS_TOLD(0) + IS_TOLD(1) + IS_TOLD(2) + IS_TOLD(3) + IS_TOLD(4))
+
+/* Succession::admits() on a candidate or a primary. The weaker case is that the replaced life never learns. */
+#define IS_HEARD_BY(r) (!ME.is_replaced || !LEADER(r, knows_replacement) || !RULE(replaced_is_ignored))
+#define CAN_HEAR_BEACON (SEATS_TOLD > 0 && !KNOWS(ME) && !ME.is_replaced)
+
+/* Succession::on_joined() */
+inline take_tenure() {
+  if :: !ME.founded -> KNOWS(ME) = true; seat[s].life[1 - l].is_replaced = true :: else fi
+}
+
+inline tell_candidate() {
+  EACH_LIFE(KNOWS(EACH) = KNOWS(EACH) || (EACH.runs == c && KNOWS(ME) && RULE(votes_carry_tenures)))
+}
+
+inline note_replacement() { reign[c].follows_replacement = SEATS_TOLD >= 4 }
+
+/* For a record that gives seats anew. */
+inline check_succession() {
+  EACH_LIFE(check(replaced_folder_stays_out,
+                  !reign[c].follows_replacement || !EACH.is_replaced || !HAS(EACH.named, records) ||
+                  HAS(EACH.named, record[records].parent)))
+}
+
+#else
+
+#define IS_HEARD_BY(r) true
+#define take_tenure() skip
+#define tell_candidate() skip
+#define note_replacement() skip
+#define check_succession() skip
+
+#endif

@@ -1,0 +1,83 @@
+// The machines of voters that were replaced come back.
+#include <gmock/gmock.h>
+
+#include "sim/test_directed.hpp"
+
+namespace tidecast::sim {
+namespace {
+
+class ReplacedVoters : public Directed {
+ protected:
+  Machine& replace(Machine& old) {
+    cluster().kill(old, kForEver);
+    Machine& fresh = cluster().add_machine(old.node, {});
+    cluster().start(fresh);
+    await_joined(fresh);
+    run(10);
+    return fresh;
+  }
+  void await_joined(const Machine& voter) {
+    run_until([&] { return voter.process->peer().log().joined(); });
+  }
+  static void expect_warning(Process& process, const std::string& text) {
+    EXPECT_THAT(process.peer().warnings(process.clock().now()), testing::Contains(testing::HasSubstr(text)));
+  }
+};
+
+TEST_F(ReplacedVoters, NoEarlierMachineTakesAFreeSeat) {
+  start();
+  Machine& second = replace(machine(4));
+  Machine& third = replace(second);
+  cluster().kill(third, kForEver);
+  for (Machine* old : {&machine(4), &second}) {
+    cluster().start(*old);
+    run(20);
+    EXPECT_FALSE(old->process->peer().log().joined());
+    expect_warning(*old->process, "this machine has been replaced as voter 4");
+    expect_warning(process(0), "replaced as voter 4 is running");
+  }
+  cluster().start(third);
+  await_joined(third);
+}
+
+TEST_F(ReplacedVoters, ThreeThatStartAfterAPowerCutLoseNoWrite) {
+  start();
+  const std::array replacements{&replace(machine(2)), &replace(machine(3)), &replace(machine(4))};
+  kill(0);
+  kill(1);
+  const std::uint64_t writes = count(Event::acknowledged_write), elections = count(Event::all_five_election);
+  run_until([&] { return count(Event::acknowledged_write) > writes + 10; });
+  for (Machine* each : replacements) cluster().kill(*each, kForEver);
+  restart_voters();
+  run(50);
+  EXPECT_EQ(count(Event::all_five_election), elections);
+  for (Machine* each : replacements) cluster().start(*each);
+  trial->await_answers();
+}
+
+TEST_F(ReplacedVoters, AReplacedPrimaryOfAHigherEpochIsNotFollowed) {
+  struct OldMachine : Port {
+    explicit OldMachine(const Process& voter) : Port(voter.node, voter.incarnation) {
+      affiliation = voter.affiliation;
+    }
+    void receive(Instant, std::size_t, const Frame&) override {}
+  };
+  start();
+  const OldMachine old(process(4));
+  replace(machine(4));
+  const replication::Marks marks{.epoch = Epoch{100}};
+  cluster().network.send(old, kEveryone, frame::Kind::heartbeat, bytes_of(marks), {});
+  run(5);
+  for (const NodeId node : {0, 1, 5}) EXPECT_LT(process(node).peer().epoch(), marks.epoch);
+}
+
+TEST_F(ReplacedVoters, AFolderUnderAWrongNumberReplacesNobody) {
+  start();
+  Machine& mistaken = cluster().add_machine(4, replace(machine(3)).folder);
+  cluster().start(mistaken);
+  run(20);
+  EXPECT_TRUE(process(4).is_serving());
+}
+
+}  // namespace
+}  // namespace tidecast::sim
