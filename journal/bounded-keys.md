@@ -33,3 +33,7 @@ These are nanoseconds for one frame with a 64-byte header, on a busy AMD EPYC. E
 | 8,900 | 489, 656, 496 | 499, 488, 496 | 468, 602, 468 | 480, 480, 603 |
 
 The added shift and comparison are lost in the noise.
+
+## On a cluster
+
+Five nodes passed two changes of key in 1.38 million frames, with no rejected frame, election or wrong answer. They were overloaded on four cores, so that run says nothing about latency.
