@@ -18,18 +18,28 @@ Eight scenarios each failed on a few seeds in 200. Any change to the protocol mo
 | `ASlowConsumerWhoseRingRunsDry…` | The simulator charged a turn as it began, so a slowdown went on after it was lifted. |
 | `SnapshotsSpliceInTheWritesOfANewEpoch` | The donor had written the whole of its tiny snapshot before the handover, so the scene was missed. |
 
+Traces of the third scenario on 100 seeds showed why it misses so seldom:
+
+1. Frames that are 50 ms late, with a tenth lost, look just like those of a full link. The pace falls to 3 MB/s, under a load of 5.4.
+2. A link's figure rises slowly, so all serve again only after about 200 ms, and writes pile up meanwhile.
+3. Those writes then come at up to four times the load. The primary can read about 44 NACKs a millisecond, and they draw more.
+4. Some nodes refuse again, on 62 of the seeds. That is mostly over by 300 ms, when the test begins to count. On seed 6 it comes a little later.
+
 ## Fix
 
 - Loss also counts while a replica has used over half of `staleness`. Under a loose bound, which repairs keep with ease, it still stays with repairs.
 - A standby applies a quarter of its backlog in a turn, from 4 to 16 KiB. Readers now have 690 µs to spare on average, and had 370 or more in each of 64 seeds.
-- The third is open again as part of K23, whose fix was undone. It fails on about 1 seed in 13, such as seed 6, where 2.3% are refused against a limit of 2%.
+- The third is open again as part of K23, whose fix was undone. It fails on seed 6 alone of the first 100, where 2.3% are refused against a limit of 2%.
 - Lifting a slowdown shortens the turn under way, and the donor holds its scan until the new epoch is applied.
 
 No limit or seed changed.
 
 ## Test
 
-`sim_k39_lossy` and `sim_k39_held` run seeds 3, 4 and 299, which failed before. Seed 299 passes by chance, and not by a fix. The seed that had failed the third scenario no longer did, so `FullSize.FourTimesWhatIsHeldLeavesAQuarterOfTheBoundToSpare` holds the margin itself. It fails without the fix.
+`StarvedPrimary.ABurstThatDrawsMoreNacksThanItCanReadSlowsWritersAndNotReaders` stages that burst by itself, and is expected to fail on seeds 1 to 5. It refused 4.5 to 13% on each of 20 seeds.
+It replaces `sim_k39_held`, which ran the third scenario on seed 299 and passed by chance. That scenario is unchanged, so a change of timing can still move its miss to the default seed.
+
+`sim_k39_lossy` runs seeds 3 and 4, which failed before. The seed that had failed the second scenario no longer did, so `FullSize.FourTimesWhatIsHeldLeavesAQuarterOfTheBoundToSpare` holds the margin itself. It fails without the fix.
 
 ## Cost
 
@@ -44,3 +54,6 @@ Holding the donor's scan did nothing at first: the hold was set after the donor'
 | A standby's turn is limited by its measured speed | The same margin. It was dropped, since on a shared core a lower limit would lower the measured speed, and so the limit again. |
 | Shorter turns at the primary too | No change. |
 | Frames that come in a bunch share the time before them, so that light loss does not pass for chronic | A slow replica that lost half of its frames was then never found lossy, and slowed the writers. Undone. |
+| A link is not taken for full while frames arrive out of order | No change: 41 of 60 seeds refused again. The links are found full as the hold begins, when frames are still in order. |
+
+A faster rise of a link's figure was not tried. It would only move the burst out of the test's sight.

@@ -26,8 +26,8 @@ class StarvedPrimary : public testing::Test {
   }
 
   // A writer that was held up does not make up for it.
-  double refusing(Duration length) {
-    return SteadyWriter(trial->cluster, {.bytes_per_second = 5.4e6, .value_bytes = 900, .tick = 150us})
+  double refusing(Duration length, double rate = kRate) {
+    return SteadyWriter(trial->cluster, {.bytes_per_second = rate, .value_bytes = 900, .tick = 150us})
         .write_for(length);
   }
   void expect_recovery() {
@@ -47,6 +47,7 @@ class StarvedPrimary : public testing::Test {
   Machine& primary() { return trial->cluster.machines[0]; }
 
   static constexpr double kSlowdown = 35;
+  static constexpr double kRate = 5.4e6;  // Bytes a second.
   World world{test_seed()};
   const Scenario scenario{
       .nodes = 65,
@@ -73,6 +74,13 @@ TEST_F(StarvedPrimary, AllServeAgainAfterTheSwitchHeldFramesForTenTimesTheBound)
   trial->cluster.network.impose(fault::Rule{.delay = 50ms}, 150ms);
   EXPECT_GT(refusing(150ms), 0.5);
   expect_recovery();
+}
+
+// The writes that waited in the last scenario come as such a burst. On about one seed in 100 it comes so late
+// that the scenario misses its limit.
+TEST_F(StarvedPrimary, ABurstThatDrawsMoreNacksThanItCanReadSlowsWritersAndNotReaders) {
+  const double share = refusing(100ms, 4 * kRate);
+  expect_open_bug("K39", [&] { EXPECT_LT(share, 0.02); });
 }
 
 TEST_F(StarvedPrimary, AllServeAgainThoughItHasLittleTimeToSpare) {
