@@ -14,6 +14,8 @@ The pace passed over the few that were catching up. An overload holds it at what
 
 Behind a full link there were two more causes. Every replica's figure for its link rises until the link is full again, so a share of that figure left the transfer no room. And the transfer made the link drop live frames, which the replica did not ask for. The transfer goes in order, so it then had to bring the whole log a second time.
 
+In 0.6.0 one cause remained. The room was too small for the replica's ring, which filled with live frames before the transfer was done.
+
 ## Fix
 
 Catching up and slowing nobody cannot both hold when the log grows as fast as the replica can take it: its backlog then never shrinks. Three designs were built.
@@ -24,23 +26,22 @@ Catching up and slowing nobody cannot both hold when the log grows as fast as th
 | Any that is far behind in an overload gets room | A third less, even if it needed none | Catches up, unless its link is the limit |
 | **Only one that does not gain asks for room** | A third less, only then | Catches up, behind a full link too in most runs |
 
-A follower measures its own gain (`flow::Chase`), also while it loads a snapshot. It asks if its backlog shrinks by under 4% of what is written, or too slowly for the live frames that it can keep. The primary then holds the pace at two thirds of the capacity that the overload showed. A follower that gains nothing by that asks for about 6% of the time.
+That was 0.6.0. Since 0.7.0 the primary [sizes the room by the replica's ring](../room-to-catch-up.md), and a replica that keeps dropping live frames turns to a snapshot.
 
-Behind a narrow link, a replica also sends NACKs for the live frames that it loses during a transfer.
+Behind a narrow link, a replica also sends NACKs for the live frames that it loses during a transfer, a few at a time.
 
 Behind full links, writers wait for the pace only in some rounds, since the links' figures keep rising past what they carry. It took waiting in half of them to count as an overload, so room came late, or came and went. A fifth is enough now.
 
-**Behind a full link it can still take long.** In 1 of 18 runs of the test since then, the replica went from one transfer to the next and still refused at 8 s. That run was not traced. Asking for room until it serves has not been tried.
-
 ## Test
 
-`test_a_paused_replica_catches_up_while_writers_fill_its_link` is still marked as one that may fail. In 12 traced runs, a replica that was paused for 2 s served after 2.5 to 4.1 s. Before the last change, 2 of 6 took over 7 s.
+`test_a_paused_replica_catches_up_while_writers_go_on` has three cases, which all fail on 0.6.0. So do their twins in the simulator, in `PausedBehindANarrowLink` and `PausedWithASmallRing`.
+The earlier lab test passed on 0.6.0 in most runs. `room_test.cpp` holds the rule itself.
 `Flow.WritersMakeRoomThoughThePaceHoldsThemBackOnlyAThirdOfTheTime` holds that rule. `FullSize.APausedReplicaThatGainsByItselfTakesNothingFromAnOverload` fails if every such replica gets room.
 `FullSize.APausedReplicaCatchesUpWhileAnOverloadLasts` and `ALossyReplicaTakesNothingFromAnOverload` hold the rest.
 
 ## Cost
 
-During an overload, writers get about a third less for as long as a replica catches up that could not otherwise. Behind links of 10 MB/s they fell from 9.4 to about 6.2 MB/s for 3 s.
+During an overload, writers get about a third less for as long as a replica catches up that could not otherwise. Behind a full link they get up to two thirds less, while its ring is full. After a pause of 2 s behind links of 10 MB/s, they fell from 9.4 to about 6.5 MB/s for 4 s.
 A replica as fast as the rest slows nobody, and gains 13% of what is written. So after a pause it needs about eight times the pause's length, where it needed three with room.
 
 ## Tries and wrong guesses

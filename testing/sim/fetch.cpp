@@ -15,10 +15,9 @@ Fetch::Fetch(Cluster& cluster, Process& taker, log::Transfer kind, const Address
       side_(donor == cluster.at(donor).address ? 0 : 1),
       epoch_(epoch),
       position_(position),
+      tcp_(cluster.network.connect(cluster.at(donor).node, taker.node, cluster.scenario.mtu)),
       due_(cluster.world.now() + 4 * cluster.scenario.latency),
-      heard_(cluster.world.now()) {
-  if (Tree* tree = cluster.network.tree()) flow_.emplace(*tree, cluster.at(donor).node, cluster.scenario.mtu);
-}
+      heard_(cluster.world.now()) {}
 
 log::Fetched Fetch::fetched() const {
   return {position_, pipe_.unread().first(pipe_.unread().size() - in_flight_), end_ ? &*end_ : nullptr};
@@ -57,8 +56,8 @@ void Fetch::step() {
 }
 
 void Fetch::carry() {
-  in_flight_ -=
-      flow_ ? flow_->carry(in_flight_) : std::min(in_flight_, cluster_.world.dice.spread(256, 65536));
+  in_flight_ -= tcp_ ? tcp_->carry(cluster_.world.now(), in_flight_)
+                     : std::min(in_flight_, cluster_.world.dice.spread(256, 65536));
 }
 
 bool Fetch::give_log() {
@@ -93,9 +92,8 @@ bool Fetch::give_log() {
 
 bool Fetch::give_snapshot() {
   using Step = snapshot::SnapshotWriter::Step;
-  if (const std::uint64_t weight = flow_ ? cluster_.network.tree()->shape().table_bytes : 0;
-      carried_ < weight) {
-    carried_ += flow_->carry(weight - carried_);
+  if (const Tree* tree = cluster_.network.tree(); tree && carried_ < tree->shape().table_bytes) {
+    carried_ += tcp_->carry(cluster_.world.now(), tree->shape().table_bytes - carried_);
     return true;
   }
   if (!is_written_ && !(holds_scan && has_begun_)) {

@@ -4,7 +4,7 @@
 
 #include "replication/host.hpp"
 #include "sim/pipe.hpp"
-#include "sim/tree.hpp"
+#include "sim/tcp.hpp"
 #include "snapshot/writer.hpp"
 
 namespace tidecast::sim {
@@ -47,9 +47,9 @@ class Fetch {
   const std::size_t side_;
   const Epoch epoch_;
   Position position_;
-  bool has_begun_ = false;          // The donor has written the start of its snapshot.
-  std::optional<Tree::Flow> flow_;  // In a tree.
-  std::uint64_t carried_ = 0;       // By it, of the table that a snapshot stands for.
+  bool has_begun_ = false;     // The donor has written the start of its snapshot.
+  std::optional<Tcp> tcp_;     // In a tree, or behind a narrow link.
+  std::uint64_t carried_ = 0;  // By it, of the table that a snapshot stands for.
   Pipe pipe_;
   std::size_t in_flight_ = 0;  // Of the bytes in the pipe.
   std::unique_ptr<snapshot::SnapshotWriter> writer_;

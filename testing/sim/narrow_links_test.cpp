@@ -60,24 +60,24 @@ class NarrowLinks : public testing::Test {
   }
 
   World world{test_seed()};
-  const Scenario scenario{.nodes = kNodes,
-                          .timers = {.staleness = 20ms,
-                                     .heartbeat = 500us,
-                                     .frame_gap = 50us,
-                                     .batch_wait = 250us,
-                                     .repair_holdoff = 2ms,
-                                     .repair_retry = 3ms,
-                                     .repair_slot = 50us,
-                                     .probe = 500ms,
-                                     .election = 125ms},
-                          .mtu = 9000,
-                          .ring_bytes = 16 << 20,
-                          .frame_cost = 2us,
-                          .apply_cost = 2us,
-                          .transfer_step = 1ms,
-                          .checkpoint_after = SIZE_MAX,
-                          .retain_log = 64 << 20,
-                          .send_gap = 25ms};
+  Scenario scenario{.nodes = kNodes,
+                    .timers = {.staleness = 20ms,
+                               .heartbeat = 500us,
+                               .frame_gap = 50us,
+                               .batch_wait = 250us,
+                               .repair_holdoff = 2ms,
+                               .repair_retry = 3ms,
+                               .repair_slot = 50us,
+                               .probe = 500ms,
+                               .election = 125ms},
+                    .mtu = 9000,
+                    .ring_bytes = 16 << 20,
+                    .frame_cost = 2us,
+                    .apply_cost = 2us,
+                    .transfer_step = 1ms,
+                    .checkpoint_after = SIZE_MAX,
+                    .retain_log = 64 << 20,
+                    .send_gap = 25ms};
   std::optional<Trial> trial;
   fault::NodeSet watched = fault::everyone();
 };
@@ -127,6 +127,116 @@ TEST_F(NarrowLinks, BadCablesDoNotPassForFullLinksForLongThoughFramesAlsoWait) {
   trial->cluster.network.impose(fault::Rule{.to = replicas, .drop = 0.6, .delay = 1ms}, 1h);
   run(0.5, 1s);
   EXPECT_GT(run(0.5, 1s).written, 0.45);
+}
+
+// Four replicas whose ports queue 100 ms. Transfers share those with the frames.
+class PausedBehindANarrowLink : public NarrowLinks {
+ protected:
+  static constexpr NodeId kPaused = 8;
+  static constexpr std::size_t kQueueBytes = 1'100'000;
+
+  PausedBehindANarrowLink() {
+    scenario.nodes = kPaused + 1;
+    scenario.timers.transfer_idle = 5s;
+    scenario.ring_bytes = 32 << 20;
+    scenario.receive_frames = 1024;
+    scenario.checkpoint_after = 16 << 20;
+  }
+
+  // Writers offer that share of a link, from before the pause until the test ends.
+  void pause_under(double load, Duration length, std::size_t queue_bytes = kQueueBytes) {
+    narrow(nodes(kVoters, kPaused + 1), queue_bytes);
+    writer.emplace(trial->cluster, SteadyWriter::Load{load * kLink, kValueBytes, 200us});
+    write_for(2s);
+    paused().pause_until(world.now() + length);
+    write_for(length);
+  }
+  // Watches the other replicas.
+  Phase write_for(Duration length) {
+    const double before = writer->written();
+    const double refusing = writer->write_for(length, nodes(kVoters, kPaused));
+    return {refusing, (writer->written() - before) / to_seconds(length) / kLink};
+  }
+  // Returns the share of a link that was written meanwhile.
+  double expect_it_serves_within(Duration limit) {
+    double refusing = 0, written = 0;
+    int steps = 0;
+    for (; !paused().is_serving() && steps * 100ms < limit; steps++) {
+      const Phase phase = write_for(100ms);
+      refusing += phase.refusing;
+      written += phase.written;
+    }
+    EXPECT_TRUE(paused().is_serving());
+    EXPECT_LT(refusing / steps, 0.01);
+    return written / steps;
+  }
+  Process& paused() { return *trial->cluster.machines[kPaused].process; }
+  std::uint64_t snapshots() { return paused().peer().counters().snapshot_catchups; }
+
+  std::optional<SteadyWriter> writer;
+};
+
+TEST_F(PausedBehindANarrowLink, ItCatchesUpWhileAnOverloadLasts) {
+  pause_under(2, 2s);
+  const std::uint64_t before = snapshots();
+  EXPECT_GT(expect_it_serves_within(6s), 0.4);
+  EXPECT_EQ(snapshots(), before);
+  EXPECT_GT(write_for(1s).written, 0.85);
+}
+
+TEST_F(PausedBehindANarrowLink, ItCatchesUpAsSoonBehindAShallowQueue) {
+  pause_under(2, 2s, 30'000);
+  write_for(6s);
+  expect_open_bug("K310", [&] { EXPECT_TRUE(paused().is_serving()); });
+}
+
+TEST_F(PausedBehindANarrowLink, ItNeedsNoSnapshotThoughItMissedMoreThanItsRingHolds) {
+  pause_under(2, 5s);
+  const std::uint64_t before = snapshots();
+  EXPECT_GT(expect_it_serves_within(14s), 0.33);
+  EXPECT_EQ(snapshots(), before);
+}
+
+TEST_F(PausedBehindANarrowLink, ItSlowsNobodyIfTheLinkHasRoom) {
+  pause_under(0.4, 2s);
+  EXPECT_GT(expect_it_serves_within(3s), 0.39);
+}
+
+TEST_F(PausedBehindANarrowLink, OneWhoseLinkIsUnderHalfAsFastSlowsNobody) {
+  pause_under(2, 2s);
+  trial->cluster.network.narrow(kPaused, 0.4 * kLink, kQueueBytes);
+  EXPECT_GT(write_for(5s).written, 0.9);
+}
+
+class PausedWithASmallRing : public PausedBehindANarrowLink {
+ protected:
+  PausedWithASmallRing() {
+    scenario.ring_bytes = 4 << 20;
+    scenario.retain_log = 32 << 20;
+  }
+};
+
+// Each frame that its ring cannot keep crosses the link twice, which leaves a transfer of the log no gain.
+TEST_F(PausedWithASmallRing, ItCatchesUpAndSlowsNobodyWhileWritesTakeHalfOfItsLink) {
+  pause_under(0.49, 3s);
+  EXPECT_GT(expect_it_serves_within(4s), 0.48);
+}
+
+TEST_F(PausedWithASmallRing, OneWhoseTransfersBringNothingSoonStopsSlowingWriters) {
+  pause_under(2, 2s);
+  const auto stall = [&] {
+    for (const log::Transfer kind : {log::Transfer::log, log::Transfer::snapshot}) {
+      if (Fetch* fetch = paused().transfer(kind)) fetch->stall_until(Instant::max());
+    }
+  };
+  world.on_moment = [&](Event, NodeId node) {
+    if (node == kPaused) world.after(0s, stall);
+  };
+  write_for(7s);
+  const double written = write_for(8s).written;
+  world.on_moment = nullptr;
+  EXPECT_FALSE(paused().is_serving());
+  EXPECT_GT(written, 0.8);
 }
 
 }  // namespace

@@ -80,6 +80,16 @@ std::optional<Instant> Network::pass_link(NodeId node, std::size_t bytes) {
   return busy_until = passed;
 }
 
+std::optional<Tcp> Network::connect(NodeId sender, NodeId receiver, std::size_t packet_bytes) {
+  if (tree_) return Tcp(world_.now(), tree_->bottleneck(sender), packet_bytes);
+  if (!links_.contains(receiver)) return std::nullopt;
+  const auto round_trip = [this, receiver] {
+    return 2 * switches_[0].latency + std::max(links_.at(receiver).busy_until - world_.now(), Duration{});
+  };
+  const auto enqueue = [this, receiver](std::size_t bytes) { return pass_link(receiver, bytes).has_value(); };
+  return Tcp(world_.now(), {round_trip, enqueue}, packet_bytes);
+}
+
 void Network::carry_through_tree(const frame::Header& header, const Frame& frame) {
   tree_->carry(header.sender, header.receiver, frame->size(), [this, from = header.sender, frame](NodeId to) {
     if (switches_[0].injector.is_cut(from, to)) return;

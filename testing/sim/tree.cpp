@@ -46,26 +46,9 @@ bool Tree::enqueue(NodeId machine, std::size_t bytes) {
   return true;
 }
 
-Tree::Flow::Flow(Tree& tree, NodeId sender, std::size_t packet_bytes)
-    : tree_(tree), sender_(sender), packet_bytes_(packet_bytes), last_call_(tree.world_.now()) {}
-
-std::size_t Tree::Flow::carry(std::size_t wanted) {
-  const Instant now = tree_.world_.now();
-  const Duration round_trip = 2 * tree_.shape_.hop + tree_.wait_at(sender_);
-  const double trips = to_seconds(now - std::exchange(last_call_, now)) / to_seconds(round_trip);
-  credit_ = std::min(credit_ + window_ * trips, window_);
-  std::size_t carried = 0;
-  for (; credit_ >= 1 && carried < wanted; credit_--) {
-    const std::size_t packet = std::min(packet_bytes_, wanted - carried);
-    if (tree_.enqueue(sender_, packet)) {
-      carried += packet;
-      window_ += recovers_ ? 1 / window_ : 1;
-    } else if (recovers_ < now) {
-      window_ = std::max(window_ / 2, 2.0);
-      recovers_ = now + round_trip;
-    }
-  }
-  return carried;
+Tcp::Bottleneck Tree::bottleneck(NodeId sender) {
+  return {[this, sender] { return 2 * shape_.hop + wait_at(sender); },
+          [this, sender](std::size_t bytes) { return enqueue(sender, bytes); }};
 }
 
 }  // namespace tidecast::sim

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sim/tcp.hpp"
 #include "sim/world.hpp"
 
 namespace tidecast::sim {
@@ -22,21 +23,8 @@ class Tree {
   using Arrive = std::function<void(NodeId)>;
   void carry(NodeId from, NodeId to, std::size_t bytes, Arrive arrive);
 
-  // A TCP connection. It goes straight to its receiver, so it competes only in its sender's queue.
-  class Flow {
-   public:
-    Flow(Tree& tree, NodeId sender, std::size_t packet_bytes);
-    // How many of `wanted` bytes have got through since the last call.
-    std::size_t carry(std::size_t wanted);
-
-   private:
-    Tree& tree_;
-    NodeId sender_;
-    std::size_t packet_bytes_;
-    double window_ = 10, credit_ = 0;  // In packets.
-    Instant last_call_;
-    std::optional<Instant> recovers_;  // From its last loss.
-  };
+  // A TCP connection goes straight to its receiver, so it competes only in its sender's queue.
+  Tcp::Bottleneck bottleneck(NodeId sender);
 
  private:
   struct Parcel {

@@ -179,20 +179,16 @@ TEST_F(Flow, WritersMakeWayForAReplicaThatStalledButNotForOneThatIsFarBehind) {
               0.3e6);
 }
 
-TEST_F(Flow, WritersMakeRoomForOneThatAsksUnlessItIsAnOutlier) {
-  EXPECT_NEAR(run_beside_busy_ones({.capacity = 5'000'000, .wants_room = 1}), 20e6, 0.3e6);
-  EXPECT_NEAR(run_beside_busy_ones({.capacity = 15'000'000, .wants_room = 1}), kLeastShare * 15e6, 0.3e6);
-  EXPECT_NEAR(run_beside_busy_ones({.capacity = 900'000'000, .wants_room = 1}),
-              kLeastShare * 20e6 / kHeldShare, 0.3e6);
-  EXPECT_NEAR(run_beside_busy_ones({}), 20e6, 0.3e6);
-}
-
 TEST_F(Flow, WritersMakeRoomThoughThePaceHoldsThemBackOnlyAThirdOfTheTime) {
+  Backlog backlog{.sent = 1, .owed = 100'000'000};
   for (int count = 0; count < 402; count++) {
-    control.on_report(40, {.capacity = 150'000'000, .wants_room = 1});
-    run(1ms, 7, {.capacity = count % 6 < 2 ? 100'000'000U : 900'000'000U, .wait_us = kAimUs});
+    control.on_report(40, {.backlog = backlog});
+    const double rate =
+        run(1ms, 7, {.capacity = count % 6 < 2 ? 100'000'000U : 900'000'000U, .wait_us = kAimUs});
+    backlog.sent += static_cast<std::uint64_t>(rate / 1000);
+    backlog.owed += static_cast<std::int64_t>(rate / 1000) - 150'000;
   }
-  EXPECT_LE(statistics.pace, 100'000'000U);
+  EXPECT_NEAR(statistics.pace, kLeastShare * 150e6, 3e6);
 }
 
 TEST_F(Flow, ThreeStandbysAreManyAmongAnyNumberOfReplicas) {
@@ -290,26 +286,6 @@ std::vector<Report> follow(std::uint16_t replicas, const std::function<std::uint
     if (const auto report = monitor.on_turn(now, {sent, sent, before, applied})) reports.push_back(*report);
   }
   return reports;
-}
-
-// The share of 10 s in which a follower asks for room, if it gains that share of what is written.
-double asking(double gain, std::optional<std::uint64_t> room = {}) {
-  Chase chase(kTiming);
-  int asked = 0;
-  for (std::uint64_t ms = 0; ms < 10'000; ms++) {
-    const auto owed = static_cast<std::int64_t>(1e7 - gain * 1000 * static_cast<double>(ms));
-    chase.on_turn(Instant{1000s} + ms * 1ms, Chase::Progress{{1000 * ms}, owed, room});
-    asked += chase.wants_room();
-  }
-  return asked / 1e4;
-}
-
-TEST(Chase, AsksForRoomOnlyIfItGainsTooLittleAndSeldomIfThatDoesNotHelp) {
-  EXPECT_EQ(asking(0.1), 0);
-  EXPECT_EQ(asking(0.1, 300'000'000), 0);
-  EXPECT_GT(asking(0.1, 100'000'000), 0.99);
-  EXPECT_GT(asking(0), 0);
-  EXPECT_LT(asking(0), 0.1);
 }
 
 TEST(Monitor, IsNotLateWhileItKeepsUp) {

@@ -11,13 +11,25 @@ struct Advice {
   std::uint16_t many_are_behind = 0;  // One broadcast serves them better than a transfer for each.
 };
 
+// Of a follower that is catching up, in bytes.
+struct Backlog {
+  std::uint64_t sent = 0;  // The end of the log, as far as it has heard. Zero if it reports no backlog.
+  std::int64_t owed = 0;   // Less what it has loaded of a snapshot, whose size is not known.
+  // Behind a full link: how many more of the live frames it can keep, and a running count of those it could
+  // not.
+  std::uint64_t keeps = UINT64_MAX, dropped = 0;
+  std::uint64_t speed = UINT64_MAX;  // What it applies in a second of work, if it knows.
+  std::uint64_t basis = 0;           // Two figures for what it owes can be compared only if this is the same.
+};
+
 // From a replica or a standby, in a round in which it has something to say.
 struct Report {
   std::uint64_t capacity = 0;  // The bytes of log a second that it can take. Zero if it has plenty to spare.
   std::uint32_t gap_ns = 0;    // The gap that it needs.
   std::uint32_t wait_us = 0;   // From when the newest frame was due until it will be applied.
   std::uint32_t is_far_behind = 0;  // It misses more than repairs usually bring.
-  std::uint32_t wants_room = 0;     // It is catching up, and does not gain at the present pace.
+  std::uint32_t reserved = 0;
+  Backlog backlog{};
 };
 
 }  // namespace tidecast::flow

@@ -2,7 +2,6 @@
 
 #include <optional>
 
-#include "flow/chase.hpp"
 #include "flow/messages.hpp"
 #include "flow/path.hpp"
 
@@ -15,15 +14,17 @@ namespace tidecast::flow {
 //   lost frame are no backlog, since loss is not congestion.
 class Monitor {
  public:
-  explicit Monitor(const Timing& timing) : timing_(timing), path_(timing), chase_(timing) {}
+  explicit Monitor(const Timing& timing) : timing_(timing), path_(timing) {}
 
   // Any frame with `bytes` of the log.
   void on_frame(freshness::Stamp stamp, const Advice& advice, std::size_t bytes, bool is_repair);
   void on_nack_sent() { has_asked_ = true; }
   // Frames wait in a queue on their way, so those that are lost have probably overflowed it.
   bool is_congested() const { return path_.wait() > timing_.late(); }
-  // Its link has lately been full, while it had time to spare.
-  bool is_link_narrow() const { return path_.capacity().has_value(); }
+  // Applying left it some in the last round.
+  bool has_time() const { return has_time_; }
+  // Its link has been full while it had time to spare, lately or during this catch-up.
+  bool is_link_narrow() const { return is_link_narrow_; }
   const Advice& advice() const { return advice_; }
 
   // How long a standby lets pass after a confirmation. Full frames ignore the gap, and answering each of them
@@ -44,8 +45,8 @@ class Monitor {
   // After each turn's applying, with the time at which the turn began. Returns what to tell the primary, if
   // anything.
   std::optional<Report> on_turn(Instant now, const State& state);
-  // On every turn too, even while it has no table. Returns a report if on_turn() has left one to make.
-  std::optional<Report> on_chase(Instant now, const std::optional<Chase::Progress>& progress);
+  // On every turn too, even while it has no table. Returns a report if on_turn() has made none lately.
+  std::optional<Report> on_backlog(Instant now, const Backlog& backlog);
 
  private:
   struct Round {
@@ -54,22 +55,20 @@ class Monitor {
   };
 
   std::optional<Report> end_round(Instant now, const State& state);
-  // A crowd is heeded anyway.
-  bool wants_room() const { return chase_.wants_room() && !advice_.many_are_behind; }
-  Report request_for_room() const;
   void measure_load(Report& report) const;
 
   const Timing timing_;
   Advice advice_;
   freshness::Stamp advised_;
   Path path_;
-  Chase chase_;
+  bool has_time_ = false, is_link_narrow_ = false;
   Meter work_;
+  Backlog backlog_;
 
   Instant last_turn_;
   Duration busy_turn_{};            // The length of the last turn that applied something.
   std::uint64_t last_applied_ = 0;  // By the last turn.
-  std::uint64_t backlog_ = 0;       // What the last busy turn found to apply.
+  std::uint64_t unapplied_ = 0;     // What the last busy turn found to apply.
 
   Round round_;
   Instant round_ends_{}, reported_{};

@@ -4,8 +4,8 @@
 #include <span>
 
 #include "base/budget.hpp"
-#include "flow/meter.hpp"
 #include "flow/reports.hpp"
+#include "flow/room.hpp"
 
 namespace tidecast::flow {
 
@@ -21,15 +21,14 @@ namespace tidecast::flow {
 // wait settles about e * T higher. The pace does not depend on its own past, so a wrong report is forgotten
 // when it expires.
 //
-// The tolerated few are passed over if they are outliers, or are fetching what they missed. But an overload
-// may leave them no time to gain. So once it has lasted, and while one of them asks for room, the pace is at
-// most kLeastShare of the capacity that held it until then, and of that follower's. The first figure comes
-// from what was written, and is kept meanwhile, since links that are not full report ever more.
+// The tolerated few are passed over if they are outliers, or are fetching what they missed. If an overload
+// leaves one of those no time to gain, Room lowers the pace.
 //
 // Invariant: a pace is at least kFloor.
 class Pace {
  public:
-  explicit Pace(const Timing& timing) : timing_(timing), budget_(timing.late()), repairs_(timing.heartbeat) {}
+  explicit Pace(const Timing& timing)
+      : timing_(timing), budget_(timing.late()), repairs_(timing.heartbeat), room_(timing) {}
 
   std::optional<double> bytes_per_second() const { return rate_; }
   bool allows(Instant now) const { return !rate_ || budget_.allows(now); }
@@ -52,20 +51,14 @@ class Pace {
  private:
   // None unless many followers report a load.
   std::optional<double> law(std::span<Load> loads, std::size_t plain_replicas) const;
-  void measure_overload(Instant now, bool was_reached);
-  void make_room(Instant now, std::span<const Load> askers);
   void set_rate(Instant now, double rate);
 
   const Timing timing_;
   std::optional<double> rate_;
   Budget budget_, repairs_;
   Instant last_reached_{}, last_set_{};
-
-  Instant round_began_{};
   std::uint64_t written_ = 0;  // In this round.
-  Duration overload_{};        // For how long writers have been held back, less a share of the rest.
-  Meter held_;                 // What they wrote lately, while no room was made.
-  bool is_making_room_ = false;
+  Room room_;
 };
 
 inline Duration time_for(std::uint64_t bytes, double bytes_per_second) {

@@ -19,15 +19,15 @@ Summary& Reports::end_round(std::size_t plain_replicas) {
   const std::size_t few = tolerated(plain_replicas);
   std::size_t behind = 0;
   summary_.loads.clear();
-  summary_.askers.clear();
+  summary_.laggards.clear();
   gaps_.clear();
   for (auto& [node, age, report] : entries_) {
     behind += report.is_far_behind != 0 && node >= kVoters;  // A few standbys are better off with donors.
     if (report.capacity > 0) {
-      (report.wants_room ? summary_.askers : summary_.loads)
-          .push_back(
-              {node, static_cast<double>(report.capacity), report.wait_us * 1us, report.is_far_behind != 0});
+      summary_.loads.push_back(
+          {node, static_cast<double>(report.capacity), report.wait_us * 1us, report.is_far_behind != 0});
     }
+    if (report.backlog.sent > 0) summary_.laggards.push_back({node, report.backlog});
     if (age++ == 0) gaps_.emplace_back(report.gap_ns);
   }
   summary_.many_are_behind = behind > few;

@@ -16,10 +16,15 @@ struct Load {
   bool is_far_behind;
 };
 
+struct Laggard {
+  NodeId node;
+  Backlog backlog;
+};
+
 // What the followers say, with each counted once. "Many" are more than the tolerated few.
 struct Summary {
   std::vector<Load> loads;
-  std::vector<Load> askers;  // For room, which are not among those.
+  std::vector<Laggard> laggards;
   bool many_are_behind = false;
   Duration gap{};  // That many asked for in the last round.
 };

@@ -9,8 +9,6 @@ namespace {
 // A larger hole comes from a standby's log even if the primary still holds it: its time belongs to new
 // writes.
 constexpr std::uint64_t kMostRepaired = 2 << 20;
-// A transfer runs until the hole is this many times smaller, so that it does not stop and start.
-constexpr std::uint64_t kHysteresis = 16;
 // Standbys trim at different times, so one refusal does not mean that all lack the bytes.
 constexpr int kLogDonorsTried = 3;
 
@@ -37,7 +35,7 @@ LogFetch::Source LogFetch::choose(Instant now, const Log& log, const Backlog& ba
   const bool can_nack = !is_stuck(now, log, backlog.gaps) && is_held;
   const std::uint64_t most = std::min(kMostRepaired, log.ring_size() / 4);
   const std::uint64_t missing = backlog.gaps.missing_under(log.committed());
-  if (can_nack && !backlog.is_lossy && missing <= most / (is_fetching ? kHysteresis : 1)) {
+  if (can_nack && !backlog.is_lossy && missing <= most / (is_fetching ? kMostRepaired / kLeftToNacks : 1)) {
     context_.counters.log_catchups += is_fetching;
     if (state_ != State::near) reset();
     return Source::nacks;
@@ -55,8 +53,9 @@ LogFetch::Source LogFetch::choose(Instant now, const Log& log, const Backlog& ba
     donor_.on_needless();
     return Source::nacks;
   }
+  const bool drops_frames = backlog.gaps.known() > log.reach().to;
   if (log.end().position == Position{} || tries_.logs_gone >= kLogDonorsTried ||
-      (!is_held && is_outrun(log, backlog.gaps)))
+      ((!is_held || drops_frames) && is_outrun(log, backlog)))
     return Source::snapshot;
   // A donor gives only what is committed, and a commit may be waiting for a voter. So one that is merely
   // lossy sends NACKs too.
@@ -109,13 +108,14 @@ bool LogFetch::is_stuck(Instant now, const Log& log, const repair::Gaps& gaps) {
   return false;
 }
 
-// It has lost more ground than a snapshot would cost. If it is this node that cannot apply as fast, a
-// snapshot would not help.
-bool LogFetch::is_outrun(const Log& log, const repair::Gaps& gaps) {
-  const std::uint64_t lag = gaps.missing_under(gaps.known());
-  tries_.least_lag = std::min(tries_.least_lag, lag);
+// It has lost more than a snapshot would cost: in ground, and in live frames that the transfer must bring
+// again, where a snapshot uses them as they come. If it is this node that cannot apply as fast, a snapshot
+// would not help.
+bool LogFetch::is_outrun(const Log& log, const Backlog& backlog) {
+  const std::uint64_t cost = backlog.gaps.missing_under(backlog.gaps.known()) + backlog.dropped;
+  tries_.least_cost = std::min(tries_.least_cost, cost);
   return context_.catch_up.is_whole() && log.window().size() >= log.ring_size() / 2 &&
-         lag - tries_.least_lag > context_.table.used() + log.ring_size();
+         cost - tries_.least_cost > context_.table.used() + log.ring_size();
 }
 
 }  // namespace tidecast::replication

@@ -16,6 +16,7 @@ struct Backlog {
   Position oldest;               // The start of the primary's retransmit buffer.
   bool is_lossy = false;         // It loses so many frames that it takes a standby's log even for small gaps.
   bool many_are_behind = false;  // One broadcast serves them all, where transfers would share the network.
+  std::uint64_t dropped = 0;     // Bytes so far that it had time for, but no room in its ring.
 };
 
 // CatchUp's part for the log: whether its gaps are left to NACKs, or filled by a standby.
@@ -27,6 +28,9 @@ class LogFetch {
     fetching,  // A standby streams its log until the node is near again.
   };
   enum class Source { nacks, standby, snapshot };
+
+  // A transfer runs until only this much is missing, so that it does not stop and start.
+  static constexpr std::uint64_t kLeftToNacks = 128 << 10;
 
   explicit LogFetch(Context& context) : context_(context) {}
 
@@ -47,13 +51,13 @@ class LogFetch {
   struct Tries {
     int failures = 0;
     int logs_gone = 0;
-    std::uint64_t least_lag = UINT64_MAX;  // In bytes.
+    std::uint64_t least_cost = UINT64_MAX;  // In bytes.
   };
 
   // The only place where the state changes. `due` is when to start a transfer, or to give one up.
   void enter(State next, Instant due);
   bool is_stuck(Instant now, const Log& log, const repair::Gaps& gaps);
-  bool is_outrun(const Log& log, const repair::Gaps& gaps);
+  bool is_outrun(const Log& log, const Backlog& backlog);
 
   Context& context_;
   State state_ = State::near;

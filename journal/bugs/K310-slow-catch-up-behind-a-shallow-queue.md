@@ -1,0 +1,29 @@
+# K310: Behind a shallow queue, a paused replica is slow to catch up in an overload
+
+## Found by
+
+Running the simulator's test of [K22](K22-behind-until-overload-ends.md) with other queues.
+
+## How it showed
+
+Writers filled links of 10 MB/s, and one replica was paused for 2 s. Behind a queue of 100 kB or more it served after 4 s. Behind 60, 30 and 20 kB it took 12, 16 and 20 s, and writers got 54 to 65% of the link meanwhile.
+
+## Cause
+
+It was not traced. TCP overflows such a queue all the time, so the replica loses many live frames: it drew 4,000 to 7,500 repairs, against 200 behind a deep queue.
+
+## Fix
+
+None yet. A deeper queue avoids it.
+
+## Test
+
+`PausedBehindANarrowLink.ItCatchesUpAsSoonBehindAShallowQueue` is expected to fail.
+
+## Cost
+
+The replica refuses reads for longer. It gives no wrong answer.
+
+## Tries and wrong guesses
+
+Bursts of repairs were suspected of starving the transfer. Asking for one frame at a time saved two thirds of the repairs or more, but little or no time.
