@@ -23,6 +23,7 @@ Each bug has a file of its own in [bugs](bugs), named by its id: who found it, h
 | [lossy-standby.md](lossy-standby.md) | How does a standby that loses most frames go on serving, and still help to commit? |
 | [flow-control.md](flow-control.md) | How does one controller slow writers to what the replicas can take? |
 | [spacing-confirmations.md](spacing-confirmations.md) | Why did a standby cost more than a plain replica, and why did one pace law hold less at 64 replicas? |
+| [room-to-catch-up.md](room-to-catch-up.md) | How much must writers leave to a replica that catches up during an overload? |
 | [pacing-and-shared-cores.md](pacing-and-shared-cores.md) | Why did 64 replicas on one machine collapse? **Superseded in part:** `write_gap` is replaced by [flow control](flow-control.md). |
 | [applying-faster.md](applying-faster.md) | What made 64 replicas hold 1.5 million writes a second, and what limits them now? **Superseded in part:** Its fixed gaps between frames are replaced by [flow control](flow-control.md). |
 | [bursts-and-backlogs.md](bursts-and-backlogs.md) | How do replicas that share a core keep serving after a burst? **Superseded in part:** The pace of commits is replaced by [flow control](flow-control.md). |
