@@ -12,43 +12,52 @@ namespace tidecast {
 using namespace std::chrono_literals;
 using Duration = std::chrono::nanoseconds;
 
+// The time for which the machine has been suspended. Any thread may ask, and `read` gives a clock's time.
+class Suspends {
+ public:
+  // A suspend moves the coarse date, which is cheap to read and otherwise changes only at the kernel's ticks.
+  Duration sum(auto read) {
+    const Duration date = read(CLOCK_REALTIME_COARSE);
+    if (date != measured_on_.load(std::memory_order_acquire)) [[unlikely]]
+      measure(date, read);
+    return sum_.load(std::memory_order_relaxed);
+  }
+
+ private:
+  // They add up to the lead of CLOCK_BOOTTIME over CLOCK_MONOTONIC, which are slewed alike. The sum moves
+  // only as far as the readings prove, so it is exactly zero on a machine that has never been suspended.
+  // Readings replace only a sum that is older than they are, since a suspend may have followed them.
+  [[gnu::noinline]] void measure(Duration date, auto read) {
+    for (Duration known = sum_.load();;) {
+      const Duration before = read(CLOCK_MONOTONIC), boot = read(CLOCK_BOOTTIME),
+                     after = read(CLOCK_MONOTONIC);
+      if (!sum_.compare_exchange_strong(known, std::clamp(known, boot - after, boot - before))) continue;
+      // Readings that were interrupted are good enough for this call only.
+      if (after - before < 1us) measured_on_.store(date, std::memory_order_release);
+      return;
+    }
+  }
+
+  std::atomic<Duration> measured_on_, sum_;
+};
+
 class Clock {
  public:
   using duration = Duration;
   using time_point = std::chrono::time_point<Clock, Duration>;
 
   static time_point now() {
-    const Duration suspended = time_suspended();
+    const auto read = [](clockid_t clock) -> Duration {
+      timespec time{};
+      clock_gettime(clock, &time);
+      return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+    };
+    const Duration suspended = suspends_.sum(read);
     return time_point(read(CLOCK_MONOTONIC_RAW) + suspended);
   }
 
  private:
-  static Duration read(clockid_t clock) {
-    timespec time{};
-    clock_gettime(clock, &time);
-    return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-  }
-
-  // A suspend moves the coarse date, which is cheap to read and otherwise changes only at the kernel's ticks.
-  static Duration time_suspended() {
-    const Duration date = read(CLOCK_REALTIME_COARSE);
-    if (date != measured_on_.load(std::memory_order_acquire)) [[unlikely]]
-      measure_suspends(date);
-    return suspended_.load(std::memory_order_relaxed);
-  }
-
-  // They add up to the lead of CLOCK_BOOTTIME over CLOCK_MONOTONIC, which are slewed alike. The sum moves
-  // only as far as the readings prove, so it is exactly zero on a machine that has never been suspended.
-  [[gnu::noinline]] static void measure_suspends(Duration date) {
-    const Duration before = read(CLOCK_MONOTONIC), boot = read(CLOCK_BOOTTIME), after = read(CLOCK_MONOTONIC);
-    for (Duration known = suspended_.load(std::memory_order_relaxed); !suspended_.compare_exchange_weak(
-             known, std::clamp(known, boot - after, boot - before), std::memory_order_relaxed);) {
-    }
-    // Readings that were interrupted are good enough for this call only.
-    if (after - before < 1us) measured_on_.store(date, std::memory_order_release);
-  }
-
-  static inline std::atomic<Duration> measured_on_, suspended_;
+  static inline constinit Suspends suspends_;
 };
 
 using Instant = Clock::time_point;
