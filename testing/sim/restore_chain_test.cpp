@@ -19,11 +19,19 @@ constexpr Seen kFirstBackup{Epoch{3}, Sequence{1000}, kToday};
 // Where and when the new cluster opens, if the voters' date is `date`.
 Seen found(const Seen& backup, WallTime date, Duration restorers_error = {}) {
   const disk::FreshStart start = disk::plan_fresh_start(backup, date + restorers_error, false);
+  EXPECT_GT(start.epoch.value, backup.epoch.value + (1 << 20));
+  EXPECT_GT(start.sequence, backup.sequence);
   const log::Point end{.position = {1}, .sequence = start.sequence, .epoch = start.epoch};
   const auto unix_ns = [&] { return date.time_since_epoch() / 1ns; };
   for (Instant now{}; !OpeningPace().skip_dates(now, end, start.time).holds(unix_ns()); now += 10ms)
     date += 10ms;
   return {start.epoch.next(), end.sequence + OpeningPace::skip(end, start.time, unix_ns()), date};
+}
+
+TEST(RestoreChain, AFirstOneOpensAtOnceFromTheNumberOfItsDate) {
+  const Seen opened = found(kFirstBackup, kToday);
+  EXPECT_EQ(opened.time, kToday);
+  EXPECT_EQ(opened.sequence.value, (734ULL * 86400 << 24) + (1 << 26) + 2);
 }
 
 TEST(RestoreChain, GivesNoNumberToTwoWritesWhateverTheRestoringMachinesDate) {
@@ -49,6 +57,14 @@ TEST(RestoreChain, PassesAnEarlierClusterUnderThreeDatesThatAreWrongButLaterThan
   const Sequence first = found(kFirstBackup, kToday + 1h).sequence;
   const Sequence second = found(kFirstBackup, kToday + 30min).sequence;
   expect_open_bug("K12", [&] { EXPECT_GT(second, first); });
+}
+
+TEST(RestoreChain, AClusterThatIsStartedAgainPassesTheOneThatReplacedIt) {
+  const Seen first = found(kFirstBackup, kToday), second = found(kFirstBackup, kToday + 1min);
+  const log::Point end{.position = {1}, .sequence = first.sequence, .epoch = first.epoch};
+  const Sequence resumed =
+      end.sequence + OpeningPace::skip(end, std::nullopt, (kToday + 2min).time_since_epoch() / 1ns);
+  expect_open_bug("K323", [&] { EXPECT_GT(resumed, second.sequence); });
 }
 
 }  // namespace

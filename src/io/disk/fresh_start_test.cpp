@@ -21,12 +21,14 @@ TEST(FreshStart, OnlyItsEpochDependsOnThisMachinesDate) {
 }
 
 TEST(FreshStart, TakesTheLatestDateOrNumberOfItsInputUnlessTheyAreWrong) {
+  const Epoch later = plan_fresh_start(kFirstBackup, kToday + 1h, false).epoch;
   for (const Seen& seen :
-       {Seen{Epoch{3}, Sequence{1000}, kToday + 1h}, Seen{Epoch{3}, log::number_at(kToday + 1h), kToday}}) {
+       {Seen{Epoch{3}, Sequence{1000}, kToday + 1h}, Seen{later, log::number_at(kToday + 1h), kToday}}) {
     EXPECT_EQ((plan_fresh_start(seen, kToday, false).time - kToday) / 1s, 3600);
     const FreshStart start = plan_fresh_start(seen, kToday, true);
     EXPECT_EQ(start.time, kToday);
     EXPECT_GE(start.sequence, seen.sequence + (1ULL << 32));
+    EXPECT_GT(start.epoch.value, seen.epoch.value + (1 << 20));
     EXPECT_THROW(plan_fresh_start(seen, WallTime{}, true), Error);
   }
 }

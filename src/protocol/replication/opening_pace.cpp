@@ -55,8 +55,8 @@ std::optional<std::string> OpeningPace::explain(const log::Point& end, log::Wall
   return fmt::format(
       "the restored cluster waits, since most voters' dates are {} s behind the dates or numbers in the old "
       "cluster's files, so numbers could be used again: set their clocks. If they are right and the files "
-      "are "
-      "not, stop the voters, and repeat the restore or the recovery with --ignore-dates",
+      "are not, stop the voters, and repeat the restore or the recovery with --ignore-dates, on a machine "
+      "whose date is right",
       restore.time_since_epoch() / 1s - Duration(unix_ns) / 1s);
 }
 
