@@ -91,15 +91,18 @@ def test_a_folders_write_that_was_never_committed_is_not_listed_as_made(start_la
 def test_no_filter_hides_that_a_write_was_lost(lab, tmp_path):
     lab.converge(lab.client().call("PUT", "order:0", 1))
     back_up(lab, tmp_path / "backup")
+    before = datetime.now(timezone.utc).isoformat()
     seen = lab.client().call("PUT", "order:1", 900)
     folders = lose_voters(lab, tmp_path / "old")
     tidecast("restore", tmp_path / "backup", "--data", folders[0])
     start_voters(lab, folders)
     eventually(lambda: lab.client().call("PUT", "other", 1))
-    for options in (("--prefix", "order:"), ("--key", "order:1"), ("--until", seen + 100)):
+    for options in (("--prefix", "order:"), ("--key", "order:1"), ("--until", seen + 100),
+                    ("--key", "k", "--from-time", before), ("--until", seen + 1, "--from-time", before)):
         lines = changes("--server", lab.address(0), "--from", seen + 1, *options)
         assert {line["event"] for line in lines} == {"new_epoch"}
         assert lines[0]["seq"] - lines[0]["discarded"] == seen
+    assert "is after --from-time" in refusal("changes", "--server", lab.address(0), "--from-time", before)
 
 
 def test_a_range_of_times_is_whole_or_refused(lab):

@@ -131,7 +131,7 @@ class Printer {
     style_.doubts = stored_->doubts(reached_);
     if (stored_->voter()) committed_ = disk::last_committed(*stored_->voter());
     const auto visit = [&](const log::Record& record) {
-      print(record);
+      take(record);
       output_.write(std::exchange(text_, {}));
       return reached_ < style_.until;
     };
@@ -139,6 +139,7 @@ class Printer {
       return !book_ && !has_begun_ && after_gap.unix_ns / 1000 < options_.from_unix_us;
     };
     stored_->for_each_record(reached_, visit, is_before_the_range);
+    print_last_restores();
     if (reached_ >= style_.until) return;
     stored_->expect_no_lost_end();
     if (at_until_time_) stored_->expect_to_prove_time(*at_until_time_);
@@ -165,6 +166,7 @@ class Printer {
       tail.after = last_;
       whole_before = read_tail(tail);
     }
+    print_last_restores();
     if (!whole_before) fail("no primary answers, so newer writes may exist");
     if (!options_.follow && reached_.next() < style_.from)
       fail("the log ends at write {}, before write {}", reached_.value, style_.from.value);
@@ -195,7 +197,7 @@ class Printer {
       while (const auto record = log::take_record(records)) {
         if (log::spans_restore(std::max(record->header.epoch, looked_to_), newest_))
           throw MustLookAhead{record->header.first()};
-        print(*record);
+        take(*record);
         last_ = record->header;
       }
       output_.write(std::exchange(text_, {}));
@@ -244,6 +246,33 @@ class Printer {
         stored_.value().describe_end(), committed_.value);
   }
 
+  // A restore is stamped with the date of its input, which is before the writes that it lost. It takes effect
+  // with the record after it, and so gets that one's time.
+  void take(const log::Record& record) {
+    if (log::is_restore(record)) {
+      append(restores_, bytes_of(record.header));
+      append(restores_, record.body);
+    } else {
+      print_restores(record.header.unix_ns);
+      print(record);
+    }
+  }
+
+  void print_restores(std::optional<std::int64_t> unix_ns) {
+    for (Bytes rest = restores_; auto restore = log::take_record(rest);) {
+      restore->header.unix_ns = unix_ns.value_or(restore->header.unix_ns);
+      print(*restore);
+    }
+    restores_.clear();
+  }
+
+  // No record shows that these were before --from-time.
+  void print_last_restores() {
+    has_begun_ = true;
+    print_restores(std::nullopt);
+    output_.write(std::exchange(text_, {}));
+  }
+
   void print(const log::Record& record) {
     check_time(record.header);
     if (book_ && disk::is_within(record.header, book_->point.epoch, book_->point.sequence)) return;
@@ -268,6 +297,7 @@ class Printer {
   std::optional<log::RecordHeader> last_;           // From the cluster.
   Epoch newest_, looked_to_;                        // Of the voters read, and of `style_.doubts`.
   std::optional<log::RecordHeader> at_until_time_;  // The first that is stamped then or later.
+  Buffer restores_;                                 // Those that wait for the next record.
   std::string text_;
   bool has_seen_record_ = false;
   bool has_begun_ = false;
