@@ -100,6 +100,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} disagreed with the primary's hash. Check its memory, and keep its log."
 
+      - alert: TidecastImportUnfinished
+        expr: max(tidecast_importing and on (instance) tidecast_info{role="primary"}) == 1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: An import is unfinished, so reads and guards of missing keys are refused. If it has stopped, run it again.
+
       - alert: TidecastTableNearlyFull
         expr: max(tidecast_memory_used / tidecast_memory_capacity) > 0.9
         for: 5m

@@ -20,7 +20,7 @@ the lister; and the sequencer, for any clause but `PUT`. A prefix's export alway
 
 The marker is an ordinary entry, so fail-overs, snapshots, backups and restores needed no change. It is verified like any other, so damage cannot make it pass for `done`.
 The refusal uses no patience, and the libraries do not pass a node over for it. Otherwise a few misses would delay the reads of other keys, and drive readers to the voters.
-`status` warns of an unfinished import, and says how to resume or abandon it.
+`status` warns of an unfinished import, and says how to resume or abandon it. The metric `importing` has an example alert. It was at first 0 on any node that refused reads, which would have reset that alert, so it now needs only a whole table.
 
 ## Test
 
@@ -31,6 +31,15 @@ The refusal uses no patience, and the libraries do not pass a node over for it. 
 A read of keys that exist tests one flag of its own for each group of up to 48 keys, and a drafted write of them does nothing new. A miss, a page of a listing, and `ABSENT` or `DEFAULT` on a missing key each take one more lookup. None of this was timed.
 
 During an import into a serving cluster, no program can create a key with `DEFAULT`, or pass an `ABSENT`. So that a typing mistake cannot start such a stop, every file is now checked before its first row is sent, which parses it twice, as only exports were before.
+These are the seconds for three imports by each release in turn, with five voters on the same four cores, and their folders in memory.
+
+| File | 0.6.0 | With the check | The check alone |
+|---|---|---|---|
+| 500,000 CSV rows of 400 bytes | 1.78, 2.06, 1.90 | 2.11, 2.00, 2.09 | 0.22, 0.22, 0.25 |
+| The same in JSON Lines | 1.77, 2.38, 1.94 | 2.23, 2.48, 1.97 | 0.18, 0.17, 0.15 |
+| 2 million CSV rows of integers | 1.98, 1.73, 1.79 | 2.45, 2.38, 2.03 | 0.60, 0.70, 0.57 |
+
+Nothing is refused during the check. A file that does not fit the page cache is also read from its disk twice, which was not timed.
 
 ## Tries and wrong guesses
 

@@ -6,6 +6,7 @@
 
 #include "base/cluster_id.hpp"
 #include "node/troubles.hpp"
+#include "table/import_marker.hpp"
 
 namespace tidecast::node {
 namespace {
@@ -93,6 +94,8 @@ void Vitals::take(Instant now, replication::Peer& peer, const Machine& machine, 
       peer.is_primary() && log.acknowledged() > Position{} ? log.end().position - log.acknowledged() : 0;
   once_names = table.once_names();
   once_bytes = table.once_bytes();
+  is_importing = peer.table_is_whole() &&
+                 table::import_at(table.view(), report.applied.value) == table::Import::unfinished;
   state_hash.reset();
   if (peer.table_is_whole() && report.condition != table::Condition::damaged) {
     if (const auto hashed = peer.state_hash()) state_hash = {hashed->sequence, hashed->hash};
@@ -125,6 +128,7 @@ resp::Fields Vitals::info(NodeId own) const {
                {"memory_capacity", capacity},
                {"once_names", once_names},
                {"once_bytes", once_bytes},
+               {"importing", std::uint64_t{is_importing}},
                {"acknowledged_bytes", acknowledged_bytes},
                {"unacknowledged_bytes", unacknowledged_bytes},
                {"frames_sent", counters.frames_sent},

@@ -32,6 +32,7 @@ struct Vitals {
   std::uint64_t unacknowledged_bytes = 0;
   std::uint64_t once_names = 0;
   std::uint64_t once_bytes = 0;
+  bool is_importing = false;
   std::optional<resp::Backend::StateHash> state_hash;
   std::vector<std::pair<NodeId, replication::Directory::Entry>> directory;
   VoterAddresses voters;

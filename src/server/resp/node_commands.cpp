@@ -4,7 +4,6 @@
 #include "resp/info.hpp"
 #include "resp/session.hpp"
 #include "snapshot/excerpt.hpp"
-#include "table/import_marker.hpp"
 #include "table/table.hpp"
 
 namespace tidecast::resp {
@@ -35,10 +34,6 @@ Wait Session::info(Words words) {
   Fields fields = gather_info(context_.services.backend);
   // Says how old a report in NODES may be before its node counts as unheard.
   fields.push_back({"probe_us", static_cast<std::uint64_t>(context_.services.config.timers.probe / 1us)});
-  const Reading now = context_.reader.read({});
-  const bool is_importing =
-      now && table::import_at(context_.table, now.sequence) == table::Import::unfinished;
-  fields.push_back({"importing", std::uint64_t{is_importing}});
   if (words.size() == 2 && is(words[1], "REPLICATION")) use_redis_role(fields);
   replies_.next().bulk(to_lines(fields));
   return Wait::turn;
