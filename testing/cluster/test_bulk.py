@@ -37,8 +37,8 @@ def on(lab, *arguments, node=5, **options):
     return tidecast(*arguments, "--server", lab.address(node), **options)
 
 
-def refusal(lab, *arguments):
-    result = on(lab, *arguments, check=False)
+def refusal(lab, *arguments, **options):
+    result = on(lab, *arguments, check=False, **options)
     assert result.returncode == 1, result
     return result.stderr
 
@@ -196,7 +196,7 @@ def test_an_import_goes_on_after_its_bad_row_is_mended(lab, tmp_path):
     assert "book.csv:702: the row has 3 cells" in refusal(lab, "import", file)
     assert lab.client().call("READ", MARKER, "account:0")[1:] == [None, None]
     piped = ("import", "-", "--rows", 1000)
-    assert "-:702: the row has 3 cells" in on(lab, *piped, input=file.read_text(), check=False).stderr
+    assert "-:702: the row has 3 cells" in refusal(lab, *piped, input=file.read_text())
     assert "Resumed after row 700." in on(lab, *piped, input=good).stdout
     lab.converge()
     assert exported(lab) == book

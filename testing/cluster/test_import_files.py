@@ -29,7 +29,8 @@ def test_an_export_that_was_cut_short_is_never_done(lab, tmp_path, name):
         assert client.call("READ", MARKER)[1].startswith(b"loading")
         lab.converge()
         half = tidecast("export", "-", "--half-loaded", "--format", "jsonl", *server)
-        assert {json.loads(row)["value"] for row in half.stdout.splitlines()} == {"9500000"}
+        stored = {row["key"]: row["value"] for row in map(json.loads, half.stdout.splitlines())}
+        assert stored.keys() < set(keys) and set(stored.values()) == {"9500000"}
     assert "Resumed after row" in tidecast("import", file, *server).stdout
     _, marker, *values = client.call("READ", MARKER, *keys)
     assert marker.startswith(b"done") and set(values) == {b"9500000"}
@@ -46,7 +47,11 @@ def test_an_export_with_a_changed_byte_is_never_done(lab, tmp_path, name):
         for source, options in ((file, {}), ("-", {"stdin": redirected})):
             assert "damaged" in tidecast("import", source, *server, check=False, **options).stderr
     assert client.call("READ", MARKER, "state:7")[1:] == [None, None]
-    assert "damaged" in tidecast("import", "-", *server, input=file.read_text(), check=False).stderr
+    piped = {"input": file.read_text(), "check": False}
+    assert "damaged" in tidecast("import", "-", *server, **piped).stderr
+    assert client.call("READ", MARKER, "state:7")[1:] == [None, None]
+    # At this rate the row is sent before the pipe's end is read.
+    assert "damaged" in tidecast("import", "-", "--rate", 1, *server, **piped).stderr
     assert client.call("READ", MARKER)[1].startswith(b"loading")
     tidecast("import", file, "--rows", 1, *server)
     assert client.call("READ", "state:7")[1] == b"limit=90000000"
@@ -83,7 +88,8 @@ def test_imported_integers_work_in_guards_and_duplicates_are_reported(lab):
                                          ("key,value,value_int64\nlimit:42,,\n", "has no value")])
 def test_a_look_alike_key_or_a_row_with_no_value_stores_nothing(lab, book, cause):
     last = lab.client().call("PUT", "limit:42", int64(5))
-    result = tidecast("import", "-", "--server", lab.address(5), input=book, encoding="utf-8", check=False)
+    result = tidecast("import", "-", "--rows", 1, "--server", lab.address(5), input=book, encoding="utf-8",
+                      check=False)
     assert result.returncode == 1 and cause in result.stderr
     assert lab.client().call("PUT", "next", 1) == last + 1
 

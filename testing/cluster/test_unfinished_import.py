@@ -7,8 +7,8 @@ import pytest
 
 from harness import TIDECAST, eventually
 from resp_client import ReplyError, int64
-from test_bulk import MARKER, on, refusal, restore_all
-
+from test_bulk import MARKER, changes, on, refusal, restore_all
+from test_metrics import scrape
 sys.path.insert(0, str(Path(__file__).parents[2] / "clients/python"))
 from tidecast import Client, Reader, Refused, Status, Write  # noqa: E402
 
@@ -71,3 +71,42 @@ def test_the_refusal_outlasts_a_fail_over_and_a_restore_until_the_import_is_resu
         lab.client(6).call("READ", "exposure:42")
     assert "Resumed" in on(lab, "import", "-", "--rows", 2, input=HALF + "exposure:42,1000\n").stdout
     assert reserve(lab, 3) == "GUARD 3 limit"
+
+
+def test_a_copy_of_the_rows_that_came_does_not_finish_an_import(lab, tmp_path):
+    import_half(lab)
+    (tmp_path / "copy.csv").write_text(HALF)
+    for request in (1, 2):
+        assert "resumes has 2 rows, and it has 1" in refusal(lab, "import", tmp_path / "copy.csv")
+        assert reserve(lab, request) == "GUARD 1 importing"
+    assert "Imported 1 rows" in on(lab, "import", tmp_path / "copy.csv", "--rows", 1).stdout
+
+
+def test_an_import_that_stops_before_its_first_row_changes_nothing(lab, tmp_path):
+    import_half(lab)
+    client, large = lab.client(), "v" * 200_000
+    with pytest.raises(ReplyError, match="FULL"):
+        for key in range(1000):
+            client.call("PUT", key, large)
+    (tmp_path / "large.csv").write_text(f"key,value\nlarge,{large}{large[:50_000]}\n")
+    assert "the table is full" in refusal(lab, "import", tmp_path / "large.csv", "--restart")
+    (tmp_path / "other.csv").write_text("key,value\n0,small\n")
+    assert "is another file" in refusal(lab, "import", tmp_path / "other.csv")
+    assert reserve(lab, 1) == "GUARD 1 importing"
+
+
+def test_a_small_import_is_never_unfinished(lab):
+    first = lab.client().call("PUT", "earlier", "kept")
+    on(lab, "import", "-", "--rows", 1, input=HALF)
+    written = str(changes(lab, first))
+    assert "limit:42" in written and "loading" not in written
+
+
+def test_the_metric_shows_it_even_on_a_node_that_refuses_reads(lab):
+    assert scrape(lab, 6)["tidecast_importing"] == 0
+    import_half(lab)
+    lab.run("partition", 6)
+    eventually(lambda: not lab.info(6)["serving"])
+    assert scrape(lab, 6)["tidecast_importing"] == scrape(lab, lab.primary())["tidecast_importing"] == 1
+    lab.client().call("REMOVE", MARKER)
+    assert scrape(lab, lab.primary())["tidecast_importing"] == 0

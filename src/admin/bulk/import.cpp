@@ -68,7 +68,7 @@ class Importer {
   void run(const std::function<void(const Imported&)>& report) {
     // Read first, so that a bad file, or a pipe that is wrong from the start, changes nothing.
     std::optional<Row> first = reader_.next();
-    reader_.check_ahead();
+    marker_.expected = reader_.check_ahead();
     const std::optional<Marker> earlier = read_marker();
     // Only now, since a new cluster's id is not final until it serves.
     cluster_ = ask([](client::Connection& primary) {
@@ -76,11 +76,8 @@ class Importer {
                }).value_or(ClusterId{});
     if (earlier && !options_.restart && !has_reported(*earlier)) skip_loaded(*earlier, first);
     const std::uint64_t resumed_after = marker_.rows;
-    if (!first) mark_done();
-    submit();
-    settle(0);
-    if (earlier) client_for(options_, earlier->run).forget();
-    if (first) finish_from(*first);
+    if (earlier) earlier_run_ = earlier->run;
+    finish_from(first);
 
     report({marker_.rows, resumed_after, client_.sequence()});
     try {
@@ -108,12 +105,14 @@ class Importer {
 
   void mark_done() {
     marker_.done = true;
+    marker_.expected = 0;
     marker_.cluster = cluster_;
   }
 
-  void finish_from(const Row& first) try {
+  void finish_from(const std::optional<Row>& first) try {
     try {
       load_from(first);
+      require_all_rows();
     } catch (const BadRow& bad) {
       submit();
       settle(0);
@@ -126,6 +125,14 @@ class Importer {
   } catch (const std::exception&) {
     say("While an import is unfinished, the cluster refuses missing keys: see `tidecast status`.\n");
     throw;
+  }
+
+  void require_all_rows() const {
+    if (marker_.rows >= marker_.expected) return;
+    throw BadRow(reader_.lines().name(), reader_.lines().number(),
+                 fmt::format("the file is cut short: the import that it resumes has {} rows, and it has {}. "
+                             "If it was shortened on purpose, give --rows",
+                             marker_.expected, marker_.rows));
   }
 
   // Also guards the first write, so that it fails if the marker has moved since.
@@ -147,6 +154,7 @@ class Importer {
   }
 
   void skip_loaded(const Marker& loaded, std::optional<Row>& row) {
+    if (!reader_.options().rows) marker_.expected = std::max(marker_.expected, loaded.expected);
     Progress progress("Comparing", reader_.lines().size());
     for (; row && marker_.rows < loaded.rows; row = reader_.next()) {
       marker_.count(*row);
@@ -156,7 +164,7 @@ class Importer {
     fail(
         "an unfinished import has loaded {} rows, and {} does not start with them: it has changed, or is "
         "another file. Give the first file to resume, or --restart to load this one from its "
-        "first row, over any later writes to its keys",
+        "first row, over any later writes to its keys. Keys that neither has loaded then pass for absent",
         loaded.rows, reader_.lines().name());
   }
 
@@ -185,9 +193,14 @@ class Importer {
     std::this_thread::sleep_for(due_ - Clock::now());
   }
 
+  // The first write takes over from any earlier run. It has rows too, or a marker that said nothing of them
+  // would let any file pass for the rest of this one.
   void submit() {
     client_.submit(write_.put(Marker::kKey, marker_.encode()));
     write_.clear().equals(Marker::kKey, Marker::kRunOffset, fence_);
+    if (std::exchange(has_begun_, true)) return;
+    settle(0);
+    if (earlier_run_) client_for(options_, *earlier_run_).forget();
   }
 
   void settle(std::size_t most_pending) {
@@ -199,6 +212,8 @@ class Importer {
   ClusterId cluster_;
   Marker marker_;  // Counts the rows in `write_` too.
   std::string fence_;
+  std::optional<std::uint32_t> earlier_run_;
+  bool has_begun_ = false;
   Client client_;
   Write write_;
   Instant due_;

@@ -19,15 +19,17 @@ void Marker::count(const Row& row) {
 
 std::string Marker::encode() const {
   return fmt::format("{}run={:08x} rows={} digest={:016x}{}{}", done ? "done " : table::kUnfinished, run,
-                     rows, digest, cluster ? " cluster=" : "", to_string(cluster));
+                     rows, digest, expected ? fmt::format(" expected={}", expected) : "",
+                     cluster ? " cluster=" + to_string(cluster) : "");
 }
 
 std::optional<Marker> Marker::decode(std::string_view text) {
   Marker marker{.done = text.starts_with("done")};
-  const int found =
-      std::sscanf(std::string(text).c_str(),
-                  "%*s run=%8" SCNx32 " rows=%" SCNu64 " digest=%16" SCNx64 " cluster=%16" SCNx64,
-                  &marker.run, &marker.rows, &marker.digest, &marker.cluster.value);
+  const int found = std::sscanf(
+      std::string(text).c_str(),
+      marker.done ? "%*s run=%8" SCNx32 " rows=%" SCNu64 " digest=%16" SCNx64 " cluster=%16" SCNx64
+                  : "%*s run=%8" SCNx32 " rows=%" SCNu64 " digest=%16" SCNx64 " expected=%" SCNu64,
+      &marker.run, &marker.rows, &marker.digest, marker.done ? &marker.cluster.value : &marker.expected);
   return found >= 3 && marker.encode() == text ? std::optional(marker) : std::nullopt;
 }
 

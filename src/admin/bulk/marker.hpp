@@ -21,6 +21,8 @@ struct Marker {
   std::uint64_t rows = 0;
   std::uint64_t digest = 0;  // Of those rows, in order.
   ClusterId cluster;         // In which it became done. Zero until then, and from earlier releases.
+  std::uint64_t expected =
+      0;  // The rows that it needs to be done. Zero from then, and from earlier releases.
 
   void count(const Row& row);
   std::string encode() const;

@@ -107,15 +107,16 @@ std::optional<Row> RowReader::next() {
   return std::nullopt;
 }
 
-void RowReader::check_ahead() const {
+std::uint64_t RowReader::check_ahead() const {
   if (lines_.is_file()) {
     RowReader ahead(lines_.again(), options_);
     for (Progress progress("Checking", lines_.size()); ahead.next();) progress.show(ahead.lines().offset());
-  } else if (!expected_rows()) {
-    fail(
-        "a pipe does not show whether it has ended early: give its number of rows with --rows, or import a "
-        "file");
+    return ahead.rows_;
   }
+  if (const auto expected = expected_rows()) return *expected;
+  fail(
+      "a pipe does not show whether it has ended early: give its number of rows with --rows, or import a "
+      "file");
 }
 
 std::optional<Row> RowReader::parse(std::string_view line) {

@@ -71,10 +71,11 @@ class RowReader {
   // as many rows as it should, or an Error if they are not those that were exported.
   std::optional<Row> next();
   // Call after the first row. Throws what next() would later, if this is a file. A pipe cannot be read twice,
-  // and is only refused if nothing would show that it had ended early.
-  void check_ahead() const;
+  // and is only refused if nothing would show that it had ended early. Returns the rows that it has at least.
+  std::uint64_t check_ahead() const;
   // At the end: whether the last row may have been cut short, unseen.
   bool ends_in_doubt() const { return lines_.is_unterminated() && parser_->takes_part_of_a_row(); }
+  const ReadOptions& options() const { return options_; }
   const Lines& lines() const { return lines_; }
   const Duplicates& duplicates() const { return duplicates_; }
 
