@@ -18,6 +18,7 @@ An export's first line has a digest: the sum of a hash of each row, so that sort
 before it writes, and checks a pipe before `done`. `--rows` marks an export as edited, and replaces the check.
 
 Another program's file that ends inside a line is refused if it looks cut, with the cause: it comes from a pipe, or its size is a multiple of 512 bytes, which is what an interrupted copy, a full disk or an unflushed buffer usually leaves.
+So is one that ends in zero bytes, as a copy does that set its size first. An outside check found that the zeros passed for the rest of the last value.
 
 Any other cut stays open. RFC 4180 lets the last row go without a line end, and typed files often do. The file that ends in `exposure:7,950` must be imported
 if it is whole, and must be refused if it was cut from `exposure:7,9500000`. The two are the same bytes with the same number of rows, and nothing else reaches `import`, which warns of such a row.

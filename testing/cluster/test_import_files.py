@@ -62,6 +62,7 @@ def test_a_pipe_needs_its_number_of_rows_and_a_doubtful_file_stores_nothing(lab,
     for book in ("key,value\nlimit,1\n", "key,value\n", '{"key":"limit","value":"1"}\n'):
         assert "--rows" in tidecast("import", "-", *server, input=book, check=False).stderr
     for book, cause in (("key,value\nlimit,1\nexposure,95".ljust(512, "0"), "boundary of 512 bytes"),
+                        ("key,value\nlimit,1\nexposure,95".ljust(700, "\0"), "ends in zero bytes"),
                         ('key,value\nlimit,1\na,"Big\nb,20"\n', "line 4 looks like a row")):
         file.write_text(book)
         assert cause in tidecast("import", file, *server, check=False).stderr

@@ -120,6 +120,8 @@ std::uint64_t RowReader::check_ahead() const {
 }
 
 std::optional<Row> RowReader::parse(std::string_view line) {
+  if (lines_.is_unterminated() && line.ends_with('\0'))
+    fail("this looks cut short: it ends in zero bytes, as a file does whose end was never written");
   const std::uint64_t first_line = lines_.number();
   const auto row = parser_->parse(line, lines_);
   if (!row) return std::nullopt;
