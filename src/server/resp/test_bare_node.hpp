@@ -1,0 +1,40 @@
+#pragma once
+
+#include "base/error.hpp"
+#include "resp/backend.hpp"
+
+namespace tidecast::resp {
+
+// For benchmarks and fuzzers: a table, and the writes of one server thread, which its owner answers.
+class BareNode : public Backend {
+ public:
+  explicit BareNode(const table::Table& table) : table_(table) {}
+
+  // It has its outcomes.
+  void answer(WriteBatch& batch) {
+    batch.origin->on_taken(batch.weight());
+    require(writes.answered.try_push(&batch), "the channel holds every batch");
+    writes.answered_bell.ring();
+  }
+
+  WriteChannel& channel(std::size_t /*server_thread*/) override { return writes; }
+  Doorbell& bell() override { return bell_; }
+  const table::Table& table() override { return table_; }
+  Fields info() override { return {}; }
+  std::vector<Fields> nodes() override { return {}; }
+  std::optional<StateHash> state_hash() override { return {}; }
+  NodeId hand_over(std::optional<NodeId> /*to*/) override { fail("there is no other node"); }
+  void raise_capacity(std::uint64_t /*bytes*/, const std::set<NodeId>& /*without*/) override {}
+  void send_last_known(const Sink& sink, const std::stop_token& stop) override { send_snapshot(sink, stop); }
+  void send_snapshot(const Sink& /*sink*/, const std::stop_token& /*stop*/) override {}
+  void send_log(Sequence /*from*/, bool /*follow*/, const Sink& /*sink*/,
+                const std::stop_token& /*stop*/) override {}
+
+  WriteChannel writes;
+
+ private:
+  const table::Table& table_;
+  Doorbell bell_;
+};
+
+}  // namespace tidecast::resp
