@@ -30,6 +30,9 @@ The sequencer itself refuses all that follows on that connection, because later 
 - The libraries began with `since` 0, which is outdated for any name that was ever forgotten. Fencing on that would have stopped a nightly job whose first answer was lost. They now begin with a number that no write has, so that copy is surely unapplied.
 - A client whose claim never arrived, and whose named holder then released the name, also hears `FENCED 0`. The stored claim tells the two cases apart.
 - The simulator's clients never forget a name, yet it met the refusal: a voter folded its log, which reloads its table, and later led again with an old connection open. Its oracle had taken every `NOTPRIMARY` for the end of a reign.
+  At first it was made to accept every such refusal, which left it weaker than before. It now works out which are due and which are allowed, and `--forgets` adds a client that forgets.
+  Three planted bugs each failed over 30 of 50 seeds: a standby that keeps no forgets, a refusal three writes too wide, and a later batch that is let through.
+  It also showed that a primary which rewinds its table no longer knows whose its last forgets were. That costs their connection one `NOTPRIMARY`, after a stall of three election timeouts, and was left.
 
 ## What remains
 

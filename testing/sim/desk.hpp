@@ -32,6 +32,10 @@ class Desk final : replication::Intake::Listener {
  public:
   Desk(World& world, Oracle& oracle, NodeId node) : world_(world), oracle_(oracle), node_(node) {}
 
+  // A connection is dated in the next turn. add() accepts a new one itself.
+  void accept(const Batch::Connection& connection);
+  // The table has come to this write without applying those before it.
+  void on_loaded(Sequence write) { loaded_ = std::max(loaded_, write); }
   void add(std::shared_ptr<Batch> batch);
   bool submit(Instant now, replication::Peer& peer);
   // Call before the table can have applied what the sequencer has decided.
@@ -48,6 +52,7 @@ class Desk final : replication::Intake::Listener {
 
   void on_submitted(writes::Batch& submitted, const replication::Ticket& ticket) override;
   void show(Held& held);
+  void check_lateness(const Batch& batch, const Write& write, bool is_turned_away);
   void on_answered(writes::Batch& answered) override;
 
   World& world_;
@@ -57,8 +62,12 @@ class Desk final : replication::Intake::Listener {
   std::deque<Held*> undecided_;
   std::vector<Batch::Connection> unaccepted_;
   std::uint64_t connections_ = 0;
-  std::set<Batch::Connection> failed_;
-  Epoch reign_;  // Zero unless the node is primary.
+  std::set<Batch::Connection> failed_, turned_away_;
+  Sequence loaded_;
+  Sequence decided_,
+      rewound_;             // Its highest decision, and what that was when its table last did not run ahead.
+  std::set<Epoch> reigns_;  // In which it has taken writes.
+  Epoch reign_;             // Zero unless the node is primary.
   replication::Intake intake_{*this};
 };
 

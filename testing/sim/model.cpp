@@ -1,6 +1,7 @@
 #include "sim/model.hpp"
 
 #include <string>
+#include <utility>
 
 namespace tidecast::sim {
 namespace {
@@ -44,7 +45,10 @@ void Write::encode(Buffer& requests) const {
   std::vector<writes::Clause> clauses;
   std::vector<std::string> values;
   values.reserve(steps.size());
-  const std::string_view name = client == kContested ? kContestedName : kClients[client];
+  const std::string_view name = client == kReused      ? kReusedName
+                                : client == kContested ? kContestedName
+                                                       : kClients[client];
+  if (forgetter) clauses.push_back({.verb = Verb::forget, .key = kReusedName});
   if (is_claim) clauses.push_back({.verb = Verb::claim, .key = name, .number = token, .claim = claim});
   if (request)
     clauses.push_back(
@@ -61,7 +65,7 @@ void Write::encode(Buffer& requests) const {
 }
 
 Version Version::child() {
-  return {this, depth + 1, epoch, sequence, last_span, values, last_requests, claim};
+  return {this, depth + 1, epoch, sequence, last_span, values, last_requests, claim, forget};
 }
 
 bool Version::skips(Sequence number) const {
@@ -69,6 +73,11 @@ bool Version::skips(Sequence number) const {
     if (span->parent->sequence < number && number < span->sequence) return true;
   }
   return false;
+}
+
+bool Version::expects_bare(const Write& write) const {
+  return write.claim == 0 && (write.client != kContested || claim.number == 0) &&
+         write.request == last_requests[write.client] + 1;
 }
 
 Version::Decision Version::decide(const Write& write) {
@@ -95,6 +104,8 @@ Version::Decision Version::decide(const Write& write) {
   next.outcome = {.status = Status::done, .number = next.sequence.value};
   if (write.is_claim && !is_holder) next.claim = {0, claim.number, last, write.token, next.sequence.value};
   if (write.is_claim) next.claim.number = next.sequence.value;
+  if (write.forgetter && std::exchange(next.last_requests[kReused], 0) != 0)
+    next.forget = {epoch, next.sequence, write.forgetter};
   std::uint16_t clause = write.request ? 1 : 0;
   for (const Write::Step& step : write.steps) {
     if (const GuardReason reason = run_step(step, next); reason != GuardReason::none) {

@@ -15,6 +15,9 @@ constexpr std::array<std::string_view, 3> kClients{"ann", "bob", "cy"};
 // One more client, whose name is claimed.
 constexpr std::uint8_t kContested = kClients.size();
 constexpr std::string_view kContestedName = "dee";
+// And one whose name is never claimed, but forgotten and used again.
+constexpr std::uint8_t kReused = kContested + 1;
+constexpr std::string_view kReusedName = "eve";
 
 // Its bytes are `number`, then `fill` up to `size`.
 struct Value {
@@ -37,7 +40,8 @@ struct Write {
   std::vector<Step> steps;
   std::uint64_t claim = 0;  // That it is made under, or that it replaces.
   bool is_claim = false;
-  std::int64_t token = 0;  // Of a claim.
+  std::int64_t token = 0;       // Of a claim.
+  std::uint64_t forgetter = 0;  // If it forgets the reused name, the id of its connection.
 
   void encode(Buffer& requests) const;
 };
@@ -50,7 +54,7 @@ struct Version {
   Sequence sequence;
   const Version* last_span = nullptr;  // The newest opening, up to this version, that skipped numbers.
   std::array<Value, kKeys.size()> values{};
-  std::array<std::uint64_t, kContested + 1> last_requests{};
+  std::array<std::uint64_t, kReused + 1> last_requests{};
   struct Claim {
     std::uint64_t number = 0;
     std::uint64_t previous = 0;
@@ -58,7 +62,12 @@ struct Version {
     std::int64_t token = 0;
     std::uint64_t first = 0;  // Its holder's first claim, which the later ones renewed.
   } claim;                    // Of the contested name.
-  writes::Outcome outcome;    // Of the write that made it.
+  struct Forget {
+    Epoch epoch;
+    Sequence sequence;
+    std::uint64_t connection = 0;  // Its id on that epoch's primary.
+  } forget;                        // The last that ended the reused name.
+  writes::Outcome outcome;         // Of the write that made it.
 
   // What has become of it.
   struct Fate {
@@ -72,6 +81,8 @@ struct Version {
 
   Version child();
   bool skips(Sequence number) const;
+  // Whether it is a ONCE without a claim, and would be applied.
+  bool expects_bare(const Write& write) const;
 
   struct Decision;
   Decision decide(const Write& write);

@@ -5,6 +5,7 @@
 #include <climits>
 
 #include "base/fd.hpp"
+#include "sim/pool.hpp"
 #include "sim/trial.hpp"
 
 namespace tidecast::sim {
@@ -39,6 +40,8 @@ Result simulate(std::uint64_t seed, const Fixed& fixed) {
   std::string failure;
   try {
     Trial trial(world, scenario);
+    std::optional<Pool> pool;
+    if (fixed.has_forgets) pool.emplace(trial.cluster);
     trial.run_for(scenario.faults_end);
     trial.settle();
   } catch (const Violation& violation) {

@@ -21,6 +21,7 @@ struct Result {
 struct Fixed {
   std::optional<NodeId> replicas;
   std::size_t history_length = log::History::kMost;
+  bool has_forgets = false;
 };
 
 // Draws a scenario, runs its faults, and then demands progress.
