@@ -16,6 +16,7 @@ After three voters are lost, the newest writes may be in another voter's folder,
 
 Only reports made after the command began count, since an older one may be from before the last writes. With the default timers that takes up to a second for each server, or three if a node has just gone silent.
 The replicas to expect come from the roll that voters keep for raising the capacity, and from whatever the running nodes have heard. So a replica that joined after the survivor stopped is missed if no named server hears it.
+An empty voter, or a list of servers that are all silent, is no account ([K329](bugs/K329-empty-voter-passes-for-accounted.md)).
 
 A recovery's own opening record outranks every log. It is left out of the comparison, or a folder that was recovered by mistake would look newer than the right one.
 

@@ -8,6 +8,7 @@ import pytest
 
 from harness import eventually, tidecast
 from operating import BRISK, status
+from relay import Relay
 from resp_client import ReplyError
 from test_restore import assert_cluster_holds, deposit, lose_voters, start_voters
 
@@ -63,6 +64,71 @@ def test_recover_refuses_a_survivor_that_is_behind_another(lab, tmp_path):
         shutil.rmtree(folder, ignore_errors=True)
     start_voters(lab, folders)
     assert_cluster_holds(lab, 99, lost=last + 1)
+
+
+def test_a_voter_that_started_without_its_disk_is_not_accounted_for(lab, tmp_path):
+    deposit(lab, [0])
+    lab.run("stop", 4)
+    last = deposit(lab, range(100))[-1]
+    lab.run("kill", "all")
+    mount = Path(lab.node(3)["data"])
+    shutil.move(mount, tmp_path / "disk")
+    mount.mkdir(0o700)
+    lab.run("start", 3)
+    eventually(lambda: lab.info(3))
+    gone = ("--lost", "0-2,5-6")
+    assert_refused(recover(lab, 4, "--server", lab.address(3), *gone), "a recovery: 3.")
+    assert_refused(recover(lab, 4, "--server", lab.address(3), *gone, "--survivor", f"3={tmp_path}/disk"),
+                   f"node 3 holds up to write {last} ")
+    lab.run("stop", 3)
+    assert_refused(recover(lab, 4, "--survivor", f"3={mount}", *gone), "mounted")
+    lab.run("start", 3)
+    eventually(lambda: lab.info(3))
+    assert recover(lab, 4, "--server", lab.address(3), "--lost", "0-3,5-6").returncode == 0
+
+
+def test_a_voter_that_was_recovered_too_soon_passes_for_no_newer_than_it_is(lab):
+    first = deposit(lab, [0])[-1]
+    lab.run("stop", 4)
+    last = deposit(lab, range(100))[-1]
+    lab.run("kill", "all")
+    for _ in range(2):
+        assert f"Kept every write up to {first}." in recover(lab, 4, "--lost", "0-3,5-6").stdout
+    lab.run("start", 4)
+    eventually(lambda: lab.info(4))
+    gone = ("--lost", "0-2,5-6")  # Voter 3's disk has turned up.
+    assert_refused(recover(lab, 3, "--server", lab.address(4), *gone), "a recovery: 4.")
+    lab.run("stop", 4)
+    done = recover(lab, 3, "--survivor", f"4={lab.node(4)['data']}", *gone)
+    assert f"Kept every write up to {last}." in done.stdout
+
+
+def test_recover_does_not_go_on_if_no_server_answers(lab):
+    """A replica that the survivor has never heard of could hold more."""
+    deposit(lab, [0])
+    lab.run("kill", "0-5")
+    assert_refused(recover(lab, 4, "--server", lab.address(5), "--lost", "0-3,5-6"), "no --server answers")
+
+
+def test_a_restore_keeps_the_unproven_writes_of_a_last_known_state_and_discards_their_numbers(lab, tmp_path):
+    proven, unproven = deposit(lab, [0])[-1], []
+    fill = ("WRITE", "ONCE", "desk", 1, "PUT", "balance", 99)
+
+    def write_after_the_last_proof(_, request):
+        if b"LASTKNOWN" in request:
+            unproven.append(lab.client().call(*fill))
+            lab.converge(unproven[0])
+        return request
+
+    with Relay(lab.node(5)["port"]) as relay:
+        relay.on_request = write_after_the_last_proof
+        tidecast("backup", "--last-known", "--server", relay.address, tmp_path / "backup")
+    folders = lose_voters(lab, tmp_path / "old")
+    assert f"writes after {proven} " in tidecast("restore", tmp_path / "backup", "--data", folders[0]).stdout
+    start_voters(lab, folders)
+    assert_cluster_holds(lab, 99, lost=unproven[0])
+    assert lab.read(5, "balance", after=proven)[1] == b"99"
+    assert lab.client().call(*fill) == 0
 
 
 @pytest.mark.parametrize("was_restarted", [False, True])

@@ -46,12 +46,19 @@ void add_folders(status::RollCall& roll, const CLI::Option& option, const std::f
 // The usual list of servers names the lost voters too.
 void add_running(status::RollCall& roll, const ServerOptions& running) {
   if (!running.is_given()) return;
+  bool is_answered = false;
   for (const std::string& server : running.servers()) {
     try {
       roll.add_running(status::take_fresh_survey(server, running.access()));
+      is_answered = true;
     } catch (const client::ConnectionLost& error) {
-      say("Going on without an answer: {}\n", error.what());
+      say("No answer: {}\n", error.what());
     }
+  }
+  if (!is_answered) {
+    fail(
+        "no --server answers, and a running replica that this folder does not know of may hold more. Name a "
+        "node that runs. If none does, leave out --server, and unset TIDECAST_SERVER");
   }
 }
 
@@ -88,7 +95,11 @@ const Command kRecover(
         add_folders(roll, *survivors, folder);
         add_running(roll, running);
         roll.expect_none_with_more();
-        fmt::print("{}", disk::describe(disk::recover_accepting_loss(folder, ignores_dates->count() > 0)));
+        disk::Rebuilt rebuilt = disk::recover_accepting_loss(folder, ignores_dates->count() > 0);
+        // The operator compares these with other files, so an earlier recovery's opening must not count.
+        rebuilt.kept = own.held.sequence;
+        rebuilt.kept_epoch = own.held.epoch;
+        fmt::print("{}", disk::describe(rebuilt));
       });
     });
 

@@ -17,9 +17,17 @@ void RollCall::expect_ours(NodeId node, ClusterId cluster) const {
     fail("node {} is of cluster {}, and this folder of {}", node, to_string(cluster), to_string(cluster_));
 }
 
+void RollCall::add_seen(NodeId node, Held held) {
+  if (node < kVoters && held == Held{}) {
+    blank_.insert(node);
+  } else {
+    add(node, held);
+  }
+}
+
 void RollCall::add_folder(NodeId voter, ClusterId cluster, Held held) {
   expect_ours(voter, cluster);
-  add(voter, held);
+  add_seen(voter, held);
 }
 
 void RollCall::add_running(const Survey& survey) {
@@ -30,15 +38,26 @@ void RollCall::add_running(const Survey& survey) {
     expected_.insert(node.node);
     // A stuck node answers with an old report.
     const bool is_stuck = std::ranges::count(node.troubles, "its thread is stuck") > 0;
-    if (node.state != NodeStatus::State::unheard && !is_stuck) add(node.node, node.held);
+    if (node.state != NodeStatus::State::unheard && !is_stuck) add_seen(node.node, node.held);
   }
 }
 
 void RollCall::expect_none_with_more() const {
-  std::vector<NodeId> missing;
-  std::ranges::copy_if(expected_, std::back_inserter(missing),
-                       [&](NodeId node) { return !found_.contains(node); });
-  if (!missing.empty()) {
+  const auto not_found = [&](const std::set<NodeId>& nodes) {
+    std::vector<NodeId> left;
+    std::ranges::copy_if(nodes, std::back_inserter(left),
+                         [&](NodeId node) { return !found_.contains(node); });
+    return left;
+  };
+  if (const std::vector<NodeId> blank = not_found(blank_); !blank.empty()) {
+    fail(
+        "these voters do not show what they held, as after a start with their disk not mounted, or after a "
+        "recovery: {}. Stop each, and name its real folder with --survivor NODE=DIR. List it with --lost "
+        "only "
+        "if its data is gone for good",
+        list_of(blank, SIZE_MAX));
+  }
+  if (const std::vector<NodeId> missing = not_found(expected_); !missing.empty()) {
     fail(
         "these nodes may hold writes that this folder lacks: {}. Start each as it is, and name a running "
         "node that hears it with --server, or name a voter's folder with --survivor NODE=DIR. List with "

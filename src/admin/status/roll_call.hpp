@@ -28,10 +28,12 @@ class RollCall {
  private:
   void add(NodeId node, Held held) { found_[node] = std::max(found_[node], held); }
   void expect_ours(NodeId node, ClusterId cluster) const;
+  void add_seen(NodeId node, Held held);
 
   ClusterId cluster_;
   Held held_;
   std::set<NodeId> expected_;
+  std::set<NodeId> blank_;  // Voters that were seen with nothing. Their real folders may be elsewhere.
   std::map<NodeId, Held> found_;
 };
 
