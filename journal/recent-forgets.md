@@ -38,3 +38,4 @@ The sequencer itself refuses all that follows on that connection, because later 
 
 A connection that the node accepts only after the forget passes for new ([K294](bugs/K294-late-connection-passes-for-new.md)).
 Where the memory does not reach, a client whose claim is unanswered is fenced though nobody may have replaced it. That takes a new primary that has started or reloaded since the claim was first sent, or 65,536 forgets.
+It was staged with the Python library: a claim that never arrived, three other writes, and a restart of all voters. Taking the forgets from the log that a start replays would narrow it, and was not built.

@@ -16,6 +16,7 @@ A node dates a connection from when it accepts it.
 
 None is possible for a bare `ONCE`. The name's next user sends the same bytes on a connection that is just as new, and must be served on some connection.
 A client rules it out by claiming the name, or by taking one reply from the node before its first write, as logging in and finding the primary do.
+That reply does not help a client that itself sends a request again after another has forgotten its name. Only a claim does.
 
 ## Test
 
