@@ -40,7 +40,7 @@ So the bug remains for a node that is run otherwise or has its table elsewhere, 
 
 A node takes 2.6% of `memory` more. Each change touches one more cache line, and a new or removed key two. So does each key of a read through the port. A start with a kept table reads its index and the head of each entry.
 
-The unit needs a tmpfs that has the flag, as that of Linux 6.1 does, and a root that may set it. A node that gets `SIGTERM` other than from `systemctl stop` or `restart` reloads its table, since the flag is then cleared after it has noted the file's time.
+It needs a tmpfs that has the flag, as that of Linux 6.1 does, and a root that may set it. Elsewhere the node [runs without it](K337-unit-cannot-start-without-the-flag.md). A node that gets `SIGTERM` other than from `systemctl stop` or `restart` reloads its table, since the flag is then cleared after it has noted the file's time.
 
 As first built, the most writes a second fell from about 1.15 to 0.75 million. A run's word was not prefetched, and the writer made the reader's check of a missing key as well as its own. Both were then mended.
 

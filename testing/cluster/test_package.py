@@ -20,9 +20,9 @@ AS_NOBODY = ["setpriv", f"--reuid={NOBODY}", f"--regid={NOBODY}", "--clear-group
 UNITS = "usr/lib/systemd/system"
 
 
-def run(*command):
+def run(*command, may_fail=False):
     result = subprocess.run(list(map(str, command)), capture_output=True, text=True, cwd="/")
-    assert result.returncode == 0, result.stdout + result.stderr
+    assert may_fail or result.returncode == 0, result.stdout + result.stderr
     return result.stdout + result.stderr
 
 
@@ -162,6 +162,20 @@ def test_a_cluster_runs_without_root(root, link):
         assert segment.call(5, "READAFTER", number, "limit")[1] == b"2000"
 
 
+def run_step(root, name, tables, *wrapper):
+    """Runs the unit's commands of that name. As under systemd, only one that is marked `-` may fail."""
+    unit = (root / UNITS / "tidecast.service").read_text()
+    for mark, line in re.findall(rf"(?m)^{name}=(-?)\+(.*)", unit):
+        run(*wrapper, *line.replace("/run/tidecast", str(tables)).split(), may_fail=mark == "-")
+
+
+@NEEDS_ROOT
+def test_the_unit_starts_and_stops_where_no_file_can_be_made_immutable(root, tmp_path):
+    (tmp_path / "table").touch()
+    for name in ("ExecStartPost", "ExecStop", "ExecStopPost"):
+        run_step(root, name, tmp_path, "setpriv", "--bounding-set=-linux_immutable")
+
+
 @NEEDS_ROOT
 def test_the_unit_keeps_a_table_from_other_writers_only_while_its_node_runs(root):
     with Segment(root, "packet") as segment:
@@ -171,8 +185,7 @@ def test_the_unit_keeps_a_table_from_other_writers_only_while_its_node_runs(root
         segment.callback(run, "umount", "--lazy", table.parent)
 
         def step(name):
-            for line in re.findall(rf"(?m)^{name}=\+(.*)", (root / UNITS / "tidecast.service").read_text()):
-                run(*line.replace("/run/tidecast", str(table.parent)).split())
+            run_step(root, name, table.parent)
 
         def start(launch=segment.start):
             launch(5)
