@@ -39,12 +39,28 @@ Catalog::Catalog(Directory folder, const Survey& survey, const log::Point& check
       checkpoint_sequence_(checkpoint.sequence) {
   for (const Segment& segment : survey.segments) add(places_, segment);
   if (!places_.empty()) places_.back().end = survey.end;
+  recount();
+}
+
+void Catalog::Sizes::add(const Place& place, bool is_since_checkpoint) {
+  file += file_bytes(place);
+  filled += filled_bytes(place);
+  if (is_since_checkpoint) since_checkpoint += filled_bytes(place);
+}
+
+void Catalog::recount() {
+  earlier_ = {};
+  for (const Place& place : retained_) earlier_.add(place, false);
+  for (const Place& place : places_ | std::views::reverse | std::views::drop(1))
+    earlier_.add(place, place.segment.start >= checkpoint_);
 }
 
 void Catalog::note_batch(const SegmentLabel& label, const BatchHeader& batch) {
   const std::lock_guard lock(mutex_);
-  if (batch.offset == kBlock)
+  if (batch.offset == kBlock) {
     add(places_, {.number = label.number, .size = label.size, .start = batch.position});
+    recount();
+  }
   Place& last = places_.back();
   last.end = batch.end();
   before_last_batch_ = batch.previous;
@@ -58,6 +74,7 @@ void Catalog::note_checkpoint(const log::Point& checkpoint) {
   const std::lock_guard lock(mutex_);
   checkpoint_ = checkpoint.position;
   checkpoint_sequence_ = checkpoint.sequence;
+  recount();
 }
 
 void Catalog::restart(const log::Point& checkpoint, Position shared) {
@@ -77,6 +94,7 @@ void Catalog::restart(const log::Point& checkpoint, Position shared) {
   for (Pin& pin : pins_) pin.broken = true;
   checkpoint_ = checkpoint.position;
   checkpoint_sequence_ = checkpoint.sequence;
+  recount();
 }
 
 void Catalog::close() {
@@ -107,15 +125,11 @@ Catalog::Summary Catalog::summary() const {
     summary.start = oldest->segment.start;
     summary.first = oldest->segment.previous.value_or(checkpoint_sequence_).next();
   }
-  const auto count = [&](const Place& place) {
-    summary.file_bytes += file_bytes(place);
-    summary.filled_bytes += filled_bytes(place);
-  };
-  for (const Place& place : retained_) count(place);
-  for (const Place& place : places_) {
-    count(place);
-    if (place.segment.start >= checkpoint_) summary.since_checkpoint += filled_bytes(place);
-  }
+  Sizes sizes = earlier_;
+  if (!places_.empty()) sizes.add(places_.back(), places_.back().segment.start >= checkpoint_);
+  summary.file_bytes = sizes.file;
+  summary.filled_bytes = sizes.filled;
+  summary.since_checkpoint = sizes.since_checkpoint;
   if (end > checkpoint_) summary.since_checkpoint = std::max(summary.since_checkpoint, end - checkpoint_);
   summary.writes_since_checkpoint = std::max(before_last_batch_, checkpoint_sequence_) - checkpoint_sequence_;
   return summary;
@@ -154,6 +168,7 @@ std::optional<Segment> Catalog::take_oldest(const Retention& retention, Instant 
   });
   if (remaining < (pinned ? retention.pinned_bytes : retention.least_bytes)) return std::nullopt;
   log.pop_front();
+  recount();
   return oldest.segment;
 }
 
@@ -175,6 +190,7 @@ void Catalog::note_tidied(const Segment& segment) {
   // restart() may have moved it meanwhile.
   for (Place& place : retained_) update(place.segment);
   std::ranges::for_each(abandoned_, update);
+  recount();
 }
 
 std::vector<Position> Catalog::split(Position from, Position to) const {

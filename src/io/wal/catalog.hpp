@@ -90,10 +90,17 @@ class Catalog {
   std::vector<Position> split(Position from, Position to) const;
 
  private:
+  struct Sizes {
+    std::uint64_t file = 0, filled = 0, since_checkpoint = 0;
+    void add(const Place& place, bool is_since_checkpoint);
+  };
+  void recount();
+
   const Directory folder_;
   mutable std::mutex mutex_;
   std::deque<Place> places_;    // Their ends never fall. One that a truncation voided ends before it starts.
   std::deque<Place> retained_;  // Of abandoned logs. They are like places_, and come before them.
+  Sizes earlier_;  // Of all those but the newest, so that summary() is quick enough for a node's thread.
   std::vector<Segment> abandoned_;
   std::list<Pin> pins_;
   bool is_closed_ = false;
