@@ -16,6 +16,13 @@ constexpr Duration kStepTime = 16ms;
 // It reads for a tenth of the time.
 constexpr int kRestPerRound = 9;
 constexpr Duration kRestStep = 200ms;
+constexpr int kOldSegmentsPerRound = 16;
+// Opening a segment is paced like reading this much.
+constexpr std::uint64_t kOpeningBytes = 32 * 1024;
+
+wal::Damage damage_at(const wal::SegmentReader& reader, std::uint64_t offset) {
+  return {reader.path(), fmt::format("the batch at byte {} is not valid", offset)};
+}
 
 }  // namespace
 
@@ -84,33 +91,45 @@ void Proofreader::read_checkpoint() {
   }
 }
 
-// A start opens every segment, and searches the spares and the log's unwritten end for batches.
+// A start opens every segment, reads the log since the checkpoint, and searches the spares and the log's
+// unwritten end for batches. The rest of the older segments, which only readers of the log need, is read in
+// turns.
 void Proofreader::read_segments() {
   std::map<std::uint64_t, std::optional<wal::Catalog::Place>> segments;
-  for (const wal::Catalog::Place& place : catalog_.places()) segments[place.segment.number] = place;
+  const Position checkpoint = catalog_.summary().checkpoint;
+  std::uint64_t first_needed = catalog_.end().segment;
+  for (const wal::Catalog::Place& place : catalog_.places()) {
+    segments[place.segment.number] = place;
+    if (place.end > checkpoint) first_needed = std::min(first_needed, place.segment.number);
+  }
   for (const std::string& name : folder_.directory().names()) {
     if (const auto number = wal::segment_number(name)) segments.try_emplace(*number);
   }
+  if (next_old_ >= first_needed) next_old_ = 0;
+  int turns = kOldSegmentsPerRound;
   for (const auto& [number, place] : segments) {
+    const bool has_turn = number < first_needed && number >= next_old_ && turns > 0;
     proofread(wal::segment_path(folder_.directory(), number), [&](const wal::Entry& file) {
       wal::SegmentReader reader(file);
+      if (place && !reader.header_at(wal::kBlock)) throw damage_at(reader, wal::kBlock);
+      if (number < first_needed && !has_turn) return pace(kOpeningBytes);
       const std::uint64_t end = place ? read_batches(reader, *place) : wal::kBlock;
       if (!place || !place->segment.is_tail_freed) read_unused(file, end);
     });
+    if (has_turn) {
+      --turns;
+      next_old_ = number + 1;
+    }
   }
 }
 
-// Even one that holds no records needs its first header. What lies beyond its part of the log may be torn.
+// What lies beyond its part of the log may be torn.
 std::uint64_t Proofreader::read_batches(wal::SegmentReader& reader, const wal::Catalog::Place& place) {
   reader.set_settled(place.segment.used);
   std::uint64_t offset = wal::kBlock;
-  const auto damage = [&] {
-    return wal::Damage(reader.path(), fmt::format("the batch at byte {} is not valid", offset));
-  };
-  if (!reader.header_at(offset)) throw damage();
   for (Position reached = place.segment.start; reached < place.end;) {
     const auto batch = reader.header_at(offset);
-    if (!batch || !reader.records_of(*batch)) throw damage();
+    if (!batch || !reader.records_of(*batch)) throw damage_at(reader, offset);
     reached = batch->end();
     pace(batch->next_offset() - offset);
     offset = batch->next_offset();
@@ -130,14 +149,12 @@ void Proofreader::read_unused(const wal::Entry& entry, std::uint64_t from) {
 
 void Proofreader::proofread(const wal::Entry& file, const std::function<void(const wal::Entry&)>& read) const
     try {
-  if (folder_.directory().watches(file.name())) read(file);
+  if (folder_.directory().watches(file.name())) wal::read_or_report_damage(file, [&] { read(file); });
 } catch (const wal::Blocked&) {
   throw;
-} catch (const Error& error) {
+} catch (const Error&) {
   // A segment loses its name before it is freed or reused. The Custodian finds any other loss.
-  if (!folder_.holds(file)) return;
-  if (dynamic_cast<const wal::Damage*>(&error)) throw;
-  throw wal::Damage(file, error.what());
+  if (folder_.holds(file)) throw;
 }
 
 void Proofreader::pace(std::uint64_t bytes_read) {

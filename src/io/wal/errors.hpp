@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <typeinfo>
 
 #include "base/error.hpp"
 
@@ -35,6 +36,16 @@ class Blocked : public Error {
     if (code == passing) throw Blocked(text);
   }
   throw Error(text);
+}
+
+// Runs `read`, which only reads that file. Memory can replace a file, so a failure of no other kind is
+// Damage.
+template <class Read>
+auto read_or_report_damage(const std::filesystem::path& file, Read read) try {
+  return read();
+} catch (const Error& error) {
+  if (typeid(error) != typeid(Error)) throw;
+  throw Damage(file, error.what());
 }
 
 [[noreturn]] inline void report_missing(const std::filesystem::path& file) {
