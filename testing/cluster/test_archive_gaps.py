@@ -66,7 +66,9 @@ def test_it_goes_on_from_a_backup_and_nothing_crosses_the_gap(away, tmp_path):
     for options in (("--from", 1), ("--from", 4), ("--from", end), ("--from", 1, "--until", 4),
                     ("--from", 1, "--key", "in the gap"), ("--from-time", missed_time),
                     ("--from", 1, "--until-time", missed_time), ("--backup", old, "--from", last)):
-        assert gap in refusal("changes", "--log", archive, *options), options
+        refused = tidecast("changes", "--json", "--log", archive, *options, check=False)
+        assert refused.returncode == 1 and gap in refused.stderr, options
+        assert all(json.loads(line)["seq"] <= 3 for line in refused.stdout.splitlines()), options
 
     def restore(backup, name, *options):
         return ("restore", backup, "--data", tmp_path / name, "--log", archive, *options)
@@ -136,6 +138,14 @@ def test_a_passing_refusal_of_a_retained_log_makes_no_gap(start_lab, tmp_path):
             streams.close()
             archiver.reach(last)
     assert [write["seq"] for write in changes("--log", archive, "--from", 1)] == list(range(1, last + 1))
+
+
+def test_a_labs_voters_retain_a_gibibyte_on_any_disk(start_lab):
+    began = time.monotonic()
+    lab = start_lab(4, settings=STEADY)
+    lab.converge(deposit(lab, [os.urandom(110_000) for _ in range(10)])[-1])
+    lasts_ms = eventually(lambda: time.sleep(1) or lab.info(0)["log_lasts_ms"])
+    assert lasts_ms / 1000 < 1024 * (time.monotonic() - began)
 
 
 def test_status_says_how_long_the_log_lasts(start_lab):

@@ -82,6 +82,7 @@ NodeConfig::NodeConfig(const NodeState& node, const Seat& seat, const Options& o
   if (sharers > 1) set("catchup.cores", to_array({*seat.core}));
   if (node_ < kVoters) {
     set("data", node.data.string());
+    set("storage.largest_share", "1GiB");  // The voters share a disk, which has other uses.
     set("storage.cores", to_array(placement.log_cores));
     if (placement.sequencer_core) set("sequencer_core", *placement.sequencer_core);
     set("clients.cores", to_array(placement.client_cores));

@@ -351,6 +351,16 @@ ssize_t failing_pread(int fd, void* data, std::size_t size, off_t offset) {
   }
   return ::syscall(SYS_pread64, fd, data, size, offset);
 }
+int posix_fallocate(int fd, off_t offset, off_t size) {
+  if (const std::uint64_t quota = quota_bytes; quota > 0) {
+    std::uint64_t taken = size;
+    for (const auto& file : std::filesystem::directory_iterator(path_of(fd).parent_path())) {
+      if (struct stat status{}; ::stat(file.path().c_str(), &status) == 0) taken += status.st_size;
+    }
+    if (taken > quota) return EDQUOT;
+  }
+  return ::syscall(SYS_fallocate, fd, 0, offset, size) == 0 ? 0 : errno;
+}
 int fallocate(int fd, int mode, off_t offset, off_t size) {
   for (; freeing_hangs; std::this_thread::sleep_for(1ms)) freeing_has_hung = true;
   return static_cast<int>(::syscall(SYS_fallocate, fd, mode, offset, size));

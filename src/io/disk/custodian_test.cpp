@@ -105,7 +105,10 @@ std::map<std::string, std::size_t> hashes_in(const fs::path& folder) {
 class WatchTest : public testing::Test {
  protected:
   WatchTest() { log.open(Epoch{1}); }
-  void TearDown() override { set_hook({}); }
+  void TearDown() override {
+    set_hook({});
+    unreadable_file = 0;
+  }
 
   void write(Voter& voter, int batches, std::size_t value_bytes = 100) {
     for (int batch = 0; batch < batches; ++batch) {
@@ -397,6 +400,57 @@ TEST_F(WatchTest, RotThatChangesNoTimeIsFoundAndMended) {
   }
 }
 
+TEST_F(WatchTest, OldSegmentsAreProofreadInTurnsAndHoldUpNothingThatAStartNeeds) {
+  options.checkpoint_after = 64 * 1024;
+  {
+    Voter voter(options);
+    // Each truncation begins a segment.
+    for (int number = 1; number < 50; ++number) {
+      write(voter, 1);
+      const log::Point kept = log.end();
+      ASSERT_TRUE(syncs_a_write(voter));
+      log.cut(kept);
+      voter.truncate(kept.position);
+    }
+    const std::uint64_t before = voter.disk.statistics().checkpoints;
+    while (voter.disk.statistics().checkpoints < before + 2) write(voter, 1);
+  }
+  const auto first_found = [&](std::uint64_t in_record, std::optional<std::uint64_t> in_label) {
+    const fs::path copy = scratch / std::to_string(in_record);
+    fs::copy(options.folder, copy);
+    flip_byte(wal::segment_path(copy, in_record), 2 * wal::kBlock + sizeof(wal::BatchHeader) + 8);
+    Voter voter({.folder = copy, .checkpoint_after = kNever, .proofread_rest = 1500ms});
+    if (in_label) {
+      // Once it has been measured, only the proofreader opens it.
+      voter.until([&] { return voter.disk.statistics().log_bytes < 30 * wal::kLeastSegmentBytes; });
+      unreadable_byte = 0;
+      unreadable_file = inode_of(wal::segment_path(copy, *in_label));
+    }
+    voter.until([&] { return !voter.disk.trouble().empty(); });
+    unreadable_file = 0;
+    return voter.disk.trouble();
+  };
+  EXPECT_THAT(first_found(40, 41), testing::HasSubstr(wal::segment_name(41)));
+  EXPECT_THAT(first_found(17, {}), testing::HasSubstr(wal::segment_name(17)));
+}
+
+TEST_F(WatchTest, ABadSectorThatShowsAsAnOldSegmentIsMeasuredIsMended) {
+  for (int start = 0; start < 2; ++start) {
+    Voter voter(options);
+    write(voter, 1);
+  }
+  unreadable_byte = wal::kBlock;
+  {
+    Voter voter(options);
+    unreadable_file = inode_of(segment(1));
+    ASSERT_TRUE(notices(voter));
+    unreadable_file = 0;
+    voter.apply();
+    remake(voter);
+  }
+  expect_to_start();
+}
+
 struct Rot {
   const char* name;
   std::uint64_t segment;  // Zero for the promise.
@@ -406,8 +460,6 @@ struct Rot {
 
 class RotTest : public WatchTest, public testing::WithParamInterface<Rot> {
  protected:
-  void TearDown() override { unreadable_file = 0; }
-
   static fs::path file_in(const fs::path& folder) {
     return GetParam().segment == 0 ? folder / "promise" : wal::segment_path(folder, GetParam().segment);
   }

@@ -45,8 +45,9 @@ struct Options {
   bool allow_volatile = false;    // Accepts a folder on a tmpfs.
   std::optional<log::Kept> kept;  // What the table holds already, if anything.
   std::shared_ptr<LogDuties> duties = std::make_shared<LogDuties>();
-  NodeId voter = 0;               // Voters take turns at checkpoints.
-  Duration proofread_rest = 10s;  // The least time between two readings of the whole folder.
+  NodeId voter = 0;                          // Voters take turns at checkpoints.
+  std::uint64_t largest_share = UINT64_MAX;  // Of the disk, in bytes, that the retained log may grow into.
+  Duration proofread_rest = 10s;             // The least time between two rounds of proofreading.
 };
 
 }  // namespace tidecast::disk

@@ -16,8 +16,7 @@ constexpr Duration kBetweenSamples = 250ms;
 
 Retention::Retention(const Options& options, std::uint64_t segment_bytes)
     : records_(options.retain_log),
-      // The free space of a tmpfs is memory that the machine may not have.
-      largest_share_(options.allow_volatile ? kLeastDefaultRetention : kMostSegments * segment_bytes) {}
+      largest_share_(std::min(options.largest_share, kMostSegments * segment_bytes)) {}
 
 std::uint64_t Retention::most_bytes(std::uint64_t room) const {
   return std::max(records_.value_or(kLeastDefaultRetention), std::min(room / kSharesOfRoom, largest_share_));

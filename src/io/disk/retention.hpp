@@ -15,6 +15,8 @@ class Retention {
 
   // In bytes of batches. `room` is what the log takes and what is free, less what checkpoints need.
   std::uint64_t bytes(const wal::Catalog& log, std::uint64_t room) const;
+  // From now on, it takes no more than it would on the smallest disk.
+  void give_up_share() { largest_share_ = 0; }
 
   // Call it often.
   void note_written(Instant now, wal::Catalog::Written written);
@@ -25,7 +27,7 @@ class Retention {
   std::uint64_t most_bytes(std::uint64_t room) const;
 
   const std::optional<std::uint64_t> records_;
-  const std::uint64_t largest_share_;
+  std::uint64_t largest_share_;
   std::deque<std::pair<Instant, wal::Catalog::Written>> samples_;
 };
 

@@ -23,7 +23,8 @@ TEST(RetentionTest, TheDefaultSuitsTheDisk) {
   EXPECT_EQ(retention.bytes(log, 4 * kGiB), kGiB);
   EXPECT_EQ(retention.bytes(log, 200 * kGiB), 25 * kGiB);
   EXPECT_EQ(retention.bytes(log, 4000 * kGiB), 64 * kGiB);
-  EXPECT_EQ(Retention({.allow_volatile = true}, kSegment).bytes(log, 200 * kGiB), kGiB);
+  EXPECT_EQ(Retention({.largest_share = 3 * kGiB}, kSegment).bytes(log, 200 * kGiB), 3 * kGiB);
+  EXPECT_EQ(Retention({.largest_share = 0}, kSegment).bytes(log, 200 * kGiB), kGiB);
 }
 
 TEST(RetentionTest, ASettingCountsRecordsWhileTheirPaddingFitsTheShare) {

@@ -108,6 +108,7 @@ void SegmentKeeper::run(const std::stop_token& stop) {
     place_thread("segments", options_.background_cores);
     for (Instant warned{}; !stop.stop_requested() && !failure_.happened();) {
       const bool had_to_wait = checkpointer_.frees_no_more();
+      if (catalog_.folder().has_met_quota()) retention_.give_up_share();
       try {
         if (is_blocked_) {
           if (doomed_ && !catalog_.folder().holds(wal::segment_name(doomed_->number))) doomed_.reset();
@@ -226,13 +227,16 @@ void SegmentKeeper::free_some() {
 
 void SegmentKeeper::tidy(wal::Catalog::Place place) {
   wal::Segment& segment = place.segment;
+  const wal::Entry path = wal::segment_path(catalog_.folder(), segment.number);
   // A first batch stays even if it is torn, since a start takes a segment without one for a gap in the log.
-  if (!segment.is_used_exact || segment.used == wal::kBlock)
-    segment.used = wal::measure_used(catalog_, place).value_or(segment.size);
+  if (!segment.is_used_exact || segment.used == wal::kBlock) {
+    segment.used = wal::read_or_report_damage(
+        path, [&] { return wal::measure_used(catalog_, place).value_or(segment.size); });
+  }
   require(segment.used > wal::kBlock, "a segment of the log keeps its first batch");
   segment.is_used_exact = true;
   if (segment.has_long_tail()) {
-    wal::File file(wal::segment_path(catalog_.folder(), segment.number), wal::File::Mode::update);
+    wal::File file(path, wal::File::Mode::update);
     file.free_from(segment.used);
     file.put_to_rest();
     segment.is_tail_freed = true;

@@ -36,5 +36,24 @@ TEST(SegmentKeeper, ASegmentWhoseEndIsFreedDuringAnInstallIsReservedBeforeItsNex
   EXPECT_GE(status.st_blocks * S_BLKSIZE, status.st_size);
 }
 
+TEST(SegmentKeeper, AQuotaOfTheDocumentedSizeStopsNoLog) {
+  const Scratch scratch;
+  Log log(1);
+  quota_bytes = (4 << 20) + 8 * wal::kLeastSegmentBytes;
+  Voter voter({.folder = scratch / "voter", .checkpoint_after = 1 << 20, .retain_log = 1 << 20});
+  log.open(Epoch{1});
+  const std::uint64_t batches = quota_bytes / wal::kBlock + 500;
+  for (std::uint64_t batch = 0; batch < batches && voter.progress.synced == voter.end; ++batch) {
+    log.write(1, 10);
+    voter.submit(log);
+    const Instant limit = Clock::now() + 20s;
+    voter.until([&] { return voter.progress.synced == voter.end || Clock::now() > limit; });
+    voter.apply();
+    voter.disk.set_acknowledged(voter.progress.synced);
+  }
+  quota_bytes = 0;
+  EXPECT_EQ(voter.progress.synced, voter.end);
+}
+
 }  // namespace
 }  // namespace tidecast::disk::test

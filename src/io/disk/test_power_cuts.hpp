@@ -35,6 +35,9 @@ inline std::atomic<off_t> unreadable_byte{0};
 // A call that frees part of a file waits for as long as the first is set, and sets the second if it does.
 inline std::atomic<bool> freeing_hangs{false}, freeing_has_hung{false};
 
+// If it is not zero, the files of a folder can reserve no more bytes than this, whatever the disk has free.
+inline std::atomic<std::uint64_t> quota_bytes{0};
+
 inline ino_t inode_of(const fs::path& file) {
   struct stat status{};
   require(::stat(file.c_str(), &status) == 0, "the file exists");

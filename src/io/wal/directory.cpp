@@ -3,6 +3,7 @@
 #include <dirent.h>
 #include <sys/statvfs.h>
 
+#include <atomic>
 #include <cstdio>
 #include <map>
 #include <mutex>
@@ -108,6 +109,7 @@ struct Directory::State {
   std::mutex known_mutex;  // Never held during I/O, since the log's thread takes it.
   std::map<std::string, Known> known;
   std::set<std::string> touched;
+  std::atomic<bool> has_met_quota{false};
 };
 
 Directory::Directory(const std::filesystem::path& path) : state_(std::make_shared<State>()) {
@@ -157,6 +159,10 @@ std::uint64_t Directory::total_bytes() const {
   const struct statvfs system = state_->file_system();
   return (system.f_blocks - system.f_bfree + system.f_bavail) * system.f_frsize;
 }
+
+bool Directory::has_met_quota() const { return state_->has_met_quota; }
+
+void Directory::note_quota() const { state_->has_met_quota = true; }
 
 void Directory::sync() const {
   if (::fsync(state_->fd.get()) != 0) fail_errno("cannot sync {}", string());

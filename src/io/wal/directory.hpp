@@ -30,6 +30,9 @@ class Directory {
   // Of its file system.
   std::uint64_t free_bytes() const;
   std::uint64_t total_bytes() const;
+  // Whether a quota has ever refused room for one of its files. Those two figures show no quota.
+  bool has_met_quota() const;
+  void note_quota() const;
 
   // These are durable on return.
   void sync() const;

@@ -75,6 +75,7 @@ void File::write(std::uint64_t offset, Bytes bytes) {
 
 void File::allocate(std::uint64_t offset, std::uint64_t size) {
   errno = ::posix_fallocate(fd_.get(), offset, size);
+  if (errno == EDQUOT && entry_.directory()) directory().note_quota();
   if (errno != 0) fail_on_name(fmt::format("cannot reserve {} bytes for {}", size, path().string()));
 }
 

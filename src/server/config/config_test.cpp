@@ -33,6 +33,12 @@ TEST_F(Settings, DefaultsAreSafeAndPathsFollowTheFile) {
   EXPECT_EQ(config.table, "/dev/shm/t");
 }
 
+TEST_F(Settings, ALogInMemoryHasASmallShareUnlessOneIsSet) {
+  const std::string in_memory = required + "[storage]\nallow_volatile = true\n";
+  EXPECT_EQ(load_text(in_memory).storage.largest_share, 1ULL << 30);
+  EXPECT_EQ(load_text(in_memory + "largest_share = '3GiB'\n").storage.largest_share, 3ULL << 30);
+}
+
 TEST_F(Settings, ReadsEachKindOfValue) {
   const Config config =
       load_text(required +
