@@ -124,6 +124,28 @@ def test_a_replaced_voter_never_regains_its_seat(lab, tmp_path):
     assert_all_hold(lab, "late")
 
 
+def test_a_folder_of_another_cluster_replaces_no_voter(lab, start_lab, tmp_path):
+    other = start_lab(4, settings=QUICK)
+    other.run("wipe", 3)
+    other.run("start", 3)
+    other.run("wait", 3)
+    foreign = folder_of(other, 3)
+    other.run("kill", "all")
+    lab.converge(write(lab, "late"))
+    lab.run("kill", "all")
+    folder_of(lab, 3).rename(tmp_path / "own")
+    shutil.copytree(foreign, folder_of(lab, 3))
+
+    # An empty voter hears only the wrong folder stand for election.
+    lab.run("wipe", 4)
+    lab.run("start", "3-4")
+    always(lambda: has_no_primary(lab), 3)
+    lab.run("wipe", 3)
+    shutil.copytree(tmp_path / "own", folder_of(lab, 3), dirs_exist_ok=True)
+    lab.run("start", "0-3,5-6")
+    assert_all_hold(lab, "late")
+
+
 def test_init_does_not_hide_three_lost_disks(lab):
     lab.run("kill", "3-4")
     write(lab, "on three disks")

@@ -6,6 +6,14 @@
 namespace tidecast::sim {
 namespace {
 
+// Sends frames under a voter's number.
+struct Outsider : Port {
+  explicit Outsider(const Process& voter) : Port(voter.node, voter.incarnation) {
+    affiliation = voter.affiliation;
+  }
+  void receive(Instant, std::size_t, const Frame&) override {}
+};
+
 class ReplacedVoters : public Directed {
  protected:
   Machine& replace(Machine& old) {
@@ -56,14 +64,8 @@ TEST_F(ReplacedVoters, ThreeThatStartAfterAPowerCutLoseNoWrite) {
 }
 
 TEST_F(ReplacedVoters, AReplacedPrimaryOfAHigherEpochIsNotFollowed) {
-  struct OldMachine : Port {
-    explicit OldMachine(const Process& voter) : Port(voter.node, voter.incarnation) {
-      affiliation = voter.affiliation;
-    }
-    void receive(Instant, std::size_t, const Frame&) override {}
-  };
   start();
-  const OldMachine old(process(4));
+  const Outsider old(process(4));
   replace(machine(4));
   const replication::Marks marks{.epoch = Epoch{100}};
   cluster().network.send(old, kEveryone, frame::Kind::heartbeat, bytes_of(marks), {});
@@ -77,6 +79,23 @@ TEST_F(ReplacedVoters, AFolderUnderAWrongNumberReplacesNobody) {
   cluster().start(mistaken);
   run(20);
   EXPECT_TRUE(process(4).is_serving());
+}
+
+TEST_F(ReplacedVoters, ACandidateOfAnotherClusterReplacesNobody) {
+  start();
+  Outsider foreign(process(3));
+  foreign.affiliation = {ClusterId{2}, frame::Stage::member, 1};
+  for (NodeId voter = 0; voter < kVoters; voter++) kill(voter);
+  machine(4).folder = {};
+  cluster().start(machine(4));
+  const election::VoteRequest request{.epoch = Epoch{2}, .trial = 1};
+  for (int round = 0; round < 10; round++) {
+    cluster().network.send(foreign, kEveryone, frame::Kind::vote_request, bytes_of(request), {});
+    run(1);
+  }
+  run(100);
+  for (NodeId voter = 0; voter < 4; voter++) cluster().start(machine(voter));
+  await_joined(machine(3));
 }
 
 }  // namespace

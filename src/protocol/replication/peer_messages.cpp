@@ -23,7 +23,8 @@ repair::Arrival arrival_of(const frame::Message& message) {
 
 void Peer::on_message(Instant now, const frame::Message& message) {
   if (!admits(now, message)) return;
-  if (!context_.succession.admits(now, message)) {
+  // An empty voter also hears other clusters' candidates, whose tenures say nothing of its own.
+  if (message.affiliation.cluster == membership_.cluster() && !context_.succession.admits(now, message)) {
     context_.counters.old_epoch_frames += frame::is_primarys(message.kind) && message.head<Epoch>() < epoch();
     membership_.report(now, hears_primary(now));
   } else if (message.sender == context_.settings.node) {
