@@ -37,7 +37,7 @@ No limit or seed changed.
 ## Test
 
 `StarvedPrimary.ABurstThatDrawsMoreNacksThanItCanReadSlowsWritersAndNotReaders` stages that burst by itself, and is expected to fail on seeds 1 to 5. It refused 4.5 to 13% on each of 20 seeds.
-It replaces `sim_k39_held`, which ran the third scenario on seed 299 and passed by chance. That scenario is unchanged, so a change of timing can still move its miss to the default seed.
+It fails outright above 20%. `sim_k39_held` runs the third scenario on seed 299, which failed before, and passes by chance. So a change of timing can still move that scenario's miss to this seed, or to the default one.
 
 `sim_k39_lossy` runs seeds 3 and 4, which failed before. The seed that had failed the second scenario no longer did, so `FullSize.FourTimesWhatIsHeldLeavesAQuarterOfTheBoundToSpare` holds the margin itself. It fails without the fix.
 

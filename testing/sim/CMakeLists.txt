@@ -9,6 +9,9 @@ if(TIDECAST_TESTS AND NOT TIDECAST_SANITIZE)
   # Seeds 3 and 4 showed a cause of K39 that is fixed.
   add_test(NAME sim_k39_lossy COMMAND sim_test --gtest_filter=*SixThatKeepLosingFrames*)
   set_tests_properties(sim_k39_lossy PROPERTIES ENVIRONMENT SEED=3)
+  # Seed 299 showed the cause that is still open.
+  add_test(NAME sim_k39_held COMMAND sim_test --gtest_filter=*AfterTheSwitchHeldFrames*)
+  set_tests_properties(sim_k39_held PROPERTIES ENVIRONMENT SEED=299)
 endif()
 
 # Under a sanitizer `sim` takes many minutes on one core, and checks no marks, so it runs in parts.

@@ -80,6 +80,7 @@ TEST_F(StarvedPrimary, AllServeAgainAfterTheSwitchHeldFramesForTenTimesTheBound)
 // that the scenario misses its limit.
 TEST_F(StarvedPrimary, ABurstThatDrawsMoreNacksThanItCanReadSlowsWritersAndNotReaders) {
   const double share = refusing(100ms, 4 * kRate);
+  EXPECT_LT(share, 0.2);
   expect_open_bug("K39", [&] { EXPECT_LT(share, 0.02); });
 }
 
