@@ -37,6 +37,7 @@ def stages(report: Result) -> str:
     """Each stage as its busy nanoseconds a write, the share of its time that they take, and its batch."""
     words = [f"{name}={stage['ns']}/{stage['busy']:.0%}/{stage['batch']:.0f}"
              for name, stage in report["stages"].items()]
+    words += [f"sync={stage['sync_us']}us" for stage in report["stages"].values() if "sync_us" in stage]
     waits = [f"{name}={share:.0%}" for name, share in report["waits"].items() if share >= 0.005]
     return " ".join([*words, "waits:", *(waits or ["none"])])
 

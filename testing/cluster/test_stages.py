@@ -29,7 +29,8 @@ def test_slow_disks_show_in_the_log_and_in_full_windows(start_lab):
     lab.run("disk", "voters", "--sync-delay", "100ms")
     report = bench(lab, "--connections", 1, "--sudden", writes=400000)
     assert report["waits"]["window"] > 0
-    assert report["stages"]["log"]["busy"] > 0.1
+    assert report["stages"]["log"]["sync_us"] > 50_000
+    assert report["stages"]["log"]["busy"] < 0.25
     assert report["limit"] != "offer"
 
 

@@ -122,13 +122,15 @@ void LogThread::run(const std::stop_token& stop) {
 }
 
 bool LogThread::step() {
-  const Instant start = Clock::now();
   std::unique_lock lock(ring_mutex_);
   // Read before the queue: if that is then empty, no command was given before this position was.
   const Position wanted = wanted_.load(std::memory_order_acquire);
   const auto* command = commands_.front();
   Position target = command ? (*command)->after : wanted;
   if (commands_done_ < last_rewind_) target = std::min(target, rewind_limit_);
+  if (target <= writer_.end() && !command) return false;
+  const Instant start = Clock::now();
+  const Duration run_before = thread_time();
   LogLimit& log_limit = parts_.checkpointer.log_limit();
   // A command is never held: an election may be waiting for it.
   const bool is_held = target > writer_.end() && !command && log_limit.is_reached();
@@ -154,17 +156,15 @@ bool LogThread::step() {
     log_limit.set_logged(writer_.footprint());
     parts_.totals.syncs.fetch_add(writer_.end() > before, std::memory_order_relaxed);
     synced_.store(writer_.end(), std::memory_order_release);
-  } else if (command) {
+  } else {
     carry_out(**command);
     note_end();
     commands_.pop();
     synced_.store(writer_.end(), std::memory_order_release);
     commands_done_.fetch_add(1, std::memory_order_release);
-  } else {
-    return false;
   }
   parts_.progressed.ring();
-  parts_.options.duties->writing.add(Clock::now() - start);
+  parts_.options.duties->writing.add(Clock::now() - start, thread_time() - run_before);
   return true;
 }
 

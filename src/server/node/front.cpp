@@ -51,6 +51,7 @@ resp::Fields Front::info() {
     const disk::LogDuties& log = machine_.log_duties();
     add(fields, {{"log_busy_us", log.writing.microseconds()},
                  {"log_busy_turns", log.writing.turns()},
+                 {"log_cpu_busy_us", log.writing.running_microseconds()},
                  {"waited_for_checkpoint_us", log.held.microseconds()}});
     add(fields, {{"syncs", statistics.syncs},
                  {"checkpoints", statistics.checkpoints},

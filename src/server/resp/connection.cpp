@@ -151,6 +151,7 @@ Wait Connection::run_window() {
     const Wait wait = session_.execute(window.words(index));
     if (wait != Wait::nothing && wait != Wait::turn) return wait;
     input_.consume(window.bytes(index));
+    context_.has_worked = true;
     // The next request inherits neither the grant nor the room, for which others may be waiting.
     if (session_.grant().size() > 0 && !session_.in_transaction()) [[unlikely]] {
       session_.grant().finish();

@@ -86,8 +86,10 @@ void Worker::rest(const std::stop_token& stop) {
 void Worker::poll(Duration most) {
   std::array<epoll_event, 256> events;
   const timespec limit = to_timespec(most);
+  awake_since_ = Clock::now();
   const int count = epoll_pwait2(epoll_.get(), events.data(), events.size(), &limit, nullptr);
   if (count < 0 && errno != EINTR) fail_errno("cannot wait for clients");
+  if (most > Duration{}) awake_since_ = Clock::now();
   for (int i = 0; i < count; ++i) {
     auto* connection = static_cast<Connection*>(events[i].data.ptr);
     if (!connection) continue;
@@ -107,8 +109,7 @@ void Worker::turn() {
     last_answer_ = context_.now;
     move(connection, ready_);
   });
-  const bool has_work = !ready_.empty();
-  if (has_work) last_traffic_ = context_.now;
+  context_.has_worked = !ready_.empty();
 
   share_memory();
   while (!for_channel_.empty() && context_.has_room_to_write()) advance(for_channel_.front());
@@ -121,7 +122,10 @@ void Worker::turn() {
   advance_some(ready_);
 
   context_.publish_counts();
-  if (has_work) duty_.add(Clock::now() - context_.now);
+  if (context_.has_worked) {
+    last_traffic_ = context_.now;
+    duty_.add(Clock::now() - awake_since_);
+  }
   if (context_.now - last_housekeeping_ >= kHousekeeping) keep_house();
 }
 

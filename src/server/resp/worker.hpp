@@ -48,6 +48,7 @@ class Worker {
   Connections for_channel_;
   Connections for_background_;
 
+  Instant awake_since_;  // Before the last look at the sockets, or after it if it could sleep.
   Instant last_traffic_;
   Instant last_answer_;
   Instant last_later_;

@@ -1,0 +1,37 @@
+#include "resp/test_bare_node.hpp"
+#include "resp/test_server.hpp"
+
+namespace tidecast::resp {
+namespace {
+
+using BusyTime = ServerTest;
+
+TEST_F(BusyTime, CountsWritesThatHadToWaitButNotTheWaiting) {
+  const auto bare = std::make_unique<BareNode>(node->table());
+  config.clients.threads = 1;
+  Fd listener = listen_on(Address::parse("127.0.0.1:0"));
+  const TestClient client(local_address(listener.get()));
+  // All are there at the first look, so only the node's progress brings further turns.
+  constexpr std::size_t kWrites = 2048;
+  client.send(repeated("PUT key value\r\n", kWrites));
+  const Server bare_server(config, std::move(listener), *bare);
+  const Duty& duty = bare->duties.clients.front();
+
+  std::uint64_t rounds = 0;
+  for (std::size_t taken = 0; taken < kWrites; ++rounds) {
+    ASSERT_TRUE(eventually([&] { return duty.turns() > rounds && bare->writes.submitted.front(); }));
+    std::this_thread::sleep_for(5ms);
+    writes::Origin& origin = *(*bare->writes.submitted.front())->origin;
+    std::size_t weight = 0;
+    for (; bare->writes.submitted.front(); bare->writes.submitted.pop()) {
+      taken += (*bare->writes.submitted.front())->count;
+      weight += (*bare->writes.submitted.front())->weight();
+    }
+    origin.on_taken(weight);
+  }
+  EXPECT_GT(rounds, 2);
+  EXPECT_LE(duty.turns(), rounds + 3);
+}
+
+}  // namespace
+}  // namespace tidecast::resp
