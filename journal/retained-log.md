@@ -27,8 +27,19 @@ Catch-up does not use the share. A donor gives its log whenever it has it, so a 
 A start opens every segment. With five voters on one virtual disk and four busy cores, a standby answered `INFO` 0.13 to 0.29 s after a warm start with 55 segments, and 0.64 to 0.71 s with 1,076.
 Those were three starts each, with segments of 2 MiB. So the share stops at 1,024 segments, which is about four minutes at the full rate.
 
-Three more costs were not measured. After a start, a few megabytes of each segment are read in the background. A round of proofreading takes about six hours for 64 GiB.
-Until the log has reached its share, it is written to new segments and not to recycled ones.
+After a start, a few megabytes of each segment are read in the background, and every 100 ms a voter makes two system calls for each. Neither was measured.
+A review found that the share [ran into quotas](bugs/K336-share-of-the-disk-exceeds-a-quota.md) and [delayed proofreading](bugs/K338-old-log-delays-proofreading.md), and both are fixed.
+
+The node's thread summed the segments' sizes for each of its reports. With 1,024 segments that took 1.3 µs from a warm cache and 13 µs from a cold one. The catalog now keeps the sums, and it takes 0.07 and 2 µs.
+
+Until the log has reached its share, it is written to new segments and not to recycled ones. `disk_benchmark` ran each way three times in turn, for 3 s at 290 MB/s, with segments of 4 MiB on a virtual disk that others used too:
+
+| Segments | Median wait for a sync, in ms | 99th percentile |
+|---|---|---|
+| New | 5.2, 5.7, 6.0 | 13.4, 12.3, 13.9 |
+| Recycled | 4.5, 5.2, 4.6 | 9.7, 12.2, 9.4 |
+
+Both kept up, but new segments made the wait about a fifth longer. That cost remains. It is paid once for each folder, for up to about four minutes at that rate, and `storage.largest_share` shortens it.
 
 ## How long it lasts
 

@@ -33,3 +33,6 @@ None.
 ## Tries and wrong guesses
 
 `changes` first sends a `LASTONCE`, which is not admitted while the table is behind, so it looked safe. But one that is admitted before the commit jumps is answered with the rest.
+
+`changes` still checks `--from` against what the primary has applied, which was suspected of the same fault. In 15 such jumps, it never refused to start after a write that had been answered before it began.
+It did refuse five of 15 runs that began before those writes were acknowledged. The log did end earlier as those began, so that was left.
