@@ -11,7 +11,7 @@
 
 namespace tidecast {
 
-// Runs checks of the right behaviour, which the README's known issue `id` breaks. Fails if they all hold.
+// Runs checks of the right behaviour, which the known issue `id` breaks. Fails if they all hold.
 void expect_open_bug(std::string_view id, std::invocable auto checks) {
   using Reporter = ::testing::ScopedFakeTestPartResultReporter;
   ::testing::TestPartResultArray results;
@@ -27,7 +27,7 @@ void expect_open_bug(std::string_view id, std::invocable auto checks) {
     std::cout << id << " is open: " << results.GetTestPartResult(i).summary() << '\n';
     return;
   }
-  ADD_FAILURE() << id << " no longer shows: remove its mark, and its line in the README";
+  ADD_FAILURE() << id << " no longer shows: remove its mark, and its entry in docs/known-issues.md";
 }
 
 }  // namespace tidecast

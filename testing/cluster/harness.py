@@ -18,7 +18,7 @@ RELAXED = {"timers.scale": 20, "timers.staleness": "100ms", "timers.transfer_idl
 
 
 def open_bug(bug, always=True):
-    """Marks a test of the right behaviour, which a known issue of the README breaks, always or at times."""
+    """Marks a test of right behaviour that a bug in docs/known-issues.md breaks, always or at times."""
     return pytest.mark.xfail(reason=f"{bug} is open", strict=always)
 
 

@@ -6,11 +6,16 @@ from pathlib import Path
 from markdown_links import broken_links
 
 ROOT = Path(__file__).parents[2]
+KNOWN_ISSUES = ROOT / "docs/known-issues.md"
 
 
 def pages_of(*folders):
     return sorted(page for folder in folders for page in folder.rglob("*.md")
                   if "node_modules" not in page.parts)
+
+
+def issues_in(text):
+    return set(re.findall(r"^### (K\d+)\. ", text, re.MULTILINE))
 
 
 def test_every_link_leads_somewhere():
@@ -39,8 +44,13 @@ def test_each_bug_that_a_test_excuses_is_a_known_issue():
     sources = [file for folder in ("src", "clients", "testing") for kind in ("*.cpp", "*.py")
                for file in (ROOT / folder).rglob(kind)]
     marked = {bug for file in sources for bug in re.findall(r'"(K\d+)"', file.read_text())}
+    assert marked and not marked - issues_in(KNOWN_ISSUES.read_text())
+
+
+def test_the_readme_lists_each_issue_that_loses_data_or_answers_wrongly():
+    section = KNOWN_ISSUES.read_text().split("\n## Lost writes and wrong answers\n")[1].split("\n## ")[0]
     listed = set(re.findall(r"^- \*\*(K\d+)\.\*\*", (ROOT / "README.md").read_text(), re.MULTILINE))
-    assert marked and not marked - listed
+    assert listed and listed == issues_in(section)
 
 
 def test_the_indexes_list_every_file():
