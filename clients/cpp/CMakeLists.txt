@@ -22,10 +22,10 @@ add_library(tidecast_library STATIC ${sources}
   ${root}/src/state/table/bus_guard.cpp
   ${root}/src/state/table/entry_check.cpp
   ${root}/src/state/table/import_marker.cpp
+  ${root}/src/state/table/line_sums.cpp
   ${root}/src/state/table/lister.cpp
   ${root}/src/state/table/mapped_table.cpp
   ${root}/src/state/table/reader.cpp
-  ${root}/src/state/table/subtotals.cpp
   ${root}/src/state/table/verify.cpp
   ${root}/src/state/table/viewer.cpp)
 add_library(tidecast::tidecast ALIAS tidecast_library)

@@ -28,10 +28,10 @@ std::uint64_t slot_in_use(const View& view, Random& random) {
 std::uint64_t in_cell_near(const View& view, std::uint64_t entry, Random& random) {
   const std::size_t size = std::min(table::Shape::at(view.at(entry)).entry_size(), table::Heap::kPageBytes);
   if (random.chance(0.3)) {
-    const std::uint64_t cell = table::Heap::cell_size(table::Heap::class_of(size));
+    const std::uint64_t cell = table::Heap::stride(table::Heap::class_of(size));
     entry = std::max(entry + random.below(5) * cell, view.first_entry() + 2 * cell) - 2 * cell;
   }
-  if (random.chance(0.05)) return view.subtotal_offset(entry + random.below(size));
+  if (random.chance(0.05)) return entry - 1 - random.below(table::room_for_line_sums(size));
   return entry + random.below(random.chance(0.5) ? 2 * table::kKeyOffset : size);
 }
 

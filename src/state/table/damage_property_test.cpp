@@ -61,7 +61,7 @@ class StruckTable {
     while (view.slot(index).empty() && random_.chance(0.95)) index = view.after(index);
     std::uint64_t byte = View::slot_offset(index) + random_.below(kSlotBytes);
     if (const std::uint64_t entry = view.slot(index).offset(); entry != 0 && random_.chance(0.5)) {
-      const std::uint64_t cell = Heap::cell_size(Heap::class_of(Shape::at(view.at(entry)).entry_size()));
+      const std::uint64_t cell = Heap::stride(Heap::class_of(Shape::at(view.at(entry)).entry_size()));
       byte = entry + random_.below(2) * cell + random_.below(random_.chance(0.8) ? 32 : cell);
     }
     table_.memory().data()[byte] ^= std::byte{1} << random_.below(8);

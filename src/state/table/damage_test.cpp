@@ -88,14 +88,14 @@ TEST_F(Damage, APutOrARemovalFindsAnyFlippedBitOfWhatItReplaces) {
 }
 
 // Reading all of it for each patch would leave a follower far behind its primary.
-TEST(HashInDoubt, APatchReadsOnlyTheStretchesThatItTouches) {
+TEST(HashInDoubt, APatchReadsOnlyTheLinesThatItTouches) {
   Table table(1 << 20);
   ASSERT_TRUE(table.put(user("book"), Buffer(kMaxValueBytes), {1}));
   constexpr std::size_t kDamaged = 100'000;
   const_cast<std::byte&>(table.find(user("book")).value().value[kDamaged]) = std::byte{1};
   table.set_hash_in_doubt(true);
   for (std::size_t offset = 0; offset + 8 <= kMaxValueBytes; offset += 100) {
-    if (offset + 8 + kStretchBytes > kDamaged && offset < kDamaged + kStretchBytes) continue;
+    if (offset + 8 + kLongLine > kDamaged && offset < kDamaged + kLongLine) continue;
     ASSERT_TRUE(table.patch(user("book"), offset, to_bytes("8 bytes."), {2})) << offset;
   }
   EXPECT_FALSE(table.patch(user("book"), kDamaged - 2, to_bytes("8 bytes."), {2}));

@@ -58,6 +58,9 @@ Heap::Heap(std::uint64_t offset, std::uint64_t pages)
              MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE),
       heights_(kClassCount) {
   static_assert(kClasses[0].per_page < 1U << kPageShift);
+  static_assert(std::ranges::all_of(kClasses, [](const ClassShape& shape) {
+    return shape.per_page * (shape.cell + room_for_line_sums(shape.cell)) <= kPageStride;
+  }));
   require(pages <= 1ULL << (kSerialShift - kPageShift), "a word can name every page");
   // A huge page would stall the writer while the kernel zeroes it.
   ::madvise(words_.data(), words_.size(), MADV_NOHUGEPAGE);
@@ -110,8 +113,8 @@ std::uint64_t Heap::height(SizeClass size_class) const { return heights_[size_cl
 
 Heap::Cells Heap::cells_in(SizeClass size_class, std::uint64_t level) const {
   const std::uint64_t bits = word(size_class, level);
-  return {offset_ + page_in(bits) * kPageBytes, kClasses[size_class].cell, count_in(bits),
-          bits >> kPageShift};
+  return {offset_ + page_in(bits) * kPageStride + room_for_line_sums(cell_size(size_class)),
+          stride(size_class), count_in(bits), bits >> kPageShift};
 }
 
 std::atomic_ref<std::uint64_t> Heap::top(SizeClass size_class) const {

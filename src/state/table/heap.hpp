@@ -21,6 +21,9 @@ class Heap {
  public:
   static constexpr std::uint64_t kPageBytes = 65 * 4096;  // Holds the largest entry.
   static constexpr std::uint64_t kLeastCell = 192;        // Bounds the number of keys, and so the index.
+  // Both leave out the room for line sums, which costs nothing.
+  static constexpr std::uint64_t kLeastStride = kLeastCell + room_for_line_sums(kLeastCell);
+  static constexpr std::uint64_t kPageStride = round_up(kPageBytes * kLeastStride / kLeastCell, kCacheLine);
   using SizeClass = std::uint8_t;
 
   static SizeClass classes();
@@ -31,6 +34,10 @@ class Heap {
   // A cell's share of its page.
   static std::uint64_t cost(SizeClass size_class) { return kClasses[size_class].cost; }
   static std::uint64_t cell_size(SizeClass size_class) { return kClasses[size_class].cell; }
+  // From one entry to the next.
+  static std::uint64_t stride(SizeClass size_class) {
+    return cell_size(size_class) + room_for_line_sums(cell_size(size_class));
+  }
   // Enough for any cells whose costs sum to `total_cost`.
   static std::uint64_t pages_for(std::uint64_t total_cost);
 
@@ -49,7 +56,7 @@ class Heap {
   // Of the cells in use.
   std::uint64_t total_cost() const { return total_cost_; }
   // No cell has reached beyond this offset since clear().
-  std::uint64_t end() const { return offset_ + pages_touched_ * kPageBytes; }
+  std::uint64_t end() const { return offset_ + pages_touched_ * kPageStride; }
 
   // The cells in use in one page of a class.
   struct Cells {

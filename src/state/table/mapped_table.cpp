@@ -44,7 +44,7 @@ Identity read_identity(int fd, std::uint64_t file_size, const std::string& file)
                              ", and this reader knows only format " + std::to_string(Identity::kVersion));
   if (identity.size != file_size || identity.slots != ~identity.slots_inverted ||
       identity.slots < View::kStripeSlots || identity.slots > file_size / kSlotBytes ||
-      heap_offset(identity.slots, file_size) + kTailBytes > file_size)
+      heap_offset(identity.slots) + kTailBytes > file_size)
     throw std::runtime_error("the table " + file + " is truncated or damaged: restart its node");
   return identity;
 }

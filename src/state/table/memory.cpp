@@ -155,7 +155,7 @@ Memory::Memory(const Identity& identity)
   // A table that holds little starts no thread, and touches little of a large index.
   constexpr std::uint64_t kWorthThreads = 64 << 20;
   prefaulter_.emplace(MutableBytes(data(), identity.size),
-                      round_up(heap_offset(identity.slots, identity.size), kHugePageBytes) + kWorthThreads);
+                      round_up(heap_offset(identity.slots), kHugePageBytes) + kWorthThreads);
   ::madvise(data(), identity.size, identity.size < kWorthHugePages ? MADV_NOHUGEPAGE : MADV_HUGEPAGE);
   new (data()) Header{.identity = identity};
 }
@@ -173,7 +173,7 @@ Memory::Memory(const Identity& identity, const std::filesystem::path& file, cons
     mapping_ = map_file(file_.get(), identity.size, file);
     const Fd earlier = retire_earlier_table(file);  // Only now, so that a bad setting costs no kept table.
     prefaulter_.emplace(MutableBytes(data(), identity.size), 0);
-    reserve(heap_offset(identity.slots, identity.size));
+    reserve(heap_offset(identity.slots));
     new (data()) Header{.identity = identity_};
     // On a disk, the next start must recognise the file even after a power cut.
     if (::msync(data(), kIndexOffset, MS_SYNC) != 0 || ::rename(draft.c_str(), file.c_str()) != 0)

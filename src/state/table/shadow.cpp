@@ -12,7 +12,7 @@ Shadow::Shadow(const View& view)
 }
 
 std::uint64_t Shadow::size_for(std::uint64_t slots, std::uint64_t table_size) {
-  return (slots / kRunSlots + table_size / Heap::kLeastCell + 1) * sizeof(std::uint32_t);
+  return (slots / kRunSlots + table_size / Heap::kLeastStride + 1) * sizeof(std::uint32_t);
 }
 
 void Shadow::reserve() {

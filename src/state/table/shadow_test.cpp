@@ -41,7 +41,7 @@ class OldPages : public testing::Test {
     contents.clear();
     for (int count = 0; count < 2 * kKeys; ++count) write();
     std::byte* const bytes = table->memory().data();
-    const std::uint64_t end = table->view().first_entry() + 4 * Heap::kPageBytes;
+    const std::uint64_t end = table->view().first_entry() + 4 * Heap::kPageStride;
     const Buffer old(bytes, bytes + end + piece);
     for (std::uint64_t count = 1 << random.below(9); count > 0; --count) write();
     table->publish(last);

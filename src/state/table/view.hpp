@@ -35,7 +35,7 @@ class View {
   const std::byte* at(std::uint64_t offset) const { return base_ + offset; }
   std::uint64_t slots() const { return slots_; }
   std::uint64_t size() const { return last_entry_ + kTailBytes; }
-  std::uint64_t first_entry() const { return heap_offset(slots_, size()); }
+  std::uint64_t first_entry() const { return heap_offset(slots_); }
 
   // Any thread. A hash holds for as long as secrets() stays what it was before the hash was taken.
   [[gnu::always_inline]] std::uint64_t hash(Space space, std::string_view bytes) const {
@@ -70,10 +70,6 @@ class View {
   }
   static std::uint64_t slot_offset(std::uint64_t index) { return kIndexOffset + index * kSlotBytes; }
   Slot slot(std::uint64_t index) const { return {peek(at(slot_offset(index)))}; }
-  // Of the stretch that holds `offset`.
-  std::uint64_t subtotal_offset(std::uint64_t offset) const {
-    return subtotals_offset(slots_) + offset / kStretchBytes * kSubtotalBytes;
-  }
   // Any other empty slot is damaged.
   Slot vacant(std::uint64_t index) const {
     return Slot::vacant(peek(bytes_of(header().identity.vacant).data()), index);
@@ -93,10 +89,10 @@ class View {
     return stripe(home(key_hash)) > sequence;
   }
 
-  // False if the entry is over the size limit, or would reach outside the table.
+  // False if the entry is over the size limit, or it or its line sums would reach outside the table.
   // Not a std::optional, which GCC builds on the stack at the cost of a stalled load.
   [[gnu::always_inline]] bool load_shape(std::uint64_t offset, Shape& shape) const {
-    if (offset > last_entry_) [[unlikely]]
+    if (offset < kIndexOffset || offset > last_entry_) [[unlikely]]
       return false;
     shape = Shape::at(at(offset));
     return shape.value_size() <= kMaxValueBytes;
@@ -191,18 +187,20 @@ class View {
     __builtin_prefetch(at(offset + size - 1), kForWriting);
   }
 
-  // The end of an entry's key, and `size` bytes of its value. The value's own size is one of the things not
-  // yet in the cache, so a longer range is taken for a usual record.
+  // An entry's line sums, the end of its key, and `size` bytes of its value. The value's own size is one of
+  // the things not yet in the cache, so a longer range is taken for a usual record.
   [[gnu::always_inline]] void prefetch_entry(std::uint64_t entry, std::size_t key_size,
                                              std::size_t value_offset, std::size_t size) const {
     constexpr std::size_t kUsualValue = 400;
     constexpr std::size_t kFieldBytes = 32;
-    const std::uint64_t value = entry + kKeyOffset + round_up(key_size, kBlock);
-    const std::uint64_t start = value + std::min(value_offset, kMaxValueBytes - kUsualValue);
-    __builtin_prefetch(at(value - 1));
+    const std::size_t head = kKeyOffset + round_up(key_size, kBlock);
+    if (value_offset == 0 && size >= kUsualValue) return prefetch_record(entry, head + kUsualValue);
+    const std::uint64_t start = entry + head + std::min(value_offset, kMaxValueBytes - kUsualValue);
+    __builtin_prefetch(at(entry) - kUsualLineSumBytes);
+    __builtin_prefetch(at(entry) + kCacheLine - 1);
     if (size > kFieldBytes) return prefetch_record(start, std::min(size, kUsualValue));
     __builtin_prefetch(at(start));
-    __builtin_prefetch(at(start + kFieldBytes - 1));
+    __builtin_prefetch(at(start + size - 1));
   }
 
  private:

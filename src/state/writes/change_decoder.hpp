@@ -3,7 +3,7 @@
 
 #include <utility>
 
-#include "table/entry_check.hpp"
+#include "table/line_sums.hpp"
 #include "writes/change_format.hpp"
 #include "writes/changes.hpp"
 #include "writes/once_record.hpp"
