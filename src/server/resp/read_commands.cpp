@@ -235,7 +235,7 @@ auto Session::try_on_primary(Try attempt) {
   end_waiting_read();
   std::unique_ptr<WaitingRead>& read = context_.read;
   if (!read) read = std::make_unique<WaitingRead>(context_.table);
-  const auto result = attempt(*read, has_waited);
+  auto result = attempt(*read, has_waited);
   if (result.reason == table::Viewer::kBusy &&
       (has_waited || context_.memory.used() <= context_.memory.budget())) {
     context_.memory.charge(read->memory());
