@@ -19,10 +19,8 @@ constexpr bool is_amount(std::uint64_t bytes, int width) {
 }
 
 // Whether the little-endian bytes of `number` are UTF-8 with no control character but tab, CR and LF, or such
-// an amount, in either byte order. The last character may be cut short. No number within ±2^53 is text.
-constexpr bool is_text(std::int64_t number) {
-  if (number >> 53 == number >> 63) [[likely]]
-    return false;
+// an amount, in either byte order. The last character may be cut short.
+constexpr bool has_bytes_of_text(std::int64_t number) {
   constexpr std::uint64_t kEven = 0x00ff00ff00ff00ff;
   const auto bytes = static_cast<std::uint64_t>(number);
   const std::uint64_t swapped = (bytes & kEven) << 8 | (bytes >> 8 & kEven);
@@ -40,6 +38,13 @@ constexpr bool is_text(std::int64_t number) {
     }
   }
   return true;
+}
+
+// The same, but quick for a number within ±2^53, which is never text.
+constexpr bool is_text(std::int64_t number) {
+  if (number >> 53 == number >> 63) [[likely]]
+    return false;
+  return has_bytes_of_text(number);
 }
 
 }  // namespace tidecast

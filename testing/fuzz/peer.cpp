@@ -70,9 +70,9 @@ class Voter final : Host {
 
  private:
   void turn(Duration pause) {
-    writes::hash_keys(table_.view(), requests_);
+    drafts_.emplace_back().make(table_, requests_);
     outcomes_.clear();
-    peer_.submit(now_, requests_, false, outcomes_);
+    peer_.submit(now_, {requests_, drafts_.back()}, false, outcomes_);
     peer_.on_disk(disk_);
     const bool lives = accepts([&] { peer_.poll(now_ += pause); });
     require(lives || peer_.capacity() > table_.capacity(), "only a larger capacity ends the node");
@@ -116,6 +116,7 @@ class Voter final : Host {
   table::Table table_{kCapacity};
   log::Ring ring_{64 << 10};
   Buffer requests_ = sample_requests();
+  std::deque<writes::Draft> drafts_;  // A paused sequencer keeps its batches.
   std::vector<writes::Outcome> outcomes_;
   Peer peer_;
 };

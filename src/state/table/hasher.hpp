@@ -10,7 +10,8 @@ namespace tidecast::table {
 // table's header. A hash that is taken while the secret changes is of no meaning.
 class Hasher {
  public:
-  bool operator==(const Hasher&) const = default;
+  // The default compares a byte at a time.
+  bool operator==(const Hasher& other) const { return std::memcmp(this, &other, sizeof other) == 0; }
   SlotSecret secret() const { return secret_; }
   void set_secret(SlotSecret secret) {
     secret_ = secret;

@@ -12,18 +12,18 @@ std::int64_t number_in(const table::Table& table, std::string_view key) {
 void expect_own_entry_is_changed(const std::string& key, const std::string& guessed) {
   Deciding own(1 << 20, true);
   const std::string zero(8, 0);
-  Buffer first, second, spare;
+  Buffer first, second, body;
   std::vector<Outcome> outcomes;
   encode_write(Clauses{put(key, zero), put(guessed, zero)}, first);
-  own.run(first, spare, outcomes);
+  own.run({first}, body, outcomes);
 
   encode_write(Clauses{add(key, 0, 1)}, second);
   Draft draft;
   draft.make(own.table, second);
   const Requests requests(second, draft);
   const table::View& view = own.table.view();
-  requests.draft.steps[0].entry = view.locate(view.key({table::Space::user, guessed})).offset;
-  ASSERT_TRUE(own.sequencer.run(requests, spare, outcomes));
+  requests.draft.slots[0].guess = view.locate(view.key({table::Space::user, guessed})).offset;
+  ASSERT_TRUE(own.sequencer.run(requests, outcomes));
   EXPECT_EQ(number_in(own.table, key), 1) << guessed;
   EXPECT_EQ(number_in(own.table, guessed), 0) << guessed;
 }
@@ -38,7 +38,8 @@ TEST(Draft, AGuessIsRejectedWhicheverByteOfItsKeyDiffers) {
 }
 
 // Larger values take the room of removed ones, so the counters move. Their old cells still hold their keys.
-void count_through_compactions(bool in_one_write) {
+enum class Mover : std::uint8_t { clause, write, batch };
+void count_through_compactions(Mover mover) {
   Primary primary;
   const std::string small(8000, 0), large(20'000, 'x');
   std::deque<std::string> keys;
@@ -50,20 +51,22 @@ void count_through_compactions(bool in_one_write) {
   const std::uint64_t compactions = primary.own.table.compactions();
   for (std::int64_t round = 1;; ++round) {
     const std::string name = "large" + std::to_string(round);
-    Buffer requests;
+    Buffer earlier, requests;
     Clauses clauses{put(name, large)};
-    if (!in_one_write) encode_write(std::exchange(clauses, {}), requests);
+    if (mover != Mover::clause)
+      encode_write(std::exchange(clauses, {}), mover == Mover::batch ? earlier : requests);
     for (const std::string& key : keys) clauses.push_back(add(key, 0, 1));
     encode_write(clauses, requests);
-    if (primary.sequence({requests}).front() == kFull) break;
+    if (primary.sequence({earlier, requests}).front() == kFull) break;
     for (const std::string& key : keys) ASSERT_EQ(number_in(primary.own.table, key), round) << key;
   }
   EXPECT_GT(primary.own.table.compactions(), compactions);
   primary.apply_all();
 }
 
-TEST(Draft, FindsEntriesThatAnEarlierWriteOfItsBatchMoved) { count_through_compactions(false); }
-TEST(Draft, FindsEntriesThatAnEarlierClauseOfItsWriteMoved) { count_through_compactions(true); }
+TEST(Draft, FindsEntriesThatAnEarlierWriteOfItsBatchMoved) { count_through_compactions(Mover::write); }
+TEST(Draft, FindsEntriesThatAnEarlierClauseOfItsWriteMoved) { count_through_compactions(Mover::clause); }
+TEST(Draft, FindsEntriesThatAnEarlierBatchMoved) { count_through_compactions(Mover::batch); }
 
 }  // namespace
 }  // namespace tidecast::writes::test

@@ -111,7 +111,7 @@ TEST(Once, AReceiptOfAnEarlierReleaseStillAnswersItsCopy) {
   Buffer requests, changes;
   for (const char* value : {"old", "new"}) encode_write(body(value), requests);
   std::vector<Outcome> outcomes;
-  primary.run(requests, changes, outcomes);
+  primary.run({requests}, changes, outcomes);
   EXPECT_EQ(outcomes, (std::vector{done(1), Outcome{.status = Status::different_body}}));
 }
 

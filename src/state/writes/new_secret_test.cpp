@@ -16,8 +16,7 @@ TEST(NewSecret, ABatchIsHashedAgain) {
   batch.prepare(table);
   Sequencer sequencer(table);
   sequencer.start();
-  Buffer spare;
-  ASSERT_TRUE(sequencer.run({batch.requests, batch.draft}, spare, batch.outcomes));
+  ASSERT_TRUE(sequencer.run({batch.requests, batch.draft}, batch.outcomes));
   EXPECT_EQ(batch.outcomes, std::vector{guard(0, GuardReason::exists)});
 }
 

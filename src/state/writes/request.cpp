@@ -14,7 +14,7 @@ std::size_t bytes_size(const Clause& clause) {
   return clause.verb == Verb::claim ? sizeof(Sender) : offsetof(Sender, since);
 }
 
-// Leaves the head's hash as it is, and returns the clause's end.
+// Leaves the head's hash zero, and returns the clause's end.
 std::byte* put_clause(const Clause& clause, bool ends_request, std::byte* at) {
   const std::size_t size = bytes_size(clause);
   store_at(at + offsetof(ClauseHead, number), clause.number);
@@ -46,17 +46,8 @@ void encode_write(std::span<const Clause> clauses, Buffer& requests) {
   std::byte* at = end - size;
   for (const Clause& clause : clauses) at = put_clause(clause, &clause == &clauses.back(), at);
 
-  // The body's hash is kept in logs and tables. It is taken while the keys' hashes are still zero, so that it
-  // does not depend on the table's secret.
   if (const EncodedClause first(end - size); first.verb() == Verb::once)
     store_at(end - size, BodyHash::of(Bytes(first.end(), end - first.end())));
-}
-
-void hash_keys(const table::View& table, MutableBytes requests) {
-  for (const EncodedClause clause : EncodedClauses(requests)) {
-    if (clause.verb() != Verb::once)
-      store_at(&requests[clause.start() - requests.data()], table.hash(table::Space::user, clause.key()));
-  }
 }
 
 void encode_user(std::string_view name, Buffer& requests) {

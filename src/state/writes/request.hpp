@@ -34,6 +34,11 @@ enum class Verb : std::uint8_t {
 };
 
 constexpr bool names_client(Verb verb) { return verb == Verb::forget || verb >= Verb::once; }
+constexpr bool may_change(Verb verb) { return verb <= Verb::add; }  // A user's key.
+constexpr bool reads_number(Verb verb) {
+  return (verb >= Verb::add && verb <= Verb::at_least) ||
+         (verb >= Verb::load && verb <= Verb::at_least_loaded);
+}
 
 // A claim is the sequence number of the write that took a name, so it is never used again. 0 is none.
 constexpr std::uint64_t kAnyClaim = ~0ULL;
@@ -67,8 +72,6 @@ ClientId client_id(std::string_view name);
 // keys and bytes), that once comes only first, that add comes only with it, that forget names another
 // client, and that each load has its comparison. Any thread.
 void encode_write(std::span<const Clause> clauses, Buffer& requests);
-// The sequencer of this table needs it done to all the requests that it is given. Any thread.
-void hash_keys(const table::View& table, MutableBytes requests);
 // Begins a batch of requests with the user whom the log should name for them.
 void encode_user(std::string_view name, Buffer& requests);
 // Appends a question that changes nothing: the client's last request number.

@@ -20,7 +20,7 @@ std::uint32_t differences(Bytes left, Bytes right, std::size_t offset) {
 }  // namespace
 
 bool find_changed_spans(std::size_t key_size, Bytes old_value, Bytes new_value, std::vector<Span>& spans) {
-  if (new_value.size() <= kSpanCost) return false;
+  if (!may_be_spans(old_value.size(), new_value.size())) return false;
   spans.clear();
   std::size_t cost = 0;
   std::uint32_t covered = 0;  // The end of the last span.

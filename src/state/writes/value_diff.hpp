@@ -16,11 +16,15 @@ struct Span {
 // Each span is a patch, which costs every node about as much as this many bytes, its header included.
 constexpr std::size_t kSpanCost = 32;
 
-// Later clauses of a write walk all the patches of their key.
 constexpr std::size_t kMostSpans = 64;
 
+// Whether a put may be logged as the spans that it changes.
+constexpr bool may_be_spans(std::size_t old_size, std::size_t new_size) {
+  return old_size == new_size && new_size > kSpanCost;
+}
+
 // Finds spans that cover every byte in which two values of one size differ. False if they would cost more
-// than the whole value, or be too many: each patch also copies its key to the undo log. For equal values it
+// than the whole value, or be too many: a node may compare the key for each. For equal values it
 // gives one empty span.
 [[nodiscard]] bool find_changed_spans(std::size_t key_size, Bytes old_value, Bytes new_value,
                                       std::vector<Span>& spans);

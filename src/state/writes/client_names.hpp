@@ -1,0 +1,100 @@
+#pragma once
+
+#include "writes/attempt.hpp"
+#include "writes/change_encoder.hpp"
+#include "writes/forgets.hpp"
+#include "writes/once_record.hpp"
+#include "writes/room.hpp"
+
+namespace tidecast::writes {
+
+// The sequencer's work on ONCE records: the meaning of every clause that names a client, and the receipts.
+//
+// The sender is the client whose ONCE was last let through in this batch. Its next request needs no name in
+// the log and no look at its record, and their receipts reach the table together.
+class ClientNames {
+ public:
+  ClientNames(table::Table& table, const Room& room) : table_(table), room_(room), forgets_(table.secret()) {}
+
+  // The table is at `last`, and others may have changed it.
+  void start(Sequence last);
+  Forgets& forgets() { return forgets_; }
+  // False once the table has refused a change.
+  bool is_sound() const { return is_sound_; }
+
+  // True once for each MiB of records that it has forgotten, which the requests' size does not show.
+  [[nodiscard]] bool ends_slice() {
+    return forgotten_bytes_ >= kSliceBytes && std::exchange(forgotten_bytes_, 0) > 0;
+  }
+
+  void begin_batch(Caller* caller);
+  // Whether all the caller's further requests get not_primary.
+  bool is_turning_away() const { return is_turning_away_; }
+
+  // Answers the attempt, or makes its client the sender.
+  void admit(const EncodedClause& once, Attempt& attempt);
+  // For any other clause that names a client. True if it changes a record, which change() then does, or
+  // take_back() calls off.
+  [[nodiscard]] bool decide(const EncodedClause& clause, Attempt& attempt);
+  void change(const EncodedClause& clause, Sequence by, ChangeEncoder& log);
+  void take_back() { forgetting_.clear(); }
+
+  bool has_sender() const { return sender_.request != 0; }
+  void dismiss_sender();
+  // The rest is for the sender's present request.
+  Once log_request(BodyHash body_hash, const Outcome& outcome, ChangeEncoder& log) const;
+  bool receipt_adds_page() const { return OnceRecord::adds_page(sender_.request); }
+  // It may use the room that the write's changes free. False if the attempt is refused.
+  [[nodiscard]] bool find_room_for_page(Attempt& attempt);
+  [[gnu::always_inline]] void add_receipt(const Once& once, Sequence by) {
+    last_write_ = by;
+    std::construct_at(&receipts_[waiting_++], once, by);
+    if (OnceRecord::starts_page(++sender_.request)) store_receipts();
+  }
+  void store_receipts();
+
+ private:
+  static constexpr std::size_t kSliceBytes = 1 << 20;
+  static constexpr std::size_t kKnownNames = 256;
+
+  // What a connection's last sender had in its record, that only a claim or a forget changes.
+  struct Known {
+    std::uint64_t changes = 0;  // It holds while `changes_` is this.
+    std::uint64_t claim = 0;
+    bool is_displaced = false;
+    std::string name;
+    OnceRecord record{name, false};
+  };
+
+  NameState recall(std::string_view name);
+  NameState state_of(std::string_view name);
+  std::optional<Outcome> answer_from_record(const EncodedClause& clause, const NameState& state,
+                                            Sequence last) const;
+  std::optional<Outcome> answer_claim(const EncodedClause& clause, const NameState& state,
+                                      Sequence last) const;
+  Outcome answer_fenced(const EncodedClause& clause, const NameState& state) const;
+  Outcome find_receipt(const EncodedClause& clause, const NameState& state) const;
+  bool grow_record(Attempt& attempt, std::string_view name, const NameState& from, const NameState& to) const;
+
+  table::Table& table_;
+  const Room& room_;
+  Forgets forgets_;
+  std::size_t forgotten_bytes_ = 0;
+  bool is_sound_ = true;
+
+  std::uint64_t changes_ = 1;
+  std::vector<Known> known_{kKnownNames};  // By the connection.
+
+  Caller* caller_ = nullptr;
+  Known* callers_name_ = nullptr;
+  bool is_turning_away_ = false;
+  std::vector<std::string_view> forgetting_;  // In the write that is being decided.
+
+  Once sender_;                 // With its next request, which is 0 if there is no sender.
+  std::uint64_t admitted_ = 0;  // Its first request as the sender.
+  std::size_t waiting_ = 0;     // Receipts that are not yet in the table.
+  Sequence last_write_;
+  std::array<Receipt, OnceRecord::kPageReceipts> receipts_;
+};
+
+}  // namespace tidecast::writes

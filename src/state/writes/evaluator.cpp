@@ -1,0 +1,97 @@
+#include "writes/evaluator.hpp"
+
+#include "writes/value_diff.hpp"
+
+namespace tidecast::writes {
+
+void Evaluator::start(const Requests& requests, const Findings& findings, std::uint64_t room) {
+  const std::size_t steps = requests.draft.steps.size();
+  steps_ = requests.draft.steps.data();
+  slots_ = requests.draft.slots.data();
+  bytes_ = requests.draft.bytes.data();
+  requests_ = requests.bytes.data();
+  found_ = findings.slots.data();
+  found_bytes_ = findings.bytes.data();
+  room_ = room;
+  take_back(0);
+  if (effects_.size() >= steps) return;
+  effects_.resize(steps);
+  changes_.resize(steps);
+}
+
+// Each byte comes from the newest effect that has it, or else stays as it is stored.
+void Evaluator::overlay(Index source, std::uint32_t offset, MutableBytes stored) const {
+  static_assert(kMaxEqualsBytes <= std::numeric_limits<std::uint64_t>::digits);
+  // A bit for each of the bytes that lie before this offset of the value.
+  const auto before = [&](std::size_t end) {
+    return _bzhi_u64(UINT64_MAX, std::clamp<std::size_t>(end, offset, offset + stored.size()) - offset);
+  };
+  std::uint64_t unknown = before(SIZE_MAX);
+  for (; source != Draft::kNone && unknown != 0; source = last_effect(steps_[source].earlier)) {
+    const Draft::Slot& changed = slots_[steps_[source].slot];
+    const std::uint64_t has = before(changed.offset + changed.size) & ~before(changed.offset);
+    for (std::uint64_t left = has & unknown; left != 0; left &= left - 1) {
+      const std::size_t at = std::countr_zero(left);
+      stored[at] = effects_[source].bytes[offset + at - changed.offset];
+    }
+    unknown &= ~has;
+  }
+}
+
+Evaluator::Verdict Evaluator::run_unusual(Index index, Index last, std::int32_t size, Attempt& attempt) {
+  const Draft::Step& step = steps_[index];
+  const Draft::Slot& slot = slots_[step.slot];
+  const auto put = [&](const std::byte* base) {
+    replace(index, size, base + step.operand, static_cast<std::int32_t>(slot.size), attempt);
+  };
+  if (step.verb == Verb::put) {
+    put(bytes_);
+    attempt.differs |= may_be_spans(size, slot.size);
+    return {};
+  }
+
+  if (size == Findings::kMissing) {
+    if (step.verb == Verb::set_default) put(requests_);
+    attempt.differs |= step.verb != Verb::absent;
+    const bool needs_key = slot.need <= Draft::Need::written;
+    const bool has_removed_it = last != Draft::kNone && effects_[last].by == attempt.by;
+    return {needs_key ? GuardReason::missing : GuardReason::none,
+            has_removed_it ? Question::none : Question::is_importing};
+  }
+
+  switch (step.verb) {
+    case Verb::set_default: return {};
+    case Verb::remove: replace(index, size, nullptr, Findings::kMissing, attempt); return {};
+    case Verb::absent: return {GuardReason::exists};
+    case Verb::unchanged: {
+      const std::uint64_t since = std::max<std::int64_t>(step.number, 0);
+      if (since >= attempt.by.value) return {GuardReason::future};
+      const std::uint64_t written = last != Draft::kNone ? effects_[last].by.value : found_[step.slot].word;
+      return {written <= since ? GuardReason::none : GuardReason::changed, Question::is_discarded};
+    }
+    default: return {std::int64_t{slot.offset} + slot.size > size ? GuardReason::range : check_equal(step)};
+  }
+}
+
+GuardReason Evaluator::check_equal(const Draft::Step& step) const {
+  const Draft::Slot& slot = slots_[step.slot];
+  std::array<std::byte, kMaxEqualsBytes> room;
+  require(step.verb == Verb::equals && slot.size <= room.size(), "EQUALS is within its limit");
+  const MutableBytes value = std::span(room).first(slot.size);
+  copy_bytes({found_bytes_ + found_[step.slot].word, slot.size}, value);
+  overlay(last_effect(step.source), slot.offset, value);
+  return std::ranges::equal(value, Bytes(bytes_ + step.operand, slot.size)) ? GuardReason::none
+                                                                            : GuardReason::differs;
+}
+
+void Evaluator::replace(Index index, std::int32_t old_size, const std::byte* bytes, std::int32_t size,
+                        Attempt& attempt) {
+  const auto cost = [key_size = slots_[steps_[index].slot].key_size](std::int32_t value_size) {
+    return value_size == Findings::kMissing
+               ? 0
+               : static_cast<std::int64_t>(table::Table::cost(key_size, value_size));
+  };
+  if (attempt.grow(cost(size) - cost(old_size), room_)) note_effect(index, attempt.by, bytes, size);
+}
+
+}  // namespace tidecast::writes
