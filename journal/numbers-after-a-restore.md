@@ -14,7 +14,7 @@ That removes the command's wait, which was about 5 s after another restore and w
 The check of the clock moved too, since it must judge the date that is used. The restore's record is stamped with the latest date that its input shows. Voters whose median is behind the input's numbers, or over 5 minutes behind that date, elect nobody, and say why.
 Without that, three unset clocks would have founded a cluster just past the backup's number. `--ignore-dates` stays, for files whose dates are wrong. The cost is that an operator learns of those at the start, and must run the command again.
 
-A founding's opening also discards the number before it, which is the restore's or a failed opening's. Its span then joins the last one. Otherwise each failed founding would take a span of its own, and enough of them would cost older writes their numbers, as in [K131](bugs/K131-acknowledged-number-called-discarded.md).
+A founding's opening discards from the last discarded number on, and so a failed opening's own number too ([K374](bugs/K374-failed-foundings-take-a-span-each.md)). Its span then joins the last one. Otherwise each failed founding would take a span of its own, and enough of them would cost older writes their numbers, as in [K131](bugs/K131-acknowledged-number-called-discarded.md).
 If an epoch did open, and power failed before any later record was synced, a reader that holds the opening's number is told once that it was discarded.
 
 The epoch still comes from the date of the command's machine. No promise rests on it, since the new cluster has another id.

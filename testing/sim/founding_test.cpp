@@ -3,6 +3,7 @@
 #include "sim/ailments.hpp"
 #include "sim/test_directed.hpp"
 #include "sim/wrong_folders.hpp"
+#include "table/spans.hpp"
 
 namespace tidecast::sim {
 namespace {
@@ -160,6 +161,8 @@ TEST_F(Founding, AfterAFailedStartDiscardsEveryNumberThatAnotherClusterCanHaveUs
     EXPECT_TRUE(process(4).table().is_discarded(number));
   for (const Sequence number : {kept, log(4).end().sequence})
     EXPECT_FALSE(process(4).table().is_discarded(number));
+  EXPECT_EQ(process(4).table().find({table::Space::system, table::kSpansKey}).value().value.size(),
+            sizeof(table::Span));
 }
 
 TEST_F(Founding, WaitsAndSaysWhyWhileThreeDatesCannotBeRight) {

@@ -383,7 +383,7 @@ TEST(Table, FailedFoundingsShareTheSpanOfTheirRestore) {
   Table table(4096), at_once(4096);
   table.discard({6}, {7});
   table.discard({7}, {999});
-  table.discard({1000}, {1999});
+  table.discard({999}, {1999});
   at_once.discard({6}, {1999});
   EXPECT_EQ(table.hash(), at_once.hash());
 }
