@@ -30,8 +30,8 @@ Wait Session::room_to_queue(std::size_t bytes) {
 
 void Session::submit_write(Words clauses, std::span<const std::uint16_t> parts) {
   WriteBuilder::Tally tally;
-  const auto parsed = context_.builder.parse(clauses, tally, scope_);
-  context_.submitter.add(writer_, [&](Buffer& requests) { writes::encode_write(parsed, requests); });
+  const Bytes request = context_.builder.encode(clauses, tally, scope_);
+  context_.submitter.add(writer_, request, tally.forgets);
   replies_.await(parts);
   renew_patience();
 }
@@ -54,7 +54,9 @@ Wait Session::last_once(Words words) {
   check_key(words[1]);
   scope_.check_name(words[1]);
   if (const Wait wait = room_to_write(); wait != Wait::nothing) return wait;
-  context_.submitter.add(writer_, [&](Buffer& requests) { writes::encode_last_once(words[1], requests); });
+  Buffer request;
+  writes::encode_last_once(words[1], request);
+  context_.submitter.add(writer_, request);
   replies_.await_answer();
   return Wait::nothing;
 }

@@ -18,7 +18,7 @@ struct Bounds {
 
 void Transaction::queue_write(Words clauses, WriteBuilder& builder, const Scope& scope) {
   if (has_reads()) reject_mixture();
-  builder.parse(clauses, tally_, scope);
+  builder.encode(clauses, tally_, scope);
   keep(clauses);
   parts_.push_back(1);
 }

@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "base/text_number.hpp"
+#include "writes/write_encoder.hpp"
 
 namespace tidecast::resp {
 namespace {
@@ -23,11 +24,12 @@ struct Grammar {
   bool is_number = false;  // Its last word is a number, which stands for its eight bytes.
 };
 
+// The busiest come first.
 constexpr std::array<Grammar, 17> kClauses{{
-    {"PATCH", Verb::patch, 4, "key offset bytes"},
-    {"PUT", Verb::put, 3, "key value"},
     {"ADD", Verb::add, 4, "key offset delta"},
     {"ONCE", Verb::once, 3, "client n [CLAIM claim]"},
+    {"PATCH", Verb::patch, 4, "key offset bytes"},
+    {"PUT", Verb::put, 3, "key value"},
     {"ATMOST", Verb::at_most, 4, "key offset n"},
     {"ATLEAST", Verb::at_least, 4, "key offset n"},
     {"ATMOSTKEY", Verb::at_most_loaded, 5, "key offset bound_key bound_offset"},
@@ -43,18 +45,19 @@ constexpr std::array<Grammar, 17> kClauses{{
     {"PATCHINT", Verb::patch, 4, "key offset n", true},
 }};
 
-const Grammar* find_grammar(std::string_view word) {
-  const auto* found =
-      std::ranges::find_if(kClauses, [&](const Grammar& each) { return is(word, each.name); });
-  return found == kClauses.end() ? nullptr : found;
-}
-
 // One that is merely past the value's end is left to fail as a guard.
-std::uint32_t to_offset(std::string_view word) {
+[[gnu::always_inline]] inline std::uint32_t to_offset(std::string_view word) {
+  // Most have three digits at most, and those take no branch on their length.
+  if (const std::size_t size = word.size(); size - 1 < 3) {
+    const auto digit = [&](std::size_t at) { return static_cast<unsigned char>(word[at]) - unsigned{'0'}; };
+    const unsigned hundreds = digit(0), tens = digit((size - 1) / 2), units = digit(size - 1);
+    if (hundreds <= 9 && tens <= 9 && units <= 9)
+      return hundreds * 100 * ((size - 1) / 2) + tens * 10 * (size / 2) + units;
+  }
   return to_number(word, "an offset", 0, std::numeric_limits<std::int32_t>::max());
 }
 
-void fill(writes::Clause& clause, Verb verb, Words words) {
+[[gnu::always_inline]] inline void fill(writes::Clause& clause, Verb verb, Words words) {
   clause.verb = verb;
   clause.key = words[1];
   switch (verb) {
@@ -86,7 +89,7 @@ std::int64_t to_stored_number(std::string_view word) {
   return number;
 }
 
-void check_scope(const writes::Clause& clause, const Scope& scope) {
+[[gnu::always_inline]] inline void check_scope(const writes::Clause& clause, const Scope& scope) {
   if (clause.verb <= Verb::add) {
     scope.check_write(clause.key);
   } else if (writes::names_client(clause.verb)) {
@@ -96,7 +99,7 @@ void check_scope(const writes::Clause& clause, const Scope& scope) {
   }
 }
 
-void count(const writes::Clause& clause, WriteBuilder::Tally& tally) {
+[[gnu::always_inline]] inline void count(const writes::Clause& clause, WriteBuilder::Tally& tally) {
   check_key(clause.key);
   if (clause.verb == Verb::once) {
     if (tally.clauses > 0) fail("ERR ONCE must be the first clause of a write");
@@ -124,41 +127,68 @@ void count(const writes::Clause& clause, WriteBuilder::Tally& tally) {
   }
 }
 
-void admit(const writes::Clause& clause, WriteBuilder::Tally& tally, const Scope& scope) {
-  count(clause, tally);
-  check_scope(clause, scope);
-}
+// What is left of a write's words, and where their clauses go.
+struct Build {
+  Words words;
+  WriteBuilder::Tally& tally;
+  const Scope& scope;
+  writes::WriteEncoder encoder;
 
-}  // namespace
+  // Each kind of clause gets its own code, with only the checks that apply to it.
+  template <std::size_t... kIndex>
+  [[gnu::always_inline]] bool take_any(std::index_sequence<kIndex...> /*indexes*/) {
+    return ((is(words[0], kClauses[kIndex].name) && (take(kClauses[kIndex]), true)) || ...);
+  }
 
-std::span<const writes::Clause> WriteBuilder::parse(Words words, Tally& tally, const Scope& scope) {
-  clauses_.clear();
-  if (!numbers_.empty()) numbers_.clear();
-  while (!words.empty()) {
-    const Grammar* grammar = find_grammar(words[0]);
-    if (!grammar) fail("ERR unknown clause {} at index {}", quote(words[0]), tally.clauses);
-    if (words.size() < grammar->words) {
-      fail("ERR wrong number of arguments: the clause is {} {}", grammar->name, grammar->arguments);
+  [[gnu::always_inline]] void take(const Grammar& grammar) {
+    if (words.size() < grammar.words) {
+      fail("ERR wrong number of arguments: the clause is {} {}", grammar.name, grammar.arguments);
     }
-    if (grammar->verb == Verb::at_most_loaded || grammar->verb == Verb::at_least_loaded) {
-      clauses_.push_back({.verb = Verb::load, .key = words[3], .offset = to_offset(words[4])});
-      admit(clauses_.back(), tally, scope);
+    if (grammar.verb == Verb::at_most_loaded || grammar.verb == Verb::at_least_loaded) {
+      const writes::Clause load{.verb = Verb::load, .key = words[3], .offset = to_offset(words[4])};
+      admit(load);
+      encoder.add(load);
     }
-    writes::Clause& clause = clauses_.emplace_back();
-    fill(clause, grammar->verb, words);
-    if (grammar->is_number)
-      clause.bytes = to_text(bytes_of(numbers_.emplace_back(to_stored_number(clause.bytes))));
-    admit(clause, tally, scope);
-    words = words.subspan(grammar->words);
+    writes::Clause clause;
+    fill(clause, grammar.verb, words);
+    const std::int64_t number = grammar.is_number ? to_stored_number(clause.bytes) : 0;
+    if (grammar.is_number) clause.bytes = to_text(bytes_of(number));
+    admit(clause);
+    words = words.subspan(grammar.words);
     if (clause.verb == Verb::once && words.size() >= 2 && is(words[0], "CLAIM")) {
       clause.claim = to_claim(words[1]);
       words = words.subspan(2);
     }
+    encoder.add(clause);
   }
-  return clauses_;
+
+  // The limits also keep the encoder within its room.
+  [[gnu::always_inline]] void admit(const writes::Clause& clause) {
+    count(clause, tally);
+    check_scope(clause, scope);
+  }
+};
+
+// Each clause may come with a load, and so may the one that is too many.
+constexpr std::size_t kRoomBytes =
+    kMaxWriteBytes + (2 * kMaxClauses + 1) * writes::WriteEncoder::kMostFraming;
+
+}  // namespace
+
+WriteBuilder::WriteBuilder() : room_(std::make_unique_for_overwrite<std::byte[]>(kRoomBytes)) {}
+
+Bytes WriteBuilder::encode(Words words, Tally& tally, const Scope& scope) {
+  Build build{words, tally, scope, writes::WriteEncoder(room_.get())};
+  while (!build.words.empty()) {
+    if (!build.take_any(std::make_index_sequence<kClauses.size()>()))
+      fail("ERR unknown clause {} at index {}", quote(build.words[0]), tally.clauses);
+  }
+  return build.encoder.finish();
 }
 
-bool is_clause(std::string_view word) { return find_grammar(word) != nullptr; }
+bool is_clause(std::string_view word) {
+  return std::ranges::any_of(kClauses, [&](const Grammar& each) { return is(word, each.name); });
+}
 
 std::uint64_t to_claim(std::string_view word) { return to_number(word, "a claim", 0, kMaxSequence); }
 

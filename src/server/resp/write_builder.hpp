@@ -1,8 +1,7 @@
 #pragma once
 
-#include <deque>
+#include <memory>
 #include <optional>
-#include <vector>
 
 #include "resp/scope.hpp"
 #include "writes/request.hpp"
@@ -20,12 +19,13 @@ class WriteBuilder {
     std::optional<writes::ClientId> once;  // Not the name, whose words may be gone.
   };
 
-  // The clauses point into `words`, and last until the next call. Throws an Error for the client.
-  std::span<const writes::Clause> parse(Words words, Tally& tally, const Scope& scope);
+  WriteBuilder();
+
+  // Returns the write as the sequencer takes it, valid until the next call. Throws an Error for the client.
+  Bytes encode(Words words, Tally& tally, const Scope& scope);
 
  private:
-  std::vector<writes::Clause> clauses_;
-  std::deque<std::int64_t> numbers_;  // The bytes of clauses that gave them as a number.
+  std::unique_ptr<std::byte[]> room_;  // For the largest write. Only what writes reach is ever touched.
 };
 
 // Whether `word` starts a clause.
