@@ -37,21 +37,31 @@ inline Scan scan_length(const char*& at, const char* end, char type, std::uint64
 // The most that a word of under 100 bytes takes, with its framing.
 constexpr std::ptrdiff_t kShortWordBytes = 106;
 
+// What such a word takes, by the two bytes after its '$', or 0 if they begin no such length. A word's place
+// is known only from the one before, and this is the shortest way there. Only 11 of its lines are in use.
+constexpr auto kShortWordSizes = [] {
+  std::array<std::uint8_t, 1 << 16> sizes{};
+  for (int length = 0; length < 10; ++length) sizes[('0' + length) | '\r' << 8] = length + 6;
+  for (int length = 10; length < 100; ++length)
+    sizes[('0' + length / 10) | ('0' + length % 10) << 8] = length + 7;
+  return sizes;
+}();
+
 // Takes a well-formed word of under 100 bytes, with no branch on its length. `at` has kShortWordBytes.
 inline bool take_short_word(const char*& at, std::string_view& word) {
   constexpr std::uint16_t kLineEnd = '\r' | '\n' << 8;
-  const auto line_ends = [](const char* line_end) {
-    return load<std::uint16_t>(reinterpret_cast<const std::byte*>(line_end)) == kLineEnd;
+  const auto two_bytes = [](const char* first) {
+    return load<std::uint16_t>(reinterpret_cast<const std::byte*>(first));
   };
-  const unsigned first = static_cast<unsigned char>(at[1]) - '0';
-  const unsigned second = static_cast<unsigned char>(at[2]) - '0';
-  const unsigned has_second = second <= 9;
-  const char* const start = at + 4 + has_second;
-  const std::size_t length = first + ((9 * first + second) & -has_second);
-  if (*at != '$' || first > 9 || !line_ends(start - 2) || !line_ends(start + length)) [[unlikely]]
+  const std::size_t size = kShortWordSizes[two_bytes(at + 1)];
+  if (size == 0 || *at != '$') [[unlikely]]
     return false;
-  word = {start, length};
-  at = start + length + 2;
+  const char* const start = at + 4 + (size > 16);
+  const char* const end = at + size - 2;
+  if (two_bytes(start - 2) != kLineEnd || two_bytes(end) != kLineEnd) [[unlikely]]
+    return false;
+  word = {start, end};
+  at += size;
   return true;
 }
 
@@ -123,8 +133,13 @@ Parsed Parser::parse(std::string_view input) {
 }
 
 void Parser::clear() {
-  words_.clear();
+  count_ = 0;
   if (!unquoted_.empty()) unquoted_.clear();
+}
+
+std::span<std::string_view> Parser::room_for(std::size_t words) {
+  if (count_ + words > words_.size()) words_.resize(count_ + words);
+  return std::span(words_).subspan(count_, words);
 }
 
 Parsed Parser::parse_array(std::string_view input) {
@@ -146,11 +161,10 @@ Parsed Parser::parse_array(std::string_view input) {
             {0, count}};
   }
   const char* const limit = input.begin() + std::min(input.size(), kMaxRequestBytes);
-  while (count-- > 0) {
-    if (std::string_view word; limit - at >= kShortWordBytes && take_short_word(at, word)) [[likely]] {
-      words_.emplace_back(word.data(), word.size());
+  const std::span words = room_for(count);
+  for (std::string_view& word : words) {
+    if (limit - at >= kShortWordBytes && take_short_word(at, word)) [[likely]]
       continue;
-    }
     std::uint64_t length = 0;
     if (const Scan scan = scan_length(at, input.end(), '$', length); scan != Scan::found) {
       return stopped(scan, kNoLength);
@@ -162,15 +176,16 @@ Parsed Parser::parse_array(std::string_view input) {
               length > kMaxValueBytes
                   ? "ERR argument too large: the limit is 262144 bytes for a value, and 1024 for a key"
                   : "ERR request too large: the limit is 1048576 bytes of keys and values in a write",
-              {length + 2, count}};
+              {length + 2, static_cast<std::uint64_t>(&words.back() - &word)}};
     }
     if (end > input.size()) return {Parsed::incomplete, end};
     if (at[length] != '\r' || at[length + 1] != '\n') {
       return {Parsed::malformed, 0, "ERR Protocol error: a bulk string does not end where its length says"};
     }
-    words_.emplace_back(at, length);
+    word = {at, length};
     at += length + 2;
   }
+  count_ += count;
   return {Parsed::request, scanned()};
 }
 
@@ -188,14 +203,17 @@ Parsed Parser::parse_inline(std::string_view input) {
   while (true) {
     line.remove_prefix(std::min(line.find_first_not_of(kBlanks), line.size()));
     if (line.empty()) return {Parsed::request, end + 1};
+    std::string_view& word = room_for(1).front();
     if (line.front() == '"' || line.front() == '\'') {
       if (!take_quoted(line, unquoted_.emplace_back())) {
         return {Parsed::malformed, 0, "ERR Protocol error: unbalanced quotes in an inline request"};
       }
-      words_.emplace_back(unquoted_.back());
+      word = unquoted_.back();
     } else {
-      line.remove_prefix(words_.emplace_back(line.substr(0, line.find_first_of(kBlanks))).size());
+      word = line.substr(0, line.find_first_of(kBlanks));
+      line.remove_prefix(word.size());
     }
+    ++count_;
   }
 }
 

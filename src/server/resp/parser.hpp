@@ -47,14 +47,16 @@ class Parser {
  public:
   // Appends the request's words to words(). They point into `input` or into the parser, until clear().
   Parsed parse(std::string_view input);
-  Words words() const { return words_; }
+  Words words() const { return {words_.data(), count_}; }
   void clear();
 
  private:
+  std::span<std::string_view> room_for(std::size_t words);
   Parsed parse_array(std::string_view input);
   Parsed parse_inline(std::string_view input);
 
   std::vector<std::string_view> words_;
+  std::size_t count_ = 0;  // Those in use.
   std::deque<std::string> unquoted_;
 };
 

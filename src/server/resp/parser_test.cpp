@@ -39,6 +39,26 @@ TEST(Parser, BrokenFramingIsMalformed) {
   }
 }
 
+// Words take a shorter way when enough input follows them.
+TEST(Parser, WhatFollowsARequestDoesNotChangeIt) {
+  for (std::size_t length = 0; length <= 101; ++length) {
+    const std::string whole = fmt::format("*1\r\n${}\r\n{}\r\n", length, std::string(length, 'w'));
+    for (std::size_t at = 4; at < whole.size(); ++at) {
+      for (const char letter : std::string_view("$07:\r\nw")) {
+        std::string text = whole;
+        text[at] = letter;
+        const std::string longer = text + std::string(200, 'x');
+        Parser alone, followed;
+        const Parsed expected = alone.parse(text), parsed = followed.parse(longer);
+        ASSERT_EQ(parsed.kind == Parsed::request, expected.kind == Parsed::request) << text;
+        if (parsed.kind != Parsed::request) continue;
+        EXPECT_EQ(parsed.size, expected.size);
+        EXPECT_THAT(followed.words(), ElementsAre(alone.words()[0]));
+      }
+    }
+  }
+}
+
 TEST(Parser, AnOversizedRequestIsPassedOverInAnyPieces) {
   const std::string input =
       "*3\r\n$1\r\nk\r\n$300000\r\n" + std::string(300'000, '$') + "\r\n$2\r\nab\r\nPING\r\n";
