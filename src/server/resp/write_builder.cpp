@@ -192,11 +192,4 @@ bool is_clause(std::string_view word) {
 
 std::uint64_t to_claim(std::string_view word) { return to_number(word, "a claim", 0, kMaxSequence); }
 
-void check_key(std::string_view key) {
-  if (key.size() > kMaxKeyBytes) {
-    fail("ERR key too long: {} bytes, and the limit for a key or a client's name is {}", key.size(),
-         kMaxKeyBytes);
-  }
-}
-
 }  // namespace tidecast::resp

@@ -33,6 +33,11 @@ bool is_clause(std::string_view word);
 // Throws an Error for the client unless `word` is a claim's number, or 0 for none.
 std::uint64_t to_claim(std::string_view word);
 // Throws an Error for the client if `key` is too long.
-void check_key(std::string_view key);
+[[gnu::always_inline]] inline void check_key(std::string_view key) {
+  if (key.size() > kMaxKeyBytes) {
+    fail("ERR key too long: {} bytes, and the limit for a key or a client's name is {}", key.size(),
+         kMaxKeyBytes);
+  }
+}
 
 }  // namespace tidecast::resp
