@@ -6,6 +6,7 @@
 #include <sys/socket.h>
 #include <valgrind/valgrind.h>
 
+#include "base/test_scratch.hpp"
 #include "bench/risk_checks.hpp"
 #include "resp/connection.hpp"
 #include "resp/test_bare_node.hpp"
@@ -14,18 +15,6 @@
 
 namespace tidecast::bench {
 namespace {
-
-class TableFile {
- public:
-  explicit TableFile(std::string_view name)
-      : path(fmt::format("/dev/shm/path-benchmark-{:07}-{}", getpid(), name)) {}
-  TableFile(const TableFile&) = delete;
-  ~TableFile() {
-    for (const std::string& file : {path.string(), path.string() + ".lock"}) unlink(file.c_str());
-  }
-
-  const std::filesystem::path path;
-};
 
 // Both ends of a lane's connection.
 class Client {
@@ -70,7 +59,7 @@ class Path {
   Path(const Plan& plan, std::size_t batch) : plan_(plan), batch_(batch) {
     load(plan, replica_);
     replica_.serve_until(Clock::now() + 24h, Clock::now());
-    reader_ = Reader::open(replica_file_.path);
+    reader_ = Reader::open(replica_file_);
     for (std::size_t lane = 0; lane < plan.shape().lanes; ++lane) clients_.emplace_back(plan, lane, context_);
   }
 
@@ -149,18 +138,19 @@ class Path {
 
   const Plan& plan_;
   const std::size_t batch_;
-  const TableFile primary_file_{"primary"}, replica_file_{"replica"};
+  const Scratch folder_{"/dev/shm"};
+  const std::filesystem::path primary_file_ = folder_ / "primary", replica_file_ = folder_ / "replica";
 
-  Node node_{plan_, primary_file_.path};
+  Node node_{plan_, primary_file_};
   resp::BareNode backend_{node_.table()};
-  resp::Services services_{{.table = primary_file_.path},
+  resp::Services services_{{.table = primary_file_},
                            backend_,
                            Replaceable(std::make_shared<const resp::Credentials>(config::Clients{})),
                            resp::Ration(0)};
   resp::Context context_{services_, 0};
   std::deque<Client> clients_;
 
-  table::Table replica_{replica_file_.path, capacity_for(plan_)};
+  table::Table replica_{replica_file_, capacity_for(plan_)};
   writes::Applier applier_{replica_};
   std::deque<log::Record> records_;
 
