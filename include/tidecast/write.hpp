@@ -51,10 +51,11 @@ class Write {
  private:
   friend class client::Pipeline;
 
-  Write& word(std::string_view text);
-  Write& number(std::int64_t value);
+  template <class... Words>
+  Write& clause(Words... words);
 
-  std::string encoded_;
+  std::string encoded_;  // The first `size_` bytes are in use.
+  std::size_t size_ = 0;
   std::size_t words_ = 0;
 };
 

@@ -20,6 +20,8 @@ inline char* put_line_end(char* at) { return std::copy_n("\r\n", 2, at); }
 
 // The eight digits of a number under 10^8, one in each byte and the first in the lowest.
 inline std::uint64_t split_digits(std::uint64_t number) {
+  if (const auto few = static_cast<std::uint16_t>(number); number < 1000)  // Offsets and counts.
+    return static_cast<std::uint64_t>(few / 100 | few / 10 % 10 << 8 | few % 10 << 16) << 40;
   const std::uint64_t fours = number / 10'000 | number % 10'000 << 32;
   const std::uint64_t hundreds = fours * 10'486 >> 20 & 0x0000007f'0000007f;
   const std::uint64_t twos = hundreds | (fours - 100 * hundreds) << 16;
@@ -28,7 +30,7 @@ inline std::uint64_t split_digits(std::uint64_t number) {
 }
 
 // As std::to_chars, which has two loops over the digits. It may use all of kMostRespDigits.
-inline char* put_decimal(char* at, std::integral auto number) {
+[[gnu::always_inline]] inline char* put_decimal(char* at, std::integral auto number) {
   constexpr std::uint64_t kEight = 100'000'000, kZeros = 0x3030'3030'3030'3030;
   const bool is_negative = std::cmp_less(number, 0);
   const std::uint64_t size = (static_cast<std::uint64_t>(number) ^ -std::uint64_t{is_negative}) + is_negative;
@@ -67,7 +69,7 @@ inline char* put_short_bulk_header(char* at, unsigned size) {
 }
 
 // A number as a word of a command. Its contents take up to kMostRespDigits.
-inline char* put_resp_digits(char* at, std::int64_t number) {
+[[gnu::always_inline]] inline char* put_resp_digits(char* at, std::int64_t number) {
   const bool is_long = number > 999'999'999 || number < -99'999'999;
   char* const start = at + 4 + is_long;
   char* const end = put_decimal(start, number);

@@ -111,7 +111,7 @@ void Pipeline::forget(const Lane& lane) {
 void Pipeline::add(Lock& lock, const std::shared_ptr<Lane>& lane, const Write& write) {
   may_add_.wait(lock, [&, begun = idlers_begun_] { return idlers_ended_ >= begun || lost_since_; });
   if (!window_.can_add(*lane)) await(lock, [&] { return window_.can_add(*lane); }, [&] { advance(lock); });
-  window_.add(lane, {write.words_, write.encoded_});
+  window_.add(lane, {write.words_, {write.encoded_.data(), write.size_}});
 }
 
 Outcome Pipeline::take(Lock& lock, Lane& lane) {

@@ -13,6 +13,11 @@ namespace tidecast::client {
 void append_count(std::string& to, std::size_t words);
 void append_word(std::string& to, std::string_view word);
 void append_number(std::string& to, std::int64_t word);
+// For framing in place, which is faster: `bytes` of room after the first `used`, in a string that only grows.
+inline char* room_in(std::string& buffer, std::size_t used, std::size_t bytes) {
+  if (used + bytes > buffer.size()) buffer.resize(std::max(used + bytes, 2 * used + 128));
+  return &buffer[used];
+}
 
 // Views into the bytes that it was parsed from.
 struct Reply {

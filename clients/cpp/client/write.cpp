@@ -4,90 +4,99 @@
 #include <utility>
 
 #include "base/bytes.hpp"
+#include "base/resp_framing.hpp"
 #include "base/text_number.hpp"
 #include "client/wire.hpp"
 
 namespace tidecast {
+namespace {
+
+std::size_t most_bytes(std::string_view word) { return word.size() + kMostRespFraming; }
+std::size_t most_bytes(std::int64_t /*word*/) { return kMostRespDigits + kMostRespFraming; }
+[[gnu::always_inline]] inline char* put_word(char* at, std::string_view word) {
+  return put_resp_bulk(at, word);
+}
+[[gnu::always_inline]] inline char* put_word(char* at, std::int64_t word) {
+  return put_resp_digits(at, word);
+}
+
+}  // namespace
+
+// Inline, so that each verb is framed when this is compiled.
+template <class... Words>
+[[gnu::always_inline]] inline Write& Write::clause(Words... words) {
+  char* at = client::room_in(encoded_, size_, (most_bytes(words) + ...));
+  ((at = put_word(at, words)), ...);
+  size_ = at - encoded_.data();
+  words_ += sizeof...(words);
+  return *this;
+}
 
 Write::Write(Write&& other) noexcept { *this = std::move(other); }
 
 Write& Write::operator=(Write&& other) noexcept {
   encoded_ = std::exchange(other.encoded_, {});
+  size_ = std::exchange(other.size_, 0);
   words_ = std::exchange(other.words_, 0);
   return *this;
 }
 
-Write& Write::put(std::string_view key, std::string_view value) { return word("PUT").word(key).word(value); }
+Write& Write::put(std::string_view key, std::string_view value) { return clause("PUT", key, value); }
 
 Write& Write::put_default(std::string_view key, std::string_view value) {
-  return word("DEFAULT").word(key).word(value);
+  return clause("DEFAULT", key, value);
 }
 
-Write& Write::remove(std::string_view key) { return word("REMOVE").word(key); }
+Write& Write::remove(std::string_view key) { return clause("REMOVE", key); }
 
 Write& Write::patch(std::string_view key, std::uint32_t offset, std::string_view bytes) {
-  return word("PATCH").word(key).number(offset).word(bytes);
+  return clause("PATCH", key, offset, bytes);
 }
 
-Write& Write::put_int(std::string_view key, std::int64_t value) {
-  return word("PUTINT").word(key).number(value);
-}
+Write& Write::put_int(std::string_view key, std::int64_t value) { return clause("PUTINT", key, value); }
 
 Write& Write::put_default_int(std::string_view key, std::int64_t value) {
-  return word("DEFAULTINT").word(key).number(value);
+  return clause("DEFAULTINT", key, value);
 }
 
 Write& Write::patch_int(std::string_view key, std::uint32_t offset, std::int64_t value) {
-  return word("PATCHINT").word(key).number(offset).number(value);
+  return clause("PATCHINT", key, offset, value);
 }
 
 Write& Write::add(std::string_view key, std::uint32_t offset, std::int64_t delta) {
-  return word("ADD").word(key).number(offset).number(delta);
+  return clause("ADD", key, offset, delta);
 }
 
 Write& Write::at_most(std::string_view key, std::uint32_t offset, std::int64_t most) {
-  return word("ATMOST").word(key).number(offset).number(most);
+  return clause("ATMOST", key, offset, most);
 }
 
 Write& Write::at_least(std::string_view key, std::uint32_t offset, std::int64_t least) {
-  return word("ATLEAST").word(key).number(offset).number(least);
+  return clause("ATLEAST", key, offset, least);
 }
 
 Write& Write::at_most_key(std::string_view key, std::uint32_t offset, std::string_view bound_key,
                           std::uint32_t bound_offset) {
-  return word("ATMOSTKEY").word(key).number(offset).word(bound_key).number(bound_offset);
+  return clause("ATMOSTKEY", key, offset, bound_key, bound_offset);
 }
 
 Write& Write::at_least_key(std::string_view key, std::uint32_t offset, std::string_view bound_key,
                            std::uint32_t bound_offset) {
-  return word("ATLEASTKEY").word(key).number(offset).word(bound_key).number(bound_offset);
+  return clause("ATLEASTKEY", key, offset, bound_key, bound_offset);
 }
 
 Write& Write::equals(std::string_view key, std::uint32_t offset, std::string_view bytes) {
-  return word("EQUALS").word(key).number(offset).word(bytes);
+  return clause("EQUALS", key, offset, bytes);
 }
 
 Write& Write::unchanged(std::string_view key, std::uint64_t sequence) {
-  return word("UNCHANGED").word(key).number(static_cast<std::int64_t>(sequence));
+  return clause("UNCHANGED", key, static_cast<std::int64_t>(sequence));
 }
 
-Write& Write::absent(std::string_view key) { return word("ABSENT").word(key); }
+Write& Write::absent(std::string_view key) { return clause("ABSENT", key); }
 
 Write& Write::clear() {
-  encoded_.clear();
-  words_ = 0;
-  return *this;
-}
-
-Write& Write::word(std::string_view text) {
-  client::append_word(encoded_, text);
-  ++words_;
-  return *this;
-}
-
-Write& Write::number(std::int64_t value) {
-  client::append_number(encoded_, value);
-  ++words_;
+  size_ = words_ = 0;
   return *this;
 }
 
