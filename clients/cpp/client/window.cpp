@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "base/resp_framing.hpp"
 #include "base/types.hpp"
 
 namespace tidecast::client {
@@ -11,6 +12,7 @@ namespace {
 using Status = Outcome::Status;
 
 constexpr std::size_t kWindowBytes = 16 * 1024 * 1024;
+constexpr std::size_t kMostSparePieces = 128, kLargestSparePiece = 64 * 1024;
 
 bool is_refusal(Status status) {
   return status == Status::full || status == Status::rejected || status == Status::skipped;
@@ -81,15 +83,13 @@ void Window::number(Ticket ticket, std::string_view clauses) {
     ticket.slot->outcome = {.status = Status::fenced, .reason = fenced_by_};
     return;
   }
-  if (commands_.size() >= 2 * unanswered_bytes_) commands_.erase(0, commands_.size() - unanswered_bytes_);
-  const std::size_t start = commands_.size();
-  append_count(commands_, 6 + ticket.words);
-  commands_ += opening_;
-  append_number(commands_, static_cast<std::int64_t>(++*last_request_));
-  commands_ += claim_words_;
-  commands_ += clauses;
-
-  const std::size_t size = commands_.size() - start;
+  const std::size_t most =
+      opening_.size() + claim_words_.size() + clauses.size() + 2 * kMostRespFraming + kMostRespDigits;
+  char* const start = room_in(unsent_, unsent_bytes_, most);
+  const auto put = [](char* at, std::string_view words) { return at + words.copy(at, words.size()); };
+  char* const number = put(put_resp_header(start, '*', 6 + ticket.words), opening_);
+  char* const claim = put_resp_digits(number, static_cast<std::int64_t>(++*last_request_));
+  const std::size_t size = put(put(claim, claim_words_), clauses) - start;
   unanswered_.push_back({std::move(ticket), *last_request_, size, clauses.size()});
   unanswered_bytes_ += size;
   unsent_bytes_ += size;
@@ -101,9 +101,10 @@ void Window::settle(Answer answer) {
   const bool is_refused = is_refusal(outcome.status);
   const bool is_behind_gap = !last_request_;
   unanswered_bytes_ -= write.size;
+  answered_bytes_ += write.size;
   if (is_refused && is_behind_gap && !write.slot->is_behind_halt && !write.was_abandoned) {
-    const std::size_t end = commands_.size() - unanswered_bytes_;
-    deferred_.push_back({write, commands_.substr(end - write.clause_bytes, write.clause_bytes)});
+    deferred_.push_back(
+        {write, sent_.front().substr(answered_bytes_ - write.clause_bytes, write.clause_bytes)});
   } else {
     if (outcome.status == Status::skipped && !is_behind_gap) outcome.status = Status::rejected;
     conclude(write, std::move(answer));
@@ -112,6 +113,11 @@ void Window::settle(Answer answer) {
   needs_new_claim_ |= is_refused && write.request <= last_abandoned_;
   unanswered_.pop_front();
   --in_flight_;
+  if (answered_bytes_ < sent_.front().size()) return;
+  if (spare_pieces_.size() < kMostSparePieces && sent_.front().capacity() <= kLargestSparePiece)
+    spare_pieces_.push_back(std::move(sent_.front()));
+  sent_.pop_front();
+  answered_bytes_ = 0;
 }
 
 void Window::conclude(const Numbered& write, Answer answer) {
@@ -133,7 +139,13 @@ void Window::conclude(const Numbered& write, Answer answer) {
 
 std::string_view Window::take_unsent() {
   in_flight_ = unanswered_.size();
-  return std::string_view(commands_).substr(commands_.size() - std::exchange(unsent_bytes_, 0));
+  if (unsent_bytes_ == 0) return {};
+  std::string& piece = sent_.emplace_back();
+  if (!spare_pieces_.empty()) {
+    piece = std::move(spare_pieces_.back());
+    spare_pieces_.pop_back();
+  }
+  return piece.assign(unsent_, 0, std::exchange(unsent_bytes_, 0));
 }
 
 bool Window::has_sent(std::uint64_t added) const {
@@ -147,6 +159,11 @@ void Window::abandon() {
     write.was_abandoned = true;
     last_abandoned_ = std::max(last_abandoned_, write.request);
   }
+  std::string again;
+  for (const std::string& piece : std::exchange(sent_, {}))
+    again.append(piece, std::exchange(answered_bytes_, 0));
+  again.append(unsent_, 0, unsent_bytes_);
+  unsent_ = std::move(again);
   unsent_bytes_ = unanswered_bytes_;
 }
 

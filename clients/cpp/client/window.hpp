@@ -62,7 +62,8 @@ class Window {
   // Of the oldest write in flight.
   void settle(Answer answer);
 
-  // The commands that the connection has not been given. They are in flight from now on.
+  // The commands that the connection has not been given. They are in flight from now on. Valid until the next
+  // settle() or abandon().
   std::string_view take_unsent();
   // The connection is lost, so all that was in flight is unsent.
   void abandon();
@@ -109,7 +110,12 @@ class Window {
 
   std::deque<Numbered> unanswered_;  // Those in flight are first.
   std::vector<Deferred> deferred_;   // Until numbering resumes.
-  std::string commands_;             // Ends with those of `unanswered_`.
+  // The commands of `unanswered_`. Those in flight lie in the pieces in which they were taken, after the
+  // first `answered_bytes_`. The rest begin `unsent_`, which is small enough to stay in the cache.
+  std::deque<std::string> sent_;
+  std::vector<std::string> spare_pieces_;  // Or the heap would keep giving pages back and asking again.
+  std::string unsent_;
+  std::size_t answered_bytes_ = 0;
   std::size_t unanswered_bytes_ = 0, unsent_bytes_ = 0, in_flight_ = 0;
   std::uint64_t added_ = 0;
 };
