@@ -107,9 +107,11 @@ const Session::Command* Session::find_command(std::string_view verb) {
       {"SNAPSHOT", &Session::snapshot, Role::admin, Command::after_all, 1, 2, " [LASTKNOWN]"},
       {"LOG", &Session::log, Role::admin, Command::after_all, 2, 3, " from [FOLLOW]"},
   });
-  const auto* found =
-      std::ranges::find_if(kCommands, [&](const Command& each) { return is(verb, each.name); });
-  return found == kCommands.end() ? nullptr : found;
+#pragma GCC unroll 64  // So that each name is a constant.
+  for (const Command& each : kCommands) {
+    if (is(verb, each.name)) return &each;
+  }
+  return nullptr;
 }
 
 Session::Session(Context& context, Connection& connection, const Visitor& visitor, const Address& peer,
