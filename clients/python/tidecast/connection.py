@@ -2,7 +2,9 @@
 from __future__ import annotations
 
 import functools
+import itertools
 import math
+import re
 import selectors
 import socket
 import ssl
@@ -17,6 +19,7 @@ from .write import encode_number, encode_word
 _PIECE_BYTES = 64 << 10
 _MOST_LINE_BYTES, _MOST_VALUE_BYTES, _MOST_ITEMS = 64 << 10, 80 << 20, 64 << 10  # Above what a node sends.
 _MOST_NUMBER = 2**53 - 1
+_NUMBERS = re.compile(rb"(?::[0-9]{1,20}\r\n){0,512}")
 _LONGEST_WAIT = 3600  # The kernel takes no endless one.
 _FAREWELLS = ("max number of clients reached", "this node is stopping")
 # OpenSSL's codes for a certificate that is not yet valid, or has expired. The fault is that node's alone.
@@ -130,6 +133,14 @@ class Connection:
             if isinstance(item, bytes) and (size := size + len(item)) > _MOST_VALUE_BYTES:
                 raise self.malformed()
         return items
+
+    def take_numbers(self, most: int) -> list[int]:
+        """Up to `most` of the next replies, for as long as they are sound numbers and have been received."""
+        found = _NUMBERS.match(self._input)
+        lines = found[0].split(b":")[1:most + 1] if found else []
+        numbers = [*itertools.takewhile(_MOST_NUMBER.__ge__, map(int, lines))]
+        del self._input[:sum(map(len, lines[:len(numbers)])) + len(numbers)]
+        return numbers
 
     def number(self, digits: bytes | str, most: int = _MOST_NUMBER) -> int:
         """Of a reply."""

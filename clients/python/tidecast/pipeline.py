@@ -263,6 +263,11 @@ class Pipeline:
             self._send(primary)
         entry = self._entries[self._settled]
         entry.answer = _to_outcome(entry.request, self._reply_from(primary))
+        # Those that came with it cost far less in one step.
+        if behind := self._sent - self._settled - 1:
+            for index, sequence in enumerate(primary.take_numbers(behind), self._settled + 1):
+                entry = self._entries[index]
+                entry.answer = _to_outcome(entry.request, sequence)
 
     def _reply_from(self, primary: Connection) -> int | ErrorReply:
         reply = primary.receive(self._on_silence)
