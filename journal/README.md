@@ -89,6 +89,7 @@ Each bug has a file of its own in [bugs](bugs), named by its id: who found it, h
 | Entry | Question |
 |---|---|
 | [resp-server.md](resp-server.md) | How does one thread serve many clients, in order? |
+| [client-threads.md](client-threads.md) | What does a write cost a client thread and each library, and what made it cheaper? |
 | [client-libraries.md](client-libraries.md) | What happens to a pipeline behind a refused write? |
 | [forks-and-threads.md](forks-and-threads.md) | Why is a forked child refused, and why does an outcome stay with its thread? |
 | [gateway-client.md](gateway-client.md) | How do many threads share one name and one pipeline, and how long does a read wait for a node? |
