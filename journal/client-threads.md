@@ -33,9 +33,10 @@ Five nodes ran `trading` with one client thread, which was the limit. The two ve
 | ns a write | 0.6.0 | With these changes |
 |---|---|---|
 | A slow host, with the first three changes | 1,291, 1,316, 1,063 | 1,209, 1,077, 1,009 |
-| A faster host, with all of them and the new drafts | 944 | 654 |
+| A faster host, with all of them and the new drafts | 944, 1,048, 903 | 654, 844, 818 |
 
-One C++ client sent that faster lab 1.59 million writes a second, where 0.6.0's client and lab gave 0.97. Two client threads carried 2.23 million, because the sequencer was then the limit.
+The host withheld 4 to 6% of the time in the last row's second pair. One C++ client sent those labs 1.59, 1.09 and 1.34 million writes a second, where 0.6.0's client and lab gave 0.97, 0.90 and 1.10.
+So both 667 ns and 1.5 million were met in only one run of three. In a single run with two client threads, they carried 2.23 million, because the sequencer was then the limit.
 
 In that run drafting had 31% of the samples, socket calls 24%, finding words 8%, encoding 7% and reading numbers 5%. So all that is neither drafting nor the kernel still takes about twice its floor.
 Drafting and the sockets are what to shorten next.
