@@ -2,6 +2,7 @@
 
 #include "base/error.hpp"
 #include "link/packet_link.hpp"
+#include "link/threaded_link.hpp"
 #include "link/xdp_link.hpp"
 
 namespace tidecast::link {
@@ -18,8 +19,9 @@ std::unique_ptr<Link> open(const Options& options) {
   if (options.ring_frames < 2 || options.ring_frames > kMaxRingFrames)
     fail("a receive ring holds 2 to {} frames, not {}", kMaxRingFrames, options.ring_frames);
   const Interface interface = find_interface(options.type, options.interface);
-  return options.type == Type::xdp ? open_xdp(interface, options.ring_frames)
-                                   : open_packet(interface, options.ring_frames);
+  auto link = options.type == Type::xdp ? open_xdp(interface, options.ring_frames)
+                                        : open_packet(interface, options.ring_frames);
+  return options.sender_core ? with_sender(std::move(link), *options.sender_core) : std::move(link);
 }
 
 }  // namespace tidecast::link

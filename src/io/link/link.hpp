@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <string>
 
@@ -18,9 +19,11 @@ struct Options {
   std::string interface;
   std::size_t ring_frames = 1024;  // Frames that the receive ring holds, at least.
   std::optional<Group> multicast;  // In place of the broadcast address.
+  std::optional<int> sender_core;  // For a thread that makes the sending calls.
 };
 
-// Raw Ethernet frames of our EtherType on one interface. One thread only; it allocates nothing once open.
+// Raw Ethernet frames of our EtherType on one interface. One thread may send while another receives.
+// It allocates nothing once open.
 class Link {
  public:
   virtual ~Link() = default;
@@ -46,7 +49,7 @@ class Link {
   std::uint64_t send_drops() const { return send_drops_; }
 
  protected:
-  std::uint64_t send_drops_ = 0;
+  std::atomic<std::uint64_t> send_drops_ = 0;
 };
 
 // Throws an Error that says what to do about an interface that is missing, down, or unfit for that link.

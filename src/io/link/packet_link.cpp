@@ -28,6 +28,7 @@ Fd open_socket() {
   fail_errno("cannot open a packet socket");
 }
 
+// NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): receiving and sending have their own lines.
 class PacketLink final : public Link {
  public:
   PacketLink(const Interface& interface, std::size_t ring_frames)
@@ -171,13 +172,13 @@ class PacketLink final : public Link {
   Interface interface_;
   Fd socket_;
 
-  Mapping ring_;
+  alignas(kCacheLine) Mapping ring_;
   std::vector<tpacket2_hdr*> slots_;
   std::size_t next_ = 0;
   tpacket2_hdr* lent_ = nullptr;  // Holds the frame that receive() returned last.
   std::uint64_t ring_drops_ = 0;
 
-  Mapping batch_;
+  alignas(kCacheLine) Mapping batch_;
   std::array<iovec, kBatchFrames> frames_{};
   std::array<mmsghdr, kBatchFrames> messages_{};
   std::size_t queued_ = 0;

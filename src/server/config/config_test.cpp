@@ -81,6 +81,8 @@ TEST_F(Settings, MistakesNameTheirLine) {
       {"link = 'udp'", R"(:5: link: must be "packet" or "xdp")"},
       {"ring_frames = 1000", ":5: ring_frames: must be a power of two"},
       {"background_cores = [99999]", ":5: background_cores: must be a whole number"},
+      {"sender_core = 0", ":5: sender_core: needs a core other than `core`, and `idle`"},
+      {"sender_core = 0\nsequencer_core = 0\nidle = 'spin'", ":5: sender_core: needs a core other than `seq"},
       {"clients = 3", ":5: clients: must be a table"},
       {"memory = ", ":5: "},
       {"[clients]\nnode = 1", ":6: clients.node: unknown setting"},
