@@ -22,6 +22,8 @@ Each bug has a file of its own in [bugs](bugs), named by its id: who found it, h
 | [starved-primary.md](starved-primary.md) | Why did NACKs keep a primary overloaded after the cause had gone? |
 | [lossy-standby.md](lossy-standby.md) | How does a standby that loses most frames go on serving, and still help to commit? |
 | [flow-control.md](flow-control.md) | How does one controller slow writers to what the replicas can take? |
+| [sending-thread.md](sending-thread.md) | What limits the write rate at an MTU of 1,500, and what does a thread for the sends gain? |
+| [hops-of-a-write.md](hops-of-a-write.md) | Where does a write's time go between its client and a replica, and where does a follower's? |
 | [spacing-confirmations.md](spacing-confirmations.md) | Why did a standby cost more than a plain replica, and why did one pace law hold less at 64 replicas? |
 | [room-to-catch-up.md](room-to-catch-up.md) | How much must writers leave to a replica that catches up during an overload? |
 | [pacing-and-shared-cores.md](pacing-and-shared-cores.md) | Why did 64 replicas on one machine collapse? **Superseded in part:** `write_gap` is replaced by [flow control](flow-control.md). |
