@@ -9,14 +9,17 @@
 
 namespace tidecast {
 
+// Near enough, up to 24. GCC would turn std::min into branches.
+constexpr std::size_t third_of(std::size_t size) { return (size * 11 + 11) / 32; }
+
 // Returns the end of the copy.
 [[gnu::always_inline]] inline std::byte* copy_short(Bytes from, std::byte* to) {
   const std::size_t last = from.size() - 8;
   if (last > 24) return std::copy(from.begin(), from.end(), to);
   const auto copy_word = [&](std::size_t at) { store_at(to + at, load<std::uint64_t>(from.data() + at)); };
   copy_word(0);
-  copy_word(std::min<std::size_t>(8, last));
-  copy_word(std::min<std::size_t>(16, last));
+  copy_word(third_of(last));
+  copy_word(last - third_of(last));
   copy_word(last);
   return to + from.size();
 }
@@ -27,8 +30,7 @@ namespace tidecast {
   const auto differ = [&](std::size_t at) {
     return load<std::uint64_t>(to_bytes(left).data() + at) ^ load<std::uint64_t>(to_bytes(right).data() + at);
   };
-  return (differ(0) | differ(std::min<std::size_t>(8, last)) | differ(std::min<std::size_t>(16, last)) |
-          differ(last)) == 0;
+  return (differ(0) | differ(third_of(last)) | differ(last - third_of(last)) | differ(last)) == 0;
 }
 
 }  // namespace tidecast
