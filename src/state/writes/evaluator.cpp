@@ -4,7 +4,8 @@
 
 namespace tidecast::writes {
 
-void Evaluator::start(const Requests& requests, const Findings& findings, std::uint64_t room) {
+void Evaluator::start(const Requests& requests, const Findings& findings, std::uint64_t room,
+                      MutableBytes items) {
   const std::size_t steps = requests.draft.steps.size();
   steps_ = requests.draft.steps.data();
   slots_ = requests.draft.slots.data();
@@ -13,6 +14,7 @@ void Evaluator::start(const Requests& requests, const Findings& findings, std::u
   found_ = findings.slots.data();
   found_bytes_ = findings.bytes.data();
   room_ = room;
+  items_ = items.data();
   take_back(0);
   if (effects_.size() >= steps) return;
   effects_.resize(steps);
@@ -38,7 +40,7 @@ void Evaluator::overlay(Index source, std::uint32_t offset, MutableBytes stored)
   }
 }
 
-Evaluator::Verdict Evaluator::run_unusual(Index index, Index last, std::int32_t size, Attempt& attempt) {
+Evaluator::Verdict Evaluator::run_unusual(Index index, std::int32_t size, Attempt& attempt) {
   const Draft::Step& step = steps_[index];
   const Draft::Slot& slot = slots_[step.slot];
   const auto put = [&](const std::byte* base) {
@@ -50,6 +52,7 @@ Evaluator::Verdict Evaluator::run_unusual(Index index, Index last, std::int32_t 
     return {};
   }
 
+  const Index last = last_effect(step.earlier);
   if (size == Findings::kMissing) {
     if (step.verb == Verb::set_default) put(requests_);
     attempt.differs |= step.verb != Verb::absent;

@@ -2,29 +2,30 @@
 
 namespace tidecast::writes {
 
-// A prefetch holds up all later instructions while its page is looked up, and those look-ups overlap only if
-// they are close together. So one line in each page is asked for at once.
 void Lookahead::aim_at(std::span<const Draft::Slot> slots) {
-  // A put or a removal verifies the whole entry, whose size is not known yet.
-  constexpr std::size_t kUsualValue = 400;
-  std::array<const Draft::Slot*, 64> unusual;
-  std::size_t count = 0;
-  for (const Draft::Slot& slot : slots) {
-    unusual[count % unusual.size()] = &slot;
-    count += (slot.need >= Draft::Need::entry) | (slot.size > kCacheLine) | (slot.guess == 0);
-  }
-  const std::span listed(unusual.data(), std::min(count, unusual.size()));
-
-  for (const Draft::Slot* slot : listed) table_.prefetch_to_index(slot->hash);
-  for (const Draft::Slot& slot : slots) __builtin_prefetch(entry_at(slot.guess), 1);
-  for (const Draft::Slot& slot : slots) table_.shadow().prefetch_cell(slot.guess);
-
   next_ = slots.data();
   end_ = slots.data() + slots.size();
-  for (const Draft::Slot* slot : listed) {
-    if (slot->guess != 0 && slot->need != Draft::Need::size)
-      add({start_ + slot->guess + table::Touch::start_of(slot->key_size, slot->offset),
-           slot->need == Draft::Need::entry ? kUsualValue : slot->size});
+  for (std::size_t first = 0; first < slots.size(); first += kBurstSlots)
+    reach(slots.subspan(first, std::min(slots.size() - first, kBurstSlots)));
+}
+
+// A prefetch holds up all later instructions while its page is looked up, and those look-ups overlap only if
+// they are close together. So one line in each page is asked for at once.
+void Lookahead::reach(std::span<const Draft::Slot> slots) {
+  std::uint64_t unusual = 0;  // The last slot has the lowest bit.
+  for (const Draft::Slot& slot : slots) {
+    __builtin_prefetch(entry_at(slot.guess), 1);
+    table_.shadow().prefetch_cell(slot.guess);
+    unusual = 2 * unusual + (slot.need >= Draft::Need::size);
+  }
+  for (; unusual != 0; unusual &= unusual - 1) {
+    const Draft::Slot& slot = slots.rbegin()[std::countr_zero(unusual)];
+    table_.prefetch_to_index(slot.hash);
+    // A put or a removal verifies the whole entry, whose size is not known yet.
+    constexpr std::size_t kUsualValue = 7 * kCacheLine;
+    if (slot.guess != 0 && slot.need != Draft::Need::size)
+      add({start_ + slot.guess + table::Touch::start_of(slot.key_size, slot.offset),
+           slot.need == Draft::Need::entry ? kUsualValue : slot.size});
   }
 }
 

@@ -16,9 +16,10 @@ class Lookahead {
 
   // Both must stay in place until finish().
   void aim_at(std::span<const Draft::Slot> slots);
-  void add(Bytes range) {
-    if (range.empty() || ranges_end_ == ranges_.size()) return;
-    ranges_[ranges_end_++] = range.first(std::min(range.size(), kMostRangeBytes));
+  [[gnu::always_inline]] void add(Bytes range) {
+    if (range.size() <= 3 * kCacheLine) return fetch_start<4>(range);
+    if (ranges_end_ < ranges_.size())
+      ranges_[ranges_end_++] = range.first(std::min(range.size(), kMostRangeBytes));
   }
 
   [[gnu::always_inline]] void fetch_entry() {
@@ -28,9 +29,7 @@ class Lookahead {
     constexpr std::size_t kLines = 8;
     if (range_ == ranges_end_) return;
     Bytes& range = ranges_[range_];
-#pragma GCC unroll 8
-    for (std::size_t line = 0; line < kLines; ++line)
-      __builtin_prefetch(range.data() + std::min(line * kCacheLine, range.size() - 1), 1);
+    fetch_start<kLines>(range);
     range_ += range.size() - 1 <= (kLines - 1) * kCacheLine;
     range = range.subspan(std::min(kLines * kCacheLine, range.size() - 1));
   }
@@ -46,7 +45,15 @@ class Lookahead {
  private:
   // More would not stay in the cache.
   static constexpr std::size_t kMostRangeBytes = 8 * 1024;
+  static constexpr std::size_t kBurstSlots = 64;
 
+  void reach(std::span<const Draft::Slot> slots);
+  template <std::size_t kLines>
+  [[gnu::always_inline]] static void fetch_start(Bytes range) {
+    const std::size_t step = std::min((range.size() + kLines - 3) / (kLines - 1), kCacheLine);
+#pragma GCC unroll 8
+    for (std::size_t line = 0; line < kLines; ++line) __builtin_prefetch(range.data() + line * step, 1);
+  }
   // The entry's line sums, its key, and both ends of a short range.
   [[gnu::always_inline]] void fetch_usual(const Draft::Slot& slot) const {
     const std::byte* const entry = entry_at(slot.guess);
