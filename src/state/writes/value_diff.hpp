@@ -23,8 +23,8 @@ constexpr bool may_be_spans(std::size_t old_size, std::size_t new_size) {
   return old_size == new_size && new_size > kSpanCost;
 }
 
-// Finds spans that cover every byte in which two values of one size differ. False if they would cost more
-// than the whole value, or be too many: a node may compare the key for each. For equal values it
+// Finds spans that cover every byte in which two values differ. False unless may_be_spans(), or if they would
+// cost more than the whole value, or be too many: a node may compare the key for each. For equal values it
 // gives one empty span.
 [[nodiscard]] bool find_changed_spans(std::size_t key_size, Bytes old_value, Bytes new_value,
                                       std::vector<Span>& spans);
