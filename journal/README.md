@@ -63,6 +63,9 @@ Each bug has a file of its own in [bugs](bugs), named by its id: who found it, h
 | [primary-pipeline.md](primary-pipeline.md) | How is the primary's work spread over threads, when deciding writes must be serial? |
 | [previews.md](previews.md) | Who should take the cache misses of deciding a write? |
 | [deciding-in-place.md](deciding-in-place.md) | Can the primary touch each key once, and what must it then be able to take back? |
+| [one-evaluator.md](one-evaluator.md) | Can every write be decided one way, in a form that several threads could replay? |
+| [cost-of-safeguards.md](cost-of-safeguards.md) | Which checks against damage halved the rate, and which can be made cheaper? |
+| [bound-on-batches.md](bound-on-batches.md) | Why was the tail long at half of the top rate? |
 | [entry-check.md](entry-check.md) | What check can a patch adjust cheaply, and no checksum inside a value cancel? |
 | [changed-bytes.md](changed-bytes.md) | Should a `PUT` be sent whole, or as the bytes that differ? |
 | [text-is-not-a-number.md](text-is-not-a-number.md) | How are eight digits kept from passing for an int64, when values have no types? |
