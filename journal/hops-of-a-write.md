@@ -25,6 +25,7 @@ These are medians in µs on family 26, at 1.5 million writes and a million reads
 
 About 40 µs lie before the first hop, in the load generator, TCP and the client thread. The three crossings take 28 µs, so the floor is near 90. With 16 replicas, 67 µs are waits that follow from the wide gap.
 Over all variants, the two runs refused 0.02% and 1.5% of reads.
+A later whole run of the kept code, with 16 replicas and no trace, gave 256 / 8,323 µs and refused 2.0%. So the goal is missed.
 
 ## What was tried
 

@@ -40,4 +40,13 @@ Whole runs at 1,500 took turns with `b2c2ed8`. The new side also fetched entries
 More reads are refused in that overload. I take it that the slow primary had kept the followers under their limit. On family 26, the first form took the primary from 606 to 301 ns
 and the log from 303 to 336 MB/s. The lab's switch was then the limit, and that run, over all its variants, refused 4.6%.
 
-The sender is off by default, since it takes a core and adds 1 to 4 µs to a hop. The ceiling with a free table was not measured again.
+**On family 26 the final form loses.** Whole runs at 1,500 took turns there too, with no trace.
+
+| Senders | Million writes/s | Primary's ns | Switch's ns, and its busy share | Refused, % |
+|---|---|---|---|---|
+| None | 1.96, 1.86 | 466, 524 | 488, 518; 96% | 0.49, 0.21 |
+| On all voters | 1.72, 1.71 | 331, 445 | 578, 569; 97 to 100% | 2.27, 1.81 |
+
+The lab's switch was already full. I guess that shorter turns give it more confirmations and more frames that are not full, but did not count them.
+
+The sender is off by default, since it helps only where a node thread is the limit, takes a core and adds 1 to 4 µs to a hop. The ceiling with a free table was not measured again.
