@@ -86,6 +86,19 @@ def test_a_patch_of_damaged_bytes_gives_no_other_statehash_and_one_mismatch(star
     assert cluster.lab.info(5)["hash_mismatches"] == 1
 
 
+def test_a_damaged_receipt_on_the_primary_puts_no_other_node_in_doubt(cluster):
+    primary = cluster.await_primary()
+    cluster.lab.converge(cluster.lab.client().call("WRITE", "ONCE", "desk", 1, "PUT", "k", 1))
+    with mapped_table(cluster, primary) as table:
+        head_key = table.find(int64(1) + b"desk") - 32
+        page_key = table.find(table[head_key:head_key + 16] + b"\0")
+        table[page_key + 32 + 12] ^= 1  # Where the second receipt will go.
+    last = eventually(lambda: cluster.lab.client().call("WRITE", "ONCE", "desk", 2, "PUT", "k", 2))
+    for node in set(cluster.nodes) - {primary}:
+        assert cluster.lab.read(node, "k", after=last)[1] == b"2"
+        assert cluster.lab.info(node)["hash_mismatches"] == 0
+
+
 @pytest.mark.parametrize("size", [0, 1 << 20])
 def test_a_node_and_its_reader_outlive_the_truncation_of_its_table(cluster, size):
     with cluster.reader(5, "local") as reader:
