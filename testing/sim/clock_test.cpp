@@ -62,7 +62,7 @@ TEST_F(Clocks, ANodeWhoseClockStepsBackRefusesUntilItHasCaughtUp) {
   for (const NodeId node : {NodeId{0}, kReplica}) {
     EXPECT_EQ(faults(node), 1U);
     EXPECT_FALSE(process(node).is_serving());
-    EXPECT_EQ(process(node).table().condition(), table::Condition::clock);
+    EXPECT_EQ(process(node).table().publisher().condition(), table::Condition::clock);
   }
   EXPECT_NE(cluster().primary()->node, 0);
   trial->settle();

@@ -325,7 +325,7 @@ TEST_F(Directed, AReplacedIncarnationIsNotSeatedAgainBeforeItHasSeenThat) {
 
 TEST_F(Directed, AClusterIsFoundedThoughItsEmptyTablesWereDamaged) {
   trial.emplace(world, scenario);
-  for (NodeId voter = 0; voter < kVoters; voter++) process(voter).table().on_damage();
+  for (NodeId voter = 0; voter < kVoters; voter++) process(voter).table().store().on_damage();
   run(1);
   ASSERT_FALSE(process(0).peer().table_is_whole());
   trial->settle();

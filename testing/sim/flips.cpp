@@ -22,7 +22,7 @@ bool has_sound_heap(table::Table& table) try {
     is_indexed &= place && table.scrubber().is_sound_entry(place.offset);
     hash += table::hash_term(place.shape);
   });
-  return is_indexed && hash == table.latest().hash;
+  return is_indexed && hash == table.store().totals().hash;
 } catch (const Error&) {
   return false;
 }
@@ -30,7 +30,8 @@ bool has_sound_heap(table::Table& table) try {
 }  // namespace
 
 bool is_sound(table::Table& table) {
-  if (table.is_damaged() || !table.has_sound_header() || !has_sound_marks(table) || !has_sound_heap(table))
+  if (table.is_damaged() || !table.publisher().has_sound_header() || !has_sound_marks(table) ||
+      !has_sound_heap(table))
     return false;
   for (std::uint64_t index = 0; index < table.view().slots(); index++) {
     if (!table.scrubber().is_sound_slot(index)) return false;

@@ -30,7 +30,7 @@ class Process final : public Port, public replication::Host {
   Machine& machine() { return machine_; }
   MachineClock& clock() { return clock_; }
   Instant last_turn() const { return last_turn_; }
-  bool is_serving() const { return clock_.now() < table_.deadline(); }
+  bool is_serving() const { return clock_.now() < table_.publisher().deadline(); }
 
   void receive(Instant arrival, std::size_t side, const Frame& frame) override;
   void accept(const Batch::Connection& connection) { desk_.accept(connection); }

@@ -14,10 +14,10 @@ std::string describe(Process& process) {
   const replication::Peer& peer = process.peer();
   const replication::Log& log = peer.log();
   return fmt::format("{}{}{} in epoch {}; applied {}, synced {}, end {} (epoch {}), committed {}",
-                     table::name(process.table().condition()), peer.is_primary() ? ", primary" : "",
-                     log.joined() ? ", joined" : "", peer.epoch().value, log.applied().position.value,
-                     log.synced().value, log.end().position.value, log.end().epoch.value,
-                     log.committed().value);
+                     table::name(process.table().publisher().condition()),
+                     peer.is_primary() ? ", primary" : "", log.joined() ? ", joined" : "", peer.epoch().value,
+                     log.applied().position.value, log.synced().value, log.end().position.value,
+                     log.end().epoch.value, log.committed().value);
 }
 
 }  // namespace

@@ -37,7 +37,7 @@ struct Book {
     auto larger = std::make_unique<table::Table>(
         std::min(2 * table->capacity() + kRoomForARecord, table::Table::kMaxCapacity));
     larger->set_secret(table->secret());  // The plan's keys are hashed.
-    const table::Table::Visitor copy = [&](const table::BareKey& key, const table::Entry& entry) {
+    const table::Visitor copy = [&](const table::BareKey& key, const table::Entry& entry) {
       require(larger->put(key, entry.value, entry.written), "a table fits in a larger one");
     };
     for (std::optional<std::uint64_t> cursor = 0; cursor;) cursor = table->scan(*cursor, 1 << 20, copy);

@@ -117,7 +117,7 @@ void require_whole(const table::Table& table) {
 void for_each_row(const table::Table& table, const char* step, auto visit) {
   Progress progress(step, table.used());
   std::uint64_t covered = 0;
-  const table::Table::Visitor visit_row = [&](const table::BareKey& key, const table::Entry& entry) {
+  const table::Visitor visit_row = [&](const table::BareKey& key, const table::Entry& entry) {
     if (key.space != table::Space::user || key.bytes == Marker::kKey) return;
     visit(Row{key.bytes, to_text(entry.value)});
     covered += table::Table::cost(key.bytes.size(), entry.value.size());

@@ -32,7 +32,7 @@ Vitals Front::vitals() const {
   Vitals vitals = bulletin_.read();
   const Instant now = Clock::now();
   if (now - vitals.taken > kPatience && bulletin_.overdue(now) > Duration{})
-    vitals.age(now, machine_.table().deadline());
+    vitals.age(now, machine_.table().publisher().deadline());
   return vitals;
 }
 

@@ -92,8 +92,8 @@ void Vitals::take(Instant now, replication::Peer& peer, const Machine& machine, 
   acknowledged_bytes = peer.is_primary() ? log.acknowledged().value : 0;
   unacknowledged_bytes =
       peer.is_primary() && log.acknowledged() > Position{} ? log.end().position - log.acknowledged() : 0;
-  once_names = table.once_names();
-  once_bytes = table.once_bytes();
+  once_names = table.totals().once_names;
+  once_bytes = table.totals().once_bytes;
   is_importing = peer.table_is_whole() &&
                  table::import_at(table.view(), report.applied.value) == table::Import::unfinished;
   state_hash.reset();

@@ -189,7 +189,7 @@ TEST_F(Commands, RefusalsAreNamedAndCounted) {
     table.publish({11});
   });
   EXPECT_THAT(client.ask("READAFTER 5 k\n"), StartsWith("-ERR DISCARDED "));
-  node->change([](table::Table& table) { table.withdraw(table::Condition::gap); });
+  node->change([](table::Table& table) { table.publisher().withdraw(table::Condition::gap); });
   EXPECT_THAT(client.ask("READ k\n"), StartsWith("-STALE gap "));
   EXPECT_THAT(client.receive(std::stoi(client.ask("INFO\n").substr(1))), HasSubstr("\nreads_refused:1\r\n"));
 }

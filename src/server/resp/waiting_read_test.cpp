@@ -15,13 +15,13 @@ class ReadOnPrimary : public ServerTest {
 
   void decide(std::uint64_t number, std::string_view value) {
     node->change([&](table::Table& table) {
-      table.begin_writes({number});
+      table.rollback().begin_writes({number});
       EXPECT_TRUE(table.put(table::user("hot"), to_bytes(value), {number}));
-      table.end_writes({number});
+      table.rollback().end_writes({number});
     });
   }
   void commit(std::uint64_t number) {
-    node->change([&](table::Table& table) { table.publish({number}, table.latest()); });
+    node->change([&](table::Table& table) { table.publish({number}, table.store().totals()); });
   }
   // The one thread has taken every earlier request of others by the second answer.
   static void pass_turns(const TestClient& other) {
@@ -73,7 +73,9 @@ TEST_F(ReadOnPrimary, ServedReadsBetweenRefusedOnesRenewNoPatience) {
 
 TEST_F(ReadOnPrimary, LeavesNoCopyForTheNextReadOnceRefused) {
   const TestClient reader = connect();
-  node->change([](table::Table& table) { table.serve_until(table.deadline(), table.deadline() - 2ms); });
+  node->change([](table::Table& table) {
+    table.serve_until(table.publisher().deadline(), table.publisher().deadline() - 2ms);
+  });
   decide(1, "1");
   EXPECT_TRUE(reader.ask("READ hot\r\n").starts_with("-STALE busy"));
   decide(2, "2");

@@ -10,7 +10,7 @@ void EarlyEntries::hold(const table::BareKey& key, const table::Entry& entry) {
   in(key.space)[std::string(key.bytes)] = {{entry.value.begin(), entry.value.end()}, entry.written};
 }
 
-void EarlyEntries::make_way(Bytes records, const table::Table::Visitor& put) {
+void EarlyEntries::make_way(Bytes records, const table::Visitor& put) {
   if (std::ranges::all_of(spaces_, [](const ByKey& held) { return held.empty(); })) return;
   Sequence last;
   while (const auto record = log::take_record(records)) {
@@ -23,7 +23,7 @@ void EarlyEntries::make_way(Bytes records, const table::Table::Visitor& put) {
   release(last, put);
 }
 
-void EarlyEntries::release(Sequence last, const table::Table::Visitor& put) {
+void EarlyEntries::release(Sequence last, const table::Visitor& put) {
   for (const table::Space space : {table::Space::user, table::Space::system}) {
     std::erase_if(in(space), [&](const auto& each) {
       const auto& [key, held] = each;

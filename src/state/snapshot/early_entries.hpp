@@ -16,9 +16,9 @@ class EarlyEntries {
   void hold(const table::BareKey& key, const table::Entry& entry);
   // Before these records are replayed. Drops the entries of the keys that they put, which the log gives
   // whole, and releases those up to their last write. Each of those has had its size since before them.
-  void make_way(Bytes records, const table::Table::Visitor& put);
+  void make_way(Bytes records, const table::Visitor& put);
   // Hands over the entries that were last written by `last` or earlier.
-  void release(Sequence last, const table::Table::Visitor& put);
+  void release(Sequence last, const table::Visitor& put);
 
  private:
   struct Held {

@@ -42,7 +42,7 @@ class Feed {
   // Between records, at least every few milliseconds while the table is whole: starts and ends snapshots.
   // Every record before `applied` has been through on_applied().
   void poll(const log::Point& applied, const Agreement& agreed = {}) {
-    table_.set_hash_in_doubt(is_tapped() && poll_taps(applied, agreed));
+    table_.store().set_hash_in_doubt(is_tapped() && poll_taps(applied, agreed));
   }
   // The table is about to be cleared, or the node is stopping: snapshots under way or waiting fail.
   void abort();

@@ -23,9 +23,10 @@ class Crowd {
 
   // Frees up to half of the table, and fills it again in another way.
   void change() {
-    const std::uint64_t goal = book.table.latest().used - random.below(kCapacity >> (1 + random.below(8)));
+    const std::uint64_t goal =
+        book.table.store().totals().used - random.below(kCapacity >> (1 + random.below(8)));
     const bool shrinks = random.chance(0.4);
-    for (std::uint64_t tries = 0; tries < keys_ && book.table.latest().used > goal; ++tries) {
+    for (std::uint64_t tries = 0; tries < keys_ && book.table.store().totals().used > goal; ++tries) {
       const std::uint64_t key = next_++ % keys_;
       shrinks ? put(key, 8) : book.write({Verb::remove, std::to_string(key)});
       book.write({Verb::forget, "client" + std::to_string(key)});
@@ -54,7 +55,7 @@ class Crowd {
       note(book.write({.verb = Verb::once, .key = name, .number = request}));
   }
   bool note(bool is_done) {
-    most_used = std::max(most_used, book.table.latest().used);
+    most_used = std::max(most_used, book.table.store().totals().used);
     return is_done;
   }
 

@@ -52,7 +52,7 @@ void Loader::put_entries(Bytes block) {
     block = block.subspan(header->key_size + header->value_size);
   }
   // In one burst, so that the waits for their addresses' translations overlap.
-  for (const Parsed& each : entries_) table_.prefetch_to_index(each.key.hash);
+  for (const Parsed& each : entries_) table_.shadow().prefetch_to_index(each.key.hash);
   // Records that were replayed may have brought a key already.
   for (const auto& [key, entry] : entries_) {
     if (const std::uint64_t place = table_.view().guess(key.hash))
@@ -64,10 +64,10 @@ void Loader::put_entries(Bytes block) {
 }
 
 void Loader::put(const table::Key& key, const table::Entry& entry) {
-  if (!table_.put(key, entry.value, entry.written)) fail_to_fit();
+  if (!table_.store().put(key, entry.value, entry.written)) fail_to_fit();
 }
 
-table::Table::Visitor Loader::putter() {
+table::Visitor Loader::putter() {
   return [this](const table::BareKey& key, const table::Entry& entry) { put(table_.view().key(key), entry); };
 }
 

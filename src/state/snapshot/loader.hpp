@@ -48,7 +48,7 @@ class Loader {
 
   void put_entries(Bytes block);
   void put(const table::Key& key, const table::Entry& entry);
-  table::Table::Visitor putter();
+  table::Visitor putter();
   void replay_records(Bytes block);
   void replay_omitted();
   [[noreturn]] void fail_to_replay(Bytes records) const;

@@ -41,7 +41,7 @@ class Ledger {
   // Applies the next write, or starts again after the last.
   void advance(Table& table) const {
     if (table.applied().value == kLength) {
-      EXPECT_GT(table.compactions(), kLength / 100);
+      EXPECT_GT(table.store().compactions(), kLength / 100);
       table.clear();
     }
     const Sequence by = table.applied().next();
@@ -166,11 +166,11 @@ TEST(Deadline, MayBeReadByAnyThread) {
   Table table(4096);
   const Instant last(1ms);
   const std::jthread asker([&] {
-    while (table.deadline() != last) std::this_thread::yield();
+    while (table.publisher().deadline() != last) std::this_thread::yield();
   });
   table.clear();
   for (Instant deadline{}; deadline <= last; deadline += 1us) table.serve_until(deadline, {});
-  EXPECT_EQ(table.deadline(), last);
+  EXPECT_EQ(table.publisher().deadline(), last);
 }
 
 }  // namespace

@@ -41,7 +41,7 @@ class StruckTable {
       table_.remove(user(key), by);
       if (!table_.is_damaged()) model_.erase(key);
     } else if (model_.contains(key) && random_.chance(0.3)) {
-      if (!table_.patch(user(key), 0, bytes_of(by), by)) return table_.on_damage();
+      if (!table_.patch(user(key), 0, bytes_of(by), by)) return table_.store().on_damage();
       model_[key].first.replace(0, sizeof by, to_text(bytes_of(by)));
       model_[key].second = by;
     } else {
@@ -80,7 +80,7 @@ class StruckTable {
     fresh_.clear();
     for (const auto& [key, entry] : model_)
       ASSERT_TRUE(fresh_.put(user(key), to_bytes(entry.first), entry.second));
-    EXPECT_EQ(table_.latest(), fresh_.latest());
+    EXPECT_EQ(table_.store().totals(), fresh_.totals());
   }
 
   Random random_{0};

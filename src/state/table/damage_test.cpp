@@ -93,7 +93,7 @@ TEST(HashInDoubt, APatchReadsOnlyTheLinesThatItTouches) {
   ASSERT_TRUE(table.put(user("book"), Buffer(kMaxValueBytes), {1}));
   constexpr std::size_t kDamaged = 100'000;
   const_cast<std::byte&>(table.find(user("book")).value().value[kDamaged]) = std::byte{1};
-  table.set_hash_in_doubt(true);
+  table.store().set_hash_in_doubt(true);
   for (std::size_t offset = 0; offset + 8 <= kMaxValueBytes; offset += 100) {
     if (offset + 8 + kLongLine > kDamaged && offset < kDamaged + kLongLine) continue;
     ASSERT_TRUE(table.patch(user("book"), offset, to_bytes("8 bytes."), {2})) << offset;
@@ -110,14 +110,14 @@ TEST_F(Damage, ClearingAnEmptyTableEmptiesItsIndex) {
 
 TEST_F(Damage, ARewindDoesNotGoByTheHeader) {
   fill();
-  const Totals published = table.latest();
+  const Totals published = table.store().totals();
   table.run_ahead();
-  table.begin_writes({2});
+  table.rollback().begin_writes({2});
   table.remove(user(name_of(7)), {2});
-  table.end_writes({2});
+  table.rollback().end_writes({2});
   flip(offsetof(Header, begun), 1);
   EXPECT_TRUE(table.rewind());
-  EXPECT_EQ(table.latest(), published);
+  EXPECT_EQ(table.store().totals(), published);
 }
 
 TEST_F(Damage, ScrubFindsAnyFlippedBitOfAHolesLinks) {
@@ -345,9 +345,9 @@ TEST_F(DamagedReads, NorDoesDamageToAnyWordOfTheHeader) {
   const std::string name = name_of(7), other_name = name_of(8);
   const std::string_view removed = name, kept = other_name;
   table.run_ahead();
-  table.begin_writes(applied.next());
+  table.rollback().begin_writes(applied.next());
   table.remove(user(name), applied.next());
-  table.end_writes(applied.next());
+  table.rollback().end_writes(applied.next());
   const auto expect_no_wrong_read = [&](std::size_t offset, std::uint64_t other) {
     const std::uint64_t word = peek(at(offset));
     SCOPED_TRACE(fmt::format("bits {:x} at {}", word ^ other, offset));

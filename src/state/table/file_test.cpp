@@ -126,9 +126,9 @@ TEST_F(TableFileTest, EmptySlotsFromElsewhereInTheIndexHideNoKey) {
 TEST_F(TableFileTest, ZerosInTheIndexAreNotTakenForMissingKeys) {
   Table table(file, kCapacity);
   Reader reader = Reader::open(file);
-  const std::vector<std::function<void()>> uses{[&] { table.find_verified(table.view().key(user("key"))); },
-                                                [&] { table.remove(user("key"), {2}); },
-                                                [&] { std::ignore = table.put(user("key"), {}, {2}); }};
+  const std::vector<std::function<void()>> uses{
+      [&] { table.store().find_verified(table.view().key(user("key"))); },
+      [&] { table.remove(user("key"), {2}); }, [&] { std::ignore = table.put(user("key"), {}, {2}); }};
   for (const auto& use : uses) {
     fill(table, "value");
     ASSERT_THAT(reader.read({"other"}).values, ElementsAre(std::nullopt));

@@ -12,25 +12,12 @@ struct Fixtures {
   Hasher hasher;
   std::uint64_t stride = 0;
 
-  // In secret.cpp.
   void set_secret(SlotSecret secret);
   void store_hashing(Header& header) const;
 
   bool agrees_with(const Header& header) const {
     return header.identity == identity && header.hasher == hasher && header.stride == stride &&
            header.stride_inverted == ~stride;
-  }
-};
-
-// What the publishing thread stores.
-struct Publication {
-  Sequence applied, last_discarded;
-  std::atomic<std::int64_t> deadline_ns = 0;  // Any thread may read it.
-  Condition condition = Condition::starting;
-
-  bool agrees_with(const Header& header) const {
-    return header.applied == applied.value && header.last_discarded == last_discarded.value &&
-           header.deadline_ns == deadline_ns && header.condition == condition;
   }
 };
 

@@ -4,7 +4,7 @@
 #include <array>
 
 #include "base/error.hpp"
-#include "table/layout.hpp"
+#include "table/saved.hpp"
 
 namespace tidecast::table {
 namespace {
@@ -107,6 +107,30 @@ void Heap::clear() {
   free_pages_.clear();
   pages_touched_ = 0;
   total_cost_ = 0;
+}
+
+void Heap::save(Buffer& to) const {
+  append(to,
+         bytes_of(std::array<std::uint64_t, 4>{pages_touched_, leases_, total_cost_, free_pages_.size()}));
+  append(to, std::as_bytes(std::span(free_pages_)));
+  for (SizeClass size_class = 0; size_class < classes(); ++size_class) {
+    append(to, bytes_of(height(size_class)));
+    for (std::uint64_t level = 0; level < height(size_class); ++level)
+      append(to, bytes_of(word(size_class, level).load()));
+  }
+}
+
+void Heap::restore(Bytes& saved) {
+  pages_touched_ = take_saved<std::uint64_t>(saved);
+  leases_ = take_saved<std::uint64_t>(saved);
+  total_cost_ = take_saved<std::uint64_t>(saved);
+  free_pages_.resize(take_saved<std::uint64_t>(saved));
+  for (std::uint32_t& page : free_pages_) page = take_saved<std::uint32_t>(saved);
+  for (SizeClass size_class = 0; size_class < classes(); ++size_class) {
+    heights_[size_class] = take_saved<std::uint64_t>(saved);
+    for (std::uint64_t level = 0; level < height(size_class); ++level)
+      word(size_class, level) = take_saved<std::uint64_t>(saved);
+  }
 }
 
 std::uint64_t Heap::height(SizeClass size_class) const { return heights_[size_class]; }

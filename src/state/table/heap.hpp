@@ -45,7 +45,7 @@ class Heap {
 
   // The cell that push() will take. The caller keeps within the cost that the pages were counted for.
   std::uint64_t next(SizeClass size_class);
-  // After next(), once the cell holds its entry: a scan may read it from now on.
+  // After next(), once the cell looks like a hole: a scan may read it from now on.
   void push(SizeClass size_class);
   std::uint64_t last(SizeClass size_class) const;
   void pop(SizeClass size_class);
@@ -55,6 +55,7 @@ class Heap {
   void restore(Bytes& saved);
   // Of the cells in use.
   std::uint64_t total_cost() const { return total_cost_; }
+  bool is_untouched() const { return pages_touched_ == 0; }
   // No cell has reached beyond this offset since clear().
   std::uint64_t end() const { return offset_ + pages_touched_ * kPageStride; }
 

@@ -105,7 +105,7 @@ TEST_F(ReaderTest, EachReadOfABatchHasItsOwnFate) {
     if (at % round.size() != 0) continue;
     EXPECT_THAT(readings[at].values, ElementsAre("alu"));
   }
-  table.withdraw(Condition::gap);
+  table.publisher().withdraw(Condition::gap);
   EXPECT_EQ(reader.read_batch(round).front().reason, "gap");
   EXPECT_TRUE(reader.read_batch({}).empty());
 }
@@ -156,7 +156,7 @@ TEST_F(ReaderTest, NamesEachRefusal) {
   EXPECT_EQ(reader.read(std::vector<std::string_view>(kMaxReadKeys + 1)).refusal, Refusal::invalid);
   EXPECT_TRUE(reader.read(std::vector<std::string_view>(kMaxReadKeys)));
 
-  table.set_condition(Condition::gap);
+  table.publisher().set_condition(Condition::gap);
   table.serve_until(Clock::now() - 4ms, Clock::now() - 5ms);
   const Reading reading = reader.read({"k"});
   EXPECT_EQ(reading.refusal, Refusal::stale);
@@ -201,8 +201,8 @@ TEST(Viewer, ServesUpToTheDeadlineOnEveryTry) {
   table.serve_until(Instant(2ms), Instant(1ms));
   Viewer viewer(table.view());
   const std::string_view key = "k";
-  EXPECT_TRUE(viewer.read(table.deadline() - 1ns, 0, {&key, 1}));
-  EXPECT_EQ(viewer.retry(table.deadline()).age_us, 1000U);
+  EXPECT_TRUE(viewer.read(table.publisher().deadline() - 1ns, 0, {&key, 1}));
+  EXPECT_EQ(viewer.retry(table.publisher().deadline()).age_us, 1000U);
 }
 
 TEST(Viewer, ARetryDropsCopiesThatWentOutOfDate) {

@@ -135,7 +135,7 @@ TEST(Scan, TheSameWhileTheWriterRuns) {
       scans.emplace_back(churn, 1 << round % 20, [] {});
   }
   for (const Scanned& scan : scans) scan.judge(churn);
-  EXPECT_GT(churn.table.compactions(), 0U);
+  EXPECT_GT(churn.table.store().compactions(), 0U);
 }
 
 TEST(Scan, VisitsEachKeyOfAStillTableOnce) {

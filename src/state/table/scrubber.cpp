@@ -111,7 +111,6 @@ std::size_t Scrubber::check_slots() {
 }
 
 bool Scrubber::is_sound(const Suspect& suspect) const {
-  if (suspect.is_marks) return marks_.agrees_with(view_.header());
   if (suspect.is_slot) return is_sound_slot(suspect.index);
   const Heap::Cells cells = heap_.cells_in(suspect.size_class, suspect.level);
   if (suspect.index >= cells.count) return true;

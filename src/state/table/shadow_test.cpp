@@ -16,7 +16,7 @@ class OldPages : public testing::Test {
   // False once the table has met damage. Until then each lookup must be right.
   bool write() {
     const std::string name = name_of(random.below(kKeys));
-    const std::optional<Entry> found = table->find_verified(table->view().key(user(name)));
+    const std::optional<Entry> found = table->store().find_verified(table->view().key(user(name)));
     if (table->is_damaged()) return false;
     EXPECT_EQ(found ? to_text(found->value) : "", contents.contains(name) ? contents[name] : "");
     last = last.next();
@@ -150,7 +150,7 @@ TEST_F(OldPages, TakeNoPatch) {
   const std::string name = name_of(1);
   const Touch touch{hash_in(*table, name), place.offset, name.data(), old.data(), 0, 4, 16,
                     Touch::start_of(16, 0)};
-  EXPECT_FALSE(table->patcher().try_usual(touch, {3}));
+  EXPECT_FALSE(touch.fits_guess(table->view(), table->shadow()));
   EXPECT_FALSE(table->patch(user(name), 0, to_bytes("last"), {3}));
 }
 

@@ -138,13 +138,11 @@ TEST(Table, HoldsItsLimitWithEveryClassPartlyUsed) {
 bool try_usual(Table& table, std::string_view key, std::uint32_t offset, Bytes bytes, Sequence by,
                std::uint64_t guess) {
   const auto sizes = [](auto size) { return static_cast<std::uint32_t>(size); };
-  Patcher patcher = table.patcher();
-  const bool is_done =
-      patcher.try_usual({hash_in(table, key), guess, key.data(), bytes.data(), offset, sizes(bytes.size()),
-                         sizes(key.size()), sizes(Touch::start_of(key.size(), offset))},
-                        by);
-  table.add_to_hash(patcher.hash_change());
-  return is_done;
+  const Touch touch{hash_in(table, key), guess, key.data(), bytes.data(), offset, sizes(bytes.size()),
+                    sizes(key.size())};
+  if (!touch.fits_guess(table.view(), table.shadow())) return false;
+  table.store().patch_found(guess, offset, bytes, by);
+  return true;
 }
 
 TEST(Table, APatchIsNotMisledByAGuess) {
@@ -174,7 +172,7 @@ TEST(Table, EveryByteOfAKeyCounts) {
       std::string other = key;
       other[at] = 'j';
       EXPECT_NE(hash_in(table, other), hash_in(table, key)) << size << ' ' << at;
-      EXPECT_FALSE(table.find({Space::user, other, hash_in(table, key)})) << size << ' ' << at;
+      EXPECT_FALSE(table.view().locate(Key{Space::user, other, hash_in(table, key)})) << size << ' ' << at;
     }
   }
 }

@@ -29,7 +29,7 @@ inline std::string random_text(Random& random, std::size_t size) {
   return text;
 }
 
-inline void scan_all(const Table& table, const Table::Visitor& visit) {
+inline void scan_all(const Table& table, const Visitor& visit) {
   for (std::optional<std::uint64_t> cursor = 0; cursor;) cursor = table.scan(*cursor, 4096, visit);
 }
 

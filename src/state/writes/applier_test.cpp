@@ -3,6 +3,7 @@
 
 #include "base/error.hpp"
 #include "base/random.hpp"
+#include "writes/bulk_applier.hpp"
 #include "writes/change_encoder.hpp"
 #include "writes/test_primary.hpp"
 
@@ -84,8 +85,58 @@ TEST(Applier, PreparedRecordsGiveTheStateOfOneChangeAtATimeThoughEntriesMove) {
       ASSERT_EQ(table.hash(), plain.hash()) << last.value;
     }
   }
-  EXPECT_GT(table.compactions(), 100);
+  EXPECT_GT(table.store().compactions(), 100);
   EXPECT_TRUE(table.verify());
+}
+
+// A crowded index has runs of slots that cross from one share to the next. A full table has rounds that
+// cannot be shared, and holes of every share to close.
+TEST(BulkApplier, AnyThreadsGiveTheStateOfOneChangeAtATime) {
+  for (const std::uint64_t capacity : {24 << 10, 40 << 10, 1 << 20}) {
+    Random random(capacity);
+    table::Table plain(1 << 20), table(capacity);
+    log::Point point;
+    for (const std::size_t threads : {3, 1, 8, 2}) {
+      BulkApplier applier(table, threads);
+      for (int round = 0; round < 60; ++round) {
+        table.set_secret({random.next(), 1});
+        Buffer records;
+        for (Sequence last = point.sequence; records.empty() || random.chance(0.8);) {
+          const OwnedRecord record = random_record(random, last, 1 + random.below(20));
+          last = record.header.last();
+          replay_plainly(plain, record.view());
+          append(records, bytes_of(record.header));
+          append(records, record.body);
+        }
+        ASSERT_TRUE(applier.run(records, point, true));
+        ASSERT_EQ(table.totals(), plain.totals()) << capacity << ' ' << threads << ' ' << round;
+        ASSERT_EQ(table.applied(), point.sequence);
+        ASSERT_TRUE(table.verify());
+      }
+    }
+    const Buffer bookkeeping = table.bookkeeping();
+    table.memory().keep();
+    table::Table kept(std::move(table.memory()), capacity, bookkeeping);
+    EXPECT_EQ(kept.totals(), plain.totals());
+    while (kept.put({table::Space::user, std::to_string(kept.keys())}, {}, point.sequence)) continue;
+    EXPECT_GT(kept.used() + table::Table::cost(0, 0), table::Table::limit(capacity));
+    EXPECT_TRUE(kept.verify());
+  }
+}
+
+TEST(BulkApplier, StopsAtAPatchThatDoesNotFit) {
+  table::Table table(1 << 20);
+  Buffer body(100);
+  ChangeEncoder log(body.data());
+  log.patch("a missing key", 0, to_bytes("8 bytes."));
+  log.end_write();
+  body.resize(log.end() - body.data());
+  Buffer records;
+  append(records, bytes_of(make_record(log::RecordKind::writes, {}, 1, body).header));
+  append(records, body);
+  log::Point point;
+  EXPECT_FALSE(BulkApplier(table, 2).run(records, point, false));
+  EXPECT_EQ(table.applied(), Sequence{});
 }
 
 TEST(Applier, TakesADamagedOrTruncatedBodyOnlyAsThePlainDecoderDoes) {

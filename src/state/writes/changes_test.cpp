@@ -167,7 +167,7 @@ TEST(Applier, LeavesOutAllOfAMisfitAndOfTheWritesThatRestOnIt) {
   EXPECT_EQ(sound.value("b"), "fIrst");
   EXPECT_EQ(sound.value("new"), std::nullopt);
   EXPECT_EQ(sound.value("own"), "Value");
-  EXPECT_EQ(sound.table.once_names(), 1U);
+  EXPECT_EQ(sound.table.totals().once_names, 1U);
 }
 
 TEST(Applier, TellsAMisfitFromDamage) {

@@ -48,7 +48,7 @@ void count_through_compactions(Mover mover) {
   keys.pop_back();
   for (; keys.size() > 40; keys.pop_front()) primary.write({remove(keys.front())});
 
-  const std::uint64_t compactions = primary.own.table.compactions();
+  const std::uint64_t compactions = primary.own.table.store().compactions();
   for (std::int64_t round = 1;; ++round) {
     const std::string name = "large" + std::to_string(round);
     Buffer earlier, requests;
@@ -60,7 +60,7 @@ void count_through_compactions(Mover mover) {
     if (primary.sequence({earlier, requests}).front() == kFull) break;
     for (const std::string& key : keys) ASSERT_EQ(number_in(primary.own.table, key), round) << key;
   }
-  EXPECT_GT(primary.own.table.compactions(), compactions);
+  EXPECT_GT(primary.own.table.store().compactions(), compactions);
   primary.apply_all();
 }
 

@@ -20,7 +20,7 @@ void Lookahead::reach(std::span<const Draft::Slot> slots) {
   }
   for (; unusual != 0; unusual &= unusual - 1) {
     const Draft::Slot& slot = slots.rbegin()[std::countr_zero(unusual)];
-    table_.prefetch_to_index(slot.hash);
+    table_.shadow().prefetch_to_index(slot.hash);
     // A put or a removal verifies the whole entry, whose size is not known yet.
     constexpr std::size_t kUsualValue = 7 * kCacheLine;
     if (slot.guess != 0 && slot.need != Draft::Need::size)

@@ -9,14 +9,6 @@ using Action = Plan::Action;
 using Size = std::optional<std::size_t>;  // Of a value, if its key exists.
 using Sizes = std::map<std::string_view, Size>;
 
-bool is_patch(const Plan::Step& step) {
-  return step.action == Action::patch || step.action == Action::usual_patch;
-}
-
-bool changes_key(const Plan::Step& step) {
-  return is_patch(step) || step.action == Action::put || step.action == Action::remove;
-}
-
 std::set<Sequence> find_misfits(Plan& plan, table::Table& table) {
   const Sequence previous = plan.header().previous;
   std::set<Sequence> misfits;
@@ -24,19 +16,19 @@ std::set<Sequence> find_misfits(Plan& plan, table::Table& table) {
   const auto size_of = [&](const table::Key& key) -> Size {
     for (const Sizes* sizes : {&within, &before})
       if (const auto found = sizes->find(key.bytes); found != sizes->end()) return found->second;
-    const std::optional<table::Entry> entry = table.find_verified(key);
+    const std::optional<table::Entry> entry = table.store().find_verified(key);
     return entry ? Size(entry->value.size()) : std::nullopt;
   };
   std::uint32_t write = 0;
   for (const Plan::Step& step : plan.steps()) {
-    if (!changes_key(step)) continue;
+    if (!step.changes_key()) continue;
     if (step.write != write) {
       if (!misfits.contains(previous + write))
         for (const auto& [key, size] : within) before[key] = size;
       within.clear();
       write = step.write;
     }
-    if (!is_patch(step)) {
+    if (!step.is_patch()) {
       within[step.user_key().bytes] = step.action == Action::put ? Size(step.size) : std::nullopt;
     } else if (size_of(step.user_key()) < std::size_t{step.offset} + step.size) {
       misfits.insert(previous + write);
@@ -50,7 +42,8 @@ std::set<Sequence> find_misfits(Plan& plan, table::Table& table) {
 std::set<Sequence> leave_out_misfits(Plan& plan, table::Table& table) {
   std::set<Sequence> misfits = find_misfits(plan, table);
   plan.drop_steps([&](const Plan::Step& step) {
-    const bool is_change = changes_key(step) || step.action == Action::forget || step.action == Action::claim;
+    const bool is_change =
+        step.changes_key() || step.action == Action::forget || step.action == Action::claim;
     return is_change && misfits.contains(plan.header().previous + step.write);
   });
   return misfits;

@@ -23,7 +23,7 @@ TEST(Twins, ANameCannotReadUseClaimOrForgetAnothersRecord) {
   Primary primary;
   const Clauses payment{once(owner, 1), put("paid", "100")};
   ASSERT_EQ(primary.write(payment), done(1));
-  const table::Totals before = primary.own.table.latest();
+  const table::Totals before = primary.own.table.store().totals();
 
   EXPECT_EQ(primary.last_once(other), done(0));
   EXPECT_EQ(primary.write({receipt(other, 1)}), out_of_order(1));
@@ -32,7 +32,7 @@ TEST(Twins, ANameCannotReadUseClaimOrForgetAnothersRecord) {
   EXPECT_EQ(primary.write({once(other, 1), absent("paid")}), guard(1, GuardReason::exists));
   EXPECT_EQ(primary.write({claim(other)}), done(3));
   primary.write({forget(other)});
-  EXPECT_EQ(primary.own.table.latest(), before);
+  EXPECT_EQ(primary.own.table.store().totals(), before);
   EXPECT_EQ(primary.write(payment), done(1));
   primary.apply_all();
 }

@@ -185,6 +185,16 @@ class Plan::Builder {
   return Builder(*this, table.header().hasher).build();
 }
 
+std::uint64_t Plan::most_growth(const Step& step) const {
+  if (step.action == Action::put) return table::Table::cost(step.key_size, step.size);
+  const bool puts = step.action == Action::claim ||
+                    (step.action == Action::add_receipts && OnceRecord::adds_page(run(step).first_request));
+  // A record's head, and a claim or a page. The head of the longest name is the largest of those.
+  constexpr std::size_t kMostBytes = sizeof(std::uint64_t) + kMaxKeyBytes;
+  static_assert(kMostBytes >= OnceRecord::kPageReceipts * sizeof(Receipt));
+  return puts ? 2 * table::Table::cost(OnceRecord::kMostKeyBytes, kMostBytes) : 0;
+}
+
 bool Plan::is_for(const log::Record& record, const table::View& table) const {
   return secrets_ == table.secrets() && record.body.data() == record_.body.data() &&
          std::memcmp(&record.header, &record_.header, sizeof record.header) == 0;

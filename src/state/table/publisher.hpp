@@ -1,0 +1,42 @@
+#pragma once
+
+#include "base/clock.hpp"
+#include "table/storage.hpp"
+
+namespace tidecast::table {
+
+// Tells a table's readers what they may read, and keeps that part of the header sound. One thread at a time.
+class Publisher {
+ public:
+  explicit Publisher(Storage& storage) : storage_(storage) {}
+
+  void publish(Sequence applied) {
+    applied_ = applied;
+    storage_.header().applied.store(applied.value, std::memory_order_release);
+  }
+  Sequence applied() const { return applied_; }
+  void set_last_discarded(Sequence last);
+  Sequence last_discarded() const { return last_discarded_; }
+
+  // Reads that begin before `deadline` are served. `proven` is when the state was last known to be current.
+  void serve_until(Instant deadline, Instant proven);
+  // Any thread.
+  Instant deadline() const { return Instant(Duration(deadline_ns_.load())); }
+  void set_condition(Condition condition);
+  Condition condition() const { return condition_; }
+  // Refuses reads at once, those under way too, until the next serve_until().
+  void withdraw(Condition condition);
+
+  // Whether the header has its fixtures, and what was stored here. It is cheap enough for each turn.
+  bool has_sound_header() const;
+  // Withdraws, and makes that so.
+  void rewrite_header(Condition condition);
+
+ private:
+  Storage& storage_;
+  Sequence applied_, last_discarded_;
+  std::atomic<std::int64_t> deadline_ns_ = 0;
+  Condition condition_ = Condition::starting;
+};
+
+}  // namespace tidecast::table

@@ -1,0 +1,27 @@
+#include "table/storage.hpp"
+
+namespace tidecast::table {
+namespace {
+
+// Two more: for the discarded spans, and for an entry's new cell while its old one is still in use.
+std::uint64_t pages_for(std::uint64_t limit) { return Heap::pages_for(limit) + 2; }
+
+}  // namespace
+
+Identity Storage::identity_for(std::uint64_t limit) {
+  // The index is at most four fifths full, and then only if every entry is of the smallest class.
+  const std::uint64_t slots = round_up(limit / Heap::kLeastCell * 5 / 4 + 8, View::kStripeSlots);
+  const std::uint64_t bytes = heap_offset(slots) + pages_for(limit) * Heap::kPageStride + kTailBytes;
+  return {.slots = slots, .size = round_up(bytes, kHugePageBytes)};
+}
+
+Storage::Storage(Memory own, std::uint64_t limit)
+    : memory(std::move(own)),
+      fixtures{.identity = header().identity},
+      view(memory.data(), identity_for(limit).slots, identity_for(limit).size),
+      limit(limit),
+      shadow(view),
+      holes(memory.data(), view.size(), shadow),
+      heap(view.first_entry(), pages_for(limit)) {}
+
+}  // namespace tidecast::table
