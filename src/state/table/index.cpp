@@ -67,7 +67,7 @@ void Index::clear() {
   const std::span slots(reinterpret_cast<Word*>(storage_.at(kIndexOffset)), storage_.view.slots());
   const std::uint64_t first = storage_.fixtures.identity.vacant;
   for (std::uint64_t index = 0; index < slots.size(); ++index) slots[index] = Slot::vacant(first, index).bits;
-  storage_.shadow.clear_slots();
+  storage_.shadow.clear_slots(first);
 }
 
 void Index::fill() {

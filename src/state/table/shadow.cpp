@@ -4,7 +4,6 @@ namespace tidecast::table {
 
 Shadow::Shadow(const View& view)
     : view_(view),
-      vacant_(view.vacant(0).bits),
       words_(size_for(view.slots(), view.size()), PROT_READ | PROT_WRITE,
              MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE),
       cells_(run(view.slots())) {
@@ -20,7 +19,13 @@ void Shadow::reserve() {
     fail_errno("no room in memory for {} bytes beside the table: lower `memory`", words_.size());
 }
 
-void Shadow::clear_slots() { std::fill(run(0), cells_, 0); }
+void Shadow::clear_slots(std::uint64_t first) {
+  std::array<Slot, kRunSlots> slots;
+  for (std::uint64_t index = 0; index < view_.slots(); index += kRunSlots) {
+    for (std::uint64_t slot = 0; slot < kRunSlots; ++slot) slots[slot] = Slot::vacant(first, index + slot);
+    *run(index) = sum_of_run(bytes_of(slots).data());
+  }
+}
 
 void Shadow::clear_cells(const Heap& heap) { std::fill(cell(view_.first_entry()), cell(heap.end()), 0); }
 
@@ -31,7 +36,8 @@ std::uint32_t Shadow::digest(const Heap& heap) const {
 }
 
 void Shadow::learn(const Heap& heap) {
-  for (std::uint64_t first = 0; first < view_.slots(); first += kRunSlots) *run(first) = sum_of_run(first);
+  for (std::uint64_t first = 0; first < view_.slots(); first += kRunSlots)
+    *run(first) = sum_of_run(view_.at(View::slot_offset(first)));
   heap.for_each_page([&](const Heap::Cells& cells) {
     constexpr std::uint64_t kCellsAhead = 16;
     for (std::uint64_t each = 0; each < cells.count; ++each) {
