@@ -33,6 +33,27 @@ bool Index::stays_within(Shares::Slots slots, std::uint64_t key_hash) const {
   return false;
 }
 
+// A job that removes the first keys of each listing leaves the last ones to pile up. So listings start where
+// they reach the crowd early, and keep to that until it is gone, or another is twice as large.
+void Index::note_crowd(std::uint64_t key_hash) {
+  std::atomic<std::uint64_t>& crowd = storage_.header().crowd;
+  const std::uint64_t keys = keys_in_run_of(key_hash);
+  if (keys >= kCrowd && keys >= 2 * keys_in_run_of(crowd.load(std::memory_order_relaxed)))
+    crowd.store(key_hash, std::memory_order_relaxed);
+}
+
+// Of those that are not too far from their homes for their slots to tell.
+std::uint64_t Index::keys_in_run_of(std::uint64_t key_hash) const {
+  const View& view = storage_.view;
+  std::uint64_t keys = 0, index = view.run_at(view.rank(key_hash));
+  for (std::uint64_t walked = 0; walked < Slot::kFar; ++walked, index = view.after(index)) {
+    const Slot slot = view.slot(index);
+    if (slot.empty() && walked >= View::kStripeSlots) break;
+    keys += !slot.empty() && walked - slot.distance() < View::kStripeSlots;
+  }
+  return keys;
+}
+
 void Index::lower_marks(Sequence applied) {
   highest_mark_ = applied;
   const auto lower = [&](Mark& mark) {

@@ -30,8 +30,10 @@ class Index {
 
   // `index` is where the search for that key ends.
   void point(std::uint64_t index, std::uint64_t key_hash, std::uint64_t entry) {
-    const View& view = storage_.view;
-    set(index, Slot::of(key_hash, entry).at_distance(view.distance(view.home(key_hash), index)));
+    const std::uint64_t distance = storage_.view.distance(storage_.view.home(key_hash), index);
+    set(index, Slot::of(key_hash, entry).at_distance(distance));
+    if (distance + View::kStripeSlots >= kCrowd) [[unlikely]]
+      note_crowd(key_hash);
   }
   void free(std::uint64_t index, Sequence by);
 
@@ -40,6 +42,11 @@ class Index {
   void fill();
 
  private:
+  // So many keys with homes in one run are no accident: the fullest index has under seven on average.
+  static constexpr std::uint64_t kCrowd = 24;
+
+  void note_crowd(std::uint64_t key_hash);
+  std::uint64_t keys_in_run_of(std::uint64_t key_hash) const;
   void mark(Mark& mark, Sequence by) {
     highest_mark_ = std::max(highest_mark_, by);
     mark.store(by.value, std::memory_order_relaxed);

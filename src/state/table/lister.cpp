@@ -8,17 +8,20 @@
 namespace tidecast::table {
 namespace {
 
-// A cursor is kept to what a double holds exactly, as sequence numbers are. It is the top of a hash, and then
-// a code that ties it to the secret and to the discarded numbers.
-constexpr int kPlaceBits = 29;  // Steps of at most seven slots, in the largest table.
-constexpr int kCodeBits = std::bit_width<std::uint64_t>(kMaxSequence) - kPlaceBits;
+// A cursor is kept to what a double holds exactly, as sequence numbers are. It is the half of the hashes in
+// which its listing began, the top of a hash, and a code that ties those to the secret and to the discarded
+// numbers. A listing goes once round from there.
+constexpr int kPlaceBits = 28;  // Steps of at most 14 slots, in the largest table.
+constexpr int kCodeBits = std::bit_width<std::uint64_t>(kMaxSequence) - kPlaceBits - 1;
 constexpr int kPlaceShift = 64 - kPlaceBits;
+constexpr std::uint64_t kPlaces = 1ULL << kPlaceBits;
 
+// `place` has the half above it.
 std::uint64_t cursor_at(const Header& header, std::uint64_t place, std::uint64_t last_discarded) {
   // Each power cut raises this, so a code comes again only after 2^50 numbers. Any other discard brings a new
   // secret.
   const std::uint64_t era = last_discarded / std::bit_floor(kAllFiveNumbers);
-  const std::uint64_t code = (header.hasher.sign(place, 0) >> (64 - kCodeBits)) + era;
+  const std::uint64_t code = (header.hasher.sign(place, 1) >> (64 - kCodeBits)) + era;
   return place == 0 ? 0 : place << kCodeBits | code % (1U << kCodeBits);
 }
 
@@ -50,8 +53,12 @@ Listing Lister::list(const View& view, Instant now, std::string_view prefix, std
     return {Viewer::stale(view, now)};
 
   const std::uint64_t last_discarded = header.last_discarded.load(std::memory_order_acquire);
-  const std::uint64_t place = cursor >> kCodeBits;
-  const bool is_ours = cursor == cursor_at(header, place, last_discarded);
+  const bool is_ours = cursor == cursor_at(header, cursor >> kCodeBits, last_discarded);
+  const std::uint64_t half =
+      cursor != 0 ? cursor >> kCodeBits >> kPlaceBits : header.crowd.load(std::memory_order_relaxed) >> 63;
+  const std::uint64_t origin = half * kPlaces / 2;
+  const std::uint64_t place = cursor != 0 ? (cursor >> kCodeBits) % kPlaces : origin;
+  const std::uint64_t stop = place < origin ? origin : kPlaces;
   // Before the keys, or the import could end after the page had passed their places.
   const Import loading = import_at(view, newest_whole(header));
   if (loading == Import::unfinished) return {Viewer::stale(view, now, kImporting)};
@@ -62,18 +69,19 @@ Listing Lister::list(const View& view, Instant now, std::string_view prefix, std
   const std::uint64_t least_hash = place << kPlaceShift;
   const std::uint64_t first = view.rank(least_hash) / View::kStripeSlots * View::kStripeSlots;
   std::uint64_t end = first;
-  // The first run may be the one that filled the last page.
-  const auto has_room = [&] { return end - first <= View::kStripeSlots || !is_page_full(); };
-  while (end < view.slots() && end - first < kMostSlots && has_room() && list_run(view, end, prefix))
+  // The first two runs may be those that filled the last page.
+  const auto has_room = [&] { return end - first <= 2 * View::kStripeSlots || !is_page_full(); };
+  const std::uint64_t last_rank = view.rank((stop << kPlaceShift) - 1);
+  while (end <= last_rank && end - first < kMostSlots && has_room() && list_run(view, end, prefix))
     end += View::kStripeSlots;
 
   // Every hash under `next` has its rank before `end`.
-  const bool is_last = end >= view.slots();
-  const std::uint64_t next = is_last ? 0 : (__uint128_t{end} << kPlaceBits) / view.slots();
+  const std::uint64_t next = end > last_rank ? stop : (__uint128_t{end} << kPlaceBits) / view.slots();
   const std::uint64_t sequence = newest_whole(header);
-  const std::uint64_t next_cursor = cursor_at(header, next, last_discarded);
+  const std::uint64_t next_cursor =
+      next % kPlaces == origin ? 0 : cursor_at(header, half << kPlaceBits | next % kPlaces, last_discarded);
   fence<std::memory_order_acquire>();
-  if (loading == Import::changed || (!is_last && next <= place) ||
+  if (loading == Import::changed || next <= place ||
       header.generation.load(std::memory_order_acquire) != generation ||
       header.last_discarded.load(std::memory_order_acquire) != last_discarded)
     return {Viewer::stale(view, now, Viewer::kBusy)};
@@ -85,7 +93,7 @@ Listing Lister::list(const View& view, Instant now, std::string_view prefix, std
 
   keys_.clear();
   for (const Found& key : found_) {
-    if (key.hash >= least_hash && (is_last || key.hash >> kPlaceShift < next))
+    if (key.hash >= least_hash && key.hash >> kPlaceShift < next)
       keys_.emplace_back(std::string_view(text_).substr(key.start, key.size));
   }
   early_ = Early{{{.sequence = sequence, .values = keys_}, next_cursor}, generation};

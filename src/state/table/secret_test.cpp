@@ -86,6 +86,41 @@ TEST(Secret, AWriterThatCanListBuildsNoLongRun) {
   EXPECT_LT(longest_run(table.view()), 200U);
 }
 
+std::vector<std::string> first_listed(const Table& table, std::size_t most) {
+  std::vector<std::string> keys;
+  Lister lister;
+  std::uint64_t cursor = 0;
+  do {
+    const Listing page = lister.list(table.view(), Clock::now(), "", cursor);
+    EXPECT_TRUE(page) << page.reason;
+    for (const auto& key : page.values) keys.emplace_back(key.value());
+    cursor = page.cursor;
+  } while (cursor != 0 && keys.size() < most);
+  keys.resize(std::min(keys.size(), most));
+  return keys;
+}
+
+TEST(Purge, OfTheFirstKeysListedCrowdsNoRunAndListingsStayWhole) {
+  constexpr std::size_t kKept = 3000;
+  for (const std::size_t step : {500, 100}) {
+    Table table(1 << 20);
+    serve(table);
+    std::uint64_t longest = 0;
+    for (int number = 0; number < 250'000;) {
+      while (table.keys() < kKept) ASSERT_TRUE(table.put(user(name_of(number++)), {}, {1}));
+      table.publish({1});
+      if (number % 5000 == 0) {
+        const std::vector<std::string> all = first_listed(table, SIZE_MAX);
+        ASSERT_EQ(all.size(), kKept);
+        ASSERT_EQ(std::set(all.begin(), all.end()).size(), kKept);
+        longest = std::max(longest, longest_run(table.view()));
+      }
+      for (const std::string& key : first_listed(table, step)) table.remove(user(key), {1});
+    }
+    EXPECT_LT(longest, 100U) << step;
+  }
+}
+
 TEST(Secret, EachRunOfHashesHasARunOfSlotsToItself) {
   for (const std::uint64_t capacity : {0ULL, 1000ULL, 5000ULL, 1ULL << 20, 1ULL << 30}) {
     const Table table(capacity);
