@@ -310,6 +310,42 @@ TEST(Monitor, IsSilentWithTimeToSpareUntilItSendsANack) {
   EXPECT_EQ(Duration(reports[0].gap_ns), kTiming.widest_gap());
 }
 
+// A replica on a shared core has one turn of 10 us in every `round`, and a frame comes in every 60 us.
+std::optional<Report> last_report_of_sharer(Duration round, bool is_paced) {
+  Monitor monitor(kTiming);
+  const freshness::Stamper stamper(0);
+  std::optional<Report> last;
+  Position sent, applied;
+  for (Duration time{}; time < 20ms; time += 60us) {
+    const Instant now = Instant{1000s} + time;
+    sent = sent + 1000;
+    monitor.on_frame(stamper.at(now), {.gap_ns = 60'000, .plain_replicas = 60, .is_paced = is_paced}, 1000,
+                     false);
+    if (time % round != 0s) continue;
+    if (const auto report = monitor.on_turn(now, {sent, sent, std::exchange(applied, sent), sent}))
+      last = report;
+    monitor.on_turn_ended(now + 10us);
+  }
+  return last;
+}
+
+TEST(Monitor, TheTurnsOfOthersCountOnlyWhileAFrameWaitsOrWritersArePaced) {
+  EXPECT_FALSE(last_report_of_sharer(60us, false));
+  const Report queued = last_report_of_sharer(240us, false).value();
+  EXPECT_GT(queued.gap_ns, 60'000U);
+  EXPECT_NEAR(queued.capacity, 4000 / 190e-6, 1e5);
+  EXPECT_NEAR(last_report_of_sharer(60us, true).value().capacity, 1000 / 60e-6, 1e5);
+}
+
+TEST_F(Flow, FollowersHearWhileThePaceHoldsWritersBack) {
+  run(10ms, 60, {.capacity = 300'000'000});
+  EXPECT_EQ(control.advice().is_paced, 0);
+  run(10ms, 60, late(20'000'000));
+  EXPECT_EQ(control.advice().is_paced, 1);
+  run(30ms);
+  EXPECT_EQ(control.advice().is_paced, 0);
+}
+
 TEST(Monitor, OneStallDoesNotLowerTheCapacityThatItReports) {
   const auto reports = follow(60, [](Duration time) { return time > 50ms && time < 53ms ? 0 : 500; });
   ASSERT_GT(reports.size(), 100U);

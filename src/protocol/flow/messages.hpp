@@ -8,7 +8,8 @@ namespace tidecast::flow {
 struct Advice {
   std::uint32_t gap_ns = 0;  // Between frames that are not full. A replica that needs no more stays silent.
   std::uint16_t plain_replicas = 0;
-  std::uint16_t many_are_behind = 0;  // One broadcast serves them better than a transfer for each.
+  std::uint8_t many_are_behind = 0;  // One broadcast serves them better than a transfer for each.
+  std::uint8_t is_paced = 0;         // The pace has lately held writers back.
 };
 
 // Of a follower that is catching up, in bytes.

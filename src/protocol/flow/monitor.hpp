@@ -45,6 +45,8 @@ class Monitor {
   // After each turn's applying, with the time at which the turn began. Returns what to tell the primary, if
   // anything.
   std::optional<Report> on_turn(Instant now, const State& state);
+  // After a turn that did some work. Without this call, a turn lasts until the next begins.
+  void on_turn_ended(Instant now) { turn_ended_ = now; }
   // On every turn too, even while it has no table. Returns a report if on_turn() has made none lately.
   std::optional<Report> on_backlog(Instant now, const Backlog& backlog);
 
@@ -54,6 +56,7 @@ class Monitor {
     std::uint64_t applied = 0, received = 0;
   };
 
+  Duration rest_before(Instant now) const;
   std::optional<Report> end_round(Instant now, const State& state);
   void measure_load(Report& report) const;
 
@@ -66,6 +69,8 @@ class Monitor {
   Backlog backlog_;
 
   Instant last_turn_;
+  std::optional<Instant> turn_ended_;
+  bool left_work_ = false;          // The last turn could have applied more.
   Duration busy_turn_{};            // The length of the last turn that applied something.
   std::uint64_t last_applied_ = 0;  // By the last turn.
   std::uint64_t unapplied_ = 0;     // What the last busy turn found to apply.

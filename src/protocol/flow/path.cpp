@@ -6,6 +6,7 @@
 namespace tidecast::flow {
 
 void Path::on_frame(freshness::Stamp stamp, std::size_t bytes, bool is_repair) {
+  if (newest_ == timed_) first_ = stamp;
   newest_ = std::max(newest_, stamp);
   bytes_ += bytes;
   overflow_.on_frame(bytes, is_repair);
@@ -13,11 +14,13 @@ void Path::on_frame(freshness::Stamp stamp, std::size_t bytes, bool is_repair) {
 }
 
 void Path::on_turn(Instant now, Position sent) {
+  longest_wait_ = {};
   if (newest_ == timed_) return;
   const Duration since(std::min<std::uint64_t>(newest_ - timed_, timing_.memory().count()));
   // This clock may run faster than the primary's, which would otherwise pass for a growing queue.
   due_ = since == timing_.memory() ? now : std::min(due_ + since + since / freshness::kDriftDivisor, now);
   wait_ = now - due_;
+  longest_wait_ = wait_ + Duration(std::min<std::uint64_t>(newest_ - first_, since.count()));
   if (wait_ <= timing_.late()) {
     queue_.reset();
   } else if (!queue_) {

@@ -28,6 +28,8 @@ class Path {
 
   // How long after it was due the newest frame was read.
   Duration wait() const { return wait_; }
+  // The same for the oldest frame of the last turn. Zero if that had none.
+  Duration longest_wait() const { return longest_wait_; }
   // In bytes of log a second, if the link has been full.
   std::optional<double> capacity() const { return capacity_; }
 
@@ -43,8 +45,9 @@ class Path {
 
   const Timing timing_;
   freshness::Stamp newest_, timed_;
-  Instant due_, read_;  // Of the frame that was timed.
-  Duration wait_{};
+  freshness::Stamp first_;  // Of the frames since the one that was timed.
+  Instant due_, read_;      // Of the frame that was timed.
+  Duration wait_{}, longest_wait_{};
   Position sent_;
   std::uint64_t bytes_ = 0;  // Since that frame.
   Overflow overflow_;
