@@ -95,7 +95,7 @@ class Demo:
     def __init__(self, folder: str, size: Size, seconds: float) -> None:
         self.folder, self.size, self.seconds = folder, size, seconds
         self.wrong_answers = 0
-        self.options: list[object] = ["--memory", "64MiB", "--owner", os.getpid()]
+        self.options: list[object] = ["--memory", "64MiB", "--for-fail-over", "--owner", os.getpid()]
 
     def lab(self, verb: str, *arguments: object) -> None:
         tidecast("lab", verb, "--dir", self.folder, *arguments)

@@ -97,6 +97,8 @@ const Command kLabUp("lab up", "Start a cluster, and return once all its nodes s
   command.add_option("--tables", options.tables, "Where the tables go. Default: a tmpfs with huge pages");
   command.add_flag("--join", options.join, "New voters start empty, to join a cluster that exists");
   command.add_flag("--machine-faults", options.clocks, "Preload what `lab clock` and `lab disk` need");
+  command.add_flag("--for-fail-over", options.cores.for_fail_over,
+                   "Leave each standby its own core, however crowded the plain replicas are");
   command.add_flag("--share-session", options.shares_session,
                    "Stay in the caller's session, for readers that will share the replicas' cores");
   command.add_option("--timeout", up->timeout, "How long the nodes may take to serve")->capture_default_str();

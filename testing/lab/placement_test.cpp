@@ -62,8 +62,21 @@ TEST(Placement, ASmallMachineSleeps) {
   EXPECT_THAT(placement.workers[1].nodes, ElementsAre(2, 4, 5));
 }
 
-TEST(Placement, ALargeMachineGivesVotersTheirOwnCoresAndWorkers) {
+TEST(Placement, StandbysLeaveThreeMoreCoresToACrowd) {
   const Placement placement = place(first<NodeId>(65), {.cores = first<int>(32)});
+  EXPECT_EQ(placement.nodes[0].idle, Idle::spin);
+  ASSERT_EQ(placement.workers.size(), 2 + 23);
+  EXPECT_THAT(placement.workers[0].nodes, ElementsAre(1, 0));
+  EXPECT_THAT(placement.workers[1].nodes, ElementsAre(2));
+  EXPECT_THAT(placement.workers.back().nodes, ElementsAre(4, 48));
+  for (const Placement::Worker& worker : placement.workers) {
+    for (const NodeId node : worker.nodes)
+      EXPECT_EQ(placement.nodes[node].core == worker.seat.core, node != 0);
+  }
+}
+
+TEST(Placement, ForFailOverALargeMachineGivesVotersTheirOwnCoresAndWorkers) {
+  const Placement placement = place(first<NodeId>(65), {.cores = first<int>(32), .for_fail_over = true});
   EXPECT_THAT(placement.workers[0].nodes, ElementsAre(1, 2, 3, 4, 0));
   EXPECT_EQ(placement.spare_cores.size(), 4);
   for (NodeId voter = 0; voter < kVoters; ++voter) EXPECT_EQ(placement.nodes[voter].idle, Idle::spin);
