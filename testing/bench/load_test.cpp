@@ -4,6 +4,7 @@
 #include <cmath>
 #include <sstream>
 
+#include "bench/last_turn.hpp"
 #include "bench/record.hpp"
 #include "bench/schedule.hpp"
 #include "bench/seating.hpp"
@@ -79,6 +80,70 @@ TEST(Seating, AMillionTradingReadsTakeThreeThreadsIfThatLeavesTwoBackgroundCores
   EXPECT_EQ(Seating(options, roomy, true).readers.size(), 3);
   const Target tight{.spare_cores = {3, 4, 5, 6, 7, 1, 2}, .background_cores = {1, 2}};
   EXPECT_EQ(Seating(options, tight, true).readers.size(), 2);
+}
+
+TEST(Seating, ReadersJoinCrowdedReplicasOnlyIfTheyMustAndReadTheirNeighbours) {
+  const Target target{.nodes = {{.core = 5}, {.core = 6}, {.core = 7}, {.core = 8}, {.core = 7}},
+                      .spare_cores = {1, 2, 3},
+                      .crowded_cores = {7, 8}};
+  EXPECT_THAT(Seating({.reads = 1e6}, target, true).readers.at(0).cores, ElementsAre(3));
+  const Seating seating({.reads = 2e7}, target, true);
+  EXPECT_THAT(seating.readers.at(0).cores, ElementsAre(7));
+  EXPECT_THAT(seating.share_out(std::vector<std::size_t>{1, 2, 3, 4}, target),
+              ElementsAre(ElementsAre(2, 4), ElementsAre(3, 1)));
+  EXPECT_THAT(seating.share_out(std::vector<std::size_t>{2}, target),
+              ElementsAre(ElementsAre(2), ElementsAre(2)));
+}
+
+TEST(Dealer, DealsEachRequestOnceAndNoneEarly) {
+  const Schedule schedule(Instant{1s}, false);
+  for (const double rate : {100.0, 2e7}) {
+    Dealer dealer(schedule, rate);
+    std::uint64_t dealt = 0;
+    for (Instant now{1s}; now < Instant{3s}; now += 7ms) {
+      for (Dealer::Hand hand; (hand = dealer.take(now)).size() > 0; dealt = hand.end)
+        ASSERT_EQ(hand.next, dealt);
+      ASSERT_LE(dealt, schedule.due_by(now, rate));
+      ASSERT_GE(dealt, schedule.due_by(now - 100us, rate));
+    }
+  }
+}
+
+TEST(LastTurn, GivesWayToAFrameUnlessReadsAreLateOrItHasMadeNoneForLong) {
+  const auto rounds = std::make_unique<lab::Rounds>();
+  const Instant began{1s}, long_ago = began - 5ms;
+  LastTurn turn(*rounds, 3, 2);
+  rounds->cores[3].began = began;
+  rounds->broadcasts = rounds->cores[3].broadcasts = 1;
+  turn.on_resumed(began, began + 20us);
+  EXPECT_TRUE(turn.may_read(began + 20us, began));
+  rounds->broadcasts = 2;
+  EXPECT_FALSE(turn.may_read(began + 30us, began));
+  EXPECT_TRUE(turn.may_read(began + 30us, long_ago));
+  turn.on_resumed(began, began + 40us);  // This round brought no frame.
+  EXPECT_FALSE(turn.may_read(began + 40us, long_ago));
+  rounds->broadcasts = 1;
+  EXPECT_FALSE(turn.may_read(began + 100us, long_ago));
+  EXPECT_TRUE(turn.may_read(began + 300us, began));
+}
+
+TEST(LastTurn, NapsOnlyIfANodeComesAfterIt) {
+  constexpr Duration kSwitch = 2us;
+  const auto rounds = std::make_unique<lab::Rounds>();
+  for (const Duration each : {1us, 30us}) {
+    for (int nodes = 1; nodes <= 4; ++nodes) {
+      for (int after = 0; after <= nodes; ++after) {
+        LastTurn turn(*rounds, 0, nodes);
+        const Instant yielded{1s};
+        const Instant began = rounds->cores[0].began = yielded + kSwitch + after * (each + kSwitch);
+        const Instant ended = rounds->cores[0].ended = began + 8us;
+        int naps = 0;
+        for (int round = 0; round < 10; ++round)
+          naps += turn.on_resumed(yielded, ended + kSwitch + (nodes - after) * (each + kSwitch)).has_value();
+        EXPECT_EQ(naps, after > 0 ? 1 : 0) << nodes << " " << after;
+      }
+    }
+  }
 }
 
 TEST(Seating, NothingSpinsOnTooFewCores) {

@@ -18,7 +18,8 @@ struct ReadJob {
   const Plan& plan;
   const Schedule& schedule;
   std::vector<std::size_t> nodes;  // It takes them in turn.
-  double rate;
+  Dealer& dealer;                  // Of all local reads.
+  double rate;                     // An equal share, which a thread that reads by RESP keeps to.
   std::uint64_t seed;
   Seat seat;
   ReadCheck check;

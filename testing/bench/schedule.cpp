@@ -1,6 +1,7 @@
 #include "bench/schedule.hpp"
 
 #include <algorithm>
+#include <bit>
 
 namespace tidecast::bench {
 
@@ -43,6 +44,17 @@ Instant Schedule::time_of_write(std::uint64_t write, double rate) const {
   const Duration spent = (even - measured().from) % kBurst;
   if (spent <= 0s) return even;
   return even - spent + silence_ + std::chrono::duration_cast<Duration>(spent / pace_);
+}
+
+// A hand is the requests of a few microseconds, since each moves a cache line between cores.
+Dealer::Dealer(const Schedule& schedule, double rate)
+    : schedule_(schedule), rate_(rate), hand_size_(std::bit_ceil(static_cast<std::uint64_t>(rate * 4e-6))) {}
+
+Dealer::Hand Dealer::take(Instant now) {
+  const std::uint64_t due = schedule_.due_by(now, rate_);
+  for (std::uint64_t first = dealt_; first + hand_size_ <= due;)
+    if (dealt_.compare_exchange_weak(first, first + hand_size_)) return {first, first + hand_size_};
+  return {};
 }
 
 }  // namespace tidecast::bench

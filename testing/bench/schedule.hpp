@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/clock.hpp"
+#include "base/types.hpp"
 
 namespace tidecast::bench {
 
@@ -47,6 +48,27 @@ class Schedule {
   Duration silence_;
   double pace_;  // During a burst, as a multiple of the mean rate.
   std::atomic<Instant> end_{Instant::max()};
+};
+
+// Deals the requests of one schedule to several threads, so that one with time to spare takes more.
+class alignas(kCacheLine) Dealer {
+ public:
+  // Requests that were due together, counted from 0.
+  struct Hand {
+    std::uint64_t next = 0, end = 0;
+    std::uint64_t size() const { return end - next; }
+  };
+
+  Dealer(const Schedule& schedule, double rate);
+
+  // Any thread. Empty unless a whole hand is due.
+  Hand take(Instant now);
+
+ private:
+  const Schedule& schedule_;
+  const double rate_;
+  const std::uint64_t hand_size_;
+  std::atomic<std::uint64_t> dealt_{0};
 };
 
 }  // namespace tidecast::bench

@@ -48,11 +48,13 @@ Seating::Seating(const Options& options, const Target& target, bool observed) {
   std::size_t reading = std::ceil(options.reads / reads_per_thread(options));
   const std::size_t room =
       room_among(free.size(), writing + observing + std::min(background, kLeastBackgroundCores));
+  const bool joins_replicas = reading > room && options.via == Via::local && !told && !options.readers &&
+                              options.reader_cores.empty();
+  const std::vector<int>& reader_cores = joins_replicas ? target.crowded_cores : options.reader_cores;
   if (reading > 0)
-    reading = options.readers.value_or(options.reader_cores.empty() ? std::min(reading, room)
-                                                                    : options.reader_cores.size());
+    reading = options.readers.value_or(reader_cores.empty() ? std::min(reading, room) : reader_cores.size());
 
-  const bool readers_need_core = reading > 0 && options.reader_cores.empty();
+  const bool readers_need_core = reading > 0 && reader_cores.empty();
   if (free.size() < writing + observing + readers_need_core) free = {};
   // More readers than cores take turns on the readers' cores, and leave the others alone.
   const auto take = [&](std::vector<Seat>& seats, std::size_t count) {
@@ -67,18 +69,37 @@ Seating::Seating(const Options& options, const Target& target, bool observed) {
   };
   take(writers, writing);
   take(observers, observing);
-  if (options.reader_cores.empty()) take(readers, reading);
+  if (reader_cores.empty()) take(readers, reading);
   // The lab's background threads share the readers' cores, and one that spins would starve them.
   if (options.reads < static_cast<double>(reading) * reads_per_thread(options) / 2) {
     for (Seat& seat : readers) seat.idle = shared.idle;
   }
   for (std::size_t at = readers.size(); at < reading; ++at)
-    readers.push_back(
-        {{options.reader_cores[at % options.reader_cores.size()]}, options.idle.value_or(Idle::yield)});
+    readers.push_back({{reader_cores[at % reader_cores.size()]}, options.idle.value_or(Idle::yield)});
 
   auditor.cores.assign(free.begin(), free.end());
-  if (free.empty() && options.reader_cores.empty() && !readers.empty()) auditor.cores = readers.back().cores;
+  if (free.empty() && reader_cores.empty() && !readers.empty()) auditor.cores = readers.back().cores;
   if (auditor.cores.empty()) auditor.cores = shared.cores;
+}
+
+std::vector<std::vector<std::size_t>> Seating::share_out(std::span<const std::size_t> nodes,
+                                                         const Target& target) const {
+  if (readers.empty()) return {};
+  std::vector<std::vector<std::size_t>> shares(readers.size());
+  std::vector<std::size_t> others(nodes.begin(), nodes.end());
+  for (std::size_t reader = 0; reader < readers.size(); ++reader) {
+    for (const std::size_t node : nodes) {
+      const std::optional<int> core = target.nodes[node].core;
+      if (!core || readers[reader].cores != std::vector{*core}) continue;
+      shares[reader].push_back(node);
+      std::erase(others, node);
+    }
+  }
+  for (const std::size_t node : others)
+    std::ranges::min_element(shares, {}, std::ranges::size)->push_back(node);
+  for (std::size_t reader = 0; reader < readers.size(); ++reader)
+    if (shares[reader].empty()) shares[reader].push_back(nodes[reader % nodes.size()]);
+  return shares;
 }
 
 }  // namespace tidecast::bench

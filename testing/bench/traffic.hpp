@@ -46,6 +46,7 @@ class Traffic {
   Findings& findings_;
   std::uint64_t stride_;
   Schedule schedule_;
+  std::unique_ptr<Dealer> reads_ = std::make_unique<Dealer>(schedule_, options_.reads);
   Auditor auditor_;
   std::vector<std::unique_ptr<Writer>> writers_;
   std::deque<ReadJob> read_jobs_;

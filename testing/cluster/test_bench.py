@@ -1,5 +1,6 @@
 """`tidecast bench` on a real lab. These assert counts and right answers, never speed."""
 import json
+import os
 import subprocess
 import time
 
@@ -32,6 +33,12 @@ def test_workloads_report_every_field(lab, workload, via, connections):
 @pytest.mark.parametrize("workload, via", [("fields", "local"), ("fills", "resp"), ("trading", "local")])
 def test_reads_by_range_are_checked_too(lab, workload, via):
     assert bench("--dir", lab.dir, "--workload", workload, "--via", via, "--ranges")["reads_per_s"] > 0
+
+
+def test_readers_take_turns_with_crowded_replicas(start_lab):
+    core = max(os.sched_getaffinity(0))
+    lab = start_lab(6, "--idle", "yield", "--cores", core, "--share-session", "--nice", 0)
+    assert bench("--dir", lab.dir, "--reader-cores", core)["reads_per_s"] > 0
 
 
 def test_a_paced_load_is_whole_and_never_early(lab):

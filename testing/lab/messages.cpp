@@ -45,8 +45,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoopTimes, busy_us, busy_turns, idle_us, stal
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SwitchCounts, frames_in, frames_out, dropped, overflowed,
                                    burst_frames_left, burst_ended_ns, workers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(State, supervisor, link, fabric, idle, mtu, memory, memory_disks, trunks,
-                                   key_file, relaxed, nice, cores, spare_cores, background_cores, frames,
-                                   nodes)
+                                   key_file, relaxed, nice, cores, spare_cores, background_cores, rounds,
+                                   frames, nodes)
 
 Json encode(const State& state) { return state; }
 

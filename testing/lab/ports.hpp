@@ -7,6 +7,7 @@
 #include "base/clock.hpp"
 #include "frame/header.hpp"
 #include "lab/ingress.hpp"
+#include "lab/rounds.hpp"
 
 namespace tidecast::lab {
 
@@ -53,6 +54,7 @@ class AddressTable {
 struct Ports {
   std::vector<Port> all;
   AddressTable addresses;
+  SharedRounds rounds;
   // No burst starts with a frame that arrived earlier, by the wall clock.
   std::atomic<Instant> bursts_from;
 };

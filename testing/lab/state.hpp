@@ -60,7 +60,8 @@ struct State {
   std::vector<int> cores;            // All that the lab was given.
   std::vector<int> spare_cores;      // Those left for load generators.
   std::vector<int>
-      background_cores;  // For checkpoints, scrubs and catch-up. The last spare cores are among them.
+      background_cores;          // For checkpoints, scrubs and catch-up. The last spare cores are among them.
+  std::filesystem::path rounds;  // For SharedRounds. Empty without a switch.
   SwitchCounts frames;
   std::vector<NodeState> nodes;  // In order of number.
 };

@@ -237,6 +237,7 @@ State Supervisor::state() {
               .cores = placement_.cores,
               .spare_cores = placement_.spare_cores,
               .background_cores = placement_.background_cores,
+              .rounds = switches_.empty() ? fs::path() : switches_.front().rounds().path(),
               .frames = switches_.empty() ? SwitchCounts() : switches_.front().counts()};
   for (const NodeProcess& node : nodes_) state.nodes.push_back(node.state());
   return state;

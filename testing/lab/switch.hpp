@@ -16,6 +16,7 @@ class Switch {
   // A burst takes the same frames from all of them.
   static void inject(std::span<Switch* const> switches, const fault::Change& change);
   SwitchCounts counts();
+  const SharedRounds& rounds() const { return ports_.rounds; }
 
  private:
   void group_plain_ports(const Network& network, std::vector<std::size_t> ports);
