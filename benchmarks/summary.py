@@ -43,7 +43,14 @@ def stages(report: Result) -> str:
 
 
 def setting(report: Result) -> list[str]:
-    words = [f"disks={report['run']['disks']}"] if "disks" in report.get("run", {}) else []
+    words = []
+    # Readers that share a schedule make fewer reads on a stalled core. The observer polls all nodes alike.
+    if "stages" in report:
+        node_ms = 1000 * report["run"]["seconds"] * (report["run"]["replicas"] + 1)
+        refusing_ms = sum(each["total_ms"] for each in (report["outages"] or {}).values())
+        words.append(f"outages={refusing_ms / node_ms:.3%}")
+    if "disks" in report.get("run", {}):
+        words.append(f"disks={report['run']['disks']}")
     if report.get("stalled_share") is not None:
         words.append(f"stalled={report['stalled_share']:.3%}")
     if "stolen_share" in report:
