@@ -1,4 +1,4 @@
-"""The upgrade runbook from 0.5.1, whose program $OLDER_TIDECAST names. scripts/try-upgrade runs this."""
+"""The changelog's upgrade from 0.6.0, whose program $OLDER_TIDECAST names. scripts/try-upgrade runs this."""
 import os
 import shutil
 from pathlib import Path
@@ -37,6 +37,8 @@ class Rollout(Cluster):
 
     def upgrade(self, verb="stop"):
         self.take_down(verb)
+        for node in range(7):
+            Path(self.entries[node]["table"]).unlink(missing_ok=True)
         self.bring_up(TIDECAST)
         assert set(self.counts("version").values()) == {tidecast("--version").stdout.strip()}
 
@@ -105,6 +107,19 @@ def test_the_older_release_s_files_and_commands_work_on_this_one(cluster, tmp_pa
     tidecast("restore", tmp_path / "backup", "--data", tmp_path / "restored")
 
 
+def test_an_import_that_was_left_unfinished_refuses_missing_keys_until_its_key_is_removed(cluster):
+    older("import", "-", "--rows", 2, "--rate", 1, "--server", cluster.lab.address(5),
+          input="key,value\nk,old\n", check=False)
+    cluster.lab.converge()
+    assert cluster.lab.read(5, "tidecast:import")[1].startswith(b"loading")
+    cluster.upgrade()
+    client = cluster.lab.client()
+    with pytest.raises(ReplyError, match="STALE importing"):
+        client.call("READ", "missing")
+    client.call("REMOVE", "tidecast:import")
+    assert client.call("READ", "k", "missing")[1:] == [b"old", None]
+
+
 def test_an_archive_goes_on_through_the_upgrade(cluster, tmp_path):
     archive, backup, restored = tmp_path / "archive", tmp_path / "backup", tmp_path / "restored"
     with Archiver(cluster.lab, archive, program=OLDER) as archiver:
@@ -119,6 +134,7 @@ def test_an_archive_goes_on_through_the_upgrade(cluster, tmp_path):
         archiver.reach(last)
     tidecast("restore", backup, "--data", restored, "--log", archive)
     assert state_hash.decode() in tidecast("inspect", restored).stdout
+    assert "format version 5" in older("inspect", archive, check=False).stderr
 
 
 def test_an_older_local_reader_follows_its_node_or_refuses(cluster):
