@@ -87,6 +87,32 @@ def test_a_voter_that_started_without_its_disk_is_not_accounted_for(lab, tmp_pat
     assert recover(lab, 4, "--server", lab.address(3), "--lost", "0-3,5-6").returncode == 0
 
 
+@pytest.mark.parametrize("is_running", [False, True])
+def test_a_replaced_machine_is_no_account_of_its_voter(lab, tmp_path, is_running):
+    deposit(lab, [0])
+    lab.run("stop", 3)
+    old, new = Path(lab.node(3)["data"]), tmp_path / "new"
+    shutil.copytree(old, tmp_path / "old")
+    lab.run("wipe", 3)
+    lab.run("start", 3)
+    eventually(lambda: lab.info(3)["joined"])
+    eventually(lambda: lab.client().call("HANDOVER", 3))  # So voter 4 has surely heard the replacement.
+    deposit(lab, [1])
+    lab.run("stop", 4)
+    last = deposit(lab, range(100))[-1]
+    lab.run("kill", "all")
+    shutil.move(old, new)
+    shutil.move(tmp_path / "old", old)
+    account = ["--lost", "0-2,5-6"]
+    account += ["--server", lab.address(3)] if is_running else ["--survivor", f"3={old}"]
+    if is_running:
+        lab.run("start", 3)
+        eventually(lambda: lab.info(3))
+    assert_refused(recover(lab, 4, *account), "have been replaced: 3.")
+    assert_refused(recover(lab, 4, *account, "--survivor", f"3={new}"), f"node 3 holds up to write {last} ")
+    assert recover(lab, 4, *account, "--lost", 3).returncode == 0
+
+
 def test_a_voter_that_was_recovered_too_soon_passes_for_no_newer_than_it_is(lab):
     first = deposit(lab, [0])[-1]
     lab.run("stop", 4)

@@ -38,7 +38,8 @@ void add_folders(status::RollCall& roll, const CLI::Option& option, const std::f
     const std::filesystem::path folder = pair.substr(equals + 1);
     const disk::Survivor other = disk::read_survivor(folder);
     if (!named.insert(canonical(folder)).second) fail("{} is named for two voters", folder.string());
-    roll.add_folder(voter, other.cluster, other.held);
+    roll.add_folder(voter, other.cluster, other.held, other.tenures[voter]);
+    roll.expect(other.newest);
     roll.expect(other.replicas);
   }
 }
@@ -89,7 +90,8 @@ const Command kRecover(
         const auto folder = data->as<std::string>();
         const NodeId voter = node_number(*node, node->as<std::string>(), kVoters);
         const disk::Survivor own = disk::read_survivor(folder);
-        status::RollCall roll(voter, own.cluster, own.held);
+        status::RollCall roll(voter, own.cluster, own.held, own.tenures[voter]);
+        roll.expect(own.newest);
         roll.expect(own.replicas);
         add_lost(roll, *lost);
         add_folders(roll, *survivors, folder);

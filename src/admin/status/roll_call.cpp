@@ -7,9 +7,20 @@
 
 namespace tidecast::status {
 
-RollCall::RollCall(NodeId survivor, ClusterId cluster, Held held) : cluster_(cluster), held_(held) {
+RollCall::RollCall(NodeId survivor, ClusterId cluster, Held held, Tenure tenure)
+    : cluster_(cluster), held_(held) {
   for (NodeId voter = 0; voter < kVoters; ++voter) expected_.insert(voter);
-  add(survivor, held);
+  add(survivor, held, tenure);
+}
+
+void RollCall::expect(const Tenures& newest) {
+  for (NodeId voter = 0; voter < kVoters; ++voter)
+    expected_tenures_[voter] = std::max(expected_tenures_[voter], newest[voter]);
+}
+
+void RollCall::add(NodeId node, Held held, Tenure tenure) {
+  found_[node] = std::max(found_[node], held);
+  if (node < kVoters) found_tenures_[node] = std::max(found_tenures_[node], tenure);
 }
 
 void RollCall::expect_ours(NodeId node, ClusterId cluster) const {
@@ -17,17 +28,17 @@ void RollCall::expect_ours(NodeId node, ClusterId cluster) const {
     fail("node {} is of cluster {}, and this folder of {}", node, to_string(cluster), to_string(cluster_));
 }
 
-void RollCall::add_seen(NodeId node, Held held) {
+void RollCall::add_seen(NodeId node, Held held, Tenure tenure) {
   if (node < kVoters && held == Held{}) {
     blank_.insert(node);
   } else {
-    add(node, held);
+    add(node, held, tenure);
   }
 }
 
-void RollCall::add_folder(NodeId voter, ClusterId cluster, Held held) {
+void RollCall::add_folder(NodeId voter, ClusterId cluster, Held held, Tenure tenure) {
   expect_ours(voter, cluster);
-  add_seen(voter, held);
+  add_seen(voter, held, tenure);
 }
 
 void RollCall::add_running(const Survey& survey) {
@@ -38,7 +49,7 @@ void RollCall::add_running(const Survey& survey) {
     expected_.insert(node.node);
     // A stuck node answers with an old report.
     const bool is_stuck = std::ranges::count(node.troubles, "its thread is stuck") > 0;
-    if (node.state != NodeStatus::State::unheard && !is_stuck) add_seen(node.node, node.held);
+    if (node.state != NodeStatus::State::unheard && !is_stuck) add_seen(node.node, node.held, node.tenure);
   }
 }
 
@@ -63,6 +74,17 @@ void RollCall::expect_none_with_more() const {
         "node that hears it with --server, or name a voter's folder with --survivor NODE=DIR. List with "
         "--lost only those whose data is gone for good",
         list_of(missing, SIZE_MAX));
+  }
+  std::vector<NodeId> replaced;
+  for (NodeId voter = 0; voter < kVoters; ++voter) {
+    if (found_tenures_[voter] < expected_tenures_[voter]) replaced.push_back(voter);
+  }
+  if (!replaced.empty()) {
+    fail(
+        "the folders or machines that were given for these voters have been replaced: {}. Name each "
+        "replacement with --server, or its folder with --survivor NODE=DIR. List a voter with --lost only "
+        "if its replacement's data is gone for good",
+        list_of(replaced, SIZE_MAX));
   }
   // Of equals this is the first, and so a voter if one will do.
   const auto& [node, most] =

@@ -19,7 +19,8 @@ Survivor read_survivor(const std::filesystem::path& path) {
       held = {header.epoch, header.last()};
   });
   const log::Promise& promise = contents.promise;
-  return {promise.is_member ? promise.cluster : ClusterId{}, held, promise.replicas};
+  return {promise.is_member ? promise.cluster : ClusterId{}, held, promise.replicas, promise.held,
+          promise.newest};
 }
 
 }  // namespace tidecast::disk

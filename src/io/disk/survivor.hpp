@@ -12,6 +12,8 @@ struct Survivor {
   ClusterId cluster;  // Zero unless it is a member of one.
   Held held;
   std::vector<NodeId> replicas;  // All that it knows its cluster to have had.
+  Tenures tenures{};             // Its own, as each voter.
+  Tenures newest{};              // That it has heard of.
 };
 
 // Changes nothing. Throws if the folder is in use, or if a recovery could not read its log.

@@ -172,6 +172,7 @@ std::vector<resp::Fields> Vitals::nodes(NodeId own, Instant now) const {
          {"lossy_from_b", lossy_sender(entry.report, 1)},
          {"held_seq", entry.report.held.sequence.value},
          {"held_epoch", entry.report.held.epoch.value},
+         {"tenure", entry.report.tenure},
          {"lag_writes", entry.lag_writes},
          {"repair_requests_received", entry.repair_requests},
          {"frames_retransmitted", entry.frames_retransmitted}});
