@@ -6,11 +6,6 @@
 #include "resp/scope.hpp"
 #include "writes/request.hpp"
 
-namespace tidecast::writes {
-// For the fuzzer, which passes on what WriteBuilder::parse() gave.
-inline void encode_write(Bytes write, Buffer& requests) { append(requests, write); }
-}  // namespace tidecast::writes
-
 namespace tidecast::resp {
 
 // Turns words into the clauses of one write, and holds them to every rule and limit.
@@ -28,7 +23,6 @@ class WriteBuilder {
 
   // Returns the write as the sequencer takes it, valid until the next call. Throws an Error for the client.
   Bytes encode(Words words, Tally& tally, const Scope& scope);
-  Bytes parse(Words words, Tally& tally, const Scope& scope) { return encode(words, tally, scope); }
 
  private:
   std::unique_ptr<std::byte[]> room_;  // For the largest write. Only what writes reach is ever touched.
