@@ -36,7 +36,11 @@ These are median ns a write with 1, 2 and 4 threads, which took turns on one tab
 | | 331, 339, 376 | 284, 835, 913 |
 | | 317, 340, 309 | 266, 618, 577 |
 | Turnover, the same | 2,912, 2,213, 3,155 | 2,765, 2,704, 3,237 |
-@QUIET@
+| `trading`, on eight quiet cores | 432, 295, 200 | 257, 845, 1,127 |
+| `trading`, on eight quiet cores | 462, 306, 266 | 280, 923, 1,162 |
+| `trading`, on eight quiet cores | 354, 304, 205 | 380, 1,200, 1,357 |
+| `turnover`, on eight quiet cores | 3,493, 2,103, 1,333 | 2,709, 3,546, 2,733 |
+
 Recovery was not timed against the older `BulkApplier`.
 
 ## What remains

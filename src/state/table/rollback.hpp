@@ -15,7 +15,11 @@ class Rollback {
   bool is_started() const { return log_.has_value(); }
   UndoLog& log() { return *log_; }
   // Returns the log, for its caller to unwind. begun() stays until end_writes().
-  UndoLog stop() { return *std::exchange(log_, std::nullopt); }
+  UndoLog stop() {
+    UndoLog log = std::move(*log_);
+    log_.reset();
+    return log;
+  }
 
   // They bracket each run of writes, of which there may be fewer than `most` allows.
   void begin_writes(Sequence most) {
