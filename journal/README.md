@@ -128,6 +128,7 @@ Each bug has a file of its own in [bugs](bugs), named by its id: who found it, h
 | [figures-0.5.0.md](figures-0.5.0.md) | What did each run for release 0.5.0 give, beside the code before it? |
 | [figures-0.5.1.md](figures-0.5.1.md) | What did each run for release 0.5.1 give, beside each target? |
 | [figures-0.6.0.md](figures-0.6.0.md) | What do the fixes of release 0.6.0 cost in writes and reads? |
+| [figures-0.7.0.md](figures-0.7.0.md) | What has the work on the write path gained over 0.6.0? |
 | [outside-check-0.5.0.md](outside-check-0.5.0.md) | What did the torture, the simulator, an upgrade and power cuts show of release 0.5.0? |
 | [outside-check-0.5.1.md](outside-check-0.5.1.md) | What did the same checks, and a rolling upgrade, show of release 0.5.1? |
 | [separate-machines.md](separate-machines.md) | What did power cuts and the full size show on separate machines? |

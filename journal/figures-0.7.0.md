@@ -1,0 +1,28 @@
+# The figures of 0.7.0
+
+## After line sums, the one evaluator and the table's split
+
+Release 0.6.0 (12b6f23) and 4605ee1 ran in turn, three times each, on an otherwise idle 32-core EPYC of family 25. The host was noisy: it withheld up to 2% of the time, and both commits slowed from run to run.
+Every lab had `--memory 768MiB --memory-disks 6GiB`, and every run `--seed 71 --seconds 5 --workload trading`. The new mix, on which nothing was tuned, is `--mix 47,24,17,12`.
+"Most" offers 5 million writes a second from two writers, beside 100,000 reads. The paced runs have a million reads. No answer was wrong.
+
+| Run | Figure | 0.6.0 | 4605ee1 |
+|---|---|---|---|
+| 8 replicas, new mix, 500,000/s | `send_to_serve` p50, µs | 124, 606, 1,245 | 115, 125, 135 |
+| | p99 | 463, 4,194, 31,982 | 340, 311, 967 |
+| | Refused, % | 0.03, 0.22, 0.28 | 0.03, 0.10, 0.48 |
+| 8 replicas, default mix, most | Million writes/s | 1.12, 0.97, 0.87 | 1.29, 1.11, 1.07 |
+| | Refused, % | 0.07, 0.13, 0.17 | 0.30, 0.24, 0.54 |
+| | Sequencer, ns a write | 880, 1,031, 1,130 | 658, 771, 714 |
+| | Standby | 838, 849, 902 | 688, 840, 883 |
+| | Plain replica | 596, 575, 669 | 595, 711, 798 |
+| 8 replicas, new mix, most | Million writes/s | 0.97, 0.99, 0.66 | 1.15, 1.07, 0.94 |
+| | Refused, % | 0.06, 0.09, 0.16 | 0.33, 0.12, 0.60 |
+| Five nodes (`--client-cores 4 --log-cores 2 --voter-workers 4`), new mix, most | Million writes/s | 1.05, 1.12, 0.77 | 1.36, 1.02, 1.00 |
+| | Refused, % | 0.02, 0.05, 0.01 | 0.26, 0.91, 1.00 |
+| 16 replicas (`--spare-cores 8 --client-cores 3`), default mix, 1.5 million offered | Million writes/s | 0.80, 0.84, 0.62 | 0.97, 0.79 (with a needless election), 0.83 |
+| | Refused, % | 1.15, 0.22, 0.37 | 0.11, 1.12, 0.58 |
+
+- The tail at a moderate rate is gone, as [the bound on batches](bound-on-batches.md) foretold.
+- The top rate rose by only 14 to 23% on the default mix, because the limit moved from the sequencer to the standbys, which are no faster. A plain replica may be slower. The floor for applying is 150 to 220 ns.
+- Followers now run saturated at the top rate, which is probably why more reads are refused there. In 0.6.0 the slow sequencer shielded them.
