@@ -45,100 +45,45 @@ int or_minus_one(Call call) {
 // An empty view may have no address, which here would mean a missing key.
 tidecast_bytes to_c(std::string_view text) { return {text.empty() ? "" : text.data(), text.size()}; }
 
-// A tidecast_reading, and what it points to.
-struct KeptReading {
-  void keep(const Listing& page) { keep(page, page.cursor); }
-  void keep(const Reading& got, std::uint64_t cursor = 0) {
-    storage = got.storage;
-    values.resize(got.values.size());
-    std::ranges::transform(got.values, values.begin(),
+// Room for what the calls on a Reader or a Client return.
+struct Results {
+  const tidecast_reading* read(auto& source, std::uint64_t after, std::span<const tidecast_range> asked) {
+    ranges.clear();
+    for (const auto& [key, offset, size] : asked) ranges.push_back({{key.data, key.size}, offset, size});
+    return keep(source.read_ranges_after(after, ranges), 0);
+  }
+
+  const tidecast_reading* keep(const Listing& page) { return keep(page, page.cursor); }
+
+  const tidecast_reading* keep(const Reading& got, std::uint64_t cursor) {
+    const std::size_t count = got.values.size();
+    const auto kept = reading.make<tidecast_reading>(1, count * sizeof(tidecast_bytes));
+    auto* const values = reinterpret_cast<tidecast_bytes*>(client::ResultBlock::room_after(kept));
+    std::ranges::transform(got.values, values,
                            [](const auto& value) { return value ? to_c(*value) : tidecast_bytes{}; });
-    result = {static_cast<std::uint64_t>(got.refusal),
-              got.sequence,
-              cursor,
-              to_c(got.reason),
-              values.data(),
-              values.size()};
+    kept[0] = {
+        static_cast<std::uint64_t>(got.refusal), got.sequence, cursor, to_c(got.reason), values, count};
+    return kept.data();
   }
 
-  tidecast_reading result{};
-  std::vector<tidecast_bytes> values;
-  std::shared_ptr<const void> storage;
-};
-
-struct KeptOutcome {
-  void keep(const Outcome& got) {
-    reason = got.reason;
-    result = {static_cast<std::uint32_t>(got.status), got.clause, got.request, got.sequence, to_c(reason)};
-  }
-
-  tidecast_outcome result{};
-  std::string reason;
-};
-
-// Returns a view of `room`.
-std::span<const Range> from_c(std::span<const tidecast_range> ranges, std::vector<Range>& room) {
-  room.clear();
-  for (const auto& [key, offset, size] : ranges) room.push_back({{key.data, key.size}, offset, size});
-  return room;
-}
-
-// A client's results. Each is shared by its thread, which uses it again for its next call, and by the
-// program, which may look at it after that thread has ended. C has no destructors, so the program's shares
-// are held here.
-class Results {
- public:
-  explicit Results(bool is_session) : callers_(is_session) {}
-
-  std::vector<Range>& room_for_ranges() { return callers_.mine().ranges; }
-
-  const tidecast_reading* keep(const std::derived_from<Reading> auto& got) {
-    return lend(callers_.mine().reading, got);
-  }
   const tidecast_outcome* keep(const std::optional<Outcome>& got) {
     static constexpr tidecast_outcome kNone{TIDECAST_NO_OUTCOME};
-    return got ? lend(callers_.mine().outcome, *got) : &kNone;
+    if (!got) return &kNone;
+    const auto kept = outcome.make<tidecast_outcome>(1, got->reason.size() + 1);
+    char* const reason = client::ResultBlock::room_after(kept);
+    std::copy_n(got->reason.c_str(), got->reason.size() + 1, reason);
+    kept[0] = {static_cast<std::uint32_t>(got->status),
+               got->clause,
+               got->request,
+               got->sequence,
+               {reason, got->reason.size()}};
+    return kept.data();
   }
 
-  void release(const void* result) {
-    loans_->owner.claim();
-    const std::lock_guard lock(loans_->mutex);
-    if (const auto loan = loans_->by_result.extract(result)) loan.mapped()->is_out = false;
-  }
+  auto results() { return std::array{&reading, &outcome}; }
 
- private:
-  struct Loan {
-    std::atomic<bool> is_out = false;  // Whether it is in `by_result`, which spares most calls the lock.
-  };
-  template <class Kept>
-  struct LoanOf : Loan, Kept {};
-
-  struct Loans {
-    client::Owner owner;
-    std::mutex mutex;
-    std::unordered_map<const void*, std::shared_ptr<Loan>> by_result;
-  };
-  struct Caller {
-    std::vector<Range> ranges;
-    std::shared_ptr<LoanOf<KeptReading>> reading;
-    std::shared_ptr<LoanOf<KeptOutcome>> outcome;
-  };
-
-  template <class Kept>
-  auto lend(std::shared_ptr<LoanOf<Kept>>& loan, const auto& got) -> const decltype(Kept::result)* {
-    if (!loan) loan = std::make_shared<LoanOf<Kept>>();
-    loan->keep(got);
-    if (!loan->is_out) {
-      loans_->owner.claim();
-      const std::lock_guard lock(loans_->mutex);
-      loans_->by_result.emplace(&loan->result, loan);
-      loan->is_out = true;
-    }
-    return &loan->result;
-  }
-
-  client::PerThread<Caller> callers_;
-  std::unique_ptr<Loans, client::DeleteIfOwned> loans_{new Loans};
+  std::vector<Range> ranges{};
+  client::ResultBlock reading{}, outcome{};
 };
 
 std::uint32_t to_offset(std::int64_t number) {
@@ -151,24 +96,19 @@ std::uint32_t to_offset(std::int64_t number) {
 
 // NOLINTBEGIN(readability-identifier-naming): these are C's names.
 struct tidecast_reader {
-  const tidecast_reading* keep(auto call) {
-    return or_null([&] { return reading.keep(call()), &reading.result; });
-  }
-
   Reader source;
-  std::vector<Range> ranges{};
-  KeptReading reading{};
+  Results results{};
 };
 
 struct tidecast_write : Write {};
 
 struct tidecast_client {
   auto keep(auto call) {
-    return or_null([&] { return results.keep(call()); });
+    return or_null([&] { return results.mine().keep(call()); });
   }
 
   Client source;
-  Results results;
+  client::PerThread<Results> results;
 };
 // NOLINTEND(readability-identifier-naming)
 
@@ -211,13 +151,12 @@ void tidecast_reader_set_patience(tidecast_reader* reader, int64_t microseconds)
 
 const tidecast_reading* tidecast_reader_read(tidecast_reader* reader, uint64_t after,
                                              const tidecast_range* ranges, size_t count) {
-  return reader->keep(
-      [&] { return reader->source.read_ranges_after(after, from_c({ranges, count}, reader->ranges)); });
+  return or_null([&] { return reader->results.read(reader->source, after, {ranges, count}); });
 }
 
 const tidecast_reading* tidecast_reader_list(tidecast_reader* reader, const char* prefix, size_t size,
                                              uint64_t cursor) {
-  return reader->keep([&] { return reader->source.list({prefix, size}, cursor); });
+  return or_null([&] { return reader->results.keep(reader->source.list({prefix, size}, cursor)); });
 }
 
 tidecast_write* tidecast_write_new() {
@@ -273,12 +212,13 @@ tidecast_client* tidecast_client_open2(const char* servers, const char* name, co
     if (timeout_ms > 0) options.timeout = std::chrono::milliseconds(timeout_ms);
     if (silence_ms > 0) options.silence = std::chrono::milliseconds(silence_ms);
     if (read_timeout_ms > 0) options.read_timeout = std::chrono::milliseconds(read_timeout_ms);
-    return new tidecast_client{Client(options), Results(false)};
+    return new tidecast_client{Client(options), client::PerThread<Results>(false)};
   });
 }
 
 tidecast_client* tidecast_client_session(tidecast_client* client) {
-  return or_null([&] { return new tidecast_client{client->source.session(), Results(true)}; });
+  return or_null(
+      [&] { return new tidecast_client{client->source.session(), client::PerThread<Results>(true)}; });
 }
 
 void tidecast_client_close(tidecast_client* client) { delete client; }
@@ -319,19 +259,12 @@ int tidecast_client_forget(tidecast_client* client) {
 
 const tidecast_reading* tidecast_client_read(tidecast_client* client, uint64_t after,
                                              const tidecast_range* ranges, size_t count) {
-  return client->keep([&] {
-    return client->source.read_ranges_after(after,
-                                            from_c({ranges, count}, client->results.room_for_ranges()));
-  });
+  return or_null([&] { return client->results.mine().read(client->source, after, {ranges, count}); });
 }
 
 const tidecast_reading* tidecast_client_list(tidecast_client* client, const char* prefix, size_t size,
                                              uint64_t cursor) {
   return client->keep([&] { return client->source.list({prefix, size}, cursor); });
-}
-
-int tidecast_client_free_result(tidecast_client* client, const void* result) {
-  return or_minus_one([&] { client->results.release(result); });
 }
 
 uint64_t tidecast_client_sequence(const tidecast_client* client) { return client->source.sequence(); }

@@ -82,8 +82,7 @@ class Client : public ReadForms<Client> {
   void forget();
 
   // State no older than sequence(). If no node answers, it is refused as stale, for the reason "unreachable".
-  // The views are valid while the Reading or a copy lives, and in any case until this thread reads again or
-  // ends.
+  // The views are valid until this thread's next read, or if it has ended, for as long as this object.
   [[nodiscard]] Reading read_after(std::uint64_t sequence, Keys keys);
   // The same for chosen bytes of each value.
   [[nodiscard]] Reading read_ranges_after(std::uint64_t sequence, Ranges ranges);

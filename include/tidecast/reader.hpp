@@ -29,7 +29,6 @@ enum class Refusal : std::uint8_t {
 inline constexpr std::string_view kImporting = "importing";
 
 // Views into the Reader that made it, valid until that Reader's next read returns. So they may be its keys.
-// One from a Client also keeps its views valid for as long as it, or a copy of it, lives.
 struct Reading {
   Refusal refusal = Refusal::none;
   std::string_view reason;   // One word that says why it was refused.
@@ -37,7 +36,6 @@ struct Reading {
   std::uint64_t sequence = 0;
   // One for each key or range: the state at `sequence`.
   std::span<const std::optional<std::string_view>> values;
-  std::shared_ptr<const void> storage{};  // What a Client's views point into. A Reader leaves it empty.
 
   explicit operator bool() const { return refusal == Refusal::none; }
 };

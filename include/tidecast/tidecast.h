@@ -4,7 +4,7 @@
  * may share a client, and one thread at a time may use any other object. A call that fails returns NULL or
  * -1, and tidecast_error() says why. What a call returns belongs to its object, and is valid until the next
  * call on that object returns. For a client, only the same thread's calls count, so an ended thread's last
- * reading and outcome are kept until tidecast_client_free_result(), or until the client is closed. */
+ * result is kept until the client is closed. */
 #ifndef TIDECAST_H
 #define TIDECAST_H
 
@@ -140,9 +140,6 @@ const tidecast_reading* tidecast_client_read(tidecast_client* client, uint64_t a
                                              const tidecast_range* ranges, size_t count);
 const tidecast_reading* tidecast_client_list(tidecast_client* client, const char* prefix, size_t size,
                                              uint64_t cursor);
-/* Ends the life of a reading or an outcome that this client returned, and that is still valid. Any thread may
- * call it, and NULL is ignored. A program whose threads come and go calls it for each result. */
-int tidecast_client_free_result(tidecast_client* client, const void* result);
 uint64_t tidecast_client_sequence(const tidecast_client* client);
 
 /* NOLINTEND(modernize-use-using, readability-identifier-naming) */

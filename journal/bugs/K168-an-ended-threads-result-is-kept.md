@@ -1,4 +1,4 @@
-# K168: A program with a thread for each request grows without bound
+# K168: A program with a thread for each request grows without bound (open)
 
 ## Found by
 
@@ -14,30 +14,32 @@ A result is valid until its thread's next call, which for an ended thread never 
 
 ## Fix
 
-The library cannot see a program look at a result, so the program now owns a share of it. The thread has the other share, until it reads again or ends.
+A result now lies in blocks of its own size, and only those are kept. That is 148 bytes in the same program, of which 56 are the C++ library's. A C++ thread that only wrote leaves nothing, and nor does a session, so Java is not affected.
 
-- In C++, a client's `Reading` holds its bytes through a `shared_ptr`. A view that was taken from a temporary `Reading` still lasts until its thread's next read. Only one that outlives both its `Reading` and its thread breaks, and the changelog says so.
-- C has no destructors, so a program gives its share up with `tidecast_client_free_result`, from any thread. One that never calls it behaves as before: it is never misled, and keeps each ended thread's last results until it closes the client.
-
-`ResultBlock`, and the list of blocks that `PerThread` kept, are gone.
+**What remains, and why no fix exists.** Take two programs whose threads each read another value and end. One later looks at a result of its choice, which 0.5.1's headers allow, and the other looks at none. Looking is no call, so the library sees the same of both.
+It must hold every value for the first, and so holds them for the second. Only a shorter lifetime would bound that, and K54 was that lifetime: another account's limit in place of the one that was read. That is worse than growth, so K54's fix stays.
 
 ## Test
 
-`Client.AnEndedThreadsValuesGoWithTheirLastReading` and `Client.AReadingOutlivesLaterReadsAndItsClient` fail without the fix. `test_an_ended_thread_leaves_little_memory_behind` allows a C thread 10 bytes, and its program now frees its results.
-K54's two tests still pass.
+`test_an_ended_thread_leaves_little_memory_behind`. Its case of 250 bytes fails without the fix, and that of 10 is expected to fail.
 
 ## Cost
 
-A network read makes up to three allocations. A `Reading` grew from 56 to 72 bytes, and a local read leaves the new field empty.
-That costs a local read about 2 ns. In three alternate runs on a busy machine, a cached read of one key went from 81, 82 and 82 ns to 101, 83 and 85, and one of three ranges from 105, 106 and 136 ns to 107, 109 and 108.
+A result that is larger than the thread's last, or under half its size, takes a new allocation. That holds for the local reader in C too.
 
 ## Tries and wrong guesses
 
-Release 0.6.0 kept only the result's own blocks, which cut 729 bytes a thread to 148. It argued that no more could be done, which holds only while the interface stays as it is.
+A `Reading` that owns its bytes would free them under a view that was taken from it, and C has no destructor. Sharing equal results bounds nothing, since each in C has its own number. Moving old ones to a file would fill a disk in place of memory.
 
-| Design | Why not |
+### Results with an owner, built and taken back
+
+[The patch](../../experiments/owned-results.patch) let a C++ `Reading` share its bytes with its thread, and gave C a call that frees a result. An ended thread then left under 10 bytes. A `Reading` grew from 56 to 72 bytes, which cost a local read about 2 ns.
+
+An outside check showed that it brought [K54](K54-result-freed-with-its-thread.md) back. A program that followed 0.6.0's header kept only the views, which still compiled, and got another account's limit for 12 of 32 values. A silent wrong answer is worse than growth, so the patch was taken back.
+A next try must make such a program fail to compile, or keep the views that it has handed out.
+
+| Design | Why it was not built |
 |---|---|
-| Free a C result when its thread ends | It needs no new call, but a program that hands results to another thread would silently read another account's limit again, as in K54. |
+| Free a C result when its thread ends | It has K54's wrong answers too. |
 | Make every C caller free every result | Every existing program would leak on each call, and Java would pay a second native call for each. |
-| Return a subclass of `Reading` that owns the bytes | Local reads would be untouched, but `Reading reading = client.read(...)` would compile and drop the ownership. |
-| Share equal results, or move old ones to a file | The first bounds nothing, since each has its own number. The second fills a disk in place of memory. |
+| Return a subclass of `Reading` that owns the bytes | `Reading reading = client.read(...)` would compile and drop the ownership. |

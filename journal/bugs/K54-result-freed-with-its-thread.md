@@ -23,7 +23,7 @@ An ended thread's pending writes and commands are freed, and its last result sta
 
 ## Cost
 
-Each ended thread that had a result kept it until the client was closed. [K168](K168-an-ended-threads-result-is-kept.md) has since given results an owner.
+Each ended thread that had a result keeps it until the client is closed, which is [K168](K168-an-ended-threads-result-is-kept.md).
 
 ## Tries and wrong guesses
 

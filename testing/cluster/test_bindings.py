@@ -4,7 +4,9 @@ import shutil
 import sys
 from pathlib import Path
 
-from harness import TIDECAST, run
+import pytest
+
+from harness import TIDECAST, open_bug, run
 
 ROOT = Path(__file__).parents[2]
 JNA = "/usr/share/java/jna.jar"
@@ -61,9 +63,10 @@ def test_c_results_outlive_their_threads(lab, tmp_path):
     assert result.stdout == keys.upper() + "\n"
 
 
-def test_an_ended_thread_leaves_little_memory_behind(lab, tmp_path):
+@pytest.mark.parametrize("most", [250, pytest.param(10, marks=open_bug("K168"))])
+def test_an_ended_thread_leaves_little_memory_behind(lab, tmp_path, most):
     lab.converge(lab.client().call("PUTINT", "k", 7))
-    assert int(run(*build_c(tmp_path, "thread_memory"), lab.address(5), env=WITH_LIBRARY).stdout) <= 10
+    assert int(run(*build_c(tmp_path, "thread_memory"), lab.address(5), env=WITH_LIBRARY).stdout) <= most
 
 
 def test_c_calls_may_come_during_exit(lab, tmp_path):

@@ -1,5 +1,7 @@
 #include "tidecast/client.hpp"
 
+#include <array>
+
 #include "client/numbers_read.hpp"
 #include "client/per_thread.hpp"
 #include "client/pipeline.hpp"
@@ -33,10 +35,11 @@ struct Shared {
 };
 
 struct Caller {
+  auto results() { return std::array{&scratch.values, &scratch.reason}; }
+
   std::shared_ptr<client::Lane> lane = std::make_shared<client::Lane>();
   std::vector<std::uint64_t> least;  // Of its read in progress.
   client::Replicas::Scratch scratch;
-  std::shared_ptr<const void> last_read;  // For views that outlive their Reading.
 };
 
 }  // namespace
@@ -57,8 +60,7 @@ struct Client::State {
     least.assign({after, shared->sequence});
     std::ranges::copy(shared->numbers_read.all(), std::back_inserter(least));
     lock.unlock();
-    auto reading = read(shared->replicas, caller.scratch, least);
-    caller.last_read = reading.storage;
+    const auto reading = read(shared->replicas, caller.scratch, least);
 
     lock.lock();
     const auto carried = std::span(least).subspan(1);

@@ -7,10 +7,13 @@
 #include <atomic>
 #include <cerrno>
 #include <csignal>
+#include <deque>
 #include <memory>
 #include <mutex>
 #include <stdexcept>
 #include <unordered_map>
+
+#include "client/result_block.hpp"
 
 namespace tidecast::client {
 
@@ -44,7 +47,8 @@ struct DeleteIfOwned {
 
 // A T for each thread that asks. A session has one T for all threads.
 //
-// Some time after its thread has ended, a T is destroyed.
+// Some time after its thread has ended, a T is destroyed. But another thread may be looking at its results(),
+// so those blocks stay for as long as this object.
 template <class T>
 class PerThread {
  public:
@@ -70,6 +74,7 @@ class PerThread {
     Owner owner;
     std::mutex mutex;
     Entries entries;
+    std::deque<ResultBlock::Bytes> kept;
     std::size_t sweep_above = 1;
   };
 
@@ -88,7 +93,14 @@ class PerThread {
     thread_local const Farewell farewell;
     const std::lock_guard lock(all_->mutex);
     if (all_->entries.size() > all_->sweep_above) {
-      std::erase_if(all_->entries, [](const auto& each) { return has_ended(each.second.thread); });
+      for (auto next = all_->entries.begin(); next != all_->entries.end();) {
+        const auto each = next++;
+        if (!has_ended(each->second.thread)) continue;
+        for (ResultBlock* result : each->second.value.results()) {
+          if (auto bytes = result->release()) all_->kept.push_back(std::move(bytes));
+        }
+        all_->entries.erase(each);
+      }
       all_->sweep_above = 2 * all_->entries.size() + 1;
     }
     return all_->entries[thread].value;

@@ -43,15 +43,12 @@ class Forbidden : public Rejected {
   using Rejected::Rejected;
 };
 
-// Copies the reason, with a closing zero that C may expect.
-Reading refused(Refusal refusal, std::string_view reason, std::uint64_t age_us = 0) {
-  const auto copy = std::make_shared<const std::string>(reason);
-  return {.refusal = refusal, .reason = *copy, .age_us = age_us, .storage = copy};
-}
-
-Reading to_refusal(const Reply& reply) {
+Reading to_refusal(const Reply& reply, std::string& reason) {
   if (reply.is_error("BEHIND")) return {.refusal = Refusal::behind, .reason = "behind"};
-  if (reply.is_error("STALE")) return refused(Refusal::stale, reply.word(1), parse_number(reply.word(2)));
+  if (reply.is_error("STALE")) {
+    reason = reply.word(1);
+    return {.refusal = Refusal::stale, .reason = reason, .age_us = parse_number(reply.word(2))};
+  }
   if (reply.is_farewell()) throw ConnectionLost(std::string(reply.text));
   if (!reply.is_error("ERR")) throw Forbidden(std::string(reply.text));
   if (reply.word(1) == "DISCARDED") {
@@ -59,7 +56,8 @@ Reading to_refusal(const Reply& reply) {
   }
   if (reply.word(1) == "busy:") return {.refusal = Refusal::stale, .reason = "busy"};
   if (reply.word(1) == "BADCURSOR") return {.refusal = Refusal::invalid, .reason = "bad_cursor"};
-  return refused(Refusal::invalid, reply.text);
+  reason = reply.text;
+  return {.refusal = Refusal::invalid, .reason = reason};
 }
 
 // After its number, a read has a value or nil for each key. A listing has a cursor, and then keys.
@@ -71,30 +69,24 @@ void require_shape(const Reply& reply, std::optional<std::size_t> keys) {
   }
 }
 
-struct Values {
-  std::vector<std::optional<std::string_view>> views;
-  std::string bytes;
-};
-
 // Copies the reply, since another thread may use its connection next.
-Reading to_reading(const Reply& reply, const Replicas::Scratch& scratch) {
-  if (reply.is_error()) return to_refusal(reply);
+Reading to_reading(const Reply& reply, Replicas::Scratch& scratch, std::string& reason) {
+  if (reply.is_error()) return to_refusal(reply, reason);
   const std::uint64_t sequence = reply.number_at(0);
   if (sequence < scratch.numbers.front()) malformed();
   require_shape(reply, scratch.keys);
   const auto items = std::span(reply.items).subspan(1);
   std::size_t size = 0;
   for (const auto& item : items) size += item.value_or("").size();
-  const auto values = std::make_shared<Values>();
-  auto& [views, bytes] = *values;
-  views.assign(items.begin(), items.end());
-  bytes.reserve(size);
-  for (auto& view : views) {
-    if (!view) continue;
-    bytes += *view;
-    view = std::string_view(bytes).substr(bytes.size() - view->size());
+  const auto values = scratch.values.make<std::optional<std::string_view>>(items.size(), size);
+  char* copy = ResultBlock::room_after(values);
+  for (std::size_t at = 0; at < items.size(); ++at) {
+    if (const auto& item = items[at]) {
+      values[at].emplace(copy, item->size());
+      copy = std::ranges::copy(*item, copy).out;
+    }
   }
-  return {.sequence = sequence, .values = views, .storage = values};
+  return {.sequence = sequence, .values = values};
 }
 
 }  // namespace
@@ -229,19 +221,26 @@ Reading Replicas::exchange(Connection& connection, Duration timeout, Scratch& sc
   cluster_.find_voters(connection, options_.read_timeout);
   connection.set_timeout(timeout + options_.patience.value_or(0us));
   connection.queue_encoded(scratch.command);
-  Reading reading = to_reading(connection.receive(), scratch);
+  std::string reason;  // An earlier try's stands until this one is whole.
+  Reading reading = to_reading(connection.receive(), scratch, reason);
   const bool is_result = reading || reading.refusal == Refusal::discarded;
   scratch.refused = scratch.numbers.front();
   for (const std::uint64_t number : std::span(scratch.numbers).subspan(1)) {
     const Reply& check = connection.receive();
     if (!check.is_error() && check.type != Reply::Type::array) malformed();
     if (!reading || !check.is_error()) continue;
-    reading = to_refusal(check);
+    reading = to_refusal(check, reason);
     scratch.refused = number;
   }
   if (is_result && !cluster_.is_bound_to(connection)) {
     connection.info();  // A node that was still joining may have had no id, or another.
     cluster_.bind(connection);
+  }
+  if (!reading) {
+    const std::span<char> copy =
+        scratch.reason.make<char>(reading.reason.size() + 1);  // C may expect a zero.
+    std::ranges::copy(reading.reason, copy.begin());
+    reading.reason = {copy.data(), reading.reason.size()};
   }
   return reading;
 }

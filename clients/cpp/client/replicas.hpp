@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "client/cluster.hpp"
+#include "client/result_block.hpp"
 #include "tidecast/client.hpp"
 
 namespace tidecast::client {
@@ -13,13 +14,14 @@ class Replicas {
   struct Node;
 
  public:
-  // One thread's memory for reads.
+  // One thread's memory for reads. Its last Reading points into it.
   struct Scratch {
     std::string command;                 // The read, and then its checks.
     std::vector<std::uint64_t> numbers;  // Falling. The read asks for the first, and a check for each other.
     std::uint64_t refused = 0;           // Which of them, if the read is refused.
     std::optional<std::size_t> keys;     // Nothing in a listing.
     std::vector<const Node*> tried;
+    ResultBlock values, reason;
   };
 
   // The numbers that a read must reflect. The highest does not vouch for the others, which may have been

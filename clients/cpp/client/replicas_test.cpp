@@ -1,6 +1,5 @@
 // A client's reads.
 #include <gmock/gmock.h>
-#include <malloc.h>
 
 #include "client/numbers_read.hpp"
 #include "client/test_node.hpp"
@@ -136,34 +135,6 @@ TEST(Client, AReadingOutlivesItsThread) {
     std::jthread([&] { readings[at] = client.read({std::to_string(at)}); }).join();
   for (std::size_t at = 0; at < readings.size(); ++at)
     EXPECT_THAT(readings[at].values, ElementsAre(fmt::format("{:>40}", at)));
-}
-
-TEST(Client, AnEndedThreadsValuesGoWithTheirLastReading) {
-  const std::string value(100'000, 'v');
-  ScriptedNode node({});
-  node.override_with([&](const Reply& command) -> std::optional<std::string> {
-    if (command.items[0] != "READAFTER") return std::nullopt;
-    return fmt::format("*2\r\n:4\r\n${}\r\n{}", value.size(), value);
-  });
-  Client client(options({node.server()}));
-  const auto allocated_after = [&](int threads) {
-    while (threads-- > 0) std::jthread([&] { EXPECT_TRUE(client.read({"k"}).values[0] == value); }).join();
-    return mallinfo2().uordblks;
-  };
-  const std::size_t before = allocated_after(10);
-  EXPECT_LT(allocated_after(200), before + 50 * value.size());
-}
-
-TEST(Client, AReadingOutlivesLaterReadsAndItsClient) {
-  ScriptedNode node({"*2\r\n:4\r\n$3\r\none", "-ERR first", "*2\r\n:4\r\n$3\r\ntwo", "-ERR other"});
-  std::array<Reading, 4> readings;
-  {
-    Client client(options({node.server()}));
-    for (Reading& reading : readings) reading = client.read({"k"});
-  }
-  EXPECT_THAT(readings[0].values, ElementsAre("one"));
-  EXPECT_EQ(readings[1].reason, "ERR first");
-  EXPECT_THAT(readings[2].values, ElementsAre("two"));
 }
 
 TEST(Client, ServesNoReplyThatIsShortOrOlderThanItAskedFor) {

@@ -7,6 +7,7 @@
 
 #include <fstream>
 
+#include "base/test_open_bug.hpp"
 #include "resp/passwords.hpp"
 #include "resp/test_server.hpp"
 
@@ -105,6 +106,11 @@ TEST_F(BusyUser, RetriesOfAnOldPasswordHoldUpNoLogin) {
 
 TEST_F(BusyUser, AGuesserOnItsHostHoldsUpNoLoginWithAGeneratedPassword) {
   EXPECT_TRUE(overtakes(generated, [](int guess) { return std::to_string(guess); }));
+}
+
+TEST_F(BusyUser, AGuesserOnItsHostHoldsUpNoLoginWithATypedPassword) {
+  expect_open_bug("K135",
+                  [&] { EXPECT_TRUE(overtakes("right", [](int guess) { return std::to_string(guess); })); });
 }
 
 TEST_F(BusyUser, WrongPasswordsOfTheGeneratedFormAreRefusedAndHoldUpNoLogin) {

@@ -39,14 +39,14 @@ constexpr std::size_t kMostKeyBytes = 128 * 1024;
 // For the entries of a run. Its slots are fetched twice as early.
 constexpr std::uint64_t kRanksAhead = 128;
 
-Reading bad_cursor() { return {.refusal = Refusal::invalid, .reason = "bad_cursor"}; }
+constexpr Reading kBadCursor{.refusal = Refusal::invalid, .reason = "bad_cursor"};
 
 }  // namespace
 
 Listing Lister::list(const View& view, Instant now, std::string_view prefix, std::uint64_t cursor) {
   early_.reset();
   if (prefix.size() > kMaxKeyBytes) return {{.refusal = Refusal::invalid, .reason = "key_too_long"}};
-  if (cursor > kMaxSequence) return {bad_cursor()};
+  if (cursor > kMaxSequence) return {kBadCursor};
   const Header& header = view.header();
   const std::uint64_t generation = header.generation.load(std::memory_order_acquire);
   if (now.time_since_epoch().count() >= header.deadline_ns.load(std::memory_order_acquire))
@@ -89,7 +89,7 @@ Listing Lister::list(const View& view, Instant now, std::string_view prefix, std
       !header.has_sound_hashing())
     return {Viewer::stale(view, now, name(Condition::damaged))};
   // The earlier pages may lack a key whose removal was discarded, or have been in another order.
-  if (!is_ours) return {bad_cursor()};
+  if (!is_ours) return {kBadCursor};
 
   keys_.clear();
   for (const Found& key : found_) {

@@ -20,7 +20,7 @@ constexpr Duration kYieldAfter = 50us;
 // A refused reader looks this often for a new file. Shorter silences, the usual kind, cost no system call.
 constexpr Duration kFollowEvery = 2ms;
 
-Reading other_clock() { return {.refusal = Refusal::stale, .reason = "other_clock"}; }
+constexpr Reading kOtherClock{.refusal = Refusal::stale, .reason = "other_clock"};
 
 // What the reads of one call share while they are refused.
 struct Waiting {
@@ -92,7 +92,7 @@ struct Reader::State {
   template <class Result, class Retry>
   void persist(Result& reading, Waiting& waiting, Retry retry) {
     for (bool has_retried = false;; has_retried = true) {
-      if (!table->shares_our_clock()) static_cast<Reading&>(reading) = other_clock();
+      if (!table->shares_our_clock()) static_cast<Reading&>(reading) = kOtherClock;
       if (reading.refusal != Refusal::stale && reading.refusal != Refusal::behind) return;
       if (reading.reason == kImporting) return;
       const Instant now = Clock::now();
@@ -161,7 +161,7 @@ std::span<const Reading> Reader::read_batch(std::span<const Query> queries) {
   const std::span<Reading> readings = viewer.read(waiting.start, queries);
   // Before any wait, since a move to another table would leave these looking served.
   if (!state_->table->shares_our_clock()) [[unlikely]]
-    std::ranges::fill(readings, other_clock());
+    std::ranges::fill(readings, kOtherClock);
   for (std::size_t at = 0; at < readings.size(); ++at) {
     if (!readings[at]) [[unlikely]]
       state_->persist(readings[at], waiting, [&](Instant now) { return viewer.retry(now, at); });

@@ -10,8 +10,6 @@ static tidecast_client* client;
 
 static void* read_key(void* key) {
   const tidecast_range range = {{key, strlen(key)}, 0, TIDECAST_WHOLE};
-  /* Freeing one result must not shorten the life of the next. */
-  if (*(char*)key % 2) tidecast_client_free_result(client, tidecast_client_read(client, 0, &range, 1));
   const tidecast_reading* reading = NULL;
   do reading = tidecast_client_read(client, 0, &range, 1);
   while (reading->refusal == TIDECAST_STALE);

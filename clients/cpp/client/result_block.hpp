@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <span>
+#include <type_traits>
+#include <utility>
+
+namespace tidecast::client {
+
+// The memory that a result points into. It can be kept apart from its owner, and wastes little, since an
+// ended thread's last result stays for as long as its client.
+class ResultBlock {
+ public:
+  // NOLINTNEXTLINE(modernize-avoid-c-arrays)
+  using Bytes = std::unique_ptr<std::byte[]>;
+
+  // Drops the last result. Makes `count` items, and room for that many bytes after them.
+  template <class Item>
+  std::span<Item> make(std::size_t count, std::size_t bytes = 0) {
+    static_assert(std::is_trivially_destructible_v<Item>);
+    const std::size_t size = count * sizeof(Item) + bytes;
+    if (size > size_ || size < size_ / 2) {
+      bytes_ = size == 0 ? nullptr : Bytes(new std::byte[size]);
+      size_ = size;
+    }
+    const std::span items(reinterpret_cast<Item*>(bytes_.get()), count);
+    std::uninitialized_value_construct(items.begin(), items.end());
+    return items;
+  }
+  // Where that room is.
+  template <class Item>
+  static char* room_after(std::span<Item> items) {
+    return reinterpret_cast<char*>(items.data() + items.size());
+  }
+
+  Bytes release() {
+    size_ = 0;
+    return std::move(bytes_);
+  }
+
+ private:
+  Bytes bytes_;
+  std::size_t size_ = 0;
+};
+
+}  // namespace tidecast::client
