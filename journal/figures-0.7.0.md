@@ -26,3 +26,14 @@ Every lab had `--memory 768MiB --memory-disks 6GiB`, and every run `--seed 71 --
 - The tail at a moderate rate is gone, as [the bound on batches](bound-on-batches.md) foretold.
 - The top rate rose by only 14 to 23% on the default mix, because the limit moved from the sequencer to the standbys, which are no faster. A plain replica may be slower. The floor for applying is 150 to 220 ns.
 - Followers now run saturated at the top rate, which is probably why more reads are refused there. In 0.6.0 the slow sequencer shielded them.
+
+## The whole load on the slower host
+
+Release 0.6.0 and 8fbb2f8 ran in turn on an EPYC of family 25, with 64 replicas and real disks. For 15 s they were offered 1.5 million `fields` writes and 20 million reads by range a second. Neither held that, so writes queued for seconds. [The faster host](whole-load.md) holds it.
+
+| Figure | 0.6.0 | 8fbb2f8 |
+|---|---|---|
+| Refused, % | 0.40, 0.20, 0.08 | 0.17, 0.004, 0.005 |
+| Million writes/s | 0.65, 0.69, 0.71 | 0.88, 0.91, 0.98 |
+| Million reads/s | 8.4, 9.3, 10.4 | 8.4, 12.4, 11.0 |
+| `apply_to_serve` p50, µs | 260, 256, 238 | 207, 190, 195 |

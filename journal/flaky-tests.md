@@ -95,3 +95,8 @@ the time limits and every assertion are unchanged. The search also found [K159](
 
 `test_the_watchdog_restarts_a_voter_only_while_the_others_serve` failed once in its first wait, and left no logs. [K158](bugs/K158-stuck-thread-holds-the-bulletin.md), a fault of the product, gives exactly that symptom,
 though that does not prove that it was the cause. The test is unchanged.
+
+## Two kills before a restarted voter had its seat
+
+`test_a_file_that_lies_on_a_small_disk_for_a_while_leaves_room_for_a_checkpoint` once ended with no primary. It restarts a voter, writes 60 MB and kills two others. With its election timer of 2 s, that voter is seated 1.8 s after its start, in 0.6.0 too.
+In five runs that passed, the kills came about 2 s after that. In the one that failed, the primary's last proof was from 4 ms before the seating, so three voters were out together, which needs all five again (K26). The test now waits for the seating and one more write before the kills.

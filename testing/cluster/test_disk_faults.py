@@ -390,11 +390,15 @@ def test_equal_disks_that_cannot_hold_the_retained_log_go_on_taking_writes(start
     lab.converge(write_some(lab, 1000, 100_000))
 
 
-def expect_to_outlast_the_ballast(lab, disk):
+def expect_to_outlast_the_ballast(lab, disk, was_restarted=False):
     """Node 4 runs out of room for a checkpoint, gets it back, and is then needed for a write."""
     for _ in range(6):
         write_some(lab, 100, 100_000)
     eventually(lambda: re.search("checkpoint.tmp: No space left", lab.log(4)))
+    if was_restarted:
+        # Until a write has followed its seating, it counts as stopped, and two kills would make three.
+        eventually(lambda: "seating a new incarnation of node 4" in lab.log(lab.primary()))
+        write_some(lab, 1, 100_000)
     (disk.folder / "ballast").unlink()
     lab.run("kill", names([node for node in range(4) if node != lab.primary()][:2]))
     lab.converge(eventually(lambda: write_some(lab, 100, 100_000)))
@@ -411,7 +415,7 @@ def test_a_file_that_lies_on_a_small_disk_for_a_while_leaves_room_for_a_checkpoi
         # Smaller than the table.
         assert occupy(disk.folder / "ballast", shutil.disk_usage(disk.folder).total - 64 * MIB)
         lab.run("start", 4)
-        expect_to_outlast_the_ballast(lab, disk)
+        expect_to_outlast_the_ballast(lab, disk, was_restarted=True)
 
 
 @NEEDS_ROOT
