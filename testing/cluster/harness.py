@@ -4,6 +4,7 @@ import os
 import socket
 import subprocess
 import time
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
@@ -17,9 +18,20 @@ NEEDS_ROOT = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 RELAXED = {"timers.scale": 20, "timers.staleness": "100ms", "timers.transfer_idle": "3s"}
 
 
-def open_bug(bug, always=True):
-    """Marks a test of right behaviour that a bug in docs/known-issues.md breaks, always or at times."""
-    return pytest.mark.xfail(reason=f"{bug} is open", strict=always)
+@contextmanager
+def open_bug(bug, shows=True):
+    """Marks the `assert` of right behaviour that a bug in docs/known-issues.md breaks, if it `shows` here.
+
+    Only an `assert` that stands in the block itself is excused, and the test fails if all of those hold.
+    """
+    try:
+        yield
+    except AssertionError as failure:
+        block = failure.__traceback__.tb_next
+        if not shows or block.tb_next:
+            raise
+        pytest.xfail(f"{bug} is open")
+    assert not shows, f"{bug} no longer shows: remove its mark, and its entry in docs/known-issues.md"
 
 
 def run(*words, check=True, timeout=600, **options):
@@ -40,6 +52,10 @@ def sock_diag():
     return socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, netlink_sock_diag)
 
 
+class TimedOut(AssertionError):
+    pass
+
+
 def eventually(condition, timeout=60):
     """Polls `condition` until it is true, and returns its value. A refusal counts as not yet."""
     deadline = time.monotonic() + timeout
@@ -50,8 +66,16 @@ def eventually(condition, timeout=60):
                 return outcome
         except (ReplyError, ConnectionError) as error:
             outcome = error
-        assert time.monotonic() < deadline, f"still {outcome!r} after {timeout} s"
+        if time.monotonic() >= deadline:
+            raise TimedOut(f"still {outcome!r} after {timeout} s")
         time.sleep(0.02)
+
+
+def comes_true(condition, timeout):
+    try:
+        return bool(eventually(condition, timeout))
+    except TimedOut:
+        return False
 
 
 class Lab:

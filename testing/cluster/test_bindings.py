@@ -63,12 +63,12 @@ def test_c_results_outlive_their_threads(lab, tmp_path):
     assert result.stdout == keys.upper() + "\n"
 
 
-@pytest.mark.parametrize("through, most", [("client", 250), ("session", 100),
-                                           pytest.param("client", 10, marks=open_bug("K168"))])
+@pytest.mark.parametrize("through, most", [("client", 250), ("session", 100), ("client", 10)])
 def test_an_ended_thread_leaves_little_memory_behind(lab, tmp_path, through, most):
     lab.converge(lab.client().call("PUT", "k", os.urandom(8192)))
     result = run(*build_c(tmp_path, "thread_memory"), lab.address(5), through, env=WITH_LIBRARY)
-    assert int(result.stdout) <= most
+    with open_bug("K168", shows=most == 10):
+        assert int(result.stdout) <= most
 
 
 def test_c_calls_may_come_during_exit(lab, tmp_path):

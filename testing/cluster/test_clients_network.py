@@ -268,7 +268,6 @@ def test_a_primary_that_stays_slow_gets_longer_each_time(relayed, relay):
     assert client.write(Write())
 
 
-@open_bug("K10")
 def test_a_stock_client_that_resends_does_not_undo_a_later_write(relayed, relay):
     def overtake(link, _):
         relayed.client().call("PUT", "k", "later")
@@ -279,7 +278,8 @@ def test_a_stock_client_that_resends_does_not_undo_a_later_write(relayed, relay)
                "retry_on_error": [redis.ConnectionError]}  # As several clients do by default.
     on_next_number(relay, overtake)
     redis.Redis(host, int(port), **resends).execute_command("PUT", "k", "earlier")
-    assert relayed.read(0, "k")[1] == b"later"
+    with open_bug("K10"):
+        assert relayed.read(0, "k")[1] == b"later"
 
 
 def test_a_client_never_moves_to_another_cluster(relayed, relay, start_lab):

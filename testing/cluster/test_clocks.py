@@ -35,19 +35,26 @@ def test_a_replica_whose_clock_was_held_notices_and_serves_nothing_stale(cluster
     assert_no_stale_read_when_frames_are_late(cluster, 5)
 
 
-@pytest.mark.parametrize("stop", ["--suspend", pytest.param("--hold", marks=open_bug("K3", always=False))])
+@pytest.mark.parametrize("stop", ["--suspend", "--hold"])
 def test_a_replica_serves_nothing_stale_if_its_frames_become_late_as_its_machine_stops(start_lab, stop):
-    cluster = Cluster(start_lab(5, "--machine-faults", settings={**STEADY, "timers.probe": "600ms"}))
-    cluster.await_serving([5])
-    with cluster.client(cluster.await_primary()) as writer, cluster.reader(5, "resp") as reader:
-        cluster.run("fault", "--to", 5, "--delay", "520ms")
-        cluster.run("clock", 5, stop, "500ms")
-        end = time.monotonic() + 1
-        while time.monotonic() < end:
-            written = writer.call("PUT", "limit", "0")
-            cluster.outlast_the_bound()
-            reply = reader.read("limit")
-            assert isinstance(reply, ReplyError) or reply[0] >= written
+    def stale_reads():
+        cluster = Cluster(start_lab(5, "--machine-faults", settings={**STEADY, "timers.probe": "600ms"}))
+        cluster.await_serving([5])
+        with cluster.client(cluster.await_primary()) as writer, cluster.reader(5, "resp") as reader:
+            cluster.run("fault", "--to", 5, "--delay", "520ms")
+            cluster.run("clock", 5, stop, "500ms")
+            end = time.monotonic() + 1
+            while time.monotonic() < end:
+                written = writer.call("PUT", "limit", "0")
+                cluster.outlast_the_bound()
+                reply = reader.read("limit")
+                if not isinstance(reply, ReplyError) and reply[0] < written:
+                    yield reply
+        cluster.run("kill", "all")
+
+    with open_bug("K3", shows=stop == "--hold"):
+        for _ in range(20 if stop == "--hold" else 1):  # A probe may be due just then.
+            assert not list(stale_reads())
 
 
 def test_a_suspend_of_the_primary_or_a_replica_is_only_a_pause(cluster):

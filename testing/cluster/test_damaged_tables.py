@@ -166,11 +166,12 @@ def test_no_read_through_a_nodes_port_is_served_from_old_pages(cluster, on_prima
                 break
 
 
-@open_bug("K204", always=False)
 def test_no_local_read_is_served_from_old_pages(cluster):
-    put_back_pages(cluster, 5, "PUTINT", "limit:7", 10)
-    with cluster.reader(5, "local") as reader:
-        assert first_served(reader, "limit:7") == int64(10)
+    with open_bug("K204"):
+        for limit in range(10):  # The scrub may come before a read.
+            put_back_pages(cluster, 5, "PUTINT", "limit:7", limit)
+            with cluster.reader(5, "local") as reader:
+                assert first_served(reader, "limit:7") == int64(limit)
 
 
 def with_check(head, check):
@@ -211,11 +212,16 @@ def test_a_write_that_is_left_out_was_not_acknowledged(start_lab, once):
         assert str(eventually(lambda: outcome_of(cluster, *MISFIT))) == "GUARD 0 dropped"
 
 
-@open_bug("K296", always=False)
 def test_damage_that_passes_the_check_decides_no_guard(start_lab):
-    cluster = Cluster(start_lab(5, memory="16MiB", settings={"timers.scale": 10}))
-    forge_old_value(cluster)
-    assert str(eventually(lambda: outcome_of(cluster, "EQUALS", "cut", 0, "blocked"))) == "GUARD 1 range"
+    def verdict():
+        cluster = Cluster(start_lab(5, memory="16MiB", settings={"timers.scale": 10}))
+        forge_old_value(cluster)
+        outcome = eventually(lambda: outcome_of(cluster, "EQUALS", "cut", 0, "blocked"))
+        cluster.run("kill", "all")
+        return str(outcome)
+
+    with open_bug("K296"):  # Another voter may have become primary before a guard.
+        assert all(verdict() == "GUARD 1 range" for _ in range(10))
 
 
 @PLAIN_AND_ONCE

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from cluster import SMALL_BUFFER, SMALL_LOG, STEADY, VOTERS, Cluster, names
-from harness import NEEDS_ROOT, eventually, open_bug, tidecast
+from harness import NEEDS_ROOT, comes_true, eventually, open_bug, tidecast
 from load import Load
 from loop_disk import loop_disk
 from operating import status
@@ -107,10 +107,10 @@ def test_damage_to_a_synced_last_batch_is_found_after_a_crash(lab, tmp_path):
     assert_refuses_to_start_until_emptied(lab, 2, segment, last)
 
 
-@open_bug("K171")
 def test_damage_to_a_synced_last_batch_is_found_after_a_power_cut(lab):
     segment, _ = damage_the_last_batch(lab, "kill", is_power_cut=True)
-    assert tidecast("inspect", segment.parent, check=False).returncode == 1
+    with open_bug("K171"):
+        assert tidecast("inspect", segment.parent, check=False).returncode == 1
 
 
 def test_a_cold_start_with_a_damaged_folder_is_told_the_way_on(lab):
@@ -349,7 +349,7 @@ def test_a_paused_log_makes_room_for_a_table_that_has_grown(long_log):
 
 
 @NEEDS_ROOT
-@pytest.mark.parametrize("checkpoint_after", ["2MiB", pytest.param("60MiB", marks=open_bug("K260"))])
+@pytest.mark.parametrize("checkpoint_after", ["2MiB", "60MiB"])
 def test_a_folder_is_made_again_though_its_old_log_has_the_room(new_lab, tmp_path, checkpoint_after):
     """With 60 MiB it has taken no checkpoint, so a start needs all of that log."""
     lab = new_lab()
@@ -364,7 +364,8 @@ def test_a_folder_is_made_again_though_its_old_log_has_the_room(new_lab, tmp_pat
         eventually(lambda: occupy(disk.folder / "ballast", shutil.disk_usage(disk.folder).free - 4 * MIB))
         lab.run("disk", 4, "--sync-delay", 0)
         eventually(lambda: "made again" in lab.log(4) or lab.log(4).count("checkpoint.tmp: No space") > 5)
-        assert "made again" in lab.log(4)
+        with open_bug("K260", shows=checkpoint_after == "60MiB"):
+            assert "made again" in lab.log(4)
 
 
 def test_a_full_disk_moves_the_primary_and_its_voter_carries_on_once_there_is_room(own_disk):
@@ -432,7 +433,7 @@ def test_a_passing_file_leaves_room_for_a_checkpoint_though_a_larger_one_stays(n
 
 
 @NEEDS_ROOT
-@pytest.mark.parametrize("remedy", ["room", "retirement", pytest.param(None, marks=open_bug("K264"))])
+@pytest.mark.parametrize("remedy", ["room", "retirement", None])
 def test_a_start_goes_on_after_a_voter_had_no_room_for_a_checkpoint(new_lab, tmp_path, remedy):
     lab = new_lab()
     with loop_disk(tmp_path / "disk.img", lab.dir / "node-4" / "data", "200M") as disk:
@@ -451,7 +452,8 @@ def test_a_start_goes_on_after_a_voter_had_no_room_for_a_checkpoint(new_lab, tmp
             # A killed voter passes for running for 30 probes, which take a minute with the labs' timers.
             retire = ("retire", 4, "--server", lab.address(0))
             eventually(lambda: tidecast(*retire, check=False).returncode == 0, 75)
-        eventually(lambda: lab.info(0)["serving"], 6)
+        with open_bug("K264", shows=not remedy):
+            assert comes_true(lambda: lab.info(0)["serving"], 6 if remedy else 20)
         assert lab.read(0, "last", after=last)[1] == b"kept"
 
 

@@ -56,19 +56,19 @@ def test_after_all_voters_restart_a_claim_from_before_is_in_doubt(lab):
     lab.client().call(*FILL)
 
 
-@open_bug("K294")
 def test_a_copy_whose_connection_is_late_too_is_not_applied(lab):
     finish_job(lab)
     proxys = lab.client()
     proxys.send(*FILL)
     proxys.receive()
-    assert position(lab) == int64(100)
+    with open_bug("K294"):
+        assert position(lab) == int64(100)
 
 
-@open_bug("K295")
 def test_two_programs_with_one_bare_name_are_not_both_told_that_one_write_was_theirs(lab):
     programs = [opened(lab, lab.primary()) for _ in range(2)]
     for program in programs:
         program.send(*FILL)
     told = sum(isinstance(program.receive(), int) for program in programs)
-    assert position(lab) == int64(100 * told)
+    with open_bug("K295"):
+        assert position(lab) == int64(100 * told)

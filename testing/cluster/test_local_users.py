@@ -52,10 +52,11 @@ def test_a_client_that_has_closed_is_not_taken_for_root(start_lab):
         assert own.recv(1) == b":"
 
 
-@open_bug("K298")
 def test_a_proxy_of_root_s_lets_no_outsider_write(lab):
     with Relay(lab.node(0)["port"]) as proxy:
-        assert call(OUTSIDER, proxy.address.split(":")[1], "PUT", "limit", "theirs").startswith("NOPERM")
+        reply = call(OUTSIDER, proxy.address.split(":")[1], "PUT", "limit", "theirs")
+    with open_bug("K298"):
+        assert reply.startswith("NOPERM")
 
 
 def test_the_log_names_the_local_user_of_each_write(lab):

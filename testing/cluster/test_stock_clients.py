@@ -27,13 +27,13 @@ def test_a_stock_pool_writes_again_once_its_node_is_primary(lab):
     assert lab.read(5, "k", after=pool.execute_command("PUT", "k", "taken"))[1] == b"taken"
 
 
-@open_bug("K297")
 def test_a_client_that_decodes_values_as_text_gets_no_wrong_integer(lab):
     """With the defaults of node-redis and ioredis."""
     stock = redis.Redis("127.0.0.1", lab.node(0)["port"], decode_responses=True, encoding_errors="replace")
     stock.execute_command("PATIENCE", 10_000_000)
     stock.execute_command("PUTINT", "exposure", 250)
-    assert int.from_bytes(stock.execute_command("READ", "exposure")[1].encode()[:8], "little") == 250
+    with open_bug("K297"):
+        assert int.from_bytes(stock.execute_command("READ", "exposure")[1].encode()[:8], "little") == 250
 
 
 def test_select_keeps_its_place_in_a_transaction(lab):

@@ -14,7 +14,7 @@ import pytest
 
 from cluster import always
 from deployed import stuck
-from harness import NEEDS_ROOT, eventually, open_bug
+from harness import NEEDS_ROOT, comes_true, eventually, open_bug
 
 pytestmark = NEEDS_ROOT
 WATCHDOG_SECONDS = 1
@@ -125,14 +125,14 @@ def test_a_voter_s_sentry_ends_with_it(manager, start_lab):
             assert select.select([its_end], [], [], 10)[0]
 
 
-@open_bug("K28")
 def test_a_voter_that_is_frozen_with_its_sentry_is_restarted(manager, start_lab):
     lab = start_lab(4, env=manager.environment)
     pid = lab.node(3)["pid"]
     eventually(lambda: lab.info(3)["uptime_ms"] > 2500)
     os.kill(sentry_of(pid), signal.SIGSTOP)
     lab.run("pause", 3)
-    eventually(lambda: manager.is_asked_to_restart(pid), 3 * WATCHDOG_SECONDS)
+    with open_bug("K28"):
+        assert comes_true(lambda: manager.is_asked_to_restart(pid), 15 * WATCHDOG_SECONDS)
 
 
 def test_a_voter_says_that_its_sentry_has_ended(manager, start_lab):
