@@ -43,6 +43,7 @@ GroupPage Finder::retry(Instant now, const Search& search) {
     has_long_values_ = true;
     reading = read_members(now, search);
   }
+  if (reading && bytes_left_out_ != 0) reading = prove_page_full(now, reading);
   if (gathered_in_) reading = confirm(now, reading);
 
   if (header.generation.load(std::memory_order_acquire) != generation)
@@ -58,11 +59,12 @@ Reading Finder::read_members(Instant now, const Search& search) {
     return refusal.refusal == Refusal::stale ? Viewer::stale(view_, now, refusal.reason) : refusal;
   }
   bytes_left_out_ = 0;
-  if (has_long_values_) fit_page();
+  const std::optional<Range> left_out = has_long_values_ ? fit_page() : std::nullopt;
   const std::uint32_t share =
       has_long_values_ ? UINT32_MAX : most_bytes_ / std::max<std::size_t>(members_.keys().size(), 1);
   ranges_.clear();
   for (const std::string_view key : members_.keys()) ranges_.push_back({key, 0, share});
+  if (left_out) ranges_.push_back(*left_out);
   const Query query{ranges_, search.after};
   return viewer_.read(now, {&query, 1}).front();
 }
@@ -72,15 +74,28 @@ bool Finder::is_cut(const Reading& reading) const {
       reading.values, [&](const auto& value) { return value.value_or("").size() == ranges_.front().size; });
 }
 
-// The sizes may be out of date, but only where the page ends depends on them.
-void Finder::fit_page() {
+// The sizes may be those of a write that is half done. So it returns the last byte of the first value that is
+// left out, to be read with the page.
+std::optional<Range> Finder::fit_page() {
   std::size_t bytes = 0, count = 0;
+  std::optional<Range> left_out;
   for (const std::string_view key : members_.keys()) {
-    const std::size_t size = view_.locate(table::BareKey{table::Space::user, key}).shape.value_size();
+    const std::uint32_t size = view_.locate(table::BareKey{table::Space::user, key}).shape.value_size();
     bytes += size;
     bytes <= most_bytes_ ? ++count : bytes_left_out_ += size;
+    if (bytes > most_bytes_ && !left_out) left_out = {key, size - 1, 1};
   }
   members_.end_page_at(count);
+  return left_out;
+}
+
+Reading Finder::prove_page_full(Instant now, Reading reading) {
+  std::size_t bytes = reading.values.back().value_or("").empty() ? 0 : ranges_.back().offset + 1;
+  reading.values = reading.values.first(members_.keys().size());
+  for (const auto& value : reading.values) bytes += value.value_or("").size();
+  if (bytes > most_bytes_) return reading;
+  gathered_in_.reset();
+  return Viewer::stale(view_, now, Viewer::kBusy);
 }
 
 // On a primary, a busy group always has a change that is not committed. So the members are proven together

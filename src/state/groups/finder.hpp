@@ -9,7 +9,7 @@ namespace tidecast::groups {
 // and is for one thread.
 class Finder {
  public:
-  static constexpr std::size_t kMostKeys = 1000;
+  static constexpr std::size_t kMostKeys = Members::kMostKeys;
   static constexpr std::size_t kMostBytes = kMaxReadKeys * kMaxValueBytes;  // As in any read.
 
   // A page ends before its values pass `most_bytes`.
@@ -30,7 +30,8 @@ class Finder {
 
  private:
   Reading read_members(Instant now, const Search& search);
-  void fit_page();
+  std::optional<Range> fit_page();
+  Reading prove_page_full(Instant now, Reading reading);
   bool is_cut(const Reading& reading) const;
   Reading confirm(Instant now, const Reading& reading);
   Reading vouch(Instant now, std::uint64_t sequence) const;

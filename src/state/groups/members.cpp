@@ -26,6 +26,7 @@ void Search::assign(std::string_view of_pattern, Pattern::Parts with_parts, std:
   after = after_number;
 }
 
+// NOLINTNEXTLINE(misc-no-recursion): once.
 Reading Members::gather(const table::View& view, const Search& search, std::size_t most_keys) {
   region_ = Region(view.at(view.size()), view.size() - view.first_entry());
   writers_ = view.shadow() ? Groups::of(view.shadow()->annex()) : nullptr;
@@ -38,6 +39,8 @@ Reading Members::gather(const table::View& view, const Search& search, std::size
     const std::uint64_t changed = region_.marks().all[Marks::of_tree(root_)];
     return table::Mark::is_intact(changed) && changed > whole ? kBusy : kDamaged;
   }
+  if (has_more_ && most_keys < kMostKeys && search.cursor.empty() && !counts_a_large_group())
+    return gather(view, search, kMostKeys);
   keys_.clear();
   for (std::size_t start = 0; const std::size_t end : ends_) {
     keys_.emplace_back(text_.data() + start, end - start);
@@ -80,6 +83,7 @@ std::optional<Link> Members::load_root(std::uint32_t block) {
 bool Members::walk(Link link, const Pattern& pattern, bool skips_start, std::size_t most_keys) {
   pending_.clear();
   leaves_.clear();
+  witnesses_.clear();
   text_.clear();
   ends_.clear();
   has_more_ = false;
@@ -87,7 +91,7 @@ bool Members::walk(Link link, const Pattern& pattern, bool skips_start, std::siz
     if (node_.kind == Kind::branch) {
       descend();
     } else {
-      leaves_.push_back(link);
+      leaves_.push_back({link});
       __builtin_prefetch(&region_.marks().all[Marks::of_leaf(link.block)]);
       const Node::Spot spot = node_.find(start_.text());
       Node::Cursor cursor(node_, spot.place, start_.text());
@@ -96,6 +100,7 @@ bool Members::walk(Link link, const Pattern& pattern, bool skips_start, std::siz
         if (ends_.size() == most_keys) return has_more_ = true;
         pattern.append_key(cursor.item(), text_);
         ends_.push_back(text_.size());
+        ++leaves_.back().keys;
       }
     }
     if (pending_.empty()) return true;
@@ -103,6 +108,26 @@ bool Members::walk(Link link, const Pattern& pattern, bool skips_start, std::siz
     pending_.pop_back();
     if (!region_.load(link, node_)) return false;
   }
+}
+
+// It goes on from the walk's last leaf, and counts more than are needed, since some leaves will change.
+bool Members::counts_a_large_group() {
+  witnesses_.assign(leaves_.begin(), leaves_.end() - 1);
+  std::size_t count = ends_.size() - leaves_.back().keys;
+  for (pending_.push_back(leaves_.back().link); !pending_.empty() && count < 2 * kMostKeys;) {
+    const Link link = pending_.back();
+    pending_.pop_back();
+    if (!region_.load(link, node_)) continue;
+    if (node_.kind == Kind::branch) {
+      descend();
+      continue;
+    }
+    Leaf& leaf = witnesses_.emplace_back(Leaf{link});
+    Node::Cursor cursor(node_, node_.find(start_.text()).place, start_.text());
+    while (cursor.advance() && cursor.item().starts_with(start_.group())) ++leaf.keys;
+    count += leaf.keys;
+  }
+  return count > kMostKeys;
 }
 
 void Members::descend() {
@@ -118,17 +143,23 @@ void Members::descend() {
 }
 
 // The leaves of a lost tree are left as they were.
-bool Members::are_unchanged() const {
-  return std::ranges::all_of(leaves_, [&](Link leaf) { return region_.holds(leaf); }) &&
+bool Members::hold(const auto& leaf_holds) const {
+  std::size_t witnessed = 0;
+  for (const Leaf& leaf : witnesses_) witnessed += leaf_holds(leaf) ? leaf.keys : 0;
+  return (witnesses_.empty() || witnessed > kMostKeys) && std::ranges::all_of(leaves_, leaf_holds) &&
          region_.kind_of(root_) != Kind::lost;
+}
+
+bool Members::are_unchanged() const {
+  return hold([&](const Leaf& leaf) { return region_.holds(leaf.link); });
 }
 
 // A write up to `sequence` that came after the copy has changed a check, and a later one that came before the
 // copy has left its mark.
 bool Members::hold_at(std::uint64_t sequence) const {
-  return are_unchanged() && std::ranges::all_of(leaves_, [&](Link leaf) {
-           return region_.marks().all[Marks::of_leaf(leaf.block)] <= sequence;
-         });
+  return hold([&](const Leaf& leaf) {
+    return region_.holds(leaf.link) && region_.marks().all[Marks::of_leaf(leaf.link.block)] <= sequence;
+  });
 }
 
 }  // namespace tidecast::groups

@@ -23,7 +23,10 @@ struct Search {
 // came from, and so can tell later at which numbers they are the whole page.
 class Members {
  public:
-  // One try. The refusal is `stale` if the tree is damaged or being changed.
+  static constexpr std::size_t kMostKeys = 1000;
+
+  // One try. The refusal is `stale` if the tree is damaged or being changed. A first page ends before
+  // kMostKeys only if the group has more than those, and it holds only at numbers at which that is so.
   Reading gather(const table::View& view, const Search& search, std::size_t most_keys);
 
   std::span<const std::string_view> keys() const { return keys_; }
@@ -34,7 +37,8 @@ class Members {
   }
   std::size_t memory() const {
     return text_.capacity() +
-           keys_.capacity() * (sizeof(std::string_view) + sizeof(std::size_t) + sizeof(Link));
+           keys_.capacity() * (sizeof(std::string_view) + sizeof(std::size_t) + sizeof(Leaf)) +
+           witnesses_.capacity() * sizeof(Leaf);
   }
 
   bool are_unchanged() const;
@@ -42,10 +46,17 @@ class Members {
   bool hold_at(std::uint64_t sequence) const;
 
  private:
+  struct Leaf {
+    Link link;
+    std::uint32_t keys = 0;  // Of the group.
+  };
+
   Reading find_tree(const Search& search);
   std::optional<Link> load_root(std::uint32_t block);
   bool walk(Link link, const Pattern& pattern, bool skips_start, std::size_t most_keys);
+  bool counts_a_large_group();
   void descend();
+  bool hold(const auto& leaf_holds) const;
 
   Region region_;
   const Groups* writers_ =
@@ -57,7 +68,8 @@ class Members {
 
   Node node_;
   std::vector<Link> pending_;  // The last comes next.
-  std::vector<Link> leaves_;
+  std::vector<Leaf> leaves_;
+  std::vector<Leaf> witnesses_;  // Of a short first page: its own leaves, and some that follow.
   std::string text_;
   std::vector<std::size_t> ends_;  // Of the keys in `text_`.
   std::vector<std::string_view> keys_;
