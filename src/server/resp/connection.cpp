@@ -28,6 +28,7 @@ void Connection::deliver(const WriteBatch& batch) {
 
 Wait Connection::advance() {
   if (!awaits_client()) awaited_since_ = context_.now;
+  context_.work_before_turn = context_.work();
   Wait wait = Wait::nothing;
   if (phase_ == Phase::open && !socket_.broken()) wait = serve();
   context_.submitter.flush();
@@ -134,7 +135,7 @@ Wait Connection::run_requests() {
   const std::size_t turn_ends = session_.replies().size() + kReplyBytesPerTurn;
   while (input_.size() >= needed_) {
     if (const Wait wait = run_window(); wait != Wait::nothing) return wait;
-    if (session_.replies().size() >= turn_ends) return Wait::turn;
+    if (session_.replies().size() >= turn_ends || context_.has_spent_turn()) return Wait::turn;
   }
   return Wait::input;
 }
@@ -145,7 +146,7 @@ Wait Connection::run_window() {
   const Parsed first = window.fill(input_.view());
   if (first.kind != Parsed::request) return handle_unusable(first);
   needed_ = 1;
-  if (session_.replies().awaited() == 0) window.prefetch_reads(context_.reader);
+  if (session_.replies().awaited() == 0 && wait_ != Wait::progress) window.prefetch_reads(context_.reader);
   for (std::size_t index = 0; index < window.requests(); ++index) {
     if (session_.replies().size() >= share()) return Wait::output;
     const Wait wait = session_.execute(window.words(index));

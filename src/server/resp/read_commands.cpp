@@ -83,6 +83,9 @@ groups::Search parse_search(Words words, const Scope& scope) {
   return search;
 }
 
+// For a request whose cost neither its own size nor its reply's shows.
+Wait after_read(const Context& context) { return context.has_spent_turn() ? Wait::turn : Wait::nothing; }
+
 bool is_worth_a_wait(const Reading& refused) {
   return refused.refusal != Refusal::discarded && refused.refusal != Refusal::no_index &&
          refused.reason != kImporting;
@@ -288,15 +291,17 @@ Wait Session::serve_queued_reads() {
   return serve_read(highest, context_.ranges, transaction_->parts());
 }
 
-// A Reader waits for a write to its keys by spinning. That takes microseconds, except on a primary, so there
-// the read is parked with its copy.
+// A Reader waits for a write to its keys by spinning. That takes microseconds, except on a primary or
+// beside a large write, so there the read is parked with its copy.
 template <class Try>
 auto Session::try_or_park(Try attempt) {
   const bool has_waited = waiting_read_ != nullptr;
   end_waiting_read();
   std::unique_ptr<WaitingRead>& read = context_.read;
   if (!read) read = std::make_unique<WaitingRead>(context_.table);
+  const std::uint64_t work_before = read->work();
   auto result = attempt(*read, has_waited);
+  context_.other_work += read->work() - work_before;
   if (result.reason == table::Viewer::kBusy &&
       (has_waited || context_.memory.used() <= context_.memory.budget())) {
     context_.memory.charge(read->memory());
@@ -306,8 +311,15 @@ auto Session::try_or_park(Try attempt) {
 }
 
 Reading Session::read_table(std::uint64_t after, Reader::Ranges ranges) {
-  if (!waiting_read_ && context_.table.header().decided == 0)
-    return context_.reader.read_ranges_after(after, ranges);
+  // A read may wait for its number through many tries, so those copy nothing.
+  if (after != 0 && after > context_.table.header().applied) [[unlikely]] {
+    if (const Reading early = context_.reader.read_after(after, Words{}); !early) return early;
+  }
+  if (!waiting_read_ && context_.table.header().decided == 0) {
+    const Reading reading = context_.reader.read_ranges_after(after, ranges);
+    if (reading || reading.reason != table::Viewer::kBusy) [[likely]]
+      return reading;
+  }
   return try_or_park([&](WaitingRead& read, bool has_waited) {
     return has_waited ? read.retry(Clock::now()) : read.begin(Clock::now(), after, ranges);
   });
@@ -328,7 +340,7 @@ Wait Session::refuse_read(const Reading& reading, std::uint64_t wanted) {
   }
   if (reading.refusal != Refusal::discarded && reading.refusal != Refusal::no_index) ++context_.reads_refused;
   replies_.next().error(describe_refusal(reading, wanted));
-  return Wait::nothing;
+  return after_read(context_);
 }
 
 Wait Session::read_integers(Words words) {
@@ -366,6 +378,7 @@ Wait Session::list(Words words) {
                            : try_or_park([&](WaitingRead& read, bool has_waited) {
                                return read.list(Clock::now(), has_waited, words[1], cursor);
                              });
+  context_.other_work += Context::kWorkPerTurn;  // A page is as long as a turn allows.
   if (page.refusal == Refusal::invalid)
     fail("ERR BADCURSOR that cursor is from before a power cut, or not of this cluster: list again from 0");
   if (!page) return refuse_read(page, wanted);
@@ -411,7 +424,7 @@ Wait Session::find(Words words) {
   replies_.ready().reserve(size);
   encode(page, replies_.next(), [] {});
   ++context_.reads_served;
-  return size < kLongReply ? Wait::nothing : Wait::turn;
+  return size < kLongReply ? after_read(context_) : Wait::turn;
 }
 
 Wait Session::patience(Words words) {

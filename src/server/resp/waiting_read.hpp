@@ -40,6 +40,7 @@ class WaitingRead {
     return has_waited ? finder_->retry(now, search) : finder_->find(now, search);
   }
   const groups::Finder& finder() const { return *finder_; }
+  std::uint64_t work() const { return viewer_.work() + (finder_ ? finder_->work() : 0); }
 
   std::size_t memory() const {
     return keys_.capacity() + ranges_.capacity() * sizeof(Range) + viewer_.memory() +

@@ -119,7 +119,7 @@ void Worker::turn() {
     advance_some(for_later_, kLaterPerTurn);
   }
   if (context_.background_news && context_.background_news.exchange(false)) advance_some(for_background_);
-  advance_some(for_progress_, kRetriesPerTurn);
+  retry_some();
   advance_some(ready_);
   if (!for_changes_.empty() || rounds_.is_under_way()) serve_consumers();
 
@@ -194,6 +194,14 @@ void Worker::advance(Connection& connection) {
 // One turn each: a connection that stays in the list goes to its back.
 void Worker::advance_some(Connections& connections, std::size_t most) {
   for (std::size_t left = std::min(connections.size(), most); left > 0; --left) advance(connections.front());
+}
+
+// Tries may be in vain again and again, so together they get no more than one connection's turn.
+void Worker::retry_some() {
+  const std::uint64_t end = context_.work() + Context::kWorkPerTurn;
+  for (std::size_t left = std::min(for_progress_.size(), kRetriesPerTurn); left > 0 && context_.work() < end;
+       --left)
+    advance(for_progress_.front());
 }
 
 std::vector<Connection*> Worker::select(const std::function<bool(Connection&)>& wanted) {

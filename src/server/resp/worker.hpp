@@ -28,6 +28,7 @@ class Worker {
   void share_memory();
   void advance(Connection& connection);
   void advance_some(Connections& connections, std::size_t most = SIZE_MAX);
+  void retry_some();
   void serve_consumers();
   void close_removed_users();
   void keep_house();

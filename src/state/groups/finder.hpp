@@ -27,6 +27,7 @@ class Finder {
   std::size_t bytes_left_out() const { return bytes_left_out_; }
   // At most.
   std::size_t memory() const;
+  std::uint64_t work() const { return viewer_.work() + members_.work(); }
 
  private:
   Reading read_members(Instant now, const Search& search);

@@ -32,7 +32,11 @@ Reading Members::gather(const table::View& view, const Search& search, std::size
   writers_ = view.shadow() ? Groups::of(view.shadow()->annex()) : nullptr;
   if (const Reading refusal = find_tree(search); !refusal || !pattern_) return refusal;
 
-  const std::uint64_t whole = std::max(view.header().applied.load(), view.header().decided.load());
+  // A find may wait for its number through many tries, so those copy nothing.
+  const std::uint64_t applied = view.header().applied;
+  if (applied < search.after) return {.refusal = Refusal::behind, .reason = "behind", .sequence = applied};
+
+  const std::uint64_t whole = std::max(applied, view.header().decided.load());
   const std::optional<Link> root = load_root(root_);
   if (root && node_.kind == Kind::lost) return kNoRoom;
   if (!root || !walk(*root, *pattern_, !search.cursor.empty(), most_keys)) {
@@ -79,6 +83,12 @@ std::optional<Link> Members::load_root(std::uint32_t block) {
   return Link{first.check, block};
 }
 
+bool Members::load_node(Link link) {
+  const bool is_loaded = region_.load(link, node_);
+  work_ += sizeof(Block) + node_.size();
+  return is_loaded;
+}
+
 // It notes every leaf in which a key of the page could lie, and the one that has the key after the page.
 bool Members::walk(Link link, const Pattern& pattern, bool skips_start, std::size_t most_keys) {
   pending_.clear();
@@ -101,12 +111,13 @@ bool Members::walk(Link link, const Pattern& pattern, bool skips_start, std::siz
         pattern.append_key(cursor.item(), text_);
         ends_.push_back(text_.size());
         ++leaves_.back().keys;
+        work_ += table::Viewer::kKeyWork;
       }
     }
     if (pending_.empty()) return true;
     link = pending_.back();
     pending_.pop_back();
-    if (!region_.load(link, node_)) return false;
+    if (!load_node(link)) return false;
   }
 }
 
@@ -117,7 +128,7 @@ bool Members::counts_a_large_group() {
   for (pending_.push_back(leaves_.back().link); !pending_.empty() && count < 2 * kMostKeys;) {
     const Link link = pending_.back();
     pending_.pop_back();
-    if (!region_.load(link, node_)) continue;
+    if (!load_node(link)) continue;
     if (node_.kind == Kind::branch) {
       descend();
       continue;

@@ -40,6 +40,8 @@ class Members {
            keys_.capacity() * (sizeof(std::string_view) + sizeof(std::size_t) + sizeof(Leaf)) +
            witnesses_.capacity() * sizeof(Leaf);
   }
+  // As Viewer::work().
+  std::uint64_t work() const { return work_; }
 
   bool are_unchanged() const;
   // Whether they are the state at `sequence`, which was published or decided before this call.
@@ -53,6 +55,7 @@ class Members {
 
   Reading find_tree(const Search& search);
   std::optional<Link> load_root(std::uint32_t block);
+  bool load_node(Link link);
   bool walk(Link link, const Pattern& pattern, bool skips_start, std::size_t most_keys);
   bool counts_a_large_group();
   void descend();
@@ -74,6 +77,7 @@ class Members {
   std::vector<std::size_t> ends_;  // Of the keys in `text_`.
   std::vector<std::string_view> keys_;
   bool has_more_ = false;
+  std::uint64_t work_ = 0;
 };
 
 }  // namespace tidecast::groups

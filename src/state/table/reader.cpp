@@ -21,6 +21,12 @@ Reader table::OwnReader::open(const std::filesystem::path& file, const Shadow& s
   return Reader(std::make_unique<Reader::State>(file, &shadow));
 }
 
+std::uint64_t table::OwnReader::work(const Reader& reader) { return reader.state_->work(); }
+
+void table::OwnReader::limit_spinning(Reader& reader, std::uint64_t work) {
+  reader.state_->most_spun_work = work;
+}
+
 Reading Reader::read_after(std::uint64_t sequence, Keys keys) {
   State::Waiting waiting{Clock::now()};
   table::Viewer& viewer = state_->next_viewer();

@@ -50,6 +50,8 @@ struct Reader::State {
     return viewers[++reads % viewers.size()];
   }
 
+  std::uint64_t work() const { return viewers[0].work() + viewers[1].work(); }
+
   template <class Part>
   void announce(std::span<const Part> parts) {
     table::BusGuard::admit_thread();
@@ -90,6 +92,7 @@ struct Reader::State {
   // Tries again until `reading` is served, or refused for good, or the patience has run out.
   template <class Result, class Retry>
   void persist(Result& reading, Waiting& waiting, Retry retry) {
+    const std::uint64_t work_before = work();
     for (bool has_retried = false;; has_retried = true) {
       if (!table->shares_our_clock()) static_cast<Reading&>(reading) = kOtherClock;
       if (reading.refusal != Refusal::stale && reading.refusal != Refusal::behind) return;
@@ -99,7 +102,8 @@ struct Reader::State {
         const bool busy = reading.reason == table::Viewer::kBusy;
         if (busy && !waiting.busy_since) waiting.busy_since = now;
         const bool rides_out =
-            busy && (!has_retried || now - *waiting.busy_since < table::Viewer::ride_out(table->view()));
+            busy && work() - work_before < most_spun_work &&
+            (!has_retried || now - *waiting.busy_since < table::Viewer::ride_out(table->view()));
         if (now - waiting.start >= patience && !rides_out) return;
         if (busy && has_retried) await_publication(now - *waiting.busy_since);
         _mm_pause();
@@ -128,6 +132,7 @@ struct Reader::State {
   struct Finding;
   std::shared_ptr<Finding> finding;  // From the first find() on.
   Duration patience = 1ms;
+  std::uint64_t most_spun_work = UINT64_MAX;  // By one read, beyond its patience.
   Instant next_look;
 };
 
