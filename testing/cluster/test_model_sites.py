@@ -22,6 +22,7 @@ BOUNDS = [
     "COMMANDS=2 WRITES=1 POWER_CUTS=1",
     "STRICT COMMANDS=2 WRITES=1 POWER_CUTS=1",
     "COMMANDS=1 WRITES=2 POWER_CUTS=2",
+    "STRICT COMMANDS=3 POWER_CUTS=1",
 ]
 
 # For each rule: bounds within which the model breaks without it, and the invariant that it breaks first.
@@ -44,6 +45,7 @@ RULES = {
     "new_primary_waits_again": ("STRICT COMMANDS=1", "one_site_serves"),
     "lease_runs_from_asking": ("STRICT COMMANDS=1", "one_site_serves"),
     "held_copy_needs_statement": ("STRICT COMMANDS=3", "one_site_serves"),
+    "unassured_copy_needs_statement": ("STRICT COMMANDS=2 POWER_CUTS=1", "one_site_serves"),
     "promotion_jumps": ("WRITES=1 COMMANDS=1", "number_names_one_history"),
     "jump_passes_dropped": ("COMMANDS=4 SITES=3 SYNCED", "promotions_land_apart"),
     "jump_passes_switched": ("COMMANDS=3", "promotions_land_apart"),
@@ -70,6 +72,11 @@ def test_model_breaks_without(rule):
     bounds, invariant = RULES[rule]
     report = search(f"WITHOUT={rule} {bounds}")
     assert f"assertion violated {invariant} " in report, report
+
+
+def test_a_broken_switch_also_needs_the_statement_of_an_unassured_copy():
+    report = search("WITHOUT=unassured_copy_needs_statement NEVER_ALONE STRICT COMMANDS=3 POWER_CUTS=1")
+    assert "assertion violated one_site_serves " in report, report
 
 
 @pytest.mark.parametrize("goal", GOALS)

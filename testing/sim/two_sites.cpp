@@ -64,6 +64,22 @@ void TwoSites::act_at_random() {
   } else if (draw < 43) {
     site.cut_power(length / 2);
     if (dice.chance(0.3)) other.cut_power(length / 2);
+  } else if (draw < 53 && site.role() == Role::paired && site.record().strict && ended_at_.empty()) {
+    end_pairing_unheard(site, other);
+  }
+}
+
+void TwoSites::end_pairing_unheard(Site& site, Site& other) {
+  const Duration step = scenario_.timers.election, length = 40 * step + 2 * scenario_.timers.site_lease;
+  const Instant healed = world_.now() + length;
+  for (Site* each : ends_) each->cut_link(length);
+  const bool switches = world_.dice.chance(0.5) && command(site, {Kind::switch_over});
+  world_.run_until(world_.now() + scenario_.timers.site_lease);
+  if (!command(site, {.kind = switches ? Kind::promote : Kind::alone, .other_is_stopped = true})) return;
+  other.cut_power(step);
+  ended_at_.insert(&site);
+  for (; world_.now() < healed; world_.run_until(world_.now() + step)) {
+    if (command(other, {Kind::promote})) ended_at_.insert(&other);
   }
 }
 

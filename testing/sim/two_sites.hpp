@@ -22,6 +22,8 @@ class TwoSites {
   void follow_runbook();
   void promote(Site& site, Site& other);
   void drop_partner(Site& site);
+  // Ends the pairing while the partner is truly stopped, and then tries to promote that with no statement.
+  void end_pairing_unheard(Site& site, Site& other);
   // False if it is refused.
   bool command(Site& site, const site::Order& order);
   // The site that the other should copy, if that is clear.

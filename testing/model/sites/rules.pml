@@ -22,6 +22,7 @@
 #define jump_passes_dropped 20
 #define jump_passes_switched 21
 #define client_checks_last_write 22
+#define unassured_copy_needs_statement 23
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -44,6 +45,9 @@
   (!site[s].off && LETS_SERVE(s, TAIL(s)) && \
    (SETTLED(s) || !RULE(serve_when_settled) || \
     (LETS_SERVE(s, ACKNOWLEDGED(s)) && LETS_SERVE(s, site[s].log[site[s].acknowledged + 1]))))
+
+/* Which pairing a record is of, and after how many moves. Never 0. */
+#define STANDING(record) (1 + record.pairing + (COMMANDS + 1) * record.moves)
 
 #define NAMES_PARTNER(record, s) (BOUND(record) && (record.partner == s || !RULE(only_partner_is_promoted)))
 
@@ -76,6 +80,7 @@ inline drop_answer() {
 
 inline forget_partner() {
   site[s].caught_up = 0;
+  site[s].assured = 0;
   site[s].leased = 0
 }
 
@@ -167,6 +172,11 @@ inline ask(behind) {
   site[s].answer.acknowledged = (RULE(answer_acknowledged) -> site[t].log[k].number : TAIL(t).number);
   site[s].answer.timely = 1;
   site[s].answer.is_copy = site[t].log[k].live == s;
+  if
+  :: SETTLED(s) && TAIL(s).live == s && TAIL(s).partner == t && TAIL(s).bond == PAIRED && TAIL(s).strict &&
+     commands < COMMANDS -> site[t].assured = STANDING(TAIL(s))
+  :: else
+  fi;
   site[t].answered = site[t].answered || (behind == 0 && site[t].log[k].live == s)
 }
 
@@ -243,9 +253,8 @@ inline start_site() {
 /* Operators' commands */
 
 inline end_pairing(on_word) {
-  stated = stated | ((on_word) << TAIL(s).pairing);
   split = split || (overridden & BIT(TAIL(s).pairing));
-  misstated = misstated || (stated & overridden & BIT(TAIL(s).pairing));
+  misstated = misstated || ((on_word -> overridden : stated) & BIT(TAIL(s).pairing));
   overridden = overridden | BIT(TAIL(s).pairing);
   TAIL(s).bond = ALONE;
   forget_partner()
@@ -260,11 +269,13 @@ inline site_pair(strictly) {
   TAIL(s).pairing = pairings
 }
 
-/* The operator states that the partner is never promoted. The site still asks it, and so yields if it is. */
+/* The operator states that the partner was not promoted. One who has not stopped it also answers for its future.
+   The site still asks it, and so yields if it is promoted. */
 inline site_alone() {
   append(1);
   TAIL(s).drops++;
-  end_pairing(1)
+  end_pairing(1);
+  stated = stated | ((!site[TAIL(s).partner].off) << TAIL(s).pairing)
 }
 
 #define MAY_SWITCH(s) (LIVE(s) && TAIL(s).bond == PAIRED && (site[s].caught_up || !RULE(switch_when_caught_up)))
@@ -280,8 +291,11 @@ inline site_switch() {
 
 #define MAY_PROMOTE(s) (WARM(s) && NAMES_PARTNER(TAIL(s), s))
 
-/* The operator must state that the other site is stopped, and that nobody has ended the pairing there. */
-#define NEEDS_STATEMENT(s) (!TAIL(s).strict || (TAIL(s).bond == HELD && RULE(held_copy_needs_statement)))
+/* The operator must state that nobody has ended the pairing at the other site, which may also have to be stopped. */
+#define NEEDS_A_STOP(s) (!TAIL(s).strict || (TAIL(s).bond == HELD && RULE(held_copy_needs_statement)))
+#define NEEDS_STATEMENT(s) \
+  (NEEDS_A_STOP(s) || \
+   (TAIL(s).bond == PAIRED && site[s].assured != STANDING(TAIL(s)) && RULE(unassured_copy_needs_statement)))
 
 /* Another copy may be promoted from an earlier record: a dropped partner, or one that missed the switch. */
 #define JUMPS(s) \
@@ -294,12 +308,13 @@ inline site_promote() {
   :: else
   fi;
   promotions++;
-  misstated = misstated || (NEEDS_STATEMENT(s) && !site[TAIL(s).live].off);
+  misstated = misstated || (NEEDS_A_STOP(s) && !site[TAIL(s).live].off);
+  found = NEEDS_STATEMENT(s);
   k = JUMPS(s);
   append(k * JUMP + 1);
   TAIL(s).drops = 0;
   TAIL(s).moves++;
   TAIL(s).partner = TAIL(s).live;
   TAIL(s).live = s;
-  end_pairing(NEEDS_STATEMENT(s))
+  end_pairing(found)
 }

@@ -30,7 +30,9 @@ end:
   RUNNING("loses power\n", power_cuts < POWER_CUTS, power_cuts++; site[s].off = 1; start_primary())
   STEP("had not synced a record\n", site[s].off && site[s].tail > site[s].acknowledged, lose_unsynced())
   STEP("starts\n", site[s].off, start_site())
+#ifndef NEVER_ALONE
   COMMAND("runs alone\n", LIVE(s) && BOUND(TAIL(s)), site_alone())
+#endif
   COMMAND("runs switch\n", MAY_SWITCH(s), site_switch())
   COMMAND("runs promote\n", MAY_PROMOTE(s), site_promote())
   od

@@ -61,6 +61,7 @@ typedef Site {
   /* The rest is its primary's memory. */
   Answer answer;
   byte caught_up; /* The partner is known to have acknowledged the whole log. */
+  byte assured;   /* The STANDING() that the live site last told it of. */
   byte leased;    /* A bit for the site whose lease it has. */
   byte answered   /* It may have given a lease that still runs. */
 };
@@ -76,7 +77,7 @@ byte writes, power_cuts, commands, promotions, pairings;
 short number_of[WRITES + 1];
 byte acknowledged_writes, confirmed_writes, discarded_writes;
 byte overridden; /* A bit for each pairing that `site alone` or `site promote` has ended. */
-byte stated;     /* A bit for each that was ended on an operator's word. */
+byte stated;     /* A bit for each whose partner ran on, and was said never to be promoted. */
 byte split;      /* Operators ended one pairing at both of its sites. */
 byte misstated;  /* An operator's word was false. */
 
