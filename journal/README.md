@@ -59,6 +59,7 @@ Each bug has a file of its own in [bugs](bugs), named by its id: who found it, h
 | [retiring-a-voter.md](retiring-a-voter.md) | How can four voters start safely without a fifth that is lost? |
 | [explicit-states.md](explicit-states.md) | Which states does a node have, and how were they named without changing its behaviour? |
 | [two-sites.md](two-sites.md) | By which rules does a second site copy the first, and take its place? |
+| [promotion-without-a-statement.md](promotion-without-a-statement.md) | When may a strict pair's warm site be promoted on nobody's word? |
 | [site-link.md](site-link.md) | How do two sites reach each other, and how fast are they? |
 
 ## The table and its writes

@@ -165,8 +165,7 @@ def test_a_site_that_runs_on_after_a_false_statement_confirms_nothing_and_yields
     assert error_of(new.client(), "WAITREMOTE", lost, 0).startswith("DISCARDED")
     assert new.read(5, "k")[1] == b"kept"
     assert "never serves again" in refusal(old, *ALONE)
-    assert re.search("only a site that has yielded.*changes --log DIR --uncommitted --from N",
-                     refusal(new, "lost"))
+    assert re.search("only a site that has yielded.*--survivor.*--kept", refusal(new, "lost"))
 
     folder = old.node(old.primary())["data"]
     old.run("power", "off")

@@ -169,8 +169,8 @@ void SiteRounds::promote() {
   await_primary(live_);
   run_.allow(live_);
   const Instant began = Clock::now();
-  const std::string said =
-      is_strict_ ? operate(live_, {"promote"}) : operate(live_, {"promote", "--other-site-is-stopped"});
+  // A strict pair needs the statement too, if this site has changed its primary behind the cut.
+  const std::string said = operate(live_, {"promote", "--other-site-is-stopped"});
   run_.forbid(old);
   await_clients(&SiteRun::Progress::acknowledged);
   times_["promotions took"].push_back(Clock::now() - began);

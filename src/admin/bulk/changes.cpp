@@ -170,6 +170,12 @@ class Printer {
     const auto latest = std::max(options_.from_unix_us, options_.until_unix_us);
     if (latest && (!stored_->last() || stored_->last()->unix_ns / 1000 < *latest))
       fail("{}, before that time, so it may lack later writes", stored_->describe_end());
+    if (stored_->voter() && !options_.is_newest_log && !options_.until) {
+      say("warning: {}, and other voters may hold later acknowledged writes. After a promotion, `tidecast "
+          "site "
+          "lost` lists all that were lost.\n",
+          stored_->describe_end());
+    }
   }
 
   void read_cluster() {

@@ -19,6 +19,7 @@ struct ChangesOptions {
   std::optional<std::int64_t> from_unix_us, until_unix_us;
   bool follow = false;
   bool shows_uncommitted = false;  // The end of a voter's log, which is otherwise refused.
+  bool is_newest_log = false;      // That voter's folder is known to hold every acknowledged write.
   KeyFilter filter;
   bool as_json = false;
 };

@@ -1,10 +1,14 @@
 // The operator's side of two sites. See docs/guide/two-sites.md.
+#include <fmt/ranges.h>
+
 #include <csignal>
 
 #include "base/say.hpp"
 #include "bulk/changes.hpp"
+#include "bulk/lost_writes.hpp"
 #include "bulk/primary.hpp"
 #include "cli/command.hpp"
+#include "cli/option_kinds.hpp"
 #include "cli/server_options.hpp"
 #include "status/json.hpp"
 #include "status/screen.hpp"
@@ -36,12 +40,17 @@ class Site {
     });
   }
 
+  static Sites read(const client::Fields& info) {
+    const std::optional<Sites> sites = Sites::read(info);
+    if (!sites) fail("this cluster has no second site, since its primary has no site.partner setting");
+    return *sites;
+  }
+
   // Returns the last state that it saw.
   Sites wait_until(const std::function<bool(const Sites&)>& is_reached) {
     for (const Instant limit = Clock::now() + kPatience;; std::this_thread::sleep_for(5ms)) {
-      const std::optional<Sites> sites = Sites::read(info());
-      if (!sites) fail("this cluster has no second site, since its primary has no site.partner setting");
-      if (is_reached(*sites) || Clock::now() > limit) return *sites;
+      Sites sites = read(info());
+      if (is_reached(sites) || Clock::now() > limit) return sites;
     }
   }
   Sites state() {
@@ -64,6 +73,42 @@ class Site {
   std::optional<client::Connection> primary_;
 };
 
+// Throws if waiting cannot help.
+void expect_copying(const Sites& sites) {
+  if (sites.role != "paired" && sites.role != "held") fail("this site has meanwhile become {}", sites.role);
+  if (sites.is_stranded || sites.differs || sites.needed_capacity > 0)
+    fail("the partner, {}, cannot catch up. {}", sites.partner, fmt::join(status::warnings(sites), " "));
+}
+
+// What the partner once confirmed says nothing of today, so it must also answer while this waits.
+void await_partner(Site& site) {
+  const std::uint64_t wanted = site.info().number("newest_logged_seq");
+  const Instant began = Clock::now();
+  for (Instant told = began, heard = began;; std::this_thread::sleep_for(5ms)) {
+    const Instant asked = Clock::now();
+    const client::Fields info = site.info();
+    const Sites sites = Site::read(info);
+    expect_copying(sites);
+    if (sites.other && sites.other->cluster == sites.partner)
+      heard = std::max(heard, asked - std::chrono::milliseconds(sites.other->silence_ms + 1));
+    if (heard > began && info.number("site_confirmed_seq") >= wanted) {
+      return fmt::print("Paired with {}, which has every write up to {}, and can now be promoted.\n",
+                        sites.partner, info.number("site_confirmed_seq"));
+    }
+    if (asked > heard + kPatience) {
+      fail("the partner, {}, does not answer, so no site is known to be able to take over{}{}", sites.partner,
+           sites.trouble.empty() ? "" : ": ", sites.trouble);
+    }
+    if (asked < told + 2s) continue;
+    if (heard > std::exchange(told, asked)) {
+      say("Waiting for the partner, which lacks {} writes. It cannot be promoted yet.\n",
+          info.number("site_lacking_writes"));
+    } else {
+      say("Waiting for the partner, {}, to answer.\n", sites.partner);
+    }
+  }
+}
+
 void pair(Site site, bool is_strict) {
   const Sites before =
       site.wait_until([](const Sites& now) { return now.role != "alone" || now.hears_any(); });
@@ -73,20 +118,7 @@ void pair(Site site, bool is_strict) {
   if (before.role != "paired" || before.is_strict != is_strict)
     site.order({"SITE", "PAIR", is_strict ? "STRICT" : "LOOSE"});
 
-  const std::uint64_t wanted = site.info().number("newest_logged_seq");
-  for (Instant told = Clock::now();; std::this_thread::sleep_for(5ms)) {
-    const client::Fields info = site.info();
-    if (info.number("site_confirmed_seq") >= wanted) {
-      return fmt::print("Paired with {}, which has every write up to {}, and can now be promoted.\n",
-                        info.text("site_partner"), info.number("site_confirmed_seq"));
-    }
-    if (Clock::now() < told + 2s) continue;
-    if (info.text("site_role") != "paired" && info.text("site_role") != "held")
-      fail("this site has meanwhile become {}", info.text("site_role"));
-    say("Waiting for the partner, which lacks {} writes. It cannot be promoted yet.\n",
-        info.number("site_lacking_writes"));
-    told = Clock::now();
-  }
+  await_partner(site);
 }
 
 void switch_over(Site site) {
@@ -120,9 +152,8 @@ void list_lost(const ServerOptions& server, bool as_json) {
   if (info.text("site_role") != "yielded") {
     fail(
         "only a site that has yielded knows its lost writes, and this one is {}. If the old site cannot hear "
-        "the promoted one, stop a voter there, and run `tidecast changes --log DIR --uncommitted --from N` "
-        "on "
-        "its folder, where N is one more than the last write that `site promote` kept",
+        "the promoted one, stop its voters, and give three or more of their folders with --survivor, and the "
+        "number that `site promote` printed with --kept",
         info.text("site_role"));
   }
   const Sequence kept{info.number("site_kept_seq")};
@@ -131,6 +162,26 @@ void list_lost(const ServerOptions& server, bool as_json) {
   bulk::print_changes(
       {.servers = server.servers(), .access = server.access(), .from = kept.next(), .as_json = as_json},
       output);
+}
+
+void list_lost_in_folders(const CLI::Option& survivors, Sequence kept, bool as_json) {
+  std::map<NodeId, std::filesystem::path> folders;
+  for (const std::string_view pair : survivors.results()) {
+    const std::size_t equals = pair.find('=');
+    const auto voter = parse_whole<NodeId>(pair.substr(0, equals));
+    if (equals == std::string_view::npos || !voter || *voter >= kVoters)
+      fail("--survivor takes NODE=DIR, with a voter from 0 to 4, not {:?}", pair);
+    if (!folders.emplace(*voter, pair.substr(equals + 1)).second) fail("voter {} is named twice", *voter);
+  }
+  const std::filesystem::path folder = bulk::folder_with_lost_writes(folders, kept);
+  say("These came after write {}, by {}:\n", kept.value, folder.string());
+  bulk::OutputFile output("-", false);
+  bulk::print_changes({.log = folder,
+                       .from = kept.next(),
+                       .shows_uncommitted = true,
+                       .is_newest_log = true,
+                       .as_json = as_json},
+                      output);
 }
 
 void set_up_status(CLI::App& app) {
@@ -170,7 +221,7 @@ void set_up_promote(CLI::App& app) {
   const ServerOptions server(app);
   const CLI::Option* stated =
       app.add_flag("--other-site-is-stopped")
-          ->description("State that the other site is stopped, and that nobody has run `site alone` there")
+          ->description("State that the other site is stopped, and that nobody has ended the pairing there")
           ->disable_flag_override();
   app.callback([=] { promote(Site(server), !stated->empty()); });
 }
@@ -198,8 +249,16 @@ void set_up_alone(CLI::App& app) {
 void set_up_lost(CLI::App& app) {
   const ServerOptions server(app);
   const CLI::Option* json = app.add_flag("--json")->description("Print one JSON object for each write");
+  CLI::Option* survivors =
+      app.add_option("--survivor", "Read stopped voters' folders, not a server. Give three or more")
+          ->type_name("NODE=DIR")
+          ->take_all();
+  CLI::Option* kept =
+      app.add_option("--kept", "The last write that `site promote` kept")->type_name("SEQ")->needs(survivors);
+  survivors->needs(kept);
   app.callback([=] {
     std::signal(SIGPIPE, SIG_DFL);  // For `| head`.
+    if (*survivors) return list_lost_in_folders(*survivors, {whole_number(*kept)}, !json->empty());
     list_lost(server, !json->empty());
   });
 }

@@ -85,9 +85,10 @@ std::vector<std::string> warnings(const Sites& sites) {
         "switch.");
   }
   if (sites.is_stranded) {
-    found.emplace_back(
-        "This copy cannot go on. Keep its folders, which may be all that survives a disaster, and see \"A "
-        "stranded copy\" in guide/two-sites.md.");
+    found.emplace_back(fmt::format(
+        "{} copy cannot go on. Keep its folders, which may be all that survives a disaster, and see \"A "
+        "stranded copy\" in guide/two-sites.md.",
+        sites.is_warm() ? "This" : "The other site's"));
   }
   if (sites.needed_capacity > 0) {
     found.push_back(

@@ -9,6 +9,9 @@ namespace {
 using table::Condition;
 using Kind = Order::Kind;
 
+// In leases. With more time, the people at a site that is cut off may well have gone on alone.
+constexpr int kAssuranceLife = 20;
+
 Instant asked_at(const Answer& answer) { return Instant(Duration(answer.nonce.asked_ns)); }
 
 }  // namespace
@@ -32,12 +35,16 @@ log::Site Liaison::site() const {
 
 std::optional<Question> Liaison::ask(Instant now) const {
   if (!is_live(role())) return std::nullopt;
+  const bool stands =
+      role() == Role::paired && is_settled() && !order_ && partners_answer() && progress_.vouched > met_;
   return Question{.nonce = {settings_.reign, now.time_since_epoch().count()},
                   .book = site().book,
                   .cluster = settings_.own,
                   .acknowledged = progress_.acknowledged,
                   .skipped = end_.site.skipped,
-                  .hashed = progress_.applied};
+                  .hashed = progress_.applied,
+                  .settled = is_settled() ? site() : log::Site{},
+                  .assures = stands ? heard_->reign : 0};
 }
 
 void Liaison::hear(Instant now, const Answer& answer) {
@@ -48,6 +55,7 @@ void Liaison::hear(Instant now, const Answer& answer) {
   if (is_partner && answer.moves > own.moves) outmoved_ = answer.kept;
   if (answer.moves != own.moves || answer.live != settings_.own || (own.is_bound() && !is_partner)) return;
   if (heard_ && asked_at(answer) < asked_at(*heard_)) return;
+  if (!heard_ || heard_->reign != answer.reign) met_ = now;
   heard_ = answer;
   other_ = {answer.cluster, now, answer.acknowledged, answer.skipped};
   arrears_.on_copied(answer.acknowledged);
@@ -61,10 +69,10 @@ const Answer* Liaison::partners_answer() const {
   return counts ? &*heard_ : nullptr;
 }
 
-// It leaves room for clocks that drift, and for the reads that the last frame still allows.
+// It leaves room for clocks that drift, and for the reads that the last frame still allows on any node.
 bool Liaison::is_timely(Instant now, const Answer& answer) const {
   const Duration lease = settings_.lease;
-  return now < asked_at(answer) + lease - lease / 16 - std::min(settings_.staleness, lease / 2);
+  return now < asked_at(answer) + lease - lease / 16 - longest_proof(lease);
 }
 
 std::optional<Answer> Liaison::answer(Instant now, const Question& question, Instant arrived) {
@@ -74,7 +82,11 @@ std::optional<Answer> Liaison::answer(Instant now, const Question& question, Ins
     other_ = {question.cluster, arrived, question.acknowledged, question.skipped};
     copier_.expect(question.hashed);
     copier_.on_applied(progress_.applied);
+    const Word word{question.settled, question.acknowledged, arrived};
+    if (word.site && (!told_ || word.acknowledged >= told_->acknowledged)) told_ = word;
+    if (question.assures == settings_.reign) assured_ = word;
   }
+  last_asked_ = std::max(last_asked_, arrived);
   const bool is_being_promoted = order_ && order_->kind == Kind::promote;
   if (progress_.vouched <= arrived || !is_settled() || is_being_promoted) return std::nullopt;
   if (is_from_live) last_answered_ = std::max({last_answered_, now, arrived});
@@ -89,7 +101,9 @@ std::optional<Answer> Liaison::answer(Instant now, const Question& question, Ins
                 .skipped = own.skipped,
                 .capacity = end_.capacity,
                 .needed_capacity = copier_.needed_capacity(),
-                .differs = copier_.differs()};
+                .differs = copier_.differs(),
+                .stranded = is_stranded_,
+                .reign = settings_.reign};
 }
 
 std::optional<Cursor> Liaison::cursor() const {
@@ -106,12 +120,37 @@ std::uint64_t Liaison::begin(Instant now, const Order& order) {
   return ++orders_;
 }
 
+// This log may lack the end of the pairing. Whoever ends it at the other site has stopped this one first, or
+// answers for its never being promoted. So a primary that has run on since it heard the pairing stand needs
+// no statement of its own.
+void Liaison::check_promotion(Instant now, const Order& order) const {
+  if (told_ && told_->acknowledged >= end_.sequence &&
+      (!told_->site.is_bound() || told_->site.partner != settings_.own))
+    fail("this copy is not the partner of the live site any more: that has ended the pairing");
+  const bool is_assured = assured_ && assured_->site.moves == end_.site.moves &&
+                          assured_->site.drops == end_.site.drops &&
+                          now < assured_->arrived + kAssuranceLife * settings_.lease;
+  if (order.other_is_stopped || is_assured) return;
+  fail(
+      "this site has restarted, changed its primary or waited a minute since it last heard the other, which "
+      "may have gone on alone or been promoted meanwhile: make sure that it is stopped or closed, and that "
+      "nobody has run `site alone` or `site promote` there, and say so with --other-site-is-stopped");
+}
+
 void Liaison::check_partner(Instant now, const Order& order) const {
   if (outmoved_) fail("the other site has been promoted");
-  if (order.kind != Kind::pair && order.kind != Kind::switch_over) return;
+  if (order.kind == Kind::promote) return check_promotion(now, order);
+  if (order.kind == Kind::alone) return;
+  // A node that never hears of the pairing serves to the end of its own bound.
+  if (order.strict && settings_.staleness > settings_.lease / 2)
+    fail("a strict pair needs a timers.staleness of {} ms or less", settings_.lease / 2 / 1ms);
   if (!heard_ || heard_->moves != end_.site.moves || !is_timely(now, *heard_))
     fail("no warm copy of this site answers it");
   if (heard_->differs) fail("the copy's state hash differs from this site's");
+  if (heard_->stranded)
+    fail(
+        "the copy is stranded, so this site stays live as it is: see \"A stranded copy\" in "
+        "guide/two-sites.md");
   if (heard_->needed_capacity > 0)
     fail("the copy has stopped: raise its capacity to {} bytes", heard_->needed_capacity);
   if (order.kind == Kind::switch_over && heard_->capacity > end_.capacity)
@@ -140,6 +179,8 @@ void Liaison::poll(Instant now) {
     arrears_.on_acknowledged(now, progress_.acknowledged);
   } else {
     arrears_.on_copied(end_.sequence);
+    // The record may be the pairing, and a promotion must also outwait the proofs from before that.
+    if (!is_settled()) last_answered_ = std::max(last_answered_, now);
   }
   if (state_ == State::settling && is_settled()) {
     if (order_) outcome_ = end_of_order_;
@@ -237,9 +278,11 @@ Status Liaison::status(Instant now) const {
   if (is_warm) {
     status.needed_capacity = copier_.needed_capacity();
     status.differs = copier_.differs();
+    status.is_stranded = is_stranded_;
   } else if (heard_ && heard_->moves == end_.site.moves) {
     status.needed_capacity = heard_->needed_capacity;
     status.differs = heard_->differs;
+    status.is_stranded = heard_->stranded;
   }
   status.lag = arrears_.lag(now);
   return status;

@@ -46,6 +46,8 @@ class Liaison {
   std::optional<Answer> answer(Instant now, const Question& question, Instant arrived);
   // Where the copy ends, if this site is warm.
   std::optional<Cursor> cursor() const;
+  // Whether the live site's log has nothing that follows that cursor, for good.
+  void set_stranded(bool is_stranded) { is_stranded_ = is_stranded; }
 
   // Both throw an Error for the operator. The first returns what the second takes.
   std::uint64_t begin(Instant now, const Order& order);
@@ -60,6 +62,8 @@ class Liaison {
   void poll(Instant now);
   // Why the site may serve neither reads nor writes.
   std::optional<table::Condition> closed(Instant now) const;
+  // A question can be answered only once a frame that was stamped after this has been confirmed.
+  Instant last_asked() const { return last_asked_; }
   // A site record is due, so no write or copy may be admitted.
   bool is_draining() const { return state_ == State::draining; }
   bool is_settled() const { return progress_.acknowledged_end >= settles_at_; }
@@ -79,6 +83,13 @@ class Liaison {
     std::uint64_t skipped = 0;
   };
 
+  // What the live site has said of the pairing.
+  struct Word {
+    log::Site site;
+    Sequence acknowledged;
+    Instant arrived;
+  };
+
   void enter(Instant now, State next);
   // The last site record, or the one that a log without any stands for.
   log::Site site() const;
@@ -88,6 +99,7 @@ class Liaison {
   std::optional<table::Condition> closed_by(Instant now, const log::Site& site) const;
   // One that needs no order.
   std::optional<Entry> due_entry() const;
+  void check_promotion(Instant now, const Order& order) const;
   void check_partner(Instant now, const Order& order) const;
   std::optional<Entry> ordered_entry(Instant now, std::int64_t unix_ns) const;
   void give_up(Instant now, std::string why);
@@ -111,9 +123,15 @@ class Liaison {
 
   std::optional<Other> other_;
   std::optional<Answer> heard_;  // The newest from a copy of this site's own history.
+  Instant met_;                  // When the primary that gave it was first heard.
   Sequence confirmed_;
   std::optional<Sequence> outmoved_;  // The partner has more moves, and has kept the writes up to here.
   Instant last_answered_;             // No lease that this site has given runs from later.
+  Instant last_asked_ = Instant::min();
+
+  // As a warm site's primary: the live site's newest word, and the last that assured this reign.
+  std::optional<Word> told_, assured_;
+  bool is_stranded_ = false;
 };
 
 }  // namespace tidecast::site

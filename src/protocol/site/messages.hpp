@@ -18,6 +18,9 @@ struct Question {
   Sequence acknowledged;
   std::uint64_t skipped = 0;
   log::Hashed hashed;  // For the copy to compare with its own.
+  log::Site settled;   // The asker's last site record. Zero while that is not acknowledged.
+  // The reign of the partner's primary, if the pairing is known to have stood after that began.
+  std::uint64_t assures = 0;
 };
 
 struct Answer {
@@ -33,6 +36,8 @@ struct Answer {
   std::uint64_t capacity = 0;
   std::uint64_t needed_capacity = 0;  // If it has stopped copying for want of that much.
   std::uint64_t differs = 0;          // Its state hash was not the live site's when they were last compared.
+  std::uint64_t stranded = 0;
+  std::uint64_t reign = 0;  // Of the primary that answers.
 };
 
 }  // namespace tidecast::site

@@ -1,6 +1,7 @@
 // The rules of two sites that depend only on a log's last site record. See docs/design/sites.md.
 #pragma once
 
+#include "base/clock.hpp"
 #include "log/point.hpp"
 
 namespace tidecast::site {
@@ -18,8 +19,8 @@ struct Order {
 
   Kind kind{};
   bool strict = false;  // For `pair`.
-  // For `promote`: the operator states that the other site is stopped, and that nobody has ended the pairing
-  // there.
+  // For `promote`: the operator states that the other site serves nothing, and that nobody has ended the
+  // pairing there.
   bool other_is_stopped = false;
 };
 
@@ -31,6 +32,10 @@ struct Entry {
 
 // More numbers than a site can use in 18 hours, and as many as 3 million writes a second use in four days.
 constexpr std::uint64_t kJump = std::uint64_t{1} << 40;
+
+// No node of a strict site serves by a proof for longer than this, whatever its own staleness bound. So the
+// primary, which cannot know the others' settings, can close the site in time.
+constexpr Duration longest_proof(Duration lease) { return lease / 8; }
 
 // Throws an Error for the operator, unless a cluster whose log ends with `site` may obey.
 void check(const Order& order, const log::Site& site, ClusterId own);

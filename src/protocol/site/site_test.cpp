@@ -106,6 +106,7 @@ TEST(Liaison, OnlyThePartnersCurrentPrimaryConfirms) {
 
 TEST(Liaison, AStrictSiteClosesBeforeItsPartnerIsPromotedAndThenYields) {
   Primary live(kA, pair_of(true)), warm(kB, pair_of(true));
+  live.hear(warm, kNow);
   const Answer slow = live.ask(warm, kNow).value();
   warm.liaison.begin(kNow, {promote});
   live.liaison.hear(kNow + 2s, slow);
@@ -136,6 +137,41 @@ TEST(Liaison, APromotionNeedsAStatementUnlessThePairIsStrictAndPaired) {
     EXPECT_FALSE(warm.turn(Instant(kLease)));  // An earlier primary may have given a lease.
     EXPECT_TRUE(warm.turn(Instant(1s + kLease)));
   }
+}
+
+bool needs_statement(Primary& warm, Instant now) try {
+  warm.liaison.begin(now, {promote});
+  return false;
+} catch (const Error& error) {
+  EXPECT_THAT(error.what(), HasSubstr("--other-site-is-stopped"));
+  return true;
+}
+
+TEST(Liaison, AStrictCopyNeedsAStatementUnlessItsPrimaryHasLatelyHeardThePairingStand) {
+  Primary live(kA, pair_of(true)), warm(kB, pair_of(true));
+  EXPECT_TRUE(needs_statement(warm, kNow));
+  live.hear(warm, kNow);
+  EXPECT_TRUE(needs_statement(warm, kNow)) << "that question may be older than this reign";
+  live.acknowledge(kNow);
+  live.hear(warm, kNow);
+  EXPECT_TRUE(needs_statement(warm, kNow)) << "the asker may have been deposed";
+  live.acknowledge();
+  live.hear(warm, kNow);
+  EXPECT_TRUE(needs_statement(warm, kNow + 1min));
+  EXPECT_FALSE(needs_statement(warm, kNow + 50s));
+}
+
+TEST(Liaison, ACopyThatHasHeardOfItsDropIsNotPromotedThoughItsLogLacksIt) {
+  Primary live(kA, pair_of(true)), warm(kB, pair_of(true));
+  live.hear(warm, kNow);
+  live.liaison.begin(kNow, {alone});
+  live.hear(warm, kNow);
+  EXPECT_TRUE(needs_statement(warm, kNow));
+  ASSERT_TRUE(live.turn(kNow));
+  live.acknowledge();
+  live.hear(warm, kNow);
+  const Order stated{.kind = promote, .other_is_stopped = true};
+  EXPECT_THAT([&] { warm.liaison.begin(kNow, stated); }, ThrowsMessage<Error>(HasSubstr("not the partner")));
 }
 
 TEST(Liaison, ASwitchWaitsForThePartnerAndGivesUpAfterTwoSeconds) {

@@ -27,6 +27,7 @@ struct Status {
   Duration lag{};
   std::uint64_t needed_capacity = 0;  // The copy has stopped until its capacity is raised to this.
   bool differs = false;               // The two state hashes did, when they were last compared.
+  bool is_stranded = false;           // The copy can never go on.
 };
 
 }  // namespace tidecast::site

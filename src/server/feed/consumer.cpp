@@ -61,8 +61,11 @@ Consumer::Step Consumer::take_step(const Moment& moment) {
         to_string(book));
   }
   // A switch and `site lost` both need the log of a site that serves nothing.
-  if (!moment.newest && source.is_site_closed() && !request.filter.is_raw())
-    fail("STALE {} {}", moment.reason, moment.age_us);
+  if (!moment.newest && source.site() != Source::Site::alone && !request.filter.is_raw()) {
+    if (source.site() == Source::Site::closed) fail("STALE {} {}", moment.reason, moment.age_us);
+    // Only what lets a node serve a read proves that its site is still open.
+    return decide(moment);
+  }
   if (!told_ && std::holds_alternative<Request::Now>(request.start)) {
     if (!moment.newest) return decide(moment);
     start_at(*moment.newest);

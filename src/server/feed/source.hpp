@@ -23,14 +23,16 @@ struct Ends {
 // stores, and never waits for the threads that read it.
 class Source {  // NOLINT(clang-analyzer-optin.performance.Padding): what others poll has its own cache line.
  public:
+  // By the last word of a primary, however long ago that was heard. So a paired site may have closed since.
+  enum class Site : std::uint8_t { alone, paired, closed };
+
   explicit Source(const log::Ring& ring) : ring_(ring) {}
 
   // For the node's thread.
 
   void set_book(ClusterId book) { book_.store(book, std::memory_order_release); }
-  // By the last word of a primary, however long ago that was heard.
-  void set_site_closed(bool is_closed) {
-    if (is_closed != is_site_closed()) is_site_closed_.store(is_closed, std::memory_order_release);
+  void set_site(Site news) {
+    if (news != site()) site_.store(news, std::memory_order_release);
   }
   // The ring holds the log from its oldest byte to `held`.
   void publish(const Ends& ends, const Spot& held) {
@@ -43,7 +45,7 @@ class Source {  // NOLINT(clang-analyzer-optin.performance.Padding): what others
   // For any thread.
 
   ClusterId book() const { return book_.load(std::memory_order_acquire); }
-  bool is_site_closed() const { return is_site_closed_.load(std::memory_order_acquire); }
+  Site site() const { return site_.load(std::memory_order_acquire); }
   Ends ends() const {
     return {logged_.load(std::memory_order_acquire), sound_.load(std::memory_order_acquire)};
   }
@@ -85,7 +87,7 @@ class Source {  // NOLINT(clang-analyzer-optin.performance.Padding): what others
   std::atomic<Sequence> rest_sequence_{};
 
   alignas(kCacheLine) std::atomic<ClusterId> book_{};
-  std::atomic<bool> is_site_closed_{};
+  std::atomic<Site> site_{};
   std::atomic<Sequence> last_left_out_{};
   mutable std::mutex mutex_;  // For the next.
   std::set<Sequence> left_out_;

@@ -26,7 +26,8 @@ void Herald::note_in_folder() {
 void Herald::on_turn(const replication::Peer& peer) {
   const replication::Log& log = peer.log();
   if (!book_) source_.set_book(book_ = peer.book());
-  source_.set_site_closed(peer.closed().has_value());
+  using enum feed::Source::Site;
+  source_.set_site(peer.closed() ? closed : log.applied().site.is_bound() ? paired : alone);
   // A follower hears that only once its log is known to be the primary's.
   if (!log.is_epoch_open()) return;
 

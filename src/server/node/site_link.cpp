@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/cluster_id.hpp"
 #include "node/troubles.hpp"
 
 namespace tidecast::node {
@@ -19,6 +20,17 @@ constexpr Duration kAfterBadRecords = 1s;
 template <class T>
 void update(std::atomic<T>& shared, T value) {
   if (shared.load(std::memory_order_relaxed) != value) shared.store(value, std::memory_order_release);
+}
+
+std::string complaint_of(const site::Answer& answer, const replication::Peer& peer) {
+  if (answer.cluster == peer.cluster()) return "site.partner leads back to this cluster";
+  if (answer.book != peer.book()) return "site.partner leads to a cluster that was not seeded from this one";
+  const log::Site& own = peer.log().end().site;
+  if (!own.is_bound() || own.live != peer.cluster() || answer.cluster == own.partner) return {};
+  return fmt::format(
+      "the copy {} answers in place of the partner, and cannot be promoted: see \"Replace the warm site\" in "
+      "guide/two-sites.md",
+      to_string(answer.cluster));
 }
 
 }  // namespace
@@ -41,7 +53,10 @@ bool SiteLink::on_turn(Instant now, replication::Peer& peer) {
   update(confirmed_, is_paired ? liaison->confirmed().value : kUnpaired);
   update(is_asking_, liaison != nullptr);
   update(is_needed_, end.site.is_bound());
-  if (liaison) ask(now, *liaison, end.site.is_bound() && liaison->confirmed() < end.sequence);
+  if (liaison) {
+    liaison->set_stranded(copier_.is_stranded());
+    ask(now, *liaison, end.site.is_bound() && liaison->confirmed() < end.sequence);
+  }
   return copy(now, peer, liaison ? liaison->cursor() : std::nullopt) || has_heard;
 }
 
@@ -50,10 +65,7 @@ bool SiteLink::hear(Instant now, replication::Peer& peer) {
   for (Line& line : lines_) {
     for (; const auto answer = line.take_answer(); has_heard = true) {
       if (site::Liaison* const liaison = peer.site()) liaison->hear(now, *answer);
-      stranger_.set(answer->cluster == peer.cluster() ? "site.partner leads back to this cluster"
-                    : answer->book != peer.book()
-                        ? "site.partner leads to a cluster that was not seeded from this one"
-                        : "");
+      stranger_.set(complaint_of(*answer, peer));
       heard_ = now;
     }
   }
@@ -104,7 +116,6 @@ resp::Fields SiteLink::info() const {
   }
   return {{"site_lines_open", static_cast<std::uint64_t>(std::ranges::count_if(lines_, &Line::is_open))},
           {"site_fetched_bytes", copier_.bytes_fetched()},
-          {"site_stranded", std::uint64_t{copier_.is_stranded()}},
           {"site_trouble", complaint}};
 }
 

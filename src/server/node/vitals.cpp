@@ -88,7 +88,8 @@ resp::Fields describe(const log::Site& site, ClusterId own, std::optional<table:
 resp::Fields describe(const site::Status& status) {
   resp::Fields fields{{"site_confirmed_seq", status.confirmed.value},
                       {"site_needed_capacity", status.needed_capacity},
-                      {"site_differs", std::uint64_t{status.differs}}};
+                      {"site_differs", std::uint64_t{status.differs}},
+                      {"site_stranded", std::uint64_t{status.is_stranded}}};
   if (!status.other) return fields;
   add(fields, {{"site_heard", to_string(status.other->cluster)},
                {"site_silence_ms", static_cast<std::uint64_t>(status.other->silence / 1ms)},
