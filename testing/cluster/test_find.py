@@ -113,7 +113,7 @@ def test_a_damaged_group_is_refused_until_its_node_has_reloaded(start_lab):
     book = Book(lab)
     book.write([(b"pos:1:2", b"a"), (b"pos:needle:3", b"b")])
     book.compare(5)
-    cluster.damage(5, b"3needle:")  # As the group of that instrument's holders has it.
+    cluster.damage(5, b"3\0needle:")  # As the group of that instrument's holders has it.
     book.compare(5)
     assert "UNSOUND" in lab.log(5)
 

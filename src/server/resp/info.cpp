@@ -50,7 +50,7 @@ Fields gather_info(Backend& backend) {
   const groups::Groups::Room room = groups::Groups::room_of(backend.table().shadow().annex());
   fields.insert(
       fields.end(),
-      {{"find_memory", room.memory}, {"find_memory_used", room.used}, {"find_overflows", room.lost_trees}});
+      {{"find_memory", room.memory}, {"find_memory_used", room.used}, {"find_overflows", room.overflows}});
   const ClientCounters& counters = backend.client_counters;
   fields.insert(fields.end(), {{"reads_served", counters.reads_served.load()},
                                {"reads_refused", counters.reads_refused.load()},

@@ -8,7 +8,7 @@
 namespace tidecast::groups {
 namespace {
 
-// Nodes are left with room, so that the first writes after a load do not all split one.
+// Of a node that is left with room, so that the first writes after a load do not all split one.
 constexpr std::size_t kFilledBytes = Block::kPayloadBytes * 4 / 5;
 
 // Its item follows it.
@@ -63,13 +63,15 @@ void take_apart(Pool& pool, const Node& node, std::vector<std::string>& leaves) 
 // Makes a tree of items that come in order, one level at a time.
 class Builder {
  public:
-  Builder(Pool& pool, std::uint32_t limit, std::uint32_t version)
-      : pool_(pool), limit_(limit), version_(version) {}
+  Builder(Pool& pool, std::uint32_t limit, std::uint32_t version, bool leaves_room)
+      : pool_(pool), limit_(limit), version_(version), leaves_room_(leaves_room) {}
 
   void add(std::string_view item, Link link = {}, bool may_begin_node = true) {
     std::size_t shared = std::ranges::mismatch(item, last_).in1 - item.begin();
-    if (node_.size() + item.size() - shared > kFilledBytes && may_begin_node && node_.count(2) == 2)
+    if (may_begin_node && is_full(node_.size() + node_.entry_bytes(shared, item.size() - shared))) {
       store(node_);
+      least_ = node_.kind == Kind::leaf ? item.substr(0, shared + 1) : item;
+    }
     if (node_.size() == 0) shared = 0;
     node_.insert({.place = node_.size(), .shared_before = shared}, item, link);
     last_ = item;
@@ -78,7 +80,6 @@ class Builder {
   bool finish(Node& root) {
     for (end_level(); !children_.empty() && has_room_; end_level()) {
       std::vector<Child> children = std::exchange(children_, {});
-      children.front().least.clear();
       node_.kind = Kind::branch;
       // A branch needs two children, so the last begins none.
       for (const Child& child : children) add(child.least, child.link, &child != &children.back());
@@ -102,19 +103,28 @@ class Builder {
     Link link;
   };
 
+  // Whether the node is better without an entry that would give it that size.
+  bool is_full(std::size_t size) const {
+    constexpr std::size_t kFew = 8;  // Room for one more would be much of such a node.
+    if (size <= (leaves_room_ ? kFilledBytes : Block::kPayloadBytes)) return false;
+    const std::size_t count = node_.count(kFew);
+    if (count > 2) return count == kFew || size > Block::kPayloadBytes;
+    return count == 2 && 2 * Block::count_for(size) > 3 * Block::count_for(node_.size());
+  }
+
   // A level's only node is not stored, since it is the root.
   void end_level() {
     Node right;
-    if (node_.is_overfull()) node_.split(right);
+    const std::string_view least = node_.is_overfull() ? node_.split(right) : "";
     if (!children_.empty() || right.size() != 0) store(node_);
+    least_ = least;
     if (right.size() != 0) store(right);
+    least_.clear();
   }
 
   void store(Node& node) {
     has_room_ = has_room_ && pool_.used() < limit_;
-    if (has_room_)
-      children_.push_back(
-          {std::string(node.first_item()), stored_.emplace_back(pool_.store(node, version_))});
+    if (has_room_) children_.push_back({least_, stored_.emplace_back(pool_.store(node, version_))});
     stored_bytes_ += node.size();
     node.clear();
     node.block.reset();
@@ -123,7 +133,9 @@ class Builder {
 
   Pool& pool_;
   const std::uint32_t limit_, version_;
+  const bool leaves_room_;
   Node node_;
+  std::string least_;  // That may lie in it.
   std::string last_;
   std::vector<Child> children_;  // Of the level above.
   std::vector<Link> stored_;
@@ -141,13 +153,13 @@ void Backlog::note(std::string_view item, bool is_added) {
     notes_.insert(notes_.end(), bytes.begin(), bytes.end());
 }
 
-bool Backlog::merge(Pool& pool, Node& root, std::uint32_t limit, std::uint32_t version) {
+bool Backlog::merge(Pool& pool, Node& root, std::uint32_t limit, std::uint32_t version, bool leaves_room) {
   const std::vector<std::byte> bytes = std::exchange(notes_, {});
   const std::vector<Note> notes = sorted(bytes);
   std::vector<std::string> leaves;
   take_apart(pool, root, leaves);
 
-  Builder builder(pool, limit, version);
+  Builder builder(pool, limit, version, leaves_room);
   auto next = notes.begin();
   const auto settle = [&](std::string_view item, bool exists) {
     for (; next != notes.end() && next->item == item; ++next)

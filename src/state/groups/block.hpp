@@ -24,13 +24,18 @@ enum class Kind : std::uint16_t {
   directory,  // The number of trees (4 bytes), and then each pattern after its size (1).
   leaf,
   branch,
-  lost,    // The root of a tree that has had no room for a key, or the directory during a load.
+  lost,    // The root of a tree that was given up whole, or the directory during a load.
   sequel,  // More bytes of a node.
   free
 };
 
 struct Block {
   static constexpr std::size_t kPayloadBytes = 480;
+
+  // How many a node of that size takes.
+  static constexpr std::size_t count_for(std::size_t bytes) {
+    return std::max<std::size_t>((bytes + kPayloadBytes - 1) / kPayloadBytes, 1);
+  }
 
   std::uint64_t true_check() const {
     return XXH3_64bits(bytes_of(*this).data() + sizeof check, sizeof *this - sizeof check);
@@ -39,9 +44,10 @@ struct Block {
   std::uint64_t check;
   std::uint32_t number;
   std::uint32_t version;  // Its tree's, when it was stored. So no change leaves a check as it was.
-  Kind kind;
-  std::uint16_t size;
-  Link next;  // Its sequel, or the next free block.
+  Kind kind : 4;
+  std::uint16_t size : 12;
+  std::uint16_t losses;  // In a root: the loss_bit() of each group that has had no room for a key.
+  Link next;             // Its sequel, or the next free block.
   std::array<char, kPayloadBytes> payload;
 };
 static_assert(sizeof(Block) == table::Annex::kPieceBytes);
@@ -68,6 +74,12 @@ constexpr std::uint32_t kDirectory = 0;
 // Groups are spread over the trees, so that most trees are shallow, and writers seldom meet in one.
 inline std::uint32_t root_of(std::string_view group, std::uint32_t trees) {
   return 1 + ((XXH3_64bits(group.data(), group.size()) >> 32) * trees >> 32);
+}
+
+// A group is lost if its root has this bit, and it has a tombstone or no item. So a new group can be lost
+// without taking any room.
+inline std::uint16_t loss_bit(std::string_view group) {
+  return 1U << XXH3_64bits(group.data(), group.size()) % 16;
 }
 
 }  // namespace tidecast::groups

@@ -29,7 +29,7 @@ Groups::Groups(Settings settings)
 Groups::Room Groups::room_of(const table::Annex* annex) {
   const Groups* const groups = of(annex);
   if (!groups) return {};
-  return {groups->settings_.memory, groups->pool_.used() * sizeof(Block), groups->lost_trees_};
+  return {groups->settings_.memory, groups->pool_.used() * sizeof(Block), groups->overflows_};
 }
 
 std::string Groups::directory() const {
@@ -51,7 +51,7 @@ void Groups::store_directory(Kind kind) {
 void Groups::clear() {
   for (table::Mark& mark : pool_.marks().all) mark.store(0);
   pool_.set_state({.touched = trees() + 1, .used = trees() + 1});
-  lost_trees_ = 0;
+  overflows_ = 0;
   directory_sequel_ = {};
   backlogs_.clear();
   store_directory(Kind::directory);
@@ -66,7 +66,7 @@ std::uint64_t Groups::digest() const {
   const std::string settings = directory();
   std::uint64_t sum = XXH3_64bits_withSeed(settings.data(), settings.size(), limit_);
   for (const Root& root : roots_) sum += root.check;
-  return sum;
+  return sum + overflows_ + backlogs_.size();
 }
 
 void Groups::save(Buffer& to) const {
@@ -74,13 +74,11 @@ void Groups::save(Buffer& to) const {
   append(to, bytes_of(digest()));
 }
 
-// With a lost tree it refuses, so that a restart derives them all again.
+// The digest differs if a group was lost or a load was under way, so that a restart derives them all again.
 bool Groups::restore(Bytes saved) {
   pool_.set_state(table::take_saved<Pool::State>(saved));
-  for (std::uint32_t block = 0; block <= trees(); ++block) {
-    if (pool_.region().kind_of(block) == Kind::lost) return false;
+  for (std::uint32_t block = 0; block <= trees(); ++block)
     roots_[block].check = pool_.region().check_of(block);
-  }
   return digest() == table::take_saved<std::uint64_t>(saved);
 }
 
@@ -99,18 +97,29 @@ bool Groups::change(std::string_view key, bool is_added, Sequence by) try {
   return false;
 }
 
-// `edit` gets the root and the tree's next version, and returns whether there was room.
+// `edit` gets the root and the tree's next version, and returns whether it has changed anything.
 void Groups::edit_tree(std::uint32_t block, const auto& edit) {
   Block first;
   Node root;
   if (!pool_.region().load(block, first, root) || !remembers(block, first.check)) throw Damage();
   if (root.kind == Kind::lost) return;
-  if (!edit(root, first.version + 1)) {
-    root.clear();
-    root.kind = Kind::lost;
-    ++lost_trees_;
+  const auto store = [&] {
+    roots_[block].check.store(pool_.store(root, first.version + 1).check, std::memory_order_relaxed);
+  };
+  try {
+    if (edit(root, first.version + 1)) store();
+  } catch (const std::logic_error&) {
+    // The same keys would break the same invariant on every node, and at every start.
+    lose_tree(root);
+    store();
   }
-  roots_[block].check.store(pool_.store(root, first.version + 1).check, std::memory_order_relaxed);
+}
+
+void Groups::lose_tree(Node& root) {
+  root.clear();
+  root.kind = Kind::lost;
+  root.losses = UINT16_MAX;
+  ++overflows_;
 }
 
 void Groups::change_tree(const Item& item, bool is_added, Sequence by) {
@@ -118,24 +127,54 @@ void Groups::change_tree(const Item& item, bool is_added, Sequence by) {
   const std::scoped_lock lock(roots_[block].lock);
   if (!backlogs_.empty() && backlogs_[block].takes_notes()) {
     backlogs_[block].note(item.text(), is_added);
-    if (backlogs_[block].is_due()) merge_backlog(block);
+    if (backlogs_[block].is_due()) merge_backlog(block, false);
     return;
   }
   edit_tree(block, [&](Node& root, std::uint32_t version) {
     pool_.marks().all[Marks::of_tree(block)].store(by.value);
     table::fence<std::memory_order_release>();
-
-    // A removal takes a block only if it puts a longer item in a branch, so it may use spare ones.
-    const bool may_grow = pool_.used() < limit_ + (is_added ? 0 : kSpareBlocks / 2);
-    return TreeEdit{pool_, item.text(), is_added, may_grow, by, version}.apply(root);
+    return edit_group(root, item, is_added, by, version);
   });
 }
 
+bool Groups::edit_group(Node& root, const Item& item, bool is_added, Sequence by, std::uint32_t version) {
+  const auto edit = [&](std::string_view text, bool adds, std::uint32_t spare_blocks) {
+    const bool may_grow = pool_.used() < limit_ + spare_blocks;
+    return TreeEdit{pool_, text, adds, may_grow, by, version, !backlogs_.empty()}.apply(root);
+  };
+  const auto erase = [&](std::string_view text) { return edit(text, false, kSpareBlocks / 2); };
+  const auto least = [&](std::string_view prefix) {
+    std::string found;
+    if (!pool_.region().seek(root, prefix, found)) throw Damage();
+    return found;
+  };
+
+  const std::optional<bool> is_lost = pool_.region().is_lost(root, item);
+  if (!is_lost) throw Damage();
+  if (*is_lost) {
+    if (is_added || least(item.text()) != item.text()) return false;
+    erase(item.text());
+    if (least(item.group()).empty()) erase(item.tombstone());
+    return true;
+  }
+  if (is_added ? edit(item.text(), true, 0) : erase(item.text())) return true;
+
+  root.losses |= loss_bit(item.group());
+  ++overflows_;
+  const std::string first = least(item.group());
+  if (first.empty() || edit(item.tombstone(), true, 0)) return true;
+  erase(first);  // Which nearly always makes room for it.
+  if (!least(item.group()).empty() && !edit(item.tombstone(), true, kSpareBlocks / 2)) lose_tree(root);
+  return true;
+}
+
 // It needs no marks, since nothing is read at a number before the load's last.
-void Groups::merge_backlog(std::uint32_t block) {
+void Groups::merge_backlog(std::uint32_t block, bool leaves_room) {
   Backlog& backlog = backlogs_[block];
-  edit_tree(block,
-            [&](Node& root, std::uint32_t version) { return backlog.merge(pool_, root, limit_, version); });
+  edit_tree(block, [&](Node& root, std::uint32_t version) {
+    if (!backlog.merge(pool_, root, limit_, version, leaves_room)) lose_tree(root);
+    return true;
+  });
   if (!backlog.is_empty()) backlog = Backlog();  // Its tree was already lost.
 }
 
@@ -146,10 +185,17 @@ void Groups::begin_load() {
 }
 
 bool Groups::settle() try {
+  if (next_to_settle_ == 0) {
+    unsettled_bytes_ = 0;
+    for (const Backlog& backlog : backlogs_) unsettled_bytes_ += backlog.bytes();
+  }
   for (std::size_t bytes = 0; bytes < kSettledBytesPerTurn && !is_settled(); ++next_to_settle_) {
     if (backlogs_[next_to_settle_].is_empty()) continue;
     bytes += backlogs_[next_to_settle_].due_bytes();
-    merge_backlog(next_to_settle_);
+    // A node takes up to about one and a half times its items' bytes.
+    const std::uint64_t needed = pool_.used() + unsettled_bytes_ * 3 / 2 / sizeof(Block);
+    unsettled_bytes_ -= std::min<std::uint64_t>(unsettled_bytes_, backlogs_[next_to_settle_].bytes());
+    merge_backlog(next_to_settle_, needed < limit_ - limit_ / 8);
   }
   return true;
 } catch (const Damage&) {

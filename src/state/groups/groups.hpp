@@ -41,7 +41,7 @@ class Groups final : public table::Annex {
   }
   struct Room {
     std::uint64_t memory = 0, used = 0;
-    std::uint64_t lost_trees = 0;
+    std::uint64_t overflows = 0;  // Groups, or whole trees, that were lost.
   };
   static Room room_of(const table::Annex* annex);
 
@@ -56,7 +56,9 @@ class Groups final : public table::Annex {
 
   bool change(std::string_view key, bool is_added, Sequence by);
   void change_tree(const Item& item, bool is_added, Sequence by);
-  void merge_backlog(std::uint32_t block);
+  bool edit_group(Node& root, const Item& item, bool is_added, Sequence by, std::uint32_t version);
+  void merge_backlog(std::uint32_t block, bool leaves_room);
+  void lose_tree(Node& root);
   void edit_tree(std::uint32_t block, const auto& edit);
   void store_directory(Kind kind);
   std::uint32_t trees() const { return roots_.size() - 1; }
@@ -68,8 +70,9 @@ class Groups final : public table::Annex {
   std::vector<Root> roots_;        // By their blocks.
   std::vector<Backlog> backlogs_;  // Likewise. Empty but during a load.
   std::uint32_t next_to_settle_ = 0;
-  Link directory_sequel_;  // Since clear().
-  std::atomic<std::uint64_t> lost_trees_ = 0;
+  std::uint64_t unsettled_bytes_ = 0;  // Of the backlogs from that one on.
+  Link directory_sequel_;              // Since clear().
+  std::atomic<std::uint64_t> overflows_ = 0;
   Pool pool_;
 };
 

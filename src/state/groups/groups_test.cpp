@@ -164,7 +164,7 @@ TEST(Groups, WaitForNoWriteThatWasTakenBackAfterASplit) {
 TEST(Groups, WithoutRoomEachIsWholeOrRefused) {
   Book book(make_groups(128 << 10));
   fill(book, 400, 40);
-  ASSERT_GT(book.room().lost_trees, 0);
+  ASSERT_GT(book.room().overflows, 0);
   EXPECT_LE(book.room().used, book.room().memory + 4 * sizeof(Block));
   for (int account = 0; account < 400; account += 2) book.remove(position(account, 1));
   book.publish();
@@ -181,7 +181,7 @@ TEST(Groups, WithoutRoomEachIsWholeOrRefused) {
   book.table.clear();
   fill(book, 1, 1);
   table::serve(book.table);
-  EXPECT_EQ(book.room().lost_trees, 0);
+  EXPECT_EQ(book.room().overflows, 0);
   EXPECT_EQ(book.find_all(positions_of(0)).size(), 1);
 }
 

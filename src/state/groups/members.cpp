@@ -38,11 +38,13 @@ Reading Members::gather(const table::View& view, const Search& search, std::size
 
   const std::uint64_t whole = std::max(applied, view.header().decided.load());
   const std::optional<Link> root = load_root(root_);
-  if (root && node_.kind == Kind::lost) return kNoRoom;
-  if (!root || !walk(*root, *pattern_, !search.cursor.empty(), most_keys)) {
+  const std::optional<bool> is_lost = root ? region_.is_lost(node_, start_) : std::nullopt;
+  if (is_lost == true) return kNoRoom;
+  if (!root || !is_lost.has_value() || !walk(*root, *pattern_, !search.cursor.empty(), most_keys)) {
     const std::uint64_t changed = region_.marks().all[Marks::of_tree(root_)];
     return table::Mark::is_intact(changed) && changed > whole ? kBusy : kDamaged;
   }
+  root_check_ = root->check;
   if (has_more_ && most_keys < kMostKeys && search.cursor.empty() && !counts_a_large_group())
     return gather(view, search, kMostKeys);
   keys_.clear();
@@ -153,12 +155,14 @@ void Members::descend() {
   std::reverse(pending_.begin() + first, pending_.end());
 }
 
-// The leaves of a lost tree are left as they were.
+// A group may be lost with no change to these leaves.
 bool Members::hold(const auto& leaf_holds) const {
+  const std::uint16_t losses = region_.losses_of(root_);
+  if (losses != 0 && (losses & loss_bit(start_.group())) != 0 && !region_.holds({root_check_, root_}))
+    return false;
   std::size_t witnessed = 0;
   for (const Leaf& leaf : witnesses_) witnessed += leaf_holds(leaf) ? leaf.keys : 0;
-  return (witnesses_.empty() || witnessed > kMostKeys) && std::ranges::all_of(leaves_, leaf_holds) &&
-         region_.kind_of(root_) != Kind::lost;
+  return (witnesses_.empty() || witnessed > kMostKeys) && std::ranges::all_of(leaves_, leaf_holds);
 }
 
 bool Members::are_unchanged() const {

@@ -68,6 +68,7 @@ class Members {
   std::vector<std::string_view> parts_;
   Item start_;
   std::uint32_t root_ = 0;
+  std::uint64_t root_check_ = 0;
 
   Node node_;
   std::vector<Link> pending_;  // The last comes next.

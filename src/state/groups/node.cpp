@@ -90,7 +90,7 @@ void Node::erase(std::size_t place) {
   splice(place, start, {Counts(gone.shared, inherited + next.rest.size()).text()});
 }
 
-void Node::split(Node& right) {
+std::string_view Node::split(Node& right) {
   const std::size_t entries = count(SIZE_MAX);
   Cursor cursor(*this, 0, {});
   for (std::size_t kept = 0; cursor.advance(); ++kept)
@@ -99,6 +99,7 @@ void Node::split(Node& right) {
   right.insert({}, cursor.item(), kind == Kind::branch ? link(cursor.place()) : Link{});
   right.append(bytes().substr(entry(cursor.place()).end));
   size_ = cursor.place();
+  return right.first_item().substr(0, kind == Kind::leaf ? entry(size_).shared + 1 : Item::kMostBytes);
 }
 
 void Node::absorb(const Node& right) {

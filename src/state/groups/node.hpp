@@ -55,6 +55,9 @@ class Node {
   void clear() { size_ = 0; }
 
   Entry entry(std::size_t place) const;
+  std::size_t entry_bytes(std::size_t shared, std::size_t rest) const {
+    return 2 + (shared >= 128) + (rest >= 128) + rest + link_bytes();
+  }
   Spot find(std::string_view item) const;
   std::size_t before(std::size_t place) const;
   // Its entries, or `most` if it has more.
@@ -68,8 +71,9 @@ class Node {
   // Long items make a node take several blocks, so that a branch always has two children.
   bool is_overfull() const { return size_ > Block::kPayloadBytes && count(4) == 4; }
   bool is_sparse() const { return size_ < Block::kPayloadBytes / 4 || count(2) < 2; }
-  // Moves its later half to `right`, which is empty.
-  void split(Node& right);
+  // Moves its later half to `right`, which is empty. Returns the shortest item that can divide the two in
+  // their parent.
+  std::string_view split(Node& right);
   void absorb(const Node& right);
   std::string_view first_item() const { return entry(0).rest; }
 
@@ -77,6 +81,7 @@ class Node {
   // Where it is stored, if it is.
   std::optional<std::uint32_t> block;
   Link sequel;
+  std::uint16_t losses = 0;
 
  private:
   void splice(std::size_t from, std::size_t to, std::initializer_list<std::string_view> pieces);

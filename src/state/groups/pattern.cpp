@@ -21,6 +21,7 @@ std::string_view take_part(std::string_view& text, bool is_last) {
 void Item::end_name(std::size_t pattern) {
   const auto head = static_cast<std::uint16_t>(pattern << kNameSizeBits | (size_ - kHeadBytes));
   std::memcpy(bytes_.data(), &head, sizeof head);
+  bytes_[size_++] = 0;
   group_size_ = size_;
 }
 
@@ -70,7 +71,7 @@ std::string_view Pattern::make_start(Parts parts, std::string_view cursor, Item&
   for (const std::string_view& part : parts) {
     const bool is_last = &part == &parts.back() && parts_.back().kind == Kind::name;
     if (!is_last && part.find(':') != std::string_view::npos) return "colon_in_part";
-    if (item.size_ + part.size() + !is_last > Item::kMostBytes) return "key_too_long";
+    if (item.size_ + part.size() + !is_last > Item::kHeadBytes + kMaxKeyBytes) return "key_too_long";
     item.append(part);
     if (!is_last) item.append(":");
   }
@@ -83,7 +84,7 @@ std::string_view Pattern::make_start(Parts parts, std::string_view cursor, Item&
 void Pattern::append_key(std::string_view item, std::string& to) const {
   const std::size_t name_size = load<std::uint16_t>(to_bytes(item).data()) % (1U << kNameSizeBits);
   std::string_view name = item.substr(Item::kHeadBytes, name_size);
-  std::string_view members = item.substr(Item::kHeadBytes + name_size);
+  std::string_view members = item.substr(Item::kHeadBytes + name_size + 1);
   for (const Part& part : parts_) {
     to += part.kind == Kind::literal
               ? part.literal

@@ -10,14 +10,16 @@
 namespace tidecast::groups {
 
 // A key as a tree holds it: two bytes for its pattern's number and the size of its group's name, then its `?`
-// parts, which are that name, and then its `*` parts. Each part keeps its colon. So a group's items share a
-// prefix that no other item has, and are in the order of their keys.
+// parts, which are that name, a zero, and then its `*` parts. Each part keeps its colon. So a group's items
+// share a prefix that no other item has, and are in the order of their keys.
 class Item {
  public:
-  static constexpr std::size_t kHeadBytes = 2, kMostBytes = kHeadBytes + kMaxKeyBytes;
+  static constexpr std::size_t kHeadBytes = 2, kMostBytes = kHeadBytes + kMaxKeyBytes + 1;
 
   std::string_view text() const { return {bytes_.data(), size_}; }
   std::string_view group() const { return {bytes_.data(), group_size_}; }
+  // The item, just before all of the group's, which says that it lacks some.
+  std::string_view tombstone() const { return {bytes_.data(), group_size_ - 1}; }
 
  private:
   friend class Pattern;

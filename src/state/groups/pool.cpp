@@ -22,11 +22,11 @@ void Pool::set_state(const State& state) {
 Link Pool::store(Node& node, std::uint32_t version) {
   constexpr std::size_t kEach = Block::kPayloadBytes;
   give_back_all(std::exchange(node.sequel, {}));
-  for (std::size_t piece = (node.size() + kEach - 1) / kEach; piece > 1; --piece) {
+  for (std::size_t piece = Block::count_for(node.size()); piece > 1; --piece) {
     node.sequel =
         write(take(), version, Kind::sequel, node.sequel, node.bytes().substr((piece - 1) * kEach, kEach));
   }
-  return write(seat(node), version, node.kind, node.sequel, node.bytes().substr(0, kEach));
+  return write(seat(node), version, node.kind, node.sequel, node.bytes().substr(0, kEach), node.losses);
 }
 
 void Pool::release(const Node& node) {
@@ -36,7 +36,8 @@ void Pool::release(const Node& node) {
 
 std::uint32_t Pool::take() {
   const std::scoped_lock lock(lock_);
-  require(used_++ < blocks_, "spare blocks cover the changes that are under way");
+  require(used_ < blocks_, "spare blocks cover the changes that are under way");
+  ++used_;
   return free_.block == 0 ? touched_++ : std::exchange(free_, next_of(free_)).block;
 }
 
@@ -56,14 +57,15 @@ Link Pool::next_of(Link link) const {
   return block.next;
 }
 
-Link Pool::write(std::uint32_t number, std::uint32_t version, Kind kind, Link next,
-                 std::string_view payload) {
+Link Pool::write(std::uint32_t number, std::uint32_t version, Kind kind, Link next, std::string_view payload,
+                 std::uint16_t losses) {
   static constexpr Block kZeros{};
   Block block;
   copy_block(&kZeros, &block);
   block.number = number;
   block.version = version;
   block.kind = kind;
+  block.losses = losses;
   block.next = next;
   block.size = payload.copy(block.payload.data(), payload.size());
   block.check = block.true_check();

@@ -39,7 +39,8 @@ class Pool {
   void give_back(std::uint32_t block);
   void give_back_all(Link chain);
   Link next_of(Link link) const;
-  Link write(std::uint32_t number, std::uint32_t version, Kind kind, Link next, std::string_view payload);
+  Link write(std::uint32_t number, std::uint32_t version, Kind kind, Link next, std::string_view payload,
+             std::uint16_t losses = 0);
 
   std::byte* end_ = nullptr;
   std::uint32_t blocks_ = 0;

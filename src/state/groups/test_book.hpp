@@ -44,7 +44,7 @@ inline Pairs expected(const Contents& contents, const Search& search) {
   const std::string start = is_account ? "pos:" + search.parts[0] + ":" : "pos:";
   const std::string end = is_account ? "" : ":" + search.parts[0];
   Pairs pairs;
-  for (auto at = contents.upper_bound(std::max(start, search.cursor));
+  for (auto at = search.cursor.empty() ? contents.lower_bound(start) : contents.upper_bound(search.cursor);
        at != contents.end() && at->first.starts_with(start); ++at)
     if (at->first.ends_with(end)) pairs.emplace_back(*at);
   return pairs;

@@ -6,7 +6,7 @@ namespace tidecast::groups {
 bool TreeEdit::apply(Node& root) {
   if (!change(root)) return false;
   Node child(root.kind);
-  if (root.is_overfull()) {
+  if (may_grow && root.is_overfull()) {
     child.append(root.bytes());
     root.clear();
     root.kind = Kind::branch;
@@ -38,32 +38,49 @@ bool TreeEdit::change(Node& node) {  // NOLINT(misc-no-recursion): as deep as th
   const Node::Spot spot = node.find(item);
   if (node.kind == Kind::leaf) {
     if (spot.is_equal == is_added) throw Damage();
+    const std::size_t blocks = Block::count_for(node.size());
     is_added ? node.insert(spot, item) : node.erase(spot.place);
-    return may_grow || (is_added && node.size() <= Block::kPayloadBytes);
+    return may_grow || !is_added || Block::count_for(node.size()) == blocks;
   }
 
   const std::size_t place = spot.covering();
-  Node child, sibling;
+  Node child;
   load(node.link(place), child);
   if (!change(child)) return false;
-  if (is_added || !child.is_sparse()) {
+  // A join may take a block, since it may put a longer item in the branch.
+  const bool joins = may_grow && !is_added && child.is_sparse();
+  const bool spills = may_grow && packs && child.kind == Kind::leaf && child.is_overfull() &&
+                      item.size() < Block::kPayloadBytes;
+  if (!(joins || spills) ||
+      !share(node, place, child, joins ? Node::kMostBytes : 2 * Block::kPayloadBytes - item.size()))
     store_child(node, place, child);
-  } else if (place == 0) {
-    load(node.link(node.entry(place).end), sibling);
-    join(node, place, child, sibling);
+  return true;
+}
+
+// With a neighbour, if the two have no more than `most_bytes` together.
+bool TreeEdit::share(Node& parent, std::size_t place, Node& child, std::size_t most_bytes) {
+  Node sibling;
+  const auto has_room = [&](std::size_t neighbour) {
+    load(parent.link(neighbour), sibling);
+    return child.size() + sibling.size() <= most_bytes;
+  };
+  if (const std::size_t before = parent.before(place); place != 0 && has_room(before)) {
+    join(parent, before, sibling, child);
+  } else if (const std::size_t next = parent.entry(place).end; next != parent.size() && has_room(next)) {
+    join(parent, place, child, sibling);
   } else {
-    const std::size_t before = node.before(place);
-    load(node.link(before), sibling);
-    join(node, before, sibling, child);
+    return false;
   }
   return true;
 }
 
+// A split may leave a half overfull, which then waits for a change that may grow.
 void TreeEdit::store_child(Node& parent, std::size_t place, Node& child) {
+  if (!may_grow || !child.is_overfull()) return parent.set_link(place, store(child));
   Node right;
-  if (child.is_overfull()) child.split(right);
+  const std::string_view least = child.split(right);
   parent.set_link(place, store(child));
-  if (right.size() != 0) parent.insert(parent.find(right.first_item()), right.first_item(), store(right));
+  parent.insert(parent.find(least), least, store(right));
 }
 
 void TreeEdit::join(Node& parent, std::size_t place, Node& left, const Node& right) {

@@ -53,7 +53,7 @@ void measure(std::uint64_t accounts, std::size_t value_bytes,
   const auto creation =
       nanoseconds_each(keys, [&](const auto& key) { require(table.put(key, value, {}), "it fits"); });
   const Groups::Room room = Groups::room_of(table.shadow().annex());
-  require(room.lost_trees == 0, "the groups fit");
+  require(room.overflows == 0, "the groups fit");
   fmt::print("[{}]\n  creation: {} ns, and {:.1f} bytes of groups\n", fmt::join(patterns, ", "), creation,
              static_cast<double>(room.used) / static_cast<double>(keys));
   table::serve(table);
@@ -65,7 +65,7 @@ void measure(std::uint64_t accounts, std::size_t value_bytes,
   const Instant start = Clock::now();
   table.begin_load();
   nanoseconds_each(keys, [&](const auto& key) { require(table.put(key, value, {}), "it fits"); });
-  require(table.end_load() && Groups::room_of(table.shadow().annex()).lost_trees == 0, "the groups fit");
+  require(table.end_load() && Groups::room_of(table.shadow().annex()).overflows == 0, "the groups fit");
   fmt::print("  creation in a load: {} ns, and {:.1f} bytes of groups\n",
              (Clock::now() - start).count() / keys,
              static_cast<double>(Groups::room_of(table.shadow().annex()).used) / static_cast<double>(keys));
