@@ -3,19 +3,31 @@
 #include <fmt/format.h>
 
 #include <csignal>
+#include <span>
 
+#include "base/error.hpp"
 #include "base/say.hpp"
 
 namespace tidecast::cli {
 
 namespace {
 
-// An unset variable in a script must not pass for an option that was left out.
-void refuse_empty_paths(CLI::App& command) {
+// A variable in a script, unset or false, must not pass for an option that was left out or for a flag.
+void refuse_misleading_values(CLI::App& command) {
   for (CLI::Option* option : command.get_options()) {
+    if (option->get_expected_max() == 0) option->disable_flag_override();
     if (option->get_type_name() == "FILE" || option->get_type_name() == "DIR")
       option->check(
           [](const std::string& path) -> std::string { return path.empty() ? "the name is empty" : ""; });
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) refuse_misleading_values(*subcommand);
+}
+
+// The parser would set such a flag, and give such an option the next word.
+void refuse_missing_values(std::span<char*> words) {
+  for (const std::string_view word : words) {
+    if (word == "--") return;
+    if (word.starts_with("--") && word.find('=') == word.size() - 1) fail("{:?} lacks its value", word);
   }
 }
 
@@ -29,11 +41,11 @@ int run_command(int argc, char** argv) {
   for (const auto& [path, command] : Command::all()) {
     const std::size_t space = path.find(' ');
     CLI::App* parent = space == std::string::npos ? &app : app.get_subcommand(path.substr(0, space));
-    CLI::App& own = *parent->add_subcommand(path.substr(space + 1), command.summary);
-    command.setup(own);
-    refuse_empty_paths(own);
+    command.setup(*parent->add_subcommand(path.substr(space + 1), command.summary));
   }
+  refuse_misleading_values(app);
   try {
+    refuse_missing_values({argv, argv + argc});
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
     const CLI::App& group = app.get_subcommands().empty() ? app : *app.get_subcommands().front();

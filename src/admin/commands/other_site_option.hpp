@@ -12,8 +12,7 @@ class OtherSiteOption {
  public:
   explicit OtherSiteOption(CLI::App& app)
       : stated_(app.add_flag("--other-site-is-stopped")
-                    ->description("With two sites: state that the other stays stopped")
-                    ->disable_flag_override()) {}
+                    ->description("With two sites: state that the other stays stopped")) {}
 
   // Throws if the statement is needed and lacking. `site` is the last site record in the data of `old`.
   void check(const log::Site& site, ClusterId old) const {
