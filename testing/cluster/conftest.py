@@ -6,7 +6,7 @@ import threading
 
 import pytest
 
-from harness import Lab, run
+from harness import Lab, reserved_address, run
 from lone_host import Host
 
 ORDINARY_ENDS = (None, "exit 0", "signal 9", "signal 15")
@@ -76,6 +76,12 @@ def start_lab(new_lab):
 def lab(start_lab):
     """The five voters, and the plain replicas 5 and 6."""
     return start_lab(6)
+
+
+@pytest.fixture
+def free_address():
+    with reserved_address() as address:
+        yield address
 
 
 @pytest.fixture

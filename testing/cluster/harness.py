@@ -52,6 +52,15 @@ def sock_diag():
     return socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, netlink_sock_diag)
 
 
+@contextmanager
+def reserved_address():
+    """For a program to listen on. Meanwhile the kernel picks that port for nobody else."""
+    with socket.socket() as holder:
+        holder.bind(("127.0.0.1", 0))
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        yield "%s:%d" % holder.getsockname()
+
+
 class TimedOut(AssertionError):
     pass
 

@@ -3,7 +3,6 @@ import json
 import os
 import shutil
 import signal
-import socket
 import subprocess
 import threading
 import urllib.request
@@ -275,13 +274,11 @@ def test_it_outlasts_a_new_password_and_a_new_authority(start_lab, files, tmp_pa
         eventually(lambda: archiver.reports[-1]["behind_writes"] == 0)
 
 
-def test_its_metric_names_the_last_write(lab, tmp_path):
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        address = f"127.0.0.1:{probe.getsockname()[1]}"
-    with Archiver(lab, tmp_path / "archive", "--metrics", address) as archiver:
+def test_its_metric_names_the_last_write(lab, tmp_path, free_address):
+    with Archiver(lab, tmp_path / "archive", "--metrics", free_address) as archiver:
         last = deposit(lab, range(7))[-1]
         archiver.reach(last)
-        with urllib.request.urlopen(f"http://{address}/metrics") as page:
+        with urllib.request.urlopen(f"http://{free_address}/metrics") as page:
             assert f"\ntidecast_archived_seq {last}\n" in page.read().decode()
 
 

@@ -4,7 +4,6 @@ import json
 import os
 import re
 import resource
-import socket
 import time
 import urllib.request
 from contextlib import ExitStack
@@ -20,10 +19,19 @@ from test_restore import back_up, deposit, lose_voters, start_voters
 
 def outrun(lab, write, voters=VOTERS):
     """Writes until these voters have dropped the write after that one. Returns the last."""
+    def has_dropped(voter):
+        """A log that was resumed from a checkpoint still gives some writes before its `oldest_logged_seq`."""
+        with lab.client(voter) as client:
+            if client.info()["oldest_logged_seq"] <= write + 1:
+                return False
+            client.send("CHANGES", cursor, "PREFIX", "no key")
+            return str(client.receive()).startswith("GONE")
+
     def is_trimmed():
         last = deposit(lab, [os.urandom(100_000) for _ in range(20)])[-1]
-        return all(lab.info(voter)["oldest_logged_seq"] > write + 1 for voter in voters) and last
+        return all(map(has_dropped, voters)) and last
 
+    cursor = cursor_at(lab, write)
     return eventually(is_trimmed)
 
 
@@ -39,21 +47,19 @@ def away(start_lab, tmp_path):
     return lab, archive
 
 
-def test_it_goes_on_from_a_backup_and_nothing_crosses_the_gap(away, tmp_path):
+def test_it_goes_on_from_a_backup_and_nothing_crosses_the_gap(away, tmp_path, free_address):
     lab, archive = away
     old, stored = tmp_path / "old.backup", archive / "gap-4.backup"
     lab.client().call("PUT", "in the gap", "kept")
     missed_time = changes("--server", lab.address(0), "--from", 4)[0]["time"]
     back = outrun(lab, 4)
     (archive / "gap-4.backup.partial-AbCdEf").write_text("left by a kill")
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        address = f"127.0.0.1:{probe.getsockname()[1]}"
     for amount in (7, 8):  # The gap is remembered, and not met again.
-        with Archiver(lab, archive, "--metrics", address) as archiver:
+        with Archiver(lab, archive, "--metrics", free_address) as archiver:
             archiver.reach(back)
             archiver.reach(last := deposit(lab, [amount])[-1])
             assert archiver.reports[-1]["gaps"] == 1 and list(archive.glob("gap-*")) == [stored]
-            with urllib.request.urlopen(f"http://{address}/metrics") as page:
+            with urllib.request.urlopen(f"http://{free_address}/metrics") as page:
                 stamp = re.search(r"\ntidecast_archive_gap_timestamp_seconds (\d+)", page.read().decode())[1]
             assert abs(time.time() - int(stamp)) < 600
 
@@ -153,7 +159,8 @@ def test_a_labs_voters_retain_a_gibibyte_on_any_disk(start_lab):
     lab = start_lab(4, settings=STEADY)
     lab.converge(deposit(lab, [os.urandom(110_000) for _ in range(10)])[-1])
     lasts_ms = eventually(lambda: time.sleep(1) or lab.info(0)["log_lasts_ms"])
-    assert lasts_ms / 1000 < 1024 * (time.monotonic() - began)
+    # A thousandth of the log was written in the time since the voters' start.
+    assert 512 < lasts_ms / 1000 < 1024 * (time.monotonic() - began)
 
 
 def test_status_says_how_long_the_log_lasts(start_lab):

@@ -6,7 +6,8 @@ import os
 import select
 import signal
 import subprocess
-from contextlib import ExitStack, suppress
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import pytest
 import redis
@@ -225,17 +226,30 @@ def expect_none_from_any_node(lab, last):
 def test_no_node_gives_a_write_that_the_tables_have_left_out(start_lab):
     cluster = Cluster(start_lab(5, memory="16MiB", settings={"timers.scale": 10}))
     lab, start = cluster.lab, cursor_at(cluster.lab, 0)
-    consumers = [lab.client(node) for node in range(6)]
-    for client in consumers:
-        for cursor in (start, "NEXT", "NEXT", "NEXT"):
-            client.send("CHANGES", cursor, "PREFIX", "kept", "WAIT", 500)
-    commit_a_misfit(cluster)
-    lab.converge(last := eventually(lambda: lab.client().call("PUT", "after", 1)))
-    for client in consumers:
-        for _ in range(4):
-            with suppress(TypeError):  # An error.
-                assert all(change[0] == b"put" for write in client.receive()[2] for change in write[2])
-        eventually(lambda: client.call("CHANGES", cursor_at(lab, last)))
+
+    def consume(node):
+        """Follows from before the misfit to the write after it. False if the node has dropped that log."""
+        cursor, changes = start, set()
+
+        def has_ended():
+            nonlocal cursor
+            client.send("CHANGES", cursor, "WAIT", 500)
+            if isinstance(reply := client.receive(), ReplyError):
+                return reply.code == "GONE"
+            cursor = reply[0]
+            changes.update(tuple(change[:2]) for write in reply[2] for change in write[2])
+            return (b"put", b"after") in changes
+
+        with lab.client(node) as client:
+            eventually(has_ended)
+        assert {verb for verb, _ in changes} <= {b"put"}
+        return len(changes) == 3
+
+    with ThreadPoolExecutor(6) as pool:
+        has_all = pool.map(consume, range(6))
+        commit_a_misfit(cluster)
+        lab.converge(last := eventually(lambda: lab.client().call("PUT", "after", 1)))
+        assert True in list(has_all)
     expect_none_from_any_node(lab, last)
 
 
