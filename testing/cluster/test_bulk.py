@@ -226,7 +226,7 @@ def restore_all(lab, *arguments):
     lab.run("start", "all")
 
 
-def test_an_import_loads_its_rows_after_a_restore_to_the_write_that_the_last_one_printed(lab, tmp_path):
+def test_an_import_must_be_told_to_load_again_after_a_restore_to_its_last_write(lab, tmp_path):
     write_book(tmp_path / "book.csv", 10)
     on(lab, "backup", tmp_path / "backup")
     printed = on(lab, "import", tmp_path / "book.csv").stdout.split()[-1].rstrip(".")
@@ -235,8 +235,12 @@ def test_an_import_loads_its_rows_after_a_restore_to_the_write_that_the_last_one
     shutil.move(log, tmp_path / "log")
     Path(log).mkdir()
     restore_all(lab, tmp_path / "backup", "--log", tmp_path / "log", "--until", printed)
-    eventually(lambda: lab.client().call("PUT", "account:7", "wrong"))
-    assert "Resumed" not in on(lab, "import", tmp_path / "book.csv").stdout
+    eventually(lambda: lab.client().call("PUT", "account:7", "later"))
+    # A run that was killed at that write leaves the same state.
+    rerun = on(lab, "import", tmp_path / "book.csv", check=False)
+    assert (rerun.returncode, rerun.stdout) == (3, "") and "give --restart" in rerun.stderr
+    assert lab.client().call("READ", "account:7")[1] == b"later"
+    assert "Resumed" not in on(lab, "import", tmp_path / "book.csv", "--restart").stdout
     assert lab.client().call("READ", "account:7")[1] == b"v7"
 
 

@@ -63,7 +63,7 @@ def test_a_pipe_needs_its_number_of_rows_and_a_doubtful_file_stores_nothing(lab,
         assert "--rows" in tidecast("import", "-", *server, input=book, check=False).stderr
     for book, cause in (("key,value\nlimit,1\nexposure,95".ljust(512, "0"), "boundary of 512 bytes"),
                         ("key,value\nlimit,1\nexposure,95".ljust(700, "\0"), "ends in zero bytes"),
-                        ('key,value\nlimit,1\na,"Big\nb,20"\n', "line 4 looks like a row")):
+                        ('key,value\nlimit,1\na,"Big\nb,20"\n', "quotes on lines 3 and 4")):
         file.write_text(book)
         assert cause in tidecast("import", file, *server, check=False).stderr
     assert lab.client().call("READ", MARKER, "limit")[1:] == [None, None]

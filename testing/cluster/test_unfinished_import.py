@@ -36,7 +36,7 @@ def test_a_serving_cluster_refuses_only_missing_keys_until_the_import_is_abandon
     assert reserve(lab, 1) == "GUARD 1 importing"
     assert "refuses missing keys" in said and f"REMOVE {MARKER}" in on(lab, "status", "--json").stdout
     for node in (lab.primary(), 6):
-        client = lab.client(node)
+        client = lab.client(node, patience=10)
         assert client.call("READ", "earlier", "limit:42")[1:] == [b"kept", int64(1000)]
         for command in ("READ limit:42 exposure:42", "READINT exposure:42 0", "READRANGE exposure:42 0 8",
                         "READAFTER 1 exposure:42", "LIST exposure: 0"):
@@ -68,7 +68,7 @@ def test_the_refusal_outlasts_a_fail_over_and_a_restore_until_the_import_is_resu
     eventually(lambda: reserve(lab, 2) == "GUARD 1 importing")
     lab.converge()
     with pytest.raises(ReplyError, match="STALE importing"):
-        lab.client(6).call("READ", "exposure:42")
+        lab.client(6, patience=10).call("READ", "exposure:42")
     assert "Resumed" in on(lab, "import", "-", "--rows", 2, input=HALF + "exposure:42,1000\n").stdout
     assert reserve(lab, 3) == "GUARD 3 limit"
 
@@ -79,7 +79,7 @@ def test_a_copy_of_the_rows_that_came_does_not_finish_an_import(lab, tmp_path):
     for request in (1, 2):
         assert "resumes has 2 rows, and it has 1" in refusal(lab, "import", tmp_path / "copy.csv")
         assert reserve(lab, request) == "GUARD 1 importing"
-    assert "Imported 1 rows" in on(lab, "import", tmp_path / "copy.csv", "--rows", 1).stdout
+    assert "now finished" in on(lab, "import", tmp_path / "copy.csv", "--rows", 1).stdout
 
 
 def test_an_import_that_stops_before_its_first_row_changes_nothing(lab, tmp_path):

@@ -169,32 +169,8 @@ class CsvParser : public RowParser {
 
   bool takes_part_of_a_row() const override { return true; }
 
-  std::optional<std::size_t> swallowed_row() const override {
-    const auto lines = splitter_.spanned_lines();
-    if (lines.empty()) return std::nullopt;
-    // The line on which the row's own key ends looks like a row anyway.
-    const bool key_spans = splitter_.cells()[*key_.index].text.find_first_of("\r\n") != kNowhere;
-    const std::size_t own = key_.index < value_.index && !key_spans ? 0 : lines.size() - 1;
-    // If it lacks cells, those at the record's other end are its own too.
-    const std::size_t ends =
-        splitter_.split_ignoring_quotes(lines[own]).size() < manifest_index_.value_or(width_) ? 1 : 0;
-    for (std::size_t at = ends; at < lines.size() - ends; ++at)
-      if (at != own && looks_like_row(lines[at])) return at;
-    return std::nullopt;
-  }
-
  private:
   static bool is_filled(const Cell& cell) { return !cell.trimmed().empty(); }
-
-  // Prose has a space after each comma, and a quoted document has doubled quotes around its names.
-  bool looks_like_row(std::string_view line) const {
-    const std::vector<Cell> cells = splitter_.split_ignoring_quotes(line);
-    if (cells.size() != width_ && cells.size() != manifest_index_) return false;
-    const Cell& key = cells[*key_.index];
-    return is_filled(key) && key.text.find("\"\"") == kNowhere &&
-           std::ranges::count_if(cells, is_filled) == 2 &&
-           (spaces_ != Spaces::as_header || std::ranges::none_of(cells, &Cell::padded));
-  }
 
   void add_column(const Cell& cell) {
     if (manifest_index_) fail("unexpected column {}: remove it", excerpt(cell.text));

@@ -1,7 +1,5 @@
 #include "bulk/csv_splitter.hpp"
 
-#include <absl/strings/str_split.h>
-
 #include "bulk/text.hpp"
 
 namespace tidecast::bulk {
@@ -17,19 +15,7 @@ std::string_view Splitter::trim(std::string_view text) {
   return text;
 }
 
-std::vector<Splitter::Cell> Splitter::split_ignoring_quotes(std::string_view line) const {
-  while (line.ends_with('\r')) line.remove_suffix(1);
-  std::vector<Cell> cells;
-  for (const auto part : absl::StrSplit(absl::string_view(line.data(), line.size()), separator_)) {
-    const std::string_view text(part.data(), part.size());
-    cells.push_back({.text = text, .padded = trim(text) != text});
-  }
-  return cells;
-}
-
 void Splitter::split(std::string_view line, Lines& lines) {
-  first_line_ = line;
-  spanned_.clear();
   const bool has_quote = line.find('"') != kNowhere;
   for (size_ = 0;; line.remove_prefix(1)) {
     if (size_ == cells_.size()) {
@@ -69,12 +55,10 @@ std::string_view Splitter::take_quoted(std::string_view line, Lines& lines, std:
     const std::size_t quote = line.find('"');
     text += line.substr(0, quote);
     if (quote == kNowhere) {
-      if (spanned_.empty()) spanned_.emplace_back(first_line_);
       const auto next = lines.next();
       if (!next || text.size() > Lines::kMostBytes) fail("a quote is never closed");
       text += lines.terminator();
       line = *next;
-      spanned_.emplace_back(line);
       continue;
     }
     line.remove_prefix(quote + 1);

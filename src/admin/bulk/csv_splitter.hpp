@@ -21,14 +21,9 @@ class Splitter {
   // With `keeps_spaces`, a quote after a leading space is text, as RFC 4180 has it.
   Splitter(char separator, bool keeps_spaces) : separator_(separator), keeps_spaces_(keeps_spaces) {}
 
-  // The cells that a writer who never quotes would mean. They are views of `line`.
-  std::vector<Cell> split_ignoring_quotes(std::string_view line) const;
-
   // Takes more lines if a quoted cell needs them.
   void split(std::string_view line, Lines& lines);
   std::span<const Cell> cells() const { return std::span(cells_).first(size_); }
-  // The record's lines as they are in the file. Empty if it has only one.
-  std::span<const std::string> spanned_lines() const { return spanned_; }
 
  private:
   static std::string_view trim(std::string_view text);
@@ -41,8 +36,6 @@ class Splitter {
   std::vector<Cell> cells_;
   std::deque<std::string> copies_;  // One for each cell, since a quoted cell may outlast its line.
   std::size_t size_ = 0;
-  std::string_view first_line_;
-  std::vector<std::string> spanned_;
 };
 
 }  // namespace tidecast::bulk

@@ -21,11 +21,12 @@ constexpr std::size_t kBatchBytes = 32 * 1024;
 constexpr std::size_t kMostPendingBatches = 256;
 constexpr auto kTimeout = 30s;
 
-std::string name_of(std::uint32_t run) { return fmt::format("import-{:08x}", run); }
+std::string id_of(std::uint32_t run) { return fmt::format("{:08x}", run); }
+std::string name_of(std::uint32_t run) { return "import-" + id_of(run); }
 
 // Those named may all be gone by the time that a large file has been read.
 ImportOptions with_voters(ImportOptions options) {
-  client::Cluster cluster(options.servers, options.access);
+  client::Cluster cluster(options.servers, options.access, 1s, client::Cluster::Site::live);
   cluster.connect_to_primary(Clock::now() + kTimeout);
   options.servers = cluster.servers();
   return options;
@@ -61,11 +62,17 @@ class Importer {
   Importer(RowReader& reader, const ImportOptions& options)
       : reader_(reader),
         options_(options),
-        marker_{.run = unpredictable<std::uint32_t>()},
-        fence_(fmt::format("{:08x}", marker_.run)),
+        marker_{.run = unpredictable<std::uint32_t>(), .restart = options.restart},
+        fence_(id_of(marker_.run)),
         client_(client_for(options, marker_.run)) {}
 
   void run(const std::function<void(const Imported&)>& report) {
+    reader_.limit_keys(ask([](client::Connection& primary) {
+      std::vector<std::string> prefixes;
+      for (const auto& prefix : primary.call({"CLIENT", "WRITABLE"}).items)
+        prefixes.emplace_back(prefix.value_or(""));
+      return prefixes;
+    }));
     // Read first, so that a bad file, or a pipe that is wrong from the start, changes nothing.
     std::optional<Row> first = reader_.next();
     marker_.expected = reader_.check_ahead();
@@ -74,31 +81,34 @@ class Importer {
     cluster_ = ask([](client::Connection& primary) {
                  return parse_cluster_id(primary.cluster_id());
                }).value_or(ClusterId{});
-    if (earlier && !options_.restart && !has_reported(*earlier)) skip_loaded(*earlier, first);
+    if (earlier && !replaces(*earlier) && !has_reported(*earlier)) skip_loaded(*earlier, first);
     const std::uint64_t resumed_after = marker_.rows;
     if (earlier) earlier_run_ = earlier->run;
     finish_from(first);
 
     report({marker_.rows, resumed_after, client_.sequence()});
-    try {
-      client_.forget();
-    } catch (const Unavailable& error) {
-      say("tidecast: {}. The import is whole, but the next may ask for --restart\n", error.what());
-    }
+    client_.forget();
   }
 
  private:
   template <class Question>
   std::invoke_result_t<Question, client::Connection&> ask(Question question) const {
-    client::Cluster cluster(options_.servers, options_.access);
+    client::Cluster cluster(options_.servers, options_.access, 1s, client::Cluster::Site::live);
     return ask_primary(cluster, Clock::now() + kTimeout, question);
   }
 
+  // Never if that import may have come from this very command.
+  bool replaces(const Marker& earlier) const {
+    return options_.replaces == id_of(earlier.run) || (options_.restart && earlier.restart == false);
+  }
+
+  static std::string option_to_replace(const Marker& earlier) {
+    return earlier.restart == false ? "--restart" : "--replace " + id_of(earlier.run);
+  }
+
   // A run gives up its name only after its report. Until then, its operator may take it to have stopped.
-  // A restore may have undone that step, so there the marker alone counts.
   bool has_reported(const Marker& earlier) {
-    if (!earlier.done) return false;
-    return earlier.cluster != cluster_ || ask([&](client::Connection& primary) {
+    return earlier.done && ask([&](client::Connection& primary) {
              return primary.call({"LASTONCE", name_of(earlier.run)}).text == "0";
            });
   }
@@ -155,17 +165,39 @@ class Importer {
 
   void skip_loaded(const Marker& loaded, std::optional<Row>& row) {
     if (!reader_.options().rows) marker_.expected = std::max(marker_.expected, loaded.expected);
+    marker_.restart = loaded.restart;
+    if (!loaded.restart) marker_.digest = 0;
     Progress progress("Comparing", reader_.lines().size());
     for (; row && marker_.rows < loaded.rows; row = reader_.next()) {
       marker_.count(*row);
       progress.show(reader_.lines().offset());
     }
-    if (marker_.rows == loaded.rows && marker_.digest == loaded.digest) return;
+    const bool starts_alike = marker_.rows == loaded.rows && marker_.digest == loaded.digest;
+    if (starts_alike && (!loaded.done || loaded.cluster == cluster_)) return;
+    if (loaded.done) refuse_to_follow(loaded, starts_alike && !row);
     fail(
         "an unfinished import has loaded {} rows, and {} does not start with them: it has changed, or is "
-        "another file. Give the first file to resume, or --restart to load this one from its "
+        "another file. Give the first file to resume, or {} to load this one from its "
         "first row, over any later writes to its keys. Keys that neither has loaded then pass for absent",
-        loaded.rows, reader_.lines().name());
+        loaded.rows, reader_.lines().name(), option_to_replace(loaded));
+  }
+
+  // In another cluster, that run may have succeeded, since a promotion or a restore can lose its last step.
+  // So this one may be meant as its rest or as a new import, and can pass for neither.
+  [[noreturn]] void refuse_to_follow(const Marker& done, bool is_same) const {
+    const std::string way_on =
+        fmt::format("To load {} from its first row, over any later writes to its keys, give {}",
+                    reader_.lines().name(), option_to_replace(done));
+    if (is_same) {
+      throw AlreadyLoaded(fmt::format(
+          "nothing was put, because an earlier run has loaded all these {} rows. That import is whole, and "
+          "later writes stand. {}",
+          done.rows, way_on));
+    }
+    fail(
+        "the last import has loaded all {} of its rows, which are not those of this input, but may have "
+        "stopped before it said so. {}",
+        done.rows, way_on);
   }
 
   void load_from(std::optional<Row> row) {

@@ -11,7 +11,10 @@ namespace tidecast::bulk {
 struct ImportOptions {
   std::vector<std::string> servers;
   client::Access access;
-  bool restart = false;    // Start at the first row even if an import is unfinished, or has not reported.
+  // Both begin at the first row in place of a stopped import: of one that was begun without `restart`, or of
+  // the run named. So neither undoes anything when it is given again.
+  bool restart = false;
+  std::string replaces;
   std::uint64_t rate = 0;  // The most rows a second. 0: no limit.
 };
 
@@ -21,8 +24,13 @@ struct Imported {
   std::uint64_t sequence = 0;       // Of the write that marked it done.
 };
 
-// Until it has called `report`, the cluster holds some first rows of the file, and a later call goes on after
-// them.
+// Before a move or a restore, a run that may have stopped loaded all these rows. So none was put.
+class AlreadyLoaded : public Error {
+ public:
+  using Error::Error;
+};
+
+// Until it has returned, the cluster holds some first rows of the file, and a later call goes on after them.
 void import_rows(RowReader& reader, const ImportOptions& options,
                  const std::function<void(const Imported&)>& report);
 

@@ -17,20 +17,24 @@ namespace {
 
 // An interrupted copy or a full disk leaves a whole number of these.
 constexpr std::uint64_t kSectorBytes = 512;
+constexpr std::uint64_t kOlderVersion = 2;  // Of releases 0.4.0 to 0.7.0.
 
-void check_limits(const Row& row) {
+void check_limits(const Row& row, const std::vector<std::string>& prefixes) {
   if (row.key.size() > kMaxKeyBytes)
     fail("the key has {} bytes; the limit is {}", row.key.size(), kMaxKeyBytes);
   if (row.value.size() > kMaxValueBytes) {
     fail("the value has {} bytes; the limit is {}", row.value.size(), kMaxValueBytes);
   }
   if (row.key == Marker::kKey) fail("the key {} is kept for the import's own progress", Marker::kKey);
+  const auto covers = [&](const std::string& prefix) { return row.key.starts_with(prefix); };
+  if (!prefixes.empty() && std::ranges::none_of(prefixes, covers))
+    fail("this user may not change {}", excerpt(row.key));
 }
 
 }  // namespace
 
-std::uint64_t digest_of(const Row& row) {
-  Marker marker;
+std::uint64_t digest_of(const Row& row, std::uint64_t version) {
+  Marker marker{.digest = version == kOlderVersion ? 0 : Marker::kSeed};
   marker.count(row);
   marker.count({});  // Mixes the two, or a sum would not tell which key has which value.
   return marker.digest;
@@ -38,8 +42,11 @@ std::uint64_t digest_of(const Row& row) {
 
 void RowParser::on_manifest(std::uint64_t version, std::uint64_t rows,
                             std::optional<std::string_view> digest) {
-  if (version != Manifest::kVersion)
+  if (version != Manifest::kVersion && version != kOlderVersion)
     fail("this is an export of version {}, which needs a later Tidecast", version);
+  if (manifests_++ > 0 && version != version_)
+    fail("an export of version {} is joined to one of version {}: import one at a time", version, version_);
+  version_ = version;
   std::uint64_t number = 0;
   if (digest && !absl::SimpleHexAtoi({digest->data(), digest->size()}, &number))
     fail("the export's digest {} is not a hexadecimal number", excerpt(*digest));
@@ -93,7 +100,8 @@ std::optional<Row> RowReader::next() {
       const auto row = parse(*line);
       if (!row) continue;
       ++rows_;
-      digest_ += digest_of(*row);
+      if (parser_->version() != kOlderVersion) digest_ += digest_of(*row);
+      if (parser_->version() != Manifest::kVersion) older_digest_ += digest_of(*row, kOlderVersion);
       duplicates_.add(row->key, number);
       return row;
     } catch (const Error& error) {
@@ -126,19 +134,18 @@ std::optional<Row> RowReader::parse(std::string_view line) {
   const auto row = parser_->parse(line, lines_);
   if (!row) return std::nullopt;
   if (lines_.number() != first_line) check_quotes(first_line);
-  check_limits(*row);
+  check_limits(*row, options_.prefixes);
   if (const auto cut = parser_->takes_part_of_a_row() ? sign_of_cut(rows_ + 1) : std::nullopt)
     fail("{}", *cut);
   return row;
 }
 
-// A count of rows settles the doubt, but that of a pipe only once the row has been stored.
+// Two stray quotes make a valid cell too. A count of rows settles the doubt, but that of a pipe only once the
+// row has been stored.
 void RowReader::check_quotes(std::uint64_t first_line) {
-  const auto swallowed = stray_quote_.empty() ? parser_->swallowed_row() : std::nullopt;
-  if (!swallowed) return;
-  const std::string doubt = fmt::format(
-      "the quotes on lines {} and {} make one cell of all between them, though line {} looks like a row",
-      first_line, lines_.number(), first_line + *swallowed);
+  if (!stray_quote_.empty()) return;
+  const std::string doubt = fmt::format("the quotes on lines {} and {} make one cell of all between them",
+                                        first_line, lines_.number());
   if (!options_.rows || !lines_.is_file()) {
     fail("{}. If they are text, double each and quote its cell. If it is one cell, {}give --rows", doubt,
          lines_.is_file() ? "" : "save this as a file, and ");
@@ -169,6 +176,10 @@ std::string RowReader::why_short() const {
 }
 
 void RowReader::check_count() const {
+  if (parser_->is_joined() && !options_.rows) {
+    throw BadRow(lines_.name(), lines_.number(),
+                 "joined exports do not show whether one more is missing: give the rows of all with --rows");
+  }
   const std::uint64_t expected = expected_rows().value_or(rows_);
   if (rows_ == expected) return;
   const std::string cause = rows_ > expected ? "the file is too long" : why_short();
@@ -178,10 +189,12 @@ void RowReader::check_count() const {
 }
 
 void RowReader::check_digest() const {
-  if (options_.rows || has_bad_row_ || parser_->stated_digest().value_or(digest_) == digest_) return;
-  fail(
-      "{} does not hold the rows that were exported: it is damaged. If it was edited on purpose, give --rows",
-      lines_.name());
+  // Joined exports need a count anyway, so theirs says that they were edited only if it differs.
+  const bool is_edited = options_.rows && (!parser_->is_joined() || options_.rows != parser_->stated_rows());
+  const std::uint64_t digest = parser_->version() == kOlderVersion ? older_digest_ : digest_;
+  if (is_edited || has_bad_row_ || parser_->stated_digest().value_or(digest) == digest) return;
+  fail("{} does not hold the rows that were exported: it is damaged. If it was edited on purpose, {}",
+       lines_.name(), options_.rows ? "remove its \"export\" fields" : "give --rows");
 }
 
 }  // namespace tidecast::bulk

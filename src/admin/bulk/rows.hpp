@@ -15,13 +15,13 @@ struct Row {
 
 // What the first line of an export says of it.
 struct Manifest {
-  static constexpr std::uint64_t kVersion = 2;  // Version 1 had none.
+  static constexpr std::uint64_t kVersion = 3;  // Version 1 had none, and 2 had another digest.
   std::uint64_t rows = 0;
   std::uint64_t sequence = 0;
   std::optional<std::uint64_t> digest;  // The sum of digest_of() its rows. Exports before 0.6.0 have none.
 };
 
-std::uint64_t digest_of(const Row& row);
+std::uint64_t digest_of(const Row& row, std::uint64_t version = Manifest::kVersion);
 
 class RowParser {
  public:
@@ -31,19 +31,21 @@ class RowParser {
   virtual std::optional<Row> parse(std::string_view line, Lines& lines) = 0;
   // Whether a row that has been cut short can still parse.
   virtual bool takes_part_of_a_row() const = 0;
-  // Which line of the last row, counted from 0, lies in quotes but looks like a row of its own.
-  virtual std::optional<std::size_t> swallowed_row() const { return std::nullopt; }
 
   // The sum over the manifests met so far. Empty unless this is an export.
   std::optional<std::uint64_t> stated_rows() const { return stated_rows_; }
   // The same for their digests. Empty unless each has one.
   std::optional<std::uint64_t> stated_digest() const { return stated_digest_; }
+  // Theirs, or 0 before the first.
+  std::uint64_t version() const { return version_; }
+  bool is_joined() const { return manifests_ > 1; }
 
  protected:
   void on_manifest(std::uint64_t version, std::uint64_t rows, std::optional<std::string_view> digest);
 
  private:
   std::optional<std::uint64_t> stated_rows_, stated_digest_;
+  std::uint64_t version_ = 0, manifests_ = 0;
 };
 
 // What becomes of spaces around a CSV cell of text, outside any quotes.
@@ -54,9 +56,10 @@ enum class Spaces {
 };
 
 struct ReadOptions {
-  // How many the file must hold. It overrides an export's own count and digest.
+  // How many the file must hold. It overrides a single export's own count and digest.
   std::optional<std::uint64_t> rows;
   Spaces spaces = Spaces::as_header;
+  std::vector<std::string> prefixes;  // If there are any, a row is bad unless its key has one.
 };
 
 // Tells the format from the first line that is not blank.
@@ -67,6 +70,8 @@ class RowReader {
       : RowReader(Lines(file), options) {}
   RowReader(Lines lines, const ReadOptions& options);
 
+  // Call before the first row.
+  void limit_keys(std::vector<std::string> prefixes) { options_.prefixes = std::move(prefixes); }
   // Empty at the end. Valid until the next call. Throws BadRow, also once at the end of a file that has not
   // as many rows as it should, or an Error if they are not those that were exported.
   std::optional<Row> next();
@@ -90,13 +95,13 @@ class RowReader {
   void check_count() const;
   void check_digest() const;
 
-  const ReadOptions options_;
+  ReadOptions options_;
   Lines lines_;
   std::unique_ptr<RowParser> parser_;
   std::optional<std::string_view> first_row_;
-  std::uint64_t rows_ = 0;  // Bad ones too.
-  std::uint64_t digest_ = 0;
-  std::string stray_quote_;  // The first suspect, for when the count of rows falls short.
+  std::uint64_t rows_ = 0;                       // Bad ones too.
+  std::uint64_t digest_ = 0, older_digest_ = 0;  // In a sorted export, rows may come before the version.
+  std::string stray_quote_;                      // The first suspect, for when the count of rows falls short.
   bool has_bad_row_ = false;
   bool has_ended_ = false;
   Duplicates duplicates_;

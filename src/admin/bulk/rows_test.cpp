@@ -137,7 +137,7 @@ TEST(Rows, UntidyFilesReadLikeCleanOnes) {
 }
 
 TEST(Rows, PlainColumnsAreTakenAsTheyAre) {
-  EXPECT_EQ(read("key,value\n'a,base64:x\nb,\"1\r\n\n\"\"2\"\"\"\n"),
+  EXPECT_EQ(read("key,value\n'a,base64:x\nb,\"1\r\n\n\"\"2\"\"\"\n", {.rows = 2}),
             (Pairs{{"'a", "base64:x"}, {"b", "1\r\n\n\"2\""}}));
 }
 
@@ -219,7 +219,6 @@ TEST(Rows, AnExportCutAtAnyByteFailsAndYieldsOnlyWholeRows) {
       EXPECT_EQ(*rows, Pairs(pairs.begin(), pairs.begin() + rows->size()));
     }
   }
-  EXPECT_EQ(read(json + "\n" + json).size(), 8);
   EXPECT_TRUE(rows_before_failure(csv + "e,1\n", {}));
   EXPECT_EQ(read(csv + "e,1\n", {.rows = 5}).size(), 5);
 }
@@ -237,7 +236,36 @@ TEST(Rows, AnExportWithAnyByteChangedFailsOrGivesItsRows) {
     EXPECT_EQ(read(edited, {.rows = 3}).front().second, "1500000");
   }
   EXPECT_NE(manifest_of({{"a", "1"}, {"b", "2"}}).digest, manifest_of({{"a", "2"}, {"b", "1"}}).digest);
-  EXPECT_EQ(digest_of({"limit:7", "open"}), 12002655212735499755U);  // Stored exports depend on it.
+  // Stored exports depend on these.
+  EXPECT_EQ(digest_of({"limit:7", "open"}, 2), 12002655212735499755U);
+  EXPECT_EQ(digest_of({"limit:7", "open"}, 3), 1880281590720287162U);
+}
+
+TEST(Rows, AnExportWhoseKeysAndValuesChangedPlacesFails) {
+  const std::string header = csv_header(manifest_of({{"a", "b"}, {"b", "c"}, {"c", "a"}}));
+  EXPECT_EQ(read(header + "c,a\na,b\nb,c\n").size(), 3);
+  EXPECT_TRUE(rows_before_failure(header + "b,a\nb,c\nc,a\n", {}));
+  EXPECT_TRUE(rows_before_failure(header + "b,a\nc,b\na,c\n", {}));
+}
+
+TEST(Rows, AnExportOfEitherVersionMayBeSorted) {
+  for (const int version : {2, 3}) {
+    const std::string last =
+        fmt::format(R"({{"export":{{"version":{},"rows":2,"digest":"{:x}"}},"key":"b","value":"2"}})",
+                    version, digest_of({"a", "1"}, version) + digest_of({"b", "2"}, version));
+    EXPECT_EQ(read(R"({"key":"a","value":"1"})" + ("\n" + last)).size(), 2);
+    EXPECT_TRUE(rows_before_failure(R"({"key":"a","value":"9"})" + ("\n" + last), {}));
+  }
+}
+
+TEST(Rows, JoinedExportsNeedTheirCountAndKeepTheirDigests) {
+  std::string joined = exports_of({{"limit", "1000"}})[1] + exports_of({{"exposure", "900"}})[1];
+  for (const auto reader : {read, read_pipe}) {
+    EXPECT_THAT([&] { reader(joined, {}); }, is_bad_row("give the rows of all with --rows"));
+    EXPECT_EQ(reader(joined, {.rows = 2}).size(), 2);
+  }
+  joined.replace(joined.find("\"900"), 2, "\"1");
+  EXPECT_TRUE(rows_before_failure(joined, {.rows = 2}));
 }
 
 TEST(Rows, AFileThatEndsInsideALineIsRefusedOnlyAtASectorsEnd) {
@@ -264,7 +292,8 @@ TEST(Rows, StrayQuotesSwallowNoRow) {
   for (const char* text :
        {"key,value\na,\"Big\nb,Fund\nc,20\"\n", "key\tvalue\r\na\t\"Big\r\n\r\nc\t20\"\r\n",
         "key,value\n\"Big,1\n\n20\",2\n", "value;key\r\"Big;a\r\r20\";c\r", "key, value\na, \"\nb, x\nc, \"",
-        "key,value,value_int64\na,\"Big,\nb,,5\nc,20\",\n"}) {
+        "key,value,value_int64\na,\"Big,\nb,,5\nc,20\",\n", "key,value\na,\"Big\nb,Smith, J\nc,Pipe, 20\"\n",
+        "key,value\na,\"Big\nb\nc\"\n"}) {
     const auto names_lines = is_bad_row("quotes on lines 2 and 4");
     EXPECT_THAT([&] { read(text); }, names_lines) << text;
     EXPECT_THAT([&] { read(text, {.rows = 3}); }, names_lines) << text;
@@ -276,9 +305,9 @@ TEST(Rows, StrayQuotesSwallowNoRow) {
 TEST(Rows, OrdinaryTextMaySpanLines) {
   for (const char* cell : {"one\ntwo", "12 Main St\nSpringfield, IL\nUSA", "Dear Sir,\nthanks,\nJo",
                            "{\n\"\"a\"\":1,\"\"b\"\":2\n}"}) {
-    EXPECT_EQ(read(fmt::format("key,value\na,\"{}\"\n", cell)).size(), 1);
-    EXPECT_EQ(read(fmt::format("key, value, value_int64\na, \"{}\",\n", cell)).size(), 1);
-    EXPECT_EQ(read(fmt::format("value,key\n\"{}\",a\n", cell)).size(), 1);
+    EXPECT_EQ(read(fmt::format("key,value\na,\"{}\"\n", cell), {.rows = 1}).size(), 1);
+    EXPECT_EQ(read(fmt::format("key, value, value_int64\na, \"{}\",\n", cell), {.rows = 1}).size(), 1);
+    EXPECT_EQ(read(fmt::format("value,key\n\"{}\",a\n", cell), {.rows = 1}).size(), 1);
   }
 }
 
@@ -357,10 +386,9 @@ TEST(Rows, ErrorsNameTheLineAndTheCause) {
            {"key,value_int64\na,3472328296227680304\n", "read as text"},
            {"key,value,value_int64\na,1,1\n", "both value columns are filled"},
            {R"({"key":"a","value_int64":1e3})", "no fraction or exponent"},
-           {"key,value,tidecast_export version=3 rows=0\n", "needs a later Tidecast"},
+           {"key,value,tidecast_export version=4 rows=0\n", "needs a later Tidecast"},
            {"\xff\xfek", ":1: this is UTF-16"},
            {"[{}]", ":1: this is a JSON array"},
-           {"key,value\na,\"1\n2\"\n\nb,1,5\n", ":5: the row has 3 cells"},
            {"key,value\na,\"1\nb,2\n", ":2: a quote is never closed"},
            {"key,value\na,\"1\"2\n", ":2: \"2\" follows a closing quote"},
            {"key,value\na\u00a0,1\n", ":2: the key \"a\\xc2\\xa0\" starts or ends with U+00A0"},
@@ -383,6 +411,8 @@ TEST(Rows, ErrorsNameTheLineAndTheCause) {
        }) {
     EXPECT_THAT([&text = text] { read(text); }, testing::ThrowsMessage<Error>(testing::HasSubstr(message)));
   }
+  EXPECT_THAT([] { read("key,value\na,\"1\n2\"\n\nb,1,5\n", {.rows = 2}); },
+              is_bad_row(":5: the row has 3 cells"));
 }
 
 TEST(Duplicates, AreCountedAcrossGrowthAndUpToTheLastRow) {

@@ -8,6 +8,8 @@
 namespace tidecast::cli {
 namespace {
 
+constexpr int kAlreadyLoaded = 3;  // An exit status.
+
 void report_doubts(const bulk::RowReader& reader) {
   if (reader.ends_in_doubt()) {
     say("{}:{}: the last row has no line end, so check that the file was not cut short\n",
@@ -26,7 +28,10 @@ const Command kImport("import", "Load keys and values from a CSV or JSON Lines f
   auto* server = app.get_option("--server")->required(false);
   auto* check = app.add_flag("--check")->description("Only check the file, which needs no cluster");
   auto* restart =
-      app.add_flag("--restart")->description("Start at the first row, even if an import is unfinished");
+      app.add_flag("--restart")
+          ->description("Start at the first row, in place of a stopped import that lacked this flag");
+  auto* replace =
+      app.add_option("--replace", "Start at the first row, in place of this stopped run")->type_name("RUN");
   auto* rate = app.add_option("--rate", "The most rows a second")->type_name("N");
   auto* rows =
       app.add_option("--rows",
@@ -52,13 +57,24 @@ const Command kImport("import", "Load keys and values from a CSV or JSON Lines f
     const bulk::ImportOptions options{.servers = node.servers(),
                                       .access = node.access(),
                                       .restart = restart->count() > 0,
+                                      .replaces = replace->as<std::string>(),
                                       .rate = *rate ? whole_number(*rate) : 0};
-    bulk::import_rows(reader, options, [&](const bulk::Imported& done) {
-      if (done.resumed_after > 0) fmt::print("Resumed after row {}.\n", done.resumed_after);
-      fmt::print("Imported {} rows, up to write {}.\n", done.rows, done.sequence);
-      std::fflush(stdout);
-      report_doubts(reader);
-    });
+    try {
+      bulk::import_rows(reader, options, [&](const bulk::Imported& done) {
+        if (done.resumed_after > 0) fmt::print("Resumed after row {}.\n", done.resumed_after);
+        if (done.resumed_after > 0 && done.resumed_after == done.rows) {
+          fmt::print(
+              "No row was put, since a run that stopped had loaded them all. That import is now finished.\n");
+        } else {
+          fmt::print("Imported {} rows, up to write {}.\n", done.rows, done.sequence);
+        }
+        std::fflush(stdout);
+        report_doubts(reader);
+      });
+    } catch (const bulk::AlreadyLoaded& loaded) {
+      say("tidecast: {}\n", loaded.what());
+      throw CLI::RuntimeError(kAlreadyLoaded);
+    }
   });
 });
 

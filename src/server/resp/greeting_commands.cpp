@@ -115,8 +115,13 @@ Wait Session::client(Words words) {
     name_.empty() ? replies_.next().nil() : replies_.next().bulk(name_);
   } else if (is(words[1], "ID") && words.size() == 2) {
     replies_.next().integer(id_);
+  } else if (is(words[1], "WRITABLE") && words.size() == 2) {
+    Encoder out = replies_.next();
+    out.array(scope_.writable.size());
+    for (const std::string& prefix : scope_.writable) out.bulk(prefix);
   } else {
-    fail("ERR unknown subcommand {}: CLIENT takes ID, GETNAME, SETNAME or SETINFO", quote(words[1]));
+    fail("ERR unknown subcommand {}: CLIENT takes ID, GETNAME, SETNAME, SETINFO or WRITABLE",
+         quote(words[1]));
   }
   return Wait::nothing;
 }

@@ -1,0 +1,119 @@
+"""Running a stopped import again undoes no later write, and `Imported` means that every row was put."""
+import os
+import re
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import pytest
+
+from harness import NEEDS_ROOT, eventually, tidecast
+from test_bulk import MARKER, on, refusal, spawn, write_book  # noqa: F401 (fixture)
+from test_sites import PROMOTE, put_at_both, site, start_sites  # noqa: F401 (fixture)
+
+ROWS = ["key,value\n", "exposure,0\n", "b,2\n", "c,3\n", "d,4\n"]
+PIPED = ("import", "-", "--rows", 4)
+WRITE_TO_STDOUT = "1 0x1 "
+
+
+def value_of(lab, key):
+    return lab.read(lab.primary(), key)[1]
+
+
+@contextmanager
+def full_pipe():
+    """An import that prints to it has loaded its rows, and cannot report."""
+    read_end, write_end = os.pipe()
+    os.set_blocking(write_end, False)
+    with open(read_end) as printed, open(write_end, "w") as output:
+        with suppress(BlockingIOError):
+            while True:
+                os.write(write_end, bytes(4096))
+        os.set_blocking(write_end, True)
+        yield output, printed
+
+
+def kill_before_the_report(lab, start, *arguments):
+    with full_pipe() as (output, _):
+        process = start("import", *arguments, stdout=output)
+        eventually(lambda: (value_of(lab, MARKER) or b"").startswith(b"done"))
+        process.kill()
+        process.wait()
+
+
+def test_a_restart_that_stopped_is_resumed_by_the_same_command(lab):
+    refusal(lab, *PIPED, input="key,value\nwrong,file\n")
+    assert "--restart" in refusal(lab, *PIPED, input="".join(ROWS))
+    refusal(lab, *PIPED, "--restart", input="".join(ROWS[:2]))
+    lab.converge(lab.client().call("PUT", "exposure", 900))
+    for rows, flags in ((3, ["--restart"]), (4, [])):
+        assert "cut short" in refusal(lab, *PIPED, *flags, input="".join(ROWS[:rows]))
+    assert "Resumed after row 3." in on(lab, *PIPED, "--restart", input="".join(ROWS)).stdout
+    assert [value_of(lab, key) for key in ("exposure", "d")] == [b"900", b"4"]
+
+
+def test_a_restart_that_stopped_is_replaced_once_by_naming_it(lab):
+    refusal(lab, *PIPED, "--restart", input="key,value\nwrong,file\n")
+    advised = re.search(r"--replace \w+", refusal(lab, *PIPED, "--restart", input="".join(ROWS)))[0].split()
+    assert "cut short" in refusal(lab, *PIPED, *advised, input="".join(ROWS[:2]))
+    lab.converge(lab.client().call("PUT", "exposure", 900))
+    assert "Resumed after row 1." in on(lab, *PIPED, *advised, input="".join(ROWS)).stdout
+    assert [value_of(lab, key) for key in ("exposure", "d")] == [b"900", b"4"]
+
+
+def test_a_run_that_cannot_finish_fails_and_the_next_says_that_it_put_nothing(lab, tmp_path,
+                                                                              spawn):  # noqa: F811
+    write_book(file := tmp_path / "book.csv", 3)
+    with full_pipe() as (output, printed):
+        process = spawn("import", file, "--restart", "--server", lab.address(5), stdout=output)
+        eventually(lambda: Path(f"/proc/{process.pid}/syscall").read_text().startswith(WRITE_TO_STDOUT))
+        lab.run("kill", "voters")
+        output.close()
+        assert "Imported 3 rows" in printed.read()
+    assert "again to resume" in process.stderr.read() and process.wait() == 1
+    lab.run("start", "voters")
+    lab.converge(eventually(lambda: lab.client().call("PUT", "account:1", "traded")))
+    write_book(other := tmp_path / "other.csv", 2)
+    assert "--replace" in refusal(lab, "import", other)
+    said = on(lab, "import", file, "--restart").stdout
+    assert "No row was put" in said and "Imported" not in said
+    assert value_of(lab, "account:1") == b"traded"
+
+
+@NEEDS_ROOT
+@pytest.mark.parametrize("move", [None, ("switch",), PROMOTE], ids=["none", "switch", "promotion"])
+def test_a_rerun_at_either_site_undoes_nothing(start_sites, tmp_path, spawn, move):  # noqa: F811
+    live, warm, _ = start_sites()
+    write_book(file := tmp_path / "book.csv", 3)
+    kill_before_the_report(live, spawn, file, "--server", f"{warm.address(0)},{live.address(5)}")
+    put_at_both(live, "account:1", "traded")
+    if move == PROMOTE:
+        live.run("kill", "all")
+    if move:
+        site(warm if move == PROMOTE else live, *move)
+    serving = warm if move else live
+    serving.read(5, MARKER)
+    both = f"{(live if move else warm).address(0)},{serving.address(5)}"
+    for servers in (serving.address(5), both) if move else (serving.address(5),):
+        assert tidecast("import", file, "--server", servers, check=False).returncode == (3 if move else 0)
+    assert value_of(serving, "account:1") == b"traded"
+    assert tidecast("import", file, "--restart", "--server", both).stdout.startswith("Imported 3 rows")
+
+
+def test_a_file_with_a_key_that_its_user_may_not_change_stores_nothing(start_lab, tmp_path):
+    for name, text in (("users", "ops admin o-8e03a6c55d\nloader write l-71b4e9f280 "
+                                 "write=account: write=tidecast:import name=import-\n"),
+                       ("password", "l-71b4e9f280\n")):
+        (tmp_path / name).touch(0o600)
+        (tmp_path / name).write_text(text)
+    lab = start_lab(4, settings={"clients.passwords_file": tmp_path / "users"})
+    write_book(file := tmp_path / "book.csv", 1000)
+    command = ("import", file, "--server", lab.address(0), "--user", "loader",
+               "--password-file", tmp_path / "password")
+    good = file.read_text()
+    file.write_text(good + "acount:1000,v\n")
+    assert 'csv:1002: this user may not change "acount:1000"' in tidecast(*command, check=False).stderr
+    client = lab.client(0)
+    client.call("AUTH", "ops", "o-8e03a6c55d")
+    assert eventually(lambda: client.call("READ", "account:0", MARKER))[1:] == [None, None]
+    file.write_text(good)
+    assert "Imported 1000 rows" in tidecast(*command).stdout
