@@ -48,6 +48,45 @@ class Founding : public Directed {
   void start_voters() {
     for (NodeId voter = 0; voter < kVoters; voter++) cluster().start(machine(voter));
   }
+  void restore(NodeId voter, const Folder& backup, std::uint64_t seconds) {
+    const Folder& folder = machine(voter).folder = restored_folder(world.dice, backup, seconds);
+    cluster().oracle.on_elected(voter, load<log::RecordHeader>(&folder.log[backup.log.size()]));
+  }
+  // Voter 0 wins the first election, and is lost with its folder before its restore's record reaches another.
+  // Those are left with the old cluster's log, as a snapshot or the loss of their own record leaves them.
+  void lose_restored_winner(const Folder& backup, bool are_all_restored) {
+    for (NodeId voter = 1; voter < kVoters; voter++) {
+      machine(voter).folder = fresh_folder();
+      if (are_all_restored) restore(voter, backup, voter);
+    }
+    restore(0, backup, kVoters);
+    start_voters();
+    at_next(Event::all_five_election, [&] {
+      for (NodeId voter = 0; voter < kVoters; voter++) kill(voter);
+    });
+    for (NodeId voter = 1; voter < kVoters; voter++)
+      machine(voter).folder.promise = std::exchange(machine(voter).folder, backup).promise;
+    machine(0).folder = {};
+  }
+  void expect_to_need_the_restore_again(bool are_all_restored) {
+    start();
+    trial->stop_writing();
+    run(10);
+    const Sequence lost = number_now();
+    for (NodeId node = 0; node < scenario.nodes; node++) kill(node);
+    const Folder backup = machine(0).folder;
+    lose_restored_winner(backup, are_all_restored);
+    start_voters();
+    run(200);
+    ASSERT_EQ(cluster().primary(), nullptr);
+    EXPECT_NE(process(1).peer().warnings(process(1).clock().now()).at(0).find("repeat the restore"),
+              std::string::npos);
+    kill(0);
+    restore(0, backup, kVoters + 1);
+    start_voters();
+    run_until([&] { return process(4).is_serving(); });
+    EXPECT_TRUE(process(4).table().is_discarded(lost));
+  }
   // By the clock of node 4.
   Sequence number_now() {
     replication::Host& host = process(4);
@@ -164,6 +203,10 @@ TEST_F(Founding, AfterAFailedStartDiscardsEveryNumberThatAnotherClusterCanHaveUs
   EXPECT_EQ(process(4).table().find({table::Space::system, table::kSpansKey}).value().value.size(),
             sizeof(table::Span));
 }
+
+TEST_F(Founding, VotersThatHaveOnlyTheRestoredTableWaitForTheRestore) { expect_to_need_the_restore_again(false); }
+
+TEST_F(Founding, VotersThatDroppedTheirOwnRestoreWaitForAnother) { expect_to_need_the_restore_again(true); }
 
 TEST_F(Founding, WaitsAndSaysWhyWhileThreeDatesCannotBeRight) {
   restore_node_0();

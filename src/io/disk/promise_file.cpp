@@ -17,6 +17,7 @@ struct Fields {
   Manifest manifest;                                   // Zero before version 4.
   std::array<std::uint8_t, kMaxNodes / 8> replicas{};  // Likewise. A bit for each node.
   Tenures held{}, newest{};                            // Zero before version 5.
+  Position restore_at;  // Zero before version 6.
 };
 
 std::uint64_t new_folder_id() { return unpredictable<std::uint64_t>() | 1; }
@@ -26,6 +27,7 @@ void write(wal::File& file, std::uint64_t saves, const log::Promise& promise, co
                 promise.cluster, promise.is_member, promise.secret,    manifest};
   fields.held = promise.held;
   fields.newest = promise.newest;
+  fields.restore_at = promise.restore_at;
   for (const NodeId node : promise.replicas) fields.replicas.at(node / 8) |= 1U << node % 8;
   wal::write_label(file, saves % 2 * wal::kBlock, kPromiseMagic, bytes_of(fields));
 }
@@ -62,6 +64,7 @@ PromiseFile::PromiseFile(const wal::Entry& entry, wal::File::Mode mode) : file_(
   }
   promise_.held = newest->held;
   promise_.newest = newest->newest;
+  promise_.restore_at = newest->restore_at;
   manifest_ = newest->manifest;
   if (mode != wal::File::Mode::read) file_.sync();  // The last process may have died before its sync.
 }

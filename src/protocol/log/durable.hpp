@@ -19,6 +19,8 @@ struct Promise {
   std::vector<NodeId> replicas;  // The plain replicas that its cluster has ever had, in order.
   Tenures held{};    // This folder's, for each number, so that a wrong `node` setting replaces nobody.
   Tenures newest{};  // That it has heard of, for each voter.
+  // Until it is a member: where the restore that it last voted for has its record, or zero.
+  Position restore_at;
   bool operator==(const Promise&) const = default;
 };
 

@@ -43,6 +43,10 @@ bool is_unused(const History& history) {
   return entries.empty() || (entries.size() >= 2 && has_restore(entries.last(2)));
 }
 
+Position restore_at(const History& lineage) {
+  return lineage.size > 0 && is_unused(lineage) ? lineage.entries().back().position : Position{};
+}
+
 bool is_unused_but_for_openings(const History& lineage, Position end) {
   return is_unused(lineage) || end.value == lineage.size * kOpeningBytes;
 }

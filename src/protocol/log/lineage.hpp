@@ -20,6 +20,9 @@ History lineage(std::span<const EpochStart> epochs, Position end);
 // Whether the log is empty or ends with a restore, so that no primary has added to it.
 bool is_unused(const History& history);
 
+// The position of the restore that this lineage ends with, or zero.
+Position restore_at(const History& lineage);
+
 // Whether the log that has this lineage and ends at `end` is an unused one, with at most opening records
 // after it.
 bool is_unused_but_for_openings(const History& lineage, Position end);

@@ -41,6 +41,7 @@ Membership::Membership(Context& context, const log::Promise& promise, Instant no
       cluster_(promise.cluster),
       is_member_(promise.is_member),
       was_founded_(promise.founded),
+      restore_at_(promise.restore_at),
       // A primary that is silent for longer is replaced.
       listens_until_(context.settings.cluster ? now : now + context.timers().election),
       strangers_(context.timers()) {
@@ -65,6 +66,7 @@ Stage Membership::stage() const {
 log::Promise Membership::stamp(log::Promise promise) const {
   promise.cluster = cluster_;
   promise.is_member = is_member_;
+  promise.restore_at = restore_at_;
   if (is_newcomer_) promise.founded = false;  // Or a start would take its log for lost.
   promise.secret = is_member_ ? context_.table.secret() : SlotSecret{};
   context_.succession.stamp(promise);
@@ -169,6 +171,10 @@ bool Membership::is_free_to_choose(Instant now, ClusterId cluster) const {
          std::ranges::all_of(offers(now), [&](ClusterId offered) { return offered == cluster; });
 }
 
+bool Membership::awaits_restore() const {
+  return restore_at_ > Position{} && context_.log.end().position <= restore_at_;
+}
+
 bool Membership::may_vote_for(Instant now, const frame::Message& message) const {
   const auto [cluster, their_stage, tenure] = message.affiliation;
   if (is_member_ || !context_.settings.is_voter()) return false;
@@ -176,6 +182,12 @@ bool Membership::may_vote_for(Instant now, const frame::Message& message) const 
     return is_free_to_choose(now, cluster) && (!cluster_ || their_stage != Stage::member);
   if (their_stage == Stage::member) return false;
   const log::History own = lineage(), theirs = log::History::of(message.tail());
+  if (awaits_restore()) {
+    // Another restore may take that one's place, unless this folder may be the last to hold something.
+    const log::Point& end = context_.log.end();
+    if (log::restore_at(theirs) == Position{}) return false;
+    if (own.size > 0) return log::shared_prefix(end, theirs) == end.position;
+  }
   if (own.size > 0) return log::is_related(own, theirs);
   const auto request = message.head<election::VoteRequest>();
   // It has voted in a founding, and may have missed the opening record of a rival that won earlier.
@@ -198,7 +210,7 @@ bool Membership::adopts(Instant now, ClusterId cluster) {
 }
 
 bool Membership::may_stand(Instant now) const {
-  if (context_.succession.is_replaced()) return false;
+  if (context_.succession.is_replaced() || awaits_restore()) return false;
   return cluster_ || stage() != Stage::empty || is_free_to_choose(now, {});
 }
 
@@ -209,6 +221,11 @@ void Membership::on_standing() {
       context_.log.end().position == Position{} ? context_.settings.cluster_prefix : "";
   const std::string drawn = to_string(ClusterId{context_.random.next() | 1});
   settle(parse_cluster_id(prefix + drawn.substr(prefix.size())).value(), false);
+}
+
+void Membership::on_granted(const frame::Message& request) {
+  if (!is_member_) restore_at_ = log::restore_at(log::History::of(request.tail()));
+  settle(request.affiliation.cluster, is_member_);
 }
 
 void Membership::on_joined() {
@@ -228,6 +245,7 @@ void Membership::settle(ClusterId cluster, bool is_member) {
   require(!is_member_, "a member keeps its cluster");
   cluster_ = cluster;
   is_member_ = is_member;
+  if (is_member) restore_at_ = {};
   if (is_member) context_.note(Host::Level::info, "this node is a member of cluster {}", to_string(cluster));
   is_newcomer_ = is_member && context_.log.end().position == Position{};
   announce();
@@ -240,6 +258,12 @@ std::vector<std::string> Membership::warnings(Instant now, bool hears_primary) c
         fmt::format("this node is empty, and has heard two clusters, {} and {}. Name one in its `cluster` "
                     "setting, or stop the other, and restart it",
                     to_string(heard[0]), to_string(heard[1]))};
+  }
+  if (awaits_restore() && !hears_primary && heard_log_ < now - context_.timers().lonely_report_life()) {
+    return {
+        "this voter has voted for a restore or a recovery that never reached it in full, so it cannot lead: "
+        "start the voter that has it. If that one's folder is lost, keep these, and repeat the restore or the "
+        "recovery"};
   }
   if (const std::vector<NodeId> empty = uninitialised(now); !empty.empty()) {
     return {

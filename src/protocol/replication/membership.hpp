@@ -36,7 +36,7 @@ class Membership {
   log::History lineage() const;
   bool may_stand(Instant now) const;
   void on_standing();
-  void on_granted(ClusterId candidates) { settle(candidates, is_member_); }
+  void on_granted(const frame::Message& request);
   void on_joined();
   // For a voter that started empty, on every turn until its tenure is witnessed.
   void seek_tenure();
@@ -66,6 +66,9 @@ class Membership {
   // Empty unless it is a member of a cluster that an empty node with its settings would not join.
   std::optional<std::string> prefix_warning() const;
   bool is_free_to_choose(Instant now, ClusterId cluster) const;
+  // It has voted for a restore whose record its log lacks. That log may be any part of the old cluster's, or
+  // all of it, since a snapshot ends before that record, and a follower drops its own for the winner's.
+  bool awaits_restore() const;
   bool may_vote_for(Instant now, const frame::Message& message) const;
   bool adopts(Instant now, ClusterId cluster);
   void announce();
@@ -75,6 +78,7 @@ class Membership {
   ClusterId cluster_;
   bool is_member_;
   const bool was_founded_;
+  Position restore_at_;  // As in log::Promise.
   // It became a member with no log, so until it joins its folder is as good as an empty one, whatever made
   // it.
   bool is_newcomer_ = false;

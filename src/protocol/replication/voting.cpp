@@ -68,7 +68,7 @@ void Voting::on_vote_request(Instant now, Lead lead, const frame::Message& messa
   election::Vote vote = elector_.on_vote_request(now, message.incarnation, request, standing(now, lead));
   vote.newest = context_.succession.newest();
   if (vote.granted && !request.trial) {
-    membership_.on_granted(message.affiliation.cluster);
+    membership_.on_granted(message);
     held_vote_ = HeldVote{message.sender, vote};
   } else {
     context_.send(message.sender, frame::Kind::vote, vote);
