@@ -92,8 +92,8 @@ class Mirror : public ReadForms<Mirror> {
   using ReadForms::read_after;
   using ReadForms::read_ranges_after;
 
-  // As Reader::list(), but a cursor holds only for this mirror. An empty prefix gives all the keys that it
-  // has.
+  // As Reader::list(), but a cursor holds only for this mirror, and until that starts again from a
+  // snapshot. An empty prefix gives all the keys that it has.
   [[nodiscard]] Listing list(std::string_view prefix, std::uint64_t cursor);
 
   // Replaces the file with the present state, atomically and durably. Reads and the feed go on meanwhile.

@@ -2,6 +2,7 @@
 
 #include <fstream>
 #include <map>
+#include <set>
 
 #include "base/test_scratch.hpp"
 #include "client/mirror_copy.hpp"
@@ -194,6 +195,34 @@ TEST_F(FeedsTest, AMirrorForChecksStartsAgainByItself) {
   add(11, {{patch, 2, "k1", "too long"}});
   await([&] { return mirror.read({}).sequence == 11; });
   EXPECT_THAT(mirror.read({"k1"}).values, ElementsAre("anew"));
+}
+
+TEST_F(FeedsTest, AListingDoesNotGoOnInAnotherSnapshotOrMirror) {
+  const auto load = [](MirrorCopy& copy) {
+    MirrorImage image;
+    for (int number = 0; number < 2000; ++number) {
+      const std::string key = std::to_string(number);
+      image.values->apply(image.values->hash(key), {put, 0, key});
+    }
+    MirrorCopy::Edit edit(copy);
+    edit.replace(std::move(image));
+    edit.advance({}, Clock::now());
+  };
+  MirrorCopy copy({.staleness = 1h}), other({.staleness = 1h});
+  load(copy);
+  load(other);
+  ResultBlock block;
+  const std::uint64_t cursor = copy.list(block, "", 0).cursor;
+  std::multiset<std::string> keys;
+  for (Listing page = copy.list(block, "", 0); page; page = copy.list(block, "", page.cursor)) {
+    for (const auto& key : page.values) keys.emplace(key.value());
+    if (page.cursor == 0) break;
+  }
+  EXPECT_EQ(keys.size(), 2000);
+  EXPECT_EQ(std::ranges::adjacent_find(keys), keys.end());
+  EXPECT_EQ(other.list(block, "", cursor).reason, "bad_cursor");
+  load(copy);
+  EXPECT_EQ(copy.list(block, "", cursor).reason, "bad_cursor");
 }
 
 TEST_F(FeedsTest, ItResumesAtTheProgramsCursorOrFails) {

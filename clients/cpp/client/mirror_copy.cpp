@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/error.hpp"
+#include "base/random.hpp"
 #include "table/import_marker.hpp"
 
 namespace tidecast::client {
@@ -13,6 +14,7 @@ constexpr std::size_t kMostUnwrittenBytes = 256 << 20;
 constexpr Reading kTorn{.refusal = Refusal::stale, .reason = "damaged"};
 constexpr Reading kUnfinishedImport{.refusal = Refusal::stale, .reason = kImporting};
 constexpr Reading kNotMirrored{.refusal = Refusal::invalid, .reason = "not_mirrored"};
+constexpr Reading kBadCursor{.refusal = Refusal::invalid, .reason = "bad_cursor"};
 
 using Value = ResultBlock::Value;
 
@@ -23,13 +25,15 @@ std::unique_ptr<ValueMap> MirrorCopy::Edit::replace(MirrorImage image) {
   copy_.standing_ = image.standing;
   copy_.fresh_as_of_ = Instant::min();
   copy_.is_torn_ = false;
+  copy_.edition_++;
   return std::exchange(copy_.values_, std::move(image.values));
 }
 
 MirrorCopy::MirrorCopy(const MirrorOptions& options)
     : prefixes_(options.prefixes),
       file_(options.file.empty() ? options.file : absolute(options.file)),
-      staleness_(std::clamp<std::chrono::milliseconds>(options.staleness, 0ms, std::chrono::years(1))) {
+      staleness_(std::clamp<std::chrono::milliseconds>(options.staleness, 0ms, std::chrono::years(1))),
+      edition_(unpredictable<std::uint64_t>()) {
   if (staleness_ < 1ms) throw std::invalid_argument("a mirror's staleness bound must be at least 1 ms");
 }
 
@@ -82,9 +86,12 @@ Listing MirrorCopy::list(ResultBlock& block, std::string_view prefix, std::uint6
   Listing page{judge(lock, 0), cursor};
   if (!page) return page;
   if (is_importing()) return {kUnfinishedImport, cursor};
-  page.cursor = values_->scan(cursor, [&](const ValueMap::Entry& entry) {
+  const std::uint64_t code = edition_ % ValueMap::kScanStep;
+  if (cursor != 0 && cursor % ValueMap::kScanStep != code) return {kBadCursor, cursor};
+  page.cursor = values_->scan(cursor - cursor % ValueMap::kScanStep, [&](const ValueMap::Entry& entry) {
     if (entry.key().starts_with(prefix) && prefixes_.cover(entry.key())) keys.emplace_back(entry.key());
   });
+  if (page.cursor != 0) page.cursor += code;
   page.values = block.copy(keys);
   return page;
 }
