@@ -7,6 +7,7 @@
 #include "base/test_scratch.hpp"
 #include "client/mirror_copy.hpp"
 #include "client/test_node.hpp"
+#include "table/spans.hpp"
 
 namespace tidecast::client {
 namespace {
@@ -27,6 +28,7 @@ class FeedsTest : public testing::Test {
     node.override_with([this](const Reply& command) -> std::optional<std::string> {
       if (command.items[0] == "EXPORT") return export_reply();
       if (command.items[0] == "CHANGES") return changes_reply(*command.items[1]);
+      if (command.items[0] == "DISCARDS") return discards_reply();
       return std::nullopt;
     });
   }
@@ -76,12 +78,19 @@ class FeedsTest : public testing::Test {
   std::map<std::uint64_t, Buffer> log;
   std::atomic<std::uint64_t> last = 10, unacknowledged = 0, discarded = 0;
   std::deque<std::pair<std::uint64_t, std::string>> snapshots{{10, "abc"}};  // Of k1. The last one stays.
+  std::optional<std::vector<table::Span>> spans{std::in_place};  // Without any, it refuses to give them.
   const Scratch scratch{"/dev/shm"};
   const std::filesystem::path file = scratch.path() / "mirror";
   ScriptedNode node{{}, "node:7\r\ncluster_id:000000000000b00c"};
   Client client{options({node.server()})};
 
  private:
+  std::string discards_reply() {
+    const std::lock_guard lock(mutex);
+    if (!spans) return "-STALE no_primary 0";
+    return fmt::format("*2\r\n:{}\r\n{}", last.load(), bulk(std::as_bytes(std::span(*spans))));
+  }
+
   std::string export_reply() {
     const std::lock_guard lock(mutex);
     Buffer steps;
@@ -159,6 +168,32 @@ TEST_F(FeedsTest, AMirrorRefusesWhileItLacksAWriteThatReadersSee) {
   unacknowledged = 0;
   last = 11;
   await([&] { return mirror.read_after(12, {"k1"}).refusal == Refusal::behind; });
+}
+
+TEST_F(FeedsTest, AMirrorRefusesADiscardedNumberHoweverItCamePastIt) {
+  constexpr std::uint64_t kOpening = 10 + table::kAllFiveNumbers;
+  const auto set_spans = [&](decltype(spans) to) {
+    const std::lock_guard lock(mutex);
+    spans = std::move(to);
+  };
+  const auto expect_to_tell = [&](Mirror& mirror) {
+    EXPECT_EQ(mirror.read_after(11, {"k1"}).refusal, Refusal::discarded);
+    EXPECT_EQ(mirror.read_after(kOpening - 1, {"k1"}).refusal, Refusal::discarded);
+    for (const std::uint64_t kept : {0UL, 10UL, kOpening}) EXPECT_TRUE(mirror.read_after(kept, {"k1"}));
+  };
+  Mirror running = client.mirror({.prefixes = {"k"}, .staleness = 30s});
+  (void)follow();
+  set_spans(std::nullopt);
+  last = kOpening;
+  await([&] { return running.read({"k1"}).sequence == kOpening; });
+  const std::jthread late([&] {
+    std::this_thread::sleep_for(20ms);
+    set_spans({{table::Span{{11}, {kOpening - 1}}}});
+  });
+  expect_to_tell(running);
+  expect_to_tell(follow().mirror());
+  snapshots = {{kOpening, "abc"}};
+  expect_to_tell(client.follow({.prefixes = {"k"}, .staleness = 30s}).mirror());
 }
 
 TEST_F(FeedsTest, NoKeyIsAbsentDuringAnImportEvenAfterARestart) {

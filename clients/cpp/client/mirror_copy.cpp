@@ -5,6 +5,7 @@
 #include "base/error.hpp"
 #include "base/random.hpp"
 #include "table/import_marker.hpp"
+#include "table/spans.hpp"
 
 namespace tidecast::client {
 namespace {
@@ -26,6 +27,7 @@ std::unique_ptr<ValueMap> MirrorCopy::Edit::replace(MirrorImage image) {
   copy_.fresh_as_of_ = Instant::min();
   copy_.is_torn_ = false;
   copy_.edition_++;
+  copy_.sure_through_ = {};
   return std::exchange(copy_.values_, std::move(image.values));
 }
 
@@ -46,7 +48,10 @@ Reading MirrorCopy::judge(std::unique_lock<std::mutex>& lock, std::uint64_t afte
       const std::uint64_t age_us = fresh_as_of_ == Instant::min() ? 0 : (began - fresh_as_of_) / 1us;
       return {.refusal = Refusal::stale, .reason = "lagging", .age_us = age_us};
     }
-    if (standing_.cursor.sequence.value >= after) return {.sequence = standing_.cursor.sequence.value};
+    const std::uint64_t sequence = standing_.cursor.sequence.value;
+    if (table::is_discarded(to_bytes(discards_), {after}))
+      return {.refusal = Refusal::discarded, .reason = "discarded", .sequence = sequence};
+    if (after <= std::min(sequence, sure_through_.value)) return {.sequence = sequence};
     if (Clock::now() - began >= staleness_) return {.refusal = Refusal::behind, .reason = "behind"};
     lock.unlock();
     std::this_thread::sleep_for(50us);

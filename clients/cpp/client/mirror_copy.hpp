@@ -32,6 +32,12 @@ class MirrorCopy {
       copy_.is_torn_ = false;
       copy_.standing_.unchanged_since = std::max(copy_.standing_.unchanged_since, number);
     }
+    // Until set_discards(), it cannot tell whether the numbers after that one were discarded.
+    void doubt_after(Sequence number) { copy_.sure_through_ = std::min(copy_.sure_through_, number); }
+    void set_discards(std::string_view spans) {
+      copy_.discards_ = spans;
+      copy_.sure_through_ = {kMaxSequence};
+    }
     void advance(const Cursor& cursor, Instant fresh_as_of) {
       copy_.standing_.cursor = cursor;
       copy_.fresh_as_of_ = fresh_as_of;
@@ -50,6 +56,7 @@ class MirrorCopy {
   Duration staleness() const { return staleness_; }
   // Only for the changing thread.
   const ValueMap& values() const { return *values_; }
+  bool knows_discards() const { return sure_through_ == Sequence{kMaxSequence}; }
 
   // The results point into `block`, and so may the arguments.
   Reading read(ResultBlock& block, std::uint64_t after, std::span<const Range> ranges) const;
@@ -79,6 +86,8 @@ class MirrorCopy {
   mutable std::mutex mutex_;  // Of the rest. Never held during I/O.
   std::unique_ptr<ValueMap> values_;
   Standing standing_;
+  std::string discards_;  // As in a table.
+  Sequence sure_through_;
   Instant fresh_as_of_ = Instant::min();
   bool is_torn_ = false;
   std::uint64_t edition_;  // Of `values_`, which each have an order of their own. A listing's cursor ends with it.

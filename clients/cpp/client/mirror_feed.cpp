@@ -3,6 +3,8 @@
 #include <ranges>
 #include <thread>
 
+#include "base/discard_gap.hpp"
+#include "table/spans.hpp"
 #include "tidecast/client.hpp"
 
 namespace tidecast::client {
@@ -120,15 +122,37 @@ MirrorImage MirrorFeed::export_from(const std::string& server, ClusterId book, D
 void MirrorFeed::install(MirrorImage image, std::unique_ptr<WriteStream> stream) {
   stream_ = std::move(stream);
   failure_ = nullptr;
-  std::unique_ptr<ValueMap> old;
-  MirrorCopy::Edit edit(copy_);
-  old = edit.replace(std::move(image));
-  edit.advance(stream_->cursor(), stream_->fresh_as_of());
+  const std::unique_ptr<ValueMap> old = MirrorCopy::Edit(copy_).replace(std::move(image));
+  watch_discards();
+  MirrorCopy::Edit(copy_).advance(stream_->cursor(), stream_->fresh_as_of());
+}
+
+// Before any write of a reply is applied. Only one that moves the cursor a long way can have passed a discard.
+void MirrorFeed::watch_discards() {
+  const Sequence before = std::exchange(watched_, stream_->reach());
+  if (watched_ >= before + kLeastDiscardGap) [[unlikely]]
+    MirrorCopy::Edit(copy_).doubt_after(before);
+  if (!copy_.knows_discards() && stream_->asked_at() >= discards_due_) [[unlikely]]
+    fetch_discards();
+}
+
+void MirrorFeed::fetch_discards() try {
+  Connection connection = origin_.cluster->connect(stream_->server());
+  if (connection.site().book != to_string(stream_->cursor().book)) fail("it has changed its cluster");
+  const Reply& reply = connection.call({"DISCARDS"});
+  if (reply.items.size() != 2 || reply.item_types[1] != Reply::Type::bulk) malformed();
+  const std::string_view spans = reply.items[1].value_or("");
+  if (spans.size() % sizeof(table::Span) != 0) malformed();
+  if (reply.number_at(0) < watched_.value) fail("it is behind");
+  MirrorCopy::Edit(copy_).set_discards(spans);
+} catch (const std::runtime_error&) {
+  discards_due_ = Clock::now() + kBetweenExports;  // And only of a node that has answered since.
 }
 
 const Event<Change>* MirrorFeed::peek(const Deadline& deadline) {
   require_whole();
   const Event<Change>* const write = stream_->peek(deadline);
+  watch_discards();
   if (write) return write;
   MirrorCopy::Edit(copy_).advance(stream_->cursor(), stream_->fresh_as_of());
   // Under a bound too tight for the node to hold a request, the waiting is done here.

@@ -40,6 +40,8 @@ class MirrorFeed {
 
   MirrorImage export_from(const std::string& server, ClusterId book, Duration& spent) const;
   void install(MirrorImage image, std::unique_ptr<WriteStream> stream);
+  void watch_discards();
+  void fetch_discards();
   const Event<Change>* peek(const Deadline& deadline);
   void apply(MirrorCopy::Edit& edit, const Event<Change>& write, auto apply_change);
   void apply_silently(MirrorCopy::Edit& edit, const Event<Change>& write);
@@ -50,6 +52,8 @@ class MirrorFeed {
   MirrorCopy& copy_;
   const FeedOptions options_;
   std::unique_ptr<WriteStream> stream_;
+  Sequence watched_;  // The stream's reach at the last look.
+  Instant discards_due_{};
   std::vector<std::uint64_t> hashes_;  // Of the stream's changes.
   std::vector<Touched> touched_;
   bool has_removed_ = false;  // The present write has.

@@ -44,6 +44,8 @@ bool WriteStream::fetch(const Deadline& deadline) {
   if (packed) {
     silence_ = {};
     taken_ = 0;
+    server_ = feed_.server();
+    asked_at_ = began;
     if (is_drained()) reach_end_of_reply();
     return true;
   }

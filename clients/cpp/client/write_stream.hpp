@@ -58,6 +58,10 @@ class WriteStream {
   const Cursor& cursor() const { return cursor_; }
   Instant fresh_as_of() const { return fresh_as_of_; }
   bool has_failed() const { return failure_ != nullptr; }
+  // Where the last reply ends, and the node that gave it.
+  Sequence reach() const { return feed_.cursor().sequence; }
+  const std::string& server() const { return server_; }
+  Instant asked_at() const { return asked_at_; }  // The start of the call that got it.
   // The node that answered the constructor.
   const std::string& first_server() const { return first_server_; }
 
@@ -73,7 +77,8 @@ class WriteStream {
   std::size_t taken_ = 0;
   Cursor cursor_;
   Instant fresh_as_of_ = Instant::min();
-  std::string first_server_;
+  Instant asked_at_{};
+  std::string first_server_, server_;
   std::exception_ptr failure_;  // For good: the feed may have passed writes that were not given.
 };
 

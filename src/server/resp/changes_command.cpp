@@ -149,4 +149,18 @@ Wait Session::changes(Words words) {
   return Wait::turn;
 }
 
+Wait Session::discards(Words /*words*/) {
+  table::Viewer viewer(context_.table);
+  const Reading reading = viewer.read_spans(Clock::now());
+  if (!reading) return refuse_read(reading, 0);
+  patience_.stop();
+  const std::string_view spans = reading.values.front().value_or("");
+  if (!writer_.connection->has_memory_for_reply(spans.size() + 3 * Encoder::kMostFraming)) return Wait::memory;
+  Encoder out = replies_.next();
+  out.array(2);
+  out.integer(reading.sequence);
+  out.bulk(spans);
+  return Wait::turn;
+}
+
 }  // namespace tidecast::resp

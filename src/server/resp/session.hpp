@@ -103,6 +103,7 @@ class Session {
   Wait capacity(Words words);
   Wait snapshot(Words words);
   Wait changes(Words words);
+  Wait discards(Words words);
   Wait export_keys(Words words);
   Wait site(Words words);
   Wait wait_remote(Words words);

@@ -54,4 +54,10 @@ inline bool covers(Bytes spans, Span numbers) {
   return false;
 }
 
+// It is quick for zero, and for a number after the newest span.
+inline bool is_discarded(Bytes spans, Sequence number) {
+  return number != Sequence{} && spans.size() >= sizeof(Span) &&
+         number <= load<Span>(spans.last(sizeof(Span)).data()).last && covers(spans, {number, number});
+}
+
 }  // namespace tidecast::table
