@@ -76,7 +76,7 @@ const tidecast_reading* tidecast_reader_read(tidecast_reader* reader, uint64_t a
 const tidecast_reading* tidecast_reader_list(tidecast_reader* reader, const char* prefix, size_t size,
                                              uint64_t cursor);
 /* The reading's values are a key, its value, the next key, and so on. If its `cursor` is not 0, more follow:
- * pass its last key as `from`. For the first page, `from` is empty. */
+ * pass its last key as `from`, and its `sequence` as `after`. For the first page, `from` is empty. */
 const tidecast_reading* tidecast_reader_find(tidecast_reader* reader, uint64_t after, const char* pattern,
                                              const tidecast_bytes* parts, size_t count, const char* from,
                                              size_t from_size);

@@ -39,7 +39,7 @@ class Finder {
                     .node = next_node(),
                     .local = static_cast<std::uint16_t>(!readers_.empty() && random_.chance(0.5)),
                     .detail = Facts::kGroupPage,
-                    .after = random_.chance(0.5) ? run_.acknowledged.load() : 0,
+                    .after = random_.chance(0.5) || !question.from.empty() ? run_.acknowledged.load() : 0,
                     .sent = lane_.open()}};
     if (const auto page = read.local != 0 ? fetch_locally(read, question) : fetch_over_resp(read, question)) {
       read.done = Clock::now();
@@ -62,7 +62,9 @@ class Finder {
   std::optional<Page> fetch_locally(const Facts& read, const Question& question) {
     const GroupPage found =
         readers_[read.node].find(question.pattern, {question.part}, question.from, read.after);
-    if (found.refusal == Refusal::invalid) complain(fmt::format("a find was refused as {}", found.reason));
+    // Numbers may have been discarded since the one that it passed.
+    const bool is_outdated = found.reason == "bad_cursor" && !question.from.empty();
+    if (found.refusal == Refusal::invalid && !is_outdated) complain(fmt::format("a find was refused as {}", found.reason));
     if (!found) return std::nullopt;
     Page page{found.sequence, !found.cursor.empty()};
     for (std::size_t at = 0; at < found.keys.size(); ++at)
@@ -82,7 +84,7 @@ class Finder {
       return std::nullopt;
     }
     if (reply.is_error("STALE") || reply.is_error("BEHIND") || reply.is_error("NOINDEX") ||
-        reply.is_error("ERR DISCARDED"))
+        reply.is_error("ERR DISCARDED") || (reply.is_error("ERR BADCURSOR numbers") && !question.from.empty()))
       return std::nullopt;
     const std::vector<Reply>& items = reply.items;
     if (items.empty() || items.size() % 2 != 0 || (items.size() == 2 && items[1].number != 0)) {

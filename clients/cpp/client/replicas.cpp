@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "groups/bookmark.hpp"
+
 namespace tidecast::client {
 namespace {
 
@@ -143,21 +145,25 @@ GroupPage Replicas::find(Scratch& scratch, Least least, std::string_view pattern
   for (const std::string_view part : parts) append_word(scratch.command, part);
   append_checks(scratch, std::nullopt);
 
-  const std::string own_cursor(cursor);  // The caller's may lie in the last page.
+  std::string own_cursor(cursor);  // The caller's may lie in the last page.
   GroupPage page{ask_any(scratch)};
   const std::size_t count = page.values.size() / 2;
-  const auto keys = scratch.found_keys.make<std::string_view>(
-      count, page ? count * sizeof(ResultBlock::Value) : own_cursor.size());
+  if (page) {
+    const bool has_more = count > 0 && parse_number(page.values.front().value_or("")) != 0;
+    own_cursor = has_more ? groups::PageEnd{page.values[2 * count - 1].value_or(""), page.sequence}.to_cursor() : "";
+  }
+  const std::size_t value_bytes = count * sizeof(ResultBlock::Value);
+  const auto keys = scratch.found_keys.make<std::string_view>(count, value_bytes + own_cursor.size());
   char* const room = ResultBlock::room_after(keys);
-  if (!page) return {page, {}, {room, own_cursor.copy(room, own_cursor.size())}};
+  cursor = {room + value_bytes, own_cursor.copy(room + value_bytes, own_cursor.size())};
+  if (!page) return {page, {}, cursor};
   auto* const values = reinterpret_cast<ResultBlock::Value*>(room);
   for (std::size_t at = 0; at < count; ++at) {
     keys[at] = page.values[1 + 2 * at].value_or("");
     std::construct_at(values + at, page.values[2 + 2 * at]);
   }
-  const bool has_more = parse_number(page.values.front().value_or("")) != 0;
   page.values = {values, count};
-  return {page, keys, has_more ? keys.back() : ""};
+  return {page, keys, cursor};
 }
 
 Reading Replicas::ask_any(Scratch& scratch) {

@@ -1,5 +1,8 @@
 package tidecast;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /**
@@ -21,6 +24,12 @@ public record GroupPage(byte[][] keys, Reading reading, byte[] cursor) {
     Arrays.setAll(keys, at -> pairs.values()[2 * at]);
     Arrays.setAll(values, at -> pairs.values()[2 * at + 1]);
     Reading reading = new Reading(pairs.refusal(), pairs.reason(), pairs.sequence(), 0, values);
-    return new GroupPage(keys, reading, pairs.cursor() == 0 ? null : keys[keys.length - 1]);
+    return new GroupPage(keys, reading, pairs.cursor() == 0 ? null : cursorAt(keys[keys.length - 1], pairs.sequence()));
+  }
+
+  private static byte[] cursorAt(byte[] key, long sequence) {
+    byte[] mark = "\0page-at".getBytes(StandardCharsets.US_ASCII);
+    return ByteBuffer.allocate(key.length + mark.length + Long.BYTES).order(ByteOrder.LITTLE_ENDIAN)
+        .put(key).put(mark).putLong(sequence).array();
   }
 }

@@ -27,7 +27,8 @@ class GroupPage(NamedTuple):
 
     @classmethod
     def of_pairs(cls, sequence: int, has_more: int, pairs: Sequence[Any]) -> GroupPage:
-        return cls(sequence, dict(zip(pairs[::2], pairs[1::2])), pairs[-2] if has_more else b"")
+        cursor = pairs[-2] + b"\0page-at" + sequence.to_bytes(8, "little") if has_more else b""
+        return cls(sequence, dict(zip(pairs[::2], pairs[1::2])), cursor)
 
 
 class DiscardedNumber(Exception):

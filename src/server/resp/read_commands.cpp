@@ -57,14 +57,15 @@ std::int64_t to_integer(std::string_view key, std::string_view bytes) {
 }
 
 // The options come first, or a request with too few parts could be taken for one of another, empty group.
-groups::Search parse_search(Words words, const Scope& scope) {
+groups::Search parse_search(Words words, const Scope& scope, groups::PageEnd& from) {
   groups::Search search;
   for (; words.size() > 2 && (is(words[0], "AFTER") || is(words[0], "FROM")); words = words.subspan(2)) {
     if (is(words[0], "AFTER")) {
       search.after = to_sequence(words[1]);
     } else {
-      check_key(words[1]);
-      search.cursor = words[1];
+      from = groups::PageEnd::of(words[1]);
+      check_key(from.key);
+      search.cursor = from.key;
     }
   }
   const groups::Pattern pattern(words[0]);
@@ -397,20 +398,24 @@ Wait Session::list(Words words) {
 }
 
 Wait Session::find(Words words) {
-  groups::Search search = parse_search(words.subspan(1), scope_);
+  groups::PageEnd from;
+  groups::Search search = parse_search(words.subspan(1), scope_, from);
   const std::uint64_t wanted = std::max(search.after, replies_.last_written());
   std::size_t left_out = 0;
-  const GroupPage page = try_or_park([&](WaitingRead& read, bool has_waited) {
+  GroupPage page = try_or_park([&](WaitingRead& read, bool has_waited) {
     const GroupPage found = read.find(Clock::now(), has_waited, search);
     left_out = read.finder().bytes_left_out();
     return found;
   });
   if (!page || page.sequence < wanted) return refuse_read(page, wanted);
   patience_.stop();
+  if (!bookmark_.admits(from, search.after, context_.table.header()))
+    fail("ERR BADCURSOR numbers may have been discarded since the page before: start again, and pass each page's number as AFTER");
   std::size_t size = encoded_size(page);
   if (left_out > 0) size += std::min(2 * left_out, groups::Finder::kMostBytes) + kLargeReadOverhead;
   if (!writer_.connection->has_memory_for_reply(size)) return Wait::memory;
   if (left_out > 0) {
+    bookmark_.keep_any_key(page.sequence);
     launch(LargeRead{.services = context_.services,
                      .after = page.sequence,
                      .patience = patience_.left(),
@@ -421,6 +426,7 @@ Wait Session::find(Words words) {
     context_.memory.charge(large_read_bytes_ = size);
     return Wait::turn;
   }
+  bookmark_.keep(page);
   replies_.ready().reserve(size);
   encode(page, replies_.next(), [] {});
   ++context_.reads_served;

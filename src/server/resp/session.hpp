@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "groups/bookmark.hpp"
 #include "resp/arrival.hpp"
 #include "resp/background_command.hpp"
 #include "resp/context.hpp"
@@ -148,6 +149,7 @@ class Session {
   const Address peer_;
   std::optional<Instant> state_wanted_;
   Patience patience_;
+  groups::Bookmark bookmark_;
   Grant grant_;
   std::optional<Guesses::Attempt> login_;      // While it waits for its turn.
   bool is_logged_ = false;                     // The request that is to be offered again.

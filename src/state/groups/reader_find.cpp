@@ -1,3 +1,4 @@
+#include "groups/bookmark.hpp"
 #include "groups/finder.hpp"
 #include "table/reader_state.hpp"
 
@@ -17,6 +18,8 @@ struct Reader::State::Finding {
   std::weak_ptr<const table::MappedTable> table;
   groups::Finder finder;
   groups::Search search;  // A copy, since the caller's may lie in the last page.
+  std::string cursor;     // Likewise.
+  groups::Bookmark bookmark;
 };
 
 GroupPage Reader::find(std::string_view pattern, Keys parts, std::string_view cursor, std::uint64_t after) {
@@ -24,11 +27,15 @@ GroupPage Reader::find(std::string_view pattern, Keys parts, std::string_view cu
   table::BusGuard::admit_thread();
   if (!state_->finding) state_->finding = std::make_shared<State::Finding>(*state_);
   State::Finding& finding = *state_->finding;
-  finding.search.assign(pattern, parts, cursor, after);
+  const auto from = groups::PageEnd::of(finding.cursor.assign(cursor));
+  finding.search.assign(pattern, parts, from.key, after);
   GroupPage page = finding.finder_in(*state_).find(waiting.start, finding.search);
   state_->persist(page, waiting,
                   [&](Instant now) { return finding.finder_in(*state_).retry(now, finding.search); });
-  if (!page) page = {page, {}, finding.search.cursor};
+  if (page && !finding.bookmark.admits(from, after, state_->view().header()))
+    page = {{.refusal = Refusal::invalid, .reason = "bad_cursor"}};
+  if (!page) return {page, {}, finding.cursor};
+  finding.bookmark.keep(page);
   return page;
 }
 

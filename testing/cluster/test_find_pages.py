@@ -1,0 +1,35 @@
+"""The pages of one group are all of one history."""
+import pytest
+
+from resp_client import ReplyError
+from test_find import HOLDERS, PATTERNS, Book, Client, Refused, local_reader
+
+
+def test_no_page_follows_one_from_before_a_power_cut(start_lab):
+    lab = start_lab(5, settings={"find.patterns": PATTERNS})
+    book = Book(lab)
+    book.write([(b"pos:%04d:x" % number, b"1") for number in range(1500)])
+    with (lab.client(5, patience=20) as resp, local_reader(lab, 5) as reader,
+          Client([lab.address(5)], patience=20) as client):
+        before, _, *pairs = resp.call("FIND", "AFTER", book.number, HOLDERS, "x")
+        key = pairs[-2]
+        cursor = reader.find(HOLDERS, "x", after=book.number).cursor
+        lab.run("kill", "voters")
+        lab.run("start", "voters")
+        book.write([(b"other", b"1")])
+        lab.converge(book.number)
+
+        for connection in (resp, lab.client(5, patience=20)):
+            for options in (("FROM", key), ("AFTER", before, "FROM", key), ("AFTER", book.number, "FROM", cursor)):
+                with pytest.raises(ReplyError, match="^ERR BADCURSOR"):
+                    connection.call("FIND", *options, HOLDERS, "x")
+        for source in (reader, client):
+            again = source.find(HOLDERS, "x").cursor
+            with pytest.raises(Refused, match="bad_cursor"):
+                source.find(HOLDERS, "x", cursor=cursor, after=book.number)
+            for other in (reader, client):
+                assert len(other.find(HOLDERS, "x", cursor=again).members) == 500
+
+        now = resp.call("FIND", HOLDERS, "x")[0]
+        assert len(resp.call("FIND", "FROM", key, HOLDERS, "x")) == 1002
+        assert len(lab.client(1, patience=20).call("FIND", "AFTER", now, "FROM", key, HOLDERS, "x")) == 1002
