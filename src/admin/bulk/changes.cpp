@@ -9,6 +9,7 @@
 #include "disk/recovery.hpp"
 #include "disk/snapshot_file.hpp"
 #include "disk/stored_log.hpp"
+#include "log/time_search.hpp"
 #include "writes/applier.hpp"
 #include "writes/misfits.hpp"
 
@@ -105,6 +106,8 @@ class Printer {
       fail("the backup ends at write {}, so whole values can be shown only after that", reached_.value);
     if (style_.until < style_.from) fail("--until is before the first write to print, {}", style_.from.value);
     if (!book_) reached_ = {style_.from.value - 1};
+    if (book_) check_backups_time();
+    is_start_sure_ = book_ || options.from || !options.from_unix_us || reached_ == Sequence{};
     if (!book_ && !options.from && options.from_unix_us) skip_to_time(*options.from_unix_us);
   }
 
@@ -114,6 +117,7 @@ class Printer {
     } else {
       read_cluster();
     }
+    expect_sure_start();
     if (options_.until && reached_ < style_.until)
       fail("{} ends before write {}", stored_ ? stored_->describe_end() + ", so it" : "the log",
            std::max(reached_.next(), style_.from).value);
@@ -138,11 +142,33 @@ class Printer {
     stored_->expect_to_match(*book_->table, book_->point);
   }
 
+  void check_backups_time() const {
+    const std::int64_t latest_ns = book_.value().point.latest_unix_ns;
+    if (latest_ns == 0) return;
+    if (options_.from_unix_us && !options_.from && latest_ns / 1000 >= *options_.from_unix_us) {
+      fail("the backup holds a write of {}, which is after --from-time: use an older backup, or give --from",
+           format_time(latest_ns));
+    }
+    if (latest_ns / 1000 > options_.until_unix_us.value_or(INT64_MAX)) fail_at_late_backup();
+  }
+
+  [[noreturn]] static void fail_at_late_backup() {
+    fail("the backup may hold writes from after --until-time: use an older backup");
+  }
+
+  void expect_sure_start() const {
+    if (is_start_sure_ || !has_seen_record_) return;
+    fail(
+        "a clock was set back, so writes that this log lacks may be stamped after --from-time: read a log that "
+        "has them, or give --from");
+  }
+
   // Reading begins with the last record before that time, which shows that none is missing.
   void skip_to_time(std::int64_t unix_us) {
     unix_us = std::clamp<std::int64_t>(unix_us, 0, kMaxSequence);
     const std::optional<Sequence> before =
         stored_ ? stored_->find_time(1000 * unix_us) : find_time(*contacts_, unix_us);
+    is_start_sure_ |= before.has_value();
     if (before > reached_) reached_ = std::min(*before, style_.until) - 1;
   }
 
@@ -160,6 +186,7 @@ class Printer {
       return reached_ < style_.until;
     };
     const auto is_before_the_range = [&](Sequence, const log::RecordHeader& after_gap) {
+      is_start_sure_ = false;
       return !book_ && !has_begun_ && after_gap.unix_ns / 1000 < options_.from_unix_us;
     };
     stored_->for_each_record(reached_, visit, is_before_the_range);
@@ -257,11 +284,13 @@ class Printer {
            header.first().value, format_time(header.unix_ns));
     }
     has_begun_ |= !options_.from_unix_us || unix_us >= *options_.from_unix_us;
+    if (has_begun_) expect_sure_start();
+    is_start_sure_ |= log::vouches_for_earlier(header);
     if (!options_.until_unix_us || unix_us < *options_.until_unix_us) return;
     if (!at_until_time_) at_until_time_ = header;
     if (unix_us == *options_.until_unix_us) return;
     if (is_backed_up || (book_ && is_first && header.previous > Sequence{}))
-      fail("the backup may hold writes from after --until-time: use an older backup");
+      fail_at_late_backup();
     if (stored_) stored_->expect_to_prove_time(*at_until_time_);
     throw PastTheEnd{};
   }
@@ -330,6 +359,7 @@ class Printer {
   std::string text_;
   bool has_seen_record_ = false;
   bool has_begun_ = false;
+  bool is_start_sure_ = false;  // No write that was passed over is stamped at --from-time or later.
 };
 
 }  // namespace

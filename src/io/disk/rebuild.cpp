@@ -140,12 +140,19 @@ Epoch check_archive(const StoredLog& archive, ClusterId backed_up) {
   return archive.last() ? archive.last()->epoch : Epoch{};
 }
 
+// A backup from before version 6 knows only its last write's time, so the log is searched too.
+bool holds_later_write(const log::Point& backup, std::int64_t unix_ns, StoredLog& log) try {
+  return backup.latest_unix_ns > unix_ns || log.find_time(unix_ns + 1).value_or(backup.sequence) < backup.sequence;
+} catch (const wal::Damage&) {
+  return false;  // If the restore needs that part, it fails there.
+}
+
 // The last write before the first that is stamped after `unix_ns`. A log that ends earlier cannot show
 // whether the cluster was idle or went on without it.
-Sequence last_write_by(std::int64_t unix_ns, StoredLog& log, Sequence backup) {
+Sequence last_write_by(std::int64_t unix_ns, StoredLog& log, const log::Point& backup) {
   std::optional<Sequence> last;
   std::optional<log::RecordHeader> reached;
-  log.for_each_record(backup, [&](const log::Record& record) {
+  log.for_each_record(backup.sequence, [&](const log::Record& record) {
     // Times are shown in microseconds.
     if (!reached && record.header.unix_ns / 1000 >= unix_ns / 1000) reached = record.header;
     if (record.header.unix_ns <= unix_ns) last = record.header.last();
@@ -157,7 +164,7 @@ Sequence last_write_by(std::int64_t unix_ns, StoredLog& log, Sequence backup) {
          log.describe_end());
   }
   log.expect_to_prove_time(*reached);
-  if (!last) fail("the backup may hold writes from after that time: use an older backup");
+  if (!last || holds_later_write(backup, unix_ns, log)) fail("the backup may hold writes from after that time: use an older backup");
   return *last;
 }
 
@@ -182,7 +189,7 @@ Seen roll_forward(const RestoreOptions& options, StoredLog& old, ClusterId backe
   }
   if (options.until > end) fail("{}, before write {}", old.describe_end(), options.until->value);
 
-  const Sequence until = options.until_unix_ns ? last_write_by(*options.until_unix_ns, old, point.sequence)
+  const Sequence until = options.until_unix_ns ? last_write_by(*options.until_unix_ns, old, point)
                                                : options.until.value_or(end);
   const bool is_unnamed = !old.voter() && !old.cluster();
   if (is_unnamed) old.expect_to_match(table, point);

@@ -28,7 +28,9 @@ void Point::advance(const Record& record) {
     fail("a log record that follows write {} of epoch {} stands after write {} of epoch {}",
          header.previous.value, header.previous_epoch.value, sequence.value, epoch.value);
   }
-  if (opens) {
+  if (header.kind == RecordKind::writes) {
+    latest_unix_ns = std::max(latest_unix_ns, header.unix_ns);
+  } else if (opens) {
     const auto opening = load<Opening>(record.body.data());
     const EpochStart start{header.epoch, position, opening.tag};
     if (history.size > 0) {
@@ -55,6 +57,11 @@ Buffer migrate_point(Bytes stored, std::size_t offset, std::size_t size) {
   Buffer migrated(stored.begin(), stored.end());
   const auto at = static_cast<std::ptrdiff_t>(std::min(offset + size, stored.size()));
   migrated.insert(migrated.begin() + at, sizeof(Point) - size, std::byte{});
+  if (size == point_bytes(5) && offset + sizeof(Point) <= migrated.size()) {
+    auto point = load<Point>(&migrated[offset]);
+    point.latest_unix_ns = point.numbered_unix_ns;
+    store_at(&migrated[offset], point);
+  }
   return migrated;
 }
 

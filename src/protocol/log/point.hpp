@@ -56,15 +56,18 @@ struct Point {
   std::array<Stretch, kVoters> reigns{};
   Site site;
   std::int64_t numbered_unix_ns = 0;  // The time of the last record that uses a number.
+  std::int64_t latest_unix_ns = 0;  // The latest of any write, since clocks can go back.
 
   // Moves past `record`. Throws if it does not follow this point.
   void advance(const Record& record);
 };
 
-// A point ends before `capacity` in format version 1, `reigns` up to version 3, and `site` in version 4.
+// A point ends before `capacity` in format version 1, `reigns` up to version 3, `site` in version 4,
+// and `latest_unix_ns` in version 5.
 constexpr std::size_t point_bytes(std::uint32_t version) {
   if (version <= 3) return version == 1 ? offsetof(Point, capacity) : offsetof(Point, reigns);
-  return version == 4 ? offsetof(Point, site) : sizeof(Point);
+  if (version <= 5) return version == 4 ? offsetof(Point, site) : offsetof(Point, latest_unix_ns);
+  return sizeof(Point);
 }
 // Stored bytes whose point at `offset` has only `size` bytes, as they would be now.
 Buffer migrate_point(Bytes stored, std::size_t offset, std::size_t size);

@@ -1,5 +1,8 @@
 #include "log/time_search.hpp"
 
+#include <utility>
+
+#include "log/lineage.hpp"
 #include "log/stamper.hpp"
 
 namespace tidecast::log {
@@ -8,32 +11,46 @@ namespace {
 // Before version 5, a time's last digits were the clock's own. So many of those do not agree by chance.
 constexpr int kRecordsThatShowAStretch = 8;
 
-struct Stretch {
+struct ClockStretch {
   Epoch epoch;
   std::int64_t number = 0;
+  bool lags = false;
 
-  static Stretch of(const RecordHeader& header) { return {header.epoch, stretch_of(header.unix_ns)}; }
+  static ClockStretch of(const RecordHeader& header) { return {header.epoch, stretch_of(header.unix_ns), is_lagging(header.unix_ns)}; }
   bool is_ordered() const { return number >= kFirstStretch && number < kUnorderedStretch; }
-  bool operator==(const Stretch&) const = default;
+  bool operator==(const ClockStretch&) const = default;
 };
 
 }  // namespace
 
+bool vouches_for_earlier(const RecordHeader& header) {
+  // A restore's or a seed's opening is stamped by its input.
+  return !is_lagging(header.unix_ns) && !spans_restore(header.previous_epoch, header.epoch);
+}
+
 std::optional<Sequence> find_time(std::int64_t unix_ns, const std::function<void(const IsEarly&)>& go_to,
                                   const std::function<Bytes()>& next) {
   std::optional<Sequence> found, bisected_at;
-  Stretch reached, bisected;
+  Sequence end;
+  ClockStretch reached, bisected;
   std::int64_t in_a_row = 0;
+  bool is_sure = false;  // That every write up to `found` is early.
   go_to([](const RecordHeader&) { return false; });
   for (Bytes records = next(); !records.empty(); records = next()) {
     while (const auto record = take_record(records)) {
       const RecordHeader& header = record->header;
-      if (header.previous == Sequence{} && !found) found = Sequence{};
+      if (header.previous == Sequence{} && !found) {
+        found = Sequence{};
+        is_sure = true;
+      }
+      // A bisection passes only over early records of one stretch, so this is a gap.
+      if (std::exchange(end, header.last()) < header.previous && (ClockStretch::of(header) != reached || header.unix_ns >= unix_ns)) is_sure = false;
       if (is_restore(*record)) continue;
-      if (header.unix_ns >= unix_ns) return found;
+      if (header.unix_ns >= unix_ns) return is_sure ? found : std::nullopt;
+      is_sure |= vouches_for_earlier(header);
       found = header.last();
-      in_a_row = Stretch::of(header) == reached ? in_a_row + 1 : 1;
-      reached = Stretch::of(header);
+      in_a_row = ClockStretch::of(header) == reached ? in_a_row + 1 : 1;
+      reached = ClockStretch::of(header);
     }
     const bool is_new = reached != bisected && found > bisected_at;  // A bisection may go back a little.
     if (!is_new || in_a_row < kRecordsThatShowAStretch || !reached.is_ordered()) continue;
@@ -41,10 +58,10 @@ std::optional<Sequence> find_time(std::int64_t unix_ns, const std::function<void
     bisected_at = found;
     go_to([&](const RecordHeader& header) {
       return header.epoch < reached.epoch || header.previous < found ||
-             (Stretch::of(header) == reached && header.unix_ns < unix_ns);
+             (ClockStretch::of(header) == reached && header.unix_ns < unix_ns);
     });
   }
-  return found;
+  return is_sure ? found : std::nullopt;
 }
 
 }  // namespace tidecast::log

@@ -9,9 +9,12 @@ namespace tidecast::log {
 // It holds of a log's records up to some point, and of none after that.
 using IsEarly = std::function<bool(const RecordHeader&)>;
 
-// The last number before the first record that is stamped at `unix_ns` or later. Empty if the log may have
-// begun too late to hold that record. A restore takes effect with the record after it, and has that one's
-// time.
+// Whether a record that is stamped before some time shows that all earlier writes are too.
+bool vouches_for_earlier(const RecordHeader& header);
+
+// The last number before the first record that is stamped at `unix_ns` or later. Empty if the log may lack
+// such a write, before its start or in a gap. A restore takes effect with the record after it, and has that
+// one's time.
 //
 // `go_to` moves to shortly before the last early record, or to the log's start. `next` gives whole records
 // from there on, and none at the end.

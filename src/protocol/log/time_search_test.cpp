@@ -50,13 +50,42 @@ class TimeSearch : public ::testing::Test {
     return most;
   }
 
+  // In a log that lacks the records from `from` to `to`.
+  std::optional<Sequence> find_without(std::ptrdiff_t from, std::ptrdiff_t to, std::int64_t unix_us) const {
+    std::vector<RecordHeader> rest = log;
+    rest.erase(rest.begin() + from, rest.begin() + to);
+    Bytes all = std::as_bytes(std::span(rest));
+    return find_time(1000 * unix_us, [](const IsEarly&) {}, [&] { return std::exchange(all, {}); });
+  }
+
+  void fill_as_a_primary() {
+    fill([stamper = Stamper(), latest = std::int64_t{}](std::int64_t unix_us) mutable {
+      const std::int64_t stamp = stamp_after(latest, stamper.stamp(unix_us));
+      latest = std::max(latest, stamp);
+      return stamp;
+    });
+  }
+
   std::vector<RecordHeader> log;
 };
 
 TEST_F(TimeSearch, SeeksTheFirstOccurrenceThoughTheClockWasSetBack) {
-  Stamper stamper;
-  fill([&](std::int64_t unix_us) { return stamper.stamp(unix_us); });
-  EXPECT_LT(expect_what_a_scan_finds(), 200U);
+  fill_as_a_primary();
+  EXPECT_LT(expect_what_a_scan_finds(), 250U);
+}
+
+TEST_F(TimeSearch, APartOfALogFindsTheSameWriteOrNone) {
+  fill_as_a_primary();
+  for (std::int64_t unix_us = 0; unix_us <= kLatestUs; unix_us += 100) {
+    const std::optional<Sequence> right = find_without(0, 0, unix_us);
+    for (std::ptrdiff_t from = 0; from < std::ssize(log); from += 700) {
+      for (std::ptrdiff_t to = from; to < std::ssize(log); to += 300) {
+        const std::optional<Sequence> found = find_without(from, to, unix_us);
+        ASSERT_TRUE(!found || found == right) << unix_us << " without " << from << " to " << to;
+      }
+    }
+  }
+  EXPECT_EQ(find_without(0, 600, 2800), Sequence{2300});
 }
 
 TEST_F(TimeSearch, FindsItInTheLogOfAnEarlierVersion) {
