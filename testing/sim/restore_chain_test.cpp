@@ -5,6 +5,7 @@
 #include "disk/fresh_start.hpp"
 #include "replication/opening_pace.hpp"
 #include "sim/test_seed.hpp"
+#include "site/rules.hpp"
 
 namespace tidecast::sim {
 namespace {
@@ -21,11 +22,11 @@ Seen found(const Seen& backup, WallTime date, Duration restorers_error = {}) {
   const disk::FreshStart start = disk::plan_fresh_start(backup, date + restorers_error, false);
   EXPECT_GT(start.epoch.value, backup.epoch.value + (1 << 20));
   EXPECT_GT(start.sequence, backup.sequence);
-  const log::Point end{.position = {1}, .sequence = start.sequence, .epoch = start.epoch};
+  const log::Point end{.position = {1}, .sequence = start.sequence, .epoch = start.epoch, .calendar = backup.calendar};
   const auto unix_ns = [&] { return date.time_since_epoch() / 1ns; };
   for (Instant now{}; !OpeningPace().skip_dates(now, end, start.time).holds(unix_ns()); now += 10ms)
     date += 10ms;
-  return {start.epoch.next(), end.sequence + OpeningPace::skip(end, start.time, unix_ns()), date};
+  return {start.epoch.next(), end.sequence + OpeningPace::skip(end, start.time, unix_ns()), date, backup.calendar};
 }
 
 // Where that cluster goes on, if all its voters start again at `date`.
@@ -33,6 +34,27 @@ Seen restart(const Seen& seen, WallTime date) {
   const log::Point end{.position = {1}, .sequence = seen.sequence, .epoch = seen.epoch};
   const std::uint64_t skip = OpeningPace::skip(end, std::nullopt, date.time_since_epoch() / 1ns);
   return {seen.epoch.next(), end.sequence + skip, date};
+}
+
+// Its partner, after a promotion at `date`.
+Seen promote(const Seen& seen, WallTime date) {
+  const std::int64_t unix_ns = date.time_since_epoch() / 1ns;
+  log::Point end{.sequence = seen.sequence, .epoch = seen.epoch, .numbered_unix_ns = unix_ns, .calendar = seen.calendar};
+  const auto [site, count] = site::promoted(end, unix_ns);
+  end.advance({{.kind = log::RecordKind::site, .epoch = end.epoch, .previous_epoch = end.epoch, .previous = end.sequence, .count = count, .unix_ns = unix_ns}, bytes_of(site)});
+  return {end.epoch, end.sequence, date, end.calendar};
+}
+
+TEST(RestoreChain, RestoresAfterAPromotionOpenAtOnceAndPassEachOther) {
+  const Seen promoted = promote(found(kFirstBackup, kToday), kToday + 1min);
+  Seen idle = promoted;
+  idle.time += 1h;
+  const Seen first = found(promoted, kToday + 2h), second = found(idle, kToday + 2h + 10s);
+  EXPECT_EQ(first.time, kToday + 2h);
+  EXPECT_GT(first.sequence, promoted.sequence + 119 * 60 * 16'000'000ULL);
+  EXPECT_GT(second.sequence, first.sequence + 10 * 16'000'000ULL);
+  const WallTime later = kToday + 25 * 24h;
+  EXPECT_EQ(found(promoted, later).sequence, found(kFirstBackup, later).sequence);
 }
 
 TEST(RestoreChain, AFirstOneOpensAtOnceFromTheNumberOfItsDate) {

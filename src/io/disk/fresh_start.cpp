@@ -28,7 +28,7 @@ FreshStart plan_fresh_start(const Seen& seen, WallTime now, bool ignores_dates) 
   const Sequence sequence = seen.sequence + (ignores_dates ? kBlindSkip : 0) + 2;
   if (sequence > Sequence{kMaxSequence}) fail("sequence numbers would pass 2^53");
   return {epoch_after(seen.epoch, now), sequence,
-          ignores_dates ? now : std::max(seen.time, log::date_of(sequence))};
+          ignores_dates ? now : std::max(seen.time, seen.calendar.date_of(sequence))};
 }
 
 log::Site site_of_seed(const log::Point& point, ClusterId backed_up) {

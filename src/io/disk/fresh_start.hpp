@@ -16,6 +16,7 @@ struct Seen {
   Epoch epoch;
   Sequence sequence;
   WallTime time;
+  log::Calendar calendar{};
 };
 
 struct FreshStart {

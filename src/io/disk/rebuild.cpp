@@ -38,7 +38,8 @@ Sequence last_sure(StoredLog& old, Sequence backed_up, Sequence end) {
   return std::min(committed, old.doubts(end).last_sure(end));
 }
 
-OpeningRecord make_opening(const log::Point& end, Sequence committed, const Seen& seen, bool ignores_dates) {
+OpeningRecord make_opening(const log::Point& end, Sequence committed, Seen seen, bool ignores_dates) {
+  seen.calendar = end.calendar;
   const FreshStart start = plan_fresh_start(seen, std::chrono::system_clock::now(), ignores_dates);
   return {.header = {.size = sizeof(OpeningRecord),
                      .kind = log::RecordKind::opening,
@@ -216,6 +217,9 @@ Seen roll_forward(const RestoreOptions& options, StoredLog& old, ClusterId backe
         "Write {} patches bytes that the book does not have, so all of it is left out, as on a node.\n",
         write.value);
   }
+  // A promotion may lie in the part of the log that is left out, whose numbers are passed too.
+  if (old.last() && point.site && end > point.sequence)
+    point.calendar.pass(end, end - point.sequence, time_of(*old.last()));
   return {std::max(epoch, point.epoch), end, old.last() ? time_of(*old.last()) : WallTime{}};
 }
 

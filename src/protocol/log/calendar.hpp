@@ -27,4 +27,25 @@ inline Sequence number_at(WallTime date) { return {numbers_in(std::max(date, kOr
 
 inline WallTime date_of(Sequence number) { return kOrigin + time_for(number.value); }
 
+// The numbers that one history may have reached by each date. A promotion can put them ahead of number_at().
+// The bound then rises more slowly, though still by over 16 million a second, until the two meet again.
+struct Calendar {
+  static constexpr std::uint64_t kSlowing = 32;  // It loses one number in so many.
+
+  Sequence meets_at;
+
+  Sequence number_at(WallTime date) const {
+    const Sequence plain = log::number_at(date);
+    return plain + (std::max(meets_at, plain) - plain) / kSlowing;
+  }
+  WallTime date_of(Sequence number) const {
+    return log::date_of(number - std::min(number.value, (std::max(meets_at, number) - number) / (kSlowing - 1)));
+  }
+  // A skip had taken the log to `number` by that date. A date that is wrong adds no more than the skip.
+  void pass(Sequence number, std::uint64_t skipped, WallTime date) {
+    const Sequence plain = log::number_at(date), reached = std::min(number, number_at(date) + skipped);
+    if (reached > plain) meets_at = std::max(meets_at, plain + (reached - plain) * kSlowing);
+  }
+};
+
 }  // namespace tidecast::log

@@ -42,6 +42,8 @@ void Point::advance(const Record& record) {
     if (header.count > 0) site = is_restore(record) ? Site{} : site.after_skip(header.count - 1);
   } else if (header.kind == RecordKind::site) {
     site = load<Site>(record.body.data());
+    const bool is_promotion = header.discards() && site.kept == header.previous;
+    if (is_promotion) calendar.pass(header.last(), header.count, WallTime(Duration(header.unix_ns)));
   } else if (header.kind == RecordKind::joining) {
     roster = load<Roster>(record.body.data());
   } else if (header.kind == RecordKind::capacity) {
@@ -60,6 +62,8 @@ Buffer migrate_point(Bytes stored, std::size_t offset, std::size_t size) {
   if (size == point_bytes(5) && offset + sizeof(Point) <= migrated.size()) {
     auto point = load<Point>(&migrated[offset]);
     point.latest_unix_ns = point.numbered_unix_ns;
+    if (point.site.kept > Sequence{})
+      point.calendar.pass(point.sequence, point.site.skipped, WallTime(Duration(point.numbered_unix_ns)));
     store_at(&migrated[offset], point);
   }
   return migrated;

@@ -3,6 +3,7 @@
 #include <optional>
 #include <span>
 
+#include "log/calendar.hpp"
 #include "log/record.hpp"
 
 namespace tidecast::log {
@@ -57,6 +58,7 @@ struct Point {
   Site site;
   std::int64_t numbered_unix_ns = 0;  // The time of the last record that uses a number.
   std::int64_t latest_unix_ns = 0;  // The latest of any write, since clocks can go back.
+  Calendar calendar;
 
   // Moves past `record`. Throws if it does not follow this point.
   void advance(const Record& record);

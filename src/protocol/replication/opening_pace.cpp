@@ -21,8 +21,8 @@ std::int64_t to_unix_ns(log::WallTime date) { return date.time_since_epoch() / 1
 
 election::Dates founding_dates(const log::Point& end, log::WallTime restore) {
   // Numbers beyond the restore's date are those of failed elections, or were declared to be ahead.
-  return {to_unix_ns(std::clamp(log::date_of(end.sequence), restore - kDateSlack, restore)),
-          to_unix_ns(log::date_of(Sequence{kMaxSequence} - 2 * table::kAllFiveNumbers))};
+  return {to_unix_ns(std::clamp(end.calendar.date_of(end.sequence), restore - kDateSlack, restore)),
+          to_unix_ns(end.calendar.date_of(Sequence{kMaxSequence} - 2 * table::kAllFiveNumbers))};
 }
 
 }  // namespace
@@ -39,8 +39,10 @@ election::Dates OpeningPace::skip_dates(Instant now, const log::Point& end,
                                         std::optional<log::WallTime> restore) const {
   election::Dates dates = restore ? founding_dates(end, *restore) : election::Dates{};
   const bool was_restored = end.epoch.value >> log::kRestoreEpochBits != 0;
-  if (was_restored && !has_waited(now, log::time_for(table::kAllFiveNumbers)))
-    dates.from_ns = std::max(dates.from_ns, to_unix_ns(log::date_of(end.sequence)));
+  if (!was_restored) return dates;
+  const log::WallTime reached = end.calendar.date_of(end.sequence);
+  if (!has_waited(now, end.calendar.date_of(end.sequence + table::kAllFiveNumbers) - reached))
+    dates.from_ns = std::max(dates.from_ns, to_unix_ns(reached));
   return dates;
 }
 
@@ -64,7 +66,7 @@ std::uint64_t OpeningPace::skip(const log::Point& end, std::optional<log::WallTi
                                 std::int64_t unix_ns) {
   // With an empty log, no opening ever reached all five, so no number was ever seen.
   if (end.position == Position{}) return 0;
-  const Sequence dated = restore ? log::number_at(log::WallTime(Duration(unix_ns))) : Sequence{};
+  const Sequence dated = restore ? end.calendar.number_at(log::WallTime(Duration(unix_ns))) : Sequence{};
   return std::max(dated, end.sequence) - end.sequence + table::kAllFiveNumbers;
 }
 
