@@ -23,9 +23,9 @@ POSITIONS, HOLDERS = "pos:?:*", "pos:*:?"
 PATTERNS = f'["{POSITIONS}", "{HOLDERS}"]'
 
 
-def local_reader(lab, node):
+def local_reader(lab, node, patience=60):
     ctypes.CDLL(str(TIDECAST.parent / "libtidecast_c.so.0"))
-    return Reader(lab.node(node)["table"], patience=60)
+    return Reader(lab.node(node)["table"], patience=patience)
 
 
 class Book:

@@ -37,6 +37,8 @@ BOUNDS = [
     "CAMPAIGNS=1 WRITES=1 INITS=3 THIRD_EMPTY",
     "RESTORES=1 CAMPAIGNS=1 WRITES=5",
     "RESTORES=2 CAMPAIGNS=1 WRITES=1",
+    "RESTORES=1 CAMPAIGNS=2 BAD_DISKS=1 IN_TURN",
+    "RESTORES=2 CAMPAIGNS=1 WRITES=1 ALL_RESTORED",
     "RESTORES=1 OVERTAKINGS=1 CAMPAIGNS=2 WRITES=1",
     "RETIREMENTS=2 CAMPAIGNS=1 WRITES=1 POWER_CUTS=1",
     "RETIREMENTS=1 CAMPAIGNS=1 WRITES=1 BAD_DISKS=1",
@@ -58,6 +60,7 @@ RULES = {
     "late_restore_skips_from_clock": ("RESTORES=1 CAMPAIGNS=1 WRITES=5", "restore_shares_no_number"),
     "every_founding_skips_from_clock": (
         "RESTORES=1 OVERTAKINGS=1 CAMPAIGNS=2 WRITES=1", "restore_shares_no_number"),
+    "restore_is_remembered": ("RESTORES=1 CAMPAIGNS=2 BAD_DISKS=1 IN_TURN", "restore_is_in_force"),
     "all_five_vote_again": ("CAMPAIGNS=1 BAD_DISKS=5 SEATINGS=2", "acknowledged_write_survives"),
     "opening_is_synced": ("CAMPAIGNS=2 WRITES=2 POWER_CUTS=1 IN_TURN", "number_is_never_reused"),
     "seat_after_unseating": ("CAMPAIGNS=1 TWINS=1 SEATINGS=3", "deposed_primary_is_silent"),

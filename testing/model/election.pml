@@ -60,7 +60,7 @@ inline choose_epoch() {
 
 inline choose_other_step() {
   if
-  :: campaigns < MOST_CAMPAIGNS && !IS_REMAKING(ME) -> choose_epoch(); step = STANDS
+  :: campaigns < MOST_CAMPAIGNS && !IS_REMAKING(ME) && !AWAITS_RESTORE -> choose_epoch(); step = STANDS
   :: CAN_WRITE -> step = WRITES_ONE
   FOR_REIGNS(CAN_FOLLOW, FOLLOWS)
 #ifdef HISTORY

@@ -5,6 +5,7 @@
 
 hidden byte restore_shares_no_number; /* With a write of a cluster that ran before it was started. */
 hidden byte restore_can_found;        /* Folders from `init` vote for it. */
+hidden byte restore_is_in_force;      /* In the log of every primary of the new cluster. */
 hidden byte clock, started;
 
 /* log::numbers_in(). A right clock is at or past every number in use. */
@@ -21,8 +22,8 @@ inline make_restore() {
   ME.tail = m
 }
 
-/* One voter gets the folder that ends in `choice`, and four get one from `tidecast init`. The old cluster's
-   reigns are forgotten, since it is given up. */
+/* One voter gets the folder that ends in `choice`, and four get one from `tidecast init`, or with ALL_RESTORED
+   another restore of the same log if there is one. The old cluster's reigns are forgotten, since it is given up. */
 inline start_restored() {
   for (k : 1 .. records) {
     if :: record[k].is_write && record[k].number > given_out -> given_out = record[k].number :: else fi
@@ -30,6 +31,11 @@ inline start_restored() {
   started = choice;
   for (s : 0 .. SEATS - 1) {
     choice = (s == 0 -> started : 0);
+#ifdef ALL_RESTORED
+    for (k : 1 .. records) {
+      if :: s != 0 && k != started && HAS(restores, k) && record[k].parent == record[started].parent -> choice = k :: else fi
+    }
+#endif
     restart_with_bad_disk();
     ME.cluster = 0;
     ME.founded = true
@@ -49,6 +55,20 @@ inline overtake() {
 /* Log::unopened_restore() */
 #define IS_UNOPENED_RESTORE(log) (IS_BLANK(log) && (record[log].line & restores) != 0)
 
+/* Membership::on_granted() */
+inline remember_restore(log) {
+  ME.restore_depth = 0;
+  for (k : 1 .. records) {
+    if :: IS_BLANK(log) && HAS(restores, k) && HOLDS(log, k) -> ME.restore_depth = record[k].depth :: else fi
+  }
+}
+
+/* Membership::awaits_restore() and may_vote_for(). A follower takes the old log before the restore's record. */
+#define AWAITS_RESTORE (RULE(restore_is_remembered) && !ME.is_member && record[ME.tail].depth < ME.restore_depth)
+#define MAY_VOTE_FOR(r) \
+  (AWAITS_RESTORE && !IS_OURS(r) -> \
+   !reign[r].of_member && IS_UNOPENED_RESTORE(reign[r].end) && HOLDS(reign[r].end, ME.tail) : ADMITS_CANDIDATE(r))
+
 /* OpeningPace::skip() */
 inline skip_from_clock() {
   if
@@ -61,6 +81,7 @@ inline skip_from_clock() {
 }
 
 inline check_restored() {
+  check(restore_is_in_force, step != WINS || restores_started == 0 || (record[records].line & restores) != 0);
   check(restore_shares_no_number, step != WRITES_ONE || record[records].number > given_out);
   if
   :: step == STANDS && HAS(restores, reign[reigns].end) ->
@@ -73,5 +94,8 @@ inline check_restored() {
 
 #define skip_from_clock() skip
 #define check_restored() skip
+#define remember_restore(log) skip
+#define AWAITS_RESTORE false
+#define MAY_VOTE_FOR(r) ADMITS_CANDIDATE(r)
 
 #endif

@@ -39,6 +39,7 @@
 #define order_ends_with_process 37
 #define retired_is_not_founded 38
 #define opening_retires 39
+#define restore_is_remembered 50
 #ifndef WITHOUT
 #define WITHOUT 0
 #endif
@@ -77,7 +78,7 @@ inline enter_epoch_of_reign() {
   (EPOCH_OF(log) > EPOCH_OF(other) || (EPOCH_OF(log) == EPOCH_OF(other) && log >= other))
 #define CAN_VOTE(r) \
   (reign[r].is_running && reign[r].opening == 0 && !RUNS(s, r) && reign[r].epoch >= ME.epoch && \
-   ADMITS_CANDIDATE(r) && IS_HEARD_BY(r) && \
+   MAY_VOTE_FOR(r) && IS_HEARD_BY(r) && \
    (BALLOT(s, r) & (AS_JOINED | BY_LIFE(l))) == 0 && \
    (reign[ME.voted].epoch < reign[r].epoch || ME.voted == r || !RULE(one_vote_an_epoch)) && \
    (COVERS(reign[r].end, ME.tail) || !RULE(vote_for_complete_log)))
@@ -85,6 +86,7 @@ inline vote() {
   enter_epoch_of_reign();
   take_cluster();
   ME.voted = c;
+  remember_restore(reign[c].end);
   tell_candidate();
   for (k : 0 .. SEATS - 1) { BALLOT(k, c) = BALLOT(k, c) & ~AGAIN }
   BALLOT(s, c) = GRANTED | BY_LIFE(l) | AS_FOUNDED * ME.founded |
@@ -304,6 +306,7 @@ inline restart() {
 inline restart_with_bad_disk() {
   ME.disk = choice;
   ME.voted = 0;
+  remember_restore(0);
   ME.founded = choice != 0;
   take_cluster_of_disk();
   restart()

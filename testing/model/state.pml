@@ -110,6 +110,9 @@ typedef Life {
   bit knows_replacement; /* On disk. */
   bit is_replaced;
 #endif
+#if RESTORES > 0
+  unsigned restore_depth : 4; /* Of the restore that it last voted for. On disk. */
+#endif
 #if IDENTITY
   unsigned cluster : 3; /* On disk, */
   bit is_member;        /* and so is this. */

@@ -57,6 +57,11 @@ TEST(RestoreChain, RestoresAfterAPromotionOpenAtOnceAndPassEachOther) {
   EXPECT_EQ(found(promoted, later).sequence, found(kFirstBackup, later).sequence);
 }
 
+TEST(RestoreChain, ARestoreFromBeforeAPromotionPassesThePromotedSite) {
+  const Seen first = found(kFirstBackup, kToday), promoted = promote(first, kToday + 1min);
+  expect_open_bug("K323", [&] { EXPECT_GT(found(first, kToday + 2min).sequence, promoted.sequence); });
+}
+
 TEST(RestoreChain, AFirstOneOpensAtOnceFromTheNumberOfItsDate) {
   const Seen opened = found(kFirstBackup, kToday);
   EXPECT_EQ(opened.time, kToday);

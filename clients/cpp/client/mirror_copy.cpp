@@ -1,9 +1,9 @@
 #include "client/mirror_copy.hpp"
 
+#include <random>
 #include <thread>
 
 #include "base/error.hpp"
-#include "base/random.hpp"
 #include "table/import_marker.hpp"
 #include "table/spans.hpp"
 
@@ -35,7 +35,7 @@ MirrorCopy::MirrorCopy(const MirrorOptions& options)
     : prefixes_(options.prefixes),
       file_(options.file.empty() ? options.file : absolute(options.file)),
       staleness_(std::clamp<std::chrono::milliseconds>(options.staleness, 0ms, std::chrono::years(1))),
-      edition_(unpredictable<std::uint64_t>()) {
+      edition_(std::random_device()()) {
   if (staleness_ < 1ms) throw std::invalid_argument("a mirror's staleness bound must be at least 1 ms");
 }
 

@@ -1,0 +1,26 @@
+/* Preloaded, it shifts the date by the seconds that the file $DATE_SHIFT holds, as 8 bytes. */
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <stdlib.h>
+#include <sys/mman.h>
+#include <time.h>
+#include <unistd.h>
+
+static int (*next)(clockid_t, struct timespec*);
+static const volatile long* shift;
+
+__attribute__((constructor)) static void map_shift(void) {
+  const int file = open(getenv("DATE_SHIFT"), O_RDONLY | O_CLOEXEC);
+  shift = mmap(NULL, sizeof *shift, PROT_READ, MAP_SHARED, file, 0);
+  if (shift == MAP_FAILED) abort();
+  close(file);
+  next = dlsym(RTLD_NEXT, "clock_gettime");
+}
+
+int clock_gettime(clockid_t clock, struct timespec* time) {
+  if (!next) map_shift(); /* Another library's constructor may ask first. */
+  const int result = next(clock, time);
+  if (clock == CLOCK_REALTIME) time->tv_sec += *shift;
+  return result;
+}

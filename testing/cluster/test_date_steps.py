@@ -1,0 +1,68 @@
+"""Restores and searches by time, after the voters' date has been set back."""
+import os
+import struct
+from datetime import datetime, timedelta, timezone
+from pathlib import Path
+
+import pytest
+
+from cluster import SMALL_BUFFER, SMALL_LOG, STEADY
+from harness import run, tidecast
+from resp_client import ReplyError
+from test_archive import Archiver, refusal
+from test_restore import back_up
+
+
+@pytest.fixture
+def stepped(start_lab, tmp_path):
+    """A lab whose second write is stamped two hours ahead, a function that shifts its date, and an hour from now."""
+    def shift(hours):
+        with open(tmp_path / "shift", "r+b") as file:
+            file.write(struct.pack("<q", 3600 * hours))
+
+    (tmp_path / "shift").write_bytes(bytes(8))
+    run("cc", "-shared", "-fPIC", Path(__file__).with_name("clients") / "date.c", "-o", tmp_path / "date.so")
+    lab = start_lab(5, memory="8MiB", settings={**STEADY, **SMALL_BUFFER, **SMALL_LOG, "storage.retain_log": "256MiB"},
+                    env={**os.environ, "LD_PRELOAD": tmp_path / "date.so", "DATE_SHIFT": tmp_path / "shift"})
+    with lab.client() as client:
+        for hours, key in ((0, "first"), (2, "late"), (0, "third")):
+            shift(hours)
+            client.call("PUT", key, "v")
+    return lab, shift, datetime.now(timezone.utc) + timedelta(hours=1)
+
+
+def text(moment):
+    return moment.strftime("%Y-%m-%dT%H:%M:%SZ")
+
+
+def test_a_backup_that_holds_a_later_write_serves_no_earlier_time(stepped, tmp_path):
+    lab, shift, moment = stepped
+    backup, archive = tmp_path / "backup", tmp_path / "archive"
+    with Archiver(lab, archive) as archiver:
+        back_up(lab, backup)
+        shift(4)
+        archiver.reach(lab.client().call("PUT", "last", "v"))
+    restore = ("restore", backup, "--log", archive, "--data")
+    assert "use an older backup" in refusal(*restore, tmp_path / "early", "--until-time", text(moment))
+    for option in ("--from-time", "--until-time"):
+        assert "use an older backup" in refusal("changes", "--backup", backup, "--log", archive, option, text(moment))
+    later = text(moment + timedelta(hours=2))
+    assert "up to 3." in tidecast(*restore, tmp_path / "later", "--until-time", later).stdout
+
+
+def test_a_log_that_begins_after_the_step_skips_no_write_by_time(stepped):
+    lab, _, moment = stepped
+    replaced = (lab.primary() + 1) % 5
+    lab.client().pipeline(("PUT", "other", os.urandom(200_000)) for _ in range(200))
+    lab.run("wipe", replaced)
+    lab.run("start", replaced)
+    lab.converge(lab.client().call("PUT", "last", "v"))
+    assert lab.info(replaced)["oldest_logged_seq"] > 2
+
+    request = ("CHANGES", f"@{int(moment.timestamp() * 1e6)}", "PREFIX", "late")
+    for node in (replaced, 5):
+        with pytest.raises(ReplyError, match="^GONE"):
+            lab.client(node).call(*request)
+    assert [write[0] for write in lab.client().call(*request)[2]] == [2]
+    printed = tidecast("changes", "--server", lab.address(replaced), "--key", "late", "--from-time", text(moment))
+    assert "late" in printed.stdout

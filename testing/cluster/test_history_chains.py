@@ -1,0 +1,178 @@
+"""Random chains of power cuts, restores, recoveries, switches and promotions, with voters replaced between them.
+
+Each number and cursor that was given on the way must later mean the same write, or be refused. $SEED names another
+chain.
+"""
+import os
+import random
+import shutil
+from contextlib import ExitStack
+from typing import NamedTuple
+
+import pytest
+
+from cluster import STEADY
+from harness import NEEDS_ROOT, eventually, tidecast
+from resp_client import ReplyError
+from test_find import HOLDERS, PATTERNS, Client, Refused, local_reader
+from test_restore import RECOVER_ALONE, back_up, lose_voters, start_voters
+from test_sites import PROMOTE, put_at_both, site, start_sites  # noqa: F401 (a fixture)
+
+pytestmark = NEEDS_ROOT
+
+STOPPED = "--other-site-is-stopped"
+
+
+class Token(NamedTuple):
+    """What clients held just after one write, which is the only one to its key."""
+    key: str
+    number: int
+    feed_cursor: str
+    list_cursor: object
+    find_cursor: bytes
+
+
+def outcome(call, *arguments, **options):
+    """Its result, or None if it is refused for what it passes."""
+    def attempt():
+        try:
+            return [call(*arguments, **options)]
+        except ReplyError as error:
+            if not str(error).removeprefix("ERR ").startswith(("DISCARDED", "BEHIND", "OTHERBOOK", "BADCURSOR", "GONE")):
+                raise
+        except Refused as refusal:
+            if refusal.reason not in ("discarded", "behind", "bad_cursor"):
+                return None
+        return [None]
+
+    return eventually(attempt)[0]
+
+
+class Chain:
+    def __init__(self, sites, folder, dice):
+        self.live, self.other, self.link = sites
+        self.folder, self.dice = folder, dice
+        self.is_paired = True
+        self.tokens = []
+        self.kept = set()  # The keys that the live site has,
+        self.numbered = set()  # and those of them whose numbers it must honour.
+        self.backups = []
+
+    def path(self):
+        return self.folder / f"file-{self.dice.getrandbits(64)}"
+
+    def write(self):
+        key = f"w:{len(self.tokens)}"
+        number = eventually(lambda: self.live.client().call("PUT", key, "v"))
+        assert number not in [token.number for token in self.tokens]
+        with self.live.client(5, patience=20) as client, local_reader(self.live, 5) as reader:
+            page = reader.find(HOLDERS, "x", after=number)
+            book = eventually(lambda: client.call("CHANGES", "NOW"))[0].decode().split(":")[0]
+            self.tokens.append(Token(key, number, f"{book}:{number}", client.call("LIST", "", 0)[1], page.cursor))
+        self.kept.add(key)
+        self.numbered.add(key)
+        return key
+
+    def back_up(self):
+        self.backups.append((self.path(), {*self.kept}, {*self.numbered}))
+        back_up(self.live, self.backups[-1][0])
+
+    def pair(self):
+        if not self.is_paired:
+            self.other.run("seed", "--strict", "no")
+        self.is_paired = True
+        put_at_both(self.live, "confirmed")
+
+    def lose_both(self):
+        if self.is_paired:
+            self.other.run("kill", "all")
+        self.is_paired = False
+        aside = self.path()
+        return aside, lose_voters(self.live, aside)
+
+    def replace_voter(self):
+        voter = self.dice.randrange(5)
+        self.live.run("wipe", voter)
+        self.live.run("start", voter)
+        self.live.run("wait", "all")
+
+    def cut_power(self):
+        self.live.run("kill", "voters")
+        self.live.run("start", "voters")
+
+    def restore(self):
+        backup, kept, numbered = self.dice.choice(self.backups)
+        self.kept, self.numbered = {*kept}, {*numbered}
+        _, folders = self.lose_both()
+        for folder in self.dice.sample(folders, self.dice.choice((1, 5))):
+            tidecast("restore", backup, "--data", folder, STOPPED)
+        start_voters(self.live, folders)
+
+    def recover(self):
+        self.live.converge()
+        aside, folders = self.lose_both()
+        shutil.move(aside / "0", folders[0])
+        tidecast(*RECOVER_ALONE, "--data", folders[0], STOPPED)
+        self.numbered.discard(self.tokens[-1].key)
+        start_voters(self.live, folders)
+
+    def switch(self):
+        site(self.live, "switch")
+        self.live, self.other = self.other, self.live
+
+    def promote(self):
+        self.link("cut")
+        lost = self.write()
+        self.kept.remove(lost)
+        self.numbered.remove(lost)
+        self.live.run("kill", "all")
+        site(self.other, *PROMOTE)
+        self.live, self.other, self.is_paired = self.other, self.live, False
+
+    def mirror(self, *labs):
+        with Client([lab.address(5) for lab in labs], timeout=60) as client:
+            return client.mirror("w:", staleness=0.5)
+
+    def take(self, step):
+        print("---", step.__name__)
+        if step in (self.switch, self.promote):
+            self.pair()
+        with ExitStack() as stack:
+            labs = (self.live, self.other) if self.is_paired else (self.live,)
+            mirrors = [] if step in (self.restore, self.recover) else [stack.enter_context(self.mirror(*labs))]
+            step()
+            self.live.run("wait", "all")
+            if self.dice.random() < 0.5:
+                self.replace_voter()
+            self.write()
+            self.check([*mirrors, stack.enter_context(self.mirror(self.live))])
+        self.back_up()
+
+    def check(self, mirrors):
+        newest = self.live.converge(self.tokens[-1].number)[0]
+        with self.live.client(self.dice.randrange(6)) as client, local_reader(self.live, 5, patience=0) as reader:
+            for mirror in mirrors:
+                eventually(lambda: outcome(mirror.read, "w:", after=newest))
+            for key, number, feed_cursor, list_cursor, find_cursor in self.tokens:
+                reply = outcome(client.call, "READAFTER", number, key)
+                readings = [outcome(source.read, key, after=number) for source in (reader, *mirrors)]
+                for values in (reply and reply[1:], *(reading and [*reading.values] for reading in readings)):
+                    assert values == [b"v"] or (values is None and key not in self.numbered), key
+                if key not in self.kept:
+                    assert not outcome(client.call, "CHANGES", feed_cursor), key
+                    assert not outcome(client.call, "LIST", "", list_cursor), key
+                    assert not outcome(reader.find, HOLDERS, "x", cursor=find_cursor), key
+
+
+@pytest.mark.parametrize("seed", [int(os.environ["SEED"])] if "SEED" in os.environ else [1, 2])
+def test_every_number_and_cursor_keeps_its_meaning_or_is_refused(start_sites, tmp_path, seed):  # noqa: F811
+    dice = random.Random(seed)
+    chain = Chain(start_sites(settings={**STEADY, "find.patterns": PATTERNS}), tmp_path, dice)
+    chain.live.client().pipeline(("PUT", f"pos:{number}:x", 1) for number in range(2500))
+    chain.write()
+    chain.back_up()
+    steps = [chain.cut_power, chain.restore, chain.recover, chain.switch, chain.promote]
+    steps += dice.sample(steps, 2)
+    dice.shuffle(steps)
+    for step in steps:
+        chain.take(step)
