@@ -15,14 +15,15 @@ from test_restore import back_up
 
 @pytest.fixture
 def stepped(start_lab, tmp_path):
-    """A lab whose second write is stamped two hours ahead, a function that shifts its date, and an hour from now."""
+    """A lab whose second write is two hours ahead, a function that shifts its date, and an hour from now."""
     def shift(hours):
         with open(tmp_path / "shift", "r+b") as file:
             file.write(struct.pack("<q", 3600 * hours))
 
     (tmp_path / "shift").write_bytes(bytes(8))
     run("cc", "-shared", "-fPIC", Path(__file__).with_name("clients") / "date.c", "-o", tmp_path / "date.so")
-    lab = start_lab(5, memory="8MiB", settings={**STEADY, **SMALL_BUFFER, **SMALL_LOG, "storage.retain_log": "256MiB"},
+    settings = {**STEADY, **SMALL_BUFFER, **SMALL_LOG, "storage.retain_log": "256MiB"}
+    lab = start_lab(5, memory="8MiB", settings=settings,
                     env={**os.environ, "LD_PRELOAD": tmp_path / "date.so", "DATE_SHIFT": tmp_path / "shift"})
     with lab.client() as client:
         for hours, key in ((0, "first"), (2, "late"), (0, "third")):
@@ -45,7 +46,8 @@ def test_a_backup_that_holds_a_later_write_serves_no_earlier_time(stepped, tmp_p
     restore = ("restore", backup, "--log", archive, "--data")
     assert "use an older backup" in refusal(*restore, tmp_path / "early", "--until-time", text(moment))
     for option in ("--from-time", "--until-time"):
-        assert "use an older backup" in refusal("changes", "--backup", backup, "--log", archive, option, text(moment))
+        assert "older backup" in refusal("changes", "--backup", backup, "--log", archive,
+                                         option, text(moment))
     later = text(moment + timedelta(hours=2))
     assert "up to 3." in tidecast(*restore, tmp_path / "later", "--until-time", later).stdout
 
@@ -64,5 +66,6 @@ def test_a_log_that_begins_after_the_step_skips_no_write_by_time(stepped):
         with pytest.raises(ReplyError, match="^GONE"):
             lab.client(node).call(*request)
     assert [write[0] for write in lab.client().call(*request)[2]] == [2]
-    printed = tidecast("changes", "--server", lab.address(replaced), "--key", "late", "--from-time", text(moment))
+    printed = tidecast("changes", "--server", lab.address(replaced), "--key", "late",
+                       "--from-time", text(moment))
     assert "late" in printed.stdout

@@ -20,7 +20,8 @@ def test_no_page_follows_one_from_before_a_power_cut(start_lab):
         lab.converge(book.number)
 
         for connection in (resp, lab.client(5, patience=20)):
-            for options in (("FROM", key), ("AFTER", before, "FROM", key), ("AFTER", book.number, "FROM", cursor)):
+            for options in (("FROM", key), ("AFTER", before, "FROM", key),
+                            ("AFTER", book.number, "FROM", cursor)):
                 with pytest.raises(ReplyError, match="^ERR BADCURSOR"):
                     connection.call("FIND", *options, HOLDERS, "x")
         for source in (reader, client):

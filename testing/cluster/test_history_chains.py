@@ -1,7 +1,7 @@
-"""Random chains of power cuts, restores, recoveries, switches and promotions, with voters replaced between them.
+"""Random chains of power cuts, restores, recoveries, switches and promotions, with voters replaced too.
 
-Each number and cursor that was given on the way must later mean the same write, or be refused. $SEED names another
-chain.
+Each number and cursor that was given on the way must later mean the same write, or be refused.
+$SEED names another chain.
 """
 import os
 import random
@@ -21,6 +21,7 @@ from test_sites import PROMOTE, put_at_both, site, start_sites  # noqa: F401 (a 
 pytestmark = NEEDS_ROOT
 
 STOPPED = "--other-site-is-stopped"
+REFUSALS = ("DISCARDED", "BEHIND", "OTHERBOOK", "BADCURSOR", "GONE")
 
 
 class Token(NamedTuple):
@@ -38,7 +39,7 @@ def outcome(call, *arguments, **options):
         try:
             return [call(*arguments, **options)]
         except ReplyError as error:
-            if not str(error).removeprefix("ERR ").startswith(("DISCARDED", "BEHIND", "OTHERBOOK", "BADCURSOR", "GONE")):
+            if not str(error).removeprefix("ERR ").startswith(REFUSALS):
                 raise
         except Refused as refusal:
             if refusal.reason not in ("discarded", "behind", "bad_cursor"):
@@ -68,7 +69,8 @@ class Chain:
         with self.live.client(5, patience=20) as client, local_reader(self.live, 5) as reader:
             page = reader.find(HOLDERS, "x", after=number)
             book = eventually(lambda: client.call("CHANGES", "NOW"))[0].decode().split(":")[0]
-            self.tokens.append(Token(key, number, f"{book}:{number}", client.call("LIST", "", 0)[1], page.cursor))
+            listed = client.call("LIST", "", 0)
+        self.tokens.append(Token(key, number, f"{book}:{number}", listed[1], page.cursor))
         self.kept.add(key)
         self.numbered.add(key)
         return key
@@ -139,7 +141,8 @@ class Chain:
             self.pair()
         with ExitStack() as stack:
             labs = (self.live, self.other) if self.is_paired else (self.live,)
-            mirrors = [] if step in (self.restore, self.recover) else [stack.enter_context(self.mirror(*labs))]
+            ends_book = step in (self.restore, self.recover)
+            mirrors = [] if ends_book else [stack.enter_context(self.mirror(*labs))]
             step()
             self.live.run("wait", "all")
             if self.dice.random() < 0.5:
@@ -150,7 +153,8 @@ class Chain:
 
     def check(self, mirrors):
         newest = self.live.converge(self.tokens[-1].number)[0]
-        with self.live.client(self.dice.randrange(6)) as client, local_reader(self.live, 5, patience=0) as reader:
+        node = self.dice.randrange(6)
+        with self.live.client(node) as client, local_reader(self.live, node, patience=0) as reader:
             for mirror in mirrors:
                 eventually(lambda: outcome(mirror.read, "w:", after=newest))
             for key, number, feed_cursor, list_cursor, find_cursor in self.tokens:

@@ -204,7 +204,9 @@ TEST_F(Founding, AfterAFailedStartDiscardsEveryNumberThatAnotherClusterCanHaveUs
             sizeof(table::Span));
 }
 
-TEST_F(Founding, VotersThatHaveOnlyTheRestoredTableWaitForTheRestore) { expect_to_need_the_restore_again(false); }
+TEST_F(Founding, VotersThatHaveOnlyTheRestoredTableWaitForTheRestore) {
+  expect_to_need_the_restore_again(false);
+}
 
 TEST_F(Founding, VotersThatDroppedTheirOwnRestoreWaitForAnother) { expect_to_need_the_restore_again(true); }
 

@@ -22,11 +22,13 @@ Seen found(const Seen& backup, WallTime date, Duration restorers_error = {}) {
   const disk::FreshStart start = disk::plan_fresh_start(backup, date + restorers_error, false);
   EXPECT_GT(start.epoch.value, backup.epoch.value + (1 << 20));
   EXPECT_GT(start.sequence, backup.sequence);
-  const log::Point end{.position = {1}, .sequence = start.sequence, .epoch = start.epoch, .calendar = backup.calendar};
+  const log::Point end{
+      .position = {1}, .sequence = start.sequence, .epoch = start.epoch, .calendar = backup.calendar};
   const auto unix_ns = [&] { return date.time_since_epoch() / 1ns; };
   for (Instant now{}; !OpeningPace().skip_dates(now, end, start.time).holds(unix_ns()); now += 10ms)
     date += 10ms;
-  return {start.epoch.next(), end.sequence + OpeningPace::skip(end, start.time, unix_ns()), date, backup.calendar};
+  return {start.epoch.next(), end.sequence + OpeningPace::skip(end, start.time, unix_ns()), date,
+          backup.calendar};
 }
 
 // Where that cluster goes on, if all its voters start again at `date`.
@@ -39,9 +41,16 @@ Seen restart(const Seen& seen, WallTime date) {
 // Its partner, after a promotion at `date`.
 Seen promote(const Seen& seen, WallTime date) {
   const std::int64_t unix_ns = date.time_since_epoch() / 1ns;
-  log::Point end{.sequence = seen.sequence, .epoch = seen.epoch, .numbered_unix_ns = unix_ns, .calendar = seen.calendar};
+  log::Point end{
+      .sequence = seen.sequence, .epoch = seen.epoch, .numbered_unix_ns = unix_ns, .calendar = seen.calendar};
   const auto [site, count] = site::promoted(end, unix_ns);
-  end.advance({{.kind = log::RecordKind::site, .epoch = end.epoch, .previous_epoch = end.epoch, .previous = end.sequence, .count = count, .unix_ns = unix_ns}, bytes_of(site)});
+  end.advance({{.kind = log::RecordKind::site,
+                .epoch = end.epoch,
+                .previous_epoch = end.epoch,
+                .previous = end.sequence,
+                .count = count,
+                .unix_ns = unix_ns},
+               bytes_of(site)});
   return {end.epoch, end.sequence, date, end.calendar};
 }
 

@@ -64,7 +64,8 @@ class Finder {
         readers_[read.node].find(question.pattern, {question.part}, question.from, read.after);
     // Numbers may have been discarded since the one that it passed.
     const bool is_outdated = found.reason == "bad_cursor" && !question.from.empty();
-    if (found.refusal == Refusal::invalid && !is_outdated) complain(fmt::format("a find was refused as {}", found.reason));
+    if (found.refusal == Refusal::invalid && !is_outdated)
+      complain(fmt::format("a find was refused as {}", found.reason));
     if (!found) return std::nullopt;
     Page page{found.sequence, !found.cursor.empty()};
     for (std::size_t at = 0; at < found.keys.size(); ++at)
@@ -84,7 +85,8 @@ class Finder {
       return std::nullopt;
     }
     if (reply.is_error("STALE") || reply.is_error("BEHIND") || reply.is_error("NOINDEX") ||
-        reply.is_error("ERR DISCARDED") || (reply.is_error("ERR BADCURSOR numbers") && !question.from.empty()))
+        reply.is_error("ERR DISCARDED") ||
+        (reply.is_error("ERR BADCURSOR numbers") && !question.from.empty()))
       return std::nullopt;
     const std::vector<Reply>& items = reply.items;
     if (items.empty() || items.size() % 2 != 0 || (items.size() == 2 && items[1].number != 0)) {

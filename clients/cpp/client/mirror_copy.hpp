@@ -90,7 +90,8 @@ class MirrorCopy {
   Sequence sure_through_;
   Instant fresh_as_of_ = Instant::min();
   bool is_torn_ = false;
-  std::uint64_t edition_;  // Of `values_`, which each have an order of their own. A listing's cursor ends with it.
+  std::uint64_t
+      edition_;  // Of `values_`, which each have an order of their own. A listing's cursor ends with it.
   std::optional<Save> save_;
 };
 

@@ -127,7 +127,8 @@ void MirrorFeed::install(MirrorImage image, std::unique_ptr<WriteStream> stream)
   MirrorCopy::Edit(copy_).advance(stream_->cursor(), stream_->fresh_as_of());
 }
 
-// Before any write of a reply is applied. Only one that moves the cursor a long way can have passed a discard.
+// Before any write of a reply is applied. Only one that moves the cursor a long way can have passed a
+// discard.
 void MirrorFeed::watch_discards() {
   const Sequence before = std::exchange(watched_, stream_->reach());
   if (watched_ >= before + kLeastDiscardGap) [[unlikely]]

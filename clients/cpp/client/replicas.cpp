@@ -150,7 +150,8 @@ GroupPage Replicas::find(Scratch& scratch, Least least, std::string_view pattern
   const std::size_t count = page.values.size() / 2;
   if (page) {
     const bool has_more = count > 0 && parse_number(page.values.front().value_or("")) != 0;
-    own_cursor = has_more ? groups::PageEnd{page.values[2 * count - 1].value_or(""), page.sequence}.to_cursor() : "";
+    own_cursor =
+        has_more ? groups::PageEnd{page.values[2 * count - 1].value_or(""), page.sequence}.to_cursor() : "";
   }
   const std::size_t value_bytes = count * sizeof(ResultBlock::Value);
   const auto keys = scratch.found_keys.make<std::string_view>(count, value_bytes + own_cursor.size());

@@ -159,7 +159,8 @@ class Printer {
   void expect_sure_start() const {
     if (is_start_sure_ || !has_seen_record_) return;
     fail(
-        "a clock was set back, so writes that this log lacks may be stamped after --from-time: read a log that "
+        "a clock was set back, so writes that this log lacks may be stamped after --from-time: read a log "
+        "that "
         "has them, or give --from");
   }
 
@@ -289,8 +290,7 @@ class Printer {
     if (!options_.until_unix_us || unix_us < *options_.until_unix_us) return;
     if (!at_until_time_) at_until_time_ = header;
     if (unix_us == *options_.until_unix_us) return;
-    if (is_backed_up || (book_ && is_first && header.previous > Sequence{}))
-      fail_at_late_backup();
+    if (is_backed_up || (book_ && is_first && header.previous > Sequence{})) fail_at_late_backup();
     if (stored_) stored_->expect_to_prove_time(*at_until_time_);
     throw PastTheEnd{};
   }

@@ -17,7 +17,7 @@ struct Fields {
   Manifest manifest;                                   // Zero before version 4.
   std::array<std::uint8_t, kMaxNodes / 8> replicas{};  // Likewise. A bit for each node.
   Tenures held{}, newest{};                            // Zero before version 5.
-  Position restore_at;  // Zero before version 6.
+  Position restore_at;                                 // Zero before version 6.
 };
 
 std::uint64_t new_folder_id() { return unpredictable<std::uint64_t>() | 1; }

@@ -143,7 +143,8 @@ Epoch check_archive(const StoredLog& archive, ClusterId backed_up) {
 
 // A backup from before version 6 knows only its last write's time, so the log is searched too.
 bool holds_later_write(const log::Point& backup, std::int64_t unix_ns, StoredLog& log) try {
-  return backup.latest_unix_ns > unix_ns || log.find_time(unix_ns + 1).value_or(backup.sequence) < backup.sequence;
+  return backup.latest_unix_ns > unix_ns ||
+         log.find_time(unix_ns + 1).value_or(backup.sequence) < backup.sequence;
 } catch (const wal::Damage&) {
   return false;  // If the restore needs that part, it fails there.
 }
@@ -165,7 +166,8 @@ Sequence last_write_by(std::int64_t unix_ns, StoredLog& log, const log::Point& b
          log.describe_end());
   }
   log.expect_to_prove_time(*reached);
-  if (!last || holds_later_write(backup, unix_ns, log)) fail("the backup may hold writes from after that time: use an older backup");
+  if (!last || holds_later_write(backup, unix_ns, log))
+    fail("the backup may hold writes from after that time: use an older backup");
   return *last;
 }
 
@@ -190,8 +192,8 @@ Seen roll_forward(const RestoreOptions& options, StoredLog& old, ClusterId backe
   }
   if (options.until > end) fail("{}, before write {}", old.describe_end(), options.until->value);
 
-  const Sequence until = options.until_unix_ns ? last_write_by(*options.until_unix_ns, old, point)
-                                               : options.until.value_or(end);
+  const Sequence until =
+      options.until_unix_ns ? last_write_by(*options.until_unix_ns, old, point) : options.until.value_or(end);
   const bool is_unnamed = !old.voter() && !old.cluster();
   if (is_unnamed) old.expect_to_match(table, point);
   writes::Applier applier(table, misfits);

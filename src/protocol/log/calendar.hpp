@@ -39,7 +39,8 @@ struct Calendar {
     return plain + (std::max(meets_at, plain) - plain) / kSlowing;
   }
   WallTime date_of(Sequence number) const {
-    return log::date_of(number - std::min(number.value, (std::max(meets_at, number) - number) / (kSlowing - 1)));
+    return log::date_of(number -
+                        std::min(number.value, (std::max(meets_at, number) - number) / (kSlowing - 1)));
   }
   // A skip had taken the log to `number` by that date. A date that is wrong adds no more than the skip.
   void pass(Sequence number, std::uint64_t skipped, WallTime date) {

@@ -57,7 +57,7 @@ struct Point {
   std::array<Stretch, kVoters> reigns{};
   Site site;
   std::int64_t numbered_unix_ns = 0;  // The time of the last record that uses a number.
-  std::int64_t latest_unix_ns = 0;  // The latest of any write, since clocks can go back.
+  std::int64_t latest_unix_ns = 0;    // The latest of any write, since clocks can go back.
   Calendar calendar;
 
   // Moves past `record`. Throws if it does not follow this point.

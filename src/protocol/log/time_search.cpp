@@ -16,7 +16,9 @@ struct ClockStretch {
   std::int64_t number = 0;
   bool lags = false;
 
-  static ClockStretch of(const RecordHeader& header) { return {header.epoch, stretch_of(header.unix_ns), is_lagging(header.unix_ns)}; }
+  static ClockStretch of(const RecordHeader& header) {
+    return {header.epoch, stretch_of(header.unix_ns), is_lagging(header.unix_ns)};
+  }
   bool is_ordered() const { return number >= kFirstStretch && number < kUnorderedStretch; }
   bool operator==(const ClockStretch&) const = default;
 };
@@ -44,7 +46,9 @@ std::optional<Sequence> find_time(std::int64_t unix_ns, const std::function<void
         is_sure = true;
       }
       // A bisection passes only over early records of one stretch, so this is a gap.
-      if (std::exchange(end, header.last()) < header.previous && (ClockStretch::of(header) != reached || header.unix_ns >= unix_ns)) is_sure = false;
+      if (std::exchange(end, header.last()) < header.previous &&
+          (ClockStretch::of(header) != reached || header.unix_ns >= unix_ns))
+        is_sure = false;
       if (is_restore(*record)) continue;
       if (header.unix_ns >= unix_ns) return is_sure ? found : std::nullopt;
       is_sure |= vouches_for_earlier(header);

@@ -262,7 +262,8 @@ std::vector<std::string> Membership::warnings(Instant now, bool hears_primary) c
   if (awaits_restore() && !hears_primary && heard_log_ < now - context_.timers().lonely_report_life()) {
     return {
         "this voter has voted for a restore or a recovery that never reached it in full, so it cannot lead: "
-        "start the voter that has it. If that one's folder is lost, keep these, and repeat the restore or the "
+        "start the voter that has it. If that one's folder is lost, keep these, and repeat the restore or "
+        "the "
         "recovery"};
   }
   if (const std::vector<NodeId> empty = uninitialised(now); !empty.empty()) {

@@ -155,7 +155,8 @@ Wait Session::discards(Words /*words*/) {
   if (!reading) return refuse_read(reading, 0);
   patience_.stop();
   const std::string_view spans = reading.values.front().value_or("");
-  if (!writer_.connection->has_memory_for_reply(spans.size() + 3 * Encoder::kMostFraming)) return Wait::memory;
+  if (!writer_.connection->has_memory_for_reply(spans.size() + 3 * Encoder::kMostFraming))
+    return Wait::memory;
   Encoder out = replies_.next();
   out.array(2);
   out.integer(reading.sequence);

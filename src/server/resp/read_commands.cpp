@@ -410,7 +410,9 @@ Wait Session::find(Words words) {
   if (!page || page.sequence < wanted) return refuse_read(page, wanted);
   patience_.stop();
   if (!bookmark_.admits(from, search.after, context_.table.header()))
-    fail("ERR BADCURSOR numbers may have been discarded since the page before: start again, and pass each page's number as AFTER");
+    fail(
+        "ERR BADCURSOR numbers may have been discarded since the page before: start again, and pass each "
+        "page's number as AFTER");
   std::size_t size = encoded_size(page);
   if (left_out > 0) size += std::min(2 * left_out, groups::Finder::kMostBytes) + kLargeReadOverhead;
   if (!writer_.connection->has_memory_for_reply(size)) return Wait::memory;

@@ -28,7 +28,8 @@ bool Bookmark::admits(const PageEnd& cursor, std::uint64_t after, const table::H
   if (cursor.key.empty()) return true;
   const PageEnd last = PageEnd::of(cursor_);
   const PageEnd& dated = !cursor.sequence && cursor.key == last.key ? last : cursor;
-  return header.last_discarded.load(std::memory_order_acquire) <= dated.sequence.value_or(after != 0 ? after : unseen_at_);
+  return header.last_discarded.load(std::memory_order_acquire) <=
+         dated.sequence.value_or(after != 0 ? after : unseen_at_);
 }
 
 void Bookmark::keep(GroupPage& page) {

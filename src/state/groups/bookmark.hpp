@@ -24,8 +24,9 @@ struct PageEnd {
 // For one reader or connection. It remembers the last page that had more to follow.
 class Bookmark {
  public:
-  // For a page that has just been served from `cursor`, and no earlier than `after`. False if it may be of another
-  // history than the page before. That one is taken to have had the same `after`, if nothing else dates it.
+  // For a page that has just been served from `cursor`, and no earlier than `after`. False if it may be of
+  // another history than the page before. That one is taken to have had the same `after`, if nothing else
+  // dates it.
   [[nodiscard]] bool admits(const PageEnd& cursor, std::uint64_t after, const table::Header& header) const;
   // The page's cursor then carries its number. It is valid until the next call.
   void keep(GroupPage& page);
