@@ -56,6 +56,7 @@ Each bug has a file of its own in [bugs](bugs), named by its id: who found it, h
 | [cluster-identity.md](cluster-identity.md) | How is a wrong folder kept from replacing a cluster's data? |
 | [stuck-founding.md](stuck-founding.md) | How does a founding end when its first primary is lost? |
 | [numbers-after-a-restore.md](numbers-after-a-restore.md) | Whose date gives a restored cluster its numbers, and when? |
+| [a-number-and-its-book.md](a-number-and-its-book.md) | What keeps a number or a cursor from being taken for another history's? |
 | [retiring-a-voter.md](retiring-a-voter.md) | How can four voters start safely without a fifth that is lost? |
 | [explicit-states.md](explicit-states.md) | Which states does a node have, and how were they named without changing its behaviour? |
 | [two-sites.md](two-sites.md) | By which rules does a second site copy the first, and take its place? |

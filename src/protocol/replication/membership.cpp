@@ -245,8 +245,8 @@ void Membership::settle(ClusterId cluster, bool is_member) {
   require(!is_member_, "a member keeps its cluster");
   cluster_ = cluster;
   is_member_ = is_member;
-  if (is_member) restore_at_ = {};
   if (is_member) context_.note(Host::Level::info, "this node is a member of cluster {}", to_string(cluster));
+  if (is_member) restore_at_ = {};
   is_newcomer_ = is_member && context_.log.end().position == Position{};
   announce();
 }
