@@ -30,3 +30,5 @@ A program that passes a bare key to another connection must also pass the page's
 ## Tries and wrong guesses
 
 Requiring `AFTER` with every `FROM` would break each loop that follows the manual of 0.7.0. Nor is it enough to ask whether that number was discarded, since a program may pass its last write's, which is older than the page.
+
+The first fix took a cursor whose number was ahead of the table, as a promoted site's is after a restore of an earlier backup. Seed 3 of the chains found that. Such a page is now refused as `behind`.

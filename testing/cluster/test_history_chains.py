@@ -168,7 +168,7 @@ class Chain:
                     assert not outcome(reader.find, HOLDERS, "x", cursor=find_cursor), key
 
 
-@pytest.mark.parametrize("seed", [int(os.environ["SEED"])] if "SEED" in os.environ else [1, 2])
+@pytest.mark.parametrize("seed", [int(os.environ["SEED"])] if "SEED" in os.environ else [2, 3])
 def test_every_number_and_cursor_keeps_its_meaning_or_is_refused(start_sites, tmp_path, seed):  # noqa: F811
     dice = random.Random(seed)
     chain = Chain(start_sites(settings={**STEADY, "find.patterns": PATTERNS}), tmp_path, dice)

@@ -400,7 +400,7 @@ Wait Session::list(Words words) {
 Wait Session::find(Words words) {
   groups::PageEnd from;
   groups::Search search = parse_search(words.subspan(1), scope_, from);
-  const std::uint64_t wanted = std::max(search.after, replies_.last_written());
+  const std::uint64_t wanted = std::max({search.after, from.sequence.value_or(0), replies_.last_written()});
   std::size_t left_out = 0;
   GroupPage page = try_or_park([&](WaitingRead& read, bool has_waited) {
     const GroupPage found = read.find(Clock::now(), has_waited, search);

@@ -29,9 +29,16 @@ GroupPage Reader::find(std::string_view pattern, Keys parts, std::string_view cu
   State::Finding& finding = *state_->finding;
   const auto from = groups::PageEnd::of(finding.cursor.assign(cursor));
   finding.search.assign(pattern, parts, from.key, after);
-  GroupPage page = finding.finder_in(*state_).find(waiting.start, finding.search);
-  state_->persist(page, waiting,
-                  [&](Instant now) { return finding.finder_in(*state_).retry(now, finding.search); });
+  bool may_keep = false;
+  const auto attempt = [&](Instant now) -> GroupPage {
+    groups::Finder& finder = finding.finder_in(*state_);
+    const GroupPage found = may_keep ? finder.retry(now, finding.search) : finder.find(now, finding.search);
+    may_keep = !found;
+    if (!found || found.sequence >= from.sequence) return found;
+    return {{.refusal = Refusal::behind, .reason = "behind", .sequence = found.sequence}};
+  };
+  GroupPage page = attempt(waiting.start);
+  state_->persist(page, waiting, attempt);
   if (page && !finding.bookmark.admits(from, after, state_->view().header()))
     page = {{.refusal = Refusal::invalid, .reason = "bad_cursor"}};
   if (!page) return {page, {}, finding.cursor};
