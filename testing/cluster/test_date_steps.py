@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from cluster import SMALL_BUFFER, SMALL_LOG, STEADY
-from harness import run, tidecast
+from harness import eventually, run, tidecast
 from resp_client import ReplyError
 from test_archive import Archiver, refusal
 from test_restore import back_up
@@ -36,6 +36,15 @@ def text(moment):
     return moment.strftime("%Y-%m-%dT%H:%M:%SZ")
 
 
+def numbers_given(client, request):
+    try:
+        return str([write[0] for write in client.call(*request)[2]])
+    except ReplyError as error:
+        if str(error).startswith("GONE"):
+            return "GONE"
+        raise
+
+
 def test_a_backup_that_holds_a_later_write_serves_no_earlier_time(stepped, tmp_path):
     lab, shift, moment = stepped
     backup, archive = tmp_path / "backup", tmp_path / "archive"
@@ -58,14 +67,15 @@ def test_a_log_that_begins_after_the_step_skips_no_write_by_time(stepped):
     lab.client().pipeline(("PUT", "other", os.urandom(200_000)) for _ in range(200))
     lab.run("wipe", replaced)
     lab.run("start", replaced)
-    lab.converge(lab.client().call("PUT", "last", "v"))
+    last = lab.client().call("PUT", "last", "v")
+    for node in (replaced, 5):
+        lab.read(node, "last", after=last)
     assert lab.info(replaced)["oldest_logged_seq"] > 2
 
     request = ("CHANGES", f"@{int(moment.timestamp() * 1e6)}", "PREFIX", "late")
     for node in (replaced, 5):
-        with pytest.raises(ReplyError, match="^GONE"):
-            lab.client(node).call(*request)
-    assert [write[0] for write in lab.client().call(*request)[2]] == [2]
+        assert eventually(lambda: numbers_given(lab.client(node), request)) == "GONE"
+    assert eventually(lambda: numbers_given(lab.client(), request)) == "[2]"
     printed = tidecast("changes", "--server", lab.address(replaced), "--key", "late",
                        "--from-time", text(moment))
     assert "late" in printed.stdout
