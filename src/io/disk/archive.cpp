@@ -86,13 +86,22 @@ fs::path gap_backup_path(const fs::path& folder, Sequence first_missing) {
   return folder / fmt::format("{}{}{}", kGapPrefix, first_missing.value, kGapSuffix);
 }
 
-std::vector<log::WallTime> gap_times(const fs::path& folder) {
-  std::vector<log::WallTime> times;
+std::vector<fs::path> gap_backups(const fs::path& folder) {
+  std::vector<fs::path> backups;
   std::error_code gone;  // ArchiveWriter::check() reports a lost folder.
   for (const fs::directory_entry& entry : fs::directory_iterator(folder, gone)) {
     const std::string name = entry.path().filename();
-    if (!name.starts_with(kGapPrefix) || !name.ends_with(kGapSuffix)) continue;
-    const fs::file_time_type stored = entry.last_write_time(gone);
+    if (name.starts_with(kGapPrefix) && name.ends_with(kGapSuffix)) backups.push_back(entry.path());
+  }
+  std::ranges::sort(backups);
+  return backups;
+}
+
+std::vector<log::WallTime> gap_times(const fs::path& folder) {
+  std::vector<log::WallTime> times;
+  for (const fs::path& backup : gap_backups(folder)) {
+    std::error_code gone;
+    const fs::file_time_type stored = fs::last_write_time(backup, gone);
     if (!gone) times.push_back(std::chrono::file_clock::to_sys(stored));
   }
   std::ranges::sort(times);

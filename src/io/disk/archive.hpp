@@ -30,7 +30,9 @@ ArchiveLabel read_archive_label(const std::filesystem::path& folder);
 // A gap is a run of writes that no voter had any more. The records on its two sides show it. A backup that is
 // named after its first write lets a restore begin beyond it, and shows it until a record follows.
 std::filesystem::path gap_backup_path(const std::filesystem::path& folder, Sequence first_missing);
-// When each of those that are still there was stored, in order.
+// Those that are still there.
+std::vector<std::filesystem::path> gap_backups(const std::filesystem::path& folder);
+// When each of them was stored, in order.
 std::vector<log::WallTime> gap_times(const std::filesystem::path& folder);
 
 // Appends to an archive, and holds its lock.

@@ -106,6 +106,13 @@ void inspect_archive(const fs::path& path, const Report& report) {
   report_tail(log.is_torn(), report);
 }
 
+void inspect_gap_backups(const fs::path& archive, const Report& report) {
+  for (const fs::path& backup : gap_backups(archive)) {
+    const log::Point end = SnapshotFile(backup).check().point;
+    report("backup", fmt::format("{}, of {}", backup.filename().string(), to_string(end)));
+  }
+}
+
 void inspect_table(const fs::path& path, const Report& report) {
   const auto mapped = table::MappedTable::open(path);
   const table::Header& header = mapped->view().header();
@@ -175,6 +182,7 @@ void inspect(const fs::path& path, const Report& report) {
   if (fs::is_directory(path) && is_archive(path)) {
     report("kind", "archive");
     inspect_archive(path, report);
+    inspect_gap_backups(path, report);
   } else if (fs::is_directory(path)) {
     report("kind", "voter's folder");
     inspect_folder(path, report);

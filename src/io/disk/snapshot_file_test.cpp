@@ -1,5 +1,6 @@
 #include "disk/snapshot_file.hpp"
 
+#include "disk/archive.hpp"
 #include "disk/inspect.hpp"
 #include "disk/test_voter.hpp"
 
@@ -40,6 +41,7 @@ TEST(SnapshotFile, InspectRefusesWhatCannotBeLoaded) {
     const Sink sink = [&](Bytes more) { append(bytes, more); };
     snapshot::write_preamble({kCapacity}, sink);
     store_at<std::uint32_t>(&bytes[kBackupMagic.size()], 3);
+    store_at(&bytes[kBackupMagic.size() + 4], wal::checksum(Bytes(bytes).last(8)));
     snapshot::BlockWriter blocks;
     blocks.write(snapshot::BlockKind::start, bytes_of(log::Point{}), sink);
     blocks.write(snapshot::BlockKind::end, bytes_of(snapshot::End{.hash = hash}), sink);
@@ -49,6 +51,46 @@ TEST(SnapshotFile, InspectRefusesWhatCannotBeLoaded) {
   };
   EXPECT_NO_THROW(inspect_with(0));
   EXPECT_THAT([&] { inspect_with(1); }, testing::ThrowsMessage<Error>(HasSubstr("where its source had")));
+}
+
+// Flips bits of a small backup in turn, and returns those that `inspect` of `inspected` lets pass.
+std::vector<std::size_t> unnoticed_bits(const fs::path& backup, const fs::path& inspected) {
+  Log log{1};
+  log.open(Epoch{1});
+  log.write(2, 10);
+  Buffer bytes;
+  log.write_snapshot([&](Bytes more) { append(bytes, more); });
+  append(bytes, bytes_of(BackupTrailer{ClusterId{7}}));
+  const auto passes = [&] {
+    std::ofstream(backup, std::ios::binary) << to_text(bytes);
+    try {
+      inspect(inspected, [](std::string_view, const std::string&) {});
+      return true;
+    } catch (const Error&) {
+      return false;
+    }
+  };
+  EXPECT_TRUE(passes());
+  std::vector<std::size_t> unnoticed;
+  // Every bit of the preamble, and at least one of each later byte.
+  for (std::size_t bit = 0; bit < 8 * bytes.size(); bit += bit < 192 ? 1 : 7) {
+    bytes[bit / 8] ^= std::byte{1} << bit % 8;
+    if (passes()) unnoticed.push_back(bit);
+    bytes[bit / 8] ^= std::byte{1} << bit % 8;
+  }
+  return unnoticed;
+}
+
+TEST(SnapshotFile, InspectNoticesDamageToAnyByteOfABackup) {
+  const Scratch scratch;
+  EXPECT_THAT(unnoticed_bits(scratch / "backup", scratch / "backup"), testing::IsEmpty());
+}
+
+TEST(SnapshotFile, InspectOfAnArchiveNoticesDamageToAnyByteOfAGapsBackup) {
+  const Scratch scratch;
+  const fs::path archive = scratch / "archive";
+  const ArchiveWriter writer(archive, ClusterId{7});
+  EXPECT_THAT(unnoticed_bits(gap_backup_path(archive, Sequence{2}), archive), testing::IsEmpty());
 }
 
 }  // namespace

@@ -13,9 +13,15 @@ constexpr std::uint32_t kVersion = 6;
 struct StoredPreamble {
   std::array<char, 8> magic = kMagic;
   std::uint32_t version = kVersion;
-  std::uint32_t checksum = 0;  // Of `capacity`.
+  std::uint32_t checksum = 0;
   std::uint64_t capacity = 0;
 };
+
+// Before version 6 it left the version out.
+std::uint32_t checksum_of(const StoredPreamble& preamble) {
+  return wal::checksum(bytes_of(preamble.capacity),
+                       preamble.version >= 6 ? wal::checksum(bytes_of(preamble.version)) : 0);
+}
 
 std::uint32_t checksum_of(std::uint32_t previous, const BlockHeader& header, Bytes body) {
   return wal::checksum(body,
@@ -32,8 +38,9 @@ T read_plain(const Source& source) {
 }  // namespace
 
 void write_preamble(const Preamble& preamble, const Sink& sink) {
-  sink(bytes_of(
-      StoredPreamble{.checksum = wal::checksum(bytes_of(preamble.capacity)), .capacity = preamble.capacity}));
+  StoredPreamble stored{.capacity = preamble.capacity};
+  stored.checksum = checksum_of(stored);
+  sink(bytes_of(stored));
 }
 
 Preamble read_preamble(const Source& source) {
@@ -43,7 +50,7 @@ Preamble read_preamble(const Source& source) {
     fail("the snapshot has format version {}, and this program reads up to version {}", stored.version,
          kVersion);
   }
-  if (stored.checksum != wal::checksum(bytes_of(stored.capacity))) fail("the snapshot's preamble is damaged");
+  if (stored.checksum != checksum_of(stored)) fail("the snapshot's preamble is damaged");
   return {stored.capacity, stored.version};
 }
 
