@@ -6,6 +6,8 @@
 namespace tidecast::disk {
 namespace {
 
+// Between looks at the file `last-batch`, which would cost each batch three system calls.
+constexpr Duration kMendInterval = 100ms;
 // Waking the thread costs the node's thread a system call, so it outlasts the gaps in a steady load.
 constexpr Duration kStayAwake = 2ms;
 constexpr Duration kHoldInterval = 200us;
@@ -104,8 +106,12 @@ void LogThread::run(const std::stop_token& stop) {
   try {
     place_thread("log", parts_.options.log_cores);
     const Idle idle = parts_.options.idle;
-    Instant awake_until{};
+    Instant awake_until{}, next_mend{};
     while (!parts_.failure.happened()) {
+      if (const Instant now = Clock::now(); now >= next_mend) {
+        last_batch_.mend();
+        next_mend = now + kMendInterval;
+      }
       const bool is_stopping = stop.stop_requested();
       if (step()) {
         if (idle != Idle::sleep) awake_until = Clock::now() + kStayAwake;
@@ -115,7 +121,8 @@ void LogThread::run(const std::stop_token& stop) {
         std::this_thread::yield();  // Even with Idle::spin: its core may be shared.
       } else {
         work_.arm();
-        if (wanted_.load() <= writer_.end() && !commands_.front() && !stop.stop_requested()) work_.wait(1s);
+        if (wanted_.load() <= writer_.end() && !commands_.front() && !stop.stop_requested())
+          work_.wait(kMendInterval);
         work_.disarm();
       }
     }

@@ -3,12 +3,19 @@
 #include <fcntl.h>
 
 namespace tidecast::wal {
+namespace {
+
+bool is_same_batch(const BatchHeader& a, const BatchHeader& b) {
+  return a.salt == b.salt && a.offset == b.offset;
+}
+
+}  // namespace
 
 bool LastBatch::note(const BatchHeader& synced) {
   if (!file_) file_ = folder_.open(kLastBatchFile, O_WRONLY | O_CREAT | O_NONBLOCK);
   if (!file_) return false;
   // A power cut could tear a second copy, and so lose one that was saved.
-  if (noted_ && noted_->salt == synced.salt && noted_->offset == synced.offset) return true;
+  if (noted_ && is_same_batch(*noted_, synced)) return true;
   const bool is_written = ::pwrite(file_.get(), &synced, sizeof synced, 0) == sizeof synced;
   noted_ = is_written ? std::optional(synced) : std::nullopt;
   return is_written;
@@ -19,12 +26,23 @@ bool LastBatch::is_in_place() const {
   return named && identify(named.get(), "") == identify(file_.get(), "");
 }
 
+void LastBatch::close() {
+  file_ = Fd();
+  noted_.reset();
+  is_name_synced_ = false;
+}
+
+void LastBatch::mend() {
+  if (!noted_) return;
+  const BatchHeader synced = *noted_;
+  const std::optional<BatchHeader> found = read_last_batch(folder_);
+  if (found && is_same_batch(*found, synced)) return;
+  close();
+  note(synced);
+}
+
 void LastBatch::save(const BatchHeader& synced, const std::function<void()>& on_synced) {
-  if (file_ && !is_in_place()) {
-    file_ = Fd();
-    noted_.reset();
-    is_name_synced_ = false;
-  }
+  if (file_ && !is_in_place()) close();
   if (!note(synced)) fail_on_name("cannot write " + (folder_ / kLastBatchFile).string());
   if (!is_name_synced_) {
     folder_.sync();

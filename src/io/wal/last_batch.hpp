@@ -22,8 +22,11 @@ class LastBatch {
   bool note(const BatchHeader& synced);
   // Durable on return, and throws if it fails. Calls `on_synced` after each wait for the disk.
   void save(const BatchHeader& synced, const std::function<void()>& on_synced = [] {});
+  // Notes the last batch again if the file has been removed, moved or changed since.
+  void mend();
 
  private:
+  void close();
   // Whether the name still leads to `file_`.
   bool is_in_place() const;
 
