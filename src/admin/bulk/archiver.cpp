@@ -187,9 +187,7 @@ void run_archive(const ArchiveOptions& options) {
   });
   for (std::optional<Trimmed> trimmed;; store.reopen()) {
     const Sequence first = store.writer().label().first;
-    TailOptions tail{.from = first != Sequence{}
-                                 ? first
-                                 : options.from.value_or(Sequence{info.number("oldest_logged_seq")}),
+    TailOptions tail{.from = first != Sequence{} ? first : options.from.value_or(Sequence{1}),
                      .follow = true,
                      .after = store.writer().resumes_after(),
                      .cluster = id,
