@@ -265,11 +265,21 @@ class Printer {
 
   void look_ahead(Sequence from, ClusterId cluster) try {
     style_.doubts = disk::Doubts(looked_to_ = newest_);
-    tail_log(*contacts_, {.from = from, .cluster = cluster}, [&](Bytes records) {
+    std::optional<Trimmed> gap;
+    const auto look = [&](Bytes records) {
       while (const auto record = log::take_record(records)) {
+        if (gap && !style_.doubts.may_skip_to(record->header)) fail("{}", gap->what());
+        gap.reset();
         if (!style_.doubts.look_at(*record)) throw FarEnough{};
       }
-    });
+    };
+    for (Sequence next = from;; next = gap->oldest) try {
+        tail_log(*contacts_, {.from = next, .cluster = cluster}, look);
+        break;
+      } catch (const Trimmed& trimmed) {
+        if (trimmed.oldest <= next) throw;
+        gap = trimmed;  // A part that a voter retains from before a snapshot has ended.
+      }
     fail("no voter gives the log after write {}, which shows whether its number was discarded", from.value);
   } catch (const FarEnough&) {  // NOLINT(bugprone-empty-catch)
   }

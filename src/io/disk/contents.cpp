@@ -74,10 +74,13 @@ Contents::Contents(const Folder& folder, const PromiseFile& file, std::optional<
 
 wal::Survey Contents::survey(const Folder& folder, std::optional<Position> known_end, bool salvages) {
   std::uint64_t first = checkpoint.first_segment, end = end_number(folder, manifest, checkpoint);
-  try {
+  const auto survey_with_retained = [&] {
     wal::Survey found = wal::survey(folder.path(), first, known_end, end);
-    if (!salvages) wal::find_retained(folder.path(), checkpoint.retained, found);
+    wal::find_retained(folder.path(), checkpoint.retained, found);
     return found;
+  };
+  try {
+    return survey_with_retained();
   } catch (const wal::Damage& damage) {
     if (!salvages) throw;
     old_damage = damage;
@@ -86,7 +89,7 @@ wal::Survey Contents::survey(const Folder& folder, std::optional<Position> known
     end = wal::first_damaged_spare(folder.path(), manifest.log.segment).value_or(end);
   const std::optional<wal::Segment> oldest = wal::oldest_in_unbroken_run(folder.path(), end);
   if (oldest && oldest->start <= checkpoint.log_start().position) first = std::max(first, oldest->number);
-  return wal::survey(folder.path(), first, known_end, end);
+  return survey_with_retained();
 }
 
 void Contents::tell_of_old_damage() const {

@@ -23,7 +23,7 @@ struct Contents {
   // `known_end` is where a clean stop left its log, if one did.
   explicit Contents(const Folder& folder, std::optional<Position> known_end = {});
   // For a survivor, whose checkpoint and later log are enough. If an older segment cannot be opened, the log
-  // starts after it, and a spare that cannot be opened is ignored. So is any log that a snapshot replaced.
+  // starts after it, and a spare that cannot be opened is ignored.
   struct Salvage {};
   Contents(const Folder& folder, Salvage salvage);
   // Ignores whatever the folder holds, for a log that will start at `first_segment`.

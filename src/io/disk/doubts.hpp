@@ -20,7 +20,12 @@ class Doubts {
     const log::RecordHeader& header = record.header;
     if (header.kind == log::RecordKind::opening && log::first_discarded(record) <= header.previous)
       spans_.emplace_back(log::first_discarded(record), header.previous);
+    reached_ = header.epoch;
     return log::spans_restore(header.epoch, newest_);
+  }
+  // Whether the missing records before this one can hide no restore.
+  bool may_skip_to(const log::RecordHeader& next) const {
+    return !log::spans_restore(reached_, next.previous_epoch);
   }
 
   // The last number before the discarded ones that this write's is among, or else its own.
@@ -33,7 +38,7 @@ class Doubts {
   }
 
  private:
-  Epoch newest_;
+  Epoch newest_, reached_;
   std::vector<std::pair<Sequence, Sequence>> spans_;
 };
 

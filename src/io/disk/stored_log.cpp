@@ -153,13 +153,20 @@ void StoredLog::for_each_record(Sequence from, const std::function<bool(const lo
       start = needed.position;
   }
   std::optional<Sequence> reached;
-  visit_from(*catalog_, *start, [&](const log::Record& record) {
+  const auto visit_in_order = [&](const log::Record& record) {
     const log::RecordHeader& header = record.header;
     const Sequence before = std::exchange(reached, header.last()).value_or(from);
     if (header.previous > std::max(before, from) && !(may_cross && may_cross(before.next(), header)))
       fail_at_gap(before.next(), header.previous);
     return header.last() < from || visit(record);
-  });
+  };
+  try {
+    visit_from(*catalog_, *start, visit_in_order);
+  } catch (const wal::Trimmed&) {
+    // A part that is retained from before a snapshot has ended.
+    if (!last_) fail_at_gap(reached.value_or(from).next(), first() - 1);
+    visit_from(*catalog_, catalog_->summary().start, visit_in_order);
+  }
 }
 
 std::optional<Sequence> StoredLog::find_time(std::int64_t unix_ns) {
@@ -183,7 +190,9 @@ void StoredLog::expect_to_prove_time(const log::RecordHeader& header) {
 
 Doubts StoredLog::doubts(Sequence from) {
   Doubts doubts(last_ ? last_->epoch : Epoch{});
-  for_each_record(from, [&](const log::Record& record) { return doubts.look_at(record); });
+  for_each_record(
+      from, [&](const log::Record& record) { return doubts.look_at(record); },
+      [&](Sequence, const log::RecordHeader& after_gap) { return voter_ && doubts.may_skip_to(after_gap); });
   return doubts;
 }
 
