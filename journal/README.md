@@ -104,6 +104,7 @@ Each bug has a file of its own in [bugs](bugs), named by its id: who found it, h
 | [returning-replica.md](returning-replica.md) | Why did a paused replica not come back during a burst, and what limits it now? |
 | [lost-files.md](lost-files.md) | What should a running node do when its files are removed? |
 | [accounting-for-survivors.md](accounting-for-survivors.md) | How does a recovery find the newest writes, even in a replica's memory? |
+| [listing-replicas.md](listing-replicas.md) | How does a recovery know of a replica that its survivor never heard of? |
 | [archive.md](archive.md) | How is the whole log kept outside the cluster? |
 | [retained-log.md](retained-log.md) | How much log should a voter retain? |
 

@@ -18,9 +18,23 @@ def lab(start_lab):
     return start_lab(6, settings=BRISK)
 
 
-def recover(lab, voter, *account):
+def recover(lab, voter, *account, replicas="none"):
+    """By default it leaves the survivor to know of the replicas."""
     return tidecast("recover", "--accept-loss", "--node", voter, "--data", lab.node(voter)["data"], *account,
-                    check=False)
+                    *(("--replicas", replicas) if replicas else ()), check=False)
+
+
+def deposit_on(lab, voter, amounts):
+    """Returns the last write's number. Only three voters run meanwhile, so that one must have synced it."""
+    needed = {voter, lab.primary()}
+    others = [node["node"] for node in lab.status()["nodes"][:5] if node["up"] and node["node"] not in needed]
+    resting = others[3 - len(needed):]
+    for node in resting:
+        lab.run("pause", node)
+    last = deposit(lab, amounts)[-1]
+    for node in resting:
+        lab.run("resume", node)
+    return last
 
 
 def assert_refused(done, words):
@@ -32,7 +46,7 @@ def test_recover_refuses_a_survivor_that_is_behind_another(lab, tmp_path):
     lab.run("stop", 4)
     ask = ("--server", f"{lab.address(0)},{lab.address(5)}")
     assert_refused(recover(lab, 4, *ask, "--lost", "0-3"), "needs no recovery")
-    last = deposit(lab, range(100))[-1]
+    last = deposit_on(lab, 3, range(100))
     lab.run("stop", 3)
     lab.run("kill", "all")
     lab.run("wipe", "0-2")
@@ -69,7 +83,7 @@ def test_recover_refuses_a_survivor_that_is_behind_another(lab, tmp_path):
 def test_a_voter_that_started_without_its_disk_is_not_accounted_for(lab, tmp_path):
     deposit(lab, [0])
     lab.run("stop", 4)
-    last = deposit(lab, range(100))[-1]
+    last = deposit_on(lab, 3, range(100))
     lab.run("kill", "all")
     mount = Path(lab.node(3)["data"])
     shutil.move(mount, tmp_path / "disk")
@@ -99,7 +113,7 @@ def test_a_replaced_machine_is_no_account_of_its_voter(lab, tmp_path, is_running
     eventually(lambda: lab.client().call("HANDOVER", 3))  # So voter 4 has surely heard the replacement.
     deposit(lab, [1])
     lab.run("stop", 4)
-    last = deposit(lab, range(100))[-1]
+    last = deposit_on(lab, 3, range(100))
     lab.run("kill", "all")
     shutil.move(old, new)
     shutil.move(tmp_path / "old", old)
@@ -114,9 +128,9 @@ def test_a_replaced_machine_is_no_account_of_its_voter(lab, tmp_path, is_running
 
 
 def test_a_voter_that_was_recovered_too_soon_passes_for_no_newer_than_it_is(lab):
-    first = deposit(lab, [0])[-1]
+    first = deposit_on(lab, 4, [0])
     lab.run("stop", 4)
-    last = deposit(lab, range(100))[-1]
+    last = deposit_on(lab, 3, range(100))
     lab.run("kill", "all")
     for _ in range(2):
         assert f"Kept every write up to {first}." in recover(lab, 4, "--lost", "0-3,5-6").stdout
@@ -182,7 +196,7 @@ def test_writes_that_only_a_replica_holds_are_kept(lab, tmp_path, was_restarted)
     assert "may lack acknowledged writes" in tidecast("inspect", backup).stdout
 
     shutil.move(folders[4], tmp_path / "old" / "4")
-    tidecast("restore", backup, "--data", folders[4])
+    assert "may lack acknowledged writes" in tidecast("restore", backup, "--data", folders[4]).stdout
     start_voters(lab, folders)
     assert_cluster_holds(lab, 99, lost=last + 1)
     assert lab.read(5, "balance", after=last)[1] == b"99"

@@ -10,7 +10,7 @@ from harness import eventually, tidecast
 from resp_client import ReplyError
 
 # For any voter's folder, if nothing else is left. test_recover.py accounts for other nodes.
-RECOVER_ALONE = ("recover", "--accept-loss", "--node", 0, "--lost", "0-6")
+RECOVER_ALONE = ("recover", "--accept-loss", "--node", 0, "--replicas", "5-6", "--lost", "0-6")
 
 
 def back_up(lab, file):

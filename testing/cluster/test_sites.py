@@ -243,7 +243,7 @@ def test_either_site_is_rebuilt_only_once_the_other_is_said_to_be_stopped(start_
     tidecast("restore", late, "--data", tmp_path / "seeded", "--warm")
     for lab, voter, advice in zip((warm, live), voters, ("seed this site again", "promote it instead")):
         rebuild(advice, "recover", "--accept-loss", "--data", lab.node(voter)["data"], "--node", voter,
-                "--lost", ",".join(str(node) for node in range(6) if node != voter))
+                "--replicas", 5, "--lost", ",".join(str(node) for node in range(6) if node != voter))
 
 
 def test_a_backup_from_before_the_pairing_is_not_restored_beside_the_partner(start_sites, tmp_path):

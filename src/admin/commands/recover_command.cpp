@@ -7,6 +7,7 @@
 #include "disk/survivor.hpp"
 #include "other_site_option.hpp"
 #include "status/roll_call.hpp"
+#include "status/view.hpp"
 
 namespace tidecast::cli {
 namespace {
@@ -19,18 +20,32 @@ NodeId node_number(const CLI::Option& option, std::string_view text, std::uint64
   return static_cast<NodeId>(*number);
 }
 
-void add_lost(status::RollCall& roll, const CLI::Option& option) {
+std::vector<NodeId> node_numbers(const CLI::Option& option) {
+  std::vector<NodeId> nodes;
   for (const std::string_view run : option.results()) {
     const std::size_t dash = run.find('-');
     const NodeId first = node_number(option, run.substr(0, dash), kMaxNodes);
     const NodeId last =
         dash == std::string_view::npos ? first : node_number(option, run.substr(dash + 1), kMaxNodes);
     if (last < first) fail("{} takes a range from its lower end, unlike {:?}", option.get_name(), run);
-    for (int node = first; node <= last; ++node) roll.add_lost(static_cast<NodeId>(node));
+    for (int node = first; node <= last; ++node) nodes.push_back(static_cast<NodeId>(node));
   }
+  return nodes;
 }
 
-void add_folders(status::RollCall& roll, const CLI::Option& option, const std::filesystem::path& own) {
+// Only the operator can tell: the cluster may have gained a replica after the last that any survivor heard.
+std::vector<NodeId> all_replicas(const CLI::Option& option) {
+  if (option.empty()) {
+    fail(
+        "a replica that joined while this voter was stopped, cut off or slow may hold writes that it lacks, "
+        "and its folder cannot know of that one. List all of the cluster's plain replicas, as in --replicas "
+        "5-20, or give --replicas none");
+  }
+  return option.results() == CLI::results_t{"none"} ? std::vector<NodeId>{} : node_numbers(option);
+}
+
+void add_folders(status::RollCall& roll, const CLI::Option& option, const std::filesystem::path& own,
+                 std::map<std::uint64_t, NodeId> voters_by_folder_id) {
   std::set<std::filesystem::path> named{canonical(own)};
   for (const std::string_view pair : option.results()) {
     const std::size_t equals = pair.find('=');
@@ -39,7 +54,10 @@ void add_folders(status::RollCall& roll, const CLI::Option& option, const std::f
     const std::filesystem::path folder = pair.substr(equals + 1);
     const disk::Survivor other = disk::read_survivor(folder);
     if (!named.insert(canonical(folder)).second) fail("{} is named for two voters", folder.string());
-    roll.add_folder(voter, other.cluster, other.held, other.tenures[voter]);
+    const bool is_copy =
+        other.folder_id != 0 && voters_by_folder_id.emplace(other.folder_id, voter).first->second != voter;
+    roll.add_folder(voter,
+                    {other.cluster, other.held, other.tenures[voter], other.has_voters_log && !is_copy});
     roll.expect(other.newest);
     roll.expect(other.replicas);
   }
@@ -48,16 +66,11 @@ void add_folders(status::RollCall& roll, const CLI::Option& option, const std::f
 // The usual list of servers names the lost voters too.
 void add_running(status::RollCall& roll, const ServerOptions& running) {
   if (!running.is_given()) return;
-  bool is_answered = false;
-  for (const std::string& server : running.servers()) {
-    try {
-      roll.add_running(status::take_fresh_survey(server, running.access()));
-      is_answered = true;
-    } catch (const client::ConnectionLost& error) {
-      say("No answer: {}\n", error.what());
-    }
-  }
-  if (!is_answered) {
+  const status::Answers answers =
+      status::survey_each(running.servers(), running.access(), status::take_fresh_survey);
+  for (const std::string& trouble : answers.troubles) say("No answer: {}\n", trouble);
+  for (const status::Survey& survey : answers.surveys) roll.add_running(survey);
+  if (answers.surveys.empty()) {
     fail(
         "no --server answers, and a running replica that this folder does not know of may hold more. Name a "
         "node that runs. If none does, leave out --server, and unset TIDECAST_SERVER");
@@ -76,6 +89,14 @@ const Command kRecover(
                        ->type_name("NODES")
                        ->delimiter(',')
                        ->take_all();
+      auto* replicas = app.add_option("--replicas", "All of the cluster's plain replicas, like 5-20, or none")
+                           ->type_name("NODES")
+                           ->delimiter(',')
+                           ->take_all()
+                           ->envname("TIDECAST_REPLICAS");
+      auto* files = app.add_option("--compare", "An archive or a backup, which must hold no more")
+                        ->type_name("PATH")
+                        ->take_all();
       auto* accepted =
           app.add_flag("--accept-loss")->description("Agree to lose the writes that only those nodes had");
       auto* ignores_dates = app.add_flag("--ignore-dates")
@@ -93,11 +114,16 @@ const Command kRecover(
         const NodeId voter = node_number(*node, node->as<std::string>(), kVoters);
         const disk::Survivor own = disk::read_survivor(folder);
         other_site.check(own.site, own.cluster);
-        status::RollCall roll(voter, own.cluster, own.held, own.tenures[voter]);
+        status::RollCall roll(voter, {own.cluster, own.held, own.tenures[voter], own.has_voters_log});
         roll.expect(own.newest);
         roll.expect(own.replicas);
-        add_lost(roll, *lost);
-        add_folders(roll, *survivors, folder);
+        roll.expect(all_replicas(*replicas));
+        for (const NodeId gone : node_numbers(*lost)) roll.add_lost(gone);
+        add_folders(roll, *survivors, folder, {{own.folder_id, voter}});
+        for (const std::string& path : files->results()) {
+          const disk::Holding file = disk::read_holding(path);
+          roll.add_archive_or_backup(file.path, file.cluster, file.held);
+        }
         add_running(roll, running);
         roll.expect_none_with_more();
         disk::Rebuilt rebuilt = disk::recover_accepting_loss(folder, ignores_dates->count() > 0);

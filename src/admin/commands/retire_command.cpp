@@ -5,6 +5,7 @@
 #include "cli/command.hpp"
 #include "cli/server_options.hpp"
 #include "status/retire.hpp"
+#include "status/view.hpp"
 
 namespace tidecast::cli {
 namespace {
@@ -30,8 +31,8 @@ std::optional<client::Connection> reach(const status::Survey& survey, const stat
 
 void retire(const ServerOptions& options, const std::set<NodeId>& lost) {
   if (kVoters - lost.size() < kMajority) fail("only one or two voters can be retired");
-  const std::string asked = options.server(), list = fmt::format("{}", fmt::join(lost, ","));
-  const status::Survey survey = status::take_survey(asked, options.access());
+  const std::string list = fmt::format("{}", fmt::join(lost, ","));
+  const status::Survey survey = status::view_cluster({options.server(), options.servers(), options.access()});
   if (survey.primary_address.empty()) {
     if (const auto obstacle = status::obstacle_to_retiring(survey, lost))
       fail("nothing was retired, because {}", *obstacle);
@@ -42,7 +43,7 @@ void retire(const ServerOptions& options, const std::set<NodeId>& lost) {
   for (NodeId voter = 0; voter < kVoters; voter++) {
     if (lost.contains(voter)) continue;
     const status::NodeStatus* node = survey.find(voter);
-    auto connection = node ? reach(survey, *node, asked, options.access()) : std::nullopt;
+    auto connection = node ? reach(survey, *node, survey.server, options.access()) : std::nullopt;
     connection ? reached.push_back(std::move(*connection)) : unreached.push_back(voter);
   }
   for (const Instant limit = Clock::now() + kPatience;; std::this_thread::sleep_for(100ms)) {

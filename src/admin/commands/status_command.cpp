@@ -14,7 +14,7 @@ namespace {
 constexpr int kMustNotStop = 2;
 
 std::string describe(const ServerOptions& server, bool as_json) {
-  const status::Survey survey = status::take_survey(server.server(), server.access());
+  const status::Survey survey = status::view_cluster({server.server(), server.servers(), server.access()});
   return as_json ? status::to_json(survey) + "\n" : status::to_screen(survey);
 }
 
@@ -32,7 +32,8 @@ void watch(const ServerOptions& server, bool as_json) {
 }
 
 void answer_can_stop(const ServerOptions& server, NodeId node, bool as_json) {
-  const status::Verdict verdict = status::can_stop(server.server(), server.access(), node);
+  const status::Verdict verdict =
+      status::can_stop({server.server(), server.servers(), server.access()}, node);
   fmt::print("{}\n", as_json ? status::to_json(verdict)
                              : fmt::format("{}. {}", verdict.allowed ? "Yes" : "No", verdict.reason));
   if (!verdict.allowed) throw CLI::RuntimeError(kMustNotStop);

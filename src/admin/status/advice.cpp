@@ -24,15 +24,16 @@ constexpr std::uint64_t kMostlyRefusingPermille = 500;
 constexpr std::uint64_t kOftenLatePermille = 250;
 constexpr std::size_t kLongestList = 40;
 
-Held held_if_heard(const NodeStatus& node) { return node.state == State::unheard ? Held{} : node.held; }
-
 std::string how_to_save(const Survey& survey) {
-  const auto most = std::ranges::max_element(survey.nodes, {}, held_if_heard);
-  if (held_if_heard(*most) == Held{}) return "";
+  const std::vector<const NodeStatus*> holders = survey.holders();
+  if (holders.empty() || has_majority_with_data(survey)) return "";
+  const NodeStatus* most = *std::ranges::max_element(holders, {}, &NodeStatus::held);
+  if (most->held == Held{}) return "";
   return fmt::format(
       " If three voters have lost their data, stop no node yet. Of those heard, node {} holds the most, up "
-      "to write {}: save its table with `tidecast backup --last-known`, and then see `tidecast recover`.",
-      most->node, most->held.sequence.value);
+      "to write {} in epoch {}: save its table with `tidecast backup --last-known`, and then see `tidecast "
+      "recover`.",
+      most->node, most->held.sequence.value, most->held.epoch.value);
 }
 
 std::string how_to_retire(const Survey& survey, const std::set<NodeId>& missing) {
@@ -44,25 +45,25 @@ std::string how_to_retire(const Survey& survey, const std::set<NodeId>& missing)
 }
 
 std::string no_primary(const Survey& survey) {
-  std::size_t joined = 0, holding = 0;
+  if (survey.is_from_replaced_voter())
+    return "This machine is no longer a voter, and does not hear the cluster: ask another voter.";
+  std::size_t joined = 0;
   std::set<NodeId> missing;
   for (const NodeStatus& node : survey.nodes) {
     if (node.node >= kVoters) continue;
     if (node.state == State::unheard) missing.insert(node.node);
     joined += node.state != State::unheard && node.joined;
-    holding += held_if_heard(node) != Held{};
   }
   if (joined >= kMajority) return "Enough joined voters were heard for an election: see their logs.";
   if (missing.empty())
     return "All five voters are heard, and they elect a primary unless three are empty, or one is and none "
            "has a log." +
-           (holding < kMajority ? how_to_save(survey) : "");
+           how_to_save(survey);
   if (missing.size() == kVoters)
     return "This node hears no voter, so it may be cut off: ask a voter, or start them." +
            how_to_save(survey);
   return fmt::format("An election needs 3 joined voters or all 5. Start or reconnect: {}.{}{}",
-                     fmt::join(missing, ", "), how_to_retire(survey, missing),
-                     holding < kMajority ? how_to_save(survey) : "");
+                     fmt::join(missing, ", "), how_to_retire(survey, missing), how_to_save(survey));
 }
 
 std::string stalled_writes(const Survey& survey) {
@@ -139,6 +140,14 @@ void warn_of_lossy_networks(const Survey& survey, std::vector<std::string>& foun
 }  // namespace
 
 bool are_writes_stalled(const Survey& survey) { return survey.writes_stalled_ms >= kStalledMs; }
+
+bool has_majority_with_data(const Survey& survey) {
+  std::set<NodeId> voters;
+  for (const NodeStatus* node : survey.holders()) {
+    if (node->node < kVoters && node->held != Held{} && node->tenure != kNewcomer) voters.insert(node->node);
+  }
+  return voters.size() >= kMajority;
+}
 
 bool is_sound_voter(const NodeStatus& node) {
   // These two come and go within milliseconds on a healthy node.

@@ -12,6 +12,8 @@ const NodeStatus* repair_culprit(const Survey& survey);
 std::vector<std::string> warnings(const Survey& survey);
 
 bool are_writes_stalled(const Survey& survey);
+// Whether three voters are heard that have the cluster's data, and so every acknowledged write among them.
+bool has_majority_with_data(const Survey& survey);
 // Whether a voter is heard and joined, is not busy catching up, and confirms writes in good time.
 bool is_sound_voter(const NodeStatus& node);
 // Why a partial survey shows only one node.

@@ -65,12 +65,29 @@ Verdict take_lock(const Survey& survey, const client::Access& access, NodeId nod
   return verdict;
 }
 
+// A replica's table is only in memory. Other replicas do not count, since they may be stopping too.
+bool may_have_last_copy(const Survey& survey, NodeId replica) {
+  if (!survey.primary_address.empty()) return false;
+  std::optional<Held> own;
+  Held voters;
+  for (const NodeStatus* node : survey.holders()) {
+    if (node->node == replica) own = std::max(own.value_or(Held{}), node->held);
+    if (node->node < kVoters) voters = std::max(voters, node->held);
+  }
+  return own ? *own > voters : !has_majority_with_data(survey);
+}
+
 }  // namespace
 
 Verdict judge_stop(const Survey& first, const Survey& second, NodeId node, Duration between) {
   if (node >= kVoters) {
-    if (!second.is_partial && !second.find(node))
+    if (!second.is_partial && !second.find(node) &&
+        std::ranges::count(second.apart, node, &NodeStatus::node) == 0)
       return {false, fmt::format("Node {} has not heard of a node {}.", second.asked, node)};
+    if (may_have_last_copy(second, node))
+      return {false, fmt::format("There is no primary, and node {} may hold acknowledged writes that none of "
+                                 "the voters heard has: see `tidecast status`.",
+                                 node)};
     return {true, fmt::format("Node {} does not vote. Only its own readers will be refused.", node)};
   }
   if (second.is_partial) return {false, unreachable_primary(second)};
@@ -91,14 +108,16 @@ Verdict judge_stop(const Survey& first, const Survey& second, NodeId node, Durat
                             node == second.primary ? " On SIGTERM it hands over first." : "")};
 }
 
-Verdict can_stop(const std::string& server, const client::Access& access, NodeId node) {
-  const Survey first = take_survey(server, access);
+Verdict can_stop(const Servers& servers, NodeId node) {
+  Survey first = view_cluster(servers);
+  // A report from before the primary was lost may show less than its node holds.
+  if (node >= kVoters && first.primary_address.empty()) first = view_cluster(servers, take_fresh_survey);
   if (node >= kVoters || !first.primary) return judge_stop(first, first, node, {});
   const Duration wait = 2 * first.report_interval;
   std::this_thread::sleep_for(wait);
-  const Survey second = take_survey(server, access);
+  const Survey second = view_cluster(servers);
   Verdict verdict = judge_stop(first, second, node, wait);
-  return verdict.allowed ? take_lock(second, access, node, std::move(verdict)) : verdict;
+  return verdict.allowed ? take_lock(second, servers.access, node, std::move(verdict)) : verdict;
 }
 
 }  // namespace tidecast::status

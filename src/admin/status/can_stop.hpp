@@ -1,7 +1,7 @@
 // Whether the cluster keeps taking writes without a node, and can take it back.
 #pragma once
 
-#include "status/survey.hpp"
+#include "status/view.hpp"
 
 namespace tidecast::status {
 
@@ -16,6 +16,6 @@ Verdict judge_stop(const Survey& first, const Survey& second, NodeId node, Durat
 
 // The same for a running cluster. After a yes for one voter, every other gets a no until that one has
 // stopped, or half a minute has passed.
-Verdict can_stop(const std::string& server, const client::Access& access, NodeId node);
+Verdict can_stop(const Servers& servers, NodeId node);
 
 }  // namespace tidecast::status

@@ -153,7 +153,7 @@ TEST(RollCall, GoesByEpochFirstAndTakesNoSilentOrForeignNodeAtItsWord) {
   using State = NodeStatus::State;
   const auto verdict = [](const NodeStatus& replica, std::string cluster = "") -> std::string {
     try {
-      RollCall roll(4, ClusterId{7}, {Epoch{2}, Sequence{10}}, 0);
+      RollCall roll(4, {ClusterId{7}, {Epoch{2}, Sequence{10}}});
       for (NodeId voter = 0; voter < 4; ++voter) roll.add_lost(voter);
       roll.add_running({.cluster = std::move(cluster), .nodes = {replica}});
       roll.expect_none_with_more();

@@ -7,10 +7,9 @@
 
 namespace tidecast::status {
 
-RollCall::RollCall(NodeId survivor, ClusterId cluster, Held held, Tenure tenure)
-    : cluster_(cluster), held_(held) {
+RollCall::RollCall(NodeId survivor, const Folder& folder) : held_(folder.held) {
   for (NodeId voter = 0; voter < kVoters; ++voter) expected_.insert(voter);
-  add(survivor, held, tenure);
+  add_folder(survivor, folder);
 }
 
 void RollCall::expect(const Tenures& newest) {
@@ -19,13 +18,15 @@ void RollCall::expect(const Tenures& newest) {
 }
 
 void RollCall::add(NodeId node, Held held, Tenure tenure) {
+  accounted_.insert(node);
   found_[node] = std::max(found_[node], held);
   if (node < kVoters) found_tenures_[node] = std::max(found_tenures_[node], tenure);
 }
 
-void RollCall::expect_ours(NodeId node, ClusterId cluster) const {
-  if (cluster && cluster_ && cluster != cluster_)
-    fail("node {} is of cluster {}, and this folder of {}", node, to_string(cluster), to_string(cluster_));
+void RollCall::expect_ours(const std::string& name, ClusterId cluster) {
+  if (!cluster_) cluster_ = cluster;
+  if (cluster && cluster != cluster_)
+    fail("{} is of cluster {}, and this recovery of {}", name, to_string(cluster), to_string(cluster_));
 }
 
 void RollCall::add_seen(NodeId node, Held held, Tenure tenure) {
@@ -36,36 +37,39 @@ void RollCall::add_seen(NodeId node, Held held, Tenure tenure) {
   }
 }
 
-void RollCall::add_folder(NodeId voter, ClusterId cluster, Held held, Tenure tenure) {
-  expect_ours(voter, cluster);
-  add_seen(voter, held, tenure);
+void RollCall::add_folder(NodeId voter, const Folder& folder) {
+  expect_ours(fmt::format("node {}", voter), folder.cluster);
+  found_[voter] = std::max(found_[voter], folder.held);
+  add_seen(voter, folder.is_voters_own ? folder.held : Held{}, folder.tenure);
+}
+
+void RollCall::add_archive_or_backup(const std::string& path, ClusterId cluster, Held held) {
+  expect_ours(path, cluster);
+  files_.emplace(held, path);
 }
 
 void RollCall::add_running(const Survey& survey) {
-  expect_ours(survey.asked, parse_cluster_id(survey.cluster).value_or(ClusterId{}));
+  expect_ours(fmt::format("node {}", survey.asked), parse_cluster_id(survey.cluster).value_or(ClusterId{}));
   if (!survey.primary_address.empty())
     fail("the cluster has a primary, at {}, so it needs no recovery", survey.primary_address);
   for (const NodeStatus& node : survey.nodes) {
     expected_.insert(node.node);
-    // A stuck node answers with an old report.
-    const bool is_stuck = std::ranges::count(node.troubles, "its thread is stuck") > 0;
-    if (node.state != NodeStatus::State::unheard && !is_stuck) add_seen(node.node, node.held, node.tenure);
+    if (node.tells_what_it_holds()) add_seen(node.node, node.held, node.tenure);
   }
 }
 
-void RollCall::expect_none_with_more() const {
+void RollCall::expect_all_accounted_for() const {
   const auto not_found = [&](const std::set<NodeId>& nodes) {
     std::vector<NodeId> left;
     std::ranges::copy_if(nodes, std::back_inserter(left),
-                         [&](NodeId node) { return !found_.contains(node); });
+                         [&](NodeId node) { return !accounted_.contains(node); });
     return left;
   };
   if (const std::vector<NodeId> blank = not_found(blank_); !blank.empty()) {
     fail(
-        "these voters do not show what they held, as after a start with their disk not mounted, or after a "
-        "recovery: {}. Stop each, and name its real folder with --survivor NODE=DIR. List it with --lost "
-        "only "
-        "if its data is gone for good",
+        "these voters do not show what they held, as with a disk that is not mounted or a copy of another's "
+        "folder, or after a restore or a recovery: {}. Stop each, and name its real folder with --survivor "
+        "NODE=DIR. List it with --lost only if its data is gone for good",
         list_of(blank, SIZE_MAX));
   }
   if (const std::vector<NodeId> missing = not_found(expected_); !missing.empty()) {
@@ -86,9 +90,20 @@ void RollCall::expect_none_with_more() const {
         "if its replacement's data is gone for good",
         list_of(replaced, SIZE_MAX));
   }
+}
+
+void RollCall::expect_none_with_more() const {
+  expect_all_accounted_for();
   // Of equals this is the first, and so a voter if one will do.
   const auto& [node, most] =
       *std::ranges::max_element(found_, {}, [](const auto& each) { return each.second; });
+  if (!files_.empty() && files_.rbegin()->first > most) {
+    const auto& [held, path] = *files_.rbegin();
+    fail(
+        "{} holds up to write {} in epoch {}, which is more than any node, and this folder only up to write "
+        "{} in epoch {}. Use `tidecast restore` with it instead",
+        path, held.sequence.value, held.epoch.value, held_.sequence.value, held_.epoch.value);
+  }
   if (most == held_) return;
   fail("node {} holds up to write {} in epoch {}, and this folder only up to write {} in epoch {}. {}", node,
        most.sequence.value, most.epoch.value, held_.sequence.value, held_.epoch.value,

@@ -76,7 +76,9 @@ NodeStatus read_node(const client::Fields& fields, Duration asked_probe, bool ha
 Survey ask(const std::string& server, const client::Access& access, Duration timeout) {
   client::Connection connection(server, access, timeout);
   const client::Fields info = connection.info();
-  return make_survey(info, connection.nodes());
+  Survey survey = make_survey(info, connection.nodes());
+  survey.server = server;
+  return survey;
 }
 
 Survey ask_primary(const std::string& server, const client::Access& access) {
@@ -109,6 +111,24 @@ bool has_refusal_older_than(const Survey& survey, Duration age) {
 }
 
 }  // namespace
+
+bool NodeStatus::tells_what_it_holds() const {
+  return state != State::unheard && std::ranges::count(troubles, "its thread is stuck") == 0;
+}
+
+bool Survey::is_from_replaced_voter() const {
+  return membership.find("this machine has been replaced") != std::string::npos;
+}
+
+std::vector<const NodeStatus*> Survey::holders() const {
+  std::vector<const NodeStatus*> found;
+  for (const auto* group : {&nodes, &apart}) {
+    for (const NodeStatus& node : *group) {
+      if (node.tells_what_it_holds()) found.push_back(&node);
+    }
+  }
+  return found;
+}
 
 const NodeStatus* Survey::find(NodeId node) const {
   const auto found = std::ranges::find(nodes, node, &NodeStatus::node);
@@ -185,6 +205,7 @@ Survey take_fresh_survey(const std::string& server, const client::Access& access
     if (nodes.empty() || nodes.front().text("held_seq").empty())
       fail("{} runs a release that does not say which writes it holds", server);
     Survey survey = make_survey(connection.info(), nodes);
+    survey.server = server;
     const auto is_old = [&](const NodeStatus& node) { return is_older_than(survey, node, waited); };
     if (!survey.primary_address.empty() || std::ranges::none_of(survey.nodes, is_old)) return survey;
     std::this_thread::sleep_for(survey.report_interval / kLooksPerReport);

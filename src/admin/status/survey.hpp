@@ -44,10 +44,14 @@ struct NodeStatus {
   std::uint64_t sync_ms = 0;           // Its last sync, or the one under way.
   std::uint64_t path_mtu = 0;          // The largest of the primary's frames that reach it.
   std::uint64_t mtu = 0;
+
+  // It is heard, and is not stuck, in which case it would answer with an old report.
+  bool tells_what_it_holds() const;
 };
 
 struct Survey {
-  NodeId asked = 0;  // Whose view this is.
+  NodeId asked = 0;    // Whose view this is,
+  std::string server;  // and where it was reached.
   std::optional<NodeId> primary;
   std::string primary_address;  // Set whenever there is a primary.
   // Only a primary hears the others, so a node that follows one can speak for itself alone.
@@ -71,7 +75,12 @@ struct Survey {
   std::string membership;  // What is wrong with it, as the node that was asked sees it.
   std::optional<Sites> sites;
   std::vector<NodeStatus> nodes;  // By number. Unless partial, every voter is here, heard or not.
+  std::vector<NodeStatus> apart;  // Without a primary: those that only other servers hear.
 
+  // Whether the node that was asked is a machine which was retired or replaced. It hears nobody.
+  bool is_from_replaced_voter() const;
+  // Those of `nodes`, and then of `apart`, that tell what they hold.
+  std::vector<const NodeStatus*> holders() const;
   const NodeStatus* find(NodeId node) const;
   std::string_view role(NodeId node) const;
 };

@@ -246,8 +246,9 @@ std::string describe_log_end(const Rebuilt& rebuilt) {
       "damaged later, its writes may have been acknowledged.\n";
   return fmt::format(
       "This log ended at write {} in epoch {}, and cannot show that no later write was acknowledged.\n{}"
-      "If `tidecast inspect` shows a later end in another survivor or an archive, that one has writes that "
-      "this one lacks: use it instead, before you start any voter.\n",
+      "A survivor, an archive or a backup that ends in a higher epoch holds more, even at a lower number. "
+      "Before you start any voter, give them all to `tidecast inspect` together, and use the one that it "
+      "names.\n",
       rebuilt.kept.value, rebuilt.kept_epoch.value, rebuilt.log_end == LogEnd::torn ? torn : "");
 }
 
@@ -303,6 +304,7 @@ Rebuilt restore(const RestoreOptions& options) {
   Rebuilt rebuilt = append(opening, catalog, label.first_segment);
   rebuilt.site = site;
   rebuilt.is_warm = options.warm;
+  rebuilt.is_from_last_known = backup.last_proven().has_value();
   if (takes_whole_log) rebuilt.log_end = reached_end(old->is_torn());
   PromiseFile::create(folder, {.epoch = rebuilt.epoch, .founded = true}, catalog.end());
   folder.end_restore();
@@ -343,18 +345,24 @@ std::string describe(const Rebuilt& rebuilt) {
   const std::string_view other_site =
       "The old cluster was one of two sites, and the new one knows nothing of the other. If that site has "
       "survived, it may have later writes, so use it instead. Otherwise make sure that it stays stopped.\n";
+  const std::string_view last_known =
+      "The backup is one node's last known state, so it may lack acknowledged writes. Before you start any "
+      "voter, give it to `tidecast inspect` together with every archive, other backup and old folder that "
+      "you "
+      "have, and see `tidecast status` for the nodes that still run. Each names what holds the most.\n";
   const std::string doubt = fmt::format(
       "The log or backup does not show that the writes after {} were committed. They are kept, but their "
       "numbers are discarded, since the other voters may have given them to other writes.\n",
       rebuilt.committed.value);
   return fmt::format(
-      "Kept every write up to {}. Numbers resume from the voters' date, after epoch {}.\n{}{}{}"
+      "Kept every write up to {}. Numbers resume from the voters' date, after epoch {}.\n{}{}{}{}"
       "Next, run `tidecast init` on a new folder for each of the other four voters, and start all five.\n"
       "They form a new cluster, with a new id: remove any `cluster` setting from the voters.\n"
       "Then set `cluster` on each replica to the id that `tidecast status` shows, and restart it.\n"
       "That empties its table, so first save any later writes with `tidecast backup --last-known`.\n",
-      rebuilt.kept.value, rebuilt.epoch.value, rebuilt.committed < rebuilt.kept ? doubt : "",
-      describe_log_end(rebuilt), rebuilt.site ? other_site : "");
+      rebuilt.kept.value, rebuilt.epoch.value, rebuilt.is_from_last_known ? last_known : "",
+      rebuilt.committed < rebuilt.kept ? doubt : "", describe_log_end(rebuilt),
+      rebuilt.site ? other_site : "");
 }
 
 }  // namespace tidecast::disk

@@ -23,6 +23,7 @@ struct Rebuilt {
   enum class LogEnd { not_reached, reached, torn } log_end = LogEnd::not_reached;
   log::Site site;  // The last of the old log. Only a warm copy keeps it.
   bool is_warm = false;
+  bool is_from_last_known = false;  // The backup was of a node's last known state.
 };
 
 struct RestoreOptions {

@@ -1,6 +1,9 @@
 #include "disk/survivor.hpp"
 
-#include "disk/contents.hpp"
+#include "base/cluster_id.hpp"
+#include "disk/archive.hpp"
+#include "disk/snapshot_file.hpp"
+#include "disk/stored_log.hpp"
 #include "log/lineage.hpp"
 
 namespace tidecast::disk {
@@ -12,13 +15,17 @@ Survivor read_survivor(const std::filesystem::path& path) {
   const log::Point& start = contents.checkpoint.end;
   Held held{start.epoch, start.sequence};
   log::Point end = start;
+  // The log that `restore` makes begins with its opening.
+  bool has_older_log = contents.catalog.summary().start < start.position;
   contents.for_each_record(start.position, [&](const log::Record& record) {
     end.advance(record);
     // The opening of an earlier recovery outranks every log, and adds no write.
     const log::RecordHeader& header = record.header;
     if (header.kind != log::RecordKind::opening || !log::spans_restore(held.epoch, header.epoch) ||
-        contents.promise.is_member)
+        contents.promise.is_member) {
       held = {header.epoch, header.last()};
+      has_older_log = true;
+    }
   });
   const log::Promise& promise = contents.promise;
   return {promise.is_member ? promise.cluster : ClusterId{},
@@ -26,7 +33,41 @@ Survivor read_survivor(const std::filesystem::path& path) {
           promise.replicas,
           promise.held,
           promise.newest,
-          end.site};
+          end.site,
+          promise.is_member || (has_older_log && !promise.cluster),
+          contents.manifest.folder_id};
+}
+
+Holding read_holding(const std::filesystem::path& path) {
+  if (!is_directory(path)) {
+    SnapshotFile file(path);
+    const log::Point end = file.check().point;
+    return {path, file.cluster(), {end.epoch, end.sequence}};
+  }
+  if (!is_archive(path)) {
+    const Survivor voter = read_survivor(path);
+    return {path, voter.cluster, voter.held};
+  }
+  const StoredLog log(path);
+  Holding most{path, log.cluster(), log.last() ? Held{log.last()->epoch, log.last()->last()} : Held{}};
+  for (const std::filesystem::path& file : gap_backups(path)) {
+    if (const Holding backup = read_holding(file); backup.held > most.held) most = backup;
+  }
+  return most;
+}
+
+Holding find_fullest(const std::vector<std::string>& paths) {
+  std::vector<Holding> all;
+  for (const std::string& path : paths) {
+    const Holding next = read_holding(path);
+    for (const Holding& other : all) {
+      if (next.cluster && other.cluster && next.cluster != other.cluster)
+        fail("{} is of cluster {}, and {} of {}, so they cannot be compared", other.path.string(),
+             to_string(other.cluster), path, to_string(next.cluster));
+    }
+    all.push_back(next);
+  }
+  return *std::ranges::max_element(all, {}, &Holding::held);
 }
 
 }  // namespace tidecast::disk

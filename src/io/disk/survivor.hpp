@@ -15,9 +15,23 @@ struct Survivor {
   Tenures tenures{};             // Its own, as each voter.
   Tenures newest{};              // That it has heard of.
   log::Site site;                // At the end of its log.
+  // False if `restore` or a founding filled it, so that it says nothing of what its voter held before.
+  bool has_voters_log = false;
+  std::uint64_t folder_id = 0;  // A copy has the same. Zero before version 4.
 };
 
 // Changes nothing. Throws if the folder is in use, or if a recovery could not read its log.
 Survivor read_survivor(const std::filesystem::path& folder);
+
+// How far the writes reach in a stopped voter's folder, an archive or a backup.
+struct Holding {
+  std::filesystem::path path;  // For an archive that ends in a gap, this is the gap's backup.
+  ClusterId cluster;           // Zero if it does not say.
+  Held held;
+};
+Holding read_holding(const std::filesystem::path& path);
+
+// The first of those that hold the most. Throws if they are of different clusters.
+Holding find_fullest(const std::vector<std::string>& paths);
 
 }  // namespace tidecast::disk
