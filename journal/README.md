@@ -115,6 +115,7 @@ Each bug has a file of its own in [bugs](bugs), named by its id: who found it, h
 | [change-feed.md](change-feed.md) | How does any node give many consumers the acknowledged writes, at no cost to writers? |
 | [mirrors.md](mirrors.md) | How do four languages get whole values, a bounded mirror and a wait, from one copy of the logic? |
 | [groups.md](groups.md) | How does a node return all of an account's positions at one number, and never lack one? |
+| [groups-arrears.md](groups-arrears.md) | How can one write change thousands of groups, and hold up no turn of its node? |
 | [resp-server.md](resp-server.md) | How does one thread serve many clients, in order? |
 | [client-threads.md](client-threads.md) | What does a write cost a client thread and each library, and what made it cheaper? |
 | [client-libraries.md](client-libraries.md) | What happens to a pipeline behind a refused write? |

@@ -21,7 +21,7 @@ A tree that is too large to build again shares a full leaf's items with a neighb
 
 ## Test
 
-`NearlyFullGroups.FitAgainAfterALoad` writes 13 shapes of keys and groups until 97% is used, and loads them in another order. Eight failed without the fix.
+`NearlyFullGroups.FitAgainAfterALoad` writes 15 shapes of keys and groups until 97% is used, and loads them in another order. Eight of the first 13 failed without the fix.
 
 ## Cost
 

@@ -40,7 +40,7 @@ class Machine final : public replication::Host {
   Instant wakeup(Instant now) const;
   // Makes the destructor leave the table, if it has a `place`, for the next start. At first it has the
   // one at which it was taken back.
-  void keep_table(const std::optional<log::Kept>& place) { keeper_.set_place(place); }
+  void keep_table(const std::optional<log::Kept>& place);
 
   const link::Network& network() const { return network_; }
   std::uint64_t send_drops() const { return network_.send_drops(); }

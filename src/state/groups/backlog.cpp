@@ -9,7 +9,7 @@ namespace tidecast::groups {
 namespace {
 
 // Of a node that is left with room, so that the first writes after a load do not all split one.
-constexpr std::size_t kFilledBytes = Block::kPayloadBytes * 4 / 5;
+constexpr std::size_t kFreeBytes = Block::kPayloadBytes / 5;
 
 // Its item follows it.
 struct NoteHead {
@@ -106,9 +106,9 @@ class Builder {
   // Whether the node is better without an entry that would give it that size.
   bool is_full(std::size_t size) const {
     constexpr std::size_t kFew = 8;  // Room for one more would be much of such a node.
-    if (size <= (leaves_room_ ? kFilledBytes : Block::kPayloadBytes)) return false;
+    if (size + (leaves_room_ ? kFreeBytes : 0) <= node_.room()) return false;
     const std::size_t count = node_.count(kFew);
-    if (count > 2) return count == kFew || size > Block::kPayloadBytes;
+    if (count > 2) return count == kFew || size > node_.room();
     return count == 2 && 2 * Block::count_for(size) > 3 * Block::count_for(node_.size());
   }
 

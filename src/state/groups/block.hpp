@@ -61,12 +61,16 @@ inline void copy_block(const void* from, void* to) {
 
 // As the table's stripes: before a write changes a tree or a leaf, it stores its number here.
 struct Marks {
-  static constexpr std::size_t kTrees = 1024, kLeaves = 4096;
+  static constexpr std::size_t kTrees = 1024, kLeaves = 4096, kLate = 8192;
+  static constexpr std::uint64_t kInArrears = INT64_MAX;
 
   static std::size_t of_tree(std::uint32_t root) { return root % kTrees; }
   static std::size_t of_leaf(std::uint32_t block) { return kTrees + block % kLeaves; }
+  static std::size_t of_late(std::uint32_t root) { return root % kLate; }
 
   std::array<table::Mark, kTrees + kLeaves> all;
+  // A change that is put off leaves none of those. Its tree has kInArrears here, and then the write's number.
+  std::array<table::Mark, kLate> late;
 };
 
 constexpr std::uint32_t kDirectory = 0;

@@ -37,8 +37,7 @@ void make(table::Store& store, const Change& change, Sequence by) {
   require(store.put(key, to_bytes(*change.value), by), "a put succeeds");
 }
 
-// Whether its table runs ahead.
-class RacingGroups : public testing::TestWithParam<bool> {
+class RacingGroups : public testing::TestWithParam<std::tuple<bool, bool>> {
  protected:
   void read(std::uint64_t seed, const std::stop_token& stop) {
     Random random(seed);
@@ -78,7 +77,8 @@ class RacingGroups : public testing::TestWithParam<bool> {
       table.publish({by.value - 1});
       std::this_thread::yield();
     }
-    if (GetParam()) table.rollback().begin_writes(by);
+    if (runs_ahead) table.rollback().begin_writes(by);
+    if (by.value % 500 == 0) table.begin_run();  // So that many changes are put off, and many are not.
     require(table.share_out(shares, 1 << 20, by), "there is room");
   }
 
@@ -86,12 +86,16 @@ class RacingGroups : public testing::TestWithParam<bool> {
     table.gather();
     for (std::vector<Change>& changes : left)
       for (const Change& change : std::exchange(changes, {})) make(table.store(), change, by);
-    if (GetParam()) table.rollback().end_writes(by);
+    if (runs_ahead) table.rollback().end_writes(by);
+    const table::Annex& annex = *table.shadow().annex();
+    for (std::uint64_t piece = 1; by.value % 16 == 0 && piece < annex.pieces(); ++piece)
+      EXPECT_TRUE(annex.is_sound(piece));
     const std::uint64_t uncommitted =
-        GetParam() && by.value != kWrites ? std::min<std::uint64_t>(by.value, 3) : 0;
+        runs_ahead && by.value != kWrites ? std::min<std::uint64_t>(by.value, 3) : 0;
     table.publish(std::max(table.applied(), Sequence{by.value - uncommitted}));
   }
 
+  const bool runs_ahead = std::get<0>(GetParam()), has_arrears = std::get<1>(GetParam());
   // With few trees, so that writers meet in them.
   Book book{make_groups(512 << 10)};
   table::Table& table = book.table;
@@ -104,8 +108,12 @@ class RacingGroups : public testing::TestWithParam<bool> {
 };
 
 TEST_P(RacingGroups, EachPageEqualsAPlainMapAtItsNumber) {
-  if (GetParam()) table.run_ahead();
+  if (runs_ahead) table.run_ahead();
   {
+    const std::jthread turns([this](const std::stop_token& stop) {
+      while (has_arrears && (table.give_annex_a_turn({}) || !stop.stop_requested()))
+        std::this_thread::yield();
+    });
     std::array<std::jthread, 2> readers;
     for (std::uint64_t seed = 0; seed < readers.size(); ++seed)
       readers[seed] = std::jthread([this, seed](const std::stop_token& stop) { read(seed, stop); });
@@ -131,7 +139,8 @@ TEST_P(RacingGroups, EachPageEqualsAPlainMapAtItsNumber) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(FollowerAndPrimary, RacingGroups, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(FollowerAndPrimary, RacingGroups,
+                         testing::Combine(testing::Bool(), testing::Bool()));
 
 }  // namespace
 }  // namespace tidecast::groups

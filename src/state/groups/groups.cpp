@@ -4,7 +4,6 @@
 
 #include <mutex>
 
-#include "groups/tree_edit.hpp"
 #include "table/saved.hpp"
 
 namespace tidecast::groups {
@@ -14,6 +13,10 @@ namespace {
 constexpr std::uint32_t kBlocksPerTree = 24;
 // About half a millisecond of merging.
 constexpr std::size_t kSettledBytesPerTurn = 64 * 1024;
+// In blocks, of which a usual change loads two and stores two. They take about 0.4 ms and 0.1 ms.
+constexpr std::size_t kWorkPerRun = 2048, kWorkPerCatchUp = 512;
+// Those who do not wait while it is behind, as a rewind cannot, make the arrears themselves beyond this.
+constexpr std::size_t kMostKeysInArrears = 64 * 1024;
 
 }  // namespace
 
@@ -54,6 +57,8 @@ void Groups::clear() {
   overflows_ = 0;
   directory_sequel_ = {};
   backlogs_.clear();
+  arrears_.clear();
+  has_turns_ = false;
   store_directory(Kind::directory);
   for (std::uint32_t block = 1; block <= trees(); ++block) {
     Node node;
@@ -66,7 +71,7 @@ std::uint64_t Groups::digest() const {
   const std::string settings = directory();
   std::uint64_t sum = XXH3_64bits_withSeed(settings.data(), settings.size(), limit_);
   for (const Root& root : roots_) sum += root.check;
-  return sum + overflows_ + backlogs_.size();
+  return sum + overflows_ + backlogs_.size() + arrears_.keys();
 }
 
 void Groups::save(Buffer& to) const {
@@ -74,7 +79,7 @@ void Groups::save(Buffer& to) const {
   append(to, bytes_of(digest()));
 }
 
-// The digest differs if a group was lost or a load was under way, so that a restart derives them all again.
+// The digest differs if a group was lost or changes were put off, so that a restart derives them all again.
 bool Groups::restore(Bytes saved) {
   pool_.set_state(table::take_saved<Pool::State>(saved));
   for (std::uint32_t block = 0; block <= trees(); ++block)
@@ -82,19 +87,81 @@ bool Groups::restore(Bytes saved) {
   return digest() == table::take_saved<std::uint64_t>(saved);
 }
 
-bool Groups::change(std::string_view key, bool is_added, Sequence by) try {
+bool Groups::change(std::string_view key, bool is_added, Sequence by, Effort& effort) try {
   std::array<Item, Pattern::kMostPatterns> items;
-  std::size_t count = 0;
+  std::array<std::uint32_t, Pattern::kMostPatterns> roots{}, late_roots{};
   for (const Pattern& pattern : settings_.patterns) {
-    if (!pattern.make_item(key, items[count])) continue;
-    const std::uint32_t root = root_of(items[count++].group(), trees());
+    Item& item = items[pattern.number()];
+    if (!pattern.make_item(key, item)) continue;
+    const std::uint32_t root = roots[pattern.number()] = root_of(item.group(), trees());
     __builtin_prefetch(&roots_[root], 1);
-    backlogs_.empty() ? pool_.region().prefetch(root) : __builtin_prefetch(&backlogs_[root], 1);
+    if (!backlogs_.empty()) {
+      __builtin_prefetch(&backlogs_[root], 1);
+    } else if (!puts_off(root, effort)) {
+      pool_.region().prefetch(root);
+    }
   }
-  for (const Item& item : std::span(items).first(count)) change_tree(item, is_added, by);
+  std::uint16_t late_patterns = 0;
+  std::size_t late = 0;
+  for (std::size_t number = 0; number < settings_.patterns.size(); ++number) {
+    if (roots[number] == 0) continue;
+    if (puts_off(roots[number], effort)) {
+      late_patterns |= 1U << number;
+      late_roots[late++] = roots[number];
+    } else {
+      effort.work.store(effort.work + change_tree(items[number], roots[number], is_added, by),
+                        std::memory_order_relaxed);
+    }
+  }
+  if (late == 0) return true;
+  arrears_.add({std::string(key), is_added, late_patterns}, std::span(late_roots).first(late), by);
+  while (arrears_.keys() > kMostKeysInArrears) catch_up();
   return true;
 } catch (const Damage&) {
   return false;
+}
+
+bool Groups::puts_off(std::uint32_t root, Effort& effort) const {
+  if (const std::uint64_t run = runs_; std::exchange(effort.run, run) != run)
+    effort.work_before_run = effort.work;
+  return has_turns_ && backlogs_.empty() &&
+         (effort.work - effort.work_before_run >= kWorkPerRun || arrears_.has_tree(root));
+}
+
+void Groups::begin_run() {
+  if (has_new_turn_ && has_new_turn_.exchange(false)) ++runs_;
+}
+
+// Other threads keep reading both flags, so a needless store would take their lines.
+bool Groups::take_turn(Instant now) try {
+  if (!has_turns_) has_turns_ = true;
+  if (!has_new_turn_) has_new_turn_ = true;
+  if (has_arrears()) catch_up();
+  arrears_.on_turn(now);
+  return true;
+} catch (const Damage&) {
+  return false;
+}
+
+void Groups::catch_up() {
+  const std::scoped_lock lock(catching_up_);
+  ++catch_ups_;
+  const std::unique_ptr<Groups, void (*)(Groups*)> end(this, [](Groups* groups) { ++groups->catch_ups_; });
+  std::size_t work = 0;
+  while (const Arrears::Change* const change = work < kWorkPerCatchUp ? arrears_.oldest() : nullptr) {
+    Item item;
+    settings_.patterns[std::countr_zero(change->patterns)].make_item(change->key, item);
+    const std::uint32_t root = root_of(item.group(), trees());
+    work += change_tree(item, root, change->is_added, std::nullopt);
+    arrears_.on_made(root);
+  }
+  late_work_ += work;
+}
+
+std::uint64_t Groups::work() const {
+  std::uint64_t sum = late_work_;
+  for (const Effort& effort : efforts_) sum += effort.work;
+  return sum;
 }
 
 // `edit` gets the root and the tree's next version, and returns whether it has changed anything.
@@ -122,25 +189,34 @@ void Groups::lose_tree(Node& root) {
   ++overflows_;
 }
 
-void Groups::change_tree(const Item& item, bool is_added, Sequence by) {
-  const std::uint32_t block = root_of(item.group(), trees());
+std::size_t Groups::change_tree(const Item& item, std::uint32_t block, bool is_added,
+                                std::optional<Sequence> by) {
   const std::scoped_lock lock(roots_[block].lock);
   if (!backlogs_.empty() && backlogs_[block].takes_notes()) {
     backlogs_[block].note(item.text(), is_added);
     if (backlogs_[block].is_due()) merge_backlog(block, false);
-    return;
+    return 0;
   }
+  TreeEdit tree{.pool = pool_, .by = by, .work = 1};
   edit_tree(block, [&](Node& root, std::uint32_t version) {
-    pool_.marks().all[Marks::of_tree(block)].store(by.value);
+    if (by) pool_.marks().all[Marks::of_tree(block)].store(by->value);
     table::fence<std::memory_order_release>();
-    return edit_group(root, item, is_added, by, version);
+    tree.version = version;
+    // A look for a tombstone is not measured, and counts as one in a deep tree.
+    constexpr std::size_t kLevels = 16;
+    tree.work = (root.losses == 0 ? 2 : kLevels) * Block::count_for(root.size());
+    return edit_group(root, item, is_added, tree);
   });
+  return tree.work;
 }
 
-bool Groups::edit_group(Node& root, const Item& item, bool is_added, Sequence by, std::uint32_t version) {
+bool Groups::edit_group(Node& root, const Item& item, bool is_added, TreeEdit& tree) {
   const auto edit = [&](std::string_view text, bool adds, std::uint32_t spare_blocks) {
-    const bool may_grow = pool_.used() < limit_ + spare_blocks;
-    return TreeEdit{pool_, text, adds, may_grow, by, version, !backlogs_.empty()}.apply(root);
+    tree.item = text;
+    tree.is_added = adds;
+    tree.may_grow = pool_.used() < limit_ + spare_blocks;
+    tree.packs = !backlogs_.empty();
+    return tree.apply(root);
   };
   const auto erase = [&](std::string_view text) { return edit(text, false, kSpareBlocks / 2); };
   const auto least = [&](std::string_view prefix) {
@@ -217,13 +293,26 @@ bool Groups::end_load() try {
 void Groups::lower_marks(Sequence applied) {
   for (table::Mark& mark : pool_.marks().all)
     if (mark > applied.value) mark.store(applied.value);
+  arrears_.lower_marks(applied);
+}
+
+// The table's writer has the last word on damage, and arrears may be made beside it.
+bool Groups::is_sound(std::uint64_t piece) const {
+  for (;; std::this_thread::yield()) {
+    const std::uint64_t catch_ups = catch_ups_;
+    if (looks_sound(piece)) return true;
+    table::fence<std::memory_order_acquire>();
+    if (catch_ups % 2 == 0 && catch_ups == catch_ups_) return false;
+  }
 }
 
 // Each block answers for its own bytes, and for the age of those that it names.
-bool Groups::is_sound(std::uint64_t piece) const {
+bool Groups::looks_sound(std::uint64_t piece) const {
   const Region& region = pool_.region();
   const auto is_intact = [](const table::Mark& mark) { return table::Mark::is_intact(mark); };
-  if (piece == kDirectory && !std::ranges::all_of(region.marks().all, is_intact)) return false;
+  if (piece == kDirectory && !(std::ranges::all_of(region.marks().all, is_intact) &&
+                               std::ranges::all_of(region.marks().late, is_intact)))
+    return false;
   Block block;
   if (!region.copy(piece, block) || (piece <= trees() && !remembers(piece, block.check))) return false;
   if (block.kind != Kind::branch) return block.next.block == 0 || region.holds(block.next);

@@ -102,8 +102,10 @@ TEST(GroupsLoad, SeveralThreadsMayChangeTheSameTrees) {
     std::array<std::jthread, 4> threads;
     for (int first = 0; std::jthread & thread : threads) {
       thread = std::jthread([&, first = first++] {
-        each_key(first, threads.size(), [&](const std::string& key) { EXPECT_TRUE(groups.remove(key, {})); });
-        each_key(first, threads.size(), [&](const std::string& key) { EXPECT_TRUE(groups.add(key, {})); });
+        each_key(first, threads.size(),
+                 [&](const std::string& key) { EXPECT_TRUE(groups.remove(key, {}, first)); });
+        each_key(first, threads.size(),
+                 [&](const std::string& key) { EXPECT_TRUE(groups.add(key, {}, first)); });
       });
     }
   }

@@ -37,11 +37,12 @@ Reading Members::gather(const table::View& view, const Search& search, std::size
   if (applied < search.after) return {.refusal = Refusal::behind, .reason = "behind", .sequence = applied};
 
   const std::uint64_t whole = std::max(applied, view.header().decided.load());
+  if (late_mark() == Marks::kInArrears) return kBusy;
   const std::optional<Link> root = load_root(root_);
   const std::optional<bool> is_lost = root ? region_.is_lost(node_, start_) : std::nullopt;
   if (is_lost == true) return kNoRoom;
   if (!root || !is_lost.has_value() || !walk(*root, *pattern_, !search.cursor.empty(), most_keys)) {
-    const std::uint64_t changed = region_.marks().all[Marks::of_tree(root_)];
+    const std::uint64_t changed = std::max(region_.marks().all[Marks::of_tree(root_)].load(), late_mark());
     return table::Mark::is_intact(changed) && changed > whole ? kBusy : kDamaged;
   }
   root_check_ = root->check;
@@ -170,11 +171,12 @@ bool Members::are_unchanged() const {
 }
 
 // A write up to `sequence` that came after the copy has changed a check, and a later one that came before the
-// copy has left its mark.
+// copy has left its mark. The first is so only once the arrears are made, so those are looked at first.
 bool Members::hold_at(std::uint64_t sequence) const {
-  return hold([&](const Leaf& leaf) {
-    return region_.holds(leaf.link) && region_.marks().all[Marks::of_leaf(leaf.link.block)] <= sequence;
-  });
+  return late_mark() <= sequence && hold([&](const Leaf& leaf) {
+           return region_.holds(leaf.link) &&
+                  region_.marks().all[Marks::of_leaf(leaf.link.block)] <= sequence;
+         });
 }
 
 }  // namespace tidecast::groups

@@ -58,6 +58,7 @@ class Members {
   bool load_node(Link link);
   bool walk(Link link, const Pattern& pattern, bool skips_start, std::size_t most_keys);
   bool counts_a_large_group();
+  std::uint64_t late_mark() const { return region_.marks().late[Marks::of_late(root_)]; }
   void descend();
   bool hold(const auto& leaf_holds) const;
 

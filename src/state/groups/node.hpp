@@ -68,8 +68,13 @@ class Node {
   void insert(const Spot& spot, std::string_view item, Link link = {});
   void erase(std::size_t place);
 
+  // Its first item is spelled out, so after a long one it still has room for many that differ little from it.
+  std::size_t room() const {
+    return Block::count_for((size_ == 0 ? 0 : entry(0).end) + Block::kPayloadBytes / 2) *
+           Block::kPayloadBytes;
+  }
   // Long items make a node take several blocks, so that a branch always has two children.
-  bool is_overfull() const { return size_ > Block::kPayloadBytes && count(4) == 4; }
+  bool is_overfull() const { return size_ > Block::kPayloadBytes && size_ > room() && count(4) == 4; }
   bool is_sparse() const { return size_ < Block::kPayloadBytes / 4 || count(2) < 2; }
   // Moves its later half to `right`, which is empty. Returns the shortest item that can divide the two in
   // their parent.

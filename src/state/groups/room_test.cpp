@@ -39,7 +39,8 @@ TEST(FullGroups, KeepTheirSpareBlocks) {
                            647, 847, 966, 990, 888, 126, 270, 975, 589, 895, 544})
     give_all(std::to_string(symbol) + std::string(symbol == 542 || symbol == 888 ? 450 : 65, 'x'));
   Random random(1);
-  while (book.room().used < book.room().memory) ASSERT_TRUE(groups.add(position(1, digits(random, 900)), {}));
+  while (book.room().used < book.room().memory)
+    ASSERT_TRUE(groups.add(position(1, digits(random, 900)), {}, 0));
   const std::uint64_t used = book.room().used;
   for (const char* symbol : {"405", "389", "992"}) give_all(symbol);
   EXPECT_LE(book.room().used, used + 100 * sizeof(Block));
@@ -140,12 +141,16 @@ TEST(NearlyFullGroups, FitAgainAfterALoad) {
                                                                                    {1, 16},
                                                                                    {1, 36},
                                                                                    {1, 128},
-                                                                                   {1, 256}}) {
+                                                                                   {1, 256},
+                                                                                   {500, 616},
+                                                                                   {1, 616}}) {
     Random random(length);
+    const std::string start(length == 616 ? 600 : 0, '.');
     Book written(make_groups(kMemory, {kByAccount})), loaded(make_groups(kMemory, {kByAccount}));
     std::vector<std::string> keys;
     while (written.room().used < kMemory * 97 / 100)
-      written.put(keys.emplace_back(position(random.below(accounts), digits(random, length))));
+      written.put(
+          keys.emplace_back(position(random.below(accounts), start + digits(random, length - start.size()))));
     loaded.table.begin_load();
     for (; !keys.empty(); keys.pop_back()) {
       std::swap(keys.back(), keys[random.below(keys.size())]);

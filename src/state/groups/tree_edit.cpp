@@ -24,13 +24,14 @@ bool TreeEdit::apply(Node& root) {
 }
 
 void TreeEdit::mark(Node& node) {
-  if (node.kind != Kind::leaf) return;
-  pool.marks().all[Marks::of_leaf(pool.seat(node))].store(by.value);
+  if (node.kind != Kind::leaf || !by) return;
+  pool.marks().all[Marks::of_leaf(pool.seat(node))].store(by->value);
   table::fence<std::memory_order_release>();
 }
 
 Link TreeEdit::store(Node& node) {
   mark(node);
+  work += Block::count_for(node.size());
   return pool.store(node, version);
 }
 
@@ -49,11 +50,10 @@ bool TreeEdit::change(Node& node) {  // NOLINT(misc-no-recursion): as deep as th
   if (!change(child)) return false;
   // A join may take a block, since it may put a longer item in the branch.
   const bool joins = may_grow && !is_added && child.is_sparse();
-  const bool spills = may_grow && packs && child.kind == Kind::leaf && child.is_overfull() &&
-                      item.size() < Block::kPayloadBytes;
-  if (!(joins || spills) ||
-      !share(node, place, child, joins ? Node::kMostBytes : 2 * Block::kPayloadBytes - item.size()))
-    store_child(node, place, child);
+  const bool spills = may_grow && packs && child.kind == Kind::leaf && child.is_overfull();
+  const std::size_t most_bytes =
+      spills ? 2 * child.room() - std::min(child.size() / child.count(SIZE_MAX), child.room()) : SIZE_MAX;
+  if (!(joins || spills) || !share(node, place, child, most_bytes)) store_child(node, place, child);
   return true;
 }
 
@@ -90,8 +90,9 @@ void TreeEdit::join(Node& parent, std::size_t place, Node& left, const Node& rig
   store_child(parent, place, left);
 }
 
-void TreeEdit::load(Link link, Node& node) const {
+void TreeEdit::load(Link link, Node& node) {
   if (!pool.region().load(link, node)) throw Damage();
+  work += Block::count_for(node.size());
 }
 
 }  // namespace tidecast::groups

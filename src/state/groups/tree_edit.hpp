@@ -13,10 +13,11 @@ struct TreeEdit {
   Pool& pool;
   std::string_view item;
   bool is_added;
-  bool may_grow;  // Otherwise it takes no block.
-  Sequence by;
+  bool may_grow;               // Otherwise it takes no block.
+  std::optional<Sequence> by;  // For the leaves' marks.
   std::uint32_t version;
-  bool packs = false;  // A full leaf shares its items with a neighbour, if that saves a split.
+  bool packs = false;    // A full leaf shares its items with a neighbour, if that saves a split.
+  std::size_t work = 0;  // The blocks that it has loaded and stored.
 
  private:
   bool change(Node& node);
@@ -25,7 +26,7 @@ struct TreeEdit {
   Link store(Node& node);
   void store_child(Node& parent, std::size_t place, Node& child);
   void join(Node& parent, std::size_t place, Node& left, const Node& right);
-  void load(Link link, Node& node) const;
+  void load(Link link, Node& node);
 };
 
 }  // namespace tidecast::groups

@@ -3,6 +3,7 @@
 #include <string_view>
 
 #include "base/bytes.hpp"
+#include "base/clock.hpp"
 #include "base/types.hpp"
 
 namespace tidecast::table {
@@ -30,11 +31,23 @@ class Annex {
   [[nodiscard]] virtual bool settle() = 0;
   [[nodiscard]] virtual bool end_load() = 0;
 
-  // The thread of any share, before write `by` is published or called decided. False if it meets damage.
-  [[nodiscard]] virtual bool add(std::string_view key, Sequence by) = 0;
-  [[nodiscard]] virtual bool remove(std::string_view key, Sequence by) = 0;
+  // The thread of that share, before write `by` is published or called decided. False if it meets damage.
+  [[nodiscard]] virtual bool add(std::string_view key, Sequence by, std::size_t share) = 0;
+  [[nodiscard]] virtual bool remove(std::string_view key, Sequence by, std::size_t share) = 0;
   // The writes after `applied` may never come, so no reader may wait for them.
   virtual void lower_marks(Sequence applied) = 0;
+
+  // A short write may cost the annex much. So once it is given turns, and until clear(), a share does only so
+  // much for a run of writes, and for all the runs of one turn. The rest are its arrears.
+  //
+  // Makes a few of those. For the thread that clears and rewinds the table, even while others change it.
+  // False if it meets damage.
+  [[nodiscard]] virtual bool take_turn(Instant now) = 0;
+  // For the thread that hands a run of writes to the shares.
+  virtual void begin_run() = 0;
+  // Any thread. No run should begin while it is behind.
+  virtual bool has_arrears() const = 0;
+  virtual bool is_behind() const = 0;
 
   // For the scrub, on any thread. A piece that is being changed looks damaged.
   static constexpr std::size_t kPieceBytes = 512;

@@ -61,7 +61,7 @@ View::Place Store::locate_to_replace(const Key& key) {
   if (old) {
     allocator_.free(old_class, old.offset);
   } else if (storage_.annex && key.space == Space::user) {
-    storage_.expect(storage_.annex->add(key.bytes, by));
+    storage_.expect(storage_.annex->add(key.bytes, by, share_));
   }
   return !is_damaged();
 }
@@ -76,7 +76,8 @@ View::Place Store::locate_to_replace(const Key& key) {
   index_.mark_stripe(view().home(key.hash), by);
   index_.free(place.index, by);
   allocator_.free(size_class, place.offset);
-  if (storage_.annex && key.space == Space::user) storage_.expect(storage_.annex->remove(key.bytes, by));
+  if (storage_.annex && key.space == Space::user)
+    storage_.expect(storage_.annex->remove(key.bytes, by, share_));
 }
 
 bool Store::patch(const Key& key, std::size_t offset, Bytes bytes, Sequence by) {

@@ -15,6 +15,7 @@ class Store {  // NOLINT(clang-analyzer-optin.performance.Padding)
         publisher_(publisher),
         rollback_(rollback),
         undo_(rollback.log(share)),
+        share_(share),
         index_(storage),
         allocator_(storage, index_, rollback, share) {}
   Store(const Store&) = delete;
@@ -82,6 +83,7 @@ class Store {  // NOLINT(clang-analyzer-optin.performance.Padding)
   Publisher& publisher_;
   Rollback& rollback_;
   UndoLog& undo_;
+  const std::size_t share_;
 
   // Other threads read those above, so what every write changes has its own lines.
   alignas(2 * kCacheLine) Totals totals_;

@@ -132,6 +132,7 @@ bool ApplierQueue::open_round(Member& member) {
          slots_[end % kSlots].start - first.start < appliers() * settings_.round_bytes)
     most_growth += *member.records[end++ % kSlots].most_growth;
 
+  table_.begin_run();
   const bool is_open = attempt([&] {
     const bool is_shared = end != member.made && make_room(most_growth, first.record.header.first());
     // In a table that is nearly full, only the log's own order is sure to fit.

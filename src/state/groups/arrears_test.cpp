@@ -1,0 +1,107 @@
+#include "groups/test_book.hpp"
+
+namespace tidecast::groups {
+namespace {
+
+using table::Viewer;
+
+std::unique_ptr<Groups> by_account() { return make_groups(8 << 20, {kByAccount}); }
+
+class GroupsInArrears : public table::TableFileTest {
+ protected:
+  GroupsInArrears() { book->table.give_annex_a_turn(now); }
+
+  // Far more than a run may do.
+  void put_many(int account, int count = 1000) {
+    for (int instrument = 0; instrument < count; ++instrument) book->put(position(account, instrument));
+  }
+  void catch_up() {
+    while (book->table.give_annex_a_turn(now)) continue;
+  }
+  void expect_right(std::uint64_t account) {
+    EXPECT_TRUE(book->find_all(positions_of(account)) == expected(book->contents, positions_of(account)));
+  }
+
+  Instant now;
+  std::unique_ptr<Book> book = std::make_unique<Book>(file, Bytes{}, by_account());
+};
+
+TEST_F(GroupsInArrears, KeepOnlyTheirOwnReadersWaiting) {
+  book->put(position(2, "idle"));
+  put_many(1);
+  book->remove(position(1, 999));
+  book->publish();
+  EXPECT_EQ(book->find(positions_of(1)).reason, Viewer::kBusy);
+  book->table.begin_run();
+  book->put(position(2, "next"));
+  book->remove(position(1, 998));
+  book->publish();
+  expect_right(2);
+  catch_up();
+  expect_right(1);
+  EXPECT_TRUE(book->table.verify());
+}
+
+TEST_F(GroupsInArrears, FailACopyThatWasMadeBeforeThem) {
+  book->put(position(2, "first"));
+  ASSERT_EQ(book->find(positions_of(2)).reason, Viewer::kBusy);
+  put_many(1);
+  book->put(position(2, "late"));
+  book->publish();
+  EXPECT_EQ(book->finder.retry(Clock::now(), positions_of(2)).reason, Viewer::kBusy);
+}
+
+TEST_F(GroupsInArrears, ShowNoWriteBeforeItIsPublished) {
+  book->put(position(2, "old"));
+  book->publish();
+  put_many(1);
+  book->remove(position(2, "old"));
+  catch_up();
+  EXPECT_EQ(book->find(positions_of(2)).reason, Viewer::kBusy);
+}
+
+TEST_F(GroupsInArrears, AreRewoundWithTheirTable) {
+  put_many(1, 10);
+  book->publish();
+  for (const int turns : {0, 5, 1000}) {
+    const Contents before = book->contents;
+    book->table.run_ahead();
+    book->table.rollback().begin_writes(book->last.next());
+    put_many(1);
+    book->table.rollback().end_writes(book->last.next());
+    for (int turn = 0; turn < turns; ++turn) book->table.give_annex_a_turn(now);
+    ASSERT_TRUE(book->table.rewind());
+    book->contents = before;
+    table::serve(book->table);
+    catch_up();
+    expect_right(1);
+  }
+}
+
+TEST_F(GroupsInArrears, EndThoughWritesNeverDo) {
+  const table::Annex& annex = *book->table.shadow().annex();
+  put_many(0);
+  EXPECT_FALSE(annex.is_behind());
+  for (int account = 1; annex.has_arrears(); book->table.give_annex_a_turn(now)) {
+    if (!annex.is_behind()) put_many(account++);
+    ASSERT_LT(account, 12);
+  }
+  put_many(100);
+  EXPECT_TRUE(annex.is_behind());
+  catch_up();
+  book->table.give_annex_a_turn(now += 1s);
+  put_many(101);
+  EXPECT_FALSE(annex.is_behind());
+}
+
+TEST_F(GroupsInArrears, AreNotKept) {
+  put_many(1);
+  book->publish();
+  const Buffer saved = book->table.bookkeeping();
+  book->table.memory().keep();
+  book.reset();
+  EXPECT_FALSE(Book(file, saved, by_account()).table.was_kept());
+}
+
+}  // namespace
+}  // namespace tidecast::groups
