@@ -61,6 +61,7 @@ Each bug has a file of its own in [bugs](bugs), named by its id: who found it, h
 | [explicit-states.md](explicit-states.md) | Which states does a node have, and how were they named without changing its behaviour? |
 | [two-sites.md](two-sites.md) | By which rules does a second site copy the first, and take its place? |
 | [promotion-without-a-statement.md](promotion-without-a-statement.md) | When may a strict pair's warm site be promoted on nobody's word? |
+| [handicaps.md](handicaps.md) | How does the cluster learn that nobody can use its primary? |
 | [site-link.md](site-link.md) | How do two sites reach each other, and how fast are they? |
 
 ## The table and its writes

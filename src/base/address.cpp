@@ -60,6 +60,14 @@ Fd open_socket(const Address& address, int flags = 0) {
   return fd;
 }
 
+Fd begin_handshake(Fd fd, const Address& address) {
+  const SocketAddress socket = to_socket(address);
+  if (connect(fd.get(), &socket.any, sizeof socket) != 0 && errno != EINPROGRESS) {
+    fail_errno("cannot connect to {}", address.to_string());
+  }
+  return fd;
+}
+
 }  // namespace
 
 bool has_port(std::string_view server) {
@@ -137,12 +145,17 @@ Fd connect_to(const Address& address, Duration timeout) {
 }
 
 Fd start_connecting(const Address& address) {
+  return begin_handshake(open_socket(address, SOCK_NONBLOCK), address);
+}
+
+Fd start_knocking(const Address& address) {
   Fd fd = open_socket(address, SOCK_NONBLOCK);
-  const SocketAddress socket = to_socket(address);
-  if (connect(fd.get(), &socket.any, sizeof socket) != 0 && errno != EINPROGRESS) {
-    fail_errno("cannot connect to {}", address.to_string());
-  }
-  return fd;
+  // The handshake's last ACK is then delayed, and a close sends a reset in its place.
+  const int off = 0;
+  const linger reset{.l_onoff = 1, .l_linger = 0};
+  setsockopt(fd.get(), IPPROTO_TCP, TCP_QUICKACK, &off, sizeof off);
+  setsockopt(fd.get(), SOL_SOCKET, SO_LINGER, &reset, sizeof reset);
+  return begin_handshake(std::move(fd), address);
 }
 
 Address interface_address(const std::string& interface, std::uint16_t port) {

@@ -21,6 +21,7 @@ struct Machine {
   // Until then, another program has its core for every other slice of time.
   Instant shares_core_until{};
   Duration slice{};
+  health::Access access;
 
   // When it can run, at `time` or later.
   Instant next_slice(Instant time) const {

@@ -105,6 +105,7 @@ class Process final : public Port, public replication::Host {
   void show_log(const LogStatus& status) override;
   void on_applied(Bytes records) override;
   void complete(replication::Report& report) override;
+  health::Access access() override;
   std::int64_t unix_ns() override;
   void note(Level level, std::string_view text) override;
 

@@ -99,6 +99,12 @@ bool is_own(const std::string& certificate, const Certified& authority, const st
          (issuer && X509_verify(parsed.get(), X509_get0_pubkey(issuer.get())) == 1);
 }
 
+bool is_for(const std::string& certificate, const std::string& ip, const std::string& name) {
+  const Certificate parsed = parse(certificate);
+  return parsed && (X509_check_ip_asc(parsed.get(), ip.c_str(), 0) == 1 ||
+                    X509_check_host(parsed.get(), name.data(), name.size(), 0, nullptr) == 1);
+}
+
 Certified certify(const Certified& authority, const std::string& subject, const std::string& names) {
   const Certificate issuer = parse(authority.certificate);
   const Key key(PEM_read_bio_PrivateKey(reading(authority.key).get(), nullptr, nullptr, nullptr),

@@ -36,6 +36,7 @@ constexpr std::array kShared{"cluster.key", "passwords", "ca.pem", "host-status.
 // Only a voter's folder links to these.
 constexpr const char *kPartnerPassword = "partner.password", *kPartnerAuthority = "partner-ca.pem";
 constexpr const char* kPartnerSettings = "partner.toml";
+constexpr const char* kSubject = "Tidecast node ";
 
 std::string read_file(const fs::path& file) {
   std::ifstream stream(file);
@@ -280,6 +281,22 @@ void require_no_other_copies(const fs::path& site) {
   }
 }
 
+// One that this command did not make is kept, so it must not pass to the host that takes another's place.
+void require_no_inherited_certificate(const std::vector<Host>& hosts, const fs::path& site,
+                                      const Certified& authority) {
+  const std::map<NodeId, Address> earlier = numbered_addresses(site);
+  for (const Host& host : hosts) {
+    const fs::path file = folder_of(site, host.node) / "node.pem";
+    if (!earlier.contains(host.node) || earlier.at(host.node).ip == host.clients.ip || !fs::exists(file)) continue;
+    const std::string certificate = read_file(file);
+    if (is_own(certificate, authority, kSubject) || is_for(certificate, host.ip(), host.name)) continue;
+    fail(
+        "{} is the certificate of node {}'s former host. Replace it and node.key with ones for {}, or delete "
+        "it, and this command makes one",
+        file.string(), host.node, host.ip());
+  }
+}
+
 void write_node(const Host& host, const Options& options, const toml::table& common,
                 const Certified& authority) {
   const fs::path folder = folder_of(options.folder, host.node);
@@ -287,13 +304,12 @@ void write_node(const Host& host, const Options& options, const toml::table& com
   write_file(folder / "node.toml.new", settings_of(host, options, common));
   config::load(folder / "node.toml.new", CPU_SETSIZE);
   fs::rename(folder / "node.toml.new", folder / "node.toml");
-  const std::string subject = "Tidecast node ";
-  if (fs::exists(folder / "node.pem") && !is_own(read_file(folder / "node.pem"), authority, subject)) {
+  if (fs::exists(folder / "node.pem") && !is_own(read_file(folder / "node.pem"), authority, kSubject)) {
     say("{} is not from this command, so it is kept and not renewed.\n", (folder / "node.pem").string());
     return;
   }
   const std::string names = "IP:" + host.ip() + (host.name == host.ip() ? "" : ",DNS:" + host.name);
-  const Certified own = certify(authority, subject + std::to_string(host.node), names);
+  const Certified own = certify(authority, kSubject + std::to_string(host.node), names);
   write_file(folder / "node.key", own.key);
   write_file(folder / "node.pem", own.certificate);
 }
@@ -334,6 +350,7 @@ void configure(const std::vector<Host>& hosts, const Options& options) {
   if (partner) introduce_partner(folder, options.partner, *partner);
   link_shared_files(folder);
   const Certified authority{read_file(folder / "ca.pem"), read_file(folder / "ca.key")};
+  require_no_inherited_certificate(hosts, folder, authority);
   for (const Host& host : hosts) write_node(host, options, common, authority);
   write_file(folder / "ops.env", environment(hosts, "ops", folder));
   write_file(folder / fmt::format("{}.env", kHostUser), environment(hosts, kHostUser, "/etc/tidecast"));

@@ -43,6 +43,9 @@ constexpr unsigned kLeastWaitBeacons = 128, kMostWaitBeacons = 2048;
 // as they may.
 constexpr unsigned kWaitDecay = 8;
 
+// An operator's plea for a handover is in this many beacons, since some may be lost.
+constexpr unsigned kPleadingBeacons = 3;
+
 // A replica that hears the primary, and has had no answer to this many probes in a row, is not heard by it.
 // Loss of 30% each way does that once in a billion tries.
 constexpr unsigned kUnansweredProbes = 32;

@@ -1,5 +1,7 @@
 #include "health/judge.hpp"
 
+#include <tuple>
+
 #include "health/constants.hpp"
 
 namespace tidecast::health {
@@ -32,12 +34,14 @@ std::optional<Verdict> Judge::weigh(Instant now, const Self& self, std::span<con
   weigh_disk(now, self, standbys);
   weigh_clock(standbys);
   std::optional<Verdict> verdict;
-  Position most_received;  // Voters refuse a candidate whose log is shorter than theirs.
+  const Standby* best = nullptr;
   for (const Standby& standby : standbys) {
     const char* reason = advantage(now, self, standby);
-    if (!reason || (verdict && *standby.received <= most_received)) continue;
+    if (!reason) continue;
+    // Voters refuse a candidate whose log is shorter than theirs.
+    if (best && std::tie(best->handicap, standby.received) <= std::tie(standby.handicap, best->received)) continue;
     verdict = {standby.node, reason, is_cut_off(standby, self) || bad_clock_.is_enough()};
-    most_received = *standby.received;
+    best = &standby;
   }
   return verdict;
 }
@@ -84,10 +88,11 @@ const char* Judge::advantage(Instant now, const Self& self, const Standby& stand
   const Duration sync(standby.beacon.sync_ns), own_sync = self.syncs.lag(now);
   const bool has_worse_clock = standby.beacon.doubts_clock && !is_outvoted_ && !bad_clock_.is_enough();
   // One that is worse in another way would only hand back.
-  if (!standby.received || !standby.beacon.can_lead || standby.opponents > backers || has_worse_clock ||
+  if (!standby.received || !standby.beacon.can_lead || standby.opponents > backers || has_worse_clock || standby.handicap > self.handicap ||
       is_slower(sync, own_sync) || misses_more(missed_share(standby), self.missed_share)) {
     return nullptr;
   }
+  if (standby.has_lasting_edge) return "clients or the other site can use it better than this node";
   if (is_heard_better(standby, self) && (lost_frames_.is_enough() || is_cut_off(standby, self)))
     return "its link to the other nodes is better than this node's";
   if (missed_commits_.is_enough() && misses_more(self.missed_share, missed_share(standby)))

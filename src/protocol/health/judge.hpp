@@ -4,6 +4,7 @@
 #include <span>
 
 #include "health/evidence.hpp"
+#include "health/handicaps.hpp"
 #include "health/lag_timer.hpp"
 #include "health/messages.hpp"
 
@@ -16,6 +17,8 @@ struct Standby {
   std::size_t opponents = 0;  // The nodes that hear it worse than they hear the primary.
   // If it is joined, and has just been heard. A primary that loses what it receives often has none such.
   std::optional<Position> received;
+  Handicaps::Handicap handicap;
+  bool has_lasting_edge = false;  // That has long been less than the primary's.
 };
 
 // What it knows of itself.
@@ -24,6 +27,7 @@ struct Self {
   double missed_share = 0;         // Of its trial commits.
   std::size_t plain_replicas = 0;  // Those that it hears.
   bool is_checkpointing = false;
+  Handicaps::Handicap handicap;
 };
 
 struct Verdict {

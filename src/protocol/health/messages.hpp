@@ -5,6 +5,20 @@
 
 namespace tidecast::health {
 
+// What a voter's host knows of the ways by which clients and the other site come.
+struct Access {
+  std::uint8_t has_bad_certificate = 0;
+  std::uint8_t lacks_other_site = 0;  // It does not reach that site's primary, or that site does not reach it.
+  std::uint8_t reaches = 0;           // A bit for each voter to whose client port it can connect.
+  std::uint8_t unused = 0;
+};
+
+// An operator's HANDOVER, which a standby passes on to the primary of its beacon's epoch.
+struct Plea {
+  std::uint8_t is_made = 0;
+  std::uint8_t successor = 0;  // One more than its number, or zero for any.
+};
+
 // Every voter broadcasts these at a steady rate, whatever its role. Padding follows.
 struct Beacon {
   Epoch epoch;
@@ -26,6 +40,9 @@ struct Beacon {
   std::uint8_t unused = 0;
   Tenures newest{};                           // That it has synced.
   std::array<Incarnation, kVoters> roster{};  // At the end of its log.
+  Address clients;
+  Access access;
+  Plea plea;
 };
 
 // A voter's immediate answer to another's beacon.

@@ -18,6 +18,7 @@ void HealthCheck::on_beacon(Instant now, NodeId sender, const health::Beacon& be
   if (beacon.trial_mtu != 0) return;
   voters_[sender] = {beacon, now};
   if (!context_.settings.is_voter()) return;
+  context_.handicaps.on_beacon(now, sender, beacon.access);
   if (const auto present = take<health::Roll::Present>(tail)) roll_.on_present(now, *present);
   if (beacon.is_copy) return;
   context_.send(sender, frame::Kind::echo, health::Echo{beacon.epoch, beacon.number});
@@ -27,6 +28,12 @@ void HealthCheck::on_beacon(Instant now, NodeId sender, const health::Beacon& be
 void HealthCheck::on_take_over(Epoch epoch, std::uint16_t wait) {
   handed_ = epoch.next();
   if (wait > 0) wait_.inherit(handed_, wait);
+}
+
+void HealthCheck::plead(Epoch epoch, std::optional<NodeId> successor) {
+  plea_ = {1, static_cast<std::uint8_t>(successor ? *successor + 1 : 0)};
+  plea_epoch_ = epoch;
+  pleas_left_ = health::kPleadingBeacons;
 }
 
 void HealthCheck::on_submit(Instant now, const std::optional<Ticket>& ticket) {
@@ -60,6 +67,14 @@ Census HealthCheck::take_census(Instant now, NodeId primary) const {
   return {context_.directory, roll_, now - context_.timers().report_life(), primary};
 }
 
+health::Access HealthCheck::own_access() const {
+  health::Access access = context_.host.access();
+  const log::Site& record = context_.log.end().site;
+  if (!record.is_bound() && site::role_of(record, context_.cluster) != site::Role::warm)
+    access.lacks_other_site = 0;
+  return access;
+}
+
 health::Beacon HealthCheck::make_beacon(Instant now, const Role& role, const Census& census) const {
   return {.epoch = role.epoch,
           .number = static_cast<std::uint64_t>(now.time_since_epoch() / context_.timers().beacon()),
@@ -75,7 +90,10 @@ health::Beacon HealthCheck::make_beacon(Instant now, const Role& role, const Cen
           .checkpoint_sync_ns = std::max(last_checkpoint_sync_, checkpoint_sync_.value_or(0ns)).count(),
           .catchup_b = context_.settings.catchup_b,
           .newest = context_.succession.synced(),
-          .roster = context_.log.end().roster};
+          .roster = context_.log.end().roster,
+.clients = context_.settings.clients,
+.access = own_access(),
+.plea = pleas_left_ > 0 && plea_epoch_ == role.epoch ? plea_ : health::Plea{}};
 }
 
 void HealthCheck::send_copy(NodeId to, health::Beacon beacon, Bytes tail) {
@@ -102,12 +120,15 @@ void HealthCheck::send_beacon(Instant now, const Role& role) {
   if (role.heard) roll_.recount(now - context_.timers().report_life());
   beacons_sent_++;
   const health::Beacon beacon = make_beacon(now, role, census);
+  if (pleas_left_ > 0) pleas_left_--;
+  context_.handicaps.on_beacon(now, context_.settings.node, beacon.access);
   broadcast(beacon, health::kBaseMtu, bytes_of(role.primary ? census.present : roll_.saved()));
   if (!role.primary && beacon.primary < kVoters && ++unechoed_[beacon.primary] > health::kUnechoedBeacons)
     send_copy(beacon.primary, beacon);
   if (!role.primary) return;
   if (beacons_sent_ % health::kBeaconsPerTrial == 0) try_sizes();
   fit_frames(now, *role.primary);
+  hear_pleas(now, *role.primary);
   judge(now, *role.primary, census);
 }
 
@@ -175,6 +196,14 @@ void HealthCheck::fit_frames(Instant now, Primary& primary) {
                 mtu, own, least->second);
 }
 
+void HealthCheck::hear_pleas(Instant now, Primary& primary) {
+  for (auto& [beacon, when] : voters_) {
+    const health::Plea plea = std::exchange(beacon.plea, {});
+    if (!plea.is_made || beacon.epoch != reign_) continue;
+    primary.hand_over(now, plea.successor > 0 ? std::optional<NodeId>(plea.successor - 1) : std::nullopt);
+  }
+}
+
 void HealthCheck::judge(Instant now, Primary& primary, const Census& census) {
   if (primary.successor()) return;
   const Timers& timers = context_.timers();
@@ -186,10 +215,10 @@ void HealthCheck::judge(Instant now, Primary& primary, const Census& census) {
     if (when < now - health::kCommitWindow * timers.beacon()) continue;
     const bool is_current = when >= now - timers.report_life() && beacon.primary == self;
     const auto received = is_current ? primary.received_by(node, now) : std::nullopt;
-    standbys[count++] = {node, beacon, census.opponents[node], received};
+    standbys[count++] = {node, beacon, census.opponents[node], received, context_.handicaps.of(node), std::is_lt(context_.handicaps.compare(now, node))};
   }
   const health::Self own{syncs_, trial_commits_.missed_share(now), census.plain_replicas,
-                         checkpoint_sync_.has_value()};
+                         checkpoint_sync_.has_value(), context_.handicaps.of(self)};
   const auto verdict = judge_.weigh(now, own, std::span(standbys).first(count));
   if (!verdict) return;
   // No node has a newer proof than the primary.

@@ -41,6 +41,8 @@ class HealthCheck {
   }
   // As this node stands at its primary's call.
   void on_take_over(Epoch epoch, std::uint16_t wait);
+  // As a standby: asks the primary of that epoch to hand over.
+  void plead(Epoch epoch, std::optional<NodeId> successor);
   void on_probe_sent() { listener_.on_probe(); }
   void on_welcome() { listener_.on_answer(); }
   // As primary, for each offer of writes. There is no ticket if they must wait.
@@ -78,12 +80,14 @@ class HealthCheck {
   health::Beacon make_beacon(Instant now, const Role& role, const Census& census) const;
   void send_copy(NodeId to, health::Beacon beacon, Bytes tail = {});
   void broadcast(const health::Beacon& beacon, std::size_t mtu, Bytes tail = {});
+  health::Access own_access() const;
   Census take_census(Instant now, NodeId primary) const;
   std::size_t own_mtu() const {
     return std::min<std::size_t>(frame::mtu_for(context_.settings.max_body), UINT16_MAX);
   }
   void try_sizes();
   void fit_frames(Instant now, Primary& primary);
+  void hear_pleas(Instant now, Primary& primary);
   void judge(Instant now, Primary& primary, const Census& census);
 
   Context& context_;
@@ -104,6 +108,10 @@ class HealthCheck {
   std::uint16_t beacons_sent_ = 0;
   health::HandoverWait wait_{context_.timers().beacon()};
   Epoch handed_;  // The last that it was called to lead.
+
+  health::Plea plea_;
+  Epoch plea_epoch_;
+  unsigned pleas_left_ = 0;
 
   // As primary.
   health::Judge judge_{context_.timers().beacon()};

@@ -64,6 +64,8 @@ class Host {
   virtual void on_applied(Bytes records) = 0;
   // Adds ring_drops and catchup_bytes, and clears can_donate if the node is too busy for that.
   virtual void complete(Report& report) = 0;
+  // Voters only, for each beacon.
+  virtual health::Access access() { return {}; }
   virtual std::int64_t unix_ns() = 0;
 
   enum class Level { info, warning, error };

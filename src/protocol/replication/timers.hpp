@@ -23,6 +23,8 @@ struct Timers {
   Duration sync_overdue = 2s;       // A sync slower than this takes a voter out.
   Duration transfer_idle = 1s;      // A catch-up that moves nothing for this long is given up.
   Duration site_lease = 3s;  // What an answer gives a strict site. Both sites must agree, so not a setting.
+  // Longer than the time between two voters' noticing a fault that they share, or its end. Not a setting.
+  Duration lasting_handicap = 3s;
 
   // A primary that stalls has stopped all reads already, and an election takes only two syncs. So a node that
   // polls on a core of its own waits little longer than that. Any other may be kept from running for longer.

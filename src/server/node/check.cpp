@@ -134,7 +134,11 @@ void check_data(const config::Config& config) {
 void check(const config::Config& config) {
   frame::Keyring::load(config.key_file);
   const resp::Credentials credentials(config.clients);
-  if (credentials.tls) require_valid(*credentials.tls, config.clients.tls_certificate);
+  if (credentials.tls) {
+    require_valid(*credentials.tls, config.clients);
+    if (credentials.tls->naming(config.clients.listen) == resp::TlsContext::Naming::no_address)
+      say("warning: the certificate names no IP address, so clients must list every node by its host name\n");
+  }
   if (config.node < kVoters) check_data(config);
   if (config.node < kVoters && !config.site.partner.empty()) check_site(config.site);
   require_writable(fs::absolute(config.table).parent_path(), 0, "`table`");

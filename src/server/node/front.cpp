@@ -79,23 +79,31 @@ std::vector<resp::Fields> Front::nodes() {
   return latest.nodes(config_.node, Clock::now());
 }
 
-NodeId Front::hand_over(std::optional<NodeId> to) {
-  const Duration patience = 10 * config_.timers.election;
+NodeId Front::hand_over(std::optional<NodeId> to, bool may_relay) {
+  Duration patience = 10 * config_.timers.election;
   Epoch epoch;
+  NodeId leader = config_.node;
   const auto begin = [&] {
-    expect_primary(peer_);
     epoch = peer_.epoch();
+    if (may_relay && config_.node < kVoters && !peer_.is_primary()) {
+      leader = peer_.primary(Clock::now()).value_or(kEveryone);
+      if (leader == kEveryone) redirect({});
+      if (to != leader) peer_.plead_for_handover(to);
+      patience += (health::kPleadingBeacons + 1) * config_.timers.beacon();
+      return true;
+    }
+    expect_primary(peer_);
     return to == config_.node || peer_.hand_over(Clock::now(), to);
   };
   // A new primary has no successor until its epoch is open and that standby has confirmed it.
   for (const Instant limit = Clock::now() + patience; !mailbox_.ask(begin);) {
     if (Clock::now() >= limit) {
-      if (to) fail("ERR node {} is not a joined standby in contact with the primary", *to);
+      if (to) {fail("ERR node {} is not a joined standby in contact with the primary, or clients or the other site cannot use it", *to);}
       fail("ERR no joined standby is in contact with the primary");
     }
     std::this_thread::sleep_for(config_.timers.heartbeat);
   }
-  if (to == config_.node) return *to;
+  if (to == leader) return leader;
   for (const Instant limit = Clock::now() + patience; Clock::now() < limit;) {
     const auto primary =
         mailbox_.ask([&] { return peer_.epoch() > epoch ? peer_.primary(Clock::now()) : std::nullopt; });
@@ -118,6 +126,7 @@ void Front::raise_capacity(std::uint64_t bytes, const std::set<NodeId>& without)
 
 void Front::inquire(const std::shared_ptr<resp::Inquiry>& inquiry) {
   constexpr Duration kLongestInquiry = 500ms;  // The asker takes a longer silence for a cut link.
+  if (site_link_) site_link_->on_question(inquiry->arrived);
   mailbox_.post([this, inquiry, limit = inquiry->arrived + kLongestInquiry] {
     const Instant now = Clock::now();
     if (site::Liaison* liaison = peer_.site())

@@ -15,7 +15,7 @@ namespace tidecast::node {
 class Front final : public resp::Backend {
  public:
   Front(const config::Config& config, Machine& machine, replication::Peer& peer, WriteQueue& write_queue,
-        Mailbox& mailbox, Bulletin<Vitals>& bulletin, Doorbell& bell, const SiteLink* site_link)
+        Mailbox& mailbox, Bulletin<Vitals>& bulletin, Doorbell& bell, SiteLink* site_link)
       : config_(config),
         machine_(machine),
         peer_(peer),
@@ -46,7 +46,7 @@ class Front final : public resp::Backend {
   }
   void expect_to_lead_a_pair() override;
   Sequence order_site(const site::Order& order, const std::stop_token& stop) override;
-  NodeId hand_over(std::optional<NodeId> to) override;
+  NodeId hand_over(std::optional<NodeId> to, bool may_relay) override;
   void raise_capacity(std::uint64_t bytes, const std::set<NodeId>& without) override;
   bool retire_voters(std::bitset<kVoters> voters) override;
   void send_snapshot(const Sink& sink, const std::stop_token& stop) override;
@@ -62,7 +62,7 @@ class Front final : public resp::Backend {
   Mailbox& mailbox_;
   Bulletin<Vitals>& bulletin_;
   Doorbell& bell_;
-  const SiteLink* site_link_;  // Null without a second site.
+  SiteLink* site_link_;  // Null without a second site.
   std::atomic<const Secrets*> secrets_{nullptr};
   feed::Service changes_;
 };

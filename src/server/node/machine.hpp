@@ -66,6 +66,7 @@ class Machine final : public replication::Host {
   bool is_reloading() { return reloading_.has_got_on(); }
   // Bits of Trouble, to report beside those that it knows itself.
   void set_troubles(std::uint32_t troubles) { troubles_.store(troubles, std::memory_order_relaxed); }
+  void set_access(health::Access access) { access_ = access; }
 
   void send(NodeId to, frame::Kind kind, Bytes head, Bytes tail) override {
     network_.send(to, kind, head, tail);
@@ -92,6 +93,7 @@ class Machine final : public replication::Host {
   void on_numbered(Sequence last, Instant admitted) override { trace_->note(last, admitted); }
   void on_applied(Bytes records) override { feed_.on_applied(records); }
   void complete(replication::Report& report) override;
+  health::Access access() override { return access_; }
   std::int64_t unix_ns() override;
   void note(Level level, std::string_view text) override;
 
@@ -141,6 +143,7 @@ class Machine final : public replication::Host {
   const Instant started_ = Clock::now();
   LongTask reloading_;
   std::atomic<std::uint32_t> troubles_{0};
+  std::atomic<health::Access> access_;
 };
 
 }  // namespace tidecast::node

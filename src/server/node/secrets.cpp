@@ -32,10 +32,24 @@ std::string describe_dates(const resp::TlsContext& tls, const std::filesystem::p
                      is_valid(tls) ? "expires" : "expired", to_text(tls.expiry()));
 }
 
+// Nodes refer clients to each other by it.
+Address advertised(const config::Clients& clients) { return clients.advertise ? clients.advertise : clients.listen; }
+
+bool is_misnamed(const resp::TlsContext& tls, const config::Clients& clients) {
+  const bool is_known = clients.advertise || !clients.listen_fd;
+  return is_known && tls.naming(advertised(clients)) == resp::TlsContext::Naming::other_addresses;
+}
+
+std::string describe_name(const config::Clients& clients) {
+  return fmt::format("the certificate {} is not for this node's address, {}", clients.tls_certificate.string(),
+                     advertised(clients).to_string());
+}
+
 }  // namespace
 
-void require_valid(const resp::TlsContext& tls, const std::filesystem::path& certificate) {
-  if (!is_valid(tls)) fail("{}", describe_dates(tls, certificate));
+void require_valid(const resp::TlsContext& tls, const config::Clients& clients) {
+  if (!is_valid(tls)) fail("{}", describe_dates(tls, clients.tls_certificate));
+  if (is_misnamed(tls, clients)) fail("{}", describe_name(clients));
 }
 
 void Secrets::reload() {
@@ -58,7 +72,7 @@ void Secrets::reload() {
   attempt([&] {
     if (!next->tls) return;
     auto tls = std::make_shared<const resp::TlsContext>(files.tls_certificate, files.tls_key);
-    require_valid(*tls, files.tls_certificate);
+    require_valid(*tls, files);
     next->tls = std::move(tls);
   });
   credentials_.set(next);
@@ -81,8 +95,10 @@ std::uint32_t Secrets::troubles() {
                        : bit(Trouble::certificate_invalid);
     if (std::exchange(certificate_troubles_, now) != now && now != 0)
       spdlog::warn("{}: renew it, and reload", describe_dates(*tls, config_.clients.tls_certificate));
+    if (!std::exchange(is_misnamed_, is_misnamed(*tls, config_.clients)) && is_misnamed_)
+      spdlog::warn("{}: replace it, and reload", describe_name(config_.clients));
   }
-  return certificate_troubles_ | bit(Trouble::reload_failed, has_reload_failed_);
+  return certificate_troubles_ | bit(Trouble::certificate_misnamed, is_misnamed_) | bit(Trouble::reload_failed, has_reload_failed_);
 }
 
 resp::Fields Secrets::info() const {

@@ -7,10 +7,10 @@
 
 namespace tidecast::node {
 
-// Throws unless a client would accept the certificate's dates now.
-void require_valid(const resp::TlsContext& tls, const std::filesystem::path& certificate);
+// Throws unless a client would accept the certificate's dates now, and its addresses, if it has any.
+void require_valid(const resp::TlsContext& tls, const config::Clients& clients);
 
-// Reloads a running node's cluster keys, passwords and certificate, and watches the certificate's dates.
+// Reloads a running node's cluster keys, passwords and certificate, and watches the certificate.
 class Secrets {
  public:
   Secrets(const config::Config& config, Replaceable<frame::Keyring>& keys,
@@ -32,6 +32,7 @@ class Secrets {
   Replaceable<frame::Keyring>& keys_;
   Replaceable<resp::Credentials>& credentials_;
   std::uint32_t certificate_troubles_ = 0;
+  bool is_misnamed_ = false;
   bool has_reload_failed_ = false;
   std::atomic<std::uint64_t> reloads_{0};
   std::atomic<std::uint64_t> reload_failures_{0};

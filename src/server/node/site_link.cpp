@@ -15,6 +15,7 @@ constexpr Duration kEagerly = 2ms, kCalmly = 50ms;
 // Once that has been silent for so long, all five voters are asked so often.
 constexpr Duration kLongestSilence = 250ms, kWhileSearching = 10ms;
 constexpr Duration kAfterBadRecords = 1s;
+constexpr Duration kCallLife = 2500ms;  // As long as a line takes to notice a silence.
 
 // Other threads read these, so a store that changes nothing would still cost a miss.
 template <class T>
@@ -119,8 +120,15 @@ resp::Fields SiteLink::info() const {
           {"site_trouble", complaint}};
 }
 
-std::uint32_t SiteLink::troubles() const {
-  return bit(Trouble::partner_unreached, is_needed_ && std::ranges::none_of(lines_, &Line::is_open));
+std::uint32_t SiteLink::troubles(Instant now) const {
+  return bit(Trouble::partner_unreached,
+             is_needed_ && (std::ranges::none_of(lines_, &Line::is_open) || !is_called(now)));
 }
+
+bool SiteLink::works_both_ways(Instant now) const {
+  return std::ranges::any_of(lines_, &Line::leads) && is_called(now);
+}
+
+bool SiteLink::is_called(Instant now) const { return now < called_.load() + kCallLife; }
 
 }  // namespace tidecast::node

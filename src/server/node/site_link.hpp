@@ -9,7 +9,7 @@
 
 namespace tidecast::node {
 
-// Joins a voter's protocol to its connections with the other site. Only a primary uses them.
+// Joins a voter's protocol to its connections with the other site. A standby only tries them.
 class SiteLink {
  public:
   SiteLink(const config::Config& config, Doorbell& bell);
@@ -24,11 +24,16 @@ class SiteLink {
   std::optional<Sequence> confirmed() const;
   resp::Fields info() const;
   // As bits of Trouble.
-  std::uint32_t troubles() const;
+  std::uint32_t troubles(Instant now) const;
+  // Whether this voter could keep the two sites together as primary.
+  bool works_both_ways(Instant now) const;
+  // Every voter of the other site asks this one each second, whatever their roles.
+  void on_question(Instant now) { called_ = now; }
 
  private:
   static constexpr std::uint64_t kUnpaired = UINT64_MAX;
 
+  bool is_called(Instant now) const;
   bool hear(Instant now, replication::Peer& peer);
   void ask(Instant now, site::Liaison& liaison, bool is_awaited);
   bool copy(Instant now, replication::Peer& peer, const std::optional<Cursor>& cursor);
@@ -41,6 +46,7 @@ class SiteLink {
   partner::Complaint bad_records_, stranger_;
   std::atomic<std::uint64_t> confirmed_{kUnpaired};
   std::atomic<bool> is_needed_{false}, is_asking_{false};
+  std::atomic<Instant> called_{Clock::now()};
 };
 
 }  // namespace tidecast::node

@@ -18,7 +18,9 @@ std::string describe_troubles(std::uint32_t bits) {
       "its disk cannot keep up, so it confirms no write",
       "its disk fails writes, or has turned read-only",
       "its find.memory ran out, so it refuses some groups until it restarts with more",
-      "it reaches no voter of the other site",
+      "it reaches no voter of the other site, or none reaches it",
+      "its TLS certificate is for another address",
+      "other voters cannot reach its client port",
   });
   std::string text;
   for (std::size_t index = 0; bits != 0; ++index, bits >>= 1) {

@@ -20,6 +20,8 @@ enum class Trouble : std::uint8_t {
   disk_failed,
   groups_full,
   partner_unreached,
+  certificate_misnamed,
+  client_port_unreached,
 };
 
 constexpr std::uint32_t bit(Trouble trouble, bool holds = true) {

@@ -137,6 +137,8 @@ void Vitals::take(Instant now, replication::Peer& peer, const Machine& machine, 
   }
   directory.assign(peer.directory().entries().begin(), peer.directory().entries().end());
   voters = machine.voters();
+  for (NodeId voter = 0; voter < kVoters; voter++) client_ports[voter] = peer.clients_of(voter);
+  is_unreached = peer.handicaps().is_unreached(now);
   if (machine.disk()) disk = machine.disk()->statistics();
   series = meters.series();
   refusal_episodes = meters.episodes();

@@ -42,6 +42,8 @@ struct Vitals {
   std::optional<resp::Backend::StateHash> state_hash;
   std::vector<replication::Directory::Entry> directory;
   VoterAddresses voters;
+  std::array<Address, kVoters> client_ports;  // Of the other voters.
+  bool is_unreached = false;  // At its own.
   std::optional<disk::Disk::Statistics> disk;
   resp::Series series;
   std::uint64_t refusal_episodes = 0;

@@ -61,14 +61,15 @@ void Line::converse(client::Connection& connection, const std::stop_token& stop)
   std::size_t in_flight = 0;
   for (Instant heard; !stop.stop_requested();) {
     const Instant now = Clock::now();
-    const auto queue = [&](client::Connection::Words words) {
+    const auto queue = [&](const site::Question& question) {
       if (in_flight++ == 0) heard = now;
-      connection.queue(words);
+      connection.queue({"SITE", "ASK", to_text(bytes_of(question))});
     };
     for (; questions_.front(); questions_.pop()) {
-      if (in_flight < kMostInFlight) queue({"SITE", "ASK", to_text(bytes_of(*questions_.front()))});
+      if (in_flight < kMostInFlight) queue(*questions_.front());
     }
-    if (in_flight == 0 && now >= heard + kPingEvery) queue({"PING"});
+    // An empty question gives no lease. It shows whether a real one would be answered.
+    if (in_flight == 0 && now >= heard + kPingEvery) queue(site::Question{});
     connection.send();
 
     for (; const client::Reply* reply = connection.try_receive(); heard = now) {
@@ -84,11 +85,9 @@ void Line::converse(client::Connection& connection, const std::stop_token& stop)
 }
 
 void Line::hear(const client::Reply& reply) {
-  if (reply.type != client::Reply::Type::status) {
-    const std::optional<site::Answer> answer = parse_answer(reply);
-    leads_ = answer.has_value();
-    if (answer && answers_.try_push(*answer)) news_.ring();
-  }
+  const std::optional<site::Answer> answer = parse_answer(reply);
+  leads_ = answer.has_value();
+  if (answer && answer->nonce.asked_ns != 0 && answers_.try_push(*answer)) news_.ring();
   complaint_.set({});
   is_open_ = true;
 }

@@ -112,7 +112,7 @@ const Session::Command* Session::find_command(std::string_view verb) {
        " prefix [prefix ...]"},
       {"WAITREMOTE", &Session::wait_remote, Role::write, Command::after_all, 3, 3, " seq milliseconds"},
       {"SITE", &Session::site, Role::read, Command::after_all, 2, 3, " PAIR|SWITCH|PROMOTE|ALONE ..."},
-      {"HANDOVER", &Session::hand_over, Role::admin, Command::after_all, 1, 2, " [node]"},
+      {"HANDOVER", &Session::hand_over, Role::admin, Command::after_all, 1, 3, " [node] [RELAY]"},
       {"CAPACITY", &Session::capacity, Role::admin, Command::after_all, 2, 3, " bytes [node,...]"},
       {"RETIRE", &Session::retire, Role::admin, Command::after_all, 2, 2, " voter[,voter]"},
       {"ONCENAMES", &Session::once_names, Role::admin, Command::after_all, 1, 1, ""},

@@ -1,6 +1,7 @@
 #include "resp/socket.hpp"
 
 #include <openssl/err.h>
+#include <openssl/x509v3.h>
 #include <sys/epoll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
@@ -60,6 +61,19 @@ TlsContext::TlsContext(const std::filesystem::path& certificate, const std::file
     valid_from_ = std::max(valid_from_, to_time(X509_get0_notBefore(each)));
     expiry_ = std::min(expiry_, to_time(X509_get0_notAfter(each)));
   }
+}
+
+TlsContext::Naming TlsContext::naming(const Address& address) const {
+  X509* const own = SSL_CTX_get0_certificate(get());
+  const auto ip = std::span(address.ip).last(address.is_v4() ? 4 : address.ip.size());
+  if (X509_check_ip(own, ip.data(), ip.size(), 0) == 1) return Naming::that_address;
+  const std::unique_ptr<GENERAL_NAMES, decltype(&GENERAL_NAMES_free)> names(
+      static_cast<GENERAL_NAMES*>(X509_get_ext_d2i(own, NID_subject_alt_name, nullptr, nullptr)),
+      GENERAL_NAMES_free);
+  for (int index = 0; index < sk_GENERAL_NAME_num(names.get()); ++index) {
+    if (sk_GENERAL_NAME_value(names.get(), index)->type == GEN_IPADD) return Naming::other_addresses;
+  }
+  return Naming::no_address;
 }
 
 void block_broken_pipe_signal() {

@@ -22,6 +22,9 @@ class TlsContext {
   // Between these, every certificate of its chain is valid.
   std::chrono::sys_seconds valid_from() const { return valid_from_; }
   std::chrono::sys_seconds expiry() const { return expiry_; }
+  // What a client that connects by this address finds in it.
+  enum class Naming { that_address, other_addresses, no_address };
+  Naming naming(const Address& address) const;
 
  private:
   std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> context_;

@@ -1,0 +1,69 @@
+// Voters that clients or the other site cannot use.
+#include "sim/test_directed.hpp"
+
+namespace tidecast::sim {
+namespace {
+
+enum class Fault { certificate, client_port };
+
+class Handicap : public Directed, public testing::WithParamInterface<Fault> {
+ protected:
+  void SetUp() override {
+    scenario.timers.lasting_handicap = 20 * kTimeout;
+    start();
+    for (NodeId voter = 0; voter < kVoters; voter++) machine(voter).access.reaches = 0b11111;
+  }
+  void strike(NodeId node) {
+    if (GetParam() == Fault::certificate) {
+      machine(node).access.has_bad_certificate = 1;
+    } else {
+      for (NodeId voter = 0; voter < kVoters; voter++) machine(voter).access.reaches &= ~(1U << node);
+    }
+  }
+  NodeId await_successor() {
+    run_until([&] { return cluster().primary() && cluster().primary()->node != 0; });
+    return cluster().primary()->node;
+  }
+  std::uint64_t handovers() { return cluster().sum_over_voters(&replication::Counters::health_handovers); }
+};
+
+TEST_P(Handicap, APrimaryGivesWayOnceToAVoterWithoutIt) {
+  for (const NodeId node : {0, 1, 2, 4}) strike(node);
+  EXPECT_EQ(await_successor(), 3);
+  run(300);
+  EXPECT_EQ(handovers(), 1U);
+}
+
+TEST_P(Handicap, AHandoverPassesOverStandbysThatHaveIt) {
+  for (const NodeId node : {1, 2, 4}) strike(node);
+  run(30);
+  process(0).hand_over(1);
+  run(5);
+  process(0).hand_over(std::nullopt);
+  EXPECT_EQ(await_successor(), 3);
+  EXPECT_EQ(handovers(), 0U);
+}
+
+TEST_P(Handicap, ASlowPrimaryDoesNotTradePlacesWithStandbysThatHaveIt) {
+  for (const NodeId node : {1, 2, 3, 4}) strike(node);
+  process(0).drive()->slow_until(world.now() + kForEver, 3 * kTimeout);
+  run(300);
+  EXPECT_EQ(handovers(), 0U);
+}
+
+TEST_P(Handicap, OneThatAllComeToShareMovesNothingAndStopsNoElection) {
+  for (NodeId node = 0; node < kVoters; node++) {
+    strike(node);
+    run(3);
+  }
+  run(300);
+  EXPECT_EQ(cluster().oracle.newest_epoch(), Epoch{1});
+  kill(0);
+  await_successor();
+  trial->await_answers();
+}
+
+INSTANTIATE_TEST_SUITE_P(Each, Handicap, testing::Values(Fault::certificate, Fault::client_port));
+
+}  // namespace
+}  // namespace tidecast::sim
