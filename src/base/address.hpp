@@ -36,8 +36,8 @@ Fd listen_on(const Address& address, bool may_come_later = false);
 Fd connect_to(const Address& address, Duration timeout);
 // Returns a socket that never blocks. Its first send or receive shows whether the peer answered.
 Fd start_connecting(const Address& address);
-// The same, only to learn whether it answers, which remote_address() then shows. If the socket is closed within
-// 200 ms, the handshake is never finished, and the peer's program sees nothing.
+// The same, only to learn whether it answers, which remote_address() then shows. If the socket is closed
+// within 200 ms, the handshake is never finished, and the peer's program sees nothing.
 Fd start_knocking(const Address& address);
 
 // Its IPv4 address, with that port. None if the interface is missing, or has no such address.

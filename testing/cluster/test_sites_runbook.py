@@ -10,6 +10,7 @@ from cluster import STEADY, VOTERS
 from deployed import NOBODY, Deployed
 from harness import NEEDS_ROOT, TIDECAST, eventually, run, tidecast
 from resp_client import ReplyError
+from test_clients_sites import Client, Write
 
 pytestmark = NEEDS_ROOT
 
@@ -162,6 +163,35 @@ def test_the_runbook(operator):
     assert "is open to other users" in east.check(0).stderr
 
 
+def test_a_running_client_follows_a_move_and_status_warns_of_one_that_could_not(operator):
+    east, west = operator.sites.values()
+    authority = operator.folder / "as-the-clients-have-it.pem"
+    authority.write_text((east.site / "ca.pem").read_text())
+    servers = [f"{site.ip(node)}:7400" for site in (east, west) for node in site.nodes]
+    with Client(servers, name="desk", user="writer", password=east.password("writer"), tls_ca=str(authority),
+                timeout=30) as client:
+        client.write(Write().put("limit", "before"))
+        operator.follow("Set it up")
+        await_all(east, serving=1)
+        operator.follow("Seed the warm site")
+        await_all(west, current=1, reason="warm")
+        operator.follow("Pair the sites")
+        eventually(lambda: not east.status()["warnings"])
+        operator.follow("Switch")
+        await_all(west, serving=1)
+        client.write(Write().put("limit", "after"))
+        assert eventually(lambda: west.client(5, "reader").call("READ", "limit"))[1] == b"after"
+
+    with open(east.site / "passwords", "a") as users:
+        users.write("branch read secret\n")
+    east.configure()
+    for site in (west, east):
+        for voter in VOTERS:
+            site.copy_files(voter, "passwords")
+            assert site.reload(voter)
+        eventually(lambda: west.warns("unable to log in after a move") == (site is west))
+
+
 def test_a_site_that_calls_itself_is_not_its_own_partner():
     with Deployed() as site:
         login = {"site.user": "ops", "site.password_file": "ops.password", "site.tls_ca": "ca.pem"}
@@ -189,3 +219,10 @@ def test_configure_keeps_the_partner_and_refuses_a_wrong_one(tmp_path):
     assert "10.1.0.5:7400" in (tmp_path / "bb/node-0/node.toml").read_text()
     assert (tmp_path / "bb/passwords").read_text().count("partner partner") == 1
     assert not (tmp_path / "bb/node-5/partner.password").exists()
+
+    configure("ccc")
+    for _ in range(2):
+        assert "hold different users" in configure("ccc", "--partner", tmp_path / "a").stderr
+    assert (tmp_path / "ccc/ca.pem").read_text().count("BEGIN") == 2
+    run("openssl", "verify", "-CAfile", "ccc/ca.pem", "a/node-0/node.pem", "ccc/node-0/node.pem",
+        cwd=tmp_path)

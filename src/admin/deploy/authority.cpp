@@ -83,6 +83,14 @@ Certified issue(const std::string& subject, int days, Extensions extensions, X50
 
 }  // namespace
 
+std::vector<std::string> certificates_in(const std::string& pem) {
+  std::vector<std::string> found;
+  const Stream stream = reading(pem);
+  while (const Certificate each{PEM_read_bio_X509(stream.get(), nullptr, nullptr, nullptr), X509_free})
+    found.push_back(written([&](BIO* to) { return PEM_write_bio_X509(to, each.get()); }));
+  return found;
+}
+
 Certified make_authority() {
   return issue(kAuthorityName, kAuthorityDays,
                {{NID_basic_constraints, "critical,CA:TRUE"},

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 namespace tidecast::deploy {
 
@@ -9,6 +10,9 @@ struct Certified {
   std::string certificate;
   std::string key;
 };
+
+// Each in PEM, in one form.
+std::vector<std::string> certificates_in(const std::string& pem);
 
 // Valid for ten years.
 Certified make_authority();

@@ -237,18 +237,57 @@ toml::table partner_settings(const fs::path& site, const fs::path& partner) {
        toml::table{{"partner", voters}, {"password_file", kPartnerPassword}, {"tls_ca", kPartnerAuthority}}}};
 }
 
+// A client has one password and one file of authorities, whichever site serves it. So a new site takes its
+// partner's. The users are linked, so that a later change or revocation holds for both.
+void share_secrets(const fs::path& site, const fs::path& partner) {
+  if (!fs::exists(site / "passwords")) {
+    for (const fs::path& file : fs::directory_iterator(partner)) {
+      const fs::path name = file.filename();
+      if (name != "passwords" && (name.extension() != ".password" || name == kPartnerPassword)) continue;
+      fs::remove(site / name);
+      fs::create_symlink(fs::relative(file, site), site / name);
+    }
+  }
+  if (fs::exists(site / "ca.pem")) return;
+  for (const char* name : {"ca.key", "ca.pem"}) write_file(site / name, read_file(partner / name));
+}
+
+// For two sites that were each configured by themselves. The first certificate stays the one that signs.
+void trust_partners_authorities(const fs::path& site, const fs::path& partner) {
+  std::string text = read_file(site / "ca.pem");
+  const std::vector<std::string> known = certificates_in(text);
+  for (const std::string& certificate : certificates_in(read_file(partner / "ca.pem"))) {
+    if (std::ranges::count(known, certificate) == 0) text += "\n" + certificate;
+  }
+  replace_file(site / "ca.pem", text);
+}
+
+// Only a person can tell which of two sets of users the clients have.
+void tell_of_other_users(const fs::path& site, const fs::path& partner) {
+  if (resp::Passwords(site / "passwords").fingerprint() ==
+      resp::Passwords(partner / "passwords").fingerprint())
+    return;
+  say("warning: {} and {} hold different users, so clients cannot log in after a move: see \"One set of "
+      "users\" "
+      "in guide/two-sites.md.\n",
+      (site / "passwords").string(), (partner / "passwords").string());
+}
+
 // The two sites share one password, so that either can be configured first.
 void introduce_partner(const fs::path& site, const fs::path& partner, const toml::table& settings) {
+  trust_partners_authorities(site, partner);
   write_file(site / kPartnerAuthority, read_file(partner / "ca.pem"));
   if (!fs::exists(site / kPartnerPassword)) {
     const bool is_made = fs::exists(partner / kPartnerPassword);
     const std::string password = is_made ? read_password(partner / kPartnerPassword) : random_hex();
     const fs::path file = site / "passwords";
-    if (resp::Passwords(file).role_of("partner") != resp::Role::none)
-      fail("{} already has a user named partner: rename or remove it", file.string());
-    replace_file(file, fmt::format("{}partner partner {}\n", read_file(file),
-                                   resp::hash_password(random_hex(), password)));
-    replace_file(file, resp::stamped(file));
+    if (resp::Passwords(file).check("partner", password) != resp::Role::partner) {
+      if (resp::Passwords(file).role_of("partner") != resp::Role::none)
+        fail("{} already has a user named partner: rename or remove it", file.string());
+      replace_file(file, fmt::format("{}partner partner {}\n", read_file(file),
+                                     resp::hash_password(random_hex(), password)));
+      replace_file(file, resp::stamped(file));
+    }
     write_file(site / kPartnerPassword, password + "\n");
   }
   write_file(site / kPartnerSettings, (std::ostringstream() << settings << '\n').str());
@@ -287,7 +326,8 @@ void require_no_inherited_certificate(const std::vector<Host>& hosts, const fs::
   const std::map<NodeId, Address> earlier = numbered_addresses(site);
   for (const Host& host : hosts) {
     const fs::path file = folder_of(site, host.node) / "node.pem";
-    if (!earlier.contains(host.node) || earlier.at(host.node).ip == host.clients.ip || !fs::exists(file)) continue;
+    if (!earlier.contains(host.node) || earlier.at(host.node).ip == host.clients.ip || !fs::exists(file))
+      continue;
     const std::string certificate = read_file(file);
     if (is_own(certificate, authority, kSubject) || is_for(certificate, host.ip(), host.name)) continue;
     fail(
@@ -340,12 +380,14 @@ void configure(const std::vector<Host>& hosts, const Options& options) {
   fs::create_directories(folder);
   require_same_numbers(hosts, folder);
   require_no_other_copies(folder);
-  require_no_lost_secret(folder, !numbered_addresses(folder).empty());
+  const bool has_nodes = !numbered_addresses(folder).empty();
+  require_no_lost_secret(folder, has_nodes);
   const auto partner =
       options.partner.empty() ? std::nullopt : std::optional(partner_settings(folder, options.partner));
   if (const std::string prefix = settle_prefix(folder, options.cluster); !prefix.empty())
     common.insert("cluster_prefix", prefix);
   for (const Host& host : hosts) fs::create_directory(folder_of(folder, host.node));
+  if (partner && !has_nodes) share_secrets(folder, options.partner);
   make_missing_secrets(folder);
   if (partner) introduce_partner(folder, options.partner, *partner);
   link_shared_files(folder);
@@ -355,6 +397,7 @@ void configure(const std::vector<Host>& hosts, const Options& options) {
   write_file(folder / "ops.env", environment(hosts, "ops", folder));
   write_file(folder / fmt::format("{}.env", kHostUser), environment(hosts, kHostUser, "/etc/tidecast"));
   tell_of_prefix(common);
+  if (partner) tell_of_other_users(folder, options.partner);
 }
 
 }  // namespace tidecast::deploy

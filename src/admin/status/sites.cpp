@@ -58,6 +58,7 @@ std::optional<Sites> Sites::read(const client::Fields& info) {
               .needed_capacity = info.number("site_needed_capacity"),
               .differs = info.number("site_differs") != 0,
               .is_stranded = info.number("site_stranded") != 0,
+              .users_differ = info.number("site_users_differ") != 0,
               .trouble = std::string(info.text("site_trouble"))};
   if (const std::string_view heard = info.text("site_heard"); !heard.empty()) {
     sites.other = {std::string(heard), info.number("site_silence_ms"), info.number("site_lacking_writes"),
@@ -93,6 +94,11 @@ std::vector<std::string> warnings(const Sites& sites) {
   if (sites.needed_capacity > 0) {
     found.push_back(
         fmt::format("Copying waits for `tidecast capacity {}` at the warm site.", sites.needed_capacity));
+  }
+  if (sites.users_differ) {
+    found.emplace_back(
+        "A voter of the other site has other users or passwords, so a client may be unable to log in after a "
+        "move: see \"One set of users\" in guide/two-sites.md.");
   }
   if (!sites.is_bound()) {
     found.emplace_back(sites.is_warm()

@@ -35,6 +35,7 @@ struct Sites {
   std::uint64_t needed_capacity = 0;
   bool differs = false;
   bool is_stranded = false;
+  bool users_differ = false;
   std::string trouble;
 };
 

@@ -17,7 +17,8 @@ void Handicaps::judge(Instant now) {
   for (NodeId node = 0; node < kVoters; node++) {
     int callers = 0;
     for (NodeId other = 0; other < kVoters; other++)
-      callers += other != node && is_heard(voters_[other]) && (voters_[other].access.reaches >> node & 1) != 0;
+      callers +=
+          other != node && is_heard(voters_[other]) && (voters_[other].access.reaches >> node & 1) != 0;
     const Access& access = voters_[node].access;
     voters_[node].handicap = {access.has_bad_certificate != 0, std::max(kCallers - callers, 0),
                               access.lacks_other_site != 0};

@@ -39,7 +39,8 @@ std::optional<Verdict> Judge::weigh(Instant now, const Self& self, std::span<con
     const char* reason = advantage(now, self, standby);
     if (!reason) continue;
     // Voters refuse a candidate whose log is shorter than theirs.
-    if (best && std::tie(best->handicap, standby.received) <= std::tie(standby.handicap, best->received)) continue;
+    if (best && std::tie(best->handicap, standby.received) <= std::tie(standby.handicap, best->received))
+      continue;
     verdict = {standby.node, reason, is_cut_off(standby, self) || bad_clock_.is_enough()};
     best = &standby;
   }
@@ -88,8 +89,9 @@ const char* Judge::advantage(Instant now, const Self& self, const Standby& stand
   const Duration sync(standby.beacon.sync_ns), own_sync = self.syncs.lag(now);
   const bool has_worse_clock = standby.beacon.doubts_clock && !is_outvoted_ && !bad_clock_.is_enough();
   // One that is worse in another way would only hand back.
-  if (!standby.received || !standby.beacon.can_lead || standby.opponents > backers || has_worse_clock || standby.handicap > self.handicap ||
-      is_slower(sync, own_sync) || misses_more(missed_share(standby), self.missed_share)) {
+  if (!standby.received || !standby.beacon.can_lead || standby.opponents > backers || has_worse_clock ||
+      standby.handicap > self.handicap || is_slower(sync, own_sync) ||
+      misses_more(missed_share(standby), self.missed_share)) {
     return nullptr;
   }
   if (standby.has_lasting_edge) return "clients or the other site can use it better than this node";

@@ -8,8 +8,9 @@ namespace tidecast::health {
 // What a voter's host knows of the ways by which clients and the other site come.
 struct Access {
   std::uint8_t has_bad_certificate = 0;
-  std::uint8_t lacks_other_site = 0;  // It does not reach that site's primary, or that site does not reach it.
-  std::uint8_t reaches = 0;           // A bit for each voter to whose client port it can connect.
+  std::uint8_t lacks_other_site =
+      0;                     // It does not reach that site's primary, or that site does not reach it.
+  std::uint8_t reaches = 0;  // A bit for each voter to whose client port it can connect.
   std::uint8_t unused = 0;
 };
 

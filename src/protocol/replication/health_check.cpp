@@ -91,9 +91,9 @@ health::Beacon HealthCheck::make_beacon(Instant now, const Role& role, const Cen
           .catchup_b = context_.settings.catchup_b,
           .newest = context_.succession.synced(),
           .roster = context_.log.end().roster,
-.clients = context_.settings.clients,
-.access = own_access(),
-.plea = pleas_left_ > 0 && plea_epoch_ == role.epoch ? plea_ : health::Plea{}};
+          .clients = context_.settings.clients,
+          .access = own_access(),
+          .plea = pleas_left_ > 0 && plea_epoch_ == role.epoch ? plea_ : health::Plea{}};
 }
 
 void HealthCheck::send_copy(NodeId to, health::Beacon beacon, Bytes tail) {
@@ -215,7 +215,12 @@ void HealthCheck::judge(Instant now, Primary& primary, const Census& census) {
     if (when < now - health::kCommitWindow * timers.beacon()) continue;
     const bool is_current = when >= now - timers.report_life() && beacon.primary == self;
     const auto received = is_current ? primary.received_by(node, now) : std::nullopt;
-    standbys[count++] = {node, beacon, census.opponents[node], received, context_.handicaps.of(node), std::is_lt(context_.handicaps.compare(now, node))};
+    standbys[count++] = {node,
+                         beacon,
+                         census.opponents[node],
+                         received,
+                         context_.handicaps.of(node),
+                         std::is_lt(context_.handicaps.compare(now, node))};
   }
   const health::Self own{syncs_, trial_commits_.missed_share(now), census.plain_replicas,
                          checkpoint_sync_.has_value(), context_.handicaps.of(self)};

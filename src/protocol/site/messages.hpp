@@ -21,6 +21,7 @@ struct Question {
   log::Site settled;   // The asker's last site record. Zero while that is not acknowledged.
   // The reign of the partner's primary, if the pairing is known to have stood after that began.
   std::uint64_t assures = 0;
+  std::uint64_t users = 0;  // The fingerprint of the asker's passwords, or zero if it has none.
 };
 
 struct Answer {

@@ -98,7 +98,12 @@ NodeId Front::hand_over(std::optional<NodeId> to, bool may_relay) {
   // A new primary has no successor until its epoch is open and that standby has confirmed it.
   for (const Instant limit = Clock::now() + patience; !mailbox_.ask(begin);) {
     if (Clock::now() >= limit) {
-      if (to) {fail("ERR node {} is not a joined standby in contact with the primary, or clients or the other site cannot use it", *to);}
+      if (to) {
+        fail(
+            "ERR node {} is not a joined standby in contact with the primary, or clients or the other site "
+            "cannot use it",
+            *to);
+      }
       fail("ERR no joined standby is in contact with the primary");
     }
     std::this_thread::sleep_for(config_.timers.heartbeat);
@@ -126,7 +131,7 @@ void Front::raise_capacity(std::uint64_t bytes, const std::set<NodeId>& without)
 
 void Front::inquire(const std::shared_ptr<resp::Inquiry>& inquiry) {
   constexpr Duration kLongestInquiry = 500ms;  // The asker takes a longer silence for a cut link.
-  if (site_link_) site_link_->on_question(inquiry->arrived);
+  if (site_link_) site_link_->on_question(inquiry->arrived, inquiry->question);
   mailbox_.post([this, inquiry, limit = inquiry->arrived + kLongestInquiry] {
     const Instant now = Clock::now();
     if (site::Liaison* liaison = peer_.site())

@@ -33,7 +33,9 @@ std::string describe_dates(const resp::TlsContext& tls, const std::filesystem::p
 }
 
 // Nodes refer clients to each other by it.
-Address advertised(const config::Clients& clients) { return clients.advertise ? clients.advertise : clients.listen; }
+Address advertised(const config::Clients& clients) {
+  return clients.advertise ? clients.advertise : clients.listen;
+}
 
 bool is_misnamed(const resp::TlsContext& tls, const config::Clients& clients) {
   const bool is_known = clients.advertise || !clients.listen_fd;
@@ -41,8 +43,8 @@ bool is_misnamed(const resp::TlsContext& tls, const config::Clients& clients) {
 }
 
 std::string describe_name(const config::Clients& clients) {
-  return fmt::format("the certificate {} is not for this node's address, {}", clients.tls_certificate.string(),
-                     advertised(clients).to_string());
+  return fmt::format("the certificate {} is not for this node's address, {}",
+                     clients.tls_certificate.string(), advertised(clients).to_string());
 }
 
 }  // namespace
@@ -50,6 +52,11 @@ std::string describe_name(const config::Clients& clients) {
 void require_valid(const resp::TlsContext& tls, const config::Clients& clients) {
   if (!is_valid(tls)) fail("{}", describe_dates(tls, clients.tls_certificate));
   if (is_misnamed(tls, clients)) fail("{}", describe_name(clients));
+}
+
+std::uint32_t Secrets::take_fingerprint() const {
+  const auto credentials = credentials_.get();
+  return credentials->passwords ? credentials->passwords->fingerprint() : 0;
 }
 
 void Secrets::reload() {
@@ -76,6 +83,7 @@ void Secrets::reload() {
     next->tls = std::move(tls);
   });
   credentials_.set(next);
+  users_ = take_fingerprint();
   attempt([&] { keys_.set(std::make_shared<const frame::Keyring>(frame::Keyring::load(config_.key_file))); });
 
   has_reload_failed_ = !faults.empty();
@@ -98,7 +106,8 @@ std::uint32_t Secrets::troubles() {
     if (!std::exchange(is_misnamed_, is_misnamed(*tls, config_.clients)) && is_misnamed_)
       spdlog::warn("{}: replace it, and reload", describe_name(config_.clients));
   }
-  return certificate_troubles_ | bit(Trouble::certificate_misnamed, is_misnamed_) | bit(Trouble::reload_failed, has_reload_failed_);
+  return certificate_troubles_ | bit(Trouble::certificate_misnamed, is_misnamed_) |
+         bit(Trouble::reload_failed, has_reload_failed_);
 }
 
 resp::Fields Secrets::info() const {

@@ -23,14 +23,19 @@ class Secrets {
   void reload();
   // As bits of Trouble. It logs each as it begins.
   std::uint32_t troubles();
+  // The fingerprint of the passwords, or zero without any.
+  std::uint32_t users() const { return users_; }
 
   // Any thread.
   resp::Fields info() const;
 
  private:
+  std::uint32_t take_fingerprint() const;
+
   const config::Config& config_;
   Replaceable<frame::Keyring>& keys_;
   Replaceable<resp::Credentials>& credentials_;
+  std::uint32_t users_ = take_fingerprint();
   std::uint32_t certificate_troubles_ = 0;
   bool is_misnamed_ = false;
   bool has_reload_failed_ = false;

@@ -37,7 +37,7 @@ std::string complaint_of(const site::Answer& answer, const replication::Peer& pe
 }  // namespace
 
 SiteLink::SiteLink(const config::Config& config, Doorbell& bell) : copier_(config, bell) {
-  for (const std::string& server : config.site.partner) lines_.emplace_back(server, config, bell);
+  for (const std::string& server : config.site.partner) lines_.emplace_back(server, config, bell, users_);
 }
 
 // So that their timeouts run together.
@@ -117,6 +117,7 @@ resp::Fields SiteLink::info() const {
   }
   return {{"site_lines_open", static_cast<std::uint64_t>(std::ranges::count_if(lines_, &Line::is_open))},
           {"site_fetched_bytes", copier_.bytes_fetched()},
+          {"site_users_differ", std::uint64_t{Clock::now() < users_differed_.load() + kCallLife}},
           {"site_trouble", complaint}};
 }
 
@@ -127,6 +128,12 @@ std::uint32_t SiteLink::troubles(Instant now) const {
 
 bool SiteLink::works_both_ways(Instant now) const {
   return std::ranges::any_of(lines_, &Line::leads) && is_called(now);
+}
+
+void SiteLink::on_question(Instant now, const site::Question& question) {
+  called_ = now;
+  const std::uint64_t own = users_;
+  if (own != kUsersUnread && question.users != kUsersUnread && own != question.users) users_differed_ = now;
 }
 
 bool SiteLink::is_called(Instant now) const { return now < called_.load() + kCallLife; }

@@ -28,10 +28,12 @@ class SiteLink {
   // Whether this voter could keep the two sites together as primary.
   bool works_both_ways(Instant now) const;
   // Every voter of the other site asks this one each second, whatever their roles.
-  void on_question(Instant now) { called_ = now; }
+  void on_question(Instant now, const site::Question& question);
+  // As in a question.
+  void set_users(std::uint64_t fingerprint) { users_ = fingerprint; }
 
  private:
-  static constexpr std::uint64_t kUnpaired = UINT64_MAX;
+  static constexpr std::uint64_t kUnpaired = UINT64_MAX, kUsersUnread = UINT64_MAX;
 
   bool is_called(Instant now) const;
   bool hear(Instant now, replication::Peer& peer);
@@ -39,6 +41,8 @@ class SiteLink {
   bool copy(Instant now, replication::Peer& peer, const std::optional<Cursor>& cursor);
 
   partner::Copier copier_;
+  std::atomic<std::uint64_t> users_{kUsersUnread};
+  std::atomic<Instant> users_differed_{Instant::min()};
   std::deque<partner::Line> lines_;
   Instant asked_, asked_all_, heard_;
   std::optional<Epoch> copying_;  // The reign for which the copier works.

@@ -43,7 +43,7 @@ struct Vitals {
   std::vector<replication::Directory::Entry> directory;
   VoterAddresses voters;
   std::array<Address, kVoters> client_ports;  // Of the other voters.
-  bool is_unreached = false;  // At its own.
+  bool is_unreached = false;                  // At its own.
   std::optional<disk::Disk::Statistics> disk;
   resp::Series series;
   std::uint64_t refusal_episodes = 0;

@@ -23,10 +23,12 @@ std::optional<site::Answer> parse_answer(const client::Reply& reply) {
   return load<site::Answer>(to_bytes(reply.text).data());
 }
 
-Line::Line(std::string server, const config::Config& config, Doorbell& news)
+Line::Line(std::string server, const config::Config& config, Doorbell& news,
+           const std::atomic<std::uint64_t>& users)
     : server_(std::move(server)),
       settings_(config.site),
       news_(news),
+      users_(users),
       thread_(start_thread("site-line", config.background_cores,
                            [this](const std::stop_token& stop) { keep_open(stop); })) {}
 
@@ -61,7 +63,8 @@ void Line::converse(client::Connection& connection, const std::stop_token& stop)
   std::size_t in_flight = 0;
   for (Instant heard; !stop.stop_requested();) {
     const Instant now = Clock::now();
-    const auto queue = [&](const site::Question& question) {
+    const auto queue = [&](site::Question question) {
+      question.users = users_;
       if (in_flight++ == 0) heard = now;
       connection.queue({"SITE", "ASK", to_text(bytes_of(question))});
     };

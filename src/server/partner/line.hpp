@@ -16,8 +16,9 @@ std::optional<site::Answer> parse_answer(const client::Reply& reply);
 // even while nothing is asked, so that neither site's fail-over waits for a handshake across the distance.
 class Line {
  public:
-  // It rings `news` when it has an answer.
-  Line(std::string server, const config::Config& config, Doorbell& news);
+  // It rings `news` when it has an answer. Each question gets the `users` of that moment.
+  Line(std::string server, const config::Config& config, Doorbell& news,
+       const std::atomic<std::uint64_t>& users);
 
   // These two are for the node's thread, and never wait. A question may be lost.
   void ask(const site::Question& question);
@@ -41,6 +42,7 @@ class Line {
   const std::string server_;
   const config::Site& settings_;
   Doorbell& news_;
+  const std::atomic<std::uint64_t>& users_;
   Complaint complaint_;
   std::atomic<bool> is_open_{false}, leads_{false};
   std::jthread thread_;

@@ -97,9 +97,10 @@ Wait Session::hand_over(Words words) {
   const bool may_relay = is(words.back(), "RELAY");
   if (words.size() == 3 && !may_relay) fail("ERR only RELAY may follow the node of HANDOVER");
   if (words.size() - may_relay == 2) to = to_number(words[1], "a voter's number", 0, kVoters - 1);
-  return start_background([&backend = context_.services.backend, to, may_relay](const Sink&, const std::stop_token&) {
-    return backend.hand_over(to, may_relay);
-  });
+  return start_background(
+      [&backend = context_.services.backend, to, may_relay](const Sink&, const std::stop_token&) {
+        return backend.hand_over(to, may_relay);
+      });
 }
 
 Wait Session::capacity(Words words) {

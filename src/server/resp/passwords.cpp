@@ -8,6 +8,7 @@
 #include <array>
 #include <fstream>
 #include <locale>
+#include <set>
 #include <utility>
 
 #include "base/error.hpp"
@@ -166,6 +167,18 @@ void Passwords::keep_only_what_is_in(const Passwords& before, const std::string&
   for (const Hash& hash : old->second.passwords) {
     if (std::ranges::count(listed, hash) > 0) user.passwords.push_back(hash);
   }
+}
+
+std::uint32_t Passwords::fingerprint() const {
+  std::set<std::string> lines;
+  for (const auto& [name, user] : users_) {
+    for (const Hash& hash : user.passwords) {
+      lines.insert(fmt::format("{} {} {} {} {} {}", name, static_cast<int>(user.role), hash.digest,
+                               user.scope.writable, user.scope.readable, user.scope.names));
+    }
+  }
+  const std::string digest = digest_of({}, fmt::to_string(fmt::join(lines, "\n")));
+  return std::stoul(digest.substr(0, 2 * sizeof(std::uint32_t)), nullptr, 16) | 1;
 }
 
 Role Passwords::role_of(std::string_view user) const {

@@ -24,7 +24,9 @@ class BareNode : public Backend {
   Fields info() override { return {}; }
   std::vector<Fields> nodes() override { return {}; }
   std::optional<StateHash> state_hash() override { return {}; }
-  NodeId hand_over(std::optional<NodeId> /*to*/, bool /*may_relay*/) override { fail("there is no other node"); }
+  NodeId hand_over(std::optional<NodeId> /*to*/, bool /*may_relay*/) override {
+    fail("there is no other node");
+  }
   void raise_capacity(std::uint64_t /*bytes*/, const std::set<NodeId>& /*without*/) override {}
   bool retire_voters(std::bitset<kVoters> /*voters*/) override { return false; }
   void send_last_known(const Sink& sink, const std::stop_token& stop) override { send_snapshot(sink, stop); }
