@@ -126,6 +126,27 @@ TEST_F(NarrowLinks, AnOverloadOfWritesLargerThanTheQueueSlowsWritersAndNotReader
   EXPECT_LT(phase.refusing, 0.01);
 }
 
+// Loss with delay passes for a full, shallow queue, whose link is rated at the light load that it carried.
+TEST_F(NarrowLinks, LoneLargeWritesAreQuickAgainAfterASpellOfLossAndDelay) {
+  run(0.03, 200ms, 100);
+  trial->cluster.network.impose(fault::Rule{.to = nodes(kVoters, kNodes), .drop = 0.6, .delay = 5ms}, 200ms);
+  run(0.03, 200ms, 100);
+  trial->run_for(2s);
+
+  std::uint32_t bytes = 250'000;
+  const auto time_one_write = [&] {
+    trial->run_for(500ms);
+    // Of another size than the last, so that it becomes no patch.
+    SteadyWriter writer(trial->cluster, {1, ++bytes, 200us});
+    const Instant due = world.now();
+    while (writer.written() == 0 && world.now() < due + 1s) writer.write_for(1ms);
+    return (world.now() - due) / 1ms;
+  };
+  ASSERT_GT(time_one_write(), 50);
+  for (int more = 0; more < 8; more++) time_one_write();
+  EXPECT_LT(time_one_write(), 30);
+}
+
 TEST_F(NarrowLinks, LossAtOthersDoesNotFillAHealthyLink) {
   narrow(nodes(kVoters, kVoters + 2), 1'000'000);
   trial->cluster.network.impose(fault::Rule{.to = nodes(kVoters + 2, kNodes), .drop = 0.1}, 1h);

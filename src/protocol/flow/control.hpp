@@ -51,6 +51,12 @@ class Control {
   void on_broadcast(Instant now, std::uint64_t bytes) {
     if (const auto rate = pace_.link()) links_.spend(now, time_for(bytes, *rate));
   }
+  // A write that was admitted at once may still wait long for the links. Their figure then holds its writer
+  // back as a pace would, and must have the same chance to rise.
+  void on_unsent(Instant now, std::uint64_t bytes) {
+    if (const auto rate = pace_.link(); rate && time_for(bytes, *rate) > timing_.late())
+      pace_.on_reached(now);
+  }
   bool may_repair(Instant now) { return links_.allows(now) && pace_.allows_repair(now); }
   void on_repaired(Instant now, std::uint64_t bytes, Repair repair);
 

@@ -35,6 +35,7 @@ bool Broadcaster::send(Instant now, Position last_record, Position tail) {
   const Log& log = context_.log;
   const Position end = log.end().position;
   commits_.note(stamper_.at(now), log.committed());
+  if (end > sent_) flow_.on_unsent(now, end - sent_);
   redundancy_.poll(now, flow::tolerated(flow_.advice().plain_replicas));
   // Repairs go first, or an overload would leave them no time on a full link.
   const bool has_repaired = !repairs_.idle() && send_repairs(now);
