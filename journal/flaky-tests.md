@@ -121,3 +121,21 @@ A stalled or starved lab sends fewer. In 80 such pauses on two cores, beside up 
 
 The pause now also lasts until the 1,250 writes of those 50 ms have been applied, as the second scene's already did for its own. In 80 more pauses, the fewest dropped were 41. The test is unchanged.
 The demo shows the median of three pauses, and the failure of that median was not reproduced.
+
+## Marks, skips and rates after 0.7.0
+
+A model that tested 0.7.0 showed that all 14 marked lab tests were reported as expected failures even with no program to test. A mark now stands around one `assert`, excuses nothing that a helper raises, and fails once that `assert` holds.
+The three that could also pass (K3, K204 and K296) now stage their case until it shows. `skips.py` prints each skip of pytest and GoogleTest, and fails on a reason that it does not list.
+
+`test_narrow_links.py` missed its floor on the write rate under three times CI's load. To tell flow control from a starved host, a copy of it measured the rate for 3 s before the pause too, on three cores that others also used:
+
+| Labs at once | The primary waited for a core | MB/s before the pause | MB/s while catching up | Below the floor |
+|---|---|---|---|---|
+| 1 | 33 to 56% of the time | 4.9 to 9.6 | 4.3 to 6.8 | 0 of 3 |
+| 3 | 81 to 93% | 4.9 to 7.7 | 4.1 to 6.4 | 0 of 9 |
+| 5 | 57 to 97% | 1.5 to 8.0 | 1.5 to 7.6 | 7 of 15 |
+
+In six of those seven, the rate was below the floor before any replica was paused. The seventh had a window of 0.2 s. So the host is at fault, and not the catch-up.
+The test is unchanged, and now runs with `test_lag.py` while no other labs do.
+
+`outrun` now waits until each voter answers `GONE`, and two tests hold the port that they give an archiver. The consumers in the test of a misfit's feed could pass on errors alone, and now at least one must get every write.
