@@ -44,7 +44,7 @@ bool run(Bytes input) {
 }
 
 Seeds seeds() {
-  return {buffer_of("key,value\r\na,\"b\"\"\n,c\"\n"), buffer_of("key_base64,value_base64\nYQ==,Yg==\n"),
+  return {buffer_of("key,value\r\na,\"b\"\",c\"\n"), buffer_of("key_base64,value_base64\nYQ==,Yg==\n"),
           buffer_of("key_escaped,value_escaped\n'=a,base64:/w==\nk,v\n"),
           buffer_of("{\"key\":\"a\\u00e9\",\"value_base64\":\"/w==\"}\n{\"key\":\"b\",\"value\":\"c\"}\n")};
 }
