@@ -121,6 +121,7 @@ Each bug has a file of its own in [bugs](bugs), named by its id: who found it, h
 | [client-threads.md](client-threads.md) | What does a write cost a client thread and each library, and what made it cheaper? |
 | [client-libraries.md](client-libraries.md) | What happens to a pipeline behind a refused write? |
 | [forks-and-threads.md](forks-and-threads.md) | Why is a forked child refused, and why does an outcome stay with its thread? |
+| [finding-nodes.md](finding-nodes.md) | Who decides which nodes exist, which to trust, and when a feed leaves one? |
 | [gateway-client.md](gateway-client.md) | How do many threads share one name and one pipeline, and how long does a read wait for a node? |
 | [fencing-client-names.md](fencing-client-names.md) | How are two clients kept from sharing one name, and how does a full table still take overwrites? |
 | [bulk-load.md](bulk-load.md) | Where does an import keep its progress, and how fast is it? |

@@ -165,6 +165,15 @@ tidecast_client* tidecast_client_session(tidecast_client* client) {
       [&] { return new tidecast_client{client->source.session(), client::PerThread<Results>(true)}; });
 }
 
+const char* tidecast_client_share_nodes(tidecast_client* client, const char* theirs) {
+  return or_null([&]() -> const char* {
+    const std::string ours = client->source.share_nodes(theirs ? theirs : "");
+    const std::span<char> kept = client->results.mine().reading.make<char>(ours.size() + 1);
+    std::copy_n(ours.c_str(), kept.size(), kept.data());
+    return kept.data();
+  });
+}
+
 void tidecast_client_close(tidecast_client* client) { delete client; }
 
 const tidecast_outcome* tidecast_client_write(tidecast_client* client, const tidecast_write* write) {

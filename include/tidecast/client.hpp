@@ -126,6 +126,11 @@ class Client : public ReadForms<Client> {
   // Reader::read_after().
   std::uint64_t sequence() const;
 
+  // For a binding that makes some calls by itself, as Python's does, so that both halves stay with one
+  // cluster. It takes what the other half knows, and returns what this one then knows. Each is the lines
+  // `cluster_id`, `book_id` and `site_moves` of INFO, and `voters`, which has addresses between spaces.
+  std::string share_nodes(std::string_view theirs);
+
  private:
   struct State;
   explicit Client(std::unique_ptr<State> state);

@@ -145,6 +145,8 @@ tidecast_client* tidecast_client_open2(const char* servers, const char* name, co
                                        int64_t silence_ms, int64_t read_timeout_ms);
 /* For a task that moves between threads. Close it as a client. */
 tidecast_client* tidecast_client_session(tidecast_client* client);
+/* For bindings: see Client::share_nodes(). The text is valid as long as a reading would be. */
+const char* tidecast_client_share_nodes(tidecast_client* client, const char* theirs);
 /* No call on it may be running. */
 void tidecast_client_close(tidecast_client* client);
 

@@ -18,7 +18,7 @@ class Link:
 
 class Relay:
     """`on_request` and `on_reply` are given the link and the bytes, and return what to pass on, if any.
-    While `port` is None, new clients are turned away."""
+    While `port` is None or its node is down, new clients are turned away."""
 
     def __init__(self, port=None):
         self.port, self.links = port, []
@@ -49,7 +49,11 @@ class Relay:
                 if (port := self.port) is None:
                     client.close()
                     continue
-                link = Link(client, socket.create_connection(("127.0.0.1", port)))
+                try:
+                    link = Link(client, socket.create_connection(("127.0.0.1", port)))
+                except ConnectionError:
+                    client.close()
+                    continue
                 self.links.append(link)
                 for route in ((client, link.node, "on_request"), (link.node, client, "on_reply")):
                     threading.Thread(target=self._carry, args=(link, *route), daemon=True).start()

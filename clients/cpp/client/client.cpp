@@ -125,6 +125,10 @@ ChangeFeed Client::changes(const ChangeOptions& options) { return {state_->origi
 ValueFeed Client::follow(const MirrorOptions& options) { return {state_->origin(), options}; }
 Mirror Client::mirror(const MirrorOptions& options) { return {state_->origin(), options}; }
 
+std::string Client::share_nodes(std::string_view theirs) {
+  return state_->origin().cluster->roster().share(theirs);
+}
+
 std::size_t Client::pending() const {
   return state_->shared->owner.is_this() ? state_->lane()->slots.size() : 0;
 }

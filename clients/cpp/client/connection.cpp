@@ -75,7 +75,9 @@ void Connection::wait(int bell, Duration most) const {
 
 const Reply& Connection::call(Words command) {
   queue(command);
+  const Instant asked = Clock::now();
   const Reply& reply = receive();
+  round_trip_ = std::min(round_trip_, Clock::now() - asked);
   reject_error(reply);
   return reply;
 }
@@ -86,24 +88,30 @@ void require_primary(const Reply& reply) {
     throw ConnectionLost(std::string(reply.text));
 }
 
-Fields Connection::info() {
-  const Reply& reply = call({"INFO"});
+Fields Connection::info() { return take_info(call({"INFO"})); }
+
+Fields Connection::take_info(const Reply& reply) {
   if (reply.type != Reply::Type::bulk) malformed();
   Fields info(reply.text);
-  cluster_id_ = info.text("cluster_id");
   const std::string_view role = info.text("site_role"), closed = info.text("site_closed");
   const auto is_live = [](std::string_view word) { return word != "warm" && word != "yielded"; };
-  site_ = {.book = role.empty() ? cluster_id_ : std::string(info.text("book_id")),
-           .moves = info.number("site_moves"),
-           .has_partner = !role.empty() && role != "alone",
-           .is_live = is_live(role) && is_live(closed),
-           .is_open = closed.empty()};
+  identity_ = {.cluster = std::string(info.text("cluster_id")),
+               .site = {.book = std::string(info.text(role.empty() ? "cluster_id" : "book_id")),
+                        .moves = info.number("site_moves"),
+                        .has_partner = !role.empty() && role != "alone",
+                        .is_live = is_live(role) && is_live(closed),
+                        .is_open = closed.empty()},
+               .number = info.number("node"),
+               .epoch = info.number("epoch"),
+               .primary = std::string(info.text("primary")),
+               .is_primary = info.text("role") == "primary",
+               .is_serving = info.number("serving") != 0,
+               .heard = Clock::now()};
   return info;
 }
 
-std::vector<Fields> Connection::nodes() {
+std::vector<Fields> to_nodes(const Reply& reply) {
   std::vector<Fields> nodes;
-  const Reply& reply = call({"NODES"});
   if (reply.type != Reply::Type::array) malformed();
   nodes.reserve(reply.items.size());
   for (const auto& lines : reply.items) nodes.emplace_back(lines.value_or(""));

@@ -5,6 +5,7 @@
 #include <initializer_list>
 
 #include "base/io.hpp"
+#include "base/types.hpp"
 #include "client/channel.hpp"
 #include "client/wire.hpp"
 
@@ -31,6 +32,23 @@ struct SiteStanding {
   bool is_live = true;  // It is neither warm nor has yielded.
   bool is_open = true;
 };
+
+// What a node's INFO has said of it.
+struct Identity {
+  std::string cluster;  // Empty if it had joined none.
+  SiteStanding site{};
+  std::uint64_t number = 0;
+  std::uint64_t epoch = 0;
+  std::string primary{};  // That one's address, if it knew it.
+  bool is_primary = false;
+  bool is_serving = false;
+  Instant heard{};
+
+  bool is_voter() const { return number < kVoters; }
+};
+
+// Of a reply to NODES.
+std::vector<Fields> to_nodes(const Reply& reply);
 
 // Throws ConnectionLost if the reply sends its client to look for the primary.
 void require_primary(const Reply& reply);
@@ -79,10 +97,15 @@ class Connection {
   const Reply& call(Words command);
 
   Fields info();
-  // As the last info() gave it. Empty if its node had joined no cluster.
-  const std::string& cluster_id() const { return cluster_id_; }
-  const SiteStanding& site() const { return site_; }
-  std::vector<Fields> nodes();
+  // For a reply to an INFO that the caller has queued.
+  Fields take_info(const Reply& reply);
+  // These three are as the last INFO gave them.
+  const Identity& identity() const { return identity_; }
+  const std::string& cluster_id() const { return identity_.cluster; }
+  const SiteStanding& site() const { return identity_.site; }
+  std::vector<Fields> nodes() { return to_nodes(call({"NODES"})); }
+  // The time that the quickest call() took.
+  Duration round_trip() const { return round_trip_; }
 
   // The logged-in stream, for a caller with buffers of its own. Nothing may be queued or unanswered.
   Channel release() && { return std::move(channel_); }
@@ -100,8 +123,8 @@ class Connection {
   std::size_t parsed_ = 0;
   std::size_t filled_ = 0;
   Reply reply_;
-  std::string cluster_id_;
-  SiteStanding site_;
+  Identity identity_;
+  Duration round_trip_ = Duration::max();
 };
 
 // The bytes of a reply that is a run of bulk strings ended by OK, as those to SNAPSHOT and EXPORT are.

@@ -1,22 +1,30 @@
 #include "client/feed.hpp"
 
 #include <random>
-#include <ranges>
 #include <thread>
 
 namespace tidecast::client {
 namespace {
 
-// On small disks, the log lasts only seconds at full rate. A round that finds no node doubles this.
+// A feed that has all that was there so shortly before its last request is at the log's end.
 constexpr Duration kMostLag = 250ms;
-// A node that is reading old log may be waiting for its disk, and no other would be quicker.
-constexpr int kPatienceForHistory = 8;
+// For each step. Each round may spend this on one silent node, while the others wait.
+constexpr Duration kLongestConnect = 2s;
+// An answer that took longer was held up by something other than distance.
+constexpr Duration kLongestRoundTrip = 1s;
+constexpr int kMostTolerance = 1024;
 // Each look for a better node may cost a timeout, so they get rarer while none is found.
 constexpr Duration kLeastStay = 10s, kMostStay = 10min;
-constexpr Duration kBetweenRounds = 20ms;
+constexpr Duration kLeastRest = 20ms, kMostRest = 80ms;
 constexpr std::size_t kMostProofs = 1024;
 // After a reply this large, a second request keeps the node working while the next one is received.
 constexpr std::size_t kBacklogReplyBytes = 128 * 1024;
+
+FeedBroken other_book(std::string_view refusal, const Cursor& cursor) {
+  return {FeedBroken::Cause::other_book,
+          {},
+          fmt::format("{}. That node is not of cluster {}", refusal, to_string(cursor.book))};
+}
 
 }  // namespace
 
@@ -25,8 +33,8 @@ Feed::Feed(Cluster& cluster, std::string start, FeedOptions options)
       options_(std::move(options)),
       start_(std::move(start)),
       cursor_(parse_cursor(start_).value_or(Cursor{})),
-      shuffle_(std::random_device()()),
-      patience_(kMostLag),
+      rota_(std::random_device()(), options_.asks_last),
+      rest_(kLeastRest),
       stay_(kLeastStay) {}
 
 std::optional<Bytes> Feed::next(Instant deadline) {
@@ -34,8 +42,8 @@ std::optional<Bytes> Feed::next(Instant deadline) {
     try {
       if (link_) judge_link();
       if (!link_) {
-        const std::optional<std::string> server = choose();
-        server ? connect(*server) : end_round(deadline);
+        const auto node = rota_.next(cluster_.roster().nodes(), round_.needs_everyone());
+        node ? connect(*node) : end_round(deadline);
       }
       const Reply* const reply = link_ ? await_reply(deadline) : nullptr;
       if (reply && !reply->is_error()) return accept(*reply);
@@ -47,87 +55,90 @@ std::optional<Bytes> Feed::next(Instant deadline) {
   return std::nullopt;
 }
 
-// Plain replicas come first, then the voters that the user has named, then the others.
-std::optional<std::string> Feed::choose() {
-  std::vector<Cluster::Node> nodes = cluster_.nodes();
-  std::erase_if(nodes, [&](const Cluster::Node& node) {
-    return !node.is_ours() || round_.asked.contains(node.server);
-  });
-  const auto rank = [&](const Cluster::Node& node) {
-    const bool is_primary = node.address.to_string() == primary_;
-    return std::tuple(is_primary != round_.is_hurried, node.is_voter, !node.is_listed,
-                      std::hash<std::string>()(node.server + std::to_string(shuffle_)));
+void Feed::connect(const Roster::Node& node) {
+  const std::string& server = node.server;
+  const Duration patience = std::min(rota_.patience_with(server), options_.most_patience);
+  const auto timeout = [&] {
+    return std::min({Pace::allowance(patience, round_trip_), options_.most_patience, kLongestConnect});
   };
-  if (nodes.empty()) return std::nullopt;
-  return std::ranges::min_element(nodes, {}, rank)->server;
+  const Instant overdue = Clock::now() + timeout();
+  try {
+    Connection connection =
+        options_.finds_voters ? cluster_.connect(server, timeout()) : cluster_.identify(server, timeout());
+    round_trip_ = std::min(connection.round_trip(), kLongestRoundTrip);
+    const Identity& identity = connection.identity();
+    if (options_.finds_voters)
+      cluster_.find_voters(identity, Clock::now(), Pace::allowance(Pace::kLeastPatience, round_trip_));
+    if (identity.is_primary && !node.is_primary && rota_.spare(server)) return;
+    if (!options_.raw || identity.is_voter()) begin_link(std::move(connection), patience);
+  } catch (const Stranger& stranger) {
+    leave(stranger.what());
+    const std::string& book = stranger.identity.site.book;
+    if (!book.empty() && book != to_string(cursor_.book) && book != cluster_.roster().book())
+      round_.on_other_book(server, stranger.identity, trouble_);
+  } catch (const ConnectionLost& loss) {
+    leave(loss.what());
+    if (Clock::now() >= overdue) rota_.on_silence(server);
+  } catch (const Error& error) {
+    // Nodes get new passwords and certificates one by one, so what one refuses another may take.
+    refusal_ = std::current_exception();
+    leave(fmt::format("{}: {}", server, error.what()));
+  }
 }
 
-void Feed::connect(const std::string& server) try {
-  round_.asked.insert(server);
-  const bool identifies = options_.finds_voters || options_.site;
-  Connection connection = identifies ? cluster_.connect(server, patience_) : cluster_.open(server, patience_);
-  if (options_.site && connection.cluster_id() != to_string(options_.site) &&
-      connection.site().book == to_string(cursor_.book))
-    throw ConnectionLost(
-        fmt::format("{} is not of cluster {}, but of a copy", server, to_string(options_.site)));
-  if (options_.finds_voters) cluster_.find_voters(connection, patience_);
-  Fields info = connection.info();
-  const bool is_primary = info.text("role") == "primary";
-  const std::string primary =
-      is_primary ? connection.address().to_string() : std::string(info.text("primary"));
-  if (!primary.empty() && std::exchange(primary_, primary) != primary && is_primary &&
-      !std::exchange(round_.has_spared_primary, true)) {
-    round_.asked.erase(server);
-    return;
-  }
-  const bool is_voter = info.number("node") < kVoters;
-  if (options_.raw && !is_voter) return;
-  const auto is_plain = [](const Cluster::Node& node) { return node.is_listed && !node.is_voter; };
+void Feed::begin_link(Connection connection, Duration patience) {
+  const Identity& identity = connection.identity();
+  const auto is_plain = [](const Roster::Node& node) {
+    return node.is_listed && !node.is_voter && node.passed_over == 0;
+  };
   const bool is_last_resort =
-      is_primary || (!options_.raw && is_voter && std::ranges::any_of(cluster_.nodes(), is_plain));
-  link_.emplace(Link{std::move(connection), std::move(info), {}, is_last_resort});
+      identity.is_primary ||
+      (!options_.raw && identity.is_voter() && std::ranges::any_of(cluster_.roster().nodes(), is_plain));
+  const Pace pace(
+      {.wait = options_.wait, .round_trip = round_trip_, .patience = patience, .tolerance = tolerance_},
+      Clock::now());
+  link_.emplace(Link{std::move(connection), pace, is_last_resort});
   ask(start_.empty() ? to_string(cursor_) : start_);
   link_->connection.send();
-} catch (const ConnectionLost&) {
-  throw;
-} catch (const Error& error) {
-  // Nodes get new passwords and certificates one by one, so what one refuses another may take.
-  round_.refusal = std::current_exception();
-  leave(fmt::format("{}: {}", server, error.what()));
 }
 
 void Feed::end_round(Instant deadline) {
   const Round round = std::exchange(round_, {});
-  if (!round.stranger.empty() && !round.has_own_voter)
-    throw FeedBroken(FeedBroken::Cause::other_book, {}, round.stranger);
-
-  // A voter that was rebuilt starts late, and one that is down may have more. But if a node serves, three
-  // voters are up, so a consumer that hears from fewer cannot reach them. An archiver must wait even then.
+  const std::exception_ptr refusal = std::exchange(refusal_, nullptr);
+  rota_.begin_round();
+  const std::vector<Roster::Node> nodes = cluster_.roster().nodes();
+  if (!round.stranger().empty()) trouble_ = round.stranger();
+  if (cursor_.book && round.is_replaced(nodes, cluster_.roster().book() == to_string(cursor_.book)))
+    throw other_book(trouble_, cursor_);
   const Instant now = Clock::now();
-  std::optional<Sequence> lacking = options_.raw || round.was_put_off ? std::nullopt : round.oldest_served;
-  if (round.oldest.size() >= kMajority) lacking = std::ranges::min(round.oldest | std::views::values);
-  lacked_since_ = lacking ? lacked_since_.value_or(now) : std::optional<Instant>();
-  if (lacking && (round.oldest.size() == kVoters || now - *lacked_since_ >= options_.waits_for_the_rest)) {
-    const Sequence oldest = *lacking;
+  judge_lack(round.lack(nodes), now);
+  // One node's stale passwords file is no reason to fail while others take the login.
+  if (refusal && !round.has_hope() && !lacked_since_) std::rethrow_exception(refusal);
+
+  std::this_thread::sleep_for(std::min(rest_, std::max(deadline, now) - now));
+  // Nodes log each request for raw records, so those slow down further.
+  rest_ = std::min(2 * rest_, options_.raw ? kLeastRest * (options_.most_patience / kMostLag) : kMostRest);
+}
+
+// An archiver's wait is bounded by its operator, so it alone does not outwait a busy voter.
+void Feed::judge_lack(const std::optional<Round::Lack>& lack, Instant now) {
+  using enum Round::Proof;
+  const Round::Proof needed = options_.raw ? majority : options_.least_proof;
+  if (!lack || lack->proof < needed || (lack->is_awaited && needed == in_reach)) return lacked_since_.reset();
+  lacked_since_ = lacked_since_.value_or(now);
+  if (lack->proof == all || now - *lacked_since_ >= options_.waits_for_the_rest) {
     const std::string wanted =
         cursor_.book ? fmt::format("write {}", cursor_.sequence.next().value) : "that time";
     throw FeedBroken(
-        FeedBroken::Cause::gone, oldest,
+        FeedBroken::Cause::gone, lack->oldest,
         fmt::format("the log no longer reaches back to {}: it starts at {}. storage.retain_log sets "
                     "how much is kept",
-                    wanted, oldest.value));
+                    wanted, lack->oldest.value));
   }
-  if (round.oldest.size() >= kMajority) {
-    trouble_ =
-        fmt::format("voters {} no longer have it. The others get {} s to give it",
-                    fmt::join(round.oldest | std::views::keys, ", "), options_.waits_for_the_rest / 1s);
+  if (lack->proof == majority) {
+    trouble_ = fmt::format("voters {} no longer have it. The others get {} s to give it",
+                           fmt::join(lack->voters, ", "), options_.waits_for_the_rest / 1s);
   }
-  if (round.refusal) std::rethrow_exception(round.refusal);
-  // Nodes log each request for raw records, so those slow down.
-  const Duration rest =
-      kBetweenRounds * (options_.raw ? patience_ / kMostLag : std::min(patience_ / kMostLag, 4L));
-  std::this_thread::sleep_for(std::min(rest, std::max(deadline, now) - now));
-  patience_ = std::min(2 * patience_, options_.most_patience);
 }
 
 void Feed::ask(std::string_view cursor) {
@@ -136,32 +147,50 @@ void Feed::ask(std::string_view cursor) {
   std::vector<std::string_view> words{"CHANGES", cursor, options_.raw ? "RAW" : "PACKED", "WAIT", wait};
   if (options_.imports) words.emplace_back("IMPORTS");
   for (const std::string& prefix : options_.prefixes) words.insert(words.end(), {"PREFIX", prefix});
-  link_->connection.queue_words(words);
-  link_->sent.push_back(Clock::now());
+  Link& link = *link_;
+  const Instant now = Clock::now();
+  if (options_.finds_voters) link.checkup.queue_if_due(link.connection, link.sent.size(), now);
+  link.connection.queue_words(words);
+  link.sent.push_back(now);
 }
 
 const Reply* Feed::await_reply(Instant deadline) {
-  Link& link = *link_;
-  const Duration limit = options_.wait + patience_ * (link.is_at_tail ? 1 : kPatienceForHistory);
-  for (Instant now = Clock::now();;) {
+  while (link_) {
+    Link& link = *link_;
+    const Instant now = Clock::now();  // First, since this process may be paused at any point.
     link.connection.send();
     const std::size_t received = link.connection.received_bytes();
-    if (const Reply* const reply = link.connection.try_receive()) return reply;
-    if (link.connection.received_bytes() > received) link.silent = {};
-    if (link.silent >= limit) {
-      leave_as_slow(fmt::format("no answer in {} ms", limit / 1ms));
-      return nullptr;
+    if (const Reply* const reply = try_receive()) return reply;
+    link.pace.on_look(now, link.connection.received_bytes() > received);
+    if (link.pace.verdict() != Pace::Verdict::sound) {
+      judge_link();
+    } else if (now < deadline) {
+      link.connection.wait(-1, std::min(Pace::kLongestLook / 2, deadline - now));
+    } else {
+      break;
     }
-    if (now >= deadline) return nullptr;
-    link.connection.wait(-1, std::min(limit - link.silent, deadline - now));
-    const Instant before = std::exchange(now, Clock::now());
-    link.silent += now - before;
-    link.behind += now - before;
   }
+  return nullptr;
+}
+
+const Reply* Feed::try_receive() {
+  Connection& connection = link_->connection;
+  const auto is_in_reach = [](const Roster::Node& node) { return node.is_voter && node.was_reached; };
+  while (const Reply* const reply = connection.try_receive()) {
+    const std::string primary = connection.identity().primary;
+    if (!link_->checkup.take(cluster_, connection, *reply)) return reply;
+    // This holds the feed up, so it takes a new primary, and a consumer that has a route to the voters.
+    if (connection.identity().primary != primary &&
+        std::ranges::any_of(cluster_.roster().nodes(), is_in_reach))
+      cluster_.find_voters(connection.identity(), Clock::now(),
+                           Pace::allowance(Pace::kLongestLook, round_trip_));
+  }
+  return nullptr;
 }
 
 Bytes Feed::accept(const Reply& reply) {
   Link& link = *link_;
+  cluster_.bind(link.connection);
   const auto cursor =
       reply.items.size() >= 3 && reply.items[2] ? parse_cursor(reply.items[0].value_or("")) : std::nullopt;
   const auto newest = cursor ? parse_whole<std::uint64_t>(reply.items[1].value_or("")) : std::nullopt;
@@ -171,83 +200,106 @@ Bytes Feed::accept(const Reply& reply) {
   }
   const Instant asked = link.sent.front();
   link.sent.pop_front();
-  const std::size_t least_in_flight = reply.items[2]->size() >= kBacklogReplyBytes ? 2 : 1;
+  const bool is_large = reply.items[2]->size() >= kBacklogReplyBytes;
+  const std::size_t least_in_flight = is_large ? 2 : 1;
   while (link.sent.size() < std::max(options_.in_flight, least_in_flight)) ask("NEXT");
   link.connection.send();  // If this throws, the cursor has not moved.
 
   const bool has_moved = std::exchange(cursor_, *cursor) != *cursor;
   start_.clear();
   epoch_ = std::max(epoch_, link.epoch);
-  if (newest && proofs_.size() == kMostProofs) proofs_.pop_back();
-  if (newest) proofs_.push_back({asked, {*newest}});
-  for (; !proofs_.empty() && proofs_.front().newest <= cursor_.sequence; proofs_.pop_front()) {
-    fresh_as_of_ = proofs_.front().asked;
-  }
-  link.is_at_tail = fresh_as_of_ > asked - kMostLag;
+  prove(asked, newest);
 
-  const bool is_healthy = newest && (has_moved || cursor_.sequence.value >= *newest);
+  const Instant now = Clock::now();
+  Pace::Progress progress{
+      .has_moved = has_moved, .is_large = is_large, .is_at_tail = fresh_as_of_ > asked - kMostLag};
+  if (newest) progress.backlog = *newest - std::min(*newest, cursor_.sequence.value);
+  link.pace.on_reply(now, progress);
   link.has_served = true;
-  link.silent = {};
-  link.has_lagged = !is_healthy;
-  if (is_healthy) link.behind = {};
-  if (is_healthy || has_moved) begin_round_here();
+  if (has_moved || progress.backlog == 0U) {
+    rota_.on_served(link.connection.server(), progress.is_at_tail);
+    round_ = {};
+    refusal_ = nullptr;
+    lacked_since_.reset();
+  }
+  if (progress.is_at_tail) rest_ = kLeastRest;
+  if (progress.is_at_tail && now >= link.began + kLeastStay) {
+    tolerance_ = 1;
+    if (!link.is_last_resort) stay_ = kLeastStay;
+  }
   return to_bytes(*reply.items[2]);
 }
 
-void Feed::begin_round_here() {
-  round_ = {.asked = {link_->connection.server()}};
-  lacked_since_.reset();
-  if (link_->is_at_tail) patience_ = kMostLag;
-  if (!link_->is_last_resort) stay_ = kLeastStay;
+// Proofs outlast their node. A later one with no higher number replaces them, since a power cut may have
+// discarded theirs.
+void Feed::prove(Instant asked, std::optional<std::uint64_t> newest) {
+  if (newest) {
+    while (!proofs_.empty() && (proofs_.size() == kMostProofs || proofs_.back().newest.value >= *newest))
+      proofs_.pop_back();
+    proofs_.push_back({asked, {*newest}});
+  }
+  for (; !proofs_.empty() && proofs_.front().newest <= cursor_.sequence; proofs_.pop_front())
+    fresh_as_of_ = proofs_.front().asked;
 }
 
 void Feed::on_error(const Reply& reply) {
-  const Fields info = link_->info;
   const std::string code(reply.word(0)), text(reply.text);
-  const Sequence number{parse_whole<std::uint64_t>(reply.word(1)).value_or(0)};
-  const bool is_voter = info.number("node") < kVoters;
-  const bool may_pass = code == "STALE" || code == "BEHIND" || reply.is_farewell();
-  round_.is_hurried |= code == "STALE" && is_voter && link_->has_served;
-  leave(fmt::format("{}: {}", link_->connection.server(), text));
-
-  if (code == "DISCARDED") throw FeedBroken(FeedBroken::Cause::discarded, number, text);
-  if (code == "OTHERBOOK") {
-    if (info.number("serving") != 0 || info.text("role") == "primary")
-      round_.stranger = fmt::format("{}. That node is not of cluster {}", trouble_, to_string(cursor_.book));
-    return;
+  if (code == "BEHIND" && !cursor_.book) {
+    // The node has chosen a start, and waits for a sync. Another would choose a later one, and wait as long.
+    link_->sent.pop_front();
+    ask("NEXT");
+    link_->connection.send();
+    return link_->pace.on_reply(Clock::now(), {.backlog = 1});
   }
-  round_.has_own_voter |= is_voter;
-  round_.was_put_off |= is_voter && code != "GONE";
-  if (code == "GONE") {
-    if (info.number("serving") != 0)
-      round_.oldest_served = std::min(number, round_.oldest_served.value_or(number));
-    if (is_voter) round_.oldest[info.number("node")] = number;
-  } else if (!may_pass) {
-    round_.refusal = std::make_exception_ptr(Rejected(text));
+  const Identity node = link_->connection.identity();
+  const std::string server = link_->connection.server();
+  const Sequence number{parse_whole<std::uint64_t>(reply.word(1)).value_or(0)};
+  const bool may_pass = code == "STALE" || code == "BEHIND" || reply.is_farewell();
+  if (code == "STALE" && node.is_voter() && link_->has_served) rota_.hurry();
+  leave(fmt::format("{}: {}", server, text));
+
+  if (code == "OTHERBOOK") {
+    // No node of another cluster may answer this client.
+    if (cluster_.roster().is_bound_to(node.cluster)) throw other_book(trouble_, cursor_);
+    round_.on_other_book(server, node, trouble_);
+  } else if (code == "DISCARDED") {
+    throw FeedBroken(FeedBroken::Cause::discarded, number, text);
+  } else if (code == "GONE") {
+    round_.on_gone(server, node, number);
+  } else if (may_pass) {
+    round_.on_put_off(server, node);
+  } else {
+    round_.on_refusal(server, node);
+    refusal_ = std::make_exception_ptr(Rejected(text));
   }
 }
 
 void Feed::judge_link() {
   const Link& link = *link_;
-  if (link.has_lagged && link.behind >= patience_) {
-    leave_as_slow("it is behind");
-  } else if (link.is_last_resort && link.is_at_tail && Clock::now() >= link.began + stay_) {
+  const std::string& server = link.connection.server();
+  const Identity& node = link.connection.identity();
+  const Pace::Verdict verdict = link.pace.verdict();
+  if (verdict == Pace::Verdict::sound) {
+    if (!link.is_last_resort || !link.pace.is_at_tail() || Clock::now() < link.began + stay_) return;
     stay_ = std::min(2 * stay_, kMostStay);
-    link_.reset();
-    round_ = {};
+    tolerance_ = 1;
+    rota_.forgive();
+    rota_.begin_round();
+    return link_.reset();
   }
+  // The other standbys may be no better, and the voters trim their logs meanwhile.
+  if (node.is_voter()) rota_.hurry();
+  round_.on_overdue(server, node);
+  if (verdict == Pace::Verdict::dead) {
+    rota_.on_silence(server);
+    return leave(fmt::format("{}: no answer in {} ms", server, link.pace.silence_limit() / 1ms));
+  }
+  tolerance_ = std::min(2 * tolerance_, kMostTolerance);
+  leave(fmt::format("{}: it is {}", server, verdict == Pace::Verdict::slow ? "too slow" : "behind"));
 }
 
-// The other standbys may be no better, and the voters trim their logs meanwhile.
-void Feed::leave_as_slow(std::string_view why) {
-  round_.is_hurried |= link_->info.number("node") < kVoters;
-  leave(fmt::format("{}: {}", link_->connection.server(), why));
-}
-
-// Another node may have discarded the numbers that this one had reached.
 void Feed::leave(std::string why) {
   trouble_ = std::move(why);
-  proofs_.clear();
   link_.reset();
 }
 

@@ -2,11 +2,11 @@
 #pragma once
 
 #include <deque>
-#include <map>
-#include <set>
 
 #include "base/feed_format.hpp"
-#include "client/cluster.hpp"
+#include "client/checkup.hpp"
+#include "client/rota.hpp"
+#include "client/round.hpp"
 
 namespace tidecast::client {
 
@@ -18,9 +18,10 @@ struct FeedOptions {
   std::size_t in_flight = 1;          // More cover a long round trip, but make fresh_as_of() older.
   // Once three voters lack the next write, how long to wait for others that are down or refuse.
   Duration waits_for_the_rest = 2s;
-  Duration most_patience = 8s;  // For one node, after rounds in which none has answered.
-  // If given, it asks no node of this cluster's other site, whose raw records have other headers.
-  ClusterId site{};
+  // What it takes to give a write up after that wait. Raw records always take a majority.
+  Round::Proof least_proof = Round::Proof::in_reach;
+  Duration most_patience = 8s;           // For one node that has been silent again and again.
+  std::vector<std::string> asks_last{};  // In this order.
   // It costs six round trips, and is needless if the cluster was given every voter.
   bool finds_voters = true;
 };
@@ -62,32 +63,16 @@ class Feed {
   Epoch epoch() const { return epoch_; }
 
  private:
-  // What asking each node once has shown.
-  struct Round {
-    std::set<std::string> asked;
-    bool has_spared_primary = false;           // Which it had not known to be that.
-    bool is_hurried = false;                   // A standby was too slow, so the primary is next.
-    std::map<std::uint64_t, Sequence> oldest;  // By voter, of the logs that start too late.
-    bool has_own_voter = false;                // One of the cursor's book has answered.
-    bool was_put_off = false;                  // By one that may yet give the next write.
-    std::optional<Sequence> oldest_served;     // Of the serving nodes whose logs start too late.
-    std::string stranger;                      // The refusal of a serving node of another book.
-    std::exception_ptr refusal;
-  };
-
   // The node that is being read.
   struct Link {
     Connection connection;
-    Fields info;
-    std::deque<Instant> sent;     // Of the requests in flight.
+    Pace pace;
     bool is_last_resort = false;  // There are other nodes that should bear this feed.
-    Epoch epoch{info.number("epoch")};
+    std::deque<Instant> sent{};   // Of the requests in flight.
+    Checkup checkup{};
+    Epoch epoch{connection.identity().epoch};
     Instant began = Clock::now();
-    Duration silent{};  // Both count only time spent waiting for the node.
-    Duration behind{};
     bool has_served = false;
-    bool has_lagged = false;  // Its last reply showed that it is not current.
-    bool is_at_tail = false;
   };
 
   // The node's table had reached `newest` at or after `asked`.
@@ -96,16 +81,17 @@ class Feed {
     Sequence newest;
   };
 
-  std::optional<std::string> choose();
-  void connect(const std::string& server);
+  void connect(const Roster::Node& node);
+  void begin_link(Connection connection, Duration patience);
   void end_round(Instant deadline);
+  void judge_lack(const std::optional<Round::Lack>& lack, Instant now);
   void ask(std::string_view cursor);
   const Reply* await_reply(Instant deadline);
+  const Reply* try_receive();
   Bytes accept(const Reply& reply);
+  void prove(Instant asked, std::optional<std::uint64_t> newest);
   void on_error(const Reply& reply);
-  void begin_round_here();
   void judge_link();
-  void leave_as_slow(std::string_view why);
   void leave(std::string why);
 
   Cluster& cluster_;
@@ -117,11 +103,13 @@ class Feed {
   Epoch epoch_;
   std::optional<Link> link_;
   Round round_;
-  std::string primary_;          // Its address, as last heard.
-  const std::uint64_t shuffle_;  // Spreads consumers over the nodes.
-  Duration patience_;
-  Duration stay_;                        // On a last resort.
-  std::optional<Instant> lacked_since_;  // By a majority of the voters.
+  std::exception_ptr refusal_;  // In that round.
+  Rota rota_;
+  Duration round_trip_{};  // To the last node that answered.
+  int tolerance_ = 1;      // It doubles with each slow node, since the next may be no better.
+  Duration rest_;          // Between rounds.
+  Duration stay_;          // On a last resort.
+  std::optional<Instant> lacked_since_;
   std::string trouble_ = "no node has answered";
 };
 

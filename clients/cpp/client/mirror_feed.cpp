@@ -33,10 +33,13 @@ Duration wait_within(Duration staleness) {
 
 }  // namespace
 
-MirrorFeed::MirrorFeed(Origin origin, MirrorCopy& copy)
+MirrorFeed::MirrorFeed(Origin origin, MirrorCopy& copy, Round::Proof least_proof)
     : origin_(std::move(origin)),
       copy_(copy),
-      options_{.prefixes = copy.prefixes().all(), .imports = true, .wait = wait_within(copy.staleness())} {}
+      options_{.prefixes = copy.prefixes().all(),
+               .imports = true,
+               .wait = wait_within(copy.staleness()),
+               .least_proof = least_proof} {}
 
 bool MirrorFeed::start_from_file(const std::optional<Cursor>& cursor) {
   std::optional<MirrorImage> image = load_mirror(copy_.file(), copy_.prefixes());
@@ -72,9 +75,10 @@ bool MirrorFeed::start_from_file(const std::optional<Cursor>& cursor) {
 
 void MirrorFeed::start_from_snapshot() {
   Instant deadline = Clock::now() + origin_.timeout;
+  FeedOptions scouting = options_;
   for (int forgiven = 0;; std::this_thread::sleep_for(kBetweenExports)) {
     // The feed knows which node to ask, and finds a wrong login or prefix.
-    const WriteStream scout(origin_, std::nullopt, options_);
+    const WriteStream scout(origin_, std::nullopt, scouting);
     if (stream_ && scout.cursor().book != stream_->cursor().book)
       refuse("other_book", scout.first_server() + " holds other data than this mirror did");
     Duration spent{};
@@ -84,6 +88,8 @@ void MirrorFeed::start_from_snapshot() {
       return install(std::move(image), std::move(stream));
     } catch (const std::runtime_error& error) {
       // The node was busy or has failed, or a power cut took back the snapshot's end.
+      std::erase(scouting.asks_last, scout.first_server());
+      scouting.asks_last.push_back(scout.first_server());
       if (spent > 0s && forgiven++ < kExportsForgiven) deadline += spent;
       if (Clock::now() >= deadline || origin_.stop.stop_requested())
         throw Unavailable(
@@ -96,6 +102,7 @@ void MirrorFeed::start_from_snapshot() {
 MirrorImage MirrorFeed::export_from(const std::string& server, ClusterId book, Duration& spent) const {
   Connection connection = origin_.cluster->connect(server);
   if (connection.site().book != to_string(book)) fail("it has changed its cluster");
+  origin_.cluster->bind(connection);
   connection.set_timeout(kExportSilence);
   std::vector<std::string_view> command{"EXPORT"};
   command.insert(command.end(), options_.prefixes.begin(), options_.prefixes.end());

@@ -9,7 +9,7 @@ namespace tidecast::client {
 class MirrorFeed {
  public:
   // `copy` must outlive this.
-  MirrorFeed(Origin origin, MirrorCopy& copy);
+  MirrorFeed(Origin origin, MirrorCopy& copy, Round::Proof least_proof = FeedOptions().least_proof);
 
   // False if there is no file. Otherwise the copy stands at `cursor` if that is given.
   bool start_from_file(const std::optional<Cursor>& cursor = {});

@@ -11,6 +11,9 @@ constexpr Duration kAfterFailure = 200ms;
 // Saving takes no more than this share of the time.
 constexpr Duration kLeastBetweenSaves = 5s;
 constexpr int kTimePerSaveTime = 50;
+constexpr std::string_view kLagging =
+    "writes reach the mirror later than its staleness bound allows: the route, the node or the voters' disks "
+    "are too slow for it";
 
 bool snapshot_cures(const tidecast::FeedBroken& broken) {
   return broken.reason() == "gone" || broken.reason() == "discarded" || broken.reason() == "misfit";
@@ -32,15 +35,18 @@ class SignalsBlocked {
 
 }  // namespace
 
+// A needless snapshot loses nothing, so it does not wait for voters that might still have the log.
 MirrorKeeper::MirrorKeeper(Origin origin, MirrorCopy& copy)
-    : copy_(copy), feed_({std::move(origin.cluster), origin.timeout, stop_.get_token()}, copy) {
+    : copy_(copy),
+      timeout_(origin.timeout),
+      feed_({std::move(origin.cluster), origin.timeout, stop_.get_token()}, copy, Round::Proof::disputed) {
   try {
     if (!feed_.start_from_file()) feed_.start_from_snapshot();
-    catch_up(origin.timeout);
+    catch_up();
   } catch (const tidecast::FeedBroken& broken) {
     if (!snapshot_cures(broken)) throw;
     feed_.start_from_snapshot();
-    catch_up(origin.timeout);
+    catch_up();
   }
   try {
     follower_ = start(&MirrorKeeper::follow);
@@ -53,8 +59,8 @@ MirrorKeeper::MirrorKeeper(Origin origin, MirrorCopy& copy)
   }
 }
 
-void MirrorKeeper::catch_up(Duration timeout) {
-  for (const Instant deadline = Clock::now() + timeout;
+void MirrorKeeper::catch_up() {
+  for (const Instant deadline = Clock::now() + timeout_;
        feed_.stream().fresh_as_of() < Clock::now() - copy_.staleness() / 2 && Clock::now() < deadline;) {
     feed_.keep_up();
   }
@@ -66,16 +72,21 @@ std::jthread MirrorKeeper::start(void (MirrorKeeper::*work)()) {
 }
 
 void MirrorKeeper::follow() {
+  Instant served = Clock::now();
+  std::string failure;
   for (bool must_start_again = false; !stop_.stop_requested();) {
     try {
       if (must_start_again) feed_.start_from_snapshot();
       must_start_again = false;
       const Instant before = feed_.stream().fresh_as_of();
       feed_.keep_up();
-      if (feed_.stream().fresh_as_of() > before) report(following_trouble_, "");
+      const Instant now = Clock::now(), fresh = feed_.stream().fresh_as_of();
+      if (fresh > before) failure.clear();
+      if (fresh > now - copy_.staleness()) served = now;
+      report(following_trouble_, failure.empty() && now - served > timeout_ ? kLagging : failure);
     } catch (const std::exception& error) {
       must_start_again |= feed_.has_failed();
-      report(following_trouble_, error.what());
+      report(following_trouble_, failure = error.what());
       sleep_unless_stopped(kAfterFailure, stop_.get_token());
     }
   }

@@ -17,13 +17,14 @@ class MirrorKeeper {
   std::string trouble() const;
 
  private:
-  void catch_up(Duration timeout);
+  void catch_up();
   std::jthread start(void (MirrorKeeper::*work)());
   void follow();
   void save();
   void report(std::string& trouble, std::string_view text);
 
   MirrorCopy& copy_;
+  const Duration timeout_;
   std::stop_source stop_;
   MirrorFeed feed_;
   mutable std::mutex mutex_;

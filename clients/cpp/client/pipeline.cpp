@@ -206,8 +206,11 @@ void Pipeline::advance(Lock& lock, bool may_wait) {
 }
 
 std::size_t Pipeline::queue_unsent() {
-  if (window_.in_flight() == 0) primary_->require_quiet();
+  cluster_.bind(*primary_);  // A read or a feed may have moved the client to the other site.
+  const std::size_t in_flight = window_.in_flight();
+  if (in_flight == 0) primary_->require_quiet();
   const std::string_view unsent = window_.take_unsent();
+  if (!unsent.empty()) checkup_.queue_if_due(*primary_, in_flight, Clock::now());
   primary_->queue_encoded(unsent);
   return unsent.size();
 }
@@ -243,7 +246,9 @@ void Pipeline::exchange(Lock& lock, bool may_wait) {
 void Pipeline::receive(std::size_t most, bool may_wait) {
   const auto take_arrived = [&] {
     for (const Reply* reply = nullptr; answers_.size() < most && (reply = primary_->try_receive());) {
+      if (checkup_.take(cluster_, *primary_, *reply)) continue;
       require_primary(*reply);
+      if (answers_.empty()) cluster_.bind(*primary_);
       answers_.emplace_back(*reply);
       quiet_since_.reset();
     }
@@ -268,6 +273,8 @@ void Pipeline::resume(Lock& lock) {
     claimant_.begin(Claimant::Errand::claim);
     finish_errand(lock);
   }
+  // The primary of a new cluster has no id until its epoch is open.
+  if (primary_->cluster_id().empty()) primary_->take_info(ask_primary(lock, {"INFO"}));
   window_.resume(claimant_.claim(), to_number(ask_primary(lock, {"LASTONCE", name_})));
   lost_since_.reset();
 }
@@ -292,9 +299,10 @@ void Pipeline::check_move(Lock& lock) {
 }
 
 void Pipeline::disconnect() {
-  if (primary_) cluster_.suspect(primary_->server());
+  if (primary_) cluster_.roster().suspect(primary_->server());
   window_.abandon();
   primary_.reset();
+  checkup_ = {};
   quiet_since_.reset();
 }
 

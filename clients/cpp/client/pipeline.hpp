@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "client/checkup.hpp"
 #include "client/claimant.hpp"
 #include "client/cluster.hpp"
 #include "client/silence_limit.hpp"
@@ -78,6 +79,7 @@ class Pipeline {
 
   // Only the leader touches these.
   std::optional<Connection> primary_;
+  Checkup checkup_;               // Of that connection.
   std::uint64_t moves_ = 0;       // Of the last site that it has used.
   std::uint64_t last_write_ = 0;  // The highest number that has been acknowledged to it.
   std::optional<Instant> quiet_since_;

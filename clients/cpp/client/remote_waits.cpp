@@ -1,5 +1,7 @@
 #include "client/remote_waits.hpp"
 
+#include "client/checkup.hpp"
+
 namespace tidecast::client {
 
 // The pipeline alone may search with the client's own Cluster.
@@ -9,7 +11,7 @@ Connection RemoteWaits::take_connection(Instant deadline) {
     while (!idle_.empty()) {
       Connection connection = std::move(idle_.back());
       idle_.pop_back();
-      if (cluster_.is_bound_to(connection)) return connection;
+      if (cluster_.roster().is_bound_to(connection.cluster_id())) return connection;
     }
   }
   Connection connection = Cluster(cluster_).connect_to_primary(deadline);
@@ -25,10 +27,14 @@ bool RemoteWaits::wait(std::uint64_t sequence, Duration timeout) {
       Connection primary = take_connection(deadline);
       // In slices, so that a primary that has gone silent is left.
       const Duration slice = std::clamp<Duration>(deadline - Clock::now(), {}, silence_ / 2);
+      Checkup checkup;
+      checkup.queue_if_due(primary, 0, Clock::now());
       primary.queue({"WAITREMOTE", std::to_string(sequence),
                      std::to_string(std::chrono::ceil<std::chrono::milliseconds>(slice).count())});
+      checkup.await(cluster_, primary);
       const Reply& reply = primary.receive();
       require_primary(reply);
+      cluster_.bind(primary);
       if (reply.is_discarded()) throw Discarded(std::string(reply.text));
       if (reply.is_error() && !reply.is_error("BEHIND")) throw Rejected(std::string(reply.text));
       const bool is_confirmed = !reply.is_error();

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "groups/bookmark.hpp"
+#include "client/checkup.hpp"
 
 namespace tidecast::client {
 namespace {
@@ -41,6 +42,8 @@ void append_checks(Replicas::Scratch& scratch, std::optional<std::string_view> k
     append_number(scratch.command, 0);
   }
 }
+
+bool is_not_live(std::string_view reason) { return reason == "warm" || reason == "yielded"; }
 
 // The node can be asked, and forbids this read.
 class Forbidden : public Rejected {
@@ -167,94 +170,151 @@ GroupPage Replicas::find(Scratch& scratch, Least least, std::string_view pattern
   return {page, keys, cursor};
 }
 
+// What one read has met so far.
+struct Replicas::Course {
+  void spend(const Try& attempt) {
+    ++spent;
+    has_tried_voter |= attempt.is_voter;
+  }
+
+  std::size_t tries;
+  std::size_t spent = 0;
+  bool has_tried_voter = false;
+  std::optional<Reading> answer{}, no_index{};
+  std::string reason{};  // Of that answer.
+  // A refused login or key, or an untrusted certificate, may be one node's fault.
+  std::exception_ptr failure{};
+  std::vector<const Node*> lost{};  // They gave no answer, and may have the pattern.
+};
+
 Reading Replicas::ask_any(Scratch& scratch) {
-  Reading reading{.refusal = Refusal::stale, .reason = "unreachable"};
-  bool is_answered = false;
-  std::exception_ptr
-      failure;  // A refused login or key, or an untrusted certificate, may be one node's fault.
+  // A single node may have a find's pattern.
+  Course course{.tries = scratch.pattern.empty() ? std::max<std::size_t>(options_.read_tries, 1) : SIZE_MAX};
   scratch.tried.clear();
-  std::optional<Reading> no_index;
-  std::vector<const Node*> lost;  // They gave no answer, and have never said that they lack the pattern.
   bool is_last_hope = false;
-  std::size_t tries = std::max<std::size_t>(options_.read_tries, 1);
-  while (std::optional<Try> attempt = choose(scratch, tries)) {
+  while (std::optional<Try> attempt = choose(scratch, course)) {
     // When no node answers in time, it is more likely the client or its network that is slow.
-    is_last_hope = (is_last_hope || attempt->is_last) && !is_answered;
+    is_last_hope = (is_last_hope || attempt->is_last) && !course.answer;
     const Duration timeout =
         is_last_hope ? std::max(options_.silence, options_.read_timeout) : options_.read_timeout;
     try {
-      const Reading answer = ask(*attempt, timeout, scratch);
-      // That takes no try, since few nodes may have the pattern. What those say matters more.
-      if (answer.refusal == Refusal::no_index) {
-        if (!no_index || answer.reason == "no_room") no_index = answer;
-        ++tries;
-        note_lack(*attempt->node, scratch.pattern);
-        finish(std::move(*attempt), {});
+      std::string reason;
+      const Reading answer = ask(*attempt, timeout, scratch, reason);
+      if (answer.refusal == Refusal::no_index && is_last_hope) {
         // It was no hope, so the lost nodes are owed the longer wait.
-        for (; is_last_hope && !lost.empty(); lost.pop_back()) std::erase(scratch.tried, lost.back());
-        continue;
+        for (const Node* node : std::exchange(course.lost, {})) std::erase(scratch.tried, node);
       }
-      reading = answer;
+      if (!take_answer(*attempt, answer, scratch, course)) break;
     } catch (const Forbidden&) {
-      failure = std::current_exception();
-      continue;  // It is not shunned, since it may serve other keys.
+      course.failure = std::current_exception();
+      course.spend(*attempt);  // It is not shunned, since it may serve other keys.
     } catch (const Error& error) {
-      if (!dynamic_cast<const ConnectionLost*>(&error)) failure = std::current_exception();
-      if (const std::lock_guard lock(mutex_); !attempt->node->lacks_until.contains(scratch.pattern))
-        lost.push_back(attempt->node);
-      attempt->connection.reset();
-      finish(std::move(*attempt), kSilencesShunnedAfterLoss * options_.silence);
-      continue;
+      const bool is_loss = dynamic_cast<const ConnectionLost*>(&error) != nullptr;
+      if (!is_loss) course.failure = std::current_exception();
+      take_loss(*attempt, is_loss && Clock::now() - attempt->began < options_.read_timeout, scratch, course);
     }
-    is_answered = true;
-    const bool lags = reading.refusal == Refusal::behind ||
-                      (reading.refusal == Refusal::stale && reading.reason != kImporting);
-    // Finding out which site is live costs no try.
-    if (lags && (reading.reason == "warm" || reading.reason == "yielded") &&
-        cluster_.pass_over(*attempt->connection))
-      scratch.tried.pop_back();
-    finish(std::move(*attempt), lags ? kShunAfterRefusal : Duration{});
-    if (!lags) break;
   }
-  if (failure && !is_answered) std::rethrow_exception(failure);
-  if (!lost.empty() && no_index && no_index->reason != "no_room") no_index.reset();
-  return is_answered ? reading : no_index.value_or(reading);
+  if (course.answer && *course.answer) return *course.answer;
+  if (course.answer && !(course.no_index && is_not_live(course.reason))) {
+    const std::span<char> copy = scratch.reason.make<char>(course.reason.size() + 1);  // C may expect a zero.
+    std::ranges::copy(course.reason, copy.begin());
+    course.answer->reason = {copy.data(), course.reason.size()};
+    return *course.answer;
+  }
+  if (course.failure) std::rethrow_exception(course.failure);
+  if (course.no_index && (course.lost.empty() || course.no_index->reason == "no_room"))
+    return *course.no_index;
+  return {.refusal = Refusal::stale, .reason = "unreachable"};
 }
 
-// The first node that is not shunned, or else the one whose shunning ends first. A read's last try goes to a
-// voter, or a long list of replicas that all refuse would keep it from them. A site that was not
-// live comes after the other, but before the nodes that are lost.
-std::optional<Replicas::Try> Replicas::choose(Scratch& scratch, std::size_t tries) {
-  std::vector<const Node*>& tried = scratch.tried;
-  if (tried.size() == tries) return std::nullopt;
-  const std::lock_guard lock(mutex_);
-  if (const std::uint64_t version = cluster_.version(); std::exchange(version_, version) != version) {
-    for (std::size_t index = 0; const Cluster::Node& known : cluster_.nodes()) {
-      if (index == nodes_.size()) nodes_.push_back({known.server});
-      nodes_[index].is_ours = known.is_ours();
-      nodes_[index].passed_over = known.passed_over;
-      has_two_sites_ |= known.passed_over > 0;
-      nodes_[index++].is_voter = known.is_voter;
-    }
+bool Replicas::take_answer(Try& attempt, const Reading& answer, const Scratch& scratch, Course& course) {
+  if (!scratch.pattern.empty()) {
+    const std::lock_guard lock(mutex_);
+    auto& lacks_until = attempt.node->lacks_until;
+    if (answer) lacks_until.erase(scratch.pattern);
+    if (answer.refusal == Refusal::no_index) lacks_until[scratch.pattern] = attempt.began + kShunAfterNoIndex;
   }
-  const bool wants_voter =
-      tries > 1 && tried.size() + 1 == tries && std::ranges::none_of(tried, &Node::is_voter);
-  const auto rank = [&, now = Clock::now()](const Node& node) {
-    const auto lack = node.lacks_until.find(scratch.pattern);
-    return std::tuple(has_two_sites_ && now < node.lost_until, node.passed_over,
-                      lack != node.lacks_until.end() && now < lack->second, wants_voter && !node.is_voter,
-                      std::max(node.shunned_until, now));
+  if (answer.refusal == Refusal::no_index) {
+    if (!course.no_index || answer.reason == "no_room") course.no_index = answer;
+    finish(attempt, {});
+    return true;
+  }
+  const bool lags =
+      answer.refusal == Refusal::behind || (answer.refusal == Refusal::stale && answer.reason != kImporting);
+  const bool is_elsewhere = lags && is_not_live(answer.reason);
+  if (is_elsewhere) cluster_.roster().pass_over(attempt.connection->cluster_id());
+  // Finding out which site is live costs no try, and what the live one says matters more.
+  if (!is_elsewhere || course.answer) course.spend(attempt);
+  if (!is_elsewhere || !course.answer) {
+    course.answer = answer;
+    course.reason = answer.reason;
+  }
+  finish(attempt, lags ? kShunAfterRefusal : Duration{});
+  return lags;
+}
+
+// Old addresses must not keep a read from the present ones, so after the first, a quick loss costs no try.
+void Replicas::take_loss(Try& attempt, bool was_quick, const Scratch& scratch, Course& course) {
+  if (!was_quick || course.spent == 0) course.spend(attempt);
+  if (const std::lock_guard lock(mutex_); !attempt.node->lacks(scratch.pattern, attempt.began))
+    course.lost.push_back(attempt.node);
+  attempt.connection.reset();
+  finish(attempt, kSilencesShunnedAfterLoss * options_.silence);
+}
+
+void Replicas::copy_roster() {
+  const std::uint64_t version = cluster_.roster().version();
+  if (std::exchange(version_, version) == version) return;
+  for (std::size_t index = 0; const Roster::Node& known : cluster_.roster().nodes()) {
+    if (index == nodes_.size()) nodes_.push_back({known.server});
+    Node& node = nodes_[index++];
+    node.is_ours = known.is_ours();
+    node.is_voter = known.is_voter;
+    node.cluster = known.cluster;
+    node.passed_over = known.is_avoided ? known.passed_over : 0;
+  }
+}
+
+// The first node that is not shunned, or else the one whose shunning ends first. A site that was not live
+// comes after the other, but before the nodes that are lost.
+//
+// A read's last try goes to a voter, or a long list of replicas that all refuse would keep it from them. Then
+// the other site gets one more, since it may have been promoted. These two go round the nodes from read to
+// read, however rare reads are.
+std::optional<Replicas::Try> Replicas::choose(Scratch& scratch, const Course& course) {
+  std::vector<const Node*>& tried = scratch.tried;
+  const bool has_two_sites = cluster_.roster().has_two_sites();
+  const bool is_extra = course.spent >= course.tries;
+  if (course.spent > course.tries || (is_extra && !has_two_sites)) return std::nullopt;
+  const std::string own_site = is_extra ? cluster_.roster().cluster() : "";
+  const bool is_last = is_extra || course.spent + 1 == course.tries;
+  const bool goes_round = is_last && course.spent > 0;
+  const bool wants_voter = goes_round && !is_extra && !course.has_tried_voter;
+
+  const std::lock_guard lock(mutex_);
+  copy_roster();
+  const Instant now = Clock::now();
+  const auto rank = [&](const Node& node) {
+    return std::tuple(has_two_sites && now < node.lost_until, is_extra ? 0 : node.passed_over,
+                      node.lacks(scratch.pattern, now), wants_voter && !node.is_voter,
+                      goes_round ? node.shunned_until : std::max(node.shunned_until, now));
+  };
+  const auto may_be_promoted = [&](const Node& node) {
+    const bool is_here = own_site.empty() ? std::ranges::count(tried, node.cluster, &Node::cluster) > 0
+                                          : node.cluster == own_site;
+    return now >= node.shunned_until && (node.cluster.empty() || !is_here);
   };
   Node* best = nullptr;
   std::size_t untried = 0;
   for (Node& node : nodes_) {
-    if (!node.is_ours || std::ranges::count(tried, &node) > 0) continue;
+    if (!node.is_ours || std::ranges::count(tried, &node) > 0 || (is_extra && !may_be_promoted(node)))
+      continue;
     ++untried;
     if (!best || rank(node) < rank(*best)) best = &node;
   }
   if (!best) return std::nullopt;
   tried.push_back(best);
-  Try attempt{.node = best, .is_last = tried.size() == tries || untried == 1};
+  Try attempt{.node = best, .is_last = is_last || untried == 1, .is_voter = best->is_voter, .began = now};
   if (!best->idle.empty()) {
     attempt.connection = std::move(best->idle.back());
     best->idle.pop_back();
@@ -262,29 +322,32 @@ std::optional<Replicas::Try> Replicas::choose(Scratch& scratch, std::size_t trie
   return attempt;
 }
 
-Reading Replicas::ask(Try& attempt, Duration timeout, Scratch& scratch) {
+Reading Replicas::ask(Try& attempt, Duration timeout, Scratch& scratch, std::string& reason) {
   auto& connection = attempt.connection;
-  if (const Instant began = Clock::now(); connection) {
+  if (connection) {
     try {
-      return exchange(*connection, timeout, scratch);
+      return exchange(attempt, timeout, scratch, reason);
     } catch (const ConnectionLost&) {
       // Unless it was silent, it ended while it lay idle, and its node may have started again since.
-      if (Clock::now() - began >= timeout) throw;
+      if (Clock::now() - attempt.began >= timeout) throw;
       connection.reset();
     }
   }
   connection = std::make_unique<Connection>(cluster_.connect(attempt.node->server, timeout));
   if (options_.patience) connection->call({"PATIENCE", std::to_string(options_.patience->count())});
-  return exchange(*connection, timeout, scratch);
+  return exchange(attempt, timeout, scratch, reason);
 }
 
-Reading Replicas::exchange(Connection& connection, Duration timeout, Scratch& scratch) {
+// A refusal's reason may lie in `reason`.
+Reading Replicas::exchange(Try& attempt, Duration timeout, Scratch& scratch, std::string& reason) {
+  Connection& connection = *attempt.connection;
   connection.require_quiet();
-  connection.set_timeout(timeout);
-  cluster_.find_voters(connection, options_.read_timeout);
   connection.set_timeout(timeout + options_.patience.value_or(0us));
+  Checkup checkup;
+  checkup.queue_if_due(connection, 0, attempt.began);
   connection.queue_encoded(scratch.command);
-  std::string reason;  // An earlier try's stands until this one is whole.
+  checkup.await(cluster_, connection);
+  cluster_.find_voters(connection.identity(), attempt.began, options_.read_timeout);
   Reading reading = to_reading(connection.receive(), scratch, reason);
   const bool is_result = reading || reading.refusal == Refusal::discarded;
   scratch.refused = scratch.numbers.front();
@@ -295,28 +358,18 @@ Reading Replicas::exchange(Connection& connection, Duration timeout, Scratch& sc
     reading = to_refusal(check, reason);
     scratch.refused = number;
   }
-  if (is_result && !cluster_.is_bound_to(connection)) {
+  if (is_result && !cluster_.roster().is_bound_to(connection.cluster_id())) {
     connection.info();  // A node that was still joining may have had no id, or another.
+    cluster_.on_info(connection);
     cluster_.bind(connection);
-  }
-  if (!reading && reading.refusal != Refusal::no_index) {
-    const std::span<char> copy =
-        scratch.reason.make<char>(reading.reason.size() + 1);  // C may expect a zero.
-    std::ranges::copy(reading.reason, copy.begin());
-    reading.reason = {copy.data(), reading.reason.size()};
   }
   return reading;
 }
 
-void Replicas::note_lack(Node& node, const std::string& pattern) {
-  const std::lock_guard lock(mutex_);
-  node.lacks_until[pattern] = Clock::now() + kShunAfterNoIndex;
-}
-
-void Replicas::finish(Try attempt, Duration shun) {
+void Replicas::finish(Try& attempt, Duration shun) {
   const std::lock_guard lock(mutex_);
   Node& node = *attempt.node;
-  if (shun > Duration{}) node.shunned_until = Clock::now() + shun;
+  node.shunned_until = shun > Duration{} ? Clock::now() + shun : Instant{};
   node.lost_until = attempt.connection ? Instant{} : node.shunned_until;
   // If one connection is lost, the others to that node are probably dead too.
   attempt.connection ? node.idle.push_back(std::move(attempt.connection)) : node.idle.clear();

@@ -41,9 +41,15 @@ class Replicas {
 
  private:
   struct Node {
+    bool lacks(const std::string& pattern, Instant now) const {
+      const auto until = lacks_until.find(pattern);
+      return until != lacks_until.end() && now < until->second;
+    }
+
     std::string server;
     bool is_ours = true;
     bool is_voter = false;
+    std::string cluster{};
     std::uint64_t passed_over = 0;
     Instant shunned_until{};
     std::map<std::string, Instant> lacks_until{};  // The same, for finds of these patterns.
@@ -53,21 +59,26 @@ class Replicas {
   struct Try {
     Node* node;
     bool is_last;
+    bool is_voter;
+    Instant began;
     std::unique_ptr<Connection> connection{};
   };
+  struct Course;
 
   Reading ask_any(Scratch& scratch);
-  std::optional<Try> choose(Scratch& scratch, std::size_t tries);
-  Reading ask(Try& attempt, Duration timeout, Scratch& scratch);
-  Reading exchange(Connection& connection, Duration timeout, Scratch& scratch);
-  void note_lack(Node& node, const std::string& pattern);
-  void finish(Try attempt, Duration shun);
+  std::optional<Try> choose(Scratch& scratch, const Course& course);
+  void copy_roster();  // It needs the lock.
+  // True if the read should try another node.
+  bool take_answer(Try& attempt, const Reading& answer, const Scratch& scratch, Course& course);
+  void take_loss(Try& attempt, bool was_quick, const Scratch& scratch, Course& course);
+  Reading ask(Try& attempt, Duration timeout, Scratch& scratch, std::string& reason);
+  Reading exchange(Try& attempt, Duration timeout, Scratch& scratch, std::string& reason);
+  void finish(Try& attempt, Duration shun);
 
   Cluster& cluster_;
   const ClientOptions options_;
   std::mutex mutex_;  // Never held during I/O.
   std::deque<Node> nodes_;
-  bool has_two_sites_ = false;
   std::uint64_t version_ = 0;  // Of the cluster's list, when `nodes_` last took it.
 };
 

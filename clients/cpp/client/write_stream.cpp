@@ -6,6 +6,8 @@ namespace tidecast::client {
 namespace {
 
 constexpr Duration kLongestWait = 50ms;  // Between looks at the stop token.
+// A program that seldom polls may not have given any node the time to answer, so the last call waits.
+constexpr Duration kLastChance = 250ms;
 
 const char* word_for(FeedBroken::Cause cause) {
   using enum FeedBroken::Cause;
@@ -29,9 +31,12 @@ WriteStream::WriteStream(Origin origin, const std::optional<Cursor>& start, cons
 bool WriteStream::fetch(const Deadline& deadline) {
   if (failure_) std::rethrow_exception(failure_);
   const Instant began = Clock::now();
+  silent_since_ = silent_since_.value_or(began);
+  const Duration last_chance = std::min(kLastChance, origin_.timeout / 2);
+  const bool is_last = began - *silent_since_ >= most_silence_ - last_chance;
   std::optional<Bytes> packed;
   try {
-    packed = feed_.next(began + std::min(deadline.left(), kLongestWait));
+    packed = feed_.next(began + (is_last ? last_chance : std::min(deadline.left(), kLongestWait)));
     if (packed) reply_.unpack(*packed, cursor_.sequence, feed_.cursor().sequence);
   } catch (const FeedBroken& broken) {
     failure_ = std::make_exception_ptr(tidecast::FeedBroken(word_for(broken.cause), broken.what()));
@@ -42,16 +47,15 @@ bool WriteStream::fetch(const Deadline& deadline) {
     throw;
   }
   if (packed) {
-    silence_ = {};
+    silent_since_.reset();
     taken_ = 0;
     server_ = feed_.server();
     asked_at_ = began;
     if (is_drained()) reach_end_of_reply();
     return true;
   }
-  silence_ += Clock::now() - began;
-  if (silence_ < most_silence_ && !origin_.stop.stop_requested()) return false;
-  silence_ = {};
+  if (!is_last && !origin_.stop.stop_requested()) return false;
+  silent_since_.reset();
   throw Unavailable("no node gives the feed: " + feed_.trouble());
 }
 

@@ -72,7 +72,7 @@ class WriteStream {
   const Origin origin_;
   Feed feed_;
   Duration most_silence_;
-  Duration silence_{};  // Spent in waiting since the last reply.
+  std::optional<Instant> silent_since_;  // The first call after the last reply.
   Unpacked reply_;
   std::size_t taken_ = 0;
   Cursor cursor_;

@@ -1,22 +1,20 @@
-"""The nodes that a client knows of, and the search for the primary."""
+"""Connects to the nodes that a client knows of, and searches for the primary."""
 from __future__ import annotations
 
 import copy
-import itertools
 import time
-from collections import defaultdict
 from collections.abc import Sequence
 from contextlib import suppress
 from typing import Any
 
-from .connection import Connection, ConnectionLost, Site
-from .dialer import Dialer, resolve
+from .connection import Connection, ConnectionLost, ErrorReply, Site, Watch, encode_command
+from .dialer import Dialer
 from .errors import Error
+from .roster import VOTERS, Roster, to_fields
 
-_VOTERS = 5
 _LEAST_PAUSE, _MOST_PAUSE = 0.00025, 0.002  # Between tries, around an eighth of the search so far.
 _LEAST_TIMEOUT = 0.05  # For a node that none has named as primary. It doubles, up to `silence`.
-_LEAST_VOTERS_PAUSE, _MOST_VOTERS_PAUSE = 0.1, 60  # It doubles, since each try may hold up a read.
+_CHECKUP_EVERY, _CHECKUP_WITHOUT_PRIMARY = 2, 0.1
 _LOCAL_SEARCH = 0.25  # A search that takes longer is no ordinary fail-over, so it asks the two sites in turn.
 NOT_LIVE = {"warm", "yielded"}
 _LEAST_SILENCE = 0.003  # A primary that has been silent for less is not asked about. No election ends sooner.
@@ -25,25 +23,14 @@ _WITNESS_BACK_OFF = 10  # One that fails is followed by a pause this many times 
 _WITNESS_PATIENCE = 0.05  # One that brings no news for this long may be cut off too.
 
 
-def _spell(address: tuple[Any, ...]) -> str:
-    host, port = address
-    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
-
-
 def _fields(connection: Connection, lines: Any) -> dict[str, str]:
-    """One that is missing is empty."""
     if not isinstance(lines, bytes):
         raise connection.malformed()
-    text = lines.decode(errors="replace")
-    return defaultdict(str, (line.partition(":")[::2] for line in text.splitlines()))
+    return to_fields(lines)
 
 
 class Cluster:
-    """Learns the voters' addresses from each node it meets, so it outlives the nodes first named.
-
-    It stays with the first cluster that gives it a result, and counts a node of any other as lost, unless
-    that has become the live site of the same book.
-    """
+    """Tells its roster all that it hears from each node, so it outlives the nodes first named."""
 
     def __init__(self, servers: Sequence[str], user: str, password: str | None, tls_ca: str | None,
                  silence: float) -> None:
@@ -51,74 +38,28 @@ class Cluster:
             raise ValueError('name the servers in a list, like ["127.0.0.1:7400"]')
         self.silence = silence
         self._dialer = Dialer(servers, user, password, tls_ca)
-        self._told_by: dict[str, str] = {}  # For each voter, the id of the cluster that called it one.
-        self._id, self._site = "", Site()
-        self._cluster_of: dict[str, str] = {}  # Each server's own, once that is known.
-        self._passed_over: dict[str, int] = {}  # When each cluster was last found not to be the live site.
-        self._suspected: dict[str, int] = {}
-        self._suspicions = itertools.count(1)
-        self._addresses: dict[str, tuple[Any, ...]] = {}  # Where each server led when it was last tried.
-        self._voters_due, self._voters_pause = 0.0, _LEAST_VOTERS_PAUSE
+        self.roster = Roster(servers)
         self._primary, self._primary_id, self.epoch = "", "", 0  # Of the one that was found last.
         self._successor = ""
         self._witness: Connection | None = None
         self._witness_since = self._witness_due = 0.0
         self._witnesses_failed = 0  # Since the last that answered.
-        unresolved = []  # A node's name may go when the node does, so one that resolves is enough.
-        for server in servers:
-            try:
-                self._learn(server)
-            except Error as error:
-                unresolved.append(error)
-                self._addresses[server] = ("", 0)
-        self._listed = set(self._addresses)
-        if all(address == ("", 0) for address in self._addresses.values()):
-            raise unresolved[0]
-
-    @property
-    def voters(self) -> set[str]:
-        """Without those that another cluster told of before the client was bound."""
-        return {server for server, told_by in self._told_by.copy().items()
-                if not self._id or told_by in ("", self._id)}
-
-    @property
-    def servers(self) -> list[str]:
-        """Those named, then the voters that they have told of."""
-        ours = self._listed | self.voters
-        return [server for server in list(self._addresses) if server in ours]
 
     def close(self) -> None:
         self._dialer.close()
 
-    def connect(self, server: str, timeout: float) -> tuple[Connection, dict[str, str]]:
-        """Also returns the node's INFO."""
+    def connect(self, server: str, timeout: float) -> Connection:
         connection = self._open(server, timeout)
-        info = self._identify(connection)
-        if not isinstance(nodes := connection.require("NODES"), list):
-            raise connection.malformed()
-        for node in (_fields(connection, lines) for lines in nodes):
-            if connection.number(node["node"]) < _VOTERS and node["address"]:
-                self._learn_voter(node["address"], connection.cluster_id)
-        return connection, info
+        self._take_info(connection, connection.require("INFO"))
+        self._take_nodes(connection, connection.require("NODES"))
+        return connection
 
     def vouch_for(self, connection: Connection) -> None:
-        """Call before using a result. A node that was still joining may have had no id, or another."""
-        if not self._id or connection.cluster_id != self._id:
-            self._identify(connection)
-        self._bind(connection)
-
-    @property
-    def has_two_sites(self) -> bool:
-        return bool(self._passed_over)
-
-    def passed_over(self, server: str) -> int:
-        return self._passed_over.get(self._cluster_of.get(server, ""), 0)
-
-    def pass_over(self, server: str) -> bool:
-        """That node has said that its site is not the live one. True the first time for each site."""
-        is_new = not self.passed_over(server)
-        self._passed_over[self._cluster_of.get(server, "")] = next(self._suspicions)
-        return is_new
+        """Roster.bind(), for when nothing is unanswered. A node that was still joining may have had no id, or
+        another."""
+        if not self.roster.id or connection.cluster_id != self.roster.id:
+            self._take_info(connection, connection.require("INFO"))
+        self.roster.bind(connection)
 
     def connect_beside(self, deadline: float) -> Connection:
         """Another connection to the primary, which leaves the watch over the first one alone."""
@@ -126,15 +67,28 @@ class Cluster:
         self.vouch_for(connection)
         return connection
 
-    def find_voters(self, replica: Connection, timeout: float) -> None:
-        """Only the primary knows all five. Until they are known, asks `replica` for it now and then."""
-        if len(self.voters) >= _VOTERS or time.monotonic() < self._voters_due:
-            return
-        if primary := self._identify(replica).get("primary"):
-            with suppress(ConnectionLost, Error):  # The replica may still serve.
-                self.connect(self._learn_voter(primary, replica.cluster_id), timeout)[0].close()
-            self._voters_due = time.monotonic() + self._voters_pause
-            self._voters_pause = min(2 * self._voters_pause, _MOST_VOTERS_PAUSE)
+    @staticmethod
+    def checkup(connection: Connection) -> bytes:
+        """Now and then, commands that keep the client learning from a connection that stays open while the
+        voters change. Send them before another command, and call take_checkup() before taking its reply."""
+        is_primary = connection.info["role"] == "primary"
+        every = _CHECKUP_EVERY if is_primary or connection.info["primary"] else _CHECKUP_WITHOUT_PRIMARY
+        if time.monotonic() < connection.heard + every:
+            return b""
+        return is_primary * encode_command("NODES") + encode_command("INFO")
+
+    def take_checkup(self, connection: Connection, *watch: Watch) -> None:
+        for take in [self._take_nodes] * (connection.info["role"] == "primary") + [self._take_info]:
+            if isinstance(reply := connection.receive(*watch), ErrorReply):
+                raise ConnectionLost(f"{connection.server}: {reply}")  # A new connection finds out why.
+            take(connection, reply)
+
+    def find_voters(self, node: Connection, timeout: float) -> None:
+        """Only the primary knows all five. Asks the one that `node` names, unless it was asked lately."""
+        primary = node.info["role"] != "primary" and node.info["primary"]
+        if primary and self.roster.take_turn_to_survey(node.cluster_id):
+            with suppress(ConnectionLost, Error):  # That node may still serve.
+                self.connect(self.roster.learn_voter(primary, node.cluster_id), timeout).close()
 
     def connect_to_primary(self, deadline: float) -> Connection:
         """Raises Error if the primary refuses the login or is not trusted, or if no node is any better."""
@@ -149,8 +103,8 @@ class Cluster:
         last_stretch = min(self.silence, (deadline - began) / 2)
         while True:
             redirected = primary not in ("", lost)
-            server = primary if redirected else min(self._to_ask_after(left),
-                                                    key=lambda each: (each in refusals, self._rank(each)))
+            server = primary if redirected else min(
+                self.roster.to_ask_after(left), key=lambda each: (each in refusals, self.roster.rank(each)))
             primary, trouble = "", f"{server} is not primary"
             asked = time.monotonic()
             left = server if asked > began + _LOCAL_SEARCH else ""
@@ -160,19 +114,19 @@ class Cluster:
             elif redirected or deadline - asked <= last_stretch:  # The network may be slow.
                 timeout = self.silence
             try:
-                connection, info = self.connect(server, timeout)
+                connection = self.connect(server, timeout)
+                info = connection.info
                 if not connection.site.is_live or (info["role"] == "primary" and info["site_closed"]):
-                    info["primary"], trouble = "", f"{server} is not at a site that serves"
+                    trouble = f"{server} is not at a site that serves"
                     left = left if connection.site.is_live else server
                 elif info["role"] == "primary":
-                    if self._follows(connection):
-                        self._bind(connection)
                     self._primary, self._primary_id = server, connection.cluster_id
                     self.epoch, self._witnesses_failed = connection.number(info["epoch"]), 0
                     return connection
+                elif info["primary"]:
+                    primary = self.roster.learn_voter(info["primary"], connection.cluster_id)
                 connection.close()
                 failed.clear()
-                primary = info["primary"] and self._learn_voter(info["primary"], connection.cluster_id)
                 named.add(primary)
             except ConnectionLost as error:
                 lost, trouble = server, str(error)
@@ -182,10 +136,10 @@ class Cluster:
                     failed.add(server)
             except Error as error:
                 refusals[server], trouble = error, str(error)
-            self.suspect(server)
+            self.roster.suspect(server)
             if redirected and server in refusals and server != lost:
                 raise refusals[server]
-            if refusals and failed.union(refusals).issuperset(self.servers):
+            if refusals and failed.union(refusals).issuperset(self.roster.servers):
                 raise next(iter(refusals.values()))
             if time.monotonic() > deadline:
                 raise ConnectionLost(f"found no primary: {trouble}")
@@ -205,71 +159,42 @@ class Cluster:
     def dismiss_witness(self) -> None:
         witness, self._witness = self._witness, None
         if witness:
-            self.suspect(witness.server)
+            self.roster.suspect(witness.server)
             witness.close()
 
-    def suspect(self, server: str) -> None:
-        """Asks `server` last from now on."""
-        self._suspected[server] = next(self._suspicions)
-
-    def _to_ask_after(self, left: str) -> list[str]:
-        """Those not at the site of `left`. If that is empty, this site's voters, since a far node takes long
-        to say that it is warm."""
-        servers, voters, cluster_of = self.servers, self.voters, self._cluster_of.get
-        some = [each for each in servers
-                if (cluster_of(each) != cluster_of(left) if left else each in voters)]
-        return some if some and self._site.has_partner else servers
-
-    def _follows(self, connection: Connection) -> bool:
-        book, moves, _, is_live = connection.site
-        return bool(book) and book == self._site.book and (moves >= self._site.moves or not is_live)
-
-    def _bind(self, connection: Connection) -> None:
-        theirs, site = connection.cluster_id, connection.site
-        if theirs and theirs != self._id:
-            if not site.is_live or (self._id and not self._follows(connection)):
-                raise ConnectionLost(f"{connection.server} is not at the live site")
-            if self._id:
-                self._passed_over[self._id] = next(self._suspicions)
-        newest = site if site.book and site.moves >= self._site.moves else self._site
-        self._id, self._site = theirs or self._id, newest
-
-    def _rank(self, server: str) -> int:
-        return self._suspected.get(server, 0)
-
     def _open(self, server: str, timeout: float) -> Connection:
-        connection, before = self._dialer.open(server, timeout), self._addresses[server]
-        if connection.address != before:  # The name has moved, or has several addresses.
-            self._addresses[server] = connection.address
-            if (told_by := self._told_by.pop(server, None)) is not None:
-                self._learn_voter(_spell(before), told_by)
+        connection = self._dialer.open(server, timeout)
+        self.roster.on_open(connection)
         return connection
 
-    def _identify(self, connection: Connection) -> dict[str, str]:
-        info = _fields(connection, connection.require("INFO"))
-        theirs = connection.cluster_id = info.get("cluster_id", "")
+    def _take_info(self, connection: Connection, reply: Any) -> None:
+        info = connection.info = _fields(connection, reply)
+        connection.cluster_id, connection.heard = info["cluster_id"], time.monotonic()
         role, moves = info["site_role"], connection.number(info["site_moves"] or "0")
-        connection.site = Site(info["book_id"] if role else theirs, moves, role not in ("", "alone"),
+        connection.site = Site(info["book_id" if role else "cluster_id"], moves, role not in ("", "alone"),
                                NOT_LIVE.isdisjoint((role, info["site_closed"])))
-        self._cluster_of[connection.server] = theirs
-        if theirs and self._id and theirs != self._id and not self._follows(connection):
-            if self._site.book and connection.site.book == self._site.book:
-                raise ConnectionLost(f"{connection.server} is at a site that this client has left")
-            raise ConnectionLost(f"{connection.server} is of cluster {theirs}, and this client of {self._id}."
-                                 " After a restore or a recovery, make a new client")
-        return info
+        self.roster.on_info(connection)
+
+    def _take_nodes(self, connection: Connection, reply: Any) -> None:
+        if not isinstance(reply, list):
+            raise connection.malformed()
+        nodes = (_fields(connection, lines) for lines in reply)
+        self.roster.on_seats(connection, {seat: node["address"] for node in nodes
+                                          if (seat := connection.number(node["node"])) < VOTERS
+                                          and node["address"]})
 
     def _ask_witness(self, silence: float) -> str:
         """The primary of a later epoch, if the witness knows one."""
-        now = time.monotonic()
-        others = [server for server in self.servers if server != self._primary]
+        now, roster = time.monotonic(), self.roster
+        others = [server for server in roster.servers if server != self._primary
+                  and (not roster.passed_over(server) or roster.cluster_of(server) == self._primary_id)]
         if not others or now < self._witness_due:
             return ""
         witness, self._witness = self._witness, None  # Until it has answered.
         # Most voters must run for there to be a successor, but any number of replicas may be silent.
-        voters = [server for server in others if server in self.voters]
+        voters = [server for server in others if server in self.roster.voters]
         choices = voters if self._witnesses_failed < len(voters) else others
-        server = witness.server if witness else min(choices, key=self._rank)
+        server = witness.server if witness else min(choices, key=self.roster.rank)
         try:
             if not witness:
                 witness, self._witness_since = self._open(server, _WITNESS_TIMEOUT), now
@@ -278,29 +203,11 @@ class Cluster:
         except (ConnectionLost, Error):
             self._witness_due = now + _WITNESS_BACK_OFF * (time.monotonic() - now)
             self._witnesses_failed += 1
-            self.suspect(server)
+            self.roster.suspect(server)
             return ""
         self._witness, self._witnesses_failed = witness, 0
         if min(silence, now - self._witness_since) > _WITNESS_PATIENCE:
             self.dismiss_witness()
         is_later = info.get("cluster_id", "") == self._primary_id and epoch > self.epoch
-        return self._learn_voter(info["primary"], self._primary_id) if is_later and info["primary"] else ""
-
-    def _learn_voter(self, server: str, told_by: str) -> str:
-        try:
-            server = self._learn(server)
-        except ValueError as error:  # It is the node's fault, and not the caller's.
-            raise Error(f"a node told of a voter that has no address: {error}") from None
-        self._told_by[server] = self._cluster_of[server] = told_by
-        return server
-
-    def _learn(self, server: str) -> str:
-        """Returns the name already used for this address."""
-        if server in self._addresses:
-            return server
-        address = resolve(server)[0]
-        for known, its_address in self._addresses.copy().items():
-            if its_address == address:
-                return known
-        self._addresses[server] = address
-        return server
+        successor = info["primary"] if is_later else ""
+        return successor and self.roster.learn_voter(successor, self._primary_id)

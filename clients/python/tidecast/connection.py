@@ -86,8 +86,8 @@ class Connection:
     def __init__(self, server: str, timeout: float, tls: ssl.SSLContext | None, tls_name: str) -> None:
         self.server = server
         self.timeout = timeout
-        self.cluster_id = ""  # As its node last gave it.
-        self.site = Site()
+        self.info: dict[str, str] = {}  # As its node last gave it, at the time `heard`.
+        self.cluster_id, self.site, self.heard = "", Site(), 0.0
         self._input, self._output = bytearray(), bytearray()
         began = time.monotonic()
         try:

@@ -2,12 +2,14 @@
 from __future__ import annotations
 
 import ctypes
+import functools
 import math
 import os
 import struct
 import threading
 from collections.abc import Iterable, Iterator
 from enum import Enum
+from pathlib import Path
 from typing import Any, Generic, NamedTuple, TypeVar
 
 from .cluster import Cluster
@@ -84,19 +86,29 @@ def _bound(staleness: float) -> int:
 
 
 class Origin:
-    """What the C library needs to reach a Client's cluster."""
+    """The C library's half of a Client, which all its feeds and mirrors share."""
 
     def __init__(self, cluster: Cluster, user: str, password: str | None, tls_ca: str | None,
                  timeout: float) -> None:
-        self._cluster, self._login, self._timeout = cluster, (user, password, tls_ca), timeout
+        self._roster, self._times = cluster.roster, (timeout, cluster.silence)
+        # The library reads the file for each connection, perhaps after the program has changed its folder.
+        authority = tls_ca and Path(tls_ca).absolute()
+        self._texts = (",".join(cluster.roster.servers), "", user, password, authority)
+        self._clients: dict[int, Handle] = {}  # By process.
 
     def open(self, call: Any, free: Any, prefixes: Prefixes, *arguments: object) -> Handle:
         listed = bytes_array([prefixes] if isinstance(prefixes, (str, bytes, bytearray, memoryview))
                              else prefixes)
-        options = [*map(_text, (",".join(self._cluster.servers), "", *self._login)),
-                   *map(_milliseconds, (self._timeout, self._cluster.silence))]
-        client = Handle(library().tidecast_client_open(*options), library().tidecast_client_close)
-        return Handle(call(client, listed, len(listed), *arguments), free)
+        client = self._clients.get(process_id()) or self._clients.setdefault(process_id(), self._connect())
+        self._roster.twin = functools.partial(library().tidecast_client_share_nodes, client)
+        self._roster.share()
+        opened = Handle(call(client, listed, len(listed), *arguments), free)
+        self._roster.share()
+        return opened
+
+    def _connect(self) -> Handle:
+        options = [*map(_text, self._texts), *map(_milliseconds, self._times)]
+        return Handle(library().tidecast_client_open(*options), library().tidecast_client_close)
 
 
 class Mirror(LocalSource):

@@ -99,6 +99,7 @@ class Pipeline:
         # The last write that left its number unused, so that the node refused those behind it. Until its
         # outcome is taken, new writes are skipped too, or they would overtake those.
         self._halt = -1
+        self._checkup_before: int | None = None  # The write that follows an unanswered checkup.
         self._room_until = 0  # Below this size of the ledger, no limit on bytes can have been reached.
 
     @property
@@ -191,7 +192,7 @@ class Pipeline:
     def _leave(self, primary: Connection | None) -> None:
         self._cluster.dismiss_witness()
         if primary:
-            self._cluster.suspect(primary.server)
+            self._cluster.roster.suspect(primary.server)
             primary.close()
 
     def _bytes_from(self, index: int) -> int:
@@ -254,6 +255,7 @@ class Pipeline:
                     deadline = max(self.called_at, self._lost_since) + self._timeout
                     self._abandoned = max(self._abandoned, self._sent)
                     self._room_until = self._sent = 0
+                    self._checkup_before = None
                     if not self._is_discarded:
                         primary = self._cluster.connect_to_primary(deadline)
                         self._check_move(primary)
@@ -295,11 +297,16 @@ class Pipeline:
         self._moves = max(self._moves, primary.site.moves)
 
     def _send(self, primary: Connection) -> None:
+        self._cluster.roster.bind(primary)  # A read or a wait may have moved the client to the other site.
         if self._sent <= self._settled:
             primary.require_quiet()
-        unsent = [self._entries[at] for at in range(max(self._sent, self._settled), self.ledger.submitted)]
-        self._sent = self.ledger.submitted
-        primary.send(b"".join([entry.command for entry in unsent if entry.answer is None]))
+        first, self._sent = max(self._sent, self._settled), self.ledger.submitted
+        unsent = [self._entries[at] for at in range(first, self._sent)]
+        commands = [entry.command if entry.answer is None else b"" for entry in unsent]
+        if any(commands[:1]) and self._checkup_before is None and (checkup := self._cluster.checkup(primary)):
+            self._checkup_before = first
+            commands.insert(0, checkup)
+        primary.send(b"".join(commands))
 
     def _flush(self, primary: Connection) -> bool:
         self._send(primary)
@@ -308,8 +315,12 @@ class Pipeline:
     def _receive(self, primary: Connection) -> None:
         if self._sent <= self._settled:
             self._send(primary)
-        entry = self._entries[self._settled]
-        entry.answer = _to_outcome(entry.request, self._reply_from(primary))
+        if self._checkup_before == self._settled:
+            self._checkup_before = None
+            self._cluster.take_checkup(primary, self._on_silence)
+        entry, reply = self._entries[self._settled], self._reply_from(primary)
+        self._cluster.roster.bind(primary)
+        entry.answer = _to_outcome(entry.request, reply)
         # Those that came with it cost far less in one step.
         if behind := self._sent - self._settled - 1:
             for index, sequence in enumerate(primary.take_numbers(behind), self._settled + 1):

@@ -34,8 +34,12 @@ class RemoteWaits:
             self._cluster.vouch_for(primary)
             primary.timeout = self._cluster.silence
             most = min(max(deadline - time.monotonic(), 0), self._cluster.silence / 2)
-            primary.send(encode_command("WAITREMOTE", sequence, math.ceil(1000 * most)))
+            checkup = self._cluster.checkup(primary)
+            primary.send(checkup + encode_command("WAITREMOTE", sequence, math.ceil(1000 * most)))
+            if checkup:
+                self._cluster.take_checkup(primary)
             reply = primary.receive()
+            self._cluster.roster.bind(primary)
         except ConnectionLost:
             return False
         self._idle.append(primary)

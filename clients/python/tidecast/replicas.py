@@ -1,8 +1,10 @@
 """The reading half of a Client. It asks the first node that has not failed it lately."""
 from __future__ import annotations
 
+import math
 import time
 from collections.abc import Sequence
+from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
 from .cluster import NOT_LIVE, Cluster
@@ -35,9 +37,31 @@ class DiscardedNumber(Exception):
     """Its argument is the index of the command whose number was discarded."""
 
 
+@dataclass
+class _Course:
+    """What one read has met so far."""
+
+    pattern: bytes | None
+    tries: float
+    spent: int = 0
+    has_tried_voter: bool = False
+    reason: str = ""
+    no_index: str = ""
+    # A refused login or key, or an untrusted certificate, may be one node's fault.
+    failure: Error | None = None
+    tried: list[str] = field(default_factory=list)
+    lost: list[str] = field(default_factory=list)  # They gave no answer, and may have the pattern.
+
+    def refusal(self) -> Error:
+        if self.reason and not (self.no_index and self.reason in NOT_LIVE):
+            return Refused(self.reason)
+        is_sure = self.no_index == "no_room" or (self.no_index and not self.lost)
+        return self.failure or Refused(self.no_index if is_sure else "unreachable")
+
+
 class Replicas:
     def __init__(self, cluster: Cluster, patience: float | None, tries: int, timeout: float) -> None:
-        self._cluster = cluster
+        self._cluster, self._roster = cluster, cluster.roster
         self._patience = patience
         self._tries = max(tries, 1)
         self._timeout = timeout
@@ -54,68 +78,103 @@ class Replicas:
         many `keys`, or if that is None, for a listing or for a group of `pattern`.
         """
         encoded = [b"*%d\r\n%b" % (len(words), b"".join(words)) for words in commands]
-        reason, no_index, failure, tries = "", "", None, self._tries
-        tried: list[str] = []
-        lost: list[str] = []  # They gave no answer, and have never said that they lack the pattern.
-        is_last_hope = False
-        while untried := [server for server in self._cluster.servers if server not in tried]:
-            if (left := min(tries - len(tried), len(untried))) == 0:
-                break
-            server = self._choose(tried, untried, tries, pattern)
-            tried.append(server)
+        # A single node may have a find's pattern.
+        course, is_last_hope = _Course(pattern, self._tries if pattern is None else math.inf), False
+        while choice := self._choose(course):
+            (server, is_last), began = choice, time.monotonic()
+            course.tried.append(server)
             # When no node answers in time, it is more likely the client or its network that is slow.
-            is_last_hope = (is_last_hope or left == 1) and not reason
+            is_last_hope = (is_last_hope or is_last) and not course.reason
             timeout = max(self._cluster.silence, self._timeout) if is_last_hope else self._timeout
             try:
                 replies = self._ask(server, encoded, timeout)
                 if not _is_sound(replies, least, keys, pattern is not None):
                     raise self._connections.pop(server).malformed()
             except (ConnectionLost, Error) as error:
-                lost += [] if (server, pattern) in self._lacks_until else [server]
-                # A refused login or an untrusted certificate may be that node's fault alone.
-                failure = error if isinstance(error, Error) else failure
-                self._shun(server, _SILENCES_SHUNNED_AFTER_LOSS * self._cluster.silence)
-                self._lost_until[server] = self._shunned_until[server]
+                self._take_loss(course, server, error, began)
                 continue
             refused = [index for index, reply in enumerate(replies) if not isinstance(reply, list)]
             if not refused:
+                self._lacks_until.pop((server, pattern), None)
+                self._shunned_until.pop(server, None)
+                self._lost_until.pop(server, None)
                 served: list[Any] = replies[0]
                 return served
             if str(replies[refused[0]]).startswith("DISCARDED"):
                 raise DiscardedNumber(refused[0])
-            if str(replies[refused[0]]).startswith("NOPERM"):  # Its passwords file may be out of date.
-                failure = Error(str(replies[refused[0]]))
-                continue
-            if str(replies[0]).startswith("NOINDEX"):  # That takes no try, since few nodes may have it.
-                is_full = no_index == "no_room" or str(replies[0]).startswith("NOINDEX no_room")
-                no_index, tries = "no_room" if is_full else "no_pattern", tries + 1
-                self._lacks_until[server, pattern] = time.monotonic() + _SHUN_AFTER_NO_INDEX
-                if is_last_hope:  # It was no hope, so the lost nodes are owed the longer wait.
-                    tried, lost = [each for each in tried if each not in lost], []
-                continue
-            reason = _reason_to_try_another(str(replies[refused[0]]))
-            self._shun(server, _SHUN_AFTER_REFUSAL)
-            if reason in NOT_LIVE and self._cluster.pass_over(server):
-                tried.pop()  # Finding out which site is live costs no try.
-        no_index = "" if lost and no_index == "no_pattern" else no_index
-        raise failure if failure and not reason else Refused(reason or no_index or "unreachable")
+            self._take_refusal(course, server, str(replies[refused[0]]))
+            if is_last_hope and str(replies[0]).startswith("NOINDEX"):
+                # It was no hope, so the lost nodes are owed the longer wait.
+                course.tried, course.lost = [each for each in course.tried if each not in course.lost], []
+        raise course.refusal()
 
     def close(self) -> None:
         while self._connections:
             self._connections.popitem()[1].close()
         self._cluster.close()
 
-    def _choose(self, tried: list[str], untried: list[str], tries: int, pattern: bytes | None) -> str:
-        """A read's last try goes to a voter, or a long list of replicas that all refuse would keep it from
-        them. A site that was not live comes after the other, but before the nodes that are lost."""
-        now, voters = time.monotonic(), self._cluster.voters
-        wants_voter = 0 < len(tried) == tries - 1 and voters.isdisjoint(tried)
-        lost_until = self._lost_until if self._cluster.has_two_sites else {}
-        return min(untried, key=lambda server: (now < lost_until.get(server, now),
-                                                self._cluster.passed_over(server),
-                                                now < self._lacks_until.get((server, pattern), now),
-                                                wants_voter and server not in voters,
-                                                max(self._shunned_until.get(server, now), now)))
+    def _choose(self, course: _Course) -> tuple[str, bool] | None:
+        """The next node, and whether it may be the last. A site that was not live comes after the other, but
+        before the nodes that are lost.
+
+        A read's last try goes to a voter, or a long list of replicas that all refuse would keep it from them.
+        Then the other site gets one more, since it may have been promoted. These two go round the nodes from
+        read to read, however rare reads are."""
+        roster, now = self._roster, time.monotonic()
+        is_extra, is_last = course.spent >= course.tries, course.spent + 1 >= course.tries
+        if course.spent > course.tries or (is_extra and not roster.has_two_sites):
+            return None
+        untried = [server for server in roster.servers if server not in course.tried]
+        if is_extra:
+            here = {roster.id} if roster.id else {*map(roster.cluster_of, course.tried)} - {""}
+            untried = [server for server in untried
+                       if roster.cluster_of(server) not in here and now >= self._shunned_until.get(server, 0)]
+        goes_round = is_last and course.spent > 0
+        voters = roster.voters if goes_round and not is_extra and not course.has_tried_voter else ()
+
+        def rank(server: str) -> tuple[float, ...]:
+            return (roster.has_two_sites and now < self._lost_until.get(server, 0),
+                    0 if is_extra else roster.avoided(server),
+                    now < self._lacks_until.get((server, course.pattern), 0), server not in voters,
+                    max(self._shunned_until.get(server, 0), 0 if goes_round else now))
+
+        return (min(untried, key=rank), is_last or len(untried) == 1) if untried else None
+
+    def _take_loss(self, course: _Course, server: str, error: Exception, began: float) -> None:
+        """Old addresses must not keep a read from the present ones, so after the first, a quick loss costs no
+        try."""
+        if isinstance(error, Error):
+            course.failure = error
+        if isinstance(error, Error) or not course.spent or time.monotonic() - began >= self._timeout:
+            self._spend(course, server)
+        if began >= self._lacks_until.get((server, course.pattern), 0):
+            course.lost.append(server)
+        self._shun(server, _SILENCES_SHUNNED_AFTER_LOSS * self._cluster.silence)
+        self._lost_until[server] = self._shunned_until[server]
+
+    def _take_refusal(self, course: _Course, server: str, error: str) -> None:
+        if error.startswith("NOINDEX"):
+            is_full = course.no_index == "no_room" or error.startswith("NOINDEX no_room")
+            course.no_index = "no_room" if is_full else "no_pattern"
+            self._lacks_until[server, course.pattern] = time.monotonic() + _SHUN_AFTER_NO_INDEX
+            return
+        if error.startswith("NOPERM"):  # Its passwords file may be out of date.
+            course.failure = Error(error)
+            self._spend(course, server)
+            return
+        reason = _reason_to_try_another(error)
+        self._shun(server, _SHUN_AFTER_REFUSAL)
+        if is_elsewhere := reason in NOT_LIVE:
+            self._roster.pass_over(server)
+        # Finding out which site is live costs no try, and what the live one says matters more.
+        if not is_elsewhere or course.reason:
+            self._spend(course, server)
+        if not is_elsewhere or not course.reason:
+            course.reason = reason
+
+    def _spend(self, course: _Course, server: str) -> None:
+        course.spent += 1
+        course.has_tried_voter |= server in self._roster.voters
 
     def _shun(self, server: str, seconds: float) -> None:
         self._shunned_until[server] = time.monotonic() + seconds
@@ -134,10 +193,12 @@ class Replicas:
 
     def _exchange(self, connection: Connection, commands: list[bytes], timeout: float) -> list[Any]:
         connection.require_quiet()
-        connection.timeout = timeout
-        self._cluster.find_voters(connection, self._timeout)
         connection.timeout = timeout + (self._patience or 0)
-        connection.send(b"".join(commands))
+        checkup = self._cluster.checkup(connection)
+        connection.send(checkup + b"".join(commands))
+        if checkup:
+            self._cluster.take_checkup(connection)
+        self._cluster.find_voters(connection, self._timeout)
         replies = [connection.receive() for _ in commands]
         if isinstance(replies[0], list) or str(replies[0]).startswith("DISCARDED"):
             self._cluster.vouch_for(connection)
@@ -145,7 +206,7 @@ class Replicas:
         return replies
 
     def _connect(self, server: str, timeout: float) -> Connection:
-        connection, _ = self._cluster.connect(server, timeout)
+        connection = self._cluster.connect(server, timeout)
         if self._patience is not None:
             connection.require("PATIENCE", round(self._patience * 1e6))
         return connection

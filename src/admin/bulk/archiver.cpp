@@ -5,6 +5,7 @@
 #include "base/start_thread.hpp"
 #include "base/wall_time.hpp"
 #include "bulk/appender.hpp"
+#include "bulk/archive_source.hpp"
 #include "bulk/log_tail.hpp"
 #include "bulk/save.hpp"
 #include "metrics/endpoint.hpp"
@@ -14,7 +15,6 @@ namespace {
 
 constexpr Duration kElectionWait = 2s;
 constexpr Duration kLongestRest = 1min;  // Between tries at a backup, each of which costs a node a scan.
-constexpr Duration kForEver = 24h * 365 * 100;
 
 // An archive that can be opened again while other threads ask how far it reaches.
 class Store {
@@ -58,30 +58,6 @@ class Store {
   std::optional<disk::ArchiveWriter> writer_;
   std::optional<Appender> appender_;
 };
-
-// An archive that knows its voters waits for any of them. Otherwise silence may well mean a mistyped address.
-Contacts first_contacts(const ArchiveOptions& options) {
-  std::vector<std::string> servers = options.servers;
-  if (disk::is_archive(options.folder)) {
-    for (const Address& voter : disk::read_archive_label(options.folder).voters) {
-      if (voter) servers.push_back(voter.to_string());
-    }
-  }
-  Contacts contacts(servers, options.login);
-  if (servers.size() == options.servers.size()) contacts.expect_answer();
-  return contacts;
-}
-
-// The primary of a new cluster has no id until its epoch is open.
-client::Fields await_cluster(Contacts& contacts) {
-  for (;; std::this_thread::sleep_for(20ms)) {
-    try {
-      client::Fields info = contacts->connect_to_primary(Clock::now() + kForEver).info();
-      if (!info.text("cluster_id").empty()) return info;
-    } catch (const client::ConnectionLost&) {  // NOLINT(bugprone-empty-catch): another will be elected.
-    }
-  }
-}
 
 // Tells the store of the voters, and returns the newest write. Empty if no primary of this cluster answers.
 std::optional<Sequence> poll_primary(Contacts& contacts, ClusterId id, Store& store) {
@@ -170,8 +146,9 @@ metrics::Page page_at(std::string_view path, Store& store) {
 
 void run_archive(const ArchiveOptions& options) {
   Fd listener = options.metrics ? listen_on(options.metrics) : Fd();
-  Contacts contacts = first_contacts(options);
-  const client::Fields info = await_cluster(contacts);
+  ArchiveSource source = find_source(options);
+  Contacts& contacts = source.contacts;
+  const client::Fields& info = source.primary;
   const ClusterId id = parse_cluster_id(info.text("cluster_id")).value_or(ClusterId{});
   Store store(options.folder, id);
   if (options.from && store.writer().label().first != Sequence{})

@@ -2,9 +2,11 @@
 
 #include <thread>
 
+#include "base/cluster_id.hpp"
 #include "base/say.hpp"
 #include "base/wall_time.hpp"
 #include "bulk/log_tail.hpp"
+#include "client/choice.hpp"
 #include "disk/misfit_note.hpp"
 #include "disk/recovery.hpp"
 #include "disk/snapshot_file.hpp"
@@ -92,8 +94,13 @@ class Printer {
  public:
   Printer(const ChangesOptions& options, OutputFile& output) : options_(options), output_(output) {
     if (!options.log.empty()) stored_.emplace(options.log);
-    if (!stored_) contacts_.emplace(options.servers, [&] { return options.access; }).expect_answer();
+    const std::string named =
+        stored_ ? "" : client::choose_server(options.servers, options.access).identity.cluster;
     if (!options.backup.empty()) load_book();
+    if (!stored_) {
+      contacts_.emplace(options.servers, [&] { return options.access; });
+      (*contacts_)->roster().stay_with(book_ && book_->cluster ? to_string(book_->cluster) : named);
+    }
     const Sequence from = options.from ? *options.from
                           : book_      ? reached_.next()
                           : stored_    ? stored_->first()

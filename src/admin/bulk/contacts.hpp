@@ -11,7 +11,8 @@ namespace tidecast::bulk {
 // Reads the password anew at each call.
 using Login = std::function<client::Access()>;
 
-// The nodes that a command has learned of, and its login, which may change while it runs.
+// The nodes that a command has learned of, and its login, which may change while it runs. Copies share the
+// nodes.
 class Contacts {
  public:
   Contacts(const std::vector<std::string>& servers, Login login)
@@ -21,33 +22,20 @@ class Contacts {
   Contacts(const Contacts& other)
       : login_(other.login_),
         access_(other.access_),
-        cluster_(std::make_unique<client::Cluster>(other.cluster_->servers(), access_)) {}
+        cluster_(std::make_unique<client::Cluster>(*other.cluster_)) {}
 
   client::Cluster* operator->() { return cluster_.get(); }
   client::Cluster& operator*() { return *cluster_; }
   const client::Access& access() const { return access_; }
 
-  // Throws unless one of the nodes answers and takes the login.
-  void expect_answer() {
-    const std::vector<std::string> servers = cluster_->servers();
-    for (const std::string& server : servers) {
-      try {
-        cluster_->connect(server);
-        return;
-      } catch (const client::ConnectionLost&) {
-        if (&server == &servers.back()) throw;
-      }
-    }
-  }
-
-  // The INFO of each known voter that answers.
+  // The INFO of each known voter that answers and takes the login.
   std::vector<client::Fields> ask_voters() {
     std::vector<client::Fields> voters;
     for (const std::string& server : cluster_->servers()) {
       try {
         client::Fields info = cluster_->connect(server).info();
         if (info.number("node") < kVoters) voters.push_back(std::move(info));
-      } catch (const client::ConnectionLost&) {  // NOLINT(bugprone-empty-catch): the others will do.
+      } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the others will do.
       }
     }
     return voters;
@@ -57,7 +45,7 @@ class Contacts {
   bool renew_login() try {
     const client::Access access = login_();
     if (access.password == access_.password) return false;
-    cluster_ = std::make_unique<client::Cluster>(cluster_->servers(), access);
+    cluster_ = std::make_unique<client::Cluster>(*cluster_, access);
     access_ = access;
     return true;
   } catch (const Error&) {

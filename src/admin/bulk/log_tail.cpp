@@ -81,10 +81,13 @@ class Tail {
         take_(take),
         cluster_(options.cluster ? options.cluster : find_cluster(contacts)),
         last_(options.after),
-        next_(last_ ? last_->last().next() : std::max(options.from, Sequence{1})) {}
+        next_(last_ ? last_->last().next() : std::max(options.from, Sequence{1})) {
+    contacts->roster().stay_with(to_string(cluster_));
+  }
 
   std::optional<std::int64_t> run() {
     const std::optional<End> end = options_.follow ? std::nullopt : find_end(contacts_);
+    learn_book();
     start_after(next_ - 1);
     for (Instant served = Clock::now(); next_ <= options_.until;) {
       const Sequence before = next_;
@@ -108,19 +111,15 @@ class Tail {
 
  private:
   void start_after(Sequence sequence) {
-    client::FeedOptions feed{.raw = true, .in_flight = kInFlight, .site = cluster_};
+    client::FeedOptions feed{.raw = true, .in_flight = kInFlight};
     if (options_.endures && !may_start_later()) feed.waits_for_the_rest = options_.waits_for_the_rest;
     feed_.emplace(*contacts_, to_string(Cursor{book_, sequence}), feed);
   }
 
   // A cluster that began as a warm site has the book of the one that it copied.
   bool learn_book() {
-    for (const client::Fields& voter : contacts_.ask_voters()) {
-      const std::optional<ClusterId> book = parse_cluster_id(voter.text("book_id"));
-      if (book && voter.text("cluster_id") == to_string(cluster_))
-        return std::exchange(book_, *book) != *book;
-    }
-    return false;
+    const ClusterId book = parse_cluster_id(contacts_->roster().book()).value_or(book_);
+    return std::exchange(book_, book) != book;
   }
 
   bool may_start_later() const { return options_.latest_start && !last_; }

@@ -24,7 +24,11 @@ constexpr std::size_t kChunkBytes = 256 * 1024;
 
 // A node applies a write before it is on any disk, so a power cut could still take back a snapshot's end.
 // `await` returns once all that the primary has applied is acknowledged.
-void confirm(client::Cluster& cluster, Sequence end, auto await) try {
+void confirm(client::Connection& source, const client::Access& access, Sequence end, auto await) try {
+  client::Cluster cluster({source.server()}, access);
+  source.info();
+  cluster.bind(source);
+  cluster.on_info(source);
   ask_primary(cluster, Clock::now() + kTimeout, [&](client::Connection& primary) {
     await(primary);
     primary.call({"READRANGEAFTER", std::to_string(end.value)});  // It refuses a discarded number.
@@ -54,7 +58,7 @@ class Download {
   Download(const std::string& server, const client::Access& access,
            client::Connection::Words command = {"SNAPSHOT"})
       : connection_(server, access, kTimeout),
-        cluster_({server}, access),
+        access_(access),
         progress_(std::in_place, "Fetching", connection_.info().number("memory_used")),
         stream_(connection_, command) {}
 
@@ -88,12 +92,13 @@ class Download {
 
   void finish(Sequence end) {
     expect_end();
-    confirm(cluster_, end, [](client::Connection& primary) { primary.call({"LASTONCE", "backup"}); });
+    confirm(connection_, access_, end,
+            [](client::Connection& primary) { primary.call({"LASTONCE", "backup"}); });
   }
 
  private:
   client::Connection connection_;
-  client::Cluster cluster_;
+  const client::Access access_;
   std::optional<Progress> progress_;
   client::BulkStream stream_;
   std::uint64_t bytes_ = 0;
@@ -198,8 +203,8 @@ Sequence fetch_excerpt(const std::string& server, const client::Access& access, 
                        client::ValueMap& values) {
   client::Connection connection(server, access, kTimeout);
   const Sequence end = load_prefixes(connection, options.prefixes, values);
-  client::Cluster cluster({server}, access);
-  confirm(cluster, end, [&](client::Connection& primary) { watch_acknowledgements(primary, end); });
+  confirm(connection, access, end,
+          [&](client::Connection& primary) { watch_acknowledgements(primary, end); });
   return end;
 }
 

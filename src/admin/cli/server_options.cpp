@@ -1,26 +1,12 @@
 #include "cli/server_options.hpp"
 
+#include "base/say.hpp"
+#include "client/choice.hpp"
+
 namespace tidecast::cli {
 namespace {
 
 constexpr Duration kTimeout = 10s;
-constexpr Duration kSilence = 2s;
-
-// The first that serves, or else the first that answers.
-std::string choose(const std::vector<std::string>& servers, const client::Access& access) {
-  std::string chosen;
-  std::string trouble;
-  for (const std::string& server : servers) {
-    try {
-      if (client::Connection(server, access, kSilence).info().number("serving") != 0) return server;
-      if (chosen.empty()) chosen = server;
-    } catch (const client::ConnectionLost& error) {
-      trouble = error.what();
-    }
-  }
-  if (chosen.empty()) throw client::ConnectionLost(fmt::format("no server answers: {}", trouble));
-  return chosen;
-}
 
 }  // namespace
 
@@ -38,7 +24,10 @@ std::vector<std::string> ServerOptions::servers() const {
 
 std::string ServerOptions::server() const {
   const std::vector<std::string> named = servers();
-  return named.size() > 1 ? choose(named, access()) : named.front();
+  if (named.size() == 1) return named.front();
+  const client::Choice choice = client::choose_server(named, access());
+  for (const std::string& refusal : choice.refusals) say("tidecast: passing over {}\n", refusal);
+  return choice.server;
 }
 
 client::Connection ServerOptions::connect() const { return {server(), access(), kTimeout}; }

@@ -23,7 +23,7 @@ std::optional<client::Connection> reach(const status::Survey& survey, const stat
     const std::string& cluster = connection.cluster_id();
     if (!cluster.empty() && !survey.cluster.empty() && cluster != survey.cluster) return std::nullopt;
     return connection;
-  } catch (const client::ConnectionLost& error) {
+  } catch (const Error& error) {
     fmt::print(stderr, "Voter {}: {}\n", voter.node, error.what());
     return std::nullopt;
   }

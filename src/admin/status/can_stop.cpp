@@ -32,6 +32,7 @@ bool still_holds(const client::Fields& lock, const Survey& survey) {
 Verdict take_lock(const Survey& survey, const client::Access& access, NodeId node, Verdict verdict) {
   const std::string caller = std::to_string(unpredictable<std::uint32_t>());
   std::vector<client::Connection> told;
+  std::string refusal;
   for (const NodeStatus& voter : survey.nodes) {
     if (!is_sound_voter(voter)) continue;
     try {
@@ -50,8 +51,11 @@ Verdict take_lock(const Survey& survey, const client::Access& access, NodeId nod
       told.push_back(std::move(connection));
     } catch (const client::ConnectionLost&) {
       continue;
+    } catch (const Error& error) {
+      refusal = fmt::format("voter {}: {}", voter.node, error.what());  // Its files may be out of date.
     }
   }
+  if (told.empty() && !refusal.empty()) fail("{}", refusal);
   if (told.size() < kMajority)
     verdict = {false, fmt::format("Only {} voters can be reached from here, and 3 must note the stop.",
                                   told.size())};

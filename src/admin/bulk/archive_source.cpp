@@ -1,0 +1,84 @@
+#include "bulk/archive_source.hpp"
+
+#include <thread>
+
+#include "base/cluster_id.hpp"
+#include "client/choice.hpp"
+#include "disk/archive.hpp"
+
+namespace tidecast::bulk {
+namespace {
+
+using Servers = std::vector<std::string>;
+
+constexpr Duration kElectionWait = 2s;
+constexpr Duration kBetweenTries = 20ms;
+
+// Nothing if no primary of that cluster answers soon. That of a new cluster has no id until its epoch is
+// open.
+std::optional<ArchiveSource> reach(const Servers& servers, const Login& login,
+                                   const std::string& cluster) try {
+  if (cluster.empty()) return std::nullopt;
+  Contacts contacts(servers, login);
+  contacts->roster().stay_with(cluster);
+  const client::Fields info = contacts->connect_to_primary(Clock::now() + kElectionWait).info();
+  if (info.text("cluster_id").empty()) return std::nullopt;
+  return ArchiveSource{contacts, info};
+} catch (const client::ConnectionLost&) {
+  return std::nullopt;
+}
+
+// A warm site's archive fits no backup of the live one, so it must be what the operator meant.
+void require_one_site(const client::Choice& choice, Contacts& contacts) {
+  for (const client::Roster::Node& node : contacts->roster().nodes()) {
+    if (node.is_voter || std::ranges::count(choice.unheard, node.server) == 0) continue;
+    fail(
+        "{} is not at the live site, and {}, which may be, cannot be asked. To archive the site that is not "
+        "live, name only its own nodes that answer",
+        choice.server, node.server);
+  }
+}
+
+// Silence of all the servers may well mean a mistyped address, so that throws.
+std::optional<ArchiveSource> try_to_begin(const ArchiveOptions& options) {
+  const client::Choice choice = client::choose_server(options.servers, options.login());
+  std::optional<ArchiveSource> source = reach(options.servers, options.login, choice.identity.cluster);
+  if (source && !choice.identity.site.is_live) require_one_site(choice, source->contacts);
+  return source;
+}
+
+// The cluster of more than half of the servers, or nothing.
+std::string cluster_of_most(const Servers& servers, const client::Access& access) {
+  client::Cluster named(servers, access);
+  std::map<std::string, std::size_t> counts;
+  for (const std::string& server : servers) {
+    try {
+      std::string cluster = named.connect(server).cluster_id();
+      if (2 * ++counts[cluster] > servers.size()) return cluster;
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): it counts for none.
+    }
+  }
+  return {};
+}
+
+std::optional<ArchiveSource> try_to_resume(const ArchiveOptions& options) {
+  const disk::ArchiveLabel label = disk::read_archive_label(options.folder);
+  Servers servers = options.servers;
+  for (const Address& voter : label.voters) {
+    if (voter) servers.push_back(voter.to_string());
+  }
+  if (auto own = reach(servers, options.login, to_string(label.cluster))) return own;
+  if (servers == options.servers) return try_to_begin(options);  // It has no voters to wait for.
+  return reach(options.servers, options.login, cluster_of_most(options.servers, options.login()));
+}
+
+}  // namespace
+
+ArchiveSource find_source(const ArchiveOptions& options) {
+  for (;; std::this_thread::sleep_for(kBetweenTries)) {
+    const auto source = disk::is_archive(options.folder) ? try_to_resume(options) : try_to_begin(options);
+    if (source) return *source;
+  }
+}
+
+}  // namespace tidecast::bulk
