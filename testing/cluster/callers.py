@@ -46,8 +46,8 @@ class PythonCaller:
     def write(self):
         return self.client.write(Write())
 
-    def wait(self, number):
-        return self.client.wait_remote(number, TIMEOUT)
+    def wait(self, number, seconds=TIMEOUT):
+        return self.client.wait_remote(number, seconds)
 
 
 class Range(ctypes.Structure):
@@ -82,8 +82,8 @@ class CppCaller:
             raise failure()
         return outcome[2]
 
-    def wait(self, number):
-        timeout = c_int64(1000 * TIMEOUT)
+    def wait(self, number, seconds=TIMEOUT):
+        timeout = c_int64(int(1000 * seconds))
         if (result := c_call("client_wait_remote", ctypes.c_int, self.client, c_uint64(number), timeout)) < 0:
             raise failure()
         return bool(result)

@@ -36,6 +36,46 @@ def test_a_client_that_has_read_at_the_promoted_site_writes_there(start_sites): 
 
 
 @NEEDS_ROOT
+def test_an_outcome_that_is_taken_after_a_promotion_hides_no_loss(start_sites):  # noqa: F811
+    def read():
+        try:
+            return client.read(KEY).values[0]
+        except Refused as refused:
+            return refused.reason == "discarded" and refused.reason
+
+    old, new, link = start_sites()
+    client = Client([old.address(5), new.address(5)], name="desk", timeout=60, silence=10)
+    for value in (b"kept", b"lost"):
+        client.submit(Write().put(KEY, value))
+        client.flush()
+        eventually(lambda: old.client().call("READ", KEY)[1] == value)
+        if value == b"kept":
+            put_at_both(old, "copied")
+            link("cut")
+    old.client().call("PUT", "later", "v")
+    assert client.next()  # That also takes the second answer from the socket.
+    old.run("power", "off")
+    site(new, *PROMOTE)
+    assert eventually(read) == b"kept"
+    assert client.next()
+    assert [eventually(read), eventually(read)] == ["discarded", b"kept"]
+
+
+@NEEDS_ROOT
+def test_short_waits_add_up_to_a_search(start_sites):  # noqa: F811
+    def confirm(lab):
+        number = put_at_both(lab, KEY)
+        for caller in callers:
+            eventually(lambda: caller.wait(number, 0), 20)
+
+    live, warm, _ = start_sites()
+    callers = [make([live.address(5), warm.address(5)], "") for make in CALLERS.values()]
+    confirm(live)
+    site(live, "switch")
+    confirm(warm)
+
+
+@NEEDS_ROOT
 def test_an_archive_begins_at_the_live_site_and_stays_there(start_sites, tmp_path):  # noqa: F811
     live, warm, _ = start_sites()
     archive, backup = tmp_path / "archive", tmp_path / "backup"

@@ -23,11 +23,11 @@ Choice ask(Dialer& dialer, const std::string& server, Duration timeout) {
   return {server, connection.identity()};
 }
 
-Choice agree(Dialer& dialer, const Choice& first, std::span<const std::string> later) {
+Choice agree(Dialer& dialer, Choice choice, std::span<const std::string> later) {
   std::vector<std::future<Choice>> opinions;
   for (const std::string& server : later)
     opinions.push_back(std::async(ask, std::ref(dialer), server, kBriefSilence));
-  std::vector<Choice> serving{first};
+  std::vector<Choice> serving{choice};
   for (std::future<Choice>& opinion : opinions) {
     try {
       if (Choice node = opinion.get(); node.identity.is_serving) serving.push_back(std::move(node));
@@ -37,8 +37,15 @@ Choice agree(Dialer& dialer, const Choice& first, std::span<const std::string> l
   const auto book = [](const Choice& node) { return node.identity.site.book; };
   std::string holders;
   for (const Choice& node : serving) {
-    if (2 * std::ranges::count(serving, book(node), book) > std::ssize(serving)) return node;
-    holders += fmt::format("{}{} is of cluster {}", holders.empty() ? "" : ", ", node.server, node.identity.cluster);
+    holders +=
+        fmt::format("{}{} is of cluster {}", holders.empty() ? "" : ", ", node.server, node.identity.cluster);
+    if (2 * std::ranges::count(serving, book(node), book) <= std::ssize(serving)) continue;
+    choice.server = node.server;
+    choice.identity = node.identity;
+    for (const Choice& other : serving) {
+      if (book(other) != book(node)) choice.strangers.push_back(other.server);
+    }
+    return choice;
   }
   fail("the servers hold different data, so name only those that you mean: {}", holders);
 }
@@ -64,11 +71,8 @@ Choice choose_server(const std::vector<std::string>& servers, const Access& acce
       choice.refusals.push_back(fmt::format("{}: {}", server, error.what()));
     }
   }
-  if (choice.identity.is_serving) {
-    const Choice agreed = agree(dialer, choice, {std::ranges::find(servers, choice.server) + 1, servers.end()});
-    choice.server = agreed.server;
-    choice.identity = agreed.identity;
-  }
+  if (choice.identity.is_serving)
+    return agree(dialer, choice, {std::ranges::find(servers, choice.server) + 1, servers.end()});
   if (!choice.server.empty()) return choice;
   if (!choice.refusals.empty()) throw Rejected(choice.refusals.front());
   throw ConnectionLost(fmt::format("no server answers: {}", loss));

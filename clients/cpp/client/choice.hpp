@@ -8,8 +8,9 @@ namespace tidecast::client {
 struct Choice {
   std::string server;
   Identity identity;
-  std::vector<std::string> unheard{};   // The servers that it asked in vain.
-  std::vector<std::string> refusals{};  // Of those that refused the login or were not trusted, by name.
+  std::vector<std::string> unheard{};    // The servers that it asked in vain.
+  std::vector<std::string> refusals{};   // Of those that refused the login or were not trusted, by name.
+  std::vector<std::string> strangers{};  // The servers that serve another book.
 };
 
 // The first that serves. Otherwise the first at a live site, which knows a primary if any does, and otherwise

@@ -37,6 +37,8 @@ struct Shared {
   std::atomic<std::uint64_t> sequence = 0;
   // `sequence` may rise over a number that was read and then discarded, so reads carry these too.
   client::NumbersRead numbers_read;
+  // It may also have risen over a write, at a site that was promoted without it, before the outcome came.
+  std::uint64_t checked_write = 0;
   std::mutex mutex;  // Of those, and of what reads do to `sequence`.
   client::Cluster cluster;
   client::Pipeline pipeline;
@@ -73,7 +75,10 @@ struct Client::State {
     Caller& caller = callers.mine();
     std::vector<std::uint64_t>& least = caller.least;
     std::unique_lock lock(shared->mutex);
+    const std::uint64_t written = shared->pipeline.last_write();
     least.assign({after, shared->sequence});
+    if (written > shared->checked_write && least.back() > written + kLeastDiscardGap)
+      least.push_back(written);
     std::ranges::copy(shared->numbers_read.all(), std::back_inserter(least));
     lock.unlock();
     const auto reading = read(shared->replicas, caller.scratch, least);
@@ -83,9 +88,13 @@ struct Client::State {
     std::uint64_t refused = caller.scratch.refused;
     if (reading.refusal == Refusal::discarded && std::ranges::count(carried, refused) > 0) {
       shared->numbers_read.on_discarded(refused);
+      shared->checked_write = std::max(shared->checked_write, std::min(written, refused));
       shared->sequence.compare_exchange_strong(refused, 0);
     }
-    if (reading) shared->numbers_read.on_served(carried, reading.sequence);
+    if (reading) {
+      shared->numbers_read.on_served(carried, reading.sequence);
+      shared->checked_write = std::max(shared->checked_write, written);
+    }
     client::raise_to(shared->sequence, reading.sequence);
     return reading;
   }

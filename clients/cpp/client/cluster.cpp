@@ -26,9 +26,10 @@ Cluster::Cluster(const Cluster& other, Access access)
 
 Connection Cluster::connect_to_primary(Instant deadline) {
   witness_.dismiss();
-  std::string primary = std::exchange(successor_, {});  // As the last node named it.
-  std::string lost;                                     // Its peers go on naming a dead primary for a while.
-  std::string left;  // The last node, if the next should be at the other site.
+  // `left` is empty unless the next node should be at the other site.
+  auto [primary, left] = roster_->exchange_trail({});
+  if (!successor_.empty()) primary = std::exchange(successor_, {});
+  std::string lost;  // Its peers go on naming a dead primary for a while.
   Search search(silence_, deadline - Clock::now());
   for (const Instant began = Clock::now();;) {
     const bool redirected = !primary.empty() && primary != lost;
@@ -54,7 +55,10 @@ Connection Cluster::connect_to_primary(Instant deadline) {
     left = !is_live || Clock::now() > began + kLocalSearch ? server : "";
     roster_->suspect(server);
     search.throw_if_hopeless(roster_->to_ask());
-    if (Clock::now() > deadline) throw ConnectionLost(fmt::format("found no primary: {}", trouble));
+    if (Clock::now() > deadline) {
+      roster_->exchange_trail({primary == lost ? "" : primary, server});
+      throw ConnectionLost(fmt::format("found no primary: {}", trouble));
+    }
     if (redirected || primary.empty() || primary == lost)
       std::this_thread::sleep_for(std::clamp((Clock::now() - began) / 8, kLeastPause, kMostPause));
   }

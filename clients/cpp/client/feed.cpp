@@ -82,6 +82,7 @@ void Feed::connect(const Roster::Node& node) {
   } catch (const Error& error) {
     // Nodes get new passwords and certificates one by one, so what one refuses another may take.
     refusal_ = std::current_exception();
+    round_.on_refused_login(server);
     leave(fmt::format("{}: {}", server, error.what()));
   }
 }

@@ -38,7 +38,8 @@ TEST_P(PaceTest, AHealthyNodeIsNeverLeftWhateverTheSyncsTake) {
   for (const Duration sync : {0ms, 150ms, 400ms, 1000ms}) {
     for (int write = 0; write < 20; ++write) {
       reply_after(trip + kWait, kCurrent);
-      for (const Instant acknowledged = now + 2 * sync; now < acknowledged;) reply_after(trip + kWait, {.backlog = 1});
+      for (const Instant acknowledged = now + 2 * sync; now < acknowledged;)
+        reply_after(trip + kWait, {.backlog = 1});
       reply_after(trip, {.backlog = 1, .has_moved = true});
     }
     EXPECT_EQ(pace.verdict(), sound) << sync / 1ms;
@@ -67,7 +68,8 @@ TEST_P(PaceTest, ASlowConsumerDoesNotBlameTheNode) {
 
 TEST_P(PaceTest, ARouteIsSlowOnlyOnceTheFeedStopsGaining) {
   std::uint64_t backlog = 1000;
-  while (backlog > 500) reply_after(trip + kWait, {.backlog = --backlog, .has_moved = true, .is_large = true});
+  while (backlog > 500)
+    reply_after(trip + kWait, {.backlog = --backlog, .has_moved = true, .is_large = true});
   ASSERT_EQ(pace.verdict(), sound);
   for (const Instant limit = now + 1500ms + 18 * trip; now < limit;)
     reply_after(trip + kWait, {.backlog = ++backlog, .has_moved = true, .is_large = true});

@@ -236,7 +236,7 @@ void Pipeline::exchange(Lock& lock, bool may_wait) {
   if (!answers_.empty()) lost_since_.reset();
   for (Answer& answer : answers_) {
     raise_to(sequence_, answer.outcome.sequence);
-    last_write_ = std::max(last_write_, answer.outcome.sequence);
+    last_write_.store(std::max(last_write(), answer.outcome.sequence), std::memory_order_release);
     window_.settle(std::move(answer));
   }
   answers_.clear();
@@ -285,7 +285,7 @@ void Pipeline::check_move(Lock& lock) {
     if (reply.is_error() && !reply.is_discarded()) throw ConnectionLost(std::string(reply.text));
     return reply;
   };
-  const std::uint64_t last = std::max(last_write_, claimant_.claim());
+  const std::uint64_t last = std::max(last_write(), claimant_.claim());
   if (primary_->site().moves > moves_ && last > 0 && window_.fenced_by().empty()) {
     // A failed guard is acknowledged too, but only the count of requests shows it.
     is_discarded_ = ask({"READRANGEAFTER", std::to_string(last)}).is_discarded();

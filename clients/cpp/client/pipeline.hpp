@@ -32,6 +32,8 @@ class Pipeline {
   std::uint64_t last_request();
   std::optional<Outcome> last_outcome(const Lane& lane);
   void forget(const Lane& lane);
+  // The highest number that has been acknowledged. It never waits.
+  std::uint64_t last_write() const { return last_write_; }
 
  private:
   using Lock = Turns::Lock;
@@ -79,9 +81,9 @@ class Pipeline {
 
   // Only the leader touches these.
   std::optional<Connection> primary_;
-  Checkup checkup_;               // Of that connection.
-  std::uint64_t moves_ = 0;       // Of the last site that it has used.
-  std::uint64_t last_write_ = 0;  // The highest number that has been acknowledged to it.
+  Checkup checkup_;                            // Of that connection.
+  std::uint64_t moves_ = 0;                    // Of the last site that it has used.
+  std::atomic<std::uint64_t> last_write_ = 0;  // The highest number that has been acknowledged to it.
   std::optional<Instant> quiet_since_;
   SilenceLimit silence_limit_;
   Claimant claimant_;

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "groups/bookmark.hpp"
 #include "client/checkup.hpp"
+#include "groups/bookmark.hpp"
 
 namespace tidecast::client {
 namespace {

@@ -165,6 +165,11 @@ void Roster::pass_over(const std::string& cluster) {
   on_change();
 }
 
+Roster::Trail Roster::exchange_trail(Trail trail) {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(trail_, std::move(trail));
+}
+
 void Roster::suspect(const std::string& server) {
   const std::lock_guard lock(mutex_);
   const auto found = std::ranges::find(to_ask_, server);

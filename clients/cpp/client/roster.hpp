@@ -76,6 +76,12 @@ class Roster {
   // A node of that cluster has refused a read, since its site is not the live one.
   void pass_over(const std::string& cluster);
 
+  // Where a search stood when its time ran out. The next goes on from there, so short ones add up.
+  struct Trail {
+    std::string primary;  // As the last node named it.
+    std::string left;     // That node.
+  };
+  Trail exchange_trail(Trail trail);
   // Asks `server` last from now on.
   void suspect(const std::string& server);
   // Our nodes, in the order for a search.
@@ -109,6 +115,7 @@ class Roster {
   mutable std::mutex mutex_;
   std::vector<Node> nodes_;
   std::vector<std::string> to_ask_;
+  Trail trail_;
   std::map<std::string, Known> clusters_;  // By id.
   std::string id_, book_;                  // Of the cluster that it is bound to.
   std::uint64_t moves_ = 0;

@@ -1,7 +1,6 @@
 #include "client/round.hpp"
 
 #include <algorithm>
-#include <set>
 
 namespace tidecast::client {
 
@@ -33,7 +32,7 @@ bool Round::needs_everyone() const {
 bool Round::has_hope() const {
   return std::ranges::any_of(words_, [](const auto& each) {
     const auto& [said, node, oldest] = each.second;
-    return (said == Said::put_off || said == Said::overdue) && node.is_voter() && node.site.is_live;
+    return (said == Said::put_off || said == Said::overdue) && node.site.is_live;
   });
 }
 
@@ -67,7 +66,8 @@ std::optional<Round::Lack> Round::lack_at(const std::string& cluster, Nodes node
   }
   if (voters.size() < kMajority && !is_served) return std::nullopt;
   is_disputed |= std::ranges::any_of(nodes, [&](const Roster::Node& node) {
-    return node.is_voter && node.was_reached && node.cluster == cluster && !has_said(node.server, Said::gone);
+    const bool is_in_reach = node.was_reached || refused_logins_.contains(node.server);
+    return node.is_voter && is_in_reach && node.cluster == cluster && !has_said(node.server, Said::gone);
   });
   const Proof proof = voters.size() == kVoters     ? Proof::all
                       : voters.size() >= kMajority ? Proof::majority

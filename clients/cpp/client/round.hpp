@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "base/types.hpp"
 #include "client/roster.hpp"
 
@@ -13,7 +15,8 @@ class Round {
 
   // How well it is shown that the next write is gone, from the weakest proof to the strongest.
   enum class Proof {
-    disputed,  // A node that serves lacks it, but a voter that has been within reach has not said so.
+    disputed,  // A node that serves lacks it, but a voter that has been within reach, or that refuses the
+               // login, has not said so.
     in_reach,  // A node that serves lacks it, and so does each voter that has ever been within reach.
     majority,  // Three voters lack it.
     all,
@@ -30,13 +33,14 @@ class Round {
   void on_put_off(const std::string& server, const Identity& node);
   // It is of the cursor's book, and forbids the request or cannot read its log.
   void on_refusal(const std::string& server, const Identity& node);
+  void on_refused_login(const std::string& server) { refused_logins_.insert(server); }
   // It said who it is, but did not answer the request in time.
   void on_overdue(const std::string& server, const Identity& node);
   void on_other_book(const std::string& server, const Identity& node, std::string text);
 
   // Some node lacks the next write, so all the others must be heard.
   bool needs_everyone() const;
-  // A voter at the live site has taken the request, and may serve it soon.
+  // A node at the live site has taken the request, and may serve it soon.
   bool has_hope() const;
   std::optional<Lack> lack(Nodes nodes) const;
   // Whether other data has taken the place of the cursor's. `was_book_met` says that `nodes` has its voters.
@@ -56,6 +60,7 @@ class Round {
   bool has_said(const std::string& server, Said said) const;
 
   std::map<std::string, Word> words_;  // By server.
+  std::set<std::string> refused_logins_;
   std::string stranger_;
 };
 

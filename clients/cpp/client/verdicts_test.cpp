@@ -12,20 +12,22 @@ namespace {
 constexpr const char* kStart = "000000000000b00c:1";
 constexpr const char* kNoWrite = "*3\r\n$18\r\n000000000000b00c:1\r\n:1\r\n$0\r\n";
 constexpr const char* kGone = "-GONE 9 is";
+constexpr const char* kWrongPassword = "-WRONGPASS invalid username-password pair";
 
-void serve_and_tell_of(ScriptedNode& node, const ScriptedNode& voter) {
+void serve_and_tell_of(ScriptedNode& node, const ScriptedNode& voter, const char* answer = kNoWrite) {
   const std::string seat = "node:0\r\naddress:" + voter.server();
-  node.override_with([seat](const Reply& command) -> std::optional<std::string> {
+  node.override_with([=](const Reply& command) -> std::optional<std::string> {
     if (command.items[0] == "NODES") return fmt::format("*1\r\n${}\r\n{}", seat.size(), seat);
-    return command.items[0] == "CHANGES" ? std::optional(kNoWrite) : std::nullopt;
+    return command.items[0] == "CHANGES" ? std::optional(answer) : std::nullopt;
   });
 }
 
 class Verdicts : public testing::Test {
  protected:
   ScriptedNode& add(int number, const std::string& answer, std::string_view cluster = "000000000000b00c") {
-    ScriptedNode& node = nodes.emplace_back(std::deque<std::string>(100, "-ERR busy: try another node"),
-                                            fmt::format("node:{}\r\nserving:1\r\ncluster_id:{}", number, cluster));
+    ScriptedNode& node =
+        nodes.emplace_back(std::deque<std::string>(100, "-ERR busy: try another node"),
+                           fmt::format("node:{}\r\nserving:1\r\ncluster_id:{}", number, cluster));
     node.override_with([=](const Reply& command) {
       return command.items[0] == "CHANGES" ? std::optional(answer) : std::nullopt;
     });
@@ -33,9 +35,9 @@ class Verdicts : public testing::Test {
     return node;
   }
 
-  std::string verdict(Duration most) try {
+  std::string verdict(Duration most, Duration for_the_rest = {}) try {
     Cluster cluster(servers, {});
-    Feed feed(cluster, kStart, {.waits_for_the_rest = {}});
+    Feed feed(cluster, kStart, {.waits_for_the_rest = for_the_rest});
     return feed.next(Clock::now() + most) ? "served" : "none";
   } catch (const FeedBroken& broken) {
     return broken.cause == FeedBroken::Cause::gone ? "gone" : "other_book";
@@ -60,6 +62,22 @@ TEST_F(Verdicts, AReplicasWordDoesNotOutweighAVoterThatWasWithinReach) {
   ASSERT_TRUE(feed.next(Clock::now() + 30s));
   voter.override_with([](const Reply&) { return ScriptedNode::kHangUp; });
   for (const Instant end = Clock::now() + 500ms; Clock::now() < end;) ASSERT_NO_THROW(feed.next(end));
+}
+
+TEST_F(Verdicts, AVoterThatRefusesTheLoginMayHaveIt) {
+  ScriptedNode& replica = add(7, kGone);
+  ScriptedNode voter({});
+  voter.override_with([](const Reply&) { return kWrongPassword; });
+  serve_and_tell_of(replica, voter, kGone);
+  EXPECT_THROW(verdict(30s), Rejected);
+  for (const int number : {1, 2, 3}) add(number, kGone);
+  EXPECT_EQ(verdict(30s, 100ms), "gone");
+}
+
+TEST_F(Verdicts, OneRefusedLoginEndsNoWaitForTheOtherNodes) {
+  add(0, "-STALE no_primary 1");
+  add(1, kNoWrite).override_with([](const Reply&) { return kWrongPassword; });
+  EXPECT_EQ(verdict(200ms), "none");
 }
 
 TEST_F(Verdicts, OneStrangerDoesNotSpeakForANodeThatIsDown) {

@@ -86,6 +86,9 @@ class Client:
         # `sequence` may rise over a number that was read and then discarded, so reads carry these too. There
         # are several only if a signal handler has read in the middle of a read.
         self._numbers_read: set[int] = set()
+        # It may also have risen over a write, at a site that was promoted without it, before the outcome
+        # came.
+        self._checked_write = 0
         self._lock = threading.RLock()  # A signal handler may read or close in the middle of a call.
         self._caller = 0  # The thread that is in a _one_step method.
         self._must_close = False  # At the end of that.
@@ -267,7 +270,8 @@ class Client:
     def _read(self, command: Callable[[bytes], list[bytes]], after: int = 0,
               keys: Sequence[bytes] | None = None, pattern: bytes | None = None) -> list[Any]:
         with self._turn():
-            carried = {self.sequence, *self._numbers_read}
+            written = self._pipeline.last_write
+            carried = {self.sequence, *self._numbers_read, *[written] * (written > self._checked_write)}
             numbers = sorted({after, *carried}, reverse=True)
             commands = [command(encode_number(numbers[0]))]
             # The highest number does not vouch for the others, which may have been discarded. A listing has
@@ -285,9 +289,12 @@ class Client:
                 number = numbers[discarded.args[0]]
                 told = [each for each in carried if each <= number] if number in carried else []
                 self._numbers_read.difference_update(told)
+                if written in told:
+                    self._checked_write = written
                 if number == self._pipeline.sequence:
                     self._pipeline.sequence = 0
                 raise refusal from None
+            self._checked_write = written
             self._numbers_read.add(reply[0])
             self._numbers_read -= carried - {reply[0]}
             self._pipeline.raise_sequence(reply[0])

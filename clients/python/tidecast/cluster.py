@@ -92,9 +92,10 @@ class Cluster:
 
     def connect_to_primary(self, deadline: float) -> Connection:
         """Raises Error if the primary refuses the login or is not trusted, or if no node is any better."""
-        primary, self._successor = self._successor, ""
+        # `left` is empty unless the next node should be at the other site.
+        (primary, left), self.roster.trail = self.roster.trail, ("", "")
+        primary, self._successor = self._successor or primary, ""
         lost = ""  # Its peers go on naming a dead primary for a while.
-        left = ""  # The last node, if the next should be at the other site.
         refusals: dict[str, Error] = {}
         failed: set[str] = set()  # Since the last node that answered.
         timeouts: dict[str, float] = {}  # Short, so that a silent node does not outlast an election by much.
@@ -142,6 +143,7 @@ class Cluster:
             if refusals and failed.union(refusals).issuperset(self.roster.servers):
                 raise next(iter(refusals.values()))
             if time.monotonic() > deadline:
+                self.roster.trail = "" if primary == lost else primary, server
                 raise ConnectionLost(f"found no primary: {trouble}")
             if redirected or primary in ("", lost):
                 time.sleep(min(max((time.monotonic() - began) / 8, _LEAST_PAUSE), _MOST_PAUSE))

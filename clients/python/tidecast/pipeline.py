@@ -88,7 +88,7 @@ class Pipeline:
         self._is_numbering = False  # Whether the ledger's request holds.
         self._primary: Connection | None = None
         self._moves = 0  # Of the last site that it has used.
-        self._last_write = 0  # The highest number that has been acknowledged to it.
+        self.last_write = 0  # The highest number that has been acknowledged to it.
         self._last_used = 0  # The last request number that an outcome used.
         self._is_discarded = False
         self._entries: dict[int, _Entry] = {}
@@ -283,7 +283,7 @@ class Pipeline:
                 raise ConnectionLost(f"{primary.server}: {reply}")
             return reply
 
-        last = max(self._last_write, self._claimant.claim)
+        last = max(self.last_write, self._claimant.claim)
         if primary.site.moves > self._moves and last and not self._claimant.fenced_by:
             primary.timeout = self._cluster.silence
             answers = [self._entries[index].answer for index in range(self._settled, self.ledger.submitted)]
@@ -354,7 +354,7 @@ class Pipeline:
     def _conclude(self, index: int, outcome: Outcome) -> Outcome:
         if outcome.status in USES_NUMBER:
             self.raise_sequence(outcome.sequence)
-            self._last_write, self._last_used = max(self._last_write, outcome.sequence), outcome.request
+            self.last_write, self._last_used = max(self.last_write, outcome.sequence), outcome.request
             return outcome
         is_in_doubt = index < self._abandoned
         if outcome.status is Status.FENCED:

@@ -47,6 +47,9 @@ class Roster:
     def __init__(self, servers: Sequence[str]) -> None:
         self.id, self._site = "", Site()
         self.has_two_sites = False
+        # The primary that was last named, and the last node asked, when a search ran out of time. The next
+        # goes on from there, so short ones add up.
+        self.trail = "", ""
         # Exchanges what it knows with the C library's roster, once this client has a feed or a mirror.
         self.twin: Callable[[bytes], bytes | None] | None = None
         self._clusters: dict[str, _Known] = defaultdict(_Known)

@@ -9,6 +9,7 @@
 #include "bulk/marker.hpp"
 #include "bulk/primary.hpp"
 #include "bulk/progress.hpp"
+#include "client/choice.hpp"
 #include "tidecast/client.hpp"
 
 namespace tidecast::bulk {
@@ -26,6 +27,8 @@ std::string name_of(std::uint32_t run) { return "import-" + id_of(run); }
 
 // Those named may all be gone by the time that a large file has been read.
 ImportOptions with_voters(ImportOptions options) {
+  for (const std::string& stranger : client::choose_server(options.servers, options.access).strangers)
+    std::erase(options.servers, stranger);
   client::Cluster cluster(options.servers, options.access, 1s, client::Cluster::Site::live);
   cluster.connect_to_primary(Clock::now() + kTimeout);
   options.servers = cluster.servers();

@@ -24,9 +24,8 @@ constexpr std::size_t kChunkBytes = 256 * 1024;
 
 // A node applies a write before it is on any disk, so a power cut could still take back a snapshot's end.
 // `await` returns once all that the primary has applied is acknowledged.
-void confirm(client::Connection& source, const client::Access& access, Sequence end, auto await) try {
+void confirm(const client::Connection& source, const client::Access& access, Sequence end, auto await) try {
   client::Cluster cluster({source.server()}, access);
-  source.info();
   cluster.bind(source);
   cluster.on_info(source);
   ask_primary(cluster, Clock::now() + kTimeout, [&](client::Connection& primary) {
@@ -202,6 +201,7 @@ Sequence load_prefixes(client::Connection& connection, const std::vector<std::st
 Sequence fetch_excerpt(const std::string& server, const client::Access& access, const ExportOptions& options,
                        client::ValueMap& values) {
   client::Connection connection(server, access, kTimeout);
+  connection.info();  // Only this node's cluster can confirm it.
   const Sequence end = load_prefixes(connection, options.prefixes, values);
   confirm(connection, access, end,
           [&](client::Connection& primary) { watch_acknowledgements(primary, end); });
