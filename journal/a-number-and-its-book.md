@@ -34,4 +34,4 @@ So the book must travel with the number. The steps are these.
 4. A restored book refuses a bare number that is above its restore. A book that was never restored goes on taking them, and so does a restored one for the numbers that it inherited.
 5. The founding's check of dates, `--ignore-dates` and the `Calendar` can then go.
 
-None of these is built. Step 4 closes both bugs, and must come last: from then on a program that passes bare numbers stops at its first restore, so it needs the tokens and an upgrade step first.
+Only step 1 is built, in `resp/sequence_word.cpp`. Step 4 closes both bugs, and must come last: from then on a program that passes bare numbers stops at its first restore, so it needs the tokens and an upgrade step first.

@@ -1,5 +1,7 @@
 # K12: restores used sequence numbers again
 
+Status: open.
+
 ## Found by
 
 The project's own documents, and the outside check of 0.5.1, on the data tools.
@@ -26,10 +28,12 @@ Each election by all five voters skips 4 s of numbers, so several in a row put a
 
 One machine's date could still be wrong, but later than the input. So each vote carries its voter's date, and a restored cluster's first election, which takes all five, skips from the median. Two dates that are behind then change nothing. The latest of the five would let one date that is ahead use up the numbers.
 
-**No fix is possible if most of the dates are wrong alike.** Restore a backup at noon, use the cluster and lose it. Then restore the same backup on machines whose clocks say noon. Both runs have the same inputs,
+**No bare number is safe if most of the dates are wrong alike.** Restore a backup at noon, use the cluster and lose it. Then restore the same backup on machines whose clocks say noon. Both runs have the same inputs,
 so they choose from the same numbers. A random choice would only make a collision rarer, and all the 2^53 numbers are needed for the years until 2042. The promise therefore assumes a right date on three voters.
 
 That left a restoring machine whose date was ahead, since numbers never go back. Since 0.7.0 the command takes no number from its clock, and waits for nothing. The founding election alone reads the date, and checks it against the input: see [Numbers after a restore](../numbers-after-a-restore.md).
+
+A number that is passed over RESP as `book:number` is safe whatever the dates. [A number and its book](../a-number-and-its-book.md) has the steps that are left for bare numbers and the libraries.
 
 ## Test
 

@@ -1,5 +1,7 @@
 # K323: a replaced cluster can reach the numbers of its replacement
 
+Status: open.
+
 ## Found by
 
 The design of [numbers after a restore](../numbers-after-a-restore.md).
@@ -17,6 +19,9 @@ Only a cluster that has never opened skips to the date.
 ## Fix
 
 Open. Nothing in A's folders tells this from a long power cut. `recover` on one of them skips to the date, and the guide says to go back in that way.
+
+A number that is passed over RESP as `book:number` is safe whatever the dates. [A number and its book](../a-number-and-its-book.md) has the steps that are left for bare numbers and the libraries.
+The same holds for a restore that begins below a [promoted site](K832-promotion-puts-numbers-ahead-of-the-date.md).
 
 ## Test
 

@@ -25,7 +25,7 @@ That is [K323](K323-a-replaced-cluster-reaches-later-numbers.md), which is open:
 
 ## Test
 
-`RestoreChain.RestoresAfterAPromotionOpenAtOnceAndPassEachOther`. `ARestoreFromBeforeAPromotionPassesThePromotedSite` is expected to fail.
+`RestoreChain.RestoresAfterAPromotionOpenAtOnceAndPassEachOther` and `test_a_restore_passes_a_site_that_was_promoted_just_after_another`. `ARestoreFromBeforeAPromotionPassesThePromotedSite` is expected to fail.
 
 ## Cost
 

@@ -21,7 +21,7 @@ from test_sites import PROMOTE, put_at_both, site, start_sites  # noqa: F401 (a 
 pytestmark = NEEDS_ROOT
 
 STOPPED = "--other-site-is-stopped"
-REFUSALS = ("DISCARDED", "BEHIND", "OTHERBOOK", "BADCURSOR", "GONE")
+REFUSALS = ("DISCARDED", "BEHIND", "OTHERBOOK", "BADCURSOR", "GONE", "GUARD")
 
 
 class Token(NamedTuple):
@@ -62,9 +62,13 @@ class Chain:
     def path(self):
         return self.folder / f"file-{self.dice.getrandbits(64)}"
 
+    def call_primary(self, *words):
+        with self.live.client() as client:
+            return client.call(*words)
+
     def write(self):
         key = f"w:{len(self.tokens)}"
-        number = eventually(lambda: self.live.client().call("PUT", key, "v"))
+        number = eventually(lambda: self.call_primary("PUT", key, "v"))
         assert number not in [token.number for token in self.tokens]
         with self.live.client(5, patience=20) as client, local_reader(self.live, 5) as reader:
             page = reader.find(HOLDERS, "x", after=number)
@@ -162,6 +166,11 @@ class Chain:
                 readings = [outcome(source.read, key, after=number) for source in (reader, *mirrors)]
                 for values in (reply and reply[1:], *(reading and [*reading.values] for reading in readings)):
                     assert values == [b"v"] or (values is None and key not in self.numbered), key
+                is_this_books = feed_cursor.split(":")[0] == self.tokens[-1].feed_cursor.split(":")[0]
+                is_honoured = is_this_books and key in self.kept
+                assert bool(outcome(client.call, "READAFTER", feed_cursor, key)) == is_honoured, key
+                guarded = ("WRITE", "UNCHANGED", "pos:0:x", feed_cursor, "PUT", "guarded", "v")
+                assert bool(outcome(self.call_primary, *guarded)) == is_honoured, key
                 if key not in self.kept:
                     assert not outcome(client.call, "CHANGES", feed_cursor), key
                     assert not outcome(client.call, "LIST", "", list_cursor), key
@@ -180,3 +189,21 @@ def test_every_number_and_cursor_keeps_its_meaning_or_is_refused(start_sites, tm
     dice.shuffle(steps)
     for step in steps:
         chain.take(step)
+
+
+@pytest.mark.parametrize("stops_early", [False, True])
+def test_a_restore_passes_a_site_that_was_promoted_just_after_another(start_sites, tmp_path,  # noqa: F811
+                                                                      stops_early):
+    chain = Chain(start_sites(settings={**STEADY, "find.patterns": PATTERNS}), tmp_path, random.Random(1))
+    chain.write()
+    chain.back_up()
+    for step in (chain.restore, chain.write, chain.pair, chain.promote, chain.write, chain.back_up):
+        step()
+        chain.live.run("wait", "all")
+    _, before, _, promoted = chain.tokens
+    chain.live.run("stop", 0)
+    aside, folders = chain.lose_both()
+    early = (aside / "0" / "checkpoint", "--log", aside / "0", "--until", before.number)
+    tidecast("restore", *(early if stops_early else chain.backups[-1][:1]), "--data", folders[0], STOPPED)
+    start_voters(chain.live, folders)
+    assert eventually(lambda: chain.live.client().call("PUT", "k", "v")) > promoted.number

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/cluster_id.hpp"
+#include "base/discard_gap.hpp"
 #include "base/random.hpp"
 #include "disk/fresh_start.hpp"
 #include "disk/log_reader.hpp"
@@ -171,6 +172,16 @@ Sequence last_write_by(std::int64_t unix_ns, StoredLog& log, const log::Point& b
   return *last;
 }
 
+// The new cluster also passes the numbers of the part of the log that is left out.
+void note_later_promotions(StoredLog& old, log::Point& point) try {
+  const auto note = [&](const log::Record& record) {
+    log::note_promotion(point.calendar, record);
+    return true;
+  };
+  old.for_each_record(point.sequence, note, [](Sequence, const log::RecordHeader&) { return true; });
+} catch (const wal::Damage&) {  // NOLINT(bugprone-empty-catch): the voters then wait for their date.
+}
+
 using Misfits = writes::Applier::Misfits;
 
 // It shows only once the table holds part of it.
@@ -219,9 +230,7 @@ Seen roll_forward(const RestoreOptions& options, StoredLog& old, ClusterId backe
         "Write {} patches bytes that the book does not have, so all of it is left out, as on a node.\n",
         write.value);
   }
-  // A promotion may lie in the part of the log that is left out, whose numbers are passed too.
-  if (old.last() && point.site && end > point.sequence)
-    point.calendar.pass(end, end - point.sequence, time_of(*old.last()));
+  if (point.site && end - point.sequence > kLeastDiscardGap) note_later_promotions(old, point);
   return {std::max(epoch, point.epoch), end, old.last() ? time_of(*old.last()) : WallTime{}};
 }
 

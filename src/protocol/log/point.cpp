@@ -20,6 +20,13 @@ void History::push(const EpochStart& start) {
   starts[size++] = start;
 }
 
+void note_promotion(Calendar& calendar, const Record& record) {
+  const RecordHeader& header = record.header;
+  if (header.kind == RecordKind::site && header.discards() &&
+      load<Site>(record.body.data()).kept == header.previous)
+    calendar.pass(header.last(), header.count, WallTime(Duration(header.unix_ns)));
+}
+
 void Point::advance(const Record& record) {
   const RecordHeader& header = record.header;
   const bool opens = header.kind == RecordKind::opening;
@@ -42,8 +49,7 @@ void Point::advance(const Record& record) {
     if (header.count > 0) site = is_restore(record) ? Site{} : site.after_skip(header.count - 1);
   } else if (header.kind == RecordKind::site) {
     site = load<Site>(record.body.data());
-    const bool is_promotion = header.discards() && site.kept == header.previous;
-    if (is_promotion) calendar.pass(header.last(), header.count, WallTime(Duration(header.unix_ns)));
+    note_promotion(calendar, record);
   } else if (header.kind == RecordKind::joining) {
     roster = load<Roster>(record.body.data());
   } else if (header.kind == RecordKind::capacity) {

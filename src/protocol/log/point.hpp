@@ -64,6 +64,9 @@ struct Point {
   void advance(const Record& record);
 };
 
+// Raises the bound, if that record is a promotion's.
+void note_promotion(Calendar& calendar, const Record& record);
+
 // A point ends before `capacity` in format version 1, `reigns` up to version 3, `site` in version 4,
 // and `latest_unix_ns` in version 5.
 constexpr std::size_t point_bytes(std::uint32_t version) {

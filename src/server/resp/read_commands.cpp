@@ -3,6 +3,7 @@
 
 #include "base/text_number.hpp"
 #include "resp/connection.hpp"
+#include "resp/sequence_word.hpp"
 
 namespace tidecast::resp {
 namespace {
@@ -13,10 +14,6 @@ constexpr std::size_t kLongReply = 64 * 1024;
 constexpr Duration kLargeReadSpin = 50ms;
 // What a large read holds besides its values: a value being encoded, those that wait to be sent, and a stack.
 constexpr std::size_t kLargeReadOverhead = 3 << 19;
-
-std::uint64_t to_sequence(std::string_view word) {
-  return to_number(word, "a sequence number", 0, kMaxSequence);
-}
 
 Reader::Ranges whole_values(Words keys, std::vector<Range>& ranges) {
   if (keys.size() > kMaxReadKeys) fail("ERR too many keys: the limit is {} in a read", kMaxReadKeys);
@@ -57,11 +54,12 @@ std::int64_t to_integer(std::string_view key, std::string_view bytes) {
 }
 
 // The options come first, or a request with too few parts could be taken for one of another, empty group.
-groups::Search parse_search(Words words, const Scope& scope, groups::PageEnd& from) {
+groups::Search parse_search(Words words, const Scope& scope, const feed::Source& source,
+                            groups::PageEnd& from) {
   groups::Search search;
   for (; words.size() > 2 && (is(words[0], "AFTER") || is(words[0], "FROM")); words = words.subspan(2)) {
     if (is(words[0], "AFTER")) {
-      search.after = to_sequence(words[1]);
+      search.after = to_sequence(words[1], source);
     } else {
       from = groups::PageEnd::of(words[1]);
       check_key(from.key);
@@ -208,7 +206,8 @@ struct LargeRead {
 Wait Session::read(Words words) { return read_or_queue(0, whole_values(words.subspan(1), context_.ranges)); }
 
 Wait Session::read_after(Words words) {
-  return read_or_queue(to_sequence(words[1]), whole_values(words.subspan(2), context_.ranges));
+  return read_or_queue(to_sequence(words[1], context_.source()),
+                       whole_values(words.subspan(2), context_.ranges));
 }
 
 Wait Session::read_range(Words words) {
@@ -216,7 +215,8 @@ Wait Session::read_range(Words words) {
 }
 
 Wait Session::read_range_after(Words words) {
-  return read_or_queue(to_sequence(words[1]), parse_ranges(words.subspan(2), context_.ranges));
+  return read_or_queue(to_sequence(words[1], context_.source()),
+                       parse_ranges(words.subspan(2), context_.ranges));
 }
 
 void Session::check_scope(Reader::Ranges ranges) const {
@@ -369,7 +369,7 @@ Wait Session::list(Words words) {
   check_key(words[1]);
   scope_.check_read(words[1]);
   const std::uint64_t cursor = to_number(words[2], "a cursor", 0, kMaxSequence);
-  const std::uint64_t after = words.size() > 3 ? to_sequence(words[3]) : 0;
+  const std::uint64_t after = words.size() > 3 ? to_sequence(words[3], context_.source()) : 0;
   // Before the page, all of which is then no older.
   const std::uint64_t wanted = std::max(after, replies_.last_written());
   if (const Reading now = context_.reader.read_after(after, Words{}); !now || now.sequence < wanted)
@@ -399,7 +399,7 @@ Wait Session::list(Words words) {
 
 Wait Session::find(Words words) {
   groups::PageEnd from;
-  groups::Search search = parse_search(words.subspan(1), scope_, from);
+  groups::Search search = parse_search(words.subspan(1), scope_, context_.source(), from);
   const std::uint64_t wanted = std::max({search.after, from.sequence.value_or(0), replies_.last_written()});
   std::size_t left_out = 0;
   GroupPage page = try_or_park([&](WaitingRead& read, bool has_waited) {

@@ -1,5 +1,6 @@
 // The commands of two sites. See docs/guide/two-sites.md.
 #include "resp/connection.hpp"
+#include "resp/sequence_word.hpp"
 
 namespace tidecast::resp {
 namespace {
@@ -51,7 +52,7 @@ Wait Session::answer_site(std::string_view question) {
 }
 
 Wait Session::wait_remote(Words words) {
-  const std::uint64_t named = to_number(words[1], "a sequence number", 0, kMaxSequence);
+  const std::uint64_t named = to_sequence(words[1], context_.source());
   const Duration most = to_number(words[2], "a wait in milliseconds", 0, kLongestWait / 1ms) * 1ms;
   const std::uint64_t wanted = named == 0 ? replies_.last_written() : named;
   if (wanted == 0) fail("ERR this connection has made no write, so give the write's number");

@@ -76,7 +76,6 @@ constexpr std::array<Grammar, 17> kClauses{{
       break;
     case Verb::at_most_loaded:
     case Verb::at_least_loaded: clause.offset = to_offset(words[2]); break;
-    case Verb::unchanged: clause.number = to_number(words[2], "a sequence number", 0, kMaxSequence); break;
     case Verb::once: clause.number = to_number(words[2], "a request number", 1, kMaxSequence); break;
     default: break;
   }
@@ -132,6 +131,7 @@ struct Build {
   Words words;
   WriteBuilder::Tally& tally;
   const Scope& scope;
+  const feed::Source* source;
   writes::WriteEncoder encoder;
 
   // Each kind of clause gets its own code, with only the checks that apply to it.
@@ -151,6 +151,9 @@ struct Build {
     }
     writes::Clause clause;
     fill(clause, grammar.verb, words);
+    // Another book's fails as a guard, so that the resend of a write which was kept still gets its outcome.
+    if (grammar.verb == Verb::unchanged)
+      clause.number = to_own_sequence(words[2], source).value_or(kMaxSequence);
     const std::int64_t number = grammar.is_number ? to_stored_number(clause.bytes) : 0;
     if (grammar.is_number) clause.bytes = to_text(bytes_of(number));
     admit(clause);
@@ -175,10 +178,11 @@ constexpr std::size_t kRoomBytes =
 
 }  // namespace
 
-WriteBuilder::WriteBuilder() : room_(std::make_unique_for_overwrite<std::byte[]>(kRoomBytes)) {}
+WriteBuilder::WriteBuilder(const feed::Source* source)
+    : source_(source), room_(std::make_unique_for_overwrite<std::byte[]>(kRoomBytes)) {}
 
 Bytes WriteBuilder::encode(Words words, Tally& tally, const Scope& scope) {
-  Build build{words, tally, scope, writes::WriteEncoder(room_.get())};
+  Build build{words, tally, scope, source_, writes::WriteEncoder(room_.get())};
   while (!build.words.empty()) {
     if (!build.take_any(std::make_index_sequence<kClauses.size()>()))
       fail("ERR unknown clause {} at index {}", quote(build.words[0]), tally.clauses);

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "resp/scope.hpp"
+#include "resp/sequence_word.hpp"
 #include "writes/request.hpp"
 
 namespace tidecast::resp {
@@ -19,12 +20,14 @@ class WriteBuilder {
     std::optional<writes::ClientId> once;  // Not the name, whose words may be gone.
   };
 
-  WriteBuilder();
+  // `source` knows the node's book.
+  explicit WriteBuilder(const feed::Source* source = nullptr);
 
   // Returns the write as the sequencer takes it, valid until the next call. Throws an Error for the client.
   Bytes encode(Words words, Tally& tally, const Scope& scope);
 
  private:
+  const feed::Source* source_;
   std::unique_ptr<std::byte[]> room_;  // For the largest write. Only what writes reach is ever touched.
 };
 
