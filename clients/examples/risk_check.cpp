@@ -3,7 +3,8 @@
 // them with `PUTINT limit:42 10000000`, or import them from a `value_int64` column.
 //
 // An account that has a gross_limit:ACCOUNT is also checked against all its positions, which are the int64s
-// of pos:ACCOUNT:INSTRUMENT. For that, some node needs `find.patterns = ["pos:?:*"]`.
+// of position:ACCOUNT:INSTRUMENT, as position_keeper.py books them. For that, some node needs `find.patterns
+// = ["position:?:*"]`.
 //
 // It logs in as `tidecast` commands do, with TIDECAST_USER, TIDECAST_PASSWORD_FILE and TIDECAST_TLS_CA.
 #include <charconv>
@@ -34,8 +35,8 @@ tidecast::ClientOptions options_for(const std::string& server, const std::string
 std::optional<std::string> check_positions(tidecast::Reader& reader, tidecast::Client& client,
                                            const std::string& account, std::int64_t room,
                                            std::uint64_t after) {
-  tidecast::GroupPage positions = reader.find("pos:?:*", {account}, {}, after);
-  if (!positions) positions = client.find("pos:?:*", {account}, {}, after);
+  tidecast::GroupPage positions = reader.find("position:?:*", {account}, {}, after);
+  if (!positions) positions = client.find("position:?:*", {account}, {}, after);
   if (!positions) return "refused: " + std::string(positions.reason);
   if (!positions.cursor.empty()) return "too many positions to read at once";
   for (const auto& value : positions.values) {

@@ -196,14 +196,15 @@ def test_risk_checks_never_approve_past_the_limit_and_block_when_refused(lab, cp
     assert desk(6, "late").communicate("7 1\n", timeout=60)[0].startswith("BLOCK refused: ")
 
 
-def test_a_risk_check_adds_up_an_accounts_positions(start_lab, cpp, spawn):
+def test_a_risk_check_adds_up_the_positions_that_the_keeper_books(start_lab, cpp, python, spawn):
     def answers(node, lines):
         desk = spawn(cpp / "examples/build/risk_check", lab.node(node)["table"], lab.address(5), "desk")
         return desk.communicate(lines, timeout=60)[0].splitlines()
 
-    lab = start_lab(5, settings={"5:find.patterns": '["pos:?:*"]'})
-    limits = {"limit:7": 10**6, "exposure:7": 0, "gross_limit:7": 1000, "pos:7:a": 600, "pos:7:b": -300,
-              "pos:70:a": 5000}
+    lab = start_lab(5, settings={"5:find.patterns": '["position:?:*"]'})
+    limits = {"limit:7": 10**6, "exposure:7": 0, "gross_limit:7": 1000}
+    run(*python, ROOT / "clients/examples/position_keeper.py", lab.address(5), "keeper", "/dev/stdin",
+        input="7 a 600\n7 b -300\n70 a 5000\n")
     lab.converge(lab.client().pipeline([("PUTINT", *pair) for pair in limits.items()])[-1])
     lab.read(5, "limit:7")
     for node in (5, 4):

@@ -1,15 +1,20 @@
-"""Integers against text, as a person at redis-cli and a Python program meet them."""
+"""Integers against text, as a person at redis-cli and the libraries' users meet them."""
+import array
+import ctypes
 import itertools
 import sys
+from functools import partial
 from pathlib import Path
 
 import pytest
 
+from harness import TIDECAST, run
 from resp_client import ReplyError, int64
+from test_bindings import WITH_LIBRARY, build_java
 from test_commands import refusal, run_tool
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "clients/python"))
-from tidecast import Client, Write, int64_at  # noqa: E402
+from tidecast import Client, Reader, Write, int64_at  # noqa: E402
 
 
 def test_integers_are_typed_and_shown_as_numbers(lab):
@@ -48,7 +53,7 @@ def test_python_has_the_integer_verbs(lab):
         assert client.read("a", "b", "c").values == [int64(-7), int64(2), int64(0, 3)]
 
 
-def test_python_and_the_server_agree_on_what_is_text(lab):
+def test_every_library_agrees_with_the_server_on_what_is_text(lab, tmp_path):
     edges = b"\x00\t\x0b ~\x7f\x80\xa0\xbf\xc1\xc2\xe0\xf0\xf4\xf5\xff"
     values = [bytes(some).rjust(8, b"0") for some in itertools.product(edges, repeat=3)]
     values += [bytes([0, edge]) + "000".encode("utf-16-be") for edge in edges]
@@ -60,9 +65,38 @@ def test_python_and_the_server_agree_on_what_is_text(lab):
         client.send("PUTINT", "n", int.from_bytes(value, "little", signed=True))
     texts = {value for value in values if isinstance(client.receive(), ReplyError)}
     assert 0 < len(texts) < len(values)
-    for value in values:
-        if value in texts:
-            with pytest.raises(ValueError, match="text"):
-                int64_at(value)
-        else:
-            assert int64(int64_at(value)) == value
+    expected = ["text" if value in texts else str(int.from_bytes(value, "little", signed=True))
+                for value in values]
+    in_java = run(*build_java(tmp_path, "Values"), input=" ".join(map(bytes.hex, values)), env=WITH_LIBRARY)
+    assert list(map(in_python, values)) == list(map(in_c, values)) == in_java.stdout.split() == expected
+
+
+def in_python(value):
+    try:
+        return str(int64_at(value))
+    except ValueError as error:
+        return "is text" in str(error) and "text"
+
+
+def in_c(value):
+    library, number = ctypes.CDLL(str(TIDECAST.with_name("libtidecast_c.so.0"))), ctypes.c_int64()
+    status = library.tidecast_int64_at(value, ctypes.c_size_t(8), ctypes.c_size_t(0), ctypes.byref(number))
+    return "text" if status < 0 else str(number.value)
+
+
+def test_python_takes_no_number_for_bytes(lab):
+    """These have buffers, as NumPy's numbers do."""
+    in_c(bytes(8))  # The package then finds the library.
+    with Client([lab.address(5)]) as client, Reader(lab.node(5)["table"]) as reader:
+        calls = [partial(Write().put, "limit"), lambda prefix: client.mirror([prefix]), client.read,
+                 reader.read, partial(client.find, "p:?:*"), partial(reader.find, "p:?:*")]
+        numbers = [ctypes.c_double(1000), ctypes.c_int64(42), array.array("d", [1000]), 8]
+        for call, number in itertools.product(calls, numbers):
+            with pytest.raises(TypeError):
+                call(number)
+
+
+def test_javas_contents_are_of_one_state(lab, tmp_path):
+    lab.converge(lab.client().pipeline(("PUT", f"k{key}", "v") for key in range(5000))[-1])
+    result = run(*build_java(tmp_path, "Values"), lab.address(5), env=WITH_LIBRARY)
+    assert result.stdout == "the feed has moved on\n"

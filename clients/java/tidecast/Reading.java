@@ -25,8 +25,8 @@ public record Reading(Refusal refusal, String reason, long sequence, long cursor
     }
     if (offset >= 0 && offset <= values[index].length - Long.BYTES) {
       long plain = ByteBuffer.wrap(values[index]).order(ByteOrder.LITTLE_ENDIAN).getLong(offset);
-      // No text ends in a byte of 0 or 255, so only a huge number needs the library's check.
-      if (plain >> 56 == plain >> 63) {
+      // A number within 2^53 of zero is never text, so only a huge one needs the library's check.
+      if (plain >> 53 == plain >> 63) {
         return plain;
       }
     }

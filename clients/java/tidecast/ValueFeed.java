@@ -16,11 +16,19 @@ public final class ValueFeed extends Feed<Update> {
     return mirror;
   }
 
-  /** Gives each key and its value at cursor(), however old that is: what a new consumer starts from. */
+  /**
+   * Gives each key and its value at cursor(), however old that is: what a new consumer starts from. Throws if the
+   * action moves the feed on before the last page.
+   */
   public synchronized void contents(BiConsumer<byte[], byte[]> action) {
     long next = 0;
+    long sequence = 0;
     do {
       Reading page = mirror.copy(Library.tidecast_feed_contents(address(), next));
+      if (next != 0 && page.sequence() != sequence) {
+        throw new IllegalStateException("the feed has moved on");
+      }
+      sequence = page.sequence();
       for (int at = 0; at < page.values().length; at += 2) {
         action.accept(page.values()[at], page.values()[at + 1]);
       }

@@ -10,7 +10,7 @@ from ctypes import POINTER, c_char_p, c_int, c_int64, c_size_t, c_uint64, c_void
 
 from .errors import Error, FeedBroken, Refused, Unavailable
 from .replicas import Reading
-from .write import Data
+from .write import Data, to_bytes
 
 _INVALID = 4
 _MANY_VALUES = 8  # So many are copied sooner all at once.
@@ -85,10 +85,6 @@ def failure() -> Error:
     if reason := library().tidecast_error_broken():
         return FeedBroken(text, reason.decode())
     return Unavailable(text) if library().tidecast_error_is_unavailable() else Error(text)
-
-
-def to_bytes(key: Data) -> bytes:
-    return key.encode() if isinstance(key, str) else bytes(memoryview(key))
 
 
 def bytes_array(items: Iterable[Data | None]) -> ctypes.Array[_Bytes]:

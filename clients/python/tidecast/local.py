@@ -10,9 +10,9 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from .errors import Error, Refused
-from .library import Handle, ReadingPointer, bytes_array, copy_reading, failure, library, slices, to_bytes
+from .library import Handle, ReadingPointer, bytes_array, copy_reading, failure, library, slices
 from .replicas import GroupPage, Reading
-from .write import Data
+from .write import Data, to_bytes
 
 _WHOLE = 2**32 - 1
 _DAY = 86400  # The longest patience.

@@ -38,11 +38,20 @@ def int64_at(value: bytes, offset: int = 0) -> int:
     return number
 
 
+def to_bytes(data: object) -> bytes:
+    """Many numbers, such as NumPy's, have a buffer too. Their bytes are not what the caller means."""
+    if isinstance(data, str):
+        return data.encode()
+    if isinstance(data, (bytes, bytearray, memoryview)):
+        return bytes(data)
+    raise TypeError(f"expected bytes or str, not {type(data).__name__}: store numbers with put_int()")
+
+
 def encode_word(word: Data) -> bytes:
     if isinstance(word, str):
         word = word.encode()
     elif not isinstance(word, bytes):
-        word = memoryview(word).tobytes()  # The len() of an array is not its size in bytes.
+        word = to_bytes(word)
     return b"$%d\r\n%b\r\n" % (len(word), word)
 
 
