@@ -23,6 +23,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer. If it is dead, its local readers refuse every read."
 
+      - alert: TidecastNodeRestarting
+        expr: resets(tidecast_uptime_seconds[15m]) > 2 or resets(up{job="tidecast"}[15m]) > 2
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} keeps stopping, and its readers are refused each time. See journalctl -u tidecast."
+
       - alert: TidecastNetworkUnfit
         expr: tidecast_dead_networks + tidecast_lossy_networks > 0
         for: 5m
@@ -149,8 +155,8 @@ groups:
 
       - alert: TidecastPartnerUnheard
         expr: >
-          tidecast_info{role="primary", site_bond=~"paired|held"}
-            unless on (instance) (tidecast_site_silence_seconds < 5)
+          count(tidecast_info{role="primary", site_bond=~"paired|held"}
+            unless on (instance) (tidecast_site_silence_seconds < 5)) > 0
         for: 15s
         labels: {severity: page}
         annotations:
