@@ -1,11 +1,13 @@
-"""The changelog's upgrade from 0.6.0, whose program $OLDER_TIDECAST names. scripts/try-upgrade runs this."""
+"""The changelog's upgrade from 0.7.0, whose program $OLDER_TIDECAST names. scripts/try-upgrade runs this."""
 import os
 import shutil
+from functools import partial
 from pathlib import Path
 
 import pytest
 
 from cluster import SMALL_BUFFER, VOTERS, Cluster, LocalReader, first_served
+from deployed import NOBODY, Deployed
 from harness import TIDECAST, eventually, run, tidecast
 from load import Load
 from operating import BRISK
@@ -91,9 +93,59 @@ def test_the_way_back_is_a_backup_since_the_older_release_refuses_the_folders(cl
     assert cluster.lab.read(5, "k")[1] == b"before"
 
 
+def test_the_way_back_works_after_every_step_of_the_upgrade(monkeypatch, tmp_path):
+    def use(program):
+        for process in hosts.processes.values():
+            process.terminate()
+        for node, process in hosts.processes.items():
+            process.wait()
+            hosts.data(node).with_name("table").unlink(missing_ok=True)
+        shutil.copy(program, hosts.program)
+        monkeypatch.setattr("deployed.TIDECAST", program)
+        monkeypatch.setattr("deployed.tidecast", partial(tidecast, program=[program]))
+
+    def configure(*options):
+        hosts.configure(*options)
+        for node in hosts.nodes:
+            hosts.copy_files(node, "*")
+
+    def start_and_read():
+        for node in hosts.nodes:
+            hosts.start(node)
+        return eventually(lambda: hosts.client(5).call("READ", "k"))[1]
+
+    def put(value):
+        eventually(lambda: any(isinstance(hosts.client(node).pipeline([("PUT", "k", value)])[0], int)
+                               for node in VOTERS))
+        eventually(lambda: hosts.client(5).call("READ", "k")[1] == value)
+
+    with Deployed() as hosts:
+        use(OLDER)
+        hosts.deploy()
+        put(b"before")
+        hosts.command("backup", tmp_path / "backup", "--server", f"{hosts.ip(5)}:7400")
+        use(TIDECAST)
+        assert start_and_read() == b"before"
+        configure("--cluster", hosts.id())
+        put(b"after")
+
+        use(OLDER)
+        for node in VOTERS:
+            hosts.data(node).rename(hosts.data(node).with_name("newer"))
+            older("restore", tmp_path / "backup", "--data", hosts.data(node))
+            run("chown", "-R", NOBODY, hosts.data(node))
+        hosts.data(5).with_name("cluster").unlink()
+        configure()
+        for node in VOTERS:
+            hosts.start(node)
+        configure("--cluster", hosts.id())
+        hosts.start(5)
+        assert eventually(lambda: hosts.client(5).call("READ", "k"))[1] == b"before"
+
+
 def test_the_older_release_s_files_and_commands_work_on_this_one(cluster, tmp_path):
     server = ("--server", cluster.lab.address(5))
-    older("import", "-", *server, input="key,value\nk,old\n")
+    older("import", "-", "--rows", 1, *server, input="key,value\nk,old\n")
     cluster.lab.converge()
     older("backup", *server, tmp_path / "backup")
     older("export", *server, tmp_path / "book.csv")
@@ -107,7 +159,7 @@ def test_the_older_release_s_files_and_commands_work_on_this_one(cluster, tmp_pa
     tidecast("restore", tmp_path / "backup", "--data", tmp_path / "restored")
 
 
-def test_an_import_that_was_left_unfinished_refuses_missing_keys_until_its_key_is_removed(cluster):
+def test_an_import_that_was_left_unfinished_refuses_missing_keys_until_it_is_resumed(cluster):
     older("import", "-", "--rows", 2, "--rate", 1, "--server", cluster.lab.address(5),
           input="key,value\nk,old\n", check=False)
     cluster.lab.converge()
@@ -116,8 +168,10 @@ def test_an_import_that_was_left_unfinished_refuses_missing_keys_until_its_key_i
     client = cluster.lab.client()
     with pytest.raises(ReplyError, match="STALE importing"):
         client.call("READ", "missing")
-    client.call("REMOVE", "tidecast:import")
-    assert client.call("READ", "k", "missing")[1:] == [b"old", None]
+    cluster.lab.converge(client.call("PUT", "k", "later"))
+    tidecast("import", "-", "--rows", 2, "--restart", "--server", cluster.lab.address(5),
+             input="key,value\nk,old\nlast,row\n")
+    assert client.call("READ", "k", "last", "missing")[1:] == [b"later", b"row", None]
 
 
 def test_an_archive_goes_on_through_the_upgrade(cluster, tmp_path):
