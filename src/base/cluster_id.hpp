@@ -22,10 +22,9 @@ inline std::optional<ClusterId> parse_cluster_id(std::string_view text) {
 // The first half of an id, which can be chosen before the cluster is founded.
 constexpr std::size_t kClusterPrefixDigits = 8;
 
-inline std::string prefix_of(ClusterId id) { return to_string(id).substr(0, kClusterPrefixDigits); }
-
+// That half, or once the cluster has been founded, its whole id.
 inline bool is_cluster_prefix(std::string_view text) {
-  return text.size() == kClusterPrefixDigits &&
+  return (text.size() == kClusterPrefixDigits || text.size() == 2 * kClusterPrefixDigits) &&
          text.find_first_not_of("0123456789abcdef") == std::string_view::npos;
 }
 

@@ -54,7 +54,7 @@ def test_an_empty_replica_follows_a_restore_only_once_configure_has_its_id(deplo
     assert cluster.id() == restored and cluster.warns(f"--cluster {restored}")
 
     cluster.configure("--cluster", restored)
-    assert f"begins with {restored[:8]}" in cluster.configure().stderr
+    assert f"begins with {restored}" in cluster.configure().stderr
     redeploy(cluster, cluster.nodes)
     await_all(cluster)
     assert not cluster.warns("--cluster")

@@ -102,7 +102,7 @@ void require_no_lost_secret(const fs::path& folder, bool has_nodes) {
 std::string settle_prefix(const fs::path& folder, const std::string& cluster) {
   const fs::path file = folder / "cluster.prefix";
   if (const auto id = parse_cluster_id(cluster)) {
-    replace_file(file, prefix_of(*id) + "\n");
+    replace_file(file, to_string(*id) + "\n");
   } else if (!cluster.empty() && cluster != "new") {
     fail("--cluster must be `new`, or the 16 hex digits of the id that `tidecast status` shows");
   } else if (cluster == "new" || (!fs::exists(file) && !fs::exists(folder / "cluster.key"))) {

@@ -71,6 +71,8 @@ class Membership {
   bool awaits_restore() const;
   bool may_vote_for(Instant now, const frame::Message& message) const;
   bool adopts(Instant now, ClusterId cluster);
+  // For a primary of another cluster.
+  void note_rival(Instant now, ClusterId cluster);
   void announce();
   void settle(ClusterId cluster, bool is_member);
 
@@ -85,6 +87,10 @@ class Membership {
   Instant listens_until_;
   Instant called_ = Instant::min();
   std::map<ClusterId, Offer> offers_;
+  // A plain replica that has chosen by half an id may have heard only a drill that was founded from its
+  // settings. If another cluster with that half shows a primary before this time, it follows neither.
+  Instant unsure_until_ = Instant::min();
+  ClusterId rival_;
   // Until it is a member: when each voter was last heard, and in what stage, and when any showed a log.
   std::map<NodeId, std::pair<Instant, frame::Stage>> founders_;
   Instant heard_log_ = Instant::min();
