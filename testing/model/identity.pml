@@ -7,8 +7,10 @@
 
 /* log::is_unused() and log::is_related() */
 #define IS_UNUSED(log) (log == 0 || HAS(restores, log))
+#define RESTORES_SAME(own, r) (HAS(restores, own) && HAS(restores, r) && record[own].parent == record[r].parent)
 #define ARE_RELATED(own, other) \
-  ((record[own].line & record[other].line) > 1 && ((record[own].line ^ record[other].line) & restores) == 0)
+  (((record[own].line & record[other].line) > 1 && ((record[own].line ^ record[other].line) & restores) == 0) || \
+   RESTORES_SAME(own, other) || (!HAS(restores, other) && RESTORES_SAME(own, record[other].parent)))
 
 /* Whether log::lineage() reaches the end of an unused log. */
 #define ENDS_ITS_LINEAGE(log) (!HAS(restores, record[log].parent) || RULE(lineage_ends_at_last_restore))
