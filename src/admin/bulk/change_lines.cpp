@@ -139,10 +139,16 @@ std::string describe_site(const log::Record& record, bool as_json) {
                  : fmt::format(" - site {} {} discarded {}", live, name(site.bond), discarded);
 }
 
+std::string describe(const Mark& mark, bool as_json) {
+  const std::string number = mark.number ? std::to_string(mark.number->value) : "";
+  if (as_json) return fmt::format(R"(,"{}":{})", mark.word, mark.number ? number : "true");
+  return fmt::format(" {}{}{}", mark.word, mark.number ? " " : "", number);
+}
+
 }  // namespace
 
 void append_change_lines(std::string& to, const log::Record& record, const LineStyle& style) {
-  const auto& [from, until, filter, as_json, before, doubts, left_out, is_uncommitted] = style;
+  const auto& [from, until, filter, as_json, before, doubts, left_out, is_uncommitted, marker] = style;
   const log::RecordHeader& header = record.header;
   if (header.count == 0 || header.last() < from || header.first() > until) return;
   const std::string time = format_time(header.unix_ns);
@@ -177,6 +183,7 @@ void append_change_lines(std::string& to, const log::Record& record, const LineS
       if (doubts.last_sure(write.sequence) < write.sequence)
         to += as_json ? R"(,"seq_discarded":true)" : " seq_discarded";
       if (is_left_out) to += as_json ? R"(,"left_out":true)" : " left_out";
+      if (const auto mark = marker ? marker(write) : std::nullopt) to += describe(*mark, as_json);
     });
   });
 }

@@ -6,6 +6,7 @@
 
 #include "disk/doubts.hpp"
 #include "table/table.hpp"
+#include "writes/changes.hpp"
 
 namespace tidecast::bulk {
 
@@ -19,6 +20,13 @@ struct KeyFilter {
   }
 };
 
+// A word at the end of a write's line, perhaps with another write's number.
+struct Mark {
+  std::string_view word;
+  std::optional<Sequence> number;
+};
+using Marker = std::function<std::optional<Mark>(const writes::Write&)>;
+
 struct LineStyle {
   Sequence from, until;  // Writes outside these are left out. An opening is shown if it uses any of them.
   KeyFilter filter;      // Unless it is open, so are other keys, and writes that change none that it admits.
@@ -27,6 +35,7 @@ struct LineStyle {
   disk::Doubts doubts;
   std::set<Sequence> left_out;  // The record's misfits, which change no value.
   bool is_uncommitted = false;  // The record may never have taken effect.
+  Marker marker;                // It may be empty.
 };
 
 void append_change_lines(std::string& to, const log::Record& record, const LineStyle& style);

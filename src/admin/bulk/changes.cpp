@@ -108,7 +108,8 @@ class Printer {
     style_ = {.from = std::max(from, Sequence{1}),
               .until = options.until.value_or(Sequence{UINT64_MAX}),
               .filter = options.filter,
-              .as_json = options.as_json};
+              .as_json = options.as_json,
+              .marker = options.marker};
     if (book_ && style_.from <= reached_)
       fail("the backup ends at write {}, so whole values can be shown only after that", reached_.value);
     if (style_.until < style_.from) fail("--until is before the first write to print, {}", style_.from.value);

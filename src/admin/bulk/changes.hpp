@@ -22,6 +22,7 @@ struct ChangesOptions {
   bool is_newest_log = false;      // That voter's folder is known to hold every acknowledged write.
   KeyFilter filter;
   bool as_json = false;
+  Marker marker;
 };
 
 // Prints each write once and in order. Throws if it cannot show the whole range.

@@ -7,6 +7,7 @@
 #include "bulk/changes.hpp"
 #include "bulk/lost_writes.hpp"
 #include "bulk/primary.hpp"
+#include "bulk/resends.hpp"
 #include "cli/command.hpp"
 #include "cli/option_kinds.hpp"
 #include "cli/server_options.hpp"
@@ -147,7 +148,7 @@ void promote(Site site, bool is_other_stopped) {
       after.kept_seq, after.partner);
 }
 
-void list_lost(const ServerOptions& server, bool as_json) {
+bulk::ChangesOptions lost_at_site(const ServerOptions& server) {
   const client::Fields info = Site(server).info();
   if (info.text("site_role") != "yielded") {
     fail(
@@ -158,13 +159,10 @@ void list_lost(const ServerOptions& server, bool as_json) {
   }
   const Sequence kept{info.number("site_kept_seq")};
   say("The other site kept the writes up to {}. These came after it:\n", kept.value);
-  bulk::OutputFile output("-", false);
-  bulk::print_changes(
-      {.servers = server.servers(), .access = server.access(), .from = kept.next(), .as_json = as_json},
-      output);
+  return {.servers = server.servers(), .access = server.access(), .from = kept.next()};
 }
 
-void list_lost_in_folders(const CLI::Option& survivors, Sequence kept, bool as_json) {
+bulk::ChangesOptions lost_in_folders(const CLI::Option& survivors, Sequence kept) {
   std::map<NodeId, std::filesystem::path> folders;
   for (const std::string_view pair : survivors.results()) {
     const std::size_t equals = pair.find('=');
@@ -175,13 +173,35 @@ void list_lost_in_folders(const CLI::Option& survivors, Sequence kept, bool as_j
   }
   const std::filesystem::path folder = bulk::folder_with_lost_writes(folders, kept);
   say("These came after write {}, by {}:\n", kept.value, folder.string());
+  return {.log = folder, .from = kept.next(), .shows_uncommitted = true, .is_newest_log = true};
+}
+
+// No write that its client may have sent again is listed as if it were known to be lost.
+void list_lost(bulk::ChangesOptions lost, const bulk::ChangesOptions& promoted) {
+  std::optional<bulk::Resends> resends;
+  if (!promoted.servers.empty() || !promoted.log.empty())
+    resends.emplace(lost, promoted, lost.from.value() - 1);
+  std::size_t marked = 0;
+  lost.marker = [&](const writes::Write& write) -> std::optional<bulk::Mark> {
+    if (!write.once) return std::nullopt;
+    const std::optional<bulk::Mark> mark = resends ? resends->mark(write.sequence) : bulk::Mark{"unchecked"};
+    marked += mark.has_value();
+    return mark;
+  };
   bulk::OutputFile output("-", false);
-  bulk::print_changes({.log = folder,
-                       .from = kept.next(),
-                       .shows_uncommitted = true,
-                       .is_newest_log = true,
-                       .as_json = as_json},
-                      output);
+  bulk::print_changes(lost, output);
+  if (marked == 0) return;
+  if (resends) {
+    say("{} of these are marked. Send none again that is resent_as another, since its client has done so. "
+        "For one "
+        "that is maybe_resent_as another, ask its client's own records.\n",
+        marked);
+  } else {
+    say("warning: {} of these are marked unchecked, since their clients may have sent them to the promoted "
+        "site "
+        "already. Send none of them again until you have run this with --promoted or --promoted-log.\n",
+        marked);
+  }
 }
 
 void set_up_status(CLI::App& app) {
@@ -256,10 +276,21 @@ void set_up_lost(CLI::App& app) {
   CLI::Option* kept =
       app.add_option("--kept", "The last write that `site promote` kept")->type_name("SEQ")->needs(survivors);
   survivors->needs(kept);
+  const auto promoted = std::make_shared<bulk::ChangesOptions>();
+  CLI::Option* nodes = app.add_option("--promoted", promoted->servers,
+                                      "Nodes of the promoted site, to mark the writes that were resent")
+                           ->type_name("HOST:PORT")
+                           ->delimiter(',');
+  app.add_option("--promoted-log", promoted->log, "That site's archive, for the same")
+      ->type_name("DIR")
+      ->excludes(nodes);
   app.callback([=] {
     std::signal(SIGPIPE, SIG_DFL);  // For `| head`.
-    if (*survivors) return list_lost_in_folders(*survivors, {whole_number(*kept)}, !json->empty());
-    list_lost(server, !json->empty());
+    bulk::ChangesOptions lost =
+        *survivors ? lost_in_folders(*survivors, {whole_number(*kept)}) : lost_at_site(server);
+    lost.as_json = !json->empty();
+    promoted->access = server.access();
+    list_lost(std::move(lost), *promoted);
   });
 }
 

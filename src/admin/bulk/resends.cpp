@@ -1,0 +1,96 @@
+#include "bulk/resends.hpp"
+
+#include "bulk/log_tail.hpp"
+#include "disk/stored_log.hpp"
+
+namespace tidecast::bulk {
+namespace {
+
+void for_each_record(const ChangesOptions& source, Sequence kept,
+                     const std::function<void(const log::Record&)>& visit) {
+  const auto take = [&](const log::Record& record) {
+    if (record.header.last() > kept) visit(record);
+    return true;
+  };
+  if (!source.log.empty()) {
+    disk::StoredLog stored(source.log);
+    stored.for_each_record(kept, take);
+    return stored.expect_no_lost_end();
+  }
+  Contacts contacts(source.servers, [&] { return source.access; });
+  contacts.expect_answer();
+  const auto whole_before = tail_log(contacts, {.from = kept.next()}, [&](Bytes records) {
+    while (const auto record = log::take_record(records)) take(*record);
+  });
+  if (!whole_before) fail("no primary answers at {}, so newer writes may exist", source.servers.front());
+}
+
+// The names that have passed to another client since the two logs parted.
+class Holders {
+ public:
+  void take(const writes::Write& write) {
+    for (const writes::Change& change : write.changes) {
+      const bool is_renewal =
+          change.kind == writes::ChangeKind::claim && writes::Tenure::from(change.bytes).first_claim != 0;
+      if (change.names_client() && !is_renewal) passed_.emplace(change.key);
+    }
+  }
+  bool has_passed(std::string_view name) const { return passed_.contains(name); }
+
+ private:
+  std::set<std::string, std::less<>> passed_;
+};
+
+// Its name, its number and the hash of its clauses.
+using Request = std::tuple<std::string, std::uint64_t, std::string>;
+
+Request request_of(const writes::Once& once) {
+  return {std::string(once.client), once.request, std::string(to_text(bytes_of(once.body_hash)))};
+}
+
+bool is_promotion(const log::Record& record, Sequence kept) {
+  return record.header.kind == log::RecordKind::site && record.header.previous == kept &&
+         load<log::Site>(record.body.data()).kept == kept;
+}
+
+}  // namespace
+
+Resends::Resends(const ChangesOptions& old, const ChangesOptions& promoted, Sequence kept) {
+  struct Original {
+    Sequence sequence;
+    bool has_name_passed;
+  };
+  std::multimap<Request, Original> originals;
+  Holders before, after;
+  for_each_record(old, kept, [&](const log::Record& record) {
+    writes::for_each_write(record, [&](const writes::Write& write) {
+      before.take(write);
+      if (write.once)
+        originals.insert({request_of(*write.once), {write.sequence, before.has_passed(write.once->client)}});
+    });
+  });
+
+  bool has_promotion = false;
+  for_each_record(promoted, kept, [&](const log::Record& record) {
+    has_promotion |= is_promotion(record, kept);
+    writes::for_each_write(record, [&](const writes::Write& write) {
+      after.take(write);
+      if (!write.once) return;
+      for (auto [each, end] = originals.equal_range(request_of(*write.once)); each != end; ++each) {
+        // A client that has resumed uses the same numbers again, perhaps for another write that looks the
+        // same.
+        const bool is_sure = !each->second.has_name_passed && !after.has_passed(write.once->client);
+        marks_.emplace(each->second.sequence,
+                       Mark{is_sure ? "resent_as" : "maybe_resent_as", write.sequence});
+      }
+    });
+  });
+  if (!has_promotion) fail("that log of the promoted site has no promotion after write {}", kept.value);
+}
+
+std::optional<Mark> Resends::mark(Sequence write) const {
+  const auto found = marks_.find(write);
+  return found == marks_.end() ? std::nullopt : std::optional(found->second);
+}
+
+}  // namespace tidecast::bulk

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <map>
+
+#include "bulk/changes.hpp"
+
+namespace tidecast::bulk {
+
+// The old site's log also holds writes that it never answered. Their clients send them again to the promoted
+// site, and then they are not lost. Only that site's log tells which.
+class Resends {
+ public:
+  // Reads both logs after write `kept`, from the options' `servers` or `log`. Throws unless the second has
+  // the promotion, and all since.
+  Resends(const ChangesOptions& old, const ChangesOptions& promoted, Sequence kept);
+
+  // For a write of the old site.
+  std::optional<Mark> mark(Sequence write) const;
+
+ private:
+  std::map<Sequence, Mark> marks_;
+};
+
+}  // namespace tidecast::bulk

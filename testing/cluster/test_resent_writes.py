@@ -1,0 +1,49 @@
+"""`site lost` tells the writes that a promotion lost from those that their clients sent again."""
+import json
+
+from harness import NEEDS_ROOT, eventually, tidecast
+from test_sites import PROMOTE, await_closed, put_at_both, refusal, site, start_sites  # noqa: F401
+
+pytestmark = NEEDS_ROOT
+
+MARKS = {"resent_as", "maybe_resent_as", "unchecked"}
+
+
+def marks(listing):
+    lines = [line for line in map(json.loads, listing.stdout.splitlines()) if "request" in line]
+    return {line["client"]: {mark: line[mark] for mark in MARKS & line.keys()} for line in lines}
+
+
+def test_a_write_that_was_sent_again_is_not_listed_as_simply_lost(start_sites):  # noqa: F811
+    old, new, link = start_sites()
+
+    def write(lab, name, value="fill"):
+        words = ("WRITE", "ONCE", name, 1, "CLAIM", claims[name], "PUT", name, value)
+        return eventually(lambda: lab.client().call(*words))
+
+    names = ("gone", "resent", "renewed", "resumed", "reused")
+    claims = {name: old.client().call("CLAIM", name, 0, 7) for name in names}
+    kept = put_at_both(old, "k")
+    link("cut")
+    for name in names:
+        write(old, name)
+    site(new, *PROMOTE)
+    claims["renewed"] = new.client().call("CLAIM", "renewed", claims["renewed"], 7)
+    for name in ("resumed", "reused"):
+        claims[name] = new.client().call("CLAIM", name)
+    write(new, "reused", "another fill")
+    expected = {"gone": {}, "reused": {}, "resumed": {"maybe_resent_as": write(new, "resumed")},
+                **{name: {"resent_as": write(new, name)} for name in ("resent", "renewed")}}
+    link("heal")
+    await_closed(old, "yielded")
+
+    assert marks(site(old, "lost", "--json", "--promoted", new.address(0))) == expected
+    assert marks(site(old, "lost", "--json")) == {name: {"unchecked": True} for name in names}
+    assert "has no promotion" in refusal(old, "lost", "--promoted", old.address(0))
+
+    survivors = [f"--survivor={voter}={old.node(voter)['data']}" for voter in range(3)]
+    promoted = new.node(new.primary())["data"]
+    for lab in (old, new):
+        lab.run("kill", "all")
+    offline = tidecast("site", "lost", "--json", "--kept", kept, *survivors, "--promoted-log", promoted)
+    assert marks(offline) == expected
