@@ -158,6 +158,12 @@ bulk::ChangesOptions lost_at_site(const ServerOptions& server) {
         info.text("site_role"));
   }
   const Sequence kept{info.number("site_kept_seq")};
+  if (kept.value > info.number("newest_logged_seq")) {
+    fail(
+        "a later promotion has hidden what the first one kept. Stop this site's voters, and give three or "
+        "more of "
+        "their folders with --survivor, and the number that the first `site promote` printed with --kept");
+  }
   say("The other site kept the writes up to {}. These came after it:\n", kept.value);
   return {.servers = server.servers(), .access = server.access(), .from = kept.next()};
 }

@@ -60,7 +60,7 @@ void Liaison::hear(Instant now, const Answer& answer) {
   other_ = {answer.cluster, now, answer.acknowledged, answer.skipped};
   arrears_.on_copied(answer.acknowledged);
   // A copy that has yet to reach the pairing cannot be promoted.
-  if (own.is_bound() && answer.partner == answer.cluster && !answer.differs)
+  if (own.is_bound() && answer.partner == answer.cluster && answer.drops == own.drops && !answer.differs)
     confirmed_ = std::max(confirmed_, std::min(answer.acknowledged, progress_.acknowledged));
 }
 
@@ -103,7 +103,8 @@ std::optional<Answer> Liaison::answer(Instant now, const Question& question, Ins
                 .needed_capacity = copier_.needed_capacity(),
                 .differs = copier_.differs(),
                 .stranded = is_stranded_,
-                .reign = settings_.reign};
+                .reign = settings_.reign,
+                .drops = own.drops};
 }
 
 std::optional<Cursor> Liaison::cursor() const {

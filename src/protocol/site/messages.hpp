@@ -39,6 +39,7 @@ struct Answer {
   std::uint64_t differs = 0;          // Its state hash was not the live site's when they were last compared.
   std::uint64_t stranded = 0;
   std::uint64_t reign = 0;  // Of the primary that answers.
+  std::uint64_t drops = 0;
 };
 
 }  // namespace tidecast::site

@@ -174,6 +174,12 @@ TEST(Liaison, ACopyThatHasHeardOfItsDropIsNotPromotedThoughItsLogLacksIt) {
   EXPECT_THAT([&] { warm.liaison.begin(kNow, stated); }, ThrowsMessage<Error>(HasSubstr("not the partner")));
 }
 
+TEST(Liaison, ACopyThatHasOnlyAnEarlierPairingConfirmsNothing) {
+  Primary live(kA, paired(dropped(pair_of(false)).site, kB, false).site), warm(kB, pair_of(false));
+  live.hear(warm, kNow);
+  EXPECT_EQ(live.liaison.confirmed(), Sequence{}) << "it is about to copy its drop";
+}
+
 TEST(Liaison, ASwitchWaitsForThePartnerAndGivesUpAfterTwoSeconds) {
   Primary live(kA, pair_of(false)), warm(kB, pair_of(false));
   live.write(1);
