@@ -18,7 +18,6 @@ void for_each_record(const ChangesOptions& source, Sequence kept,
     return stored.expect_no_lost_end();
   }
   Contacts contacts(source.servers, [&] { return source.access; });
-  contacts.expect_answer();
   const auto whole_before = tail_log(contacts, {.from = kept.next()}, [&](Bytes records) {
     while (const auto record = log::take_record(records)) take(*record);
   });
