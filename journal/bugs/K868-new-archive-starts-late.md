@@ -16,7 +16,7 @@ The archiver began at the primary's oldest write.
 
 ## Fix
 
-It asks for write 1. The feed then finds a voter that has it, or the oldest write that any of them keeps.
+It asks every voter, and starts at the oldest of their first writes.
 
 ## Test
 
@@ -28,4 +28,4 @@ One more round of the voters when an archive is made. A voter that is down then 
 
 ## Tries and wrong guesses
 
-None.
+Asking for write 1 brought in [K929](K929-new-archive-waits-at-an-old-hole.md).

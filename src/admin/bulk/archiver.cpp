@@ -74,6 +74,16 @@ std::optional<Sequence> poll_primary(Contacts& contacts, ClusterId id, Store& st
   return std::nullopt;
 }
 
+Sequence await_oldest_logged(Contacts& contacts) {
+  for (;; std::this_thread::sleep_for(1s)) {
+    try {
+      return oldest_logged(contacts);
+    } catch (const Error&) {
+      contacts.renew_login();
+    }
+  }
+}
+
 // Returns its last write. Empty if no node gave one.
 std::optional<Sequence> try_backup(Contacts& contacts, ClusterId id, const std::filesystem::path& path) {
   for (const bool from_primary : {false, true}) {
@@ -164,7 +174,9 @@ void run_archive(const ArchiveOptions& options) {
   });
   for (std::optional<Trimmed> trimmed;; store.reopen()) {
     const Sequence first = store.writer().label().first;
-    TailOptions tail{.from = first != Sequence{} ? first : options.from.value_or(Sequence{1}),
+    TailOptions tail{.from = first != Sequence{} ? first
+                             : options.from      ? *options.from
+                                                 : await_oldest_logged(contacts),
                      .follow = true,
                      .after = store.writer().resumes_after(),
                      .cluster = id,

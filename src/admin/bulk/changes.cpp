@@ -76,20 +76,6 @@ std::set<Sequence> misfits_in(const std::filesystem::path& path, disk::Contents&
   return disk::noted_misfits(path);
 }
 
-Sequence oldest_logged(Contacts& contacts) {
-  try {
-    contacts->connect_to_primary(Clock::now() + 2s);  // It knows every voter.
-  } catch (const client::ConnectionLost&) {  // NOLINT(bugprone-empty-catch): reading the log reports that.
-  }
-  std::optional<Sequence> oldest;
-  for (const client::Fields& voter : contacts.ask_voters()) {
-    const Sequence own{voter.number("oldest_logged_seq")};
-    oldest = std::min(oldest.value_or(own), own);
-  }
-  if (!oldest) fail("no voter answers");
-  return *oldest;
-}
-
 class Printer {
  public:
   Printer(const ChangesOptions& options, OutputFile& output) : options_(options), output_(output) {

@@ -196,6 +196,21 @@ std::optional<std::int64_t> tail_log(Contacts& contacts, const TailOptions& opti
   return Tail(contacts, options, take).run();
 }
 
+Sequence oldest_logged(Contacts& contacts) {
+  try {
+    contacts->connect_to_primary(Clock::now() + 2s);  // It knows every voter.
+  } catch (const client::ConnectionLost&) {  // NOLINT(bugprone-empty-catch): reading the log reports that.
+  }
+  std::optional<std::pair<bool, Sequence>> oldest;  // An empty log counts only if all are.
+  for (const client::Fields& voter : contacts.ask_voters()) {
+    const Sequence first{voter.number("oldest_logged_seq")};
+    const std::pair own{first.value > voter.number("newest_logged_seq"), first};
+    oldest = std::min(oldest.value_or(own), own);
+  }
+  if (!oldest) fail("no voter answers");
+  return oldest->second;
+}
+
 std::optional<Sequence> find_time(Contacts& contacts, std::int64_t unix_us) try {
   client::Feed feed(*contacts, fmt::format("@{}", unix_us), {.raw = true, .waits_for_the_rest = {}});
   std::optional<Bytes> records = feed.next(Clock::now() + kPatience);

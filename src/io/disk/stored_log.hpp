@@ -38,6 +38,8 @@ class StoredLog {
   bool is_torn() const { return is_torn_; }
   // For a reader that wants all of it. Throws if an archive once reached further, or ends in a gap.
   void expect_no_lost_end() const;
+  // Whether that is for damage.
+  bool has_damaged_end() const { return newest_damage_ || has_lost_end_; }
   // For messages: "the log in DIR ends at write 5, stamped TIME".
   std::string describe_end() const;
 

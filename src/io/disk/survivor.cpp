@@ -49,6 +49,7 @@ Holding read_holding(const std::filesystem::path& path) {
     return {path, voter.cluster, voter.held};
   }
   const StoredLog log(path);
+  if (log.has_damaged_end()) log.expect_no_lost_end();
   Holding most{path, log.cluster(), log.last() ? Held{log.last()->epoch, log.last()->last()} : Held{}};
   for (const std::filesystem::path& file : gap_backups(path)) {
     if (const Holding backup = read_holding(file); backup.held > most.held) most = backup;
@@ -56,15 +57,25 @@ Holding read_holding(const std::filesystem::path& path) {
   return most;
 }
 
+void expect_comparable(const Holding& a, const Holding& b) {
+  if (a.cluster && b.cluster) {
+    if (a.cluster == b.cluster) return;
+    fail("{} is of cluster {}, and {} of {}, so they cannot be compared", a.path.string(),
+         to_string(a.cluster), b.path.string(), to_string(b.cluster));
+  }
+  const auto [less, more] = std::minmax(a.held, b.held);
+  if (less != Held{} && log::spans_restore(less.epoch, more.epoch))
+    fail(
+        "a restore or a recovery lies between {} and {}, so they are of different clusters, and cannot be "
+        "compared",
+        a.path.string(), b.path.string());
+}
+
 Holding find_fullest(const std::vector<std::string>& paths) {
   std::vector<Holding> all;
   for (const std::string& path : paths) {
     const Holding next = read_holding(path);
-    for (const Holding& other : all) {
-      if (next.cluster && other.cluster && next.cluster != other.cluster)
-        fail("{} is of cluster {}, and {} of {}, so they cannot be compared", other.path.string(),
-             to_string(other.cluster), path, to_string(next.cluster));
-    }
+    for (const Holding& other : all) expect_comparable(other, next);
     all.push_back(next);
   }
   return *std::ranges::max_element(all, {}, &Holding::held);

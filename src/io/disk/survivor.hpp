@@ -31,6 +31,9 @@ struct Holding {
 };
 Holding read_holding(const std::filesystem::path& path);
 
+// Throws if their ids, or else their epochs, show them to be of different clusters.
+void expect_comparable(const Holding& a, const Holding& b);
+
 // The first of those that hold the most. Throws if they are of different clusters.
 Holding find_fullest(const std::vector<std::string>& paths);
 
