@@ -68,6 +68,8 @@ Contents::Contents(const Folder& folder, const PromiseFile& file, std::optional<
       throw wal::Damage(wal::segment_path(folder.path(), log.segments.back().number),
                         "the log ends there, before the checkpoint does");
   }
+  if (checkpoint.first_segment < file.first_segment())
+    throw wal::Damage(folder.checkpoint(), "it is missing, or older than a snapshot that this voter loaded");
   expect_newest_segment(folder);
   wal::expect_last_batch(folder.directory(), log);
 }
@@ -143,6 +145,7 @@ PromiseFile settle(const Folder& folder, const Contents& contents) {
   PromiseFile promise(folder.promise(), wal::File::Mode::update);
   if (promise.promise() != contents.promise) promise.save(contents.promise);
   promise.settle(contents.catalog.end());
+  promise.note_first_segment(contents.checkpoint.first_segment);
   return promise;
 }
 

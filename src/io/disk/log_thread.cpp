@@ -245,8 +245,9 @@ void LogThread::carry_out(Command& command) {
     parts_.checkpointer.on_rewound();
   } else {
     const Install install = std::move(std::get<Install>(command.action));
-    parts_.checkpointer.install(*install.snapshot, install.end, install.shared,
-                                writer_.blank_segment().value_or(parts_.keeper.next_number()));
+    const std::uint64_t first_segment = writer_.blank_segment().value_or(parts_.keeper.next_number());
+    parts_.checkpointer.install(*install.snapshot, install.end, install.shared, first_segment);
+    parts_.promise.note_first_segment(first_segment);
     writer_.restart(install.end.position);
   }
 }

@@ -18,13 +18,16 @@ struct Fields {
   std::array<std::uint8_t, kMaxNodes / 8> replicas{};  // Likewise. A bit for each node.
   Tenures held{}, newest{};                            // Zero before version 5.
   Position restore_at;                                 // Zero before version 6.
+  std::uint64_t first_segment = 0;                     // Likewise.
 };
 
 std::uint64_t new_folder_id() { return unpredictable<std::uint64_t>() | 1; }
 
-void write(wal::File& file, std::uint64_t saves, const log::Promise& promise, const Manifest& manifest) {
+void write(wal::File& file, std::uint64_t saves, const log::Promise& promise, const Manifest& manifest,
+           std::uint64_t first_segment = 0) {
   Fields fields{saves,           promise.epoch,     promise.voted_for, promise.founded,
                 promise.cluster, promise.is_member, promise.secret,    manifest};
+  fields.first_segment = first_segment;
   fields.held = promise.held;
   fields.newest = promise.newest;
   fields.restore_at = promise.restore_at;
@@ -66,6 +69,7 @@ PromiseFile::PromiseFile(const wal::Entry& entry, wal::File::Mode mode) : file_(
   promise_.newest = newest->newest;
   promise_.restore_at = newest->restore_at;
   manifest_ = newest->manifest;
+  first_segment_ = newest->first_segment;
   if (mode != wal::File::Mode::read) file_.sync();  // The last process may have died before its sync.
 }
 
@@ -75,6 +79,12 @@ void PromiseFile::note(const wal::LogEnd& log, bool is_remaking) {
   Manifest manifest = manifest_;
   manifest.log = log;
   save(promise_, manifest);
+}
+
+void PromiseFile::note_first_segment(std::uint64_t number) {
+  if (number <= std::max<std::uint64_t>(first_segment_, 1)) return;
+  first_segment_ = number;
+  save(promise_);
 }
 
 void PromiseFile::settle(const wal::LogEnd& log) {
@@ -90,7 +100,7 @@ void PromiseFile::seal(const wal::LogEnd& log) {
 }
 
 void PromiseFile::save(const log::Promise& promise, const Manifest& manifest) {
-  write(file_, ++saves_, promise, manifest);
+  write(file_, ++saves_, promise, manifest, first_segment_);
   file_.sync();
   file_.expect_whole(2 * wal::kBlock);
   file_.put_to_rest();

@@ -41,6 +41,9 @@ class PromiseFile {
   void save(const log::Promise& promise) { save(promise, manifest_); }
   // Saves that end if it lies in another segment than the last, or if a remake has just ended.
   void note(const wal::LogEnd& log, bool is_remaking = false);
+  // A checkpoint has replaced the log of all lower segments, so they must never pass for the folder's log.
+  std::uint64_t first_segment() const { return first_segment_; }
+  void note_first_segment(std::uint64_t number);
   // Saves that the folder holds this log and no other, unless it says so already.
   void settle(const wal::LogEnd& log);
   // Saves that end, as at a clean stop. Damage to the last batch can then no longer pass for a torn write,
@@ -55,6 +58,7 @@ class PromiseFile {
   std::uint64_t saves_ = 0;
   log::Promise promise_;
   Manifest manifest_;
+  std::uint64_t first_segment_ = 0;
 };
 
 // Makes an unused folder one of the five that a new cluster starts from.

@@ -27,8 +27,10 @@ void load_checkpoint(const Folder& folder, Contents& contents, table::Table& tab
          folder.checkpoint().string(), capacity, table.capacity());
   }
   checkpoint.load(table, &contents.catalog);
-  // Before the log sets a capacity, a snapshot tells only the `memory` of the node that gave it.
-  if (capacity == 0 && std::min(checkpoint.capacity(), table.used()) > table.capacity()) {
+  // Before the log sets a capacity, a snapshot tells only the `memory` of the node that gave it. One that
+  // came from a peer has been loaded here already, and a start must be no stricter than the running node was.
+  const bool is_from_peer = contents.checkpoint.has_log == 0;
+  if (capacity == 0 && !is_from_peer && std::min(checkpoint.capacity(), table.used()) > table.capacity()) {
     fail("{} holds {} bytes, and `memory` is only {}: raise it", folder.checkpoint().string(), table.used(),
          table.capacity());
   }
