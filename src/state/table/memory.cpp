@@ -56,6 +56,30 @@ Fd reopen_to_write(const Fd& fd, mode_t mode, const std::string& file) {
   return writable;
 }
 
+// The lock file names the table's file, so that a node knows its own whatever damage has done to its bytes.
+// The time of birth tells apart files that have had the same inode.
+using FileId = std::array<std::uint64_t, 5>;
+
+FileId id_of(const Fd& fd) {
+  struct statx status{};
+  if (::statx(fd.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status) != 0)
+    fail_errno("cannot examine the table's file");
+  return {status.stx_dev_major, status.stx_dev_minor, status.stx_ino,
+          static_cast<std::uint64_t>(status.stx_btime.tv_sec), status.stx_btime.tv_nsec};
+}
+
+// Without room for this, the table is still known by its magic.
+void note_as_own(const Fd& lock, const Fd& table) {
+  const FileId id = id_of(table);
+  std::ignore = ::pwrite(lock.get(), id.data(), sizeof id, 0);
+}
+
+bool is_noted_as_own(const Fd& table, const std::string& file) {
+  const Fd lock(::open((file + ".lock").c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  FileId id{};
+  return lock && ::pread(lock.get(), id.data(), sizeof id, 0) == sizeof id && id == id_of(table);
+}
+
 // For reading. None if there is no such file.
 Fd open_earlier_table(const std::string& file, Identity& earlier, struct stat& status) {
   Fd fd(::open(file.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
@@ -64,7 +88,7 @@ Fd open_earlier_table(const std::string& file, Identity& earlier, struct stat& s
 
   earlier = {.magic = {}};
   if (!S_ISREG(status.st_mode) || ::pread(fd.get(), &earlier, sizeof earlier, 0) < 0 ||
-      earlier.magic != Identity::kMagic)
+      (earlier.magic != Identity::kMagic && !is_noted_as_own(fd, file)))
     fail("{} is not a Tidecast table: remove it, or choose another path", file);
   return fd;
 }
@@ -193,6 +217,7 @@ Memory::Memory(const Identity& identity, const std::filesystem::path& file, cons
     // On a disk, the next start must recognise the file even after a power cut.
     if (::msync(data(), kIndexOffset, MS_SYNC) != 0 || ::rename(draft.c_str(), file.c_str()) != 0)
       fail_errno("cannot create the table {}", file.string());
+    note_as_own(lock_, file_);
     // Reads that were under way have brought pages back, which no later start could reach.
     if (earlier) punch(earlier.get(), kIndexOffset, ::lseek(earlier.get(), 0, SEEK_END));
     guard_file();
@@ -274,6 +299,7 @@ bool Memory::move_to_new_file() {
   if (!is_named(lock_, path_ + ".lock")) {
     make_folders();
     lock_ = lock(path_);
+    note_as_own(lock_, file_);
   }
   if (has_its_file()) return true;
   if (!old_file_) begin_move();
@@ -283,6 +309,7 @@ bool Memory::move_to_new_file() {
   old_file_ = Fd();
   if (::msync(data(), kIndexOffset, MS_SYNC) != 0 || ::rename(draft_of(path_).c_str(), path_.c_str()) != 0)
     fail_errno("cannot create the table {}", path_);
+  note_as_own(lock_, file_);
   return true;
 }
 
