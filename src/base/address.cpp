@@ -11,6 +11,8 @@
 
 #include <algorithm>
 #include <cstring>
+#include <future>
+#include <thread>
 
 #include "base/error.hpp"
 #include "base/numbers.hpp"
@@ -51,6 +53,38 @@ Address from_socket(const SocketAddress& socket) {
   return result;
 }
 
+Address resolve(const std::string& host) {
+  const addrinfo hints{.ai_socktype = SOCK_STREAM};
+  addrinfo* found = nullptr;
+  if (const int status = getaddrinfo(host.c_str(), nullptr, &hints, &found)) {
+    fail("cannot resolve '{}': {}", host, gai_strerror(status));
+  }
+  const addrinfo* chosen = found;
+  for (const addrinfo* each = found; each; each = each->ai_next) {
+    if (each->ai_family == AF_INET && chosen->ai_family != AF_INET) chosen = each;
+  }
+  SocketAddress socket{};
+  std::memcpy(&socket, chosen->ai_addr, chosen->ai_addrlen);
+  freeaddrinfo(found);
+  return from_socket(socket);
+}
+
+// A pointer, since calls may come after a thread's destructors.
+thread_local const std::stop_token* resolving_stop = nullptr;
+
+// Nothing interrupts getaddrinfo(), so it runs on a thread that can be left behind.
+Address resolve_aside(const std::string& host, const std::stop_token& stop) try {
+  std::packaged_task<Address()> task([host] { return resolve(host); });
+  std::future<Address> answer = task.get_future();
+  if (!stop.stop_requested()) std::thread(std::move(task)).detach();
+  while (!stop.stop_requested()) {
+    if (answer.wait_for(20ms) == std::future_status::ready) return answer.get();
+  }
+  fail("cannot resolve '{}': the node is stopping", host);
+} catch (const std::system_error& error) {
+  fail("cannot resolve '{}': {}", host, error.what());
+}
+
 Fd open_socket(const Address& address, int flags = 0) {
   Fd fd(socket(address.is_v4() ? AF_INET : AF_INET6, SOCK_STREAM | SOCK_CLOEXEC | flags, 0));
   if (!fd) fail_errno("cannot open a socket for {}", address.to_string());
@@ -75,6 +109,10 @@ bool has_port(std::string_view server) {
   return colon != std::string_view::npos && colon > 0 && parse_whole<std::uint16_t>(server.substr(colon + 1));
 }
 
+StoppableResolving::StoppableResolving(const std::stop_token& stop) { resolving_stop = &stop; }
+
+StoppableResolving::~StoppableResolving() { resolving_stop = nullptr; }
+
 Address Address::parse(std::string_view text) {
   const std::size_t colon = text.rfind(':');
   const auto port = parse_whole<std::uint16_t>(text.substr(colon + 1));
@@ -84,19 +122,7 @@ Address Address::parse(std::string_view text) {
   std::string host(text.substr(0, colon));
   if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
 
-  const addrinfo hints{.ai_socktype = SOCK_STREAM};
-  addrinfo* found = nullptr;
-  if (const int status = getaddrinfo(host.c_str(), nullptr, &hints, &found)) {
-    fail("cannot resolve '{}': {}", host, gai_strerror(status));
-  }
-  const addrinfo* chosen = found;
-  for (const addrinfo* each = found; each; each = each->ai_next) {
-    if (each->ai_family == AF_INET && chosen->ai_family != AF_INET) chosen = each;
-  }
-  SocketAddress socket{};
-  std::memcpy(&socket, chosen->ai_addr, chosen->ai_addrlen);
-  freeaddrinfo(found);
-  Address result = from_socket(socket);
+  Address result = resolving_stop ? resolve_aside(host, *resolving_stop) : resolve(host);
   result.port = *port;
   return result;
 }

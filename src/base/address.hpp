@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <stop_token>
 #include <string>
 #include <string_view>
 
@@ -24,6 +25,13 @@ struct Address {
   bool is_wildcard() const;
   explicit operator bool() const { return port != 0; }
   bool operator==(const Address&) const = default;
+};
+
+// While it lives, that stop ends its thread's waits for a name server: Address::parse() then throws.
+struct StoppableResolving {
+  explicit StoppableResolving(const std::stop_token& stop);
+  StoppableResolving(const StoppableResolving&) = delete;
+  ~StoppableResolving();
 };
 
 // Whether it has the form "host:port". It resolves nothing.

@@ -64,6 +64,11 @@ void Steward::attend(Ward* ward) {
   if (ward) sd_notify(0, is_voter_ && watchdog_ > Duration{} ? "READY=1\nWATCHDOG_USEC=0" : "READY=1");
 }
 
+void Steward::on_error(const std::exception& error) {
+  const std::lock_guard lock(mutex_);
+  error_ = error.what();
+}
+
 void Steward::run(const std::stop_token& stop) {
   const sigset_t set = signals();
   const timespec most = to_timespec(kTick);
@@ -85,11 +90,14 @@ void Steward::tick() {
     sd_notifyf(0, "EXTEND_TIMEOUT_USEC=%ld", 2 * stop_limit_ / 1us);
   }
   if (stopping_ <= stop_limit_) return;
+  if (error_.empty() && ward_) error_ = ward_->harm_of_exit();
+  std::string last_words = "a thread is stuck: exiting without it\n";
+  if (!error_.empty()) last_words += fmt::format("tidecast: {}\n", error_);
   // As safe as a crash. Not through the log, which may have ended, nor on this thread, since standard error
   // may be full.
-  std::thread([] { std::fputs("a thread is stuck: exiting without it\n", stderr); }).detach();
+  std::thread([&] { std::fputs(last_words.c_str(), stderr); }).detach();
   std::this_thread::sleep_for(kTick);
-  _exit(0);
+  _exit(error_.empty() ? 0 : 1);
 }
 
 // A node does nothing while its clock reads earlier than it has before, so that is as bad as being stuck.
@@ -106,11 +114,7 @@ void Steward::watch(Ward& ward) {
     spdlog::error("the node's thread has been stuck for {} s", stuck_ / 1s);
   if (has_answered) has_said_why_it_stays_ = false;
   if (should_stop_) return;
-  if (sentry_ && !sentry_->tell(ward.witnesses())) {
-    spdlog::error(
-        "this voter's sentry has ended, so nothing acts for it if its whole process freezes or dies");
-    sentry_.reset();
-  }
+  if (sentry_) sentry_->tell(ward.witnesses());
   if (watchdog_ == Duration{}) return;
 
   if (stuck_ < watchdog_) {

@@ -21,6 +21,8 @@ class Steward {
     virtual Duration check_pulse() = 0;
     virtual void reload() = 0;
     virtual Witnesses witnesses() = 0;
+    // What an exit at this moment would have to report, or nothing.
+    virtual std::string harm_of_exit() = 0;
 
    protected:
     ~Ward() = default;
@@ -38,6 +40,8 @@ class Steward {
   bool should_stop() const { return should_stop_.load(std::memory_order_relaxed); }
   // The stop is still at work, so its time limit starts again.
   void prolong_stop() { is_prolonged_.store(true, std::memory_order_relaxed); }
+  // The node is ending with this error, which a thread that holds up the stop must not hide.
+  void on_error(const std::exception& error);
 
  private:
   void run(const std::stop_token& stop);
@@ -62,6 +66,7 @@ class Steward {
 
   std::mutex mutex_;
   Ward* ward_ = nullptr;
+  std::string error_;
   std::jthread thread_;
 };
 

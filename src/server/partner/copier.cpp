@@ -55,6 +55,7 @@ Bytes Copier::fetched() {
 }
 
 void Copier::work(const std::stop_token& stop) {
+  const StoppableResolving resolving(stop);
   const std::stop_callback wake(stop, [&] { bell_.ring(); });
   for (Job job; !stop.stop_requested(); rest(job.cursor ? kAfterFailure : 1h, job, stop)) {
     if (job.number != jobs_) {

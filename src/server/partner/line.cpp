@@ -44,6 +44,7 @@ std::optional<site::Answer> Line::take_answer() {
 }
 
 void Line::keep_open(const std::stop_token& stop) {
+  const StoppableResolving resolving(stop);
   const std::stop_callback wake(stop, [&] { bell_.ring(); });
   for (Duration pause{}; sleep_unless_stopped(pause, stop); is_open_ = leads_ = false) {
     try {
