@@ -14,7 +14,7 @@ import pytest
 
 from cluster import always
 from deployed import stuck
-from harness import NEEDS_ROOT, comes_true, eventually, open_bug
+from harness import NEEDS_ROOT, comes_true, eventually, open_bug, run
 
 pytestmark = NEEDS_ROOT
 WATCHDOG_SECONDS = 1
@@ -60,8 +60,22 @@ def run_clock_back(lab, node):
     lab.run("resume", node)
 
 
+def children_of(pid):
+    return [int(child) for child in run("pgrep", "--parent", pid, check=False).stdout.split()]
+
+
 def sentry_of(pid):
-    return int(Path(f"/proc/{pid}/task/{pid}/children").read_text())
+    [sentry] = children_of(pid)
+    return sentry
+
+
+def replace_sentry(lab, voter):
+    pid = lab.node(voter)["pid"]
+    os.kill(last := sentry_of(pid), signal.SIGKILL)
+    eventually(lambda: set(children_of(pid)) - {last}, 10)
+    # A sentry hears from its voter every 100 ms.
+    told = lab.info(voter)["uptime_ms"] + 1000
+    eventually(lambda: lab.info(voter)["uptime_ms"] > told)
 
 
 def test_a_node_whose_clock_ran_back_is_restarted_unless_its_seat_is_needed(manager, start_lab):
@@ -135,7 +149,14 @@ def test_a_voter_that_is_frozen_with_its_sentry_is_restarted(manager, start_lab)
         assert comes_true(lambda: manager.is_asked_to_restart(pid), 15 * WATCHDOG_SECONDS)
 
 
-def test_a_voter_says_that_its_sentry_has_ended(manager, start_lab):
+def test_a_sentry_that_has_ended_is_replaced(manager, start_lab):
     lab = start_lab(4, env=manager.environment)
-    os.kill(sentry_of(lab.node(3)["pid"]), signal.SIGKILL)
-    eventually(lambda: "sentry has ended" in lab.log(3), 10)
+    pid = lab.node(3)["pid"]
+    for _ in range(2):
+        replace_sentry(lab, 3)
+    assert "sentry has ended" in lab.log(3)
+    lab.run("pause", 3)
+    eventually(lambda: manager.is_asked_to_restart(pid), 20)
+    with open(os.pidfd_open(sentry_of(pid))) as its_end:
+        lab.run("crash", 3)
+        assert select.select([its_end], [], [], 10)[0]

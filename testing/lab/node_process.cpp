@@ -84,8 +84,12 @@ void NodeProcess::start() {
 void NodeProcess::signal(int number) const {
   if (!state_.pid) return;
   // A kill stands for the loss of a machine, which leaves no sentry to tell of it.
-  std::ifstream children(fmt::format("/proc/{0}/task/{0}/children", *state_.pid));
-  for (pid_t sentry = 0; number == SIGKILL && children >> sentry;) kill(sentry, SIGKILL);
+  std::error_code gone;
+  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", *state_.pid), gone), end;
+       number == SIGKILL && thread != end; thread.increment(gone)) {
+    std::ifstream children(thread->path() / "children");
+    for (pid_t sentry = 0; children >> sentry;) kill(sentry, SIGKILL);
+  }
   kill(*state_.pid, number);
 }
 

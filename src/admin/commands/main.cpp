@@ -6,6 +6,7 @@
 
 #include "base/say.hpp"
 #include "cli/command.hpp"
+#include "node/sentry.hpp"
 
 namespace {
 
@@ -24,6 +25,8 @@ constexpr std::array kTestingCommands{
 }  // namespace
 
 int main(int argc, char** argv) {
+  using tidecast::node::Sentry;
+  if (argc == 2 && argv[1] == std::string_view(Sentry::kCommand)) Sentry::run();
   for (const auto& [name, summary] : kTestingCommands) {
     if (argc > 1 && argv[1] == std::string_view(name)) {
       const auto program =

@@ -3,6 +3,7 @@
 #include <pthread.h>
 
 #include "base/error.hpp"
+#include "base/fd.hpp"
 #include "base/mapping.hpp"
 
 namespace tidecast::node {
@@ -13,17 +14,20 @@ namespace tidecast::node {
 // until the process's memory has been freed, which takes tens of milliseconds.
 class Lifeline {
  public:
-  Lifeline() {
+  Lifeline() : Lifeline(new_file()) {
     pthread_mutexattr_t attributes;
     pthread_mutexattr_init(&attributes);
     pthread_mutexattr_setpshared(&attributes, PTHREAD_PROCESS_SHARED);
     pthread_mutexattr_setrobust(&attributes, PTHREAD_MUTEX_ROBUST);
     require(pthread_mutex_init(mutex(), &attributes) == 0, "Linux has robust mutexes");
   }
+  // The one whose file() a parent has passed on.
+  explicit Lifeline(Fd file) : file_(std::move(file)) {}
   Lifeline(const Lifeline&) = delete;
   ~Lifeline() { pthread_mutex_unlock(mutex()); }
 
-  // After the fork, so that the child inherits no record of holding it, and before the child waits.
+  int file() const { return file_.get(); }
+  // Before any child waits. The same thread must destroy it.
   void hold() { pthread_mutex_lock(mutex()); }
   void await_end() const {
     const int error = pthread_mutex_lock(mutex());
@@ -31,9 +35,15 @@ class Lifeline {
   }
 
  private:
+  static Fd new_file() {
+    Fd file(memfd_create("lifeline", MFD_CLOEXEC));
+    if (!file || ftruncate(file.get(), kPageBytes) != 0) fail_errno("cannot make the voter's lifeline");
+    return file;
+  }
   pthread_mutex_t* mutex() const { return reinterpret_cast<pthread_mutex_t*>(page_.data()); }
 
-  Mapping page_{kPageBytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS};
+  const Fd file_;
+  Mapping page_{kPageBytes, PROT_READ | PROT_WRITE, MAP_SHARED, file_.get()};
 };
 
 }  // namespace tidecast::node

@@ -15,12 +15,25 @@ class Sentry {
   // It forks, so no thread may have started. With no `freeze_limit`, it restarts nothing.
   Sentry(const config::Config& config, Duration freeze_limit);
 
-  // Never waits. Until the first call, the sentry has nobody to tell or ask. False if it has ended.
-  bool tell(const Witnesses& witnesses);
+  // Until the first call, the sentry has nobody to tell or ask. One that has ended is replaced.
+  void tell(const Witnesses& witnesses);
+
+  // The program's only argument, if it is to do nothing but run().
+  static constexpr const char* kCommand = "sentry";
+  // The life of the child, which starts with its line and the lifeline's file.
+  [[noreturn]] static void run() noexcept;
 
  private:
+  // Returns the child's end, where its orders wait.
+  Fd open_line();
+  void replace();
+
+  const config::Config& config_;
+  const Duration freeze_limit_;
+  pid_t child_ = 0;
+  Instant next_replacement_{};
   Fd line_;
-  Lifeline lifeline_;
+  Lifeline lifeline_;  // One for all its children, since only the node's thread can hold it.
 };
 
 }  // namespace tidecast::node
