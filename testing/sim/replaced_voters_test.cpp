@@ -103,6 +103,29 @@ TEST_F(ReplacedVoters, NoEarlierMachineTakesAFreeSeat) {
   await_joined(third);
 }
 
+TEST_F(ReplacedVoters, AReplicaFollowsAMachineThatTheVotersHaveTakenBack) {
+  start();
+  kill(4);
+  Machine& fresh = cluster().add_machine(4, {});
+  impose(fault::Rule{.from = nodes({2, 3}), .to = nodes({4}), .drop = 1});
+  cluster().start(fresh);
+  step_until([&] { return fresh.process->peer().log().is_seated(); });
+  cluster().network.heal();
+  impose(fault::Rule{.from = nodes({4}), .to = nodes({0, 1, 2, 3}), .drop = 1});
+  step_until([&] { return fresh.process->affiliation.tenure != kNewcomer; });
+  run(5);
+  cluster().kill(fresh, kForEver);
+  run(1);
+  cluster().network.heal();
+  cluster().start(machine(4));
+  await_joined(machine(4));
+  run(10);
+  cluster().primary()->hand_over(4);
+  run(5);
+  EXPECT_EQ(cluster().primary(), &process(4));
+  EXPECT_TRUE(process(kVoters).is_serving());
+}
+
 TEST_F(ReplacedVoters, ThreeThatStartAfterAPowerCutLoseNoWrite) {
   start();
   const std::array replacements{&replace(machine(2)), &replace(machine(3)), &replace(machine(4))};

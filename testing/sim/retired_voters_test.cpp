@@ -244,6 +244,25 @@ TEST_F(RetiredVoters, TwoAndAFolderFromInitAreTooMany) {
   expect_no_election();
 }
 
+TEST_F(RetiredVoters, AReplacementThatHadYetToJoinStaysRetired) {
+  start();
+  kill(4);
+  machine(4).folder = {};
+  cluster().start(machine(4));
+  step_until([&] { return machine(4).folder.log_end() > Position{}; });
+  cut_power({0, 1, 2, 3});
+  ASSERT_FALSE(machine(4).folder.promise.founded);
+  retire({0, 1, 2, 3}, {4});
+  for (int start = 0; start < 2; start++) {
+    cluster().start(machine(4));
+    expect_shut_out(4);
+    kill(4);
+  }
+  machine(4).folder = {};
+  cluster().start(machine(4));
+  run_until([&] { return machine(4).folder.promise.founded; });
+}
+
 TEST_F(RetiredVoters, AnOrderIsDoneOnlyOnceItsTenureIsOnTheDisk) {
   start();
   cut_power({0, 1, 2, 3});

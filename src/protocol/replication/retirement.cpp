@@ -48,7 +48,7 @@ void Retirement::on_victory(election::Victory& victory) {
   for (NodeId voter = 0; voter < kVoters && victory.all_five; voter++) {
     Incarnation& seat = (*victory.all_five)[voter];
     if (seat != Incarnation{}) continue;
-    seat = vacancy(context_.succession.newest()[voter] + 1);
+    seat = vacancy(retiring(context_.succession.newest()[voter]));
     context_.note(Host::Level::warning, "voter {} is counted as empty and retired, by an operator's order",
                   voter);
   }

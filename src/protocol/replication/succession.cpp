@@ -38,24 +38,40 @@ bool Succession::admits(Instant now, const frame::Message& message) {
     heard_replaced_[message.sender] = now;
     return false;
   }
-  learn(message.sender, message.affiliation.tenure);
+  if (node_ < kVoters) learn(message.sender, message.affiliation.tenure);
   if (message.kind == Kind::beacon) on_beacon(message.sender, message.head<health::Beacon>());
   // So a primary knows all that its voters did, and a newcomer all that its primary does of its seat.
   if (message.kind == Kind::vote) learn(message.head<election::Vote>().newest);
-  if (message.kind == Kind::welcome && node_ < kVoters) learn(node_, message.head<Welcome>().newest);
+  if (message.kind == Kind::welcome && node_ < kVoters) on_welcome(message.head<Welcome>());
   return !is_replaced() && message.affiliation.tenure >= proposed_[message.sender];
 }
 
+void Succession::on_welcome(const Welcome& welcome) {
+  learn(node_, welcome.newest);
+  const bool is_answer = welcome.nonce.incarnation != Incarnation{};  // One to all tells of no seat.
+  if (is_answer && own_ == kNewcomer && held_[node_] == 0) held_[node_] = newest_[node_] + 1;
+}
+
 void Succession::on_beacon(NodeId voter, const health::Beacon& beacon) {
-  learn(beacon.newest);
+  // A plain replica tells nobody what it learns. So it takes no folder's word for its own seat, or it alone
+  // could come to ignore a folder that the voters accept.
+  for (NodeId seat = 0; seat < kVoters; seat++) {
+    if (node_ < kVoters || seat != voter) learn(seat, beacon.newest[seat]);
+  }
   if (!seated_ || voter == node_ || beacon.roster[node_] != *seated_) return;
   consulted_[voter] = true;
   if (beacon.newest[node_] != own_) return;
   witnesses_[voter] = true;
-  if (is_witnessed()) held_[node_] = own_;
+  if (!is_witnessed()) return;
+  held_ = {};
+  held_[node_] = own_;
 }
 
 void Succession::on_seat(std::optional<Incarnation> seated) {
+  if (is_retired()) {
+    own_ = held_[node_];
+    return;
+  }
   seated_ = seated;
   if (!seated) {
     // Whoever has the seat now may take the same tenure.

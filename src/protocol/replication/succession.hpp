@@ -13,6 +13,8 @@
 
 namespace tidecast::replication {
 
+struct Welcome;
+
 // Which folder holds each voter's seat (docs/design/identity.md#replaced-voters).
 //
 // A folder that joins from empty takes its seat's next tenure, and so replaces every earlier folder. Nodes
@@ -26,7 +28,7 @@ class Succession {
   Tenure own() const { return own_; }
   const Tenures& newest() const { return newest_; }
   const Tenures& synced() const { return synced_; }
-  bool is_replaced() const { return node_ < kVoters && own_ < newest_[node_]; }
+  bool is_replaced() const { return node_ < kVoters && (own_ < newest_[node_] || is_retired()); }
   void stamp(log::Promise& promise) const;
   void on_synced(const log::Promise& promise) { synced_ = promise.newest; }
 
@@ -47,11 +49,17 @@ class Succession {
   std::vector<std::string> warnings(Instant since) const;
 
  private:
+  // A newcomer outranks every tenure, so it must notice by itself that its seat was retired after it came.
+  bool is_retired() const {
+    return node_ < kVoters && held_[node_] != 0 && newest_[node_] >= retiring(held_[node_]);
+  }
   void learn(NodeId voter, Tenure tenure);
   void learn(const Tenures& tenures);
+  void on_welcome(const Welcome& welcome);
   void on_beacon(NodeId voter, const health::Beacon& beacon);
 
   const NodeId node_;
+  // Until a newcomer is witnessed, `held_` has the tenure that it expected at its first welcome.
   Tenures held_, newest_, synced_, proposed_{};
   Tenure own_;
   const bool started_empty_ = own_ == kNewcomer;

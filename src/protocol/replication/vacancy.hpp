@@ -5,6 +5,14 @@
 
 namespace tidecast::replication {
 
+// A retirement raises a seat's tenure to the next multiple of this, so a tenure tells how many there have
+// been.
+constexpr Tenure kTenuresPerRetirement = 1'000'000;
+
+constexpr Tenure retiring(Tenure tenure) {
+  return (tenure / kTenuresPerRetirement + 1) * kTenuresPerRetirement;
+}
+
 // A vacancy has a tenure of its own, and so replaces every earlier folder of its seat.
 constexpr Incarnation vacancy(Tenure tenure) { return {0, tenure}; }
 
