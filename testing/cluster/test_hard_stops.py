@@ -9,6 +9,7 @@ from deployed import stuck
 from harness import NEEDS_ROOT, TIDECAST, eventually, tidecast
 
 pytestmark = NEEDS_ROOT
+MAY_LACK_WRITES = "may lack writes that it confirmed"
 SILENT_NAME_SERVER = """
 import socket
 server = socket.socket(type=socket.SOCK_DGRAM)
@@ -29,15 +30,11 @@ def lose_a_segment_on_a_very_slow_disk(start_lab):
     return lab, voter
 
 
-def expect_a_stop_that_fails(lab, voter):
-    os.kill(lab.node(voter)["pid"], signal.SIGTERM)
-    eventually(lambda: "may lack writes that it confirmed" in lab.log(voter), 60)
-
-
 def test_a_stop_that_cannot_finish_the_folder_fails(start_lab):
     lab, voter = lose_a_segment_on_a_very_slow_disk(start_lab)
-    expect_a_stop_that_fails(lab, voter)
-    assert eventually(lambda: lab.node(voter)["ended"], 30) == "exit 1"
+    os.kill(lab.node(voter)["pid"], signal.SIGTERM)
+    assert eventually(lambda: lab.node(voter)["ended"], 90) == "exit 1"
+    assert MAY_LACK_WRITES in lab.log(voter)
     assert tidecast("inspect", lab.node(voter)["data"], check=False).returncode == 1
 
 
@@ -45,8 +42,9 @@ def test_a_stuck_voter_that_has_lost_a_file_says_so_as_it_stops(start_lab):
     lab, voter = lose_a_segment_on_a_very_slow_disk(start_lab)
     pid = lab.node(voter)["pid"]
     with stuck(pid):
-        expect_a_stop_that_fails(lab, voter)
-        assert os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]) == 1
+        os.kill(pid, signal.SIGTERM)
+        ending = eventually(lambda: os.waitid(os.P_PID, pid, os.WEXITED | os.WNOHANG), 60)
+    assert ending.si_status == 1 and MAY_LACK_WRITES in lab.log(voter)
 
 
 def test_a_silent_name_server_does_not_spoil_a_stop(new_lab, tmp_path):
