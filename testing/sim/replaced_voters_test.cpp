@@ -104,6 +104,7 @@ TEST_F(ReplacedVoters, NoEarlierMachineTakesAFreeSeat) {
 }
 
 TEST_F(ReplacedVoters, AReplicaFollowsAMachineThatTheVotersHaveTakenBack) {
+  scenario.nodes = kVoters + 1;
   start();
   kill(4);
   Machine& fresh = cluster().add_machine(4, {});

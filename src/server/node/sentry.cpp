@@ -102,7 +102,7 @@ void Sentry::run() noexcept try {
   prctl(PR_SET_PDEATHSIG, SIGCONT);  // One that was stopped must end too.
   prctl(PR_SET_NAME, "sentry");
   Orders orders;
-  if (recv(STDIN_FILENO, &orders, sizeof orders, MSG_DONTWAIT) != sizeof orders) {
+  if (recv(STDIN_FILENO, &orders, sizeof orders, 0) != sizeof orders) {
     std::fputs("tidecast: only a voter can start a sentry\n", stderr);
     _exit(1);
   }
@@ -126,11 +126,14 @@ void Sentry::run() noexcept try {
 
 Sentry::Sentry(const config::Config& config, Duration freeze_limit)
     : config_(config), freeze_limit_(freeze_limit) {
-  lifeline_.hold();
   const Fd far_end = open_line();
   child_ = fork();
   if (child_ < 0) fail_errno("cannot start the voter's sentry");
-  if (child_ > 0) return;
+  if (child_ > 0) {
+    lifeline_.hold();
+    send_orders();
+    return;
+  }
   dup2(lifeline_.file(), kLifelineFd);
   dup2(far_end.get(), STDIN_FILENO);
   close_range(kLifelineFd + 1, ~0U, 0);  // It must hold none of the voter's ports.
@@ -143,13 +146,16 @@ Fd Sentry::open_line() {
     fail_errno("cannot start the voter's sentry");
   line_ = Fd(ends[0]);
   const Fd far_end(ends[1]);
+  return Fd(fcntl(far_end.get(), F_DUPFD_CLOEXEC, kLifelineFd + 1));  // Out of the lifeline's way.
+}
+
+void Sentry::send_orders() {
   Orders orders{getpid(),         config_.node, config_.core, freeze_limit_, config_.timers.transfer_idle,
                 config_.multicast};
   std::size_t count = 0;
   for (const link::Options& side : sides_of(config_))
     side.interface.copy(orders.interfaces.at(count++).data(), IFNAMSIZ - 1);
   send(line_.get(), &orders, sizeof orders, MSG_NOSIGNAL);
-  return Fd(fcntl(far_end.get(), F_DUPFD_CLOEXEC, kLifelineFd + 1));  // Out of the lifeline's way.
 }
 
 // It runs the program anew: a fork would now copy the locks of other threads, and the voter's whole memory.
@@ -170,6 +176,7 @@ void Sentry::replace() try {
   const int error = posix_spawn(&child_, "/proc/self/exe", &actions, nullptr, words.data(), environ);
   posix_spawn_file_actions_destroy(&actions);
   if (error != 0) fail("cannot start the voter's sentry: {}", std::generic_category().message(error));
+  send_orders();
 } catch (const Error& error) {
   spdlog::error("{}. Until it can, nothing acts for this voter if it freezes or dies", error.what());
 }

@@ -24,8 +24,9 @@ class Sentry {
   [[noreturn]] static void run() noexcept;
 
  private:
-  // Returns the child's end, where its orders wait.
+  // Returns the child's end.
   Fd open_line();
+  void send_orders();
   void replace();
 
   const config::Config& config_;
