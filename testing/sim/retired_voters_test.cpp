@@ -267,7 +267,8 @@ TEST_F(RetiredVoters, AnOrderIsDoneOnlyOnceItsTenureIsOnTheDisk) {
   start();
   cut_power({0, 1, 2, 3});
   step_until([&] { return tell({0, 1, 2, 3}, {4}); });
-  for (const NodeId voter : {0, 1, 2, 3}) EXPECT_EQ(machine(voter).folder.promise.newest[4], 1U);
+  for (const NodeId voter : {0, 1, 2, 3})
+    EXPECT_EQ(machine(voter).folder.promise.newest[4], replication::retiring(0));
 }
 
 TEST_F(RetiredVoters, AnOpeningThatWaitsForADiskRetiresNobody) {
