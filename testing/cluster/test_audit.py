@@ -91,6 +91,16 @@ def test_logins_and_admin_commands_are_logged(lab, connect):  # noqa: F811
     assert "guess" not in lab.log(0) and "\nname" not in lab.log(0)
 
 
+def test_each_user_s_first_raw_changes_are_logged_wherever_they_start(lab, connect):  # noqa: F811
+    commands = connect("desk").pipeline(transaction=False)
+    for command in ["CHANGES NOW", f"AUTH ops {SECRETS['ops']}", "CHANGES NEXT RAW", "CHANGES NEXT RAW",
+                    "HANDOVER 0"]:
+        commands.execute_command(command)
+    commands.execute()
+    eventually(lambda: "runs HANDOVER" in lab.log(0))
+    assert lab.log(0).count("user 'ops' runs CHANGES") == 1
+
+
 def test_a_reader_exports_a_prefix_at_one_number_while_it_changes(connect, login):  # noqa: F811
     desk = connect("desk")
     for start in range(0, 20_000, 1000):

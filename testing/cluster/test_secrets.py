@@ -176,6 +176,22 @@ def test_a_list_that_renumbers_a_host_is_refused(site, hosts):
     assert site.files() == before
 
 
+def test_no_certificate_outlasts_its_authority(site):
+    def sign_authority_for(days):
+        renewed = run("openssl", "x509", "-in", "ca.pem", "-signkey", "ca.key", "-days", days, cwd=site.out)
+        (site.out / "ca.pem").write_text(renewed.stdout)
+        return site.configure()
+
+    def lasts(days):
+        return run("openssl", "x509", "-in", site.out / "node-5/node.pem", "-checkend", days * 86400,
+                   check=False).returncode == 0
+
+    assert sign_authority_for(5) == "" and lasts(4) and not lasts(6)
+    assert "has expired" in sign_authority_for(-1) and lasts(4)
+    assert sign_authority_for(3650) == "" and lasts(364)
+    run("openssl", "verify", "-CAfile", "ca.pem", "node-5/node.pem", cwd=site.out)
+
+
 def test_a_bad_cluster_id_is_refused(site):
     before = site.files()
     assert "16 hex digits" in site.configure("1234567", "--cluster", "0123")

@@ -63,6 +63,9 @@ Certified issue(const std::string& subject, int days, Extensions extensions, X50
   ASN1_INTEGER_set_uint64(X509_get_serialNumber(made), unpredictable<std::uint64_t>());
   X509_time_adj_ex(X509_getm_notBefore(made), -1, 0, nullptr);  // For hosts whose clocks are behind.
   X509_time_adj_ex(X509_getm_notAfter(made), days, 0, nullptr);
+  // Clients trust it no longer than its authority, and nodes warn only of its own end.
+  if (ASN1_TIME_compare(X509_get0_notAfter(issuer), X509_get0_notAfter(made)) < 0)
+    check(X509_set1_notAfter(made, X509_get0_notAfter(issuer)) == 1);
   check(X509_NAME_add_entry_by_txt(X509_get_subject_name(made), "CN", MBSTRING_UTF8,
                                    reinterpret_cast<const unsigned char*>(subject.c_str()), -1, -1, 0) == 1);
   check(X509_set_issuer_name(made, X509_get_subject_name(issuer)) == 1 &&
@@ -119,6 +122,8 @@ Certified certify(const Certified& authority, const std::string& subject, const 
                 EVP_PKEY_free);
   if (!issuer || !key || X509_check_private_key(issuer.get(), key.get()) != 1)
     fail("ca.pem and ca.key are not a certificate and its key, in PEM");
+  if (X509_cmp_current_time(X509_get0_notAfter(issuer.get())) < 0)
+    fail("the authority in ca.pem has expired: renew it, as the guide to security says under TLS");
   return issue(subject, kNodeDays,
                {{NID_basic_constraints, "critical,CA:FALSE"},
                 {NID_key_usage, "critical,digitalSignature"},

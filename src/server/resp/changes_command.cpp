@@ -92,8 +92,11 @@ bool Session::begin_changes(Words words) try {
   Options options = parse_options(words.subspan(2));
   if (options.raw) {
     if (!may_copy(role_)) fail("NOPERM CHANGES RAW needs the admin role");
-    if (!std::holds_alternative<feed::Request::Next>(start) && !log_command(words)) return false;
+    const bool goes_on = std::holds_alternative<feed::Request::Next>(start) && copying_user_ == writer_.user;
+    if (!goes_on && !log_command(words)) return false;
+    copying_user_ = writer_.user;
   } else {
+    copying_user_.reset();
     for (const std::string& prefix : options.prefixes) scope_.check_read(prefix);
   }
   spreads_changes_ = !options.raw && !options.packed;

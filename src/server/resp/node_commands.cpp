@@ -140,7 +140,7 @@ Wait Session::export_keys(Words words) {
     check_key(prefix);
     scope_.check_read(prefix);
   }
-  Ration::Share place = context_.services.exports.take();
+  Ration::Share place = context_.services.exports.take(writer_.user);
   if (!place && role_ == Role::admin) place = context_.services.admins_exports.take();
   if (!place)
     fail("ERR busy: this node is running all the exports that it can: try again, or on another node");

@@ -37,6 +37,8 @@ Role parse_role(std::string_view name) {
   fail("the role must be read, write or admin, or partner for another site");
 }
 
+Role common_part(Role one, Role other) { return one <= other ? one : other <= one ? other : Role::read; }
+
 bool is_limit(std::string_view word) {
   return word.starts_with("read=") || word.starts_with("write=") || word.starts_with("name=");
 }
@@ -102,7 +104,7 @@ Passwords::Passwords(const std::filesystem::path& file, const Passwords& before)
     const auto old = before.users_.find(name);
     const User rights = old == before.users_.end() ? User{} : User{old->second.role, old->second.scope};
     User& user = users_.try_emplace(name, rights).first->second;
-    user.role = std::min(user.role, rights.role);
+    user.role = common_part(user.role, rights.role);
     user.passwords.insert(user.passwords.end(), passwords.begin(), passwords.end());
     keep_only_what_is_in(before, name);
   }
@@ -163,7 +165,8 @@ void Passwords::keep_only_what_is_in(const Passwords& before, const std::string&
   User& user = users_.at(name);
   const std::vector<Hash> listed = std::exchange(user.passwords, {});
   const auto old = before.users_.find(name);
-  if (old == before.users_.end() || old->second.role < user.role || old->second.scope != user.scope) return;
+  if (old == before.users_.end() || !(user.role <= old->second.role) || old->second.scope != user.scope)
+    return;
   for (const Hash& hash : old->second.passwords) {
     if (std::ranges::count(listed, hash) > 0) user.passwords.push_back(hash);
   }

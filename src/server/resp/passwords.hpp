@@ -11,10 +11,19 @@
 
 namespace tidecast::resp {
 
-// Each role may do all that those before it may, except that a writer may not act for another site.
 enum class Role { none, read, partner, write, admin };
 
-constexpr bool may_copy(Role role) { return role == Role::partner || role == Role::admin; }
+// Whether `whole` has every right of `part`. Neither a partner nor a writer has all of the other's, so roles
+// have no order.
+constexpr bool operator<=(Role part, Role whole) {
+  return part == whole || part == Role::none || whole == Role::admin ||
+         (part == Role::read && whole != Role::none);
+}
+bool operator<(Role, Role) = delete;
+bool operator>(Role, Role) = delete;
+bool operator>=(Role, Role) = delete;
+
+constexpr bool may_copy(Role role) { return Role::partner <= role; }
 
 // A generated password is this many random bytes, in lower-case hex.
 constexpr std::size_t kGeneratedPasswordBytes = 24;

@@ -130,6 +130,16 @@ TEST_F(PasswordsFile, AUserWithABadLineLosesRightsAndGainsNone) {
   EXPECT_EQ(role_after("desk write a write=k\ndesk write b write=k \n", "b"), Role::none);
 }
 
+TEST_F(PasswordsFile, NoFaultyFileTurnsAWriterIntoAPartnerOrBack) {
+  for (const auto& [from, to] : {std::pair{"write", "partner"}, {"partner", "write"}}) {
+    const Passwords before(holding(fmt::format("a {} pw\n", from)));
+    const std::string line = fmt::format("a {} pw\n", to);
+    for (const Passwords& after :
+         {Passwords(holding(line, 0666), before), Passwords(holding(line + "a bad\n"), before)})
+      EXPECT_THAT(after.check("a", "pw"), testing::AnyOf(Role::none, Role::read)) << line;
+  }
+}
+
 TEST_F(PasswordsFile, AFileThatIsOpenToOthersOnlyTakesAway) {
   const Passwords before(holding("gone write g\ndesk write old\ndesk write new\nup read u\n"));
   const Passwords after(holding("desk write new\ndesk write added\nup admin u\nmore read m\n", 0666), before);

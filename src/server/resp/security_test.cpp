@@ -40,7 +40,8 @@ TEST_F(Security, EachRoleGetsOnlyItsCommands) {
   client.expect("AUTH r\nREAD k\n", "+OK\r\n*2\r\n:0\r\n$-1\r\n");
   EXPECT_THAT(client.ask("PUT k v\n"), StartsWith("-NOPERM"));
   client.expect("AUTH desk w\nPUT k v\n", "+OK\r\n:1\r\n");
-  for (const char* sent : {"HANDOVER 1\n", "CAPACITY 1\n", "RETIRE 1\n", "SNAPSHOT\n", "CHANGES NOW RAW\n"}) {
+  for (const char* sent :
+       {"HANDOVER 1\n", "CAPACITY 1\n", "RETIRE 1\n", "SNAPSHOT\n", "CHANGES NOW RAW\n", "STOPLOCK 1 2\n"}) {
     EXPECT_THAT(client.ask(sent), StartsWith("-NOPERM"));
   }
   client.expect("AUTH ops a\nHANDOVER 1\n", "+OK\r\n:1\r\n");
@@ -61,8 +62,8 @@ TEST_F(Security, AReaderFollowsOnlyItsOwnPrefixes) {
                     request({"put", "pos:07:1", "v"}));
 }
 
-TEST_F(Security, StalledExportsLeaveAnOperatorItsCommands) {
-  write_passwords("default read r\nops admin a\n");
+TEST_F(Security, StalledExportsLeaveOtherUsersTheirsAndAnOperatorItsCommands) {
+  write_passwords("default read r\nsecond read s\nthird read t\nops admin a\n");
   node->snapshot_hangs = true;
   std::vector<TestClient> clients;
   const auto send = [&](const std::string& login, const char* command) -> const TestClient& {
@@ -71,6 +72,11 @@ TEST_F(Security, StalledExportsLeaveAnOperatorItsCommands) {
   };
   for (int mirror = 0; mirror < 20; ++mirror) send("AUTH r\n", "EXPORT k\n");
   EXPECT_THAT(clients.back().line(), StartsWith("-ERR busy"));
+  for (const char* login : {"AUTH second s\n", "AUTH third t\n"}) {
+    const auto begun = node->snapshots_begun.load();
+    send(login, "EXPORT k\n");
+    EXPECT_TRUE(eventually([&] { return node->snapshots_begun > begun; }));
+  }
   for (const char* stream : {"EXPORT k\n", "EXPORT k\n", "SNAPSHOT\n", "SNAPSHOT\n"})
     send("AUTH ops a\n", stream);
   EXPECT_EQ(send("AUTH ops a\n", "HANDOVER 1\n").line(), ":1");

@@ -161,7 +161,8 @@ class Session {
   std::unique_ptr<feed::Consumer> consumer_;  // From its first CHANGES on.
   std::size_t room_for_changes_ = 0;          // Both of the request that is to be offered again.
   bool spreads_changes_ = false;
-  std::shared_ptr<Inquiry> inquiry_;  // Both likewise.
+  std::optional<std::string> copying_user_;  // Of the last CHANGES, if that was RAW.
+  std::shared_ptr<Inquiry> inquiry_;         // Both likewise.
   std::optional<Instant> remote_wanted_;
   bool quitting_ = false;
   int failed_logins_ = 0;

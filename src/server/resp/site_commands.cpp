@@ -23,7 +23,7 @@ site::Order parse_order(std::string_view verb, std::optional<std::string_view> w
 
 Wait Session::site(Words words) {
   if (is(words[1], "ASK") && words.size() == 3) return answer_site(words[2]);
-  if (role_ < Role::admin) fail("NOPERM SITE needs the admin role");
+  if (role_ != Role::admin) fail("NOPERM SITE needs the admin role");
   const site::Order order = parse_order(words[1], words.size() == 3 ? std::optional(words[2]) : std::nullopt);
   if (!log_command(words)) return Wait::later;
   return start_background(
