@@ -16,7 +16,7 @@ An import with `--restart` stopped on a full table, and advised running it again
 
 ## Fix
 
-The marker says whether the import was begun with `--restart`, and keeps that through every resume. `--restart` replaces only an import that was begun without it, which cannot have come from the same command. `--replace RUN` replaces any import, and is spent by its own first write, since that changes the run. A marker of an earlier release does not say, so only `--replace` replaces it.
+The lowest bit of the marker's run says whether the import was begun with `--restart`, and keeps that through every resume. `--restart` replaces only an import that was begun without it, which cannot have come from the same command. `--replace RUN` replaces any import, and is spent by its own first write, since that changes the run. In a marker of an earlier release that bit is random, so such an import should be resumed without `--restart`.
 
 ## Test
 

@@ -16,16 +16,19 @@ A run that still held its name counted as stopped, so the next one resumed it, w
 
 ## Fix
 
-A run that cannot release its name now fails, and says to run it again. So the exit status and the cluster agree on which runs have stopped. A run that resumes with no row left says that it put none, and does not print `Imported`.
+A run now notes in the marker that it is about to report. A run that stopped before that note cannot have reported, so the next finishes it, says that it put no row, and does not print `Imported`.
+With the note and no release, it may have reported or not. The next run then puts nothing and exits with 3, as in [K838](K838-import-rerun-after-a-move.md).
 
 ## Test
 
-`test_a_run_that_cannot_finish_fails_and_the_next_says_that_it_put_nothing`.
+`test_an_outage_at_the_report_misleads_no_later_run`.
 
 ## Cost
 
-An outage of 30 s just after the report fails a run whose rows are all loaded.
+One more write in each import.
 
 ## Tries and wrong guesses
 
 Releasing the name before the report was dropped on paper. A kill between the two would bring [K65](K65-import-rerun-undoes-writes.md) back.
+
+The first fix failed a run whose release got no answer, which caused [K924](K924-rerun-after-a-late-release.md).

@@ -12,11 +12,13 @@ The rows `open,account:7` and `blocked,account:8` were imported as done.
 
 ## Cause
 
-A row's digest added its key's hash, with seed 0, to its value's unseeded hash. Those are one function. The marker's digest had the same fault in its first row.
+A row's digest added its key's hash, with seed 0, to its value's unseeded hash. Those are one function.
 
 ## Fix
 
-Exports of version 3 and new markers begin with the seed 1. Exports of version 2 and older markers are checked as they were written.
+In exports of version 3, a row's digest begins with the seed 1. Exports of version 2 are checked as they were written.
+
+The marker's digest is as it was, so that every release can resume another's import. It chains its rows, so only the first row's cells could change places unseen.
 
 ## Test
 

@@ -225,7 +225,7 @@ def expect_none_from_any_node(lab, last):
 
 def test_no_node_gives_a_write_that_the_tables_have_left_out(start_lab):
     cluster = Cluster(start_lab(5, memory="16MiB", settings={"timers.scale": 10}))
-    lab, start = cluster.lab, cursor_at(cluster.lab, 0)
+    lab, start, last = cluster.lab, cursor_at(cluster.lab, 0), None
 
     def consume(node):
         """Follows from before the misfit to the write after it. False if the node has dropped that log."""
@@ -242,6 +242,7 @@ def test_no_node_gives_a_write_that_the_tables_have_left_out(start_lab):
 
         with lab.client(node) as client:
             eventually(has_ended)
+            eventually(lambda: last and client.call("CHANGES", cursor_at(lab, last)))
         assert {verb for verb, _ in changes} <= {b"put"}
         return len(changes) == 3
 

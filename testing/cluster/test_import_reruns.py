@@ -32,10 +32,14 @@ def full_pipe():
         yield output, printed
 
 
-def kill_before_the_report(lab, start, *arguments):
+def await_the_report(process):
+    eventually(lambda: Path(f"/proc/{process.pid}/syscall").read_text().startswith(WRITE_TO_STDOUT))
+
+
+def kill_before_the_report(start, *arguments):
     with full_pipe() as (output, _):
         process = start("import", *arguments, stdout=output)
-        eventually(lambda: (value_of(lab, MARKER) or b"").startswith(b"done"))
+        await_the_report(process)
         process.kill()
         process.wait()
 
@@ -60,23 +64,28 @@ def test_a_restart_that_stopped_is_replaced_once_by_naming_it(lab):
     assert [value_of(lab, key) for key in ("exposure", "d")] == [b"900", b"4"]
 
 
-def test_a_run_that_cannot_finish_fails_and_the_next_says_that_it_put_nothing(lab, tmp_path,
-                                                                              spawn):  # noqa: F811
+@pytest.mark.parametrize("stop, go_on", [("kill", "start"), ("pause", "resume")])
+def test_an_outage_at_the_report_misleads_no_later_run(lab, tmp_path, spawn, stop, go_on):  # noqa: F811
+    """Paused voters release the run's name late, and killed ones never do."""
     write_book(file := tmp_path / "book.csv", 3)
     with full_pipe() as (output, printed):
         process = spawn("import", file, "--restart", "--server", lab.address(5), stdout=output)
-        eventually(lambda: Path(f"/proc/{process.pid}/syscall").read_text().startswith(WRITE_TO_STDOUT))
-        lab.run("kill", "voters")
+        await_the_report(process)
+        lab.run(stop, "voters")
         output.close()
         assert "Imported 3 rows" in printed.read()
-    assert "again to resume" in process.stderr.read() and process.wait() == 1
-    lab.run("start", "voters")
+    assert "again" not in process.stderr.read() and process.wait() == 0
+    lab.run(go_on, "voters")
     lab.converge(eventually(lambda: lab.client().call("PUT", "account:1", "traded")))
-    write_book(other := tmp_path / "other.csv", 2)
-    assert "--replace" in refusal(lab, "import", other)
-    said = on(lab, "import", file, "--restart").stdout
-    assert "No row was put" in said and "Imported" not in said
-    assert value_of(lab, "account:1") == b"traded"
+    again = on(lab, "import", file, "--restart", check=False)
+    assert (again.returncode, value_of(lab, "account:1")) in [(3, b"traded"), (0, b"v1")]
+
+
+def test_the_marker_keeps_the_form_that_older_releases_need_and_no_other_is_overrun(lab):
+    refusal(lab, *PIPED, "--restart", input="".join(ROWS[:2]))
+    assert re.fullmatch(rb"loading run=\w{8} rows=1 digest=\w{16} expected=4", value_of(lab, MARKER))
+    lab.converge(lab.client().call("PUT", MARKER, value_of(lab, MARKER) + b" later=1"))
+    assert "the release that began it" in refusal(lab, *PIPED, input="".join(ROWS))
 
 
 @NEEDS_ROOT
@@ -84,7 +93,7 @@ def test_a_run_that_cannot_finish_fails_and_the_next_says_that_it_put_nothing(la
 def test_a_rerun_at_either_site_undoes_nothing(start_sites, tmp_path, spawn, move):  # noqa: F811
     live, warm, _ = start_sites()
     write_book(file := tmp_path / "book.csv", 3)
-    kill_before_the_report(live, spawn, file, "--server", f"{warm.address(0)},{live.address(5)}")
+    kill_before_the_report(spawn, file, "--server", f"{warm.address(0)},{live.address(5)}")
     put_at_both(live, "account:1", "traded")
     if move == PROMOTE:
         live.run("kill", "all")
@@ -93,8 +102,8 @@ def test_a_rerun_at_either_site_undoes_nothing(start_sites, tmp_path, spawn, mov
     serving = warm if move else live
     serving.read(5, MARKER)
     both = f"{(live if move else warm).address(0)},{serving.address(5)}"
-    for servers in (serving.address(5), both) if move else (serving.address(5),):
-        assert tidecast("import", file, "--server", servers, check=False).returncode == (3 if move else 0)
+    for servers in (serving.address(5), both):
+        assert tidecast("import", file, "--server", servers, check=False).returncode == 3
     assert value_of(serving, "account:1") == b"traded"
     assert tidecast("import", file, "--restart", "--server", both).stdout.startswith("Imported 3 rows")
 

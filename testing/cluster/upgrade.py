@@ -169,7 +169,7 @@ def test_an_import_that_was_left_unfinished_refuses_missing_keys_until_it_is_res
     with pytest.raises(ReplyError, match="STALE importing"):
         client.call("READ", "missing")
     cluster.lab.converge(client.call("PUT", "k", "later"))
-    tidecast("import", "-", "--rows", 2, "--restart", "--server", cluster.lab.address(5),
+    tidecast("import", "-", "--rows", 2, "--server", cluster.lab.address(5),
              input="key,value\nk,old\nlast,row\n")
     assert client.call("READ", "k", "last", "missing")[1:] == [b"later", b"row", None]
 

@@ -62,12 +62,7 @@ void require_applied(const Outcome& outcome) {
 // taken over, none of them is applied.
 class Importer {
  public:
-  Importer(RowReader& reader, const ImportOptions& options)
-      : reader_(reader),
-        options_(options),
-        marker_{.run = unpredictable<std::uint32_t>(), .restart = options.restart},
-        fence_(id_of(marker_.run)),
-        client_(client_for(options, marker_.run)) {}
+  Importer(RowReader& reader, const ImportOptions& options) : reader_(reader), options_(options) {}
 
   void run(const std::function<void(const Imported&)>& report) {
     reader_.limit_keys(ask([](client::Connection& primary) {
@@ -84,13 +79,24 @@ class Importer {
     cluster_ = ask([](client::Connection& primary) {
                  return parse_cluster_id(primary.cluster_id());
                }).value_or(ClusterId{});
-    if (earlier && !replaces(*earlier) && !has_reported(*earlier)) skip_loaded(*earlier, first);
+    const bool resumes = earlier && !replaces(*earlier) && !has_reported(*earlier);
+    if (resumes) skip_loaded(*earlier, first);
     const std::uint64_t resumed_after = marker_.rows;
     if (earlier) earlier_run_ = earlier->run;
+    const bool restart = resumes ? earlier->began_with_restart() : options_.restart;
+    marker_.run = unpredictable<std::uint32_t>() << 1 | std::uint32_t{restart};
+    client_ = client_for(options_, marker_.run);
     finish_from(first);
 
+    note_report();
     report({marker_.rows, resumed_after, client_.sequence()});
-    client_.forget();
+    try {
+      client_.forget();
+    } catch (const Unavailable& error) {
+      // The release may yet take effect, so running this again could begin a new import.
+      say("tidecast: {}. The import is whole, with nothing to resume, but the next may need {}\n",
+          error.what(), option_to_replace(marker_));
+    }
   }
 
  private:
@@ -102,11 +108,11 @@ class Importer {
 
   // Never if that import may have come from this very command.
   bool replaces(const Marker& earlier) const {
-    return options_.replaces == id_of(earlier.run) || (options_.restart && earlier.restart == false);
+    return options_.replaces == id_of(earlier.run) || (options_.restart && !earlier.began_with_restart());
   }
 
   static std::string option_to_replace(const Marker& earlier) {
-    return earlier.restart == false ? "--restart" : "--replace " + id_of(earlier.run);
+    return earlier.began_with_restart() ? "--replace " + id_of(earlier.run) : "--restart";
   }
 
   // A run gives up its name only after its report. Until then, its operator may take it to have stopped.
@@ -120,6 +126,13 @@ class Importer {
     marker_.done = true;
     marker_.expected = 0;
     marker_.cluster = cluster_;
+  }
+
+  void note_report() {
+    write_.clear().unchanged(Marker::kKey, client_.sequence());
+    marker_.cluster = {};
+    submit();
+    settle(0);
   }
 
   void finish_from(const std::optional<Row>& first) try {
@@ -151,7 +164,6 @@ class Importer {
   // Also guards the first write, so that it fails if the marker has moved since.
   std::optional<Marker> read_marker() {
     for (const Instant deadline = Clock::now() + kTimeout;; std::this_thread::sleep_for(10ms)) {
-      client_.last_request();  // Finds the voters, in case the node named is refusing reads.
       const Reading reading = client_.read({Marker::kKey});
       if (!reading) {
         if (Clock::now() > deadline) fail("no node serves reads: see `tidecast status`");
@@ -162,14 +174,18 @@ class Importer {
         return std::nullopt;
       }
       write_.unchanged(Marker::kKey, reading.sequence);
-      return Marker::decode(*reading.values[0]);
+      const auto marker = Marker::decode(*reading.values[0]);
+      if (!marker && reading.values[0]->starts_with(table::kUnfinished))
+        fail(
+            "an import is unfinished, and {} is not as this release writes it: resume it with the release "
+            "that began it",
+            Marker::kKey);
+      return marker;
     }
   }
 
   void skip_loaded(const Marker& loaded, std::optional<Row>& row) {
     if (!reader_.options().rows) marker_.expected = std::max(marker_.expected, loaded.expected);
-    marker_.restart = loaded.restart;
-    if (!loaded.restart) marker_.digest = 0;
     Progress progress("Comparing", reader_.lines().size());
     for (; row && marker_.rows < loaded.rows; row = reader_.next()) {
       marker_.count(*row);
@@ -185,8 +201,8 @@ class Importer {
         loaded.rows, reader_.lines().name(), option_to_replace(loaded));
   }
 
-  // In another cluster, that run may have succeeded, since a promotion or a restore can lose its last step.
-  // So this one may be meant as its rest or as a new import, and can pass for neither.
+  // That run may have succeeded, since an outage, a promotion or a restore can lose its last steps. So this
+  // one may be meant as its rest or as a new import, and can pass for neither.
   [[noreturn]] void refuse_to_follow(const Marker& done, bool is_same) const {
     const std::string way_on =
         fmt::format("To load {} from its first row, over any later writes to its keys, give {}",
@@ -232,7 +248,7 @@ class Importer {
   // would let any file pass for the rest of this one.
   void submit() {
     client_.submit(write_.put(Marker::kKey, marker_.encode()));
-    write_.clear().equals(Marker::kKey, Marker::kRunOffset, fence_);
+    write_.clear().equals(Marker::kKey, Marker::kRunOffset, id_of(marker_.run));
     if (std::exchange(has_begun_, true)) return;
     settle(0);
     if (earlier_run_) client_for(options_, *earlier_run_).forget();
@@ -246,10 +262,9 @@ class Importer {
   const ImportOptions& options_;
   ClusterId cluster_;
   Marker marker_;  // Counts the rows in `write_` too.
-  std::string fence_;
   std::optional<std::uint32_t> earlier_run_;
   bool has_begun_ = false;
-  Client client_;
+  Client client_ = client_for(options_, 0);  // It only reads until the run has its id.
   Write write_;
   Instant due_;
 };

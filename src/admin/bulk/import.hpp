@@ -24,13 +24,14 @@ struct Imported {
   std::uint64_t sequence = 0;       // Of the write that marked it done.
 };
 
-// Before a move or a restore, a run that may have stopped loaded all these rows. So none was put.
+// A run that may have stopped or succeeded has loaded all these rows, so none was put.
 class AlreadyLoaded : public Error {
  public:
   using Error::Error;
 };
 
-// Until it has returned, the cluster holds some first rows of the file, and a later call goes on after them.
+// Until it has called `report`, the cluster holds some first rows of the file, and a later call goes on after
+// them.
 void import_rows(RowReader& reader, const ImportOptions& options,
                  const std::function<void(const Imported&)>& report);
 

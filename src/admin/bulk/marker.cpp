@@ -18,10 +18,9 @@ void Marker::count(const Row& row) {
 }
 
 std::string Marker::encode() const {
-  return fmt::format("{}run={:08x} rows={} digest={:016x}{}{}{}", done ? "done " : table::kUnfinished, run,
+  return fmt::format("{}run={:08x} rows={} digest={:016x}{}{}", done ? "done " : table::kUnfinished, run,
                      rows, digest, expected ? fmt::format(" expected={}", expected) : "",
-                     cluster ? " cluster=" + to_string(cluster) : "",
-                     restart ? fmt::format(" restart={:d}", *restart) : "");
+                     cluster ? " cluster=" + to_string(cluster) : "");
 }
 
 std::optional<Marker> Marker::decode(std::string_view text) {
@@ -31,7 +30,6 @@ std::optional<Marker> Marker::decode(std::string_view text) {
       marker.done ? "%*s run=%8" SCNx32 " rows=%" SCNu64 " digest=%16" SCNx64 " cluster=%16" SCNx64
                   : "%*s run=%8" SCNx32 " rows=%" SCNu64 " digest=%16" SCNx64 " expected=%" SCNu64,
       &marker.run, &marker.rows, &marker.digest, marker.done ? &marker.cluster.value : &marker.expected);
-  if (text.find(" restart=") != std::string_view::npos) marker.restart = text.ends_with('1');
   return found >= 3 && marker.encode() == text ? std::optional(marker) : std::nullopt;
 }
 

@@ -34,7 +34,8 @@ void check_limits(const Row& row, const std::vector<std::string>& prefixes) {
 }  // namespace
 
 std::uint64_t digest_of(const Row& row, std::uint64_t version) {
-  Marker marker{.digest = version == kOlderVersion ? 0 : Marker::kSeed};
+  // From a seed of 0, a key and its value could change places unseen.
+  Marker marker{.digest = version == kOlderVersion ? 0U : 1U};
   marker.count(row);
   marker.count({});  // Mixes the two, or a sum would not tell which key has which value.
   return marker.digest;

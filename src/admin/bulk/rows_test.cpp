@@ -259,7 +259,7 @@ TEST(Rows, AnExportOfEitherVersionMayBeSorted) {
 }
 
 TEST(Rows, JoinedExportsNeedTheirCountAndKeepTheirDigests) {
-  std::string joined = exports_of({{"limit", "1000"}})[1] + exports_of({{"exposure", "900"}})[1];
+  std::string joined = exports_of({{"limit", "1000"}})[1] + "\n" + exports_of({{"exposure", "900"}})[1];
   for (const auto reader : {read, read_pipe}) {
     EXPECT_THAT([&] { reader(joined, {}); }, is_bad_row("give the rows of all with --rows"));
     EXPECT_EQ(reader(joined, {.rows = 2}).size(), 2);
