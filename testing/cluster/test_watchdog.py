@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import always
+from cluster import STEADY, always
 from deployed import stuck
 from harness import NEEDS_ROOT, comes_true, eventually, open_bug, run
 
@@ -160,3 +160,11 @@ def test_a_sentry_that_has_ended_is_replaced(manager, start_lab):
     with open(os.pidfd_open(sentry_of(pid))) as its_end:
         lab.run("crash", 3)
         assert select.select([its_end], [], [], 10)[0]
+
+
+def test_a_new_sentry_tells_of_its_voter_s_death(start_lab):
+    lab = start_lab(4, settings=STEADY)
+    primary = lab.primary()
+    replace_sentry(lab, primary)
+    lab.run("crash", primary)
+    eventually(lambda: f"node {primary} has ended" in lab.log((primary + 1) % 5), 20)
