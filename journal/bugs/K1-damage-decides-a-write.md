@@ -1,5 +1,7 @@
 # K1: damage on the primary became a wrong write on every node
 
+Status: fixed.
+
 ## Found by
 
 The project's documents, and the outside checks of 0.5.1, on known bugs and on leads about storage.

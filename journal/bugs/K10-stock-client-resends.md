@@ -1,5 +1,7 @@
 # K10: a stock client that resends applies a plain write twice
 
+Status: open.
+
 ## Found by
 
 The project's own documents.

@@ -1,5 +1,7 @@
 # K100: `status` misjudged nodes, and warned for good of one damaged frame
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.5.1, on operations.

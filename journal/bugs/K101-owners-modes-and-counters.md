@@ -1,5 +1,7 @@
 # K101: files got the wrong owner or mode, and counters went back to 0
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.5.1, on operations.

@@ -1,5 +1,7 @@
 # K102: `configure` refused the hosts' cores, and `changes --backup` failed after a rise of the capacity
 
+Status: fixed.
+
 ## Found by
 
 The outside checks of 0.5.1, on operations and on the data tools.

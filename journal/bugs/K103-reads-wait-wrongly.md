@@ -1,5 +1,7 @@
 # K103: Reads waited too long or too little, and `LIST` held up other connections
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.5.1, on wire commands and access.

@@ -1,5 +1,7 @@
 # K104: Two limits closed the connection where an error is promised
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.5.1, on wire commands and access, and the one on bad input.

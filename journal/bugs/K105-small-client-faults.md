@@ -1,5 +1,7 @@
 # K105: endless timeouts, a blocked send, a missing table and an unfinished line
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.5.1, on the client libraries and the local reader. The outside check of 0.5.1, on leads in the clients,

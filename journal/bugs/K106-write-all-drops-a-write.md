@@ -1,5 +1,7 @@
 # K106: write_all dropped a write when it raised Unavailable
 
+Status: fixed.
+
 ## Found by
 
 The second outside check of 0.5.1, on the clients.

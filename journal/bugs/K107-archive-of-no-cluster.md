@@ -1,5 +1,7 @@
 # K107: an archiver that was up before its cluster made an archive that no restore took
 
+Status: fixed.
+
 ## Found by
 
 The second outside check of 0.5.1, on the operator's tools.

@@ -1,5 +1,7 @@
 # K108: after a restore on a voter with more `memory`, the others could not start again
 
+Status: fixed.
+
 ## Found by
 
 The second outside check of 0.5.1, on the operator's tools.

@@ -1,5 +1,7 @@
 # K109: after `recover`, an acknowledged number could name another write
 
+Status: fixed.
+
 ## Found by
 
 The second outside check of 0.5.1, on the operator's tools.

@@ -1,5 +1,7 @@
 # K11: a replica or an empty voter followed a drill that had the same key
 
+Status: fixed.
+
 ## Found by
 
 The project's documents, as a caveat. The outside checks of 0.5.1 showed it on real nodes, and found the late link.

@@ -1,5 +1,7 @@
 # K110: one odd reply shifted every later outcome
 
+Status: fixed.
+
 ## Found by
 
 The second outside check of 0.5.1, on the clients.

@@ -1,5 +1,7 @@
 # K111: a client that was given a host name never reached the primary
 
+Status: fixed.
+
 ## Found by
 
 The second outside check of 0.5.1, on the clients.

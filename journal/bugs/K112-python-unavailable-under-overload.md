@@ -1,5 +1,7 @@
 # K112: Python made no progress under overload
 
+Status: fixed.
+
 ## Found by
 
 The second outside check of 0.5.1, on the clients.

@@ -1,5 +1,7 @@
 # K113: a large write never got its outcome under overload
 
+Status: fixed.
+
 ## Found by
 
 The second outside check of 0.5.1, on the clients.

@@ -1,5 +1,7 @@
 # K114: with no writes under way, `--can-stop` said yes beside two hung disks
 
+Status: fixed.
+
 ## Found by
 
 The second outside check of 0.5.1, on the operator's tools.

@@ -1,5 +1,7 @@
 # K115: a resumed import did not outlast the node that it first chose
 
+Status: fixed.
+
 ## Found by
 
 The second outside check of 0.5.1, on the operator's tools.

@@ -1,5 +1,7 @@
 # K116: `changes` left a command running on a voter whose disk hangs
 
+Status: fixed.
+
 ## Found by
 
 The second outside check of 0.5.1, on the operator's tools.

@@ -1,5 +1,7 @@
 # K117: A voter that had rejoined still counted as empty after a power cut
 
+Status: fixed.
+
 ## Found by
 
 The second outside check of 0.5.1, on the core.

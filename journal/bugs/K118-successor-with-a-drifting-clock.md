@@ -1,5 +1,7 @@
 # K118: An ailing primary gave way to the standby whose clock drifted
 
+Status: fixed.
+
 ## Found by
 
 The second outside check of 0.5.1, on the core.

@@ -1,5 +1,7 @@
 # K119: A primary with a slow disk stayed during its first checkpoint
 
+Status: fixed.
+
 ## Found by
 
 The second outside check of 0.5.1, on the core.

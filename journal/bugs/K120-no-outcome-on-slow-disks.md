@@ -1,5 +1,7 @@
 # K120: no outcome came on slow disks while others wrote
 
+Status: fixed.
+
 ## Found by
 
 The second outside check of 0.5.1, on the clients.

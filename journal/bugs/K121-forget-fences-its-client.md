@@ -1,5 +1,7 @@
 # K121: a forget() that found no primary fenced its own client
 
+Status: fixed.
+
 ## Found by
 
 The second outside check of 0.5.1, on the clients.

@@ -1,5 +1,7 @@
 # K122: one silent node held up every fail-over
 
+Status: fixed.
+
 ## Found by
 
 The second outside check of 0.5.1, on the clients.

@@ -1,5 +1,7 @@
 # K123: a power cut gave a new folder back to root
 
+Status: fixed.
+
 ## Found by
 
 The second outside check of 0.5.1, on the operator's tools.

@@ -1,5 +1,7 @@
 # K124: epochs that never opened filled the log ring
 
+Status: fixed.
+
 ## Found by
 
 Reading the code, for the fix of K45.

@@ -1,5 +1,7 @@
 # K125: zeros in the index passed for missing keys
 
+Status: fixed.
+
 ## Found by
 
 The outside check of the fixes to storage.

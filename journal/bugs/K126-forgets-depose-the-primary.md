@@ -1,5 +1,7 @@
 # K126: a pipeline of FORGETs deposed each primary that tried it
 
+Status: fixed.
+
 ## Found by
 
 The outside check of the fixes to storage.

@@ -1,5 +1,7 @@
 # K127: a torn first batch made a voter give up its folder
 
+Status: fixed.
+
 ## Found by
 
 The outside check of the fixes to storage. It came with the fix of K6, and was in no release.

@@ -1,5 +1,7 @@
 # K128: a whole folder of 0.5.1 was refused
 
+Status: open.
+
 ## Found by
 
 The outside check of the fixes to storage. It came with the fix of K68, and was in no release.

@@ -1,5 +1,7 @@
 # K129: a restore that could not open its backup left no mark
 
+Status: fixed.
+
 ## Found by
 
 The outside check of the fixes to storage.

@@ -1,5 +1,7 @@
 # K13: `export --prefix` could keep a write that a power cut took back
 
+Status: open.
+
 ## Found by
 
 The project's own documents.

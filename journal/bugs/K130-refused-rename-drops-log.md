@@ -1,5 +1,7 @@
 # K130: a wrong mode as a checkpoint ended cost the retained log
 
+Status: fixed.
+
 ## Found by
 
 The outside check of the fixes to storage.

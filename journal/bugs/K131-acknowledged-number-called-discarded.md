@@ -1,5 +1,7 @@
 # K131: an acknowledged number is called discarded (partly open)
 
+Status: open.
+
 ## Found by
 
 The outside check of the fixes to the protocol.

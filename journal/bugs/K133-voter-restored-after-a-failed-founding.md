@@ -1,5 +1,7 @@
 # K133: a voter that was restored after a failed founding blocked the cluster
 
+Status: fixed.
+
 ## Found by
 
 The outside check of the fixes to the protocol.

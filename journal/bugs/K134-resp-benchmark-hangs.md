@@ -1,5 +1,7 @@
 # K134: `resp_benchmark` never finished
 
+Status: fixed.
+
 ## Found by
 
 The comparison of 0.6.0's speed with 0.5.1's.

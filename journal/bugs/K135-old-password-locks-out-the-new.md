@@ -1,5 +1,7 @@
 # K135: Retries of an old password kept the right one out
 
+Status: open.
+
 ## Found by
 
 The outside check of the fixes to the client port.

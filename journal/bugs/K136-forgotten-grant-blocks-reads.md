@@ -1,5 +1,7 @@
 # K136: A stalled client kept its grant, and a large read waited for good
 
+Status: fixed.
+
 ## Found by
 
 The outside check of the fixes to the client port.

@@ -1,5 +1,7 @@
 # K137: The wait for a grant counted as the client's silence
 
+Status: fixed.
+
 ## Found by
 
 The outside check of the fixes to the client port.

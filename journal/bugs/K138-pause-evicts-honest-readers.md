@@ -1,5 +1,7 @@
 # K138: A node that woke from a pause evicted honest readers
 
+Status: fixed.
+
 ## Found by
 
 The outside check of the fixes to the client port.

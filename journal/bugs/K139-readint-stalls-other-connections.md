@@ -1,5 +1,7 @@
 # K139: READINT of many large values stalled other connections
 
+Status: fixed.
+
 ## Found by
 
 The outside check of the fixes to the client port.

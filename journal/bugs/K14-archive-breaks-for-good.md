@@ -1,5 +1,7 @@
 # K14: an archiver that was away for too long never ran again
 
+Status: fixed.
+
 ## Found by
 
 The project's own documents.

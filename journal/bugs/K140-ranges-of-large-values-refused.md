@@ -1,5 +1,7 @@
 # K140: a few bytes of many large values were refused as busy
 
+Status: fixed.
+
 ## Found by
 
 The outside check of the fixes to the client port.

@@ -1,5 +1,7 @@
 # K141: an archive with no cluster id was applied to another cluster's backup
 
+Status: open.
+
 ## Found by
 
 The outside check of the fixes to the tools.

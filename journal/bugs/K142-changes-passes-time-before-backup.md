@@ -1,5 +1,7 @@
 # K142: `changes --backup` passed an `--until-time` before the backup
 
+Status: fixed.
+
 ## Found by
 
 The outside check of the fixes to the tools.

@@ -1,5 +1,7 @@
 # K143: a second header of the escaped columns was stored as a row
 
+Status: fixed.
+
 ## Found by
 
 The outside check of the fixes to the tools.

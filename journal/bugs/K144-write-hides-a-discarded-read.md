@@ -1,5 +1,7 @@
 # K144: a write hid a discarded read from its client
 
+Status: fixed.
+
 ## Found by
 
 The outside check of the fixes to the clients.

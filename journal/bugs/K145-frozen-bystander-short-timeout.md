@@ -1,5 +1,7 @@
 # K145: a frozen replica used up a short timeout
 
+Status: fixed.
+
 ## Found by
 
 The outside check of the fixes to the clients.

@@ -1,5 +1,7 @@
 # K146: a write waited out another thread's timeout
 
+Status: fixed.
+
 ## Found by
 
 The outside check of the fixes to the clients.

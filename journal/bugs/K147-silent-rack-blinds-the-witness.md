@@ -1,5 +1,7 @@
 # K147: silent replicas made a client wait out a silent primary
 
+Status: fixed.
+
 ## Found by
 
 The outside check of the fixes to the clients.

@@ -1,5 +1,7 @@
 # K148: one node's NOPERM ended a read
 
+Status: fixed.
+
 ## Found by
 
 The outside check of the fixes to the clients.

@@ -1,5 +1,7 @@
 # K149: one name that did not resolve stopped a client from being made
 
+Status: fixed.
+
 ## Found by
 
 The outside check of the fixes to the clients.

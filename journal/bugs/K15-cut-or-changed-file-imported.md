@@ -1,5 +1,7 @@
 # K15: a changed export, or a file cut inside its last row, was imported as done
 
+Status: open.
+
 ## Found by
 
 The project's own documents.

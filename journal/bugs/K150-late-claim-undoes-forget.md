@@ -1,5 +1,7 @@
 # K150: a late copy of a first claim undoes forget()
 
+Status: fixed.
+
 ## Found by
 
 The outside check of the fixes to the clients.

@@ -1,5 +1,7 @@
 # K151: on small disks the log took the checkpoint's room
 
+Status: fixed.
+
 ## Found by
 
 The second outside check of the fixes to storage.

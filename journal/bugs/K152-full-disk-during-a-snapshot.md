@@ -1,5 +1,7 @@
 # K152: a full disk during a snapshot counted as a lost folder
 
+Status: fixed.
+
 ## Found by
 
 The second outside check of the fixes to storage.

@@ -1,5 +1,7 @@
 # K153: with no writes under way, `--can-stop` said yes beside two failed disks
 
+Status: fixed.
+
 ## Found by
 
 The second outside check of the fixes to storage and tools.

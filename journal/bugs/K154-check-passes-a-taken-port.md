@@ -1,5 +1,7 @@
 # K154: `serve --check` passed a port that the node could not have
 
+Status: fixed.
+
 ## Found by
 
 The second outside check of the fixes to storage and tools.

@@ -1,5 +1,7 @@
 # K155: an empty node joined a drill while its own cluster had no primary
 
+Status: fixed.
+
 ## Found by
 
 The second outside check of the fixes to the protocol.

@@ -1,5 +1,7 @@
 # K156: a handover that was given up deposed the primary when its successor woke
 
+Status: fixed.
+
 ## Found by
 
 The second outside check of the fixes to the protocol.

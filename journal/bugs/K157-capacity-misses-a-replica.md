@@ -1,5 +1,7 @@
 # K157: `capacity` missed a replica that the winner of a cold start had never heard
 
+Status: fixed.
+
 ## Found by
 
 The second outside check of the fixes to the protocol.

@@ -1,5 +1,7 @@
 # K158: a node's thread that stuck while it published its vitals hung those who watch it
 
+Status: fixed.
+
 ## Found by
 
 The project's own `test_the_watchdog_restarts_a_voter_only_while_the_others_serve`, which failed once on a loaded machine.

@@ -1,5 +1,7 @@
 # K159: a new archive exited if the oldest write was dropped while it made its folder
 
+Status: fixed.
+
 ## Found by
 
 A reading of the archiver, in the search for the cause of [a flaky test](../flaky-tests.md#an-archiver-that-was-away-for-too-long).

@@ -1,5 +1,7 @@
 # K16: a library served a read after a discarded number
 
+Status: fixed.
+
 ## Found by
 
 The project's own documents, and then the outside check of 0.5.1, on the known bugs.

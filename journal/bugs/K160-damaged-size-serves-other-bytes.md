@@ -1,5 +1,7 @@
 # K160: A damaged size makes a changing record serve other keys' bytes
 
+Status: fixed.
+
 ## Found by
 
 The outside check of the last fixes to the table and the clients.

@@ -1,5 +1,7 @@
 # K161: A voter whose name came back is not trusted
 
+Status: fixed.
+
 ## Found by
 
 The outside check of the last fixes to the table and the clients.

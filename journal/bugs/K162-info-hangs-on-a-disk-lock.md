@@ -1,5 +1,7 @@
 # K162: `INFO` hung if the node's thread stuck in one of the disk's locks
 
+Status: fixed.
+
 ## Found by
 
 The search for the cause of [K158](K158-stuck-thread-holds-the-bulletin.md).

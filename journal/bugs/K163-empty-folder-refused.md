@@ -1,5 +1,7 @@
 # K163: an empty folder was refused if its voter joined while it was made again
 
+Status: fixed.
+
 ## Found by
 
 Fresh seeds of the simulator: 913100478.

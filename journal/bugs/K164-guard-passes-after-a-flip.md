@@ -1,5 +1,7 @@
 # K164: a guard passed wrongly after a flipped bit
 
+Status: fixed.
+
 ## Found by
 
 The simulator, on 20,000 fresh seeds: 770000340.

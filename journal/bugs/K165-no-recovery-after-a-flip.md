@@ -1,5 +1,7 @@
 # K165: a cluster did not recover from a damaged table
 
+Status: fixed.
+
 ## Found by
 
 The simulator, on 20,000 fresh seeds.

@@ -1,5 +1,7 @@
 # K166: the simulator took a late winner of an old epoch for a lost write
 
+Status: fixed.
+
 ## Found by
 
 The simulator, on 20,000 fresh seeds: 770009812.

@@ -1,5 +1,7 @@
 # K167: A reboot made a replica forget its cluster
 
+Status: fixed.
+
 ## Found by
 
 A reading of the promises against the code of 0.6.0.

@@ -1,5 +1,7 @@
 # K168: A program with a thread for each request grows without bound (open)
 
+Status: open.
+
 ## Found by
 
 The review of the fix of [K54](K54-result-freed-with-its-thread.md), which caused it.

@@ -1,5 +1,7 @@
 # K169: A client kept the voters that another cluster had told of
 
+Status: fixed.
+
 ## Found by
 
 The outside check of the fixes to the clients, as a lead.

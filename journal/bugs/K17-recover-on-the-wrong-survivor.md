@@ -1,5 +1,7 @@
 # K17: `recover` on the wrong survivor lost writes that another folder had
 
+Status: fixed.
+
 ## Found by
 
 The project's own documents.

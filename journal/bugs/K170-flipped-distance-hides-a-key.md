@@ -1,5 +1,7 @@
 # K170: a flipped bit in a slot's distance hid a key
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on the real system. The search for more of [K164](K164-guard-passes-after-a-flip.md)'s kind found it too.

@@ -1,5 +1,7 @@
 # K171: Damage to the last batch passed for a torn write
 
+Status: open.
+
 ## Found by
 
 A reading of the manual against its promises.

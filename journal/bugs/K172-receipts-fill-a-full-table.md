@@ -1,5 +1,7 @@
 # K172: Receipts can use up the room that a full table keeps for them
 
+Status: open.
+
 ## Found by
 
 A reading of the manual against its promises.

@@ -1,5 +1,7 @@
 # K173: a call to take over that was in flight as the primary gave up deposed it
 
+Status: fixed.
+
 ## Found by
 
 The work on [K156](K156-abandoned-handover-deposes-primary.md).

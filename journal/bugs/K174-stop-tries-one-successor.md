@@ -1,5 +1,7 @@
 # K174: a stopping primary tried only one successor
 
+Status: fixed.
+
 ## Found by
 
 An earlier outside check, as a lead.

@@ -1,5 +1,7 @@
 # K175: a replica that never joined stayed on the roll
 
+Status: fixed.
+
 ## Found by
 
 An earlier outside check, as a lead.

@@ -1,5 +1,7 @@
 # K176: A large read of a truncated table got `ERR`, and no other node was tried
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on the clients.

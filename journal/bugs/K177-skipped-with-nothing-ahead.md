@@ -1,5 +1,7 @@
 # K177: A good write was `skipped` because of other threads' refusals
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on the clients.

@@ -1,5 +1,7 @@
 # K178: An import loaded nothing after a restore to the last one's write
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on storage and tools.

@@ -1,5 +1,7 @@
 # K179: A client refused a read with no keys
 
+Status: fixed.
+
 ## Found by
 
 The outside check of the fixes to the clients, as a lead.

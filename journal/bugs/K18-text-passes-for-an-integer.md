@@ -1,5 +1,7 @@
 # K18: some text passes for an integer
 
+Status: open.
+
 ## Found by
 
 The project's documents, and the outside check of 0.5.1, on known bugs.

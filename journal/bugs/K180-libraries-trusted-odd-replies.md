@@ -1,5 +1,7 @@
 # K180: The libraries took some replies that no node gives for answers
 
+Status: open.
+
 ## Found by
 
 Reading the libraries, and then staging each case with a scripted node. No real node is known to send any of them.

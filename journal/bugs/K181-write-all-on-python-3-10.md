@@ -1,5 +1,7 @@
 # K181: On Python 3.10 a signal could cost `write_all` an outcome
 
+Status: fixed.
+
 ## Found by
 
 The outside check of the fixes to the clients, as a lead.

@@ -1,5 +1,7 @@
 # K182: Silent connections delayed the error for one client too many
 
+Status: fixed.
+
 ## Found by
 
 The outside check of the fixes to the client port, as a lead.

@@ -1,5 +1,7 @@
 # K183: A right password was refused if its client had closed its sending side
 
+Status: fixed.
+
 ## Found by
 
 The outside check of the fixes to the client port, as a lead.

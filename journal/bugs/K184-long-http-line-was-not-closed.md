@@ -1,5 +1,7 @@
 # K184: An HTTP request with a line over 64 KiB ran its body as commands
 
+Status: fixed.
+
 ## Found by
 
 The outside check of the fixes to the client port, as a lead.

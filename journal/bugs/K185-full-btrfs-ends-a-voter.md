@@ -1,5 +1,7 @@
 # K185: A full btrfs disk ended its voter
 
+Status: open.
+
 ## Found by
 
 The outside check of 0.6.0, on storage and tools.

@@ -1,5 +1,7 @@
 # K186: four `init` folders and an empty one founded a blank cluster in place of a restore
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on storage and tools.

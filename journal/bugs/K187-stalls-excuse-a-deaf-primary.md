@@ -1,5 +1,7 @@
 # K187: a deaf primary that kept stalling never stepped down
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on the core.

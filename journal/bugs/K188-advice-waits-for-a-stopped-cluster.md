@@ -1,5 +1,7 @@
 # K188: A damaged voter's advice waited for a cluster that could not start without it
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on storage and tools.

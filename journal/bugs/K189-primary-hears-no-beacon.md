@@ -1,5 +1,7 @@
 # K189: A primary that received no beacon could not give way
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on the core.

@@ -1,5 +1,7 @@
 # K19: a body's hash and a cursor's code are short
 
+Status: open.
+
 ## Found by
 
 The project's documents.

@@ -1,5 +1,7 @@
 # K190: a damaged empty table kept a cluster from forming
 
+Status: fixed.
+
 ## Found by
 
 The simulator, once its flips could strike a table that has no keys.

@@ -1,5 +1,7 @@
 # K191: a patch that no table could apply stopped the cluster for good
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on the core.

@@ -1,5 +1,7 @@
 # K192: `serve --check` passed a damaged checkpoint, and a link to a missing disk
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on storage and tools.

@@ -1,5 +1,7 @@
 # K193: a reader trusted the numbers in the table's header
 
+Status: fixed.
+
 ## Found by
 
 The simulator, once it flipped bits of the header: 8 of 8,000 runs that were heavy in flips.

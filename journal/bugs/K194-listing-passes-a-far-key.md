@@ -1,5 +1,7 @@
 # K194: a listing passed over a damaged key that was far from its home slot
 
+Status: fixed.
+
 ## Found by
 
 A reading of the table's code, for unverified bytes that reach a reader.

@@ -1,5 +1,7 @@
 # K195: a waiting read kept an old copy across a truncation
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on the clients.

@@ -1,5 +1,7 @@
 # K196: a slow disk was given a truncation for each epoch
 
+Status: fixed.
+
 ## Found by
 
 An earlier outside check, as a lead.

@@ -1,5 +1,7 @@
 # K197: between epochs, a backup could end before its hash had agreed
 
+Status: fixed.
+
 ## Found by
 
 An earlier outside check, as a lead.

@@ -1,5 +1,7 @@
 # K198: a segment's first two syncs counted as one
 
+Status: fixed.
+
 ## Found by
 
 An earlier outside check, as a lead.

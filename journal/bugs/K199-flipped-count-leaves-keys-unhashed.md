@@ -1,5 +1,7 @@
 # K199: a flipped count of secrets left a batch's keys unhashed
 
+Status: fixed.
+
 ## Found by
 
 The simulator, once its flips could strike any byte of the header.

@@ -1,5 +1,7 @@
 # K2: readers served damaged values
 
+Status: fixed.
+
 ## Found by
 
 The project's documents, and the outside check of 0.5.1, on known bugs.

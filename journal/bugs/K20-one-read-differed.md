@@ -1,5 +1,7 @@
 # K20: one local read differed from a test's replay
 
+Status: fixed.
+
 ## Found by
 
 The project's own [journal](../flaky-tests.md#one-read-that-differed-from-the-replay).

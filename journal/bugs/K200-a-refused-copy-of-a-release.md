@@ -1,5 +1,7 @@
 # K200: A client was fenced after a copy of its `RELEASE` was refused
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on the clients, as a lead.

@@ -1,5 +1,7 @@
 # K201: voters that kept stalling never stood
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on the core, as a lead.

@@ -1,5 +1,7 @@
 # K202: a node warned that it heard only its own cluster
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on the core.

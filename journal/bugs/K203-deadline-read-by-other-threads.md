@@ -1,5 +1,7 @@
 # K203: other threads read a table's deadline while it was written
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on the core, with the thread sanitizer. No release has it.

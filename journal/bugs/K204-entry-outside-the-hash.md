@@ -1,5 +1,7 @@
 # K204: a whole but old entry spoiled a checkpoint, and decided writes
 
+Status: open.
+
 ## Found by
 
 The simulator, on seed 885005364, with a stray write. A reading of [K191](K191-a-patch-that-no-table-can-apply.md) showed that old pages do the same on a real node.

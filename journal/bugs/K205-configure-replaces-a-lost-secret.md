@@ -1,5 +1,7 @@
 # K205: `configure` made a new secret in place of a missing one
 
+Status: fixed.
+
 ## Found by
 
 An outside check of the operator's tools, as a lead.

@@ -1,5 +1,7 @@
 # K206: A client thread that was short of CPU evicted honest clients
 
+Status: fixed.
+
 ## Found by
 
 The whole test suite, under the thread sanitizer on a busy machine.

@@ -1,5 +1,7 @@
 # K207: A number that `recover` discarded was still given out
 
+Status: fixed.
+
 ## Found by
 
 The outside check of the fixes to elections and recovery.

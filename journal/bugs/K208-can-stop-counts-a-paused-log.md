@@ -1,5 +1,7 @@
 # K208: `--can-stop` counted a voter that had just paused its log
 
+Status: fixed.
+
 ## Found by
 
 A lead of the outside check of 0.6.0, on the operator's tools, which was staged later.

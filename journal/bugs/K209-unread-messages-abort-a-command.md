@@ -1,5 +1,7 @@
 # K209: A command aborted if nobody read its standard error
 
+Status: fixed.
+
 ## Found by
 
 A lead of the outside check of 0.6.0, on the operator's tools, which was staged later.

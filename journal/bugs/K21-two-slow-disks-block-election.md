@@ -1,5 +1,7 @@
 # K21: Two slow standby disks hold up an election
 
+Status: open.
+
 ## Found by
 
 The project's own journal and documents.

@@ -1,5 +1,7 @@
 # K210: After one `serve` as root, the unit could not start
 
+Status: fixed.
+
 ## Found by
 
 A lead of the outside check of 0.6.0, on the operator's tools, which was staged later.

@@ -1,5 +1,7 @@
 # K211: `changes --from` passed a number that the cluster had not reached
 
+Status: fixed.
+
 ## Found by
 
 A lead of the outside check of 0.6.0, on the operator's tools, which was staged later.

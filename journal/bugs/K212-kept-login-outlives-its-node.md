@@ -1,5 +1,7 @@
 # K212: A login that was kept from before a restart cost a read its try
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on the clients.

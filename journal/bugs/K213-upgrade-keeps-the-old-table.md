@@ -1,5 +1,7 @@
 # K213: After an upgrade, a node had no room for its table
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on the table.

@@ -1,5 +1,7 @@
 # K214: after a second `recover`, no primary was ever elected
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on the operator's tools.

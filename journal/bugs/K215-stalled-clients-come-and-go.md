@@ -1,5 +1,7 @@
 # K215: Stalled clients that came and went kept large writes waiting
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on the clients.

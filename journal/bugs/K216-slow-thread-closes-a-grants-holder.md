@@ -1,5 +1,7 @@
 # K216: After an eviction, a slow thread closed honest clients
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on the clients.

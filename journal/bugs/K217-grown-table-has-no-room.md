@@ -1,5 +1,7 @@
 # K217: a table that had grown had no room beside the log
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on storage.

@@ -1,5 +1,7 @@
 # K218: damage to several bits of a slot or of the header hid keys
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on the table.

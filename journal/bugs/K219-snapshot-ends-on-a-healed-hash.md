@@ -1,5 +1,7 @@
 # K219: a backup or a checkpoint ended on a wrong hash that a later write set right
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on the table.

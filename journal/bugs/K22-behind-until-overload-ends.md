@@ -1,5 +1,7 @@
 # K22: A paused replica refused until an overload ended
 
+Status: fixed.
+
 ## Found by
 
 The project's own journal.

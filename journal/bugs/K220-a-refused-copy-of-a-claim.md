@@ -1,5 +1,7 @@
 # K220: A client took its name back after a copy of its first `CLAIM` was refused
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on the clients.

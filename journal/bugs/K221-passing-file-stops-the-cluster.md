@@ -1,5 +1,7 @@
 # K221: a passing file stopped the cluster for good
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on storage.

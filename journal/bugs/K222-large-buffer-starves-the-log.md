@@ -1,5 +1,7 @@
 # K222: a large `retransmit_buffer` cost the retained log
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on storage.

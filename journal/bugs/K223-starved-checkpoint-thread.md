@@ -1,5 +1,7 @@
 # K223: a starved checkpoint thread left the log without a bound
 
+Status: fixed.
+
 ## Found by
 
 A unit test on an overloaded host.

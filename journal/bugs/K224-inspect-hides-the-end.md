@@ -1,5 +1,7 @@
 # K224: `inspect` hid the end of a survivor's log
 
+Status: fixed.
+
 ## Found by
 
 A reading of the steps for a recovery.

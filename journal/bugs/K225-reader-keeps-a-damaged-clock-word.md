@@ -1,5 +1,7 @@
 # K225: a reader that opened at a damaged clock word refused for good
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on the table, as a lead.

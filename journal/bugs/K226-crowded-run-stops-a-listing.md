@@ -1,5 +1,7 @@
 # K226: one crowded run of slots kept a listing busy for good
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on the table, as a lead.

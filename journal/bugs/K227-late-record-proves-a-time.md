@@ -1,5 +1,7 @@
 # K227: a deposed primary's late record made its log seem to reach a time
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on the operator's tools, as a lead.

@@ -1,5 +1,7 @@
 # K228: a restored folder that was started late could reuse a later restore's numbers
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on the operator's tools, as a lead.

@@ -1,5 +1,7 @@
 # K229: a damaged follower gave a wrong `STATEHASH`, and the fault tests excused it
 
+Status: fixed.
+
 ## Found by
 
 A comparison of the fault tests with those of an earlier commit.

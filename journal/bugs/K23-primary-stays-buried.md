@@ -1,5 +1,7 @@
 # K23: After a stall, a primary near its limit stayed overloaded
 
+Status: fixed.
+
 ## Found by
 
 The project's own [journal](../starved-primary.md).

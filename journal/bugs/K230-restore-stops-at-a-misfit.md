@@ -1,5 +1,7 @@
 # K230: a write that the cluster had left out stopped `restore --log` and `changes --backup`
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, as a lead from the fix of [K191](K191-a-patch-that-no-table-can-apply.md).

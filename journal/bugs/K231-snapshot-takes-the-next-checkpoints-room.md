@@ -1,5 +1,7 @@
 # K231: a snapshot's writes took the next checkpoint's room
 
+Status: fixed.
+
 ## Found by
 
 A check of the fix of K217, with a growing table on small disks, under kills and partitions.

@@ -1,5 +1,7 @@
 # K232: A read that waited for the node was evicted
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on the clients.

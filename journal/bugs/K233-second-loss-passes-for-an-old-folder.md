@@ -1,5 +1,7 @@
 # K233: a folder that was lost again just after its remake passed for the old one
 
+Status: fixed.
+
 ## Found by
 
 The simulator, on one fresh seed in 2,000.

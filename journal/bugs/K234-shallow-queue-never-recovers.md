@@ -1,5 +1,7 @@
 # K234: Behind a shallow queue, copies of frames turned a short burst into a lasting outage
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on flow control. No release had it.

@@ -1,5 +1,7 @@
 # K235: Loss at some replicas made healthy ones refuse every read
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on flow control. No release had it.

@@ -1,5 +1,7 @@
 # K236: the end of a snapshot stalled a follower that was behind
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on the fix of [K219](K219-snapshot-ends-on-a-healed-hash.md), which caused it.

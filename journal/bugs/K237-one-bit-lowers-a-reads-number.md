@@ -1,5 +1,7 @@
 # K237: one flipped bit in the header gave a read the wrong number
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on the fix of [K218](K218-one-bad-byte-hides-a-key.md), which caused it.

@@ -1,5 +1,7 @@
 # K238: a passing file stopped the cluster for good, once other files had grown
 
+Status: fixed.
+
 ## Found by
 
 The outside check of the fix of [K221](K221-passing-file-stops-the-cluster.md).

@@ -1,5 +1,7 @@
 # K239: A client that read its replies steadily was closed as stalled
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on the client port.

@@ -1,5 +1,7 @@
 # K24: a voter that lost its files and then its table blocked writes
 
+Status: fixed.
+
 ## Found by
 
 The project's own [journal](../slow-standby-disk.md).

@@ -1,5 +1,7 @@
 # K240: Waiting reads held up large writes for their whole patience
 
+Status: open.
+
 ## Found by
 
 The outside check of 0.6.0, on the client port.

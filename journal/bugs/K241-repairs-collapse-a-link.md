@@ -1,5 +1,7 @@
 # K241: Repairs alone collapsed a link with a very shallow queue
 
+Status: open.
+
 ## Found by
 
 The outside check of 0.6.0, on flow control.

@@ -1,5 +1,7 @@
 # K242: a torn first batch ruined the folder at the start after next
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on storage. It came with the freeing of segments' unused ends, and was in no release.

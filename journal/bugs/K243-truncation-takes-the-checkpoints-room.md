@@ -1,5 +1,7 @@
 # K243: a truncation let the log take the checkpoint's room
 
+Status: fixed.
+
 ## Found by
 
 A lead from the outside check of 0.6.0, on storage.

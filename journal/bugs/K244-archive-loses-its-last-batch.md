@@ -1,5 +1,7 @@
 # K244: damage to an archive's last batch passed, and a restore dropped its writes
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on the operator's tools.

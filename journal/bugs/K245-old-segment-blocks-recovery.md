@@ -1,5 +1,7 @@
 # K245: the loss of a needless segment blocked a recovery
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on the operator's tools.

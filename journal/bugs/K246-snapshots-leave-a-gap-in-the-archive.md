@@ -1,5 +1,7 @@
 # K246: snapshots on all five voters left a gap in the archive
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on damaged tables. It saw the archiver exit twice, and could not repeat that.

@@ -1,5 +1,7 @@
 # K247: empty slots from elsewhere in the index hid a key
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on the table.

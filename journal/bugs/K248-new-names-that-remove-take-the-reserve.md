@@ -1,5 +1,7 @@
 # K248: new names that removed a key used up the room of names in use
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on the fix of [K172](K172-receipts-fill-a-full-table.md).

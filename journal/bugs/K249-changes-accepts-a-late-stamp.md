@@ -1,5 +1,7 @@
 # K249: `changes` took the stamp of a late record as proof of that time
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on the operator's tools.

@@ -1,5 +1,7 @@
 # K25: truncating the table's file killed the node and its readers
 
+Status: open.
+
 ## Found by
 
 The project's documents, and the outside check of 0.5.1, on known bugs.

@@ -1,5 +1,7 @@
 # K250: `ONCENAMES` left out the longest idle names
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on the clients.

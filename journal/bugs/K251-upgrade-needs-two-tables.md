@@ -1,5 +1,7 @@
 # K251: The upgrade's steps needed memory for two tables
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on the operator's tools.

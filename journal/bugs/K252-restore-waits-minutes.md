@@ -1,5 +1,7 @@
 # K252: The guide understated how long `restore` and `recover` can wait
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on the operator's tools.

@@ -1,5 +1,7 @@
 # K253: A client whose claim went unanswered takes a name that its replacement has forgotten
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on the clients.

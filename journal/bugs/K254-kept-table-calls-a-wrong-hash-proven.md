@@ -1,5 +1,7 @@
 # K254: after a clean restart, a follower gave a `STATEHASH` that no primary had agreed with
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on the fix of [K229](K229-statehash-of-a-damaged-follower.md).

@@ -1,5 +1,7 @@
 # K255: `archive` refused the top folder of a new disk
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on the operator's tools.

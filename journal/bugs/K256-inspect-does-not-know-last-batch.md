@@ -1,5 +1,7 @@
 # K256: `inspect` called a sound `last-batch` foreign or damaged
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on the operator's tools.

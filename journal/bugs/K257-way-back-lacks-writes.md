@@ -1,5 +1,7 @@
 # K257: The upgrade's way back lacked the last writes
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on the operator's tools.

@@ -1,5 +1,7 @@
 # K258: A C++ `Write` that was filled again after a move sent a broken request
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on the clients, as a lead.

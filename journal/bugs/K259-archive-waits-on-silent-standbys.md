@@ -1,5 +1,7 @@
 # K259: an archive ended while it waited on silent standbys
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, with its record of clients' requests.

@@ -1,5 +1,7 @@
 # K26: After three voters stop together, all five must run
 
+Status: open.
+
 ## Found by
 
 The project's own journal and documents.

@@ -1,5 +1,7 @@
 # K260: a folder that is made again may have no room for its checkpoint
 
+Status: open.
+
 ## Found by
 
 The outside check of 0.6.0, on storage.

@@ -1,5 +1,7 @@
 # K261: a handover right after another was refused
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, as a lead.

@@ -1,5 +1,7 @@
 # K262: After one hiccup, writers stayed at the lowest pace while replicas lost frames
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on flow control. No release had it.

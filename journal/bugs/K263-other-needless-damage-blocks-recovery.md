@@ -1,5 +1,7 @@
 # K263: other needless damage still blocked a recovery or a restore
 
+Status: fixed.
+
 ## Found by
 
 The outside check of the fix of [K245](K245-old-segment-blocks-recovery.md).

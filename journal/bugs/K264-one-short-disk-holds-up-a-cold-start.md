@@ -1,5 +1,7 @@
 # K264: one voter without room for a checkpoint holds up a start of all five
 
+Status: open.
+
 ## Found by
 
 The outside check of the fix of [K238](K238-passing-file-beside-a-lasting-one.md).

@@ -1,5 +1,7 @@
 # K265: `ONCENAMES` gave an empty or partial list as the node began to reload
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on clients' names.

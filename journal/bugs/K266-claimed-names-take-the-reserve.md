@@ -1,5 +1,7 @@
 # K266: names that claim first and write later use up the room of names in use (open, as a part of K172)
 
+Status: open.
+
 ## Found by
 
 The outside check of 0.6.0, on clients' names. 0.5.1 has it too.

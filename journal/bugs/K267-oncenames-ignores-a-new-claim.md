@@ -1,5 +1,7 @@
 # K267: `ONCENAMES` called a name idle that had just been claimed again
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on clients' names.

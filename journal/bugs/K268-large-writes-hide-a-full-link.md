@@ -1,5 +1,7 @@
 # K268: Writes larger than a shallow queue make an overload refuse reads
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on flow control.

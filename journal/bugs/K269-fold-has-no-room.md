@@ -1,5 +1,7 @@
 # K269: a fold of the whole log had no room
 
+Status: fixed.
+
 ## Found by
 
 A lead from the outside check of 0.6.0, on storage, and that check's fuzz of folds.

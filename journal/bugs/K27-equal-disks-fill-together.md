@@ -1,5 +1,7 @@
 # K27: equal disks filled together, and the voters exited
 
+Status: fixed.
+
 ## Found by
 
 The project's own documents.

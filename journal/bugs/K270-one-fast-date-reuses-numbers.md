@@ -1,5 +1,7 @@
 # K270: One voter whose date was ahead let two restores use the same numbers
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, on the latest fixes.

@@ -1,5 +1,7 @@
 # K271: The runbook for a recovery destroyed writes that only a replica held
 
+Status: fixed.
+
 ## Found by
 
 A review of the open bugs of 0.6.0, on a running lab.

@@ -1,5 +1,7 @@
 # K272: A backup that ended in a lost mark could not be rolled forward
 
+Status: fixed.
+
 ## Found by
 
 A reading of `restore`, during the stress tests of 0.6.0.

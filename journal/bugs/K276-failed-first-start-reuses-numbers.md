@@ -1,5 +1,7 @@
 # K276: a restore whose first start failed could reuse a later restore's numbers
 
+Status: fixed.
+
 ## Found by
 
 The outside stress test of 0.6.0.

@@ -1,5 +1,7 @@
 # K277: a recovered survivor gave a hash for a discarded number
 
+Status: fixed.
+
 ## Found by
 
 The outside stress test of 0.6.0.

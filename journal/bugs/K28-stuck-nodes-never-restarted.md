@@ -1,5 +1,7 @@
 # K28: Some nodes that could do nothing were never restarted
 
+Status: open.
+
 ## Found by
 
 The project's own documents, and the outside check of 0.5.1, on operations.

@@ -1,5 +1,7 @@
 # K281: a trickle of small writes used up the retained log
 
+Status: fixed.
+
 ## Found by
 
 An outside check of 0.6.0.

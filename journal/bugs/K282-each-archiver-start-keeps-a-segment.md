@@ -1,5 +1,7 @@
 # K282: each start of the archiver kept 64 MiB for good
 
+Status: fixed.
+
 ## Found by
 
 The outside stress test of 0.6.0.

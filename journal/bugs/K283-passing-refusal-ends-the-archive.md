@@ -1,5 +1,7 @@
 # K283: a passing refusal made the archiver give up a write that voters had
 
+Status: fixed.
+
 ## Found by
 
 Reading, in the outside stress test of 0.6.0.

@@ -1,5 +1,7 @@
 # K287: a filter hid from `changes` that writes were lost
 
+Status: fixed.
+
 ## Found by
 
 An outside check of 0.6.0.

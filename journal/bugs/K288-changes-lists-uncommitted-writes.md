@@ -1,5 +1,7 @@
 # K288: `changes --log` listed writes that never took effect
 
+Status: fixed.
+
 ## Found by
 
 An outside check of 0.6.0.

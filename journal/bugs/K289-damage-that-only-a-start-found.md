@@ -1,5 +1,7 @@
 # K289: a running voter missed damage that its next start refused
 
+Status: fixed.
+
 ## Found by
 
 An outside check of 0.6.0, for a spare's label. The other cases came from listing all that a start reads.

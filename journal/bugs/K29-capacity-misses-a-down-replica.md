@@ -1,5 +1,7 @@
 # K29: `capacity` missed a replica that had been down since the last full stop
 
+Status: fixed.
+
 ## Found by
 
 The project's documents, as a caveat. An outside check then showed it on real nodes.

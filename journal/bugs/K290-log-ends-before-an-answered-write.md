@@ -1,5 +1,7 @@
 # K290: `LOG` and `changes` could end before a write that had been answered
 
+Status: fixed.
+
 ## Found by
 
 A lead from reading, in an outside check of 0.6.0, which was staged later.

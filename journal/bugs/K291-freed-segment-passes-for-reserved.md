@@ -1,5 +1,7 @@
 # K291: a segment whose end was freed could be reused without a reservation
 
+Status: fixed.
+
 ## Found by
 
 A lead from reading, in an outside check of 0.6.0, which was staged later.

@@ -1,5 +1,7 @@
 # K294: a late copy on a late connection is applied again
 
+Status: open.
+
 ## Found by
 
 Designing the fix of [K9](K9-once-after-forget.md).

@@ -1,5 +1,7 @@
 # K295: two programs with one bare name share an outcome
 
+Status: open.
+
 ## Found by
 
 A review of the open bugs of 0.6.0.

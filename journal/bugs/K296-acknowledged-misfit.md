@@ -1,5 +1,7 @@
 # K296: an acknowledged write is left out as a misfit
 
+Status: open.
+
 ## Found by
 
 A review of the open bugs of 0.6.0.

@@ -1,5 +1,7 @@
 # K297: a stock client decodes an integer as text
 
+Status: open.
+
 ## Found by
 
 A review of the open bugs of 0.6.0.

@@ -1,5 +1,7 @@
 # K298: without passwords, a proxy lends its user's rights
 
+Status: open.
+
 ## Found by
 
 A review of the open bugs of 0.6.0.

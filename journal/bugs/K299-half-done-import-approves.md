@@ -1,5 +1,7 @@
 # K299: a half-done import approved trades
 
+Status: fixed.
+
 ## Found by
 
 A review of what the known issues of 0.6.0 left out.

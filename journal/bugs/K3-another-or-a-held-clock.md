@@ -1,5 +1,7 @@
 # K3: reads on another clock, or on a held one
 
+Status: open.
+
 ## Found by
 
 The project's documents, and the outside check of 0.5.1, on known bugs.

@@ -1,5 +1,7 @@
 # K30: Heavy loss shrank every node's frames, and a lossy node kept reloading
 
+Status: open.
+
 ## Found by
 
 The project's own [journal](../outside-check-0.5.1.md).

@@ -1,5 +1,7 @@
 # K300: a pipe that ended early was imported as done
 
+Status: fixed.
+
 ## Found by
 
 A review of what the known issues of 0.6.0 left out.

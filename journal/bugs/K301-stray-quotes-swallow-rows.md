@@ -1,5 +1,7 @@
 # K301: two stray quotes swallowed the rows between them
 
+Status: fixed.
+
 ## Found by
 
 A staged file from a program that never quotes.

@@ -1,5 +1,7 @@
 # K305: an empty replica that heard only a drill served its data
 
+Status: fixed.
+
 ## Found by
 
 A review of what release 0.6.0's known issues left out.

@@ -1,5 +1,7 @@
 # K306: a replaced voter's old machine took its seat back
 
+Status: fixed.
+
 ## Found by
 
 A trial of the operator's procedures, in which the old host started again.

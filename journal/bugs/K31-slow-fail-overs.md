@@ -1,5 +1,7 @@
 # K31: After some fail-overs, reads came back only after 0.4 s
 
+Status: open.
+
 ## Found by
 
 The project's own [journal](../cheap-elections.md).

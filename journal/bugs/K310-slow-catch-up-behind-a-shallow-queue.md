@@ -1,5 +1,7 @@
 # K310: Behind a shallow queue, a paused replica is slow to catch up in an overload
 
+Status: open.
+
 ## Found by
 
 Running the simulator's test of [K22](K22-behind-until-overload-ends.md) with other queues.

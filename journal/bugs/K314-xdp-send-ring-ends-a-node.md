@@ -1,5 +1,7 @@
 # K314: a backlog on an XDP link could end its node
 
+Status: fixed.
+
 ## Found by
 
 The design review of 0.6.0, by reading the link beside the kernel's `net/xdp/xsk.c`.

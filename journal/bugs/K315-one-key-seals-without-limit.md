@@ -1,5 +1,7 @@
 # K315: one AES-GCM key sealed without limit
 
+Status: fixed.
+
 ## Found by
 
 The design review of 0.6.0.

@@ -1,5 +1,7 @@
 # K316: a byte-order mark was sent as part of the password
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0, which saved each file as Windows tools do.

@@ -1,5 +1,7 @@
 # K317: a no-break space joined a prefix to the password
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.6.0.

@@ -1,5 +1,7 @@
 # K32: Client memory deadlocked, starved large requests, and closed honest connections
 
+Status: open.
+
 ## Found by
 
 The project's own documents for the wait behind stalled requests. The outside check of 0.5.1, on wire commands and access, and the one on bad input, for the rest.

@@ -1,5 +1,7 @@
 # K320: a range of times hid a recovery
 
+Status: fixed.
+
 ## Found by
 
 An outside check of the fixes to [numbers after a restore](../numbers-after-a-restore.md). No release had this bug.

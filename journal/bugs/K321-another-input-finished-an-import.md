@@ -1,5 +1,7 @@
 # K321: another input finished a stopped import
 
+Status: fixed.
+
 ## Found by
 
 An outside check of the fixes of [K299](K299-half-done-import-approves.md) and [K300](K300-pipe-that-ends-early-is-done.md).

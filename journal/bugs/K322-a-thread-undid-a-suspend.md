@@ -1,5 +1,7 @@
 # K322: one thread could undo the count of a suspend
 
+Status: fixed.
+
 ## Found by
 
 Reading the fix of [K3](K3-another-or-a-held-clock.md). No release had this bug.

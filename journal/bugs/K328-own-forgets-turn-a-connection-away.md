@@ -1,5 +1,7 @@
 # K328: a connection's own forgets turn it away
 
+Status: open.
+
 ## Found by
 
 A second reading of the fix of [K9](K9-once-after-forget.md), before its release.

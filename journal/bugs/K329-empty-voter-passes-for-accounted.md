@@ -1,5 +1,7 @@
 # K329: `recover` takes an empty voter, or no answer, for an account
 
+Status: fixed.
+
 ## Found by
 
 A second reading and staging of the fix of [K17](K17-recover-on-the-wrong-survivor.md), before its release.

@@ -1,5 +1,7 @@
 # K33: one legal write deposed each primary that tried it
 
+Status: fixed.
+
 ## Found by
 
 The project's journal, and the outside check of 0.5.1, on commands.

@@ -1,5 +1,7 @@
 # K330: a recovered voter passes for the newest
 
+Status: fixed.
+
 ## Found by
 
 A second reading and staging of the fix of [K17](K17-recover-on-the-wrong-survivor.md), before its release.

@@ -1,5 +1,7 @@
 # K336: the retained log grew into a quota, and the voter stopped for good
 
+Status: fixed.
+
 ## Found by
 
 A review of the [retained log's new size](../retained-log.md), before any release had it.

@@ -1,5 +1,7 @@
 # K337: the packaged unit could not start where no file can be made immutable
 
+Status: fixed.
+
 ## Found by
 
 A review of the [immutable table](K204-entry-outside-the-hash.md#the-immutable-flag), before any release had it.

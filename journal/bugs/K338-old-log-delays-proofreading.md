@@ -1,5 +1,7 @@
 # K338: a long retained log delayed the finding of damage that a start would refuse
 
+Status: fixed.
+
 ## Found by
 
 A review of the [retained log's new size](../retained-log.md), before any release had it.

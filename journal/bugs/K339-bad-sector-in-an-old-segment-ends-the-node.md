@@ -1,5 +1,7 @@
 # K339: a bad sector in an old segment ended the node soon after a start
 
+Status: fixed.
+
 ## Found by
 
 The first version of [K338](K338-old-log-delays-proofreading.md)'s test, by accident.

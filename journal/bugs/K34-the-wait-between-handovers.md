@@ -1,5 +1,7 @@
 # K34: A role that starves its holder keeps moving, and an ailing primary can keep it for 18 s
 
+Status: open.
+
 ## Found by
 
 The project's own [journal](../handover-wait.md).

@@ -1,5 +1,7 @@
 # K340: a start drops the log that a snapshot has replaced
 
+Status: fixed.
+
 ## Found by
 
 It was part of [K14](K14-archive-breaks-for-good.md). A review found that it had lost its marked test when the rest of that was fixed.

@@ -1,5 +1,7 @@
 # K341: a folder of another cluster could shut a voter out for good
 
+Status: fixed.
+
 ## Found by
 
 A review of [K306](K306-replaced-voter-regains-its-seat.md)'s fix, before any release had it.

@@ -1,5 +1,7 @@
 # K346: removing keys in listing order crowds the index
 
+Status: fixed.
+
 ## Found by
 
 A stress test of release 0.6.0.

@@ -1,5 +1,7 @@
 # K35: Passwords could be guessed without limit, and handshakes slowed every client
 
+Status: fixed.
+
 ## Found by
 
 The project's own guide to security, which stated both. The outside check of 0.5.1 staged them.

@@ -1,5 +1,7 @@
 # K359: `clients_busy_us` left out much of the client threads' work
 
+Status: fixed.
+
 ## Found by
 
 The search for what limits writes besides deciding and applying.

@@ -1,5 +1,7 @@
 # K36: Every plain replica holds a key that lets it act as the primary
 
+Status: open.
+
 ## Found by
 
 The project's own journal and documents.

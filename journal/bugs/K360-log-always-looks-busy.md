@@ -1,5 +1,7 @@
 # K360: `stages` always showed the log fully busy
 
+Status: fixed.
+
 ## Found by
 
 The search for what limits writes besides deciding and applying.

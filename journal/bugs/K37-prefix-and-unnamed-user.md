@@ -1,5 +1,7 @@
 # K37: An empty variable inside a prefix grants every account, and the log could name no user
 
+Status: open.
+
 ## Found by
 
 The project's own guide to security, which stated both as caveats.

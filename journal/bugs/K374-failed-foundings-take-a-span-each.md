@@ -1,5 +1,7 @@
 # K374: Each failed founding of a restored cluster took a span of its own
 
+Status: fixed.
+
 ## Found by
 
 A run of all unit tests, after the fix of K276. No release had it.

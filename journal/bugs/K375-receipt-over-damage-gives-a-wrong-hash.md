@@ -1,5 +1,7 @@
 # K375: A receipt over damaged bytes gave the primary a wrong hash
 
+Status: fixed.
+
 ## Found by
 
 Two sequencers decided the same random writes, while one's table got a flipped bit or old lines. In 12,000 runs without `ONCE`, the damaged one always stopped or agreed. With `ONCE`, it could give the right outcomes with a wrong hash.

@@ -1,5 +1,7 @@
 # K376: A write of very many clauses takes a long turn
 
+Status: open.
+
 ## Found by
 
 Timing single writes of 1,024 clauses in the sequencer. Each figure is the best of four, on a busy virtual machine, with an undo log that had no spare memory.

@@ -1,5 +1,7 @@
 # K38: a writer that can list keys can build a long run of probes
 
+Status: fixed.
+
 ## Found by
 
 The project's documents.

@@ -1,5 +1,7 @@
 # K383: `recover` takes a replaced machine for its voter
 
+Status: fixed.
+
 ## Found by
 
 Reading the fixes of [K17](K17-recover-on-the-wrong-survivor.md) and [K306](K306-replaced-voter-regains-its-seat.md) side by side, before their release.

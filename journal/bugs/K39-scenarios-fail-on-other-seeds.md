@@ -1,5 +1,7 @@
 # K39: Some simulator scenarios fail on seeds that CI does not run
 
+Status: fixed.
+
 ## Found by
 
 The project's own [journal](../outside-check-0.5.1.md).

@@ -1,5 +1,7 @@
 # K391: an abandoned replacement shared its successor's tenure
 
+Status: fixed.
+
 ## Found by
 
 Staging a lead: a replacement that was abandoned before it joined can later take a free seat.

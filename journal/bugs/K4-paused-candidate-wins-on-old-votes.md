@@ -1,5 +1,7 @@
 # K4: a paused candidate won an election by all five on old votes
 
+Status: fixed.
+
 ## Found by
 
 The project's model. The promise had been narrowed to leave the case out, and an outside check then staged it on real nodes.

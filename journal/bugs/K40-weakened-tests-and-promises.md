@@ -1,5 +1,7 @@
 # K40: Two tests were weakened, and two promises dropped
 
+Status: fixed.
+
 ## Found by
 
 A reading of the project's history.

@@ -1,5 +1,7 @@
 # K400: a new primary could set right a wrong hash that a snapshot ended on
 
+Status: fixed.
+
 ## Found by
 
 A review of what a put or a removal leaves unverified in a value of over 4 KiB.

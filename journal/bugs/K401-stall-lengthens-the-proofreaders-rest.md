@@ -1,5 +1,7 @@
 # K401: after a stall, the proofreader rested nine times as long
 
+Status: fixed.
+
 ## Found by
 
 One failure of `RotTest`, in the case `HeaderOfAVoidedSegment`, at idle priority.

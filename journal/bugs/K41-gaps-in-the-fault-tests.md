@@ -1,5 +1,7 @@
 # K41: The fault tests left some promises and rules unchecked
 
+Status: fixed.
+
 ## Found by
 
 A reading of the tests against the promises.

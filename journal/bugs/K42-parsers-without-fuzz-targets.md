@@ -1,5 +1,7 @@
 # K42: Several parsers had no fuzz target
 
+Status: fixed.
+
 ## Found by
 
 The project's own journal of fuzzing, as the outside check of 0.5.1 read it.

@@ -1,5 +1,7 @@
 # K420: A standby goes on objecting after it has replaced its table
 
+Status: fixed.
+
 ## Found by
 
 Giving the node [explicit states](../explicit-states.md).

@@ -1,5 +1,7 @@
 # K421: Damage that a node finds by itself shows as `loading`
 
+Status: fixed.
+
 ## Found by
 
 Giving the node [explicit states](../explicit-states.md).

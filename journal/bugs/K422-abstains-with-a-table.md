@@ -1,5 +1,7 @@
 # K422: A voter goes on abstaining after it has a table again
 
+Status: fixed.
+
 ## Found by
 
 Giving the node [explicit states](../explicit-states.md).

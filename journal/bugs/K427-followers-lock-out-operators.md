@@ -1,5 +1,7 @@
 # K427: Followers of the log took the places of an operator's commands
 
+Status: fixed.
+
 ## Found by
 
 A trial of 0.6.0 with many consumers.

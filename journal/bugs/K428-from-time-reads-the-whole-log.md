@@ -1,5 +1,7 @@
 # K428: `changes --from-time` read the whole log
 
+Status: fixed.
+
 ## Found by
 
 A trial of 0.6.0 with a long log.

@@ -1,5 +1,7 @@
 # K43: The units had never run under systemd
 
+Status: open.
+
 ## Found by
 
 The project's own journal and notes.

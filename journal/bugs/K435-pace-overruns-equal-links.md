@@ -1,5 +1,7 @@
 # K435: In a long overload of equal links, the pace leapt past them every few seconds
 
+Status: fixed.
+
 ## Found by
 
 Asking why [ending a record with its frame](../hops-of-a-write.md) failed `PausedBehindANarrowLink.ItCatchesUpWhileAnOverloadLasts`.

@@ -1,5 +1,7 @@
 # K44: an acknowledged write was lost after many elections that opened no epoch
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.5.1, on leads in the protocol and storage.

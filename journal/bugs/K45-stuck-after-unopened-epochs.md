@@ -1,5 +1,7 @@
 # K45: the cluster never served again after many elections that opened no epoch
 
+Status: fixed.
+
 ## Found by
 
 The outside checks of 0.5.1, on the protocol and on leads in it.

@@ -1,5 +1,7 @@
 # K454: Heavy loss at many replicas fills the narrow links of a few healthy ones
 
+Status: open.
+
 ## Found by
 
 Running the scenario of [K235](K235-copies-flood-healthy-replicas.md) with more loss, to check [parity frames](../parity-frames.md#the-earlier-outages).

@@ -1,5 +1,7 @@
 # K46: a full table's checkpoint did not fit a table of that size
 
+Status: fixed.
+
 ## Found by
 
 The outside checks of 0.5.1, on the clients' record and on leads about storage.

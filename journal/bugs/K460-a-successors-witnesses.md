@@ -1,5 +1,7 @@
 # K460: a replacement took its successor's witnesses for its own
 
+Status: fixed.
+
 ## Found by
 
 Reading the fix of [K391](K391-abandoned-replacement-shares-a-tenure.md), to see whether synced witnesses would close its last window.

@@ -1,5 +1,7 @@
 # K461: about 1% of the simulator's seeds did not replay
 
+Status: fixed.
+
 ## Found by
 
 The fingerprints that checked the [explicit states](../explicit-states.md).

@@ -1,5 +1,7 @@
 # K466: A restarted voter gave a misfit as if it had taken effect
 
+Status: fixed.
+
 ## Found by
 
 A marked test that came with the change feed. No release had it.

@@ -1,5 +1,7 @@
 # K467: `--from-time` missed writes after a clock was set back
 
+Status: fixed.
+
 ## Found by
 
 Reading the cost of [K428](K428-from-time-reads-the-whole-log.md). No release had it.

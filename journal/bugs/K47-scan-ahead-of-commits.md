@@ -1,5 +1,7 @@
 # K47: a primary's scan ran ahead of its commits
 
+Status: fixed.
+
 ## Found by
 
 The outside checks of 0.5.1, on storage and on the clients' record.

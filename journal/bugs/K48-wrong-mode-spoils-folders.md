@@ -1,5 +1,7 @@
 # K48: a wrong mode for a moment made every voter spoil its folder
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.5.1, on operations.

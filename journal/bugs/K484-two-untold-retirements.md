@@ -1,5 +1,7 @@
 # K484: two interrupted retirements can shut out three folders
 
+Status: open.
+
 ## Found by
 
 The outside check of [retiring a voter](../retiring-a-voter.md), by reading, and then in the simulator.

@@ -1,5 +1,7 @@
 # K485: a retired machine looked like the voter to an empty replica
 
+Status: fixed.
+
 ## Found by
 
 The outside check of [retiring a voter](../retiring-a-voter.md), when `test_a_voter_that_was_only_cut_off_never_regains_its_seat` failed on a busy host.

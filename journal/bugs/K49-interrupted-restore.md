@@ -1,5 +1,7 @@
 # K49: after an interrupted restore, the voters founded an empty cluster
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.5.1, on the data tools.

@@ -1,5 +1,7 @@
 # K490: The dissector did not name parity frames
 
+Status: fixed.
+
 ## Found by
 
 Reading every list of frame kinds after [parity frames](../parity-frames.md) were added.

@@ -1,5 +1,7 @@
 # K496: a saturated primary is deposed with no fault
 
+Status: fixed.
+
 ## Found by
 
 [The outside check of the threads](../outside-check-of-threads.md).

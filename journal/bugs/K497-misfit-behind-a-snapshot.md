@@ -1,5 +1,7 @@
 # K497: a misfit was given as if it had taken effect
 
+Status: fixed.
+
 ## Found by
 
 Reading the fix of [K466](K466-restarted-voter-gives-a-misfit.md).

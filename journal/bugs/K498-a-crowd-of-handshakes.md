@@ -1,5 +1,7 @@
 # K498: a node closed TLS clients that it had kept waiting itself
 
+Status: open.
+
 ## Found by
 
 A trial of 4,000 clients on two shared cores, repeated with `benchmarks/reconnect.py`.

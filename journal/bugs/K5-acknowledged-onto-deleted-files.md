@@ -1,5 +1,7 @@
 # K5: writes were acknowledged onto deleted files, and a stop lost them
 
+Status: fixed.
+
 ## Found by
 
 The project's own journal.

@@ -1,5 +1,7 @@
 # K50: a backup could not be rolled forward if the primary changed before the next write
 
+Status: fixed.
+
 ## Found by
 
 The outside checks of 0.5.1, on the data tools and on storage.

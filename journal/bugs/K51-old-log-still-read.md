@@ -1,5 +1,7 @@
 # K51: the log of a folder that was given up was still read
 
+Status: fixed.
+
 ## Found by
 
 The outside checks of 0.5.1, on storage and on bad input.

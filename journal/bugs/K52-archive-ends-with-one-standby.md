@@ -1,5 +1,7 @@
 # K52: one slow or dead server ended an archive for good
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.5.1, on leads in the clients and tools.

@@ -1,5 +1,7 @@
 # K525: a warm site with no room to spare falls out of the log
 
+Status: open.
+
 ## Found by
 
 `benchmarks/sites.py rate`, on a host that stalled often.

@@ -1,5 +1,7 @@
 # K53: A large `MULTI` of reads lost its last reply
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.5.1, on wire commands and access. The check on bad input found it too.

@@ -1,5 +1,7 @@
 # K54: a result was freed once its thread had ended
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.5.1, on the client libraries and the local reader.

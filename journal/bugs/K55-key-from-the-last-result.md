@@ -1,5 +1,7 @@
 # K55: a local read's key that lay in the last result
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.5.1, on leads in the clients, commands and tools.

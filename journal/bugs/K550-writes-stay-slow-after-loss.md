@@ -1,5 +1,7 @@
 # K550: writes stayed slow long after loss and delay had ended
 
+Status: fixed.
+
 ## Found by
 
 The simulator, on seed 55002529.

@@ -1,5 +1,7 @@
 # K56: CLAIM was not safe to resend
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.5.1, on the client libraries and the local reader.

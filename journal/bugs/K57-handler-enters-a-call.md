@@ -1,5 +1,7 @@
 # K57: a Python signal handler entered a call that was under way
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.5.1, on the client libraries and the local reader.

@@ -1,5 +1,7 @@
 # K58: an exception inside a Python call doubled a write or shifted outcomes
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.5.1, on the client libraries and the local reader.

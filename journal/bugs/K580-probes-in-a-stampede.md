@@ -1,5 +1,7 @@
 # K580: After a fail-over, hundreds of replicas kept spoiling each other's probes
 
+Status: open.
+
 ## Found by
 
 The simulator, once it [charged the primary](../many-replicas.md) for each frame and key.

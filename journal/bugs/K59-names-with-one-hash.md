@@ -1,5 +1,7 @@
 # K59: two client names could share one record
 
+Status: fixed.
+
 ## Found by
 
 The outside checks of 0.5.1, on commands and access and on leads about clients.

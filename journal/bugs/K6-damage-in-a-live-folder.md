@@ -1,5 +1,7 @@
 # K6: damage inside a live folder was never noticed
 
+Status: fixed.
+
 ## Found by
 
 The project's own documents.

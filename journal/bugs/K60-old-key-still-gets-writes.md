@@ -1,5 +1,7 @@
 # K60: A node with only the old key got new writes after a rotation
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.5.1, on operations.

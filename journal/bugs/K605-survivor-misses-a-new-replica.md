@@ -1,5 +1,7 @@
 # K605: a survivor did not know of a replica that had just begun to serve
 
+Status: fixed.
+
 ## Found by
 
 `test_recover_refuses_a_survivor_that_is_behind_another`, which failed once in CI.

@@ -1,5 +1,7 @@
 # K606: an inherited bound misses a jump of the new primary's clock
 
+Status: fixed.
+
 ## Found by
 
 A review of the change that lets followers inherit their bound over a fail-over. That change had widened the simulator's excuse for clock faults, in `ClockFaults::on_leading`.

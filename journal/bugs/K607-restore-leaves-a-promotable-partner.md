@@ -1,5 +1,7 @@
 # K607: an ordinary restore leaves a partner that can be promoted
 
+Status: open.
+
 ## Found by
 
 The outside check of two sites.

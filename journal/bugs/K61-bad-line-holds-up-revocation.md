@@ -1,5 +1,7 @@
 # K61: A deleted password still logged in if another line was bad
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.5.1, on wire commands and access. The check on operations found it too.

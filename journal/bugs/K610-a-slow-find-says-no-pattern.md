@@ -1,5 +1,7 @@
 # K610: a slow find was refused as `no_pattern`
 
+Status: fixed.
+
 ## Found by
 
 [The outside check](../outside-check-of-groups.md), which asked the Python client for a group with 75 MiB of values.

@@ -1,5 +1,7 @@
 # K611: `changes --log` printed a misfit as if it had taken effect
 
+Status: fixed.
+
 ## Found by
 
 [The outside check](../outside-check-of-groups.md) of a limit that [K497](K497-misfit-behind-a-snapshot.md) had left.

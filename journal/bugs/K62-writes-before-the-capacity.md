@@ -1,5 +1,7 @@
 # K62: a new cluster acknowledged writes that four voters could not hold
 
+Status: fixed.
+
 ## Found by
 
 The outside checks of 0.5.1, on commands and on leads in the protocol.

@@ -1,5 +1,7 @@
 # K63: an empty voter advised emptying the voters that held the data
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.5.1, on the clients' record.

@@ -1,5 +1,7 @@
 # K630: Python's `forget()` hid a write that a promotion had lost
 
+Status: fixed.
+
 ## Found by
 
 The [outside check of two sites](../outside-check-of-two-sites.md), by reading. No release had it.

@@ -1,5 +1,7 @@
 # K631: `recover` made a second live site without asking
 
+Status: fixed.
+
 ## Found by
 
 The [outside check of two sites](../outside-check-of-two-sites.md), by reading. No release had it.

@@ -1,5 +1,7 @@
 # K632: an archiver stored the other site's records
 
+Status: fixed.
+
 ## Found by
 
 The [outside check of two sites](../outside-check-of-two-sites.md), by reading. No release had it.

@@ -1,5 +1,7 @@
 # K64: `changes` exited with 0 without acknowledged writes
 
+Status: fixed.
+
 ## Found by
 
 The outside checks of 0.5.1, on the clients' record and on the data tools.

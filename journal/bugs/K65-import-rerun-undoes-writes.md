@@ -1,5 +1,7 @@
 # K65: running a stopped import again undid later writes
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.5.1, on the data tools.

@@ -1,5 +1,7 @@
 # K66: an import stored a row of neither version of its file
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.5.1, on the data tools.

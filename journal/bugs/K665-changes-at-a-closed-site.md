@@ -1,5 +1,7 @@
 # K665: a closed site answers CHANGES
 
+Status: fixed.
+
 ## Found by
 
 Comparing the commands with the promise that such a site refuses every read.

@@ -1,5 +1,7 @@
 # K67: the example risk_check approved part of an amount
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.5.1, on the client libraries and the local reader.

@@ -1,5 +1,7 @@
 # K68: a voter started without its newest segment, or without any log
 
+Status: fixed.
+
 ## Found by
 
 The outside checks of 0.5.1, on storage, bad input and the data tools.

@@ -1,5 +1,7 @@
 # K69: a file that was replaced or cut short went unnoticed
 
+Status: fixed.
+
 ## Found by
 
 The outside checks of 0.5.1, on storage and on operations.

@@ -1,5 +1,7 @@
 # K695: a grown segment was reused with its old size
 
+Status: fixed.
+
 ## Found by
 
 The [outside check of 0.7.0](../outside-check-0.7.0.md), by reading.

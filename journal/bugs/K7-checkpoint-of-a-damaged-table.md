@@ -1,5 +1,7 @@
 # K7: a checkpoint or backup of a damaged table could not be loaded
 
+Status: fixed.
+
 ## Found by
 
 The project's journal, and the outside check of 0.5.1, on known bugs.

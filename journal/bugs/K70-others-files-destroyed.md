@@ -1,5 +1,7 @@
 # K70: a voter destroyed another voter's files
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.5.1, on storage.

@@ -1,5 +1,7 @@
 # K71: damage to a table's header or holes was never mended
 
+Status: fixed.
+
 ## Found by
 
 The outside checks of 0.5.1, on storage and on bad input.

@@ -1,5 +1,7 @@
 # K72: a client moved to a drill
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.5.1, on the client libraries and the local reader.

@@ -1,5 +1,7 @@
 # K73: `restore` took an empty `--log`, an unfinished backup, and too little `--memory`
 
+Status: fixed.
+
 ## Found by
 
 The outside checks of 0.5.1, on the data tools and on leads in the clients and tools.

@@ -1,5 +1,7 @@
 # K74: `import` stored a second header, and the quotes of a cell after a tab
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.5.1, on the data tools.

@@ -1,5 +1,7 @@
 # K75: two exports to one name both succeeded without `--force`
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.5.1, on the data tools.

@@ -1,5 +1,7 @@
 # K750: damage to any batch of a shared sync passed for a torn write
 
+Status: fixed.
+
 ## Found by
 
 Comparing the promises with those of 0.6.0.

@@ -1,5 +1,7 @@
 # K751: replicas that needed snapshots refused for the whole of an overload
 
+Status: open.
+
 ## Found by
 
 An attempt to break the fix of [K22](K22-behind-until-overload-ends.md), which paused two replicas in place of one.

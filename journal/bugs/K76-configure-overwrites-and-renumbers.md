@@ -1,5 +1,7 @@
 # K76: `configure` overwrote an operator's certificate, and renumbered hosts when the port changed
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.5.1, on operations.

@@ -1,5 +1,7 @@
 # K760: a simulated warm site could not take a record
 
+Status: fixed.
+
 ## Found by
 
 The [release checks of 0.7.0](../release-checks-0.7.0-simulator.md): `tidecast sim --two-sites --crashes --seed 770500474`.

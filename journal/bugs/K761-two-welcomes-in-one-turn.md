@@ -1,5 +1,7 @@
 # K761: the simulator blamed a truncation on the wrong primary
 
+Status: fixed.
+
 ## Found by
 
 The [release checks of 0.7.0](../release-checks-0.7.0-simulator.md): `tidecast sim --history 3 --seed 771301027`.

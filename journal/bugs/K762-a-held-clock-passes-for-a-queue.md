@@ -1,5 +1,7 @@
 # K762: a held clock passed for a queue, and slowed the writers
 
+Status: fixed.
+
 ## Found by
 
 The [release checks of 0.7.0](../release-checks-0.7.0-simulator.md): `tidecast sim --crashes --seed 771203698`.

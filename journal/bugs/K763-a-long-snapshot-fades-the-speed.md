@@ -1,5 +1,7 @@
 # K763: a long snapshot made a replica report a speed of one byte a second
 
+Status: fixed.
+
 ## Found by
 
 A second reading of the fix of [K751](K751-a-crowd-without-tables-is-overrun.md), which brought it in. No release had it.

@@ -1,5 +1,7 @@
 # K764: in a large cluster, the primary never heard that many were far behind
 
+Status: fixed.
+
 ## Found by
 
 A second reading of the fix of [K751](K751-a-crowd-without-tables-is-overrun.md). The fix of [K22](K22-behind-until-overload-ends.md) brought it in, so no release had it.

@@ -1,5 +1,7 @@
 # K765: two replicas on slower links left the writers a tenth of their rate
 
+Status: fixed.
+
 ## Found by
 
 Cases that were staged for a second reading of the fix of [K751](K751-a-crowd-without-tables-is-overrun.md).

@@ -1,5 +1,7 @@
 # K77: restarts dropped the log that `retain_log` promises
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.5.1, on storage.

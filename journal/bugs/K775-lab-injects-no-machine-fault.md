@@ -1,5 +1,7 @@
 # K775: a lab without its preloaded library injected no fault, and did not say so
 
+Status: fixed.
+
 ## Found by
 
 The [release checks of 0.7.0](../release-checks-0.7.0.md), which ran copies of `tidecast` and `tidecast-testing` outside the build folder.

@@ -1,5 +1,7 @@
 # K776: the example position keeper booked a fill under another key
 
+Status: fixed.
+
 ## Found by
 
 The [release checks of 0.7.0](../release-checks-0.7.0.md), which saved each kind of input file in other ways.

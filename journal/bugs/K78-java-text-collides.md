@@ -1,5 +1,7 @@
 # K78: different Java keys or names became one
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.5.1, on leads in the clients, commands and tools.

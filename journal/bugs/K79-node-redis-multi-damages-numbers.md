@@ -1,5 +1,7 @@
 # K79: the guide's setting for node-redis did not hold inside MULTI
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.5.1, on leads in the clients, commands and tools.

@@ -1,5 +1,7 @@
 # K8: a write that was given up was applied later
 
+Status: fixed.
+
 ## Found by
 
 The project's own documents, and then the outside check of 0.5.1, on the known bugs.

@@ -1,5 +1,7 @@
 # K80: A flood of logins dropped lines from the audit log
 
+Status: open.
+
 ## Found by
 
 The outside check of 0.5.1, on wire commands and access.

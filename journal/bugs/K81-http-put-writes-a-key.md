@@ -1,5 +1,7 @@
 # K81: An HTTP `PUT` wrote a key
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.5.1, on leads in the clients and tools.

@@ -1,5 +1,7 @@
 # K810: a voter that got stuck as soon as it served was never restarted
 
+Status: fixed.
+
 ## Found by
 
 One failure of `test_the_watchdog_restarts_a_voter_only_while_the_others_serve`.

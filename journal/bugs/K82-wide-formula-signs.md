@@ -1,5 +1,7 @@
 # K82: a CSV export left full-width formula signs bare
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.5.1, on leads in the clients and tools.

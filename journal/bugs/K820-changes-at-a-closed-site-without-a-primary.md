@@ -1,5 +1,7 @@
 # K820: a closed site answered CHANGES again once it had no primary
 
+Status: fixed.
+
 ## Found by
 
 The [outside check of 0.7.0](../outside-check-0.7.0.md), by reading the fix of [K665](K665-changes-at-a-closed-site.md).

@@ -1,5 +1,7 @@
 # K821: a `last-batch` that was moved away was still saved in its new place
 
+Status: fixed.
+
 ## Found by
 
 The [outside check of 0.7.0](../outside-check-0.7.0.md), by staging cases against the fix of [K750](K750-a-shared-sync-passed-for-torn.md).

@@ -1,5 +1,7 @@
 # K83: `capacity` counted voters that had not joined
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.5.1, on operations.

@@ -1,6 +1,6 @@
 # K837: a cursor by time skipped writes
 
-Status: fixed.
+Status: open.
 
 ## Found by
 

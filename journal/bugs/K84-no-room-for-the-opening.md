@@ -1,5 +1,7 @@
 # K84: with a small `retransmit_buffer`, an epoch never opened, or nobody stood
 
+Status: fixed.
+
 ## Found by
 
 The outside checks of 0.5.1, on the protocol and on storage.

@@ -1,6 +1,6 @@
 # K847: `recover` deleted the log from before a snapshot
 
-Status: fixed.
+Status: open.
 
 ## Found by
 
@@ -17,6 +17,8 @@ A salvage did not look for the retained parts, so their segments passed for unus
 ## Fix
 
 Every survey of a folder finds them. `changes --log --from` reads them too, and reports the gap after them as it does an archive's.
+
+It stays open for `changes --log --from-time` and `restore --log --until`, which still refuse the writes of a retained part. Left to try: let both begin in that part, as `--from` does.
 
 ## Test
 

@@ -1,5 +1,7 @@
 # K85: one needed voter with slow syncs kept any primary from being elected
 
+Status: fixed.
+
 ## Found by
 
 The outside checks of 0.5.1, on the protocol and on leads in it.

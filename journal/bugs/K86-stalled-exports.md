@@ -1,5 +1,7 @@
 # K86: a reader's stalled exports kept a voter out, or filled its disk
 
+Status: fixed.
+
 ## Found by
 
 The outside checks of 0.5.1, on bad input, on commands and access, and on the leads about storage.

@@ -1,5 +1,7 @@
 # K87: a slow standby filled its disk with one checkpoint
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.5.1, on storage.

@@ -1,5 +1,7 @@
 # K88: Large reads took twice the memory that is allowed
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.5.1, on wire commands and access, and the one on bad input.

@@ -1,5 +1,7 @@
 # K89: readers touched a table that was given up
 
+Status: fixed.
+
 ## Found by
 
 The outside checks of 0.5.1, on the client libraries and on storage.

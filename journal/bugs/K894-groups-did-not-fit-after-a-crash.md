@@ -1,6 +1,6 @@
 # K894: groups that had fitted did not fit after a crash
 
-Status: fixed.
+Status: open.
 
 ## Found by
 

@@ -1,5 +1,7 @@
 # K9: a late bare ONCE is applied again after its name is forgotten
 
+Status: fixed.
+
 ## Found by
 
 The project's documents, and the outside check of 0.5.1, on known bugs.

@@ -1,5 +1,7 @@
 # K90: reads were refused while the cluster served
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.5.1, on the client libraries and the local reader. The outside check of 0.5.1, on leads in the clients,

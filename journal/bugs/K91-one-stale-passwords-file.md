@@ -1,5 +1,7 @@
 # K91: one node's old passwords file stopped a client
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.5.1, on the client libraries and the local reader.

@@ -1,5 +1,7 @@
 # K92: last_outcome() never returned beside other writers
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.5.1, on the client libraries and the local reader.

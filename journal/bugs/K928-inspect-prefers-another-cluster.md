@@ -1,6 +1,6 @@
 # K928: beside a recovered folder, `inspect` preferred a drill's backup
 
-Status: fixed.
+Status: open.
 
 ## Found by
 

@@ -1,5 +1,7 @@
 # K94: a scan over holes was silent
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.5.1, on storage.

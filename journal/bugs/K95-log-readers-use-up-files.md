@@ -1,5 +1,7 @@
 # K95: Readers of the log ended a voter by using up its open files
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.5.1, on bad input.

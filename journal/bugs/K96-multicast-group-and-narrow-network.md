@@ -1,5 +1,7 @@
 # K96: A link that returned left its multicast group, and a narrow second network went unnoticed
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.5.1, following leads from reading the code.

@@ -1,5 +1,7 @@
 # K97: a handover to a frozen standby stopped writes for eight election timeouts
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.5.1, on the protocol.

@@ -1,5 +1,7 @@
 # K98: a deposed primary said UNKNOWN after 48 later epochs
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.5.1, on the protocol.

@@ -1,5 +1,7 @@
 # K99: `serve --check` passed settings with which the node could not start
 
+Status: fixed.
+
 ## Found by
 
 The outside check of 0.5.1, on operations.

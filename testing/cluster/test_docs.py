@@ -1,4 +1,5 @@
-"""The links of every Markdown file, in the checkout and as the package installs them. It needs no build."""
+"""The links of every Markdown file, in the checkout and as the package installs them, and the lists of open
+bugs. It needs no build."""
 import re
 import shutil
 from pathlib import Path
@@ -7,6 +8,7 @@ from markdown_links import broken_links
 
 ROOT = Path(__file__).parents[2]
 KNOWN_ISSUES = ROOT / "docs/known-issues.md"
+README = ROOT / "README.md"
 
 
 def pages_of(*folders):
@@ -15,7 +17,16 @@ def pages_of(*folders):
 
 
 def issues_in(text):
-    return set(re.findall(r"^### (K\d+)\. ", text, re.MULTILINE))
+    """A bug has an entry of its own, or is named in parentheses in the entry that it shares."""
+    return {*re.findall(r"^### (K\d+)\. ", text, re.MULTILINE), *re.findall(r"\((K\d+)\)", text)}
+
+
+def bugs_in(text):
+    return set(re.findall(r"\bK\d+", text))
+
+
+def section_of(page, title):
+    return page.read_text().split(f"\n## {title}\n")[1].split("\n## ")[0]
 
 
 def test_every_link_leads_somewhere():
@@ -45,14 +56,30 @@ def test_the_bugs_that_tests_excuse_are_the_known_issues():
                for file in (ROOT / folder).rglob(kind)]
     marked = {bug for file in sources for bug in re.findall(r'"(K\d+)"', file.read_text())}
     text = KNOWN_ISSUES.read_text()
-    unmarked = set(re.findall(r"K\d+", re.search(r"Each has a test that is expected to fail.*", text)[0]))
+    unmarked = bugs_in(re.search(r"Each has a test that is expected to fail.*", text)[0])
+    assert unmarked <= issues_in(text)
     assert marked and marked == issues_in(text) - unmarked
 
 
+def test_the_bugs_that_the_journal_calls_open_are_the_known_issues():
+    still_open = set()
+    for file in (ROOT / "journal/bugs").iterdir():
+        bug = file.name.split("-")[0]
+        head = re.match(rf"# {bug}: .+\n\nStatus: (fixed|open)\.\n", file.read_text())
+        assert head, f"{file.name} needs its id in its title, and its status under that"
+        if head[1] == "open":
+            still_open.add(bug)
+    assert still_open and still_open == issues_in(KNOWN_ISSUES.read_text())
+
+
+def test_the_readme_names_every_known_issue():
+    assert bugs_in(section_of(README, "Known issues")) == issues_in(KNOWN_ISSUES.read_text())
+
+
 def test_the_readme_lists_each_issue_that_loses_data_or_answers_wrongly():
-    section = KNOWN_ISSUES.read_text().split("\n## Lost writes and wrong answers\n")[1].split("\n## ")[0]
-    listed = set(re.findall(r"^- \*\*(K\d+)\.\*\*", (ROOT / "README.md").read_text(), re.MULTILINE))
-    assert listed and listed == issues_in(section)
+    heads = re.findall(r"^- \*\*(.+?)\*\*", section_of(README, "Known issues"), re.MULTILINE)
+    listed = bugs_in(" ".join(heads))
+    assert listed and listed == issues_in(section_of(KNOWN_ISSUES, "Lost writes and wrong answers"))
 
 
 def test_the_indexes_list_every_file():
