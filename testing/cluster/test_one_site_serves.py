@@ -53,6 +53,25 @@ def test_a_bound_that_outlasts_a_promotion_allows_no_strict_pairing(sites):
     assert "timers.staleness of 1500 ms" in refusal(live, "pair", "--strict", "yes")
 
 
+def test_a_strict_pairing_shortens_the_proofs_from_before_it(sites):
+    old, new, _ = sites(strict=None)
+    restart(old, 5, "timers.staleness=1h")
+    old.read(5, "limit")
+    site(old, "pair", "--strict", "yes")
+    old.converge(put_at_both(old, "limit"))
+    old.converge(put_at_both(old, "later"))
+    old.run("kill", "voters")
+    site(new, "promote")
+    assert error_of(old.client(5), "READ", "limit").startswith("STALE")
+
+
+@pytest.mark.parametrize("slow", [0, 1], ids=["live", "warm"])
+def test_a_slow_heartbeat_at_either_site_allows_no_strict_pairing(sites, slow):
+    labs = sites(strict=None)
+    restart(labs[slow], "all", "timers.staleness=1s", "timers.heartbeat=150ms")
+    assert "timers.heartbeat" in refusal(labs[0], "pair", "--strict", "yes")
+
+
 @pytest.mark.parametrize("strict", ["yes", "no"])
 def test_a_replica_that_has_lost_its_voters_gives_no_write_that_a_promotion_lost(sites, strict):
     old, new, link = sites(strict=strict)

@@ -12,9 +12,17 @@ using Kind = Order::Kind;
 // In leases. With more time, the people at a site that is cut off may well have gone on alone.
 constexpr int kAssuranceLife = 20;
 
+// A proof may be three heartbeats old before the next comes, and must still be within longest_proof().
+constexpr Duration kSlowestHeartbeat = 100ms;
+
 Instant asked_at(const Answer& answer) { return Instant(Duration(answer.nonce.asked_ns)); }
 
 }  // namespace
+
+// A node that never hears of the pairing serves to the end of its own bound.
+bool Liaison::Settings::suit_a_strict_pair() const {
+  return staleness <= lease / 2 && heartbeat <= kSlowestHeartbeat;
+}
 
 void Liaison::enter(Instant now, State next) {
   using enum State;
@@ -104,7 +112,8 @@ std::optional<Answer> Liaison::answer(Instant now, const Question& question, Ins
                 .differs = copier_.differs(),
                 .stranded = is_stranded_,
                 .reign = settings_.reign,
-                .drops = own.drops};
+                .drops = own.drops,
+                .may_be_strict = settings_.suit_a_strict_pair()};
 }
 
 std::optional<Cursor> Liaison::cursor() const {
@@ -142,11 +151,14 @@ void Liaison::check_partner(Instant now, const Order& order) const {
   if (outmoved_) fail("the other site has been promoted");
   if (order.kind == Kind::promote) return check_promotion(now, order);
   if (order.kind == Kind::alone) return;
-  // A node that never hears of the pairing serves to the end of its own bound.
-  if (order.strict && settings_.staleness > settings_.lease / 2)
-    fail("a strict pair needs a timers.staleness of {} ms or less", settings_.lease / 2 / 1ms);
   if (!heard_ || heard_->moves != end_.site.moves || !is_timely(now, *heard_))
     fail("no warm copy of this site answers it");
+  if (order.strict && !(settings_.suit_a_strict_pair() && heard_->may_be_strict)) {
+    fail(
+        "a strict pair needs a timers.staleness of {} ms or less, and a timers.heartbeat of {} ms or less, "
+        "at both sites",
+        settings_.lease / 2 / 1ms, kSlowestHeartbeat / 1ms);
+  }
   if (heard_->differs) fail("the copy's state hash differs from this site's");
   if (heard_->stranded)
     fail(

@@ -20,6 +20,9 @@ class Liaison {
     std::uint64_t reign = 0;  // Random.
     Duration lease{};
     Duration staleness{};
+    Duration heartbeat{};
+
+    bool suit_a_strict_pair() const;
   };
   // Of an open epoch.
   struct Progress {

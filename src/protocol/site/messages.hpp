@@ -40,6 +40,7 @@ struct Answer {
   std::uint64_t stranded = 0;
   std::uint64_t reign = 0;  // Of the primary that answers.
   std::uint64_t drops = 0;
+  std::uint64_t may_be_strict = 0;  // By its timers.
 };
 
 }  // namespace tidecast::site
