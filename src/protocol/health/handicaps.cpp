@@ -11,8 +11,8 @@ void Handicaps::on_beacon(Instant now, NodeId voter, const Access& access) {
 }
 
 void Handicaps::judge(Instant now) {
-  // Two voters that are cut off together still reach each other.
-  constexpr int kCallers = 2;
+  // No more, since the voters cannot tell which side of a split network has the clients.
+  constexpr int kCallers = 1;
   const auto is_heard = [&](const Voter& voter) { return voter.heard >= now - life_; };
   for (NodeId node = 0; node < kVoters; node++) {
     int callers = 0;

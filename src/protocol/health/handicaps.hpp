@@ -13,7 +13,7 @@ class Handicaps {
   // The gravest first.
   struct Handicap {
     bool has_bad_certificate = false;
-    int lacking_callers = 0;  // Of two other voters that should reach its client port.
+    int lacking_callers = 0;  // Of the other voters that should reach its client port.
     bool lacks_other_site = false;
     auto operator<=>(const Handicap&) const = default;
   };
