@@ -53,12 +53,13 @@ def test_an_outcome_that_is_taken_after_a_promotion_hides_no_loss(start_sites): 
             put_at_both(old, "copied")
             link("cut")
     old.client().call("PUT", "later", "v")
-    assert client.next()  # That also takes the second answer from the socket.
+    assert client.next()  # That also takes in the second answer, unless a checkup's lies between.
     old.run("power", "off")
     site(new, *PROMOTE)
     assert eventually(read) == b"kept"
     assert client.next()
-    assert [eventually(read), eventually(read)] == ["discarded", b"kept"]
+    # An answer that was not taken in is dropped, and its write is then applied at the new site.
+    assert [eventually(read), eventually(read)] in (["discarded", b"kept"], [b"lost", b"lost"])
 
 
 @NEEDS_ROOT
