@@ -53,29 +53,30 @@ Address from_socket(const SocketAddress& socket) {
   return result;
 }
 
-Address resolve(const std::string& host) {
+std::vector<Address> resolve(const std::string& host) {
   const addrinfo hints{.ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
   if (const int status = getaddrinfo(host.c_str(), nullptr, &hints, &found)) {
     fail("cannot resolve '{}': {}", host, gai_strerror(status));
   }
-  const addrinfo* chosen = found;
+  std::vector<Address> addresses;
   for (const addrinfo* each = found; each; each = each->ai_next) {
-    if (each->ai_family == AF_INET && chosen->ai_family != AF_INET) chosen = each;
+    SocketAddress socket{};
+    std::memcpy(&socket, each->ai_addr, each->ai_addrlen);
+    const auto first_v6 = std::ranges::find_if_not(addresses, &Address::is_v4);
+    addresses.insert(each->ai_family == AF_INET ? first_v6 : addresses.end(), from_socket(socket));
   }
-  SocketAddress socket{};
-  std::memcpy(&socket, chosen->ai_addr, chosen->ai_addrlen);
   freeaddrinfo(found);
-  return from_socket(socket);
+  return addresses;
 }
 
 // A pointer, since calls may come after a thread's destructors.
 thread_local const std::stop_token* resolving_stop = nullptr;
 
 // Nothing interrupts getaddrinfo(), so it runs on a thread that can be left behind.
-Address resolve_aside(const std::string& host, const std::stop_token& stop) try {
-  std::packaged_task<Address()> task([host] { return resolve(host); });
-  std::future<Address> answer = task.get_future();
+std::vector<Address> resolve_aside(const std::string& host, const std::stop_token& stop) try {
+  std::packaged_task<std::vector<Address>()> task([host] { return resolve(host); });
+  auto answer = task.get_future();
   if (!stop.stop_requested()) std::thread(std::move(task)).detach();
   while (!stop.stop_requested()) {
     if (answer.wait_for(20ms) == std::future_status::ready) return answer.get();
@@ -113,7 +114,7 @@ StoppableResolving::StoppableResolving(const std::stop_token& stop) { resolving_
 
 StoppableResolving::~StoppableResolving() { resolving_stop = nullptr; }
 
-Address Address::parse(std::string_view text) {
+std::vector<Address> Address::parse_all(std::string_view text) {
   const std::size_t colon = text.rfind(':');
   const auto port = parse_whole<std::uint16_t>(text.substr(colon + 1));
   if (colon == std::string_view::npos || !port) {
@@ -122,9 +123,9 @@ Address Address::parse(std::string_view text) {
   std::string host(text.substr(0, colon));
   if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
 
-  Address result = resolving_stop ? resolve_aside(host, *resolving_stop) : resolve(host);
-  result.port = *port;
-  return result;
+  std::vector<Address> all = resolving_stop ? resolve_aside(host, *resolving_stop) : resolve(host);
+  for (Address& address : all) address.port = *port;
+  return all;
 }
 
 std::string Address::to_string() const {

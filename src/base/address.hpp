@@ -6,6 +6,7 @@
 #include <stop_token>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/clock.hpp"
 #include "base/fd.hpp"
@@ -18,7 +19,9 @@ struct Address {
   std::uint16_t port = 0;
 
   // "host:port" or "[v6]:port". Resolves names. Throws.
-  static Address parse(std::string_view text);
+  static Address parse(std::string_view text) { return parse_all(text).front(); }
+  // Each address of that host, with those of IPv4 first.
+  static std::vector<Address> parse_all(std::string_view text);
   std::string to_string() const;
   bool is_v4() const;
   bool is_loopback() const;

@@ -41,6 +41,18 @@ std::shared_ptr<SSL> make_tls(const std::filesystem::path& authority, const std:
   return tls;
 }
 
+std::pair<Address, Fd> connect_to_any(const std::string& server, Duration timeout) {
+  const std::vector<Address> addresses = Address::parse_all(server);
+  for (auto address = addresses.begin();;) {
+    try {
+      Fd socket = connect_to(*address, timeout);
+      return {*address, std::move(socket)};
+    } catch (const Error&) {
+      if (++address == addresses.end()) throw;
+    }
+  }
+}
+
 }  // namespace
 
 bool has_host_name(const std::string& server) {
@@ -55,8 +67,7 @@ Channel::Channel(std::string server, const std::filesystem::path& tls_ca, Durati
                  std::string_view certified_as)
     : server_(std::move(server)) {
   try {
-    address_ = Address::parse(server_);  // A node's name may go when the node does.
-    socket_ = connect_to(address_, timeout);
+    std::tie(address_, socket_) = connect_to_any(server_, timeout);  // A node's name may go when it does.
   } catch (const Error& error) {
     throw ConnectionLost(error.what());
   }

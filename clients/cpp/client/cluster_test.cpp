@@ -182,13 +182,24 @@ TEST(Cluster, ThePrimaryIsReachedThoughItsNameHasMoved) {
   EXPECT_EQ(client.write(Write()).sequence, 5);
 }
 
+TEST(Cluster, EachAddressOfANameIsTried) {
+  ScriptedNode node({kServed}, "role:replica", "127.0.0.2:0");
+  const std::string port = node.server().substr(node.server().rfind(':'));
+  const Fd refuses = bind_to(Address::parse("127.0.0.3" + port));
+  EXPECT_TRUE(Client(options({"two.test" + port})).read({"a"}));
+}
+
 }  // namespace
 }  // namespace tidecast::client
 
-// Resolves "moving.test" to whichever address the test has chosen.
+// Resolves "moving.test" to whichever address the test has chosen, and "two.test" to two.
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
 extern "C" int getaddrinfo(const char* host, const char* port, const addrinfo* hints, addrinfo** found) {
   const auto real = reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"));
+  if (host && std::string_view(host) == "two.test") {
+    const int status = real("127.0.0.3", port, hints, found);
+    return status != 0 ? status : real("127.0.0.2", port, hints, &(*found)->ai_next);
+  }
   const bool is_ours = host && std::string_view(host) == "moving.test";
   return real(is_ours ? tidecast::client::moving_name.load() : host, port, hints, found);
 }
