@@ -31,11 +31,12 @@ Answer::Answer(const Reply& reply) {
   if (!reply.is_error()) {
     outcome.sequence = reply.number();
   } else if (reply.is_error("GUARD")) {
-    // The node's index counts the ONCE clause.
+    // The node's index counts the ONCE clause, which fails only if the whole write was dropped.
     const std::uint64_t index = parse_number(reply.word(1));
-    if (index == 0 || index >= kMaxClauses) malformed();
+    if (reply.word(2).empty() || (index == 0) != (reply.word(2) == "dropped") || index >= kMaxClauses)
+      malformed();
     outcome = {.status = Status::guard_failed,
-               .clause = static_cast<std::uint32_t>(index - 1),
+               .clause = static_cast<std::uint32_t>(index == 0 ? 0 : index - 1),
                .reason = std::string(reply.word(2))};
   } else {
     outcome = {.status = Status::rejected, .reason = std::string(reply.text)};
@@ -56,7 +57,12 @@ void Window::resume(std::uint64_t claim, std::uint64_t last_request) {
   claim_words_.clear();
   append_word(claim_words_, "CLAIM");
   append_number(claim_words_, static_cast<std::int64_t>(claim));
-  for (const Deferred& write : std::exchange(deferred_, {})) number(write, write.clauses);
+  for (const Deferred& write : std::exchange(deferred_, {})) {
+    // If a lost connection has used its number, a copy under that number gets the outcome.
+    const bool is_decided = write.was_abandoned && write.request <= last_request;
+    if (is_decided) last_abandoned_ = std::max(last_abandoned_, write.request);
+    number(write, write.clauses, is_decided ? write.request : 0);
+  }
 }
 
 void Window::on_claim_ended() {
@@ -78,19 +84,21 @@ void Window::add(const std::shared_ptr<Lane>& lane, Clauses clauses) {
   }
 }
 
-void Window::number(Ticket ticket, std::string_view clauses) {
+void Window::number(Ticket ticket, std::string_view clauses, std::uint64_t request) {
   if (!fenced_by_.empty()) {
-    ticket.slot->outcome = {.status = Status::fenced, .reason = fenced_by_};
+    ticket.slot->outcome = {.status = ticket.was_abandoned ? Status::unknown : Status::fenced,
+                            .reason = fenced_by_};
     return;
   }
+  if (request == 0) request = ++*last_request_;
   const std::size_t most =
       opening_.size() + claim_words_.size() + clauses.size() + 2 * kMostRespFraming + kMostRespDigits;
   char* const start = room_in(unsent_, unsent_bytes_, most);
   const auto put = [](char* at, std::string_view words) { return at + words.copy(at, words.size()); };
   char* const number = put(put_resp_header(start, '*', 6 + ticket.words), opening_);
-  char* const claim = put_resp_digits(number, static_cast<std::int64_t>(++*last_request_));
+  char* const claim = put_resp_digits(number, static_cast<std::int64_t>(request));
   const std::size_t size = put(put(claim, claim_words_), clauses) - start;
-  unanswered_.push_back({std::move(ticket), *last_request_, size, clauses.size()});
+  unanswered_.push_back({std::move(ticket), request, size, clauses.size()});
   unanswered_bytes_ += size;
   unsent_bytes_ += size;
 }
@@ -102,9 +110,9 @@ void Window::settle(Answer answer) {
   const bool is_behind_gap = !last_request_;
   unanswered_bytes_ -= write.size;
   answered_bytes_ += write.size;
-  if (is_refused && is_behind_gap && !write.slot->is_behind_halt && !write.was_abandoned) {
-    deferred_.push_back(
-        {write, sent_.front().substr(answered_bytes_ - write.clause_bytes, write.clause_bytes)});
+  if (is_refused && is_behind_gap && !write.slot->is_behind_halt) {
+    deferred_.push_back({write, write.request,
+                         sent_.front().substr(answered_bytes_ - write.clause_bytes, write.clause_bytes)});
   } else {
     if (outcome.status == Status::skipped && !is_behind_gap) outcome.status = Status::rejected;
     conclude(write, std::move(answer));
@@ -133,7 +141,7 @@ void Window::conclude(const Numbered& write, Answer answer) {
     // An earlier write may still await a new number.
     for (auto later = write.lane->slots.rbegin(); &*later != &slot; ++later) later->is_behind_halt = true;
   }
-  if ((is_refused || !answer.is_unapplied) && write.request <= last_abandoned_)
+  if (is_refused ? write.request <= last_abandoned_ : !answer.is_unapplied && write.was_abandoned)
     outcome.status = Status::unknown;
 }
 

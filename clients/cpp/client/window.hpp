@@ -36,8 +36,8 @@ struct Answer {
 // next primary. It does no I/O.
 //
 // A write that leaves its number unused makes the node refuse all those behind it, so numbering stops until
-// they are answered. Those of the same thread are skipped. The others get new numbers, unless a lost
-// connection may yet deliver them under their old ones.
+// they are answered. Those of the same thread are skipped. The others get new numbers. If a lost
+// connection has them too, a new claim comes first, and those that it has delivered by then keep theirs.
 class Window {
  public:
   struct Clauses {
@@ -90,17 +90,19 @@ class Window {
     Lane::Slot* slot;
     std::size_t words;
     std::uint64_t index;  // Among all writes added. Unlike its number, it never changes.
+    bool was_abandoned = false;
   };
   struct Numbered : Ticket {
     std::uint64_t request;
     std::size_t size, clause_bytes;  // Of its command, and of the end of that.
-    bool was_abandoned = false;
   };
   struct Deferred : Ticket {
+    std::uint64_t request;  // Its last.
     std::string clauses;
   };
 
-  void number(Ticket ticket, std::string_view clauses);
+  // With no `request`, it takes the next.
+  void number(Ticket ticket, std::string_view clauses, std::uint64_t request = 0);
   void conclude(const Numbered& write, Answer answer);
 
   std::string opening_;      // The words of a write that come before its request number,

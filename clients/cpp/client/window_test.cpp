@@ -62,20 +62,61 @@ TEST_F(WindowTest, ARefusalSkipsOnlyItsOwnThreadsWrites) {
   EXPECT_THAT(take(*b_), ElementsAre(Status::applied, Status::rejected));
 }
 
-TEST_F(WindowTest, AWriteThatALostConnectionMayDeliverNeverGetsANewNumber) {
-  const auto c = std::make_shared<Lane>();
-  add(a_, "a"), add(b_, "x");
-  send();
-  window_.abandon();
-  add(b_, "y"), add(c, "z");
-  EXPECT_THAT(send(), ElementsAre("1a", "2x", "3y", "4z"));
-  answer({"-FULL", "-OUTOFORDER 1", "-OUTOFORDER 1", "-OUTOFORDER 1"});
-  ASSERT_TRUE(window_.needs_new_claim());
-  window_.on_claim_ended();
-  window_.resume(3, 0);
-  EXPECT_THAT(send(), ElementsAre("1z"));
+class LostConnection : public WindowTest {
+ protected:
+  LostConnection() {
+    add(a_, "a"), add(b_, "x");
+    send();
+    window_.abandon();
+    add(b_, "y"), add(std::make_shared<Lane>(), "z");
+    EXPECT_THAT(send(), ElementsAre("1a", "2x", "3y", "4z"));
+    answer({"-FULL", "-OUTOFORDER 1", "-OUTOFORDER 1", "-OUTOFORDER 1"});
+  }
+
+  void renew_claim(std::uint64_t last_request) {
+    ASSERT_TRUE(window_.needs_new_claim());
+    EXPECT_THAT(send(), ElementsAre());
+    window_.on_claim_ended();
+    window_.resume(3, last_request);
+  }
+};
+
+TEST_F(LostConnection, AnotherThreadsWriteGetsANewNumberUnderANewClaim) {
+  renew_claim(0);
+  ASSERT_THAT(send(), ElementsAre("1x", "2y", "3z"));
+  answer({":5", ":6", ":7"});
   EXPECT_THAT(take(*a_), ElementsAre(Status::unknown));
-  EXPECT_THAT(take(*b_), ElementsAre(Status::unknown, Status::skipped));
+  EXPECT_THAT(take(*b_), ElementsAre(Status::applied, Status::applied));
+}
+
+TEST_F(LostConnection, AWriteThatItHasDeliveredKeepsItsNumber) {
+  renew_claim(2);
+  ASSERT_THAT(send(), ElementsAre("2x", "3y", "4z"));
+  answer({"-NOPERM"});
+  EXPECT_THAT(take(*b_), ElementsAre(Status::unknown));
+}
+
+TEST_F(LostConnection, ItsWriteStaysInDoubtIfTheNewClaimIsFenced) {
+  window_.fence("FENCED 9 unknown");
+  window_.resume(2, 0);
+  EXPECT_THAT(take(*b_), ElementsAre(Status::unknown, Status::fenced));
+}
+
+TEST_F(LostConnection, ItsWriteStaysInDoubtIfTheNameIsForgottenAfterTheNewClaim) {
+  renew_claim(0);
+  ASSERT_EQ(send().size(), 3U);
+  answer({"-FENCED 0 unknown", "-FENCED 0 unknown"});
+  EXPECT_THAT(take(*b_), ElementsAre(Status::unknown, Status::fenced));
+}
+
+TEST_F(WindowTest, ADroppedWriteUsesItsNumberAsAFailedGuardDoes) {
+  add(a_, "a"), add(a_, "b");
+  send();
+  answer({"-GUARD 0 dropped", ":5"});
+  const Outcome dropped = a_->take();
+  EXPECT_EQ(std::tuple(dropped.status, dropped.clause, dropped.reason),
+            std::tuple(Status::guard_failed, 0U, "dropped"));
+  EXPECT_THAT(take(*a_), ElementsAre(Status::applied));
 }
 
 TEST_F(WindowTest, AWriteThatAwaitsANewNumberIsNotBehindALaterOneThatHalts) {
@@ -88,12 +129,12 @@ TEST_F(WindowTest, AWriteThatAwaitsANewNumberIsNotBehindALaterOneThatHalts) {
   answer({"-OUTOFORDER 1"});
   window_.on_claim_ended();
   window_.resume(3, 0);
-  EXPECT_THAT(send(), ElementsAre("1c", "2x"));
-  answer({"-ERR too long", "-OUTOFORDER 1"});
+  ASSERT_THAT(send(), ElementsAre("1c", "2x", "3y"));
+  answer({"-ERR too long", "-OUTOFORDER 1", "-OUTOFORDER 1"});
   window_.resume(3, 0);
-  EXPECT_THAT(send(), ElementsAre("1x"));
-  answer({":5"});
-  EXPECT_THAT(take(*b_), ElementsAre(Status::applied, Status::unknown));
+  EXPECT_THAT(send(), ElementsAre("1x", "2y"));
+  answer({":5", "-FULL"});
+  EXPECT_THAT(take(*b_), ElementsAre(Status::applied, Status::full));
 }
 
 TEST_F(WindowTest, WritesThatAwaitANewNumberAreFencedWithTheRest) {
