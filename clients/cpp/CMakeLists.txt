@@ -53,7 +53,8 @@ set_target_properties(tidecast_c PROPERTIES
 target_include_directories(tidecast_c PUBLIC $<BUILD_INTERFACE:${root}/include>
   PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(tidecast_c PRIVATE tidecast_library)
-target_link_options(tidecast_c PRIVATE -Wl,--version-script=${root}/clients/c/exports.map)
+# It is never unloaded, since OpenSSL keeps a handler of its.
+target_link_options(tidecast_c PRIVATE -Wl,-z,nodelete,--version-script=${root}/clients/c/exports.map)
 
 set(package_dir ${CMAKE_INSTALL_LIBDIR}/cmake/tidecast)
 write_basic_package_version_file(tidecast-config-version.cmake COMPATIBILITY SameMajorVersion)

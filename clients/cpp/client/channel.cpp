@@ -8,6 +8,8 @@
 #include <poll.h>
 #include <sys/socket.h>
 
+#include "client/openssl_use.hpp"
+
 namespace tidecast::client {
 namespace {
 
@@ -24,7 +26,13 @@ std::string take_tls_error() {
   return reason ? reason : "closed by the node";
 }
 
-std::shared_ptr<SSL> make_tls(const std::filesystem::path& authority, const std::string& host) {
+void free_tls(SSL* tls) {
+  if (const OpenSslUse use; use.is_possible()) SSL_free(tls);
+}
+
+SSL* make_tls(const std::filesystem::path& authority, const std::string& host) {
+  const OpenSslUse use;
+  use.require_possible();
   const std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_client_method()), SSL_CTX_free);
   if (!context || SSL_CTX_load_verify_file(context.get(), authority.c_str()) != 1) {
     ERR_clear_error();
@@ -33,12 +41,12 @@ std::shared_ptr<SSL> make_tls(const std::filesystem::path& authority, const std:
   SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
   SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER, nullptr);
   SSL_CTX_set_read_ahead(context.get(), 1);
-  std::shared_ptr<SSL> tls(SSL_new(context.get()), SSL_free);
+  std::unique_ptr<SSL, decltype(&SSL_free)> tls(SSL_new(context.get()), SSL_free);
   // This takes an IP address too.
   if (!tls || host.empty() || SSL_set1_host(tls.get(), host.c_str()) != 1) {
     fail("cannot start TLS for '{}': {}", host, take_tls_error());
   }
-  return tls;
+  return tls.release();
 }
 
 std::pair<Address, Fd> connect_to_any(const std::string& server, Duration timeout) {
@@ -61,7 +69,7 @@ bool has_host_name(const std::string& server) {
   return inet_pton(AF_INET, host.c_str(), &ip) != 1 && inet_pton(AF_INET6, host.c_str(), &ip) != 1;
 }
 
-void check_authority(const std::filesystem::path& file) { make_tls(file, "any"); }
+void check_authority(const std::filesystem::path& file) { free_tls(make_tls(file, "any")); }
 
 Channel::Channel(std::string server, const std::filesystem::path& tls_ca, Duration timeout,
                  std::string_view certified_as)
@@ -76,11 +84,21 @@ Channel::Channel(std::string server, const std::filesystem::path& tls_ca, Durati
 }
 
 void Channel::start_tls(const std::filesystem::path& authority, const std::string& host, Duration timeout) {
-  tls_ = make_tls(authority, host);
+  tls_.reset(make_tls(authority, host), free_tls);
+  while (!shake_hands()) {
+    if (!wait(holds_output(), timeout)) lost("no TLS handshake in time. Does the node use TLS?");
+  }
+}
+
+bool Channel::shake_hands() {
+  const OpenSslUse use;
+  use.require_possible();
   // OpenSSL writes to memory, since its own socket writes would raise SIGPIPE in the caller's process.
-  SSL_set_bio(tls_.get(), BIO_new_socket(fd(), BIO_NOCLOSE), BIO_new(BIO_s_mem()));
+  if (!SSL_get_rbio(tls_.get()))
+    SSL_set_bio(tls_.get(), BIO_new_socket(fd(), BIO_NOCLOSE), BIO_new(BIO_s_mem()));
   ERR_clear_error();
-  for (int result = 0; (result = SSL_connect(tls_.get())) != 1;) {
+  const int result = SSL_connect(tls_.get());
+  if (result != 1) {
     if (const long verdict = SSL_get_verify_result(tls_.get()); verdict != X509_V_OK) {
       ERR_clear_error();
       // The fault is this node's alone. Any other verdict means that the client is set up wrongly.
@@ -96,14 +114,15 @@ void Channel::start_tls(const std::filesystem::path& authority, const std::strin
     if (SSL_get_error(tls_.get(), result) != SSL_ERROR_WANT_READ) {
       lost(fmt::format("no TLS handshake ({}). Does the node use TLS?", take_tls_error()));
     }
-    send_sealed();
-    if (!wait(holds_output(), timeout)) lost("no TLS handshake in time. Does the node use TLS?");
   }
   send_sealed();
+  return result == 1;
 }
 
 std::size_t Channel::send(std::string_view bytes) {
   if (!tls_) return send_raw(bytes);
+  const OpenSslUse use;
+  use.require_possible();
   std::size_t total = 0;
   for (send_sealed(); !holds_output() && total < bytes.size(); send_sealed()) {
     const std::string_view piece = bytes.substr(total, kMostSealedAtOnce);
@@ -138,6 +157,8 @@ std::size_t Channel::receive(std::span<char> room) {
     if (got < 0 && errno != EAGAIN) lost(std::generic_category().message(errno));
     return std::max<ssize_t>(got, 0);
   }
+  const OpenSslUse use;
+  use.require_possible();
   std::size_t got = 0;
   ERR_clear_error();
   if (SSL_read_ex(tls_.get(), room.data(), room.size(), &got) != 1 &&

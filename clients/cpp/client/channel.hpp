@@ -54,6 +54,8 @@ class Channel {
 
  private:
   void start_tls(const std::filesystem::path& authority, const std::string& host, Duration timeout);
+  // False while it needs more from the node.
+  bool shake_hands();
   void send_sealed();
   std::size_t send_raw(std::string_view bytes);
 

@@ -1,0 +1,19 @@
+/* usage: tls_at_exit SERVER USER PASSWORD TLS_CA. Connects in a handler that is older than its first use of
+ * TLS. */
+#include <stdio.h>
+#include <stdlib.h>
+#include <tidecast/tidecast.h>
+
+static char** words;
+
+static void claim(void) {
+  tidecast_client* client = tidecast_client_open(words[1], "desk", words[2], words[3], words[4], 30000, 0);
+  puts(client && tidecast_client_last_request(client) == 0 ? "claimed" : tidecast_error());
+  tidecast_client_close(client);
+}
+
+int main(int argc, char** argv) {
+  if (argc != 5 || atexit(claim) != 0) return 2;
+  words = argv;
+  claim();
+}
