@@ -110,7 +110,7 @@ void MirrorCopy::save(const std::stop_token& stop) {
   if (file_.empty()) throw std::logic_error("this mirror was opened without a file");
   const std::lock_guard one_at_a_time(saving_);
   try {
-    save_mirror(file_, prefixes_, [&](const Sink& sink) { return contribute(sink, stop); });
+    save_mirror(file_, prefixes_, [&](const Sink& sink) { return contribute(sink, stop); }, stop);
   } catch (...) {
     const std::lock_guard lock(mutex_);
     save_.reset();

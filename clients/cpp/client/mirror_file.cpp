@@ -10,6 +10,7 @@
 
 #include "base/error.hpp"
 #include "base/fd.hpp"
+#include "base/start_thread.hpp"
 
 namespace tidecast::client {
 namespace {
@@ -18,6 +19,7 @@ namespace fs = std::filesystem;
 
 constexpr std::array<char, 8> kMagic{'T', 'I', 'D', 'E', 'M', 'I', 'R', 'R'};
 constexpr std::uint32_t kVersion = 5;
+constexpr Duration kBetweenTries = 5ms, kLongestStall = 10s;  // Of waiting for another saver.
 
 class Checksum {
  public:
@@ -59,10 +61,21 @@ Fd open_file(const fs::path& path, int flags) {
 // Held by one open file at a time. A child that was forked meanwhile would keep it past a close.
 class FileLock {
  public:
-  explicit FileLock(const fs::path& path) : fd_(open_file(path, O_WRONLY | O_CREAT | O_NOFOLLOW)) {
-    if (TEMP_FAILURE_RETRY(::flock(fd_.get(), LOCK_EX)) != 0) fail_errno("cannot lock {}", path.string());
-  }
+  explicit FileLock(const fs::path& path) : fd_(open_file(path, O_WRONLY | O_CREAT | O_NOFOLLOW)) {}
   ~FileLock() { ::flock(fd_.get(), LOCK_UN); }
+
+  // It waits only for a holder whose draft grows, since that one's process may be frozen.
+  void take(const std::string& draft, const std::stop_token& stop) {
+    Instant grown = Clock::now();
+    for (std::uintmax_t size = 0; ::flock(fd_.get(), LOCK_EX | LOCK_NB) != 0;) {
+      if (errno != EWOULDBLOCK) fail_errno("cannot take the lock for {}", draft);
+      std::error_code is_missing;
+      const std::uintmax_t now = fs::file_size(draft, is_missing);
+      if (std::exchange(size, now) != now) grown = Clock::now();
+      if (Clock::now() - grown > kLongestStall || !sleep_unless_stopped(kBetweenTries, stop))
+        fail("cannot write {}: another mirror has not finished saving there", draft);
+    }
+  }
 
  private:
   Fd fd_;
@@ -112,10 +125,12 @@ MirrorImage read_mirror(const Source& source, const Prefixes& prefixes) {
   return image;
 }
 
-void save_mirror(const fs::path& file, const Prefixes& prefixes, const Contributor& contribute) {
+void save_mirror(const fs::path& file, const Prefixes& prefixes, const Contributor& contribute,
+                 const std::stop_token& stop) {
   // The draft's name is fixed, so that a program which is killed often leaves only one behind.
-  const FileLock lock(file.string() + ".lock");
+  FileLock lock(file.string() + ".lock");
   const std::string draft = file.string() + ".new";
+  lock.take(draft, stop);
   ::unlink(draft.c_str());
   const Fd fd = open_file(draft, O_WRONLY | O_CREAT | O_EXCL);
   const Sink sink = [&](Bytes bytes) {

@@ -1,6 +1,8 @@
 // A saved mirror. See docs/reference/formats/mirror.md.
 #pragma once
 
+#include <stop_token>
+
 #include "client/excerpt.hpp"
 #include "client/prefixes.hpp"
 
@@ -24,8 +26,10 @@ void write_mirror(const Sink& sink, const Prefixes& prefixes, const Contributor&
 // Throws an Error, whose text follows the file's name, unless it is whole and of these prefixes.
 MirrorImage read_mirror(const Source& source, const Prefixes& prefixes);
 
-// The file is as before, or else whole and synced. Those who save to one file take turns.
-void save_mirror(const std::filesystem::path& file, const Prefixes& prefixes, const Contributor& contribute);
+// The file is as before, or else whole and synced. Those who save to one file take turns. It throws
+// if it is stopped while it waits for its turn, or if the other saver has stalled.
+void save_mirror(const std::filesystem::path& file, const Prefixes& prefixes, const Contributor& contribute,
+                 const std::stop_token& stop = {});
 // Nothing if there is no such file. Throws FeedBroken if it is not a mirror of these prefixes.
 std::optional<MirrorImage> load_mirror(const std::filesystem::path& file, const Prefixes& prefixes);
 
