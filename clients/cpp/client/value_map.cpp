@@ -23,19 +23,26 @@ std::uint64_t random_seed() {
 
 char* writable(std::string_view part) { return const_cast<char*>(part.data()); }
 
-}  // namespace
-
-void* ValueMap::Pages::do_allocate(std::size_t bytes, std::size_t alignment) {
+// Asks for huge pages for whatever is large enough, since a prefetch still waits for the page tables.
+void* allocate_pages(std::size_t bytes) {
   const bool is_huge = bytes >= kHugePageBytes;
   void* start = nullptr;
-  if (posix_memalign(&start, is_huge ? kHugePageBytes : std::max(alignment, sizeof start), bytes) != 0)
+  if (posix_memalign(&start, is_huge ? kHugePageBytes : alignof(std::max_align_t), bytes) != 0)
     throw std::bad_alloc();
   if (is_huge) ::madvise(start, bytes, MADV_HUGEPAGE);
   return start;
 }
 
-ValueMap::ValueMap() : seed_(random_seed()), memory_(&pages_) {
+}  // namespace
+
+ValueMap::ValueMap() : seed_(random_seed()) {
   for (Shard& shard : shards_) resize(shard, kFirstSlots);
+}
+
+ValueMap::~ValueMap() {
+  for (const Shard& shard : shards_) {
+    for (const Slot& slot : shard.slots) ::operator delete(slot.entry);
+  }
 }
 
 std::uint64_t ValueMap::hash(std::string_view key) const {
@@ -63,12 +70,12 @@ bool ValueMap::apply(std::uint64_t hash, const Change& change) {
 void ValueMap::put(std::uint64_t hash, Slot& slot, const Change& change) {
   Entry* const old = slot.entry;
   if (!old || old->value_size != change.bytes.size()) {
-    void* const room =
-        memory_.allocate(sizeof(Entry) + change.key.size() + change.bytes.size(), alignof(Entry));
+    // A pool would keep the peak of each size, where the heap joins what is freed.
+    void* const room = ::operator new(sizeof(Entry) + change.key.size() + change.bytes.size());
     slot = {hash, new (room) Entry{.key_size = static_cast<std::uint32_t>(change.key.size()),
                                    .value_size = static_cast<std::uint32_t>(change.bytes.size())}};
     change.key.copy(writable(slot.entry->key()), change.key.size());
-    if (old) free(old);
+    ::operator delete(old);
   }
   change.bytes.copy(writable(slot.entry->value()), change.bytes.size());
   if (old) return;
@@ -79,7 +86,7 @@ void ValueMap::put(std::uint64_t hash, Slot& slot, const Change& change) {
 // Later entries of the run move back, so that none has a gap between its home and itself.
 void ValueMap::remove(Slot& slot) {
   Shard& shard = shard_of(slot.hash);
-  free(slot.entry);
+  ::operator delete(slot.entry);
   --shard.used;
   const std::size_t mask = shard.mask();
   std::size_t gap = &slot - shard.slots.data();
@@ -93,7 +100,7 @@ void ValueMap::remove(Slot& slot) {
 void ValueMap::resize(Shard& shard, std::size_t slots) {
   Tier& tier = tiers_[std::countr_zero(slots)];
   if (!tier.slots)
-    tier.slots.reset(static_cast<Slot*>(pages_.allocate(shards_.size() * slots * sizeof(Slot))));
+    tier.slots.reset(static_cast<Slot*>(allocate_pages(shards_.size() * slots * sizeof(Slot))));
   const std::span<Slot> old =
       std::exchange(shard.slots, {tier.slots.get() + (&shard - shards_.data()) * slots, slots});
   std::ranges::uninitialized_value_construct(shard.slots);
@@ -104,10 +111,6 @@ void ValueMap::resize(Shard& shard, std::size_t slots) {
   if (old.empty()) return;
   if (Tier& outgrown = tiers_[std::countr_zero(old.size())]; --outgrown.shards_left == 0)
     outgrown.slots.reset();
-}
-
-void ValueMap::free(Entry* entry) {
-  memory_.deallocate(entry, sizeof(Entry) + entry->key_size + entry->value_size, alignof(Entry));
 }
 
 std::uint64_t ValueMap::scan(std::uint64_t from, const std::function<void(const Entry&)>& visit) const {

@@ -3,7 +3,6 @@
 #include <array>
 #include <functional>
 #include <memory>
-#include <memory_resource>
 
 #include "base/prefetch.hpp"
 #include "tidecast/feed.hpp"
@@ -25,6 +24,9 @@ class ValueMap {
   };
 
   ValueMap();
+  ValueMap(const ValueMap&) = delete;
+  ValueMap& operator=(const ValueMap&) = delete;
+  ~ValueMap();
 
   // The other calls take this beside the key.
   std::uint64_t hash(std::string_view key) const;
@@ -47,13 +49,6 @@ class ValueMap {
 
  private:
   static constexpr int kShardBits = 8;
-
-  // Asks for huge pages for whatever is large enough, since a prefetch still waits for the page tables.
-  class Pages : public std::pmr::memory_resource {
-    void* do_allocate(std::size_t bytes, std::size_t alignment) override;
-    void do_deallocate(void* start, std::size_t, std::size_t) override { std::free(start); }
-    bool do_is_equal(const memory_resource& other) const noexcept override { return this == &other; }
-  };
 
   struct Slot {
     std::uint64_t hash = 0;
@@ -92,11 +87,8 @@ class ValueMap {
   void put(std::uint64_t hash, Slot& slot, const Change& change);
   void remove(Slot& slot);
   void resize(Shard& shard, std::size_t slots);
-  void free(Entry* entry);
 
-  const std::uint64_t seed_;  // So that no writer can choose keys that collide.
-  Pages pages_;
-  std::pmr::unsynchronized_pool_resource memory_;
+  const std::uint64_t seed_;                 // So that no writer can choose keys that collide.
   std::array<Tier, 64 - kShardBits> tiers_;  // By the logarithm of that size.
   std::array<Shard, 1 << kShardBits> shards_;
 };

@@ -1,6 +1,7 @@
 #include "client/value_map.hpp"
 
 #include <gtest/gtest.h>
+#include <malloc.h>
 
 #include <map>
 
@@ -38,6 +39,21 @@ TEST(ValueMap, EqualsAStandardMapAndListsALastingKeyOnceWhileItGrowsAndShrinks) 
     const std::string key = std::to_string(number);
     ASSERT_EQ(values.value(key), model.contains(key) ? std::optional(model[key]) : std::nullopt);
   }
+}
+
+TEST(ValueMap, KeepsNoMemoryForTheSizesThatItsValuesHaveOutgrown) {
+  constexpr std::size_t kKeys = 20'000;
+  const auto allocated = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
+  const std::size_t before = allocated();
+  ValueMap map;
+  for (const std::size_t size : {40, 150, 280, 400, 700, 1000}) {
+    const std::string value(size, 'v');
+    for (std::size_t number = 0; number < kKeys; ++number) {
+      const std::string key = std::to_string(number);
+      map.apply(map.hash(key), {.key = key, .bytes = value});
+    }
+  }
+  EXPECT_LE(allocated() - before, kKeys * (1005 + 140));
 }
 
 }  // namespace
