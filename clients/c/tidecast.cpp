@@ -18,6 +18,10 @@ std::uint32_t to_offset(std::int64_t number) {
   return number;
 }
 
+auto keep(tidecast_client* client, auto call) {
+  return or_null([&] { return given(client).results.mine().keep(call()); });
+}
+
 }  // namespace
 
 // NOLINTBEGIN(readability-identifier-naming): these are C's names.
@@ -38,6 +42,7 @@ int tidecast_error_is_unavailable() { return was_unavailable; }
 const char* tidecast_error_broken() { return why_broken.data(); }
 
 size_t tidecast_reading_copy(const tidecast_reading* reading, char* to, size_t room) {
+  if (or_minus_one([&] { given(reading), given(to, room); }) < 0) return 0;
   const std::span values(reading->values, reading->count);
   std::size_t size = (5 + values.size()) * sizeof(std::uint64_t) + reading->reason.size;
   for (const tidecast_bytes& value : values) size += value.size;
@@ -57,48 +62,52 @@ size_t tidecast_reading_copy(const tidecast_reading* reading, char* to, size_t r
 }
 
 int tidecast_int64_at(const char* value, size_t size, size_t offset, int64_t* number) {
-  return or_minus_one([&] { *number = int64_at({value, size}, offset); });
+  return or_minus_one([&] { given(number) = int64_at(text_of(value, size), offset); });
 }
 
 tidecast_reader* tidecast_reader_open(const char* table) {
-  return or_null([&] { return new tidecast_reader{Reader::open(table)}; });
+  return or_null([&] { return new tidecast_reader{Reader::open(&given(table))}; });
 }
 
 void tidecast_reader_close(tidecast_reader* reader) { delete reader; }
 
 void tidecast_reader_set_patience(tidecast_reader* reader, int64_t microseconds) {
-  reader->source.set_patience(std::chrono::microseconds(microseconds));
+  or_minus_one([&] { given(reader).source.set_patience(std::chrono::microseconds(microseconds)); });
 }
 
 const tidecast_reading* tidecast_reader_read(tidecast_reader* reader, uint64_t after,
                                              const tidecast_range* ranges, size_t count) {
-  return or_null([&] { return reader->results.read(reader->source, after, {ranges, count}); });
+  return or_null(
+      [&] { return given(reader).results.read(given(reader).source, after, given(ranges, count)); });
 }
 
 const tidecast_reading* tidecast_reader_list(tidecast_reader* reader, const char* prefix, size_t size,
                                              uint64_t cursor) {
-  return or_null([&] { return reader->results.keep(reader->source.list({prefix, size}, cursor)); });
+  return or_null(
+      [&] { return given(reader).results.keep(given(reader).source.list(text_of(prefix, size), cursor)); });
 }
 
 const tidecast_reading* tidecast_reader_find(tidecast_reader* reader, uint64_t after, const char* pattern,
                                              const tidecast_bytes* parts, size_t count, const char* from,
                                              size_t from_size) {
   return or_null([&] {
-    return reader->results.find(reader->source, after, pattern, {parts, count}, {from, from_size});
+    return given(reader).results.find(given(reader).source, after, pattern, given(parts, count),
+                                      text_of(from, from_size));
   });
 }
 
 int tidecast_reader_wait(tidecast_reader* reader, const tidecast_bytes* keys, const tidecast_bytes* values,
                          size_t count, int64_t timeout_us, const tidecast_reading** reading) {
   return or_else(-1, [&] {
+    given(keys, count), given(values, count), given(reading);
     std::vector<std::string_view> names(count);
     std::vector<std::optional<std::string_view>> known(count);
     for (std::size_t at = 0; at < count; ++at) {
-      names[at] = {keys[at].data, keys[at].size};
+      names[at] = text_of(keys[at].data, keys[at].size);
       if (values[at].data) known[at].emplace(values[at].data, values[at].size);
     }
-    const auto changed = reader->source.wait(names, known, std::chrono::microseconds(timeout_us));
-    *reading = changed ? reader->results.keep(*changed, 0) : nullptr;
+    const auto changed = given(reader).source.wait(names, known, std::chrono::microseconds(timeout_us));
+    *reading = changed ? given(reader).results.keep(*changed, 0) : nullptr;
     return changed ? 1 : 0;
   });
 }
@@ -109,28 +118,31 @@ tidecast_write* tidecast_write_new() {
 
 void tidecast_write_free(tidecast_write* write) { delete write; }
 
-void tidecast_write_clear(tidecast_write* write) { write->clear(); }
+void tidecast_write_clear(tidecast_write* write) {
+  or_minus_one([&] { given(write).clear(); });
+}
 
 int tidecast_write_clause(tidecast_write* write, int verb, const char* key, size_t key_size, uint32_t offset,
                           int64_t number, const char* bytes, size_t size) {
   return or_minus_one([&]() -> Write& {
-    const std::string_view name(key, key_size), value(bytes, size);
+    const std::string_view name = text_of(key, key_size);
+    const auto value = [&] { return text_of(bytes, size); };  // Only for the verbs that take it.
     switch (verb) {
-      case TIDECAST_PUT: return write->put(name, value);
-      case TIDECAST_DEFAULT: return write->put_default(name, value);
-      case TIDECAST_REMOVE: return write->remove(name);
-      case TIDECAST_PATCH: return write->patch(name, offset, value);
-      case TIDECAST_ADD: return write->add(name, offset, number);
-      case TIDECAST_AT_MOST: return write->at_most(name, offset, number);
-      case TIDECAST_AT_LEAST: return write->at_least(name, offset, number);
-      case TIDECAST_EQUALS: return write->equals(name, offset, value);
-      case TIDECAST_UNCHANGED: return write->unchanged(name, number);
-      case TIDECAST_ABSENT: return write->absent(name);
-      case TIDECAST_AT_MOST_KEY: return write->at_most_key(name, offset, value, to_offset(number));
-      case TIDECAST_AT_LEAST_KEY: return write->at_least_key(name, offset, value, to_offset(number));
-      case TIDECAST_PUT_INT: return write->put_int(name, number);
-      case TIDECAST_DEFAULT_INT: return write->put_default_int(name, number);
-      case TIDECAST_PATCH_INT: return write->patch_int(name, offset, number);
+      case TIDECAST_PUT: return given(write).put(name, value());
+      case TIDECAST_DEFAULT: return given(write).put_default(name, value());
+      case TIDECAST_REMOVE: return given(write).remove(name);
+      case TIDECAST_PATCH: return given(write).patch(name, offset, value());
+      case TIDECAST_ADD: return given(write).add(name, offset, number);
+      case TIDECAST_AT_MOST: return given(write).at_most(name, offset, number);
+      case TIDECAST_AT_LEAST: return given(write).at_least(name, offset, number);
+      case TIDECAST_EQUALS: return given(write).equals(name, offset, value());
+      case TIDECAST_UNCHANGED: return given(write).unchanged(name, number);
+      case TIDECAST_ABSENT: return given(write).absent(name);
+      case TIDECAST_AT_MOST_KEY: return given(write).at_most_key(name, offset, value(), to_offset(number));
+      case TIDECAST_AT_LEAST_KEY: return given(write).at_least_key(name, offset, value(), to_offset(number));
+      case TIDECAST_PUT_INT: return given(write).put_int(name, number);
+      case TIDECAST_DEFAULT_INT: return given(write).put_default_int(name, number);
+      case TIDECAST_PATCH_INT: return given(write).patch_int(name, offset, number);
       default: throw std::invalid_argument("there is no verb " + std::to_string(verb));
     }
   });
@@ -162,13 +174,13 @@ tidecast_client* tidecast_client_open2(const char* servers, const char* name, co
 
 tidecast_client* tidecast_client_session(tidecast_client* client) {
   return or_null(
-      [&] { return new tidecast_client{client->source.session(), client::PerThread<Results>(true)}; });
+      [&] { return new tidecast_client{given(client).source.session(), client::PerThread<Results>(true)}; });
 }
 
 const char* tidecast_client_share_nodes(tidecast_client* client, const char* theirs) {
   return or_null([&]() -> const char* {
-    const std::string ours = client->source.share_nodes(theirs ? theirs : "");
-    const std::span<char> kept = client->results.mine().reading.make<char>(ours.size() + 1);
+    const std::string ours = given(client).source.share_nodes(theirs ? theirs : "");
+    const std::span<char> kept = given(client).results.mine().reading.make<char>(ours.size() + 1);
     std::copy_n(ours.c_str(), kept.size(), kept.data());
     return kept.data();
   });
@@ -177,61 +189,67 @@ const char* tidecast_client_share_nodes(tidecast_client* client, const char* the
 void tidecast_client_close(tidecast_client* client) { delete client; }
 
 const tidecast_outcome* tidecast_client_write(tidecast_client* client, const tidecast_write* write) {
-  return client->keep([&] { return client->source.write(*write); });
+  return keep(client, [&] { return given(client).source.write(given(write)); });
 }
 
 int tidecast_client_submit(tidecast_client* client, const tidecast_write* write) {
-  return or_minus_one([&] { client->source.submit(*write); });
+  return or_minus_one([&] { given(client).source.submit(given(write)); });
 }
 
 int tidecast_client_flush(tidecast_client* client) {
-  return or_minus_one([&] { client->source.flush(); });
+  return or_minus_one([&] { given(client).source.flush(); });
 }
 
 const tidecast_outcome* tidecast_client_next(tidecast_client* client) {
-  return client->keep([&] { return client->source.next(); });
+  return keep(client, [&] { return given(client).source.next(); });
 }
 
 const tidecast_outcome* tidecast_client_poll(tidecast_client* client) {
-  return client->keep([&] { return client->source.poll(); });
+  return keep(client, [&] { return given(client).source.poll(); });
 }
 
-size_t tidecast_client_pending(const tidecast_client* client) { return client->source.pending(); }
+size_t tidecast_client_pending(const tidecast_client* client) {
+  return or_else<size_t>(0, [&] { return given(client).source.pending(); });
+}
 
 int64_t tidecast_client_last_request(tidecast_client* client) {
-  return or_else<int64_t>(-1, [&] { return client->source.last_request(); });
+  return or_else<int64_t>(-1, [&] { return given(client).source.last_request(); });
 }
 
 const tidecast_outcome* tidecast_client_last_outcome(tidecast_client* client) {
-  return client->keep([&] { return client->source.last_outcome(); });
+  return keep(client, [&] { return given(client).source.last_outcome(); });
 }
 
 int tidecast_client_wait_remote(tidecast_client* client, uint64_t sequence, int64_t timeout_ms) {
   return or_else(-1, [&]() -> int {
-    return client->source.wait_remote(sequence, std::chrono::milliseconds(timeout_ms));
+    return given(client).source.wait_remote(sequence, std::chrono::milliseconds(timeout_ms));
   });
 }
 
 int tidecast_client_forget(tidecast_client* client) {
-  return or_minus_one([&] { client->source.forget(); });
+  return or_minus_one([&] { given(client).source.forget(); });
 }
 
 const tidecast_reading* tidecast_client_read(tidecast_client* client, uint64_t after,
                                              const tidecast_range* ranges, size_t count) {
-  return or_null([&] { return client->results.mine().read(client->source, after, {ranges, count}); });
+  return or_null(
+      [&] { return given(client).results.mine().read(given(client).source, after, given(ranges, count)); });
 }
 
 const tidecast_reading* tidecast_client_list(tidecast_client* client, const char* prefix, size_t size,
                                              uint64_t cursor) {
-  return client->keep([&] { return client->source.list({prefix, size}, cursor); });
+  return keep(client, [&] { return given(client).source.list(text_of(prefix, size), cursor); });
 }
 
 const tidecast_reading* tidecast_client_find(tidecast_client* client, uint64_t after, const char* pattern,
                                              const tidecast_bytes* parts, size_t count, const char* from,
                                              size_t from_size) {
   return or_null([&] {
-    return client->results.mine().find(client->source, after, pattern, {parts, count}, {from, from_size});
+    return given(client).results.mine().find(given(client).source, after, pattern, given(parts, count),
+                                             text_of(from, from_size));
   });
 }
 
-uint64_t tidecast_client_sequence(const tidecast_client* client) { return client->source.sequence(); }
+uint64_t tidecast_client_sequence(const tidecast_client* client) {
+  return or_else<uint64_t>(0, [&] { return given(client).source.sequence(); });
+}

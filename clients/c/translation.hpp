@@ -40,6 +40,19 @@ int or_minus_one(Call call) {
   return or_else(-1, [&] { return call(), 0; });
 }
 
+template <class T>
+T& given(T* pointer) {
+  if (!pointer) throw std::invalid_argument("an argument that the call needs is NULL");
+  return *pointer;
+}
+template <class T>
+std::span<T> given(T* items, std::size_t count) {
+  return {count == 0 ? items : &given(items), count};
+}
+inline std::string_view text_of(const char* data, std::size_t size) {
+  return {size == 0 ? "" : &given(data), size};
+}
+
 // An empty view may have no address, which here would mean a missing key.
 inline tidecast_bytes to_c(std::string_view text) { return {text.empty() ? "" : text.data(), text.size()}; }
 inline tidecast_bytes to_c(const std::optional<std::string_view>& value) {
@@ -50,7 +63,8 @@ inline tidecast_bytes to_c(const std::optional<std::string_view>& value) {
 struct Results {
   const tidecast_reading* read(auto& source, std::uint64_t after, std::span<const tidecast_range> asked) {
     ranges.clear();
-    for (const auto& [key, offset, size] : asked) ranges.push_back({{key.data, key.size}, offset, size});
+    for (const auto& [key, offset, size] : asked)
+      ranges.push_back({text_of(key.data, key.size), offset, size});
     return keep(source.read_ranges_after(after, ranges), 0);
   }
 
@@ -58,7 +72,7 @@ struct Results {
                                std::span<const tidecast_bytes> parts, std::string_view from) {
     std::vector<std::string_view> texts;
     texts.reserve(parts.size());
-    for (const auto& [data, size] : parts) texts.emplace_back(data, size);
+    for (const auto& [data, size] : parts) texts.push_back(text_of(data, size));
     GroupPage page = source.find(pattern ? pattern : "", texts, from, after);
     std::vector<std::optional<std::string_view>> pairs(2 * page.keys.size());
     for (std::size_t at = 0; at < page.keys.size(); ++at) {
@@ -105,10 +119,6 @@ struct Results {
 
 // NOLINTNEXTLINE(readability-identifier-naming): this is C's name.
 struct tidecast_client {
-  auto keep(auto call) {
-    return tidecast::translation::or_null([&] { return results.mine().keep(call()); });
-  }
-
   tidecast::Client source;
   tidecast::client::PerThread<tidecast::translation::Results> results;
 };

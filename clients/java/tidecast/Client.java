@@ -100,7 +100,7 @@ public final class Client extends Session {
 
   /** Waits until the second site has synced that write. False at the timeout. */
   public boolean waitRemote(long sequence, Duration timeout) {
-    long most = timeout.toMillis();
+    long most = TimeUnit.MILLISECONDS.convert(timeout);
     return call(session -> Library.number(Library.tidecast_client_wait_remote(session, sequence, most))) != 0;
   }
 

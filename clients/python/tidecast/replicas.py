@@ -62,7 +62,7 @@ class _Course:
 class Replicas:
     def __init__(self, cluster: Cluster, patience: float | None, tries: int, timeout: float) -> None:
         self._cluster, self._roster = cluster, cluster.roster
-        self._patience = patience
+        self._patience = patience and min(patience, 60)  # A node takes no more.
         self._tries = max(tries, 1)
         self._timeout = timeout
         self._connections: dict[str, Connection] = {}
