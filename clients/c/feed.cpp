@@ -43,7 +43,7 @@ static_assert(TIDECAST_CHANGE_REMOVE == static_cast<int>(Change::Kind::remove));
 MirrorOptions to_options(std::span<const tidecast_bytes> prefixes, const char* file, const char* cursor,
                          std::int64_t staleness_ms) {
   MirrorOptions options{.file = file ? file : "", .cursor = cursor ? cursor : ""};
-  for (const auto& [data, size] : prefixes) options.prefixes.emplace_back(std::string_view(data, size));
+  for (const auto& [data, size] : prefixes) options.prefixes.emplace_back(text_of(data, size));
   if (staleness_ms != 0) options.staleness = std::chrono::milliseconds(staleness_ms);
   return options;
 }
@@ -100,16 +100,17 @@ std::int64_t copy_event(std::uint64_t cursor, const std::optional<Event<Item>>& 
 tidecast_feed* tidecast_client_changes(tidecast_client* client, const tidecast_bytes* prefixes, size_t count,
                                        const char* cursor) {
   return or_null([&] {
-    const MirrorOptions options = to_options({prefixes, count}, nullptr, cursor, 0);
+    const MirrorOptions options = to_options(given(prefixes, count), nullptr, cursor, 0);
     return new tidecast_feed{
-        tidecast_feed::Changes{client->source.changes({options.prefixes, options.cursor})}};
+        tidecast_feed::Changes{given(client).source.changes({options.prefixes, options.cursor})}};
   });
 }
 
 tidecast_feed* tidecast_client_follow(tidecast_client* client, const tidecast_bytes* prefixes, size_t count,
                                       const char* file, const char* cursor, int64_t staleness_ms) {
   return or_null([&] {
-    ValueFeed feed = client->source.follow(to_options({prefixes, count}, file, cursor, staleness_ms));
+    ValueFeed feed =
+        given(client).source.follow(to_options(given(prefixes, count), file, cursor, staleness_ms));
     tidecast_mirror mirror{std::move(feed.mirror()), client::PerThread<Results>(false)};
     return new tidecast_feed{tidecast_feed::Values{std::move(feed)}, std::move(mirror)};
   });
@@ -119,7 +120,7 @@ tidecast_mirror* tidecast_client_mirror(tidecast_client* client, const tidecast_
                                         const char* file, int64_t staleness_ms) {
   return or_null([&] {
     return new tidecast_mirror{
-        client->source.mirror(to_options({prefixes, count}, file, nullptr, staleness_ms)),
+        given(client).source.mirror(to_options(given(prefixes, count), file, nullptr, staleness_ms)),
         client::PerThread<Results>(false)};
   });
 }
@@ -128,73 +129,81 @@ void tidecast_feed_close(tidecast_feed* feed) { delete feed; }
 
 int tidecast_feed_next(tidecast_feed* feed, int64_t timeout_us, const tidecast_event** event) {
   const auto next = [&](auto& kind) {
-    *event = nullptr;
+    given(event) = nullptr;
     const auto write = kind.source.next(std::chrono::microseconds(timeout_us));
     if (!write) return 0;
     kind.items.clear();
     for (const auto& item : write->changes) kind.items.push_back(to_item(item));
-    feed->event = {write->sequence, write->unix_us, kind.items.size()};
-    point_to(feed->event, kind.items.data());
-    *event = &feed->event;
+    given(feed).event = {write->sequence, write->unix_us, kind.items.size()};
+    point_to(given(feed).event, kind.items.data());
+    *event = &given(feed).event;
     return 1;
   };
-  return or_else(-1, [&] { return std::visit(next, feed->kind); });
+  return or_else(-1, [&] { return std::visit(next, given(feed).kind); });
 }
 
 int64_t tidecast_feed_copy(tidecast_feed* feed, uint64_t taken, int64_t timeout_us, char* to, size_t room) {
   const auto copy = [&](auto& kind) {
+    given(to, room);
     if (!kind.last || kind.last->sequence <= taken) {
       kind.last.reset();  // Its views end here, even if next() throws.
       kind.last = kind.source.next(std::chrono::microseconds(timeout_us));
     }
     return copy_event(kind.source.sequence(), kind.last, {to, room});
   };
-  return or_else<int64_t>(-1, [&] { return std::visit(copy, feed->kind); });
+  return or_else<int64_t>(-1, [&] { return std::visit(copy, given(feed).kind); });
 }
 
 const char* tidecast_feed_cursor(tidecast_feed* feed) {
   return or_null([&] {
-    feed->cursor = std::visit([](const auto& kind) { return kind.source.cursor(); }, feed->kind);
-    return feed->cursor.c_str();
+    given(feed).cursor = std::visit([](const auto& kind) { return kind.source.cursor(); }, given(feed).kind);
+    return given(feed).cursor.c_str();
   });
 }
 
 const tidecast_reading* tidecast_feed_contents(tidecast_feed* feed, uint64_t page) {
-  return or_null([&] { return feed->results.keep(feed->with_values().contents(page)); });
+  return or_null([&] { return given(feed).results.keep(given(feed).with_values().contents(page)); });
 }
 
 tidecast_mirror* tidecast_feed_mirror(tidecast_feed* feed) {
   return or_null([&] {
-    feed->with_values();
-    return &*feed->mirror;
+    given(feed).with_values();
+    return &*given(feed).mirror;
   });
 }
 
 tidecast_mirror* tidecast_mirror_session(tidecast_mirror* mirror) {
   return or_null(
-      [&] { return new tidecast_mirror{mirror->source.session(), client::PerThread<Results>(true)}; });
+      [&] { return new tidecast_mirror{given(mirror).source.session(), client::PerThread<Results>(true)}; });
 }
 
 void tidecast_mirror_close(tidecast_mirror* mirror) { delete mirror; }
 
 const tidecast_reading* tidecast_mirror_read(tidecast_mirror* mirror, uint64_t after,
                                              const tidecast_range* ranges, size_t count) {
-  return or_null([&] { return mirror->results.mine().read(mirror->source, after, {ranges, count}); });
+  return or_null(
+      [&] { return given(mirror).results.mine().read(given(mirror).source, after, given(ranges, count)); });
 }
 
 const tidecast_reading* tidecast_mirror_list(tidecast_mirror* mirror, const char* prefix, size_t size,
                                              uint64_t cursor) {
-  return or_null([&] { return mirror->results.mine().keep(mirror->source.list({prefix, size}, cursor)); });
+  return or_null([&] {
+    return given(mirror).results.mine().keep(given(mirror).source.list(text_of(prefix, size), cursor));
+  });
 }
 
 int tidecast_mirror_save(tidecast_mirror* mirror) {
-  return or_minus_one([&] { mirror->source.save(); });
+  return or_minus_one([&] { given(mirror).source.save(); });
+}
+
+int tidecast_mirror_save_taken(tidecast_mirror* mirror, uint64_t taken) {
+  return or_minus_one([&] { given(mirror).source.save_taken(taken); });
 }
 
 const char* tidecast_mirror_trouble(tidecast_mirror* mirror) {
   return or_null([&]() -> const char* {
-    const std::string text = mirror->source.trouble();
-    char* const kept = mirror->results.mine().outcome.make<char>(text.size() + 1).data();
+    const std::string text = given(mirror).source.trouble();
+    char* const kept = given(mirror).results.mine().outcome.make<char>(text.size() + 1).data();
     text.copy(kept, text.size());
     return kept;
   });

@@ -122,8 +122,8 @@ class Client : public ReadForms<Client> {
   // if it has fallen behind the log.
   [[nodiscard]] Mirror mirror(const MirrorOptions& options);
 
-  // The highest sequence number that a write or a read has returned, on any thread. Pass it to
-  // Reader::read_after().
+  // The highest sequence number that a write, a read, a feed or a mirror has shown, on any thread. Pass it
+  // to Reader::read_after().
   std::uint64_t sequence() const;
 
   // For a binding that makes some calls by itself, as Python's does, so that both halves stay with one

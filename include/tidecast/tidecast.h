@@ -4,7 +4,10 @@
  * may share a client or a mirror, and one thread at a time may use any other object. A call that fails
  * returns NULL or -1, and tidecast_error() says why. What a call returns belongs to its object, and is valid
  * until the next call on that object returns. For those two, only the same thread's calls count, so an ended
- * thread's last result is kept until the object is closed. */
+ * thread's last result is kept until the object is closed.
+ *
+ * A call fails if it gets NULL for something that it needs. One that returns nothing then does nothing, and
+ * one whose result is unsigned returns 0. */
 #ifndef TIDECAST_H
 #define TIDECAST_H
 
@@ -232,6 +235,8 @@ const tidecast_reading* tidecast_mirror_read(tidecast_mirror* mirror, uint64_t a
 const tidecast_reading* tidecast_mirror_list(tidecast_mirror* mirror, const char* prefix, size_t size,
                                              uint64_t cursor);
 int tidecast_mirror_save(tidecast_mirror* mirror);
+/* For bindings: leaves out the write that tidecast_feed_copy() would give again after `taken`. */
+int tidecast_mirror_save_taken(tidecast_mirror* mirror, uint64_t taken);
 const char* tidecast_mirror_trouble(tidecast_mirror* mirror);
 
 /* NOLINTEND(modernize-use-using, readability-identifier-naming) */

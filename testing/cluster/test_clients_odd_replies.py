@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "clients/python"))
-from tidecast import Client, Error, NotApplied, Refused, Unavailable, Write  # noqa: E402
+from tidecast import Client, Error, NotApplied, Refused, Status, Unavailable, Write  # noqa: E402
 
 
 def bulk(text):
@@ -18,7 +18,7 @@ def bulk(text):
 
 USUAL = {b"INFO": bulk(b"role:primary\r\nepoch:1\r\nprimary:\r\ncluster_id:aa"), b"NODES": b"*0",
          b"CLAIM": b":2", b"LASTONCE": b":0", b"WRITE": b":5", b"READAFTER": b"*2\r\n:5\r\n" + bulk(b"v"),
-         b"READRANGEAFTER": b"*2\r\n:5\r\n$-1", b"LIST": b"*2\r\n:5\r\n:0"}
+         b"READRANGEAFTER": b"*2\r\n:5\r\n$-1", b"LIST": b"*2\r\n:5\r\n:0", b"CLIENT": b"+OK"}
 CALLS = {b"READAFTER": lambda client: client.read("k"), b"LIST": lambda client: list(client.keys())}
 
 
@@ -78,6 +78,12 @@ def test_a_reply_out_of_turn_answers_no_later_call(node, client):
     assert client.read("other").values == [None]
     with pytest.raises(NotApplied):
         client.write(Write())
+
+
+def test_a_dropped_write_is_a_failed_guard(node, client):
+    node.replies[b"WRITE"] = node.replies[b"RECEIPT"] = b"-GUARD 0 dropped 7"
+    [outcome] = client.write_all([Write()])
+    assert outcome == client.last_outcome() == (Status.GUARD_FAILED, 1, 0, 0, "dropped")
 
 
 def test_a_claim_that_is_refused_without_end_is_given_up(node, client):

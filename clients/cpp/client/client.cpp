@@ -20,6 +20,8 @@ std::chrono::milliseconds finite(std::chrono::milliseconds time) {
 ClientOptions with_finite_times(ClientOptions options) {
   for (std::chrono::milliseconds* time : {&options.timeout, &options.silence, &options.read_timeout})
     *time = finite(*time);
+  // A node takes no more.
+  if (options.patience > 60s) options.patience = 60s;
   return options;
 }
 
@@ -34,7 +36,9 @@ struct Shared {
         timeout(options.timeout) {}
 
   client::Owner owner;
-  std::atomic<std::uint64_t> sequence = 0;
+  // Feeds and mirrors raise it too, and may outlive the client.
+  const std::shared_ptr<std::atomic<std::uint64_t>> seen = std::make_shared<std::atomic<std::uint64_t>>(0);
+  std::atomic<std::uint64_t>& sequence = *seen;
   // `sequence` may rise over a number that was read and then discarded, so reads carry these too.
   client::NumbersRead numbers_read;
   // It may also have risen over a write, at a site that was promoted without it, before the outcome came.
@@ -66,7 +70,7 @@ struct Client::State {
 
   client::Origin origin() const {
     shared->owner.claim();
-    return {{shared, &shared->cluster}, shared->timeout};
+    return {{shared, &shared->cluster}, shared->timeout, {}, shared->seen};
   }
 
   // Reads from state no older than `after` or the highest number seen, and raises that to what it saw.

@@ -1,5 +1,6 @@
 // The classes of tidecast/feed.hpp, which tie the parts to a process and its threads.
 #include "client/mirror_keeper.hpp"
+#include "client/numbers_read.hpp"
 #include "client/per_thread.hpp"
 
 namespace tidecast {
@@ -14,8 +15,15 @@ std::optional<Cursor> to_cursor(const std::string& text) {
 
 // What a mirror and its sessions have in common.
 struct SharedMirror {
-  explicit SharedMirror(const MirrorOptions& options) : copy(options) {}
+  SharedMirror(const client::Origin& origin, const MirrorOptions& options)
+      : seen(origin.seen), copy(options) {}
 
+  auto show(auto reading) const {
+    if (reading) client::raise_to(*seen, reading.sequence);
+    return reading;
+  }
+
+  std::shared_ptr<std::atomic<std::uint64_t>> seen;
   client::MirrorCopy copy;
   std::optional<client::MirrorKeeper> keeper;
   client::Owner owner;
@@ -42,6 +50,7 @@ struct Mirror::State {
 };
 
 struct ChangeFeed::State {
+  std::shared_ptr<std::atomic<std::uint64_t>> seen;
   client::WriteStream stream;
   client::Owner owner{};
 };
@@ -55,7 +64,7 @@ struct ValueFeed::State {
 };
 
 Mirror::Mirror(const client::Origin& origin, const MirrorOptions& options)
-    : state_(new State{owned(new SharedMirror(options)), client::PerThread<MirrorCaller>(false)}) {
+    : state_(new State{owned(new SharedMirror(origin, options)), client::PerThread<MirrorCaller>(false)}) {
   if (!options.cursor.empty()) throw std::invalid_argument("only follow() takes a cursor");
   state_->shared->keeper.emplace(origin, state_->shared->copy);
 }
@@ -79,17 +88,19 @@ Reading Mirror::read_after(std::uint64_t sequence, Keys keys) {
 
 Reading Mirror::read_ranges_after(std::uint64_t sequence, Ranges ranges) {
   state_->shared->owner.claim();
-  return state_->shared->copy.read(state_->callers.mine().values, sequence, ranges);
+  return state_->shared->show(state_->shared->copy.read(state_->callers.mine().values, sequence, ranges));
 }
 
 Listing Mirror::list(std::string_view prefix, std::uint64_t cursor) {
   state_->shared->owner.claim();
-  return state_->shared->copy.list(state_->callers.mine().values, prefix, cursor);
+  return state_->shared->show(state_->shared->copy.list(state_->callers.mine().values, prefix, cursor));
 }
 
-void Mirror::save() {
+void Mirror::save() { save_taken(kMaxSequence); }
+
+void Mirror::save_taken(std::uint64_t taken) {
   state_->shared->owner.claim();
-  state_->shared->copy.save();
+  state_->shared->copy.save({}, {taken});
 }
 
 std::string Mirror::trouble() const {
@@ -99,6 +110,7 @@ std::string Mirror::trouble() const {
 
 ChangeFeed::ChangeFeed(const client::Origin& origin, const ChangeOptions& options)
     : state_(owned(new State{
+          origin.seen,
           {origin, to_cursor(options.cursor), {.prefixes = client::Prefixes(options.prefixes).all()}}})) {}
 ChangeFeed::ChangeFeed(ChangeFeed&&) noexcept = default;
 ChangeFeed& ChangeFeed::operator=(ChangeFeed&&) noexcept = default;
@@ -109,6 +121,7 @@ std::optional<Event<Change>> ChangeFeed::next(std::chrono::microseconds timeout)
   client::Deadline deadline(timeout);
   do {
     if (const Event<Change>* const write = state_->stream.peek(deadline)) {
+      client::raise_to(*state_->seen, write->sequence);
       state_->stream.pop();
       return *write;
     }
@@ -121,7 +134,7 @@ std::uint64_t ChangeFeed::sequence() const { return state_->stream.cursor().sequ
 
 ValueFeed::ValueFeed(const client::Origin& origin, const MirrorOptions& options) {
   const std::optional<Cursor> cursor = to_cursor(options.cursor);
-  const auto shared = owned(new SharedMirror(options));
+  const auto shared = owned(new SharedMirror(origin, options));
   Mirror mirror(std::make_unique<Mirror::State>(shared, client::PerThread<MirrorCaller>(false)));
   state_ = owned(new State{shared, std::move(mirror), {origin, shared->copy}});
   if (state_->feed.start_from_file(cursor)) return;
@@ -141,7 +154,9 @@ ValueFeed::~ValueFeed() = default;
 
 std::optional<Event<Update>> ValueFeed::next(std::chrono::microseconds timeout) {
   state_->owner.claim();
-  return state_->feed.next(client::Deadline(timeout));
+  const auto write = state_->feed.next(client::Deadline(timeout));
+  if (write) client::raise_to(*state_->shared->seen, write->sequence);
+  return write;
 }
 
 std::string ValueFeed::cursor() const { return to_string(state_->feed.stream().cursor()); }
@@ -157,7 +172,7 @@ Contents ValueFeed::contents(std::uint64_t page) {
   const std::uint64_t next = copy.values().scan(page, [&](const client::ValueMap::Entry& entry) {
     if (copy.prefixes().cover(entry.key())) items.insert(items.end(), {entry.key(), entry.value()});
   });
-  return {{.sequence = sequence(), .values = items}, next};
+  return state_->shared->show(Contents{{.sequence = sequence(), .values = items}, next});
 }
 
 }  // namespace tidecast

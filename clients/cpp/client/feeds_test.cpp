@@ -115,6 +115,19 @@ class FeedsTest : public testing::Test {
   }
 };
 
+TEST_F(FeedsTest, WhatAFeedOrAMirrorShowsRaisesItsClientsSequence) {
+  ChangeFeed changes = client.changes({{"k"}});
+  ValueFeed values = follow();
+  await([&] { return !values.next(0s) && values.mirror().read({"k1"}); });
+  EXPECT_EQ(client.sequence(), 10U);
+  add(11, {{put, 0, "k1", "x"}});
+  next(values);
+  EXPECT_EQ(client.sequence(), 11U);
+  add(12, {{put, 0, "k1", "y"}});
+  ASSERT_TRUE(changes.next(30s) && changes.next(30s));
+  EXPECT_EQ(client.sequence(), 12U);
+}
+
 TEST_F(FeedsTest, ACursorCoversOnlyTheWritesThatWereGiven) {
   add(11, {{put, 0, "k2", "x"}, {patch, 1, "k1", "y"}});
   add(13, {{remove, 0, "k2"}});

@@ -106,11 +106,11 @@ void MirrorCopy::Save::note(std::uint64_t hash, const Change& change) {
   if (hash < scanned && !failure) append_step(steps, change);
 }
 
-void MirrorCopy::save(const std::stop_token& stop) {
+void MirrorCopy::save(const std::stop_token& stop, Sequence taken) {
   if (file_.empty()) throw std::logic_error("this mirror was opened without a file");
   const std::lock_guard one_at_a_time(saving_);
   try {
-    save_mirror(file_, prefixes_, [&](const Sink& sink) { return contribute(sink, stop); }, stop);
+    save_mirror(file_, prefixes_, [&](const Sink& sink) { return contribute(sink, stop, taken); }, stop);
   } catch (...) {
     const std::lock_guard lock(mutex_);
     save_.reset();
@@ -118,7 +118,7 @@ void MirrorCopy::save(const std::stop_token& stop) {
   }
 }
 
-Standing MirrorCopy::contribute(const Sink& sink, const std::stop_token& stop) {
+Standing MirrorCopy::contribute(const Sink& sink, const std::stop_token& stop, Sequence taken) {
   for (Buffer steps;; steps.clear()) {
     std::unique_lock lock(mutex_);
     if (!save_) save_ = Save{};
@@ -129,9 +129,14 @@ Standing MirrorCopy::contribute(const Sink& sink, const std::stop_token& stop) {
       append_step(save_->steps, {.key = entry.key(), .bytes = entry.value()});
     });
     steps.swap(save_->steps);
-    const Standing standing = standing_;
+    Standing standing = standing_;
     const bool is_done = save_->scanned == 0;
     if (is_done) save_.reset();
+    if (is_done && !last_.empty() && standing.unchanged_since > taken) {
+      standing = before_last_;
+      for (const auto& [key, before, after] : last_)
+        append_step(steps, {before ? Change::Kind::put : Change::Kind::remove, 0, key, before.value_or("")});
+    }
     lock.unlock();
     sink(steps);
     if (is_done) return standing;

@@ -239,15 +239,18 @@ MirrorFeed::Touched& MirrorFeed::touch(std::uint64_t hash, std::string_view key,
 
 std::optional<Event<Update>> MirrorFeed::next(const Deadline& deadline) {
   do {
+    if (stream_->is_drained()) MirrorCopy::Edit(copy_).set_last({});  // Its keys lie in the last reply.
     const Event<Change>* const write = peek(deadline);
     if (!write) continue;
+    MirrorCopy::Edit edit(copy_);
+    edit.set_last({});
     touched_.clear();
     befores_.clear();
     has_removed_ = false;
-    MirrorCopy::Edit edit(copy_);
+    std::optional<std::size_t> marker;  // The import's, among `touched_`, unless the program follows it.
     apply(edit, *write, [&](std::uint64_t hash, const Change& change) {
-      if (!copy_.prefixes().cover(change.key)) return edit.apply(hash, change);  // The import's marker.
       Touched& touched = touch(hash, change.key, write->sequence);
+      if (!copy_.prefixes().cover(change.key)) marker = &touched - touched_.data();
       const bool fits = edit.apply(hash, change);
       ValueMap::Entry* const after = copy_.values().find(hash, change.key);
       if (after) after->mark = write->sequence;
@@ -261,7 +264,10 @@ std::optional<Event<Update>> MirrorFeed::next(const Deadline& deadline) {
       if (before) update.before = std::string_view(befores_).substr(before->first, before->second);
       if (after) update.after = after->value();
     }
-    if (!updates_.empty()) return Event<Update>{write->sequence, write->unix_us, updates_};
+    if (marker) std::rotate(updates_.begin(), updates_.begin() + *marker, updates_.begin() + *marker + 1);
+    edit.set_last(updates_);
+    const auto shown = std::span(updates_).subspan(marker ? 1 : 0);
+    if (!shown.empty()) return Event<Update>{write->sequence, write->unix_us, shown};
   } while (!stream_->is_drained() || deadline.left() > 0s);
   return std::nullopt;
 }

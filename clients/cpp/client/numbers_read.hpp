@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -8,6 +9,10 @@
 #include "base/discard_gap.hpp"
 
 namespace tidecast::client {
+
+inline void raise_to(std::atomic<std::uint64_t>& highest, std::uint64_t number) {
+  for (std::uint64_t seen = highest; seen < number && !highest.compare_exchange_weak(seen, number);) continue;
+}
 
 // The numbers that the next read must check, since a power cut may have discarded them. Each number that was
 // ever read is among them, or is discarded only if one of them is. As a rule there is just one.

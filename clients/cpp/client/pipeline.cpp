@@ -93,6 +93,7 @@ void Pipeline::forget(const Lane& lane) {
   Lock lock(mutex_);
   when_idle(lock, lane, "forget()", [&] {
     window_.stop();
+    last_guard_ = {};
     if (claimant_.errand() != Claimant::Errand::release) {
       finish_errand(lock);
       require_unfenced();
@@ -170,6 +171,7 @@ void Pipeline::await(Lock& lock, const Turns::Done& done, const Step& step) {
         primary_.emplace(cluster_.connect_to_primary(limit));
         primary_->set_timeout(Duration::max());  // on_silence() has the limit.
       }
+      ask_primary(lock, {"CLIENT", "GUARDSEQ"});
       check_move(lock);
     } catch (const ConnectionLost& error) {
       disconnect();
@@ -237,6 +239,10 @@ void Pipeline::exchange(Lock& lock, bool may_wait) {
   for (Answer& answer : answers_) {
     raise_to(sequence_, answer.outcome.sequence);
     last_write_.store(std::max(last_write(), answer.outcome.sequence), std::memory_order_release);
+    if (answer.outcome.status == Outcome::Status::guard_failed) {
+      last_guard_ = {window_.oldest_request(), answer.decided_at};
+      raise_to(sequence_, answer.decided_at);
+    }
     window_.settle(std::move(answer));
   }
   answers_.clear();
@@ -287,10 +293,13 @@ void Pipeline::check_move(Lock& lock) {
   };
   const std::uint64_t last = std::max(last_write(), claimant_.claim());
   if (primary_->site().moves > moves_ && last > 0 && window_.fenced_by().empty()) {
-    // A failed guard is acknowledged too, but only the count of requests shows it.
-    is_discarded_ = ask({"READRANGEAFTER", std::to_string(last)}).is_discarded();
-    if (const std::uint64_t answered = window_.last_answered(); !is_discarded_)
-      is_discarded_ = ask({"LASTONCE", name_}).number() < answered;
+    const auto is_lost = [&](std::uint64_t number) {
+      return number == 0 || ask({"READRANGEAFTER", std::to_string(number)}).is_discarded();
+    };
+    // A failed guard is acknowledged too. Its number may be that of a later write, and a forget sets the
+    // count of requests back, so only both together show its loss.
+    const auto [request, decided_at] = last_guard_;
+    is_discarded_ = is_lost(last) || (ask({"LASTONCE", name_}).number() < request && is_lost(decided_at));
   }
   moves_ = std::max(moves_, primary_->site().moves);
   if (!is_discarded_) return;

@@ -5,16 +5,13 @@
 #include "client/checkup.hpp"
 #include "client/claimant.hpp"
 #include "client/cluster.hpp"
+#include "client/numbers_read.hpp"
 #include "client/silence_limit.hpp"
 #include "client/turns.hpp"
 #include "client/window.hpp"
 #include "tidecast/client.hpp"
 
 namespace tidecast::client {
-
-inline void raise_to(std::atomic<std::uint64_t>& highest, std::uint64_t number) {
-  for (std::uint64_t seen = highest; seen < number && !highest.compare_exchange_weak(seen, number);) continue;
-}
 
 // The writing half of a Client, which documents its calls. It moves the Window's writes over one connection
 // to the primary. Any thread may call it, with a Lane of its own.
@@ -38,6 +35,9 @@ class Pipeline {
  private:
   using Lock = Turns::Lock;
   using Step = std::function<void()>;
+  struct FailedGuard {
+    std::uint64_t request = 0, decided_at = 0;
+  };
 
   void add(Lock& lock, const std::shared_ptr<Lane>& lane, const Write& write);
   Outcome take(Lock& lock, Lane& lane);
@@ -84,6 +84,7 @@ class Pipeline {
   Checkup checkup_;                            // Of that connection.
   std::uint64_t moves_ = 0;                    // Of the last site that it has used.
   std::atomic<std::uint64_t> last_write_ = 0;  // The highest number that has been acknowledged to it.
+  FailedGuard last_guard_;
   std::optional<Instant> quiet_since_;
   SilenceLimit silence_limit_;
   Claimant claimant_;

@@ -58,14 +58,27 @@ TEST(Sites, AClientStopsIfAPromotionLostItsWrite) {
 }
 
 TEST(Sites, AClientStopsIfAPromotionLostItsFailedGuard) {
-  Site first("aa", "paired", {":0", ":5", "-GUARD 1 limit", "-NOTLIVE yielded"});
-  Site second("bb", "warm", {"*1\r\n:99", ":1"});
+  Site first("aa", "paired", {":0", ":5", "-GUARD 1 limit 6", "-FULL", "-NOTLIVE yielded"});
+  Site second("bb", "warm", {"*1\r\n:99", ":1", "-ERR DISCARDED"});
   Client client(options({first.server(), second.server()}));
   EXPECT_TRUE(client.write(any_write()));
   EXPECT_FALSE(client.write(any_write()));
+  EXPECT_EQ(client.sequence(), 6U);
+  EXPECT_EQ(client.write(any_write()).status, Outcome::Status::full);
   first.become("yielded", 0);
   second.become("alone", 1);
   EXPECT_THROW(std::ignore = client.write(any_write()), Discarded);
+}
+
+TEST(Sites, AForgottenNameIsNoLostWrite) {
+  Site first("aa", "paired", {":0", ":5", "-GUARD 1 limit 6", "-NOTLIVE warm"});
+  Site second("bb", "warm", {"*1\r\n:9", ":0", "*1\r\n:9", "-FENCED 0 unapplied"});
+  Client client(options({first.server(), second.server()}));
+  EXPECT_TRUE(client.write(any_write()));
+  EXPECT_FALSE(client.write(any_write()));
+  first.become("warm", 1);
+  second.become("paired", 1);
+  EXPECT_EQ(client.write(any_write()).status, Outcome::Status::fenced);
 }
 
 TEST(Sites, ReadsPassOverAWarmSiteAndNeverReturnToOneWithFewerMoves) {

@@ -12,8 +12,8 @@
 
 namespace tidecast::client {
 
-// A primary that gives each command but INFO, NODES and CLAIM its next answer. It serves its connections side
-// by side, since a client that finds another node slow opens one more.
+// A primary that gives each command but INFO, NODES, CLIENT and CLAIM its next answer. It serves its
+// connections side by side, since a client that finds another node slow opens one more.
 class ScriptedNode {
  public:
   static constexpr const char* kHangUp = "hang up";
@@ -65,6 +65,7 @@ class ScriptedNode {
     const std::lock_guard lock(mutex_);
     if (const auto reply = override_ ? override_(command) : std::nullopt) return *reply;
     if (is_stopping_) return "-ERR this node is stopping";
+    if (command.items[0] == "CLIENT") return "+OK";
     if (command.items[0] == "NODES") return "*0";
     if (command.items[0] == "INFO") return fmt::format("${}\r\n{}", info_.size(), info_);
     if (command.items[0] == "CLAIM" && command.items[2] == "2") return ":3";

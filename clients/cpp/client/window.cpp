@@ -38,6 +38,8 @@ Answer::Answer(const Reply& reply) {
     outcome = {.status = Status::guard_failed,
                .clause = static_cast<std::uint32_t>(index == 0 ? 0 : index - 1),
                .reason = std::string(reply.word(2))};
+    if (!reply.word(3).empty() && !reply.word(3).starts_with('(')) decided_at = parse_number(reply.word(3));
+    if (decided_at > kMaxSequence) malformed();
   } else {
     outcome = {.status = Status::rejected, .reason = std::string(reply.text)};
     if (reply.is_error("FULL")) outcome.status = Status::full;

@@ -29,6 +29,7 @@ struct Answer {
   explicit Answer(const Reply& reply);
 
   Outcome outcome;
+  std::uint64_t decided_at = 0;  // Of a failed guard: the last write that it rests on.
   bool is_unapplied = true;  // Unless it is fenced, and the node cannot tell what became of an earlier copy.
 };
 
@@ -49,10 +50,8 @@ class Window {
 
   // Nothing while numbering has stopped.
   std::optional<std::uint64_t> last_request() const { return last_request_; }
-  // The last request that is known to have used its number, or zero.
-  std::uint64_t last_answered() const {
-    return !last_request_ ? 0 : unanswered_.empty() ? *last_request_ : unanswered_.front().request - 1;
-  }
+  // That of the write which settle() takes next.
+  std::uint64_t oldest_request() const { return unanswered_.front().request; }
   // No write may be unanswered in any of these three.
   void resume(std::uint64_t claim, std::uint64_t last_request);
   void stop() { last_request_.reset(); }

@@ -78,12 +78,8 @@ public class Feed<T> extends Handle {
     if (isClosing) {
       throw new IllegalStateException("it is closed");
     }
-    ByteBuffer copy = room.buffer().clear();
-    long size = Library.number(Library.tidecast_feed_copy(address(), sequence, micros, room.address(), copy.capacity()));
-    if (size > copy.capacity()) {
-      room = room.atLeast(size);
-      return take(0);
-    }
+    // A feed's mirror has the write from here on, so no interrupt may keep it from the program.
+    ByteBuffer copy = copyNext(micros);
     long cursor = copy.getLong();
     long number = copy.getLong();
     long unixMicros = copy.getLong();
@@ -95,5 +91,15 @@ public class Feed<T> extends Handle {
     Event<T> event = number == 0 ? null : new Event<>(number, unixMicros, changes);
     sequence = cursor;
     return event;
+  }
+
+  private ByteBuffer copyNext(long micros) {
+    ByteBuffer copy = room.buffer().clear();
+    long size = Library.number(Library.tidecast_feed_copy(address(), sequence, micros, room.address(), copy.capacity()));
+    if (size <= copy.capacity()) {
+      return copy;
+    }
+    room = room.atLeast(size);
+    return copyNext(0);
   }
 }

@@ -82,7 +82,7 @@ class Client:
         self._pipeline = Pipeline(cluster, name, timeout)
         self._replicas = Replicas(cluster, patience, read_tries, read_timeout)
         self._remote_waits = RemoteWaits(cluster)
-        self._origin = Origin(cluster, user, password, tls_ca, timeout)
+        self._origin = Origin(cluster, user, password, tls_ca, timeout, self._pipeline)
         # `sequence` may rise over a number that was read and then discarded, so reads carry these too. There
         # are several only if a signal handler has read in the middle of a read.
         self._numbers_read: set[int] = set()
@@ -114,7 +114,7 @@ class Client:
 
     @property
     def sequence(self) -> int:
-        """The highest sequence number that a write or a read has returned."""
+        """The highest sequence number that a write, a read, a feed or a mirror has shown."""
         return self._pipeline.sequence
 
     @property

@@ -7,7 +7,8 @@ import math
 import os
 import struct
 import threading
-from collections.abc import Iterable, Iterator
+import weakref
+from collections.abc import Callable, Iterable, Iterator
 from enum import Enum
 from pathlib import Path
 from typing import Any, Generic, NamedTuple, TypeVar
@@ -16,7 +17,9 @@ from .cluster import Cluster
 from .errors import Error
 from .library import Handle, bytes_array, copy_reading, failure, library, slices
 from .local import LocalSource
+from .pipeline import Pipeline
 from .process import process_id
+from .replicas import Reading
 from .write import Data
 
 Prefixes = Data | Iterable[Data]
@@ -85,11 +88,18 @@ def _bound(staleness: float) -> int:
     return _milliseconds(staleness)
 
 
+def _show(of_client: weakref.ref[Pipeline], sequence: int) -> None:
+    """Makes the client's later reads no older than that, if it still exists."""
+    if pipeline := of_client():
+        pipeline.raise_sequence(sequence)
+
+
 class Origin:
     """The C library's half of a Client, which all its feeds and mirrors share."""
 
     def __init__(self, cluster: Cluster, user: str, password: str | None, tls_ca: str | None,
-                 timeout: float) -> None:
+                 timeout: float, pipeline: Pipeline) -> None:
+        self.show = functools.partial(_show, weakref.ref(pipeline))
         self._roster, self._times = cluster.roster, (timeout, cluster.silence)
         # The library reads the file for each connection, perhaps after the program has changed its folder.
         authority = tls_ca and Path(tls_ca).absolute()
@@ -117,14 +127,14 @@ class Mirror(LocalSource):
     Beyond its staleness bound a read raises Refused, and for a key outside its prefixes ValueError.
     """
 
-    def __init__(self, root: Handle) -> None:
+    def __init__(self, root: Handle, show: Callable[[int], None], taken: list[int]) -> None:
         super().__init__(library().tidecast_mirror_read, library().tidecast_mirror_list)
-        self._root = [root]
+        self._root, self._show, self._taken = [root], show, taken
 
     @classmethod
     def open(cls, origin: Origin, prefixes: Prefixes, file: File, staleness: float) -> Mirror:
         return cls(origin.open(library().tidecast_client_mirror, library().tidecast_mirror_close, prefixes,
-                               _text(file), _bound(staleness)))
+                               _text(file), _bound(staleness)), origin.show, [2**53])
 
     def close(self) -> None:
         super().close()
@@ -132,7 +142,7 @@ class Mirror(LocalSource):
 
     def save(self) -> None:
         """Replaces the file with the present state, atomically and durably."""
-        if self._call(int, library().tidecast_mirror_save) < 0:
+        if self._call(int, library().tidecast_mirror_save_taken, self._taken[0]) < 0:
             raise failure()
 
     @property
@@ -141,6 +151,11 @@ class Mirror(LocalSource):
         if (text := self._call(ctypes.c_char_p, library().tidecast_mirror_trouble).value) is None:
             raise failure()
         return text.decode(errors="replace")
+
+    def _copy(self, result: Any) -> tuple[Reading, int]:
+        reading, cursor = copy_reading(result)
+        self._show(reading.sequence)
+        return reading, cursor
 
     def _open_another(self) -> Handle:
         for root in self._root:
@@ -154,10 +169,11 @@ class Feed(Generic[_Event]):
     Another thread, or a signal handler, may close it. An exception from a handler loses no write.
     """
 
-    def __init__(self, handle: Handle) -> None:
-        self._handle = [handle]
+    def __init__(self, handle: Handle, show: Callable[[int], None]) -> None:
+        self._handle, self._show = [handle], show
         self._book, _, number = library().tidecast_feed_cursor(handle).decode().partition(":")
-        self._sequence = int(number)  # The library may be a write further, if a call was interrupted.
+        # Its mirror shares this number. The library may be a write further, if a call was interrupted.
+        self._taken = [int(number)]
         self._copy = library().tidecast_feed_copy
         self._room = ctypes.create_string_buffer(4096)
         self._lock = threading.RLock()
@@ -178,12 +194,12 @@ class Feed(Generic[_Event]):
     @property
     def cursor(self) -> str:
         """For going on after all the writes that it has given. It also moves while next() gives None."""
-        return f"{self._book}:{self._sequence}"
+        return f"{self._book}:{self._taken[0]}"
 
     @property
     def sequence(self) -> int:
         """The number in that cursor."""
-        return self._sequence
+        return self._taken[0]
 
     def next(self, timeout: float | None = None) -> _Event | None:
         """The next write, or None if none comes in time, or if the feed is closed meanwhile.
@@ -203,7 +219,7 @@ class Feed(Generic[_Event]):
             with self._turn():
                 room = self._room
                 try:
-                    size = self._copy(self._handle[0], self._sequence, most, room, len(room))
+                    size = self._copy(self._handle[0], self._taken[0], most, room, len(room))
                 except IndexError:
                     return None
                 if size < 0:
@@ -214,9 +230,10 @@ class Feed(Generic[_Event]):
                 continue
             cursor, sequence, unix_us, _ = _HEAD.unpack_from(copy)
             event = self._parse(sequence, unix_us, copy)
+            self._show(sequence)
             # No handler or other thread runs from this test to the return. One may have taken the write.
-            if cursor > self._sequence:
-                self._sequence = cursor
+            if cursor > self._taken[0]:
+                self._taken[0] = cursor
                 if sequence:
                     return event
             if not sequence and not (most := next(times := times or slices(timeout), 0)):
@@ -241,7 +258,7 @@ class ChangeFeed(Feed[ChangeEvent]):
 
     def __init__(self, origin: Origin, prefixes: Prefixes, cursor: str | None) -> None:
         super().__init__(origin.open(library().tidecast_client_changes, library().tidecast_feed_close,
-                                     prefixes, _text(cursor)))
+                                     prefixes, _text(cursor)), origin.show)
 
     def _parse(self, sequence: int, unix_us: int, copy: bytes) -> ChangeEvent:
         changes, at, end = [], _HEAD.size, len(copy)
@@ -264,9 +281,9 @@ class ValueFeed(Feed[UpdateEvent]):
                  staleness: float) -> None:
         handle = origin.open(library().tidecast_client_follow, library().tidecast_feed_close, prefixes,
                              _text(file), _text(cursor), _bound(staleness))
-        super().__init__(handle)
+        super().__init__(handle, origin.show)
         session = library().tidecast_mirror_session(library().tidecast_feed_mirror(handle))
-        self.mirror = Mirror(Handle(session, library().tidecast_mirror_close))
+        self.mirror = Mirror(Handle(session, library().tidecast_mirror_close), origin.show, self._taken)
 
     def close(self) -> None:
         super().close()
@@ -274,7 +291,7 @@ class ValueFeed(Feed[UpdateEvent]):
 
     def contents(self) -> Iterator[tuple[bytes, bytes]]:
         """Yields each key and its value at `cursor`, however old that is: what a new consumer starts from."""
-        page, sequence = 0, self._sequence
+        page, sequence = 0, self._taken[0]
         while True:
             with self._turn():
                 self._require_open()

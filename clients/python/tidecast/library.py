@@ -58,7 +58,7 @@ def library() -> ctypes.CDLL:
         ("mirror_close", None, [c_void_p]),
         ("mirror_read", ReadingPointer, read),
         ("mirror_list", ReadingPointer, page),
-        ("mirror_save", c_int, [c_void_p]),
+        ("mirror_save_taken", c_int, [c_void_p, c_uint64]),
         ("mirror_trouble", c_char_p, [c_void_p]),
     ]
     for name, result, arguments in calls:

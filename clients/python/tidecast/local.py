@@ -61,16 +61,19 @@ class LocalSource:
         for key, (_, offset, length) in zip(keys, ranges):
             packed.append(_RANGE.pack(address, len(key), offset, length))
             address += len(key)
-        return self._call(copy_reading, self._read, after, b"".join(packed), len(keys))[0]
+        return self._call(self._copy, self._read, after, b"".join(packed), len(keys))[0]
 
     def keys(self, prefix: Data = b"") -> Iterator[bytes]:
         """Yields the keys that start with `prefix`, as Client.keys() does."""
         start, cursor = to_bytes(prefix), 0
         while True:
-            page, cursor = self._call(copy_reading, self._page, start, len(start), cursor)
+            page, cursor = self._call(self._copy, self._page, start, len(start), cursor)
             yield from (key for key in page.values if key is not None)
             if cursor == 0:
                 return
+
+    def _copy(self, result: Any) -> tuple[Reading, int]:
+        return copy_reading(result)
 
     def _open_another(self) -> Handle:
         raise NotImplementedError

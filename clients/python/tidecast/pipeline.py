@@ -26,6 +26,7 @@ _MOST_CLAUSES = 1024
 _MOST_ERRAND_SENDS = 1000  # Each refusal of a claim means that another client has just taken the name.
 _DISCARDED = ("the other site was promoted without a write that was acknowledged to this client: "
               "make a new client, and go on from its last_request()")
+_GUARD = re.compile(r"GUARD (?P<index>[0-9]+) +(?P<reason>\S+)( (?P<decided_at>[0-9]+))?")
 _WELL_FORMED = re.compile(  # Of an error.
     r"(GUARD|FENCED) [0-9]{1,16} +\S|OUTDATED [0-9]{1,16}( |$)|(?!GUARD|FENCED|OUTDATED)\S")
 
@@ -64,8 +65,8 @@ def _to_outcome(request: int, reply: Any) -> Outcome:
     if isinstance(reply, int):
         return _new_tuple(Outcome, (_APPLIED, request, reply, 0, ""))
     code, *details = reply.split()
-    if code == "GUARD":  # The node's index counts the ONCE clause.
-        return Outcome(Status.GUARD_FAILED, request, clause=int(details[0]) - 1, reason=details[1])
+    if code == "GUARD":  # The node's index counts the ONCE clause, which fails only for a dropped write.
+        return Outcome(Status.GUARD_FAILED, request, clause=max(int(details[0]) - 1, 0), reason=details[1])
     status = {"FENCED": Status.FENCED, "FULL": Status.FULL}.get(code, Status.REJECTED)
     return Outcome(status, request, reason=str(reply))
 
@@ -89,7 +90,7 @@ class Pipeline:
         self._primary: Connection | None = None
         self._moves = 0  # Of the last site that it has used.
         self.last_write = 0  # The highest number that has been acknowledged to it.
-        self._last_used = 0  # The last request number that an outcome used.
+        self._last_guard = (0, 0)  # The last one that failed: its request, and the last write it rests on.
         self._is_discarded = False
         self._entries: dict[int, _Entry] = {}
         # Each is the index of the first write that is not so.
@@ -177,7 +178,7 @@ class Pipeline:
 
     def forget(self) -> None:
         self._require_unfenced()
-        self._is_numbering, self._last_used = False, 0
+        self._is_numbering, self._last_guard = False, (0, 0)
         if self._claimant.errand != "RELEASE":
             self._finish_errand()
             self._require_unfenced()
@@ -258,6 +259,9 @@ class Pipeline:
                     self._checkup_before = None
                     if not self._is_discarded:
                         primary = self._cluster.connect_to_primary(deadline)
+                        primary.timeout = math.inf
+                        primary.send(encode_command("CLIENT", "GUARDSEQ"))
+                        primary.receive(self._on_silence)
                         self._check_move(primary)
                     if not primary or self._is_discarded:
                         raise Discarded(_DISCARDED)
@@ -283,16 +287,18 @@ class Pipeline:
                 raise ConnectionLost(f"{primary.server}: {reply}")
             return reply
 
+        def is_lost(number: int) -> bool:
+            return not number or isinstance(ask("READRANGEAFTER", number), ErrorReply)
+
         last = max(self.last_write, self._claimant.claim)
         if primary.site.moves > self._moves and last and not self._claimant.fenced_by:
             primary.timeout = self._cluster.silence
             answers = [self._entries[index].answer for index in range(self._settled, self.ledger.submitted)]
-            used = [each for each in answers if each is not None and each.status in USES_NUMBER]
-            last = max([last, *(each.sequence for each in used)])
-            request = used[-1].request if used else self._last_used
-            # A failed guard is acknowledged too, but only the count of requests shows it.
-            if (isinstance(ask("READRANGEAFTER", last), ErrorReply)
-                    or _number(ask("LASTONCE", self._name)) < request):
+            last = max([last, *(each.sequence for each in answers if each is not None)])
+            # A failed guard is acknowledged too. Its number may be that of a later write, and a forget sets
+            # the count of requests back, so only both together show its loss.
+            request, decided_at = self._last_guard
+            if is_lost(last) or (_number(ask("LASTONCE", self._name)) < request and is_lost(decided_at)):
                 self._is_discarded, self._is_numbering = True, False
         self._moves = max(self._moves, primary.site.moves)
 
@@ -320,6 +326,9 @@ class Pipeline:
             self._cluster.take_checkup(primary, self._on_silence)
         entry, reply = self._entries[self._settled], self._reply_from(primary)
         self._cluster.roster.bind(primary)
+        if not isinstance(reply, int) and (guard := _GUARD.match(reply)):
+            self._last_guard = (entry.request, primary.number(guard["decided_at"] or "0"))
+            self.raise_sequence(self._last_guard[1])
         entry.answer = _to_outcome(entry.request, reply)
         # Those that came with it cost far less in one step.
         if behind := self._sent - self._settled - 1:
@@ -333,8 +342,10 @@ class Pipeline:
             return reply
         if not isinstance(reply, ErrorReply) or not _WELL_FORMED.match(reply):
             raise primary.malformed()
-        if reply.startswith("GUARD") and not 0 < int(reply.split()[1]) < _MOST_CLAUSES:
-            raise primary.malformed()
+        if guard := _GUARD.match(reply):
+            index = int(guard["index"])
+            if (index == 0) != (guard["reason"] == "dropped") or index >= _MOST_CLAUSES:
+                raise primary.malformed()
         return reply
 
     def _on_silence(self, silence: float) -> float:
@@ -354,7 +365,7 @@ class Pipeline:
     def _conclude(self, index: int, outcome: Outcome) -> Outcome:
         if outcome.status in USES_NUMBER:
             self.raise_sequence(outcome.sequence)
-            self.last_write, self._last_used = max(self.last_write, outcome.sequence), outcome.request
+            self.last_write = max(self.last_write, outcome.sequence)
             return outcome
         is_in_doubt = index < self._abandoned
         if outcome.status is Status.FENCED:

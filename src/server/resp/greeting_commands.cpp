@@ -111,6 +111,10 @@ Wait Session::client(Words words) {
     set_name(words[2]);
     return reply_ok();
   }
+  if (is(words[1], "GUARDSEQ") && words.size() == 2) {
+    replies_.numbers_guards = true;
+    return reply_ok();
+  }
   if (is(words[1], "GETNAME") && words.size() == 2) {
     name_.empty() ? replies_.next().nil() : replies_.next().bulk(name_);
   } else if (is(words[1], "ID") && words.size() == 2) {
@@ -120,7 +124,7 @@ Wait Session::client(Words words) {
     out.array(scope_.writable.size());
     for (const std::string& prefix : scope_.writable) out.bulk(prefix);
   } else {
-    fail("ERR unknown subcommand {}: CLIENT takes ID, GETNAME, SETNAME, SETINFO or WRITABLE",
+    fail("ERR unknown subcommand {}: CLIENT takes ID, GETNAME, SETNAME, SETINFO, GUARDSEQ or WRITABLE",
          quote(words[1]));
   }
   return Wait::nothing;

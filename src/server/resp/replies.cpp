@@ -15,11 +15,12 @@ std::string describe_misdirection(const Address& primary, table::Condition condi
   return primary ? "NOTPRIMARY " + primary.to_string() : "NOTPRIMARY";
 }
 
-std::string describe_failure(const writes::Outcome& outcome, const Address& primary,
-                             table::Condition condition) {
+std::string describe_failure(const writes::Outcome& outcome, const WriteBatch& batch,
+                             table::Condition condition, bool numbers_guards) {
   switch (outcome.status) {
     case writes::Status::guard:
-      return fmt::format("GUARD {} {}{}", outcome.clause, name(outcome.reason),
+      return fmt::format("GUARD {} {}{}{}", outcome.clause, name(outcome.reason),
+                         numbers_guards ? fmt::format(" {}", batch.decided_at.value) : "",
                          outcome.reason == writes::GuardReason::text ? kWhyText : "");
     case writes::Status::out_of_order: return fmt::format("OUTOFORDER {}", outcome.number);
     case writes::Status::full: return "FULL the table has no room for this write";
@@ -36,7 +37,7 @@ std::string describe_failure(const writes::Outcome& outcome, const Address& prim
       return fmt::format("FENCED {} {} this name {}", outcome.number,
                          outcome.status == writes::Status::fenced ? "unapplied" : "unknown",
                          outcome.number == 0 ? "has no claim" : "is held by another claim");
-    case writes::Status::not_primary: return describe_misdirection(primary, condition);
+    case writes::Status::not_primary: return describe_misdirection(batch.primary, condition);
     default: return "UNKNOWN applied wholly or not at all: reconnect and send it again with the same ONCE";
   }
 }
@@ -60,7 +61,7 @@ std::size_t Replies::deliver(const WriteBatch& batch, const table::View& table) 
     const Form form = reach_next_place();
     if (outcome.status != writes::Status::done) {
       failed_guards += outcome.status == writes::Status::guard;
-      out.error(describe_failure(outcome, batch.primary, table.header().condition));
+      out.error(describe_failure(outcome, batch, table.header().condition, numbers_guards));
     } else {
       if (form.question == 0) last_written_ = std::max(last_written_, outcome.number);
       form.elements > 0 ? encode_parts(form, outcome.number, out) : out.integer(outcome.number);

@@ -33,6 +33,7 @@ class Replies {
   void trim();
 
   bool resp3 = false;
+  bool numbers_guards = false;  // CLIENT GUARDSEQ
 
  private:
   // How an outcome is shown: as one sequence number, unless one of these says otherwise.
