@@ -8,7 +8,7 @@ A model that tested the libraries in the outside check of 0.7.0.
 
 ## How it showed
 
-`new Reader(null)` ended in SIGSEGV, and `waitRemote` threw `ArithmeticException` for an endless `Duration`. An endless `patience` made every read of a Python or C++ client fail.
+`new Reader(null)` ended in SIGSEGV, and `waitRemote` threw `ArithmeticException` for an endless `Duration`. An endless `patience` made every read of a Python or C++ client fail, and an endless `silence` every long `wait_remote`.
 
 ## Cause
 
@@ -16,7 +16,7 @@ The C calls checked few of their pointers, and those times were converted with n
 
 ## Fix
 
-Every C call fails with an error for a missing object, array, text or place for a result. Java's conversion saturates, and a `patience` above a node's limit of 60 s counts as that.
+Every C call fails with an error for a missing object, array, text or place for a result. Java's conversion saturates, and a `patience` above a node's limit of 60 s counts as that. A wait is asked for in slices of at most 60 s.
 
 ## Test
 

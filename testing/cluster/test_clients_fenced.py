@@ -5,7 +5,7 @@ from harness import NEEDS_ROOT, open_bug
 from relay import Relay
 from test_clients_sites import ADD, connect, sites  # noqa: F401
 from test_sites import site, start_sites  # noqa: F401
-from tidecast import Fenced
+from tidecast import Fenced, InDoubt
 
 
 @NEEDS_ROOT
@@ -16,6 +16,8 @@ def test_a_replaced_client_is_fenced_after_a_switch(sites):  # noqa: F811
         assert replacement.last_request() == 1
         replacement.forget()
         site(live, "switch")
+        with pytest.raises((Fenced, InDoubt), match="FENCED"):  # The old connection may have had it.
+            client.write(ADD)
         with pytest.raises(Fenced):
             client.write(ADD)
 

@@ -4,6 +4,8 @@
 
 namespace tidecast::client {
 
+constexpr Duration kLongestSlice = 60s;  // That a node takes.
+
 // The pipeline alone may search with the client's own Cluster.
 Connection RemoteWaits::take_connection(Instant deadline) {
   {
@@ -26,7 +28,8 @@ bool RemoteWaits::wait(std::uint64_t sequence, Duration timeout) {
     try {
       Connection primary = take_connection(deadline);
       // In slices, so that a primary that has gone silent is left.
-      const Duration slice = std::clamp<Duration>(deadline - Clock::now(), {}, silence_ / 2);
+      const Duration slice =
+          std::clamp<Duration>(deadline - Clock::now(), {}, std::min(silence_ / 2, kLongestSlice));
       Checkup checkup;
       checkup.queue_if_due(primary, 0, Clock::now());
       primary.queue({"WAITREMOTE", std::to_string(sequence),

@@ -8,6 +8,8 @@ from .cluster import Cluster
 from .connection import Connection, ConnectionLost, encode_command
 from .errors import Discarded, Error
 
+_LONGEST_SLICE = 60  # That a node takes.
+
 
 class RemoteWaits:
     def __init__(self, cluster: Cluster) -> None:
@@ -33,7 +35,7 @@ class RemoteWaits:
             primary = self._take_connection(deadline)
             self._cluster.vouch_for(primary)
             primary.timeout = self._cluster.silence
-            most = min(max(deadline - time.monotonic(), 0), self._cluster.silence / 2)
+            most = min(max(deadline - time.monotonic(), 0), self._cluster.silence / 2, _LONGEST_SLICE)
             checkup = self._cluster.checkup(primary)
             primary.send(checkup + encode_command("WAITREMOTE", sequence, math.ceil(1000 * most)))
             if checkup:
