@@ -74,6 +74,8 @@ class FeedsTest : public testing::Test {
 
   ValueFeed follow(std::string cursor = "") { return client.follow({{"k"}, file, std::move(cursor), 30s}); }
 
+  std::function<void()> on_export = [] {};
+  std::atomic<std::uint64_t> oldest = 0;  // A feed cannot begin before it.
   std::mutex mutex;
   std::map<std::uint64_t, Buffer> log;
   std::atomic<std::uint64_t> last = 10, unacknowledged = 0, discarded = 0;
@@ -81,7 +83,7 @@ class FeedsTest : public testing::Test {
   std::optional<std::vector<table::Span>> spans{std::in_place};  // Without any, it refuses to give them.
   const Scratch scratch{"/dev/shm"};
   const std::filesystem::path file = scratch.path() / "mirror";
-  ScriptedNode node{{}, "node:7\r\ncluster_id:000000000000b00c"};
+  ScriptedNode node{{}, "node:7\r\nserving:1\r\ncluster_id:000000000000b00c"};
   Client client{options({node.server()})};
 
  private:
@@ -92,6 +94,7 @@ class FeedsTest : public testing::Test {
   }
 
   std::string export_reply() {
+    on_export();
     const std::lock_guard lock(mutex);
     Buffer steps;
     append_step(steps, {patch, 0, "k1", "not yet scanned"});
@@ -106,6 +109,7 @@ class FeedsTest : public testing::Test {
     std::this_thread::sleep_for(100us);
     const std::lock_guard lock(mutex);
     if (cursor != "NEXT") from = cursor == "NOW" ? last.load() : parse_cursor(cursor)->sequence.value;
+    if (cursor != "NEXT" && from < oldest) return fmt::format("-GONE {} it has left the log", oldest.load());
     if (from == discarded) return "-DISCARDED 8 it was skipped";
     Buffer writes;
     for (auto write = log.upper_bound(from); write != log.end(); ++write) append(writes, write->second);
@@ -114,6 +118,20 @@ class FeedsTest : public testing::Test {
                        bulk(writes));
   }
 };
+
+TEST_F(FeedsTest, AMirrorStartsThoughEverySnapshotOutlastsTheLog) {
+  on_export = [&] {
+    const std::uint64_t began = last;
+    snapshots = {{began + 2, "abc"}};
+    add(began + 1, {{put, 0, "k1", "old"}});
+    add(began + 3, {{patch, 1, "k1", "B"}});
+    oldest = began + 3;
+  };
+  ClientOptions impatient = options({node.server()});
+  impatient.timeout = 10s;
+  Mirror mirror = Client(impatient).mirror({.prefixes = {"k"}, .staleness = 30s});
+  EXPECT_THAT(mirror.read({"k1"}).values, ElementsAre("aBc"));
+}
 
 TEST_F(FeedsTest, WhatAFeedOrAMirrorShowsRaisesItsClientsSequence) {
   ChangeFeed changes = client.changes({{"k"}});

@@ -78,12 +78,15 @@ void MirrorFeed::start_from_snapshot() {
   FeedOptions scouting = options_;
   for (int forgiven = 0;; std::this_thread::sleep_for(kBetweenExports)) {
     // The feed knows which node to ask, and finds a wrong login or prefix.
-    const WriteStream scout(origin_, std::nullopt, scouting);
+    WriteStream scout(origin_, std::nullopt, scouting);
     if (stream_ && scout.cursor().book != stream_->cursor().book)
       refuse("other_book", scout.first_server() + " holds other data than this mirror did");
     Duration spent{};
     try {
-      MirrorImage image = export_from(scout.first_server(), scout.cursor().book, spent);
+      // It costs memory, so only once a snapshot has come in vain.
+      auto backlog = forgiven > 0 ? std::optional(Backlog(scout)) : std::nullopt;
+      MirrorImage image = export_from(scout.first_server(), scout.cursor().book, spent, backlog);
+      if (backlog) backlog->apply_to(image);
       auto stream = std::make_unique<WriteStream>(origin_, image.standing.cursor, options_);
       return install(std::move(image), std::move(stream));
     } catch (const std::runtime_error& error) {
@@ -99,7 +102,8 @@ void MirrorFeed::start_from_snapshot() {
 }
 
 // `spent` is the time until its last bytes came.
-MirrorImage MirrorFeed::export_from(const std::string& server, ClusterId book, Duration& spent) const {
+MirrorImage MirrorFeed::export_from(const std::string& server, ClusterId book, Duration& spent,
+                                    std::optional<Backlog>& backlog) const {
   Connection connection = origin_.cluster->connect(server);
   if (connection.site().book != to_string(book)) fail("it has changed its cluster");
   origin_.cluster->bind(connection);
@@ -115,6 +119,7 @@ MirrorImage MirrorFeed::export_from(const std::string& server, ClusterId book, D
       to = to.subspan(piece.size());
       piece = excerpt.next();
       if (piece.empty() || origin_.stop.stop_requested()) fail("its snapshot ended early");
+      if (backlog) backlog->gather(Deadline(0us));
       spent = Clock::now() - began;
     }
     copy_bytes(piece.first(to.size()), to);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/backlog.hpp"
 #include "client/mirror_copy.hpp"
 #include "client/write_stream.hpp"
 
@@ -41,7 +42,8 @@ class MirrorFeed {
     const ValueMap::Entry* after;
   };
 
-  MirrorImage export_from(const std::string& server, ClusterId book, Duration& spent) const;
+  MirrorImage export_from(const std::string& server, ClusterId book, Duration& spent,
+                          std::optional<Backlog>& backlog) const;
   void install(MirrorImage image, std::unique_ptr<WriteStream> stream);
   void watch_discards();
   void fetch_discards();

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <deque>
+
+#include "base/discard_gap.hpp"
+#include "client/mirror_file.hpp"
+#include "client/write_stream.hpp"
+
+namespace tidecast::client {
+
+// The writes that are made while a snapshot travels, for a log that does not last so long. If it cannot be
+// joined to that snapshot, it leaves it as it is, and the log must do.
+class Backlog {
+ public:
+  // `stream` must have begun before the snapshot was asked for, and must outlive this.
+  explicit Backlog(WriteStream& stream) : stream_(stream), start_(stream.cursor().sequence) {}
+
+  // Takes in the next reply, if it comes in time.
+  void gather(const Deadline& deadline) try {
+    if (!is_whole_) return;
+    const Sequence before = stream_.cursor().sequence;
+    for (stream_.peek(deadline); !stream_.is_drained(); stream_.pop()) {
+      const Event<Change>& write = *stream_.peek(deadline);
+      for (const auto& [kind, offset, key, bytes] : write.changes) {
+        changes_.push_back({{write.sequence}, kind, offset, std::string(key), std::string(bytes)});
+        bytes_ += sizeof(Kept) + key.size() + bytes.size();
+      }
+    }
+    // The snapshot's own number may be among those of a discard.
+    is_whole_ = bytes_ <= kMostBytes && stream_.cursor().sequence < before + kLeastDiscardGap;
+  } catch (const std::runtime_error&) {
+    is_whole_ = false;
+  }
+
+  // Brings the snapshot up to the stream's cursor.
+  void apply_to(MirrorImage& image) {
+    const Sequence end = image.standing.cursor.sequence;
+    const Deadline deadline(kAcknowledging);
+    while (is_whole_ && stream_.cursor().sequence < end && deadline.left() > 0s) gather(deadline);
+    if (!is_whole_ || end < start_ || stream_.cursor().sequence < end) return;
+    for (const auto& [write, kind, offset, key, bytes] : changes_) {
+      if (write > end && !image.values->apply(image.values->hash(key), {kind, offset, key, bytes}))
+        fail("write {} does not fit its snapshot", write.value);
+    }
+    image.standing = {stream_.cursor(), stream_.cursor().sequence};
+  }
+
+ private:
+  static constexpr std::size_t kMostBytes = 256 << 20;
+  static constexpr std::chrono::seconds kAcknowledging{3};
+
+  struct Kept {
+    Sequence write;
+    Change::Kind kind;
+    std::uint32_t offset;
+    std::string key, bytes;
+  };
+
+  WriteStream& stream_;
+  const Sequence start_;
+  std::deque<Kept> changes_;
+  std::size_t bytes_ = 0;
+  bool is_whole_ = true;
+};
+
+}  // namespace tidecast::client
