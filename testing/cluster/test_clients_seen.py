@@ -1,15 +1,14 @@
 """What a client has been shown, by a failed guard or a feed, and what it has not."""
 import ctypes
 import sys
-from contextlib import suppress
 
 import pytest
 
-from harness import TIDECAST, eventually
+from harness import TIDECAST
 from test_bindings import ROOT
 
 sys.path.insert(0, str(ROOT / "clients/python"))
-from tidecast import Client, Refused, Write  # noqa: E402
+from tidecast import Client, Write  # noqa: E402
 
 
 @pytest.mark.parametrize("seen_by", ["failed guard", "feed", "mirror"])
@@ -49,16 +48,11 @@ def test_a_save_leaves_out_the_write_that_an_interrupted_feed_did_not_give(lab, 
     lab.converge(lab.client().call("WRITE", "PUT", "k1", "old", "PUT", "k2", "gone"))
     with client.follow("k", file) as feed:
         lab.client().call("WRITE", "PATCH", "k1", 0, "O", "REMOVE", "k2", "PUT", "k3", "new")
-        monkeypatch.setattr(feed, "_parse", lambda *_: sys.exit())  # As a handler may, after the C call.
-        eventually(lambda: is_ahead(feed))
+        # As a signal handler may, after the C call.
+        monkeypatch.setattr(feed, "_parse", lambda sequence, *_: sequence and sys.exit())
+        with pytest.raises(SystemExit):
+            feed.next(60)
         feed.mirror.save()
     with client.follow("k", file, feed.cursor) as feed:
         assert feed.next(30).changes == [(b"k1", b"old", b"Old"), (b"k2", b"gone", None),
                                          (b"k3", None, b"new")]
-
-
-def is_ahead(feed):
-    with suppress(SystemExit):
-        feed.next(0)
-    with suppress(Refused):
-        return feed.mirror.read("k3").values == [b"new"]
