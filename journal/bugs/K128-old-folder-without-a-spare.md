@@ -22,6 +22,8 @@ The gap counts only before all three spares, which such a start never leaves.
 
 `test_a_folder_of_an_earlier_release_may_lack_a_spare_but_not_its_newest_segment`.
 
+`test_such_a_folder_may_not_lack_both` shows what is still open, and is expected to fail.
+
 ## Cost
 
 In a folder of an earlier version that has fewer than three spares, the loss of the newest segment is not seen.

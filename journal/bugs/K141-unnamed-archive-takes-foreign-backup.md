@@ -25,6 +25,8 @@ notice.
 
 `test_such_an_archive_refuses_a_stranger_whose_last_write_changed_no_key`.
 
+`test_a_later_archive_that_names_no_cluster_is_not_applied_to_a_strangers_backup` shows what is still open, and is expected to fail.
+
 ## Cost
 
 Such an archive is read from its start.

@@ -28,6 +28,8 @@ Replies carry no id, so one that comes out of turn just after a request was sent
 
 `test_clients_odd_replies.py`, and for C++ `ServesNoReplyOfAnotherShape`, `AReplyOutOfTurnAnswersNoLater…`, `AnOutcomeThatNoNodeGives…` and `AClaimThatIsRefusedWithoutEnd…`. Without the fix they fail, and those of the claim hang.
 
+`test_nor_does_one_that_comes_just_after_the_next_request` shows what is still open, and is expected to fail.
+
 ## Cost
 
 One more `recv` for each read over the network, and for each write that finds no other in flight.

@@ -37,6 +37,8 @@ A disk that lacks bandwidth still needs the time to write its backlog, and so do
 
 `test_two_standbys_with_slow_disks_do_not_hold_up_an_election` was expected to fail, and now passes. `BacklogTest` has the shared sync, its torn and damaged batches, and the grown segment. `SlowDisk.TwoOfThemVoteAheadOfTheirBacklogs` is the simulator's.
 
+`BacklogTest.AGrownSegmentThatIsCutBackIsDamagedWithoutTheNote…` shows what is still open, and is expected to fail.
+
 ## Cost
 
 As first built, this widened [K171](K171-last-batch-passes-as-torn.md) from one batch to as much as a segment. That was [K750](K750-a-shared-sync-passed-for-torn.md), whose fix adds one sync to each shared one. The times above are from before it.

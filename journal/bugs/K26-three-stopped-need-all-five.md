@@ -20,11 +20,13 @@ A restarted voter cannot tell that its disk is not an old copy.
 
 The model finds the same. Built without the rule `all_five_vote`, so that four votes do, it loses an acknowledged write with two bad disks, and `test_model.py` requires that.
 
-So an operator says that the fifth is lost, with [`tidecast retire`](../retiring-a-voter.md).
+So an operator says that the fifth is lost, with [`tidecast retire`](../retiring-a-voter.md). Until that voter is replaced, the operator must say so again after each power cut.
 
 ## Test
 
 `RetiredVoters.FourServeWithoutTheFifthOnlyOnceAllAreTold` and `test_retire.py`. They replace a test that was expected to fail, in which four voters served with no order.
+
+`RetiredVoters.TheOtherFourNeedNoOperatorAfterTheNextPowerCut` shows what is still open, and is expected to fail.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # K290: `LOG` and `changes` could end before a write that had been answered
 
-Status: fixed.
+Status: open.
 
 ## Found by
 

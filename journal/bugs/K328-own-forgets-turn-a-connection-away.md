@@ -22,6 +22,8 @@ Once a forget left the voter's memory, any name counted as forgotten up to there
 
 `Forgets.AConnectionsOwnNeverTurnItAwayHoweverManyTheyAre` failed before.
 
+`Forgets.ThoseOfAPoolTurnNoneOfItsConnectionsAway` shows what is still open, and is expected to fail.
+
 ## Cost
 
 Eight more bytes for each forget, or 0.5 MB at most.

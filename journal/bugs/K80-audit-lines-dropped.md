@@ -22,6 +22,8 @@ A login, `EXPORT` or `admin` command waits while the queue is half full. The sam
 
 The two `AuditLog` tests in `src/server/resp/security_test.cpp`.
 
+The last check of `AuditLog.OneThatHasStopped…`, that no login goes unrecorded, is expected to fail.
+
 ## Cost
 
 Logins are no faster than the log. Other requests are not affected.

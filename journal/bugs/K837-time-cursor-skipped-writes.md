@@ -23,6 +23,8 @@ Without one, a node says `GONE` and `changes` fails. Records of 0.7.0 have no ma
 
 `test_a_log_that_begins_after_the_step_skips_no_write_by_time` and `TimeSearch.APartOfALogFindsTheSameWriteOrNone`.
 
+`TimeSearch.APartOfAnEarlierVersionsLogFindsTheSameWriteOrNone` shows what is still open, and is expected to fail.
+
 ## Cost
 
 A comparison for each record. A log that begins after a step answers no search by time until the date has passed the latest stamp again.

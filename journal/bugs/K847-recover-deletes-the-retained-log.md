@@ -24,6 +24,8 @@ It stays open for `changes --log --from-time` and `restore --log --until`, which
 
 `test_a_recovery_keeps_the_log_from_before_a_snapshot`.
 
+`test_each_command_reads_the_log_from_before_a_snapshot` shows what is still open, and is expected to fail.
+
 ## Cost
 
 None.

@@ -20,7 +20,7 @@ Left to try: give a temporary file to the group as a start does, look at the cap
 
 ## Test
 
-None yet.
+`test_the_check_refuses_a_table_group_of_which_the_user_is_no_member` is expected to fail.
 
 ## Cost
 

@@ -22,6 +22,8 @@ Without both ids, two files are not ranked if a restore lies between their epoch
 
 `test_a_backup_of_another_cluster_never_holds_the_most`.
 
+`test_a_recovered_folder_is_not_ranked_against_an_unrelated_cluster` shows what is still open, and is expected to fail.
+
 ## Cost
 
 None.

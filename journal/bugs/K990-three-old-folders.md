@@ -8,7 +8,7 @@ A model that reviewed the code and the journal of release 0.7.0.
 
 ## How it showed
 
-It was not staged for this entry. Three old copies, or two beside a retired voter, elect a primary that lacks acknowledged writes. Five replaced machines that hear no present voter serve old data, which is the rest of [K306](K306-replaced-voter-regains-its-seat.md).
+Three old copies, or two beside a retired voter, elect a primary that lacks acknowledged writes. Five replaced machines that hear no present voter serve old data, which is the rest of [K306](K306-replaced-voter-regains-its-seat.md).
 
 ## Cause
 
@@ -20,7 +20,7 @@ Left to try: running replicas report their last write while there is no primary.
 
 ## Test
 
-None yet.
+`test_three_old_folders_do_not_undo_a_write_that_a_replica_knows_of` is expected to fail.
 
 ## Cost
 

@@ -20,7 +20,7 @@ Left to try: one checksum from the parser to the sequencer, and one in each reco
 
 ## Test
 
-None yet.
+`Sequencer.ARequestThatWasDamagedInMemoryIsNotApplied` is expected to fail.
 
 ## Cost
 

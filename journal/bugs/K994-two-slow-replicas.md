@@ -20,7 +20,7 @@ Left to try: never pass over more than half of the plain replicas.
 
 ## Test
 
-None yet.
+`TwoPlainReplicas.ServeThroughAnOverloadThoughTheStandbysAreMuchFaster` is expected to fail.
 
 ## Cost
 

@@ -20,7 +20,7 @@ Left to try: always hold the pace a fixed share below capacity, so that a catch-
 
 ## Test
 
-None yet.
+In `FullSize.APausedReplicaCatchesUpWhileAnOverloadLasts`, the check that writers keep their rate is expected to fail.
 
 ## Cost
 

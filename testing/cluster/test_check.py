@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import NEEDS_ROOT, TIDECAST, eventually, tidecast
+from harness import NEEDS_ROOT, TIDECAST, eventually, open_bug, tidecast
 from lone_host import SUBNETS
 from test_disk_faults import flip_byte
 
@@ -35,6 +35,18 @@ def test_the_check_refuses_what_a_start_would(host, tmp_path, change, complaint)
     else:
         host.ip(change)
     assert complaint in check().stderr
+
+
+def test_the_check_refuses_a_table_group_of_which_the_user_is_no_member(host):
+    host.plug("a")
+    host.ip("link set lo up")
+    host.config.write_text(f"{host.settings}table_group = 'nogroup'")
+    as_any_user = [*host.inside, "setpriv", "--clear-groups", "--bounding-set=-chown", "--inh-caps=-chown"]
+    checked, started = (tidecast("serve", *words, "--config", host.config, program=[*as_any_user, TIDECAST],
+                                 check=False) for words in (["--check"], []))
+    assert "must be a member" in started.stderr
+    with open_bug("K910"):
+        assert checked.returncode == 1
 
 
 def test_the_check_doubts_less_memory_than_the_running_node_has(host):

@@ -8,6 +8,8 @@ from pathlib import Path
 
 import pytest
 
+from harness import open_bug
+
 sys.path.insert(0, str(Path(__file__).parents[2] / "clients/python"))
 from tidecast import Client, Error, NotApplied, Refused, Status, Unavailable, Write  # noqa: E402
 
@@ -84,6 +86,13 @@ def test_a_dropped_write_is_a_failed_guard(node, client):
     node.replies[b"WRITE"] = node.replies[b"RECEIPT"] = b"-GUARD 0 dropped 7"
     [outcome] = client.write_all([Write()])
     assert outcome == client.last_outcome() == (Status.GUARD_FAILED, 1, 0, 0, "dropped")
+
+
+def test_nor_does_one_that_comes_just_after_the_next_request(node, client):
+    assert client.read("k").values == [b"v"]
+    node.replies[b"READAFTER"] += b"\r\n*2\r\n:5\r\n$-1"
+    with open_bug("K180"), suppress(Error):
+        assert client.read("other").values == [None]
 
 
 def test_a_claim_that_is_refused_without_end_is_given_up(node, client):

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from cluster import SMALL_LOG, VOTERS, Cluster, first_served, names
-from harness import TIDECAST, eventually, tidecast
+from harness import TIDECAST, eventually, open_bug, tidecast
 from load import Load
 from operating import status
 
@@ -168,6 +168,15 @@ def test_a_folder_of_an_earlier_release_may_lack_a_spare_but_not_its_newest_segm
     (tmp_path / "aside").rename(newest)
     spare.unlink()  # As a start that was killed leaves it.
     tidecast("inspect", folder)
+
+
+def test_such_a_folder_may_not_lack_both(tmp_path):
+    shutil.unpack_archive(Path(__file__).parent / "data" / "written-by-0.4.tar.gz", tmp_path)
+    *_, newest, spare, _, _ = sorted(tmp_path.glob("folder/log-*"))
+    newest.unlink()
+    spare.unlink()
+    with open_bug("K128"):
+        assert tidecast("inspect", tmp_path / "folder", check=False).returncode == 1
 
 
 def test_a_stop_makes_a_removed_folder_again_or_fails(start_lab, tmp_path):

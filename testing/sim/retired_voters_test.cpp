@@ -76,6 +76,16 @@ TEST_F(RetiredVoters, FourServeWithoutTheFifthOnlyOnceAllAreTold) {
   trial->settle();
 }
 
+TEST_F(RetiredVoters, TheOtherFourNeedNoOperatorAfterTheNextPowerCut) {
+  start();
+  cut_power({0, 1, 2, 3});
+  retire({0, 1, 2, 3}, {4});
+  await_writes();
+  cut_power({0, 1, 2, 3});
+  run(100);
+  expect_open_bug("K26", [&] { EXPECT_NE(cluster().primary(), nullptr); });
+}
+
 TEST_F(RetiredVoters, ThreeKeepTheWritesThatOnlyOneOfThemHas) {
   start();
   kill(3);

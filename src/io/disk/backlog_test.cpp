@@ -1,4 +1,5 @@
 // A log whose syncs are slow writes its backlog with one.
+#include "base/test_open_bug.hpp"
 #include "disk/test_power_cuts.hpp"
 #include "wal/last_batch.hpp"
 
@@ -183,6 +184,19 @@ TEST_F(BacklogTest, AGrownSegmentThatIsCutBackIsDamaged) {
     fs::resize_file(segment, size);
     EXPECT_THAT(error_of([&] { Voter(options, kRingBytes); }), testing::HasSubstr("is damaged"));
   }
+}
+
+TEST_F(BacklogTest, AGrownSegmentThatIsCutBackIsDamagedWithoutTheNoteOfItsLastBatchToo) {
+  open_with_a_slow_sync();
+  const std::uint64_t first_size = fs::file_size(segment);
+  add_backlog();
+  voter->sync(log);
+  ASSERT_GT(fs::file_size(segment), first_size);
+  const fs::path image = scratch / "image";
+  fs::create_directory(image);
+  for (const fs::path& file : {segment, options.folder / "promise"}) fs::copy(file, image);
+  fs::resize_file(image / segment.filename(), first_size);
+  expect_open_bug("K21", [&] { EXPECT_THROW(Voter({.folder = image}, kRingBytes), Error); });
 }
 
 TEST_F(BacklogTest, APromisePassesIt) {

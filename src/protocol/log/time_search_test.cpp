@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "base/test_open_bug.hpp"
 #include "log/stamper.hpp"
 
 namespace tidecast::log {
@@ -95,6 +96,13 @@ TEST_F(TimeSearch, FindsItInTheLogOfAnEarlierVersion) {
   log.clear();
   fill([](std::int64_t unix_us) { return 1000 * unix_us; });
   expect_what_a_scan_finds();
+}
+
+TEST_F(TimeSearch, APartOfAnEarlierVersionsLogFindsTheSameWriteOrNone) {
+  fill([stamper = Stamper()](std::int64_t unix_us) mutable { return stamper.stamp(unix_us); });
+  ASSERT_EQ(find_without(0, 0, 2200), Sequence{200});
+  const std::optional<Sequence> found = find_without(0, 600, 2200);
+  expect_open_bug("K837", [&] { EXPECT_EQ(found, std::nullopt); });
 }
 
 TEST_F(TimeSearch, FindsItOnceTheStretchesHaveRunOut) {

@@ -214,6 +214,7 @@ TEST_F(AuditLog, OneThatHasStoppedLocksNobodyOutAndOwnsUpToItsGap) {
   flood();
   reader->is_stopped = false;
   EXPECT_TRUE(eventually([&] { return reader->was_told.load(); }));
+  expect_open_bug("K80", [&] { EXPECT_EQ(reader->logins, kLogins); });
 }
 
 TEST_F(Security, HashedPasswordsAreSalted) {

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "base/test_open_bug.hpp"
 #include "writes/test_primary.hpp"
 
 namespace tidecast::writes::test {
@@ -113,6 +114,18 @@ TEST(Forgets, AConnectionsOwnNeverTurnItAwayHoweverManyTheyAre) {
   run_jobs(Forgets::kMost);
   forgets.add("one more", {++write}, 0, &jobs);
   EXPECT_TRUE(forgets.may_be_late("desk", jobs));
+}
+
+TEST(Forgets, ThoseOfAPoolTurnNoneOfItsConnectionsAway) {
+  Forgets forgets({3, 4});
+  Caller odd{.id = 1}, even{.id = 2};
+  std::size_t refused = 0;
+  for (std::uint64_t write = 1; write <= 2 * Forgets::kMost; ++write) {
+    Caller& caller = write % 2 == 1 ? odd : even;
+    if (forgets.may_be_late(std::to_string(write), caller)) ++refused;
+    forgets.add(std::to_string(write), {write}, 0, &caller);
+  }
+  expect_open_bug("K328", [&] { EXPECT_EQ(refused, 0U); });
 }
 
 TEST(Claim, OneThatNamesAForgottenHolderIsUnappliedOnlyIfThatWasTheLast) {

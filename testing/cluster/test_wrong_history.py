@@ -1,0 +1,102 @@
+"""Folders, backups and logs that hold another cluster's history, or an earlier part of this one's."""
+import json
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness import TIDECAST, eventually, open_bug, tidecast
+from operating import BRISK
+from test_archive import changes
+from test_recover import deposit_on
+from test_restore import deposit
+
+
+def unpack(name, tmp_path):
+    shutil.unpack_archive(Path(__file__).parent / "data" / f"{name}.tar.gz", tmp_path / name)
+    return tmp_path / name
+
+
+def test_a_recovered_folder_is_not_ranked_against_an_unrelated_cluster(tmp_path):
+    folder = unpack("written-by-0.7", tmp_path) / "folder"
+    stranger = unpack("archived-by-0.5.1-with-a-claim", tmp_path) / "backup"
+    assert "cannot be compared" in tidecast("inspect", folder, stranger, check=False).stderr
+    tidecast("recover", "--accept-loss", "--node", 0, "--data", folder, "--lost", "1-6", "--replicas", "5-6")
+    with open_bug("K928"):
+        assert tidecast("inspect", folder, stranger, check=False).returncode == 1
+
+
+def test_a_later_archive_that_names_no_cluster_is_not_applied_to_a_strangers_backup(start_lab, tmp_path):
+    lab, archive = start_lab(4), tmp_path / "archive"
+    stranger = unpack("archived-by-0.5.1-with-no-cluster", tmp_path)
+
+    def writes_in_the_first_epoch():  # As the stranger did.
+        lab.run("wipe", "all")
+        for voter in range(5):
+            tidecast("init", "--data", lab.node(voter)["data"])
+        lab.run("start", "voters")
+        lab.run("wait", "voters")
+        return deposit(lab, [1000]) + deposit(lab, [0]) == [1, 2] and lab.info(0)["epoch"] == 1
+
+    eventually(writes_in_the_first_epoch)
+    command = [TIDECAST, "archive", archive, "--from", "2", "--server", lab.address(0)]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as archiver:
+        try:
+            eventually(lambda: json.loads(archiver.stdout.readline())["archived_seq"] >= 2)
+        finally:
+            archiver.terminate()
+    restore = ("restore", stranger / "backup", "--log", archive, "--data")
+    assert "and the backup is of" in tidecast(*restore, tmp_path / "named", check=False).stderr
+    shutil.copy(stranger / "archive/archive", archive)  # A label with no cluster.
+    with open_bug("K141"):
+        assert tidecast(*restore, tmp_path / "unnamed", check=False).returncode == 1
+
+
+def test_three_old_folders_do_not_undo_a_write_that_a_replica_knows_of(start_lab, tmp_path):
+    lab = start_lab(5, settings=BRISK)
+    deposit(lab, [1000])
+    lab.run("stop", "voters")
+    folders = [lab.node(voter)["data"] for voter in range(3)]
+    copies = [shutil.copytree(folder, tmp_path / f"copy-{voter}") for voter, folder in enumerate(folders)]
+    lab.run("start", "voters")
+    lab.run("wait", "all")
+    lab.run("stop", "3-4")
+    lab.converge(eventually(lambda: lab.client().call("PUT", "balance", 0)))
+    lab.run("kill", "0-2")
+    for folder, copy in zip(folders, copies):
+        shutil.rmtree(folder)
+        shutil.move(copy, folder)
+    lab.run("start", "voters")
+    last = eventually(lambda: lab.client().call("PUT", "other", 1))
+    balance = lab.read(0, "balance", after=last)[1]
+    with open_bug("K990"):
+        assert balance == b"0"
+
+
+@pytest.mark.parametrize("command", ["changes", "restore"])
+def test_each_command_reads_the_log_from_before_a_snapshot(start_lab, tmp_path, command):
+    lab = start_lab(4, settings={"retransmit_buffer": "4MiB", "storage.checkpoint_after": "1MiB",
+                                 "0-3:storage.retain_log": "1MiB", "0-3:storage.largest_share": 0})
+    deposit(lab, [1000])
+    tidecast("backup", "--server", lab.address(0), tmp_path / "backup")
+    early = deposit_on(lab, 4, [500, 400]) - 1
+    lab.run("stop", 4)
+
+    def is_outrun():
+        lab.client().pipeline(("PUT", "filler", os.urandom(100_000)) for _ in range(20))
+        return all(lab.info(voter)["oldest_logged_seq"] > early + 100 for voter in range(4))
+
+    eventually(is_outrun)
+    lab.run("start", 4)
+    lab.run("wait", 4)
+    deposit_on(lab, 4, [0])
+    lab.run("stop", 4)
+    part = ("--log", lab.node(4)["data"], "--until", early)
+    write, = changes("--from", early, *part)
+    start = {"changes": ("--from-time", write["time"]),
+             "restore": (tmp_path / "backup", "--data", tmp_path / "new")}[command]
+    done = tidecast(command, *start, *part, check=False)
+    with open_bug("K847"):
+        assert done.returncode == 0, done.stderr
