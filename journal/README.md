@@ -155,6 +155,7 @@ The line under its title says whether it is fixed or open. A bug that is fixed o
 | [figures-0.5.1.md](figures-0.5.1.md) | What did each run for release 0.5.1 give, beside each target? |
 | [figures-0.6.0.md](figures-0.6.0.md) | What do the fixes of release 0.6.0 cost in writes and reads? |
 | [figures-0.7.0.md](figures-0.7.0.md) | What has the work on the write path gained over 0.6.0? |
+| [figures-0.8.0.md](figures-0.8.0.md) | What did the fixes of 0.8.0 cost in speed? |
 | [outside-check-0.5.0.md](outside-check-0.5.0.md) | What did the torture, the simulator, an upgrade and power cuts show of release 0.5.0? |
 | [outside-check-0.5.1.md](outside-check-0.5.1.md) | What did the same checks, and a rolling upgrade, show of release 0.5.1? |
 | [outside-check-0.7.0.md](outside-check-0.7.0.md) | Do the promises hold through death notices, real power cuts and switches, and what was not checked? |
