@@ -102,7 +102,7 @@ def test_a_write_stays_pending_while_there_is_no_primary(lab):
 
 
 def test_arguments_are_sent_exactly_or_refused():
-    assert Write().put("k", array("q", [7])).words == Write().put(b"k", encode_int64(7)).words
+    assert Write().put("k", memoryview(array("q", [7]))).words == Write().put(b"k", encode_int64(7)).words
     for bad in (lambda: Write().add("k", 0, 1.5), lambda: Write().put("k", 7)):
         with pytest.raises(TypeError):
             bad()

@@ -233,11 +233,13 @@ def test_no_node_gives_a_write_that_the_tables_have_left_out(start_lab):
 
         def has_ended():
             nonlocal cursor
-            client.send("CHANGES", cursor, "WAIT", 500)
-            if isinstance(reply := client.receive(), ReplyError):
-                return reply.code == "GONE"
-            cursor = reply[0]
-            changes.update(tuple(change[:2]) for write in reply[2] for change in write[2])
+            prefixes = "PREFIX cut PREFIX kept PREFIX after".split()
+            for reply in client.pipeline(("CHANGES", place, *prefixes, "WAIT", 500)
+                                         for place in (cursor, "NEXT", "NEXT", "NEXT")):
+                if isinstance(reply, ReplyError):
+                    return reply.code == "GONE"
+                cursor = reply[0]
+                changes.update(tuple(change[:2]) for write in reply[2] for change in write[2])
             return (b"put", b"after") in changes
 
         with lab.client(node) as client:
