@@ -16,7 +16,7 @@ Any reader could take the lock, and one user could take all of a node's exports.
 
 ## Fix
 
-`STOPLOCK` needs the admin role. The last two of the eight exports go only to users who have none running.
+`STOPLOCK` needs the admin role, or the grant `read=host-status:`, which `configure` has always given to the hosts' own user. The last two of the eight exports go only to users who have none running.
 
 Connections and their memory are still shared by all users, which is [K32](K32-client-memory-deadlocks.md).
 
@@ -26,8 +26,10 @@ Connections and their memory are still shared by all users, which is [K32](K32-c
 
 ## Cost
 
-`status --can-stop` for a voter needs an admin's login. One user's mirrors start six at a time on a node, and not eight.
+`status --can-stop` for a voter needs one of those logins. One user's mirrors start six at a time on a node, and not eight.
 
 ## Tries and wrong guesses
+
+The first fix allowed only admins. That broke the guide's steps to stop a node, as their test showed.
 
 Letting an admin ignore readers' locks was dropped on paper. An admin and a reader could then each be allowed to stop a voter.

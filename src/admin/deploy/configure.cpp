@@ -23,6 +23,7 @@
 #include "frame/keys.hpp"
 #include "resp/passwords.hpp"
 #include "resp/stamp.hpp"
+#include "resp/stop_locks.hpp"
 
 namespace tidecast::deploy {
 namespace {
@@ -78,8 +79,8 @@ void complete_passwords(const fs::path& folder) {
   // With its password still here, a missing line is a revocation.
   if (!fs::exists(folder / fmt::format("{}.password", kHostUser)) &&
       passwords.role_of(kHostUser) == resp::Role::none)
-    replace_file(file, fmt::format("{}{} read={}:\n", resp::stamped(file),
-                                   make_user(folder, kHostUser, "read"), kHostUser));
+    replace_file(file, fmt::format("{}{} read={}\n", resp::stamped(file),
+                                   make_user(folder, kHostUser, "read"), resp::StopLocks::kGrant));
   replace_file(file, resp::stamped(file));
 }
 

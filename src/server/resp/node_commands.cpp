@@ -79,6 +79,8 @@ Wait Session::state_hash(Words /*words*/) {
 }
 
 Wait Session::stop_lock(Words words) {
+  if (role_ != Role::admin && std::ranges::count(scope_.readable, StopLocks::kGrant) == 0)
+    fail("NOPERM STOPLOCK needs the admin role, or the grant read={}", StopLocks::kGrant);
   const std::uint64_t caller = to_number(words[1], "a caller's number", 0, kMaxSequence);
   std::optional<NodeId> node;
   if (words.size() == 3) node = to_number(words[2], "a voter's number", 0, kVoters - 1);

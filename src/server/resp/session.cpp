@@ -106,7 +106,7 @@ const Session::Command* Session::find_command(std::string_view verb) {
       {"NODES", &Session::nodes, Role::read, Command::after_all, 1, 1, ""},
       {"LAG", &Session::lag, Role::read, Command::after_all, 1, 1, ""},
       {"STATEHASH", &Session::state_hash, Role::read, Command::after_all, 1, 1, ""},
-      {"STOPLOCK", &Session::stop_lock, Role::admin, Command::alone, 2, 3, " caller [node]"},
+      {"STOPLOCK", &Session::stop_lock, Role::read, Command::alone, 2, 3, " caller [node]"},
       {"DISCARDS", &Session::discards, Role::read, Command::after_all, 1, 1, ""},
       {"EXPORT", &Session::export_keys, Role::read, Command::after_all, 2, 1 + kMaxPrefixes,
        " prefix [prefix ...]"},

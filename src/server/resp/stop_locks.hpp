@@ -3,6 +3,7 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <string_view>
 #include <vector>
 
 #include "base/clock.hpp"
@@ -14,6 +15,8 @@ namespace tidecast::resp {
 // the voters, so of any two callers at least one hears of the other, whichever node is primary. Any thread.
 class StopLocks {
  public:
+  // A lock holds operators up. So it takes an admin, or a user whose line has `read=` with just this prefix.
+  static constexpr std::string_view kGrant = "host-status:";
   // Long enough to type the next command.
   static constexpr Duration kLife = 30s;
 
