@@ -34,3 +34,51 @@ def test_no_page_follows_one_from_before_a_power_cut(start_lab):
         now = resp.call("FIND", HOLDERS, "x")[0]
         assert len(resp.call("FIND", "FROM", key, HOLDERS, "x")) == 1002
         assert len(lab.client(1, patience=20).call("FIND", "AFTER", now, "FROM", key, HOLDERS, "x")) == 1002
+
+
+def start_paging(start_lab, size=1):
+    lab = start_lab(5, settings={"find.patterns": PATTERNS})
+    book = Book(lab)
+    for first in range(0, 1500, 100):
+        book.write([(b"pos:%04d:x" % number, b"1" * size) for number in range(first, first + 100)])
+    return lab, book, lab.client(5, patience=20)
+
+
+def cut_power(lab, book):
+    lab.run("kill", "voters")
+    lab.run("start", "voters")
+    book.write([(b"other", b"1")])
+    lab.converge(book.number)
+
+
+@pytest.mark.parametrize("size", [1, 5000])
+def test_a_later_write_does_not_date_a_page_and_a_refusal_does_not_last(start_lab, size):
+    lab, book, resp = start_paging(start_lab, size)
+    key = resp.call("FIND", "AFTER", book.number, HOLDERS, "x")[-2]
+    cut_power(lab, book)
+    with pytest.raises(ReplyError, match="^ERR BADCURSOR"):
+        resp.call("FIND", "AFTER", book.number, "FROM", key, HOLDERS, "x")
+    now = lab.client(1, patience=20).call("FIND", HOLDERS, "x")[0]
+    assert len(resp.call("FIND", "AFTER", now, "FROM", key, HOLDERS, "x")) == 1002
+
+
+def test_a_finished_paging_refuses_no_later_one(start_lab):
+    lab, book, resp = start_paging(start_lab)
+    key = resp.call("FIND", "AFTER", book.number, HOLDERS, "x")[-2]
+    resp.call("FIND", "FROM", key, HOLDERS, "x")
+    cut_power(lab, book)
+    now = lab.client(1, patience=20).call("FIND", HOLDERS, "x")[0]
+    assert len(resp.call("FIND", "AFTER", now, "FROM", key, HOLDERS, "x")) == 1002
+
+
+def test_a_new_paging_does_not_vouch_for_an_old_one(start_lab):
+    lab, book, resp = start_paging(start_lab)
+    before, *_, key, _ = resp.call("FIND", "AFTER", book.number, HOLDERS, "x")
+    cut_power(lab, book)
+    resp.call("FIND", HOLDERS, "x")
+    with pytest.raises(ReplyError, match="^ERR BADCURSOR"):
+        resp.call("FIND", "AFTER", before, "FROM", key, HOLDERS, "x")
+
+    # A program that has not written since may go on passing its last write's number with every page.
+    resp.call("FIND", "AFTER", before, HOLDERS, "x")
+    assert len(resp.call("FIND", "AFTER", before, "FROM", key, HOLDERS, "x")) == 1002

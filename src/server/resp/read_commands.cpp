@@ -87,12 +87,16 @@ Wait after_read(const Context& context) { return context.has_spent_turn() ? Wait
 
 bool is_worth_a_wait(const Reading& refused) {
   return refused.refusal != Refusal::discarded && refused.refusal != Refusal::no_index &&
-         refused.reason != kImporting;
+         refused.refusal != Refusal::invalid && refused.reason != kImporting;
 }
 
 std::string describe_refusal(const Reading& reading, std::uint64_t wanted) {
   if (reading.refusal == Refusal::discarded)
     return "ERR DISCARDED that sequence number was discarded by a power cut, a restore or a recovery";
+  if (reading.reason == "bad_cursor") {
+    return "ERR BADCURSOR numbers may have been discarded since the page before: start again, and pass each "
+           "page's number as AFTER";
+  }
   if (reading.reason == "no_pattern") return "NOINDEX no_pattern this node's find.patterns lack that pattern";
   if (reading.reason == "no_room")
     return "NOINDEX no_room this node's find.memory ran out: raise it, and restart the node";
@@ -149,6 +153,7 @@ struct LargeRead {
   std::vector<std::string> keys;         // Of the ranges, whose own views do not outlive the request.
   std::optional<groups::Search> search;  // In place of ranges.
   std::size_t most_bytes = 0;            // Of its page, which may have grown since it was measured.
+  groups::Bookmark* bookmark = nullptr;  // Of the session, which runs no command meanwhile.
 
   // No failure here is the request's fault, so another node may serve it. The file is missing while the node
   // makes it again, and is no table if it has been cut short.
@@ -187,10 +192,13 @@ struct LargeRead {
     };
     if (search) {
       const std::vector<std::string_view> names(search->parts.begin(), search->parts.end());
-      const GroupPage page = read_patiently(reader, stop, [&, &asked = *search] {
+      // `after` is the number at which the cursor was checked, so the reader checks it from there on.
+      GroupPage page = read_patiently(reader, stop, [&, &asked = *search] {
         return reader.find(asked.pattern, names, asked.cursor, after);
       });
       if (encoded_size(page) > most_bytes) refuse(table::Viewer::kBusy);
+      page.cursor = groups::PageEnd::of(page.cursor).key;
+      bookmark->keep(page, search->cursor, search->after);
       encode(page, {encoded, resp3}, flush);
     } else {
       const Reading reading =
@@ -409,26 +417,24 @@ Wait Session::find(Words words) {
   });
   if (!page || page.sequence < wanted) return refuse_read(page, wanted);
   patience_.stop();
-  if (!bookmark_.admits(from, search.after, context_.table.header()))
-    fail(
-        "ERR BADCURSOR numbers may have been discarded since the page before: start again, and pass each "
-        "page's number as AFTER");
+  if (const auto refusal = bookmark_.refusal(from, search.after, context_.table.header()))
+    fail("{}", describe_refusal(*refusal, wanted));
   std::size_t size = encoded_size(page);
   if (left_out > 0) size += std::min(2 * left_out, groups::Finder::kMostBytes) + kLargeReadOverhead;
   if (!writer_.connection->has_memory_for_reply(size)) return Wait::memory;
   if (left_out > 0) {
-    bookmark_.keep_any_key(page.sequence);
     launch(LargeRead{.services = context_.services,
                      .after = page.sequence,
                      .patience = patience_.left(),
                      .resp3 = replies_.resp3,
                      .search = std::move(search),
-                     .most_bytes = size},
+                     .most_bytes = size,
+                     .bookmark = &bookmark_},
            BackgroundCommand::Output::encoded);
     context_.memory.charge(large_read_bytes_ = size);
     return Wait::turn;
   }
-  bookmark_.keep(page);
+  bookmark_.keep(page, from.key, search.after);
   replies_.ready().reserve(size);
   encode(page, replies_.next(), [] {});
   ++context_.reads_served;

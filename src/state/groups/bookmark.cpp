@@ -1,5 +1,7 @@
 #include "groups/bookmark.hpp"
 
+#include <algorithm>
+
 #include "base/bytes.hpp"
 #include "table/layout.hpp"
 
@@ -24,18 +26,32 @@ std::string PageEnd::to_cursor() const {
   return cursor;
 }
 
-bool Bookmark::admits(const PageEnd& cursor, std::uint64_t after, const table::Header& header) const {
-  if (cursor.key.empty()) return true;
+std::uint64_t Bookmark::number_of(const PageEnd& cursor, std::uint64_t after) const {
+  if (cursor.sequence) return *cursor.sequence;
   const PageEnd last = PageEnd::of(cursor_);
-  const PageEnd& dated = !cursor.sequence && cursor.key == last.key ? last : cursor;
-  return header.last_discarded.load(std::memory_order_acquire) <=
-         dated.sequence.value_or(after != 0 ? after : unseen_at_);
+  if (cursor.key != last.key || !last.sequence) return after;
+  // A new `after` may be a later write's, or the number of another paging's page that ended at this key.
+  return after == 0 || after == after_ ? *last.sequence : std::min(after, *last.sequence);
 }
 
-void Bookmark::keep(GroupPage& page) {
-  if (page.cursor.empty()) return;
+void Bookmark::forget(std::string_view key) {
+  if (key == PageEnd::of(cursor_).key) cursor_.clear();
+}
+
+std::optional<Reading> Bookmark::refusal(const PageEnd& cursor, std::uint64_t after,
+                                         const table::Header& header) {
+  if (cursor.key.empty()) return std::nullopt;
+  const std::uint64_t last_discarded = header.last_discarded.load(std::memory_order_acquire);
+  if (!table::Mark::is_intact(last_discarded)) return Reading{.refusal = Refusal::stale, .reason = "damaged"};
+  if (last_discarded <= number_of(cursor, after)) return std::nullopt;
+  forget(cursor.key);
+  return Reading{.refusal = Refusal::invalid, .reason = "bad_cursor"};
+}
+
+void Bookmark::keep(GroupPage& page, std::string_view from_key, std::uint64_t after) {
+  if (page.cursor.empty()) return forget(from_key);
   page.cursor = cursor_ = PageEnd{page.cursor, page.sequence}.to_cursor();
-  unseen_at_ = 0;
+  after_ = after;
 }
 
 }  // namespace tidecast::groups

@@ -21,21 +21,23 @@ struct PageEnd {
   std::optional<std::uint64_t> sequence;
 };
 
-// For one reader or connection. It remembers the last page that had more to follow.
+// For one reader or connection. It remembers the last page that had more to follow, until the next one has
+// been served or refused.
 class Bookmark {
  public:
-  // For a page that has just been served from `cursor`, and no earlier than `after`. False if it may be of
-  // another history than the page before. That one is taken to have had the same `after`, if nothing else
-  // dates it.
-  [[nodiscard]] bool admits(const PageEnd& cursor, std::uint64_t after, const table::Header& header) const;
-  // The page's cursor then carries its number. It is valid until the next call.
-  void keep(GroupPage& page);
-  // For a page that another thread will read, at that number or later.
-  void keep_any_key(std::uint64_t sequence) { unseen_at_ = sequence; }
+  // For a page that has just been read from `cursor`, and no earlier than `after`. It is refused if it may be
+  // of another history than the page before. `after` stands for that one's number, if nothing else dates it.
+  [[nodiscard]] std::optional<Reading> refusal(const PageEnd& cursor, std::uint64_t after,
+                                               const table::Header& header);
+  // For a page that is served. Its cursor then carries its number, and is valid until the next call.
+  void keep(GroupPage& page, std::string_view from_key, std::uint64_t after);
 
  private:
+  std::uint64_t number_of(const PageEnd& cursor, std::uint64_t after) const;
+  void forget(std::string_view key);
+
   std::string cursor_;
-  std::uint64_t unseen_at_ = 0;
+  std::uint64_t after_ = 0;  // With which that page was asked for.
 };
 
 }  // namespace tidecast::groups

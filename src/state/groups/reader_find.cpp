@@ -39,10 +39,10 @@ GroupPage Reader::find(std::string_view pattern, Keys parts, std::string_view cu
   };
   GroupPage page = attempt(waiting.start);
   state_->persist(page, waiting, attempt);
-  if (page && !finding.bookmark.admits(from, after, state_->view().header()))
-    page = {{.refusal = Refusal::invalid, .reason = "bad_cursor"}};
   if (!page) return {page, {}, finding.cursor};
-  finding.bookmark.keep(page);
+  if (const auto refusal = finding.bookmark.refusal(from, after, state_->view().header()))
+    return {*refusal, {}, finding.cursor};
+  finding.bookmark.keep(page, from.key, after);
   return page;
 }
 
