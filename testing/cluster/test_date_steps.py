@@ -7,24 +7,30 @@ from pathlib import Path
 import pytest
 
 from cluster import SMALL_BUFFER, SMALL_LOG, STEADY
-from harness import eventually, run, tidecast
+from harness import NEEDS_ROOT, eventually, run, tidecast
 from resp_client import ReplyError
 from test_archive import Archiver, refusal
 from test_restore import back_up
+from test_sites import put_at_both, site, start_sites  # noqa: F401
 
 
-@pytest.fixture
-def stepped(start_lab, tmp_path):
-    """A lab whose second write is two hours ahead, a function that shifts its date, and an hour from now."""
+def shiftable_date(tmp_path):
+    """A function that shifts the date, and the environment of the programs that see it."""
     def shift(hours):
         with open(tmp_path / "shift", "r+b") as file:
             file.write(struct.pack("<q", 3600 * hours))
 
     (tmp_path / "shift").write_bytes(bytes(8))
     run("cc", "-shared", "-fPIC", Path(__file__).with_name("clients") / "date.c", "-o", tmp_path / "date.so")
+    return shift, {**os.environ, "LD_PRELOAD": tmp_path / "date.so", "DATE_SHIFT": tmp_path / "shift"}
+
+
+@pytest.fixture
+def stepped(start_lab, tmp_path):
+    """A lab whose second write is two hours ahead, a function that shifts its date, and an hour from now."""
+    shift, env = shiftable_date(tmp_path)
     settings = {**STEADY, **SMALL_BUFFER, **SMALL_LOG, "storage.retain_log": "256MiB"}
-    lab = start_lab(5, memory="8MiB", settings=settings,
-                    env={**os.environ, "LD_PRELOAD": tmp_path / "date.so", "DATE_SHIFT": tmp_path / "shift"})
+    lab = start_lab(5, memory="8MiB", settings=settings, env=env)
     with lab.client() as client:
         for hours, key in ((0, "first"), (2, "late"), (0, "third")):
             shift(hours)
@@ -79,3 +85,14 @@ def test_a_log_that_begins_after_the_step_skips_no_write_by_time(stepped):
     printed = tidecast("changes", "--server", lab.address(replaced), "--key", "late",
                        "--from-time", text(moment))
     assert "late" in printed.stdout
+
+
+@NEEDS_ROOT
+def test_a_time_after_the_seeds_last_write_is_found(start_sites):  # noqa: F811
+    old, new, _ = start_sites(strict=None)
+    old.converge(old.client().call("PUT", "early", 1))
+    moment = datetime.now(timezone.utc).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+    new.run("seed", "--strict", "no")
+    site(old, "switch")
+    put_at_both(new, "wanted")
+    assert "wanted" in tidecast("changes", "--server", new.address(0), "--from-time", moment).stdout

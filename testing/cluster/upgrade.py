@@ -1,18 +1,20 @@
 """The changelog's upgrade from 0.7.0, whose program $OLDER_TIDECAST names. scripts/try-upgrade runs this."""
 import os
 import shutil
+from datetime import datetime, timedelta, timezone
 from functools import partial
 from pathlib import Path
 
 import pytest
 
-from cluster import SMALL_BUFFER, VOTERS, Cluster, LocalReader, first_served
+from cluster import SMALL_BUFFER, SMALL_LOG, STEADY, VOTERS, Cluster, LocalReader, first_served
 from deployed import NOBODY, Deployed
 from harness import TIDECAST, eventually, run, tidecast
 from load import Load
 from operating import BRISK
 from resp_client import ReplyError
 from test_archive import Archiver
+from test_date_steps import shiftable_date, text
 
 OLDER = Path(os.environ["OLDER_TIDECAST"])
 
@@ -206,3 +208,44 @@ def test_an_older_local_reader_follows_its_node_or_refuses(cluster):
             assert "this reader knows only format" in opening.stderr
             refusal = reader.read("k")
             assert isinstance(refusal, ReplyError) and refusal.code == "STALE"
+
+
+@pytest.mark.parametrize("is_trimmed", [True, False], ids=["log-begins-late", "whole-log"])
+def test_a_backup_of_0_7_0_serves_no_time_before_its_writes(new_lab, tmp_path, is_trimmed):
+    def trim():
+        client.pipeline([("PUT", "filler", os.urandom(100_000)) for _ in range(40)])
+        return lab.info(primary)["oldest_logged_seq"] > 2
+
+    shift, env = shiftable_date(tmp_path)
+    lab, settings = new_lab(tmp_path / "lab", program=[OLDER]), {**STEADY, **SMALL_BUFFER}
+    lab.up(5, memory="8MiB", settings={**settings, **SMALL_LOG}, env=env)
+    primary, client, backup = lab.primary(), lab.client(), tmp_path / "backup"
+    client.call("PUT", "limit", "right")
+    shift(2)
+    client.call("PUT", "limit", "wrong")
+    if is_trimmed:
+        eventually(trim)
+    shift(0)
+    lab.converge(client.call("PUT", "other", 1))
+    tidecast("backup", backup, "--server", lab.address(primary), program=[OLDER])
+    shift(4)
+    for value in range(3):
+        client.call("PUT", "last", value)
+    folder = lab.node(primary)["data"]
+    lab.run("kill", "all")
+
+    moment = text(datetime.now(timezone.utc) + timedelta(hours=1))
+    done = tidecast("restore", backup, "--log", folder, "--data", tmp_path / "new", "--until-time", moment,
+                    check=False)
+    assert "use an older backup" in done.stderr, done.stdout
+    for option in ("--from-time", "--until-time"):
+        done = tidecast("changes", "--backup", backup, "--log", folder, option, moment, check=False)
+        assert "use an older backup" in done.stderr, done.stdout
+
+    lab.down()
+    lab = new_lab(tmp_path / "lab")
+    lab.up(5, memory="8MiB", settings=settings, env=env)
+    for option, words in (("--from-time", "is after --from-time"), ("--until-time", "use an older backup")):
+        done = tidecast("changes", "--backup", backup, "--server", lab.address(0), option, moment,
+                        check=False)
+        assert words in done.stderr, done.stdout

@@ -136,7 +136,15 @@ class Printer {
     stored_->expect_to_match(*book_->table, book_->point);
   }
 
-  void check_backups_time() const {
+  // The backup must hold no write that is stamped then or later.
+  std::optional<std::int64_t> too_late_unix_us() const {
+    constexpr std::int64_t kNever = INT64_MAX / 1000;
+    std::int64_t unix_us = std::min(options_.until_unix_us.value_or(kNever), kNever - 1) + 1;
+    if (!options_.from) unix_us = std::min(unix_us, options_.from_unix_us.value_or(kNever));
+    return unix_us == kNever ? std::nullopt : std::optional(std::max<std::int64_t>(unix_us, 0));
+  }
+
+  void check_backups_time() {
     const std::int64_t latest_ns = book_.value().point.latest_unix_ns;
     if (latest_ns == 0) return;
     if (options_.from_unix_us && !options_.from && latest_ns / 1000 >= *options_.from_unix_us) {
@@ -144,6 +152,9 @@ class Printer {
            format_time(latest_ns));
     }
     if (latest_ns / 1000 > options_.until_unix_us.value_or(INT64_MAX)) fail_at_late_backup();
+    const std::optional<std::int64_t> too_late = too_late_unix_us();
+    if (too_late && stored_ && stored_->reaches_time_by(1000 * *too_late, reached_))
+      fail("the log shows that the backup may hold writes from after that time: use an older backup");
   }
 
   [[noreturn]] static void fail_at_late_backup() {
@@ -200,11 +211,20 @@ class Printer {
     }
   }
 
+  // The times of the backup's own writes show whether a range of times lies after it.
+  Sequence first_to_read() {
+    if (!book_ || !(options_.from_unix_us || options_.until_unix_us)) return reached_.next();
+    const Sequence oldest = oldest_logged(*contacts_);
+    if (oldest > reached_) return reached_.next();
+    const std::optional<std::int64_t> too_late = too_late_unix_us();
+    if (!too_late) return reached_;
+    const std::optional<Sequence> early =
+        find_time(*contacts_, std::min<std::int64_t>(*too_late, kMaxSequence));
+    return early ? std::clamp(early->next(), oldest, reached_) : oldest;
+  }
+
   void read_cluster() {
-    // The time of the backup's last write shows whether a range of times lies after it.
-    const bool looks_back =
-        book_ && (options_.from_unix_us || options_.until_unix_us) && oldest_logged(*contacts_) <= reached_;
-    TailOptions tail{.from = looks_back ? reached_ : reached_.next(),
+    TailOptions tail{.from = first_to_read(),
                      .until = style_.until,
                      .follow = options_.follow,
                      .cluster = book_ ? book_->cluster : ClusterId{},

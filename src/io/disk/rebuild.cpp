@@ -10,6 +10,7 @@
 #include "disk/snapshot_file.hpp"
 #include "disk/stored_log.hpp"
 #include "log/lineage.hpp"
+#include "log/stamper.hpp"
 #include "snapshot/snapshot.hpp"
 #include "wal/writer.hpp"
 #include "writes/applier.hpp"
@@ -58,7 +59,8 @@ OpeningRecord make_opening(const log::Point& end, Sequence committed, Seen seen,
 OpeningRecord make_seed_opening(const log::Point& end, const Seen& seen) {
   OpeningRecord opening = make_opening(end, end.sequence, seen, false);
   opening.header.count = 0;
-  opening.header.unix_ns = end.numbered_unix_ns;
+  const std::int64_t stamp = end.numbered_unix_ns;
+  opening.header.unix_ns = log::is_lagging(stamp) ? stamp : log::stamp_after(end.latest_unix_ns, stamp);
   return opening;
 }
 
@@ -142,14 +144,6 @@ Epoch check_archive(const StoredLog& archive, ClusterId backed_up) {
   return archive.last() ? archive.last()->epoch : Epoch{};
 }
 
-// A backup from before version 6 knows only its last write's time, so the log is searched too.
-bool holds_later_write(const log::Point& backup, std::int64_t unix_ns, StoredLog& log) try {
-  return backup.latest_unix_ns > unix_ns ||
-         log.find_time(unix_ns + 1).value_or(backup.sequence) < backup.sequence;
-} catch (const wal::Damage&) {
-  return false;  // If the restore needs that part, it fails there.
-}
-
 // The last write before the first that is stamped after `unix_ns`. A log that ends earlier cannot show
 // whether the cluster was idle or went on without it.
 Sequence last_write_by(std::int64_t unix_ns, StoredLog& log, const log::Point& backup) {
@@ -167,7 +161,7 @@ Sequence last_write_by(std::int64_t unix_ns, StoredLog& log, const log::Point& b
          log.describe_end());
   }
   log.expect_to_prove_time(*reached);
-  if (!last || holds_later_write(backup, unix_ns, log))
+  if (!last || backup.latest_unix_ns > unix_ns || log.reaches_time_by(unix_ns + 1, backup.sequence))
     fail("the backup may hold writes from after that time: use an older backup");
   return *last;
 }

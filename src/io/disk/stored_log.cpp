@@ -169,14 +169,22 @@ void StoredLog::for_each_record(Sequence from, const std::function<bool(const lo
   }
 }
 
-std::optional<Sequence> StoredLog::find_time(std::int64_t unix_ns) {
+std::optional<Sequence> StoredLog::search(decltype(log::find_time)& find, std::int64_t unix_ns) {
   const Position end = catalog_->summary().end;
   std::optional<wal::Cursor> cursor;
   Buffer records(wal::kMaxBatchBytes);
   const auto go_to = [&](const log::IsEarly& is_early) {
     cursor.emplace(*catalog_, wal::find_position(*catalog_, is_early, end));
   };
-  return log::find_time(unix_ns, go_to, [&] { return cursor.value().read(end, records); });
+  return find(unix_ns, go_to, [&] { return cursor.value().read(end, records); });
+}
+
+std::optional<Sequence> StoredLog::find_time(std::int64_t unix_ns) { return search(log::find_time, unix_ns); }
+
+bool StoredLog::reaches_time_by(std::int64_t unix_ns, Sequence last) try {
+  return search(log::find_time_in_part, unix_ns).value_or(last) < last;
+} catch (const wal::Damage&) {
+  return false;  // Whoever needs that part fails there.
 }
 
 void StoredLog::expect_to_prove_time(const log::RecordHeader& header) {

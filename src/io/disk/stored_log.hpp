@@ -2,6 +2,7 @@
 
 #include "disk/contents.hpp"
 #include "disk/doubts.hpp"
+#include "log/time_search.hpp"
 #include "table/table.hpp"
 
 namespace tidecast::disk {
@@ -51,6 +52,9 @@ class StoredLog {
 
   // As log::find_time().
   std::optional<Sequence> find_time(std::int64_t unix_ns);
+  // Whether it has a record up to write `last` that is stamped then or later. A backup from before version 6
+  // knows only its last write's time, so only this shows that it holds a later one.
+  bool reaches_time_by(std::int64_t unix_ns, Sequence last);
   // Throws unless this record shows that the log has every write that was stamped before it. A primary that
   // was frozen may stamp one long after the others have gone on without it.
   void expect_to_prove_time(const log::RecordHeader& header);
@@ -62,6 +66,7 @@ class StoredLog {
 
  private:
   wal::Survey survey_archive();
+  std::optional<Sequence> search(decltype(log::find_time)& find, std::int64_t unix_ns);
   [[noreturn]] void fail_at_gap(Sequence first, Sequence last) const;
 
   std::filesystem::path path_;

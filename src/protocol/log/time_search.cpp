@@ -23,15 +23,12 @@ struct ClockStretch {
   bool operator==(const ClockStretch&) const = default;
 };
 
-}  // namespace
+struct Found {
+  std::optional<Sequence> for_sure, in_part;
+};
 
-bool vouches_for_earlier(const RecordHeader& header) {
-  // A restore's or a seed's opening is stamped by its input.
-  return !is_lagging(header.unix_ns) && !spans_restore(header.previous_epoch, header.epoch);
-}
-
-std::optional<Sequence> find_time(std::int64_t unix_ns, const std::function<void(const IsEarly&)>& go_to,
-                                  const std::function<Bytes()>& next) {
+Found search(std::int64_t unix_ns, const std::function<void(const IsEarly&)>& go_to,
+             const std::function<Bytes()>& next) {
   std::optional<Sequence> found, bisected_at;
   Sequence end;
   ClockStretch reached, bisected;
@@ -50,7 +47,7 @@ std::optional<Sequence> find_time(std::int64_t unix_ns, const std::function<void
           (ClockStretch::of(header) != reached || header.unix_ns >= unix_ns))
         is_sure = false;
       if (is_restore(*record)) continue;
-      if (header.unix_ns >= unix_ns) return is_sure ? found : std::nullopt;
+      if (header.unix_ns >= unix_ns) return is_sure ? Found{found, found} : Found{.in_part = header.previous};
       is_sure |= vouches_for_earlier(header);
       found = header.last();
       in_a_row = ClockStretch::of(header) == reached ? in_a_row + 1 : 1;
@@ -65,7 +62,26 @@ std::optional<Sequence> find_time(std::int64_t unix_ns, const std::function<void
              (ClockStretch::of(header) == reached && header.unix_ns < unix_ns);
     });
   }
-  return is_sure ? found : std::nullopt;
+  return {.for_sure = is_sure ? found : std::nullopt};
+}
+
+}  // namespace
+
+bool vouches_for_earlier(const RecordHeader& header) {
+  // A restore's opening is stamped by its input. A seed's, which uses no number, is marked like any record.
+  return !is_lagging(header.unix_ns) &&
+         (header.count == 0 || !spans_restore(header.previous_epoch, header.epoch));
+}
+
+std::optional<Sequence> find_time(std::int64_t unix_ns, const std::function<void(const IsEarly&)>& go_to,
+                                  const std::function<Bytes()>& next) {
+  return search(unix_ns, go_to, next).for_sure;
+}
+
+std::optional<Sequence> find_time_in_part(std::int64_t unix_ns,
+                                          const std::function<void(const IsEarly&)>& go_to,
+                                          const std::function<Bytes()>& next) {
+  return search(unix_ns, go_to, next).in_part;
 }
 
 }  // namespace tidecast::log

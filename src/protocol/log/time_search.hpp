@@ -24,4 +24,9 @@ bool vouches_for_earlier(const RecordHeader& header);
 std::optional<Sequence> find_time(std::int64_t unix_ns, const std::function<void(const IsEarly&)>& go_to,
                                   const std::function<Bytes()>& next);
 
+// Likewise, but for the first such record that this log has, whatever it lacks. Empty if it has none.
+std::optional<Sequence> find_time_in_part(std::int64_t unix_ns,
+                                          const std::function<void(const IsEarly&)>& go_to,
+                                          const std::function<Bytes()>& next);
+
 }  // namespace tidecast::log

@@ -52,11 +52,12 @@ class TimeSearch : public ::testing::Test {
   }
 
   // In a log that lacks the records from `from` to `to`.
-  std::optional<Sequence> find_without(std::ptrdiff_t from, std::ptrdiff_t to, std::int64_t unix_us) const {
+  std::optional<Sequence> find_without(std::ptrdiff_t from, std::ptrdiff_t to, std::int64_t unix_us,
+                                       decltype(find_time)& find = find_time) const {
     std::vector<RecordHeader> rest = log;
     rest.erase(rest.begin() + from, rest.begin() + to);
     Bytes all = std::as_bytes(std::span(rest));
-    return find_time(1000 * unix_us, [](const IsEarly&) {}, [&] { return std::exchange(all, {}); });
+    return find(1000 * unix_us, [](const IsEarly&) {}, [&] { return std::exchange(all, {}); });
   }
 
   void fill_as_a_primary() {
@@ -73,6 +74,22 @@ class TimeSearch : public ::testing::Test {
 TEST_F(TimeSearch, SeeksTheFirstOccurrenceThoughTheClockWasSetBack) {
   fill_as_a_primary();
   EXPECT_LT(expect_what_a_scan_finds(), 250U);
+}
+
+TEST_F(TimeSearch, APartOfALogShowsItsOwnFirstLateRecord) {
+  fill_as_a_primary();
+  for (std::int64_t unix_us = 0; unix_us <= kLatestUs; unix_us += 100) {
+    for (std::ptrdiff_t from = 0; from < std::ssize(log); from += 700) {
+      for (std::ptrdiff_t to = from; to < std::ssize(log); to += 300) {
+        std::optional<Sequence> right;
+        for (std::ptrdiff_t at = 0; !right && at < std::ssize(log); ++at) {
+          if ((at < from || at >= to) && log[at].unix_ns >= 1000 * unix_us) right = log[at].previous;
+        }
+        ASSERT_EQ(find_without(from, to, unix_us, find_time_in_part), right)
+            << unix_us << " without " << from << " to " << to;
+      }
+    }
+  }
 }
 
 TEST_F(TimeSearch, APartOfALogFindsTheSameWriteOrNone) {
