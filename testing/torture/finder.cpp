@@ -3,6 +3,8 @@
 #include <thread>
 #include <tidecast/reader.hpp>
 
+#include "torture/replay.hpp"
+
 namespace tidecast::torture {
 namespace {
 
@@ -39,10 +41,11 @@ class Finder {
                     .node = next_node(),
                     .local = static_cast<std::uint16_t>(!readers_.empty() && random_.chance(0.5)),
                     .detail = Facts::kGroupPage,
-                    .after = random_.chance(0.5) || !question.from.empty() ? run_.acknowledged.load() : 0,
+                    .after = random_.chance(0.5) ? run_.acknowledged.load() : 0,
                     .sent = lane_.open()}};
     if (const auto page = read.local != 0 ? fetch_locally(read, question) : fetch_over_resp(read, question)) {
       read.done = Clock::now();
+      check_refusals(read.node, *page);
       const auto end = page->has_more ? keys_.upper_bound(page->members.back().first) : keys_.end();
       question.pattern == kByRun ? record(std::move(read), *page, {keys_.upper_bound(question.from), end})
                                  : record(std::move(read), *page, keys_.equal_range(name));
@@ -62,10 +65,8 @@ class Finder {
   std::optional<Page> fetch_locally(const Facts& read, const Question& question) {
     const GroupPage found =
         readers_[read.node].find(question.pattern, {question.part}, question.from, read.after);
-    // Numbers may have been discarded since the one that it passed.
-    const bool is_outdated = found.reason == "bad_cursor" && !question.from.empty();
-    if (found.refusal == Refusal::invalid && !is_outdated)
-      complain(fmt::format("a find was refused as {}", found.reason));
+    if (found.reason == "bad_cursor" && !question.from.empty()) return note_refusal(read);
+    if (found.refusal == Refusal::invalid) complain(fmt::format("a find was refused as {}", found.reason));
     if (!found) return std::nullopt;
     Page page{found.sequence, !found.cursor.empty()};
     for (std::size_t at = 0; at < found.keys.size(); ++at)
@@ -84,9 +85,9 @@ class Finder {
       connection.reset();
       return std::nullopt;
     }
+    if (reply.is_error("ERR BADCURSOR numbers") && !question.from.empty()) return note_refusal(read);
     if (reply.is_error("STALE") || reply.is_error("BEHIND") || reply.is_error("NOINDEX") ||
-        reply.is_error("ERR DISCARDED") ||
-        (reply.is_error("ERR BADCURSOR numbers") && !question.from.empty()))
+        reply.is_error("ERR DISCARDED"))
       return std::nullopt;
     const std::vector<Reply>& items = reply.items;
     if (items.empty() || items.size() % 2 != 0 || (items.size() == 2 && items[1].number != 0)) {
@@ -97,6 +98,20 @@ class Finder {
     for (std::size_t at = 2; at < items.size(); at += 2)
       page.members.emplace_back(items[at].text.value_or(""), items[at + 1].text.value_or(""));
     return page;
+  }
+
+  std::nullopt_t note_refusal(const Facts& read) {
+    refused_after_[read.node] = std::max(refused_after_[read.node], read.after);
+    return std::nullopt;
+  }
+
+  // A key is refused only if numbers were discarded after the one that came with it, or ever if none did. The
+  // node's next page shows whether they were.
+  void check_refusals(std::uint16_t node, const Page& page) {
+    const auto refused = refused_after_.extract(node);
+    if (refused && page.sequence < refused.mapped() + Replay::kLeastSpan)
+      complain(fmt::format("node {} refused a group's cursor between {} and {}", node, refused.mapped(),
+                           page.sequence));
   }
 
   void record(Operation read, Page page, std::pair<Keys::iterator, Keys::iterator> possible) {
@@ -124,6 +139,7 @@ class Finder {
   std::vector<std::optional<Connection>> connections_;
   std::vector<Reader> readers_;
   Keys keys_;
+  std::map<std::uint16_t, std::uint64_t> refused_after_;  // By node, since its last page.
 };
 
 }  // namespace

@@ -14,6 +14,8 @@ namespace {
 
 constexpr std::size_t kStepsShown = 24;
 constexpr std::uint64_t kLeastJump = std::uint64_t{1} << 40;
+// For the live primary to hear its own voters again, and then to ask the warm one.
+constexpr Duration kTimeToAssure = 100ms;
 
 }  // namespace
 
@@ -163,14 +165,29 @@ void SiteRounds::cut_and_promote() {
   promote();
 }
 
+// A strict pair may ask for the statement only if the primary here is too new to have heard the pairing
+// stand.
+std::string SiteRounds::order_promotion() {
+  const std::string statement = "--other-site-is-stopped";
+  try {
+    if (is_strict_) return operate(live_, {"promote"});
+  } catch (const Error& refusal) {
+    if (std::string_view(refusal.what()).find(statement) == std::string_view::npos) throw;
+    const bool has_heard = std::ranges::all_of(
+        run_.progress, [&](const auto& client) { return client.confirmed.load() > met_ + kTimeToAssure; });
+    if (has_heard && await_primary(live_).at("epoch") == warm_epoch_)
+      throw Violation{Promise::promotion, {fmt::format("it needed no statement, yet {}", refusal.what())}};
+  }
+  return operate(live_, {"promote", statement});
+}
+
 void SiteRounds::promote() {
   const int old = std::exchange(live_, 1 - live_);
   ++promotions_;
   await_primary(live_);
   run_.allow(live_);
   const Instant began = Clock::now();
-  // A strict pair needs the statement too, if this site has changed its primary behind the cut.
-  const std::string said = operate(live_, {"promote", "--other-site-is-stopped"});
+  const std::string said = order_promotion();
   run_.forbid(old);
   await_clients(&SiteRun::Progress::acknowledged);
   times_["promotions took"].push_back(Clock::now() - began);
@@ -209,7 +226,9 @@ void SiteRounds::recover() {
   run_.forbid(1 - live_);
   link("heal");
   for (const int site : {0, 1}) command(site, "power on");
+  warm_epoch_ = await_primary(1 - live_).at("epoch");
   await_clients(&SiteRun::Progress::confirmed);
+  met_ = Clock::now();
   for (const int site : {0, 1})
     command(site, fmt::format("wait all --timeout {}ms", run_.options.recovery / 1ms));
   judge_losses(std::nullopt);

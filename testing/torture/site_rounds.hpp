@@ -34,6 +34,7 @@ class SiteRounds {
   void site_loss();
   void cut_and_promote();
 
+  std::string order_promotion();
   void promote();
   void take_back(int old, std::uint64_t kept);
   void recover();
@@ -59,6 +60,8 @@ class SiteRounds {
   Random random_;
   int live_ = 0;
   bool is_strict_ = false;
+  std::string warm_epoch_;  // Before this round.
+  Instant met_;             // By then the live site had heard that epoch's primary.
   std::deque<std::string> steps_;
   std::size_t played_ = 0, power_cuts_ = 0, promotions_ = 0;
   std::map<std::string_view, std::vector<Duration>> times_;
