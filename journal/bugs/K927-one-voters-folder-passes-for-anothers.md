@@ -1,6 +1,6 @@
 # K927: `recover` takes one voter's folder for an account of another
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -16,15 +16,16 @@ A folder does not record which voter it served as. This is the rest of [K845](K8
 
 ## Fix
 
-Left to try: save the voter's number in its promise, and have `recover` check it.
+Each save of a promise records the voter's number. Under another number, `recover` compares the folder, but takes it for no account of that voter.
+A folder of an earlier version gains the number with its first election after the upgrade.
 
 ## Test
 
-`test_a_folder_accounts_only_for_its_own_voter` is expected to fail.
+`test_a_folder_accounts_only_for_its_own_voter`.
 
 ## Cost
 
-None.
+Eight bytes in the promise, and no further sync.
 
 ## Tries and wrong guesses
 

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from harness import eventually, open_bug, tidecast
+from harness import eventually, tidecast
 from operating import BRISK
 from test_last_copies import archive_up_to
 from test_recover import deposit_on, recover
@@ -64,8 +64,7 @@ def test_a_folder_accounts_only_for_its_own_voter(start_lab, owner):
     deposit_on(lab, 3, [0])
     lab.run("kill", "all")
     done = recover(lab, 4, "--lost", "0-2", "--survivor", f"3={lab.node(owner)['data']}")
-    with open_bug("K927", shows=owner == 2):
-        assert done.returncode == 1, done.stdout
+    assert done.returncode == 1, done.stdout
 
 
 def test_a_new_archive_starts_after_a_hole_in_the_voters_logs(start_lab, tmp_path):

@@ -57,7 +57,7 @@ void add_folders(status::RollCall& roll, const CLI::Option& option, const std::f
     const bool is_copy =
         other.folder_id != 0 && voters_by_folder_id.emplace(other.folder_id, voter).first->second != voter;
     roll.add_folder(voter,
-                    {other.cluster, other.held, other.tenures[voter], other.has_voters_log && !is_copy});
+                    {other.cluster, other.held, other.tenures[voter], other.accounts_for(voter) && !is_copy});
     roll.expect(other.newest);
     roll.expect(other.replicas);
   }
@@ -114,7 +114,7 @@ const Command kRecover(
         const NodeId voter = node_number(*node, node->as<std::string>(), kVoters);
         const disk::Survivor own = disk::read_survivor(folder);
         other_site.check(own.site, own.cluster);
-        status::RollCall roll(voter, {own.cluster, own.held, own.tenures[voter], own.has_voters_log});
+        status::RollCall roll(voter, {own.cluster, own.held, own.tenures[voter], own.accounts_for(voter)});
         roll.expect(own.newest);
         roll.expect(own.replicas);
         roll.expect(all_replicas(*replicas));

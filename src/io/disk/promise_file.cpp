@@ -19,6 +19,7 @@ struct Fields {
   Tenures held{}, newest{};                            // Zero before version 5.
   Position restore_at;                                 // Zero before version 6.
   std::uint64_t first_segment = 0;                     // Likewise.
+  std::uint64_t voter_plus_one = 0;                    // Likewise, and until a node has saved it.
 };
 
 std::uint64_t new_folder_id() { return unpredictable<std::uint64_t>() | 1; }
@@ -31,6 +32,7 @@ void write(wal::File& file, std::uint64_t saves, const log::Promise& promise, co
   fields.held = promise.held;
   fields.newest = promise.newest;
   fields.restore_at = promise.restore_at;
+  if (promise.voter) fields.voter_plus_one = *promise.voter + 1;
   for (const NodeId node : promise.replicas) fields.replicas.at(node / 8) |= 1U << node % 8;
   wal::write_label(file, saves % 2 * wal::kBlock, kPromiseMagic, bytes_of(fields));
 }
@@ -68,6 +70,7 @@ PromiseFile::PromiseFile(const wal::Entry& entry, wal::File::Mode mode) : file_(
   promise_.held = newest->held;
   promise_.newest = newest->newest;
   promise_.restore_at = newest->restore_at;
+  if (newest->voter_plus_one != 0) promise_.voter = static_cast<NodeId>(newest->voter_plus_one - 1);
   manifest_ = newest->manifest;
   first_segment_ = newest->first_segment;
   if (mode != wal::File::Mode::read) file_.sync();  // The last process may have died before its sync.

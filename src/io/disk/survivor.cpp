@@ -35,7 +35,8 @@ Survivor read_survivor(const std::filesystem::path& path) {
           promise.newest,
           end.site,
           promise.is_member || (has_older_log && !promise.cluster),
-          contents.manifest.folder_id};
+          contents.manifest.folder_id,
+          promise.voter};
 }
 
 Holding read_holding(const std::filesystem::path& path) {

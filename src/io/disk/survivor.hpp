@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <vector>
 
 #include "log/site.hpp"
@@ -18,6 +19,9 @@ struct Survivor {
   // False if `restore` or a founding filled it, so that it says nothing of what its voter held before.
   bool has_voters_log = false;
   std::uint64_t folder_id = 0;  // A copy has the same. Zero before version 4.
+  std::optional<NodeId> voter;  // That it last served as, if it says.
+
+  bool accounts_for(NodeId node) const { return has_voters_log && voter.value_or(node) == node; }
 };
 
 // Changes nothing. Throws if the folder is in use, or if a recovery could not read its log.

@@ -21,6 +21,7 @@ struct Promise {
   Tenures newest{};  // That it has heard of, for each voter.
   // Until it is a member: where the restore that it last voted for has its record, or zero.
   Position restore_at;
+  std::optional<NodeId> voter;  // As which it was last saved, since version 6.
   bool operator==(const Promise&) const = default;
 };
 

@@ -135,6 +135,7 @@ void Voting::save_promise() {
   if (due == saved_ && (is_saving || !has_new_replicas())) return;
   due = saved_ = promise();
   due.replicas = saved_replicas_ = health_.replicas();
+  due.voter = context_.settings.node;
   context_.log.save(due);
 }
 
