@@ -59,6 +59,7 @@ Choice choose_server(const std::vector<std::string>& servers, const Access& acce
   for (const std::string& server : servers) {
     try {
       const Identity identity = ask(dialer, server, kSilence).identity;
+      if (identity.site.book.empty()) choice.starting.push_back(server);
       if (!choice.server.empty() && merit(identity) <= merit(choice.identity)) continue;
       choice.server = server;
       choice.identity = identity;

@@ -11,6 +11,7 @@ struct Choice {
   std::vector<std::string> unheard{};    // The servers that it asked in vain.
   std::vector<std::string> refusals{};   // Of those that refused the login or were not trusted, by name.
   std::vector<std::string> strangers{};  // The servers that serve another book.
+  std::vector<std::string> starting{};   // The servers that know no book yet, and so may be at either site.
 };
 
 // The first that serves. Otherwise the first at a live site, which knows a primary if any does, and otherwise

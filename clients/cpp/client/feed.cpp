@@ -82,6 +82,7 @@ void Feed::connect(const Roster::Node& node) {
   } catch (const Error& error) {
     // Nodes get new passwords and certificates one by one, so what one refuses another may take.
     refusal_ = std::current_exception();
+    was_login_refused_ = true;
     round_.on_refused_login(server);
     leave(fmt::format("{}: {}", server, error.what()));
   }
@@ -221,6 +222,7 @@ Bytes Feed::accept(const Reply& reply) {
     rota_.on_served(link.connection.server(), progress.is_at_tail);
     round_ = {};
     refusal_ = nullptr;
+    was_login_refused_ = false;
     lacked_since_.reset();
   }
   if (progress.is_at_tail) rest_ = kLeastRest;

@@ -57,6 +57,8 @@ class Feed {
   Instant fresh_as_of() const { return fresh_as_of_; }
   // Why the last node was left or passed over.
   const std::string& trouble() const { return trouble_; }
+  // A node has refused the login since the feed was last served. next() hides that while another may serve.
+  bool was_login_refused() const { return was_login_refused_; }
   // The node that has just answered next().
   const std::string& server() const { return link_.value().connection.server(); }
   // The highest that a node was in when the feed turned to it.
@@ -110,6 +112,7 @@ class Feed {
   Duration rest_;          // Between rounds.
   Duration stay_;          // On a last resort.
   std::optional<Instant> lacked_since_;
+  bool was_login_refused_ = false;
   std::string trouble_ = "no node has answered";
 };
 

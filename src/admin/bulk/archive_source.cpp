@@ -1,8 +1,10 @@
 #include "bulk/archive_source.hpp"
 
+#include <map>
 #include <thread>
 
 #include "base/cluster_id.hpp"
+#include "base/say.hpp"
 #include "client/choice.hpp"
 #include "disk/archive.hpp"
 
@@ -13,37 +15,56 @@ using Servers = std::vector<std::string>;
 
 constexpr Duration kElectionWait = 2s;
 constexpr Duration kBetweenTries = 20ms;
+constexpr Duration kBetweenComplaints = 30s;
+
+// What outlasts one try.
+struct Tries {
+  // By the servers and the cluster sought. Over a long link, one search takes several tries.
+  std::map<std::pair<Servers, std::string>, Contacts> searches;
+  std::string trouble = "no server names a cluster";
+};
 
 // Nothing if no primary of that cluster answers soon. That of a new cluster has no id until its epoch is
 // open.
-std::optional<ArchiveSource> reach(const Servers& servers, const Login& login,
+std::optional<ArchiveSource> reach(Tries& tries, const Servers& servers, const Login& login,
                                    const std::string& cluster) try {
   if (cluster.empty()) return std::nullopt;
-  Contacts contacts(servers, login);
+  const auto [search, is_new] = tries.searches.try_emplace({servers, cluster}, servers, login);
+  Contacts& contacts = search->second;
+  if (!is_new) contacts.renew_login();
   contacts->roster().stay_with(cluster);
   const client::Fields info = contacts->connect_to_primary(Clock::now() + kElectionWait).info();
   if (info.text("cluster_id").empty()) return std::nullopt;
   return ArchiveSource{contacts, info};
-} catch (const client::ConnectionLost&) {
+} catch (const client::ConnectionLost& loss) {
+  tries.trouble = loss.what();
   return std::nullopt;
 }
 
-// A warm site's archive fits no backup of the live one, so it must be what the operator meant.
-void require_one_site(const client::Choice& choice, Contacts& contacts) {
+// A warm site's archive fits no backup of the live one, so it must be what the operator meant. False
+// while a server cannot yet tell its site. Throws if one cannot be asked.
+bool is_site_settled(Tries& tries, const client::Choice& choice, Contacts& contacts) {
   for (const client::Roster::Node& node : contacts->roster().nodes()) {
-    if (node.is_voter || std::ranges::count(choice.unheard, node.server) == 0) continue;
+    if (node.is_voter) continue;
+    if (std::ranges::count(choice.starting, node.server) > 0) {
+      tries.trouble = fmt::format("{} does not yet know whether its site is live", node.server);
+      return false;
+    }
+    if (std::ranges::count(choice.unheard, node.server) == 0) continue;
     fail(
         "{} is not at the live site, and {}, which may be, cannot be asked. To archive the site that is not "
         "live, name only its own nodes that answer",
         choice.server, node.server);
   }
+  return true;
 }
 
 // Silence of all the servers may well mean a mistyped address, so that throws.
-std::optional<ArchiveSource> try_to_begin(const ArchiveOptions& options) {
+std::optional<ArchiveSource> try_to_begin(Tries& tries, const ArchiveOptions& options) {
   const client::Choice choice = client::choose_server(options.servers, options.login());
-  std::optional<ArchiveSource> source = reach(options.servers, options.login, choice.identity.cluster);
-  if (source && !choice.identity.site.is_live) require_one_site(choice, source->contacts);
+  std::optional<ArchiveSource> source = reach(tries, options.servers, options.login, choice.identity.cluster);
+  if (source && !choice.identity.site.is_live && !is_site_settled(tries, choice, source->contacts))
+    return std::nullopt;
   return source;
 }
 
@@ -61,23 +82,28 @@ std::string cluster_of_most(const Servers& servers, const client::Access& access
   return {};
 }
 
-std::optional<ArchiveSource> try_to_resume(const ArchiveOptions& options) {
+std::optional<ArchiveSource> try_to_resume(Tries& tries, const ArchiveOptions& options) {
   const disk::ArchiveLabel label = disk::read_archive_label(options.folder);
   Servers servers = options.servers;
   for (const Address& voter : label.voters) {
     if (voter) servers.push_back(voter.to_string());
   }
-  if (auto own = reach(servers, options.login, to_string(label.cluster))) return own;
-  if (servers == options.servers) return try_to_begin(options);  // It has no voters to wait for.
-  return reach(options.servers, options.login, cluster_of_most(options.servers, options.login()));
+  if (auto own = reach(tries, servers, options.login, to_string(label.cluster))) return own;
+  if (servers == options.servers) return try_to_begin(tries, options);  // It has no voters to wait for.
+  return reach(tries, options.servers, options.login, cluster_of_most(options.servers, options.login()));
 }
 
 }  // namespace
 
 ArchiveSource find_source(const ArchiveOptions& options) {
-  for (;; std::this_thread::sleep_for(kBetweenTries)) {
-    const auto source = disk::is_archive(options.folder) ? try_to_resume(options) : try_to_begin(options);
+  Tries tries;
+  for (Instant complained = Clock::now();; std::this_thread::sleep_for(kBetweenTries)) {
+    const auto source =
+        disk::is_archive(options.folder) ? try_to_resume(tries, options) : try_to_begin(tries, options);
     if (source) return *source;
+    if (Clock::now() < complained + kBetweenComplaints) continue;
+    say("tidecast: the archiver waits to start: {}\n", tries.trouble);
+    complained = Clock::now();
   }
 }
 

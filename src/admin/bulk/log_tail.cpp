@@ -1,5 +1,6 @@
 #include "bulk/log_tail.hpp"
 
+#include <algorithm>
 #include <thread>
 
 #include "base/say.hpp"
@@ -141,6 +142,7 @@ class Tail {
   std::optional<Bytes> ask() try {
     const std::optional<Bytes> records = feed_->next(Clock::now() + kTurn);
     was_served_ |= records.has_value();
+    if (!records && options_.endures && feed_->was_login_refused()) renew_login();
     return records;
   } catch (const client::FeedBroken& broken) {
     if (broken.cause == Cause::other_book && !learn_book()) throw;
@@ -155,8 +157,12 @@ class Tail {
   } catch (const Error& refusal) {
     if (!options_.endures || (!was_served_ && std::string_view(refusal.what()).starts_with("NOPERM"))) throw;
     std::this_thread::sleep_for(1s);  // Nodes log each refusal.
-    if (contacts_.renew_login()) start_after(next_ - 1);
+    renew_login();
     return std::nullopt;
+  }
+
+  void renew_login() {
+    if (contacts_.renew_login()) start_after(next_ - 1);
   }
 
   bool is_new(const log::RecordHeader& header) const {
@@ -201,14 +207,22 @@ Sequence oldest_logged(Contacts& contacts) {
     contacts->connect_to_primary(Clock::now() + 2s);  // It knows every voter.
   } catch (const client::ConnectionLost&) {  // NOLINT(bugprone-empty-catch): reading the log reports that.
   }
-  std::optional<std::pair<bool, Sequence>> oldest;  // An empty log counts only if all are.
-  for (const client::Fields& voter : contacts.ask_voters()) {
-    const Sequence first{voter.number("oldest_logged_seq")};
-    const std::pair own{first.value > voter.number("newest_logged_seq"), first};
-    oldest = std::min(oldest.value_or(own), own);
+  struct Log {
+    Sequence first, last;
+    bool is_empty() const { return first > last; }
+  };
+  std::vector<Log> logs;
+  for (const client::Fields& voter : contacts.ask_voters())
+    logs.push_back({{voter.number("oldest_logged_seq")}, {voter.number("newest_logged_seq")}});
+  if (logs.empty()) fail("no voter answers");
+  if (!std::ranges::all_of(logs, &Log::is_empty)) std::erase_if(logs, std::mem_fn(&Log::is_empty));
+  // The log of a voter that is cut off may end before the others begin.
+  std::ranges::sort(logs, std::greater{}, &Log::last);
+  Sequence oldest = logs.front().first;
+  for (const Log& each : logs) {
+    if (each.last.next() >= oldest) oldest = std::min(oldest, each.first);
   }
-  if (!oldest) fail("no voter answers");
-  return oldest->second;
+  return oldest;
 }
 
 std::optional<Sequence> find_time(Contacts& contacts, std::int64_t unix_us) try {

@@ -40,7 +40,7 @@ struct Trimmed : Error {
 std::optional<std::int64_t> tail_log(Contacts& contacts, const TailOptions& options,
                                      const std::function<void(Bytes records)>& take);
 
-// The oldest write from which any voter's log is unbroken. Throws if none answers.
+// The oldest write from which the voters' logs together are unbroken to their end. Throws if none answers.
 Sequence oldest_logged(Contacts& contacts);
 
 // The last number before the first write that is stamped then or later, or a slightly earlier one. Empty if

@@ -73,7 +73,8 @@ void Copier::work(const std::stop_token& stop) {
 }
 
 void Copier::fetch(Job& job, const std::stop_token& stop) {
-  client::Cluster cluster(settings_.partner, access_of(settings_), kConnectTimeout);
+  const client::Access access = access_of(settings_);
+  client::Cluster cluster(settings_.partner, access, kConnectTimeout);
   client::Feed feed(
       cluster, to_string(job.cursor.value()),
       {.raw = true, .in_flight = kInFlight, .most_patience = kConnectTimeout, .finds_voters = false});
@@ -81,6 +82,7 @@ void Copier::fetch(Job& job, const std::stop_token& stop) {
     const std::optional<Bytes> records = feed.next(Clock::now() + kTurn);
     if (!records) {
       if (Clock::now() > served + kLongestQuiet && !is_stranded_) complain(feed.trouble());
+      if (feed.was_login_refused() && access_of(settings_).password != access.password) return;
       continue;
     }
     complain({});
