@@ -2,6 +2,7 @@
 import json
 
 from harness import NEEDS_ROOT, eventually, tidecast
+from test_archive import Archiver
 from test_sites import PROMOTE, await_closed, put_at_both, refusal, site, start_sites  # noqa: F401
 
 pytestmark = NEEDS_ROOT
@@ -46,4 +47,30 @@ def test_a_write_that_was_sent_again_is_not_listed_as_simply_lost(start_sites): 
     for lab in (old, new):
         lab.run("kill", "all")
     offline = tidecast("site", "lost", "--json", "--kept", kept, *survivors, "--promoted-log", promoted)
-    assert marks(offline) == expected
+    assert marks(offline) == {name: mark or {"unchecked": True} for name, mark in expected.items()}
+
+
+def test_an_archive_that_is_behind_hides_no_resend(start_sites, tmp_path):  # noqa: F811
+    old, new, link = start_sites()
+
+    def write(lab, name):
+        return eventually(lambda: lab.client().call("WRITE", "ONCE", name, 1, "PUT", name, "fill"))
+
+    put_at_both(old, "k")
+    link("cut")
+    for name in ("gone", "early", "late"):
+        write(old, name)
+    site(new, *PROMOTE)
+    early = {"resent_as": write(new, "early")}
+    with Archiver(new, archive := tmp_path / "archive") as archiver:
+        archiver.reach(early["resent_as"])
+    late = {"resent_as": write(new, "late")}
+    link("heal")
+    await_closed(old, "yielded")
+
+    lost, unchecked = ("lost", "--json", "--promoted-log", archive), {"unchecked": True}
+    alone = site(old, *lost)
+    assert marks(alone) == {"gone": unchecked, "early": early, "late": unchecked}
+    assert "ends at write" in alone.stderr
+    assert marks(site(old, *lost, "--promoted", new.address(0))) == {"gone": {}, "early": early, "late": late}
+    assert site(old, *lost, "--promoted", old.address(0), check=False).returncode == 1

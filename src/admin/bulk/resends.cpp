@@ -1,27 +1,34 @@
 #include "bulk/resends.hpp"
 
+#include "base/say.hpp"
 #include "bulk/log_tail.hpp"
 #include "disk/stored_log.hpp"
 
 namespace tidecast::bulk {
 namespace {
 
-void for_each_record(const ChangesOptions& source, Sequence kept,
-                     const std::function<void(const log::Record&)>& visit) {
+// Reads the stored log, and then the nodes' from its end. Without nodes, it returns where the former ends.
+std::optional<std::string> for_each_record(const ChangesOptions& source, Sequence kept,
+                                           const std::function<void(const log::Record&)>& visit) {
   const auto take = [&](const log::Record& record) {
     if (record.header.last() > kept) visit(record);
     return true;
   };
+  TailOptions tail{.from = kept.next()};
   if (!source.log.empty()) {
     disk::StoredLog stored(source.log);
     stored.for_each_record(kept, take);
-    return stored.expect_no_lost_end();
+    stored.expect_no_lost_end();
+    if (source.servers.empty()) return stored.describe_end();
+    tail.after = stored.last();
+    tail.cluster = stored.cluster();
   }
   Contacts contacts(source.servers, [&] { return source.access; });
-  const auto whole_before = tail_log(contacts, {.from = kept.next()}, [&](Bytes records) {
+  const auto whole_before = tail_log(contacts, tail, [&](Bytes records) {
     while (const auto record = log::take_record(records)) take(*record);
   });
   if (!whole_before) fail("no primary answers at {}, so newer writes may exist", source.servers.front());
+  return std::nullopt;
 }
 
 // The names that have passed to another client since the two logs parted.
@@ -70,7 +77,7 @@ Resends::Resends(const ChangesOptions& old, const ChangesOptions& promoted, Sequ
   });
 
   bool has_promotion = false;
-  for_each_record(promoted, kept, [&](const log::Record& record) {
+  const auto early_end = for_each_record(promoted, kept, [&](const log::Record& record) {
     has_promotion |= is_promotion(record, kept);
     writes::for_each_write(record, [&](const writes::Write& write) {
       after.take(write);
@@ -85,6 +92,12 @@ Resends::Resends(const ChangesOptions& old, const ChangesOptions& promoted, Sequ
     });
   });
   if (!has_promotion) fail("that log of the promoted site has no promotion after write {}", kept.value);
+  if (!early_end || marks_.size() == originals.size()) return;
+  // No stored log shows that it is current.
+  for (const auto& [request, original] : originals) marks_.emplace(original.sequence, Mark{"unchecked"});
+  say("warning: {}, so a write that is marked unchecked may have been sent again after that. Add --promoted "
+      "to check the rest.\n",
+      *early_end);
 }
 
 std::optional<Mark> Resends::mark(Sequence write) const {

@@ -10,8 +10,8 @@ namespace tidecast::bulk {
 // site, and then they are not lost. Only that site's log tells which.
 class Resends {
  public:
-  // Reads both logs after write `kept`, from the options' `servers` or `log`. Throws unless the second has
-  // the promotion, and all since.
+  // Reads both logs after write `kept`, from the options' `log` and then their `servers`. Throws unless the
+  // second has the promotion. Only its servers can show that a write was not sent again.
   Resends(const ChangesOptions& old, const ChangesOptions& promoted, Sequence kept);
 
   // For a write of the old site.

@@ -283,13 +283,13 @@ void set_up_lost(CLI::App& app) {
       app.add_option("--kept", "The last write that `site promote` kept")->type_name("SEQ")->needs(survivors);
   survivors->needs(kept);
   const auto promoted = std::make_shared<bulk::ChangesOptions>();
-  CLI::Option* nodes = app.add_option("--promoted", promoted->servers,
-                                      "Nodes of the promoted site, to mark the writes that were resent")
-                           ->type_name("HOST:PORT")
-                           ->delimiter(',');
-  app.add_option("--promoted-log", promoted->log, "That site's archive, for the same")
-      ->type_name("DIR")
-      ->excludes(nodes);
+  app.add_option("--promoted", promoted->servers,
+                 "Nodes of the promoted site, to mark the writes that were resent")
+      ->type_name("HOST:PORT")
+      ->delimiter(',');
+  app.add_option("--promoted-log", promoted->log,
+                 "That site's archive, for the part of its log that its nodes no longer have")
+      ->type_name("DIR");
   app.callback([=] {
     std::signal(SIGPIPE, SIG_DFL);  // For `| head`.
     bulk::ChangesOptions lost =
