@@ -7,6 +7,7 @@ namespace tidecast::health {
 void Handicaps::on_beacon(Instant now, NodeId voter, const Access& access) {
   voters_[voter].access = access;
   voters_[voter].heard = now;
+  (access.lacks_other_site != 0 ? voters_[voter].lacked_site : voters_[voter].had_site) = now;
   if (voter == own_) judge(now);
 }
 
@@ -20,17 +21,28 @@ void Handicaps::judge(Instant now) {
       callers +=
           other != node && is_heard(voters_[other]) && (voters_[other].access.reaches >> node & 1) != 0;
     const Access& access = voters_[node].access;
+    voters_[node].is_reached = callers >= kCallers;
+    callers += access.reaches >> node & 1;  // Its own bit says that an operator has reached it.
     voters_[node].handicap = {access.has_bad_certificate != 0, std::max(kCallers - callers, 0),
                               access.lacks_other_site != 0};
   }
-  const Handicap own = of(own_);
   bool is_outdone = false;
   for (Voter& voter : voters_) {
-    const std::strong_ordering order = is_heard(voter) ? voter.handicap <=> own : std::strong_ordering::equal;
+    const std::strong_ordering order = is_heard(voter) ? rank(now, voter) : std::strong_ordering::equal;
     if (std::exchange(voter.order, order) != order) voter.since = now;
-    is_outdone |= is_heard(voter) && voter.handicap.lacking_callers < own.lacking_callers;
+    is_outdone |= is_heard(voter) && voter.is_reached && !voters_[own_].is_reached;
   }
   unreached_since_ = is_outdone ? std::optional(unreached_since_.value_or(now)) : std::nullopt;
+}
+
+// Over a bad link between the sites, each voter's connections come and go by chance. So a voter is better in
+// that part only if this one's have long been down, and its own have been up for longer still.
+std::strong_ordering Handicaps::rank(Instant now, const Voter& voter) const {
+  const Voter& own = voters_[own_];
+  const bool may_be_luck = own.had_site > now - 2 * lasting_ || voter.lacked_site > now - 4 * lasting_;
+  Handicap handicap = voter.handicap;
+  handicap.lacks_other_site |= own.handicap.lacks_other_site && may_be_luck;
+  return handicap <=> own.handicap;
 }
 
 }  // namespace tidecast::health

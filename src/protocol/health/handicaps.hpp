@@ -36,12 +36,15 @@ class Handicaps {
   struct Voter {
     Access access;
     Instant heard = Instant::min();
+    Instant had_site = Instant::min(), lacked_site = Instant::min();  // When it last said so.
+    bool is_reached = false;                                          // By another voter.
     Handicap handicap;
     std::strong_ordering order = std::strong_ordering::equal;
     Instant since;
   };
 
   void judge(Instant now);
+  std::strong_ordering rank(Instant now, const Voter& voter) const;
 
   NodeId own_;
   Duration life_, lasting_;

@@ -80,6 +80,8 @@ std::vector<resp::Fields> Front::nodes() {
 }
 
 NodeId Front::hand_over(std::optional<NodeId> to, bool may_relay) {
+  // This request came through the very port that the other voters cannot reach.
+  if (to == config_.node && vitals().is_unreached) machine_.set_vouched(true);
   Duration patience = 10 * config_.timers.election;
   Epoch epoch;
   NodeId leader = config_.node;

@@ -67,6 +67,8 @@ class Machine final : public replication::Host {
   // Bits of Trouble, to report beside those that it knows itself.
   void set_troubles(std::uint32_t troubles) { troubles_.store(troubles, std::memory_order_relaxed); }
   void set_access(health::Access access) { access_ = access; }
+  // An operator has shown that this voter's client port can be reached, whatever the other voters find.
+  void set_vouched(bool is_vouched) { is_vouched_ = is_vouched; }
 
   void send(NodeId to, frame::Kind kind, Bytes head, Bytes tail) override {
     network_.send(to, kind, head, tail);
@@ -93,7 +95,11 @@ class Machine final : public replication::Host {
   void on_numbered(Sequence last, Instant admitted) override { trace_->note(last, admitted); }
   void on_applied(Bytes records) override { feed_.on_applied(records); }
   void complete(replication::Report& report) override;
-  health::Access access() override { return access_; }
+  health::Access access() override {
+    health::Access access = access_;
+    if (is_vouched_) access.reaches |= 1U << config_.node;
+    return access;
+  }
   std::int64_t unix_ns() override;
   void note(Level level, std::string_view text) override;
 
@@ -144,6 +150,7 @@ class Machine final : public replication::Host {
   LongTask reloading_;
   std::atomic<std::uint32_t> troubles_{0};
   std::atomic<health::Access> access_;
+  std::atomic<bool> is_vouched_{false};
 };
 
 }  // namespace tidecast::node

@@ -17,7 +17,7 @@ void Meters::on_table(Instant now) {
   if (now > counted_until_) [[unlikely]]
     count_refusal(now, deadline > now);
   counted_until_ = std::max(now, deadline);
-  reason_ = header_.condition.load(std::memory_order_relaxed);
+  reason_ = publisher_.condition();  // It serves as an index, and the header's copy may be damaged.
 
   if (const std::int64_t proven = header_.proven_ns.load(std::memory_order_relaxed); proven != proven_ns_) {
     proven_ns_ = proven;

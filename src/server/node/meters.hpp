@@ -4,7 +4,7 @@
 
 #include "replication/peer.hpp"
 #include "resp/series.hpp"
-#include "table/layout.hpp"
+#include "table/table.hpp"
 
 namespace tidecast::node {
 
@@ -13,7 +13,8 @@ namespace tidecast::node {
 // The node's thread only.
 class Meters {
  public:
-  Meters(const table::Header& header, Instant now) : header_(header), counted_until_(now) {}
+  Meters(const table::Table& table, Instant now)
+      : header_(table.view().header()), publisher_(table.publisher()), counted_until_(now) {}
 
   // At the end of every turn.
   void on_turn(Instant now, const replication::Peer& peer) {
@@ -35,6 +36,7 @@ class Meters {
   void on_log(Instant now, const replication::Peer& peer);
 
   const table::Header& header_;
+  const table::Publisher& publisher_;
   resp::Series series_;
 
   Instant counted_until_;  // The later of the last turn, and the deadline that it left.
