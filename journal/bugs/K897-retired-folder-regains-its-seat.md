@@ -1,6 +1,6 @@
 # K897: a retired folder regained its seat
 
-Status: fixed.
+Status: open.
 
 ## Found by
 

@@ -1,6 +1,6 @@
 # K937: a connection misdated a bare key of `FIND`
 
-Status: fixed.
+Status: open.
 
 ## Found by
 

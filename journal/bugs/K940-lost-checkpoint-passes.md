@@ -1,6 +1,6 @@
 # K940: a voter without its checkpoint started from the log that a snapshot had replaced
 
-Status: fixed.
+Status: open.
 
 ## Found by
 

@@ -1,6 +1,6 @@
 # K987: the only voter that clients reached could not be made primary
 
-Status: fixed.
+Status: open.
 
 ## Found by
 

@@ -5,7 +5,7 @@ from contextlib import contextmanager
 
 from cluster import VOTERS
 from deployed import CLONE_NEWNET, LIBC, Deployed
-from harness import NEEDS_ROOT, comes_true, eventually, run
+from harness import NEEDS_ROOT, comes_true, eventually, open_bug, run
 
 pytestmark = NEEDS_ROOT
 
@@ -57,8 +57,10 @@ def test_an_operator_can_keep_the_role_on_the_only_voter_that_clients_reach():
         site.deploy(len(VOTERS), settings={"timers.election": "1s"})
         eventually(lambda: site.command("handover", 0, check=False).returncode == 0)
         ip("link set uplink down")
-        eventually(lambda: site.info(0)["role"] != "primary")
+        has_given_way = comes_true(lambda: site.info(0)["role"] != "primary", 60)
         back = ("handover", 0, "--server", f"{site.ip(0)}:7400")
         eventually(lambda: site.command(*back, check=False).returncode == 0)
         assert not comes_true(lambda: site.info(0)["role"] != "primary", 15)
         assert site.client(0).call("PUT", "k", "after")
+    with open_bug("K987"):
+        assert not has_given_way
