@@ -103,6 +103,7 @@ class Cluster:
         began = time.monotonic()
         last_stretch = min(self.silence, (deadline - began) / 2)
         while True:
+            self.roster.catch_up()
             redirected = primary not in ("", lost)
             server = primary if redirected else min(
                 self.roster.to_ask_after(left), key=lambda each: (each in refusals, self.roster.rank(each)))

@@ -94,6 +94,12 @@ def _show(of_client: weakref.ref[Pipeline], sequence: int) -> None:
         pipeline.raise_sequence(sequence)
 
 
+def _share(clients: dict[int, Handle], ours: bytes) -> bytes | None:
+    """A child leaves its parent's client alone, since it may have been forked with that one's lock held."""
+    client = clients.get(process_id())
+    return library().tidecast_client_share_nodes(client, ours) if client else None
+
+
 class Origin:
     """The C library's half of a Client, which all its feeds and mirrors share."""
 
@@ -110,7 +116,7 @@ class Origin:
         listed = bytes_array([prefixes] if isinstance(prefixes, (str, bytes, bytearray, memoryview))
                              else prefixes)
         client = self._clients.get(process_id()) or self._clients.setdefault(process_id(), self._connect())
-        self._roster.twin = functools.partial(library().tidecast_client_share_nodes, client)
+        self._roster.twin = functools.partial(_share, self._clients)
         self._roster.share()
         opened = Handle(call(client, listed, len(listed), *arguments), free)
         self._roster.share()

@@ -121,6 +121,7 @@ class Replicas:
         Then the other site gets one more, since it may have been promoted. These two go round the nodes from
         read to read, however rare reads are."""
         roster, now = self._roster, time.monotonic()
+        roster.catch_up()
         is_extra, is_last = course.spent >= course.tries, course.spent + 1 >= course.tries
         if course.spent > course.tries or (is_extra and not roster.has_two_sites):
             return None

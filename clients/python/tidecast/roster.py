@@ -52,6 +52,7 @@ class Roster:
         self.trail = "", ""
         # Exchanges what it knows with the C library's roster, once this client has a feed or a mirror.
         self.twin: Callable[[bytes], bytes | None] | None = None
+        self._twin_said: bytes | None = None
         self._clusters: dict[str, _Known] = defaultdict(_Known)
         self._seats: dict[str, int | None] = {}  # Of each voter, if that is known.
         self._cluster_of: dict[str, str] = {}
@@ -102,6 +103,7 @@ class Roster:
 
     def bind(self, connection: Connection) -> None:
         """The check that every result must pass."""
+        self.catch_up()
         if connection.cluster_id == self.id:
             return
         self._check(connection)
@@ -117,12 +119,22 @@ class Roster:
         voters = (_spell(self._addresses[each]) for each in self.voters if self.cluster_of(each) == self.id)
         ours = (f"cluster_id:{self.id}\r\nbook_id:{self._site.book}\r\nsite_moves:{self._site.moves}\r\n"
                 f"voters:{' '.join(voters)}")
-        theirs = to_fields((self.twin and self.twin(ours.encode())) or b"")
+        if self.twin:
+            self._take_from_twin(self.twin(ours.encode()))
+
+    def catch_up(self) -> None:
+        """Takes what the client's feeds and mirrors have learned meanwhile."""
+        if self.twin and (said := self.twin(b"")) != self._twin_said:
+            self._take_from_twin(said)
+
+    def _take_from_twin(self, said: bytes | None) -> None:
+        theirs = to_fields(said or b"")
         cluster, site = theirs["cluster_id"], Site(theirs["book_id"], int(theirs["site_moves"] or 0))
         if cluster and (not self.id or self._follows(site)):
             self._adopt(cluster, site)
             for voter in theirs["voters"].split():
                 self.learn_voter(voter, cluster)
+        self._twin_said = said
 
     def on_open(self, connection: Connection) -> None:
         server, before = connection.server, self._addresses[connection.server]
