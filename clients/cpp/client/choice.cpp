@@ -13,8 +13,9 @@ constexpr Duration kSilence = 2s;
 constexpr Duration kBriefSilence = 250ms;
 
 // A node that has just started knows no book, and so not whether its site is live.
-auto merit(const Identity& node) {
-  return std::tuple(node.is_serving, !node.site.book.empty(), node.site.is_live, !node.primary.empty());
+auto merit(const Identity& node, Prefer site) {
+  return std::tuple(node.is_serving, !node.site.book.empty(), node.site.is_live == (site == Prefer::live),
+                    !node.primary.empty());
 }
 
 Choice ask(Dialer& dialer, const std::string& server, Duration timeout) {
@@ -23,27 +24,44 @@ Choice ask(Dialer& dialer, const std::string& server, Duration timeout) {
   return {server, connection.identity()};
 }
 
-Choice agree(Dialer& dialer, Choice choice, std::span<const std::string> later) {
+// A site that waits to be seeded holds no data yet.
+bool holds_book(const Identity& node) {
+  const SiteStanding& site = node.site;
+  return node.is_serving ||
+         (!site.book.empty() && (site.is_live || site.moves > 0 || site.book != node.cluster));
+}
+
+void ask_all(Dialer& dialer, std::span<const std::string> servers, std::vector<Choice>& heard) {
   std::vector<std::future<Choice>> opinions;
-  for (const std::string& server : later)
+  for (const std::string& server : servers)
     opinions.push_back(std::async(ask, std::ref(dialer), server, kBriefSilence));
-  std::vector<Choice> serving{choice};
   for (std::future<Choice>& opinion : opinions) {
     try {
-      if (Choice node = opinion.get(); node.identity.is_serving) serving.push_back(std::move(node));
+      heard.push_back(opinion.get());
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch): it has no say.
     }
   }
+}
+
+// Those that do not serve count too, or one drill would win during any outage.
+Choice agree(Choice choice, std::vector<Choice> heard, Prefer site) {
+  std::erase_if(heard, [](const Choice& node) { return !holds_book(node.identity); });
   const auto book = [](const Choice& node) { return node.identity.site.book; };
+  if (std::ranges::count(heard, book(choice), book) == std::ssize(heard)) return choice;
   std::string holders;
-  for (const Choice& node : serving) {
+  for (const Choice& node : heard) {
     holders +=
         fmt::format("{}{} is of cluster {}", holders.empty() ? "" : ", ", node.server, node.identity.cluster);
-    if (2 * std::ranges::count(serving, book(node), book) <= std::ssize(serving)) continue;
+    if (2 * std::ranges::count(heard, book(node), book) <= std::ssize(heard)) continue;
     choice.server = node.server;
     choice.identity = node.identity;
-    for (const Choice& other : serving) {
-      if (book(other) != book(node)) choice.strangers.push_back(other.server);
+    for (const Choice& other : heard) {
+      if (book(other) != book(node)) {
+        choice.strangers.push_back(other.server);
+      } else if (merit(other.identity, site) > merit(choice.identity, site)) {
+        choice.server = other.server;
+        choice.identity = other.identity;
+      }
     }
     return choice;
   }
@@ -52,15 +70,16 @@ Choice agree(Dialer& dialer, Choice choice, std::span<const std::string> later) 
 
 }  // namespace
 
-Choice choose_server(const std::vector<std::string>& servers, const Access& access) {
+Choice choose_server(const std::vector<std::string>& servers, const Access& access, Prefer site) {
   Dialer dialer(servers, access);
   Choice choice;
+  std::vector<Choice> heard;
   std::string loss;
   for (const std::string& server : servers) {
     try {
-      const Identity identity = ask(dialer, server, kSilence).identity;
+      const Identity identity = heard.emplace_back(ask(dialer, server, kSilence)).identity;
       if (identity.site.book.empty()) choice.starting.push_back(server);
-      if (!choice.server.empty() && merit(identity) <= merit(choice.identity)) continue;
+      if (!choice.server.empty() && merit(identity, site) <= merit(choice.identity, site)) continue;
       choice.server = server;
       choice.identity = identity;
       if (choice.identity.is_serving) break;
@@ -73,8 +92,8 @@ Choice choose_server(const std::vector<std::string>& servers, const Access& acce
     }
   }
   if (choice.identity.is_serving)
-    return agree(dialer, choice, {std::ranges::find(servers, choice.server) + 1, servers.end()});
-  if (!choice.server.empty()) return choice;
+    ask_all(dialer, {std::ranges::find(servers, choice.server) + 1, servers.end()}, heard);
+  if (!choice.server.empty()) return agree(choice, std::move(heard), site);
   if (!choice.refusals.empty()) throw Rejected(choice.refusals.front());
   throw ConnectionLost(fmt::format("no server answers: {}", loss));
 }

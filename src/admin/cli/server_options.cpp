@@ -22,10 +22,10 @@ std::vector<std::string> ServerOptions::servers() const {
   return CLI::detail::split(server_->as<std::string>(), ',');
 }
 
-std::string ServerOptions::server() const {
+std::string ServerOptions::server(client::Prefer site) const {
   const std::vector<std::string> named = servers();
   if (named.size() == 1) return named.front();
-  const client::Choice choice = client::choose_server(named, access());
+  const client::Choice choice = client::choose_server(named, access(), site);
   for (const std::string& refusal : choice.refusals) say("tidecast: passing over {}\n", refusal);
   return choice.server;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cli/access_options.hpp"
+#include "client/choice.hpp"
 #include "client/cluster.hpp"
 
 namespace tidecast::cli {
@@ -15,7 +16,7 @@ class ServerOptions {
   // Throws if none was given.
   std::vector<std::string> servers() const;
   // Of several, it is one that serves now, or at least answers.
-  std::string server() const;
+  std::string server(client::Prefer site = client::Prefer::live) const;
   client::Access access() const { return access_.access(); }
 
   // To the node named.

@@ -24,7 +24,8 @@ constexpr Duration kPatience = 10s;
 // The cluster that the options name, through its fail-overs.
 class Site {
  public:
-  explicit Site(const ServerOptions& options) : cluster_({options.server()}, options.access()) {
+  explicit Site(const ServerOptions& options, client::Prefer site = client::Prefer::live)
+      : cluster_({options.server(site)}, options.access()) {
     cluster_.connect(cluster_.servers().front());
   }
 
@@ -249,7 +250,7 @@ void set_up_promote(CLI::App& app) {
       app.add_flag("--other-site-is-stopped")
           ->description("State that the other site is stopped, and that nobody has ended the pairing there")
           ->disable_flag_override();
-  app.callback([=] { promote(Site(server), !stated->empty()); });
+  app.callback([=] { promote(Site(server, client::Prefer::warm), !stated->empty()); });
 }
 
 void set_up_alone(CLI::App& app) {
