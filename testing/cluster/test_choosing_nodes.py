@@ -1,6 +1,7 @@
 """Single cases of choosing and trusting nodes, beside the table in test_finding_nodes.py."""
 import json
 import os
+import re
 import statistics
 import time
 
@@ -207,3 +208,18 @@ def test_a_far_copier_keeps_its_connection(start_sites):  # noqa: F811
         waits.append(time.monotonic() - began)
         time.sleep(2 * trip)  # A busy link is never silent.
     assert statistics.median(waits) < 3 * trip
+
+
+@pytest.mark.parametrize("language", CALLERS)
+def test_a_reader_soon_asks_again_after_being_told_of_a_dead_primary(lab, free_address, language):
+    lab.converge(lab.client().call("PUT", KEY, "v"))
+    sent, dead = [], f"\nprimary:{free_address}".encode()
+    with Relay(lab.node(5)["port"]) as relay:
+        relay.on_reply = lambda _, data: re.sub(rb"\nprimary:[\d.:]+", dead, data)
+        caller = CALLERS[language]([relay.address], language)
+        eventually(unless_refused(caller.read))
+        relay.on_request = lambda _, data: sent.append(data) or data
+        for _ in range(4):
+            time.sleep(0.2)
+            unless_refused(caller.read)()
+    assert b"INFO" in b"".join(sent)

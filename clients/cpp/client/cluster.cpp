@@ -105,12 +105,13 @@ void Cluster::on_info(const Connection& connection) {
   if (!node.primary.empty()) roster_->learn_voter(node.primary, node.cluster);
 }
 
-void Cluster::find_voters(const Identity& node, Instant now, Duration timeout) {
+void Cluster::find_voters(Connection& teller, Instant now, Duration timeout) {
+  const Identity& node = teller.identity();
   if (node.is_primary || node.primary.empty() || !roster_->take_turn_to_survey(node.cluster, now)) return;
   try {
     connect(roster_->learn_voter(node.primary, node.cluster), timeout);
   } catch (const Error&) {
-    return;  // That node may still serve.
+    teller.forget_primary();  // It may still serve, and may soon name another.
   }
 }
 

@@ -43,8 +43,9 @@ class Cluster {
   void bind(const Connection& connection) { roster_->bind(connection.server(), connection.identity()); }
   // Call after each further INFO on a connection.
   void on_info(const Connection& connection);
-  // Only the primary knows all five. This asks the one that `node` names, if it is new or was asked long ago.
-  void find_voters(const Identity& node, Instant now, Duration timeout);
+  // Only the primary knows all five. This asks the one that `teller` names, if it is new or was asked long
+  // ago.
+  void find_voters(Connection& teller, Instant now, Duration timeout);
 
  private:
   Connection open(const std::string& server, Duration timeout);

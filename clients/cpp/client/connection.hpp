@@ -101,6 +101,7 @@ class Connection {
   Fields take_info(const Reply& reply);
   // These three are as the last INFO gave them.
   const Identity& identity() const { return identity_; }
+  void forget_primary() { identity_.primary.clear(); }
   const std::string& cluster_id() const { return identity_.cluster; }
   const SiteStanding& site() const { return identity_.site; }
   std::vector<Fields> nodes() { return to_nodes(call({"NODES"})); }

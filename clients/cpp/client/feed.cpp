@@ -68,7 +68,7 @@ void Feed::connect(const Roster::Node& node) {
     round_trip_ = std::min(connection.round_trip(), kLongestRoundTrip);
     const Identity& identity = connection.identity();
     if (options_.finds_voters)
-      cluster_.find_voters(identity, Clock::now(), Pace::allowance(Pace::kLeastPatience, round_trip_));
+      cluster_.find_voters(connection, Clock::now(), Pace::allowance(Pace::kLeastPatience, round_trip_));
     if (identity.is_primary && !node.is_primary && rota_.spare(server)) return;
     if (!options_.raw || identity.is_voter()) begin_link(std::move(connection), patience);
   } catch (const Stranger& stranger) {
@@ -184,8 +184,7 @@ const Reply* Feed::try_receive() {
     // This holds the feed up, so it takes a new primary, and a consumer that has a route to the voters.
     if (connection.identity().primary != primary &&
         std::ranges::any_of(cluster_.roster().nodes(), is_in_reach))
-      cluster_.find_voters(connection.identity(), Clock::now(),
-                           Pace::allowance(Pace::kLongestLook, round_trip_));
+      cluster_.find_voters(connection, Clock::now(), Pace::allowance(Pace::kLongestLook, round_trip_));
   }
   return nullptr;
 }

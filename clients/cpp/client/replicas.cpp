@@ -347,7 +347,7 @@ Reading Replicas::exchange(Try& attempt, Duration timeout, Scratch& scratch, std
   checkup.queue_if_due(connection, 0, attempt.began);
   connection.queue_encoded(scratch.command);
   checkup.await(cluster_, connection);
-  cluster_.find_voters(connection.identity(), attempt.began, options_.read_timeout);
+  cluster_.find_voters(connection, attempt.began, options_.read_timeout);
   Reading reading = to_reading(connection.receive(), scratch, reason);
   const bool is_result = reading || reading.refusal == Refusal::discarded;
   scratch.refused = scratch.numbers.front();

@@ -4,7 +4,6 @@ from __future__ import annotations
 import copy
 import time
 from collections.abc import Sequence
-from contextlib import suppress
 from typing import Any
 
 from .connection import Connection, ConnectionLost, ErrorReply, Site, Watch, encode_command
@@ -87,8 +86,10 @@ class Cluster:
         """Only the primary knows all five. Asks the one that `node` names, unless it was asked lately."""
         primary = node.info["role"] != "primary" and node.info["primary"]
         if primary and self.roster.take_turn_to_survey(node.cluster_id):
-            with suppress(ConnectionLost, Error):  # That node may still serve.
+            try:
                 self.connect(self.roster.learn_voter(primary, node.cluster_id), timeout).close()
+            except (ConnectionLost, Error):
+                node.info["primary"] = ""  # It may still serve, and may soon name another.
 
     def connect_to_primary(self, deadline: float) -> Connection:
         """Raises Error if the primary refuses the login or is not trusted, or if no node is any better."""
