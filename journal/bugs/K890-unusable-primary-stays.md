@@ -29,3 +29,5 @@ Each voter sends eight TCP handshakes a second. A voter with a handicap can stil
 ## Tries and wrong guesses
 
 [The decision](../handicaps.md) has the options.
+
+The first version looked up the handicap of any node that a handover named, even a plain replica. The simulator showed that under the sanitizer, as an index out of bounds.
