@@ -30,8 +30,12 @@ bool enter() {
     is_cleaned_up = true;
     release();
   });
-  // The child's copy of the lock may count waiting threads that the child lacks.
-  pthread_atfork(exclude, release, [] { uses = kUnlocked; });
+  // The child's copy of the lock may count waiting threads that the child lacks. It is released first,
+  // since the thread sanitizer does not see the reset.
+  pthread_atfork(exclude, release, [] {
+    release();
+    uses = kUnlocked;
+  });
 }
 
 }  // namespace
