@@ -54,7 +54,7 @@ bool Publisher::has_sound_header() const {
   const Sequence shown{header.applied};
   return storage_.has_its_fixtures() && shown >= applied_ && shown <= allowed_ &&
          header.last_discarded == last_discarded_.value && header.deadline_ns == deadline_ns_ &&
-         header.condition == condition_ && !storage_.memory.watch().has_seen();
+         header.book == book_.value && header.condition == condition_ && !storage_.memory.watch().has_seen();
 }
 
 void Publisher::rewrite_header(Condition condition) {
@@ -68,6 +68,7 @@ void Publisher::rewrite_header(Condition condition) {
     storage_.fixtures.store_hashing(storage_.header());
   }
   set_last_discarded(last_discarded_);
+  storage_.header().book.store(book_.value);
   publish(applied_);
   withdraw(condition);  // Again, for a reader that saw the first and then hashed with the old secret.
 }

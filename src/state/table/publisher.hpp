@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "base/clock.hpp"
 #include "table/storage.hpp"
 #include "table/totals.hpp"
@@ -16,6 +18,10 @@ class Publisher {
   Sequence applied() const { return applied_; }
   void set_last_discarded(Sequence last);
   Sequence last_discarded() const { return last_discarded_; }
+  // Call it before serve_until().
+  void set_book(ClusterId book) {
+    if (std::exchange(book_, book) != book) storage_.header().book.store(book.value);
+  }
 
   // From lend() to reclaim(), other threads have the table's stores, so the totals of applied() are kept
   // here.
@@ -58,6 +64,7 @@ class Publisher {
   Storage& storage_;
   alignas(2 * kCacheLine) Sequence applied_;  // Away from what show() reads.
   Sequence allowed_, last_discarded_;
+  ClusterId book_;
   std::optional<Totals> totals_;
   std::atomic<std::int64_t> deadline_ns_ = 0;
   Condition condition_ = Condition::starting;
