@@ -49,6 +49,11 @@ def write_book(file, rows, value="v"):
     return book
 
 
+def whole(file):
+    """The arguments that import it on its producer's word."""
+    return file, "--bytes", file.stat().st_size
+
+
 def exported(lab, *options):
     lines = on(lab, "export", "-", "--format", "jsonl", *options).stdout.splitlines()
     return {row["key"]: row["value"] for row in map(json.loads, lines)}
@@ -60,7 +65,7 @@ def rows_loaded(lab):
 
 
 def start_slow_import(lab, spawn, file):
-    process = spawn("import", file, "--server", lab.address(5), "--rate", 2000)
+    process = spawn("import", *whole(file), "--server", lab.address(5), "--rate", 2000)
     eventually(lambda: rows_loaded(lab) > 0)
     return process
 
@@ -101,10 +106,10 @@ def test_a_killed_import_resumes_with_the_same_rows_only(lab, tmp_path, spawn):
     assert not list(tmp_path.glob("half*"))
     assert len(exported(lab, "--half-loaded")) == rows_loaded(lab)
     write_book(tmp_path / "changed.csv", 60_000, value="w")
-    assert "it has changed" in refusal(lab, "import", tmp_path / "changed.csv")
+    assert "it has changed" in refusal(lab, "import", *whole(tmp_path / "changed.csv"))
 
     last = lab.client().call("PUT", "account:0", "newer")
-    assert "Resumed after row" in on(lab, "import", tmp_path / "book.csv").stdout
+    assert "Resumed after row" in on(lab, "import", *whole(tmp_path / "book.csv")).stdout
     lab.converge()
     assert exported(lab) == book | {"account:0": "newer"}
     operations = [change["op"] for write in changes(lab, last) for change in write["changes"]]
@@ -115,17 +120,17 @@ def test_an_import_that_was_killed_before_its_report_loads_nothing_again(start_l
     lab, file = start_lab(6, "--machine-faults", settings=STEADY), tmp_path / "book.csv"
     write_book(file, 300)
     lab.run("disk", "voters", "--sync-delay", "400ms")
-    process = spawn("import", file, "--server", lab.address(5), stdout=subprocess.DEVNULL)
+    process = spawn("import", *whole(file), "--server", lab.address(5), stdout=subprocess.DEVNULL)
     with lab.client(6) as reader:
         eventually(lambda: (reader.call("READ", MARKER)[1] or b"").startswith(b"done"))
     process.kill()
     lab.run("disk", "voters", "--sync-delay", 0)
     client = lab.client()
     last = client.call("PUT", "account:7", "traded")
-    assert "Resumed after row 300." in on(lab, "import", file).stdout
+    assert "Resumed after row 300." in on(lab, "import", *whole(file)).stdout
     assert client.call("READ", "account:7")[1] == b"traded"
     assert "loading" not in str(changes(lab, last))
-    assert "Resumed" not in on(lab, "import", file).stdout  # That one has reported.
+    assert "Resumed" not in on(lab, "import", *whole(file)).stdout  # That one has reported.
     assert client.call("READ", "account:7")[1] == b"v7"
 
 
@@ -149,7 +154,8 @@ def test_an_export_takes_several_prefixes(lab):
 def test_an_import_outlives_the_primary_that_it_was_given(lab, tmp_path, spawn):
     book = write_book(tmp_path / "book.csv", 60_000)
     primary = lab.primary()
-    process = spawn("import", tmp_path / "book.csv", "--server", lab.address(primary), "--rate", 20_000)
+    process = spawn("import", *whole(tmp_path / "book.csv"), "--server", lab.address(primary),
+                    "--rate", 20_000)
     eventually(lambda: rows_loaded(lab) > 0)
     lab.run("kill", primary)
     assert rows_loaded(lab) < len(book)
@@ -175,7 +181,7 @@ def test_an_import_that_was_taken_over_writes_no_more(lab, tmp_path, spawn):
     old = start_slow_import(lab, spawn, tmp_path / "old.csv")
     old.send_signal(signal.SIGSTOP)
     book = write_book(tmp_path / "new.csv", 60_000, value="w")
-    on(lab, "import", tmp_path / "new.csv", "--restart")
+    on(lab, "import", *whole(tmp_path / "new.csv"), "--restart")
     old.send_signal(signal.SIGCONT)
     assert old.wait(120) == 1
     lab.converge()
@@ -198,7 +204,7 @@ def test_an_import_goes_on_after_its_bad_row_is_mended(lab, tmp_path):
     file.write_text(good.replace("v700", "1,5").replace(",v900", ""))
     checked = tidecast("import", "--check", file, check=False)
     assert checked.returncode == 1 and "book.csv:702:" in checked.stderr and "book.csv:902:" in checked.stderr
-    assert "book.csv:702: the row has 3 cells" in refusal(lab, "import", file)
+    assert "book.csv:702: the row has 3 cells" in refusal(lab, "import", *whole(file))
     assert lab.client().call("READ", MARKER, "account:0")[1:] == [None, None]
     piped = ("import", "-", "--rows", 1000)
     assert "-:702: the row has 3 cells" in refusal(lab, *piped, input=file.read_text())
@@ -209,7 +215,7 @@ def test_an_import_goes_on_after_its_bad_row_is_mended(lab, tmp_path):
 
 def test_a_full_table_stops_an_import_at_a_known_row(lab, tmp_path):
     book = write_book(tmp_path / "book.csv", 400, value="v" * 100_000)
-    assert "the table is full" in refusal(lab, "import", tmp_path / "book.csv")
+    assert "the table is full" in refusal(lab, "import", *whole(tmp_path / "book.csv"))
     lab.converge()
     assert exported(lab, "--half-loaded") == dict(list(book.items())[:rows_loaded(lab)])
 
@@ -229,7 +235,7 @@ def restore_all(lab, *arguments):
 def test_an_import_must_be_told_to_load_again_after_a_restore_to_its_last_write(lab, tmp_path):
     write_book(tmp_path / "book.csv", 10)
     on(lab, "backup", tmp_path / "backup")
-    printed = on(lab, "import", tmp_path / "book.csv").stdout.split()[-1].rstrip(".")
+    printed = on(lab, "import", *whole(tmp_path / "book.csv")).stdout.split()[-1].rstrip(".")
     log = lab.node(lab.primary())["data"]
     lab.run("kill", "voters")
     shutil.move(log, tmp_path / "log")
@@ -237,10 +243,10 @@ def test_an_import_must_be_told_to_load_again_after_a_restore_to_its_last_write(
     restore_all(lab, tmp_path / "backup", "--log", tmp_path / "log", "--until", printed)
     eventually(lambda: lab.client().call("PUT", "account:7", "later"))
     # A run that was killed at that write leaves the same state.
-    rerun = on(lab, "import", tmp_path / "book.csv", check=False)
+    rerun = on(lab, "import", *whole(tmp_path / "book.csv"), check=False)
     assert (rerun.returncode, rerun.stdout) == (3, "") and "give --restart" in rerun.stderr
     assert lab.client().call("READ", "account:7")[1] == b"later"
-    assert "Resumed" not in on(lab, "import", tmp_path / "book.csv", "--restart").stdout
+    assert "Resumed" not in on(lab, "import", *whole(tmp_path / "book.csv"), "--restart").stdout
     assert lab.client().call("READ", "account:7")[1] == b"v7"
 
 
@@ -253,7 +259,7 @@ def test_an_import_resumes_from_a_backup_taken_during_it(lab, tmp_path, spawn):
     assert saved.split()[-1].rstrip(".") in tidecast("inspect", tmp_path / "backup").stdout
 
     restore_all(lab, tmp_path / "backup")
-    assert "Resumed after row" in on(lab, "import", tmp_path / "book.csv").stdout
+    assert "Resumed after row" in on(lab, "import", *whole(tmp_path / "book.csv")).stdout
     lab.converge()
     assert exported(lab) == book
     assert "no longer reaches back" in refusal(lab, "changes", "--from", 1)
@@ -261,7 +267,7 @@ def test_an_import_resumes_from_a_backup_taken_during_it(lab, tmp_path, spawn):
 
 def test_a_backup_restores_to_an_equal_hash(lab, tmp_path):
     write_book(tmp_path / "book.csv", 5000)
-    on(lab, "import", tmp_path / "book.csv")
+    on(lab, "import", *whole(tmp_path / "book.csv"))
     sequence, state_hash = lab.converge(lab.client().call("PUT", "last", 1))
     saved = on(lab, "backup", tmp_path / "backup").stdout
     assert f"write {sequence}, with hash {state_hash.decode()}." in saved

@@ -61,11 +61,14 @@ def test_a_pipe_needs_its_number_of_rows_and_a_doubtful_file_stores_nothing(lab,
     server, file = ["--server", lab.address(5)], tmp_path / "book.csv"
     for book in ("key,value\nlimit,1\n", "key,value\n", '{"key":"limit","value":"1"}\n'):
         assert "--rows" in tidecast("import", "-", *server, input=book, check=False).stderr
-    for book, cause in (("key,value\nlimit,1\nexposure,95".ljust(512, "0"), "boundary of 512 bytes"),
+    for book, cause in (("key,value\nlimit,1\nexposure,95", "add --bytes 29"),
+                        ("key,value\nlimit,1\n", "add --rows 1"),
                         ("key,value\nlimit,1\nexposure,95".ljust(700, "\0"), "ends in zero bytes"),
                         ('key,value\nlimit,1\na,"Big\nb,20"\n', "quotes on lines 3 and 4")):
         file.write_text(book)
-        assert cause in tidecast("import", file, *server, check=False).stderr
+        for flags in (server, ["--check"]):
+            refused = tidecast("import", file, *flags, check=False)
+            assert refused.returncode == 1 and cause in refused.stderr
     assert lab.client().call("READ", MARKER, "limit")[1:] == [None, None]
 
 
@@ -96,10 +99,10 @@ def test_a_look_alike_key_or_a_row_with_no_value_stores_nothing(lab, book, cause
 
 
 def test_a_command_does_its_work_though_nobody_reads_its_messages(lab, tmp_path):
-    (tmp_path / "book.csv").write_text("key,value\nlimit,100")  # It draws a warning.
+    (tmp_path / "book.csv").write_text("key,value\nlimit,1\nlimit,100\n")  # It draws a warning.
     read_end, write_end = os.pipe()
     os.close(read_end)
     with open(write_end) as broken:
-        codes = [subprocess.run([TIDECAST, "import", tmp_path / name, "--server", lab.address(5)],
+        codes = [subprocess.run([TIDECAST, "import", tmp_path / name, "--rows=2", "--server", lab.address(5)],
                                 stderr=broken).returncode for name in ("book.csv", "missing.csv")]
     assert codes == [0, 1] and lab.client().call("READ", "limit")[1] == b"100"

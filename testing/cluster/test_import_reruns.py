@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from harness import NEEDS_ROOT, eventually, tidecast
-from test_bulk import MARKER, on, refusal, spawn, write_book  # noqa: F401 (fixture)
+from test_bulk import MARKER, on, refusal, spawn, whole, write_book  # noqa: F401 (fixture)
 from test_sites import PROMOTE, put_at_both, site, start_sites  # noqa: F401 (fixture)
 
 ROWS = ["key,value\n", "exposure,0\n", "b,2\n", "c,3\n", "d,4\n"]
@@ -69,7 +69,7 @@ def test_an_outage_at_the_report_misleads_no_later_run(lab, tmp_path, spawn, sto
     """Paused voters release the run's name late, and killed ones never do."""
     write_book(file := tmp_path / "book.csv", 3)
     with full_pipe() as (output, printed):
-        process = spawn("import", file, "--restart", "--server", lab.address(5), stdout=output)
+        process = spawn("import", *whole(file), "--restart", "--server", lab.address(5), stdout=output)
         await_the_report(process)
         lab.run(stop, "voters")
         output.close()
@@ -77,7 +77,7 @@ def test_an_outage_at_the_report_misleads_no_later_run(lab, tmp_path, spawn, sto
     assert "again" not in process.stderr.read() and process.wait() == 0
     lab.run(go_on, "voters")
     lab.converge(eventually(lambda: lab.client().call("PUT", "account:1", "traded")))
-    again = on(lab, "import", file, "--restart", check=False)
+    again = on(lab, "import", *whole(file), "--restart", check=False)
     assert (again.returncode, value_of(lab, "account:1")) in [(3, b"traded"), (0, b"v1")]
 
 
@@ -93,7 +93,7 @@ def test_the_marker_keeps_the_form_that_older_releases_need_and_no_other_is_over
 def test_a_rerun_at_either_site_undoes_nothing(start_sites, tmp_path, spawn, move):  # noqa: F811
     live, warm, _ = start_sites()
     write_book(file := tmp_path / "book.csv", 3)
-    kill_before_the_report(spawn, file, "--server", f"{warm.address(0)},{live.address(5)}")
+    kill_before_the_report(spawn, *whole(file), "--server", f"{warm.address(0)},{live.address(5)}")
     put_at_both(live, "account:1", "traded")
     if move == PROMOTE:
         live.run("kill", "all")
@@ -103,9 +103,9 @@ def test_a_rerun_at_either_site_undoes_nothing(start_sites, tmp_path, spawn, mov
     serving.read(5, MARKER)
     both = f"{(live if move else warm).address(0)},{serving.address(5)}"
     for servers in (serving.address(5), both):
-        assert tidecast("import", file, "--server", servers, check=False).returncode == 3
+        assert tidecast("import", *whole(file), "--server", servers, check=False).returncode == 3
     assert value_of(serving, "account:1") == b"traded"
-    assert tidecast("import", file, "--restart", "--server", both).stdout.startswith("Imported 3 rows")
+    assert "Imported 3 rows" in tidecast("import", *whole(file), "--restart", "--server", both).stdout
 
 
 def test_a_file_with_a_key_that_its_user_may_not_change_stores_nothing(start_lab, tmp_path):
@@ -116,7 +116,7 @@ def test_a_file_with_a_key_that_its_user_may_not_change_stores_nothing(start_lab
         (tmp_path / name).write_text(text)
     lab = start_lab(4, settings={"clients.passwords_file": tmp_path / "users"})
     write_book(file := tmp_path / "book.csv", 1000)
-    command = ("import", file, "--server", lab.address(0), "--user", "loader",
+    command = ("import", *whole(file), "--server", lab.address(0), "--user", "loader",
                "--password-file", tmp_path / "password")
     good = file.read_text()
     file.write_text(good + "acount:1000,v\n")

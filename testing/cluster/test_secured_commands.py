@@ -37,7 +37,8 @@ def book(tmp_path):
 
 
 def test_data_goes_in_and_comes_out(login, book, tmp_path):
-    assert f"Imported {len(ROWS)} rows" in tidecast("import", book, *login("desk")).stdout
+    imported = tidecast("import", book, "--rows", len(ROWS), *login("desk"))
+    assert f"Imported {len(ROWS)} rows" in imported.stdout
     eventually(lambda: {node["lag_writes"] for node in status(login)["nodes"]} == {0})
     rows = map(json.loads, tidecast("export", "-", *login("ops")).stdout.splitlines())
     assert {row["key"]: row["value"] for row in rows} == ROWS
@@ -109,8 +110,8 @@ def test_a_wrong_login_fails_at_once_with_its_cause(lab, login, book, tmp_path):
               "NOAUTH": [server, "--tls-ca", authority],
               "WRONGPASS": [server, "--tls-ca", authority, "--password-file", wrong],
               "NOPERM": reader}
-    for command in (["status"], ["handover"], ["import", book], ["export", tmp_path / "out"],
-                    ["backup", tmp_path / "out"], ["changes", "--from", 1],
+    for command in (["status"], ["handover"], ["import", book, "--rows", len(ROWS)],
+                    ["export", tmp_path / "out"], ["backup", tmp_path / "out"], ["changes", "--from", 1],
                     ["bench", "--keys", 10, "--reads", 0]):
         for cause, options in logins.items():
             if (command, cause) != (["status"], "NOPERM"):

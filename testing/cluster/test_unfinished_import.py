@@ -7,7 +7,7 @@ import pytest
 
 from harness import TIDECAST, eventually
 from resp_client import ReplyError, int64
-from test_bulk import MARKER, changes, on, refusal, restore_all
+from test_bulk import MARKER, changes, on, refusal, restore_all, whole
 from test_metrics import scrape
 sys.path.insert(0, str(Path(__file__).parents[2] / "clients/python"))
 from tidecast import Client, Reader, Refused, Status, Write  # noqa: E402
@@ -77,7 +77,7 @@ def test_a_copy_of_the_rows_that_came_does_not_finish_an_import(lab, tmp_path):
     import_half(lab)
     (tmp_path / "copy.csv").write_text(HALF)
     for request in (1, 2):
-        assert "resumes has 2 rows, and it has 1" in refusal(lab, "import", tmp_path / "copy.csv")
+        assert "resumes has 2 rows, and it has 1" in refusal(lab, "import", *whole(tmp_path / "copy.csv"))
         assert reserve(lab, request) == "GUARD 1 importing"
     assert "now finished" in on(lab, "import", tmp_path / "copy.csv", "--rows", 1).stdout
 
@@ -89,9 +89,9 @@ def test_an_import_that_stops_before_its_first_row_changes_nothing(lab, tmp_path
         for key in range(1000):
             client.call("PUT", key, large)
     (tmp_path / "large.csv").write_text(f"key,value\nlarge,{large}{large[:50_000]}\n")
-    assert "the table is full" in refusal(lab, "import", tmp_path / "large.csv", "--restart")
+    assert "the table is full" in refusal(lab, "import", *whole(tmp_path / "large.csv"), "--restart")
     (tmp_path / "other.csv").write_text("key,value\n0,small\n")
-    assert "is another file" in refusal(lab, "import", tmp_path / "other.csv")
+    assert "is another file" in refusal(lab, "import", *whole(tmp_path / "other.csv"))
     assert reserve(lab, 1) == "GUARD 1 importing"
 
 

@@ -293,7 +293,10 @@ std::uint64_t check_rows(RowReader& reader, const std::function<void(const BadRo
     }
     progress.show(reader.lines().offset());
   }
-  if (bad.empty()) return rows;
+  if (bad.empty()) {
+    reader.require_stated_length();
+    return rows;
+  }
   std::ranges::for_each(bad, report);
   fail("{} cannot be imported{}", reader.lines().name(),
        bad.size() == kMostReported ? ": checking stopped there" : "");

@@ -15,8 +15,6 @@
 namespace tidecast::bulk {
 namespace {
 
-// An interrupted copy or a full disk leaves a whole number of these.
-constexpr std::uint64_t kSectorBytes = 512;
 constexpr std::uint64_t kOlderVersion = 2;  // Of releases 0.4.0 to 0.7.0.
 
 void check_limits(const Row& row, const std::vector<std::string>& prefixes) {
@@ -91,8 +89,7 @@ std::optional<Row> RowReader::next() {
       has_ended_ = true;
       duplicates_.finish();
       check_count();
-      if (const auto cut = expected_rows() ? std::nullopt : sign_of_cut(rows_))
-        throw BadRow(lines_.name(), lines_.number(), *cut);  // In a line that holds no row.
+      check_size();
       check_digest();
       break;
     }
@@ -120,12 +117,25 @@ std::uint64_t RowReader::check_ahead() const {
   if (lines_.is_file()) {
     RowReader ahead(lines_.again(), options_);
     for (Progress progress("Checking", lines_.size()); ahead.next();) progress.show(ahead.lines().offset());
+    ahead.require_stated_length();
     return ahead.rows_;
   }
-  if (const auto expected = expected_rows()) return *expected;
+  require_stated_length();
+  return expected_rows().value_or(0);
+}
+
+void RowReader::require_stated_length() const {
+  if (expected_rows() || options_.bytes) return;
+  if (!has_ended_) {
+    fail(
+        "a pipe does not show whether it has ended early: give its producer's number of rows with --rows, or "
+        "its size with --bytes");
+  }
+  const bool needs_size = lines_.is_unterminated() && parser_->takes_part_of_a_row();
   fail(
-      "a pipe does not show whether it has ended early: give its number of rows with --rows, or import a "
-      "file");
+      "{0} does not show whether it was cut short. Check with its producer that it should have {1} {2}, and "
+      "then add --{2} {1}",
+      lines_.name(), needs_size ? lines_.offset() : rows_, needs_size ? "bytes" : "rows");
 }
 
 std::optional<Row> RowReader::parse(std::string_view line) {
@@ -158,18 +168,32 @@ std::optional<std::uint64_t> RowReader::expected_rows() const {
   return options_.rows ? options_.rows : parser_->stated_rows();
 }
 
-// Every row of an export has its line end. The last row of a typed file need not.
+// Every row of an export has its line end. The last row of a typed file need not, but then no count of rows
+// shows that it is whole.
 std::optional<std::string> RowReader::sign_of_cut(std::uint64_t row) const {
   if (!lines_.is_unterminated()) return std::nullopt;
+  if (options_.bytes) return wrong_size();
   if (parser_->stated_rows() || row < options_.rows.value_or(0)) {
     return fmt::format("{}: it should have {} rows, and it ends inside this one", why_short(),
                        expected_rows().value_or(0));
   }
-  if (lines_.is_file() && lines_.size() % kSectorBytes != 0) return std::nullopt;
+  if (!options_.rows || !parser_->takes_part_of_a_row()) return std::nullopt;
   return fmt::format(
-      "this looks cut short: the last line has no line end, and {}. If it is whole, add the line end",
-      lines_.is_file() ? "the file ends on a boundary of 512 bytes, as an interrupted copy does"
-                       : "comes from a pipe, whose writer may have stopped");
+      "the last row has no line end, so it may be cut short. Check with its producer that the input should "
+      "have {0} bytes, and then add --bytes {0}",
+      lines_.offset());
+}
+
+std::optional<std::string> RowReader::wrong_size() const {
+  const std::uint64_t size = lines_.offset();
+  const std::uint64_t expected = options_.bytes.value_or(size);
+  if (size == expected) return std::nullopt;
+  return fmt::format("the file is {}: it should have {} bytes, and it has {}",
+                     size > expected ? "too long" : "cut short", expected, size);
+}
+
+void RowReader::check_size() const {
+  if (const auto wrong = wrong_size()) throw BadRow(lines_.name(), lines_.number(), *wrong);
 }
 
 std::string RowReader::why_short() const {

@@ -58,6 +58,7 @@ enum class Spaces {
 struct ReadOptions {
   // How many the file must hold. It overrides a single export's own count and digest.
   std::optional<std::uint64_t> rows;
+  std::optional<std::uint64_t> bytes;  // The size that it must have.
   Spaces spaces = Spaces::as_header;
   std::vector<std::string> prefixes;  // If there are any, a row is bad unless its key has one.
 };
@@ -73,13 +74,13 @@ class RowReader {
   // Call before the first row.
   void limit_keys(std::vector<std::string> prefixes) { options_.prefixes = std::move(prefixes); }
   // Empty at the end. Valid until the next call. Throws BadRow, also once at the end of a file that has not
-  // as many rows as it should, or an Error if they are not those that were exported.
+  // as many rows or bytes as it should, or an Error if its rows are not those that were exported.
   std::optional<Row> next();
   // Call after the first row. Throws what next() would later, if this is a file. A pipe cannot be read twice,
   // and is only refused if nothing would show that it had ended early. Returns the rows that it has at least.
   std::uint64_t check_ahead() const;
-  // At the end: whether the last row may have been cut short, unseen.
-  bool ends_in_doubt() const { return lines_.is_unterminated() && parser_->takes_part_of_a_row(); }
+  // Throws unless the input's producer has said how long it is, since its bytes alone do not show a cut.
+  void require_stated_length() const;
   const ReadOptions& options() const { return options_; }
   const Lines& lines() const { return lines_; }
   const Duplicates& duplicates() const { return duplicates_; }
@@ -92,6 +93,8 @@ class RowReader {
   // Why the file seems to have been cut in the last line given, if that is row number `row`.
   std::optional<std::string> sign_of_cut(std::uint64_t row) const;
   std::string why_short() const;
+  std::optional<std::string> wrong_size() const;
+  void check_size() const;
   void check_count() const;
   void check_digest() const;
 

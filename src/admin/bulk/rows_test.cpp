@@ -7,7 +7,6 @@
 #include <fstream>
 
 #include "base/random.hpp"
-#include "base/test_open_bug.hpp"
 #include "base/test_scratch.hpp"
 #include "base/types.hpp"
 #include "bulk/csv.hpp"
@@ -268,22 +267,10 @@ TEST(Rows, JoinedExportsNeedTheirCountAndKeepTheirDigests) {
   EXPECT_TRUE(rows_before_failure(joined, {.rows = 2}));
 }
 
-TEST(Rows, AFileThatEndsInsideALineIsRefusedOnlyAtASectorsEnd) {
-  const auto sized = [](const std::string& text, std::size_t size) {
-    return std::string(size - text.size(), '\n') + text;
-  };
-  for (const std::string text :
-       {"key,value_int64\na,950", "key,value\na,1\n,", "key,value\na,1\n ", R"({"key":"a","value":"1"})"}) {
-    EXPECT_THAT([&] { read(sized(text, 1536)); }, is_bad_row("512 bytes")) << text;
-    EXPECT_EQ(read(sized(text, 1535)).size(), 1);
-    EXPECT_EQ(read(sized(text + "\n", 1536)).size(), 1);
-  }
-  for (const char* text : {"key,value_int64\na,950", "key,value_int64\na"})
-    EXPECT_THAT([&] { read(sized(text, 512), {.rows = 1}); }, is_bad_row("512 bytes"));
-}
-
 TEST(Rows, APipeThatEndsInsideARowIsRefused) {
-  EXPECT_THAT([] { read_pipe("key,value_int64\na,950", {.rows = 1}); }, is_bad_row("from a pipe"));
+  EXPECT_THAT([] { read_pipe("key,value_int64\na,950", {.rows = 1}); }, is_bad_row("add --bytes 21"));
+  EXPECT_THAT([] { read_pipe("key,value_int64\na,950", {.bytes = 25}); }, is_bad_row("cut short"));
+  EXPECT_EQ(read_pipe("key,value_int64\na,950", {.bytes = 21}).size(), 1);
   EXPECT_EQ(read_pipe("key,value_int64\na,950\n", {.rows = 1}).size(), 1);
   EXPECT_EQ(read_pipe(R"({"key":"a","value":"1"})", {.rows = 1}).size(), 1);
 }
@@ -298,7 +285,7 @@ TEST(Rows, StrayQuotesSwallowNoRow) {
     EXPECT_THAT([&] { read(text); }, names_lines) << text;
     EXPECT_THAT([&] { read(text, {.rows = 3}); }, names_lines) << text;
     EXPECT_THAT([&] { read_pipe(text + "\n"s, {.rows = 1}); }, names_lines) << text;
-    EXPECT_EQ(read(text, {.rows = 1}).size(), 1);
+    EXPECT_EQ(read(text, {.rows = 1, .bytes = std::strlen(text)}).size(), 1);
   }
 }
 
@@ -311,9 +298,39 @@ TEST(Rows, OrdinaryTextMaySpanLines) {
   }
 }
 
-TEST(Rows, AnotherProgramsFileCutInsideItsLastRowFails) {
-  expect_open_bug("K15",
-                  [] { EXPECT_TRUE(rows_before_failure("key,value_int64\nexposure:7,950", {.rows = 1})); });
+TEST(Rows, AnotherProgramsFileCutAtAnyByteFailsOrGivesAllItsRows) {
+  const Pairs pairs{{"a", "9500000"}, {"b", "95\"0"}};
+  for (const std::string text :
+       {"key,value\na,9500000\nb,\"95\"\"0\"\n", "\xef\xbb\xbfvalue;key\r\n9500000;a\r\n\"95\"\"0\";b\r\n",
+        "{\"key\":\"a\",\"value\":\"9500000\"}\n{\"key\":\"b\",\"value\":\"95\\\"0\"}\n"}) {
+    for (const ReadOptions& word : {ReadOptions{.rows = 2}, ReadOptions{.bytes = text.size()}}) {
+      EXPECT_EQ(read(text, word), pairs);
+      for (std::size_t size = 0; size < text.size(); ++size) {
+        const std::string cut = text.substr(0, size);
+        const auto rows = rows_before_failure(cut, word);
+        const Pairs expected(pairs.begin(), rows ? pairs.begin() + rows->size() : pairs.end());
+        EXPECT_EQ(rows ? *rows : read(cut, word), expected) << cut;
+      }
+    }
+  }
+}
+
+TEST(Rows, AnotherProgramsFileNeedsItsLengthAndTheAdvisedOptionIsEnough) {
+  const Scratch scratch;
+  const auto check = [&](const char* text, const ReadOptions& options) {
+    std::ofstream(scratch / "rows") << text;
+    return RowReader(scratch / "rows", options).check_ahead();
+  };
+  for (const auto& [text, advice, options] : std::vector<std::tuple<const char*, const char*, ReadOptions>>{
+           {"key,value\na,1\n", "add --rows 1", {.rows = 1}},
+           {R"({"key":"a","value":"1"})", "add --rows 1", {.rows = 1}},
+           {"key,value\na,1", "add --bytes 13", {.bytes = 13}}}) {
+    const auto unstated = [&, text = text] { check(text, {}); };
+    EXPECT_THAT(unstated, testing::ThrowsMessage<Error>(testing::EndsWith(advice)));
+    EXPECT_EQ(check(text, options), 1);
+  }
+  EXPECT_THAT([] { read("key,value\na,9\0\0"s, {.bytes = 15}); }, is_bad_row("zero bytes"));
+  EXPECT_THAT([] { read("key,value\na,1\nb,2\n", {.bytes = 14}); }, is_bad_row("too long"));
 }
 
 TEST(Rows, AFileThatIsWrittenAgainGivesNoByteOfItsNewVersion) {
@@ -350,7 +367,7 @@ TEST(Rows, TheHeaderOfAnyOtherFileIsNoRow) {
 }
 
 TEST(Rows, AnyFileCanBeHeldToACountOfRows) {
-  EXPECT_EQ(read("key,value\na,1\nb,2", {.rows = 2}).size(), 2);
+  EXPECT_EQ(read("key,value\na,1\nb,2\n", {.rows = 2}).size(), 2);
   EXPECT_EQ(rows_before_failure("key,value\na,1\nb,950", {.rows = 3}), (Pairs{{"a", "1"}}));
   EXPECT_TRUE(rows_before_failure("key,value\na,1\nb,2\n", {.rows = 1}));
 }

@@ -10,11 +10,7 @@ namespace {
 
 constexpr int kAlreadyLoaded = 3;  // An exit status.
 
-void report_doubts(const bulk::RowReader& reader) {
-  if (reader.ends_in_doubt()) {
-    say("{}:{}: the last row has no line end, so check that the file was not cut short\n",
-        reader.lines().name(), reader.lines().number());
-  }
+void report_duplicates(const bulk::RowReader& reader) {
   const bulk::Duplicates& duplicates = reader.duplicates();
   for (const auto& [line, key] : duplicates.first_few())
     say("{}:{}: duplicate key {}\n", reader.lines().name(), line, bulk::excerpt(key));
@@ -35,8 +31,9 @@ const Command kImport("import", "Load keys and values from a CSV or JSON Lines f
   auto* rate = app.add_option("--rate", "The most rows a second")->type_name("N");
   auto* rows =
       app.add_option("--rows",
-                     "Fail unless it has exactly this many rows. A pipe that is no export needs this")
+                     "Fail unless it has exactly this many rows. All but exports need this or --bytes")
           ->type_name("N");
+  auto* bytes = app.add_option("--bytes", "Fail unless it has exactly this size")->type_name("N");
   auto* spaces =
       app.add_option("--spaces",
                      "What to do with spaces around CSV cells. keep also allows invisible ones around keys")
@@ -45,13 +42,14 @@ const Command kImport("import", "Load keys and values from a CSV or JSON Lines f
     if (!*check && !*server) throw CLI::RequiredError("--server or --check");
     bulk::ReadOptions reading;
     if (*rows) reading.rows = whole_number(*rows);
+    if (*bytes) reading.bytes = whole_number(*bytes);
     if (*spaces)
       reading.spaces = spaces->as<std::string>() == "trim" ? bulk::Spaces::trim : bulk::Spaces::keep;
     bulk::RowReader reader(file->as<std::string>(), reading);
     if (*check) {
       const auto report = [](const bulk::BadRow& row) { say("{}\n", row.what()); };
       fmt::print("{} rows can be imported.\n", bulk::check_rows(reader, report));
-      return report_doubts(reader);
+      return report_duplicates(reader);
     }
     node.connect();  // A wrong address fails now, and not after the wait for a primary.
     const bulk::ImportOptions options{.servers = node.servers(),
@@ -69,7 +67,7 @@ const Command kImport("import", "Load keys and values from a CSV or JSON Lines f
           fmt::print("Imported {} rows, up to write {}.\n", done.rows, done.sequence);
         }
         std::fflush(stdout);
-        report_doubts(reader);
+        report_duplicates(reader);
       });
     } catch (const bulk::AlreadyLoaded& loaded) {
       say("tidecast: {}\n", loaded.what());
