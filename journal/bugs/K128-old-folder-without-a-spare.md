@@ -16,18 +16,20 @@ Any gap before the spares counted as a lost segment, and 0.5.1 removes the first
 
 ## Fix
 
-The gap counts only before all three spares, which such a start never leaves.
+A start removes the spares from the first on, so the last spare shows the newest segment, which is three numbers before it.
+
+It stays open if that last spare is lost together with the newest segment. The files are then exactly those of an earlier folder whose start was killed, which must open, so no reader can tell.
 
 ## Test
 
-`test_a_folder_of_an_earlier_release_may_lack_a_spare_but_not_its_newest_segment`.
-
-`test_such_a_folder_may_not_lack_both` shows what is still open, and is expected to fail.
+`test_a_folder_of_an_earlier_release_may_lack_a_spare_but_not_its_newest_segment` and `test_such_a_folder_may_not_lack_both`. The last case of the second shows what is still open, and is expected to fail.
 
 ## Cost
 
-In a folder of an earlier version that has fewer than three spares, the loss of the newest segment is not seen.
+None.
 
 ## Tries and wrong guesses
 
-None.
+The first fix counted a gap only before all three spares, and so missed the loss of the newest segment with any spare.
+
+Counting such a folder as empty in its first election was considered. Three sound folders whose starts were killed could then elect nobody, and nor could those that an old `restore` made.

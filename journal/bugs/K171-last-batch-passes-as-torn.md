@@ -30,17 +30,23 @@ If any part of a batch follows, even half a header, they say that it is left out
 With any number of syncs for a batch, damage to what the last of them wrote leaves a folder that a power cut leaves too.
 The voter counts as having an old disk, which the cluster tolerates on two at once. The damaged writes cannot be read from that folder either way.
 
+Each batch now ends with a [parity block](../log-parity.md), in the same sync. So one bad block costs no write, and nobody needs to tell a tear from damage. The argument above still holds for two bad blocks in that batch, which is what stays open.
+
 ## Test
 
 `test_damage_to_the_last_batch_of_a_clean_stop_stops_the_voter` and `test_damage_to_a_synced_last_batch_is_found_after_a_crash` fail without the fix, as does `DiskTest.DamageToASyncedLastBatchStopsTheStartAfterACrashToo`.
 `RebuildTest.NoLastBatchIsLeftOutInSilence` was seen to fail without the tools' part.
-`CrashTest` tears the new file with all others. `test_damage_to_a_synced_last_batch_is_found_after_a_power_cut` is expected to fail.
+`CrashTest` tears the new file with all others. `test_two_bad_blocks_in_a_synced_last_batch_are_found_after_a_power_cut` is expected to fail.
 
 Two tests stage a torn write by flipping a byte of a synced batch, which is now rightly called damage. They also remove `last-batch`, which a real torn write would not have reached.
+
+`ParityTest` spoils each block of a log in turn, and `test_one_bad_block_in_the_last_batch_costs_nothing_after_a_power_cut` does so to a real voter. The older tests of damage now spoil two blocks of a batch, where they spoilt one.
 
 ## Cost
 
 One more sync at each clean stop, and a write of 48 bytes to the page cache for each sync of the log.
+
+The parity adds 4 KiB to each batch, which doubles the smallest.
 
 ## Tries and wrong guesses
 

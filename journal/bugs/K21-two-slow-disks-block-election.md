@@ -37,14 +37,14 @@ A disk that lacks bandwidth still needs the time to write its backlog, and so do
 
 `test_two_standbys_with_slow_disks_do_not_hold_up_an_election` was expected to fail, and now passes. `BacklogTest` has the shared sync, its torn and damaged batches, and the grown segment. `SlowDisk.TwoOfThemVoteAheadOfTheirBacklogs` is the simulator's.
 
-`BacklogTest.AGrownSegmentThatIsCutBackIsDamagedWithoutTheNote…` shows what is still open, and is expected to fail.
+`BacklogTest.AGrownSegmentThatIsCutBackIsDamagedWithoutTheNote…` was expected to fail, and now passes.
 
 ## Cost
 
 As first built, this widened [K171](K171-last-batch-passes-as-torn.md) from one batch to as much as a segment. That was [K750](K750-a-shared-sync-passed-for-torn.md), whose fix adds one sync to each shared one. The times above are from before it.
 A header can speak only of earlier syncs. A header written after each sync, with no sync of its own, was considered: under load the next batch overwrites it, and that is just when a power cut would tear it.
 
-A grown segment that is cut back to exactly its first size looks like one whose growth was never synced. Only `last-batch`, a clean stop or a later segment shows that, as they do for a tail that was zeroed.
+A grown segment that is cut back to exactly its first size looks like one whose growth was never synced. So the promise names the log's end before anything beyond that size is confirmed. That takes the place of the sync of `last-batch`, or else costs one sync for each segment that grows. Only the slow fail-over stays open.
 
 In an election, a voter's log may pass its bound by the backlog that was in memory.
 

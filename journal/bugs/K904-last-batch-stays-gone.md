@@ -18,9 +18,13 @@ The log's thread kept writing to the file that it had open.
 
 Every 100 ms, busy or idle, that thread reads the file by its name, and writes it again unless it names the last batch.
 
+Without any note, [parity](../log-parity.md) now reads a batch that has one bad block, which is the finder's case. Two bad blocks and a crash within 100 ms of the removal stay open, as part of [K171](K171-last-batch-passes-as-torn.md).
+
 ## Test
 
 Both cases of `test_a_voter_notes_its_last_batch_again`.
+
+`ParityTest` runs without the file.
 
 ## Cost
 

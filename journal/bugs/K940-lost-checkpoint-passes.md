@@ -1,6 +1,6 @@
 # K940: a voter without its checkpoint started from the log that a snapshot had replaced
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -18,15 +18,17 @@ Until the next record was written, only the checkpoint's label said that the old
 
 The promise also keeps the label's first segment. It is saved before an install counts as done, which covers the end of a pause too, and at each start, which covers older folders. A folder whose checkpoint names a lower segment is damaged.
 
-Two snapshots with no record between them name the same segment, so the first one's checkpoint, if put back, still passes as an old disk would.
+Two snapshots with no record between them name the same segment, so the label and the promise also count the installs.
 
 ## Test
 
 `test_a_voter_that_has_lost_its_snapshot_does_not_start`.
 
+`DiskTest.TheFirstOfTwoSnapshotsInARowDoesNotPassForTheSecond`.
+
 ## Cost
 
-One more sync for each snapshot that a voter installs, and eight bytes in the promise.
+One more sync for each snapshot that a voter installs, and sixteen bytes in the promise.
 
 ## Tries and wrong guesses
 

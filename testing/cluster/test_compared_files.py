@@ -7,6 +7,7 @@ import pytest
 from harness import eventually, tidecast
 from operating import BRISK
 from test_last_copies import archive_up_to
+from test_disk_faults import ruin_batch
 from test_recover import deposit_on, recover
 from test_restore import deposit
 
@@ -24,9 +25,7 @@ def test_recover_refuses_an_archive_that_held_more(start_lab, tmp_path, damage):
     if damage == "removed":
         segment.unlink()
     elif damage:
-        content = bytearray(segment.read_bytes())
-        content[20 if damage == "label" else content.index(b"acknowledged")] ^= 1
-        segment.write_bytes(content)
+        ruin_batch(segment, 20 if damage == "label" else segment.read_bytes().index(b"acknowledged"))
     assert tidecast("inspect", archive, check=False).returncode == (1 if damage else 0)
     done = recover(lab, 4, "--lost", "0-3", "--compare", archive)
     assert done.returncode == 1, done

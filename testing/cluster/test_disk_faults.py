@@ -35,8 +35,8 @@ def batches(folder):
         data, offset = segment.read_bytes(), BLOCK
         while data[offset:offset + 8] == data[32:40]:
             found.append((segment, offset))
-            size, = struct.unpack_from("<Q", data, offset + 32)
-            offset += -(-(BATCH_HEADER + size) // BLOCK) * BLOCK
+            size, parity_blocks = int.from_bytes(data[offset + 32:offset + 35], "little"), data[offset + 35]
+            offset += (-(-(BATCH_HEADER + size) // BLOCK) + parity_blocks) * BLOCK
     return found
 
 
@@ -44,6 +44,12 @@ def flip_byte(path, offset):
     with open(path, "r+b") as file:
         byte = os.pread(file.fileno(), 1, offset)[0]
         os.pwrite(file.fileno(), bytes([byte ^ 0xff]), offset)
+
+
+def ruin_batch(segment, offset):
+    """Two bad blocks, which is more than a batch's parity makes up for."""
+    flip_byte(segment, offset)
+    flip_byte(segment, offset + BLOCK)
 
 
 def wait_until_serving(lab, number, after):
@@ -70,7 +76,7 @@ def test_a_torn_tail_is_repaired(lab):
     folder = lab.node(2)["data"]
     segment, offset = batches(folder)[-1]
     (Path(folder) / "last-batch").unlink()  # It names no batch that was being written.
-    flip_byte(segment, offset + BATCH_HEADER)
+    ruin_batch(segment, offset + BATCH_HEADER)
     assert "torn" in tidecast("inspect", folder).stdout
     lab.run("start", 2)
     wait_until_serving(lab, 2, write_some(lab))
@@ -78,7 +84,7 @@ def test_a_torn_tail_is_repaired(lab):
     assert "torn" not in tidecast("inspect", folder).stdout
 
 
-def damage_the_last_batch(lab, verb, is_power_cut=False):
+def damage_the_last_batch(lab, verb, is_power_cut=False, harm=ruin_batch):
     lab.run("pause", "3,4")  # So voter 2 has synced all that is acknowledged.
     last = write_some(lab)
     lab.run("resume", "3,4")
@@ -90,7 +96,7 @@ def damage_the_last_batch(lab, verb, is_power_cut=False):
     elif verb == "kill":  # That may have cut short the sync of a later mark.
         offset, = struct.unpack_from("<Q", (folder / "last-batch").read_bytes(), 8)
         assert (segment, offset) in batches(folder)[-2:]
-    flip_byte(segment, offset + BATCH_HEADER)
+    harm(segment, offset + BATCH_HEADER)
     return segment, last
 
 
@@ -107,7 +113,24 @@ def test_damage_to_a_synced_last_batch_is_found_after_a_crash(lab, tmp_path):
     assert_refuses_to_start_until_emptied(lab, 2, segment, last)
 
 
-def test_damage_to_a_synced_last_batch_is_found_after_a_power_cut(lab):
+def test_one_bad_block_in_the_last_batch_costs_nothing_after_a_power_cut(lab):
+    def end_of(report):
+        return re.search("log ends at.*", report)[0]
+
+    def flip_one(segment, offset):
+        whole = tidecast("inspect", segment.parent).stdout
+        flip_byte(segment, offset)
+        found = tidecast("inspect", segment.parent).stdout
+        assert end_of(found) == end_of(whole) and re.search(f"bad blocks in.*{segment.name}", found)
+
+    segment, last = damage_the_last_batch(lab, "kill", is_power_cut=True, harm=flip_one)
+    lab.run("start", 2)
+    wait_until_serving(lab, 2, last)
+    lab.run("stop", 2)
+    assert "no damage found" in tidecast("inspect", segment.parent).stdout
+
+
+def test_two_bad_blocks_in_a_synced_last_batch_are_found_after_a_power_cut(lab):
     segment, _ = damage_the_last_batch(lab, "kill", is_power_cut=True)
     with open_bug("K171"):
         assert tidecast("inspect", segment.parent, check=False).returncode == 1
@@ -127,7 +150,7 @@ def test_damage_inside_the_log_stops_the_voter(lab):
     eventually(lambda: write_some(lab) and len(batches(folder)) > 4)
     lab.run("kill", 2)
     segment, offset = batches(folder)[2]
-    flip_byte(segment, offset + BATCH_HEADER)
+    ruin_batch(segment, offset + BATCH_HEADER)
     assert_refuses_to_start_until_emptied(lab, 2, segment, last)
 
 

@@ -170,12 +170,13 @@ def test_a_folder_of_an_earlier_release_may_lack_a_spare_but_not_its_newest_segm
     tidecast("inspect", folder)
 
 
-def test_such_a_folder_may_not_lack_both(tmp_path):
+@pytest.mark.parametrize("lost", [[0], [0, 1], [2]])
+def test_such_a_folder_may_not_lack_both(tmp_path, lost):
     shutil.unpack_archive(Path(__file__).parent / "data" / "written-by-0.4.tar.gz", tmp_path)
-    *_, newest, spare, _, _ = sorted(tmp_path.glob("folder/log-*"))
-    newest.unlink()
-    spare.unlink()
-    with open_bug("K128"):
+    newest, *spares = sorted(tmp_path.glob("folder/log-*"))[-4:]
+    for file in newest, *(spares[spare] for spare in lost):
+        file.unlink()
+    with open_bug("K128", shows=2 in lost):
         assert tidecast("inspect", tmp_path / "folder", check=False).returncode == 1
 
 

@@ -65,6 +65,7 @@ wal::Survey prepare(const Folder& folder, ClusterId cluster, const std::optional
   wal::Survey survey = wal::survey(folder.path(), 0);
   for (const fs::path& file : survey.unused) wal::remove_file(file);
   if (survey.segments.empty()) return survey;
+  wal::settle_end(folder.directory(), survey);
   // A writer begins a new segment. A torn batch stays, since a segment without its first would be a hole.
   const wal::Segment& last = survey.segments.back();
   wal::File file(wal::segment_path(folder.directory(), last.number), wal::File::Mode::update);

@@ -1,5 +1,4 @@
 // A log whose syncs are slow writes its backlog with one.
-#include "base/test_open_bug.hpp"
 #include "disk/test_power_cuts.hpp"
 #include "wal/last_batch.hpp"
 
@@ -29,6 +28,16 @@ class BacklogTest : public testing::Test {
     set_hook({});
   }
 
+  // The promise names the end of the backlog that makes a segment grow, and not that of the next.
+  void grow_with_slow_syncs() {
+    open_with_a_slow_sync();
+    for (int record = 0; record < 25; ++record) log.write(1, 100'000);
+    delay(Call::Kind::sync, 1s);
+    voter->sync(log);
+    set_hook({});
+    earlier_batches = batches().size();
+  }
+
   // More than four batches, or four of a young log's segments.
   void add_backlog() {
     for (int record = 0; record < 90; ++record) log.write(1, 100'000);
@@ -48,7 +57,7 @@ class BacklogTest : public testing::Test {
     fs::remove_all(image);
     fs::create_directory(image);
     for (const fs::path& file : {segment, options.folder / "promise"}) fs::copy(file, image);
-    flip_byte(image / segment.filename(), offset);
+    ruin_batch(image / segment.filename(), offset);
     Voter started({.folder = image, .checkpoint_after = kNever}, kRingBytes);
     const Position end = started.end;
     started.sync(log);
@@ -81,12 +90,13 @@ class BacklogTest : public testing::Test {
     for (const fs::path& file : {segment, options.folder / "promise"}) fs::copy(file, image);
     if (std::ranges::count(synced, "voter") > 0 && is_last_batch_synced)
       fs::copy(options.folder / wal::kLastBatchFile, image);
-    flip_byte(image / segment.filename(), all.at(2).offset);
+    ruin_batch(image / segment.filename(), all.at(earlier_batches + 1).offset);
     EXPECT_THAT(error_of([&] { Voter({.folder = image}, kRingBytes); }), testing::HasSubstr("is damaged"));
   }
 
   std::vector<std::string> synced;
   bool is_last_batch_synced = false;
+  std::size_t earlier_batches = 1;
   Scratch scratch;
   const Options options{.folder = scratch / "voter", .checkpoint_after = 256 << 20};
   const fs::path segment = wal::segment_path(options.folder, 1);
@@ -110,11 +120,11 @@ TEST_F(BacklogTest, TakesOneSyncAndReadersFollowTheGrownSegment) {
 }
 
 TEST_F(BacklogTest, AnyOfItsBatchesMayBeTornUntilALaterHeaderCallsItSynced) {
-  open_with_a_slow_sync();
+  grow_with_slow_syncs();
   add_backlog();
   voter->sync(log);
-  const wal::BatchHeader bad = batches().at(2);
-  const std::array offsets{bad.offset, bad.next_offset() - 2 * wal::kBlock};
+  const wal::BatchHeader bad = batches().at(earlier_batches + 1);
+  const std::array offsets{bad.offset, bad.next_offset() - 3 * wal::kBlock};
   for (const std::uint64_t offset : offsets) EXPECT_EQ(end_without(offset), bad.position);
   log.mark();
   voter->sync(log);
@@ -123,15 +133,22 @@ TEST_F(BacklogTest, AnyOfItsBatchesMayBeTornUntilALaterHeaderCallsItSynced) {
 }
 
 TEST_F(BacklogTest, IsNotTakenForTornOnceItIsConfirmed) {
-  open_with_a_slow_sync();
+  grow_with_slow_syncs();
   watch_syncs();
   add_backlog();
   voter->sync(log);
   expect_damage_to_be_found_after_a_power_cut();
 }
 
-TEST_F(BacklogTest, IsNotTakenForTornThoughAVoteFollowsIt) {
+TEST_F(BacklogTest, IsNotTakenForTornOnceItHasMadeItsSegmentGrow) {
   open_with_a_slow_sync();
+  add_backlog();
+  voter->sync(log);
+  expect_damage_to_be_found_after_a_power_cut();
+}
+
+TEST_F(BacklogTest, IsNotTakenForTornThoughAVoteFollowsIt) {
+  grow_with_slow_syncs();
   watch_syncs();
   add_backlog();
   voter->sync(log);
@@ -140,7 +157,7 @@ TEST_F(BacklogTest, IsNotTakenForTornThoughAVoteFollowsIt) {
 }
 
 TEST_F(BacklogTest, IsNotTakenForTornThoughLastBatchWasRemoved) {
-  open_with_a_slow_sync();
+  grow_with_slow_syncs();
   fs::remove(options.folder / wal::kLastBatchFile);
   watch_syncs();
   add_backlog();
@@ -149,7 +166,7 @@ TEST_F(BacklogTest, IsNotTakenForTornThoughLastBatchWasRemoved) {
 }
 
 TEST_F(BacklogTest, IsNotTakenForTornThoughLastBatchWasMovedAway) {
-  open_with_a_slow_sync();
+  grow_with_slow_syncs();
   fs::rename(options.folder / wal::kLastBatchFile, scratch / "moved");
   watch_syncs();
   add_backlog();
@@ -158,7 +175,7 @@ TEST_F(BacklogTest, IsNotTakenForTornThoughLastBatchWasMovedAway) {
 }
 
 TEST_F(BacklogTest, IsNotTakenForTornThoughLastBatchCannotBeSynced) {
-  open_with_a_slow_sync();
+  grow_with_slow_syncs();
   watch_syncs(wal::kLastBatchFile);
   add_backlog();
   voter->sync(log);
@@ -196,7 +213,7 @@ TEST_F(BacklogTest, AGrownSegmentThatIsCutBackIsDamagedWithoutTheNoteOfItsLastBa
   fs::create_directory(image);
   for (const fs::path& file : {segment, options.folder / "promise"}) fs::copy(file, image);
   fs::resize_file(image / segment.filename(), first_size);
-  expect_open_bug("K21", [&] { EXPECT_THROW(Voter({.folder = image}, kRingBytes), Error); });
+  EXPECT_THAT(error_of([&] { Voter({.folder = image}, kRingBytes); }), testing::HasSubstr("is damaged"));
 }
 
 TEST_F(BacklogTest, APromisePassesIt) {

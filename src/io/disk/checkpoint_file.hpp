@@ -9,6 +9,13 @@ namespace tidecast::disk {
 
 constexpr std::string_view kCheckpointMagic = "TIDECKPT";
 
+// Orders the logs that a folder has had. Two snapshots with no record between them name the same segment.
+struct LogOrigin {
+  std::uint64_t first_segment = 0;
+  std::uint64_t installs = 0;
+  auto operator<=>(const LogOrigin&) const = default;
+};
+
 struct CheckpointLabel {
   std::uint64_t stream_bytes = 0;
   // Lower segments belong to a log that was abandoned. So one rename changes checkpoint and log together.
@@ -20,6 +27,9 @@ struct CheckpointLabel {
   std::uint64_t omitted_numbers = 0;
   // What the lower segments hold of the history that leads to `end`. Some may have been trimmed since.
   wal::RetainedParts retained{};
+  std::uint64_t installs = 0;  // Of snapshots, since the folder was last made. Zero before version 6.
+
+  LogOrigin origin() const { return {first_segment, installs}; }
 
   // For a scan between these points that omits its records.
   static CheckpointLabel of_scan(const log::Point& start, const log::Point& end) {
@@ -34,6 +44,7 @@ struct CheckpointLabel {
     CheckpointLabel label = *this;
     label.first_segment = earlier.first_segment;
     label.retained = earlier.retained;
+    label.installs = earlier.installs;
     return label;
   }
 

@@ -115,16 +115,21 @@ bool Checkpointer::has_its_label() {
                   in_place_.omitted_bytes);
 }
 
-void Checkpointer::install(CheckpointWriter& received, const log::Point& end, Position shared,
-                           std::uint64_t first_segment) {
+LogOrigin Checkpointer::install(CheckpointWriter& received, const log::Point& end, Position shared,
+                                std::uint64_t first_segment) {
+  LogOrigin origin;
   change([&] {
-    publish(received,
-            {.first_segment = first_segment, .end = end, .retained = catalog_.parts_before(shared)});
+    publish(received, {.first_segment = first_segment,
+                       .end = end,
+                       .retained = catalog_.parts_before(shared),
+                       .installs = in_place_.installs + 1});
+    origin = in_place_.origin();
     catalog_.restart(end, shared);
     cycle_.on_installed();
     set_fresh({});
     --rewinds_due_;
   });
+  return origin;
 }
 
 void Checkpointer::publish(CheckpointWriter& writer, const CheckpointLabel& label) {

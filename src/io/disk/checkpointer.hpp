@@ -90,8 +90,8 @@ class Checkpointer {
   // The log has stopped. Gives up any checkpoint not yet in place, and takes a Fresh one at full speed.
   void start_afresh();
   void on_rewound() { --rewinds_due_; }
-  void install(CheckpointWriter& received, const log::Point& end, Position shared,
-               std::uint64_t first_segment);
+  LogOrigin install(CheckpointWriter& received, const log::Point& end, Position shared,
+                    std::uint64_t first_segment);
 
  private:
   void run(const std::stop_token& stop);

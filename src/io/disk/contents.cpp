@@ -68,7 +68,7 @@ Contents::Contents(const Folder& folder, const PromiseFile& file, std::optional<
       throw wal::Damage(wal::segment_path(folder.path(), log.segments.back().number),
                         "the log ends there, before the checkpoint does");
   }
-  if (checkpoint.first_segment < file.first_segment())
+  if (checkpoint.origin() < file.origin())
     throw wal::Damage(folder.checkpoint(), "it is missing, or older than a snapshot that this voter loaded");
   expect_newest_segment(folder);
   wal::expect_last_batch(folder.directory(), log);
@@ -134,9 +134,7 @@ PromiseFile settle(const Folder& folder, const Contents& contents) {
   const wal::Directory& directory = folder.directory();
   // First, so that no removal can outlive the rename that allowed it.
   directory.sync();
-  if (!contents.log.segments.empty())
-    wal::File(wal::segment_path(directory, contents.log.segments.back().number), wal::File::Mode::update)
-        .sync();
+  wal::settle_end(directory, contents.log);
   if (!folder.holds(folder.promise()))
     PromiseFile(folder.unfinished("promise"), wal::File::Mode::update).publish(folder);
   folder.remove_unfinished();
@@ -145,7 +143,7 @@ PromiseFile settle(const Folder& folder, const Contents& contents) {
   PromiseFile promise(folder.promise(), wal::File::Mode::update);
   if (promise.promise() != contents.promise) promise.save(contents.promise);
   promise.settle(contents.catalog.end());
-  promise.note_first_segment(contents.checkpoint.first_segment);
+  promise.note_origin(contents.checkpoint.origin());
   return promise;
 }
 

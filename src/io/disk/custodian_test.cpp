@@ -470,7 +470,7 @@ class RotTest : public WatchTest, public testing::WithParamInterface<Rot> {
       return;
     }
     const auto written = fs::last_write_time(file);
-    flip_byte(file, GetParam().byte);
+    ruin_batch(file, GetParam().byte);
     fs::last_write_time(file, written);
   }
 };
@@ -544,7 +544,7 @@ TEST_F(WatchTest, ASegmentWhoseFirstBatchWasTornIsNotDamaged) {
   log.write(2, 3000);
   Voter(options).sync(log);
   // As a power cut during that write leaves them.
-  flip_byte(segment(2), 5000);
+  ruin_batch(segment(2), 5000);
   std::ofstream(options.folder / "promise", std::ios::binary) << promise;
   fs::remove(options.folder / wal::kLastBatchFile);
   log.cut(kept);

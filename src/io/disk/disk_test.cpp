@@ -124,12 +124,13 @@ TEST_F(DiskTest, DamageBeforeTheLastBatchStopsTheStart) {
     fill(voter, 3, 900);
   }
   // The label, then the header and the records of each batch but the log's last.
-  for (const auto& [number, blocks] : {std::pair(1, 4), std::pair(2, 3)}) {
-    for (int block = 0; block < blocks; ++block) {
+  for (const auto& [number, blocks] :
+       {std::pair(1, std::vector{0, 1, 3, 5}), std::pair(2, std::vector{0, 1, 3})}) {
+    for (const int block : blocks) {
       for (const int offset : {0, 20, 1000}) {
-        flip_byte(segment(number), block * wal::kBlock + offset);
+        ruin_batch(segment(number), block * wal::kBlock + offset);
         EXPECT_THAT(start_error(), AllOf(HasSubstr(segment(number).string()), HasSubstr("empty folder")));
-        flip_byte(segment(number), block * wal::kBlock + offset);
+        ruin_batch(segment(number), block * wal::kBlock + offset);
       }
     }
   }
@@ -146,9 +147,9 @@ TEST_F(DiskTest, DamageToASyncedLastBatchStopsTheStartAfterACrashToo) {
   }
   fs::rename(scratch / "before the stop", promise);
   for (const int offset : {0, 20, 1000}) {
-    flip_byte(segment(1), 3 * wal::kBlock + offset);
+    ruin_batch(segment(1), 5 * wal::kBlock + offset);
     EXPECT_THAT(start_error(), AllOf(HasSubstr(segment(1).string()), HasSubstr("it was synced")));
-    flip_byte(segment(1), 3 * wal::kBlock + offset);
+    ruin_batch(segment(1), 5 * wal::kBlock + offset);
   }
   flip_byte(options.folder / wal::kLastBatchFile, 10);  // A power cut may tear that file.
   Voter voter(options);
@@ -192,6 +193,24 @@ TEST_F(DiskTest, AMissingLogStopsTheStartAfterASnapshotToo) {
   }
   for (std::uint64_t number = 1; fs::remove(segment(number));) ++number;
   EXPECT_THAT(start_error(), HasSubstr(segment(1).string()));
+}
+
+TEST_F(DiskTest, TheFirstOfTwoSnapshotsInARowDoesNotPassForTheSecond) {
+  const fs::path checkpoint = options.folder / "checkpoint";
+  for (int start = 0; start < 2; ++start) {
+    Voter voter(options);
+    for (int install = 0; install < 2; ++install) {
+      log.write(2, 100);
+      voter.install(log);
+      fs::copy_file(checkpoint, scratch / std::to_string(2 * start + install));
+    }
+  }
+  for (const char* earlier : {"0", "1", "2"}) {
+    fs::rename(scratch / earlier, checkpoint);
+    EXPECT_THAT(start_error(), HasSubstr("older than a snapshot")) << earlier;
+  }
+  fs::rename(scratch / "3", checkpoint);
+  EXPECT_EQ(Voter(options).end, log.end().position);
 }
 
 TEST_F(DiskTest, DamageInACheckpointStopsTheStart) {
@@ -320,7 +339,7 @@ TEST_F(DiskTest, FreeingTheEndOfASegmentKeepsItsTornFirstBatch) {
   log.write(2, 3000);
   Voter(options).sync(log);
   // As a power cut during that write leaves them.
-  flip_byte(segment(2), 5000);
+  ruin_batch(segment(2), 5000);
   fs::rename(scratch / "promise", options.folder / "promise");
   fs::remove(options.folder / wal::kLastBatchFile);
   log.cut(kept);

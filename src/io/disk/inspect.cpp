@@ -55,6 +55,12 @@ void report_tail(bool torn, const Report& report) {
   report("tail", torn ? "torn, as by a crash; the next start drops that batch" : "whole");
 }
 
+constexpr std::string_view kBadBlocks = "bad blocks in";
+
+void report_bad_blocks(const std::set<std::uint64_t>& segments, const Report& report) {
+  for (const std::uint64_t number : segments) report(kBadBlocks, wal::segment_name(number));
+}
+
 void report_last_record(std::int64_t unix_ns, const Report& report) {
   report("last record", fmt::format("{:%F %T} UTC", fmt::gmtime(unix_ns / 1'000'000'000)));
 }
@@ -66,6 +72,7 @@ void inspect_segment(const fs::path& path, const Report& report) {
   report("batches", fmt::format("{}, in {} of {} bytes", extent.batches, extent.used, reader.label().size));
   if (extent.batches > 0) report("positions", fmt::format("{} to {}", extent.start.value, extent.end.value));
   report_tail(extent.torn, report);
+  if (!extent.mendable.empty()) report_bad_blocks({reader.label().number}, report);
 }
 
 void inspect_folder(const fs::path& path, const Report& report) {
@@ -86,6 +93,7 @@ void inspect_folder(const fs::path& path, const Report& report) {
                            [&](const log::Record& record) { last_unix_ns = record.header.unix_ns; });
   if (last_unix_ns) report_last_record(*last_unix_ns, report);
   report_tail(contents.log.torn, report);
+  report_bad_blocks(contents.catalog.with_bad_blocks(), report);
   if (contents.old_damage) throw wal::Damage(*contents.old_damage);
 }
 
@@ -104,6 +112,7 @@ void inspect_archive(const fs::path& path, const Report& report) {
   report_last_record(log.last()->unix_ns, report);
   log.expect_no_lost_end();
   report_tail(log.is_torn(), report);
+  report_bad_blocks(log.with_bad_blocks(), report);
 }
 
 void inspect_gap_backups(const fs::path& archive, const Report& report) {
@@ -176,9 +185,7 @@ void inspect_file(const fs::path& path, const Report& report) {
   }
 }
 
-}  // namespace
-
-void inspect(const fs::path& path, const Report& report) {
+void inspect_any(const fs::path& path, const Report& report) {
   if (fs::is_directory(path) && is_archive(path)) {
     report("kind", "archive");
     inspect_archive(path, report);
@@ -189,7 +196,17 @@ void inspect(const fs::path& path, const Report& report) {
   } else {
     inspect_file(path, report);
   }
-  report("result", "no damage found");
+}
+
+}  // namespace
+
+void inspect(const fs::path& path, const Report& report) {
+  bool has_bad_blocks = false;
+  inspect_any(path, [&](std::string_view name, const std::string& value) {
+    has_bad_blocks |= name == kBadBlocks;
+    report(name, value);
+  });
+  report("result", has_bad_blocks ? "parity makes up for each bad block" : "no damage found");
 }
 
 }  // namespace tidecast::disk

@@ -214,7 +214,7 @@ bool LogThread::step() {
 void LogThread::note_end() {
   steps_.fetch_add(1, std::memory_order_relaxed);
   if (const auto& batch = writer_.last_batch()) last_batch_.note(*batch);
-  parts_.promise.note(parts_.catalog.end(), parts_.checkpointer.is_demanded());
+  parts_.promise.note(parts_.catalog.end(), parts_.checkpointer.is_demanded(), writer_.take_outgrown());
   promise_saves_.store(parts_.promise.saves(), std::memory_order_release);
 }
 
@@ -246,8 +246,8 @@ void LogThread::carry_out(Command& command) {
   } else {
     const Install install = std::move(std::get<Install>(command.action));
     const std::uint64_t first_segment = writer_.blank_segment().value_or(parts_.keeper.next_number());
-    parts_.checkpointer.install(*install.snapshot, install.end, install.shared, first_segment);
-    parts_.promise.note_first_segment(first_segment);
+    parts_.promise.note_origin(
+        parts_.checkpointer.install(*install.snapshot, install.end, install.shared, first_segment));
     writer_.restart(install.end.position);
   }
 }

@@ -39,10 +39,12 @@ std::optional<PromiseFile> find_old_draft(const Folder& folder) {
 wal::LogEnd guess_old_end(const Folder& folder, const wal::Survey& log) {
   const std::vector<std::uint64_t> numbers = wal::segment_numbers(folder.path());
   const auto spare = std::ranges::lower_bound(numbers, log.next_number);
-  // Fewer of them may be what a start left, which removed them from the first on.
-  constexpr std::ptrdiff_t kSpares = 3;
-  if (numbers.end() - spare < kSpares || spare[kSpares - 1] != *spare + kSpares - 1) return {};
-  return {.segment = *spare - 1};
+  if (spare == numbers.end()) return {};
+  // A start removed them from the first on, and may have been killed. So only the last one tells.
+  constexpr std::uint64_t kSpares = 3;
+  std::uint64_t last = *spare;
+  while (last + 1 < *spare + kSpares && std::ranges::binary_search(numbers, last + 1)) ++last;
+  return {.segment = last - std::min(last, kSpares)};
 }
 
 }  // namespace tidecast::disk

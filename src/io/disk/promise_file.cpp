@@ -20,15 +20,17 @@ struct Fields {
   Position restore_at;                                 // Zero before version 6.
   std::uint64_t first_segment = 0;                     // Likewise.
   std::uint64_t voter_plus_one = 0;                    // Likewise, and until a node has saved it.
+  std::uint64_t installs = 0;                          // Zero before version 6.
 };
 
 std::uint64_t new_folder_id() { return unpredictable<std::uint64_t>() | 1; }
 
 void write(wal::File& file, std::uint64_t saves, const log::Promise& promise, const Manifest& manifest,
-           std::uint64_t first_segment = 0) {
+           const LogOrigin& origin = {}) {
   Fields fields{saves,           promise.epoch,     promise.voted_for, promise.founded,
                 promise.cluster, promise.is_member, promise.secret,    manifest};
-  fields.first_segment = first_segment;
+  fields.first_segment = origin.first_segment;
+  fields.installs = origin.installs;
   fields.held = promise.held;
   fields.newest = promise.newest;
   fields.restore_at = promise.restore_at;
@@ -72,21 +74,21 @@ PromiseFile::PromiseFile(const wal::Entry& entry, wal::File::Mode mode) : file_(
   promise_.restore_at = newest->restore_at;
   if (newest->voter_plus_one != 0) promise_.voter = static_cast<NodeId>(newest->voter_plus_one - 1);
   manifest_ = newest->manifest;
-  first_segment_ = newest->first_segment;
+  origin_ = {newest->first_segment, newest->installs};
   if (mode != wal::File::Mode::read) file_.sync();  // The last process may have died before its sync.
 }
 
-void PromiseFile::note(const wal::LogEnd& log, bool is_remaking) {
+void PromiseFile::note(const wal::LogEnd& log, bool is_remaking, bool has_outgrown) {
   if (!is_remaking && manifest_.remade_from != 0) return settle(log);
-  if (log.segment <= manifest_.log.segment) return;
+  if (log.segment <= manifest_.log.segment && !has_outgrown) return;
   Manifest manifest = manifest_;
   manifest.log = log;
   save(promise_, manifest);
 }
 
-void PromiseFile::note_first_segment(std::uint64_t number) {
-  if (number <= std::max<std::uint64_t>(first_segment_, 1)) return;
-  first_segment_ = number;
+void PromiseFile::note_origin(const LogOrigin& origin) {
+  if (origin <= std::max(origin_, CheckpointLabel{}.origin())) return;
+  origin_ = origin;
   save(promise_);
 }
 
@@ -103,7 +105,7 @@ void PromiseFile::seal(const wal::LogEnd& log) {
 }
 
 void PromiseFile::save(const log::Promise& promise, const Manifest& manifest) {
-  write(file_, ++saves_, promise, manifest, first_segment_);
+  write(file_, ++saves_, promise, manifest, origin_);
   file_.sync();
   file_.expect_whole(2 * wal::kBlock);
   file_.put_to_rest();

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "disk/folder.hpp"
+#include "disk/checkpoint_file.hpp"
 #include "log/durable.hpp"
 #include "wal/survey.hpp"
 
@@ -39,11 +39,12 @@ class PromiseFile {
   std::uint64_t saves() const { return saves_; }
   const Manifest& manifest() const { return manifest_; }
   void save(const log::Promise& promise) { save(promise, manifest_); }
-  // Saves that end if it lies in another segment than the last, or if a remake has just ended.
-  void note(const wal::LogEnd& log, bool is_remaking = false);
-  // A checkpoint has replaced the log of all lower segments, so they must never pass for the folder's log.
-  std::uint64_t first_segment() const { return first_segment_; }
-  void note_first_segment(std::uint64_t number);
+  // Saves that end if it lies in another segment than the last, or if a remake has just ended. So it does if
+  // the log has just outgrown its segment's first size, since a file that is cut back to that looks whole.
+  void note(const wal::LogEnd& log, bool is_remaking = false, bool has_outgrown = false);
+  // A snapshot has replaced all of an earlier origin, which must never pass for the folder's state.
+  const LogOrigin& origin() const { return origin_; }
+  void note_origin(const LogOrigin& origin);
   // Saves that the folder holds this log and no other, unless it says so already.
   void settle(const wal::LogEnd& log);
   // Saves that end, as at a clean stop. Damage to the last batch can then no longer pass for a torn write,
@@ -58,7 +59,7 @@ class PromiseFile {
   std::uint64_t saves_ = 0;
   log::Promise promise_;
   Manifest manifest_;
-  std::uint64_t first_segment_ = 0;
+  LogOrigin origin_;
 };
 
 // Makes an unused folder one of the five that a new cluster starts from.

@@ -129,7 +129,7 @@ std::uint64_t Proofreader::read_batches(wal::SegmentReader& reader, const wal::P
   std::uint64_t offset = wal::kBlock;
   for (Position reached = place.segment.start; reached < place.end;) {
     const auto batch = reader.header_at(offset);
-    if (!batch || !reader.records_of(*batch)) throw damage_at(reader, offset);
+    if (!batch || !reader.records_of(*batch) || reader.has_bad_block(*batch)) throw damage_at(reader, offset);
     reached = batch->end();
     pace(batch->next_offset() - offset);
     offset = batch->next_offset();

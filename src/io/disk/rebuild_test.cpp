@@ -117,7 +117,7 @@ TEST_F(RebuildTest, InspectShowsTheEndOfASurvivorWhoseOldLogIsDamaged) {
       voter.acknowledge(log);
     }
   }
-  flip_byte(wal::segment_path(old, 1), wal::kBlock + 100);
+  ruin_batch(wal::segment_path(old, 1), wal::kBlock + 100);
   std::string shown;
   const Report report = [&](std::string_view name, const std::string& value) {
     if (name == "log ends at") shown = value;
@@ -149,7 +149,7 @@ TEST_F(RebuildTest, NoLossOfASegmentThatTheCheckpointHasPassedBlocksASurvivor) {
   };
   const std::uint64_t newest = wal::survey(old, 0).segments.back().number;
   for (const Harm& harm : {Harm([](const fs::path& file) { flip_byte(file, 30); }),
-                           Harm([](const fs::path& file) { flip_byte(file, wal::kBlock + 4); }),
+                           Harm([](const fs::path& file) { ruin_batch(file, wal::kBlock + 4); }),
                            Harm([](const fs::path& file) { fs::resize_file(file, 1 << 20); }),
                            Harm([](const fs::path& file) { fs::remove(file); })}) {
     harm_copy(harm, newest);
@@ -187,7 +187,7 @@ TEST_F(RebuildTest, DamageToTheCheckpointsLastWriteInTheLogBlocksNoRestore) {
   }
   log.write(1, 100);
   Voter({.folder = old}).sync(log);
-  flip_byte(wal::segment_path(old, 1), wal::kBlock + 100);
+  ruin_batch(wal::segment_path(old, 1), wal::kBlock + 100);
   options.log = old;
   options.backup = old / "checkpoint";
   expect_rebuilt(options.folder, restore(options), Sequence{12});
@@ -215,9 +215,9 @@ TEST_F(RebuildTest, AnArchiveThatHasLostItsLastBatchIsUsedOnlyUpToANumberBeforeI
     EXPECT_THAT(restore_error(), HasSubstr("--until 11"));
   };
   for (const std::size_t offset : {0UL, sizeof(wal::BatchHeader)}) {
-    flip_byte(newest, wal::kBlock + offset);
+    ruin_batch(newest, wal::kBlock + offset);
     expect_refusal();
-    flip_byte(newest, wal::kBlock + offset);
+    ruin_batch(newest, wal::kBlock + offset);
   }
   fs::resize_file(newest, 1 << 20);
   EXPECT_THAT(error_of([&] { facts(options.log); }), HasSubstr(newest.string() + " is damaged"));
@@ -501,7 +501,7 @@ TEST_F(RebuildTest, NoLastBatchIsLeftOutInSilence) {
     const fs::path segment = wal::segment_path(cut, 2);
     for (const fs::path& file : {cut / "promise", wal::segment_path(cut, 1), segment})
       fs::copy_file(old / file.filename(), file);
-    for (std::size_t byte = from; byte < from + size; ++byte) flip_byte(segment, 2 * wal::kBlock + byte);
+    for (std::size_t byte = from; byte < from + size; ++byte) ruin_batch(segment, 3 * wal::kBlock + byte);
     EXPECT_EQ(facts(cut)["tail"] != "whole", leaves_trace);
     options.log = cut;
     for (const Rebuilt& rebuilt : {restore(options), recover_accepting_loss(cut)}) {

@@ -35,6 +35,8 @@ class StoredLog {
   Contents* voter() { return voter_ ? &*voter_ : nullptr; }
   Sequence first() const { return catalog_->summary().first; }
   const std::optional<log::RecordHeader>& last() const { return last_; }
+  // As wal::Catalog's.
+  std::set<std::uint64_t> with_bad_blocks() const { return catalog_->with_bad_blocks(); }
   // Whether a batch that cannot be read follows it.
   bool is_torn() const { return is_torn_; }
   // For a reader that wants all of it. Throws if an archive once reached further, or ends in a gap.

@@ -26,6 +26,12 @@ inline void flip_byte(const fs::path& path, std::uint64_t offset) {
   file.seekp(offset).put(static_cast<char>(~byte));
 }
 
+// Two bad blocks, which is more than a batch's parity makes up for.
+inline void ruin_batch(const fs::path& segment, std::uint64_t offset) {
+  flip_byte(segment, offset);
+  flip_byte(segment, offset + wal::kBlock);
+}
+
 template <class Call>
 std::string error_of(Call call) {
   try {

@@ -43,6 +43,7 @@ Catalog::Catalog(Directory folder, const Survey& survey, const log::Point& check
       checkpoint_sequence_(checkpoint.sequence) {
   for (const Segment& segment : survey.segments) add(places_, segment);
   if (!places_.empty()) places_.back().end = survey.end;
+  if (!survey.mendable.empty()) with_bad_blocks_.insert(survey.segments.back().number);
   recount();
 }
 
@@ -123,6 +124,16 @@ void Catalog::restart(const log::Point& checkpoint, Position shared) {
 void Catalog::close() {
   const std::lock_guard lock(mutex_);
   is_closed_ = true;
+}
+
+void Catalog::note_bad_block(std::uint64_t segment) {
+  const std::lock_guard lock(mutex_);
+  with_bad_blocks_.insert(segment);
+}
+
+std::set<std::uint64_t> Catalog::with_bad_blocks() const {
+  const std::lock_guard lock(mutex_);
+  return with_bad_blocks_;
 }
 
 LogEnd Catalog::end() const {

@@ -32,6 +32,10 @@ class Catalog {
   // Its voter has given this log up, so it hears of no truncation any more. Every pin breaks, now and later.
   void close();
 
+  // The segments in which a reader has met a bad block that parity makes up for.
+  void note_bad_block(std::uint64_t segment);
+  std::set<std::uint64_t> with_bad_blocks() const;
+
   struct Summary {
     Position start;
     Position end;
@@ -104,6 +108,7 @@ class Catalog {
   std::deque<Place> retained_;  // Of abandoned logs. They are like places_, and come before them.
   Sizes earlier_;  // Of all those but the newest, so that summary() is quick enough for a node's thread.
   std::vector<Segment> abandoned_;
+  std::set<std::uint64_t> with_bad_blocks_;
   std::list<Pin> pins_;
   bool is_closed_ = false;
   Position checkpoint_;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <charconv>
 
+#include "wal/parity.hpp"
+
 namespace tidecast::wal {
 namespace {
 
@@ -11,6 +13,11 @@ constexpr std::size_t kReadAhead = 1 << 20;
 
 std::uint32_t checksum_of(const BatchHeader& header) {
   return checksum(bytes_of(header).first(offsetof(BatchHeader, header_checksum)));
+}
+
+std::optional<Bytes> checked_records(const BatchHeader& batch, Bytes blocks) {
+  const Bytes records = blocks.subspan(sizeof batch, batch.size);
+  return checksum(records) == batch.records_checksum ? std::optional(records) : std::nullopt;
 }
 
 }  // namespace
@@ -35,8 +42,10 @@ std::optional<std::uint64_t> segment_number(const std::filesystem::path& file) {
 
 BatchHeader encode_batch(BatchHeader header, Bytes records, std::byte* to) {
   header.size = records.size();
+  header.parity_blocks = 1;
   std::byte* body = to + sizeof header;
-  std::memset(to + (header.next_offset() - header.offset) - kBlock, 0, kBlock);  // The padding.
+  std::byte* parity = to + header.file_bytes() - kBlock;
+  std::memset(parity - kBlock, 0, kBlock);  // The padding.
   if (!records.empty()) {
     std::memcpy(body, records.data(), records.size());
     header.previous = load<log::RecordHeader>(body).previous;
@@ -44,6 +53,7 @@ BatchHeader encode_batch(BatchHeader header, Bytes records, std::byte* to) {
   header.records_checksum = checksum({body, records.size()});
   header.header_checksum = checksum_of(header);
   store_at(to, header);
+  std::memcpy(parity, Parity(header.salt, {to, parity}).bytes().data(), kBlock);
   return header;
 }
 
@@ -68,24 +78,61 @@ void SegmentReader::set_settled(std::uint64_t offset) {
   if (offset > label_.size) notice_growth();
 }
 
-std::optional<BatchHeader> SegmentReader::header_at(std::uint64_t offset) {
-  if (offset >= label_.size) return std::nullopt;
-  const auto header = load<BatchHeader>(view(offset, offset + kBlock).data());
+std::optional<BatchHeader> SegmentReader::decode_header(Bytes block, std::uint64_t offset) const {
+  const auto header = load<BatchHeader>(block.data());
   const bool valid = header.salt == label_.salt && header.offset == offset && header.is_intact() &&
-                     header.size <= kMaxBatchBytes - sizeof header && header.next_offset() <= label_.size;
+                     header.file_bytes() <= kMaxBatchBytes && header.next_offset() <= label_.size;
   return valid ? std::optional(header) : std::nullopt;
 }
 
+std::optional<BatchHeader> SegmentReader::header_at(std::uint64_t offset) {
+  if (offset >= label_.size) return std::nullopt;
+  const auto header = decode_header(view(offset, offset + kBlock), offset);
+  return header ? header : rebuild_header(offset);
+}
+
+// Only the header says where the parity is, so each later block is tried for it.
+std::optional<BatchHeader> SegmentReader::rebuild_header(std::uint64_t offset) {
+  const std::uint64_t end =
+      std::min({offset + kMaxBatchBytes, label_.size, settled_ > 0 ? settled_ : UINT64_MAX});
+  if (end <= offset || end % kBlock != 0) return std::nullopt;
+  const Bytes blocks = view(offset, end);
+  Parity first(label_.salt);
+  for (std::size_t size = 2 * kBlock; size <= blocks.size(); size += kBlock) {
+    first.add(blocks.subspan(size - kBlock, kBlock));
+    const auto header = decode_header(first.bytes(), offset);
+    if (header && header->file_bytes() == size) return records_of(*header) ? header : std::nullopt;
+  }
+  return std::nullopt;
+}
+
 std::optional<BatchHeader> SegmentReader::first_header_in(std::uint64_t from, std::uint64_t to) {
-  for (std::uint64_t offset = from; offset < to; offset += kBlock) {
-    if (const auto header = header_at(offset)) return header;
+  for (std::uint64_t offset = from; offset < std::min(to, label_.size); offset += kBlock) {
+    if (const auto header = decode_header(view(offset, offset + kBlock), offset)) return header;
   }
   return std::nullopt;
 }
 
 std::optional<Bytes> SegmentReader::records_of(const BatchHeader& batch) {
-  const Bytes records = view(batch.offset, batch.next_offset()).subspan(sizeof batch, batch.size);
-  return checksum(records) == batch.records_checksum ? std::optional(records) : std::nullopt;
+  const Bytes blocks = view(batch.offset, batch.next_offset());
+  const auto records = checked_records(batch, blocks);
+  return records || batch.parity_blocks == 0 ? records : rebuild_records(batch, blocks);
+}
+
+// The parity shows what is wrong, and only the checksum shows in which block.
+std::optional<Bytes> SegmentReader::rebuild_records(const BatchHeader& batch, Bytes blocks) {
+  const Parity error(label_.salt, blocks);
+  rebuilt_.assign(blocks.begin(), blocks.end() - kBlock);
+  for (std::size_t at = 0; at < rebuilt_.size(); at += kBlock) {
+    error.apply_to(&rebuilt_[at]);
+    if (const auto records = checked_records(batch, rebuilt_)) return records;
+    error.apply_to(&rebuilt_[at]);
+  }
+  return std::nullopt;
+}
+
+bool SegmentReader::has_bad_block(const BatchHeader& batch) {
+  return batch.parity_blocks > 0 && !Parity(label_.salt, view(batch.offset, batch.next_offset())).is_zero();
 }
 
 bool SegmentReader::has_trace_at(std::uint64_t offset, std::optional<Position> position) {
@@ -105,6 +152,27 @@ Bytes SegmentReader::view(std::uint64_t from, std::uint64_t to) {
     to_ = end;
   }
   return {memory_.data() + (from - from_), to - from};
+}
+
+void mend_batch(const Entry& segment, std::uint64_t offset) {
+  SegmentReader reader(segment);
+  const auto batch = reader.header_at(offset);
+  const auto records = batch ? reader.records_of(*batch) : std::nullopt;
+  if (!records) throw Damage(segment, fmt::format("the batch at byte {} is not valid", offset));
+  const Mapping whole = aligned_memory(kMaxBatchBytes);
+  encode_batch(*batch, *records, whole.data());
+  File file(segment, File::Mode::update);
+  // A power cut may tear what is written here. So the parity goes first, and no sound block is touched.
+  for (std::uint64_t at = batch->file_bytes(); at > 0;) {
+    at -= kBlock;
+    const Bytes block(whole.data() + at, kBlock);
+    alignas(kBlock) std::array<std::byte, kBlock> found{};
+    file.read(offset + at, found);
+    if (std::ranges::equal(found, block)) continue;
+    file.write(offset + at, block);
+    file.sync();
+  }
+  file.put_to_rest();
 }
 
 }  // namespace tidecast::wal

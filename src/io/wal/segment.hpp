@@ -1,4 +1,4 @@
-// One file of the log: a label, then batches of whole records, each in blocks of its own.
+// One file of the log: a label, then batches of whole records, each in blocks of its own, with their parity.
 #pragma once
 
 #include "log/record.hpp"
@@ -8,7 +8,7 @@ namespace tidecast::wal {
 
 constexpr std::string_view kSegmentMagic = "TIDE-LOG";
 constexpr std::uint64_t kLeastSegmentBytes = 2 << 20;
-constexpr std::size_t kMaxBatchBytes = kLeastSegmentBytes - kBlock;  // With its header.
+constexpr std::size_t kMaxBatchBytes = kLeastSegmentBytes - kBlock;  // With its header and parity.
 
 struct SegmentLabel {
   std::uint64_t number = 0;
@@ -23,8 +23,9 @@ struct BatchHeader {
   std::uint64_t salt = 0;
   std::uint64_t offset = 0;  // In the file.
   Position position;
-  Sequence previous;       // Of its first record.
-  std::uint32_t size = 0;  // Of its records. Zero in the batch that marks a truncation.
+  Sequence previous;                    // Of its first record.
+  std::uint32_t size : 24 = 0;          // Of its records. Zero in the batch that marks a truncation.
+  std::uint32_t parity_blocks : 8 = 0;  // One, or zero before version 6.
   // The bytes of the file just before it that share its sync. Zero before version 5.
   std::uint32_t unsynced = 0;
   std::uint32_t records_checksum = 0;
@@ -34,9 +35,12 @@ struct BatchHeader {
   Position end() const { return position + size; }
   // All before this offset was synced before the batch was written.
   std::uint64_t synced_offset() const { return offset - unsynced; }
-  std::uint64_t next_offset() const { return offset + whole_blocks(sizeof(BatchHeader) + size); }
+  std::uint64_t file_bytes() const {
+    return whole_blocks(sizeof(BatchHeader) + size) + parity_blocks * kBlock;
+  }
+  std::uint64_t next_offset() const { return offset + file_bytes(); }
 };
-static_assert(sizeof(BatchHeader) + log::kMaxRecordBytes <= kMaxBatchBytes);
+static_assert(sizeof(BatchHeader) + log::kMaxRecordBytes + kBlock <= kMaxBatchBytes);
 
 std::string segment_name(std::uint64_t number);
 std::filesystem::path segment_path(const std::filesystem::path& folder, std::uint64_t number);
@@ -47,6 +51,7 @@ std::optional<std::uint64_t> segment_number(const std::filesystem::path& file);
 // Fills the first blocks of `to` with a batch. Returns `header`, with the fields that the records decide.
 BatchHeader encode_batch(BatchHeader header, Bytes records, std::byte* to);
 
+// Every reader of a log reads through this, and so gets a batch with one bad block as it was written.
 class SegmentReader {
  public:
   explicit SegmentReader(const Entry& entry, File::Mode mode = File::Mode::read);
@@ -60,14 +65,20 @@ class SegmentReader {
 
   // Each is empty if what it looks for is missing or fails its checksum.
   std::optional<BatchHeader> header_at(std::uint64_t offset);
+  // This one passes over a header in a bad block.
   std::optional<BatchHeader> first_header_in(std::uint64_t from, std::uint64_t to);
   // Valid until the next call.
   std::optional<Bytes> records_of(const BatchHeader& batch);
+  // Of a batch whose records can be read: whether its parity is used up.
+  bool has_bad_block(const BatchHeader& batch);
   // Whether any part of a header shows that a batch was begun there. It would start at `position`.
   bool has_trace_at(std::uint64_t offset, std::optional<Position> position);
 
  private:
   void notice_growth();
+  std::optional<BatchHeader> decode_header(Bytes block, std::uint64_t offset) const;
+  std::optional<BatchHeader> rebuild_header(std::uint64_t offset);
+  std::optional<Bytes> rebuild_records(const BatchHeader& batch, Bytes blocks);
   Bytes view(std::uint64_t from, std::uint64_t to);
 
   File file_;
@@ -76,6 +87,10 @@ class SegmentReader {
   std::uint64_t from_ = 0;
   std::uint64_t to_ = 0;
   std::uint64_t settled_ = 0;
+  Buffer rebuilt_;  // The last batch that needed its parity.
 };
+
+// Writes the bad block of a batch that can be read again. Durable on return.
+void mend_batch(const Entry& segment, std::uint64_t offset);
 
 }  // namespace tidecast::wal

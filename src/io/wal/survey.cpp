@@ -19,6 +19,7 @@ Extent follow_batches(SegmentReader& reader) {
   while (const auto batch = reader.header_at(extent.used)) {
     if (extent.batches == 0) extent.start = extent.end = batch->position;
     if (batch->position != extent.end || !reader.records_of(*batch)) break;
+    if (reader.has_bad_block(*batch)) extent.mendable.push_back(batch->offset);
     ++extent.batches;
     extent.used = batch->next_offset();
     extent.end = batch->end();
@@ -100,6 +101,7 @@ Survey survey(const std::filesystem::path& folder, std::uint64_t first_number,
     found.segments.back().is_used_exact = true;
     found.end = extent.end;
     found.torn = extent.torn;
+    found.mendable = std::move(extent.mendable);
   }
   for (const std::filesystem::path& path : blank) {
     SegmentReader reader(path);
@@ -108,6 +110,13 @@ Survey survey(const std::filesystem::path& folder, std::uint64_t first_number,
   }
   std::ranges::sort(found.unused);
   return found;
+}
+
+void settle_end(const Directory& folder, const Survey& log) {
+  if (log.segments.empty()) return;
+  const Entry last = segment_path(folder, log.segments.back().number);
+  File(last, File::Mode::update).sync();
+  for (const std::uint64_t offset : log.mendable) mend_batch(last, offset);
 }
 
 std::optional<Segment> oldest_in_unbroken_run(const std::filesystem::path& folder, std::uint64_t end_number) {

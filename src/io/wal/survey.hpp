@@ -1,4 +1,4 @@
-// Finds out what log a folder holds, changing nothing.
+// Finds out what log a folder holds. Only settle_end() changes it.
 #pragma once
 
 #include <deque>
@@ -42,9 +42,10 @@ struct LogEnd {
 };
 
 struct Survey {
-  std::vector<Segment> segments;  // Numbered without a gap.
-  Position end;                   // Meaningless without segments.
-  bool torn = false;              // A batch was being written after `end`.
+  std::vector<Segment> segments;        // Numbered without a gap.
+  Position end;                         // Meaningless without segments.
+  bool torn = false;                    // A batch was being written after `end`.
+  std::vector<std::uint64_t> mendable;  // As in Extent, for the last segment.
   std::uint64_t next_number = 0;
   std::vector<std::filesystem::path> unused;  // Spares, and segments of other logs. In order.
   std::deque<Place> retained;                 // Empty until find_retained().
@@ -57,6 +58,9 @@ struct Survey {
 // That is needless if the log ends at `known_end`.
 Survey survey(const std::filesystem::path& folder, std::uint64_t first_number,
               std::optional<Position> known_end = {}, std::uint64_t end_number = UINT64_MAX);
+
+// Makes the last segment durable, with its parity whole: a power cut may have torn one block of a batch.
+void settle_end(const Directory& folder, const Survey& log);
 
 // Goes back from the newest segment before `end_number`, as far as none is missing, blank or fails to open.
 std::optional<Segment> oldest_in_unbroken_run(const std::filesystem::path& folder, std::uint64_t end_number);
@@ -73,6 +77,7 @@ struct Extent {
   Position start;
   Position end;
   bool torn = false;
+  std::vector<std::uint64_t> mendable;  // The offsets of the batches that have one bad block.
 };
 // Checks every batch. Only those of the last sync can be torn: a bad batch that a later header calls synced
 // throws Damage. A segment that is being written may have grown by the return.

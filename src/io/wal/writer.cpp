@@ -89,8 +89,9 @@ void SegmentWriter::restart(Position end) {
 }
 
 std::size_t SegmentWriter::fitting(Bytes records) const {
-  if (!segment_ || offset_ == segment_->label.size) return 0;
-  const std::size_t room = std::min(kMaxBatchBytes, segment_->label.size - offset_) - sizeof(BatchHeader);
+  if (!segment_ || offset_ + kBlock >= segment_->label.size) return 0;
+  const std::size_t room =
+      std::min(kMaxBatchBytes, segment_->label.size - offset_) - sizeof(BatchHeader) - kBlock;
   if (records.size() <= room) return records.size();
   Bytes rest = records.first(room);
   while (log::take_record(rest)) {
@@ -108,7 +109,12 @@ std::uint64_t SegmentWriter::grow() {
   if (!segment_->file.grow(label.grown_size)) return 0;
   const std::uint64_t old_size = std::exchange(label.size, label.grown_size);
   catalog_.note_growth(label);
+  first_size_ = old_size;
   return label.size - old_size;
+}
+
+bool SegmentWriter::take_outgrown() {
+  return first_size_ && offset_ > *first_size_ && std::exchange(first_size_, std::nullopt);
 }
 
 void SegmentWriter::roll() {
@@ -117,6 +123,7 @@ void SegmentWriter::roll() {
   if (segment_) segment_->file.put_to_rest();
   segment_ = take_spare_();
   offset_ = kBlock;
+  first_size_.reset();
 }
 
 // The first write to a reserved block changes the file's metadata, which doubles the requests that its sync

@@ -47,6 +47,8 @@ class SegmentWriter {
   bool should_grow_for(std::uint64_t bytes) const;
   // Returns the bytes that the segment has gained, which are none on a full disk.
   std::uint64_t grow();
+  // True once, when its batches have passed the size that the segment had before it grew.
+  bool take_outgrown();
   // Durable on return.
   void truncate(Position end);
   // Starts a segment at `end`, with an empty batch. Durable on return.
@@ -71,6 +73,7 @@ class SegmentWriter {
   std::optional<BatchHeader> staged_;  // In `memory_`.
   std::vector<BatchHeader> unsynced_;  // All in `segment_`.
   std::optional<BatchHeader> last_batch_;
+  std::optional<std::uint64_t> first_size_;
   std::uint64_t offset_ = 0;
   std::uint64_t left_behind_ = 0;
   Position end_;
