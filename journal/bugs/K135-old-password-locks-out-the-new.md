@@ -1,6 +1,6 @@
 # K135: Retries of an old password kept the right one out
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -24,14 +24,18 @@ once it is answered. So a library gets in however long the line is, and gives up
 That still left the login waiting 0.1 s for each of the guesser's connections. Now a password of 48 lower-case hex digits, which is what `configure` and the guide generate, is checked and answered at once, whether right or wrong.
 No rate of guessing finds 192 random bits. A password of any other form still waits, which `security.md` states: a node that checked a right one sooner than a wrong one would let it be guessed at any rate.
 
+So by default a node now takes no other form. It refuses such a login at once, right or wrong, and does not start with one in plain text. `clients.typed_passwords` brings back the old behaviour, with its wait.
+
 ## Test
 
 `BusyUser.RetriesOfAnOldPasswordHoldUpNoLogin`, `Cluster.ALoginThatOutlastsItsTryKeepsItsPlace` and `test_a_client_gets_in_while_its_password_is_being_guessed`, which raises `Unavailable` without the fix.
 `AGuesserOnItsHostHoldsUpNoLoginWithAGeneratedPassword` and `WrongPasswordsOfTheGeneratedFormAreRefusedAndHoldUpNoLogin` fail without the last step, and `APasswordThatMayBeTheDigestOfAWordWaitsItsTurn` guards its edge.
+`BusyUser.ByDefaultNoPasswordThatCouldWaitIsTaken` replaces the marked test.
 
 ## Cost
 
 One more SHA-256 for each login. A client may keep one more connection to each node.
+Users with typed passwords need new ones, or the setting. The guide has always asked for random ones.
 
 ## Tries and wrong guesses
 

@@ -1,6 +1,6 @@
 # K298: without passwords, a proxy lends its user's rights
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -16,17 +16,17 @@ Without passwords, a client is whoever owns the other end of the connection.
 
 ## Fix
 
-None is possible without passwords. The kernel shows a socket of root's, whether its program speaks for itself or for others.
-Denying root would break `sudo tidecast`, and a proxy of the node's own user would do the same. `tidecast configure` sets passwords, which close it.
+A node does not start without passwords, unless `clients.trust_local_users` is set. The lab sets it, and `serve --check` applies the same rule.
 
 ## Test
 
-`test_a_proxy_of_root_s_lets_no_outsider_write` is expected to fail.
+`test_by_default_no_node_starts_without_passwords` and `test_by_default_a_proxy_of_root_s_lets_no_outsider_write`. They replace the marked test, which used the lab's settings.
 
 ## Cost
 
-None.
+A node that was set up by hand without passwords needs a passwords file or the setting. With the setting, a proxy still lends its rights.
 
 ## Tries and wrong guesses
 
-None.
+Release 0.7.0 held that no fix was possible, since the kernel shows a socket of root's whether its program speaks for itself or for others. That assumed that a node must start without a secret.
+A password that the node writes for itself was considered. Five nodes would have five, and a client that follows the primary needs one.

@@ -1,6 +1,6 @@
 # K37: An empty variable inside a prefix grants every account, and the log could name no user
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -18,17 +18,18 @@ The node sees only the text that the template made. A connection had a user only
 
 A node without passwords already asks the kernel who owns each connection. It now records that as `uid N`, in the log of writes and in its own log. No passwords file can hold a name with a space, so the two kinds never meet.
 
-**What remains, and why no fix exists.** `read=account:` is also exactly what an operator writes to grant every account, as the guide's own `write=exposure:` does. The two files are equal byte for byte, so a node that refuses one refuses the other.
-A mark that ends each prefix would not help, since the template would write it after the empty variable. A mark that is needed only after a separator would catch `account:$ID`, but not `desk$N`, and would
-refuse every file that follows the guide of 0.5.1, so that upgraded nodes would not start. Nor can one user's prefix be refused for covering another's, since a risk desk's is meant to. A prefix that ends in a separator after the variable, as the guide advises, fails safe.
+`read=account:` used to be what an operator wrote to grant every account too, so no node could tell the two apart. Now that is spelt `account:*`, and a grant without `*` is one key.
+`account:$ID` with an empty variable is refused, since it ends in a separator. `desk$N` grants the one key `desk`. `account:$ID*` would widen, so a `*` must follow a separator, and that template fails for every real account.
+A variable that holds its own separator, as `7:`, makes `account:*` when it is empty, which nothing can tell from a grant that was meant.
 
 ## Test
 
-`test_the_log_names_the_local_user_of_each_write`. `PasswordsFile.APrefixThatLostItsVariableGrantsNoOtherAccount` is expected to fail, for what remains.
+`test_the_log_names_the_local_user_of_each_write`. `PasswordsFile.APrefixThatLostItsVariableGrantsNoOtherAccount` holds the rest.
 
 ## Cost
 
 Without passwords, each batch of writes takes about 7 more bytes of log, and the lines of `tidecast changes` gain `by "uid N"`.
+Every file that limits a user needs a `*` after each prefix. Keys with no separator can be granted only one by one.
 
 ## Tries and wrong guesses
 

@@ -9,8 +9,8 @@ from harness import eventually, tidecast
 from test_secured_commands import lab, login  # noqa: F401 (fixtures)
 from test_security import SECRETS, files as plain_files  # noqa: F401 (fixtures)
 
-LIMITED = {"gateway": "write=exposure: write=order: name=g",
-           "branch": "read=acct:7:"}
+LIMITED = {"gateway": "write=exposure:* write=order:* name=g",
+           "branch": "read=acct:7:*"}
 
 
 @pytest.fixture

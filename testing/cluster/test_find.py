@@ -166,7 +166,7 @@ def test_a_login_finds_only_groups_that_it_may_read_whole(start_lab, tmp_path):
     lab = start_lab(5, settings={"5:find.patterns": PATTERNS})
     number = lab.client().call("WRITE", "PUT", "pos:7:a", "mine", "PUT", "pos:70:a", "theirs")
     (passwords := tmp_path / "users").touch(0o600)
-    passwords.write_text("desk read r-5d1c07e2 read=pos:7:\n")
+    passwords.write_text("desk read r-5d1c07e2 read=pos:7:*\n")
     lab.run("stop", 5)
     lab.run("start", 5, f"--set=clients.passwords_file={passwords}")
     desk = eventually(lambda: lab.client(5))

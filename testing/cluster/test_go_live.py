@@ -36,9 +36,10 @@ def cluster():
 
 
 def add_user(cluster, name, role, *prefixes):
-    (cluster.site / f"{name}.password").write_text("secret\n")
+    password = "5e" * 24
+    (cluster.site / f"{name}.password").write_text(password)
     with open(cluster.site / "passwords", "a") as passwords:
-        print(name, role, "secret", *prefixes, file=passwords)
+        print(name, role, password, *prefixes, file=passwords)
     cluster.configure()
     for node in cluster.nodes:
         cluster.copy_files(node, "passwords")
@@ -46,7 +47,7 @@ def add_user(cluster, name, role, *prefixes):
 
 
 def test_limits_are_guarded_listed_and_audited_and_outlive_the_site(cluster):
-    add_user(cluster, "gateway", "write", "write=exposure:", "name=gateway-")
+    add_user(cluster, "gateway", "write", "write=exposure:*", "name=gateway-*")
     desk, gateway = cluster.client(0, "writer"), cluster.client(0, "gateway")
     archive, backup = cluster.folder / "archive", cluster.folder / "book.backup"
     archiver = cluster.enter_context(subprocess.Popen(

@@ -110,7 +110,7 @@ def test_a_rerun_at_either_site_undoes_nothing(start_sites, tmp_path, spawn, mov
 
 def test_a_file_with_a_key_that_its_user_may_not_change_stores_nothing(start_lab, tmp_path):
     for name, text in (("users", "ops admin o-8e03a6c55d\nloader write l-71b4e9f280 "
-                                 "write=account: write=tidecast:import name=import-\n"),
+                                 "write=account:* write=tidecast:import name=import-*\n"),
                        ("password", "l-71b4e9f280\n")):
         (tmp_path / name).touch(0o600)
         (tmp_path / name).write_text(text)

@@ -7,7 +7,8 @@ import socket
 import subprocess
 import sys
 
-from harness import NEEDS_ROOT, open_bug, run, tidecast
+from harness import NEEDS_ROOT, run, tidecast
+from lone_host import Host
 from relay import Relay
 
 pytestmark = NEEDS_ROOT
@@ -52,11 +53,22 @@ def test_a_client_that_has_closed_is_not_taken_for_root(start_lab):
         assert own.recv(1) == b":"
 
 
-def test_a_proxy_of_root_s_lets_no_outsider_write(lab):
+def test_by_default_a_proxy_of_root_s_lets_no_outsider_write(start_lab, tmp_path):
+    (tmp_path / "users").touch(0o600)
+    (tmp_path / "users").write_text(f"ops admin {os.urandom(24).hex()}\n")
+    lab = start_lab(4, settings={"clients.trust_local_users": "", "clients.typed_passwords": "",
+                                 "clients.passwords_file": tmp_path / "users"})
     with Relay(lab.node(0)["port"]) as proxy:
-        reply = call(OUTSIDER, proxy.address.split(":")[1], "PUT", "limit", "theirs")
-    with open_bug("K298"):
-        assert reply.startswith("NOPERM")
+        assert call(OUTSIDER, proxy.address.split(":")[1], "PUT", "limit", "theirs").startswith("NOAUTH")
+
+
+def test_by_default_no_node_starts_without_passwords(tmp_path):
+    with Host(tmp_path) as host:
+        host.plug("a")
+        host.settings = host.settings.replace("clients.trust_local_users = true", "")
+        host.serve()
+        assert host.node.wait(30) == 1
+        assert "set clients.passwords_file" in host.check().stderr
 
 
 def test_the_log_names_the_local_user_of_each_write(lab):

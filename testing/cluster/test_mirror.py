@@ -94,7 +94,7 @@ def test_every_write_comes_once_and_whole_through_a_fail_over_and_a_power_cut(st
 
 
 def test_a_member_mirrors_its_keys_and_takes_none_for_absent_in_an_import(lab, files):  # noqa: F811
-    files["passwords_file"].write_text("member read m-5d1c90be37 read=limit:\n")
+    files["passwords_file"].write_text("member read m-5d1c90be37 read=limit:*\n")
     lab.run("kill", 5)
     lab.run("start", 5, *(f"--set=clients.{name}={path}" for name, path in files.items()))
     member = connect(lab, user="member", password="m-5d1c90be37", tls_ca=files["tls_certificate"])

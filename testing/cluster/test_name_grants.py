@@ -6,8 +6,8 @@ from test_audit import connect  # noqa: F401 (fixture)
 from test_secured_commands import lab  # noqa: F401 (fixture)
 from test_security import SECRETS, files as plain_files  # noqa: F401 (fixture)
 
-LIMITED = {"east": "write=exposure: name=east- name=spare", "nameless": "write=exposure:",
-           "named": "name=north-", "blind": "write=exposure: read=limit:7"}
+LIMITED = {"east": "write=exposure:* name=east-* name=spare", "nameless": "write=exposure:*",
+           "named": "name=north-*", "blind": "write=exposure:* read=limit:7"}
 
 
 @pytest.fixture

@@ -134,6 +134,7 @@ class Segment(ExitStack):
                          "/run/tidecast/table": str(self.tables.get(node, f"table{node}")),
                          "/var/lib/tidecast/cluster": f"cluster{node}",
                          '"tidecast-readers"': '"nogroup"', '"1GiB"': '"8MiB"',
+                         'passwords_file = "passwords"': "trust_local_users = true",
                          "[clients]": f"[clients]\nlisten_fd = {listener.fileno()}\n"
                                       f"sock_diag_fd = {diag.fileno()}"}.items():
             assert old in config

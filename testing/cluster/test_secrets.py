@@ -84,12 +84,12 @@ def test_a_rotation_keeps_both_passwords_until_the_old_one_is_revoked(cluster):
         cluster.copy_files(0, "passwords")
         assert cluster.reload(0)
 
-    old = cluster.client(0, "writer")
+    old, second = cluster.client(0, "writer"), "2d" * 24
     with open(cluster.site / "passwords", "a") as passwords:
-        passwords.write("writer write second\n")
+        passwords.write(f"writer write {second}\n")
     deploy()
     new = cluster.client(0, user=None)
-    new.call("AUTH", "writer", "second")
+    new.call("AUTH", "writer", second)
     assert not is_closed(old) and logs_in(cluster, 0, "writer", cluster.password("writer"))
     revoke(cluster.site / "passwords", "writer write sha256:")
     deploy()

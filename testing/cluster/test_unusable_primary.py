@@ -62,7 +62,7 @@ def test_a_voter_with_another_hosts_certificate_is_named_and_does_not_keep_the_r
 
 def test_an_operator_moves_a_primary_that_refuses_their_login(site):
     old = leader(site)
-    (site.etc(old) / "passwords").write_text("somebody admin else\n")
+    (site.etc(old) / "passwords").write_text(f"somebody admin {'e1' * 24}\n")
     assert site.reload(old)
     new = others(old)[2]
     assert f"Node {new} is primary" in site.command("handover", new).stdout

@@ -74,6 +74,8 @@ NodeConfig::NodeConfig(const NodeState& node, const Seat& seat, const Options& o
         fmt::format("{}:{}", networks.back().catchup_host(node_), options.first_catchup_port));
   }
 
+  set("clients.trust_local_users", true);
+  set("clients.typed_passwords", true);
   set("idle", name(seat.idle));
   if (seat.core) set("core", *seat.core);
   set("background_cores", to_array(placement.background_cores));

@@ -66,10 +66,10 @@ class Importer {
 
   void run(const std::function<void(const Imported&)>& report) {
     reader_.limit_keys(ask([](client::Connection& primary) {
-      std::vector<std::string> prefixes;
-      for (const auto& prefix : primary.call({"CLIENT", "WRITABLE"}).items)
-        prefixes.emplace_back(prefix.value_or(""));
-      return prefixes;
+      std::vector<std::string> grants;
+      for (const auto& grant : primary.call({"CLIENT", "WRITABLE"}).items)
+        grants.emplace_back(grant.value_or(""));
+      return grants;
     }));
     // Read first, so that a bad file, or a pipe that is wrong from the start, changes nothing.
     std::optional<Row> first = reader_.next();

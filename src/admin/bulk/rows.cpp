@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/grant.hpp"
 #include "base/types.hpp"
 #include "bulk/csv.hpp"
 #include "bulk/json_lines.hpp"
@@ -17,16 +18,14 @@ namespace {
 
 constexpr std::uint64_t kOlderVersion = 2;  // Of releases 0.4.0 to 0.7.0.
 
-void check_limits(const Row& row, const std::vector<std::string>& prefixes) {
+void check_limits(const Row& row, const std::vector<std::string>& grants) {
   if (row.key.size() > kMaxKeyBytes)
     fail("the key has {} bytes; the limit is {}", row.key.size(), kMaxKeyBytes);
   if (row.value.size() > kMaxValueBytes) {
     fail("the value has {} bytes; the limit is {}", row.value.size(), kMaxValueBytes);
   }
   if (row.key == Marker::kKey) fail("the key {} is kept for the import's own progress", Marker::kKey);
-  const auto covers = [&](const std::string& prefix) { return row.key.starts_with(prefix); };
-  if (!prefixes.empty() && std::ranges::none_of(prefixes, covers))
-    fail("this user may not change {}", excerpt(row.key));
+  if (!grants.empty() && !grants_one(grants, row.key)) fail("this user may not change {}", excerpt(row.key));
 }
 
 }  // namespace
@@ -145,7 +144,7 @@ std::optional<Row> RowReader::parse(std::string_view line) {
   const auto row = parser_->parse(line, lines_);
   if (!row) return std::nullopt;
   if (lines_.number() != first_line) check_quotes(first_line);
-  check_limits(*row, options_.prefixes);
+  check_limits(*row, options_.grants);
   if (const auto cut = parser_->takes_part_of_a_row() ? sign_of_cut(rows_ + 1) : std::nullopt)
     fail("{}", *cut);
   return row;

@@ -60,7 +60,7 @@ struct ReadOptions {
   std::optional<std::uint64_t> rows;
   std::optional<std::uint64_t> bytes;  // The size that it must have.
   Spaces spaces = Spaces::as_header;
-  std::vector<std::string> prefixes;  // If there are any, a row is bad unless its key has one.
+  std::vector<std::string> grants;  // If there are any, a row is bad unless one covers its key.
 };
 
 // Tells the format from the first line that is not blank.
@@ -72,7 +72,7 @@ class RowReader {
   RowReader(Lines lines, const ReadOptions& options);
 
   // Call before the first row.
-  void limit_keys(std::vector<std::string> prefixes) { options_.prefixes = std::move(prefixes); }
+  void limit_keys(std::vector<std::string> grants) { options_.grants = std::move(grants); }
   // Empty at the end. Valid until the next call. Throws BadRow, also once at the end of a file that has not
   // as many rows or bytes as it should, or an Error if its rows are not those that were exported.
   std::optional<Row> next();

@@ -97,7 +97,7 @@ bool Session::begin_changes(Words words) try {
     copying_user_ = writer_.user;
   } else {
     copying_user_.reset();
-    for (const std::string& prefix : options.prefixes) scope_.check_read(prefix);
+    for (const std::string& prefix : options.prefixes) scope_.check_read_under(prefix);
   }
   spreads_changes_ = !options.raw && !options.packed;
   consumer_->begin(

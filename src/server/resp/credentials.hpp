@@ -14,6 +14,18 @@ struct Credentials {
   // node must start even so: the other voters and its local readers need it.
   explicit Credentials(const config::Clients& clients) {
     if (!clients.passwords_file.empty()) passwords.emplace(clients.passwords_file);
+    if (!passwords && !clients.trust_local_users) {
+      fail(
+          "no client could use this node: set clients.passwords_file, or, if no proxy or tunnel leads to its "
+          "port, clients.trust_local_users");
+    }
+    if (passwords && passwords->has_typed() && !clients.typed_passwords) {
+      fail(
+          "{} holds a password that could be guessed: replace it with one from `openssl rand -hex {}`, or "
+          "set "
+          "clients.typed_passwords",
+          clients.passwords_file.string(), kGeneratedPasswordBytes);
+    }
     if (!clients.tls_certificate.empty())
       tls = std::make_shared<const TlsContext>(clients.tls_certificate, clients.tls_key);
   }

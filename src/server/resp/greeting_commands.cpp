@@ -1,6 +1,4 @@
 // What stock Redis clients send when they connect, check a connection or leave.
-#include <spdlog/spdlog.h>
-
 #include "resp/session.hpp"
 
 namespace tidecast::resp {
@@ -17,11 +15,12 @@ constexpr const char* kRedisVersion = "6.0.0";
 bool Session::log_in(std::string_view user, std::string_view password) {
   const auto& passwords = context_.credentials->passwords;
   if (!passwords) fail("ERR AUTH called without any password configured: this node has no passwords_file");
-  if (!login_ && !Guesses::is_generated(password))
-    login_.emplace(context_.services.guesses, peer_, user, password);
+  const bool is_typed = !is_generated(password);
+  const bool is_barred = is_typed && !context_.services.config.clients.typed_passwords;
+  if (!login_ && is_typed && !is_barred) login_.emplace(context_.services.guesses, peer_, user, password);
   if ((login_ && !login_->is_due(context_.now)) || !context_.services.audit.has_room(context_.now))
     return false;
-  const Role role = passwords->check(user, password);
+  const Role role = is_barred ? Role::none : passwords->check(user, password);
   if (login_ && role == Role::none) login_->on_failure(context_.now);
   login_.reset();
   if (role == Role::none) {
@@ -29,8 +28,13 @@ bool Session::log_in(std::string_view user, std::string_view password) {
     if (++failed_logins_ == kMostFailedLogins) quitting_ = true;
     // A name that is not a user's may be a mistyped password.
     const bool is_known = passwords->role_of(user) != Role::none;
-    spdlog::warn("a login failed from {}, for {}", peer_.to_string(),
-                 is_known ? "user " + quote(user) : "an unknown user");
+    const std::string who = is_known ? "user " + quote(user) : "an unknown user";
+    context_.services.audit.record(spdlog::level::warn,
+                                   fmt::format("a login failed from {}, for {}", peer_.to_string(), who),
+                                   "a login failed for " + who, peer_);
+    if (is_barred)
+      fail("WRONGPASS this node takes only generated passwords, of {} hex digits",
+           2 * kGeneratedPasswordBytes);
     fail("WRONGPASS invalid username-password pair");
   }
   role_ = role;
@@ -38,16 +42,19 @@ bool Session::log_in(std::string_view user, std::string_view password) {
   writer_.user = user;
   password_ = password;
   scope_ = passwords->scope_of(user);
-  spdlog::info("user {} logged in from {}", quote(user), peer_.to_string());
+  const std::string deed = fmt::format("user {} logged in", quote(user));
+  context_.services.audit.record(spdlog::level::info, deed + " from " + peer_.to_string(), deed, peer_);
   return true;
 }
 
 bool Session::log_command(Words words) {
   if (is_logged_) return true;
   if (!context_.services.audit.has_room(context_.now)) return false;
-  std::string text(words[0]);  // It names a command, so it is plain.
-  for (const std::string_view word : words.subspan(1)) text += " " + quote(word);
-  spdlog::info("user {} runs {} from {}", quote(writer_.user), text, peer_.to_string());
+  // The first word names a command, so it is plain.
+  const std::string deed = fmt::format("user {} runs {}", quote(writer_.user), words[0]);
+  std::string line = deed;
+  for (const std::string_view word : words.subspan(1)) line += " " + quote(word);
+  context_.services.audit.record(spdlog::level::info, line + " from " + peer_.to_string(), deed, peer_);
   return is_logged_ = true;
 }
 

@@ -14,12 +14,6 @@ std::size_t key_of(Address peer, std::string_view user) {
 
 }  // namespace
 
-// Other lengths are left out, since 32, 40 or 64 hex digits may be the digest of a word.
-bool Guesses::is_generated(std::string_view password) {
-  return password.size() == 2 * kGeneratedPasswordBytes &&
-         password.find_first_not_of("0123456789abcdef") == std::string_view::npos;
-}
-
 Guesses::Attempt::Attempt(Guesses& guesses, Address peer, std::string_view user, std::string_view password)
     : guesses_(guesses), key_(key_of(peer, user)), digest_(hash_password("guess", password)) {
   const std::lock_guard lock(guesses.mutex_);

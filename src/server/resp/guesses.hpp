@@ -25,10 +25,6 @@ class Guesses {
   // many in one line keep theirs.
   static constexpr int kMostHungUp = 3;
 
-  // Whether it has the form of those that `configure` and the guide draw. No rate of guessing finds one of
-  // those, so its login needs no Attempt.
-  static bool is_generated(std::string_view password);
-
   // One login. It keeps its place in the line for as long as it lives.
   class Attempt {
    public:

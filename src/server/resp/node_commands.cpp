@@ -140,7 +140,7 @@ Wait Session::export_keys(Words words) {
   const std::vector<std::string> prefixes(words.begin() + 1, words.end());
   for (const std::string& prefix : prefixes) {
     check_key(prefix);
-    scope_.check_read(prefix);
+    scope_.check_read_under(prefix);
   }
   Ration::Share place = context_.services.exports.take(writer_.user);
   if (!place && role_ == Role::admin) place = context_.services.admins_exports.take();

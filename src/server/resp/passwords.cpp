@@ -14,6 +14,7 @@
 #include "base/error.hpp"
 #include "base/text.hpp"
 #include "base/types.hpp"
+#include "resp/stop_locks.hpp"
 
 namespace tidecast::resp {
 namespace {
@@ -43,6 +44,18 @@ bool is_limit(std::string_view word) {
   return word.starts_with("read=") || word.starts_with("write=") || word.starts_with("name=");
 }
 
+// Neither `account:$ID` nor `account:$ID:*` grants more if the variable is empty, and `account:$ID*` is
+// refused when it is not.
+void require_whole_parts(std::string_view grant) {
+  const bool is_prefix = grant.ends_with('*');
+  if (is_prefix) grant.remove_suffix(1);
+  const bool ends_in_separator = !grant.empty() && std::ispunct(grant.back(), std::locale::classic());
+  if (is_prefix && !ends_in_separator)
+    fail("a prefix needs a separator before its *, as in read=account:7:*");
+  if (!is_prefix && ends_in_separator)
+    fail("a grant ends in a separator, as if a variable were empty: to grant all that starts so, add a *");
+}
+
 void add_limit(const std::string& word, Role role, Scope& scope) {
   const std::size_t equals = word.find('=');
   const std::string kind = word.substr(0, equals);
@@ -50,13 +63,18 @@ void add_limit(const std::string& word, Role role, Scope& scope) {
     fail("expected three words, USER ROLE PASSWORD, and then only read=PREFIX, write=PREFIX or name=PREFIX");
   if (may_copy(role)) fail("a partner or an admin can copy every key, and cannot be limited to a prefix");
   if (role == Role::read && kind != "read") fail("{}=PREFIX needs the write role", kind);
-  (kind == "read"    ? scope.readable
-   : kind == "write" ? scope.writable
-                     : scope.names)
-      .push_back(word.substr(equals + 1));
+  const std::string grant = word.substr(equals + 1);
+  if (grant != StopLocks::kGrant) require_whole_parts(grant);
+  (kind == "read" ? scope.readable : kind == "write" ? scope.writable : scope.names).push_back(grant);
 }
 
 }  // namespace
+
+// Other lengths are left out, since 32, 40 or 64 hex digits may be the digest of a word.
+bool is_generated(std::string_view password) {
+  return password.size() == 2 * kGeneratedPasswordBytes &&
+         password.find_first_not_of("0123456789abcdef") == std::string_view::npos;
+}
 
 std::string hash_password(const std::string& salt, std::string_view password) {
   return fmt::format("sha256:{}:{}", salt, digest_of(salt, password));
@@ -159,6 +177,7 @@ void Passwords::add_user(const std::string& name, std::istringstream& line, std:
     fail("this user has another line, with a different role or different prefixes");
   if (known.passwords.size() == kMaxPasswords) fail("a user has at most {} passwords", kMaxPasswords);
   known.passwords.push_back(*hash);
+  has_typed_ |= hash->salt.empty() && !is_generated(password);
 }
 
 void Passwords::keep_only_what_is_in(const Passwords& before, const std::string& name) {

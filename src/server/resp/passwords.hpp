@@ -27,6 +27,8 @@ constexpr bool may_copy(Role role) { return Role::partner <= role; }
 
 // A generated password is this many random bytes, in lower-case hex.
 constexpr std::size_t kGeneratedPasswordBytes = 24;
+// Whether it has the form of those that `configure` and the guide draw, which no rate of guessing finds.
+bool is_generated(std::string_view password);
 
 // The users of a passwords file. docs/guide/security.md gives its format.
 class Passwords {
@@ -39,6 +41,9 @@ class Passwords {
   Passwords(const std::filesystem::path& file, const Passwords& before);
   // The first fault that the reload passed over. Empty if there was none.
   const std::string& fault() const { return fault_; }
+
+  // Whether a line holds, as plain text, a password that is not generated.
+  bool has_typed() const { return has_typed_; }
 
   // Role::none for a wrong user or password. The time taken does not depend on how wrong they are.
   Role check(std::string_view user, std::string_view password) const;
@@ -74,6 +79,7 @@ class Passwords {
 
   std::map<std::string, User, std::less<>> users_;
   std::string fault_;
+  bool has_typed_ = false;
 };
 
 // As a passwords file holds it.

@@ -5,7 +5,6 @@
 
 #include <fstream>
 
-#include "base/test_open_bug.hpp"
 #include "resp/test_server.hpp"
 
 namespace tidecast::resp {
@@ -66,15 +65,27 @@ TEST_F(PasswordsFile, WhatOnlyLooksLikeASpaceIsRefusedWhereverItStands) {
 
 TEST_F(PasswordsFile, TabsLettersOfAnyScriptAndOddSpacesInCommentsAreTaken) {
   const Passwords passwords(
-      holding("#\u00a0Users\r\na\twrite\tvoil\u00e0\twrite=\u53e3:\r\nb read caf\xe9\n"));
+      holding("#\u00a0Users\r\na\twrite\tvoil\u00e0\twrite=\u53e3:*\r\nb read caf\xe9\n"));
   EXPECT_EQ(passwords.check("a", "voil\u00e0"), Role::write);
-  EXPECT_THAT(passwords.scope_of("a").writable, testing::ElementsAre("\u53e3:"));
+  EXPECT_THAT(passwords.scope_of("a").writable, testing::ElementsAre("\u53e3:*"));
   EXPECT_EQ(passwords.check("b", "caf\xe9"), Role::read);
 }
 
 TEST_F(PasswordsFile, APrefixThatLostItsVariableGrantsNoOtherAccount) {
-  const Passwords passwords(holding("branch read pw read=account:\n"));  // From read=account:$ID.
-  expect_open_bug("K37", [&] { EXPECT_THROW(passwords.scope_of("branch").check_read("account:8"), Error); });
+  const auto scope = [&](const std::string& grant) {
+    return Passwords(holding("branch read pw read=" + grant + "\n")).scope_of("branch");
+  };
+  EXPECT_THROW(scope("account:"), Error);    // From account:$ID.
+  EXPECT_THROW(scope("account:7*"), Error);  // From account:$ID*, which would widen.
+  EXPECT_THROW(scope("*"), Error);
+  for (const char* grant : {"account::*", "account", "account:7:*", "account:7"}) {
+    for (const char* key : {"account:8", "account:8:limit", "account:70", "account8"})
+      EXPECT_THROW(scope(grant).check_read(key), Error) << grant;
+    EXPECT_THROW(scope(grant).check_read_under("account:7"), Error) << grant;
+  }
+  EXPECT_NO_THROW(scope("account:7").check_read("account:7"));
+  EXPECT_NO_THROW(scope("account:7:*").check_read("account:7:limit"));
+  EXPECT_NO_THROW(scope("account:*").check_read_under("account:"));
 }
 
 TEST_F(PasswordsFile, AUserMayHaveTwoPasswordsWithTheSameRights) {

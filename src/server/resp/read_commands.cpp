@@ -76,7 +76,7 @@ groups::Search parse_search(Words words, const Scope& scope, const feed::Source&
   if (wrong == "key_too_long")
     fail("ERR the parts are too long: the limit is {} bytes in a key", kMaxKeyBytes);
   if (!wrong.empty()) fail("ERR BADCURSOR FROM takes a key of the same group");
-  scope.check_read(pattern.common_prefix(parts));
+  scope.check_read_under(pattern.common_prefix(parts));
   search.pattern = words[0];
   search.parts.assign(parts.begin(), parts.end());
   return search;
@@ -375,7 +375,7 @@ Wait Session::read_integers(Words words) {
 
 Wait Session::list(Words words) {
   check_key(words[1]);
-  scope_.check_read(words[1]);
+  scope_.check_read_under(words[1]);
   const std::uint64_t cursor = to_number(words[2], "a cursor", 0, kMaxSequence);
   const std::uint64_t after = words.size() > 3 ? to_sequence(words[3], context_.source()) : 0;
   // Before the page, all of which is then no older.

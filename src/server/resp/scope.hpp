@@ -1,40 +1,40 @@
 #pragma once
 
-#include <algorithm>
 #include <string>
 #include <vector>
 
+#include "base/grant.hpp"
 #include "resp/words.hpp"
 
 namespace tidecast::resp {
 
-// The keys and client names that a user's role covers, as prefixes. An empty list of keys limits nothing.
+// The keys and client names that a user's role covers, as grants. An empty list of keys limits nothing.
 struct Scope {
   std::vector<std::string> writable;
   std::vector<std::string> readable;  // Besides the writable.
   std::vector<std::string> names;
 
-  // All throw an Error for the client. A prefix passes only if every key under it would.
+  // All throw an Error for the client.
   void check_write(std::string_view key) const {
-    if (!writable.empty() && !covers(writable, key)) fail("NOPERM this user may not change {}", quote(key));
+    if (!writable.empty() && !grants_one(writable, key))
+      fail("NOPERM this user may not change {}", quote(key));
   }
   void check_read(std::string_view key) const {
-    if (!readable.empty() && !covers(readable, key) && !covers(writable, key))
+    if (!readable.empty() && !grants_one(readable, key) && !grants_one(writable, key))
       fail("NOPERM this user may not read {}", quote(key));
+  }
+  void check_read_under(std::string_view prefix) const {
+    if (!readable.empty() && !grants_all_under(readable, prefix) && !grants_all_under(writable, prefix))
+      fail("NOPERM this user may not read {}", quote(prefix));
   }
   // Whoever can use a name can fence its holder, or make it repeat its writes. So a writer that is limited at
   // all has only the names granted.
   void check_name(std::string_view name) const {
-    if ((!writable.empty() || !names.empty()) && !covers(names, name))
+    if ((!writable.empty() || !names.empty()) && !grants_one(names, name))
       fail("NOPERM this user may not use the client name {}: grant it with name=PREFIX", quote(name));
   }
 
   bool operator==(const Scope&) const = default;
-
- private:
-  static bool covers(const std::vector<std::string>& prefixes, std::string_view key) {
-    return std::ranges::any_of(prefixes, [&](const std::string& prefix) { return key.starts_with(prefix); });
-  }
 };
 
 }  // namespace tidecast::resp

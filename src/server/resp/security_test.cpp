@@ -7,7 +7,6 @@
 
 #include <fstream>
 
-#include "base/test_open_bug.hpp"
 #include "resp/passwords.hpp"
 #include "resp/test_server.hpp"
 #include "snapshot/feed.hpp"
@@ -49,7 +48,7 @@ TEST_F(Security, EachRoleGetsOnlyItsCommands) {
 }
 
 TEST_F(Security, AReaderFollowsOnlyItsOwnPrefixes) {
-  write_passwords("member read m read=pos:07:\n");
+  write_passwords("member read m read=pos:07:*\n");
   node->log.open_epoch(0);
   node->log.write({{"pos:07:1", "pos:08:1"}});
   node->log.acknowledge();
@@ -145,9 +144,18 @@ TEST_F(BusyUser, AGuesserOnItsHostHoldsUpNoLoginWithAGeneratedPassword) {
   EXPECT_TRUE(overtakes(generated, [](int guess) { return std::to_string(guess); }));
 }
 
-TEST_F(BusyUser, AGuesserOnItsHostHoldsUpNoLoginWithATypedPassword) {
-  expect_open_bug("K135",
-                  [&] { EXPECT_TRUE(overtakes("right", [](int guess) { return std::to_string(guess); })); });
+TEST_F(BusyUser, ByDefaultNoPasswordThatCouldWaitIsTaken) {
+  config.clients.typed_passwords = config::Clients().typed_passwords;
+  write_passwords("desk write right\n");
+  EXPECT_THAT([&] { connect(); }, ThrowsMessage<Error>(HasSubstr("could be guessed")));
+
+  write_passwords(fmt::format("desk write {}\ndesk write {}\n", generated, hash_password("s", "right")));
+  for (int guess = 0; guess < 200; ++guess) {
+    EXPECT_THAT(
+        connect().ask(fmt::format("AUTH desk {}\n", guess % 2 == 0 ? "right" : std::to_string(guess))),
+        StartsWith("-WRONGPASS this node takes only generated"));
+  }
+  connect().expect("AUTH desk " + generated + "\n", "+OK\r\n");
 }
 
 TEST_F(BusyUser, WrongPasswordsOfTheGeneratedFormAreRefusedAndHoldUpNoLogin) {
@@ -166,12 +174,15 @@ TEST_F(BusyUser, APasswordThatMayBeTheDigestOfAWordWaitsItsTurn) {
 // A node's log, whose reader is slow or has stopped.
 class AuditLog : public Security {
  protected:
-  struct Reader : spdlog::sinks::base_sink<spdlog::details::null_mutex> {
+  struct Reader : spdlog::sinks::base_sink<std::mutex> {
     void sink_it_(const spdlog::details::log_msg& line) override {  // NOLINT(readability-identifier-naming)
       while (is_stopped) std::this_thread::sleep_for(1ms);
       const std::string_view text(line.payload.data(), line.payload.size());
-      if (text.find("logged in") != std::string_view::npos && ++logins % 50 == 0)
+      if (text.ends_with("not read: user 'default' logged in from 127.0.0.1")) {
+        logins += std::stoul(std::string(text));
+      } else if (text.starts_with("user 'default' logged in") && ++logins % 50 == 0) {
         std::this_thread::sleep_for(2ms);
+      }
       if (text.find("has dropped") != std::string_view::npos) was_told = true;
     }
     void flush_() override {}  // NOLINT(readability-identifier-naming)
@@ -209,12 +220,13 @@ TEST_F(AuditLog, AFloodOfLoginsWaitsForIt) {
   EXPECT_TRUE(eventually([&] { return reader->logins == kLogins; })) << reader->logins;
 }
 
-TEST_F(AuditLog, OneThatHasStoppedLocksNobodyOutAndOwnsUpToItsGap) {
+TEST_F(AuditLog, OneThatHasStoppedLocksNobodyOutAndLosesNoLogin) {
   reader->is_stopped = true;
   flood();
+  for (std::size_t line = 0; line < kLogins; ++line) spdlog::info("something else");
   reader->is_stopped = false;
   EXPECT_TRUE(eventually([&] { return reader->was_told.load(); }));
-  expect_open_bug("K80", [&] { EXPECT_EQ(reader->logins, kLogins); });
+  EXPECT_TRUE(eventually([&] { return reader->logins == kLogins; })) << reader->logins;
 }
 
 TEST_F(Security, HashedPasswordsAreSalted) {

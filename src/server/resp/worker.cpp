@@ -228,7 +228,7 @@ void Worker::keep_house() {
     connection->abort();
     move(*connection, ready_);
   }
-  context_.services.audit.report_dropped_lines();
+  context_.services.audit.catch_up();
   for (Connection& connection : for_event_) connection.look_for_progress();
   context_.desk.tail.tidy();
   evict_hoarders();

@@ -145,10 +145,11 @@ class Path {
 
   Node node_{plan_, {}, primary_file_};
   resp::BareNode backend_{node_.table()};
-  resp::Services services_{{.table = primary_file_},
-                           backend_,
-                           Replaceable(std::make_shared<const resp::Credentials>(config::Clients{})),
-                           resp::Ration(0)};
+  resp::Services services_{
+      {.table = primary_file_},
+      backend_,
+      Replaceable(std::make_shared<const resp::Credentials>(config::Clients{.trust_local_users = true})),
+      resp::Ration(0)};
   resp::Context context_{services_, 0};
   std::deque<Client> clients_;
 
