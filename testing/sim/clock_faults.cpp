@@ -59,7 +59,7 @@ void ClockFaults::heal() {
 void ClockFaults::open_window(const Process& process, bool misleads_others, Duration length) {
   const replication::Timers& timers = cluster_.scenario.timers;
   const Instant fault_ends = cluster_.world.now() + length;
-  const Duration left = timers.bound_life() + timers.staleness;
+  const Duration left = timers.bound_reach(cluster_.scenario.nodes - kVoters) + timers.staleness;
   for (NodeId node = 0; node < cluster_.scenario.nodes; node++) {
     Window& window = windows_[node];
     if (node != process.node && !misleads_others) continue;

@@ -22,6 +22,8 @@ local KINDS = {
   [13] = "echo",
   [14] = "parity",
   [15] = "death",
+  [16] = "ping",
+  [17] = "pong",
 }
 
 local tidecast = Proto("tidecast", "Tidecast")

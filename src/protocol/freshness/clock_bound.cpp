@@ -30,24 +30,25 @@ Instant ClockBound::Sample::latest(Stamp stamp) const {
 
 std::optional<Instant> ClockBound::proven(Stamp stamp) const {
   if (!is_known() || is_in_doubt_) return std::nullopt;
-  if (stamp >= samples_.front().answer) return earliest(stamp);
-  if (displaced_ && stamp >= displaced_->answer) return displaced_->earliest(stamp);
-  return std::nullopt;
+  std::optional<Instant> best;
+  for (const Sample& sample : recent_) {
+    if (sample.answer <= stamp) best = std::max<std::optional<Instant>>(best, std::min(sample.earliest(stamp), sample.reaches));
+  }
+  return best;
 }
 
-void ClockBound::on_answer(Instant asked, Stamp answer) {
+void ClockBound::on_answer(Instant asked, Stamp answer, Duration reach) {
   if (asked <= asked_after_) return;
   asked_after_ = asked;
-  offered_ = Sample{.asked = asked, .answer = answer};
+  offered_ = Sample{.asked = asked, .answer = answer, .reaches = asked + reach};
 }
 
 std::optional<Duration> ClockBound::check(Instant now, Stamp newest) {
   const std::optional<Duration> error = contradiction(now, newest);
   if (error) distrust(now);
   if (promptest_.answer == Stamp{} || latest(newest) > now) promptest_ = {.answered = now, .answer = newest};
-  if (const auto sample = std::exchange(offered_, std::nullopt)) keep({sample->asked, now, sample->answer});
+  if (const auto sample = std::exchange(offered_, std::nullopt)) keep({sample->asked, now, sample->answer, sample->reaches});
   while (is_known() && samples_.front().asked + timing_.life < now) samples_.erase(samples_.begin());
-  if (displaced_ && displaced_->asked + timing_.life < now) displaced_.reset();
   // A probe in the turn that finds a fault could not be told from one that was sent before a hold.
   wants_probe_ = !error && (!is_known() || now >= renew_at_);
   if (is_known() && now >= trusted_from_) is_in_doubt_ = false;
@@ -71,17 +72,17 @@ void ClockBound::distrust(Instant now) {
   last_fault_ = asked_after_ = renew_at_ = now;
   is_in_doubt_ = true;
   offered_.reset();
-  displaced_.reset();
+  recent_.clear();
   promptest_ = {};
   samples_.clear();
 }
 
 void ClockBound::keep(const Sample& sample) {
+  std::erase_if(recent_, [&](const Sample& old) { return old.reaches < sample.asked; });
+  recent_.push_back(sample);
   // The bound that reaches latest is the best. A worse one is kept only if it will outlive the better ones.
-  while (is_known() && samples_.back().earliest(sample.answer) <= sample.earliest(sample.answer)) {
-    if (samples_.size() == 1) displaced_ = samples_.front();
+  while (is_known() && samples_.back().earliest(sample.answer) <= sample.earliest(sample.answer))
     samples_.pop_back();
-  }
   samples_.push_back(sample);
   // One that leaves reads too little of their bound is never settled for: a new primary is slowest at first.
   const bool is_of_use = samples_.front().round_trip() < 2 * timing_.tight;

@@ -12,8 +12,8 @@ constexpr std::int64_t kDriftDivisor = 2000;
 
 // Bounds the primary's clock in local time, from probes and their answers, as Cristian's algorithm does.
 //
-// A bound is true only while both clocks keep time. So each one expires, and every stamp is checked against
-// them. A probe that is sent after a clock has misbehaved gives a true bound again, however late its answer.
+// A bound is true only while both clocks keep time. So each one proves times only a little later than its
+// probe, and every stamp is checked against them. A probe that is sent after a clock has misbehaved gives a true bound again, however late its answer.
 class ClockBound {
  public:
   struct Timing {
@@ -25,8 +25,8 @@ class ClockBound {
   explicit ClockBound(const Timing& timing) : timing_(timing) {}
 
   // A probe sent at `asked` was answered with a stamp taken after it arrived. It counts from the next
-  // check().
-  void on_answer(Instant asked, Stamp answer);
+  // check(), and proves no time later than `reach` after `asked`.
+  void on_answer(Instant asked, Stamp answer, Duration reach);
   // `now` must have been read after the answers and the stamp `newest` arrived. If they contradict the
   // bounds, it drops those and returns by how much this clock has at least gained on the primary's (or lost,
   // if negative).
@@ -51,6 +51,7 @@ class ClockBound {
   struct Sample {
     Instant asked, answered;
     Stamp answer;
+    Instant reaches;
 
     Duration round_trip() const { return answered - asked; }
     Instant earliest(Stamp stamp) const;
@@ -63,7 +64,7 @@ class ClockBound {
   const Timing timing_;
   std::optional<Sample> offered_;
   std::vector<Sample> samples_;      // From the oldest, which is also the best: others are not kept.
-  std::optional<Sample> displaced_;  // The best until a better came, for the stamps before that one.
+  std::vector<Sample> recent_;       // Those that proofs rest on, from the oldest.
   Sample promptest_{};               // Not of a probe: the stamp that came soonest after it was taken.
   Instant asked_after_{};            // Answers to earlier probes are ignored.
 

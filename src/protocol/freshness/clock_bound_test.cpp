@@ -8,6 +8,7 @@ namespace tidecast::freshness {
 namespace {
 
 constexpr Duration kTrip = 20us;  // One way.
+constexpr Duration kReach = 3ms;
 
 class Clocks : public testing::Test {
  protected:
@@ -20,7 +21,7 @@ class Clocks : public testing::Test {
     pass(1us);
     const Instant asked = local;
     pass(trip);
-    bound.on_answer(asked, stamp());
+    bound.on_answer(asked, stamp(), kReach);
     return hear(trip);
   }
   std::optional<Duration> hear(Duration trip = kTrip) {
@@ -45,7 +46,7 @@ TEST_F(Clocks, SoundClocksAreNeverDoubtedAndNoStampIsPlacedLaterThanItWasTaken) 
       const Instant asked = local;
       pass(Duration(random.below(3'000'000)));
       const Instant taken = local;
-      if (random.chance(0.5)) sound.on_answer(asked, stamp_at(taken));
+      if (random.chance(0.5)) sound.on_answer(asked, stamp_at(taken), kReach);
       pass(Duration(random.below(50'000'000) >> random.below(26)));
       ASSERT_FALSE(sound.check(local, stamp_at(taken))) << "seed " << seed;
       ASSERT_TRUE(!sound.is_known() || sound.earliest(stamp_at(taken)) <= taken) << "seed " << seed;
@@ -71,7 +72,7 @@ TEST_F(Clocks, AnAnswerFromBeforeTheFaultIsIgnored) {
   const Stamp answer = stamp();
   remote += 1s;
   ASSERT_TRUE(hear());
-  bound.on_answer(asked, answer);
+  bound.on_answer(asked, answer, kReach);
   hear();
   EXPECT_FALSE(bound.is_known());
 }
@@ -86,10 +87,18 @@ TEST_F(Clocks, AHoldThatLateFramesHideIsForgottenWhenItsBoundExpires) {
   EXPECT_LE(bound.earliest(stamp()), local);
 }
 
+TEST_F(Clocks, AHoldThatLateFramesHideMisleadsOnlyAsFarAsABoundReaches) {
+  probe();
+  const Instant held = local;
+  // Each stamp arrives as late as the clock was held, so both seem to run on.
+  for (int frames = 0; frames < 1000; frames++) ASSERT_FALSE(hear(100us));
+  EXPECT_LE(bound.proven(stamp()).value(), held + kReach);
+}
+
 TEST_F(Clocks, AStampFromBeforeThePrimaryWasHeldIsNotPlacedByALaterAnswer) {
   const Stamp before_any_bound = stamp();
   pass(1us);
-  bound.on_answer(local, stamp());
+  bound.on_answer(local, stamp(), kReach);
   hear(10ms);
   const Stamp before = stamp();
   const Instant taken = local;

@@ -18,7 +18,7 @@ class Lag : public testing::Test {
   Stamp stamp(Instant now) const { return Stamper(7).at(now + (now - kStart) * drift_ppm / 1'000'000); }
 
   void probe(Instant answered) {
-    clock.on_answer(answered - 2 * kHop, stamp(answered - kHop));
+    clock.on_answer(answered - 2 * kHop, stamp(answered - kHop), 1h);
     clock.check(answered, heard);
   }
   void commit(Instant now, std::uint64_t writes) { commits.note(stamp(now), committed = committed + writes); }

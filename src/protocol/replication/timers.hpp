@@ -17,7 +17,7 @@ struct Timers {
   Duration repair_holdoff = 400us;  // The longest that a replica waits before asking for a repair.
   Duration repair_retry = 600us;    // How long it waits for that repair.
   Duration repair_slot = 10us;      // The least time between repair frames of up to 4,000 bytes.
-  Duration probe = 100ms;           // How often a node bounds the primary's clock.
+  Duration probe = 100ms;           // How often a node reports to the primary.
   Duration election = 25ms;         // How long one try at an election may take.
   Duration failover = election;     // The primary's silence before the first standby stands. Not a setting.
   Duration sync_overdue = 2s;       // A sync slower than this takes a voter out.
@@ -46,8 +46,14 @@ struct Timers {
 
   // Freshness and reports.
 
-  // For how long a bound on the primary's clock is used. A clock fault that nothing reveals misleads for this
-  // long, and probes that are lost for two thirds of it stop reads.
+  // Between a follower's pings. In a crowd it grows, so that the primary gets about one in each probe_slot().
+  Duration ping(std::size_t plain_replicas) const {
+    return std::max(std::min(staleness, probe), probe_slot() * static_cast<int>(plain_replicas));
+  }
+  // For how long after a ping or a probe its answer proves anything. A clock fault that nothing reveals misleads
+  // for this long and `staleness`, and pings that are lost for as long stop reads.
+  Duration bound_reach(std::size_t plain_replicas) const { return 3 * ping(plain_replicas); }
+  // For how long stamps are checked against a bound.
   Duration bound_life() const { return 3 * probe + staleness; }
   // A probe's round trip that is not worth improving on.
   Duration tight_bound() const { return staleness / 4; }
