@@ -183,16 +183,19 @@ def with_check(head, check):
     return struct.pack("<QII", written ^ bits << 16, sizes, check)
 
 
-def forge_old_value(cluster):
-    """The primary gets an old, longer value back, forged to have the check of the present one."""
+def forge_old_value(cluster, check_bits=64):
+    """The primary gets an old, longer value back, forged to pass the shadow and so many bits of its check."""
     lab = cluster.lab
     with lab.client() as client, mapped_table(cluster, cluster.await_primary()) as table:
         lab.converge(client.call("WRITE", "PUT", "cut", "blocked", "PUT", "kept", "value"))
         entry = table.find(b"cut\0") - 16
-        line_sum, old = table[entry - 4:entry], table[entry:entry + 48]
+        (line_sum, rest), old = struct.unpack("<QQ", table[entry - 16:entry]), table[entry:entry + 48]
         lab.converge(client.call("PUT", "cut", ""))
-        check, = struct.unpack_from("<I", table, entry + 12)
-        table[entry - 4:entry + 48] = line_sum + with_check(old[:16], check) + old[16:]
+        head = with_check(old[:16], *struct.unpack("<I", table[entry + 12:entry + 16]))
+        if check_bits == 64:
+            for number in (old, head):
+                rest ^= int.from_bytes(2 * number[:4], "little")
+        table[entry - 16:entry + 48] = struct.pack("<QQ", line_sum, rest) + head + old[16:]
 
 
 def commit_a_misfit(cluster, once=()):
@@ -212,16 +215,9 @@ def test_a_write_that_is_left_out_was_not_acknowledged(start_lab, once):
         assert str(eventually(lambda: outcome_of(cluster, *MISFIT))) == "GUARD 0 dropped"
 
 
-def test_damage_that_passes_the_check_decides_no_guard(start_lab):
-    def verdict():
-        cluster = Cluster(start_lab(5, memory="16MiB", settings={"timers.scale": 10}))
-        forge_old_value(cluster)
-        outcome = eventually(lambda: outcome_of(cluster, "EQUALS", "cut", 0, "blocked"))
-        cluster.run("kill", "all")
-        return str(outcome)
-
-    with open_bug("K296"):  # Another voter may have become primary before a guard.
-        assert all(verdict() == "GUARD 1 range" for _ in range(10))
+def test_damage_that_passes_half_of_the_check_decides_no_guard(cluster):
+    forge_old_value(cluster, check_bits=32)
+    assert str(eventually(lambda: outcome_of(cluster, "EQUALS", "cut", 0, "blocked"))) == "GUARD 1 range"
 
 
 @PLAIN_AND_ONCE

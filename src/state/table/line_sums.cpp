@@ -47,19 +47,19 @@ class Filler {
     add(from, &bytes[(bytes.size() - 1) / kBlock * kBlock]);
     add(last_block(bytes));
   }
-  std::uint32_t sum() const { return fold(sum_.lanes()); }
+  Check sum() const { return fold(sum_.lanes()); }
 
  private:
   std::byte* to_;
   BlockSum sum_{kKeyOffset};
 };
 
-std::uint32_t sum_of(const std::byte* entry, Blocks blocks) {
+Check sum_of(const std::byte* entry, Blocks blocks) {
   return blocks.start < blocks.end ? table::sum_of(entry + blocks.start, blocks.start, blocks.end) : 0;
 }
 
 // Zero if the entry's number, sizes, key and line sums add up to its check.
-std::uint32_t error_of_head(const std::byte* entry, Shape shape) {
+Check error_of_head(const std::byte* entry, Shape shape) {
   __m128i sums = _mm_setzero_si128();
   for (std::size_t before = shape.line_sum_bytes(); before > 0; before -= kBlock)
     sums ^= peek_block(entry - before);
@@ -69,17 +69,17 @@ std::uint32_t error_of_head(const std::byte* entry, Shape shape) {
 
 }  // namespace
 
-std::uint32_t fill(std::byte* entry, Shape shape, Bytes key, Bytes value, Sequence written) {
+Check fill(std::byte* entry, Shape shape, Bytes key, Bytes value, Sequence written) {
   const Lines lines(entry, shape);
   std::byte* const sums = entry - shape.line_sum_bytes();
   if (shape.line_sum_bytes() > kUsualLineSumBytes) std::fill(sums, entry, std::byte{});
-  for (std::byte* const block : {sums, entry - kBlock}) std::memset(block, 0, kBlock);
+  for (std::byte* const block : {sums, entry - 2 * kBlock}) std::memset(block, 0, 2 * kBlock);
 
   Filler filler(entry);
   filler.finish(key.data(), key);
-  std::uint32_t so_far = filler.sum();
+  Check so_far = filler.sum();
   const auto end_line = [&](std::size_t sum) {
-    const std::uint32_t before = std::exchange(so_far, filler.sum());
+    const Check before = std::exchange(so_far, filler.sum());
     store_at(Lines::place_of(entry, sum), before ^ so_far);
   };
   const std::byte* from = value.data();
@@ -92,16 +92,18 @@ std::uint32_t fill(std::byte* entry, Shape shape, Bytes key, Bytes value, Sequen
     shape.is_large() ? filler.add(from, from + kLongLine) : filler.add_line(from);
   filler.finish(from, value);
   end_line(last);
-  return so_far ^ frame_sum(shape.sizes(), written.value);
+  const Check check = so_far ^ frame_sum(shape.sizes(), written.value);
+  store_at(entry - sizeof check, rest_of(check));
+  return check;
 }
 
-std::uint32_t overwrite(std::byte* entry, Shape shape, std::size_t start, Bytes bytes) {
+Check overwrite(std::byte* entry, Shape shape, std::size_t start, Bytes bytes) {
   const Lines lines(entry, shape);
-  std::uint32_t flipped = 0;
+  Check flipped = 0;
   for (std::size_t sum = lines.sum_at(start); !bytes.empty(); ++sum) {
     const std::size_t size = std::min(bytes.size(), lines.blocks_of(sum).end - start);
     const Blocks blocks{start / kBlock * kBlock, start + size};
-    std::uint32_t in_line = sum_of(entry, blocks);
+    Check in_line = sum_of(entry, blocks);
     copy_bytes(bytes.first(size), {entry + start, size});
     in_line ^= sum_of(entry, blocks);
     flip_line_sum(entry, sum, in_line);
@@ -112,30 +114,30 @@ std::uint32_t overwrite(std::byte* entry, Shape shape, std::size_t start, Bytes 
   return flipped;
 }
 
-std::uint32_t sum_owed(const std::byte* entry, Shape shape, Blocks blocks) {
-  std::uint32_t owed = error_of_head(entry, shape);
+Check sum_owed(const std::byte* entry, Shape shape, Blocks blocks) {
+  Check owed = error_of_head(entry, shape);
   if (blocks.start == blocks.end) return owed;
   const Lines lines(entry, shape);
   const std::size_t first = lines.sum_at(blocks.start), last = lines.sum_at(blocks.end - 1);
-  for (std::size_t sum = first; sum <= last; ++sum) owed ^= peek_half(Lines::place_of(entry, sum));
+  for (std::size_t sum = first; sum <= last; ++sum) owed ^= peek(Lines::place_of(entry, sum));
   return owed ^ sum_of(entry, {lines.blocks_of(first).start, blocks.start}) ^
          sum_of(entry, {blocks.end, lines.blocks_of(last).end});
 }
 
 bool has_true_blocks(const std::byte* entry, Shape shape, std::size_t offset, std::size_t size) {
-  std::uint32_t error = error_of_head(entry, shape);
+  Check error = error_of_head(entry, shape);
   if (size == 0) return error == 0;
   const Lines lines(entry, shape);
   const std::size_t start = shape.value_offset() + offset;
   const std::size_t first = lines.sum_at(start), last = lines.sum_at(start + size - 1);
-  for (std::size_t sum = first; sum <= last; ++sum) error ^= peek_half(Lines::place_of(entry, sum));
+  for (std::size_t sum = first; sum <= last; ++sum) error ^= peek(Lines::place_of(entry, sum));
   return error == sum_of(entry, {lines.blocks_of(first).start, lines.blocks_of(last).end});
 }
 
 bool has_true_lines(const std::byte* entry, Shape shape) {
   const Lines lines(entry, shape);
   for (std::size_t sum = 0; sum < lines.sums(); ++sum)
-    if (peek_half(Lines::place_of(entry, sum)) != sum_of(entry, lines.blocks_of(sum))) return false;
+    if (peek(Lines::place_of(entry, sum)) != sum_of(entry, lines.blocks_of(sum))) return false;
   return has_true_bytes(entry, shape, 0, 0);
 }
 

@@ -6,13 +6,13 @@ Shadow::Shadow(const View& view, const Annex* annex)
     : view_(view),
       words_(size_for(view.slots(), view.size()), PROT_READ | PROT_WRITE,
              MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE),
-      cells_(run(view.slots())),
+      cells_(reinterpret_cast<std::uint32_t*>(run(view.slots()))),
       annex_(annex) {
   ::madvise(words_.data(), words_.size(), words_.size() < kHugePageBytes ? MADV_NOHUGEPAGE : MADV_HUGEPAGE);
 }
 
 std::uint64_t Shadow::size_for(std::uint64_t slots, std::uint64_t table_size) {
-  return (slots / kRunSlots + table_size / Heap::kLeastStride + 1) * sizeof(std::uint32_t);
+  return slots / kRunSlots * sizeof(Check) + (table_size / Heap::kLeastStride + 1) * sizeof(std::uint32_t);
 }
 
 void Shadow::reserve() {
@@ -32,7 +32,8 @@ void Shadow::clear_cells(const Heap& heap) { std::fill(cell(view_.first_entry())
 
 std::uint32_t Shadow::digest(const Heap& heap) const {
   std::uint32_t crc = 0;
-  for (const std::uint32_t word : std::span(run(0), cell(heap.end()))) crc = _mm_crc32_u32(crc, word);
+  for (const Check sum : std::span(run(0), run(view_.slots()))) crc = _mm_crc32_u64(crc, sum);
+  for (const std::uint32_t word : std::span(cells_, cell(heap.end()))) crc = _mm_crc32_u32(crc, word);
   return crc;
 }
 

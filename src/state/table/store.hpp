@@ -106,7 +106,7 @@ class Store {  // NOLINT(clang-analyzer-optin.performance.Padding)
   std::uint32_t& remembered = storage_.shadow.check_of(place);
   if (rollback_.is_started()) undo_.note_bytes(entry, offset, bytes.size(), by);
   const Shape before{load<std::uint64_t>(entry + kShapeOffset)};
-  std::uint32_t flipped = frame_sum(0, load<std::uint64_t>(entry) ^ by.value);
+  Check flipped = frame_sum(0, load<std::uint64_t>(entry) ^ by.value);
   poke(entry, by.value);
   fence<std::memory_order_release>();
 
@@ -120,7 +120,8 @@ class Store {  // NOLINT(clang-analyzer-optin.performance.Padding)
   }
   const Shape after = before.flipped(flipped);
   poke(entry + kShapeOffset, after.bits);
-  remembered ^= flipped;  // A difference from the table stays, so no change hides one.
+  store_at(entry - sizeof flipped, load<Check>(entry - sizeof flipped) ^ rest_of(flipped));
+  remembered ^= short_check(flipped);  // A difference from the table stays, so no change hides one.
   totals_.hash += hash_term(after) - hash_term(before);
 }
 
