@@ -46,13 +46,13 @@ struct Timers {
 
   // Freshness and reports.
 
-  // Between a follower's pings. In a crowd it grows, so that the primary gets about one in each probe_slot().
+  // Between a follower's pings. In a crowd it grows, so that the primary gets about one for each heartbeat.
   Duration ping(std::size_t plain_replicas) const {
-    return std::max(std::min(staleness, probe), probe_slot() * static_cast<int>(plain_replicas));
+    return std::min(std::max(staleness, heartbeat * static_cast<int>(plain_replicas)), probe);
   }
   // For how long after a ping or a probe its answer proves anything. A clock fault that nothing reveals misleads
   // for this long and `staleness`, and pings that are lost for as long stop reads.
-  Duration bound_reach(std::size_t plain_replicas) const { return 3 * ping(plain_replicas); }
+  Duration bound_reach(std::size_t plain_replicas) const { return 2 * ping(plain_replicas) + staleness; }
   // For how long stamps are checked against a bound.
   Duration bound_life() const { return 3 * probe + staleness; }
   // A probe's round trip that is not worth improving on.
