@@ -20,6 +20,6 @@ each entry's check and sizes, so a removal needs neither the key's hash nor the 
 A patch must sum whole blocks, old and new. Storing the patch and loading the blocks again would wait for the stores, so the usual patch is blended into its blocks in registers, with masked loads.
 Those work in steps of four bytes. So the usual patch is now one of up to 32 bytes whose offset and size are multiples of four, where it was any of 8 to 32 bytes. Others store and load again.
 
-One differing value still escapes the state hash once in 2^32 times: [a wider check does not fit](fewer-instructions.md#what-was-costed-and-not-built).
+One differing value still escapes the state hash once in 2^32 times: [a wider check did not fit](fewer-instructions.md#what-was-costed-and-not-built). The check itself was [widened later](bugs/K296-acknowledged-misfit.md).
 
 Snapshots of formats 1 and 2 record the hash of their time. The loader works those out from the loaded entries, which costs one more scan, once.

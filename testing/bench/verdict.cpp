@@ -72,9 +72,9 @@ void judge_lag(Duration goal, double percentile, const OwnLags& lags, Goals& goa
       worst(lags, [&](const OwnLag& lag) { return lag.at_least.quantile_floor(share); });
   const auto [perhaps, most] = worst(lags, [&](const OwnLag& lag) { return lag.at_most.quantile(share); });
   const Outcome outcome = least > goal ? missed : most > goal ? undecided : met;
-  goals.add(outcome, "the worst p{} lag, at node {}, was between {:.1f} and {:.1f} us, where {} us may be{}",
+  goals.add(outcome, "the worst p{} lag, at node {}, was between {:.1f} and {:.1f} us, where {} us may be",
             percentile, outcome == missed ? surely : perhaps, to_microseconds(least), to_microseconds(most),
-            to_microseconds(goal), outcome == undecided ? ". A shorter timers.probe narrows the bounds" : "");
+            to_microseconds(goal));
 }
 
 void judge_replicas(const Options& options, OwnLags lags, Goals& goals) {

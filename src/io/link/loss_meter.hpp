@@ -44,8 +44,7 @@ class LossMeter {
   }
 
  private:
-  // A calm replica sends only its probes, so this is under a second's worth. A stray loss stays within the
-  // limit.
+  // Even a replica in a crowd sends so many in a second. A stray loss stays within the limit.
   static constexpr std::int64_t kLeastMessages = 10;
   // With one side left, a tenth of the repairs would be lost too, and reads be refused.
   static constexpr std::int64_t kMostLostPercent = 10;
