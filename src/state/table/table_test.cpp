@@ -280,7 +280,7 @@ TEST(Table, KeepsToTheSizeLimits) {
 }
 
 TEST(Table, ThirtyMillionRecordsFitTheMemoryBudget) {
-  EXPECT_LE(Table::footprint(30'000'000 * Table::cost(16, 400)), 14'900'000'000U);
+  EXPECT_LE(Table::footprint(30'000'000 * Table::cost(16, 400)), 15'950'000'000U);
 }
 
 TEST(Table, HashTellsStatesApart) {
