@@ -22,6 +22,8 @@ A forked child compares the clocks again.
 Its memory, its clocks and the frames that it has are the same in both runs, so it serves the read in both or in neither. Only an answer to a question sent after the read began could tell them apart. A local read is promised to make no system call,
 and 20 million reads a second cannot each ask the primary.
 
+**Late frames no longer hide a hold for 0.3 s.** Followers now [ping the primary](../pings.md), and a bound proves nothing beyond two periods of those pings.
+
 **A suspend is not such a hold**, since the kernel counts it. Release 0.6.0 claimed here that any hold which some clock counts was refused, but it read only `CLOCK_MONOTONIC_RAW`, which stops in a suspend.
 `Clock` now adds the lead of `CLOCK_BOOTTIME` over `CLOCK_MONOTONIC`, which is the sum of all suspends. It measures that lead again whenever `CLOCK_REALTIME_COARSE` has moved, as it does at each tick and in each suspend.
 So deadlines, clock bounds, stamps and election timers all see a suspend as a pause, with no rule of their own. A reader now compares both offsets of its time namespace, and not only the first.

@@ -46,9 +46,9 @@ struct Timers {
 
   // Freshness and reports.
 
-  // Between a follower's pings. In a crowd it grows, so that the primary gets about one for each heartbeat.
+  // Between a follower's pings. In a crowd it grows, so that the primary gets about one in two heartbeats.
   Duration ping(std::size_t plain_replicas) const {
-    return std::min(std::max(staleness, heartbeat * static_cast<int>(plain_replicas)), probe);
+    return std::min(std::max(staleness, 2 * heartbeat * static_cast<int>(plain_replicas)), probe);
   }
   // For how long after a ping or a probe its answer proves anything. A clock fault that nothing reveals misleads
   // for this long and `staleness`, and pings that are lost for as long stop reads.
