@@ -32,7 +32,8 @@ std::optional<Instant> ClockBound::proven(Stamp stamp) const {
   if (!is_known() || is_in_doubt_) return std::nullopt;
   std::optional<Instant> best;
   for (const Sample& sample : recent_) {
-    if (sample.answer <= stamp) best = std::max<std::optional<Instant>>(best, std::min(sample.earliest(stamp), sample.reaches));
+    if (sample.answer <= stamp)
+      best = std::max<std::optional<Instant>>(best, std::min(sample.earliest(stamp), sample.reaches));
   }
   return best;
 }
@@ -47,7 +48,8 @@ std::optional<Duration> ClockBound::check(Instant now, Stamp newest) {
   const std::optional<Duration> error = contradiction(now, newest);
   if (error) distrust(now);
   if (promptest_.answer == Stamp{} || latest(newest) > now) promptest_ = {.answered = now, .answer = newest};
-  if (const auto sample = std::exchange(offered_, std::nullopt)) keep({sample->asked, now, sample->answer, sample->reaches});
+  if (const auto sample = std::exchange(offered_, std::nullopt))
+    keep({sample->asked, now, sample->answer, sample->reaches});
   while (is_known() && samples_.front().asked + timing_.life < now) samples_.erase(samples_.begin());
   // A probe in the turn that finds a fault could not be told from one that was sent before a hold.
   wants_probe_ = !error && (!is_known() || now >= renew_at_);

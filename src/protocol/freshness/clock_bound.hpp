@@ -13,7 +13,8 @@ constexpr std::int64_t kDriftDivisor = 2000;
 // Bounds the primary's clock in local time, from probes and their answers, as Cristian's algorithm does.
 //
 // A bound is true only while both clocks keep time. So each one proves times only a little later than its
-// probe, and every stamp is checked against them. A probe that is sent after a clock has misbehaved gives a true bound again, however late its answer.
+// probe, and every stamp is checked against them. A probe that is sent after a clock has misbehaved gives a
+// true bound again, however late its answer.
 class ClockBound {
  public:
   struct Timing {
@@ -63,10 +64,10 @@ class ClockBound {
 
   const Timing timing_;
   std::optional<Sample> offered_;
-  std::vector<Sample> samples_;      // From the oldest, which is also the best: others are not kept.
-  std::vector<Sample> recent_;       // Those that proofs rest on, from the oldest.
-  Sample promptest_{};               // Not of a probe: the stamp that came soonest after it was taken.
-  Instant asked_after_{};            // Answers to earlier probes are ignored.
+  std::vector<Sample> samples_;  // From the oldest, which is also the best: others are not kept.
+  std::vector<Sample> recent_;   // Those that proofs rest on, from the oldest.
+  Sample promptest_{};           // Not of a probe: the stamp that came soonest after it was taken.
+  Instant asked_after_{};        // Answers to earlier probes are ignored.
 
   Instant renew_at_{};
   int loose_samples_ = 0;  // Since the last renewal.

@@ -50,8 +50,8 @@ struct Timers {
   Duration ping(std::size_t plain_replicas) const {
     return std::min(std::max(staleness, 2 * heartbeat * static_cast<int>(plain_replicas)), probe);
   }
-  // For how long after a ping or a probe its answer proves anything. A clock fault that nothing reveals misleads
-  // for this long and `staleness`, and pings that are lost for as long stop reads.
+  // For how long after a ping or a probe its answer proves anything. A clock fault that nothing reveals
+  // misleads for this long and `staleness`, and pings that are lost for as long stop reads.
   Duration bound_reach(std::size_t plain_replicas) const { return 2 * ping(plain_replicas) + staleness; }
   // For how long stamps are checked against a bound.
   Duration bound_life() const { return 3 * probe + staleness; }

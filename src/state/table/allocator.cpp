@@ -98,7 +98,8 @@ void Allocator::move(Heap::SizeClass size_class, std::uint64_t from, Sequence by
 
   index_.mark_stripe(view.home(key.hash), by);
   const auto [value, written] = entry_of(entry, shape);
-  if (!storage_.expect(fill(storage_.at(to), shape, to_bytes(key.bytes), value, written) == check_at(entry, shape)))
+  if (!storage_.expect(fill(storage_.at(to), shape, to_bytes(key.bytes), value, written) ==
+                       check_at(entry, shape)))
     return;
   poke(storage_.at(to), written.value);
   poke(storage_.at(to + kShapeOffset), shape.bits);

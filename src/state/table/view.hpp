@@ -201,7 +201,8 @@ class View {
     constexpr std::size_t kUsualValue = 400;
     constexpr std::size_t kFieldBytes = 32;
     const std::size_t head = kKeyOffset + round_up(key_size, kBlock);
-    if (value_offset == 0 && size >= kUsualValue) return prefetch_record(entry - sizeof(Check), sizeof(Check) + head + kUsualValue);
+    if (value_offset == 0 && size >= kUsualValue)
+      return prefetch_record(entry - sizeof(Check), sizeof(Check) + head + kUsualValue);
     const std::uint64_t start = entry + head + std::min(value_offset, kMaxValueBytes - kUsualValue);
     __builtin_prefetch(at(entry) - kUsualLineSumBytes);
     __builtin_prefetch(at(entry) + kCacheLine - 1);
