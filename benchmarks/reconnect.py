@@ -38,12 +38,25 @@ def library_client(name: str) -> Callable[[int], object]:
     return lambda _: client.write(Write().add("count", 0, 1))
 
 
+def claim_name(name: str) -> int:
+    for server in SERVERS:
+        plain = socket.create_connection(("127.0.0.1", int(server.split(":")[1])), 60)
+        with CONTEXT.wrap_socket(plain, server_hostname="127.0.0.1") as tls, tls.makefile("rb") as replies:
+            tls.sendall(f"AUTH {PASSWORD}\r\nWRITE FORGET {name}\r\nCLAIM {name}\r\n".encode())
+            if (said := [replies.readline() for _ in range(3)][-1]).startswith(b":"):
+                return int(said[1:])
+    raise ConnectionError("no voter took the claim")
+
+
 def stock_client(name: str) -> Callable[[int], object]:
     """It tries the new primary's port once, so each connection that is closed counts."""
+    claim = claim_name(f"stock-{name}")
+
     def write(port: int) -> bool:
         plain = socket.create_connection(("127.0.0.1", port), 60)
         with CONTEXT.wrap_socket(plain, server_hostname="127.0.0.1") as tls, tls.makefile("rb") as replies:
-            tls.sendall(f"AUTH {PASSWORD}\r\nWRITE ONCE stock-{name} 1 ADD count 0 1\r\n".encode())
+            tls.sendall(f"AUTH {PASSWORD}\r\n"
+                        f"WRITE ONCE stock-{name} 1 CLAIM {claim} ADD count 0 1\r\n".encode())
             if not (said := replies.readline() + replies.readline()).startswith(b"+OK\r\n:"):
                 raise ConnectionError(f"the node said {said!r}")
         return True

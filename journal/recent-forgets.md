@@ -1,5 +1,7 @@
 # Recent forgets
 
+The bare `ONCE` has since been [refused](bugs/K294-late-connection-passes-for-new.md), and all that this says of connections is deleted. The memory now serves only claims.
+
 ## The problem
 
 A forgotten name leaves nothing in the table, which is the point of `FORGET`. So a late copy of a bare `ONCE` passed for a new user's first request ([K9](bugs/K9-once-after-forget.md)),

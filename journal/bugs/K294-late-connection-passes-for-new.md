@@ -1,6 +1,6 @@
 # K294: a late copy on a late connection is applied again
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -16,18 +16,19 @@ A node dates a connection from when it accepts it.
 
 ## Fix
 
-None is possible for a bare `ONCE`. The name's next user sends the same bytes on a connection that is just as new, and must be served on some connection.
-A client rules it out by claiming the name, or by taking one reply from the node before its first write, as logging in and finding the primary do.
-That reply does not help a client that itself sends a request again after another has forgotten its name. Only a claim does.
+Every `ONCE` needs a claim, and a claim is never held twice. So a late copy gets `FENCED`, whenever and however it arrives. The dating of connections that [K9](K9-once-after-forget.md) added is deleted, with its `NOTPRIMARY`.
+The rule is where commands are parsed. Below that, a name that no claim holds is still a state of a record, since earlier releases stored such ones. A claim takes them over with their numbers and receipts.
 
 ## Test
 
-`test_a_copy_whose_connection_is_late_too_is_not_applied` is expected to fail.
+`test_a_copy_whose_connection_is_late_too_is_not_applied` and `test_a_write_with_no_claim_is_refused_with_the_remedy`. The simulator's `--forgets` client now claims, forgets and sends copies under old claims.
 
 ## Cost
 
-None.
+A program that used a bare `ONCE` must send one `CLAIM` first, and each of its writes is about 25 bytes longer. The libraries did so already.
 
 ## Tries and wrong guesses
 
 Dating a connection from when the listener's queue was last empty was weighed. It would cover a wait in that queue but no proxy, and would refuse `redis-cli` straight after a `FORGET`.
+
+The first verdict was that no fix is possible. That held only for the bare form, which was kept for the sake of a shorter example.

@@ -1,6 +1,6 @@
 # K295: two programs with one bare name share an outcome
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -16,15 +16,15 @@ The second request passes for a copy of the first. With other clauses it would g
 
 ## Fix
 
-None is possible for a bare `ONCE`. A resend comes with the same bytes on another connection, while the first may still be open, and is promised its first outcome. `CLAIM` tells the two programs apart, and the libraries always claim.
+A bare resend and a second program's request are the same bytes, so the bare form is refused, as for [K294](K294-late-connection-passes-for-new.md). Each program has its own claim, and the earlier one gets `FENCED`.
 
 ## Test
 
-`test_two_programs_with_one_bare_name_are_not_both_told_that_one_write_was_theirs` is expected to fail.
+`test_two_programs_with_one_name_are_not_both_told_that_one_write_was_theirs` and `test_a_write_with_no_claim_is_refused_with_the_remedy`.
 
 ## Cost
 
-None.
+That of K294.
 
 ## Tries and wrong guesses
 

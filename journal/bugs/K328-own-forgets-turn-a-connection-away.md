@@ -1,6 +1,6 @@
 # K328: a connection's own forgets turn it away
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -16,19 +16,16 @@ Once a forget left the voter's memory, any name counted as forgotten up to there
 
 ## Fix
 
-`Forgets` remembers which connection made the newest run of the forgets that it has dropped. That run does not count against that connection.
+Since [K294](K294-late-connection-passes-for-new.md) every `ONCE` has a claim, so no connection is turned away for its age.
 
 ## Test
 
-`Forgets.AConnectionsOwnNeverTurnItAwayHoweverManyTheyAre` failed before.
-
-`Forgets.ThoseOfAPoolTurnNoneOfItsConnectionsAway` shows what is still open, and is expected to fail.
+`test_the_forgets_of_a_pool_turn_none_of_its_connections_away`.
 
 ## Cost
 
-Eight more bytes for each forget, or 0.5 MB at most.
+That of K294.
 
 ## Tries and wrong guesses
 
-Where several connections each forget names, as a pool's do, each is still refused once in 65,536 forgets. No bounded memory can avoid that, since the next name may be any that another connection forgot.
-The changelog had named only a name's reuse, and now names this too.
+The first fix remembered which connection had made the newest run of dropped forgets. That spared one connection, but each of a pool's was still refused once in 65,536 forgets. No bounded memory avoids that while names may be bare.

@@ -8,11 +8,13 @@ using Verb = TradingDay::Verb;
 
 void PlanEncoder::begin(Commands& out, std::size_t words, std::uint64_t index) const {
   if (client_.empty()) return out.begin(words);
-  out.begin(words + 4);
+  out.begin(words + 6);
   out.word("WRITE");
   out.word("ONCE");
   out.word(client_);
   out.number(index);
+  out.word("CLAIM");
+  out.number(claim_);
 }
 
 void PlanEncoder::encode(Commands& out, std::uint64_t first, std::uint64_t last) {

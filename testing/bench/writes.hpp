@@ -18,7 +18,7 @@ void load_keys(const Options& options, const Plan& plan, std::span<const KeyNumb
 // One lane of the plan, for Tidecast.
 class PlanWriter final : public Writer {
  public:
-  PlanWriter(Setup setup, const Plan& plan, bool once);
+  PlanWriter(const Setup& setup, const Plan& plan, bool once);
   // Drops this run's ONCE record, which would never expire.
   void finish(std::span<const Server> servers) override;
 

@@ -15,7 +15,7 @@ from collections import Counter
 
 from cluster import VOTERS
 from harness import eventually
-from resp_client import ReplyError, encode
+from resp_client import Client, ReplyError, encode
 
 # An election by all five voters skips more numbers than this, and may drop a write that a reader had seen.
 SKIPPED_NUMBERS = 2 ** 26
@@ -43,11 +43,11 @@ class Replay:
             self._versions[key].append(len(self.writes) + 1)
         self.writes.append(changes)
 
-    def request(self, n):
+    def request(self, n, claim):
         clauses = [("REMOVE", key) if value is None else ("PUT", key, value)
                    for key, value in self.writes[n - 1].items()]
-        return encode("WRITE", "ONCE", "load", n, "DEFAULT", "count", bytes(8), "ADD", "count", 0, 1,
-                      *itertools.chain(*clauses))
+        return encode("WRITE", "ONCE", "load", n, "CLAIM", claim, "DEFAULT", "count", bytes(8),
+                      "ADD", "count", 0, 1, *itertools.chain(*clauses))
 
     def value(self, key, n):
         older = bisect.bisect_right(self._versions[key], n)
@@ -85,6 +85,7 @@ class Load:
         self._seen = set()  # (node, sequence number, count) of the reads.
         self._ending, self._abandoned = threading.Event(), threading.Event()
         self._failures = []
+        self._claim = None
         self._most = math.inf  # Writes to draw.
         self._writer, *self._readers = (
             threading.Thread(target=self._guard, args=job, daemon=True)
@@ -174,11 +175,16 @@ class Load:
     def _write(self):
         for voter in itertools.cycle(VOTERS):
             try:
+                if not self._claim:
+                    with Client(self._cluster.port(voter), timeout=2) as client:
+                        self._claim = client.claim_of("load")
                 with socket.create_connection(("127.0.0.1", self._cluster.port(voter)), 2) as connection:
                     if self._write_to(connection):
                         return
             except OSError:
                 pass
+            except ReplyError as error:
+                assert error.code in ("NOTPRIMARY", "UNKNOWN"), error
             if self._abandoned.wait(0.005):
                 return
 
@@ -196,7 +202,8 @@ class Load:
                 due += 1 / self._rate
                 if not self._ending.is_set() and len(writes) < min(len(self.numbers) + 1000, self._most):
                     self.replay.draw()
-            connection.sendall(b"".join(map(self.replay.request, range(sent + 1, len(writes) + 1))))
+            connection.sendall(b"".join(self.replay.request(n + 1, self._claim)
+                                        for n in range(sent, len(writes))))
             sent = len(writes)
             if not select.select([connection], [], [], max(due - time.monotonic(), 0.001))[0]:
                 continue

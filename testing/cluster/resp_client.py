@@ -78,6 +78,18 @@ class Client:
             replies += [self.receive() for _ in batch]
         return replies
 
+    def claim_of(self, name):
+        """The claim that holds the name, which it makes if there is none."""
+        self.send("CLAIM", name, 0)
+        reply = self.receive()
+        if isinstance(reply, ReplyError) and reply.code != "FENCED":
+            raise reply
+        return reply if isinstance(reply, int) else int(str(reply).split()[1])
+
+    def once(self, name, request):
+        """The words that begin that request. It asks the primary for the claim."""
+        return "WRITE", "ONCE", name, request, "CLAIM", self.claim_of(name)
+
     def info(self):
         """INFO as a dict, with whole numbers as int."""
         lines = (line.split(":", 1) for line in self.call("INFO").decode().splitlines() if ":" in line)

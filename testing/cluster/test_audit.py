@@ -37,10 +37,11 @@ def connect(lab, files):  # noqa: F811
 def test_a_gateway_may_reserve_exposure_and_not_raise_a_limit(connect):
     desk, gateway, branch = map(connect, ["desk", "gateway", "branch"])
     desk.execute_command("WRITE PUTINT limit:7 100 PUT acct:7:a x PUT acct:8:a y")
-    assert gateway.execute_command("WRITE ONCE g 1 DEFAULTINT exposure:7 0 ADD exposure:7 0 5 "
+    claim = gateway.execute_command("CLAIM g")
+    assert gateway.execute_command(f"WRITE ONCE g 1 CLAIM {claim} DEFAULTINT exposure:7 0 ADD exposure:7 0 5 "
                                    "ATLEAST limit:7 0 5")
     assert branch.execute_command("READ acct:7:a")[1] == b"x"
-    forbidden = [(gateway, f"WRITE ONCE g 2 PUT order:1 x {clause}") for clause in [
+    forbidden = [(gateway, f"WRITE ONCE g 2 CLAIM {claim} PUT order:1 x {clause}") for clause in [
         "PUTINT limit:7 900", "ADD limit:7 0 1", "PATCH limit:7 0 x", "REMOVE limit:7", "DEFAULT limit:8 x"]]
     forbidden += [(branch, command) for command in [
         "READ acct:7:a acct:8:a", "READAFTER 1 acct:8:a", "READRANGE acct:8:a 0 1", "READINT limit:7 0",

@@ -285,9 +285,10 @@ def test_a_node_that_refuses_reads_gives_no_backup(lab, tmp_path):
 
 def test_changes_shows_each_write_with_its_client(lab):
     client = lab.client()
+    client.claim_of("desk")
     first = client.call("PUT", "a\n", b"\0" * 8)
-    client.call("WRITE", "ONCE", "desk", 1, "ADD", "a\n", 0, 5, "REMOVE", "a\n")
-    client.send("WRITE", "ONCE", "desk", 2, "PATCH", "a\n", 0, "x")
+    client.call(*client.once("desk", 1), "ADD", "a\n", 0, 5, "REMOVE", "a\n")
+    client.send(*client.once("desk", 2), "PATCH", "a\n", 0, "x")
     eventually(lambda: len(changes(lab, first)) == 3)
     put, add, guard = changes(lab, first)
     assert put["changes"] == [{"op": "put", "key_base64": "YQo=", "value_base64": "AAAAAAAAAAA=",

@@ -22,7 +22,7 @@ def test_integers_are_numbers_and_one_key_is_picked(lab, tmp_path):
     call, server = lab.client().call, ("--server", lab.address(5))
     lab.converge(call("WRITE", "PUTINT", "limit:4", 100, "PUTINT", "limit:42", 7))
     back_up(lab, tmp_path / "backup")
-    call("WRITE", "ONCE", "c", 1, "ADD", "limit:4", 0, -350, "PUT", "digits", "10000000")
+    call(*lab.client().once("c", 1), "ADD", "limit:4", 0, -350, "PUT", "digits", "10000000")
     call("WRITE", "PUTINT", "limit:42", 8)
     call("WRITE", "PUT", "", "no key")
 
@@ -44,15 +44,16 @@ def test_integers_are_numbers_and_one_key_is_picked(lab, tmp_path):
 def test_whole_values_are_shown_after_the_capacity_has_risen(start_lab, tmp_path):
     lab = start_lab(5, memory="2MiB", settings={"storage.retain_log": "64MiB"})
     server = ("--server", lab.address(5))
-    lab.converge(lab.client().call("WRITE", "ONCE", "desk", 1, "PUTINT", "limit:7", 0))
+    lab.converge(lab.client().call(*lab.client().once("desk", 1), "PUTINT", "limit:7", 0))
     back_up(lab, tmp_path / "backup")
     for node in range(6):
         lab.run("stop", node)
         lab.run("start", node, "--set=memory=16MiB")
         lab.run("wait", "all")
     eventually(lambda: tidecast("capacity", "16MiB", *server, check=False).returncode == 0)
-    lab.client().pipeline(("WRITE", "ONCE", "desk", n + 1, "ADD", "limit:7", 0, 1, "PUT", n, bytes(100_000))
-                          for n in range(1, 101))
+    client = lab.client()
+    client.pipeline((*client.once("desk", n + 1), "ADD", "limit:7", 0, 1, "PUT", n, bytes(100_000))
+                    for n in range(1, 101))
     writes = changes(*server, "--backup", tmp_path / "backup", "--key", "limit:7")
     assert [write["changes"][0]["before_int64"] for write in writes] == list(range(100))
 

@@ -68,21 +68,18 @@ def test_claims_on_the_wire_outlive_a_power_cut_and_refuse_late_copies(lab):
             lab.client().call(*words)
         return str(error.value).split()[:3]
 
-    bare = lab.client().call("WRITE", "ONCE", "desk", 1, "PUT", "k", "bare")
     claim = lab.client().call("CLAIM", "desk", 0)
-    write = ("WRITE", "ONCE", "desk", 2, "CLAIM", claim, "PUT", "k", "claimed")
+    write = ("WRITE", "ONCE", "desk", 1, "CLAIM", claim, "PUT", "k", "claimed")
     number = lab.client().call(*write)
     lab.run("kill", "0-4")
     lab.run("start", "0-4")
     assert eventually(lambda: lab.client().call(*write)) == number
-    assert lab.client().call("WRITE", "ONCE", "desk", 1, "PUT", "k", "bare") == bare
-    assert lab.client().call("RECEIPT", "desk", 1) == bare
-    for late in (("WRITE", "ONCE", "desk", 3, "PUT", "k", "bare"), ("CLAIM", "desk", 0),
-                 ("RELEASE", "desk", 0)):
+    assert lab.client().call("RECEIPT", "desk", 1) == number
+    for late in (("CLAIM", "desk", 0), ("RELEASE", "desk", 0)):
         assert refusal(*late) == ["FENCED", str(claim), "unknown"]
     lab.client().call("RELEASE", "desk", claim)
     assert refusal("WRITE", "ONCE", "desk", 1, "CLAIM", claim, "REMOVE", "k") == ["FENCED", "0", "unknown"]
-    lab.converge(lab.client().call("WRITE", "ONCE", "desk", 1, "PUT", "k", "bare again"))
+    lab.converge(lab.client().call(*lab.client().once("desk", 1), "PUT", "k", "bare again"))
 
 
 def test_a_full_table_takes_a_kill_switch_and_its_dead_names_can_be_found(start_lab):
@@ -93,9 +90,10 @@ def test_a_full_table_takes_a_kill_switch_and_its_dead_names_can_be_found(start_
         for index in range(200):
             bare.send("PUT", f"{size}:{index}", bytes(size))
         assert [bare.receive() for _ in range(200)][-1].code == "FULL"
-    for index in range(1000):
-        bare.send("WRITE", "ONCE", f"dead-{index}", 1, "PUT", "halt", "0")
-    dead = [reply for _ in range(1000) if isinstance(reply := bare.receive(), int)]
+    dead = []
+    with pytest.raises(ReplyError, match="FULL"):
+        for index in range(1000):
+            dead.append(bare.call(*bare.once(f"dead-{index}", 1), "PUT", "halt", "0"))
     assert 200 < len(dead) < 1000
     assert all(keeper.write_all(Write().put("halt", "1") for _ in range(10_000)))
 
@@ -106,18 +104,18 @@ def test_a_full_table_takes_a_kill_switch_and_its_dead_names_can_be_found(start_
     bare.call("WRITE", "FORGET", "dead-0")
     after = lab.info(0)
     assert int(before["once_names"]) - 1 == int(after["once_names"]) == len(dead)
-    assert 900 < int(before["once_bytes"]) - int(after["once_bytes"]) < 1200
+    assert 1200 < int(before["once_bytes"]) - int(after["once_bytes"]) < 1500
     for index in range(len(dead)):
         bare.call("WRITE", "FORGET", f"dead-{index}")
-    bare.call("WRITE", "ONCE", "new", 1, "PUT", "halt", "0")
+    bare.call(*lab.client().once("new", 1), "PUT", "halt", "0")
 
 
 def test_a_request_that_may_have_been_applied_is_never_called_unapplied(lab):
-    call, bare = lab.client().call, ("WRITE", "ONCE", "desk", 1, "PUT", "k", "v")
-    call(*bare)
+    call, write = lab.client().call, (*lab.client().once("desk", 1), "PUT", "k", "v")
+    call(*write)
     call("WRITE", "FORGET", "desk")
     first = call("CLAIM", "desk", 0)
-    for resent in (bare, ("CLAIM", "desk", 0)):
+    for resent in (write, ("CLAIM", "desk", 0)):
         with pytest.raises(ReplyError, match=f"FENCED {first} unknown"):
             call(*resent)
     call("RELEASE", "desk", first)
@@ -165,7 +163,7 @@ def test_the_position_keeper_books_nothing_twice_after_its_name_is_forgotten(lab
         return int64_at(lab.read(lab.primary(), "position:7:ES")[1])
 
     # The first line was booked by a keeper that counted by its request numbers.
-    lab.client().call("WRITE", "ONCE", "keeper", 1, "PUTINT", "position:7:ES", 1)
+    lab.client().call(*lab.client().once("keeper", 1), "PUTINT", "position:7:ES", 1)
     assert keep(3) == 3
     lab.client().call("WRITE", "FORGET", "keeper")
     assert keep(3) == 3 and keep(5) == 5

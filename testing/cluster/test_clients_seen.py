@@ -35,10 +35,11 @@ def test_a_read_is_no_older_than_what_the_client_was_just_told(lab, seen_by):
 
 def test_a_failed_guard_has_a_number_only_for_a_connection_that_asks(lab):
     plain, asking = lab.client(), lab.client()
+    once = plain.once("desk", 1)
     number = plain.call("PUT", "k", "v")
     asking.call("CLIENT", "GUARDSEQ")
     for connection, ending in ((asking, f" {number + 1}"), (plain, ""), (asking, f" {number + 1}")):
-        connection.send("WRITE", "ONCE", "desk", 1, "ABSENT", "k")
+        connection.send(*once, "ABSENT", "k")
         assert str(connection.receive()) == "GUARD 1 exists" + ending
 
 

@@ -23,7 +23,7 @@ def run_tool(tool, lab, node, *arguments, stdin=b""):
 def test_clauses_run_in_order_and_reach_a_replica(lab):
     key = b"\x00\r\n\xff"
     number = lab.client().call(
-        "WRITE", "ONCE", "desk", 1, "ABSENT", key, "DEFAULT", key, int64(5, 0), "DEFAULT", key, "ignored",
+        *lab.client().once("desk", 1), "ABSENT", key, "DEFAULT", key, int64(5, 0), "DEFAULT", key, "ignored",
         "ADD", key, 0, -7, "ATLEAST", key, 0, -2, "ATMOST", key, 0, -2, "PATCH", key, 8, int64(9),
         "PUT", "gone", "x", "REMOVE", "gone", "PUT", "empty", "")
     assert lab.read(6, key, "gone", "empty", after=number) == [number, int64(-2, 9), None, b""]
@@ -37,7 +37,7 @@ def test_a_failed_guard_names_its_clause_and_applies_nothing(lab):
                            (("PATCH", "n", 8, "x"), "range"), (("ATMOST", "n", 0, 0), "limit"),
                            (("UNCHANGED", "n", first), "changed")]:
         assert refusal(client, "WRITE", "PUT", "side", "x", *clause) == f"GUARD 1 {reason}"
-    assert refusal(client, "WRITE", "ONCE", "desk", 1, "ADD", "n", 0, 1) == "GUARD 1 overflow"
+    assert refusal(client, *client.once("desk", 1), "ADD", "n", 0, 1) == "GUARD 1 overflow"
     assert client.call("READ", "side")[1] is None
     assert client.call("WRITE", "UNCHANGED", "n", last, "REMOVE", "n") > last
 
@@ -45,7 +45,7 @@ def test_a_failed_guard_names_its_clause_and_applies_nothing(lab):
 def test_once_repeats_its_outcome_across_a_handover(lab):
     client = lab.client()
     client.call("PUT", "n", int64(0))
-    fill = ("WRITE", "ONCE", "desk", 1, "ADD", "n", 0, 1)
+    fill = (*client.once("desk", 1), "ADD", "n", 0, 1)
     number = client.call(*fill)
     successor = client.call("HANDOVER")
     assert refusal(client, *fill).startswith("NOTPRIMARY")
@@ -53,7 +53,7 @@ def test_once_repeats_its_outcome_across_a_handover(lab):
     client = lab.client(successor)
     assert client.call(*fill) == number
     assert refusal(client, *fill[:-1], 2).startswith("ERR")
-    assert refusal(client, "WRITE", "ONCE", "desk", 3, "PUT", "k", "v") == "OUTOFORDER 2"
+    assert refusal(client, *client.once("desk", 3), "PUT", "k", "v") == "OUTOFORDER 2"
     assert client.call("LASTONCE", "desk") == 1
     number = client.call("WRITE", "FORGET", "desk")
     assert client.call("LASTONCE", "desk") == 0

@@ -13,8 +13,7 @@ from resp_client import ReplyError, int64
 from test_restore import lose_voters, start_voters
 
 HEADER_BYTES = 20480
-ONCE = ("ONCE", "desk", 1)
-PLAIN_AND_ONCE = pytest.mark.parametrize("once", [(), ONCE], ids=["plain", "once"])
+PLAIN_AND_ONCE = pytest.mark.parametrize("once", [False, True], ids=["plain", "once"])
 MISFIT = ("PATCH", "kept", 0, "V", "PATCH", "cut", 0, "B", "PATCH", "kept", 1, "A")
 
 
@@ -35,7 +34,7 @@ def mapped_table(cluster, node):
 def outcome_of(cluster, *clauses):
     """None if no primary has decided the write."""
     with cluster.lab.client() as client:
-        client.send("WRITE", *ONCE, *clauses)
+        client.send(*client.once("desk", 1), *clauses)
         reply = client.receive()
         return reply if isinstance(reply, int) or reply.code == "GUARD" else None
 
@@ -101,12 +100,12 @@ def test_a_patch_of_damaged_bytes_gives_no_other_statehash_and_one_mismatch(star
 
 def test_a_damaged_receipt_on_the_primary_puts_no_other_node_in_doubt(cluster):
     primary = cluster.await_primary()
-    cluster.lab.converge(cluster.lab.client().call("WRITE", "ONCE", "desk", 1, "PUT", "k", 1))
+    cluster.lab.converge(cluster.lab.client().call(*cluster.lab.client().once("desk", 1), "PUT", "k", 1))
     with mapped_table(cluster, primary) as table:
         head_key = table.find(int64(1) + b"desk") - 32
         page_key = table.find(table[head_key:head_key + 16] + b"\0")
         table[page_key + 32 + 12] ^= 1  # Where the second receipt will go.
-    last = eventually(lambda: cluster.lab.client().call("WRITE", "ONCE", "desk", 2, "PUT", "k", 2))
+    last = eventually(lambda: cluster.lab.client().call(*cluster.lab.client().once("desk", 2), "PUT", "k", 2))
     for node in set(cluster.nodes) - {primary}:
         assert cluster.lab.read(node, "k", after=last)[1] == b"2"
         assert cluster.lab.info(node)["hash_mismatches"] == 0
@@ -198,10 +197,12 @@ def forge_old_value(cluster, check_bits=64):
         table[entry - 16:entry + 48] = struct.pack("<QQ", line_sum, rest) + head + old[16:]
 
 
-def commit_a_misfit(cluster, once=()):
+def commit_a_misfit(cluster, once=False):
+    start = cluster.lab.client().once("desk", 1) if once else ["WRITE"]
+    cluster.lab.converge()
     forge_old_value(cluster)
     with cluster.lab.client() as client:
-        client.send("WRITE", *once, *MISFIT)
+        client.send(*start, *MISFIT)
         reply = client.receive()
     eventually(lambda: "patches bytes that" in cluster.lab.log(5))
     return reply

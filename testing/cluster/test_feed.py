@@ -51,7 +51,7 @@ def test_a_stock_client_gets_whole_writes_by_prefix(lab, node):
     stock, call = redis.Redis(port=lab.node(node)["port"]), lab.client().call
     cursor, _, none = stock.execute_command("CHANGES", "NOW")
     first = call("WRITE", "PUTINT", "pos:1", 5, "PUT", "other", 1, "PUT", "order:1", "new")
-    call("WRITE", "ONCE", "desk", 1, "PUT", "other", 2)
+    call(*lab.client().once("desk", 1), "PUT", "other", 2)
     last = call("WRITE", "PATCH", "order:1", 1, "o", "REMOVE", "pos:1")
     writes = []
     while number_of(cursor) < last:

@@ -55,15 +55,16 @@ def test_a_full_table_takes_numbered_overwrites_past_its_capacity_and_loads_agai
     lab = start_lab(5, memory="8MiB")
     client, names = lab.client(), [f"desk-{number}" for number in range(8)]
     for name in names:
-        client.call("WRITE", "ONCE", name, 1, "PUT", "halt", "0")
+        client.call(*client.once(name, 1), "PUT", "halt", "0")
     for size in (100_000, 1000, 0):
         for index in range(200):
             client.send("PUT", f"{size}:{index}", bytes(size))
         assert [client.receive() for _ in range(200)][-1].code == "FULL"
     for name in names:
+        claim = client.claim_of(name)
         for first in range(2, 8002, 1000):
             for request in range(first, first + 1000):
-                client.send("WRITE", "ONCE", name, request, "PUT", "halt", "1")
+                client.send("WRITE", "ONCE", name, request, "CLAIM", claim, "PUT", "halt", "1")
             assert [reply for _ in range(1000) if isinstance(reply := client.receive(), ReplyError)] == []
     lab.converge()
     assert lab.info(5)["memory_used"] > 8 << 20
@@ -71,4 +72,5 @@ def test_a_full_table_takes_numbered_overwrites_past_its_capacity_and_loads_agai
     folders = lose_voters(lab, tmp_path / "old")
     tidecast("restore", tmp_path / "backup", "--data", folders[0])
     start_voters(lab, folders)
-    lab.converge(eventually(lambda: lab.client().call("WRITE", "ONCE", names[0], 8002, "PUT", "halt", "2")))
+    halt = ("WRITE", "ONCE", names[-1], 8002, "CLAIM", claim, "PUT", "halt", "2")
+    lab.converge(eventually(lambda: lab.client().call(*halt)))

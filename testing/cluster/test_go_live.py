@@ -59,7 +59,7 @@ def test_limits_are_guarded_listed_and_audited_and_outlive_the_site(cluster):
     desk.call("PUT", "limit:7", '{"limit": 900}')
     with pytest.raises(ReplyError, match="NOPERM"):
         gateway.call("PUT", "limit:7", '{"limit": 999}')
-    last = gateway.call("WRITE", "ONCE", "gateway-1", 1, "PUT", "exposure:7", "250")
+    last = gateway.call(*gateway.once("gateway-1", 1), "PUT", "exposure:7", "250")
 
     reader, cursor, keys = cluster.client(5, "reader"), None, []
     eventually(lambda: reader.call("READAFTER", last, "limit:7"))

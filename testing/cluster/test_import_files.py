@@ -80,9 +80,9 @@ def test_imported_integers_work_in_guards_and_duplicates_are_reported(lab):
     result = tidecast("import", "-", "--rows", 3, *server, input=book)
     assert '-:4: duplicate key "limit:42"' in result.stderr
     client = lab.client()
-    client.call("WRITE", "ONCE", "desk", 1, "ATMOST", "limit:42", 0, 10**7, "ADD", "exposure:42", 0, 4)
+    client.call(*client.once("desk", 1), "ATMOST", "limit:42", 0, 10**7, "ADD", "exposure:42", 0, 4)
     with pytest.raises(ReplyError, match="GUARD"):
-        client.call("WRITE", "ONCE", "desk", 2, "ATMOST", "limit:42", 0, 10**7 - 1,
+        client.call(*client.once("desk", 2), "ATMOST", "limit:42", 0, 10**7 - 1,
                     "ADD", "exposure:42", 0, 4)
     assert client.call("READ", "limit:42", "exposure:42")[1:] == [int64(10_000_000), int64(1)]
 

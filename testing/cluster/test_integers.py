@@ -22,9 +22,10 @@ def test_integers_are_typed_and_shown_as_numbers(lab):
         PUTINT limit 10000000
         PUT record 0123456789
         PATCHINT record 2 -7
-        WRITE ONCE desk 1 DEFAULTINT exposure 0 ADD exposure 0 250 ATMOST exposure 0 1000 EQUALS record 0 01
-        READINT limit 0 exposure 0 record 2 none 0\n"""
-    assert run_tool("redis-cli", lab, 0, stdin=script).split() == "OK 1 2 3 4 4 10000000 250 -7".split()
+        CLAIM desk
+        WRITE ONCE desk 1 CLAIM 4 DEFAULTINT used 0 ADD used 0 250 ATMOST used 0 1000 EQUALS record 0 01
+        READINT limit 0 used 0 record 2 none 0\n"""
+    assert run_tool("redis-cli", lab, 0, stdin=script).split() == "OK 1 2 3 4 5 5 10000000 250 -7".split()
     assert lab.read(5, "limit", "record", after=4)[1:] == [int64(10_000_000), b"01" + int64(-7)]
 
 
@@ -34,12 +35,12 @@ def test_text_is_refused_with_its_reason_and_left_alone(lab):
     for request, text in enumerate(["10000000", "1,000,000", "unlimited", "1\xa0000\xa0000"], 1):
         client.call("PUT", "limit", text)
         assert refusal(client, "WRITE", "ATLEAST", "limit", 0, 10 ** 15).startswith("GUARD 0 text (")
-        assert "PUTINT" in refusal(client, "WRITE", "ONCE", "desk", request, "ADD", "limit", 0, -1)
+        assert "PUTINT" in refusal(client, *client.once("desk", request), "ADD", "limit", 0, -1)
         assert "text" in refusal(client, "READINT", "limit", 0)
         assert client.call("READ", "limit")[1] == text.encode()
     digits = int.from_bytes(b"00000000", "little")
     assert "text" in refusal(client, "PUTINT", "n", digits)
-    assert refusal(client, "WRITE", "ONCE", "desk", 5, "PUTINT", "n", 0, "ADD", "n", 0, digits).startswith(
+    assert refusal(client, *client.once("desk", 5), "PUTINT", "n", 0, "ADD", "n", 0, digits).startswith(
         "GUARD 2 text")
     assert "int64" in refusal(client, "PUTINT", "n", "1.5")
     assert "too short" in refusal(client, "READINT", "limit", 4)

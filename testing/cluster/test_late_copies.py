@@ -1,47 +1,13 @@
-"""A bare ONCE request whose first copy is still on its way when its name is forgotten."""
-from harness import eventually, open_bug
+"""Requests whose first copy is still on its way when their name is forgotten, or passes to another."""
+from harness import eventually
 from resp_client import int64
 from test_commands import refusal
 
-FILL = ("WRITE", "ONCE", "job", 1, "DEFAULTINT", "position", 0, "ADD", "position", 0, 100)
-
-
-def opened(lab, node):
-    client = lab.client(node)
-    client.call("PING")
-    return client
-
-
-def finish_job(lab):
-    return lab.client().pipeline([FILL, ("WRITE", "FORGET", "job")])
+FILL = ("DEFAULTINT", "position", 0, "ADD", "position", 0, 100)
 
 
 def position(lab):
     return lab.read(lab.primary(), "position")[1]
-
-
-def test_a_late_copy_is_turned_away_with_all_that_follows_it(lab):
-    primary = lab.primary()
-    slow = opened(lab, primary)
-    finish_job(lab)
-    slow.send(*FILL)
-    slow.send("PUTINT", "position", 0)
-    assert str(slow.receive()) == f"NOTPRIMARY {lab.address(primary)}"
-    while slow.socket.recv(1000):  # It is closed, so that a pool replaces it.
-        pass
-    assert position(lab) == int64(100)
-    lab.client().call(*FILL)  # The name's next user.
-    assert position(lab) == int64(200)
-
-
-def test_a_new_primary_knows_which_names_were_forgotten(lab):
-    standby = (lab.primary() + 1) % 5
-    slow, other = opened(lab, standby), opened(lab, standby)
-    finish_job(lab)
-    lab.client().call("HANDOVER", standby)
-    other.call("WRITE", "ONCE", "other", 1, "PUT", "k", "v")
-    assert refusal(slow, *FILL).startswith("NOTPRIMARY")
-    assert position(lab) == int64(100)
 
 
 def test_after_all_voters_restart_a_claim_from_before_is_in_doubt(lab):
@@ -53,22 +19,37 @@ def test_after_all_voters_restart_a_claim_from_before_is_in_doubt(lab):
     eventually(lambda: lab.client().call("PUT", "k", "v"))
     code, _, verdict = refusal(lab.client(), *claim).split()[:3]
     assert (code, verdict) == ("OUTDATED", "unknown")
-    lab.client().call(*FILL)
+
+
+def test_a_write_with_no_claim_is_refused_with_the_remedy(lab):
+    for no_claim in ((), ("CLAIM", 0)):
+        assert "send CLAIM client" in refusal(lab.client(), "WRITE", "ONCE", "job", 1, *no_claim, *FILL)
+    assert position(lab) is None
 
 
 def test_a_copy_whose_connection_is_late_too_is_not_applied(lab):
-    finish_job(lab)
-    proxys = lab.client()
-    proxys.send(*FILL)
-    proxys.receive()
-    with open_bug("K294"):
-        assert position(lab) == int64(100)
+    client = lab.client()
+    fill = (*client.once("job", 1), *FILL)
+    client.pipeline([fill, ("WRITE", "FORGET", "job")])
+    assert refusal(lab.client(), *fill).startswith("FENCED 0 unknown")
+    next_users = client.once("job", 1)
+    assert refusal(lab.client(), *fill).startswith("FENCED")
+    assert position(lab) == int64(100)
+    client.call(*next_users, *FILL)
+    assert position(lab) == int64(200)
 
 
-def test_two_programs_with_one_bare_name_are_not_both_told_that_one_write_was_theirs(lab):
-    programs = [opened(lab, lab.primary()) for _ in range(2)]
-    for program in programs:
-        program.send(*FILL)
-    told = sum(isinstance(program.receive(), int) for program in programs)
-    with open_bug("K295"):
-        assert position(lab) == int64(100 * told)
+def test_two_programs_with_one_name_are_not_both_told_that_one_write_was_theirs(lab):
+    first, second = [("WRITE", "ONCE", "job", 1, "CLAIM", lab.client().call("CLAIM", "job"), *FILL)
+                     for _ in range(2)]
+    lab.client().call(*second)
+    assert refusal(lab.client(), *first).split()[::2][:2] == ["FENCED", "unapplied"]
+    assert position(lab) == int64(100)
+
+
+def test_the_forgets_of_a_pool_turn_none_of_its_connections_away(lab):
+    pool = [lab.client(), lab.client()]
+    for client in pool * 3:
+        client.call(*client.once("job", 1), *FILL)
+        client.call("WRITE", "FORGET", "job")
+    assert position(lab) == int64(600)

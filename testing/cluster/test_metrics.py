@@ -55,7 +55,7 @@ def test_frames_that_the_interface_refuses_are_counted(lab):
 def test_failed_guards_are_counted(lab):
     client = lab.client(primary := lab.primary())
     client.call("PUT", "k", "v")
-    client.send("WRITE", "ONCE", "desk", 1, "EQUALS", "k", 0, "w")
+    client.send(*client.once("desk", 1), "EQUALS", "k", 0, "w")
     assert client.receive().code == "GUARD"
     eventually(lambda: scrape(lab, primary)["tidecast_failed_guards_total"] == 1)
 

@@ -232,7 +232,7 @@ def test_the_ledger_example_books_each_change_once_however_often_it_is_killed(la
                 end = time.monotonic() + seconds
                 while time.monotonic() < end:
                     amount = draw.randint(1, 99)
-                    number = writer.call("WRITE", "ONCE", "desk", len(expected), "ADD", "pos:1", 0, amount)
+                    number = writer.call(*writer.once("desk", len(expected)), "ADD", "pos:1", 0, amount)
                     expected.append((number, b"pos:1", amount))
             finally:
                 ledger.kill()

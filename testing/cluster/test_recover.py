@@ -151,8 +151,8 @@ def test_recover_does_not_go_on_if_no_server_answers(lab):
 
 
 def test_a_restore_keeps_the_unproven_writes_of_a_last_known_state_and_discards_their_numbers(lab, tmp_path):
+    fill = (*lab.client().once("desk", 1), "PUT", "balance", 99)
     proven, unproven = deposit(lab, [0])[-1], []
-    fill = ("WRITE", "ONCE", "desk", 1, "PUT", "balance", 99)
 
     def write_after_the_last_proof(_, request):
         if b"LASTKNOWN" in request:

@@ -54,8 +54,10 @@ def test_an_archive_that_is_behind_hides_no_resend(start_sites, tmp_path):  # no
     old, new, link = start_sites()
 
     def write(lab, name):
-        return eventually(lambda: lab.client().call("WRITE", "ONCE", name, 1, "PUT", name, "fill"))
+        return eventually(lambda: lab.client().call(*lab.client().once(name, 1), "PUT", name, "fill"))
 
+    for name in ("gone", "early", "late"):
+        old.client().claim_of(name)
     put_at_both(old, "k")
     link("cut")
     for name in ("gone", "early", "late"):

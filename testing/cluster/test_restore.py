@@ -253,7 +253,7 @@ def test_files_written_by_an_earlier_release_open_whole(lab, tmp_path, release):
     for folder in folders:
         shutil.copytree(tmp_path / "folder", folder)
     start_voters(lab, folders)
-    next_request = ("WRITE", "ONCE", "desk", expected["once"] + 1, "PUT", "new", 1)
+    next_request = (*eventually(lambda: lab.client().once("desk", expected["once"] + 1)), "PUT", "new", 1)
     last = eventually(lambda: lab.client().call(*next_request))
     values = lab.read(0, *expected["values"], after=last)[1:]
     assert [None if value is None else value.hex() for value in values] == list(expected["values"].values())

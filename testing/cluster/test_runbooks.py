@@ -109,15 +109,16 @@ def test_voters_with_less_memory_than_the_restored_one_start_again(start_lab, tm
     assert lab.read(4, "balance", after=last)[1] == b"8"
 
 
-STRAY_WRITE = ("WRITE", "ONCE", "stray", 1, "PUT", "note", "never acknowledged")
+STRAY_WRITE = ("PUT", "note", "never acknowledged")
 
 
 def recover_a_primary_that_was_cut_off(lab, tmp_path):
     """Returns it, and the number that both its last write and a lost one were given."""
+    once = lab.client().once("stray", 1)
     deposit(lab, [0])
     survivor, stray = lab.primary(), lab.client()
     lab.run("partition", survivor)
-    stray.send(*STRAY_WRITE)
+    stray.send(*once, *STRAY_WRITE)
     eventually(lambda: lab.primary() != survivor)
     lost = eventually(lambda: lab.client().call("PUT", "balance", 1))
     folders = lose_voters(lab, tmp_path / "old")
@@ -138,7 +139,7 @@ def test_a_write_that_recover_kept_is_not_answered_with_a_lost_writes_number(sta
     survivor, lost = recover_a_primary_that_was_cut_off(lab, tmp_path)
     last = eventually(lambda: lab.client().call("PUT", "reopened", 1))
     client = lab.client()
-    assert client.call(*STRAY_WRITE) == client.call("RECEIPT", "stray", 1) == 0
+    assert client.call(*client.once("stray", 1), *STRAY_WRITE) == client.call("RECEIPT", "stray", 1) == 0
     assert eventually(lambda: client.call("ONCENAMES")) == [[b"stray", 1, 0]]
 
     def check_changes(*source):

@@ -27,7 +27,7 @@ def test_a_backup_and_an_archive_of_a_release_give_its_last_state(lab, tmp_path,
     restored = tidecast("restore", tmp_path / "backup", "--data", folders[0], "--log", tmp_path / "archive")
     assert f"up to {expected['sequence']}." in restored.stdout
     start_voters(lab, folders)
-    next_request = ("WRITE", "ONCE", "desk", expected["once"] + 1, "PUT", "new", 1)
+    next_request = (*eventually(lambda: lab.client().once("desk", expected["once"] + 1)), "PUT", "new", 1)
     last = eventually(lambda: lab.client().call(*next_request))
     values = lab.read(0, *expected["values"], after=last)[1:]
     assert [None if value is None else value.hex() for value in values] == list(expected["values"].values())

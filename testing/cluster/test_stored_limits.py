@@ -17,6 +17,7 @@ def test_the_readmes_write_stops_approving_once_the_limit_is_lowered(lab):
         r"redis-cli -p 7400 ((?:PUTINT|WRITE) .*)", (ROOT / "README.md").read_text()))
     client = lab.client()
     client.call(*limit)
+    reserve[reserve.index("$claim")] = client.call("CLAIM", reserve[2])
     client.call(*reserve)
     client.call("PUTINT", "limit:42", 499)
     with pytest.raises(ReplyError, match="GUARD 3 limit"):
@@ -28,13 +29,14 @@ def test_the_readmes_write_stops_approving_once_the_limit_is_lowered(lab):
 def test_each_is_one_clause_in_a_transaction_and_in_its_receipt(lab):
     client = lab.client()
     client.call("WRITE", "PUTINT", "a", 5, "PUTINT", "b", 6)
-    for command in ["MULTI", "WRITE ONCE desk 1 ATMOSTKEY a 0 b 0", "WRITE ATLEASTKEY b 0 a 0 ABSENT a"]:
+    once = f"WRITE ONCE desk 1 CLAIM {client.claim_of('desk')}"
+    for command in ["MULTI", f"{once} ATMOSTKEY a 0 b 0", "WRITE ATLEASTKEY b 0 a 0 ABSENT a"]:
         client.call(*command.split())
     for command in ["EXEC", "RECEIPT desk 1"]:
         with pytest.raises(ReplyError, match="GUARD 3 exists"):
             client.call(*command.split())
     with pytest.raises(ReplyError, match="different write"):
-        client.call(*"WRITE ONCE desk 1 ATMOSTKEY a 0 c 0 ATLEASTKEY b 0 a 0 ABSENT a".split())
+        client.call(*f"{once} ATMOSTKEY a 0 c 0 ATLEASTKEY b 0 a 0 ABSENT a".split())
 
 
 def test_python_keeps_a_number_between_two_stored_bounds(lab):

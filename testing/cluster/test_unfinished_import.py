@@ -25,7 +25,7 @@ def import_half(lab):
 
 def reserve(lab, request):
     try:
-        return lab.client().call("WRITE", "ONCE", "desk", request, *RESERVE)
+        return lab.client().call(*lab.client().once("desk", request), *RESERVE)
     except ReplyError as error:
         return str(error)
 

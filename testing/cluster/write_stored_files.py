@@ -24,12 +24,12 @@ def write_every_kind_of_record(lab, request):
     for number, key in enumerate(ACCOUNTS):
         client.call("PUT", key, bytes([request + number]) * 40 * (number + 1))
     client.call("WRITE", "PUT", "empty", "", "PUT", KEYS[-1], request, "PUT", "gone", 1)
-    client.call("WRITE", "ONCE", "desk", request + 1, "DEFAULTINT", "sum", 0, "ADD", "sum", 0, 3)
-    client.call("WRITE", "ONCE", "desk", request + 2, "PATCH", ACCOUNTS[3], 16, "patched", "REMOVE", "gone")
-    client.send("WRITE", "ONCE", "desk", request + 3, "ABSENT", "sum")
+    client.call(*client.once("desk", request + 1), "DEFAULTINT", "sum", 0, "ADD", "sum", 0, 3)
+    client.call(*client.once("desk", request + 2), "PATCH", ACCOUNTS[3], 16, "patched", "REMOVE", "gone")
+    client.send(*client.once("desk", request + 3), "ABSENT", "sum")
     assert isinstance(client.receive(), ReplyError)
     client.call("CLAIM", f"claimed-{request}")
-    client.call("WRITE", "ONCE", "forgotten", 1, "PUT", "filler", "")
+    client.call(*client.once("forgotten", 1), "PUT", "filler", "")
     client.call("WRITE", "FORGET", "forgotten", "REMOVE", "filler")
     return request + 3
 

@@ -48,7 +48,7 @@ void Write::encode(Buffer& requests) const {
   const std::string_view name = client == kReused      ? kReusedName
                                 : client == kContested ? kContestedName
                                                        : kClients[client];
-  if (forgetter) clauses.push_back({.verb = Verb::forget, .key = kReusedName});
+  if (is_forget) clauses.push_back({.verb = Verb::forget, .key = kReusedName});
   if (is_claim) clauses.push_back({.verb = Verb::claim, .key = name, .number = token, .claim = claim});
   if (request)
     clauses.push_back(
@@ -65,7 +65,7 @@ void Write::encode(Buffer& requests) const {
 }
 
 Version Version::child() {
-  return {this, depth + 1, epoch, sequence, last_span, values, last_requests, claim, forget, {}, moves};
+  return {this, depth + 1, epoch, sequence, last_span, values, last_requests, claim, reused_claim, {}, moves};
 }
 
 bool Version::skips(Sequence number) const {
@@ -73,11 +73,6 @@ bool Version::skips(Sequence number) const {
     if (span->parent->sequence < number && number < span->sequence) return true;
   }
   return false;
-}
-
-bool Version::expects_bare(const Write& write) const {
-  return write.claim == 0 && (write.client != kContested || claim.number == 0) &&
-         write.request == last_requests[write.client] + 1;
 }
 
 Version::Decision Version::decide(const Write& write) {
@@ -92,6 +87,8 @@ Version::Decision Version::decide(const Write& write) {
     if (write.request > claim.inherited)
       return write.claim == 0 ? in_doubt : Decision{{.status = Status::fenced, .number = claim.number}};
   }
+  if (write.client == kReused && !write.is_forget && write.claim != reused_claim)
+    return {{.status = Status::fenced_in_doubt, .number = reused_claim}};
   if (write.request > last + 1) return {{.status = Status::out_of_order, .number = last + 1}};
   if (write.request != 0 && write.request <= last) {
     const Version* first = this;
@@ -102,10 +99,13 @@ Version::Decision Version::decide(const Write& write) {
   Version next = child();
   next.sequence = sequence.next();
   next.outcome = {.status = Status::done, .number = next.sequence.value};
-  if (write.is_claim && !is_holder) next.claim = {0, claim.number, last, write.token, next.sequence.value};
-  if (write.is_claim) next.claim.number = next.sequence.value;
-  if (write.forgetter && std::exchange(next.last_requests[kReused], 0) != 0)
-    next.forget = {epoch, next.sequence, write.forgetter};
+  if (write.is_claim && write.client == kReused) {
+    next.reused_claim = next.sequence.value;
+  } else if (write.is_claim) {
+    if (!is_holder) next.claim = {0, claim.number, last, write.token, next.sequence.value};
+    next.claim.number = next.sequence.value;
+  }
+  if (write.is_forget) next.reused_claim = next.last_requests[kReused] = 0;
   std::uint16_t clause = write.request ? 1 : 0;
   for (const Write::Step& step : write.steps) {
     if (const GuardReason reason = run_step(step, next); reason != GuardReason::none) {

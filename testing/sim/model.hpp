@@ -15,7 +15,7 @@ constexpr std::array<std::string_view, 3> kClients{"ann", "bob", "cy"};
 // One more client, whose name is claimed.
 constexpr std::uint8_t kContested = kClients.size();
 constexpr std::string_view kContestedName = "dee";
-// And one whose name is never claimed, but forgotten and used again.
+// And one whose name is claimed only while it is free, and then forgotten.
 constexpr std::uint8_t kReused = kContested + 1;
 constexpr std::string_view kReusedName = "eve";
 
@@ -41,7 +41,7 @@ struct Write {
   std::uint64_t claim = 0;  // That it is made under, or that it replaces.
   bool is_claim = false;
   std::int64_t token = 0;       // Of a claim.
-  std::uint64_t forgetter = 0;  // If it forgets the reused name, the id of its connection.
+  bool is_forget = false;  // Of the reused name.
 
   void encode(Buffer& requests) const;
 };
@@ -63,11 +63,7 @@ struct Version {
     std::int64_t token = 0;
     std::uint64_t first = 0;  // Its holder's first claim, which the later ones renewed.
   } claim;                    // Of the contested name.
-  struct Forget {
-    Epoch epoch;
-    Sequence sequence;
-    std::uint64_t connection = 0;  // Its id on that epoch's primary.
-  } forget;                        // The last that ended the reused name.
+  std::uint64_t reused_claim = 0;
   writes::Outcome outcome;         // Of the write that made it.
 
   std::uint64_t moves = 0;            // Of its site.
@@ -86,8 +82,6 @@ struct Version {
 
   Version child();
   bool skips(Sequence number) const;
-  // Whether it is a ONCE without a claim, and would be applied.
-  bool expects_bare(const Write& write) const;
 
   struct Decision;
   Decision decide(const Write& write);

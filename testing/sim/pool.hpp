@@ -4,8 +4,8 @@
 
 namespace tidecast::sim {
 
-// Keeps connections open to every voter, and uses and forgets one bare name through any of them, until the
-// faults end. So many of its requests could be late copies. The desk checks which are turned away.
+// Keeps connections open to every voter, and claims, uses and forgets one name through any of them, until the
+// faults end. Many of its requests are late copies, under a claim that has been forgotten.
 class Pool {
  public:
   explicit Pool(Cluster& cluster);
@@ -13,10 +13,11 @@ class Pool {
 
  private:
   void tick();
-  Write draw_write(const writes::Caller& caller);
+  Write draw_write();
 
   Cluster& cluster_;
   const Instant end_;
+  std::vector<std::uint64_t> claims_;  // That it has seen.
   std::map<const Process*, std::array<Batch::Connection, 3>> connections_;
 };
 

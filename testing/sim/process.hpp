@@ -39,7 +39,6 @@ class Process final : public Port, public replication::Host {
   Effort take_effort() { return std::exchange(effort_, {}); }
 
   void receive(Instant arrival, std::size_t side, const Frame& frame) override;
-  void accept(const Batch::Connection& connection) { desk_.accept(connection); }
   void submit(std::shared_ptr<Batch> batch);
   void hand_over(std::optional<NodeId> to);
   bool raise_capacity(const replication::Rise& rise);

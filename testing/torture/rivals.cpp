@@ -94,8 +94,7 @@ class Rivals {
     Operation claim{{.kind = Kind::claim, .client = new_.client, .sent = lane_.open()}};
     const Reply reply = ask(new_, {"CLAIM", name_, std::to_string(old_.claim)});
     // Nobody else is claiming, so any other holder is a try of this claim whose reply was lost.
-    claim.sequence =
-        reply.is_error("FENCED ") ? std::strtoull(reply.text->c_str() + 7, nullptr, 10) : reply.number;
+    claim.sequence = holder_in(reply);
     claim.done = Clock::now();
     if (claim.sequence <= old_.claim)
       return complain(Promise::fenced, fmt::format("a claim after {} got {}", old_.claim, reply.describe()));
@@ -154,7 +153,7 @@ class Rivals {
   void check_record() {
     const std::string next = std::to_string(new_.last_request + 1);
     const Reply bare = ask(old_, {"WRITE", "ONCE", name_, next, "REMOVE", run_.name});
-    if (!bare.is_error("FENCED "))
+    if (!bare.is_error("ERR ONCE needs a claim"))
       complain(Promise::fenced, "a bare ONCE on a claimed name got " + bare.describe());
     if (last_outcome_.request == 0) return;
     const Reply receipt = ask(old_, {"RECEIPT", name_, std::to_string(last_outcome_.request)});

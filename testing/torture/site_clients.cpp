@@ -71,6 +71,8 @@ std::optional<Connection> SiteWriter::find_primary() {
 }
 
 void SiteWriter::resume(Connection& connection) {
+  // Any holder is its own claim, unless a promotion has lost that.
+  claim_ = holder_in(unless_severed(connection.call({"CLAIM", name_, "0"})));
   const Reply reply = unless_severed(connection.call({"LASTONCE", name_}));
   const auto last = static_cast<std::size_t>(reply.number);
   if (reply.type != ':' || last > sent_)
@@ -107,7 +109,7 @@ void SiteWriter::write_batch(Connection& connection, std::size_t first, std::siz
   sent_ = std::max(sent_, last);
   for (std::size_t request = first; request <= last; ++request) {
     const std::string number = to_string(request);
-    Command write{"WRITE", "ONCE", name_, number};
+    Command write{"WRITE", "ONCE", name_, number, "CLAIM", to_string(claim_)};
     for (const auto& [key, delta] : {std::pair(name_ + ":count", std::string("1")),
                                      {name_ + ":sum", number},
                                      {run_.name + ":pool", "-" + number}}) {

@@ -34,6 +34,7 @@ class SiteWriter {
   const std::string name_;
   Random random_;
   int site_ = 0;
+  std::uint64_t claim_ = 0;
   std::vector<std::uint64_t> acknowledged_;  // The number of each request.
   std::vector<std::uint64_t> lost_;
   std::size_t sent_ = 0, confirmed_ = 0;  // Requests.

@@ -31,6 +31,11 @@ void append_clause(Command& command, const std::string& run, const Clause& claus
 
 bool severs(const Reply& reply) { return reply.is_error("NOTPRIMARY") || reply.is_error("UNKNOWN"); }
 
+std::uint64_t holder_in(const Reply& reply) {
+  if (reply.is_error("FENCED ")) return std::strtoull(reply.text->c_str() + 7, nullptr, 10);
+  return reply.type == ':' ? reply.number : 0;
+}
+
 bool take_outcome(const Reply& reply, bool has_once, Operation& write) {
   write.done = Clock::now();
   if (reply.type == ':') {

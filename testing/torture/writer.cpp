@@ -49,6 +49,7 @@ std::optional<Connection> Writer::find_primary() {
 
 void Writer::converse(Connection& connection, const std::stop_token& stop) {
   if (style_ == Style::sessions) client_ = session_head(run_.sessions++);
+  if (style_ == Style::once && claim_ == 0) claim_name(connection);
   if (unanswered_.empty() || !unanswered_.front().is_repeat)
     for (; !answered_.empty(); answered_.pop_back()) unanswered_.push_front(std::move(answered_.back()));
   for (Request& request : unanswered_) send(connection, request);
@@ -89,6 +90,19 @@ void Writer::converse(Connection& connection, const std::stop_token& stop) {
   }
 }
 
+// Nobody else has this name, so any holder is a try whose reply was lost. To the replay it is an empty write.
+void Writer::claim_name(Connection& connection) {
+  if (!claim_sent_) claim_sent_ = lane_.open();
+  const Reply reply = connection.call({"CLAIM", name_, "0"});
+  if (severs(reply)) throw ConnectionLost(reply.describe());
+  claim_ = holder_in(reply);
+  if (claim_ == 0) return lane_.add(complaint(Promise::fenced, "a first claim got " + reply.describe()));
+  Operation claim{{.kind = Kind::acknowledged, .client = client_, .sent = *claim_sent_}};
+  claim.sequence = claim_;
+  claim.done = Clock::now();
+  lane_.add(std::move(claim));
+}
+
 void Writer::draw_request() {
   Request& request = unanswered_.emplace_back();
   request.write.client = client_;
@@ -104,7 +118,7 @@ void Writer::send(Connection& connection, Request& request) {
   if (request.live_tries++ == 0) write.sent = lane_.open();
   if (!request.is_repeat) write.node = node_;
   Command command{"WRITE"};
-  if (style_ == Style::once) command.insert(command.end(), {"ONCE", name_, std::to_string(write.request)});
+  if (style_ == Style::once) command.insert(command.end(), {"ONCE", name_, std::to_string(write.request), "CLAIM", std::to_string(claim_)});
   if (request.as_multi) connection.queue({"MULTI"});
   for (const Clause& clause : write.clauses) {
     if (request.as_multi && &clause == &write.clauses.back())

@@ -30,6 +30,7 @@ class Writer {
 
   std::optional<Connection> find_primary();
   void converse(Connection& connection, const std::stop_token& stop);
+  void claim_name(Connection& connection);
   void draw_request();
   void send(Connection& connection, Request& request);
   static Reply receive(Connection& connection, const Request& request);
@@ -50,6 +51,8 @@ class Writer {
   Random random_;
   const Duration interval_;
   std::uint16_t node_ = 0;
+  std::optional<Instant> claim_sent_;
+  std::uint64_t claim_ = 0;
   std::uint64_t last_request_ = 0;
   std::uint64_t last_sequence_ = 0;
   std::deque<Request> unanswered_;

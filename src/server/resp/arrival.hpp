@@ -24,7 +24,6 @@ struct Arrival {
   Visitor visitor;
   Instant accepted;
   bool is_one_too_many = false;  // It is only to be told so.
-  Sequence applied;              // By the node, when it was accepted.
 };
 
 }  // namespace tidecast::resp

@@ -56,13 +56,13 @@ TEST_F(Commands, TransactionsAreAllOrNothing) {
   const TestClient client = connect();
   client.expect("MULTI\nPUT a 1\nDISCARD\nMULTI\nEXEC\n", "+OK\r\n+QUEUED\r\n+OK\r\n+OK\r\n*0\r\n");
   for (const char* bad :
-       {"PUT a\n", "READ a\n", "WRITE ONCE me 1\n", "WRITE ADD a 0 1\n", "INFO\n", "MULTI\n"}) {
+       {"PUT a\n", "READ a\n", "WRITE ONCE me 1 CLAIM 1\n", "WRITE ADD a 0 1\n", "INFO\n", "MULTI\n"}) {
     client.expect("MULTI\nPUT a 1\n", "+OK\r\n+QUEUED\r\n");
     EXPECT_THAT(client.ask(bad), StartsWith("-ERR"));
     EXPECT_THAT(client.ask("EXEC\n"), StartsWith("-EXECABORT"));
   }
   EXPECT_EQ(client.ask("EXEC\n"), "-ERR EXEC without MULTI");
-  client.expect("MULTI\nWRITE ONCE me 1\nWRITE ADD a 0 1\nEXEC\n",
+  client.expect("MULTI\nWRITE ONCE me 1 CLAIM 1\nWRITE ADD a 0 1\nEXEC\n",
                 "+OK\r\n+QUEUED\r\n+QUEUED\r\n*2\r\n:1\r\n:1\r\n");
   client.expect("MULTI\nREAD a\nREADAFTER 1 a b\nEXEC\n",
                 "+OK\r\n+QUEUED\r\n+QUEUED\r\n*2\r\n*2\r\n:1\r\n$-1\r\n*3\r\n:1\r\n$-1\r\n$-1\r\n");
@@ -130,7 +130,9 @@ TEST_F(Commands, BadRequestsNameTheCauseAndKeepTheConnection) {
       {"ADD k 0 1\n", "put WRITE before it"},
       {"WRITE ADD k 0 1\n", "ADD needs ONCE"},
       {"WRITE PUT k v ONCE me 1\n", "first clause"},
-      {"WRITE ONCE me 1 PUT k v FORGET me\n", "send FORGET alone"},
+      {"WRITE ONCE me 1 CLAIM 1 PUT k v FORGET me\n", "send FORGET alone"},
+      {"WRITE ONCE me 1 PUT k v\n", "needs a claim"},
+      {"WRITE ONCE me 1 CLAIM 0\n", "needs a claim"},
       {"WRITE ONCE me 0\n", "request number"},
       {"WRITE PUT k v FLY\n", "unknown clause 'FLY' at index 1"},
       {"WRITE PATCH k 0\n", "PATCH key offset bytes"},

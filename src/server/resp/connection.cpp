@@ -16,7 +16,7 @@ Connection::Connection(Context& context, Arrival arrival)
       socket_(std::move(arrival.socket)),
       input_(context.memory),
       phase_began_(arrival.accepted),
-      session_(context, *this, arrival.visitor, socket_.peer(), arrival.applied) {
+      session_(context, *this, arrival.visitor, socket_.peer()) {
   if (arrival.is_one_too_many) hang_up(kTooManyClients);
 }
 

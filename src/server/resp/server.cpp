@@ -85,7 +85,6 @@ Duration Server::State::accept_one(const std::stop_token& stop) {
   }
   Fd client{accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)};
   if (!client) return errno == EAGAIN ? Duration{} : kPause;
-  const std::uint64_t applied = services.backend.table().view().header().applied;
 
   const auto tls = services.credentials.get()->tls;
   Ration::Share place = take_place();
@@ -104,8 +103,7 @@ Duration Server::State::accept_one(const std::stop_token& stop) {
                   Socket(std::move(client), tls.get()),
                   visitor,
                   Clock::now(),
-                  is_one_too_many,
-                  {table::Mark::is_intact(applied) ? applied : 0}};
+                  is_one_too_many};
   tls ? handshakes.begin(std::move(arrival)) : pass_on(std::move(arrival), stop);
   return {};
 }

@@ -36,7 +36,7 @@ constexpr std::array<Substitute, 16> kSubstitutes{{
     {"SETNX MSETNX", "WRITE DEFAULT key value, or WRITE ABSENT key PUT key value"},
     {"DEL UNLINK GETDEL HDEL", "REMOVE key"},
     {"SETRANGE APPEND", "PATCH key offset bytes"},
-    {"INCR INCRBY DECR DECRBY HINCRBY", "WRITE ONCE client n ADD key offset delta"},
+    {"INCR INCRBY DECR DECRBY HINCRBY", "WRITE ONCE client n CLAIM claim ADD key offset delta"},
     {"WATCH UNWATCH", "WRITE UNCHANGED key seq, followed by the changes"},
     {"WAIT WAITAOF", "READAFTER seq key; a write is replicated before it is answered"},
     {"DBSIZE ROLE", "INFO"},
@@ -125,8 +125,7 @@ const Session::Command* Session::find_command(std::string_view verb) {
   return nullptr;
 }
 
-Session::Session(Context& context, Connection& connection, const Visitor& visitor, const Address& peer,
-                 Sequence opened_at)
+Session::Session(Context& context, Connection& connection, const Visitor& visitor, const Address& peer)
     : context_(context),
       replies_(context.memory),
       role_(visitor.role),
@@ -134,7 +133,7 @@ Session::Session(Context& context, Connection& connection, const Visitor& visito
       patience_(context.services.config.clients.patience),
       grant_(context.grants, connection),
       id_(++context.services.sessions_opened),
-      writer_{.origin = {.caller = {.id = id_, .opened_at = opened_at}},
+      writer_{.origin = {.id = id_},
               .connection = &connection,
               .user = visitor.user} {}
 

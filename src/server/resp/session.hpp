@@ -18,8 +18,7 @@ namespace tidecast::resp {
 // NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): its writer is aligned.
 class Session {
  public:
-  Session(Context& context, Connection& connection, const Visitor& visitor, const Address& peer,
-          Sequence opened_at);
+  Session(Context& context, Connection& connection, const Visitor& visitor, const Address& peer);
   ~Session();
 
   // Wait::nothing and Wait::turn mean that the request was taken. Otherwise it must be offered again.

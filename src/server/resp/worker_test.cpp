@@ -51,7 +51,7 @@ TEST_F(SlowSync, HoldsOnlyAConnectionThatUsesOnceToTheWindow) {
     return taken;
   };
 
-  numbered.send("WRITE ONCE c 1 PUT k v\n" + repeated("PUT k v\n", kOnceWindow + 100));
+  numbered.send("WRITE ONCE c 1 CLAIM 1 PUT k v\n" + repeated("PUT k v\n", kOnceWindow + 100));
   ASSERT_TRUE(eventually([&] { return take() >= kOnceWindow; }));
   plain.send(repeated("PUT k v\n", kOnceWindow + 1));
   ASSERT_TRUE(eventually([&] { return take() > 2 * kOnceWindow; }));

@@ -27,7 +27,7 @@ struct Grammar {
 // The busiest come first.
 constexpr std::array<Grammar, 17> kClauses{{
     {"ADD", Verb::add, 4, "key offset delta"},
-    {"ONCE", Verb::once, 3, "client n [CLAIM claim]"},
+    {"ONCE", Verb::once, 3, "client n CLAIM claim"},
     {"PATCH", Verb::patch, 4, "key offset bytes"},
     {"PUT", Verb::put, 3, "key value"},
     {"ATMOST", Verb::at_most, 4, "key offset n"},
@@ -158,8 +158,11 @@ struct Build {
     if (grammar.is_number) clause.bytes = to_text(bytes_of(number));
     admit(clause);
     words = words.subspan(grammar.words);
-    if (clause.verb == Verb::once && words.size() >= 2 && is(words[0], "CLAIM")) {
-      clause.claim = to_claim(words[1]);
+    if (clause.verb == Verb::once) {
+      // Only a claim tells a name's users apart, and a late copy from the next user's request.
+      if (words.size() >= 2 && is(words[0], "CLAIM")) clause.claim = to_claim(words[1]);
+      if (clause.claim == 0)
+        fail("ERR ONCE needs a claim: send CLAIM client once, and put its reply in ONCE client n CLAIM claim");
       words = words.subspan(2);
     }
     encoder.add(clause);

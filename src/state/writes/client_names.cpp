@@ -42,15 +42,13 @@ void ClientNames::start(Sequence last) {
   forgets_.resume_at(last);
 }
 
-void ClientNames::begin_batch(Caller* caller, std::size_t writes) {
-  caller_ = caller;
+void ClientNames::begin_batch(std::uint64_t origin, std::size_t writes) {
   added_ = stored_ = 0;
   if (receipts_.size() < writes) {
     receipts_.resize(writes);
     writes_.resize(writes);
   }
-  callers_name_ = &known_[caller ? caller->id % kKnownNames : 0];
-  is_turning_away_ = caller && caller->is_turned_away.load(std::memory_order_relaxed);
+  callers_name_ = &known_[origin % kKnownNames];
 }
 
 NameState ClientNames::state_of(std::string_view name) {
@@ -82,12 +80,6 @@ void ClientNames::admit(const EncodedClause& once, Attempt& attempt) {
   if (!state.expects(once))
     return attempt.answer(once.claim() == state.claim ? find_receipt(once, state)
                                                       : answer_fenced(once, state_of(once.key())));
-  if (once.claim() == 0 && caller_ && forgets_.may_be_late(once.key(), *caller_)) {
-    // A client that is still there sends it again on a new connection, and nobody does so for a late copy.
-    is_turning_away_ = true;
-    caller_->is_turned_away.store(true, std::memory_order_relaxed);
-    return attempt.answer({.status = Status::not_primary});
-  }
   sender_ = {.client = once.key(), .request = state.last_request + 1, .is_displaced = state.is_displaced};
   admitted_ = sender_.request;
   attempt.differs |= state.is_displaced;
@@ -124,7 +116,7 @@ void ClientNames::change(const EncodedClause& clause, Sequence by, ChangeEncoder
   } else {
     const std::uint32_t pages = OnceRecord::pages(state.last_request);
     log.forget(name, pages, state.is_displaced);
-    forgets_.add(name, by, state.claim, caller_);
+    forgets_.add(name, by, state.claim);
     forgotten_bytes_ += OnceRecord::cost(name, state);
     record.forget(table_, pages, by);
   }

@@ -30,9 +30,7 @@ class ClientNames {
     return forgotten_bytes_ >= kSliceBytes && std::exchange(forgotten_bytes_, 0) > 0;
   }
 
-  void begin_batch(Caller* caller, std::size_t writes);
-  // Whether all the caller's further requests get not_primary.
-  bool is_turning_away() const { return is_turning_away_; }
+  void begin_batch(std::uint64_t origin, std::size_t writes);
 
   // Answers the attempt, or makes its client the sender.
   void admit(const EncodedClause& once, Attempt& attempt);
@@ -93,9 +91,7 @@ class ClientNames {
   std::uint64_t changes_ = 1;
   std::vector<Known> known_{kKnownNames};  // By the connection.
 
-  Caller* caller_ = nullptr;
   Known* callers_name_ = nullptr;
-  bool is_turning_away_ = false;
   std::vector<std::string_view> forgetting_;  // In the write that is being decided.
 
   Once sender_;                 // With its next request, which is 0 if there is no sender.

@@ -40,7 +40,7 @@ class Primary {
   void draft() {
     for (writes::Batch& batch : batches_) {
       batch.origin = &origins_[drafted_ % origins_.size()];
-      batch.origin->caller.id = 1 + drafted_ % origins_.size();
+      batch.origin->id = 1 + drafted_ % origins_.size();
       source_.generate(drafted_++);
       source_.parse(batch.requests);
       batch.draft.make(node_.table(), batch.requests);
