@@ -16,22 +16,35 @@ Values have no type, so text is told from an int64 by its bytes, and only UTF-8 
 
 ## Fix
 
-Eight bytes that are all digits, separators and currency signs of Windows-1252 now count as text too. That takes one more int64 in 400 million, none of them between -6.5 × 10^18 and 2.3 × 10^18.
+It is fixed in part. An integer is now a number within ±2^53, which the manual had only advised. Guards, `ADD`, `READINT`, `PUTINT`, `import` and every library refuse anything beyond. That one comparison replaces the recognisers of UTF-8, Windows-1252 and UTF-16.
 
-So does such an amount in UTF-16 of either byte order, with or without a byte order mark. That takes under a million more numbers. `1000` in little-endian UTF-16 is 1.35 × 10^16, so the range in which no number is text shrinks from 6.4 × 10^17 to 2^53.
+Bytes pass exactly if the last is 0x00 and the one before is under 0x20, or the last is 0xff and the one before is at least 0xe0, or they are 2^53 itself. So:
 
-Text that is padded with zeros cannot be refused. One client stores `1000` padded with four zeros, by `PUT`. Another stores the int64 808,464,433, which it packed itself, also by `PUT`, as every client does for a record with fields. The two requests are the same bytes, so a later guard does the same for both, and the manual promises to accept the second.
-Marking the values that `PUTINT` wrote would not help, since neither of these is one. A big-endian integer or a double is likewise some other int64: one million in either form approves 500 million.
-The libraries now have the integer verbs, and every example uses them.
+| Encoding | What still passes |
+|---|---|
+| A little-endian double | Those two bytes hold its sign and exponent. Zero passes, rightly. So do positive numbers up to 4.5 × 10^-308, and those from -9 × 10^307 down, with the NaNs that have their sign set. |
+| A big-endian integer `n` | Those with `n mod 65536` among 0, 256 ... 7936, or among their complements: 64 in 65,536. Round amounts are overrepresented: 10^6 and 10^9 are refused, but 8 × 10^8 and 10^12 pass. |
+| A big-endian double | Every round amount, since its mantissa ends in zeros. |
+| Text padded with zeros | Up to six characters. |
+
+**No rule can refuse the rest in a stored book.** Each of those is, byte for byte, an integer within the range: `1000` with four zeros is 808,464,433, and big-endian 4096 is 2^52. Every release has stored and logged `PUTINT` as the `PUT` of its bytes.
+So two books, one with the right limit and one with the wrong, can be identical in table, log and backup, and a guard must accept the first.
+
+For new values there is a fix left to try: a type for each field, with guards that fail on any field that a client packed itself. It would end records that clients pack, which is how the manual has them store several numbers under a key.
 
 ## Test
 
-`Sequencer.TextIsNoNumber`, `Sequencer.AnAmountInBigEndianUtf16IsNoNumber` and `Sequencer.AnAmountInLittleEndianUtf16IsNoNumber`. `Sequencer.PaddedTextAndOtherKindsOfNumberAreNoInt64` is expected to fail.
+`Sequencer.ADoubleOrABigEndianAmountApprovesNothing` has two cases that the marked test showed failing. `test_every_library_agrees_with_the_server_on_what_is_text` covers the edges. `Sequencer.PaddedTextAndOtherKindsOfNumberAreNoInt64` has what remains, and is expected to fail.
 
 ## Cost
 
-None for numbers within ±2^53. The log holds each write's result and not its clauses, so old logs replay as they did.
+A program that kept larger numbers, such as times in nanoseconds, must use a coarser unit, or `PUT` and `EQUALS`. Stored values are untouched, and old logs replay as they did.
+The benchmark's `fills` packed a balance above bit 40. It now starts at bit 36, and moves by less.
 
 ## Tries and wrong guesses
 
 Refusing digits with zeros in front was weighed. No usual format pads there, and it would refuse round numbers such as 3 × 2^60.
+
+The first fixes listed the encodings of text one by one, and could not cover doubles.
+
+Requiring a guard to hold in both byte orders was weighed. It would refuse trades under right limits, such as 2^32.

@@ -51,7 +51,7 @@ Averages Plan::averages() const {
 std::int64_t Plan::amount(std::uint64_t index, std::size_t leg) const {
   Random random((index - 1) & (period_ - 1));
   const std::int64_t side = random.chance(0.5) == (((index - 1) & period_) == 0) ? 1 : -1;
-  const auto price = static_cast<std::int64_t>(2 + random.below(99));
+  const auto price = static_cast<std::int64_t>(2 + random.below(19));
   const std::int64_t amounts[kFillLegs] = {-price, price - 1, 1};  // Buyer, seller, fee.
   return side * amounts[leg];
 }

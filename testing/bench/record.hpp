@@ -16,7 +16,7 @@ namespace tidecast::bench {
 // One int64 of each record: the index of its last write (0 as loaded), under the balance that fills move.
 // A single ADD moves both, so a fill that is lost or doubled leaves an index that does not fit its key.
 struct Stamp {
-  static constexpr int kIndexBits = 40;
+  static constexpr int kIndexBits = 36;  // With the balance, it stays within kMaxInteger.
 
   std::uint64_t index = 0;
   std::int64_t balance = 0;

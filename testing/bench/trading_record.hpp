@@ -19,7 +19,7 @@ namespace tidecast::bench {
 // The views that it returns last until its next call.
 class TradingRecord {
  public:
-  // The write's index, under a balance. The top byte is zero, so that it is never taken for text.
+  // The write's index, under a balance. It stays within kMaxInteger.
   static std::int64_t stamp(std::uint64_t index) {
     return static_cast<std::int64_t>((index * kScatter >> 16 & 0x3ff) << kIndexBits | index);
   }

@@ -39,9 +39,9 @@ def test_text_is_refused_with_its_reason_and_left_alone(lab):
         assert "text" in refusal(client, "READINT", "limit", 0)
         assert client.call("READ", "limit")[1] == text.encode()
     digits = int.from_bytes(b"00000000", "little")
-    assert "text" in refusal(client, "PUTINT", "n", digits)
+    assert str(2**53) in refusal(client, "PUTINT", "n", digits)
     assert refusal(client, *client.once("desk", 5), "PUTINT", "n", 0, "ADD", "n", 0, digits).startswith(
-        "GUARD 2 text")
+        "GUARD 2 overflow")
     assert "int64" in refusal(client, "PUTINT", "n", "1.5")
     assert "too short" in refusal(client, "READINT", "limit", 4)
     assert refusal(client, "WRITE", "EQUALS", "limit", 0, "2") == "GUARD 0 differs"
@@ -60,6 +60,7 @@ def test_every_library_agrees_with_the_server_on_what_is_text(lab, tmp_path):
     values += [bytes([0, edge]) + "000".encode("utf-16-be") for edge in edges]
     values += [text.encode(encoding) for sign in "$€’\u202f\ufeffx" for text in (sign + "100", "100" + sign)
                for encoding in ("utf-16-le", "utf-16-be")]
+    values += [int64(side * 2**53 + step) for side in (-1, 0, 1) for step in (-1, 0, 1)]
     values += [value[::-1] for value in values]
     client = lab.client()
     for value in values:

@@ -1,34 +1,18 @@
 #include "torture/model.hpp"
 
 #include <algorithm>
-#include <bit>
 #include <cstring>
 
 namespace tidecast::torture {
 namespace {
 
-// The shape of UTF-8, with no ASCII control character but tab, CR and LF. The last character may be cut
-// short.
-bool is_text(std::int64_t number) {
-  const std::string bytes = value_from(number, sizeof number);
-  const auto leading_ones = [](char byte) { return std::countl_one(static_cast<unsigned char>(byte)); };
-  for (std::string_view rest = bytes; !rest.empty();) {
-    const auto first = static_cast<unsigned char>(rest[0]);
-    const bool is_ascii = (first >= ' ' && first <= '~') || first == '\t' || first == '\r' || first == '\n';
-    if (!is_ascii && (first < 0xc2 || first > 0xf4)) return false;
-    const std::string_view character = rest.substr(0, is_ascii ? 1 : leading_ones(rest[0]));
-    if (!std::ranges::all_of(character.substr(1), [&](char byte) { return leading_ones(byte) == 1; }))
-      return false;
-    rest.remove_prefix(character.size());
-  }
-  return true;
-}
+bool is_in_range(std::int64_t number) { return -(1LL << 53) <= number && number <= 1LL << 53; }
 
 std::optional<std::int64_t> number_at(const std::optional<std::string>& value, std::size_t offset) {
   std::int64_t number = 0;
   if (!value || offset + sizeof number > value->size()) return std::nullopt;
   std::memcpy(&number, value->data() + offset, sizeof number);
-  return is_text(number) ? std::nullopt : std::optional(number);
+  return is_in_range(number) ? std::optional(number) : std::nullopt;
 }
 
 }  // namespace
@@ -60,7 +44,7 @@ bool Model::run(const Clause& clause, Changes& changes) const {
     case Verb::remove: changes[clause.key].reset(); return true;
     case Verb::patch: return holds(clause.size) && overwrite(value_from(clause.number, clause.size));
     case Verb::add:
-      return field && !__builtin_add_overflow(*field, clause.number, &sum) && !is_text(sum) &&
+      return field && !__builtin_add_overflow(*field, clause.number, &sum) && is_in_range(sum) &&
              overwrite(value_from(sum, sizeof sum));
     case Verb::at_most: return field && *field <= clause.number;
     case Verb::at_least: return field && *field >= clause.number;

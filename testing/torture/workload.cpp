@@ -103,6 +103,12 @@ Clauses mistake_text(Random& random) {
           {random.chance(0.5) ? Verb::add : Verb::at_least, key, 0, 0, below(random, 16)}};
 }
 
+// Few random bytes are an integer, so this puts one anywhere in a record. The sum may leave the range.
+Clauses add_within_record(Random& random) {
+  const Clause patch{Verb::patch, any_record(random), skewed(random, 400), 8, any_seed(random) >> 10};
+  return {patch, {Verb::add, patch.key, patch.offset, 0, any_seed(random) >> 10}};
+}
+
 Clauses compare_and_put(Random& random) {
   const Key key = any_record(random);
   const Clause patch{Verb::patch, key, skewed(random, 400), 1 + below(random, 64), any_seed(random)};
@@ -135,6 +141,7 @@ Clauses draw_write(Random& random, std::uint64_t recent) {
   if (dice < 0.68) return mistake_text(random);
   if (dice < 0.7) return compare_and_put(random);
   if (dice < 0.72) return compare_records(random);
+  if (dice < 0.74) return add_within_record(random);
   return {change_record(random)};
 }
 

@@ -5,7 +5,7 @@
 
 #include "base/bytes.hpp"
 #include "base/resp_framing.hpp"
-#include "base/text_number.hpp"
+#include "base/integer.hpp"
 #include "client/wire.hpp"
 
 namespace tidecast {
@@ -106,9 +106,9 @@ std::int64_t int64_at(std::string_view value, std::size_t offset) {
   Bytes rest = to_bytes(value.substr(offset));
   const auto number = take<std::int64_t>(rest);
   if (!number) throw std::out_of_range("the value has no int64 at that offset");
-  if (is_text(*number)) {
+  if (!is_integer(*number)) {
     throw std::invalid_argument(
-        "the value has text at that offset, not an int64: store numbers with put_int()");
+        "the value at that offset is text, or else no int64 within 2^53 of zero: store numbers with put_int()");
   }
   return *number;
 }

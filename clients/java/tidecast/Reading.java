@@ -18,14 +18,14 @@ public record Reading(Refusal refusal, String reason, long sequence, long cursor
     return refusal == Refusal.NONE;
   }
 
-  /** The little-endian int64 at {@code offset} of a value. Throws if it is missing, too short, or all text. */
+  /** The little-endian int64 at {@code offset} of a value. Throws if it is missing, too short, or beyond 2^53. */
   public long int64(int index, int offset) {
     if (!isServed() || values[index] == null) {
       throw new TidecastException(isServed() ? "the key does not exist" : "refused: " + reason, false);
     }
     if (offset >= 0 && offset <= values[index].length - Long.BYTES) {
       long plain = ByteBuffer.wrap(values[index]).order(ByteOrder.LITTLE_ENDIAN).getLong(offset);
-      // A number within 2^53 of zero is never text, so only a huge one needs the library's check.
+      // Only a huge number needs the library's check.
       if (plain >> 53 == plain >> 63) {
         return plain;
       }

@@ -4,25 +4,13 @@ from __future__ import annotations
 import enum
 import functools
 import operator
-import re
 import struct
 from typing import NamedTuple
 
 Data = bytes | str  # Text is sent as UTF-8.
 
 _INT64 = struct.Struct("<q")
-# The server's rule: UTF-8 with no control character but tab, CR and LF. The last character may be cut short.
-# Or else an amount in Windows-1252, or in UTF-16 of either byte order.
-_TEXT = re.compile(rb"""(?: [\t\n\r\x20-\x7e]
-                          | [\xc2-\xdf] (?:[\x80-\xbf]|\Z)
-                          | [\xe0-\xef] (?:[\x80-\xbf]|\Z){2}
-                          | [\xf0-\xf4] (?:[\x80-\xbf]|\Z){3} )*""", re.VERBOSE)
-_AMOUNT = re.compile(r"\ufeff?[0-9 +\-.,'$\x80\x92\xa0\xa3\xa5\u20ac\u2019\u202f]*")
-
-
-def _is_text(data: bytes) -> bool:
-    readings = (data.decode(encoding, "replace") for encoding in ("latin-1", "utf-16-le", "utf-16-be"))
-    return bool(_TEXT.fullmatch(data)) or any(map(_AMOUNT.fullmatch, readings))
+_MAX_INTEGER = 2**53
 
 
 def encode_int64(number: int) -> bytes:
@@ -31,10 +19,11 @@ def encode_int64(number: int) -> bytes:
 
 
 def int64_at(value: bytes, offset: int = 0) -> int:
-    """Raises ValueError if those eight bytes are all text."""
+    """Raises ValueError if those eight bytes are beyond 2^53 from zero, as text and doubles are."""
     number: int = _INT64.unpack_from(value, offset)[0]
-    if abs(number) >> 53 and _is_text(text := _INT64.pack(number)):
-        raise ValueError(f"{text!r} is text, not an int64: store numbers with put_int()")
+    if abs(number) > _MAX_INTEGER:
+        raise ValueError(f"{_INT64.pack(number)!r} is text, or else no int64 within 2^53 of zero: "
+                         "store numbers with put_int()")
     return number
 
 

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "base/cluster_id.hpp"
-#include "base/text_number.hpp"
+#include "base/integer.hpp"
 #include "base/wall_time.hpp"
 #include "bulk/json_lines.hpp"
 #include "bulk/text.hpp"
@@ -30,7 +30,7 @@ bool failed(const writes::Write& write) {
 std::optional<std::int64_t> as_int64(std::string_view bytes) {
   if (bytes.size() != sizeof(std::int64_t)) return std::nullopt;
   const auto number = load<std::int64_t>(to_bytes(bytes).data());
-  return is_text(number) ? std::nullopt : std::optional(number);
+  return is_integer(number) ? std::optional(number) : std::nullopt;
 }
 
 std::string readable(std::string_view bytes) {

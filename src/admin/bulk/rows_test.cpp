@@ -400,7 +400,7 @@ TEST(Rows, ErrorsNameTheLineAndTheCause) {
            {"key,value_int64\na,\"1,000\"\n", ":2: \"1,000\" is not an int64"},
            {"key,value_int64\na,\n", ":2: \"\" is not an int64"},
            {"key,value_int64\na,9223372036854775808\n", "is not an int64"},
-           {"key,value_int64\na,3472328296227680304\n", "read as text"},
+           {"key,value_int64\na,3472328296227680304\n", "over 2^53"},
            {"key,value,value_int64\na,1,1\n", "both value columns are filled"},
            {R"({"key":"a","value_int64":1e3})", "no fraction or exponent"},
            {"key,value,tidecast_export version=4 rows=0\n", "needs a later Tidecast"},

@@ -12,7 +12,7 @@
 #include "base/bytes.hpp"
 #include "base/error.hpp"
 #include "base/text.hpp"
-#include "base/text_number.hpp"
+#include "base/integer.hpp"
 
 namespace tidecast::bulk {
 
@@ -101,7 +101,7 @@ std::string_view decode_int64(std::string_view text, std::string& room) {
   std::int64_t number = 0;
   if (!absl::SimpleAtoi({text.data(), text.size()}, &number))
     fail("{} is not an int64: write plain digits, with no separator, fraction or exponent", excerpt(text));
-  if (is_text(number)) fail("the eight bytes of {} read as text, which guards and ADD refuse", number);
+  if (!is_integer(number)) fail("{} is over 2^53 from zero, so guards and ADD would refuse it", number);
   return room = to_text(bytes_of(number));
 }
 

@@ -1,7 +1,7 @@
 // READ, READRANGE, their forms that take a number, READINT, LIST and FIND.
 #include <thread>
 
-#include "base/text_number.hpp"
+#include "base/integer.hpp"
 #include "resp/connection.hpp"
 #include "resp/sequence_word.hpp"
 
@@ -48,8 +48,9 @@ std::int64_t to_integer(std::string_view key, std::string_view bytes) {
   if (bytes.size() != sizeof(std::int64_t))
     fail("ERR {} is too short to have an int64 at that offset", quote(key));
   const auto number = load<std::int64_t>(to_bytes(bytes).data());
-  if (is_text(number))
-    fail("ERR {} has the text {} there, not an int64: store numbers with PUTINT", quote(key), quote(bytes));
+  if (!is_integer(number)) {
+    fail("ERR {} has {} there, which is text, or else no int64 within 2^53 of zero: store numbers with PUTINT", quote(key), quote(bytes));
+  }
   return number;
 }
 

@@ -6,7 +6,7 @@ namespace tidecast::resp {
 namespace {
 
 constexpr std::string_view kWhyText =
-    " (those eight bytes, or their sum, are text and not an int64: store numbers with PUTINT)";
+    " (those eight bytes are text, or else no int64 within 2^53 of zero: store numbers with PUTINT)";
 
 std::string describe_misdirection(const Address& primary, table::Condition condition) {
   if (table::is_of_site(condition))

@@ -4,7 +4,7 @@
 #include <array>
 #include <limits>
 
-#include "base/text_number.hpp"
+#include "base/integer.hpp"
 #include "writes/write_encoder.hpp"
 
 namespace tidecast::resp {
@@ -81,13 +81,6 @@ constexpr std::array<Grammar, 17> kClauses{{
   }
 }
 
-std::int64_t to_stored_number(std::string_view word) {
-  const std::int64_t number = to_number(word, "an int64", Limits::min(), Limits::max());
-  if (is_text(number))
-    fail("ERR the eight bytes of {} are all text, so guards and ADD would refuse it", number);
-  return number;
-}
-
 [[gnu::always_inline]] inline void check_scope(const writes::Clause& clause, const Scope& scope) {
   if (clause.verb <= Verb::add) {
     scope.check_write(clause.key);
@@ -154,7 +147,7 @@ struct Build {
     // Another book's fails as a guard, so that the resend of a write which was kept still gets its outcome.
     if (grammar.verb == Verb::unchanged)
       clause.number = to_own_sequence(words[2], source).value_or(kMaxSequence);
-    const std::int64_t number = grammar.is_number ? to_stored_number(clause.bytes) : 0;
+    const std::int64_t number = grammar.is_number ? to_number(clause.bytes, "an int64", -kMaxInteger, kMaxInteger) : 0;
     if (grammar.is_number) clause.bytes = to_text(bytes_of(number));
     admit(clause);
     words = words.subspan(grammar.words);

@@ -5,7 +5,7 @@
 #include <set>
 #include <sstream>
 
-#include "base/text_number.hpp"
+#include "base/integer.hpp"
 #include "writes/test_primary.hpp"
 
 namespace tidecast::writes::test {
@@ -178,13 +178,13 @@ class Model {
       return value.bytes.substr(clause.offset, size) == bytes ? GuardReason::none : GuardReason::differs;
     if (clause.verb != Verb::patch) {
       const auto number = load<std::int64_t>(to_bytes(value.bytes).data() + clause.offset);
-      if (is_text(number)) return GuardReason::text;
+      if (!is_integer(number)) return GuardReason::text;
       if (clause.verb == Verb::load) loaded = number;
       if (clause.verb != Verb::add)
         return holds(clause, number, loaded) ? GuardReason::none : GuardReason::limit;
       const auto sum = static_cast<__int128_t>(number) + clause.number;
       if (sum != static_cast<std::int64_t>(sum)) return GuardReason::overflow;
-      if (is_text(static_cast<std::int64_t>(sum))) return GuardReason::text;
+      if (!is_integer(static_cast<std::int64_t>(sum))) return GuardReason::overflow;
       bytes = to_text(bytes_of(static_cast<std::int64_t>(sum)));
     }
     value.bytes.replace(clause.offset, size, bytes);

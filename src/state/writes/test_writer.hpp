@@ -56,7 +56,8 @@ class Writer {
 
   std::string bytes(std::size_t size) {
     std::string text(size, 0);
-    for (char& byte : text) byte = static_cast<char>(random_.next());
+    const double zeros = random_.chance(0.7) ? 0.9 : 0;  // Few random bytes are an integer.
+    for (char& byte : text) byte = static_cast<char>(random_.chance(zeros) ? 0 : random_.next());
     return text;
   }
 
@@ -102,7 +103,7 @@ class Writer {
             name, offset,
             keep(random_.chance(0.7) && offset <= value.size() ? value.substr(offset, random_.below(20))
                                                                : bytes(random_.below(3))));
-      case 0: return add(name, offset, static_cast<std::int64_t>(random_.next()));
+      case 0: return add(name, offset, static_cast<std::int64_t>(random_.next()) >> 10);
       case 1: return add(name, offset, static_cast<std::int64_t>(random_.below(1000)) - 500);
       case 2: return at_most(name, offset, near);
       case 3: return at_least(name, offset, near);
