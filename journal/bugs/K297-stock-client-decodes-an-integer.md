@@ -16,16 +16,19 @@ The byte 0xfa is not UTF-8, and the client replaces it with three others.
 
 ## Fix
 
-None is possible in the node. Its reply is right, and nothing in a request says how the reply will be decoded. `READINT`, the libraries and the guide's settings each avoid it.
+It is fixed for every client that names its library, as [K10](K10-stock-client-resends.md) is. Unless the library is known to return bytes, or the connection's name has `+bytes`, a read, a listing, a group or a page of changes with anything but UTF-8 gets an error. UTF-8 is decoded with no loss, so it is still served.
+`READINTAFTER` lets such a client read its own writes as numbers.
+
+What remains is a client that names nothing, or a redis-py that was told to replace bad bytes. Its requests equal those of a client that keeps bytes, which is owed the value.
 
 ## Test
 
-`test_a_client_that_decodes_values_as_text_gets_no_wrong_integer` is expected to fail.
+`test_stock_node_clients_with_their_defaults` and `test_valkey_glide_finds_the_primary` run the real clients. `test_no_command_gives_an_unknown_library_bytes_until_it_asks_for_them` covers each command. For what remains, `test_a_client_that_decodes_values_as_text_gets_no_wrong_integer` is expected to fail.
 
 ## Cost
 
-None.
+A program that already asks such a library for bytes must add `+bytes` to its name. Each read pays one branch.
 
 ## Tries and wrong guesses
 
-None.
+The first verdict was that nothing in a request says how the reply will be decoded. The greeting does, and the node had been ignoring it.

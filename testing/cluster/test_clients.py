@@ -293,3 +293,8 @@ def test_the_manuals_node_calls_keep_bytes_whole_and_send_nothing_twice(lab, nod
 def test_stock_node_clients_with_their_defaults(lab, node_folder, library):
     result = run("node", node_folder / "stock.js", library, lab.node(0)["port"], lab.node(5)["port"])
     assert (result.stdout, result.stderr) == ("ok\n", "")
+
+
+def test_ioredis_with_its_defaults_applies_no_write_twice(lab, node_folder):
+    result = run("node", node_folder / "resending.js", lab.node(0)["port"])
+    assert (result.stdout, result.stderr) == ("ok\n", "")

@@ -28,12 +28,46 @@ def test_a_stock_pool_writes_again_once_its_node_is_primary(lab):
 
 
 def test_a_client_that_decodes_values_as_text_gets_no_wrong_integer(lab):
-    """With the defaults of node-redis and ioredis."""
+    """One that does not name its library, as Debian's redis-py does not."""
     stock = redis.Redis("127.0.0.1", lab.node(0)["port"], decode_responses=True, encoding_errors="replace")
     stock.execute_command("PATIENCE", 10_000_000)
     stock.execute_command("PUTINT", "exposure", 250)
     with open_bug("K297"):
         assert int.from_bytes(stock.execute_command("READ", "exposure")[1].encode()[:8], "little") == 250
+
+
+def test_no_command_gives_an_unknown_library_bytes_until_it_asks_for_them(start_lab):
+    client = start_lab(4, settings={"find.patterns": '["p:?:*"]'}).client(patience=10)
+    cursor = client.call("CHANGES", "NOW")[0]
+    client.call("WRITE", "PUT", b"p:1:\xff", "text", "PUTINT", "p:2:a", 250, "PUT", "text", "€" * 80_000,
+                *(word for key in "abc" for word in ("PUT", f"p:3:{key}", bytes(250_000) + b"\xff")))
+    reads = [("READ", "p:2:a"), ("READ", *["p:3:a"] * 7), ("LIST", "p:1:", 0),
+             *(("FIND", "p:?:*", group) for group in (1, 2, 3)),
+             ("CHANGES", cursor, "WAIT", 30_000), ("CHANGES", cursor, "WAIT", 30_000, "PACKED")]
+
+    def read_all(words):
+        reply = client.call(*words)
+        while words[0] == "LIST" and reply[1] not in (0, b"0"):
+            reply = client.call(*words[:2], reply[1])
+
+    client.call("CLIENT", "SETINFO", "lib-name", "unheard-of")
+    for words in reads:
+        with pytest.raises(ReplyError, match=r"\+bytes"):
+            read_all(words)
+    assert client.call("READ", *["text"] * 7)[7].decode() == "€" * 80_000
+    client.call("CLIENT", "SETNAME", "desk+bytes")
+    for words in reads:
+        read_all(words)
+    with pytest.raises(ReplyError, match=r"\+noresend"):
+        client.call("WRITE", "FORGET", "desk")
+
+
+def test_an_integer_is_read_from_state_no_older_than_a_number(lab):
+    number, replica = lab.client().call("PUTINT", "n", 250), lab.client(5, patience=10)
+    assert replica.call("READINTAFTER", number, "n", 0, "none", 0) == [number, 250, None]
+    replica.call("PATIENCE", 0)
+    with pytest.raises(ReplyError, match="BEHIND|STALE"):
+        replica.call("READINTAFTER", number + 1, "n", 0)
 
 
 def test_select_keeps_its_place_in_a_transaction(lab):

@@ -1,2 +1,4 @@
 find_package(OpenSSL REQUIRED)
-tidecast_layer(resp USES base table writes snapshot site config feed LIBS OpenSSL::SSL spdlog::spdlog_header_only)
+find_package(simdjson REQUIRED)
+tidecast_layer(resp USES base table writes snapshot site config feed LIBS OpenSSL::SSL simdjson::simdjson
+               spdlog::spdlog_header_only)

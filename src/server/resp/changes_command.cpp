@@ -71,6 +71,17 @@ void spread_change(Bytes& packed, Encoder& out) {
   packed = packed.subspan(change.key_size + change.size);
 }
 
+void check_spread(Bytes packed, Habits habits) {
+  while (const auto write = take<PackedWrite>(packed)) {
+    for (Bytes rest = packed.first(write->size); const auto change = take<PackedChange>(rest);) {
+      habits.check_reply(to_text(rest.first(change->key_size)));
+      habits.check_reply(to_text(rest.subspan(change->key_size, change->size)));
+      rest = rest.subspan(change->key_size + change->size);
+    }
+    packed = packed.subspan(write->size);
+  }
+}
+
 void spread(Bytes packed, Encoder& out) {
   std::size_t writes = 0;
   for (Bytes rest = packed; const auto write = take<PackedWrite>(rest); ++writes)
@@ -144,9 +155,16 @@ Wait Session::changes(Words words) {
   if (!writer_.connection->has_memory_for_reply(writes.size() * (spreads_changes_ ? kSpreading : 1)))
     return Wait::memory;
 
+  const Cursor cursor = consumer_->finish();
+  try {
+    if (habits_.decodes) spreads_changes_ ? check_spread(writes, habits_) : habits_.check_reply(to_text(writes));
+  } catch (const Error&) {
+    consumer_->forget_place();  // Or NEXT would skip these writes.
+    throw;
+  }
   Encoder out = replies_.next();
   out.array(3);
-  out.bulk(to_string(consumer_->finish()));
+  out.bulk(to_string(cursor));
   reading ? out.integer(newest.value) : out.nil();
   spreads_changes_ ? spread(writes, out) : out.bulk(to_text(writes));
   return Wait::turn;

@@ -30,6 +30,7 @@ Wait Session::room_to_queue(std::size_t bytes) {
 void Session::submit_write(Words clauses, std::span<const std::uint16_t> parts) {
   WriteBuilder::Tally tally;
   const Bytes request = context_.builder.encode(clauses, tally, scope_);
+  if (!tally.once) habits_.check_plain_write(request);
   writer_.uses_once |= tally.once.has_value();
   context_.submitter.add(writer_, request, tally.forgets);
   replies_.await(parts);

@@ -135,6 +135,12 @@ void encode(const GroupPage& page, Encoder out, auto flush) {
   flush();
 }
 
+void check_page(const GroupPage& page, Habits habits) {
+  if (!habits.decodes) return;
+  for (const std::string_view key : page.keys) habits.check_reply(key);
+  habits.check_reply(page.values);
+}
+
 // At most.
 std::size_t encoded_size(const GroupPage& page) {
   std::size_t size = Encoder::kMostFraming * (3 + 2 * page.keys.size());
@@ -155,6 +161,7 @@ struct LargeRead {
   std::optional<groups::Search> search;  // In place of ranges.
   std::size_t most_bytes = 0;            // Of its page, which may have grown since it was measured.
   groups::Bookmark* bookmark = nullptr;  // Of the session, which runs no command meanwhile.
+  Habits habits;
 
   // No failure here is the request's fault, so another node may serve it. The file is missing while the node
   // makes it again, and is no table if it has been cut short.
@@ -198,12 +205,14 @@ struct LargeRead {
         return reader.find(asked.pattern, names, asked.cursor, after);
       });
       if (encoded_size(page) > most_bytes) refuse(table::Viewer::kBusy);
+      check_page(page, habits);
       page.cursor = groups::PageEnd::of(page.cursor).key;
       bookmark->keep(page, search->cursor, search->after);
       encode(page, {encoded, resp3}, flush);
     } else {
       const Reading reading =
           read_patiently(reader, stop, [&] { return reader.read_ranges_after(after, ranges); });
+      habits.check_reply(reading.values);
       encode(reading, parts, {encoded, resp3}, flush);
     }
     return std::nullopt;
@@ -267,6 +276,7 @@ Wait Session::serve_read(std::uint64_t after, Reader::Ranges ranges, std::span<c
   if (!writer_.connection->has_memory_for_reply(size)) return Wait::memory;
   if (is_large) return start_large_read(reading.sequence, ranges, parts, size);
 
+  habits_.check_reply(reading.values);
   replies_.ready().reserve(size);
   encode(reading, parts, replies_.next(), [] {});
   ++context_.reads_served;
@@ -283,6 +293,7 @@ Wait Session::start_large_read(std::uint64_t after, Reader::Ranges ranges,
                 {ranges.begin(), ranges.end()},
                 {}};
   for (const Range& range : ranges) job.keys.emplace_back(range.key);
+  job.habits = habits_;
   launch(std::move(job), BackgroundCommand::Output::encoded);
   context_.memory.charge(large_read_bytes_ = most_bytes);
   return Wait::turn;
@@ -353,11 +364,17 @@ Wait Session::refuse_read(const Reading& reading, std::uint64_t wanted) {
   return after_read(context_);
 }
 
-Wait Session::read_integers(Words words) {
-  const Reader::Ranges ranges = parse_ranges(words.subspan(1), context_.ranges, sizeof(std::int64_t));
+Wait Session::read_integers(Words words) { return serve_integers(0, words.subspan(1)); }
+
+Wait Session::read_integers_after(Words words) {
+  return serve_integers(to_sequence(words[1], context_.source()), words.subspan(2));
+}
+
+Wait Session::serve_integers(std::uint64_t after, Words fields) {
+  const Reader::Ranges ranges = parse_ranges(fields, context_.ranges, sizeof(std::int64_t));
   check_scope(ranges);
-  const Reading reading = read_table(0, ranges);
-  const std::uint64_t wanted = replies_.last_written();
+  const Reading reading = read_table(after, ranges);
+  const std::uint64_t wanted = std::max(after, replies_.last_written());
   if (!reading || reading.sequence < wanted) return refuse_read(reading, wanted);
 
   // Checked first, since an error must be the whole reply.
@@ -393,6 +410,7 @@ Wait Session::list(Words words) {
     fail("ERR BADCURSOR that cursor is from before a power cut, or not of this cluster: list again from 0");
   if (!page) return refuse_read(page, wanted);
   patience_.stop();
+  habits_.check_reply(page.values);
   std::size_t size = 3 * Encoder::kMostFraming;
   for (const auto& key : page.values) size += Encoder::kMostFraming + key.value_or("").size();
   if (!writer_.connection->has_memory_for_reply(size)) return Wait::memory;
@@ -430,11 +448,12 @@ Wait Session::find(Words words) {
                      .resp3 = replies_.resp3,
                      .search = std::move(search),
                      .most_bytes = size,
-                     .bookmark = &bookmark_},
+                     .bookmark = &bookmark_, .habits = habits_},
            BackgroundCommand::Output::encoded);
     context_.memory.charge(large_read_bytes_ = size);
     return Wait::turn;
   }
+  check_page(page, habits_);
   bookmark_.keep(page, from.key, search.after);
   replies_.ready().reserve(size);
   encode(page, replies_.next(), [] {});

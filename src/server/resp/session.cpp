@@ -89,6 +89,8 @@ const Session::Command* Session::find_command(std::string_view verb) {
        " [AFTER seq] [FROM key] pattern [part ...]"},
       {"READINT", &Session::read_integers, Role::read, Command::after_all, 3, kAny,
        " key offset [key offset ...]"},
+      {"READINTAFTER", &Session::read_integers_after, Role::read, Command::after_all, 4, kAny,
+       " seq key offset [key offset ...]"},
       {"CHANGES", &Session::changes, Role::read, Command::after_all, 2, kAny,
        " cursor [PREFIX prefix]... [WAIT ms] [IMPORTS] [PACKED|RAW]"},
       {"PATIENCE", &Session::patience, Role::read, Command::alone, 2, 2, " microseconds"},

@@ -6,6 +6,7 @@
 #include "resp/arrival.hpp"
 #include "resp/background_command.hpp"
 #include "resp/context.hpp"
+#include "resp/habits.hpp"
 #include "resp/patience.hpp"
 #include "resp/replies.hpp"
 #include "resp/transaction.hpp"
@@ -77,6 +78,7 @@ class Session {
   Wait read_range(Words words);
   Wait read_range_after(Words words);
   Wait read_integers(Words words);
+  Wait read_integers_after(Words words);
   Wait list(Words words);
   Wait find(Words words);
   Wait patience(Words words);
@@ -118,6 +120,7 @@ class Session {
   Wait serve_read(std::uint64_t after, Reader::Ranges ranges, std::span<const std::uint16_t> parts);
   Wait start_large_read(std::uint64_t after, Reader::Ranges ranges, std::span<const std::uint16_t> parts,
                         std::size_t most_bytes);
+  Wait serve_integers(std::uint64_t after, Words fields);
   Wait serve_queued_reads();
   Reading read_table(std::uint64_t after, Reader::Ranges ranges);
   template <class Try>
@@ -167,6 +170,7 @@ class Session {
   int failed_logins_ = 0;
   std::uint64_t id_;
   std::string name_;
+  Habits librarys_habits_, habits_;  // The second leaves out those that the name disowns.
   Writer writer_;
   std::optional<Instant> held_since_;  // While a write waits for room.
 };

@@ -7,7 +7,7 @@ import { createClient, RESP_TYPES } from "redis";
 
 const libraries = {
   async redis(port) {
-    const client = createClient({ url: `redis://127.0.0.1:${port}`, disableOfflineQueue: true });
+    const client = createClient({ url: `redis://127.0.0.1:${port}`, disableOfflineQueue: true, name: "desk+bytes" });
     await client.on("error", () => {}).connect();
     const bytes = client.withTypeMapping({ [RESP_TYPES.BLOB_STRING]: Buffer });
     return {
@@ -17,7 +17,11 @@ const libraries = {
     };
   },
   async ioredis(port) {
-    const client = new Redis(port, "127.0.0.1", { autoResendUnfulfilledCommands: false, maxRetriesPerRequest: 0 });
+    const client = new Redis(port, "127.0.0.1", {
+      autoResendUnfulfilledCommands: false,
+      maxRetriesPerRequest: 0,
+      connectionName: "desk+bytes+noresend",
+    });
     return { client: client.on("error", () => {}), call: (...words) => client.callBuffer(...words) };
   },
 };
@@ -40,7 +44,7 @@ await once(relay.listen(0, "127.0.0.1"), "listening");
 
 const { client, call, inMulti = call } = await libraries[library](relay.address().port);
 await call("PATIENCE", "30000000");
-for (const number of [250n, -1n, 2n ** 62n + 1n]) {
+for (const number of [250n, -1n, 2n ** 53n - 1n]) {
   const written = await call("PUTINT", "n", String(number));
   for (const [sequence, value] of [await call("READ", "n"), await inMulti("READ", "n")]) {
     assert.deepEqual([sequence, value.readBigInt64LE(0)], [written, number]);
@@ -50,7 +54,9 @@ for (const number of [250n, -1n, 2n ** 62n + 1n]) {
 const reconnected = new Promise((resolve) => client.once("ready", resolve));
 await assert.rejects(call("PUT", "doomed", "v"));
 await reconnected;
-await call("PING");
+await call("PATIENCE", "30000000");
+await call("PUTINT", "n", "250");
+assert.equal((await call("READ", "n"))[1].readBigInt64LE(0), 250n);
 assert.equal(copies, 1);
 console.log("ok");
 process.exit();

@@ -24,5 +24,9 @@ const guarded = new Batch(true).customCommand(["PUT", "a", "lost"]).customComman
 await assert.rejects(client.exec(guarded, true), /GUARD/);
 assert.deepEqual(await client.customCommand(["READ", "a", "b"]), [first + 1, "1", "2"]);
 
+const written = await client.customCommand(["PUTINT", "n", "250"]);
+await assert.rejects(client.customCommand(["READ", "n"]), /\+bytes/);
+assert.deepEqual(await client.customCommand(["READINTAFTER", String(written), "n", "0"]), [written, 250]);
+
 client.close();
 console.log("ok");

@@ -1,4 +1,4 @@
-// Drives node-redis or ioredis with its defaults. usage: stock.js redis|ioredis PRIMARY_PORT REPLICA_PORT
+// Drives node-redis or ioredis with its default decoding. usage: stock.js redis|ioredis PRIMARY_PORT REPLICA_PORT
 import assert from "node:assert/strict";
 import Redis from "ioredis";
 import { createClient } from "redis";
@@ -13,7 +13,7 @@ const libraries = {
     };
   },
   async ioredis(port) {
-    const client = new Redis(port, "127.0.0.1");
+    const client = new Redis(port, "127.0.0.1", { autoResendUnfulfilledCommands: false, connectionName: "+noresend" });
     return {
       call: (words) => client.call(...words),
       multi: async (commands) => {
@@ -46,6 +46,14 @@ const indexes = [...Array(20000).keys()];
 const numbers = await Promise.all(indexes.map((index) => primary.call(["PUT", "a", String(index)])));
 assert.deepEqual(numbers, indexes.map((index) => both + 1 + index));
 assert.deepEqual(await read(numbers.at(-1), "a"), [numbers.at(-1), "19999"]);
+
+const [cursor] = await primary.call(["CHANGES", "NOW"]);
+const written = await primary.call(["PUTINT", "n", "250"]);
+await assert.rejects(read(written, "a", "n"), /READINT.*\+bytes/);
+await assert.rejects(replica.multi([["READ", "a"], ["READRANGE", "n", "0", "8"]]), /\+bytes/);
+await assert.rejects(primary.call(["CHANGES", cursor, "PREFIX", "n", "WAIT", "30000"]), /\+bytes/);
+await assert.rejects(primary.call(["CHANGES", "NEXT"]));
+assert.deepEqual(await replica.call(["READINTAFTER", String(written), "n", "0"]), [written, 250]);
 
 await Promise.all([primary.close(), replica.close()]);
 console.log("ok");
