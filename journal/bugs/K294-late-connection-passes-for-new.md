@@ -26,6 +26,7 @@ The rule is where commands are parsed. Below that, a name that no claim holds is
 ## Cost
 
 A program that used a bare `ONCE` must send one `CLAIM` first, and each of its writes is about 25 bytes longer. The libraries did so already.
+The benchmark did not, so parsing its `trading` write now takes 3,712 instructions in a batch, where the budget was 3,627.
 
 ## Tries and wrong guesses
 

@@ -18,9 +18,7 @@ void Desk::add(std::shared_ptr<Batch> batch) {
   held.batch = std::move(batch);
 }
 
-bool Desk::submit(Instant now, replication::Peer& peer) {
-  return intake_.submit(now, peer);
-}
+bool Desk::submit(Instant now, replication::Peer& peer) { return intake_.submit(now, peer); }
 
 void Desk::on_submitted(writes::Batch& submitted, const replication::Ticket& ticket) {
   Held& held = held_.at(&submitted);
@@ -41,7 +39,7 @@ void Desk::show(Held& held) {
     const bool is_repeat =
         write.request && write.request <= oracle_.last_of(ticket.epoch).last_requests[write.client];
     world_.count(Event::late_copy, write.client == kReused && write.request &&
- batch.outcomes[i].status == writes::Status::fenced_in_doubt);
+                                       batch.outcomes[i].status == writes::Status::fenced_in_doubt);
     const Version* before = &oracle_.last_of(ticket.epoch);
     batch.decided = &oracle_.on_decided(ticket.epoch, write, batch.outcomes.at(i));
     if (!held.first && batch.decided != before) held.first = batch.decided;

@@ -42,7 +42,7 @@ class Desk final : replication::Intake::Listener {
   struct Held {
     std::shared_ptr<Batch> batch;
     std::uint64_t numbered = 0, failed_guards = 0, repeats = 0;
-    Version* first = nullptr;     // That its writes made.
+    Version* first = nullptr;  // That its writes made.
   };
 
   void on_submitted(writes::Batch& submitted, const replication::Ticket& ticket) override;
@@ -56,7 +56,7 @@ class Desk final : replication::Intake::Listener {
   std::deque<Held*> undecided_;
   std::uint64_t connections_ = 0;
   std::set<Batch::Connection> failed_;
-  Epoch reign_;             // Zero unless the node is primary.
+  Epoch reign_;  // Zero unless the node is primary.
   replication::Intake intake_{*this};
 };
 

@@ -40,7 +40,7 @@ struct Write {
   std::vector<Step> steps;
   std::uint64_t claim = 0;  // That it is made under, or that it replaces.
   bool is_claim = false;
-  std::int64_t token = 0;       // Of a claim.
+  std::int64_t token = 0;  // Of a claim.
   bool is_forget = false;  // Of the reused name.
 
   void encode(Buffer& requests) const;
@@ -64,7 +64,7 @@ struct Version {
     std::uint64_t first = 0;  // Its holder's first claim, which the later ones renewed.
   } claim;                    // Of the contested name.
   std::uint64_t reused_claim = 0;
-  writes::Outcome outcome;         // Of the write that made it.
+  writes::Outcome outcome;  // Of the write that made it.
 
   std::uint64_t moves = 0;            // Of its site.
   const Version* original = nullptr;  // Of a write: itself, or what it copies from the site that decided it.

@@ -118,7 +118,9 @@ void Writer::send(Connection& connection, Request& request) {
   if (request.live_tries++ == 0) write.sent = lane_.open();
   if (!request.is_repeat) write.node = node_;
   Command command{"WRITE"};
-  if (style_ == Style::once) command.insert(command.end(), {"ONCE", name_, std::to_string(write.request), "CLAIM", std::to_string(claim_)});
+  if (style_ == Style::once)
+    command.insert(command.end(),
+                   {"ONCE", name_, std::to_string(write.request), "CLAIM", std::to_string(claim_)});
   if (request.as_multi) connection.queue({"MULTI"});
   for (const Clause& clause : write.clauses) {
     if (request.as_multi && &clause == &write.clauses.back())

@@ -4,8 +4,8 @@
 #include <utility>
 
 #include "base/bytes.hpp"
-#include "base/resp_framing.hpp"
 #include "base/integer.hpp"
+#include "base/resp_framing.hpp"
 #include "client/wire.hpp"
 
 namespace tidecast {
@@ -108,7 +108,8 @@ std::int64_t int64_at(std::string_view value, std::size_t offset) {
   if (!number) throw std::out_of_range("the value has no int64 at that offset");
   if (!is_integer(*number)) {
     throw std::invalid_argument(
-        "the value at that offset is text, or else no int64 within 2^53 of zero: store numbers with put_int()");
+        "the value at that offset is text, or else no int64 within 2^53 of zero: store numbers with "
+        "put_int()");
   }
   return *number;
 }

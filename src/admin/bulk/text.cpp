@@ -11,8 +11,8 @@
 
 #include "base/bytes.hpp"
 #include "base/error.hpp"
-#include "base/text.hpp"
 #include "base/integer.hpp"
+#include "base/text.hpp"
 
 namespace tidecast::bulk {
 

@@ -157,7 +157,8 @@ Wait Session::changes(Words words) {
 
   const Cursor cursor = consumer_->finish();
   try {
-    if (habits_.decodes) spreads_changes_ ? check_spread(writes, habits_) : habits_.check_reply(to_text(writes));
+    if (habits_.decodes)
+      spreads_changes_ ? check_spread(writes, habits_) : habits_.check_reply(to_text(writes));
   } catch (const Error&) {
     consumer_->forget_place();  // Or NEXT would skip these writes.
     throw;

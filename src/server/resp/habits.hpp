@@ -1,5 +1,6 @@
-// What a stock client does unasked. Most name their library on each connection, with CLIENT SETINFO. A program
-// that has turned a habit off says so in its connections' name, since pools and reconnections repeat that too.
+// What a stock client does unasked. Most name their library on each connection, with CLIENT SETINFO. A
+// program that has turned a habit off says so in its connections' name, since pools and reconnections repeat
+// that too.
 #pragma once
 
 #include <optional>

@@ -49,7 +49,9 @@ std::int64_t to_integer(std::string_view key, std::string_view bytes) {
     fail("ERR {} is too short to have an int64 at that offset", quote(key));
   const auto number = load<std::int64_t>(to_bytes(bytes).data());
   if (!is_integer(number)) {
-    fail("ERR {} has {} there, which is text, or else no int64 within 2^53 of zero: store numbers with PUTINT", quote(key), quote(bytes));
+    fail(
+        "ERR {} has {} there, which is text, or else no int64 within 2^53 of zero: store numbers with PUTINT",
+        quote(key), quote(bytes));
   }
   return number;
 }
@@ -448,7 +450,8 @@ Wait Session::find(Words words) {
                      .resp3 = replies_.resp3,
                      .search = std::move(search),
                      .most_bytes = size,
-                     .bookmark = &bookmark_, .habits = habits_},
+                     .bookmark = &bookmark_,
+                     .habits = habits_},
            BackgroundCommand::Output::encoded);
     context_.memory.charge(large_read_bytes_ = size);
     return Wait::turn;

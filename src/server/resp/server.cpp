@@ -99,11 +99,8 @@ Duration Server::State::accept_one(const std::stop_token& stop) {
   setsockopt(client.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
   setsockopt(client.get(), SOL_SOCKET, SO_KEEPALIVE, &on, sizeof on);
   const Visitor visitor = local_users ? local_users->identify(client.get()) : Visitor{};
-  Arrival arrival{place ? std::move(place) : turned_away.take(),
-                  Socket(std::move(client), tls.get()),
-                  visitor,
-                  Clock::now(),
-                  is_one_too_many};
+  Arrival arrival{place ? std::move(place) : turned_away.take(), Socket(std::move(client), tls.get()),
+                  visitor, Clock::now(), is_one_too_many};
   tls ? handshakes.begin(std::move(arrival)) : pass_on(std::move(arrival), stop);
   return {};
 }

@@ -135,9 +135,7 @@ Session::Session(Context& context, Connection& connection, const Visitor& visito
       patience_(context.services.config.clients.patience),
       grant_(context.grants, connection),
       id_(++context.services.sessions_opened),
-      writer_{.origin = {.id = id_},
-              .connection = &connection,
-              .user = visitor.user} {}
+      writer_{.origin = {.id = id_}, .connection = &connection, .user = visitor.user} {}
 
 Session::~Session() {
   end_background();

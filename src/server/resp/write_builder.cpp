@@ -147,7 +147,8 @@ struct Build {
     // Another book's fails as a guard, so that the resend of a write which was kept still gets its outcome.
     if (grammar.verb == Verb::unchanged)
       clause.number = to_own_sequence(words[2], source).value_or(kMaxSequence);
-    const std::int64_t number = grammar.is_number ? to_number(clause.bytes, "an int64", -kMaxInteger, kMaxInteger) : 0;
+    const std::int64_t number =
+        grammar.is_number ? to_number(clause.bytes, "an int64", -kMaxInteger, kMaxInteger) : 0;
     if (grammar.is_number) clause.bytes = to_text(bytes_of(number));
     admit(clause);
     words = words.subspan(grammar.words);
@@ -155,7 +156,8 @@ struct Build {
       // Only a claim tells a name's users apart, and a late copy from the next user's request.
       if (words.size() >= 2 && is(words[0], "CLAIM")) clause.claim = to_claim(words[1]);
       if (clause.claim == 0)
-        fail("ERR ONCE needs a claim: send CLAIM client once, and put its reply in ONCE client n CLAIM claim");
+        fail(
+            "ERR ONCE needs a claim: send CLAIM client once, and put its reply in ONCE client n CLAIM claim");
       words = words.subspan(2);
     }
     encoder.add(clause);

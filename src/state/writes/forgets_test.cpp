@@ -8,7 +8,8 @@ namespace {
 TEST(Once, ALateCopyIsNotAppliedAgainAfterItsNameIsForgottenOrUsedAgain) {
   Primary primary;
   const Clauses order{once("desk", 1, 1), put("order", "placed")};
-  EXPECT_EQ(primary.write_all({{claim("desk")}, order, {forget("desk"), remove("order")}, order, {claim("desk")}, order}),
+  EXPECT_EQ(primary.write_all(
+                {{claim("desk")}, order, {forget("desk"), remove("order")}, order, {claim("desk")}, order}),
             (std::vector{done(1), done(2), done(3), fenced_in_doubt(0), done(4), fenced_in_doubt(4)}));
   primary.apply_all();
   EXPECT_EQ(primary.value("order"), std::nullopt);
