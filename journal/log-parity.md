@@ -18,7 +18,7 @@ So each batch ends with the XOR of its blocks, in the same write and the same sy
 
 ## What it took
 
-- The parity shows what is wrong, and not where. Each block is tried against the batch's checksum. A torn batch of 2 MiB gets 510 tries, so about one in eight million of those would pass wrongly on that checksum alone.
+- The parity shows what is wrong, and not where. Each block is tried against the batch's checksum. A torn batch of 2 MiB gets 510 tries, so about one in eight million of those would pass wrongly on that checksum alone. So its records must pass their own checksums too.
 - A bad header hides the batch's length. Each later block is tried as the parity, so a start reads up to 2 MiB more at the log's end and in each spare.
 - A batch that was torn in one block has no parity left, and its voter is about to confirm it. So a start writes that block again. Otherwise the proofreader would also make folders again after an ordinary power cut.
 - Plain XOR puts the salt into the parity block, and the checksum is linear, so a user's value could have turned that block into a valid header. The salt is disguised there.

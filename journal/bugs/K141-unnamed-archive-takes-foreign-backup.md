@@ -1,6 +1,6 @@
 # K141: an archive with no cluster id was applied to another cluster's backup
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -18,14 +18,13 @@ The first fix of K107 compared only the backup's last write with the archive, an
 ## Fix
 
 Every write of the archive up to the backup is compared with the backup's table. A key that no later write has touched must hold that write's bytes,
-and the last change of a key must show. An archive that starts after the backup has nothing to compare, and is taken on its numbers and epochs, with a
-notice.
+and the last change of a key must show. If the backup shows none of the archive's writes, both commands refuse until `--log-cluster` states the backup's cluster.
 
 ## Test
 
 `test_such_an_archive_refuses_a_stranger_whose_last_write_changed_no_key`.
 
-`test_a_later_archive_that_names_no_cluster_is_not_applied_to_a_strangers_backup` shows what is still open, and is expected to fail.
+`test_a_later_archive_that_names_no_cluster_is_not_applied_to_a_strangers_backup`.
 
 ## Cost
 
@@ -33,4 +32,4 @@ Such an archive is read from its start.
 
 ## Tries and wrong guesses
 
-None.
+The first fix took an archive with nothing to compare on its numbers and epochs, with only a notice.

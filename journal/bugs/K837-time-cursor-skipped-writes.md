@@ -17,17 +17,21 @@ An early first record was taken as proof that the log began early enough.
 ## Fix
 
 A primary marks each record's time if an earlier write has a later one, which it knows from [its point](K836-restore-kept-a-write-after-its-time.md). Only an early record without that mark is such a proof, at a log's start or after an archive's gap.
-Without one, a node says `GONE` and `changes` fails. Records of 0.7.0 have no marks, so a step that lies wholly before the upgrade and outside the log still goes unseen.
+Without one, a node says `GONE` and `changes` fails. Records of 0.7.0 have no marks, and no checksum, which tells them apart. So none of them is such a proof.
+
+It stays open if the upgrade comes before the date has caught up with a step that the voter's log no longer holds. No file of 0.7.0 has the latest time, so the first new records cannot be marked.
 
 ## Test
 
 `test_a_log_that_begins_after_the_step_skips_no_write_by_time` and `TimeSearch.APartOfALogFindsTheSameWriteOrNone`.
 
-`TimeSearch.APartOfAnEarlierVersionsLogFindsTheSameWriteOrNone` shows what is still open, and is expected to fail.
+`TimeSearch.APartOfAnEarlierVersionsLogFindsTheSameWriteOrNone` shows both. Its last check is expected to fail.
 
 ## Cost
 
 A comparison for each record. A log that begins after a step answers no search by time until the date has passed the latest stamp again.
+
+Nor does a log that begins after write 1, for a time before the upgrade. `changes` then names the `--from` to give.
 
 ## Tries and wrong guesses
 

@@ -1,6 +1,6 @@
 # K847: `recover` deleted the log from before a snapshot
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -18,13 +18,13 @@ A salvage did not look for the retained parts, so their segments passed for unus
 
 Every survey of a folder finds them. `changes --log --from` reads them too, and reports the gap after them as it does an archive's.
 
-It stays open for `changes --log --from-time` and `restore --log --until`, which still refuse the writes of a retained part. Left to try: let both begin in that part, as `--from` does.
+`changes --log --from-time` and `restore --log` with an end begin in those parts too. A reader now goes through each part in turn, where it jumped from the first to the newest log.
 
 ## Test
 
 `test_a_recovery_keeps_the_log_from_before_a_snapshot`.
 
-`test_each_command_reads_the_log_from_before_a_snapshot` shows what is still open, and is expected to fail.
+`test_each_command_reads_the_log_from_before_a_snapshot`.
 
 ## Cost
 

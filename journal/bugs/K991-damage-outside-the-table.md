@@ -16,16 +16,34 @@ Neither a parsed request nor a record in memory has a checksum.
 
 ## Fix
 
-Left to try: one checksum from the parser to the sequencer, and one in each record, which is verified before the record is logged or applied.
+A primary seals each record with 24 bits of a CRC32C, in three bytes of the kind that were always zero. So positions do not change, and an older record, which has zero there, is taken unchecked.
+A follower checks a record as it arrives, and asks again for a bad one. It checks it again as it hands it to the appliers. The log's thread checks its own copy, after the batch's checksum is made. Feeds, the other site, the archiver and a snapshot's loader check too.
+A node that finds its own log damaged exits, since its disk and its peers have the right bytes. A primary also looks when its commits are stuck.
+
+A batch of requests gets a checksum when its connection closes it, which its draft continues. The sequencer checks both after it has decided the batch, and treats a difference like a damaged table.
+
+It stays open for a connection's buffers, a `MULTI` that is being gathered, replies, and the few microseconds between a check and the next checksum. Only a checksum from the client could close those, and RESP has none.
+A record that changes after an applier has taken it is left to the state hash.
 
 ## Test
 
-`Sequencer.ARequestThatWasDamagedInMemoryIsNotApplied` is expected to fail.
+`Sequencer.ABatchThatWasDamagedWhileItWaitedIsNotDecided`, `DiskTest.ARecordThatWasDamagedInTheRingIsNotLogged` and `DamagedRing`.
+
+`Sequencer.ARequestThatWasDamagedBeforeItsBatchWasClosedIsNotApplied` shows what is still open, and is expected to fail.
 
 ## Cost
 
-None.
+Each byte of the log is summed twice on a primary, and three times on a standby. Each request and its draft are summed once by a client thread and once by the sequencer. A program that parses `CHANGES RAW` must read the kind as one byte.
+
+| Instructions for a `trading` write | Alone | In a batch of 24 |
+|---|---|---|
+| Parsing and drafting, by the old budget less its 5% | 5,137 | 3,454 |
+| Now | 5,727 | 3,682 |
+| Deciding, likewise | 6,051 | 3,005 |
+| Now | 6,622 | 3,188 |
+
+It was not timed on a cluster.
 
 ## Tries and wrong guesses
 
-None.
+A checksum after each record would have had 32 bits. But openings are told apart by their sizes, and older records would have needed a flag.

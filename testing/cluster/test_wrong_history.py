@@ -50,8 +50,13 @@ def test_a_later_archive_that_names_no_cluster_is_not_applied_to_a_strangers_bac
     restore = ("restore", stranger / "backup", "--log", archive, "--data")
     assert "and the backup is of" in tidecast(*restore, tmp_path / "named", check=False).stderr
     shutil.copy(stranger / "archive/archive", archive)  # A label with no cluster.
-    with open_bug("K141"):
-        assert tidecast(*restore, tmp_path / "unnamed", check=False).returncode == 1
+    refused = tidecast(*restore, tmp_path / "unnamed", check=False)
+    assert refused.returncode == 1 and "--log-cluster" in refused.stderr
+    printed = tidecast("changes", "--backup", stranger / "backup", "--log", archive, check=False)
+    assert printed.returncode == 1 and "--log-cluster" in printed.stderr
+    stated = (*restore, tmp_path / "stated", "--log-cluster")
+    assert "different clusters" in tidecast(*stated, "1" * 16, check=False).stderr
+    assert "up to 2." in tidecast(*stated, refused.stderr.split()[-1]).stdout
 
 
 def test_three_old_folders_do_not_undo_a_write_that_a_replica_knows_of(start_lab, tmp_path):
@@ -97,6 +102,12 @@ def test_each_command_reads_the_log_from_before_a_snapshot(start_lab, tmp_path, 
     write, = changes("--from", early, *part)
     start = {"changes": ("--from-time", write["time"]),
              "restore": (tmp_path / "backup", "--data", tmp_path / "new")}[command]
-    done = tidecast(command, *start, *part, check=False)
-    with open_bug("K847"):
-        assert done.returncode == 0, done.stderr
+    if command == "changes":
+        assert changes(*start, *part) == [write]
+    else:
+        assert f"up to {early}." in tidecast(command, *start, *part).stdout
+        time = changes("--from", early - 1, *part)[0]["time"]
+        by_time = (tmp_path / "backup", "--data", tmp_path / "timed", *part[:2], "--until-time", time)
+        assert f"up to {early - 1}." in tidecast(command, *by_time).stdout
+        start = (tmp_path / "backup", "--data", tmp_path / "beyond")
+    assert "has a gap" in tidecast(command, *start, *part[:-1], early + 50, check=False).stderr

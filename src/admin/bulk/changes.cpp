@@ -89,7 +89,7 @@ class Printer {
     }
     const Sequence from = options.from ? *options.from
                           : book_      ? reached_.next()
-                          : stored_    ? stored_->first()
+                          : stored_    ? stored_->oldest()
                                        : oldest_logged(*contacts_);
     style_ = {.from = std::max(from, Sequence{1}),
               .until = options.until.value_or(Sequence{UINT64_MAX}),
@@ -111,7 +111,7 @@ class Printer {
     } else {
       read_cluster();
     }
-    expect_sure_start();
+    expect_sure_start(reached_.next());
     if (options_.until && reached_ < style_.until)
       fail("{} ends before write {}", stored_ ? stored_->describe_end() + ", so it" : "the log",
            std::max(reached_.next(), style_.from).value);
@@ -133,7 +133,7 @@ class Printer {
     reached_ = book_.emplace(file, voter ? &voter->catalog : nullptr).point.sequence;
     if (!stored_ || !book_->cluster || stored_->cluster() == book_->cluster) return;
     if (voter || stored_->cluster()) fail("{} and the backup are of different clusters", stored_->name());
-    stored_->expect_to_match(*book_->table, book_->point);
+    stored_->expect_to_match(*book_->table, book_->point, book_->cluster, options_.log_cluster);
   }
 
   // The backup must hold no write that is stamped then or later.
@@ -161,12 +161,12 @@ class Printer {
     fail("the backup may hold writes from after --until-time: use an older backup");
   }
 
-  void expect_sure_start() const {
+  void expect_sure_start(Sequence first) const {
     if (is_start_sure_ || !has_seen_record_) return;
     fail(
-        "a clock was set back, so writes that this log lacks may be stamped after --from-time: read a log "
-        "that "
-        "has them, or give --from");
+        "a clock was set back, or may have been under 0.7.0 or earlier, so writes that this log lacks may be "
+        "stamped after --from-time: read a log that has them, or give --from {} to do without them",
+        first.value);
   }
 
   // Reading begins with the last record before that time, which shows that none is missing.
@@ -179,8 +179,7 @@ class Printer {
   }
 
   void read_folder() {
-    const Sequence end = stored_->last() ? stored_->last()->last() : Sequence{};
-    if (end.next() < style_.from) fail("{}", stored_->describe_end());
+    if (stored_->end().next() < style_.from) fail("{}", stored_->describe_end());
     style_.doubts = stored_->doubts(reached_);
     if (stored_->voter()) {
       committed_ = disk::last_committed(*stored_->voter());
@@ -309,7 +308,7 @@ class Printer {
            header.first().value, format_time(header.unix_ns));
     }
     has_begun_ |= !options_.from_unix_us || unix_us >= *options_.from_unix_us;
-    if (has_begun_) expect_sure_start();
+    if (has_begun_) expect_sure_start(header.first());
     is_start_sure_ |= log::vouches_for_earlier(header);
     if (!options_.until_unix_us || unix_us < *options_.until_unix_us) return;
     if (!at_until_time_) at_until_time_ = header;

@@ -11,6 +11,7 @@ namespace tidecast::bulk {
 struct ChangesOptions {
   std::vector<std::string> servers;  // One of these two.
   std::filesystem::path log;
+  ClusterId log_cluster;  // As the operator states it, for an archive that names none.
   client::Access access;
   std::filesystem::path backup;  // The state to start from, for showing whole values.
   std::optional<Sequence> from;  // Default: the write after the backup, or else the oldest that is kept.

@@ -131,7 +131,7 @@ class Tail {
     const std::optional<Bytes> records = ask();
     if (records) options_.on_voter(feed_->epoch());
     fresh_.clear();
-    for (Bytes rest = records.value_or(Bytes{}); const auto record = log::take_record(rest);) {
+    for (Bytes rest = records.value_or(Bytes{}); const auto record = log::take_intact_record(rest);) {
       if (is_new(record->header)) add(*record);
     }
     take_(fresh_);

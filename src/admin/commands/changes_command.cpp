@@ -4,6 +4,7 @@
 #include "cli/command.hpp"
 #include "cli/option_kinds.hpp"
 #include "cli/server_options.hpp"
+#include "log_cluster_option.hpp"
 #include "time_option.hpp"
 
 namespace tidecast::cli {
@@ -15,6 +16,7 @@ const Command kChanges("changes", "Print the ordered record of writes", [](CLI::
   auto* log =
       app.add_option("--log", options->log, "Read an archive or a stopped voter's folder, not a server")
           ->type_name("DIR");
+  add_log_cluster_option(app, options->log_cluster);
   auto* backup = app.add_option("--backup", options->backup, "Start from this backup, and show whole values")
                      ->type_name("FILE");
   auto* from = app.add_option("--from", "The first write to print")->type_name("SEQ");

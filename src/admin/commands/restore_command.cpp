@@ -2,6 +2,7 @@
 #include "cli/command.hpp"
 #include "cli/option_kinds.hpp"
 #include "disk/rebuild.hpp"
+#include "log_cluster_option.hpp"
 #include "other_site_option.hpp"
 #include "time_option.hpp"
 
@@ -16,6 +17,7 @@ const Command kRestore("restore", "Rebuild a cluster's first voter from a backup
   app.add_option("--data", options->folder, "The folder to create")->type_name("DIR")->required();
   app.add_option("--log", options->log, "Roll forward from this archive, or stopped voter's folder")
       ->type_name("DIR");
+  add_log_cluster_option(app, options->log_cluster);
   auto* until = app.add_option("--until", "The last write to keep")->type_name("SEQ");
   auto* time = app.add_option("--until-time", "Or the last moment, like 2027-01-05T09:30:00.25Z")
                    ->type_name("TIME")

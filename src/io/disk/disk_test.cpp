@@ -156,6 +156,24 @@ TEST_F(DiskTest, DamageToASyncedLastBatchStopsTheStartAfterACrashToo) {
   expect_whole_log(voter);
 }
 
+TEST_F(DiskTest, ARecordThatWasDamagedInTheRingIsNotLogged) {
+  Voter(options).sync(log);
+  const Position kept = log.end().position;
+  log.write(1, 100);
+  const Bytes record = log.range(kept, log.end().position);
+  for (const std::size_t byte : {0, 1, 4, 6, 10, 50, 100}) {
+    Voter voter(options);
+    ASSERT_EQ(voter.end, kept);
+    const MutableBytes room = voter.ring.range(kept, log.end().position);
+    copy_bytes(record, room);
+    room[byte] ^= std::byte{16};
+    voter.disk.write_to(log.end().position);
+    EXPECT_THAT(error_of([&] { voter.until([&] { return voter.progress.synced > kept; }); }),
+                HasSubstr("log record"))
+        << byte;
+  }
+}
+
 TEST_F(DiskTest, AMissingOrShortFileStopsTheStart) {
   for (int start = 0; start < 3; ++start) {
     Voter voter(options);

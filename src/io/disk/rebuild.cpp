@@ -76,9 +76,10 @@ void check_seed(const RestoreOptions& options, SnapshotFile& backup, std::option
     fail("a warm copy needs a new backup from `tidecast backup`, without --last-known");
 }
 
-Rebuilt append(const OpeningRecord& opening, wal::Catalog& catalog, std::uint64_t segment) {
+Rebuilt append(OpeningRecord opening, wal::Catalog& catalog, std::uint64_t segment) {
   wal::SegmentWriter writer(
       catalog, [&] { return wal::create_spare(catalog.folder(), segment, wal::kLeastSegmentBytes); });
+  log::seal(std::as_writable_bytes(std::span(&opening, 1)));
   writer.append(bytes_of(opening));
   return {opening.header.previous, opening.header.last(), opening.header.epoch, opening.header.previous_epoch,
           opening.first_discarded - 1};
@@ -186,11 +187,12 @@ Seen roll_forward(const RestoreOptions& options, StoredLog& old, ClusterId backe
                   log::Point& point, Misfits misfits) {
   const std::string name = old.name();
   const Epoch epoch = old.voter() ? check_voter(old, point, backed_up) : check_archive(old, backed_up);
-  if (point.sequence.next() < old.first()) {
+  const Sequence first = options.until || options.until_unix_ns ? old.oldest() : old.first();
+  if (point.sequence.next() < first) {
     fail("the log of {} starts at write {}, and the backup ends at {}: use a newer backup{}", name,
-         old.first().value, point.sequence.value, old.voter() ? ", or that folder's checkpoint" : "");
+         first.value, point.sequence.value, old.voter() ? ", or that folder's checkpoint" : "");
   }
-  const Sequence end = old.last() ? old.last()->last() : Sequence{old.first().value - 1};
+  const Sequence end = old.end();
   if (point.sequence > end) {
     fail("{}, before the backup's write {}: name another, or leave out --log", old.describe_end(),
          point.sequence.value);
@@ -200,7 +202,7 @@ Seen roll_forward(const RestoreOptions& options, StoredLog& old, ClusterId backe
   const Sequence until =
       options.until_unix_ns ? last_write_by(*options.until_unix_ns, old, point) : options.until.value_or(end);
   const bool is_unnamed = !old.voter() && !old.cluster();
-  if (is_unnamed) old.expect_to_match(table, point);
+  if (is_unnamed) old.expect_to_match(table, point, backed_up, options.log_cluster);
   writes::Applier applier(table, misfits);
   old.for_each_record(point.sequence, [&](const log::Record& whole) {
     if (point.sequence >= until) return false;

@@ -36,6 +36,7 @@ struct RestoreOptions {
   bool ignores_dates = false;                 // See plan_fresh_start().
   // Seeds a warm copy of the cluster that was backed up. It keeps that book, and discards no number.
   bool warm = false;
+  ClusterId log_cluster;  // As the operator states it, for an archive that names none.
   // Unless `warm`, it gets the last site record that is restored, and the old cluster's id. It may throw.
   std::function<void(const log::Site&, ClusterId)> check_site = [](const log::Site&, ClusterId) {};
 };

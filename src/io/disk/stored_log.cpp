@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "base/cluster_id.hpp"
 #include "base/say.hpp"
 #include "base/wall_time.hpp"
 #include "disk/archive.hpp"
@@ -13,13 +14,16 @@
 namespace tidecast::disk {
 namespace {
 
-void visit_from(wal::Catalog& catalog, Position from, const std::function<bool(const log::Record&)>& visit) {
-  LogReader reader(catalog, from, catalog.summary().end);
+// False if `visit` has returned that.
+bool visit_range(wal::Catalog& catalog, Position from, Position to,
+                 const std::function<bool(const log::Record&)>& visit) {
+  LogReader reader(catalog, from, to);
   for (Bytes records = reader.next(); !records.empty(); records = reader.next()) {
     while (const auto record = log::take_record(records)) {
-      if (!visit(*record)) return;
+      if (!visit(*record)) return false;
     }
   }
+  return true;
 }
 
 bool is_readable(wal::Catalog& catalog, Position from, Position to) try {
@@ -52,11 +56,11 @@ void pass_idle_epochs(log::Point& point, const log::RecordHeader& next) {
 
 std::optional<log::RecordHeader> last_record(wal::Catalog& catalog) {
   std::optional<log::RecordHeader> last;
-  visit_from(catalog, wal::find_position(catalog, Sequence{kMaxSequence}).value(),
-             [&](const log::Record& record) {
-               last = record.header;
-               return true;
-             });
+  visit_range(catalog, wal::find_position(catalog, Sequence{kMaxSequence}).value(), catalog.summary().end,
+              [&](const log::Record& record) {
+                last = record.header;
+                return true;
+              });
   return last;
 }
 
@@ -127,8 +131,7 @@ void StoredLog::expect_no_lost_end() const {
 }
 
 std::string StoredLog::describe_end() const {
-  return fmt::format("the log in {} ends at write {}{}", name(),
-                     last_ ? last_->last().value : first().value - 1,
+  return fmt::format("the log in {} ends at write {}{}", name(), end().value,
                      last_ ? ", stamped " + format_time(last_->unix_ns) : "");
 }
 
@@ -145,7 +148,7 @@ void StoredLog::fail_at_gap(Sequence first, Sequence last) const {
 void StoredLog::for_each_record(Sequence from, const std::function<bool(const log::Record&)>& visit,
                                 const GapRule& may_cross) {
   std::optional<Position> start = wal::find_position(*catalog_, from.next());
-  if (!start) fail("the log in {} starts at write {}, after {}", name(), first().value, from.next().value);
+  if (!start) fail("the log in {} starts at write {}, after {}", name(), oldest().value, from.next().value);
   if (voter_) {
     const log::Point needed = voter_->checkpoint.log_start();
     if (needed.sequence == from && *start < needed.position &&
@@ -160,13 +163,14 @@ void StoredLog::for_each_record(Sequence from, const std::function<bool(const lo
       fail_at_gap(before.next(), header.previous);
     return header.last() < from || visit(record);
   };
-  try {
-    visit_from(*catalog_, *start, visit_in_order);
-  } catch (const wal::Trimmed&) {
-    // A part that is retained from before a snapshot has ended.
-    if (!last_) fail_at_gap(reached.value_or(from).next(), first() - 1);
-    visit_from(*catalog_, catalog_->summary().start, visit_in_order);
+  const std::vector<wal::Catalog::Part> parts = catalog_->parts();
+  for (const wal::Catalog::Part& part : parts) {
+    if (*start < part.end && !visit_range(*catalog_, std::max(*start, part.start), part.end, visit_in_order))
+      return;
   }
+  // No record follows the last snapshot.
+  if (const Sequence last = std::max(reached.value_or(from), from); last < end())
+    fail_at_gap(last.next(), end());
 }
 
 std::optional<Sequence> StoredLog::search(decltype(log::find_time)& find, std::int64_t unix_ns) {
@@ -182,7 +186,15 @@ std::optional<Sequence> StoredLog::search(decltype(log::find_time)& find, std::i
 std::optional<Sequence> StoredLog::find_time(std::int64_t unix_ns) { return search(log::find_time, unix_ns); }
 
 bool StoredLog::reaches_time_by(std::int64_t unix_ns, Sequence last) try {
-  return search(log::find_time_in_part, unix_ns).value_or(last) < last;
+  bool is_in_retained = false;
+  const auto look = [&](const log::Record& record) {
+    if (record.header.previous >= last) return false;
+    is_in_retained = record.header.unix_ns >= unix_ns && !log::is_restore(record);
+    return !is_in_retained && record.header.last() < last;
+  };
+  if (last.next() < first() && oldest() <= last)
+    for_each_record(oldest() - 1, look, [](Sequence, const log::RecordHeader&) { return true; });
+  return is_in_retained || search(log::find_time_in_part, unix_ns).value_or(last) < last;
 } catch (const wal::Damage&) {
   return false;  // Whoever needs that part fails there.
 }
@@ -204,8 +216,10 @@ Doubts StoredLog::doubts(Sequence from) {
   return doubts;
 }
 
-void StoredLog::expect_to_match(const table::Table& table, const log::Point& point) {
-  bool matches = true;
+void StoredLog::expect_to_match(const table::Table& table, const log::Point& point, ClusterId backed_up,
+                                ClusterId stated) {
+  bool matches = !stated || stated == backed_up;
+  bool shows_any = false;
   bool shows_the_last = true;
   const auto compare = [&](const writes::Write& write) {
     if (write.sequence > point.sequence) return;
@@ -216,6 +230,7 @@ void StoredLog::expect_to_match(const table::Table& table, const log::Point& poi
     for (const auto& [key, change] : last_of_key) {
       const std::optional<table::Entry> entry = table.find({table::Space::user, key});
       shows_the_last = shows(entry, *change);
+      shows_any |= shows_the_last && entry && entry->written == write.sequence;
       matches &= shows_the_last || !entry || entry->written > write.sequence;
     }
   };
@@ -224,6 +239,12 @@ void StoredLog::expect_to_match(const table::Table& table, const log::Point& poi
     return matches && record.header.last() < point.sequence;
   });
   if (!matches || !shows_the_last) fail("{} and the backup are of different clusters", name());
+  if (!shows_any && !stated) {
+    fail(
+        "{} does not name its cluster, and has no write that the backup shows. If you know that both are of "
+        "one cluster, give --log-cluster {}",
+        name(), to_string(backed_up));
+  }
   say("{} does not name its cluster, so it is taken to be the backup's.\n", name());
 }
 

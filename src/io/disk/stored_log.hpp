@@ -34,6 +34,9 @@ class StoredLog {
   // Null for an archive.
   Contents* voter() { return voter_ ? &*voter_ : nullptr; }
   Sequence first() const { return catalog_->summary().first; }
+  // The same, with the parts that a voter retains from before a snapshot. A gap may follow each.
+  Sequence oldest() const { return catalog_->parts().front().first; }
+  Sequence end() const { return last_ ? last_->last() : first() - 1; }
   const std::optional<log::RecordHeader>& last() const { return last_; }
   // As wal::Catalog's.
   std::set<std::uint64_t> with_bad_blocks() const { return catalog_->with_bad_blocks(); }
@@ -64,7 +67,9 @@ class StoredLog {
   Doubts doubts(Sequence from);
 
   // For a log that names no cluster. Throws if the table is not what its writes up to `point` would leave.
-  void expect_to_match(const table::Table& table, const log::Point& point);
+  // If the table shows none of them, the operator must have `stated` that the log is of the backup's cluster.
+  void expect_to_match(const table::Table& table, const log::Point& point, ClusterId backed_up,
+                       ClusterId stated);
 
  private:
   wal::Survey survey_archive();

@@ -97,16 +97,17 @@ class Log {
 
  private:
   void add(log::RecordKind kind, Epoch epoch, std::uint64_t count, Bytes body) {
-    const log::RecordHeader header{static_cast<std::uint32_t>(sizeof header + body.size()),
-                                   kind,
-                                   epoch,
-                                   end_.epoch,
-                                   end_.sequence,
-                                   count,
-                                   committed_,
-                                   unix_ns};
+    const log::RecordHeader header{.size = static_cast<std::uint32_t>(sizeof header + body.size()),
+                                   .kind = kind,
+                                   .epoch = epoch,
+                                   .previous_epoch = end_.epoch,
+                                   .previous = end_.sequence,
+                                   .count = count,
+                                   .committed = committed_,
+                                   .unix_ns = unix_ns};
     append(bytes_, bytes_of(header));
     append(bytes_, body);
+    log::seal(std::span(bytes_).last(header.size));
     end_.advance({header, body});
   }
 

@@ -1,1 +1,1 @@
-tidecast_layer(wal USES log LIBS isal)
+tidecast_layer(wal USES log)

@@ -146,6 +146,21 @@ std::deque<Place> Catalog::places() const {
   return places_;
 }
 
+std::vector<Catalog::Part> Catalog::parts() const {
+  const Summary log = summary();
+  const std::lock_guard lock(mutex_);
+  std::vector<Part> parts;
+  for (const auto& [segment, end] : retained_) {
+    if (!parts.empty() && parts.back().end == segment.start) {
+      parts.back().end = end;
+    } else if (segment.previous) {
+      parts.push_back({segment.start, end, segment.previous->next()});
+    }
+  }
+  parts.push_back({log.start, log.end, log.first});
+  return parts;
+}
+
 bool Catalog::holds(std::uint64_t number) const {
   const std::lock_guard lock(mutex_);
   return !places_.empty() && places_.front().segment.number <= number;

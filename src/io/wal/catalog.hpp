@@ -85,6 +85,13 @@ class Catalog {
   // one.
   std::optional<Place> find_retained(Sequence sequence) const;
   std::deque<Place> places() const;
+  // A stretch of the log without a gap.
+  struct Part {
+    Position start, end;
+    Sequence first;
+  };
+  // Those that are retained, in order, and then the log itself, even if that is empty.
+  std::vector<Part> parts() const;
   // False once that segment has been trimmed or abandoned, and so may be reused.
   bool holds(std::uint64_t number) const;
   // A segment before the last whose batches have not been measured, or that holds room which it does not use.

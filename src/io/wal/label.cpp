@@ -1,7 +1,5 @@
 #include "wal/label.hpp"
 
-#include <isa-l/crc.h>
-
 #include <algorithm>
 
 namespace tidecast::wal {
@@ -14,11 +12,6 @@ constexpr std::size_t kFieldsAt = 16;
 constexpr std::size_t kChecksumAt = kBlock - sizeof(std::uint32_t);
 
 }  // namespace
-
-std::uint32_t checksum(Bytes bytes, std::uint32_t seed) {
-  auto* data = reinterpret_cast<unsigned char*>(const_cast<std::byte*>(bytes.data()));
-  return ~crc32_iscsi(data, static_cast<int>(bytes.size()), ~seed);
-}
 
 void write_label(File& file, std::uint64_t offset, std::string_view magic, Bytes fields) {
   require(magic.size() == kVersionAt && kFieldsAt + fields.size() <= kChecksumAt, "a label fits its block");

@@ -1,12 +1,12 @@
 // A label is one checksummed block that says what a file is, in which version, and holds a few fields.
 #pragma once
 
+#include "log/checksum.hpp"
 #include "wal/file.hpp"
 
 namespace tidecast::wal {
 
-// CRC32C, continued from `seed`.
-std::uint32_t checksum(Bytes bytes, std::uint32_t seed = 0);
+using log::checksum;
 
 // `magic` has eight characters.
 void write_label(File& file, std::uint64_t offset, std::string_view magic, Bytes fields);

@@ -20,6 +20,13 @@ std::optional<Bytes> checked_records(const BatchHeader& batch, Bytes blocks) {
   return checksum(records) == batch.records_checksum ? std::optional(records) : std::nullopt;
 }
 
+bool are_intact(Bytes records) try {
+  log::expect_intact(records);
+  return true;
+} catch (const Error&) {
+  return false;
+}
+
 }  // namespace
 
 bool BatchHeader::is_intact() const { return header_checksum == checksum_of(*this); }
@@ -119,13 +126,14 @@ std::optional<Bytes> SegmentReader::records_of(const BatchHeader& batch) {
   return records || batch.parity_blocks == 0 ? records : rebuild_records(batch, blocks);
 }
 
-// The parity shows what is wrong, and only the checksum shows in which block.
+// The parity shows what is wrong, and only the checksums show in which block.
 std::optional<Bytes> SegmentReader::rebuild_records(const BatchHeader& batch, Bytes blocks) {
   const Parity error(label_.salt, blocks);
   rebuilt_.assign(blocks.begin(), blocks.end() - kBlock);
   for (std::size_t at = 0; at < rebuilt_.size(); at += kBlock) {
     error.apply_to(&rebuilt_[at]);
-    if (const auto records = checked_records(batch, rebuilt_)) return records;
+    if (const auto records = checked_records(batch, rebuilt_); records && are_intact(*records))
+      return records;
     error.apply_to(&rebuilt_[at]);
   }
   return std::nullopt;

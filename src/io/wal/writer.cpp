@@ -137,7 +137,10 @@ std::size_t SegmentWriter::zeros_after(const BatchHeader& batch) const {
 void SegmentWriter::encode(Bytes records) {
   BatchHeader header{.salt = segment_->label.salt, .offset = offset_, .position = end_};
   if (!unsynced_.empty()) header.unsynced = offset_ - unsynced_.front().offset;
-  staged_ = encode_batch(header, records, memory_.data());
+  header = encode_batch(header, records, memory_.data());
+  // Only now, so that the batch's checksum vouches for nothing that the records' own do not.
+  log::expect_intact({memory_.data() + sizeof header, records.size()});
+  staged_ = header;
 }
 
 void SegmentWriter::write_staged() {

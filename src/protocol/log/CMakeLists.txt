@@ -1,1 +1,1 @@
-tidecast_layer(log USES base)
+tidecast_layer(log USES base LIBS isal)

@@ -1,6 +1,7 @@
 #include "log/record.hpp"
 
 #include "base/error.hpp"
+#include "log/checksum.hpp"
 
 namespace tidecast::log {
 namespace {
@@ -16,6 +17,12 @@ bool is_well_formed(const RecordHeader& header) {
       return header.size == sizeof header + sizeof(std::uint64_t) && header.count == 0;
   }
   return false;
+}
+
+// Its size counts as the number of bytes that are summed.
+std::uint32_t checksum_of(RecordKind kind, Bytes record) {
+  const Bytes rest = record.subspan(offsetof(RecordHeader, epoch));
+  return std::max(checksum(rest, static_cast<std::uint32_t>(kind)) >> 8, 1U);
 }
 
 bool is_long_opening(const Record& record) {
@@ -49,6 +56,29 @@ std::optional<Record> take_record(Bytes& bytes) {
     fail("malformed site record after write {}", header.previous.value);
   bytes = bytes.subspan(header.size);
   return record;
+}
+
+std::optional<Record> take_intact_record(Bytes& bytes) {
+  const Bytes start = bytes;
+  const std::optional<Record> record = take_record(bytes);
+  if (!record || record->header.checksum == 0) return record;
+  const RecordHeader& header = record->header;
+  if (header.checksum != checksum_of(header.kind, start.first(header.size)))
+    fail("the log record after write {} was damaged in a node's memory", header.previous.value);
+  return record;
+}
+
+void expect_intact(Bytes records) {
+  while (take_intact_record(records)) {
+  }
+  if (!records.empty()) fail("the size of a log record was damaged in a node's memory");
+}
+
+void seal(MutableBytes record) {
+  auto header = load<RecordHeader>(record.data());
+  require(header.size == record.size(), "a record is sealed whole");
+  header.checksum = checksum_of(header.kind, record);
+  store_at(record.data(), header);
 }
 
 }  // namespace tidecast::log

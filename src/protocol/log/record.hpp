@@ -10,7 +10,7 @@
 
 namespace tidecast::log {
 
-enum class RecordKind : std::uint32_t {
+enum class RecordKind : std::uint8_t {
   writes = 1,    // Body: `count` writes, as encoded by the store.
   opening = 2,   // Body: an Opening. Starts an epoch. Spans `count` numbers, all but the last discarded.
   joining = 3,   // Body: a Roster. Names a voter's new incarnation.
@@ -22,6 +22,7 @@ enum class RecordKind : std::uint32_t {
 struct RecordHeader {
   std::uint32_t size = 0;  // With this header.
   RecordKind kind{};
+  std::uint32_t checksum : 24 = 0;  // Of the rest of the record. It is zero only before version 6.
   Epoch epoch;
   Epoch previous_epoch;  // With `previous`, names the record that this one follows.
   Sequence previous;
@@ -63,5 +64,11 @@ bool is_restore(const Record& record);
 
 // Takes the first record off `bytes`. Empty if it is not all there. Throws if it is malformed.
 std::optional<Record> take_record(Bytes& bytes);
+// The same, and throws if it has changed since it was sealed. Frames and files have checksums of their own,
+// so this is for a record that enters or leaves a node's memory.
+std::optional<Record> take_intact_record(Bytes& bytes);
+void expect_intact(Bytes records);
+// Sets the checksum of one whole record, which is then finished.
+void seal(MutableBytes record);
 
 }  // namespace tidecast::log

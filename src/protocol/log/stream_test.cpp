@@ -88,7 +88,12 @@ TEST(SharedPrefix, TellsAnotherClusterAndAForgottenPastApart) {
 
 TEST(Point, RejectsARecordThatDoesNotFollowIt) {
   Point point{.position = {100}, .sequence = {7}, .epoch = {2}};
-  RecordHeader header{sizeof header, RecordKind::writes, Epoch{2}, Epoch{2}, Sequence{8}, 1};
+  RecordHeader header{.size = sizeof header,
+                      .kind = RecordKind::writes,
+                      .epoch = {2},
+                      .previous_epoch = {2},
+                      .previous = {8},
+                      .count = 1};
   EXPECT_THROW(point.advance({header, {}}), Error);
   header.previous = {7};
   point.advance({header, {}});

@@ -69,7 +69,8 @@ Found search(std::int64_t unix_ns, const std::function<void(const IsEarly&)>& go
 
 bool vouches_for_earlier(const RecordHeader& header) {
   // A restore's opening is stamped by its input. A seed's, which uses no number, is marked like any record.
-  return !is_lagging(header.unix_ns) &&
+  // Records got their marks and their checksums in the same version.
+  return header.checksum != 0 && !is_lagging(header.unix_ns) &&
          (header.count == 0 || !spans_restore(header.previous_epoch, header.epoch));
 }
 

@@ -66,6 +66,12 @@ class TimeSearch : public ::testing::Test {
       latest = std::max(latest, stamp);
       return stamp;
     });
+    seal_from(0);
+  }
+
+  void seal_from(std::size_t first) {
+    for (RecordHeader& record : std::span(log).subspan(first))
+      seal(std::as_writable_bytes(std::span(&record, 1)));
   }
 
   std::vector<RecordHeader> log;
@@ -118,6 +124,9 @@ TEST_F(TimeSearch, FindsItInTheLogOfAnEarlierVersion) {
 TEST_F(TimeSearch, APartOfAnEarlierVersionsLogFindsTheSameWriteOrNone) {
   fill([stamper = Stamper()](std::int64_t unix_us) mutable { return stamper.stamp(unix_us); });
   ASSERT_EQ(find_without(0, 0, 2200), Sequence{200});
+  EXPECT_EQ(find_without(0, 600, 2200), std::nullopt);
+  // An upgrade within the step, from a checkpoint that knows only its last write's time.
+  seal_from(600);
   const std::optional<Sequence> found = find_without(0, 600, 2200);
   expect_open_bug("K837", [&] { EXPECT_EQ(found, std::nullopt); });
 }

@@ -48,7 +48,7 @@ class Page::Indexer {
 };
 
 Page::Page(Position position, Buffer bytes) : bytes_(std::move(bytes)) {
-  for (Bytes rest = bytes_; const auto record = log::take_record(rest);) {
+  for (Bytes rest = bytes_; const auto record = log::take_intact_record(rest);) {
     if (entries_.empty()) start_ = end_ = {position, record->header.previous};
     if (record->header.previous != end_.sequence)
       fail("this node's log does not go on from write {}", end_.sequence.value);

@@ -25,6 +25,7 @@ class TestLog {
     const MutableBytes room = ring.claim(end.position, end.position + header.size);
     store_at(room.data(), header);
     copy_bytes(body, room.subspan(sizeof header));
+    log::seal(room);
     end = {end.position + header.size, header.last()};
     epoch = header.epoch;
   }

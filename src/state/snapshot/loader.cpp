@@ -75,7 +75,7 @@ table::Visitor Loader::putter() {
 void Loader::replay_records(Bytes block) {
   const Bytes records = block;
   early_.make_way(records, putter());
-  while (const auto record = log::take_record(block)) {
+  while (const auto record = log::take_intact_record(block)) {
     replayed_->advance(*record);
     if (!applier_.replay(*record)) fail_to_replay(records);
   }

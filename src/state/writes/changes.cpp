@@ -93,6 +93,7 @@ Buffer leave_out(const log::Record& record, const std::set<Sequence>& writes) {
   });
   header.size = applied.size();
   store_at(applied.data(), header);
+  if (header.checksum != 0) log::seal(applied);
   return applied;
 }
 
