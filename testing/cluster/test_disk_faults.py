@@ -271,11 +271,14 @@ def occupy(path, size):
     return subprocess.run(["fallocate", "--length", str(size), path], capture_output=True).returncode == 0
 
 
-def test_a_voter_outlives_a_full_disk_that_copies_on_write(new_lab, tmp_path):
+@pytest.mark.parametrize("has_snapshot", [False, True])
+def test_a_voter_outlives_a_full_disk_that_copies_on_write(new_lab, tmp_path, has_snapshot):
     lab = new_lab()
     with loop_disk(tmp_path / "disk.img", lab.dir / "node-4" / "data", "300M", "btrfs") as disk:
         lab.up(4, settings=SMALL_LOG)
         write_some(lab, 200, 100_000)  # So that its segments are written again.
+        if has_snapshot:
+            subprocess.run(["btrfs", "subvolume", "snapshot", disk.folder, disk.folder / "copy"], check=True)
         for _ in range(4):
             subprocess.run("dd if=/dev/zero of=ballast bs=64k oflag=append conv=notrunc,fsync".split(),
                            cwd=disk.folder, capture_output=True)
@@ -283,6 +286,8 @@ def test_a_voter_outlives_a_full_disk_that_copies_on_write(new_lab, tmp_path):
         (disk.folder / "ballast").unlink()
         assert lab.node(4)["up"]
         wait_until_serving(lab, 4, last)
+        lab.run("kill", names([node for node in range(4) if node != lab.primary()][:2]))
+        lab.converge(eventually(lambda: write_some(lab)))
 
 
 def test_a_voter_waits_for_room_for_a_snapshot(new_lab, tmp_path):

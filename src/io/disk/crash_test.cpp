@@ -179,12 +179,55 @@ TEST_P(FaultTest, AnErrorIsFinalAndLosesNothingThatWasSynced) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Files, FaultTest,
-                         testing::Values(Fault{"log-", Call::Kind::write, ENOSPC},
+                         testing::Values(Fault{"log-", Call::Kind::write, EIO},
                                          Fault{"log-", Call::Kind::sync, EIO},
-                                         Fault{"spare", Call::Kind::write, ENOSPC},
+                                         Fault{"spare", Call::Kind::write, EIO},
                                          Fault{"promise", Call::Kind::sync, EIO},
-                                         Fault{"checkpoint", Call::Kind::write, ENOSPC},
+                                         Fault{"checkpoint", Call::Kind::write, EIO},
                                          Fault{"checkpoint", Call::Kind::sync, EIO}),
+                         [](const auto& run) { return std::to_string(run.index); });
+
+class NoRoomTest : public FaultTest {};
+
+TEST_P(NoRoomTest, AWriteThatFindsNoRoomHasTheFolderMadeAgain) {
+  const Scratch scratch;
+  const Options options{.folder = scratch / "voter", .checkpoint_after = 1 << 20};
+  Log log(1);
+  log.open(Epoch{1});
+  {
+    Voter voter(options);
+    voter.acknowledge(log);
+    set_hook([fault = GetParam(), tries = 0](const Call& call) mutable {
+      const bool is_hit =
+          call.kind == fault.kind && path_of(call.fd).filename().string().starts_with(fault.file);
+      return is_hit && ++tries <= 2 ? fault.error : 0;
+    });
+    while (!voter.progress.is_lost) {
+      log.write(1, 100'000);
+      voter.disk.save({.epoch = Epoch{1}});
+      voter.submit(log);
+      voter.until([&] { return voter.progress.is_lost || voter.progress.synced == voter.end; });
+      log.commit();
+      voter.apply();
+      voter.disk.set_acknowledged(voter.end);
+    }
+    voter.until([&] {
+      voter.disk.remake(voter.applied, voter.end);
+      return !voter.progress.is_lost;
+    });
+  }
+  set_hook({});
+  Voter voter(options);
+  voter.apply();
+  EXPECT_EQ(voter.table.hash(), log.hash_at(log.end().position));
+}
+
+INSTANTIATE_TEST_SUITE_P(Files, NoRoomTest,
+                         testing::Values(Fault{"log-", Call::Kind::write, ENOSPC},
+                                         Fault{"log-", Call::Kind::sync, EDQUOT},
+                                         Fault{"spare", Call::Kind::write, ENOSPC},
+                                         Fault{"promise", Call::Kind::write, ENOSPC},
+                                         Fault{"checkpoint", Call::Kind::write, ENOSPC}),
                          [](const auto& run) { return std::to_string(run.index); });
 
 // Each write to blocks that are only reserved adds the file's metadata to its sync.

@@ -28,7 +28,8 @@ class Failure {
   void record(const std::exception& error) {
     std::call_once(first_, [&] {
       cause_ = error.what();
-      is_mendable_ = is<wal::Missing>(error) || is<wal::Damage>(error) || is<wal::Blocked>(error);
+      is_mendable_ = is<wal::Missing>(error) || is<wal::Damage>(error) || is<wal::Blocked>(error) ||
+                     is<wal::Unwritten>(error);
     });
     happened_.store(true, std::memory_order_release);
     noticed_.ring();

@@ -33,7 +33,23 @@ class Blocked : public Error {
   using Error::Error;
 };
 
-// Throws what errno calls for. Not for writes and syncs, whose failures are final.
+// A write found no room, though that was reserved, as where a snapshot shares the file's blocks. Nothing more
+// may be written to that file, but the disk is sound.
+class Unwritten : public Error {
+ public:
+  using Error::Error;
+};
+
+// Throws what errno calls for, after a write or a sync.
+[[noreturn]] inline void fail_on_write(std::string_view verb, const std::filesystem::path& file) {
+  const int code = errno;
+  const std::string text =
+      fmt::format("cannot {} {}: {}", verb, file.string(), std::generic_category().message(code));
+  if (code == ENOSPC || code == EDQUOT) throw Unwritten(text);
+  throw Error(text);
+}
+
+// The same after any other call.
 [[noreturn]] inline void fail_on_name(const std::string& what) {
   const int code = errno;
   if (code == ENOENT) throw Missing(what + ": it does not exist");

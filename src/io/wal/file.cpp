@@ -67,7 +67,7 @@ void File::write(std::uint64_t offset, Bytes bytes) {
   begin_writing();
   while (!bytes.empty()) {
     const ssize_t done = ::pwrite(fd_.get(), bytes.data(), bytes.size(), offset);
-    if (done < 0) fail_errno("cannot write {}", path().string());
+    if (done < 0) fail_on_write("write", path());
     offset += done;
     bytes = bytes.subspan(done);
   }
@@ -85,11 +85,11 @@ void File::free_from(std::uint64_t offset) {
 }
 
 void File::resize(std::uint64_t size) {
-  if (::ftruncate(fd_.get(), static_cast<off_t>(size)) != 0) fail_errno("cannot shorten {}", path().string());
+  if (::ftruncate(fd_.get(), static_cast<off_t>(size)) != 0) fail_on_write("shorten", path());
 }
 
 void File::sync() {
-  if (::fdatasync(fd_.get()) != 0) fail_errno("cannot sync {}", path().string());
+  if (::fdatasync(fd_.get()) != 0) fail_on_write("sync", path());
 }
 
 void File::put_to_rest() {
