@@ -21,9 +21,11 @@ When the new checkpoint has no room, the old segments that no start needs are re
 **It stays open if the log since the old checkpoint has the room.** That log may hold the last copy of a write until the new checkpoint is in place, so it cannot go first.
 A fold would free it, but reads the files that the voter has given up, and takes the table, which may be the only whole copy. The voter names the lack of room, and carries on once it has more.
 
+The voter also [holds a checkpoint's room](../held-room.md) from other files, so this now takes a table that grows after the disk has filled.
+
 ## Test
 
-`test_a_folder_is_made_again_though_its_old_log_has_the_room`, which was seen to fail without the fix. Its case without a checkpoint is expected to fail. The finder's script passes.
+`test_a_folder_is_made_again_though_its_old_log_has_the_room`, which was seen to fail without the fix. Its case in which the table grows is expected to fail. The finder's script passes.
 
 ## Cost
 

@@ -18,13 +18,17 @@ An election by all five needs each to sync the opening, as [K26](K26-three-stopp
 
 The operator can stop that voter and [retire](../retiring-a-voter.md) it. Nothing passes over it automatically, for K26's reason. The voter's log names the cause, `status` names the voter, and the cluster serves as soon as there is room.
 
+A running voter now [holds that room](../held-room.md), so no other file takes it, which ends the finder's case. It stays open if the table grows after the disk has filled, or if the disk fills while the voter is down and behind.
+
 ## Test
 
 `test_a_start_goes_on_after_a_voter_had_no_room_for_a_checkpoint` tries both remedies, and reads the last acknowledged write. A third case, in which the cluster must start with no operator, is expected to fail.
 
+That test now grows the table on the full disk. `test_no_other_file_takes_the_room_that_a_start_needs` has the finder's case.
+
 ## Cost
 
-None.
+A voter takes the room of its second checkpoint all the time.
 
 ## Tries and wrong guesses
 

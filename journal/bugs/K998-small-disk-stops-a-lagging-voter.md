@@ -16,7 +16,9 @@ A voter that lags while the table grows may need a larger checkpoint than it kep
 
 ## Fix
 
-Left to try: reserve the next checkpoint's room as a file, and refuse to start on a disk below the documented size.
+[Holding the next checkpoint's room](../held-room.md) was built, and does not help here, since it follows the table's present size.
+
+Left to try: refuse writes that grow the table beyond what a majority's disks can checkpoint. A check at the start cannot do that, since the documented size depends on what the table will come to hold.
 
 ## Test
 

@@ -360,8 +360,8 @@ def test_a_voter_folds_the_start_of_a_log_whose_end_has_no_room(new_lab, tmp_pat
                 keys = [f"key{i + 10 * max(turn - 40, 0)}" for i in range(10)]  # 15 MB in the end.
                 last = [client.call("PUT", key, os.urandom(100_000)) for key in keys][-1]
             eventually(lambda: lab.read(4, "key0", after=last))
-        assert occupy(disk.folder / "ballast", shutil.disk_usage(disk.folder).free - 4 * MIB)
         lab.run("stop", 4)
+        assert occupy(disk.folder / "ballast", shutil.disk_usage(disk.folder).free - 4 * MIB)
         outgrow_the_room(lab)
         lab.run("start", 4)
         assert_voter_4_confirms(lab)
@@ -377,8 +377,8 @@ def test_a_paused_log_makes_room_for_a_table_that_has_grown(long_log):
 
 
 @NEEDS_ROOT
-@pytest.mark.parametrize("checkpoint_after", ["2MiB", "60MiB"])
-def test_a_folder_is_made_again_though_its_old_log_has_the_room(new_lab, tmp_path, checkpoint_after):
+@pytest.mark.parametrize(("checkpoint_after", "grows"), [("2MiB", False), ("60MiB", False), ("60MiB", True)])
+def test_a_folder_is_made_again_though_its_old_log_has_the_room(new_lab, tmp_path, checkpoint_after, grows):
     """With 60 MiB it has taken no checkpoint, so a start needs all of that log."""
     lab = new_lab()
     with loop_disk(tmp_path / "disk.img", lab.dir / "node-4" / "data", "200M") as disk:
@@ -390,9 +390,12 @@ def test_a_folder_is_made_again_though_its_old_log_has_the_room(new_lab, tmp_pat
         (disk.folder / "promise").unlink()
         eventually(lambda: any(disk.folder.glob("promise*")))  # By then its old spares have gone.
         eventually(lambda: occupy(disk.folder / "ballast", shutil.disk_usage(disk.folder).free - 4 * MIB))
+        if grows:
+            with frozen(disk.folder):
+                write_some(lab, 300, 100_000, keys=300)
         lab.run("disk", 4, "--sync-delay", 0)
         eventually(lambda: "made again" in lab.log(4) or lab.log(4).count("checkpoint.tmp: No space") > 5)
-        with open_bug("K260", shows=checkpoint_after == "60MiB"):
+        with open_bug("K260", shows=grows):
             assert "made again" in lab.log(4)
 
 
@@ -403,7 +406,7 @@ def test_a_full_disk_moves_the_primary_and_its_voter_carries_on_once_there_is_ro
     with pytest.raises(ReplyError):
         for i in range(1000):
             value = os.urandom(100_000)
-            last = client.call("WRITE", "PUT", f"key{i}", i, "PUT", "filler", value)
+            last = client.call("WRITE", "PUT", f"key{i}", i, "PUT", f"filler{i % 50}", value)
             acknowledged[f"key{i}"] = str(i).encode()
     assert "No space left on device" in lab.log(0)
     assert lab.primary() != 0
@@ -420,15 +423,14 @@ def test_equal_disks_that_cannot_hold_the_retained_log_go_on_taking_writes(start
     lab.converge(write_some(lab, 1000, 100_000))
 
 
-def expect_to_outlast_the_ballast(lab, disk, was_restarted=False):
+def expect_to_outlast_the_ballast(lab, disk):
     """Node 4 runs out of room for a checkpoint, gets it back, and is then needed for a write."""
     for _ in range(6):
         write_some(lab, 100, 100_000)
     eventually(lambda: re.search("checkpoint.tmp: No space left", lab.log(4)))
-    if was_restarted:
-        # Until a write has followed its seating, it counts as stopped, and two kills would make three.
-        eventually(lambda: "seating a new incarnation of node 4" in lab.log(lab.primary()))
-        write_some(lab, 1, 100_000)
+    # Until a write has followed its seating, it counts as stopped, and two kills would make three.
+    eventually(lambda: "seating a new incarnation of node 4" in lab.log(lab.primary()))
+    write_some(lab, 1, 100_000)
     (disk.folder / "ballast").unlink()
     lab.run("kill", names([node for node in range(4) if node != lab.primary()][:2]))
     lab.converge(eventually(lambda: write_some(lab, 100, 100_000)))
@@ -445,7 +447,7 @@ def test_a_file_that_lies_on_a_small_disk_for_a_while_leaves_room_for_a_checkpoi
         # Smaller than the table.
         assert occupy(disk.folder / "ballast", shutil.disk_usage(disk.folder).total - 64 * MIB)
         lab.run("start", 4)
-        expect_to_outlast_the_ballast(lab, disk, was_restarted=True)
+        expect_to_outlast_the_ballast(lab, disk)
 
 
 @NEEDS_ROOT
@@ -456,8 +458,30 @@ def test_a_passing_file_leaves_room_for_a_checkpoint_though_a_larger_one_stays(n
         lab.converge(write_some(lab))
         assert occupy(disk.folder / "lasting", shutil.disk_usage(disk.folder).total - 90 * MIB)
         lab.converge(write_some(lab, 700, 65_000, keys=540))
-        eventually(lambda: occupy(disk.folder / "ballast", 24 * MIB))  # Once no checkpoint is under way.
+        lab.run("stop", 4)  # It holds that room while it runs.
+        assert occupy(disk.folder / "ballast", 24 * MIB)
+        lab.run("start", 4)
         expect_to_outlast_the_ballast(lab, disk)
+
+
+def restart_beside_ballast(lab, disk, keys_before, keys_after):
+    """Another file leaves voter 4 only 10 MiB. Then 30 MB are written, and all five start again."""
+    lab.up(4, memory="64MiB", settings={**STEADY, "storage.checkpoint_after": "2MiB"})
+    lab.converge(write_some(lab, keys_before, 100_000, keys=keys_before))
+    eventually(lambda: occupy(disk.folder / "ballast", shutil.disk_usage(disk.folder).free - 10 * MIB))
+    write_some(lab, 300, 100_000, keys=keys_after)
+    last = lab.client().call("PUT", "last", "kept")
+    lab.run("kill", "all")
+    lab.run("start", "all")
+    return last
+
+
+@NEEDS_ROOT
+def test_no_other_file_takes_the_room_that_a_start_needs(new_lab, tmp_path):
+    lab = new_lab()
+    with loop_disk(tmp_path / "disk.img", lab.dir / "node-4" / "data", "200M") as disk:
+        last = restart_beside_ballast(lab, disk, keys_before=300, keys_after=20)
+        assert lab.read(0, "last", after=last)[1] == b"kept"
 
 
 @NEEDS_ROOT
@@ -465,13 +489,7 @@ def test_a_passing_file_leaves_room_for_a_checkpoint_though_a_larger_one_stays(n
 def test_a_start_goes_on_after_a_voter_had_no_room_for_a_checkpoint(new_lab, tmp_path, remedy):
     lab = new_lab()
     with loop_disk(tmp_path / "disk.img", lab.dir / "node-4" / "data", "200M") as disk:
-        lab.up(4, memory="64MiB", settings={**STEADY, "storage.checkpoint_after": "2MiB"})
-        lab.converge(write_some(lab, 300, 100_000, keys=300))
-        assert occupy(disk.folder / "ballast", shutil.disk_usage(disk.folder).free - 10 * MIB)
-        write_some(lab, 200, 100_000)
-        last = lab.client().call("PUT", "last", "kept")
-        lab.run("kill", "all")
-        lab.run("start", "all")
+        last = restart_beside_ballast(lab, disk, keys_before=20, keys_after=300)
         eventually(lambda: any("no room" in text for text in status(lab, 0)["warnings"]))
         if remedy == "room":
             (disk.folder / "ballast").unlink()

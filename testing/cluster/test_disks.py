@@ -53,7 +53,7 @@ def test_can_stop_counts_no_voter_that_has_paused_its_log(start_lab, tmp_path):
         lab.run("stop", spare)
         eventually(lambda: can_stop(lab, asked))
         fill_up(disk.folder)
-        eventually(lambda: write_some(lab, 1, 100_000) and lab.info(1)["log_paused"])
+        eventually(lambda: write_some(lab, 100, 100_000, keys=100) and lab.info(1)["log_paused"])
         assert not can_stop(lab, asked)
         lab.run("kill", "all")
         lab.down()

@@ -44,6 +44,7 @@ void Checkpointer::change(const std::function<void()>& apply) {
 bool Checkpointer::receive(const std::function<void(const Sink&)>& receive, const std::stop_token& stop) {
   abandon();
   received_bytes_ = 0;
+  is_receiving_ = true;
   is_snapshot_blocked_ = false;
   std::unique_ptr<CheckpointWriter> writer;
   const auto save = [&](const auto& work) {
@@ -68,6 +69,7 @@ bool Checkpointer::receive(const std::function<void(const Sink&)>& receive, cons
 }
 
 void Checkpointer::abandon() {
+  is_receiving_ = false;
   change([&] { cycle_.cancel(); });
   std::unique_ptr<CheckpointWriter> unwanted;  // Its file is removed without the lock.
   const std::lock_guard lock(received_mutex_);
@@ -139,7 +141,7 @@ void Checkpointer::publish(CheckpointWriter& writer, const CheckpointLabel& labe
   in_place_ = label;
   stream_bytes_ = in_place_.stream_bytes = writer.stream_bytes();
   is_demanded_ = false;
-  is_room_short_ = is_hopeless_ = wants_fold_ = false;
+  is_room_short_ = is_hopeless_ = wants_fold_ = is_receiving_ = false;
   fold_bytes_ = 0;
 }
 

@@ -44,6 +44,8 @@ class Checkpointer {
   // What the file system has free beside the next checkpoint, if the table grows by up to `growth` first.
   // Negative if that seems not to fit.
   std::int64_t room_bytes(std::uint64_t growth = 0);
+  // Keeps the next checkpoint's room from other programs. Call it often.
+  void hold_room();
   // Even if it were empty, it could not hold two checkpoints and a little log.
   bool is_disk_too_small() const;
   // Of records that the log has, and the table has not.
@@ -150,6 +152,7 @@ class Checkpointer {
   std::atomic<std::uint64_t> fold_bytes_{0};  // What the last fold needed, if it did not fit.
   std::atomic<std::uint64_t> snapshots_begun_{0};
   std::atomic<std::uint64_t> received_bytes_{0};  // Of the last of them.
+  std::atomic<bool> is_receiving_{false};         // Until that one is installed or given up.
   std::atomic<bool> is_snapshot_blocked_{false};
   std::atomic<bool> wants_fold_{false};
   std::atomic<bool> is_demanded_{false};

@@ -30,6 +30,13 @@ std::int64_t Checkpointer::room_bytes(std::uint64_t growth) {
   return room - static_cast<std::int64_t>(most - table);
 }
 
+void Checkpointer::hold_room() {
+  const std::uint64_t wanted = totals_.table_bytes + kOverheadBytes;
+  const std::uint64_t taken =
+      unfinished_bytes_ + unfreed_bytes_ + (is_receiving_ ? received_bytes_.load() : 0);
+  folder_.directory().held_room().aim_at(folder_.directory(), wanted - std::min(wanted, taken));
+}
+
 std::uint64_t Checkpointer::spare_room_bytes() const {
   const std::uint64_t held = unfreed_bytes_ + unfinished_bytes_;
   return held + folder_.directory().free_bytes();

@@ -178,14 +178,12 @@ TEST_P(FaultTest, AnErrorIsFinalAndLosesNothingThatWasSynced) {
   EXPECT_EQ(voter.table.hash(), log.hash_at(voter.end));
 }
 
-INSTANTIATE_TEST_SUITE_P(Files, FaultTest,
-                         testing::Values(Fault{"log-", Call::Kind::write, EIO},
-                                         Fault{"log-", Call::Kind::sync, EIO},
-                                         Fault{"spare", Call::Kind::write, EIO},
-                                         Fault{"promise", Call::Kind::sync, EIO},
-                                         Fault{"checkpoint", Call::Kind::write, EIO},
-                                         Fault{"checkpoint", Call::Kind::sync, EIO}),
-                         [](const auto& run) { return std::to_string(run.index); });
+INSTANTIATE_TEST_SUITE_P(
+    Files, FaultTest,
+    testing::Values(Fault{"log-", Call::Kind::write, EIO}, Fault{"log-", Call::Kind::sync, EIO},
+                    Fault{"spare", Call::Kind::write, EIO}, Fault{"promise", Call::Kind::sync, EIO},
+                    Fault{"checkpoint", Call::Kind::write, EIO}, Fault{"checkpoint", Call::Kind::sync, EIO}),
+    [](const auto& run) { return std::to_string(run.index); });
 
 class NoRoomTest : public FaultTest {};
 

@@ -33,7 +33,7 @@ Custodian::Custodian(const Parts::Surroundings& around, std::shared_ptr<Parts> f
     : around_(around),
       folder_(first->folder),
       folder_id_(first->promise.manifest().folder_id),
-      free_bytes_(folder_.directory().free_bytes()),
+      free_bytes_(folder_.directory().unheld_bytes()),
       current_(first) {
   thread_ = start_thread(
       "custodian", around.options.background_cores,
@@ -121,7 +121,7 @@ void Custodian::look(Parts& parts, TailWatch& tail) {
   touched_.merge(folder_.directory().take_touched());
   for (; !touched_.empty(); touched_.erase(touched_.begin()))
     check_touched(parts, *touched_.begin(), folder_id_);
-  free_bytes_ = folder_.directory().free_bytes();
+  free_bytes_ = folder_.directory().unheld_bytes();
   if (is_blind_.exchange(false)) {
     set_trouble(remake_ ? "this voter confirms no write until it has made its folder again" : "");
     around_.options.warn(fmt::format("the files in {} are as they were", folder_.path().string()));

@@ -94,7 +94,7 @@ std::uint64_t SegmentKeeper::bound_bytes() const {
 }
 
 std::uint64_t SegmentKeeper::needed_bytes() const {
-  return 2 * checkpointer_.state_bytes() + kSlackSegments * largest_;
+  return checkpointer_.state_bytes() + kSlackSegments * largest_;
 }
 
 std::uint64_t SegmentKeeper::room_for_log() const {
@@ -114,6 +114,7 @@ void SegmentKeeper::run(const std::stop_token& stop) {
       const bool had_to_wait = checkpointer_.frees_no_more();
       if (catalog_.folder().has_met_quota()) retention_.give_up_share();
       try {
+        checkpointer_.hold_room();
         if (is_blocked_) {
           if (doomed_ && !catalog_.folder().holds(wal::segment_name(doomed_->number))) doomed_.reset();
           free_some();

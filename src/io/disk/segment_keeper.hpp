@@ -37,7 +37,7 @@ class SegmentKeeper {
   }
   // See Retention::lasts().
   std::chrono::milliseconds log_lasts() const { return log_lasts_; }
-  // The free space that the next checkpoint takes, with the log that is written meanwhile.
+  // The free space that the log takes during the next checkpoint, whose own room is held.
   std::uint64_t needed_bytes() const;
   std::optional<std::uint64_t> salt_of_spare(std::uint64_t number);
   // By how much the folder may yet grow, within its documented size.

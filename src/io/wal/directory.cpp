@@ -110,6 +110,7 @@ struct Directory::State {
   std::map<std::string, Known> known;
   std::set<std::string> touched;
   std::atomic<bool> has_met_quota{false};
+  HeldRoom held_room;
 };
 
 Directory::Directory(const std::filesystem::path& path) : state_(std::make_shared<State>()) {
@@ -150,7 +151,9 @@ bool Directory::is_at_its_path() const {
   return found && own && found->birth == own->birth;
 }
 
-std::uint64_t Directory::free_bytes() const {
+HeldRoom& Directory::held_room() const { return state_->held_room; }
+
+std::uint64_t Directory::unheld_bytes() const {
   const struct statvfs system = state_->file_system();
   return system.f_bavail * system.f_frsize;
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/fd.hpp"
+#include "wal/held_room.hpp"
 #include "wal/identity.hpp"
 
 namespace tidecast::wal {
@@ -27,10 +28,12 @@ class Directory {
   std::vector<std::string> names() const;
   bool holds(const std::string& name) const;
   bool is_at_its_path() const;
-  // Of its file system.
-  std::uint64_t free_bytes() const;
+  HeldRoom& held_room() const;
+  // Of its file system. The room that it holds is free to it, and not to others.
+  std::uint64_t free_bytes() const { return held_room().with_free_bytes(*this); }
+  std::uint64_t unheld_bytes() const;
   std::uint64_t total_bytes() const;
-  // Whether a quota has ever refused room for one of its files. Those two figures show no quota.
+  // Whether a quota has ever refused room for one of its files. Those figures show no quota.
   bool has_met_quota() const;
   void note_quota() const;
 

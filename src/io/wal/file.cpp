@@ -74,7 +74,12 @@ void File::write(std::uint64_t offset, Bytes bytes) {
 }
 
 void File::allocate(std::uint64_t offset, std::uint64_t size) {
-  errno = ::posix_fallocate(fd_.get(), offset, size);
+  int error = 0;
+  do {
+    error = ::posix_fallocate(fd_.get(), offset, size);
+  } while ((error == ENOSPC || error == EDQUOT) && entry_.directory() &&
+           directory().held_room().release(size));
+  errno = error;
   if (errno == EDQUOT && entry_.directory()) directory().note_quota();
   if (errno != 0) fail_on_name(fmt::format("cannot reserve {} bytes for {}", size, path().string()));
 }
