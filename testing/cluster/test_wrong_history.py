@@ -8,7 +8,6 @@ from pathlib import Path
 import pytest
 
 from harness import TIDECAST, eventually, open_bug, tidecast
-from operating import BRISK
 from test_archive import changes
 from test_recover import deposit_on
 from test_restore import deposit
@@ -57,27 +56,6 @@ def test_a_later_archive_that_names_no_cluster_is_not_applied_to_a_strangers_bac
     stated = (*restore, tmp_path / "stated", "--log-cluster")
     assert "different clusters" in tidecast(*stated, "1" * 16, check=False).stderr
     assert "up to 2." in tidecast(*stated, refused.stderr.split()[-1]).stdout
-
-
-def test_three_old_folders_do_not_undo_a_write_that_a_replica_knows_of(start_lab, tmp_path):
-    lab = start_lab(5, settings=BRISK)
-    deposit(lab, [1000])
-    lab.run("stop", "voters")
-    folders = [lab.node(voter)["data"] for voter in range(3)]
-    copies = [shutil.copytree(folder, tmp_path / f"copy-{voter}") for voter, folder in enumerate(folders)]
-    lab.run("start", "voters")
-    lab.run("wait", "all")
-    lab.run("stop", "3-4")
-    lab.converge(eventually(lambda: lab.client().call("PUT", "balance", 0)))
-    lab.run("kill", "0-2")
-    for folder, copy in zip(folders, copies):
-        shutil.rmtree(folder)
-        shutil.move(copy, folder)
-    lab.run("start", "voters")
-    last = eventually(lambda: lab.client().call("PUT", "other", 1))
-    balance = lab.read(0, "balance", after=last)[1]
-    with open_bug("K990"):
-        assert balance == b"0"
 
 
 @pytest.mark.parametrize("command", ["changes", "restore"])

@@ -130,8 +130,9 @@ void Elector::on_vote(NodeId voter, Incarnation incarnation, const Vote& vote, c
   }
   if (overdue_ && (overdue_->joined.count() >= kMajority || overdue_->has_all_five()))
     campaign_ = std::exchange(overdue_, std::nullopt);
-  if (campaign_ && campaign_->has_all_five())
-    refused_date_ = campaign_->may_skip(self) ? std::nullopt : std::optional(campaign_->median_date());
+  if (!campaign_ || !campaign_->has_all_five()) return;
+  const std::int64_t date = campaign_->median_date();
+  refused_date_ = self.skip_dates.holds(date) ? std::nullopt : std::optional(date);
 }
 
 void Elector::Campaign::count(NodeId voter, Incarnation incarnation, const Vote& vote, const Standing& self) {

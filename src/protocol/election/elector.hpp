@@ -31,6 +31,7 @@ struct Standing {
   std::int64_t unix_ns = 0;      // Its date, unless it hears a primary.
   std::bitset<kVoters> excused;  // An operator has told it to elect without these.
   bool has_backlog = false;      // Some of its log is not synced, and its opening record would wait for that.
+  bool awaits_witnesses = false;  // Some node may know of an acknowledged record that all five lack.
 };
 
 struct Victory {
@@ -53,6 +54,7 @@ class Elector {
   const log::Promise& promise() const { return promise_; }
   Epoch epoch() const { return promise_.epoch; }
   bool is_candidate() const { return campaign_ && !campaign_->vote_request.trial; }
+  bool has_all_five() const { return campaign_ && campaign_->has_all_five(); }
 
   // Raises the epoch, if `epoch` is higher.
   void observe(Epoch epoch);
@@ -94,7 +96,7 @@ class Elector {
     void count(NodeId voter, Incarnation incarnation, const Vote& vote, const Standing& self);
     std::int64_t median_date() const;
     bool may_skip(const Standing& self) const {
-      return has_all_five() && self.skip_dates.holds(median_date());
+      return has_all_five() && !self.awaits_witnesses && self.skip_dates.holds(median_date());
     }
     // An excused voter counts as an empty one that grants everything.
     bool is_rest_excused() const;

@@ -14,6 +14,8 @@ struct VoteRequest {
   Position end;
   std::uint32_t round = 0;
   std::uint32_t trial = 0;  // A pre-vote, which changes nobody's epoch.
+  // All five voters would elect it, so any node that knows better must object now.
+  std::uint64_t is_last_call = 0;
 
   // Whether the candidate's log is at least as complete as this one.
   bool covers(const log::Point& log) const {
@@ -32,6 +34,14 @@ struct Vote {
   std::int64_t unix_ns = 0;  // The voter's date, if it grants.
   Tenures newest{};
   std::uint32_t padding = 0;
+};
+
+// The tail of a Vote by which any node refuses a last call: the candidate's log lacks the acknowledged record
+// that ends here.
+struct Objection {
+  Epoch epoch;
+  Position end;
+  auto operator<=>(const Objection&) const = default;
 };
 
 }  // namespace tidecast::election

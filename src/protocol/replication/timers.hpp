@@ -107,6 +107,8 @@ struct Timers {
   Duration notice_spread() const { return heartbeat; }
   // For how long a vote that was sent may be about to elect a primary.
   Duration vote_pending() const { return election / 4; }
+  // For how long any node may object to an election by all five. It spans four of the candidate's requests.
+  Duration last_call() const { return std::max(election / 2, std::min<Duration>(probe, 100ms)); }
   // Between a voter's answers to the frames of an old epoch.
   Duration rebuke_gap() const { return election / 8; }
   // From a handover's start: for how long it waits for acknowledgements, and when its calls expire.

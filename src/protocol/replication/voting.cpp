@@ -7,6 +7,11 @@ namespace {
 
 using log::kOpeningBytes;
 
+constexpr std::string_view kRefused =
+    "this voter will not lead, because another node holds acknowledged records that it lacks. Restart no "
+    "node, "
+    "and see \"Old copies of folders\" in guide/backup.md";
+
 // Each turn copies and compares the rest.
 log::Promise without_replicas(log::Promise promise) {
   promise.replicas.clear();
@@ -60,7 +65,21 @@ election::Standing Voting::standing(Instant now, Lead lead) const {
           is_led ? election::Dates{} : pace_.skip_dates(now, log.end(), log.unopened_restore()),
           unix_ns,
           retirement_.excused(),
-          has_backlog};
+          has_backlog,
+          !is_led && membership_.stage() == frame::Stage::member && !last_call_.has_passed(now, log.end())};
+}
+
+void Voting::answer_last_call(const frame::Message& message) {
+  const auto request = message.head<election::VoteRequest>();
+  if (!request.is_last_call || message.affiliation.cluster != membership_.cluster()) return;
+  const Position known = log().known_acknowledged();
+  const auto epochs = log().epochs().entries();
+  const auto next = std::ranges::lower_bound(epochs, known, {}, &log::EpochStart::position);
+  if (next == epochs.begin()) return;
+  const election::Objection objection{std::prev(next)->epoch, known};
+  if (objection <= election::Objection{request.last_epoch, request.end}) return;
+  context_.on_voters_lack_acknowledged();
+  context_.send(message.sender, frame::Kind::vote, election::Vote{}, bytes_of(objection));
 }
 
 void Voting::on_vote_request(Instant now, Lead lead, const frame::Message& message) {
@@ -76,7 +95,15 @@ void Voting::on_vote_request(Instant now, Lead lead, const frame::Message& messa
 }
 
 void Voting::on_vote(Instant now, Lead lead, const frame::Message& message) {
-  elector_.on_vote(message.sender, message.incarnation, message.head<election::Vote>(), standing(now, lead));
+  Bytes tail = message.tail();
+  if (const auto objection = take<election::Objection>(tail)) {
+    const bool was_refused = last_call_.is_refused(log().end());
+    last_call_.on_objection(*objection);
+    if (!was_refused && last_call_.is_refused(log().end())) context_.note(Host::Level::error, "{}", kRefused);
+  } else if (message.sender < kVoters) {
+    elector_.on_vote(message.sender, message.incarnation, message.head<election::Vote>(),
+                     standing(now, lead));
+  }
 }
 
 std::optional<election::Victory> Voting::poll(Instant now, Lead lead) {
@@ -105,7 +132,8 @@ std::optional<election::Victory> Voting::poll(Instant now, Lead lead) {
     retirement_.on_victory(*victory);
     return victory;
   }
-  if (const auto request = elector_.poll(now, self)) {
+  if (auto request = elector_.poll(now, self)) {
+    request->is_last_call = elector_.has_all_five() && last_call_.make(now, log().end());
     request_votes(*request);
     if (const auto wrong = date_warning(); wrong && !std::exchange(has_warned_of_date_, true))
       context_.note(Host::Level::warning, "{}", *wrong);
@@ -148,6 +176,7 @@ std::optional<std::string> Voting::date_warning() const {
 
 void Voting::add_warnings(std::vector<std::string>& found) const {
   if (const auto wrong = date_warning()) found.push_back(*wrong);
+  if (last_call_.is_refused(log().end())) found.emplace_back(kRefused);
   retirement_.add_warnings(found);
   if (context_.settings.is_voter() && !log().is_epoch_open() && !log().can_apply() &&
       (log().is_full() || wait_for_room() > context_.timers().slow_opening())) {

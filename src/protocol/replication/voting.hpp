@@ -1,6 +1,7 @@
 #pragma once
 
 #include "replication/health_check.hpp"
+#include "replication/last_call.hpp"
 #include "replication/membership.hpp"
 #include "replication/opening_pace.hpp"
 #include "replication/retirement.hpp"
@@ -9,7 +10,7 @@ namespace tidecast::replication {
 
 // Runs a node's Elector: tells it how the voter stands, sends its requests and votes, and saves its promise.
 // No vote is sent, and no victory claimed, before that promise is durable. A plain replica only keeps its
-// epoch here.
+// epoch here, and objects to a last call.
 class Voting {
  public:
   // Which primary this node has heard, recently enough that no voter can be about to stand.
@@ -33,7 +34,10 @@ class Voting {
 
   // These mean what they do in the Elector.
   void observe(Epoch epoch) { elector_.observe(epoch); }
-  void on_primary(Instant now, NodeId node) { elector_.on_primary(now, node, context_.timers().failover); }
+  void on_primary(Instant now, NodeId node) {
+    elector_.on_primary(now, node, context_.timers().failover);
+    last_call_.on_primary();
+  }
   void on_primary_dead(Instant now) { elector_.on_primary_dead(now + context_.timers().notice_spread()); }
   void postpone(Instant now) { elector_.postpone(now); }
   void excuse_silence(Instant now, Duration stall) { elector_.excuse_silence(now, stall); }
@@ -41,6 +45,8 @@ class Voting {
   // As Retirement::order().
   bool retire_voters(Instant now, Retirement::Voters voters) { return retirement_.order(now, voters); }
 
+  // On any node.
+  void answer_last_call(const frame::Message& message);
   // After observe().
   void on_vote_request(Instant now, Lead lead, const frame::Message& message);
   void on_vote(Instant now, Lead lead, const frame::Message& message);
@@ -75,6 +81,7 @@ class Voting {
   election::Elector elector_;
   OpeningPace pace_;
   Retirement retirement_;
+  LastCall last_call_{context_.timers().last_call()};
 
   log::Promise saved_;                    // Without its replicas,
   std::vector<NodeId> saved_replicas_;    // which are these.

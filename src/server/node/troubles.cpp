@@ -21,6 +21,7 @@ std::string describe_troubles(std::uint32_t bits) {
       "it reaches no voter of the other site, or none reaches it",
       "its TLS certificate is for another address",
       "other voters cannot reach its client port",
+      R"(it holds acknowledged records that the voters lack: see "Old copies of folders" in guide/backup.md)",
   });
   std::string text;
   for (std::size_t index = 0; bits != 0; ++index, bits >>= 1) {

@@ -22,6 +22,7 @@ enum class Trouble : std::uint8_t {
   partner_unreached,
   certificate_misnamed,
   client_port_unreached,
+  voters_lack_acknowledged,
 };
 
 constexpr std::uint32_t bit(Trouble trouble, bool holds = true) {

@@ -44,6 +44,7 @@ struct Vitals {
   VoterAddresses voters;
   std::array<Address, kVoters> client_ports;  // Of the other voters.
   bool is_unreached = false;                  // At its own.
+  bool voters_lack_acknowledged = false;
   std::optional<disk::Disk::Statistics> disk;
   resp::Series series;
   std::uint64_t refusal_episodes = 0;
