@@ -362,7 +362,19 @@ TEST_F(UntoldRetirement, AndASecondOneShutOutNoThirdFolder) {
   run(30);
   cluster().network.heal();
   run(30);
-  expect_open_bug("K484", [&] { EXPECT_LE(shut_out(), 2); });
+  ASSERT_EQ(shut_out(), 1);
+  run_until([&] { return tell_the_others(); });
+  await_writes();
+  expect_shut_out(first);
+}
+
+TEST_F(UntoldRetirement, AFolderThatWasPardonedCanBeRetiredAgain) {
+  run_until([&] { return tell_the_others(); });
+  const NodeId one = (first + 1) % 3, other = (first + 2) % 3;
+  cut_power({one, other, 3});
+  retire({one, other, 3}, {first, 4});
+  cluster().start(machine(4));
+  expect_shut_out(4);
 }
 
 TEST_F(RetiredVoters, MistakenOrdersAreRefused) {

@@ -252,6 +252,15 @@ void Membership::seek_tenure() {
   if (context_.succession.own() != before) announce();
 }
 
+void Membership::seek_pardon() {
+  const Settings& own = context_.settings;
+  const Tenure vacated = context_.log.vacated()[own.node], before = context_.succession.own();
+  const log::Roster& roster = context_.log.end().roster;
+  if (vacated == 0 || roster[own.node] != own.incarnation || std::ranges::none_of(roster, is_vacancy)) return;
+  context_.succession.pardon(vacated);
+  if (context_.succession.own() != before) announce();
+}
+
 void Membership::settle(ClusterId cluster, bool is_member) {
   if (cluster == cluster_ && is_member == is_member_) return;
   require(!is_member_, "a member keeps its cluster");

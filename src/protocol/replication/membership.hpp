@@ -40,6 +40,8 @@ class Membership {
   void on_joined();
   // For a voter that started empty, on every turn until its tenure is witnessed.
   void seek_tenure();
+  // For any voter, before it saves its promise.
+  void seek_pardon();
 
   // What is wrong, and what an operator can do about it.
   std::vector<std::string> warnings(Instant now, bool hears_primary) const;

@@ -13,7 +13,7 @@ constexpr int kBeaconsMissed = 50;
 }  // namespace
 
 bool Retirement::order(Instant now, Voters voters) {
-  excused_.reset();
+  if (std::exchange(excused_, {}) != voters) vacated_ = context_.log.vacated();
   if (!context_.settings.is_voter()) fail("this node is not a voter");
   if (voters.none() || kVoters - voters.count() < kMajority) fail("only one or two voters can be retired");
   if (membership_.stage() == frame::Stage::founding)
@@ -48,7 +48,7 @@ void Retirement::on_victory(election::Victory& victory) {
   for (NodeId voter = 0; voter < kVoters && victory.all_five; voter++) {
     Incarnation& seat = (*victory.all_five)[voter];
     if (seat != Incarnation{}) continue;
-    seat = vacancy(retiring(context_.succession.newest()[voter]));
+    seat = vacancy(retiring(std::max(context_.succession.newest()[voter], vacated_[voter])));
     context_.note(Host::Level::warning, "voter {} is counted as empty and retired, by an operator's order",
                   voter);
   }

@@ -36,6 +36,7 @@ class Retirement {
   const Membership& membership_;
   const HealthCheck& health_;
   const Instant started_;
+  Tenures vacated_{};  // By earlier orders. A folder that was pardoned has such a tenure.
   Voters excused_;
   Instant ordered_{};
   std::optional<Epoch> open_;

@@ -67,6 +67,18 @@ void Succession::on_beacon(NodeId voter, const health::Beacon& beacon) {
   held_[node_] = own_;
 }
 
+void Succession::pardon(Tenure vacated) {
+  if (held_[node_] >= vacated || is_replaced()) return;
+  is_pardon_unsynced_ = true;
+  if (is_witnessed()) {
+    own_ = held_[node_] = vacated;
+    learn(node_, own_);
+  } else {
+    held_[node_] = vacated + 1;
+    on_seat(std::nullopt);
+  }
+}
+
 void Succession::on_seat(std::optional<Incarnation> seated) {
   if (is_retired()) {
     own_ = held_[node_];
@@ -79,7 +91,7 @@ void Succession::on_seat(std::optional<Incarnation> seated) {
     consulted_ = witnesses_ = {};
   } else if (own_ == kNewcomer && consulted_.count() >= kMajority) {
     // Any three of the other four include a witness of the last tenure.
-    own_ = newest_[node_] + 1;
+    own_ = std::max(newest_[node_] + 1, held_[node_]);
     learn(node_, own_);
   }
 }

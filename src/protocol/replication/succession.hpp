@@ -30,7 +30,10 @@ class Succession {
   const Tenures& synced() const { return synced_; }
   bool is_replaced() const { return node_ < kVoters && (own_ < newest_[node_] || is_retired()); }
   void stamp(log::Promise& promise) const;
-  void on_synced(const log::Promise& promise) { synced_ = promise.newest; }
+  void on_synced(const log::Promise& promise) {
+    synced_ = promise.newest;
+    is_pardon_unsynced_ &= promise.held != held_;
+  }
 
   // Learns from a message of this node's cluster. False if either of the two has been replaced.
   bool admits(Instant now, const frame::Message& message);
@@ -39,6 +42,11 @@ class Succession {
   void on_open(const log::Roster& roster) { learn(tenures_of_vacancies(roster)); }
   void on_elected(const log::Roster& roster) { proposed_ = tenures_of_vacancies(roster); }
   void on_not_leading() { proposed_ = {}; }
+  // This folder's seat was to be retired with that tenure, but a later roster seats it, and retires another.
+  // Only that other can know if the first retirement took effect, and its word must not shut out a third.
+  void pardon(Tenure vacated);
+  // Meanwhile it confirms nothing, so that the later retirement cannot take effect.
+  bool is_pardon_unsynced() const { return is_pardon_unsynced_; }
   // For a newcomer, on every turn until it is witnessed: its incarnation, while that has the seat.
   void on_seat(std::optional<Incarnation> seated);
   // Whether this folder may count as one that has joined. Until two other voters have synced a new tenure,
@@ -63,6 +71,7 @@ class Succession {
   Tenures held_, newest_, synced_, proposed_{};
   Tenure own_;
   const bool started_empty_ = own_ == kNewcomer;
+  bool is_pardon_unsynced_ = false;
   std::optional<Incarnation> seated_;
   // The other voters whose beacons have named that incarnation, and those that also repeated its tenure.
   std::bitset<kVoters> consulted_, witnesses_;

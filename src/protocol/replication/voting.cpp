@@ -153,6 +153,7 @@ void Voting::request_votes(const election::VoteRequest& request) {
 
 void Voting::save_promise() {
   if (!context_.settings.is_voter()) return;
+  membership_.seek_pardon();
   const bool is_saving = log().disk().is_saving();
   if (!is_saving && durable_replicas_.size() != saved_replicas_.size()) durable_replicas_ = saved_replicas_;
   if (!is_saving) context_.succession.on_synced(saved_);
