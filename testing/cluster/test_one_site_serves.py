@@ -1,6 +1,7 @@
 """Only a false statement lets two sites serve, and a command vouches only for what it has checked."""
 import json
 import os
+import time
 
 import pytest
 
@@ -65,11 +66,18 @@ def test_a_strict_pairing_shortens_the_proofs_from_before_it(sites):
     assert error_of(old.client(5), "READ", "limit").startswith("STALE")
 
 
-@pytest.mark.parametrize("slow", [0, 1], ids=["live", "warm"])
-def test_a_slow_heartbeat_at_either_site_allows_no_strict_pairing(sites, slow):
-    labs = sites(strict=None)
-    restart(labs[slow], "all", "timers.staleness=1s", "timers.heartbeat=150ms")
-    assert "timers.heartbeat" in refusal(labs[0], "pair", "--strict", "yes")
+def test_a_strict_site_whose_heartbeat_is_raised_renews_its_proofs_in_time(sites):
+    def serves_for_a_heartbeat():
+        with live.client(5) as client:
+            for _ in range(100):
+                time.sleep(0.01)
+                client.call("READ", "k")
+        return True
+
+    live, _, _ = sites(strict="yes")
+    restart(live, "all", "timers.staleness=5s", "timers.heartbeat=1s", "timers.election=4s")
+    eventually(lambda: live.info(5) and live.info(5)["serving"])
+    eventually(serves_for_a_heartbeat, 20)
 
 
 @pytest.mark.parametrize("strict", ["yes", "no"])

@@ -8,6 +8,9 @@
 
 namespace tidecast::replication {
 
+// A proof may be three heartbeats old before the next comes, and must still be within site::longest_proof().
+constexpr Duration kSlowestHeartbeat = 50ms;
+
 // The defaults suit a segment with round trips of tens of microseconds. Only `staleness` bears on answers.
 struct Timers {
   Duration staleness = 1ms;         // A read reflects every write applied longer ago than this.
@@ -41,7 +44,8 @@ struct Timers {
   // A repair slot carries no more than a frame's bytes.
   flow::Timing flow(std::size_t frame_bytes = repair::kSlotBytes) const {
     const auto slot_bytes = static_cast<double>(std::min(frame_bytes, repair::kSlotBytes));
-    return {staleness, heartbeat, frame_gap, batch_wait, slot_bytes / to_seconds(std::max(repair_slot, 1ns))};
+    return {staleness, std::min(heartbeat, kSlowestHeartbeat), frame_gap, batch_wait,
+            slot_bytes / to_seconds(std::max(repair_slot, 1ns))};
   }
 
   // Freshness and reports.

@@ -12,17 +12,12 @@ using Kind = Order::Kind;
 // In leases. With more time, the people at a site that is cut off may well have gone on alone.
 constexpr int kAssuranceLife = 20;
 
-// A proof may be three heartbeats old before the next comes, and must still be within longest_proof().
-constexpr Duration kSlowestHeartbeat = 100ms;
-
 Instant asked_at(const Answer& answer) { return Instant(Duration(answer.nonce.asked_ns)); }
 
 }  // namespace
 
 // A node that never hears of the pairing serves to the end of its own bound.
-bool Liaison::Settings::suit_a_strict_pair() const {
-  return staleness <= lease / 2 && heartbeat <= kSlowestHeartbeat;
-}
+bool Liaison::Settings::suit_a_strict_pair() const { return staleness <= lease / 2; }
 
 void Liaison::enter(Instant now, State next) {
   using enum State;
@@ -154,10 +149,7 @@ void Liaison::check_partner(Instant now, const Order& order) const {
   if (!heard_ || heard_->moves != end_.site.moves || !is_timely(now, *heard_))
     fail("no warm copy of this site answers it");
   if (order.strict && !(settings_.suit_a_strict_pair() && heard_->may_be_strict)) {
-    fail(
-        "a strict pair needs a timers.staleness of {} ms or less, and a timers.heartbeat of {} ms or less, "
-        "at both sites",
-        settings_.lease / 2 / 1ms, kSlowestHeartbeat / 1ms);
+    fail("a strict pair needs a timers.staleness of {} ms or less at both sites", settings_.lease / 2 / 1ms);
   }
   if (heard_->differs) fail("the copy's state hash differs from this site's");
   if (heard_->stranded)

@@ -20,7 +20,6 @@ class Liaison {
     std::uint64_t reign = 0;  // Random.
     Duration lease{};
     Duration staleness{};
-    Duration heartbeat{};
 
     bool suit_a_strict_pair() const;
   };
