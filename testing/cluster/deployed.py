@@ -55,9 +55,15 @@ class Deployed(ExitStack):
     def deploy(self, nodes=6, settings=None, watchdog=None):
         self.prepare(nodes, settings, watchdog)
         self.configure()
+        for voter in VOTERS:
+            self._install(voter)
+            tidecast("init", "--data", self.data(voter))
+            self.start(voter)
+        self.configure("--cluster", eventually(lambda: self.info(0)["serving"] and self.id()))
         for node in self.nodes:
             self._install(node)
-            self.start(node)
+            if node not in VOTERS:
+                self.start(node)
         for node in self.nodes:
             eventually(lambda: self.info(node)["serving"])
 
@@ -99,8 +105,6 @@ class Deployed(ExitStack):
         self.copy_files(node, "*")
         with open(self.etc(node) / "node.toml", "a") as file:
             file.write(f"\n[metrics]\nlisten = '{self.ip(node)}:7600'\n")
-        if node in VOTERS:
-            tidecast("init", "--data", self.data(node))
 
     def copy_files(self, node, pattern):
         run("install", "-m", 600, "-o", NOBODY, *(self.site / f"node-{node}").glob(pattern), self.etc(node))

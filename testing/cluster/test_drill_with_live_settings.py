@@ -1,7 +1,7 @@
 """A new replica starts while its cluster stalls, beside a drill that was founded from the same settings."""
 import pytest
 
-from harness import NEEDS_ROOT, TIDECAST, eventually, open_bug, tidecast
+from harness import NEEDS_ROOT, TIDECAST, eventually, tidecast
 from test_identity import segment  # noqa: F401
 
 pytestmark = NEEDS_ROOT
@@ -23,11 +23,11 @@ def live(segment, new_lab, tmp_path):  # noqa: F811
     return segment[0]
 
 
-def read_during_a_stall(live, prefix):
+def read_during_a_stall(live, prefix, node=5):
     live.lab.run("pause", "voters")
-    live.lab.run("start", 5, "--set", f'cluster_prefix="{prefix}"')
-    eventually(lambda: {"serving:1", "hears"} & {*live.call(5, "INFO")})
-    reply = live.call(5, "READ", "owner")
+    live.lab.run("start", node, "--set", f'cluster_prefix="{prefix}"')
+    eventually(lambda: {"serving:1", "hears"} & {*live.call(node, "INFO")})
+    reply = live.call(node, "READ", "owner")
     live.lab.run("resume", "voters")
     return reply
 
@@ -38,15 +38,9 @@ def test_a_replica_with_the_whole_id_waits_for_its_own_cluster(live):
     eventually(lambda: live.call(5, "READ", "owner")[1:] == ["live"])
 
 
-def test_a_replica_with_half_the_id_follows_neither_once_it_hears_both(live):
-    read_during_a_stall(live, PREFIX)
-    eventually(lambda: "follows neither" in live.lab.log(5), 20)
-    eventually(lambda: "primary:" in live.call(5, "INFO"))
-    assert live.call(5, "READ", "owner")[0] == "STALE"
-
-
-def test_a_replica_with_half_the_id_follows_no_drill_during_the_stall(live):
-    read_during_a_stall(live, PREFIX)
-    ids = {word for node in (0, 5) for word in live.call(node, "INFO") if word.startswith("cluster_id:")}
-    with open_bug("K851"):
-        assert len(ids - {"cluster_id:"}) == 1
+@pytest.mark.parametrize("node", [4, 5], ids=["voter", "replica"])
+def test_an_empty_node_with_half_the_id_joins_neither(live, node):
+    live.lab.run("wipe", node)
+    assert read_during_a_stall(live, PREFIX, node)[0] == "STALE"
+    assert "cluster_id:" in live.call(node, "INFO")
+    eventually(lambda: "joins none by half an id" in live.lab.log(node))

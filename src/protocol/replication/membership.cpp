@@ -15,8 +15,6 @@ using frame::Kind;
 using frame::Stage;
 
 constexpr int kBeaconsRemembered = 100;
-// It must end, or a drill that starts much later would stop every replica.
-constexpr Duration kUnsureFor = 10min;
 
 constexpr std::string_view kOrElse =
     "Only if the named cluster is serving, and this voter is meant for it, move the folder away, keep it, "
@@ -79,7 +77,6 @@ bool Membership::admits(Instant now, const frame::Message& message) {
   const auto [cluster, their_stage, tenure] = message.affiliation;
   if (!is_member_ && message.sender < kVoters) note_founder(now, message);
   if (cluster_ && cluster == cluster_) [[likely]] {
-    if (rival_) return false;
     if (their_stage != Stage::member || message.sender >= kVoters) return true;
     settle(cluster_, true);
     if (message.sender != context_.settings.node) strangers_.hear_member(now, message.sender);
@@ -93,7 +90,6 @@ bool Membership::admits(Instant now, const frame::Message& message) {
   if (message.kind == Kind::vote_request && may_vote_for(now, message)) return true;
   const bool is_running = frame::is_primarys(message.kind) && their_stage == Stage::member;
   if (is_running && adopts(now, cluster)) return true;
-  if (is_running) note_rival(now, cluster);
 
   // A probe does not show whether two folders without a cluster are related, nor does an empty log.
   const bool shows_log = message.kind == Kind::vote_request && !message.tail().empty();
@@ -171,6 +167,8 @@ std::optional<std::string> Membership::prefix_warning() const {
 bool Membership::is_free_to_choose(Instant now, ClusterId cluster) const {
   const ClusterId named = context_.settings.cluster;
   if (named) return cluster == named;
+  // A drill that is founded from a copy of these settings has that half too.
+  if (cluster && context_.settings.cluster_prefix.size() == kClusterPrefixDigits) return false;
   return now >= listens_until_ && fits_prefix(cluster) &&
          std::ranges::all_of(offers(now), [&](ClusterId offered) { return offered == cluster; });
 }
@@ -210,14 +208,7 @@ bool Membership::adopts(Instant now, ClusterId cluster) {
   if (has_voted || !cluster || stage() != Stage::empty) return false;
   if (!is_free_to_choose(now, cluster)) return false;
   settle(cluster, true);
-  const Settings& settings = context_.settings;
-  if (!settings.is_voter() && !settings.cluster && !settings.cluster_prefix.empty())
-    unsure_until_ = now + kUnsureFor;
   return true;
-}
-
-void Membership::note_rival(Instant now, ClusterId cluster) {
-  if (now < unsure_until_ && cluster && fits_prefix(cluster)) rival_ = cluster;
 }
 
 bool Membership::may_stand(Instant now) const {
@@ -274,12 +265,6 @@ void Membership::settle(ClusterId cluster, bool is_member) {
 
 std::vector<std::string> Membership::warnings(Instant now, bool hears_primary) const {
   const ClusterId named = context_.settings.cluster;
-  if (rival_) {
-    return {
-        fmt::format("this replica chose cluster {} by its `cluster_prefix`, which cluster {} has too, so it "
-                    "follows neither. Name the right one in its `cluster` setting, and only then restart it",
-                    to_string(cluster_), to_string(rival_))};
-  }
   if (const auto heard = offers(now); stage() == Stage::empty && !named && heard.size() > 1) {
     return {
         fmt::format("this node is empty, and has heard two clusters, {} and {}. Name one in its `cluster` "

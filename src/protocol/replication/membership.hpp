@@ -89,10 +89,6 @@ class Membership {
   Instant listens_until_;
   Instant called_ = Instant::min();
   std::map<ClusterId, Offer> offers_;
-  // A plain replica that has chosen by half an id may have heard only a drill that was founded from its
-  // settings. If another cluster with that half shows a primary before this time, it follows neither.
-  Instant unsure_until_ = Instant::min();
-  ClusterId rival_;
   // Until it is a member: when each voter was last heard, and in what stage, and when any showed a log.
   std::map<NodeId, std::pair<Instant, frame::Stage>> founders_;
   Instant heard_log_ = Instant::min();

@@ -33,6 +33,13 @@ std::string as_outsider(const Listener& listener, const Affiliation& theirs) {
   const auto [own, stage, tenure] = listener.affiliation;
   const std::string others = theirs.stage == Stage::member ? "cluster " + to_string(theirs.cluster)
                                                            : "voters whose logs are of another history";
+  if (!own && stage == Stage::empty && to_string(theirs.cluster).starts_with(listener.cluster_prefix)) {
+    return fmt::format(
+        "this node is empty, and hears {}, but joins none by half an id. Give `tidecast configure --cluster` "
+        "the "
+        "id that `status` shows at your own voters, install this node's settings, and restart it",
+        others);
+  }
   if (!own && stage == Stage::empty) {
     return fmt::format(
         "this node waits for a cluster whose id begins with {}, and hears only {}. If that is a restore "
