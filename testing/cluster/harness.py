@@ -16,6 +16,8 @@ NEEDS_ROOT = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
 # Loose enough for two busy cores. A test of one timer overrides it.
 RELAXED = {"timers.scale": 20, "timers.staleness": "100ms", "timers.transfer_idle": "3s"}
+# True of most tests' clusters. The tests of these statements withdraw them.
+os.environ.update(TIDECAST_NO_OTHER_SITE="true", TIDECAST_NONE_WAS_REPLACED="true")
 
 
 @contextmanager

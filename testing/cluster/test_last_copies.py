@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import TIDECAST, eventually, open_bug, tidecast
+from harness import TIDECAST, eventually, tidecast
 from operating import BRISK, can_stop
 from test_recover import assert_refused, deposit_on, recover
 from test_restore import deposit
@@ -69,7 +69,8 @@ def test_a_restored_or_copied_folder_is_no_account_of_a_voter(lab, tmp_path):
     assert_refused(recover(lab, 4, *gone, "--survivor", f"3={tmp_path}/real"), f"holds up to write {last} ")
 
 
-def test_a_machine_whose_replacement_no_survivor_knew_is_no_account_of_its_voter(lab, tmp_path):
+def test_a_machine_whose_replacement_no_survivor_knew_is_no_account_of_its_voter(lab, tmp_path, monkeypatch):
+    monkeypatch.delenv("TIDECAST_NONE_WAS_REPLACED")
     deposit(lab, [1000])
     lab.run("stop", "3-4")
     shutil.copytree(lab.node(3)["data"], tmp_path / "old")
@@ -78,8 +79,9 @@ def test_a_machine_whose_replacement_no_survivor_knew_is_no_account_of_its_voter
     deposit_on(lab, 3, [0])
     lab.run("kill", "all")
     done = recover(lab, 4, "--lost", "0-2,5-6", "--survivor", f"3={tmp_path}/old")
-    with open_bug("K960"):
-        assert "have been replaced: 3." in done.stderr
+    assert_refused(done, "--none-was-replaced")
+    newest = ("--survivor", f"3={lab.node(3)['data']}", "--none-was-replaced")
+    assert_refused(recover(lab, 4, "--lost", "0-2,5-6", *newest), "node 3 holds up to write")
 
 
 def test_an_archive_or_a_backup_of_a_higher_epoch_holds_more_than_a_longer_log(start_lab, tmp_path):

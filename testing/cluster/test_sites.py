@@ -246,7 +246,8 @@ def test_either_site_is_rebuilt_only_once_the_other_is_said_to_be_stopped(start_
                 "--replicas", 5, "--lost", ",".join(str(node) for node in range(6) if node != voter))
 
 
-def test_a_backup_from_before_the_pairing_is_not_restored_beside_the_partner(start_sites, tmp_path):
+def test_a_backup_from_before_the_pairing_is_not_restored_beside_the_partner(start_sites, tmp_path, monkeypatch):
+    monkeypatch.delenv("TIDECAST_NO_OTHER_SITE")
     live, _, _ = start_sites(strict=None)
     early = tmp_path / "early.backup"
     live.converge(live.client().call("PUT", "k", "early"))
@@ -254,8 +255,9 @@ def test_a_backup_from_before_the_pairing_is_not_restored_beside_the_partner(sta
     site(live, "pair", "--strict", "yes")
     put_at_both(live, "k")
     live.run("kill", "all")
-    with open_bug("K607"):
-        assert tidecast("restore", early, "--data", tmp_path / "restored", check=False).returncode == 1
+    refused = tidecast("restore", early, "--data", tmp_path / "restored", check=False)
+    assert refused.returncode == 1 and "later paired" in refused.stderr
+    tidecast("restore", early, "--data", tmp_path / "restored", "--other-site-is-stopped")
 
 
 def test_an_archiver_that_is_given_both_sites_stores_the_records_of_one(start_sites, tmp_path):

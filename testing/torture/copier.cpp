@@ -74,7 +74,7 @@ void take_export(Run& run, Lane& lane, std::uint16_t node, const fs::path& folde
 void take_backup(Run& run, Lane& lane, std::uint16_t node, const fs::path& folder) {
   if (!copy_from(run, lane, node, {"backup", folder / "backup"})) return;
   try {
-    run_tidecast({"restore", folder / "backup", "--data", folder / "restored"});
+    run_tidecast({"restore", folder / "backup", "--data", folder / "restored", "--other-site-is-stopped"});
     ++run.tally.backups;
   } catch (const Error& error) {
     if (!run.has_damaged_tables)

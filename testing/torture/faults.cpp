@@ -217,7 +217,7 @@ void Faults::misplace_folder(int voter, bool is_restored, bool gently) {
   kill({voter}, gently);
   lose_folder(voter, false);
   const fs::path& data = nodes_[voter].data;
-  run_tidecast(is_restored ? std::vector<std::string>{"restore", backup, "--data", data}
+  run_tidecast(is_restored ? std::vector<std::string>{"restore", backup, "--data", data, "--no-other-site"}
                            : std::vector<std::string>{"init", "--data", data});
   note(Kind::fault, since, fmt::format("{} into the folder of {}", is_restored ? "restore" : "init", voter));
 }

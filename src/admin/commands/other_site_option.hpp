@@ -7,17 +7,28 @@
 namespace tidecast::cli {
 
 // A restored or recovered cluster serves, and neither it nor the old cluster's other site heeds the other. So
-// the operator must state that the other stays stopped.
+// the operator must state that the other stays stopped, or that there is none.
 class OtherSiteOption {
  public:
   explicit OtherSiteOption(CLI::App& app)
       : stated_(app.add_flag("--other-site-is-stopped")
-                    ->description("With two sites: state that the other stays stopped")) {}
+                    ->description("With two sites: state that the other stays stopped")),
+        has_none_(app.add_flag("--no-other-site")
+                      ->description("State that the old cluster has no second site")
+                      ->envname("TIDECAST_NO_OTHER_SITE")) {}
 
   // Throws if the statement is needed and lacking. `site` is the last site record in the data of `old`.
   void check(const log::Site& site, ClusterId old) const {
     const site::Role role = site::role_of(site, old);
-    if (role == site::Role::alone || *stated_) return;
+    if (*stated_ || (role == site::Role::alone && has_none_->as<bool>())) return;
+    if (role == site::Role::alone) {
+      fail(
+          "nothing was rebuilt. This data cannot show whether its cluster was later paired with a second "
+          "site, "
+          "which could approve trades beside the new cluster. If there is none, state that with "
+          "--no-other-site. Otherwise make sure that it stays stopped, and state that with "
+          "--other-site-is-stopped");
+    }
     fail(
         "nothing was rebuilt. This data is of a {} site, and the new cluster would approve trades beside the "
         "other site. If that has survived, {}. Only once you have made sure that it stays stopped, state "
@@ -29,6 +40,7 @@ class OtherSiteOption {
 
  private:
   const CLI::Option* stated_;
+  const CLI::Option* has_none_;
 };
 
 }  // namespace tidecast::cli

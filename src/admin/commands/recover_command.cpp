@@ -101,6 +101,9 @@ const Command kRecover(
           app.add_flag("--accept-loss")->description("Agree to lose the writes that only those nodes had");
       auto* ignores_dates = app.add_flag("--ignore-dates")
                                 ->description("The old files' dates are ahead, so do not wait for them");
+      auto* are_newest = app.add_flag("--none-was-replaced")
+                             ->description("State that each voter's folder or machine is its newest")
+                             ->envname("TIDECAST_NONE_WAS_REPLACED");
       const OtherSiteOption other_site(app);
       app.callback([=] {
         if (!accepted->as<bool>() || !*node) {
@@ -127,6 +130,15 @@ const Command kRecover(
         }
         add_running(roll, running);
         roll.expect_none_with_more();
+        if (!are_newest->as<bool>()) {
+          fail(
+              "nothing was changed. A voter may have been replaced while these were stopped or cut off, and "
+              "its "
+              "replacement may hold writes that they lack. Make sure that this folder, and each voter's "
+              "folder "
+              "or machine that was named or heard, is the newest that its voter has had, and state that with "
+              "--none-was-replaced. If a replacement's data is gone for good, it does not count");
+        }
         disk::Rebuilt rebuilt = disk::recover_accepting_loss(folder, ignores_dates->count() > 0);
         // The operator compares these with other files, so an earlier recovery's opening must not count.
         rebuilt.kept = own.held.sequence;
