@@ -23,8 +23,13 @@ def test_a_recovered_folder_is_not_ranked_against_an_unrelated_cluster(tmp_path)
     stranger = unpack("archived-by-0.5.1-with-a-claim", tmp_path) / "backup"
     assert "cannot be compared" in tidecast("inspect", folder, stranger, check=False).stderr
     tidecast("recover", "--accept-loss", "--node", 0, "--data", folder, "--lost", "1-6", "--replicas", "5-6")
-    with open_bug("K928"):
-        assert tidecast("inspect", folder, stranger, check=False).returncode == 1
+    assert "cannot be compared" in tidecast("inspect", folder, stranger, check=False).stderr
+    tidecast("restore", stranger, "--data", tmp_path / "restored")
+    assert "cannot be compared" in tidecast("inspect", folder, tmp_path / "restored", check=False).stderr
+    assert "holds the most" in tidecast("inspect", stranger, tmp_path / "restored").stdout
+    unnamed = tmp_path / "restored/checkpoint"
+    assert "no epoch in common" in tidecast("inspect", folder, unnamed, check=False).stderr
+    assert "holds the most" in tidecast("inspect", stranger, unnamed).stdout
 
 
 def test_a_later_archive_that_names_no_cluster_is_not_applied_to_a_strangers_backup(start_lab, tmp_path):

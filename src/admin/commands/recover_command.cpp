@@ -125,7 +125,7 @@ const Command kRecover(
         add_folders(roll, *survivors, folder, {{own.folder_id, voter}});
         for (const std::string& path : files->results()) {
           const disk::Holding file = disk::read_holding(path);
-          disk::expect_comparable(file, {folder, own.cluster, own.held});
+          disk::expect_comparable(file, {folder, own.cluster, own.held, own.history});
           roll.add_archive_or_backup(file.path, file.cluster, file.held);
         }
         add_running(roll, running);

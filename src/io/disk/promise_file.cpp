@@ -21,6 +21,7 @@ struct Fields {
   std::uint64_t first_segment = 0;                     // Likewise.
   std::uint64_t voter_plus_one = 0;                    // Likewise, and until a node has saved it.
   std::uint64_t installs = 0;                          // Zero before version 6.
+  ClusterId origin;                                    // Zero before version 6.
 };
 
 std::uint64_t new_folder_id() { return unpredictable<std::uint64_t>() | 1; }
@@ -34,6 +35,7 @@ void write(wal::File& file, std::uint64_t saves, const log::Promise& promise, co
   fields.held = promise.held;
   fields.newest = promise.newest;
   fields.restore_at = promise.restore_at;
+  fields.origin = promise.origin;
   if (promise.voter) fields.voter_plus_one = *promise.voter + 1;
   for (const NodeId node : promise.replicas) fields.replicas.at(node / 8) |= 1U << node % 8;
   wal::write_label(file, saves % 2 * wal::kBlock, kPromiseMagic, bytes_of(fields));
@@ -72,6 +74,7 @@ PromiseFile::PromiseFile(const wal::Entry& entry, wal::File::Mode mode) : file_(
   promise_.held = newest->held;
   promise_.newest = newest->newest;
   promise_.restore_at = newest->restore_at;
+  promise_.origin = newest->origin;
   if (newest->voter_plus_one != 0) promise_.voter = static_cast<NodeId>(newest->voter_plus_one - 1);
   manifest_ = newest->manifest;
   origin_ = {newest->first_segment, newest->installs};

@@ -9,6 +9,7 @@
 #include "disk/log_reader.hpp"
 #include "disk/snapshot_file.hpp"
 #include "disk/stored_log.hpp"
+#include "disk/survivor.hpp"
 #include "log/lineage.hpp"
 #include "log/stamper.hpp"
 #include "snapshot/snapshot.hpp"
@@ -311,7 +312,8 @@ Rebuilt restore(const RestoreOptions& options) {
   rebuilt.is_warm = options.warm;
   rebuilt.is_from_last_known = backup.last_proven().has_value();
   if (takes_whole_log) rebuilt.log_end = reached_end(old->is_torn());
-  PromiseFile::create(folder, {.epoch = rebuilt.epoch, .founded = true}, catalog.end());
+  PromiseFile::create(folder, {.epoch = rebuilt.epoch, .founded = true, .origin = backup.cluster()},
+                      catalog.end());
   folder.end_restore();
   return rebuilt;
 }
@@ -328,9 +330,10 @@ Rebuilt recover_accepting_loss(const std::filesystem::path& path, bool ignores_d
                   last ? time_of(*last) : WallTime{}};
   const OpeningRecord opening = make_opening(end, last_committed(contents), seen, ignores_dates);
 
+  const ClusterId origin = read_survivor(contents).cluster;
   PromiseFile promise = settle(folder, contents);
   // First, so that the old cluster never takes a folder with this opening for one of its own.
-  promise.save({.epoch = opening.header.epoch, .founded = true});
+  promise.save({.epoch = opening.header.epoch, .founded = true, .origin = origin});
   Rebuilt rebuilt = append(opening, contents.catalog, contents.log.next_number);
   rebuilt.log_end = reached_end(contents.log.torn);
   rebuilt.site = end.site;

@@ -12,6 +12,10 @@ Survivor read_survivor(const std::filesystem::path& path) {
   const Folder folder(path, Folder::Access::read);
   if (!folder.is_used()) fail("{} holds no voter's files: is its disk mounted?", path.string());
   Contents contents(folder, Contents::Salvage{});
+  return read_survivor(contents);
+}
+
+Survivor read_survivor(Contents& contents) {
   const log::Point& start = contents.checkpoint.end;
   Held held{start.epoch, start.sequence};
   log::Point end = start;
@@ -28,7 +32,8 @@ Survivor read_survivor(const std::filesystem::path& path) {
     }
   });
   const log::Promise& promise = contents.promise;
-  return {promise.is_member ? promise.cluster : ClusterId{},
+  const ClusterId origin = log::spans_restore(held.epoch, end.epoch) ? promise.origin : ClusterId{};
+  return {promise.is_member ? promise.cluster : origin,
           held,
           promise.replicas,
           promise.held,
@@ -36,18 +41,19 @@ Survivor read_survivor(const std::filesystem::path& path) {
           end.site,
           promise.is_member || (has_older_log && !promise.cluster),
           contents.manifest.folder_id,
-          promise.voter};
+          promise.voter,
+          end.history};
 }
 
 Holding read_holding(const std::filesystem::path& path) {
   if (!is_directory(path)) {
     SnapshotFile file(path);
     const log::Point end = file.check().point;
-    return {path, file.cluster(), {end.epoch, end.sequence}};
+    return {path, file.cluster(), {end.epoch, end.sequence}, end.history};
   }
   if (!is_archive(path)) {
     const Survivor voter = read_survivor(path);
-    return {path, voter.cluster, voter.held};
+    return {path, voter.cluster, voter.held, voter.history};
   }
   const StoredLog log(path);
   if (log.has_damaged_end()) log.expect_no_lost_end();
@@ -65,11 +71,17 @@ void expect_comparable(const Holding& a, const Holding& b) {
          to_string(a.cluster), b.path.string(), to_string(b.cluster));
   }
   const auto [less, more] = std::minmax(a.held, b.held);
-  if (less != Held{} && log::spans_restore(less.epoch, more.epoch))
+  if (less == Held{}) return;
+  if (log::spans_restore(less.epoch, more.epoch))
     fail(
         "a restore or a recovery lies between {} and {}, so they are of different clusters, and cannot be "
         "compared",
         a.path.string(), b.path.string());
+  // An opening's tag is random, so no unrelated cluster has the same.
+  const auto epochs = a.history.entries();
+  if (std::ranges::find_first_of(epochs, b.history.entries()) != epochs.end()) return;
+  fail("{} names no cluster, and shows no epoch in common with {}, so they cannot be compared",
+       (a.cluster ? b : a).path.string(), (a.cluster ? a : b).path.string());
 }
 
 Holding find_fullest(const std::vector<std::string>& paths) {

@@ -4,13 +4,13 @@
 #include <optional>
 #include <vector>
 
-#include "log/site.hpp"
+#include "disk/contents.hpp"
 
 namespace tidecast::disk {
 
 // What a recovery must know of a stopped voter's folder, to compare it with the other nodes.
 struct Survivor {
-  ClusterId cluster;  // Zero unless it is a member of one.
+  ClusterId cluster;  // Whose writes it holds. Zero if it does not say.
   Held held;
   std::vector<NodeId> replicas;  // All that it knows its cluster to have had.
   Tenures tenures{};             // Its own, as each voter.
@@ -20,22 +20,25 @@ struct Survivor {
   bool has_voters_log = false;
   std::uint64_t folder_id = 0;  // A copy has the same. Zero before version 4.
   std::optional<NodeId> voter;  // That it last served as, if it says.
+  log::History history;
 
   bool accounts_for(NodeId node) const { return has_voters_log && voter.value_or(node) == node; }
 };
 
 // Changes nothing. Throws if the folder is in use, or if a recovery could not read its log.
 Survivor read_survivor(const std::filesystem::path& folder);
+Survivor read_survivor(Contents& contents);
 
 // How far the writes reach in a stopped voter's folder, an archive or a backup.
 struct Holding {
   std::filesystem::path path;  // For an archive that ends in a gap, this is the gap's backup.
   ClusterId cluster;           // Zero if it does not say.
   Held held;
+  log::History history;  // Empty for an archive.
 };
 Holding read_holding(const std::filesystem::path& path);
 
-// Throws if their ids, or else their epochs, show them to be of different clusters.
+// Throws unless their ids, or else their histories, show them to be of one cluster.
 void expect_comparable(const Holding& a, const Holding& b);
 
 // The first of those that hold the most. Throws if they are of different clusters.

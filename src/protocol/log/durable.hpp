@@ -22,6 +22,7 @@ struct Promise {
   // Until it is a member: where the restore that it last voted for has its record, or zero.
   Position restore_at;
   std::optional<NodeId> voter;  // As which it was last saved, since version 6.
+  ClusterId origin;             // Whose data `restore` or `recover` made this folder from, if that is known.
   bool operator==(const Promise&) const = default;
 };
 
