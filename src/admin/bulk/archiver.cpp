@@ -94,7 +94,8 @@ std::optional<Sequence> try_backup(Contacts& contacts, ClusterId id, const std::
             (info.text("role") == "primary") != from_primary)
           continue;
         OutputFile file(path, true);
-        return back_up(server, contacts.access(), file).point.sequence;
+        const auto save = info.text("site_role") == "warm" ? back_up_warm : back_up;
+        return save(server, contacts.access(), file).point.sequence;
       } catch (const Error& error) {
         say("tidecast: no backup from {}: {}\n", server, error.what());
       }

@@ -23,17 +23,18 @@ constexpr Duration kTimeout = 30s;
 constexpr std::size_t kChunkBytes = 256 * 1024;
 
 // A node applies a write before it is on any disk, so a power cut could still take back a snapshot's end.
-// `await` returns once all that the primary has applied is acknowledged.
+// `await` returns once the primary shows that this cannot happen.
 void confirm(const client::Connection& source, const client::Access& access, Sequence end, auto await) try {
   client::Cluster cluster({source.server()}, access);
   cluster.bind(source);
   cluster.on_info(source);
-  ask_primary(cluster, Clock::now() + kTimeout, [&](client::Connection& primary) {
-    await(primary);
-    primary.call({"READRANGEAFTER", std::to_string(end.value)});  // It refuses a discarded number.
-  });
+  ask_primary(cluster, Clock::now() + kTimeout, await);
 } catch (const Error& error) {
   fail("the snapshot ends at write {}, which the cluster has not acknowledged: {}", end.value, error.what());
+}
+
+void expect_undiscarded(client::Connection& primary, Sequence end) {
+  primary.call({"READRANGEAFTER", std::to_string(end.value)});
 }
 
 // For a user who may not send LASTONCE.
@@ -91,8 +92,24 @@ class Download {
 
   void finish(Sequence end) {
     expect_end();
-    confirm(connection_, access_, end,
-            [](client::Connection& primary) { primary.call({"LASTONCE", "backup"}); });
+    confirm(connection_, access_, end, [&](client::Connection& primary) {
+      primary.call({"LASTONCE", "backup"});
+      expect_undiscarded(primary, end);
+    });
+  }
+
+  // A warm site discards no number, but a later epoch may have logged the same writes again.
+  void finish_warm(const log::Point& end) {
+    expect_end();
+    confirm(connection_, access_, end.sequence, [&](client::Connection& primary) {
+      watch_acknowledgements(primary, end.sequence);
+      if (primary.info().number("epoch") != end.epoch.value) fail("the primary has changed");
+    });
+  }
+
+  void commit(OutputFile& output) {
+    output.write(to_text(bytes_of(disk::BackupTrailer{cluster()})));
+    output.commit();
   }
 
  private:
@@ -203,8 +220,10 @@ Sequence fetch_excerpt(const std::string& server, const client::Access& access, 
   client::Connection connection(server, access, kTimeout);
   connection.info();  // Only this node's cluster can confirm it.
   const Sequence end = load_prefixes(connection, options.prefixes, values);
-  confirm(connection, access, end,
-          [&](client::Connection& primary) { watch_acknowledgements(primary, end); });
+  confirm(connection, access, end, [&](client::Connection& primary) {
+    watch_acknowledgements(primary, end);
+    expect_undiscarded(primary, end);
+  });
   return end;
 }
 
@@ -241,8 +260,15 @@ snapshot::End back_up(const std::string& server, const client::Access& access, O
   Download download(server, access);
   const snapshot::End end = download.copy_to(output);
   download.finish(end.point.sequence);
-  output.write(to_text(bytes_of(disk::BackupTrailer{download.cluster()})));
-  output.commit();
+  download.commit(output);
+  return end;
+}
+
+snapshot::End back_up_warm(const std::string& server, const client::Access& access, OutputFile& output) {
+  Download download(server, access, {"SNAPSHOT", "WARM"});
+  const snapshot::End end = download.copy_to(output);
+  download.finish_warm(end.point);
+  download.commit(output);
   return end;
 }
 

@@ -12,6 +12,9 @@ namespace tidecast::bulk {
 
 snapshot::End back_up(const std::string& server, const client::Access& access, OutputFile& output);
 
+// From a warm site, and so only as far as that has copied.
+snapshot::End back_up_warm(const std::string& server, const client::Access& access, OutputFile& output);
+
 struct LastKnown {
   snapshot::End end;
   Sequence proven;  // A restore discards the later numbers.

@@ -180,11 +180,18 @@ bool Front::retire_voters(std::bitset<kVoters> voters) {
   return mailbox_.ask([&] { return peer_.retire_voters(Clock::now(), voters); });
 }
 
-void Front::send_snapshot(const Sink& sink, const std::stop_token& stop) {
+void Front::send_snapshot(const Sink& sink, const std::stop_token& stop) { send_current(sink, stop, false); }
+
+void Front::send_warm_snapshot(const Sink& sink, const std::stop_token& stop) {
+  send_current(sink, stop, true);
+}
+
+void Front::send_current(const Sink& sink, const std::stop_token& stop, bool may_be_warm) {
   // A node that serves holds every write acknowledged before the request, give or take the staleness bound.
   for (const Instant limit = Clock::now() + 10 * config_.timers.probe;; std::this_thread::sleep_for(1ms)) {
     const Report report = mailbox_.ask([&] { return peer_.report(Clock::now()); });
-    if (table::is_of_site(report.condition)) fail("STALE {} 0", table::name(report.condition));
+    const bool is_excused = may_be_warm && report.condition == table::Condition::warm;
+    if (table::is_of_site(report.condition) && !is_excused) fail("STALE {} 0", table::name(report.condition));
     if (report.serving) break;
     if (Clock::now() > limit) fail("STALE {} 0", table::name(report.condition));
   }

@@ -50,9 +50,11 @@ class Front final : public resp::Backend {
   void raise_capacity(std::uint64_t bytes, const std::set<NodeId>& without) override;
   bool retire_voters(std::bitset<kVoters> voters) override;
   void send_snapshot(const Sink& sink, const std::stop_token& stop) override;
+  void send_warm_snapshot(const Sink& sink, const std::stop_token& stop) override;
   void send_last_known(const Sink& sink, const std::stop_token& stop) override;
 
  private:
+  void send_current(const Sink& sink, const std::stop_token& stop, bool may_be_warm);
   Vitals vitals() const;
 
   const config::Config& config_;

@@ -126,12 +126,14 @@ Wait Session::retire(Words words) {
 }
 
 Wait Session::snapshot(Words words) {
-  const bool last_known = words.size() == 2;
-  if (last_known && !is(words[1], "LASTKNOWN"))
-    fail("ERR unknown option {}: SNAPSHOT takes LASTKNOWN", quote(words[1]));
+  const auto send = words.size() == 1           ? &Backend::send_snapshot
+                    : is(words[1], "WARM")      ? &Backend::send_warm_snapshot
+                    : is(words[1], "LASTKNOWN") ? &Backend::send_last_known
+                                                : nullptr;
+  if (!send) fail("ERR unknown option {}: SNAPSHOT takes LASTKNOWN or WARM", quote(words[1]));
   return start_stream(
-      [&backend = context_.services.backend, last_known](const Sink& sink, const std::stop_token& stop) {
-        last_known ? backend.send_last_known(sink, stop) : backend.send_snapshot(sink, stop);
+      [&backend = context_.services.backend, send](const Sink& sink, const std::stop_token& stop) {
+        (backend.*send)(sink, stop);
         return std::nullopt;
       });
 }
