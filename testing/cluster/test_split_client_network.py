@@ -3,9 +3,11 @@ import os
 import subprocess
 from contextlib import contextmanager
 
+import pytest
+
 from cluster import VOTERS
 from deployed import CLONE_NEWNET, LIBC, Deployed
-from harness import NEEDS_ROOT, comes_true, eventually, open_bug, run
+from harness import NEEDS_ROOT, comes_true, eventually, run
 
 pytestmark = NEEDS_ROOT
 
@@ -52,15 +54,38 @@ class Racks(Deployed):
             super().start(node)
 
 
-def test_an_operator_can_keep_the_role_on_the_only_voter_that_clients_reach():
-    with Racks() as site:
-        site.deploy(len(VOTERS), settings={"timers.election": "1s"})
-        eventually(lambda: site.command("handover", 0, check=False).returncode == 0)
+@pytest.fixture
+def site():
+    with Racks() as racks:
+        racks.deploy(len(VOTERS), settings={"timers.election": "1s"})
+        eventually(lambda: racks.command("handover", 0, check=False).returncode == 0)
         ip("link set uplink down")
-        has_given_way = comes_true(lambda: site.info(0)["role"] != "primary", 60)
-        back = ("handover", 0, "--server", f"{site.ip(0)}:7400")
-        eventually(lambda: site.command(*back, check=False).returncode == 0)
-        assert not comes_true(lambda: site.info(0)["role"] != "primary", 15)
-        assert site.client(0).call("PUT", "k", "after")
-    with open_bug("K987"):
-        assert not has_given_way
+        yield racks
+        racks.print_logs()
+
+
+def test_the_only_voter_that_busy_clients_reach_does_not_give_way(site):
+    eventually(lambda: "cannot reach its client port" in site.info(0)["trouble"])
+    assert not comes_true(lambda: site.info(0)["health_handovers"], 5)
+    assert eventually(lambda: site.client(0).call("PUT", "k", "after"))
+
+
+def test_it_gets_the_role_back_once_idle_clients_call_again(site):
+    eventually(lambda: "giving way" in site.log(0))
+    eventually(lambda: site.info(0)["role"] != "primary")
+    client = site.client(0)
+    assert eventually(lambda: client.call("PUT", "k", "after"))
+
+
+def test_an_operator_can_give_it_the_role_back_beside_clients_on_the_other_side(site):
+    def far_client_sees_another_primary():
+        return far.info()["primary"] != f"{site.ip(0)}:7400"
+
+    with site._on_host(2):
+        far = site.client(1)
+    eventually(far_client_sees_another_primary)
+    back = ("handover", 0, "--server", f"{site.ip(0)}:7400")
+    eventually(lambda: far.info() and site.command(*back, check=False).returncode == 0)
+    given = site.log(0).count("giving way")
+    assert not comes_true(lambda: far.info() and site.log(0).count("giving way") > given, 15)
+    assert site.client(0).call("PUT", "k", "after")

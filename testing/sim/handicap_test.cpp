@@ -63,6 +63,16 @@ TEST_P(Handicap, OneThatAllComeToShareMovesNothingAndStopsNoElection) {
   trial->await_answers();
 }
 
+TEST_P(Handicap, ClientsCallTheRoleBackOnlyToAVoterWhosePortWasInDoubt) {
+  strike(0);
+  await_successor();
+  machine(0).access.reaches |= 1U;
+  machine(0).access.has_clients = 1;
+  run(300);
+  EXPECT_EQ(cluster().primary()->node == 0, GetParam() == Fault::client_port);
+  EXPECT_LE(handovers(), 2U);
+}
+
 INSTANTIATE_TEST_SUITE_P(Each, Handicap, testing::Values(Fault::certificate, Fault::client_port));
 
 }  // namespace

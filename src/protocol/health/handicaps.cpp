@@ -22,9 +22,21 @@ void Handicaps::judge(Instant now) {
           other != node && is_heard(voters_[other]) && (voters_[other].access.reaches >> node & 1) != 0;
     const Access& access = voters_[node].access;
     voters_[node].is_reached = callers >= kCallers;
-    callers += access.reaches >> node & 1;  // Its own bit says that an operator has reached it.
+    callers += access.reaches >> node & 1;  // Its own bit says that clients or an operator have reached it.
+    callers += access.has_clients;
     voters_[node].handicap = {access.has_bad_certificate != 0, std::max(kCallers - callers, 0),
                               access.lacks_other_site != 0};
+  }
+  // The clients may have been left with one voter, which gave way while they were idle.
+  bool is_one_called_back = false, is_rest_called = false;
+  for (NodeId node = 0; node < kVoters; node++) {
+    const Voter& voter = voters_[node];
+    if (!is_heard(voter) || !voter.access.has_clients) continue;
+    is_rest_called |= voter.is_reached;
+    is_one_called_back |= (voter.access.reaches >> node & 1) != 0;
+  }
+  for (Voter& voter : voters_) {
+    if (voter.is_reached && is_one_called_back && !is_rest_called) voter.handicap.lacking_callers = kCallers;
   }
   bool is_outdone = false;
   for (Voter& voter : voters_) {

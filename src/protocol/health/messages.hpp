@@ -9,9 +9,9 @@ namespace tidecast::health {
 struct Access {
   std::uint8_t has_bad_certificate = 0;
   std::uint8_t lacks_other_site =
-      0;                     // It does not reach that site's primary, or that site does not reach it.
-  std::uint8_t reaches = 0;  // A bit for each voter to whose client port it can connect.
-  std::uint8_t unused = 0;
+      0;                         // It does not reach that site's primary, or that site does not reach it.
+  std::uint8_t reaches = 0;      // A bit for each voter to whose client port it can connect.
+  std::uint8_t has_clients = 0;  // On other hosts, lately.
 };
 
 // An operator's HANDOVER, which a standby passes on to the primary of its beacon's epoch.

@@ -17,6 +17,7 @@ Connection::Connection(Context& context, Arrival arrival)
       input_(context.memory),
       phase_began_(arrival.accepted),
       session_(context, *this, arrival.visitor, socket_.peer()) {
+  is_remote_ = socket_.is_remote();
   if (arrival.is_one_too_many) hang_up(kTooManyClients);
 }
 
@@ -73,11 +74,17 @@ Wait Connection::serve() {
   if (wait == Wait::input && socket_.readable()) {
     wait = receive();
     if (wait == Wait::nothing) wait = run_requests();
+    if (is_remote_) note_call();
   }
   if (socket_.hung_up() && wait == Wait::later && !session_.may_wait_hung_up())
     wait = hang_up("ERR busy: logins are being slowed, so keep the connection open until the reply");
   if (session_.quitting() || (wait == Wait::input && socket_.at_end())) wind_down();
   return wait == Wait::input && socket_.readable() ? Wait::turn : wait;
+}
+
+void Connection::note_call() {
+  std::atomic<bool>& was_called = context_.services.backend.was_called;
+  if (!was_called && session_.authenticated() && !session_.is_partner()) was_called = true;
 }
 
 std::size_t Connection::share() const {

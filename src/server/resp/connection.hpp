@@ -64,6 +64,7 @@ class Connection {
   std::size_t share() const;
   bool has_memory_for_input(std::size_t bytes);
   Wait receive();
+  void note_call();
   Wait run_requests();
   Wait run_window();
   Wait handle_unusable(const Parsed& parsed);
@@ -83,6 +84,7 @@ class Connection {
   Instant phase_began_;
   Instant awaited_since_;        // When the node began to wait for its client.
   std::size_t undelivered_ = 0;  // At the last look.
+  bool is_remote_ = false;
   Session session_;
 };
 

@@ -46,6 +46,7 @@ class Session {
 
   bool has_backlog() { return writer_.has_backlog(); }
   Replies& replies() { return replies_; }
+  bool is_partner() const { return role_ == Role::partner; }
   bool authenticated() const { return role_ != Role::none; }
   bool quitting() const { return quitting_; }
   // A stream that has had nothing to send for that long.

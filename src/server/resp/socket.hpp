@@ -42,6 +42,10 @@ class Socket {
   Socket(Fd fd, const TlsContext* tls);
 
   Address peer() const { return remote_address(fd_.get()); }
+  bool is_remote() const {
+    const Address from = peer();
+    return !from.is_loopback() && from.ip != local_address(fd_.get()).ip;
+  }
 
   // Has `epoll` report its events with `tag`. False if it cannot.
   bool watch(int epoll, void* tag) const;
