@@ -31,6 +31,7 @@ BOUNDS = [
     "CAMPAIGNS=1 WRITES=1 RESTARTS=1 SEATINGS=1",
     "CAMPAIGNS=1 WRITES=1 BAD_DISKS=3 THIRD_EMPTY",
     "CAMPAIGNS=1 WRITES=1 BAD_DISKS=2",
+    "CAMPAIGNS=1 WRITES=1 BAD_DISKS=3 WITNESS",
     "CAMPAIGNS=1 WRITES=1 WRONG_DISKS=1 INITS=1",
     "CAMPAIGNS=1 WRONG_DISKS=2 UPGRADE",
     "CAMPAIGNS=2 BAD_DISKS=1 UPGRADE",
@@ -93,6 +94,7 @@ RULES = {
     "join_when_acknowledged": ("CAMPAIGNS=1 BAD_DISKS=1 SEATINGS=1", "acknowledged_write_survives"),
     "all_five_vote": ("CAMPAIGNS=1 WRITES=1 BAD_DISKS=2", "acknowledged_write_survives"),
     "three_founded": ("CAMPAIGNS=1 WRITES=1 BAD_DISKS=3 THIRD_EMPTY", "acknowledged_write_survives"),
+    "last_call": ("CAMPAIGNS=1 WRITES=1 BAD_DISKS=3 WITNESS", "acknowledged_write_survives"),
     "opening_spans": ("CAMPAIGNS=1 WRITES=1 POWER_CUTS=1", "number_is_never_reused"),
     "only_own_cluster": ("CAMPAIGNS=1 WRITES=1 WRONG_DISKS=1", "acknowledged_write_survives"),
     "founder_is_related": ("CAMPAIGNS=1 WRONG_DISKS=1 UPGRADE", "acknowledged_write_survives"),
@@ -121,6 +123,12 @@ def test_all_five_sync_by_itself_stops_a_bad_disk():
     test_invariants_hold_in_every_state(bounds)
     report = search(f"{bounds} ALSO_WITHOUT=all_five_sync")
     assert "assertion violated acknowledged_write_survives " in report, report
+
+
+def test_interrupted_retirements_shut_out_a_third_folder_only_without_the_pardon():
+    tenures = partial(spin.search, spin.MODELS / "tenures.pml")
+    spin.assert_holds(tenures("ELECTIONS=2"))
+    assert "assertion violated at_most_two_are_shut_out " in tenures("ELECTIONS=2 NO_PARDON")
 
 
 def test_every_rule_of_the_model_is_tried():

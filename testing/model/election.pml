@@ -21,10 +21,13 @@ mtype step;
   FOR_REIGN(5, CAN, kind)
 #endif
 
-/* Beyond the promise, and only with THIRD_EMPTY: a third bad disk, if all three are empty. */
+/* Beyond the promise, with THIRD_EMPTY: a third bad disk, if all three are empty. With WITNESS, any. */
 #ifdef THIRD_EMPTY
 #define MAY_SPOIL true
 #define NEWEST_OLD_LOG 0
+#elif defined(WITNESS)
+#define MAY_SPOIL true
+#define NEWEST_OLD_LOG records
 #else
 #define MAY_SPOIL (IS_SPOILED(s) || SPOILED_SEATS < 2)
 #define NEWEST_OLD_LOG records

@@ -39,6 +39,7 @@
 #define order_ends_with_process 37
 #define retired_is_not_founded 38
 #define opening_retires 39
+#define last_call 40
 #define restore_is_remembered 50
 #ifndef WITHOUT
 #define WITHOUT 0
@@ -134,10 +135,20 @@ inline set_named(who, is_named) { who.named = who.named & ~(1 << records) | (is_
 #define FOUNDED(r) (VOTES(r, AS_FOUNDED) + VACANCIES(r) * !RULE(retired_is_not_founded))
 #define FOUNDED_NEEDED(r) (reign[r].end == 0 -> 5 : 3)
 #define HAS_ALL(r) (VOTES(r, GRANTED) >= ALL(r) && (FOUNDED(r) >= FOUNDED_NEEDED(r) || !RULE(three_founded)))
+/* Voting::answer_last_call(), by a node that holds all that was acknowledged. */
+#ifdef WITNESS
+#define LACKS_ACKNOWLEDGED(r, of) ((of) <= reigns && !COVERS(reign[r].end, reign[(of) % (REIGNS + 1)].acknowledged))
+#define IS_REFUSED(r) \
+  (RULE(last_call) && (LACKS_ACKNOWLEDGED(r, 1) || LACKS_ACKNOWLEDGED(r, 2) || LACKS_ACKNOWLEDGED(r, 3) || \
+                       LACKS_ACKNOWLEDGED(r, 4) || LACKS_ACKNOWLEDGED(r, 5)))
+#else
+#define IS_REFUSED(r) false
+#endif
 #define CAN_WIN \
   (ME.runs != 0 && reign[ME.runs].opening == 0 && IS_HEARD_BY(ME.runs) && \
    (HAS_MAJORITY(ME.runs) -> ME.joined || !RULE(only_joined_vote) : \
-      HAS_ALL(ME.runs) && (VOTES(ME.runs, AGAIN) >= ALL(ME.runs) - 1 || !RULE(all_five_vote_again))))
+      HAS_ALL(ME.runs) && !IS_REFUSED(ME.runs) && \
+      (VOTES(ME.runs, AGAIN) >= ALL(ME.runs) - 1 || !RULE(all_five_vote_again))))
 
 /* Elector::ask_again(). A vote by another life begins yet another round. */
 #define CAN_VOTE_AGAIN(r) \
