@@ -1,6 +1,6 @@
 # K484: two interrupted retirements can shut out three folders
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -17,15 +17,16 @@ A primary adopts a vacancy's tenure when its epoch opens, one frame before its s
 
 ## Fix
 
-None yet.
+A **pardon**. The second winner's log holds the first vacancies. A folder that its opening seats, beside another vacancy, takes the tenure of its own seat's earlier vacancy, and syncs that before it confirms the opening. The first primary's news then retires nobody.
+If that news comes before the pardon, the second epoch never opens, and only the first two are out. A later order takes a tenure above every vacancy in the log, so that it also shuts out a pardoned folder.
 
 ## Test
 
-`UntoldRetirement.AndASecondOneShutOutNoThirdFolder` is expected to fail.
+`UntoldRetirement.AndASecondOneShutOutNoThirdFolder` and `AFolderThatWasPardonedCanBeRetiredAgain`. `testing/model/tenures.pml` finds the bug without the pardon, and none with it.
 
 ## Cost
 
-None.
+One more sync in such an election. An order whose election fails may use up one of a seat's 4,293 retirements.
 
 ## Tries and wrong guesses
 

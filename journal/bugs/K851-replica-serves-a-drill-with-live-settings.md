@@ -1,6 +1,6 @@
 # K851: an empty replica served a drill that was founded with the live settings
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -16,23 +16,17 @@ A practice cluster was founded by `init` with the live settings and key. A new r
 
 ## Fix
 
-Two parts are in:
-
-- `configure --cluster ID` writes the whole id, and the guide to deploying ends with that step. A founding still takes only half, so no drill fits.
-- A replica that chose by half an id refuses reads once it hears a primary of a second cluster that fits, within 10 minutes.
-
-With half an id, a replica still serves the drill while it hears nothing else, and after a restart. It cannot tell: such a drill is made by the same steps as the first deployment.
-
-What is left to try is that a plain replica never joins by half an id. A first deployment would then start the voters, run `configure --cluster`, and only then start the replicas. Or `configure` could tie the prefix to the address of the voter that may found the cluster.
+`configure --cluster ID` writes the whole id. A founding still takes only half, so no drill fits it. An empty node with half an id joins no cluster, be it a replica or a voter, and says what to do.
+A first deployment starts the voters, runs `configure --cluster`, and then starts the replicas.
 
 ## Test
 
-`test_drill_with_live_settings.py`. The case of half an id while the live cluster stalls is expected to fail.
+`test_drill_with_live_settings.py`.
 
 ## Cost
 
-One comparison for each frame. Under half an id, such a drill stops the live replicas that first joined less than 10 minutes before it is heard.
+A cluster whose settings have half an id needs `configure --cluster ID` before it gets a new or emptied node. Its present nodes are not affected.
 
 ## Tries and wrong guesses
 
-A doubt without a time limit was weighed, and not built: one drill would stop every replica that had not restarted since it joined.
+The first fix let a replica join by half an id, and stopped it if it heard a second such cluster within 10 minutes. It still served the drill while it heard nothing else, and after a restart. That code is gone.

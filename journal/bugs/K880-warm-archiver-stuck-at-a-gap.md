@@ -1,6 +1,6 @@
 # K880: a warm site's archiver never gets past a gap
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -14,15 +14,18 @@ The warm site's archiver was away for longer than the log lasts. It then repeate
 
 `pass_gap` waits for a backup, and a warm site gives none.
 
-## Fix left to try
+## Fix
 
-Let a warm site give an admin a snapshot, and confirm its end without `LASTONCE`. That would also make its archive usable before a promotion.
-Or go on archiving, and take the backup once the site serves. That needs another record of the gap, since the report and the metric count gaps by their backups.
+`SNAPSHOT WARM` gives an admin the table of a node that would serve if its site were not warm. The archiver asks for that at a warm site. It keeps the file once the primary has acknowledged the snapshot's end, in the same epoch. `tidecast backup` still needs a site that serves, since a warm one may be far behind.
 
 ## Test
 
-`test_archive_warm_site.py`, which is expected to fail.
+`test_archive_warm_site.py`, which also restores from the gap's backup.
+
+## Cost
+
+None.
 
 ## Tries and wrong guesses
 
-No fix has been tried.
+`SNAPSHOT LASTKNOWN` would have needed no new option, but it does not wait for the state hash to be compared. Waiting with the backup until the site is live would have left the archive of no use until then. Neither was built.

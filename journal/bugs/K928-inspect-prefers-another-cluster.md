@@ -1,6 +1,6 @@
 # K928: beside a recovered folder, `inspect` preferred a drill's backup
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -16,18 +16,16 @@ A recovered or restored folder names no cluster, so the fix of [K846](K846-runbo
 
 ## Fix
 
-Without both ids, two files are not ranked if a restore lies between their epochs. An unrelated cluster whose epochs are near, as when both began with `init`, is not told apart from such a folder.
+`restore` and `recover` save in the folder's promise whose data it holds, and comparisons go by that id. If either file still names no cluster, the two are ranked only if their histories share an opening record, whose tag is random, and no restore lies between them.
 
 ## Test
 
-`test_a_backup_of_another_cluster_never_holds_the_most`.
-
-`test_a_recovered_folder_is_not_ranked_against_an_unrelated_cluster` shows what is still open, and is expected to fail.
+`test_a_backup_of_another_cluster_never_holds_the_most` and `test_a_recovered_folder_is_not_ranked_against_an_unrelated_cluster`.
 
 ## Cost
 
-None.
+A file that names no cluster is no longer ranked against an archive, which has no history, or against a file that is more than 48 epochs away. `inspect` still describes each.
 
 ## Tries and wrong guesses
 
-None.
+The first fix looked only for a restore between the two epochs. That missed two clusters which both began with `init`.

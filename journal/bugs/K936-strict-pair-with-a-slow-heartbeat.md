@@ -16,16 +16,16 @@ Its proofs last 375 ms, and the pairing did not compare that with the heartbeat.
 
 ## Fix
 
-A strict pairing is refused if either primary's heartbeat is over 100 ms. A pair that exists already, or whose heartbeat is raised later, is not checked, and refuses reads in the same way.
+A primary sends a heartbeat at least every 50 ms, whatever `timers.heartbeat` says. The pairing no longer looks at that setting.
 
 ## Test
 
-`test_a_slow_heartbeat_at_either_site_allows_no_strict_pairing`.
+`test_a_strict_site_whose_heartbeat_is_raised_renews_its_proofs_in_time`.
 
 ## Cost
 
-None.
+Up to 20 frames a second on an idle cluster that has a longer heartbeat.
 
 ## Tries and wrong guesses
 
-None.
+The first fix refused a strict pairing with a heartbeat over 100 ms. It missed a pair that existed already, and a heartbeat that was raised later.

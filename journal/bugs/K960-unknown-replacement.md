@@ -1,6 +1,6 @@
 # K960: `recover` takes a replaced machine for its voter if no survivor knew of the replacement
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -16,16 +16,17 @@ Only the destroyed voters and the replacement knew of the replacement. This is t
 
 ## Fix
 
-None is possible from those two folders. They are the same, byte for byte, as if voter 3 had never been replaced, and then the same command must succeed. What is left to try is to refuse a replacement while any other voter is down, which would forbid replacing one of two lost voters until the other is retired. Running replicas could also report the tenures that they have heard.
+The two folders are the same, byte for byte, as if voter 3 had never been replaced, so only the operator can tell. `recover` now changes nothing until the operator states, with `--none-was-replaced`, that each voter's folder or machine is its newest.
+It asks last, once every check that it can make has passed. As with [K17](K17-recover-on-the-wrong-survivor.md), the loss now takes a false statement.
 
 ## Test
 
-`test_a_machine_whose_replacement_no_survivor_knew_is_no_account_of_its_voter` is expected to fail.
+`test_a_machine_whose_replacement_no_survivor_knew_is_no_account_of_its_voter`. It used to expect that `recover` names voter 3, which no program can. It now expects the refusal, and that the replacement's folder is found to hold more.
 
 ## Cost
 
-None.
+Each script that runs `recover` needs one more option.
 
 ## Tries and wrong guesses
 
-None was built.
+Refusing a replacement while another voter is down would let every survivor know. It was not built, since it would forbid replacing either of two lost voters.

@@ -16,15 +16,18 @@ An old copy is the same, byte for byte, as a folder that missed the later writes
 
 ## Fix
 
-Left to try: running replicas report their last write while there is no primary. An election by all five could wait for an operator if one of them knows of a later acknowledged write. With no such witness, no fix is possible.
+Fixed wherever a running node holds a later record and has heard that it was acknowledged. A candidate that needs all five votes first makes a [last call](../last-call.md), which such a node refuses. One that misses the call does not follow the new primary, and keeps its table. `status` names it in both cases.
+
+Without such a node, no fix is possible. Every byte that the voters and the running nodes hold is then the same as after a power cut that came before those writes, from which the cluster must start by itself. The same holds for five replaced machines that hear no other node.
+What is left to try is to keep that knowledge through a replica's clean restart, which would need another way to give the writes up.
 
 ## Test
 
-`test_three_old_folders_do_not_undo_a_write_that_a_replica_knows_of` is expected to fail.
+`test_old_copies.py`, `OldCopies` in the simulator, and `WITNESS` in the model. `test_they_lose_nothing_when_no_running_node_knows_better` is expected to fail.
 
 ## Cost
 
-None.
+An election by all five takes 100 ms longer.
 
 ## Tries and wrong guesses
 

@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from cluster import VOTERS
-from harness import eventually, tidecast
+from harness import eventually, open_bug, tidecast
 from operating import BRISK
 from test_restore import deposit
 
@@ -57,3 +57,12 @@ def test_a_replica_that_missed_their_election_does_not_follow_them(lab, tmp_path
     lab.run("wait", "voters")
     lab.run("heal")
     assert_the_replica_is_named_and_keeps_the_write(lab, tmp_path)
+
+
+def test_they_lose_nothing_when_no_running_node_knows_better(lab):
+    lab.run("stop", 5)
+    for verb in ("start", "wait"):
+        lab.run(verb, "all")
+    balance = lab.read(5, "balance")[1]
+    with open_bug("K990"):
+        assert balance == b"0"
