@@ -47,7 +47,7 @@ def test_an_empty_replica_follows_a_restore_only_once_configure_has_its_id(deplo
     restored = found_again(cluster, "restore", cluster.folder / "backup")
     replace_replica(cluster)
     always(lambda: not cluster.info(5)["serving"], 3)
-    eventually(lambda: f"begins with {live[:8]}, and hears only cluster {restored}" in cluster.log(5))
+    eventually(lambda: f"begins with {live}, and hears only cluster {restored}" in cluster.log(5))
 
     assert f"begins with {live[:8]}" in cluster.configure().stderr
     redeploy(cluster, VOTERS)

@@ -17,7 +17,7 @@ def live(segment, new_lab, tmp_path):  # noqa: F811
         machine.lab = new_lab(program=(*machine.enter, TIDECAST))
         machine.lab.up(None, "--nodes", nodes, "--trunk", "wire", "--catchup-host", "127.0.0.1",
                        "--key-file", tmp_path / "key",
-                       settings={"cluster_prefix": f'"{PREFIX}"'})
+                       settings={"0-4:cluster_prefix": f'"{PREFIX}"'})
         eventually(lambda: machine.call(machine.lab.primary(), "PUT", "owner", owner)[0].isdigit())
     segment[0].lab.run("wipe", 5)
     return segment[0]

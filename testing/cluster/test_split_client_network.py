@@ -73,8 +73,8 @@ def test_the_only_voter_that_busy_clients_reach_does_not_give_way(site):
 def test_it_gets_the_role_back_once_idle_clients_call_again(site):
     eventually(lambda: "giving way" in site.log(0))
     eventually(lambda: site.info(0)["role"] != "primary")
-    client = site.client(0)
-    assert eventually(lambda: client.call("PUT", "k", "after"))
+    eventually(lambda: site.info(0)["role"] == "primary")
+    assert eventually(lambda: site.client(0).call("PUT", "k", "after"))
 
 
 def test_an_operator_can_give_it_the_role_back_beside_clients_on_the_other_side(site):
