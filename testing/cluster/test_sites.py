@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from cluster import SMALL_BUFFER, SMALL_LOG, STEADY
-from harness import NEEDS_ROOT, RELAXED, Lab, eventually, open_bug, tidecast
+from harness import NEEDS_ROOT, RELAXED, Lab, eventually, tidecast
 from resp_client import ReplyError
 from test_archive import Archiver, changes
 from test_metrics import RULES, documented, fetch, scrape
@@ -246,7 +246,7 @@ def test_either_site_is_rebuilt_only_once_the_other_is_said_to_be_stopped(start_
                 "--replicas", 5, "--lost", ",".join(str(node) for node in range(6) if node != voter))
 
 
-def test_a_backup_from_before_the_pairing_is_not_restored_beside_the_partner(start_sites, tmp_path, monkeypatch):
+def test_a_backup_from_before_the_pairing_needs_a_statement_too(start_sites, tmp_path, monkeypatch):
     monkeypatch.delenv("TIDECAST_NO_OTHER_SITE")
     live, _, _ = start_sites(strict=None)
     early = tmp_path / "early.backup"
