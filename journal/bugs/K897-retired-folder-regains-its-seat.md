@@ -1,6 +1,6 @@
 # K897: a retired folder regained its seat
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -18,16 +18,16 @@ A folder that has not joined outranks every tenure, a vacancy's included.
 
 A retirement raises the tenure to the next million. A newcomer saves the tenure that it expects at the first welcome that answers it, and counts as replaced once its seat has reached the next million.
 
-A folder that no primary has ever answered has saved nothing, and cannot be told from a new machine's.
+A folder that no primary has ever answered knows no tenure. So it saves the date of its first start, and beacons give the age of each seat's last retirement. If the folder is the older, and another has filled the seat since, it counts as retired. It may still fill a vacant seat, which displaces nobody.
 
 ## Test
 
-`RetiredVoters.AReplacementThatHadYetToJoinStaysRetired`, in the simulator. The model has no numbers for tenures, and is unchanged.
+`RetiredVoters.AReplacementThatHadYetToJoinStaysRetired` and `AReplacementThatNeverHeardAnyoneDoesNotDisplaceItsOwn`, in the simulator. The model has no dates, and lets any newcomer take a free seat, of which this rule only forbids some cases.
 
 ## Cost
 
-Tenures jump at a retirement, and one seat can be retired 4,293 times.
+Tenures jump at a retirement, and one seat can be retired 4,293 times. An empty voter syncs its promise once more. One whose date leaps ahead, before it first hears a voter, by more than the age of its seat's last retirement, must be emptied again.
 
 ## Tries and wrong guesses
 
-Counting a newcomer as replaced at any rise of the tenure was rejected on paper. One that took a tenure and crashed before it saved that would then shut itself out.
+Counting a newcomer as replaced at any rise of the tenure was rejected on paper. One that took a tenure and crashed before it saved that would then shut itself out. So was treating every folder whose first run went unanswered as retired: a first start with a wrong key would then cost a new machine its folder.

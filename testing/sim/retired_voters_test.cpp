@@ -273,6 +273,30 @@ TEST_F(RetiredVoters, AReplacementThatHadYetToJoinStaysRetired) {
   run_until([&] { return machine(4).folder.promise.founded; });
 }
 
+TEST_F(RetiredVoters, AReplacementThatNeverHeardAnyoneDoesNotDisplaceItsOwn) {
+  start();
+  kill(4);
+  machine(4).folder = {};
+  impose(fault::Partition{nodes({4})});
+  cluster().start(machine(4));
+  run(30);
+  cut_power({0, 1, 2, 3});
+  cluster().network.heal();
+  retire({0, 1, 2, 3}, {4});
+  Folder aside = std::exchange(machine(4).folder, {});
+  cluster().start(machine(4));
+  run_until([&] { return log(4).joined(); });
+  const auto swap_machines = [&] {
+    kill(4);
+    std::swap(aside, machine(4).folder);
+    cluster().start(machine(4));
+  };
+  swap_machines();
+  expect_shut_out(4);
+  swap_machines();
+  run_until([&] { return process(4).is_serving(); });
+}
+
 TEST_F(RetiredVoters, AnOrderIsDoneOnlyOnceItsTenureIsOnTheDisk) {
   start();
   cut_power({0, 1, 2, 3});

@@ -44,6 +44,8 @@ struct Beacon {
   Address clients;
   Access access;
   Plea plea;
+  // Since the last retirement that `newest` shows for each seat. Zero if that is not known.
+  std::array<std::int64_t, kVoters> retired_ns_ago{};
 };
 
 // A voter's immediate answer to another's beacon.

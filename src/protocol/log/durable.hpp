@@ -23,6 +23,9 @@ struct Promise {
   Position restore_at;
   std::optional<NodeId> voter;  // As which it was last saved, since version 6.
   ClusterId origin;             // Whose data `restore` or `recover` made this folder from, if that is known.
+  // By this host's date, or zero: when each seat was last retired, and when this folder first started empty.
+  std::array<std::int64_t, kVoters> retired_unix_ns{};
+  std::int64_t born_unix_ns = 0;
   bool operator==(const Promise&) const = default;
 };
 

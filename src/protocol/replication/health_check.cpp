@@ -93,7 +93,8 @@ health::Beacon HealthCheck::make_beacon(Instant now, const Role& role, const Cen
           .roster = context_.log.end().roster,
           .clients = context_.settings.clients,
           .access = own_access(),
-          .plea = pleas_left_ > 0 && plea_epoch_ == role.epoch ? plea_ : health::Plea{}};
+          .plea = pleas_left_ > 0 && plea_epoch_ == role.epoch ? plea_ : health::Plea{},
+          .retired_ns_ago = context_.succession.retired_ns_ago()};
 }
 
 void HealthCheck::send_copy(NodeId to, health::Beacon beacon, Bytes tail) {

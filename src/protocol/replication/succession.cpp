@@ -3,28 +3,54 @@
 #include <fmt/format.h>
 
 #include "election/messages.hpp"
+#include "replication/host.hpp"
 #include "replication/messages.hpp"
 
 namespace tidecast::replication {
 
 using frame::Kind;
 
-Succession::Succession(NodeId node, const log::Promise& promise)
+Succession::Succession(NodeId node, const log::Promise& promise, Host& host)
     : node_(node),
+      host_(host),
       held_(promise.held),
       newest_(promise.newest),
       synced_(promise.newest),
-      own_(node < kVoters && promise.founded ? held_[node] : kNewcomer) {
+      own_(node < kVoters && promise.founded ? held_[node] : kNewcomer),
+      retired_unix_ns_(promise.retired_unix_ns),
+      born_unix_ns_(promise.born_unix_ns) {
   if (node < kVoters) learn(node, own_);
 }
 
 void Succession::stamp(log::Promise& promise) const {
   promise.held = held_;
   promise.newest = newest_;
+  promise.retired_unix_ns = retired_unix_ns_;
+  promise.born_unix_ns = born_unix_ns_;
+}
+
+std::array<std::int64_t, kVoters> Succession::retired_ns_ago() const {
+  std::array<std::int64_t, kVoters> ages{};
+  for (NodeId seat = 0; seat < kVoters; seat++) {
+    if (retired_unix_ns_[seat] != 0 && retiring(synced_[seat]) == retiring(newest_[seat]))
+      ages[seat] = std::max<std::int64_t>(host_.unix_ns() - retired_unix_ns_[seat], 0);
+  }
+  return ages;
+}
+
+void Succession::on_open(const log::Roster& roster) {
+  const Tenures vacancies = tenures_of_vacancies(roster);
+  for (NodeId seat = 0; seat < kVoters; seat++) {
+    if (vacancies[seat] <= newest_[seat]) continue;
+    newest_[seat] = vacancies[seat];
+    retired_unix_ns_[seat] = host_.unix_ns();
+  }
 }
 
 void Succession::learn(NodeId voter, Tenure tenure) {
-  if (tenure != kNewcomer) newest_[voter] = std::max(newest_[voter], tenure);
+  if (tenure == kNewcomer || tenure <= newest_[voter]) return;
+  if (tenure >= retiring(newest_[voter])) retired_unix_ns_[voter] = 0;
+  newest_[voter] = tenure;
 }
 
 void Succession::learn(const Tenures& tenures) {
@@ -52,12 +78,27 @@ void Succession::on_welcome(const Welcome& welcome) {
   if (is_answer && own_ == kNewcomer && held_[node_] == 0) held_[node_] = newest_[node_] + 1;
 }
 
+// A folder that no primary has answered expects no tenure. If it is older than its seat's retirement, and
+// another has filled that seat since, it takes the least, and so knows that it was retired.
+void Succession::date_retirements(const health::Beacon& beacon) {
+  for (NodeId seat = 0; seat < kVoters; seat++) {
+    const std::int64_t age = beacon.retired_ns_ago[seat];
+    if (age <= 0 || retired_unix_ns_[seat] != 0 || beacon.newest[seat] != newest_[seat]) continue;
+    retired_unix_ns_[seat] = std::max<std::int64_t>(host_.unix_ns() - age, 1);
+    const bool is_filled = newest_[seat] % kTenuresPerRetirement != 0;
+    if (seat == node_ && own_ == kNewcomer && is_filled && born_unix_ns_ != 0 &&
+        born_unix_ns_ < retired_unix_ns_[seat])
+      held_[seat] = 1;
+  }
+}
+
 void Succession::on_beacon(NodeId voter, const health::Beacon& beacon) {
   // A plain replica tells nobody what it learns. So it takes no folder's word for its own seat, or it alone
   // could come to ignore a folder that the voters accept.
   for (NodeId seat = 0; seat < kVoters; seat++) {
     if (node_ < kVoters || seat != voter) learn(seat, beacon.newest[seat]);
   }
+  if (node_ < kVoters) date_retirements(beacon);
   if (!seated_ || voter == node_ || beacon.roster[node_] != *seated_) return;
   consulted_[voter] = true;
   if (beacon.newest[node_] != own_) return;
@@ -80,6 +121,7 @@ void Succession::pardon(Tenure vacated) {
 }
 
 void Succession::on_seat(std::optional<Incarnation> seated) {
+  if (born_unix_ns_ == 0) born_unix_ns_ = host_.unix_ns();
   if (is_retired()) {
     own_ = held_[node_];
     return;

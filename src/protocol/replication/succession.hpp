@@ -13,6 +13,7 @@
 
 namespace tidecast::replication {
 
+class Host;
 struct Welcome;
 
 // Which folder holds each voter's seat (docs/design/identity.md#replaced-voters).
@@ -22,12 +23,13 @@ struct Welcome;
 // from it.
 class Succession {
  public:
-  Succession(NodeId node, const log::Promise& promise);
+  Succession(NodeId node, const log::Promise& promise, Host& host);
 
   // What this node's messages say.
   Tenure own() const { return own_; }
   const Tenures& newest() const { return newest_; }
   const Tenures& synced() const { return synced_; }
+  std::array<std::int64_t, kVoters> retired_ns_ago() const;
   bool is_replaced() const { return node_ < kVoters && (own_ < newest_[node_] || is_retired()); }
   void stamp(log::Promise& promise) const;
   void on_synced(const log::Promise& promise) {
@@ -39,7 +41,7 @@ class Succession {
   bool admits(Instant now, const frame::Message& message);
   // The vacancies in a roster replace their seats' folders only once its epoch is open, or failed elections
   // could retire more than two. Its primary ignores those folders meanwhile, so that it never seats one.
-  void on_open(const log::Roster& roster) { learn(tenures_of_vacancies(roster)); }
+  void on_open(const log::Roster& roster);
   void on_elected(const log::Roster& roster) { proposed_ = tenures_of_vacancies(roster); }
   void on_not_leading() { proposed_ = {}; }
   // This folder's seat was to be retired with that tenure, but a later roster seats it, and retires another.
@@ -65,12 +67,17 @@ class Succession {
   void learn(const Tenures& tenures);
   void on_welcome(const Welcome& welcome);
   void on_beacon(NodeId voter, const health::Beacon& beacon);
+  void date_retirements(const health::Beacon& beacon);
 
   const NodeId node_;
+  Host& host_;
   // Until a newcomer is witnessed, `held_` has the tenure that it expected at its first welcome.
   Tenures held_, newest_, synced_, proposed_{};
   Tenure own_;
   const bool started_empty_ = own_ == kNewcomer;
+  // As in log::Promise. Only ages cross the network, so the hosts' dates need not agree.
+  std::array<std::int64_t, kVoters> retired_unix_ns_;
+  std::int64_t born_unix_ns_;
   bool is_pardon_unsynced_ = false;
   std::optional<Incarnation> seated_;
   // The other voters whose beacons have named that incarnation, and those that also repeated its tenure.
