@@ -43,7 +43,9 @@ class RebuildTest : public testing::Test {
   void expect_rebuilt(const fs::path& folder, const Rebuilt& rebuilt, Sequence kept) const {
     Voter voter({.folder = folder});
     EXPECT_EQ(rebuilt.kept, kept);
-    EXPECT_EQ(voter.disk.recovered().promise, (log::Promise{.epoch = rebuilt.epoch, .founded = true}));
+    const ClusterId origin = folder == options.folder ? read_holding(options.backup).cluster : ClusterId{};
+    EXPECT_EQ(voter.disk.recovered().promise,
+              (log::Promise{.epoch = rebuilt.epoch, .founded = true, .origin = origin}));
     EXPECT_EQ(voter.table.applied(), kept);
     voter.apply();
     EXPECT_EQ(voter.applied.sequence, rebuilt.resumes);
