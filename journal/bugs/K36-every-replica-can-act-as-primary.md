@@ -16,19 +16,19 @@ One symmetric key seals and opens every frame.
 
 ## Fix
 
-**This is open, and no part of it can be fixed without a new kind of secret.** A deployment gives every node the same key file, and a voter starts from that file, its settings and an empty folder. So whoever controls a
-replica can run the unchanged program with `node = 0`. All that it sends is then what a real voter 0 sends after its disk and its machine were replaced, which the cluster must accept. An address tells nothing: a raw socket sets any, and a voter may change its own.
-Keys derived for roles or directions do not help, since the replica can derive them too.
+Plain replicas now hold a key that is derived from the cluster key, and voters check a second tag that only they can make. [The decision](../voters-key.md) has the options.
 
-A fix needs a secret that only voters hold, with its commands and its rotation. That alone would protect votes and confirmations. For the broadcasts, whoever can check a symmetric tag can make one, so they also need a signature, or a key and a tag for each receiver.
+What remains is that plain replicas can deceive each other. Whoever can check a symmetric tag can make it, so that needs a signature or a tag for each receiver.
 
 ## Test
 
-`EnvelopeTest.APlainReplicasKeysOpenThePrimarysFramesAndSealNone` is expected to fail.
+`EnvelopeTest.APlainReplicasKeysSealNoFrameThatAVoterTakesForAnothers`, `LogTransfer.AReplicasKeyFetchesFromAVoterButGivesNothingToOne` and `test_the_cluster_key_rotates_by_three_reloads`.
+`EnvelopeTest.NorOneThatAnotherReplicaDoes` is expected to fail.
+The simulator asserts that no voter is sent to a plain replica. `Directed.AVoterRefusesASnapshotOfALostHistory` relied on that, and now diverts the fetch itself.
 
 ## Cost
 
-None.
+Each frame carries 16 bytes less, so a welcome names 47 epochs in place of 48. Voters make one more pass over each other's frames. A voter's snapshot now comes from another voter, and never from a plain replica.
 
 ## Tries and wrong guesses
 

@@ -131,8 +131,11 @@ def test_the_cluster_key_rotates_by_three_reloads(deploy):
     tidecast("keygen", cluster.folder / "new.key")
     old, new = (cluster.site / "cluster.key").read_text(), (cluster.folder / "new.key").read_text()
     for keys in (old + new, new + old, new):
+        (cluster.site / "cluster.key").write_text(keys)
+        cluster.configure()
         for node in cluster.nodes:
-            (cluster.etc(node) / "cluster.key").write_text(keys)
+            cluster.copy_files(node, "cluster.key")
+            assert (keys[:64] in (cluster.etc(node) / "cluster.key").read_text()) == (node < 5)
             assert cluster.reload(node)
             assert replicates(cluster, f"{node} {keys[:8]}")
     infos = [cluster.info(node) for node in cluster.nodes]

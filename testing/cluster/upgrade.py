@@ -137,7 +137,7 @@ def test_the_way_back_works_after_every_step_of_the_upgrade(monkeypatch, tmp_pat
             older("restore", tmp_path / "backup", "--data", hosts.data(node))
             run("chown", "-R", NOBODY, hosts.data(node))
         hosts.data(5).with_name("cluster").unlink()
-        configure("--cluster", "new")  # The older release takes a whole id in `cluster.prefix` for damage.
+        configure("--cluster", (hosts.site / "cluster.prefix").read_text().strip())
         for node in VOTERS:
             hosts.start(node)
         configure("--cluster", hosts.id())

@@ -21,10 +21,15 @@ bool run(Bytes input) {
     Bytes body = piece;
     const auto header = take<Header>(body);
     if (!header) continue;
-    Buffer sealed(piece.size() + frame::kTagBytes);
+    Buffer sealed(frame::frame_size(header->sender, body.size()));
     store_at(sealed.data(), *header);
-    frame::Cipher(frame::derive(kKey, "frame", bytes_of(header->incarnation)))
+    const auto cipher = [&](const frame::Secret& key) {
+      return frame::Cipher(frame::derive(key, "frame", bytes_of(header->incarnation)));
+    };
+    cipher(frame::replica_key(kKey))
         .seal(header->counter, bytes_of(*header), {body}, &sealed[sizeof(Header)]);
+    if (const std::size_t end = sealed.size() - frame::kTagBytes; header->sender < kVoters)
+      cipher(kKey).tag(header->counter, {Bytes(sealed).first(end)}, &sealed[end]);
     if (const auto message = receiver.open(sealed)) {
       require(std::ranges::equal(message->body, body), "a body comes out as it went in");
       require(!receiver.open(sealed), "a frame opens only once");

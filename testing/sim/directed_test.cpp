@@ -236,6 +236,7 @@ TEST_F(Directed, AVoterRefusesASnapshotOfALostHistory) {
   });
   const NodeId standby = (cluster().primary()->node + 1) % kVoters;
   ASSERT_GT(log(5).applied().position, log(standby).end().position);
+  process(standby).send_next_fetch_to(process(5).machine().address);
   damage(standby);
   run_until([&] {
     EXPECT_EQ(log(standby).end().epoch, primary.epoch());

@@ -37,6 +37,7 @@ class Process final : public Port, public replication::Host {
   };
   // Since the last call.
   Effort take_effort() { return std::exchange(effort_, {}); }
+  void send_next_fetch_to(const Address& donor) { detour_ = donor; }
 
   void receive(Instant arrival, std::size_t side, const Frame& frame) override;
   void submit(std::shared_ptr<Batch> batch);
@@ -153,6 +154,7 @@ class Process final : public Port, public replication::Host {
   Instant wakes_ = Instant::max(), paused_until_{}, busy_until_{};
   Instant last_turn_;  // On its own clock.
   Effort effort_;
+  std::optional<Address> detour_;
   std::vector<std::uint64_t> keyed_;  // By sender: the incarnation whose key it has.
   std::uint64_t clock_faults_ = 0;
   Instant last_scrub_ = last_turn_;

@@ -138,7 +138,7 @@ void make_missing_secrets(const fs::path& folder) {
     write_file(folder / "ca.key", authority.key);
     write_file(folder / "ca.pem", authority.certificate);
   }
-  frame::Keyring::load(folder / "cluster.key");
+  replace_file(folder / "replica.key", frame::Keyring::load(folder / "cluster.key", 0).for_replicas().text());
 }
 
 void lay_over(toml::table& base, const toml::table& top) {
@@ -294,6 +294,10 @@ void introduce_partner(const fs::path& site, const fs::path& partner, const toml
   write_file(site / kPartnerSettings, (std::ostringstream() << settings << '\n').str());
 }
 
+fs::path source_of(std::string_view name, NodeId node) {
+  return name == "cluster.key" && node >= kVoters ? "replica.key" : name;
+}
+
 // Also in the folders of hosts that have left the list.
 void link_shared_files(const fs::path& site) {
   for (NodeId node = 0; node < kMaxNodes; ++node) {
@@ -303,7 +307,7 @@ void link_shared_files(const fs::path& site) {
       names.insert(names.end(), {kPartnerPassword, kPartnerAuthority});
     for (const char* name : names) {
       fs::remove(folder_of(site, node) / name);
-      fs::create_symlink(fs::path("..") / name, folder_of(site, node) / name);
+      fs::create_symlink(".." / source_of(name, node), folder_of(site, node) / name);
     }
   }
 }
@@ -314,7 +318,10 @@ void require_no_other_copies(const fs::path& site) {
     for (const char* name : {"cluster.key", "passwords"}) {
       const fs::path copy = folder_of(site, node) / name;
       if (!fs::is_regular_file(fs::symlink_status(copy))) continue;
-      if (!fs::exists(site / name) || read_file(copy) != read_file(site / name))
+      const auto is_copy_of = [&](const fs::path& file) {
+        return fs::exists(file) && read_file(copy) == read_file(file);
+      };
+      if (!is_copy_of(site / name) && !is_copy_of(site / source_of(name, node)))
         fail("{} is not the same as {}, which is the only source: make that one right, and delete {}",
              copy.string(), (site / name).string(), (site / "node-*" / name).string());
     }

@@ -138,14 +138,16 @@ void inspect_table(const fs::path& path, const Report& report) {
 
 void inspect_keys(const fs::path& path, const Report& report) {
   const frame::Keyring ring = frame::Keyring::load(path);
-  for (const frame::Secret& key : ring.keys)
-    report("key id",
-           fmt::format("0x{:04x}{}", frame::key_id(key), &key == &ring.keys.front() ? " (seals)" : ""));
+  if (ring.is_replicas) report("for", "plain replicas");
+  const std::vector<std::uint16_t> ids = ring.ids();
+  for (const std::uint16_t id : ids)
+    report("key id", fmt::format("0x{:04x}{}", id, id == ids.front() ? " (seals)" : ""));
 }
 
 bool starts_like_key_file(std::string_view start) {
   start = start.substr(0, start.find('#'));
-  return start.find_first_not_of("0123456789abcdefABCDEF \t\r\n") == std::string_view::npos;
+  return start.starts_with("replica ") ||
+         start.find_first_not_of("0123456789abcdefABCDEF \t\r\n") == std::string_view::npos;
 }
 
 // A power cut may leave it empty or torn, so that is no damage.

@@ -30,7 +30,8 @@ const IMB_MGR* routines() {
 const std::uint8_t* octets(const std::byte* bytes) { return reinterpret_cast<const std::uint8_t*>(bytes); }
 std::uint8_t* octets(std::byte* bytes) { return reinterpret_cast<std::uint8_t*>(bytes); }
 
-// GCM reads 12 bytes of it.
+constexpr std::size_t kVectorBytes = 12;  // What GCM reads of one.
+
 std::array<std::byte, 16> initial_vector(std::uint64_t nonce) {
   std::array<std::byte, 16> vector{};
   store_at(vector.data(), nonce);
@@ -74,6 +75,15 @@ class Gcm {
     return CRYPTO_memcmp(tag.data(), sealed.data() + size, tag.size()) == 0;
   }
 
+  void tag(std::uint64_t nonce, std::initializer_list<Bytes> parts, std::byte* out) const {
+    const auto vector = initial_vector(nonce);
+    gcm_context_data context;
+    IMB_AES256_GMAC_INIT(routines_, &schedule_, &context, octets(vector.data()), kVectorBytes);
+    for (const Bytes part : parts)
+      IMB_AES256_GMAC_UPDATE(routines_, &schedule_, &context, octets(part.data()), part.size());
+    IMB_AES256_GMAC_FINALIZE(routines_, &schedule_, &context, octets(out), kTagBytes);
+  }
+
  private:
   gcm_key_data schedule_{};
   const IMB_MGR* routines_ = routines();
@@ -103,6 +113,24 @@ struct Cipher::State {
     return key;
   }
 
+  const Gcm& sealer(std::uint64_t nonce) {
+    Key& key = newest_for(nonce);
+    if (key.run != run_of(nonce)) [[unlikely]]
+      key = key_for(nonce);
+    return key.gcm;
+  }
+
+  bool passes(std::uint64_t nonce, auto check) {
+    Key& key = newest_for(nonce);
+    if (key.run == run_of(nonce)) [[likely]]
+      return check(key.gcm);
+
+    const Key other = key_for(nonce);
+    if (!check(other.gcm)) return false;
+    if (other.run > key.run) key = other;
+    return true;
+  }
+
   Secret secret;
   std::array<Key, 2> newest{};
 };
@@ -114,21 +142,23 @@ Cipher& Cipher::operator=(Cipher&&) noexcept = default;
 Cipher::~Cipher() = default;
 
 void Cipher::seal(std::uint64_t nonce, Bytes clear, std::initializer_list<Bytes> parts, std::byte* out) {
-  State::Key& newest = state_->newest_for(nonce);
-  if (newest.run != run_of(nonce)) [[unlikely]]
-    newest = state_->key_for(nonce);
-  newest.gcm.seal(nonce, clear, parts, out);
+  state_->sealer(nonce).seal(nonce, clear, parts, out);
 }
 
 bool Cipher::open(std::uint64_t nonce, Bytes clear, Bytes sealed, std::byte* out) {
-  State::Key& newest = state_->newest_for(nonce);
-  if (newest.run == run_of(nonce)) [[likely]]
-    return newest.gcm.open(nonce, clear, sealed, out);
+  return state_->passes(nonce, [&](const Gcm& gcm) { return gcm.open(nonce, clear, sealed, out); });
+}
 
-  const State::Key other = state_->key_for(nonce);
-  if (!other.gcm.open(nonce, clear, sealed, out)) return false;
-  if (other.run > newest.run) newest = other;
-  return true;
+void Cipher::tag(std::uint64_t nonce, std::initializer_list<Bytes> parts, std::byte* out) {
+  state_->sealer(nonce).tag(nonce, parts, out);
+}
+
+bool Cipher::has_tag(std::uint64_t nonce, std::initializer_list<Bytes> parts, Bytes tag) {
+  return state_->passes(nonce, [&](const Gcm& gcm) {
+    std::array<std::byte, kTagBytes> right{};
+    gcm.tag(nonce, parts, right.data());
+    return tag.size() == kTagBytes && CRYPTO_memcmp(right.data(), tag.data(), kTagBytes) == 0;
+  });
 }
 
 }  // namespace tidecast::frame

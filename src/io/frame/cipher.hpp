@@ -29,6 +29,10 @@ class Cipher {
   // else has changed.
   [[nodiscard]] bool open(std::uint64_t nonce, Bytes clear, Bytes sealed, std::byte* out);
 
+  // GMAC: a tag of the parts, which stay as they are.
+  void tag(std::uint64_t nonce, std::initializer_list<Bytes> parts, std::byte* out);
+  [[nodiscard]] bool has_tag(std::uint64_t nonce, std::initializer_list<Bytes> parts, Bytes tag);
+
  private:
   struct State;
   std::unique_ptr<State> state_;

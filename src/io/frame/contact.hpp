@@ -11,6 +11,12 @@
 
 namespace tidecast::frame {
 
+// Of one incarnation's frames.
+struct Ciphers {
+  Cipher shared;
+  std::optional<Cipher> voters;  // For the second tag, if both ends are voters.
+};
+
 // What authentic frames have shown about one node number: its recent incarnations, and where to reach it.
 //
 // Incarnations have no order, so a late frame of a dead one looks like a restart, and two may be running at
@@ -23,8 +29,8 @@ class Contact {
 
   struct Session {
     Incarnation incarnation;
-    Cipher cipher;
-    std::optional<std::uint16_t> key_id;  // Of the cluster key behind `cipher`. Empty if that may be gone.
+    Ciphers ciphers;
+    std::optional<std::uint16_t> key_id;  // Of the cluster key behind `ciphers`. Empty if that may be gone.
     ReplayWindow broadcasts, unicasts;
     std::uint64_t next_broadcast = 0;  // One above the highest serial number.
 
@@ -38,9 +44,9 @@ class Contact {
   }
 
   // Forgets the incarnation that has been silent longest, if there is no room.
-  Session* add(Incarnation incarnation, Cipher cipher, std::uint16_t key_id) {
+  Session* add(Incarnation incarnation, Ciphers ciphers, std::uint16_t key_id) {
     if (sessions_.size() == kIncarnations) sessions_.pop_back();
-    return sessions_.emplace_back(std::make_unique<Session>(Session{incarnation, std::move(cipher), key_id}))
+    return sessions_.emplace_back(std::make_unique<Session>(Session{incarnation, std::move(ciphers), key_id}))
         .get();
   }
 

@@ -19,10 +19,10 @@ Mac mac_of(std::uint8_t host) { return {2, 0, 0, 0, 0, host}; }
 // Each incarnation runs on its own host.
 struct Node : Envelope {
   Node(NodeId node, std::uint8_t incarnation, const Keyring& keys = {{kOldKey}})
-      : Envelope(keys, node, Incarnation{7, incarnation}, mac_of(incarnation)) {}
+      : Envelope(keys, node, Incarnation{7, incarnation}, mac_of(incarnation)), id(node) {}
 
   Buffer frame(NodeId to = kEveryone, std::string_view head = "head", std::string_view tail = "tail") {
-    Buffer out(sizeof(Header) + head.size() + tail.size() + kTagBytes);
+    Buffer out(frame_size(id, head.size() + tail.size()));
     EXPECT_EQ(seal(to, Kind::data, to_bytes(head), to_bytes(tail), out), out.size());
     return out;
   }
@@ -31,6 +31,8 @@ struct Node : Envelope {
     const auto [malformed, other_version, unauthentic, replayed] = rejections();
     return malformed + other_version + unauthentic + replayed;
   }
+
+  NodeId id;
 };
 
 class EnvelopeTest : public testing::Test {
@@ -57,7 +59,7 @@ TEST_F(EnvelopeTest, OpensWhatWasSealedHoweverItWasSplit) {
 
 TEST_F(EnvelopeTest, ADeathThatAnotherProcessSealsIsOpenedOnceAndHoldsNoBroadcastUp) {
   ASSERT_TRUE(receiver.open(sender.frame()) && receiver.open(sender.frame(1)));
-  Buffer death(sizeof(Header) + kTagBytes);
+  Buffer death(frame_size(0, 0));
   Node(0, 100).seal(kEveryone, Kind::death, {}, {}, death);
   EXPECT_EQ(receiver.broadcasts_skipped(death), std::nullopt);
   EXPECT_TRUE(receiver.open(death));
@@ -65,10 +67,31 @@ TEST_F(EnvelopeTest, ADeathThatAnotherProcessSealsIsOpenedOnceAndHoldsNoBroadcas
   EXPECT_TRUE(receiver.open(sender.frame()));
 }
 
-TEST_F(EnvelopeTest, APlainReplicasKeysOpenThePrimarysFramesAndSealNone) {
-  const Keyring of_replica{{kOldKey}};
-  ASSERT_TRUE(Node(kVoters, 120, of_replica).open(sender.frame()));
-  expect_open_bug("K36", [&] { EXPECT_FALSE(receiver.open(Node(0, 120, of_replica).frame())); });
+const Keyring kReplicasKeys = Keyring{{kOldKey}}.for_replicas();
+
+// The best that a plain replica can do: another body under a voter's header, with that voter's second tag.
+Buffer forged_from(Buffer frame) {
+  const auto header = load<Header>(frame.data());
+  Cipher(derive(kReplicasKeys.keys[0], "frame", bytes_of(header.incarnation)))
+      .seal(header.counter, bytes_of(header), {Buffer(header.body_size)}, &frame[sizeof header]);
+  return frame;
+}
+
+TEST_F(EnvelopeTest, APlainReplicasKeysSealNoFrameThatAVoterTakesForAnothers) {
+  Node replica(kVoters, 120, kReplicasKeys);
+  EXPECT_TRUE(receiver.open(replica.frame()));
+  for (int known = 0; known < 2; ++known) {
+    const Buffer frame = sender.frame();
+    EXPECT_TRUE(replica.open(frame));
+    EXPECT_FALSE(receiver.open(forged_from(frame)));
+    EXPECT_TRUE(receiver.open(frame));
+  }
+}
+
+TEST_F(EnvelopeTest, NorOneThatAnotherReplicaDoes) {
+  Node replica(kVoters, 120, kReplicasKeys);
+  const Buffer forged = forged_from(sender.frame());
+  expect_open_bug("K36", [&] { EXPECT_FALSE(replica.open(forged)); });
 }
 
 TEST_F(EnvelopeTest, KeysRotateWithinOneIncarnationAndReopenNoFrame) {
@@ -105,7 +128,7 @@ TEST_F(EnvelopeTest, HidesTheBodyDifferentlyEachTime) {
 }
 
 TEST_F(EnvelopeTest, RefusesToOverrunItsBuffer) {
-  Buffer small(sizeof(Header) + kTagBytes + 3);
+  Buffer small(frame_size(0, 0) + 3);
   EXPECT_THROW(sender.seal(1, Kind::data, to_bytes("four"), {}, small), std::logic_error);
 }
 
@@ -180,7 +203,7 @@ TEST_F(EnvelopeTest, OpensReorderedFramesOnceEach) {
 TEST_F(EnvelopeTest, OpensFramesOnceEachInAnyOrderWhileTheirKeyChangesAndCountersAreDamaged) {
   constexpr std::size_t kEachWay = 100;
   ASSERT_TRUE(receiver.open(sender.frame()));
-  Buffer lost(sizeof(Header) + kTagBytes);
+  Buffer lost(frame_size(0, 0));
   for (std::size_t serial = 1; serial < 2 * Cipher::kNoncesPerKey / kSides - kEachWay; ++serial)
     sender.seal(kEveryone, Kind::heartbeat, {}, {}, lost);
   std::vector<Buffer> frames(4 * kEachWay);

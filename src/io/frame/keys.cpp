@@ -6,6 +6,7 @@
 #include <openssl/params.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <charconv>
 #include <memory>
 #include <sstream>
@@ -19,6 +20,7 @@ namespace tidecast::frame {
 namespace {
 
 constexpr off_t kMaxFileBytes = 64 << 10;
+constexpr std::string_view kReplicasMark = "replica ";
 
 std::string read_private_file(const std::string& name) {
   const Fd file(::open(name.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
@@ -66,13 +68,17 @@ Keyring Keyring::load(const std::filesystem::path& file) {
   std::istringstream lines(read_private_file(file));
   std::string line;
   for (int number = 1; std::getline(lines, line); ++number) {
-    const std::string_view hex = without_comment_and_blanks(without_byte_order_mark(line));
+    std::string_view hex = without_comment_and_blanks(without_byte_order_mark(line));
     if (hex.empty()) continue;
     try {
       require_visible(hex);
+      const bool is_replicas = hex.starts_with(kReplicasMark);
+      if (is_replicas) hex.remove_prefix(kReplicasMark.size());
+      if (std::exchange(ring.is_replicas, is_replicas) != is_replicas && !ring.keys.empty())
+        fail("a file holds either cluster keys or replicas' keys, and not both");
       const std::optional<Secret> key = parse_key(hex);
       if (!key) fail("a key is 64 hex digits, as `tidecast keygen` writes");
-      if (ring.find(key_id(*key)) != nullptr)
+      if (ring.find(Keyring{{*key}, is_replicas}.ids().front()) != nullptr)
         fail("this key has the same id as an earlier one: remove it, or make another");
       ring.keys.push_back(*key);
     } catch (const Error& error) {
@@ -83,15 +89,49 @@ Keyring Keyring::load(const std::filesystem::path& file) {
   return ring;
 }
 
+Keyring Keyring::load(const std::filesystem::path& file, NodeId node) {
+  Keyring ring = load(file);
+  if (node >= kVoters) return ring.for_replicas();
+  if (ring.is_replicas)
+    fail("{} holds a plain replica's key, and a voter needs the cluster key", file.string());
+  return ring;
+}
+
+Keyring Keyring::for_replicas() const {
+  Keyring ring{keys, true};
+  if (!is_replicas) std::ranges::transform(keys, ring.keys.begin(), replica_key);
+  return ring;
+}
+
+std::vector<std::uint16_t> Keyring::ids() const {
+  std::vector<std::uint16_t> ids(keys.size());
+  std::ranges::transform(for_replicas().keys, ids.begin(), [](const Secret& key) {
+    return tidecast::load<std::uint16_t>(derive(key, "key id", {}).data());
+  });
+  return ids;
+}
+
 const Secret* Keyring::find(std::uint16_t id) const {
-  for (const Secret& key : keys)
-    if (key_id(key) == id) return &key;
-  return nullptr;
+  const std::vector<std::uint16_t> all = ids();
+  const auto found = std::ranges::find(all, id);
+  return found == all.end() ? nullptr : &keys[found - all.begin()];
+}
+
+std::string Keyring::text() const {
+  std::string text;
+  for (const std::uint16_t id : ids()) {
+    text += fmt::format("{}{:02x}  # key id 0x{:04x}\n", is_replicas ? kReplicasMark : "",
+                        fmt::join(*find(id), ""), id);
+  }
+  return text;
 }
 
 void generate_key_file(const std::filesystem::path& file) {
-  const auto key = unpredictable<Secret>();
-  const std::string text = fmt::format("{:02x}  # key id 0x{:04x}\n", fmt::join(key, ""), key_id(key));
+  write_key_file(file, {{unpredictable<Secret>()}});
+}
+
+void write_key_file(const std::filesystem::path& file, const Keyring& ring) {
+  const std::string text = ring.text();
   const Fd out(::open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   if (!out && errno == EEXIST) fail("{} exists, and a key is never overwritten", file.string());
   if (!out) fail_errno("cannot create the key file {}", file.string());
@@ -105,9 +145,9 @@ void generate_key_file(const std::filesystem::path& file) {
   }
 }
 
-std::uint16_t key_id(const Secret& cluster_key) {
-  return load<std::uint16_t>(derive(cluster_key, "key id", {}).data());
-}
+Secret replica_key(const Secret& cluster_key) { return derive(cluster_key, "replica", {}); }
+
+std::uint16_t key_id(const Secret& cluster_key) { return Keyring{{cluster_key}}.ids().front(); }
 
 Secret derive(const Secret& cluster_key, std::string_view purpose, Bytes context) {
   static EVP_KDF* const hkdf = EVP_KDF_fetch(nullptr, OSSL_KDF_NAME_HKDF, nullptr);

@@ -66,6 +66,26 @@ TEST_F(LogTransfer, FollowsTheCommittedEndAndNoFurther) {
   EXPECT_EQ(donor->logs_given(), 1);
 }
 
+TEST_F(LogTransfer, AReplicasKeyFetchesFromAVoterButGivesNothingToOne) {
+  Options replicas = test_options();
+  replicas.keys = frame::Keyring(replicas.keys).for_replicas();
+  start(test_options());
+  const Position end = write(10);
+  donor->offer({kEpoch, end});
+  TestFetcher replica(kLog, replicas);
+  replica.fetcher.fetch(listener.address, {kEpoch, {}});
+  expect_log(replica, {}, end);
+
+  const frame::SharedKeyring voters = test_options().keys;
+  const Hellos hellos{Hello::draw(voters), Hello::draw(voters)};
+  EXPECT_THROW(Messages(replicas.keys, hellos, Side::donor), Error);
+  const MessageHeader header{MessageKind::keep_alive};
+  Buffer tag(frame::kTagBytes);
+  frame::Cipher(frame::derive(frame::Keyring(replicas.keys).keys[0], "transfer donor", bytes_of(hellos)))
+      .seal(0, bytes_of(header), {}, tag.data());
+  EXPECT_THROW(Messages(voters, hellos, Side::donor).open(header, tag, nullptr), Error);
+}
+
 class KeyRotation : public LogTransfer {
  protected:
   // Follows a log, replaces the keys of one end, and expects that nothing written later arrives.

@@ -21,10 +21,18 @@ frame::Secret key_of(const frame::Keyring& keys, const Hello& hello) {
   return *key;
 }
 
+frame::Secret secret_of(const frame::Keyring& keys, const frame::Secret& key, const Hellos& hellos,
+                        Side sender) {
+  const bool is_for_voter = hellos.fetcher.is_voter != 0;
+  if (is_for_voter && keys.is_replicas) fail("a voter catches up only from another voter");
+  return frame::derive(is_for_voter || keys.is_replicas ? key : frame::replica_key(key),
+                       sender == Side::donor ? "transfer donor" : "transfer fetcher", bytes_of(hellos));
+}
+
 }  // namespace
 
 Hello Hello::draw(const frame::Keyring& keys) {
-  Hello hello{kMagic, kVersion, frame::key_id(keys.keys.at(0))};
+  Hello hello{kMagic, kVersion, keys.ids().at(0), !keys.is_replicas};
   fill_unpredictably(hello.random);
   return hello;
 }
@@ -35,8 +43,7 @@ Messages::Messages(const frame::SharedKeyring& keys, const Hellos& hellos, Side 
       checked_(keys.shared().get()),
       donors_key_(key_of(*checked_, hellos.donor)),
       fetchers_key_(key_of(*checked_, hellos.fetcher)),
-      cipher_(sender == Side::donor ? frame::derive(donors_key_, "transfer donor", bytes_of(hellos))
-                                    : frame::derive(fetchers_key_, "transfer fetcher", bytes_of(hellos))) {}
+      cipher_(secret_of(*checked_, sender == Side::donor ? donors_key_ : fetchers_key_, hellos, sender)) {}
 
 void Messages::require_keys() {
   keys_.shared().renew(checked_);

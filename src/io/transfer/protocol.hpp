@@ -14,7 +14,8 @@ namespace tidecast::transfer {
 struct Hello {
   std::array<char, 8> magic{};
   std::uint16_t version = 0;
-  std::uint16_t key_id = 0;  // The cluster key that this end seals with.
+  std::uint16_t key_id = 0;    // The cluster key that this end seals with.
+  std::uint32_t is_voter = 0;  // A fetcher that is takes only what is sealed with the cluster key itself.
   std::array<std::byte, 32> random{};
 
   static Hello draw(const frame::Keyring& keys);

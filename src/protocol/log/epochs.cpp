@@ -27,7 +27,8 @@ Excerpt Epochs::excerpt(Epoch about) const {
   const auto later =
       about == Epoch{} ? starts_.end() : std::ranges::upper_bound(starts_, about, {}, &EpochStart::epoch);
   const std::span<const EpochStart> starts(starts_.begin(), later + (later != starts_.end()));
-  return {starts.last(std::min(starts.size(), History::length)), starts.size() <= History::length};
+  const std::size_t most = std::min(History::length, Excerpt::kMost);
+  return {starts.last(std::min(starts.size(), most)), starts.size() <= most};
 }
 
 void Outline::add(const Excerpt& excerpt) {

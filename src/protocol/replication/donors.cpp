@@ -29,6 +29,7 @@ Address Donors::for_snapshot(Instant now, NodeId asker, const Address& failed) {
       if (is_at(entry.report, failed) && entry.node != context_.settings.node) below = entry.node;
     }
   }
+  if (asker < kVoters) below = std::min(below, kVoters);  // It trusts no plain replica.
   if (const Report* donor = take_free(now, asker, below)) return address_of(*donor, asker, failed);
   // Commits may be waiting for a voter. It waits for nobody, and gets the primary's table if need be.
   if (asker < kVoters) return own_address(asker, failed);

@@ -132,7 +132,10 @@ void check_data(const config::Config& config) {
 }
 
 void check(const config::Config& config) {
-  frame::Keyring::load(config.key_file);
+  frame::Keyring::load(config.key_file, config.node);
+  if (config.node >= kVoters && !frame::Keyring::load(config.key_file).is_replicas)
+    say("warning: this plain replica holds the voters' key: give it the file that `keygen --replica-of` "
+        "makes\n");
   const resp::Credentials credentials(config.clients);
   if (credentials.tls) {
     require_valid(*credentials.tls, config.clients);

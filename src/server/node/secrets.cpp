@@ -84,7 +84,9 @@ void Secrets::reload() {
   });
   credentials_.set(next);
   users_ = take_fingerprint();
-  attempt([&] { keys_.set(std::make_shared<const frame::Keyring>(frame::Keyring::load(config_.key_file))); });
+  attempt([&] {
+    keys_.set(std::make_shared<const frame::Keyring>(frame::Keyring::load(config_.key_file, config_.node)));
+  });
 
   has_reload_failed_ = !faults.empty();
   ++(has_reload_failed_ ? reload_failures_ : reloads_);
@@ -112,8 +114,7 @@ std::uint32_t Secrets::troubles() {
 
 resp::Fields Secrets::info() const {
   const auto keys = keys_.get();
-  std::vector<std::uint16_t> ids(keys->keys.size());
-  std::ranges::transform(keys->keys, ids.begin(), frame::key_id);
+  const std::vector<std::uint16_t> ids = keys->ids();
   resp::Fields fields{{"key_ids", fmt::format("{:04x}", fmt::join(ids, ","))},
                       {"reloads", reloads_.load()},
                       {"reload_failures", reload_failures_.load()}};
