@@ -135,6 +135,7 @@ int tidecast_feed_next(tidecast_feed* feed, int64_t timeout_us, const tidecast_e
     kind.items.clear();
     for (const auto& item : write->changes) kind.items.push_back(to_item(item));
     given(feed).event = {write->sequence, write->unix_us, kind.items.size()};
+    given(feed).event.book = write->sequence.book;
     point_to(given(feed).event, kind.items.data());
     *event = &given(feed).event;
     return 1;
@@ -181,14 +182,21 @@ void tidecast_mirror_close(tidecast_mirror* mirror) { delete mirror; }
 
 const tidecast_reading* tidecast_mirror_read(tidecast_mirror* mirror, uint64_t after,
                                              const tidecast_range* ranges, size_t count) {
-  return or_null(
-      [&] { return given(mirror).results.mine().read(given(mirror).source, after, given(ranges, count)); });
+  return tidecast_mirror_read2(mirror, after, 0, ranges, count);
 }
 
-const tidecast_reading* tidecast_mirror_list(tidecast_mirror* mirror, const char* prefix, size_t size,
-                                             uint64_t cursor) {
+const tidecast_reading* tidecast_mirror_read2(tidecast_mirror* mirror, uint64_t after, uint64_t book,
+                                              const tidecast_range* ranges, size_t count) {
   return or_null([&] {
-    return given(mirror).results.mine().keep(given(mirror).source.list(text_of(prefix, size), cursor));
+    return given(mirror).results.mine().read(given(mirror).source, {after, book}, given(ranges, count));
+  });
+}
+
+const tidecast_reading* tidecast_mirror_list2(tidecast_mirror* mirror, const char* prefix, size_t size,
+                                              uint64_t cursor, uint64_t seal) {
+  return or_null([&] {
+    return given(mirror).results.mine().keep(
+        given(mirror).source.list(text_of(prefix, size), {cursor, seal}));
   });
 }
 

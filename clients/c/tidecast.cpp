@@ -44,7 +44,7 @@ const char* tidecast_error_broken() { return why_broken.data(); }
 size_t tidecast_reading_copy(const tidecast_reading* reading, char* to, size_t room) {
   if (or_minus_one([&] { given(reading), given(to, room); }) < 0) return 0;
   const std::span values(reading->values, reading->count);
-  std::size_t size = (5 + values.size()) * sizeof(std::uint64_t) + reading->reason.size;
+  std::size_t size = (7 + values.size()) * sizeof(std::uint64_t) + reading->reason.size;
   for (const tidecast_bytes& value : values) size += value.size;
   if (size > room) return size;
   const auto put_number = [&](std::uint64_t number) {
@@ -58,6 +58,8 @@ size_t tidecast_reading_copy(const tidecast_reading* reading, char* to, size_t r
     put_number(field);
   put_bytes(reading->reason);
   std::ranges::for_each(values, put_bytes);
+  put_number(reading->book);
+  put_number(reading->seal);
   return size;
 }
 
@@ -77,21 +79,33 @@ void tidecast_reader_set_patience(tidecast_reader* reader, int64_t microseconds)
 
 const tidecast_reading* tidecast_reader_read(tidecast_reader* reader, uint64_t after,
                                              const tidecast_range* ranges, size_t count) {
-  return or_null(
-      [&] { return given(reader).results.read(given(reader).source, after, given(ranges, count)); });
+  return tidecast_reader_read2(reader, after, 0, ranges, count);
 }
 
-const tidecast_reading* tidecast_reader_list(tidecast_reader* reader, const char* prefix, size_t size,
-                                             uint64_t cursor) {
+const tidecast_reading* tidecast_reader_read2(tidecast_reader* reader, uint64_t after, uint64_t book,
+                                              const tidecast_range* ranges, size_t count) {
   return or_null(
-      [&] { return given(reader).results.keep(given(reader).source.list(text_of(prefix, size), cursor)); });
+      [&] { return given(reader).results.read(given(reader).source, {after, book}, given(ranges, count)); });
+}
+
+const tidecast_reading* tidecast_reader_list2(tidecast_reader* reader, const char* prefix, size_t size,
+                                              uint64_t cursor, uint64_t seal) {
+  return or_null([&] {
+    return given(reader).results.keep(given(reader).source.list(text_of(prefix, size), {cursor, seal}));
+  });
 }
 
 const tidecast_reading* tidecast_reader_find(tidecast_reader* reader, uint64_t after, const char* pattern,
                                              const tidecast_bytes* parts, size_t count, const char* from,
                                              size_t from_size) {
+  return tidecast_reader_find2(reader, after, 0, pattern, parts, count, from, from_size);
+}
+
+const tidecast_reading* tidecast_reader_find2(tidecast_reader* reader, uint64_t after, uint64_t book,
+                                              const char* pattern, const tidecast_bytes* parts, size_t count,
+                                              const char* from, size_t from_size) {
   return or_null([&] {
-    return given(reader).results.find(given(reader).source, after, pattern, given(parts, count),
+    return given(reader).results.find(given(reader).source, {after, book}, pattern, given(parts, count),
                                       text_of(from, from_size));
   });
 }
@@ -146,6 +160,11 @@ int tidecast_write_clause(tidecast_write* write, int verb, const char* key, size
       default: throw std::invalid_argument("there is no verb " + std::to_string(verb));
     }
   });
+}
+
+int tidecast_write_unchanged2(tidecast_write* write, const char* key, size_t key_size, uint64_t sequence,
+                              uint64_t book) {
+  return or_minus_one([&] { given(write).unchanged(text_of(key, key_size), {sequence, book}); });
 }
 
 tidecast_client* tidecast_client_open(const char* servers, const char* name, const char* user,
@@ -221,8 +240,13 @@ const tidecast_outcome* tidecast_client_last_outcome(tidecast_client* client) {
 }
 
 int tidecast_client_wait_remote(tidecast_client* client, uint64_t sequence, int64_t timeout_ms) {
+  return tidecast_client_wait_remote2(client, sequence, 0, timeout_ms);
+}
+
+int tidecast_client_wait_remote2(tidecast_client* client, uint64_t sequence, uint64_t book,
+                                 int64_t timeout_ms) {
   return or_else(-1, [&]() -> int {
-    return given(client).source.wait_remote(sequence, std::chrono::milliseconds(timeout_ms));
+    return given(client).source.wait_remote({sequence, book}, std::chrono::milliseconds(timeout_ms));
   });
 }
 
@@ -232,24 +256,40 @@ int tidecast_client_forget(tidecast_client* client) {
 
 const tidecast_reading* tidecast_client_read(tidecast_client* client, uint64_t after,
                                              const tidecast_range* ranges, size_t count) {
-  return or_null(
-      [&] { return given(client).results.mine().read(given(client).source, after, given(ranges, count)); });
+  return tidecast_client_read2(client, after, 0, ranges, count);
 }
 
-const tidecast_reading* tidecast_client_list(tidecast_client* client, const char* prefix, size_t size,
-                                             uint64_t cursor) {
-  return keep(client, [&] { return given(client).source.list(text_of(prefix, size), cursor); });
+const tidecast_reading* tidecast_client_read2(tidecast_client* client, uint64_t after, uint64_t book,
+                                              const tidecast_range* ranges, size_t count) {
+  return or_null([&] {
+    return given(client).results.mine().read(given(client).source, {after, book}, given(ranges, count));
+  });
+}
+
+const tidecast_reading* tidecast_client_list2(tidecast_client* client, const char* prefix, size_t size,
+                                              uint64_t cursor, uint64_t seal) {
+  return keep(client, [&] { return given(client).source.list(text_of(prefix, size), {cursor, seal}); });
 }
 
 const tidecast_reading* tidecast_client_find(tidecast_client* client, uint64_t after, const char* pattern,
                                              const tidecast_bytes* parts, size_t count, const char* from,
                                              size_t from_size) {
+  return tidecast_client_find2(client, after, 0, pattern, parts, count, from, from_size);
+}
+
+const tidecast_reading* tidecast_client_find2(tidecast_client* client, uint64_t after, uint64_t book,
+                                              const char* pattern, const tidecast_bytes* parts, size_t count,
+                                              const char* from, size_t from_size) {
   return or_null([&] {
-    return given(client).results.mine().find(given(client).source, after, pattern, given(parts, count),
-                                             text_of(from, from_size));
+    return given(client).results.mine().find(given(client).source, {after, book}, pattern,
+                                             given(parts, count), text_of(from, from_size));
   });
 }
 
 uint64_t tidecast_client_sequence(const tidecast_client* client) {
   return or_else<uint64_t>(0, [&] { return given(client).source.sequence(); });
+}
+
+uint64_t tidecast_client_book(const tidecast_client* client) {
+  return or_else<uint64_t>(0, [&] { return given(client).source.sequence().book; });
 }

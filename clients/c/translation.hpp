@@ -61,14 +61,14 @@ inline tidecast_bytes to_c(const std::optional<std::string_view>& value) {
 
 // Room for what the calls on a Reader or a Client return.
 struct Results {
-  const tidecast_reading* read(auto& source, std::uint64_t after, std::span<const tidecast_range> asked) {
+  const tidecast_reading* read(auto& source, SequenceNumber after, std::span<const tidecast_range> asked) {
     ranges.clear();
     for (const auto& [key, offset, size] : asked)
       ranges.push_back({text_of(key.data, key.size), offset, size});
     return keep(source.read_ranges_after(after, ranges), 0);
   }
 
-  const tidecast_reading* find(auto& source, std::uint64_t after, const char* pattern,
+  const tidecast_reading* find(auto& source, SequenceNumber after, const char* pattern,
                                std::span<const tidecast_bytes> parts, std::string_view from) {
     std::vector<std::string_view> texts;
     texts.reserve(parts.size());
@@ -80,18 +80,26 @@ struct Results {
       pairs[2 * at + 1] = page.values[at];
     }
     page.values = pairs;
-    return keep(page, page && !page.cursor.empty());
+    return keep(page, page && !page.cursor.empty(), page.cursor);
   }
 
   const tidecast_reading* keep(const Listing& page) { return keep(page, page.cursor); }
+  const tidecast_reading* keep(const Contents& page) { return keep(page, page.cursor); }
 
-  const tidecast_reading* keep(const Reading& got, std::uint64_t cursor) {
+  const tidecast_reading* keep(const Reading& got, ListCursor cursor, std::string_view next = {}) {
     const std::size_t count = got.values.size();
     const auto kept = reading.make<tidecast_reading>(1, count * sizeof(tidecast_bytes));
     auto* const values = reinterpret_cast<tidecast_bytes*>(client::ResultBlock::room_after(kept));
     std::ranges::transform(got.values, values, [](const auto& value) { return to_c(value); });
-    kept[0] = {
-        static_cast<std::uint64_t>(got.refusal), got.sequence, cursor, to_c(got.reason), values, count};
+    kept[0] = {static_cast<std::uint64_t>(got.refusal),
+               got.sequence,
+               cursor.place,
+               to_c(got.reason),
+               values,
+               count,
+               got.sequence.book,
+               cursor.seal,
+               to_c(next)};
     return kept.data();
   }
 
@@ -105,7 +113,8 @@ struct Results {
                got->clause,
                got->request,
                got->sequence,
-               {reason, got->reason.size()}};
+               {reason, got->reason.size()},
+               got->sequence.book};
     return kept.data();
   }
 

@@ -19,10 +19,10 @@ file(GLOB sources CONFIGURE_DEPENDS ${root}/clients/cpp/client/*.cpp)
 list(FILTER sources EXCLUDE REGEX "_test\\.cpp$")
 add_library(tidecast_library STATIC ${sources}
   ${root}/src/base/address.cpp
-  ${root}/src/state/groups/bookmark.cpp
   ${root}/src/state/groups/finder.cpp
   ${root}/src/state/groups/members.cpp
   ${root}/src/state/groups/node.cpp
+  ${root}/src/state/groups/page_end.cpp
   ${root}/src/state/groups/pattern.cpp
   ${root}/src/state/groups/reader_find.cpp
   ${root}/src/state/groups/region.cpp

@@ -34,7 +34,7 @@ tidecast::ClientOptions options_for(const std::string& server, const std::string
 // can cover a group, so this holds at the number of the read.
 std::optional<std::string> check_positions(tidecast::Reader& reader, tidecast::Client& client,
                                            const std::string& account, std::int64_t room,
-                                           std::uint64_t after) {
+                                           tidecast::SequenceNumber after) {
   tidecast::GroupPage positions = reader.find("position:?:*", {account}, {}, after);
   if (!positions) positions = client.find("position:?:*", {account}, {}, after);
   if (!positions) return "refused: " + std::string(positions.reason);

@@ -91,24 +91,24 @@ class Client : public ReadForms<Client> {
   void forget();
   // Waits until the second site has synced that write, so that no promotion can lose it. False at the
   // timeout. Throws Discarded if it is lost, and std::runtime_error if the site has no partner.
-  [[nodiscard]] bool wait_remote(std::uint64_t sequence, std::chrono::milliseconds timeout);
+  [[nodiscard]] bool wait_remote(SequenceNumber sequence, std::chrono::milliseconds timeout);
 
   // State no older than sequence(). If no node answers, it is refused as stale, for the reason "unreachable".
   // The views are valid until this thread's next read, or if it has ended, for as long as this object.
-  [[nodiscard]] Reading read_after(std::uint64_t sequence, Keys keys);
+  [[nodiscard]] Reading read_after(SequenceNumber sequence, Keys keys);
   // The same for chosen bytes of each value.
-  [[nodiscard]] Reading read_ranges_after(std::uint64_t sequence, Ranges ranges);
+  [[nodiscard]] Reading read_ranges_after(SequenceNumber sequence, Ranges ranges);
   using ReadForms::read_after;
   using ReadForms::read_ranges_after;
 
   // As Reader::list(), and no older than sequence().
-  [[nodiscard]] Listing list(std::string_view prefix, std::uint64_t cursor);
+  [[nodiscard]] Listing list(std::string_view prefix, ListCursor cursor);
   // As Reader::find(), and no older than sequence(). It asks each of `servers` and the voters until one has
   // the pattern.
   [[nodiscard]] GroupPage find(std::string_view pattern, Keys parts, std::string_view cursor = {},
-                               std::uint64_t after = 0);
+                               SequenceNumber after = 0);
   [[nodiscard]] GroupPage find(std::string_view pattern, std::initializer_list<std::string_view> parts,
-                               std::string_view cursor = {}, std::uint64_t after = 0) {
+                               std::string_view cursor = {}, SequenceNumber after = 0) {
     return find(pattern, Keys(parts.begin(), parts.size()), cursor, after);
   }
 
@@ -124,7 +124,7 @@ class Client : public ReadForms<Client> {
 
   // The highest sequence number that a write, a read, a feed or a mirror has shown, on any thread. Pass it
   // to Reader::read_after().
-  std::uint64_t sequence() const;
+  SequenceNumber sequence() const;
 
   // For a binding that makes some calls by itself, as Python's does, so that both halves stay with one
   // cluster. It takes what the other half knows, and returns what this one then knows. Each is the lines

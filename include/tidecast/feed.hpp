@@ -66,7 +66,7 @@ struct Update {
 // write.
 template <class Item>
 struct Event {
-  std::uint64_t sequence = 0;
+  SequenceNumber sequence{};
   std::int64_t unix_us = 0;  // By the primary's clock, so it can go back.
   std::span<const Item> changes;
 };
@@ -85,16 +85,15 @@ class Mirror : public ReadForms<Mirror> {
   // The same mirror, with results that belong to the session and not to a thread. It may outlive this object.
   Mirror session();
 
-  // State no older than `sequence`, for which it waits up to the staleness bound. Pass only the number of an
-  // acknowledged write, since a mirror cannot tell whether any other was discarded.
-  [[nodiscard]] Reading read_after(std::uint64_t sequence, Keys keys);
-  [[nodiscard]] Reading read_ranges_after(std::uint64_t sequence, Ranges ranges);
+  // State no older than `sequence`, for which it waits up to the staleness bound.
+  [[nodiscard]] Reading read_after(SequenceNumber sequence, Keys keys);
+  [[nodiscard]] Reading read_ranges_after(SequenceNumber sequence, Ranges ranges);
   using ReadForms::read_after;
   using ReadForms::read_ranges_after;
 
   // As Reader::list(), but a cursor holds only for this mirror, and until that starts again from a
   // snapshot. An empty prefix gives all the keys that it has.
-  [[nodiscard]] Listing list(std::string_view prefix, std::uint64_t cursor);
+  [[nodiscard]] Listing list(std::string_view prefix, ListCursor cursor);
 
   // Replaces the file with the present state, atomically and durably. Reads and the feed go on meanwhile.
   void save();
@@ -128,7 +127,7 @@ class ChangeFeed {
   // For going on after all that next() has given. It also moves while next() gives nothing.
   std::string cursor() const;
   // The number in that cursor.
-  std::uint64_t sequence() const;
+  SequenceNumber sequence() const;
 
  private:
   friend Client;
@@ -138,7 +137,9 @@ class ChangeFeed {
 };
 
 // One page of what a ValueFeed holds. Its `values` are keys and their values, in turns.
-using Contents = Listing;
+struct Contents : Reading {
+  std::uint64_t cursor = 0;
+};
 
 // The same with whole values, which come from a mirror that each next() moves on by one write.
 class ValueFeed {
@@ -150,7 +151,7 @@ class ValueFeed {
   [[nodiscard]] std::optional<Event<Update>> next(
       std::chrono::microseconds timeout = std::chrono::microseconds::max());
   std::string cursor() const;
-  std::uint64_t sequence() const;
+  SequenceNumber sequence() const;
 
   // The state at cursor(), however old that is: what a new consumer starts from. It is never refused. Start
   // with `page` 0, and go on with the result's `cursor` until that is 0. Valid until the feed's next call.

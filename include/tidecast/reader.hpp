@@ -11,6 +11,8 @@
 #include <span>
 #include <string_view>
 
+#include "tidecast/sequence_number.hpp"
+
 namespace tidecast {
 namespace table {
 struct OwnReader;
@@ -21,7 +23,7 @@ enum class Refusal : std::uint8_t {
   stale,      // The node cannot prove that it is within the staleness bound.
   behind,     // The node has not reached the number passed.
   discarded,  // The number passed was given up after a power cut, a promotion, a restore or a recovery.
-  invalid,    // Too many keys, a key that is too long, or a cursor that no longer holds: list again from 0.
+  invalid,    // Too many keys, a key that is too long, a number that needs its book, or an outdated cursor.
   no_index,   // Only from find(): the node lacks that pattern, or has had no room for that group.
 };
 
@@ -34,7 +36,7 @@ struct Reading {
   Refusal refusal = Refusal::none;
   std::string_view reason;   // One word that says why it was refused.
   std::uint64_t age_us = 0;  // When stale: the age of the node's last proof of freshness, if any.
-  std::uint64_t sequence = 0;
+  SequenceNumber sequence{};
   // One for each key or range: the state at `sequence`.
   std::span<const std::optional<std::string_view>> values;
 
@@ -51,12 +53,24 @@ struct Range {
 // One read of a batch: the arguments of read_ranges_after().
 struct Query {
   std::span<const Range> ranges;
-  std::uint64_t after = 0;
+  SequenceNumber after{};
+};
+
+// Where a listing goes on. Pass it back whole. A listing starts with 0, and ends with it.
+struct ListCursor {
+  std::uint64_t place = 0;
+  std::uint64_t seal = 0;  // Ties the place to one book, and to one order and history of its keys.
+
+  constexpr ListCursor() = default;
+  // NOLINTNEXTLINE(google-explicit-constructor): for 0.
+  constexpr ListCursor(std::uint64_t at, std::uint64_t sealed = 0) : place(at), seal(sealed) {}
+  explicit operator bool() const { return place != 0; }
+  bool operator==(const ListCursor&) const = default;
 };
 
 // One page of a listing. Its `values` are keys, in no order, and there may be none before the last page.
 struct Listing : Reading {
-  std::uint64_t cursor = 0;  // For the next call, on any node. Zero after the last page.
+  ListCursor cursor{};  // For the next call, on any node. Zero after the last page.
 };
 
 // Up to 1,000 keys of a group, in order. Its `values` are theirs, and none is missing.
@@ -75,7 +89,7 @@ class ReadForms {
 
   [[nodiscard]] Reading read(Keys keys) { return source().read_after(0, keys); }
   [[nodiscard]] Reading read(std::initializer_list<std::string_view> keys) { return read_after(0, keys); }
-  [[nodiscard]] Reading read_after(std::uint64_t sequence, std::initializer_list<std::string_view> keys) {
+  [[nodiscard]] Reading read_after(SequenceNumber sequence, std::initializer_list<std::string_view> keys) {
     return source().read_after(sequence, Keys(keys.begin(), keys.size()));
   }
 
@@ -83,7 +97,7 @@ class ReadForms {
   [[nodiscard]] Reading read_ranges(std::initializer_list<Range> ranges) {
     return read_ranges_after(0, ranges);
   }
-  [[nodiscard]] Reading read_ranges_after(std::uint64_t sequence, std::initializer_list<Range> ranges) {
+  [[nodiscard]] Reading read_ranges_after(SequenceNumber sequence, std::initializer_list<Range> ranges) {
     return source().read_ranges_after(sequence, Ranges(ranges.begin(), ranges.size()));
   }
 
@@ -104,9 +118,9 @@ class Reader : public ReadForms<Reader> {
   ~Reader();
 
   // State no older than `sequence`.
-  [[nodiscard]] Reading read_after(std::uint64_t sequence, Keys keys);
+  [[nodiscard]] Reading read_after(SequenceNumber sequence, Keys keys);
   // The same, but it copies only the bytes asked for. A key may have several ranges.
-  [[nodiscard]] Reading read_ranges_after(std::uint64_t sequence, Ranges ranges);
+  [[nodiscard]] Reading read_ranges_after(SequenceNumber sequence, Ranges ranges);
   using ReadForms::read_after;
   using ReadForms::read_ranges_after;
 
@@ -116,15 +130,15 @@ class Reader : public ReadForms<Reader> {
 
   // A page of the keys that start with `prefix`. Start with cursor 0, and go on until it is 0 again. A key
   // that exists throughout is listed exactly once.
-  [[nodiscard]] Listing list(std::string_view prefix, std::uint64_t cursor);
+  [[nodiscard]] Listing list(std::string_view prefix, ListCursor cursor);
 
   // The keys that match one of the node's patterns, such as "pos:?:*", with `parts` in place of each `?`. A
   // group of up to 1,000 keys comes whole, as it is at one number no lower than `after`. A larger one comes
   // in pages.
   [[nodiscard]] GroupPage find(std::string_view pattern, Keys parts, std::string_view cursor = {},
-                               std::uint64_t after = 0);
+                               SequenceNumber after = 0);
   [[nodiscard]] GroupPage find(std::string_view pattern, std::initializer_list<std::string_view> parts,
-                               std::string_view cursor = {}, std::uint64_t after = 0) {
+                               std::string_view cursor = {}, SequenceNumber after = 0) {
     return find(pattern, Keys(parts.begin(), parts.size()), cursor, after);
   }
 

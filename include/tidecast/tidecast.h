@@ -7,7 +7,10 @@
  * thread's last result is kept until the object is closed.
  *
  * A call fails if it gets NULL for something that it needs. One that returns nothing then does nothing, and
- * one whose result is unsigned returns 0. */
+ * one whose result is unsigned returns 0.
+ *
+ * Each sequence number comes with its `book`. Pass both to the calls whose names end with 2. The others take
+ * a bare number, which a restored cluster refuses unless it inherited it. */
 #ifndef TIDECAST_H
 #define TIDECAST_H
 
@@ -58,11 +61,15 @@ typedef struct {
   tidecast_bytes reason;
   const tidecast_bytes* values; /* One for each range, or the keys of a listing. */
   size_t count;
+  uint64_t book;
+  uint64_t seal;       /* Of a listing: the rest of its cursor. */
+  tidecast_bytes next; /* Of a find: `from` for the next page. */
 } tidecast_reading;
 
 /* For bindings to which every call is costly: copies a reading to one buffer, and returns its size. If that
  * is more than `room`, nothing is copied. The copy holds the refusal, sequence, cursor and count, and then
- * the reason and each value as a size (-1 for none) and its bytes. Numbers are unaligned int64_t. */
+ * the reason and each value as a size (-1 for none) and its bytes, and then the book and the seal. Numbers
+ * are unaligned int64_t. */
 size_t tidecast_reading_copy(const tidecast_reading* reading, char* to, size_t room);
 
 /* Fails if the value is too short, or if those eight bytes are all text. */
@@ -76,13 +83,19 @@ void tidecast_reader_set_patience(tidecast_reader* reader, int64_t microseconds)
 /* `after` is the least number that the state must reflect, or 0. */
 const tidecast_reading* tidecast_reader_read(tidecast_reader* reader, uint64_t after,
                                              const tidecast_range* ranges, size_t count);
-const tidecast_reading* tidecast_reader_list(tidecast_reader* reader, const char* prefix, size_t size,
-                                             uint64_t cursor);
+const tidecast_reading* tidecast_reader_read2(tidecast_reader* reader, uint64_t after, uint64_t book,
+                                              const tidecast_range* ranges, size_t count);
+/* Start with 0 for `cursor` and `seal`, and go on with those of each page. */
+const tidecast_reading* tidecast_reader_list2(tidecast_reader* reader, const char* prefix, size_t size,
+                                              uint64_t cursor, uint64_t seal);
 /* The reading's values are a key, its value, the next key, and so on. If its `cursor` is not 0, more follow:
- * pass its last key as `from`, and its `sequence` as `after`. For the first page, `from` is empty. */
+ * pass its `next` as `from`. For the first page, `from` is empty. */
 const tidecast_reading* tidecast_reader_find(tidecast_reader* reader, uint64_t after, const char* pattern,
                                              const tidecast_bytes* parts, size_t count, const char* from,
                                              size_t from_size);
+const tidecast_reading* tidecast_reader_find2(tidecast_reader* reader, uint64_t after, uint64_t book,
+                                              const char* pattern, const tidecast_bytes* parts, size_t count,
+                                              const char* from, size_t from_size);
 
 #define TIDECAST_FOREVER INT64_MAX
 
@@ -117,6 +130,9 @@ void tidecast_write_clear(tidecast_write* write);
 /* Adds a clause, and copies its arguments. Those that its verb does not take are ignored. */
 int tidecast_write_clause(tidecast_write* write, int verb, const char* key, size_t key_size, uint32_t offset,
                           int64_t number, const char* bytes, size_t size);
+/* TIDECAST_UNCHANGED, for a number with its book. */
+int tidecast_write_unchanged2(tidecast_write* write, const char* key, size_t key_size, uint64_t sequence,
+                              uint64_t book);
 
 enum {
   TIDECAST_APPLIED,
@@ -135,6 +151,7 @@ typedef struct {
   uint64_t request;
   uint64_t sequence;
   tidecast_bytes reason;
+  uint64_t book;
 } tidecast_outcome;
 
 typedef struct tidecast_client tidecast_client;
@@ -165,15 +182,24 @@ const tidecast_outcome* tidecast_client_last_outcome(tidecast_client* client);
 int tidecast_client_forget(tidecast_client* client);
 /* 1 once the second site has synced that write, or 0 at the timeout. */
 int tidecast_client_wait_remote(tidecast_client* client, uint64_t sequence, int64_t timeout_ms);
+int tidecast_client_wait_remote2(tidecast_client* client, uint64_t sequence, uint64_t book,
+                                 int64_t timeout_ms);
 
 const tidecast_reading* tidecast_client_read(tidecast_client* client, uint64_t after,
                                              const tidecast_range* ranges, size_t count);
 const tidecast_reading* tidecast_client_find(tidecast_client* client, uint64_t after, const char* pattern,
                                              const tidecast_bytes* parts, size_t count, const char* from,
                                              size_t from_size);
-const tidecast_reading* tidecast_client_list(tidecast_client* client, const char* prefix, size_t size,
-                                             uint64_t cursor);
+const tidecast_reading* tidecast_client_read2(tidecast_client* client, uint64_t after, uint64_t book,
+                                              const tidecast_range* ranges, size_t count);
+const tidecast_reading* tidecast_client_find2(tidecast_client* client, uint64_t after, uint64_t book,
+                                              const char* pattern, const tidecast_bytes* parts, size_t count,
+                                              const char* from, size_t from_size);
+const tidecast_reading* tidecast_client_list2(tidecast_client* client, const char* prefix, size_t size,
+                                              uint64_t cursor, uint64_t seal);
 uint64_t tidecast_client_sequence(const tidecast_client* client);
+/* Of every number that the client has given so far. It changes only once, from 0. */
+uint64_t tidecast_client_book(const tidecast_client* client);
 
 typedef struct tidecast_feed tidecast_feed;
 typedef struct tidecast_mirror tidecast_mirror;
@@ -208,6 +234,7 @@ typedef struct {
   size_t count;
   const tidecast_change* changes; /* From tidecast_client_changes(). Otherwise NULL. */
   const tidecast_update* updates; /* From tidecast_client_follow(). Otherwise NULL. */
+  uint64_t book;
 } tidecast_event;
 
 void tidecast_feed_close(tidecast_feed* feed);
@@ -232,8 +259,10 @@ tidecast_mirror* tidecast_mirror_session(tidecast_mirror* mirror);
 void tidecast_mirror_close(tidecast_mirror* mirror);
 const tidecast_reading* tidecast_mirror_read(tidecast_mirror* mirror, uint64_t after,
                                              const tidecast_range* ranges, size_t count);
-const tidecast_reading* tidecast_mirror_list(tidecast_mirror* mirror, const char* prefix, size_t size,
-                                             uint64_t cursor);
+const tidecast_reading* tidecast_mirror_read2(tidecast_mirror* mirror, uint64_t after, uint64_t book,
+                                              const tidecast_range* ranges, size_t count);
+const tidecast_reading* tidecast_mirror_list2(tidecast_mirror* mirror, const char* prefix, size_t size,
+                                              uint64_t cursor, uint64_t seal);
 int tidecast_mirror_save(tidecast_mirror* mirror);
 /* For bindings: leaves out the write that tidecast_feed_copy() would give again after `taken`. */
 int tidecast_mirror_save_taken(tidecast_mirror* mirror, uint64_t taken);

@@ -5,6 +5,8 @@
 #include <string>
 #include <string_view>
 
+#include "tidecast/sequence_number.hpp"
+
 namespace tidecast {
 
 namespace client {
@@ -42,7 +44,7 @@ class Write {
   Write& at_least_key(std::string_view key, std::uint32_t offset, std::string_view bound_key,
                       std::uint32_t bound_offset);
   Write& equals(std::string_view key, std::uint32_t offset, std::string_view bytes);  // Up to 64 of them.
-  Write& unchanged(std::string_view key, std::uint64_t sequence);
+  Write& unchanged(std::string_view key, SequenceNumber sequence);
   Write& absent(std::string_view key);
 
   // Keeps the memory, so that a loop allocates nothing.
@@ -71,10 +73,10 @@ struct Outcome {
   };
 
   Status status = Status::applied;
-  std::uint32_t clause = 0;    // Which guard failed, counting the Write's clauses from 0.
-  std::uint64_t request = 0;   // Its number among this client's writes.
-  std::uint64_t sequence = 0;  // When applied.
-  std::string reason;          // For a guard, one word such as "limit" or "missing".
+  std::uint32_t clause = 0;   // Which guard failed, counting the Write's clauses from 0.
+  std::uint64_t request = 0;  // Its number among this client's writes.
+  SequenceNumber sequence{};  // When applied.
+  std::string reason;         // For a guard, one word such as "limit" or "missing".
 
   explicit operator bool() const { return status == Status::applied; }
 };

@@ -1,6 +1,6 @@
 # K12: restores used sequence numbers again
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -29,22 +29,24 @@ Each election by all five voters skips 4 s of numbers, so several in a row put a
 One machine's date could still be wrong, but later than the input. So each vote carries its voter's date, and a restored cluster's first election, which takes all five, skips from the median. Two dates that are behind then change nothing. The latest of the five would let one date that is ahead use up the numbers.
 
 **No bare number is safe if most of the dates are wrong alike.** Restore a backup at noon, use the cluster and lose it. Then restore the same backup on machines whose clocks say noon. Both runs have the same inputs,
-so they choose from the same numbers. A random choice would only make a collision rarer, and all the 2^53 numbers are needed for the years until 2042. The promise therefore assumes a right date on three voters.
+so they choose from the same numbers. A random choice would only make a collision rarer, and all the 2^53 numbers are needed for the years until 2042.
 
 That left a restoring machine whose date was ahead, since numbers never go back. Since 0.7.0 the command takes no number from its clock, and waits for nothing. The founding election alone reads the date, and checks it against the input: see [Numbers after a restore](../numbers-after-a-restore.md).
 
-A number that is passed over RESP as `book:number` is safe whatever the dates. [A number and its book](../a-number-and-its-book.md) has the steps that are left for bare numbers and the libraries.
+So since 0.8.0 [a number travels with its book](../a-number-and-its-book.md), and nodes, local readers and mirrors refuse a bare one that two books may share. Two books can still give one number, but neither is taken for the other.
 
 ## Test
 
 `RestoreChain.GivesNoNumberToTwoWritesWhateverTheRestoringMachinesDate`, `test_two_restores_of_a_restored_cluster_s_backup_share_no_number` and
 `Founding.WaitsAndSaysWhyWhileThreeDatesCannotBeRight`. `test_power_cuts_between_two_restores_give_no_number_to_two_writes` fails without the wait, which the `Skips` tests check for right and wrong clocks.
 `Founding.AFolderThatWasRestoredTwiceTakesItsNumbersFromTheDateOfThreeVoters` was seen to fail without the median. On real nodes, with the restored voter's date 200 s behind, a second restore began 197 s of numbers before the first, and now begins after it.
-`RestoreChain.PassesAnEarlierClusterUnderThreeDatesThatAreWrongButLaterThanTheBackup` is expected to fail.
+`test_books.py` gives two real clusters the same numbers, and offers them in every way and language. `Books.ANumberIsServedOnlyIfItCanNameNoOtherWrite` has the rule's cases.
+`RestoreChain.TakesNoNumberOfAnEarlierClusterUnderThreeDates…` replaced a marked test that demanded different numbers, which the proof above rules out.
 
 ## Cost
 
 One more option, and 8 bytes in a vote. A start of all five voters takes up to 4 s longer just after a restore, or while the restored numbers are ahead of the voters' clocks.
+Programs that pass bare numbers [need an edit](../a-number-and-its-book.md#cost) before a restore.
 
 ## Tries and wrong guesses
 

@@ -1,6 +1,6 @@
 # K323: a replaced cluster can reach the numbers of its replacement
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -18,18 +18,16 @@ Only a cluster that has never opened skips to the date.
 
 ## Fix
 
-Open. Nothing in A's folders tells this from a long power cut. `recover` on one of them skips to the date, and the guide says to go back in that way.
-
-A number that is passed over RESP as `book:number` is safe whatever the dates. [A number and its book](../a-number-and-its-book.md) has the steps that are left for bare numbers and the libraries.
+Nothing in A's folders tells this from a long power cut, so A still reaches B's numbers. But [a number now travels with its book](../a-number-and-its-book.md), and A refuses B's, and any bare one that may be B's.
 The same holds for a restore that begins below a [promoted site](K832-promotion-puts-numbers-ahead-of-the-date.md).
 
 ## Test
 
-`RestoreChain.AClusterThatIsStartedAgainPassesTheOneThatReplacedIt` is expected to fail. So is `AClusterThatKeepsRunningNeverReachesTheOneThatReplacedIt`, for an A that was only cut off.
+`test_books.py`, and the `RestoreChain` tests with `TakesNoNumberOf` in their names. Those replaced three marked tests that demanded different numbers, which no rule can give.
 
 ## Cost
 
-None.
+As for [K12](K12-restore-reuses-numbers.md).
 
 ## Tries and wrong guesses
 
@@ -66,7 +64,7 @@ These are the hours at 1.5 million writes a second until A uses B's first number
 It was not taken. It closes the case that `recover` already makes safe, and brings the case that has no such remedy from 11 months down to a day.
 Every cold start of a restored cluster also costs a later fail-over that nobody asked for, and a second span. And the stop's ends rest on single primaries' dates, where the promise allows two wrong ones.
 
-### Why no rule closes it
+### Why no rule keeps the numbers apart
 
 **The cluster that was cut off.** B is restored from a backup that may be older than A, so neither knows of the other. Each must therefore keep to numbers that no cluster of another first start can use.
 There are 2^29 seconds until 2042 and 2^53 numbers, which leaves 2^24 for each: 11 s of writes. Coarser shares only move the limit, since a year of writes would allow one restore in 33 days.

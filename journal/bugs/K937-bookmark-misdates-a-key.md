@@ -1,6 +1,6 @@
 # K937: a connection misdated a bare key of `FIND`
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -16,19 +16,19 @@ This is the rest of [K834](K834-find-pages-across-a-power-cut.md). The bookmark 
 
 ## Fix
 
-A large page is kept like any other. The bookmark is forgotten once the next page has been served or refused. If `AFTER` differs from that of the remembered request, the lower of it and the remembered number counts.
-
-A connection remembers one page. So pagings that share one must pass each page's number, and an old paging still passes for a new one whose request had that very `AFTER` and whose page ended at the same key. The libraries' cursors have neither limit.
+A connection no longer remembers pages. A request dates its own key, with the new option `PAGE`, or with a library's cursor, which holds the page's number and book. An undated key is taken only while the cluster has discarded nothing.
 
 ## Test
 
-The last three tests of `test_find_pages.py`.
+`test_find_pages.py`. Its last test offers an old paging's key on a connection where a new paging has just ended at the same key.
 
 ## Cost
 
-A connection whose paging was left unfinished before a power cut refuses that key once.
+A program that pages with bare keys, over RESP or in C, must add `PAGE`, or pass the reading's `next`.
 
 ## Tries and wrong guesses
+
+The first fix let a connection remember its last page. An old paging still passed for a new one that had ended at the same key, and no memory can tell those apart, since their requests are the same bytes. `AFTER` cannot date a page either, as programs also pass their last write's number there.
 
 Always taking the lower number would refuse for good a program that passes its last write's number, and has not written since the cut.
 

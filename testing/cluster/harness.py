@@ -150,7 +150,7 @@ class Lab:
     def read(self, number, *keys, after=0):
         """[sequence, value ...] from a node, once it serves state no older than `after`."""
         with self.client(number) as client:
-            return eventually(lambda: client.call("READAFTER", after, *keys))
+            return eventually(lambda: client.call("READAFTER", client.own(after), *keys))
 
     def converge(self, after=0, timeout=60):
         """Waits until all running nodes are at one number, `after` or later. Checks that their hashes are

@@ -263,5 +263,6 @@ class Load:
         with self._cluster.client(node) as client:
             for start in range(0, len(self.replay.keys), 200):
                 keys = self.replay.keys[start:start + 200]
-                reply = eventually(lambda: client.call("READAFTER", self.numbers[-1], "count", *keys))
+                last = self.numbers[-1]
+                reply = eventually(lambda: client.call("READAFTER", client.own(last), "count", *keys))
                 assert self.replay.check(node, keys, reply[1:]) == len(self.numbers)

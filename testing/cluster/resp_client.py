@@ -69,6 +69,10 @@ class Client:
             raise reply
         return reply
 
+    def own(self, number):
+        """The word for a number that this node's cluster gave."""
+        return f"{self.info()['book_id']}:{number}" if number >= 2**49 else number
+
     def pipeline(self, commands, depth=256):
         """The replies to `commands`, errors among them, sent `depth` at a time."""
         commands, replies = list(commands), []

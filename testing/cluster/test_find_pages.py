@@ -20,7 +20,7 @@ def test_no_page_follows_one_from_before_a_power_cut(start_lab):
         lab.converge(book.number)
 
         for connection in (resp, lab.client(5, patience=20)):
-            for options in (("FROM", key), ("AFTER", before, "FROM", key),
+            for options in (("FROM", key), ("FROM", key, "PAGE", before),
                             ("AFTER", book.number, "FROM", cursor)):
                 with pytest.raises(ReplyError, match="^ERR BADCURSOR"):
                     connection.call("FIND", *options, HOLDERS, "x")
@@ -32,8 +32,8 @@ def test_no_page_follows_one_from_before_a_power_cut(start_lab):
                 assert len(other.find(HOLDERS, "x", cursor=again).members) == 500
 
         now = resp.call("FIND", HOLDERS, "x")[0]
-        assert len(resp.call("FIND", "FROM", key, HOLDERS, "x")) == 1002
-        assert len(lab.client(1, patience=20).call("FIND", "AFTER", now, "FROM", key, HOLDERS, "x")) == 1002
+        for connection in (resp, lab.client(1, patience=20)):
+            assert len(connection.call("FIND", "FROM", key, "PAGE", now, HOLDERS, "x")) == 1002
 
 
 def start_paging(start_lab, size=1):
@@ -59,7 +59,7 @@ def test_a_later_write_does_not_date_a_page_and_a_refusal_does_not_last(start_la
     with pytest.raises(ReplyError, match="^ERR BADCURSOR"):
         resp.call("FIND", "AFTER", book.number, "FROM", key, HOLDERS, "x")
     now = lab.client(1, patience=20).call("FIND", HOLDERS, "x")[0]
-    assert len(resp.call("FIND", "AFTER", now, "FROM", key, HOLDERS, "x")) == 1002
+    assert len(resp.call("FIND", "FROM", key, "PAGE", now, HOLDERS, "x")) == 1002
 
 
 def test_a_finished_paging_refuses_no_later_one(start_lab):
@@ -68,17 +68,16 @@ def test_a_finished_paging_refuses_no_later_one(start_lab):
     resp.call("FIND", "FROM", key, HOLDERS, "x")
     cut_power(lab, book)
     now = lab.client(1, patience=20).call("FIND", HOLDERS, "x")[0]
-    assert len(resp.call("FIND", "AFTER", now, "FROM", key, HOLDERS, "x")) == 1002
+    assert len(resp.call("FIND", "FROM", key, "PAGE", now, HOLDERS, "x")) == 1002
 
 
 def test_a_new_paging_does_not_vouch_for_an_old_one(start_lab):
     lab, book, resp = start_paging(start_lab)
     before, *_, key, _ = resp.call("FIND", "AFTER", book.number, HOLDERS, "x")
     cut_power(lab, book)
-    resp.call("FIND", HOLDERS, "x")
-    with pytest.raises(ReplyError, match="^ERR BADCURSOR"):
-        resp.call("FIND", "AFTER", before, "FROM", key, HOLDERS, "x")
-
-    # A program that has not written since may go on passing its last write's number with every page.
-    resp.call("FIND", "AFTER", before, HOLDERS, "x")
-    assert len(resp.call("FIND", "AFTER", before, "FROM", key, HOLDERS, "x")) == 1002
+    for after in (0, before, book.number):
+        now = resp.call("FIND", "AFTER", after, HOLDERS, "x")[0]
+        for page in ((), ("PAGE", before)):
+            with pytest.raises(ReplyError, match="^ERR BADCURSOR"):
+                resp.call("FIND", "AFTER", after, "FROM", key, *page, HOLDERS, "x")
+        assert len(resp.call("FIND", "AFTER", after, "FROM", key, "PAGE", now, HOLDERS, "x")) == 1002

@@ -17,11 +17,12 @@ from resp_client import ReplyError
 from test_find import HOLDERS, PATTERNS, Client, Refused, local_reader
 from test_restore import RECOVER_ALONE, back_up, lose_voters, start_voters
 from test_sites import PROMOTE, put_at_both, site, start_sites  # noqa: F401 (a fixture)
+from tidecast import SequenceNumber, Write
 
 pytestmark = NEEDS_ROOT
 
 STOPPED = "--other-site-is-stopped"
-REFUSALS = ("DISCARDED", "BEHIND", "OTHERBOOK", "BADCURSOR", "GONE", "GUARD")
+REFUSALS = ("DISCARDED", "BEHIND", "OTHERBOOK", "BADCURSOR", "GONE", "GUARD", "NEEDSBOOK")
 
 
 class Token(NamedTuple):
@@ -42,7 +43,7 @@ def outcome(call, *arguments, **options):
             if not str(error).removeprefix("ERR ").startswith(REFUSALS):
                 raise
         except Refused as refusal:
-            if refusal.reason not in ("discarded", "behind", "bad_cursor"):
+            if refusal.reason not in ("discarded", "behind", "bad_cursor", "needs_book"):
                 return None
         return [None]
 
@@ -71,8 +72,8 @@ class Chain:
         number = eventually(lambda: self.call_primary("PUT", key, "v"))
         assert number not in [token.number for token in self.tokens]
         with self.live.client(5, patience=20) as client, local_reader(self.live, 5) as reader:
-            page = reader.find(HOLDERS, "x", after=number)
             book = eventually(lambda: client.call("CHANGES", "NOW"))[0].decode().split(":")[0]
+            page = reader.find(HOLDERS, "x", after=SequenceNumber.parse(f"{book}:{number}"))
             listed = client.call("LIST", "", 0)
         self.tokens.append(Token(key, number, f"{book}:{number}", listed[1], page.cursor))
         self.kept.add(key)
@@ -156,21 +157,24 @@ class Chain:
         self.back_up()
 
     def check(self, mirrors):
-        newest = self.live.converge(self.tokens[-1].number)[0]
+        book = self.tokens[-1].feed_cursor.split(":")[0]
+        newest = SequenceNumber.parse(f"{book}:{self.live.converge(self.tokens[-1].number)[0]}")
         node = self.dice.randrange(6)
         with self.live.client(node) as client, local_reader(self.live, node, patience=0) as reader:
             for mirror in mirrors:
                 eventually(lambda: outcome(mirror.read, "w:", after=newest))
             for key, number, feed_cursor, list_cursor, find_cursor in self.tokens:
-                reply = outcome(client.call, "READAFTER", number, key)
-                readings = [outcome(source.read, key, after=number) for source in (reader, *mirrors)]
-                for values in (reply and reply[1:], *(reading and [*reading.values] for reading in readings)):
-                    assert values == [b"v"] or (values is None and key not in self.numbered), key
-                is_this_books = feed_cursor.split(":")[0] == self.tokens[-1].feed_cursor.split(":")[0]
-                is_honoured = is_this_books and key in self.kept
-                assert bool(outcome(client.call, "READAFTER", feed_cursor, key)) == is_honoured, key
-                guarded = ("WRITE", "UNCHANGED", "pos:0:x", feed_cursor, "PUT", "guarded", "v")
-                assert bool(outcome(self.call_primary, *guarded)) == is_honoured, key
+                for passed in map(SequenceNumber.parse, (feed_cursor, str(number))):
+                    is_clear = passed.book or number < 2**49
+                    reply = outcome(client.call, "READAFTER", passed.text, key)
+                    readings = [outcome(source.read, key, after=passed) for source in (reader, *mirrors)]
+                    guard = outcome(self.call_primary, "WRITE", "UNCHANGED", "pos:0:x", passed.text)
+                    for values in (reply and reply[1:], guard and [b"v"],
+                                   *(reading and [*reading.values] for reading in readings)):
+                        if values is None:
+                            assert not (is_clear and key in self.numbered), key
+                        else:
+                            assert values == [b"v"] and is_clear and key in self.kept, key
                 if key not in self.kept:
                     assert not outcome(client.call, "CHANGES", feed_cursor), key
                     assert not outcome(client.call, "LIST", "", list_cursor), key
@@ -207,3 +211,19 @@ def test_a_restore_passes_a_site_that_was_promoted_just_after_another(start_site
     tidecast("restore", *(early if stops_early else chain.backups[-1][:1]), "--data", folders[0], STOPPED)
     start_voters(chain.live, folders)
     assert eventually(lambda: chain.live.client().call("PUT", "k", "v")) > promoted.number
+
+
+def test_a_client_tells_of_a_lost_number_that_only_its_mirror_showed(start_sites):  # noqa: F811
+    live, other, link = start_sites(settings=STEADY)
+    put_at_both(live, "confirmed")
+    with (local_reader(live, 5),
+          Client([live.address(5), other.address(5)], name="desk", timeout=60) as client):
+        link("cut")
+        lost = live.client().call("PUT", "w:lost", "v")
+        with client.mirror("w:") as mirror:
+            eventually(lambda: outcome(mirror.read, "w:lost", after=lost))
+        live.run("kill", "all")
+        site(other, *PROMOTE)
+        other.converge(client.write(Write().put("w:new", "v")))
+        assert not outcome(client.read, "w:lost")
+        assert eventually(lambda: outcome(client.read, "w:lost")).values == [None]

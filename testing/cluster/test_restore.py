@@ -50,6 +50,12 @@ def start_voters(lab, folders):
     lab.run("start", "replicas")
 
 
+def assert_discarded(lab, number):
+    """Even as one of this cluster's own, so no write of its own has that number."""
+    with lab.client(5, patience=10) as client, pytest.raises(ReplyError, match="discarded"):
+        client.call("READAFTER", client.own(number), "balance")
+
+
 def assert_cluster_holds(lab, balance, lost):
     """Every node has this balance, and refuses the number of a lost write."""
     last = eventually(lambda: lab.client().call("PUT", "reopened", 1))
@@ -57,8 +63,7 @@ def assert_cluster_holds(lab, balance, lost):
     for number in range(7):
         assert lab.read(number, "balance", after=last)[1] == str(balance).encode()
     lab.converge(last)
-    with pytest.raises(ReplyError, match="discarded"):
-        lab.client(5, patience=10).call("READAFTER", lost, "balance")
+    assert_discarded(lab, lost)
 
 
 @pytest.mark.parametrize("restored", [[3], [0, 1, 2, 3, 4]])
@@ -134,8 +139,7 @@ def test_two_restores_of_a_restored_cluster_s_backup_share_no_number(lab, tmp_pa
     back_up(lab, tmp_path / "second")
     lost = restore("second", "b")
     assert restore("second", "c") > lost
-    with pytest.raises(ReplyError, match="discarded"):
-        lab.client(5, patience=10).call("READAFTER", lost, "balance")
+    assert_discarded(lab, lost)
 
 
 def test_power_cuts_between_two_restores_give_no_number_to_two_writes(lab, tmp_path):
@@ -153,8 +157,7 @@ def test_power_cuts_between_two_restores_give_no_number_to_two_writes(lab, tmp_p
     back_up(lab, tmp_path / "backup")
     lost = restore("a", power_cuts=2)
     assert restore("b", power_cuts=0) > lost
-    with pytest.raises(ReplyError, match="discarded"):
-        lab.client(5, patience=10).call("READAFTER", lost, "balance")
+    assert_discarded(lab, lost)
 
 
 def test_a_restore_that_is_started_after_a_later_one_shares_no_number_with_it(lab, tmp_path):
@@ -169,8 +172,7 @@ def test_a_restore_that_is_started_after_a_later_one_shares_no_number_with_it(la
         start_voters(lab, folders)
         numbers[name] = lab.converge(eventually(lambda: lab.client().call("PUT", "balance", name)))[0]
     assert numbers["earlier"] > numbers["later"]
-    with pytest.raises(ReplyError, match="discarded"):
-        lab.client(5, patience=10).call("READAFTER", numbers["later"], "balance")
+    assert_discarded(lab, numbers["later"])
 
 
 def test_a_restore_that_fails_on_an_option_founds_no_empty_cluster(lab, tmp_path):

@@ -64,7 +64,7 @@ def put_at_both(lab, key, value="v"):
     def attempt():
         with lab.client() as client:
             number = client.call("PUT", key, value)
-            return client.call("WAITREMOTE", number, 5000) >= number and number
+            return client.call("WAITREMOTE", client.own(number), 5000) >= number and number
 
     return eventually(attempt)
 

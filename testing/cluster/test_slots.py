@@ -142,7 +142,7 @@ def test_c_and_java_are_refused_a_cursor_from_before_a_power_cut(lab, tmp_path):
         "-L", TIDECAST.parent, "-ltidecast_c")
     run("javac", "-cp", JNA, "-sourcepath", ROOT / "clients/java", "-d", tmp_path, sources / "Cursors.java")
     fill(lab)
-    where = (lab.address(5), lab.node(5)["table"], page(lab, 5, 0)[0])
+    where = (lab.address(5), lab.node(5)["table"], *divmod(int(page(lab, 5, 0)[0]), 10**20))
 
     def fates():
         programs = [[tmp_path / "cursors"], ["java", "-cp", f"{JNA}:{tmp_path}", "Cursors"]]

@@ -15,7 +15,8 @@ void check_reads(table::Table& table, Bytes dice) {
   table.serve_until(Instant::max(), {});
   table::Lister lister;
   table::Viewer viewer(table.view());
-  std::uint64_t listed = 0, cursor = 0;
+  std::uint64_t listed = 0;
+  ListCursor cursor;
   do {
     const Listing page = lister.list(table.view(), {}, "", cursor);
     require(static_cast<bool>(page), "a still table is listed");

@@ -31,7 +31,7 @@ Model contents_of(const client::ValueMap& values) {
 
 bool run_packed(Bytes input) {
   client::Unpacked reply;
-  if (!accepts([&] { reply.unpack(input, {1}, {1000}); })) {
+  if (!accepts([&] { reply.unpack(input, {1}, {{}, {1000}}); })) {
     require(reply.writes.empty(), "no part of a bad reply is given");
     return false;
   }

@@ -1,11 +1,13 @@
 // The numbers of one restored cluster after another, from the command and the founding election together.
 #include <gtest/gtest.h>
 
-#include "base/test_open_bug.hpp"
+#include "base/books.hpp"
 #include "disk/fresh_start.hpp"
 #include "replication/opening_pace.hpp"
 #include "sim/test_seed.hpp"
 #include "site/rules.hpp"
+#include "table/test_table.hpp"
+#include "table/viewer.hpp"
 
 namespace tidecast::sim {
 namespace {
@@ -54,6 +56,25 @@ Seen promote(const Seen& seen, WallTime date) {
   return {end.epoch, end.sequence, date, end.calendar};
 }
 
+// The cluster that opened so goes on to give `others`, another book's number, to a write of its own.
+void expect_to_tell_apart(const Seen& opened, Sequence others) {
+  ASSERT_LT(opened.sequence, others);
+  table::Table table(4096);
+  table.discard(kFirstBackup.sequence.next(), opened.sequence - 1);
+  table.publish(others);
+  table.publisher().set_book({1});
+  serve(table);
+  table::Viewer viewer(table.view());
+  EXPECT_TRUE(viewer.read(Clock::now(), {others.value, 1}, {}));
+  EXPECT_EQ(viewer.read(Clock::now(), {others.value, 2}, {}).refusal, Refusal::discarded);
+  EXPECT_EQ(viewer.read(Clock::now(), others.value, {}).reason, "needs_book");
+}
+
+TEST(RestoreChain, NoDateGivesARestoredClusterANumberThatIsTakenBare) {
+  const WallTime early = log::kOrigin + 1s;
+  EXPECT_TRUE(needs_book(found({Epoch{3}, Sequence{1000}, early}, early).sequence.value));
+}
+
 TEST(RestoreChain, RestoresAfterAPromotionOpenAtOnceAndPassEachOther) {
   const Seen promoted = promote(found(kFirstBackup, kToday), kToday + 1min);
   Seen idle = promoted;
@@ -66,9 +87,9 @@ TEST(RestoreChain, RestoresAfterAPromotionOpenAtOnceAndPassEachOther) {
   EXPECT_EQ(found(promoted, later).sequence, found(kFirstBackup, later).sequence);
 }
 
-TEST(RestoreChain, ARestoreFromBeforeAPromotionPassesThePromotedSite) {
+TEST(RestoreChain, ARestoreFromBeforeAPromotionTakesNoNumberOfThePromotedSite) {
   const Seen first = found(kFirstBackup, kToday), promoted = promote(first, kToday + 1min);
-  expect_open_bug("K323", [&] { EXPECT_GT(found(first, kToday + 2min).sequence, promoted.sequence); });
+  expect_to_tell_apart(found(first, kToday + 2min), promoted.sequence);
 }
 
 TEST(RestoreChain, AFirstOneOpensAtOnceFromTheNumberOfItsDate) {
@@ -96,10 +117,9 @@ TEST(RestoreChain, GivesNoNumberToTwoWritesWhateverTheRestoringMachinesDate) {
   }
 }
 
-TEST(RestoreChain, PassesAnEarlierClusterUnderThreeDatesThatAreWrongButLaterThanTheBackup) {
+TEST(RestoreChain, TakesNoNumberOfAnEarlierClusterUnderThreeDatesThatAreWrongButLaterThanTheBackup) {
   const Sequence first = found(kFirstBackup, kToday + 1h).sequence;
-  const Sequence second = found(kFirstBackup, kToday + 30min).sequence;
-  expect_open_bug("K12", [&] { EXPECT_GT(second, first); });
+  expect_to_tell_apart(found(kFirstBackup, kToday + 30min), first);
 }
 
 TEST(RestoreChain, PassesAClusterWhoseDatesWereAheadAfterAPowerCut) {
@@ -113,16 +133,16 @@ TEST(RestoreChain, TwoClustersStayApartThroughAPowerCutOfBoth) {
   EXPECT_GE(second.sequence - first.sequence, log::numbers_in(24h));
 }
 
-TEST(RestoreChain, AClusterThatIsStartedAgainPassesTheOneThatReplacedIt) {
+TEST(RestoreChain, AClusterThatIsStartedAgainTakesNoNumberOfTheOneThatReplacedIt) {
   const Seen first = found(kFirstBackup, kToday), second = found(kFirstBackup, kToday + 1min);
-  expect_open_bug("K323", [&] { EXPECT_GT(restart(first, kToday + 2min).sequence, second.sequence); });
+  expect_to_tell_apart(restart(first, kToday + 2min), second.sequence);
 }
 
-TEST(RestoreChain, AClusterThatKeepsRunningNeverReachesTheOneThatReplacedIt) {
+TEST(RestoreChain, AClusterThatKeepsRunningTakesNoNumberOfTheOneThatReplacedIt) {
   constexpr std::uint64_t kWritesPerHour = 1'500'000ULL * 3600;
   const Seen first = found(kFirstBackup, kToday), second = found(kFirstBackup, kToday + 1h);
   EXPECT_LT(first.sequence + 11 * kWritesPerHour, second.sequence);
-  expect_open_bug("K323", [&] { EXPECT_LT(first.sequence + 12 * kWritesPerHour, second.sequence); });
+  expect_to_tell_apart(first, second.sequence);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <thread>
 #include <tidecast/reader.hpp>
 
+#include "groups/page_end.hpp"
 #include "torture/replay.hpp"
 
 namespace tidecast::torture {
@@ -64,7 +65,8 @@ class Finder {
 
   std::optional<Page> fetch_locally(const Facts& read, const Question& question) {
     const GroupPage found =
-        readers_[read.node].find(question.pattern, {question.part}, question.from, read.after);
+        readers_[read.node].find(question.pattern, {question.part},
+                                 groups::PageEnd{question.from, read.after}.to_cursor(), read.after);
     if (found.reason == "bad_cursor" && !question.from.empty()) return note_refusal(read);
     if (found.refusal == Refusal::invalid) complain(fmt::format("a find was refused as {}", found.reason));
     if (!found) return std::nullopt;
@@ -79,8 +81,8 @@ class Finder {
     Reply reply;
     try {
       if (!connection) connection = run_.connect(read.node);
-      reply = connection->call({"FIND", "AFTER", std::to_string(read.after), "FROM", question.from,
-                                question.pattern, question.part});
+      reply = connection->call({"FIND", "AFTER", std::to_string(read.after), "FROM", question.from, "PAGE",
+                                std::to_string(read.after), question.pattern, question.part});
     } catch (const ConnectionLost&) {
       connection.reset();
       return std::nullopt;

@@ -3,6 +3,7 @@
 #include <thread>
 #include <tidecast/reader.hpp>
 
+#include "base/books.hpp"
 #include "torture/replay.hpp"
 
 namespace tidecast::torture {
@@ -14,10 +15,15 @@ constexpr Duration kPause = 50ms;
 
 struct Page {
   std::uint64_t sequence = 0;
-  std::uint64_t cursor = 0;
+  ListCursor cursor = 0;
   std::vector<std::string> names;
   bool must_start_again = false;
 };
+
+std::optional<ListCursor> to_cursor(const Reply& item) {
+  if (item.type == ':') return item.number == 0 ? std::optional(ListCursor()) : std::nullopt;
+  return parse_list_cursor(item.text.value_or(""));
+}
 
 class Lister {
  public:
@@ -35,7 +41,7 @@ class Lister {
     stays_on_primary_ = random_.chance(0.4);
     listing.sent = lane_.open();
     const std::string prefix = fmt::format("{}:{}", run_.name, listing.detail);
-    for (std::uint64_t cursor = 0; Clock::now() < listing.sent + kLongestListing && !run_.failed;) {
+    for (ListCursor cursor = 0; Clock::now() < listing.sent + kLongestListing && !run_.failed;) {
       const std::optional<Page> page = fetch(listing, prefix, cursor);
       if (!page) {
         std::this_thread::sleep_for(1ms);
@@ -65,7 +71,7 @@ class Lister {
   }
 
   // A page also counts as a read of no keys, so its number is checked as any read's is.
-  std::optional<Page> fetch(const Facts& listing, const std::string& prefix, std::uint64_t cursor) {
+  std::optional<Page> fetch(const Facts& listing, const std::string& prefix, ListCursor cursor) {
     const std::uint16_t node = next_node();
     Operation read{{.kind = Kind::read,
                     .node = node,
@@ -81,7 +87,7 @@ class Lister {
     return page;
   }
 
-  std::optional<Page> fetch_locally(std::uint16_t node, const std::string& prefix, std::uint64_t cursor) {
+  std::optional<Page> fetch_locally(std::uint16_t node, const std::string& prefix, ListCursor cursor) {
     const Listing page = readers_[node].list(prefix, cursor);
     if (page.refusal == Refusal::invalid) return Page{.must_start_again = true};
     if (!page) return std::nullopt;
@@ -91,9 +97,9 @@ class Lister {
     return Page{page.sequence, page.cursor, std::move(names)};
   }
 
-  std::optional<Page> fetch_over_resp(std::uint16_t node, const std::string& prefix, std::uint64_t cursor,
+  std::optional<Page> fetch_over_resp(std::uint16_t node, const std::string& prefix, ListCursor cursor,
                                       std::uint64_t after) {
-    Command command{"LIST", prefix, std::to_string(cursor)};
+    Command command{"LIST", prefix, to_word(cursor)};
     if (after != 0) command.push_back(std::to_string(after));
     Reply reply;
     try {
@@ -105,12 +111,12 @@ class Lister {
     }
     if (reply.is_error("STALE") || reply.is_error("BEHIND")) return std::nullopt;
     if (reply.is_error("ERR BADCURSOR")) return Page{.must_start_again = true};
-    if (reply.items.size() < 2 || reply.items[0].type != ':' || reply.items[1].type != ':') {
+    const std::optional<ListCursor> next = reply.items.size() < 2 ? std::nullopt : to_cursor(reply.items[1]);
+    if (!next || reply.items[0].type != ':') {
       complain(fmt::format("node {} answered {} to LIST", node, reply.describe()));
       return std::nullopt;
     }
-    Page page{static_cast<std::uint64_t>(reply.items[0].number),
-              static_cast<std::uint64_t>(reply.items[1].number)};
+    Page page{static_cast<std::uint64_t>(reply.items[0].number), *next};
     for (std::size_t i = 2; i < reply.items.size(); ++i)
       page.names.push_back(reply.items[i].text.value_or(""));
     return page;

@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "client/numbers_read.hpp"
+#include "client/numbers_shown.hpp"
 #include "client/per_thread.hpp"
 #include "client/pipeline.hpp"
 #include "client/remote_waits.hpp"
@@ -30,20 +30,14 @@ struct Shared {
   explicit Shared(const ClientOptions& options)
       : cluster(options.servers, {options.user, options.password, options.tls_ca}, options.silence,
                 client::Cluster::Site::live),
-        pipeline(cluster, sequence, options),
+        pipeline(cluster, *shown, options),
         replicas(cluster, options),
         remote_waits(cluster, options.silence),
         timeout(options.timeout) {}
 
   client::Owner owner;
-  // Feeds and mirrors raise it too, and may outlive the client.
-  const std::shared_ptr<std::atomic<std::uint64_t>> seen = std::make_shared<std::atomic<std::uint64_t>>(0);
-  std::atomic<std::uint64_t>& sequence = *seen;
-  // `sequence` may rise over a number that was read and then discarded, so reads carry these too.
-  client::NumbersRead numbers_read;
-  // It may also have risen over a write, at a site that was promoted without it, before the outcome came.
-  std::uint64_t checked_write = 0;
-  std::mutex mutex;  // Of those, and of what reads do to `sequence`.
+  // Feeds and mirrors add to it too, and may outlive the client.
+  const std::shared_ptr<client::NumbersShown> shown = std::make_shared<client::NumbersShown>();
   client::Cluster cluster;
   client::Pipeline pipeline;
   client::Replicas replicas;
@@ -55,7 +49,7 @@ struct Caller {
   auto results() { return std::array{&scratch.values, &scratch.found_keys, &scratch.reason}; }
 
   std::shared_ptr<client::Lane> lane = std::make_shared<client::Lane>();
-  std::vector<std::uint64_t> least;  // Of its read in progress.
+  std::vector<std::uint64_t> carried;  // By its read in progress.
   client::Replicas::Scratch scratch;
 };
 
@@ -70,36 +64,23 @@ struct Client::State {
 
   client::Origin origin() const {
     shared->owner.claim();
-    return {{shared, &shared->cluster}, shared->timeout, {}, shared->seen};
+    return {{shared, &shared->cluster}, shared->timeout, {}, shared->shown};
   }
 
   // Reads from state no older than `after` or the highest number seen, and raises that to what it saw.
-  auto carry(std::uint64_t after, auto read) {
+  auto carry(SequenceNumber after, auto read) {
     shared->owner.claim();
     Caller& caller = callers.mine();
-    std::vector<std::uint64_t>& least = caller.least;
-    std::unique_lock lock(shared->mutex);
-    const std::uint64_t written = shared->pipeline.last_write();
-    least.assign({after, shared->sequence});
-    if (written > shared->checked_write && least.back() > written + kLeastDiscardGap)
-      least.push_back(written);
-    std::ranges::copy(shared->numbers_read.all(), std::back_inserter(least));
-    lock.unlock();
-    const auto reading = read(shared->replicas, caller.scratch, least);
+    client::NumbersShown& shown = *shared->shown;
+    shown.list(caller.carried);
+    const auto reading =
+        read(shared->replicas, caller.scratch, client::Replicas::Least{after, caller.carried});
 
-    lock.lock();
-    const auto carried = std::span(least).subspan(1);
-    std::uint64_t refused = caller.scratch.refused;
-    if (reading.refusal == Refusal::discarded && std::ranges::count(carried, refused) > 0) {
-      shared->numbers_read.on_discarded(refused);
-      shared->checked_write = std::max(shared->checked_write, std::min(written, refused));
-      shared->sequence.compare_exchange_strong(refused, 0);
-    }
-    if (reading) {
-      shared->numbers_read.on_served(carried, reading.sequence);
-      shared->checked_write = std::max(shared->checked_write, written);
-    }
-    client::raise_to(shared->sequence, reading.sequence);
+    if (reading) shown.on_served(caller.carried, reading.sequence);
+    const SequenceNumber refused = caller.scratch.refused;
+    if (reading.refusal == Refusal::discarded && is_of_book(refused, shared->cluster.roster().book_id()) &&
+        std::ranges::count(caller.carried, refused.value) > 0)
+      shown.on_discarded(refused);
     return reading;
   }
 
@@ -127,9 +108,12 @@ std::optional<Outcome> Client::poll() { return state_->pipeline().poll(*state_->
 std::uint64_t Client::last_request() { return state_->pipeline().last_request(); }
 std::optional<Outcome> Client::last_outcome() { return state_->pipeline().last_outcome(*state_->lane()); }
 void Client::forget() { state_->pipeline().forget(*state_->lane()); }
-std::uint64_t Client::sequence() const { return state_->shared->sequence; }
 
-bool Client::wait_remote(std::uint64_t sequence, std::chrono::milliseconds timeout) {
+SequenceNumber Client::sequence() const {
+  return {state_->shared->shown->highest(), state_->shared->cluster.roster().book_id()};
+}
+
+bool Client::wait_remote(SequenceNumber sequence, std::chrono::milliseconds timeout) {
   state_->shared->owner.claim();
   return state_->shared->remote_waits.wait(sequence, finite(timeout));
 }
@@ -146,24 +130,24 @@ std::size_t Client::pending() const {
   return state_->shared->owner.is_this() ? state_->lane()->slots.size() : 0;
 }
 
-Reading Client::read_after(std::uint64_t sequence, Keys keys) {
+Reading Client::read_after(SequenceNumber sequence, Keys keys) {
   return state_->carry(sequence, [&](auto& nodes, auto& scratch, auto least) {
     return nodes.read_after(scratch, least, keys);
   });
 }
 
-Reading Client::read_ranges_after(std::uint64_t sequence, Ranges ranges) {
+Reading Client::read_ranges_after(SequenceNumber sequence, Ranges ranges) {
   return state_->carry(sequence, [&](auto& nodes, auto& scratch, auto least) {
     return nodes.read_ranges_after(scratch, least, ranges);
   });
 }
 
-Listing Client::list(std::string_view prefix, std::uint64_t cursor) {
+Listing Client::list(std::string_view prefix, ListCursor cursor) {
   return state_->carry(
       0, [&](auto& nodes, auto& scratch, auto least) { return nodes.list(scratch, least, prefix, cursor); });
 }
 
-GroupPage Client::find(std::string_view pattern, Keys parts, std::string_view cursor, std::uint64_t after) {
+GroupPage Client::find(std::string_view pattern, Keys parts, std::string_view cursor, SequenceNumber after) {
   return state_->carry(after, [&](auto& nodes, auto& scratch, auto least) {
     return nodes.find(scratch, least, pattern, parts, cursor);
   });

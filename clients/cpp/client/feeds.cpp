@@ -1,6 +1,5 @@
 // The classes of tidecast/feed.hpp, which tie the parts to a process and its threads.
 #include "client/mirror_keeper.hpp"
-#include "client/numbers_read.hpp"
 #include "client/per_thread.hpp"
 
 namespace tidecast {
@@ -16,14 +15,14 @@ std::optional<Cursor> to_cursor(const std::string& text) {
 // What a mirror and its sessions have in common.
 struct SharedMirror {
   SharedMirror(const client::Origin& origin, const MirrorOptions& options)
-      : seen(origin.seen), copy(options) {}
+      : shown(origin.shown), copy(options) {}
 
   auto show(auto reading) const {
-    if (reading) client::raise_to(*seen, reading.sequence);
+    if (reading) shown->on_acknowledged(reading.sequence);
     return reading;
   }
 
-  std::shared_ptr<std::atomic<std::uint64_t>> seen;
+  std::shared_ptr<client::NumbersShown> shown;
   client::MirrorCopy copy;
   std::optional<client::MirrorKeeper> keeper;
   client::Owner owner;
@@ -50,7 +49,7 @@ struct Mirror::State {
 };
 
 struct ChangeFeed::State {
-  std::shared_ptr<std::atomic<std::uint64_t>> seen;
+  std::shared_ptr<client::NumbersShown> shown;
   client::WriteStream stream;
   client::Owner owner{};
 };
@@ -78,7 +77,7 @@ Mirror Mirror::session() {
   return Mirror(std::make_unique<State>(state_->shared, client::PerThread<MirrorCaller>(true)));
 }
 
-Reading Mirror::read_after(std::uint64_t sequence, Keys keys) {
+Reading Mirror::read_after(SequenceNumber sequence, Keys keys) {
   state_->shared->owner.claim();
   std::vector<Range>& ranges = state_->callers.mine().ranges;
   ranges.clear();
@@ -86,12 +85,12 @@ Reading Mirror::read_after(std::uint64_t sequence, Keys keys) {
   return read_ranges_after(sequence, ranges);
 }
 
-Reading Mirror::read_ranges_after(std::uint64_t sequence, Ranges ranges) {
+Reading Mirror::read_ranges_after(SequenceNumber sequence, Ranges ranges) {
   state_->shared->owner.claim();
   return state_->shared->show(state_->shared->copy.read(state_->callers.mine().values, sequence, ranges));
 }
 
-Listing Mirror::list(std::string_view prefix, std::uint64_t cursor) {
+Listing Mirror::list(std::string_view prefix, ListCursor cursor) {
   state_->shared->owner.claim();
   return state_->shared->show(state_->shared->copy.list(state_->callers.mine().values, prefix, cursor));
 }
@@ -110,7 +109,7 @@ std::string Mirror::trouble() const {
 
 ChangeFeed::ChangeFeed(const client::Origin& origin, const ChangeOptions& options)
     : state_(owned(new State{
-          origin.seen,
+          origin.shown,
           {origin, to_cursor(options.cursor), {.prefixes = client::Prefixes(options.prefixes).all()}}})) {}
 ChangeFeed::ChangeFeed(ChangeFeed&&) noexcept = default;
 ChangeFeed& ChangeFeed::operator=(ChangeFeed&&) noexcept = default;
@@ -121,7 +120,7 @@ std::optional<Event<Change>> ChangeFeed::next(std::chrono::microseconds timeout)
   client::Deadline deadline(timeout);
   do {
     if (const Event<Change>* const write = state_->stream.peek(deadline)) {
-      client::raise_to(*state_->seen, write->sequence);
+      state_->shown->on_acknowledged(write->sequence);
       state_->stream.pop();
       return *write;
     }
@@ -130,7 +129,7 @@ std::optional<Event<Change>> ChangeFeed::next(std::chrono::microseconds timeout)
 }
 
 std::string ChangeFeed::cursor() const { return to_string(state_->stream.cursor()); }
-std::uint64_t ChangeFeed::sequence() const { return state_->stream.cursor().sequence.value; }
+SequenceNumber ChangeFeed::sequence() const { return number_of(state_->stream.cursor()); }
 
 ValueFeed::ValueFeed(const client::Origin& origin, const MirrorOptions& options) {
   const std::optional<Cursor> cursor = to_cursor(options.cursor);
@@ -155,12 +154,12 @@ ValueFeed::~ValueFeed() = default;
 std::optional<Event<Update>> ValueFeed::next(std::chrono::microseconds timeout) {
   state_->owner.claim();
   const auto write = state_->feed.next(client::Deadline(timeout));
-  if (write) client::raise_to(*state_->shared->seen, write->sequence);
+  if (write) state_->shared->shown->on_acknowledged(write->sequence);
   return write;
 }
 
 std::string ValueFeed::cursor() const { return to_string(state_->feed.stream().cursor()); }
-std::uint64_t ValueFeed::sequence() const { return state_->feed.stream().cursor().sequence.value; }
+SequenceNumber ValueFeed::sequence() const { return number_of(state_->feed.stream().cursor()); }
 Mirror& ValueFeed::mirror() { return state_->mirror; }
 
 Contents ValueFeed::contents(std::uint64_t page) {

@@ -278,7 +278,7 @@ TEST_F(FeedsTest, AListingDoesNotGoOnInAnotherSnapshotOrMirror) {
   load(copy);
   load(other);
   ResultBlock block;
-  const std::uint64_t cursor = copy.list(block, "", 0).cursor;
+  const ListCursor cursor = copy.list(block, "", 0).cursor;
   std::multiset<std::string> keys;
   for (Listing page = copy.list(block, "", 0); page; page = copy.list(block, "", page.cursor)) {
     for (const auto& key : page.values) keys.emplace(key.value());

@@ -35,12 +35,12 @@ MirrorCopy::MirrorCopy(const MirrorOptions& options)
     : prefixes_(options.prefixes),
       file_(options.file.empty() ? options.file : absolute(options.file)),
       staleness_(std::clamp<std::chrono::milliseconds>(options.staleness, 0ms, std::chrono::years(1))),
-      edition_(std::random_device()()) {
+      edition_(std::uint64_t{std::random_device()()} << 32 | std::random_device()()) {
   if (staleness_ < 1ms) throw std::invalid_argument("a mirror's staleness bound must be at least 1 ms");
 }
 
 // Like a node's, the bound counts from when the read began.
-Reading MirrorCopy::judge(std::unique_lock<std::mutex>& lock, std::uint64_t after) const {
+Reading MirrorCopy::judge(std::unique_lock<std::mutex>& lock, SequenceNumber after) const {
   const Instant began = Clock::now();
   for (lock.lock();; lock.lock()) {
     if (is_torn_) return kTorn;
@@ -48,10 +48,14 @@ Reading MirrorCopy::judge(std::unique_lock<std::mutex>& lock, std::uint64_t afte
       const std::uint64_t age_us = fresh_as_of_ == Instant::min() ? 0 : (began - fresh_as_of_) / 1us;
       return {.refusal = Refusal::stale, .reason = "lagging", .age_us = age_us};
     }
-    const std::uint64_t sequence = standing_.cursor.sequence.value;
-    if (table::is_discarded(to_bytes(discards_), {after}))
+    const SequenceNumber sequence = number_of(standing_.cursor);
+    if (needs_book(after) && after <= sequence) return kNeedsBook;
+    // The ancestors come with the first discards, and never change.
+    const bool can_tell =
+        is_of_book(after, sequence.book) || (after.book != 0 && (knows_discards() || !discards_.empty()));
+    if (can_tell && table::is_lost(to_bytes(discards_), after, sequence.book))
       return {.refusal = Refusal::discarded, .reason = "discarded", .sequence = sequence};
-    if (after <= std::min(sequence, sure_through_.value)) return {.sequence = sequence};
+    if (can_tell && after <= std::min(sequence.value, sure_through_.value)) return {.sequence = sequence};
     if (Clock::now() - began >= staleness_) return {.refusal = Refusal::behind, .reason = "behind"};
     lock.unlock();
     std::this_thread::sleep_for(50us);
@@ -62,7 +66,7 @@ bool MirrorCopy::is_importing() const {
   return values_->value(table::kImportKey).value_or("").starts_with(table::kUnfinished);
 }
 
-Reading MirrorCopy::read(ResultBlock& block, std::uint64_t after, std::span<const Range> ranges) const {
+Reading MirrorCopy::read(ResultBlock& block, SequenceNumber after, std::span<const Range> ranges) const {
   if (ranges.size() > kMaxReadKeys) return {.refusal = Refusal::invalid, .reason = "too_many_keys"};
   for (const Range& range : ranges) {
     if (range.key.size() > kMaxKeyBytes) return {.refusal = Refusal::invalid, .reason = "key_too_long"};
@@ -84,19 +88,18 @@ Reading MirrorCopy::read(ResultBlock& block, std::uint64_t after, std::span<cons
   return reading;
 }
 
-Listing MirrorCopy::list(ResultBlock& block, std::string_view prefix, std::uint64_t cursor) const {
+Listing MirrorCopy::list(ResultBlock& block, std::string_view prefix, ListCursor cursor) const {
   if (!prefix.empty() && !prefixes_.cover(prefix)) return {kNotMirrored, cursor};
   std::vector<Value> keys;
   std::unique_lock lock(mutex_, std::defer_lock);
   Listing page{judge(lock, 0), cursor};
   if (!page) return page;
   if (is_importing()) return {kUnfinishedImport, cursor};
-  const std::uint64_t code = edition_ % ValueMap::kScanStep;
-  if (cursor != 0 && cursor % ValueMap::kScanStep != code) return {kBadCursor, cursor};
-  page.cursor = values_->scan(cursor - cursor % ValueMap::kScanStep, [&](const ValueMap::Entry& entry) {
+  if (cursor && cursor.seal != edition_) return {kBadCursor, cursor};
+  page.cursor = values_->scan(cursor.place, [&](const ValueMap::Entry& entry) {
     if (entry.key().starts_with(prefix) && prefixes_.cover(entry.key())) keys.emplace_back(entry.key());
   });
-  if (page.cursor != 0) page.cursor += code;
+  if (page.cursor) page.cursor.seal = edition_;
   page.values = block.copy(keys);
   return page;
 }

@@ -64,8 +64,8 @@ class MirrorCopy {
   bool knows_discards() const { return sure_through_ == Sequence{kMaxSequence}; }
 
   // The results point into `block`, and so may the arguments.
-  Reading read(ResultBlock& block, std::uint64_t after, std::span<const Range> ranges) const;
-  Listing list(ResultBlock& block, std::string_view prefix, std::uint64_t cursor) const;
+  Reading read(ResultBlock& block, SequenceNumber after, std::span<const Range> ranges) const;
+  Listing list(ResultBlock& block, std::string_view prefix, ListCursor cursor) const;
   // It takes short turns with the others. Throws an Error if it is stopped.
   // It leaves out the last write if that follows `taken`.
   void save(const std::stop_token& stop = {}, Sequence taken = {kMaxSequence});
@@ -80,7 +80,7 @@ class MirrorCopy {
     const char* failure = nullptr;
   };
 
-  Reading judge(std::unique_lock<std::mutex>& lock, std::uint64_t after) const;
+  Reading judge(std::unique_lock<std::mutex>& lock, SequenceNumber after) const;
   bool is_importing() const;
   Standing contribute(const Sink& sink, const std::stop_token& stop, Sequence taken);
 
@@ -98,7 +98,7 @@ class MirrorCopy {
   Instant fresh_as_of_ = Instant::min();
   bool is_torn_ = false;
   std::uint64_t
-      edition_;  // Of `values_`, which each have an order of their own. A listing's cursor ends with it.
+      edition_;  // Of `values_`, which each have an order of their own. It seals a listing's cursor.
   std::optional<Save> save_;
 };
 

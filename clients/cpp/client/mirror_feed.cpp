@@ -205,7 +205,7 @@ void MirrorFeed::apply(MirrorCopy::Edit& edit, const Event<Change>& write, auto 
   }
   // A program hears nothing of a write to the import's marker alone, so its cursor may lie before that.
   const auto is_shown = [&](const Change& change) { return copy_.prefixes().cover(change.key); };
-  edit.finish_write({std::ranges::any_of(write.changes, is_shown) ? write.sequence : 0});
+  edit.finish_write({std::ranges::any_of(write.changes, is_shown) ? write.sequence.value : 0});
   stream_->pop();
   edit.advance(stream_->cursor(), stream_->fresh_as_of());
 } catch (...) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <atomic>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -10,8 +9,9 @@
 
 namespace tidecast::client {
 
-inline void raise_to(std::atomic<std::uint64_t>& highest, std::uint64_t number) {
-  for (std::uint64_t seen = highest; seen < number && !highest.compare_exchange_weak(seen, number);) continue;
+// Whether `lower` is discarded only if `higher` is.
+inline bool vouches(std::uint64_t higher, std::uint64_t lower) {
+  return lower <= higher && higher - lower <= kLeastDiscardGap;
 }
 
 // The numbers that the next read must check, since a power cut may have discarded them. Each number that was
@@ -22,9 +22,6 @@ class NumbersRead {
 
   // A read that checked `checked` was served at `number`. It says nothing of what others read meanwhile.
   void on_served(std::span<const std::uint64_t> checked, std::uint64_t number) {
-    const auto vouches = [](std::uint64_t higher, std::uint64_t lower) {
-      return lower <= higher && higher - lower <= kLeastDiscardGap;
-    };
     std::erase_if(numbers_, [&](std::uint64_t each) {
       return vouches(number, each) || std::ranges::count(checked, each) > 0;
     });
@@ -32,7 +29,6 @@ class NumbersRead {
       numbers_.push_back(number);
   }
 
-  // The caller is told once. Carrying a discarded number on would refuse every later read.
   void on_discarded(std::uint64_t number) {
     std::erase_if(numbers_, [&](std::uint64_t each) { return each <= number; });
   }

@@ -31,7 +31,7 @@ Change take_change(Bytes& body) {
 
 }  // namespace
 
-void Unpacked::unpack(Bytes packed, Sequence from, Sequence to) try {
+void Unpacked::unpack(Bytes packed, Sequence from, Cursor to) try {
   writes.clear();
   changes.clear();
   changes.reserve(packed.size() / sizeof(PackedChange));  // So that they do not move under the writes.
@@ -39,8 +39,10 @@ void Unpacked::unpack(Bytes packed, Sequence from, Sequence to) try {
     const auto write = take_header<PackedWrite>(packed);
     const std::size_t first = changes.size();
     for (Bytes body = take_bytes(packed, write.size); !body.empty();) changes.push_back(take_change(body));
-    if (write.sequence <= from || write.sequence > to || changes.size() - first != write.changes) malformed();
-    writes.push_back({write.sequence.value, write.unix_us, std::span(changes).subspan(first)});
+    if (write.sequence <= from || write.sequence > to.sequence || changes.size() - first != write.changes)
+      malformed();
+    writes.push_back(
+        {{write.sequence.value, to.book.value}, write.unix_us, std::span(changes).subspan(first)});
     from = write.sequence;
   }
 } catch (...) {

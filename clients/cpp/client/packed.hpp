@@ -1,7 +1,6 @@
 #pragma once
 
-#include "base/bytes.hpp"
-#include "base/types.hpp"
+#include "base/feed_format.hpp"
 #include "tidecast/feed.hpp"
 
 namespace tidecast::client {
@@ -10,7 +9,7 @@ namespace tidecast::client {
 struct Unpacked {
   // Throws an Error, and is then empty, unless the reply holds whole writes in order, numbered after `from`
   // and up to `to`.
-  void unpack(Bytes packed, Sequence from, Sequence to);
+  void unpack(Bytes packed, Sequence from, Cursor to);
 
   std::vector<Event<Change>> writes;
   std::vector<Change> changes;  // Of all of them.

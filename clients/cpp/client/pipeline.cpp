@@ -16,9 +16,9 @@ std::uint64_t to_number(const Reply& reply) {
 
 }  // namespace
 
-Pipeline::Pipeline(Cluster& cluster, std::atomic<std::uint64_t>& sequence, const ClientOptions& options)
+Pipeline::Pipeline(Cluster& cluster, NumbersShown& shown, const ClientOptions& options)
     : cluster_(cluster),
-      sequence_(sequence),
+      shown_(shown),
       name_(options.name),
       timeout_(options.timeout),
       window_(name_),
@@ -85,6 +85,7 @@ std::optional<Outcome> Pipeline::last_outcome(const Lane& lane) {
     if (reply.is_error() && !reply.is_error("GUARD")) throw Rejected(std::string(reply.text));
     outcome = Answer(reply).outcome;
     outcome->request = request;
+    outcome->sequence.book = cluster_.roster().book_id();
   });
   return outcome;
 }
@@ -236,16 +237,19 @@ void Pipeline::exchange(Lock& lock, bool may_wait) {
     failure = std::current_exception();
   }
   if (!answers_.empty()) lost_since_.reset();
+  // One site gave them all, so none is lost unless the highest is.
+  std::uint64_t highest = 0;
+  const std::uint64_t book = cluster_.roster().book_id();
   for (Answer& answer : answers_) {
-    raise_to(sequence_, answer.outcome.sequence);
-    last_write_.store(std::max(last_write(), answer.outcome.sequence), std::memory_order_release);
-    if (answer.outcome.status == Outcome::Status::guard_failed) {
+    highest = std::max({highest, answer.outcome.sequence.value, answer.decided_at});
+    answer.outcome.sequence.book = book;
+    last_write_.store(std::max(last_write(), answer.outcome.sequence.value), std::memory_order_release);
+    if (answer.outcome.status == Outcome::Status::guard_failed)
       last_guard_ = {window_.oldest_request(), answer.decided_at};
-      raise_to(sequence_, answer.decided_at);
-    }
     window_.settle(std::move(answer));
   }
   answers_.clear();
+  shown_.on_acknowledged(highest);
   if (failure) std::rethrow_exception(failure);
 }
 
@@ -294,7 +298,7 @@ void Pipeline::check_move(Lock& lock) {
   const std::uint64_t last = std::max(last_write(), claimant_.claim());
   if (primary_->site().moves > moves_ && last > 0 && window_.fenced_by().empty()) {
     const auto is_lost = [&](std::uint64_t number) {
-      return number == 0 || ask({"READRANGEAFTER", std::to_string(number)}).is_discarded();
+      return number == 0 || ask({"READRANGEAFTER", cluster_.roster().own(number).text()}).is_discarded();
     };
     // A failed guard is acknowledged too. Its number may be that of a later write, and a forget sets the
     // count of requests back, so only both together show its loss.
@@ -323,7 +327,7 @@ void Pipeline::finish_errand(Lock& lock) {
     if (progress == Claimant::Progress::fenced) window_.fence(reply.text);
     if (progress != Claimant::Progress::done) continue;
     window_.on_claim_ended();
-    raise_to(sequence_, claimant_.claim());  // So that reads see all that earlier holders wrote.
+    shown_.on_acknowledged(claimant_.claim());  // So that reads see all that earlier holders wrote.
   }
 }
 

@@ -5,7 +5,7 @@
 #include "client/checkup.hpp"
 #include "client/claimant.hpp"
 #include "client/cluster.hpp"
-#include "client/numbers_read.hpp"
+#include "client/numbers_shown.hpp"
 #include "client/silence_limit.hpp"
 #include "client/turns.hpp"
 #include "client/window.hpp"
@@ -17,8 +17,8 @@ namespace tidecast::client {
 // to the primary. Any thread may call it, with a Lane of its own.
 class Pipeline {
  public:
-  // Raises `sequence` to that of each write applied. It and `cluster` must outlive this.
-  Pipeline(Cluster& cluster, std::atomic<std::uint64_t>& sequence, const ClientOptions& options);
+  // Tells `shown` the number of each outcome. It and `cluster` must outlive this.
+  Pipeline(Cluster& cluster, NumbersShown& shown, const ClientOptions& options);
 
   Outcome write(const std::shared_ptr<Lane>& lane, const Write& write);
   void submit(const std::shared_ptr<Lane>& lane, const Write& write);
@@ -63,7 +63,7 @@ class Pipeline {
   const Reply& ask_primary(Lock& lock, const std::vector<std::string>& command);
 
   Cluster& cluster_;
-  std::atomic<std::uint64_t>& sequence_;
+  NumbersShown& shown_;
   const std::string name_;
   const Duration timeout_;
 

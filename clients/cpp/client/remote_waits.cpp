@@ -21,7 +21,7 @@ Connection RemoteWaits::take_connection(Instant deadline) {
   return connection;
 }
 
-bool RemoteWaits::wait(std::uint64_t sequence, Duration timeout) {
+bool RemoteWaits::wait(SequenceNumber sequence, Duration timeout) {
   if (sequence == 0) throw std::invalid_argument("wait_remote() needs the sequence number of a write");
   const Instant deadline = Clock::now() + timeout;
   do {
@@ -32,7 +32,7 @@ bool RemoteWaits::wait(std::uint64_t sequence, Duration timeout) {
           std::clamp<Duration>(deadline - Clock::now(), {}, std::min(silence_ / 2, kLongestSlice));
       Checkup checkup;
       checkup.queue_if_due(primary, 0, Clock::now());
-      primary.queue({"WAITREMOTE", std::to_string(sequence),
+      primary.queue({"WAITREMOTE", sequence.text(),
                      std::to_string(std::chrono::ceil<std::chrono::milliseconds>(slice).count())});
       checkup.await(cluster_, primary);
       const Reply& reply = primary.receive();

@@ -12,7 +12,7 @@ class RemoteWaits {
   // `cluster` must outlive this.
   RemoteWaits(Cluster& cluster, Duration silence) : cluster_(cluster), silence_(silence) {}
 
-  bool wait(std::uint64_t sequence, Duration timeout);
+  bool wait(SequenceNumber sequence, Duration timeout);
 
  private:
   Connection take_connection(Instant deadline);

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "client/checkup.hpp"
-#include "groups/bookmark.hpp"
+#include "groups/page_end.hpp"
 
 namespace tidecast::client {
 namespace {
@@ -20,22 +20,16 @@ void begin(std::string& command, std::string_view verb, std::size_t arguments) {
   append_word(command, verb);
 }
 
-void expect(Replicas::Scratch& scratch, Replicas::Least least, std::optional<std::size_t> keys) {
-  scratch.command.clear();
-  scratch.keys = keys;
-  scratch.pattern.clear();
-  std::vector<std::uint64_t>& numbers = scratch.numbers;
-  numbers.assign(least.begin(), least.end());
-  std::ranges::sort(numbers, std::greater());
-  numbers.erase(std::ranges::unique(numbers).begin(), numbers.end());
-  if (numbers.size() > 1 && numbers.back() == 0) numbers.pop_back();
+void append_sequence(std::string& command, SequenceNumber number) {
+  number.book == 0 ? append_number(command, static_cast<std::int64_t>(number))
+                   : append_word(command, to_word(number));
 }
 
 // They read no bytes of `key`. A node of 0.5.1 needs one.
 void append_checks(Replicas::Scratch& scratch, std::optional<std::string_view> key) {
-  for (const std::uint64_t number : std::span(scratch.numbers).subspan(1)) {
+  for (const SequenceNumber number : std::span(scratch.numbers).subspan(1)) {
     begin(scratch.command, "READRANGEAFTER", key ? 4 : 1);
-    append_number(scratch.command, static_cast<std::int64_t>(number));
+    append_sequence(scratch.command, number);
     if (!key) continue;
     append_word(scratch.command, *key);
     append_number(scratch.command, 0);
@@ -66,15 +60,22 @@ Reading to_refusal(const Reply& reply, std::string& reason) {
   }
   if (reply.word(1) == "busy:") return {.refusal = Refusal::stale, .reason = "busy"};
   if (reply.word(1) == "BADCURSOR") return {.refusal = Refusal::invalid, .reason = "bad_cursor"};
+  if (reply.word(1) == "NEEDSBOOK") return kNeedsBook;
   reason = reply.text;
   return {.refusal = Refusal::invalid, .reason = reason};
 }
 
-// After its number, a read has a value or nil for each key. A listing or a find has a number, and then
-// strings.
-void require_shape(const Reply& reply, std::optional<std::size_t> keys) {
+// After its number, a read has a value or nil for each key. A listing has a cursor and a find a number, and
+// then strings.
+void require_shape(const Reply& reply, const Replicas::Scratch& scratch) {
+  const std::optional<std::size_t> keys = scratch.keys;
   if (keys && reply.items.size() != 1 + *keys) malformed();
-  if (!keys) std::ignore = reply.number_at(1);
+  if (!keys && scratch.pattern.empty() && reply.items.size() > 1 &&
+      reply.item_types[1] == Reply::Type::bulk) {
+    if (!parse_list_cursor(reply.items[1].value_or("")).value_or(0)) malformed();
+  } else if (!keys) {
+    std::ignore = reply.number_at(1);
+  }
   for (const Reply::Type type : std::span(reply.item_types).subspan(keys ? 1 : 2)) {
     if (type != Reply::Type::bulk && !(keys && type == Reply::Type::nil)) malformed();
   }
@@ -85,7 +86,7 @@ Reading to_reading(const Reply& reply, Replicas::Scratch& scratch, std::string& 
   if (reply.is_error()) return to_refusal(reply, reason);
   const std::uint64_t sequence = reply.number_at(0);
   if (sequence < scratch.numbers.front()) malformed();
-  require_shape(reply, scratch.keys);
+  require_shape(reply, scratch);
   if (!scratch.pattern.empty() &&
       (reply.items.size() % 2 != 0 || (reply.number_at(1) != 0 && reply.items.size() == 2)))
     malformed();
@@ -97,11 +98,26 @@ Reading to_reading(const Reply& reply, Replicas::Scratch& scratch, std::string& 
 
 Replicas::Replicas(Cluster& cluster, const ClientOptions& options) : cluster_(cluster), options_(options) {}
 
+void Replicas::expect(Scratch& scratch, Least least, std::optional<std::size_t> keys) const {
+  scratch.command.clear();
+  scratch.keys = keys;
+  scratch.pattern.clear();
+  const Roster& roster = cluster_.roster();
+  std::vector<SequenceNumber>& numbers = scratch.numbers;
+  const bool is_own = least.passed.book != 0 && least.passed.book == roster.book_id();
+  numbers.assign(1, is_own ? roster.own(least.passed) : least.passed);
+  for (const std::uint64_t number : least.carried) numbers.push_back(roster.own(number));
+  const auto whole = [](SequenceNumber number) { return std::pair(number.value, number.book); };
+  std::ranges::sort(numbers, std::greater(), whole);
+  numbers.erase(std::ranges::unique(numbers, {}, whole).begin(), numbers.end());
+  while (numbers.size() > 1 && numbers.back() == 0) numbers.pop_back();
+}
+
 Reading Replicas::read_after(Scratch& scratch, Least least, Reader::Keys keys) {
   if (keys.empty()) return read_ranges_after(scratch, least, {});
   expect(scratch, least, keys.size());
   begin(scratch.command, "READAFTER", 1 + keys.size());
-  append_number(scratch.command, static_cast<std::int64_t>(scratch.numbers.front()));
+  append_sequence(scratch.command, scratch.numbers.front());
   for (const std::string_view key : keys) append_word(scratch.command, key);
   append_checks(scratch, keys.front());
   return ask_any(scratch);
@@ -110,7 +126,7 @@ Reading Replicas::read_after(Scratch& scratch, Least least, Reader::Keys keys) {
 Reading Replicas::read_ranges_after(Scratch& scratch, Least least, Reader::Ranges ranges) {
   expect(scratch, least, ranges.size());
   begin(scratch.command, "READRANGEAFTER", 1 + 3 * ranges.size());
-  append_number(scratch.command, static_cast<std::int64_t>(scratch.numbers.front()));
+  append_sequence(scratch.command, scratch.numbers.front());
   for (const Range& range : ranges) {
     append_word(scratch.command, range.key);
     append_number(scratch.command, range.offset);
@@ -121,17 +137,17 @@ Reading Replicas::read_ranges_after(Scratch& scratch, Least least, Reader::Range
 }
 
 // It has no key that its user is sure to be allowed, so each check asks for the page again.
-Listing Replicas::list(Scratch& scratch, Least least, std::string_view prefix, std::uint64_t cursor) {
+Listing Replicas::list(Scratch& scratch, Least least, std::string_view prefix, ListCursor cursor) {
   expect(scratch, least, std::nullopt);
-  for (const std::uint64_t number : scratch.numbers) {
+  for (const SequenceNumber number : scratch.numbers) {
     begin(scratch.command, "LIST", 3);
     append_word(scratch.command, prefix);
-    append_number(scratch.command, static_cast<std::int64_t>(cursor));
-    append_number(scratch.command, static_cast<std::int64_t>(number));
+    append_word(scratch.command, to_word(cursor));
+    append_sequence(scratch.command, number);
   }
   Listing page{ask_any(scratch), cursor};
   if (!page) return page;
-  page.cursor = parse_number(page.values.front().value_or(""));
+  page.cursor = parse_list_cursor(page.values.front().value_or("")).value_or(cursor);
   page.values = page.values.subspan(1);
   return page;
 }
@@ -142,7 +158,7 @@ GroupPage Replicas::find(Scratch& scratch, Least least, std::string_view pattern
   scratch.pattern = pattern;
   begin(scratch.command, "FIND", 5 + parts.size());
   append_word(scratch.command, "AFTER");
-  append_number(scratch.command, static_cast<std::int64_t>(scratch.numbers.front()));
+  append_sequence(scratch.command, scratch.numbers.front());
   for (const std::string_view word : {std::string_view("FROM"), cursor, pattern})
     append_word(scratch.command, word);
   for (const std::string_view part : parts) append_word(scratch.command, part);
@@ -351,18 +367,20 @@ Reading Replicas::exchange(Try& attempt, Duration timeout, Scratch& scratch, std
   Reading reading = to_reading(connection.receive(), scratch, reason);
   const bool is_result = reading || reading.refusal == Refusal::discarded;
   scratch.refused = scratch.numbers.front();
-  for (const std::uint64_t number : std::span(scratch.numbers).subspan(1)) {
+  for (const SequenceNumber number : std::span(scratch.numbers).subspan(1)) {
     const Reply& check = connection.receive();
     if (!check.is_error() && check.type != Reply::Type::array) malformed();
     if (!reading || !check.is_error()) continue;
     reading = to_refusal(check, reason);
     scratch.refused = number;
   }
-  if (is_result && !cluster_.roster().is_bound_to(connection.cluster_id())) {
+  if (is_result &&
+      (!cluster_.roster().is_bound_to(connection.cluster_id()) || connection.site().book.empty())) {
     connection.info();  // A node that was still joining may have had no id, or another.
     cluster_.on_info(connection);
-    cluster_.bind(connection);
   }
+  if (is_result) cluster_.bind(connection);
+  reading.sequence.book = cluster_.roster().book_id();
   return reading;
 }
 

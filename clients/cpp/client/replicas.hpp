@@ -17,25 +17,28 @@ class Replicas {
  public:
   // One thread's memory for reads. Its last Reading points into it.
   struct Scratch {
-    std::string command;                 // The read, and then its checks.
-    std::vector<std::uint64_t> numbers;  // Falling. The read asks for the first, and a check for each other.
-    std::uint64_t refused = 0;           // Which of them, if the read is refused.
-    std::optional<std::size_t> keys;     // Nothing in a listing or a find.
-    std::string pattern;                 // Of a find.
+    std::string command;                  // The read, and then its checks.
+    std::vector<SequenceNumber> numbers;  // Falling. The read asks for the first, and a check for each other.
+    SequenceNumber refused;               // Which of them, if the read is refused.
+    std::optional<std::size_t> keys;      // Nothing in a listing or a find.
+    std::string pattern;                  // Of a find.
     std::vector<const Node*> tried;
     ResultBlock values, found_keys, reason;
   };
 
   // The numbers that a read must reflect. The highest does not vouch for the others, which may have been
   // discarded.
-  using Least = std::span<const std::uint64_t>;
+  struct Least {
+    SequenceNumber passed;                   // By the program.
+    std::span<const std::uint64_t> carried;  // By the client.
+  };
 
   // `cluster` must outlive this.
   Replicas(Cluster& cluster, const ClientOptions& options);
 
   Reading read_after(Scratch& scratch, Least least, Reader::Keys keys);
   Reading read_ranges_after(Scratch& scratch, Least least, Reader::Ranges ranges);
-  Listing list(Scratch& scratch, Least least, std::string_view prefix, std::uint64_t cursor);
+  Listing list(Scratch& scratch, Least least, std::string_view prefix, ListCursor cursor);
   GroupPage find(Scratch& scratch, Least least, std::string_view pattern, Reader::Keys parts,
                  std::string_view cursor);
 
@@ -65,6 +68,7 @@ class Replicas {
   };
   struct Course;
 
+  void expect(Scratch& scratch, Least least, std::optional<std::size_t> keys) const;
   Reading ask_any(Scratch& scratch);
   std::optional<Try> choose(Scratch& scratch, const Course& course);
   void copy_roster();  // It needs the lock.

@@ -40,7 +40,7 @@ std::vector<std::string> Roster::servers() const {
 
 void Roster::bind(const std::string& server, const Identity& node) {
   const std::lock_guard lock(mutex_);
-  if (node.cluster == id_) return;
+  if (node.cluster == id_) return book_.empty() ? adopt(node) : void();
   check(server, node);
   if (node.cluster.empty()) throw ConnectionLost(server + " has not said which cluster it is of");
   if (site_ == Site::live && !node.site.is_live) throw ConnectionLost(server + " is not at the live site");
@@ -215,6 +215,7 @@ bool Roster::follows(const Identity& node) const {
 
 void Roster::adopt(const Identity& node) {
   if (!node.site.book.empty()) book_ = node.site.book;
+  book_id_ = parse_cluster_id(book_).value_or(ClusterId{}).value;
   moves_ = std::max(moves_, node.site.moves);
   if (id_ == node.cluster) return;
   clusters_[std::exchange(id_, node.cluster)].is_avoided = true;

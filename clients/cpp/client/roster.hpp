@@ -4,6 +4,7 @@
 #include <map>
 #include <mutex>
 
+#include "base/books.hpp"
 #include "client/connection.hpp"
 
 namespace tidecast::client {
@@ -61,6 +62,10 @@ class Roster {
   // These two are empty until they are known.
   std::string cluster() const;
   std::string book() const;
+  // The same as a number, or 0. It takes no lock.
+  std::uint64_t book_id() const { return book_id_; }
+  // For sending a number that this cluster gave. It has its book only if it needs that.
+  SequenceNumber own(std::uint64_t number) const { return {number, needs_book(number) ? book_id() : 0}; }
   // Takes on the binding and the voters of another roster's text, and returns its own.
   std::string share(std::string_view theirs);
 
@@ -117,7 +122,8 @@ class Roster {
   std::vector<std::string> to_ask_;
   Trail trail_;
   std::map<std::string, Known> clusters_;  // By id.
-  std::string id_, book_;                  // Of the cluster that it is bound to.
+  std::atomic<std::uint64_t> book_id_ = 0;
+  std::string id_, book_;  // Of the cluster that it is bound to.
   std::uint64_t moves_ = 0;
   std::atomic<std::uint64_t> version_ = 0;
   std::atomic<bool> has_two_sites_ = false;

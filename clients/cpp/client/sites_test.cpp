@@ -111,6 +111,22 @@ TEST(Sites, AReadThatSpansAPromotionDoesNotHideTheLossOfAnotherThreadsWrite) {
   EXPECT_TRUE(client.read({"k"}));
 }
 
+TEST(Sites, NorTheLossOfAWriteThatOnlyAFailedGuardShowed) {
+  Site first("aa", "paired", {":0", "-GUARD 1 limit 6"});
+  ScriptedNode second({}, "cluster_id:bb\r\nbook_id:aa\r\nsite_role:alone");
+  Client client(options({second.server(), first.server()}));
+  client.last_request();
+  std::optional<Outcome> outcome;
+  second.override_with([&](const Reply& command) -> std::optional<std::string> {
+    if (command.items.size() < 3) return std::nullopt;
+    if (!outcome) outcome = client.write(any_write());
+    return command.items[1] == "6" ? "-ERR DISCARDED" : "*2\r\n:1099511627783\r\n$-1";
+  });
+  EXPECT_TRUE(client.read({"k"}));
+  EXPECT_EQ(client.read({"k"}).refusal, Refusal::discarded);
+  EXPECT_TRUE(client.read({"k"}));
+}
+
 TEST(Sites, WaitRemoteTellsWhatBecameOfAWrite) {
   Site live("aa", "paired", {"-NOTPRIMARY", "-BEHIND 4", ":6", "-BEHIND 6", "-DISCARDED", "-ALONE"});
   Client client(options({live.server()}));

@@ -37,8 +37,6 @@ class ValueMap {
   bool apply(std::uint64_t hash, const Change& change);
 
   // Visits some hundreds of entries: all whose hashes are from `from` up to the result. That is 0 at the end.
-  // It is a multiple of kScanStep in any map that a machine can hold.
-  static constexpr std::uint64_t kScanStep = 1 << 28;
   std::uint64_t scan(std::uint64_t from, const std::function<void(const Entry&)>& visit) const;
 
   // What to prefetch for a key: first its slot, and then the entry that is likely to be its own.

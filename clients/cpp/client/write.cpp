@@ -89,8 +89,8 @@ Write& Write::equals(std::string_view key, std::uint32_t offset, std::string_vie
   return clause("EQUALS", key, offset, bytes);
 }
 
-Write& Write::unchanged(std::string_view key, std::uint64_t sequence) {
-  return clause("UNCHANGED", key, static_cast<std::int64_t>(sequence));
+Write& Write::unchanged(std::string_view key, SequenceNumber sequence) {
+  return clause("UNCHANGED", key, std::string_view(sequence.text()));
 }
 
 Write& Write::absent(std::string_view key) { return clause("ABSENT", key); }

@@ -37,7 +37,7 @@ bool WriteStream::fetch(const Deadline& deadline) {
   std::optional<Bytes> packed;
   try {
     packed = feed_.next(began + (is_last ? last_chance : std::min(deadline.left(), kLongestWait)));
-    if (packed) reply_.unpack(*packed, cursor_.sequence, feed_.cursor().sequence);
+    if (packed) reply_.unpack(*packed, cursor_.sequence, feed_.cursor());
   } catch (const FeedBroken& broken) {
     failure_ = std::make_exception_ptr(tidecast::FeedBroken(word_for(broken.cause), broken.what()));
     std::rethrow_exception(failure_);

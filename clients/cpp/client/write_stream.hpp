@@ -3,6 +3,7 @@
 #include <stop_token>
 
 #include "client/feed.hpp"
+#include "client/numbers_shown.hpp"
 #include "client/packed.hpp"
 
 namespace tidecast::client {
@@ -10,9 +11,9 @@ namespace tidecast::client {
 // Where feeds and mirrors come from.
 struct Origin {
   std::shared_ptr<Cluster> cluster;
-  Duration timeout;                                    // For some node to answer.
-  std::stop_token stop;                                // Ends long waits, with Unavailable.
-  std::shared_ptr<std::atomic<std::uint64_t>> seen{};  // The client's sequence().
+  Duration timeout;      // For some node to answer.
+  std::stop_token stop;  // Ends long waits, with Unavailable.
+  std::shared_ptr<NumbersShown> shown{};
 };
 
 // It counts from the first look at it, so a write that has already come costs no reading of the clock.

@@ -98,29 +98,40 @@ public final class Client extends Session {
     call(session -> Library.number(Library.tidecast_client_forget(session)));
   }
 
-  /** Waits until the second site has synced that write. False at the timeout. */
+  /** As the next, for a bare number. */
   public boolean waitRemote(long sequence, Duration timeout) {
-    long most = TimeUnit.MILLISECONDS.convert(timeout);
-    return call(session -> Library.number(Library.tidecast_client_wait_remote(session, sequence, most))) != 0;
+    return waitRemote(new SequenceNumber(sequence, 0), timeout);
   }
 
-  /** The highest sequence number seen, by any thread. Pass it to a Reader's readAfter. */
+  /** Waits until the second site has synced that write. False at the timeout. */
+  public boolean waitRemote(SequenceNumber sequence, Duration timeout) {
+    long most = TimeUnit.MILLISECONDS.convert(timeout);
+    return call(session -> Library.number(
+        Library.tidecast_client_wait_remote2(session, sequence.value(), sequence.book(), most))) != 0;
+  }
+
+  /** The highest sequence number seen, by any thread. */
   public long sequence() {
     return call(Library::tidecast_client_sequence);
   }
 
+  /** The same with its book. Pass it to a Reader's readAfter. */
+  public SequenceNumber number() {
+    return new SequenceNumber(sequence(), call(Library::tidecast_client_book));
+  }
+
   @Override
-  public Reading readAfter(long sequence, Range... ranges) {
+  public Reading readAfter(SequenceNumber sequence, Range... ranges) {
     return session().readAfter(sequence, ranges);
   }
 
   @Override
-  public Reading list(String prefix, long cursor) {
+  public Reading list(String prefix, ListCursor cursor) {
     return session().list(prefix, cursor);
   }
 
   @Override
-  public GroupPage find(String pattern, List<byte[]> parts, byte[] cursor, long after) {
+  public GroupPage find(String pattern, List<byte[]> parts, byte[] cursor, SequenceNumber after) {
     return session().find(pattern, parts, cursor, after);
   }
 

@@ -19,7 +19,7 @@ public class Feed<T> extends Handle {
   private static final long LONGEST_CALL_MICROS = 50_000;
 
   private final Function<ByteBuffer, T> parse;
-  private final String book;
+  private final long book;
   private volatile long sequence;
   private volatile boolean isClosing;
   private Room room = Room.none().atLeast(4096);
@@ -27,9 +27,9 @@ public class Feed<T> extends Handle {
   Feed(long result, Function<ByteBuffer, T> parse) {
     super(result);
     this.parse = parse;
-    String[] cursor = Library.text(Library.tidecast_feed_cursor(result)).split(":");
-    book = cursor[0];
-    sequence = Long.parseLong(cursor[1]);
+    SequenceNumber cursor = SequenceNumber.parse(Library.text(Library.tidecast_feed_cursor(result)));
+    book = cursor.book();
+    sequence = cursor.value();
   }
 
   /** Waits for the next write. */
@@ -52,7 +52,7 @@ public class Feed<T> extends Handle {
 
   /** For going on after all the writes that it has given. It also moves while next() gives none. */
   public String cursor() {
-    return book + ":" + sequence;
+    return new SequenceNumber(sequence, book).toString();
   }
 
   /** The number in that cursor. */
@@ -88,7 +88,7 @@ public class Feed<T> extends Handle {
     while (changes.size() < count) {
       changes.add(parse.apply(copy));
     }
-    Event<T> event = number == 0 ? null : new Event<>(number, unixMicros, changes);
+    Event<T> event = number == 0 ? null : new Event<>(number, unixMicros, changes, book);
     sequence = cursor;
     return event;
   }

@@ -23,13 +23,14 @@ public record GroupPage(byte[][] keys, Reading reading, byte[] cursor) {
     byte[][] values = new byte[keys.length][];
     Arrays.setAll(keys, at -> pairs.values()[2 * at]);
     Arrays.setAll(values, at -> pairs.values()[2 * at + 1]);
-    Reading reading = new Reading(pairs.refusal(), pairs.reason(), pairs.sequence(), 0, values);
-    return new GroupPage(keys, reading, pairs.cursor() == 0 ? null : cursorAt(keys[keys.length - 1], pairs.sequence()));
+    Reading reading = new Reading(pairs.refusal(), pairs.reason(), pairs.sequence(), null, values, pairs.book());
+    byte[] next = pairs.cursor() == null ? null : cursorAt(keys[keys.length - 1], pairs.number());
+    return new GroupPage(keys, reading, next);
   }
 
-  private static byte[] cursorAt(byte[] key, long sequence) {
+  private static byte[] cursorAt(byte[] key, SequenceNumber page) {
     byte[] mark = "\0page-at".getBytes(StandardCharsets.US_ASCII);
-    return ByteBuffer.allocate(key.length + mark.length + Long.BYTES).order(ByteOrder.LITTLE_ENDIAN)
-        .put(key).put(mark).putLong(sequence).array();
+    return ByteBuffer.allocate(key.length + mark.length + 2 * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN)
+        .put(key).put(mark).putLong(page.value()).putLong(page.book()).array();
   }
 }

@@ -24,10 +24,10 @@ final class Library {
   static native long tidecast_reader_open(byte[] table);
   static native void tidecast_reader_close(long reader);
   static native void tidecast_reader_set_patience(long reader, long microseconds);
-  static native long tidecast_reader_read(long reader, long after, long ranges, long count);
-  static native long tidecast_reader_find(
-      long reader, long after, byte[] pattern, long parts, long count, byte[] from, long fromSize);
-  static native long tidecast_reader_list(long reader, byte[] prefix, long size, long cursor);
+  static native long tidecast_reader_read2(long reader, long after, long book, long ranges, long count);
+  static native long tidecast_reader_find2(
+      long reader, long after, long book, byte[] pattern, long parts, long count, byte[] from, long fromSize);
+  static native long tidecast_reader_list2(long reader, byte[] prefix, long size, long cursor, long seal);
   static native int tidecast_reader_wait(
       long reader, Pointer keys, Pointer values, long count, long timeoutUs, long[] reading);
 
@@ -36,6 +36,7 @@ final class Library {
   static native void tidecast_write_clear(long write);
   static native int tidecast_write_clause(
       long write, int verb, byte[] key, long keySize, int offset, long number, byte[] bytes, long size);
+  static native int tidecast_write_unchanged2(long write, byte[] key, long keySize, long sequence, long book);
 
   static native long tidecast_client_open2(
       byte[] servers, byte[] name, byte[] user, byte[] password, byte[] tlsCa, long timeoutMs, long silenceMs,
@@ -51,12 +52,13 @@ final class Library {
   static native long tidecast_client_last_request(long client);
   static native long tidecast_client_last_outcome(long client);
   static native int tidecast_client_forget(long client);
-  static native int tidecast_client_wait_remote(long client, long sequence, long milliseconds);
-  static native long tidecast_client_read(long client, long after, long ranges, long count);
-  static native long tidecast_client_find(
-      long client, long after, byte[] pattern, long parts, long count, byte[] from, long fromSize);
-  static native long tidecast_client_list(long client, byte[] prefix, long size, long cursor);
+  static native int tidecast_client_wait_remote2(long client, long sequence, long book, long milliseconds);
+  static native long tidecast_client_read2(long client, long after, long book, long ranges, long count);
+  static native long tidecast_client_find2(
+      long client, long after, long book, byte[] pattern, long parts, long count, byte[] from, long fromSize);
+  static native long tidecast_client_list2(long client, byte[] prefix, long size, long cursor, long seal);
   static native long tidecast_client_sequence(long client);
+  static native long tidecast_client_book(long client);
 
   static native long tidecast_client_changes(long client, Pointer prefixes, long count, byte[] cursor);
   static native long tidecast_client_follow(
@@ -69,8 +71,8 @@ final class Library {
   static native long tidecast_feed_mirror(long feed);
   static native long tidecast_mirror_session(long mirror);
   static native void tidecast_mirror_close(long mirror);
-  static native long tidecast_mirror_read(long mirror, long after, long ranges, long count);
-  static native long tidecast_mirror_list(long mirror, byte[] prefix, long size, long cursor);
+  static native long tidecast_mirror_read2(long mirror, long after, long book, long ranges, long count);
+  static native long tidecast_mirror_list2(long mirror, byte[] prefix, long size, long cursor, long seal);
   static native int tidecast_mirror_save(long mirror);
   static native long tidecast_mirror_trouble(long mirror);
 

@@ -12,15 +12,20 @@ public abstract class NodeSource extends Source {
     super(result);
   }
 
-  abstract long find(long after, byte[] pattern, long parts, int count, byte[] from);
+  abstract long find(SequenceNumber after, byte[] pattern, long parts, int count, byte[] from);
 
   /** The first page of the keys that match a node's pattern, such as "pos:?:*", with these in place of each ?. */
   public GroupPage find(String pattern, String... parts) {
     return find(pattern, Arrays.stream(parts).map(Library::utf8).toList(), null, 0);
   }
 
+  /** As the next, for a bare number. */
+  public GroupPage find(String pattern, List<byte[]> parts, byte[] cursor, long after) {
+    return find(pattern, parts, cursor, new SequenceNumber(after, 0));
+  }
+
   /** The page that follows {@code cursor}, or the first if that is null, from state no older than {@code after}. */
-  public synchronized GroupPage find(String pattern, List<byte[]> parts, byte[] cursor, long after) {
+  public synchronized GroupPage find(String pattern, List<byte[]> parts, byte[] cursor, SequenceNumber after) {
     int partAt = parts.size() * PART_BYTES;
     Room room = room(partAt + parts.stream().mapToLong(part -> part.length).sum());
     ByteBuffer buffer = room.buffer().clear();

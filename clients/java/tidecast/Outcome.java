@@ -3,11 +3,16 @@ package tidecast;
 import com.sun.jna.Pointer;
 
 /** What became of a write. For a failed guard, {@code clause} counts from 0 and {@code reason} is one word. */
-public record Outcome(Status status, int clause, long request, long sequence, String reason) {
+public record Outcome(Status status, int clause, long request, long sequence, String reason, long book) {
   /** As in tidecast/write.hpp. */
   public enum Status { APPLIED, GUARD_FAILED, FULL, REJECTED, SKIPPED, UNKNOWN, FENCED }
 
   private static final Status[] STATUSES = Status.values();
+
+  /** The sequence number with its book, for passing on. */
+  public SequenceNumber number() {
+    return new SequenceNumber(sequence, book);
+  }
 
   public boolean isApplied() {
     return status == Status.APPLIED;
@@ -15,12 +20,12 @@ public record Outcome(Status status, int clause, long request, long sequence, St
 
   /** Copies a tidecast_outcome. Null if it holds none. */
   static Outcome at(long result) {
-    long[] fields = new Pointer(Library.address(result)).getLongArray(0, 5);
+    long[] fields = new Pointer(Library.address(result)).getLongArray(0, 6);
     int status = (int) fields[0];
     if (status == STATUSES.length) {
       return null;
     }
     String reason = Library.text(fields[3], fields[4]);
-    return new Outcome(STATUSES[status], (int) (fields[0] >>> 32), fields[1], fields[2], reason);
+    return new Outcome(STATUSES[status], (int) (fields[0] >>> 32), fields[1], fields[2], reason, fields[5]);
   }
 }

@@ -6,13 +6,18 @@ import java.nio.charset.StandardCharsets;
 
 /**
  * The state at {@code sequence}, or a refusal. A value is null if its key does not exist. In a listing the values
- * are keys, and {@code cursor} is for the next page, or 0 after the last.
+ * are keys, and {@code cursor} is for the next page, or null after the last.
  */
-public record Reading(Refusal refusal, String reason, long sequence, long cursor, byte[][] values) {
+public record Reading(Refusal refusal, String reason, long sequence, ListCursor cursor, byte[][] values, long book) {
   /** Why a read was not served. */
   public enum Refusal { NONE, STALE, BEHIND, DISCARDED, INVALID, NO_INDEX }
 
   private static final Refusal[] REFUSALS = Refusal.values();
+
+  /** The sequence number with its book, for passing on. */
+  public SequenceNumber number() {
+    return new SequenceNumber(sequence, book);
+  }
 
   public boolean isServed() {
     return refusal == Refusal.NONE;
@@ -39,14 +44,16 @@ public record Reading(Refusal refusal, String reason, long sequence, long cursor
   static Reading from(ByteBuffer copy) {
     Refusal refusal = REFUSALS[(int) copy.getLong()];
     long sequence = copy.getLong();
-    long cursor = copy.getLong();
+    long place = copy.getLong();
     byte[][] values = new byte[(int) copy.getLong()][];
     byte[] word = bytes(copy);
     for (int i = 0; i < values.length; i++) {
       values[i] = bytes(copy);
     }
     String reason = word == null ? "" : new String(word, StandardCharsets.UTF_8);
-    return new Reading(refusal, reason, sequence, cursor, values);
+    long book = copy.getLong();
+    ListCursor cursor = place == 0 ? null : new ListCursor(place, copy.getLong());
+    return new Reading(refusal, reason, sequence, cursor, values, book);
   }
 
   private static byte[] bytes(ByteBuffer copy) {

@@ -15,9 +15,9 @@ public abstract class Source extends Handle {
     super(result);
   }
 
-  abstract long read(long after, long ranges, int count);
+  abstract long read(SequenceNumber after, long ranges, int count);
 
-  abstract long list(byte[] prefix, int size, long cursor);
+  abstract long list(byte[] prefix, int size, ListCursor cursor);
 
   public Reading read(String... keys) {
     return readAfter(0, Arrays.stream(keys).map(Range::whole).toArray(Range[]::new));
@@ -27,8 +27,13 @@ public abstract class Source extends Handle {
     return readAfter(0, ranges);
   }
 
+  /** As the next, for a bare number. */
+  public Reading readAfter(long sequence, Range... ranges) {
+    return readAfter(new SequenceNumber(sequence, 0), ranges);
+  }
+
   /** State no older than {@code sequence}. */
-  public synchronized Reading readAfter(long sequence, Range... ranges) {
+  public synchronized Reading readAfter(SequenceNumber sequence, Range... ranges) {
     int keyAt = ranges.length * RANGE_BYTES;
     int size = keyAt;
     for (Range range : ranges) {
@@ -44,10 +49,10 @@ public abstract class Source extends Handle {
     return copy(read(sequence, room.address(), ranges.length));
   }
 
-  /** A page of the keys that start with {@code prefix}. Start with cursor 0, and go on until it is 0 again. */
-  public synchronized Reading list(String prefix, long cursor) {
+  /** A page of the keys that start with {@code prefix}. Start with a null cursor, and go on until it is null. */
+  public synchronized Reading list(String prefix, ListCursor cursor) {
     byte[] bytes = Library.utf8(prefix);
-    return copy(list(bytes, bytes.length, cursor));
+    return copy(list(bytes, bytes.length, cursor == null ? new ListCursor(0, 0) : cursor));
   }
 
   final synchronized Room room(long size) {

@@ -32,7 +32,7 @@ public final class ValueFeed extends Feed<Update> {
       for (int at = 0; at < page.values().length; at += 2) {
         action.accept(page.values()[at], page.values()[at + 1]);
       }
-      next = page.cursor();
+      next = page.cursor() == null ? 0 : page.cursor().place();
     } while (next != 0);
   }
 

@@ -74,8 +74,15 @@ public final class Write extends Handle {
     return clause(Verb.EQUALS, key, offset, 0, Objects.requireNonNull(bytes));
   }
 
+  /** As the next, for a bare number. */
   public Write unchanged(String key, long sequence) {
-    return clause(Verb.UNCHANGED, key, 0, sequence, null);
+    return unchanged(key, new SequenceNumber(sequence, 0));
+  }
+
+  public synchronized Write unchanged(String key, SequenceNumber sequence) {
+    byte[] name = Library.utf8(key);
+    Library.number(Library.tidecast_write_unchanged2(address(), name, name.length, sequence.value(), sequence.book()));
+    return this;
   }
 
   public Write absent(String key) {

@@ -4,8 +4,10 @@ from .errors import Discarded, Error, FeedBroken, Fenced, InDoubt, NotApplied, R
 from .feed import Change, ChangeEvent, ChangeFeed, Kind, Mirror, Update, UpdateEvent, ValueFeed
 from .local import Reader
 from .replicas import GroupPage, Reading
+from .sequences import SequenceNumber
 from .write import Outcome, Status, Write, encode_int64, int64_at
 
 __all__ = ["Change", "ChangeEvent", "ChangeFeed", "Client", "Discarded", "Error", "FeedBroken", "Fenced",
            "GroupPage", "InDoubt", "Kind", "Mirror", "NotApplied", "Outcome", "Reader", "Reading", "Refused",
-           "Status", "Unavailable", "Update", "UpdateEvent", "ValueFeed", "Write", "encode_int64", "int64_at"]
+           "SequenceNumber", "Status", "Unavailable", "Update", "UpdateEvent", "ValueFeed", "Write",
+           "encode_int64", "int64_at"]

@@ -14,6 +14,7 @@ from .pipeline import USES_NUMBER, WINDOW, Pipeline
 from .process import process_id
 from .remote import RemoteWaits
 from .replicas import DiscardedNumber, GroupPage, Reading, Replicas
+from .sequences import SequenceNumber, book_of, of_book, text_of, to_send
 from .write import Data, Outcome, Status, Write, encode_number, encode_word
 
 _OTHER_THREAD = "another thread has writes pending on this client"
@@ -82,13 +83,8 @@ class Client:
         self._pipeline = Pipeline(cluster, name, timeout)
         self._replicas = Replicas(cluster, patience, read_tries, read_timeout)
         self._remote_waits = RemoteWaits(cluster)
-        self._origin = Origin(cluster, user, password, tls_ca, timeout, self._pipeline)
-        # `sequence` may rise over a number that was read and then discarded, so reads carry these too. There
-        # are several only if a signal handler has read in the middle of a read.
-        self._numbers_read: set[int] = set()
-        # It may also have risen over a write, at a site that was promoted without it, before the outcome
-        # came.
-        self._checked_write = 0
+        self._origin = Origin(cluster, user, password, tls_ca, timeout, self._pipeline.shown)
+        self._roster, self._shown = cluster.roster, self._pipeline.shown
         self._lock = threading.RLock()  # A signal handler may read or close in the middle of a call.
         self._caller = 0  # The thread that is in a _one_step method.
         self._must_close = False  # At the end of that.
@@ -113,9 +109,10 @@ class Client:
                 self._close_pipeline()
 
     @property
-    def sequence(self) -> int:
+    def sequence(self) -> SequenceNumber:
         """The highest sequence number that a write, a read, a feed or a mirror has shown."""
-        return self._pipeline.sequence
+        highest = self._shown.highest
+        return of_book(self._roster.book)(highest)
 
     @property
     def pending(self) -> int:
@@ -124,7 +121,7 @@ class Client:
         return self._pipeline.pending if self._caller == threading.get_ident() else self._count_pending()
 
     @_one_step
-    def write(self, write: Write) -> int:
+    def write(self, write: Write) -> SequenceNumber:
         """Returns the write's sequence number, or raises NotApplied or InDoubt.
 
         After any other exception, the write was either not queued or is `pending`.
@@ -230,7 +227,7 @@ class Client:
         """
         cursor = 0
         while True:
-            words = [encode_word(b"LIST"), encode_word(prefix), encode_number(cursor)]
+            words = [encode_word(b"LIST"), encode_word(prefix), encode_number(int(cursor))]
             _, cursor, *keys = self._read(lambda least: [*words, least])
             yield from keys
             if cursor == 0:
@@ -270,34 +267,29 @@ class Client:
     def _read(self, command: Callable[[bytes], list[bytes]], after: int = 0,
               keys: Sequence[bytes] | None = None, pattern: bytes | None = None) -> list[Any]:
         with self._turn():
-            written = self._pipeline.last_write
-            carried = {self.sequence, *self._numbers_read, *[written] * (written > self._checked_write)}
-            numbers = sorted({after, *carried}, reverse=True)
-            commands = [command(encode_number(numbers[0]))]
+            carried, book = self._shown.to_check(), self._roster.book
+            own = [to_send(number, book) for number in carried]
+            if book and book_of(after) == of_book(book).book:
+                after = to_send(after, book)
+            texts = {text_of(number): number for number in (*own, after)}
+            numbers = sorted(texts, key=texts.__getitem__, reverse=True)
+            commands = [command(encode_word(numbers[0]))]
             # The highest number does not vouch for the others, which may have been discarded. A listing has
             # no key that its user is sure to be allowed, so it asks for the page again.
-            for lower in (encode_number(number) for number in numbers[1:] if number > 0):
+            for lower in (encode_word(number) for number in numbers[1:] if texts[number] > 0):
                 check = [encode_word(b"READRANGEAFTER"), lower]
                 commands.append([*check, keys[0], *[encode_number(0)] * 2] if keys
                                 else check if pattern else command(lower))
             try:
                 count = None if keys is None else len(keys)
-                reply = self._replicas.read(commands, numbers[0], count, pattern)
+                reply = self._replicas.read(commands, texts[numbers[0]], count, pattern)
             except DiscardedNumber as discarded:
                 refusal = Refused("discarded")
-                # The caller is told once. Carrying a discarded number on would refuse every later read.
-                number = numbers[discarded.args[0]]
-                told = [each for each in carried if each <= number] if number in carried else []
-                self._numbers_read.difference_update(told)
-                if written in told:
-                    self._checked_write = written
-                if number == self._pipeline.sequence:
-                    self._pipeline.sequence = 0
+                if (text := numbers[discarded.args[0]]) in map(text_of, own):
+                    self._shown.on_discarded(carried, texts[text])
                 raise refusal from None
-            self._checked_write = written
-            self._numbers_read.add(reply[0])
-            self._numbers_read -= carried - {reply[0]}
-            self._pipeline.raise_sequence(reply[0])
+            self._shown.on_served(carried, reply[0])
+            reply[0] = of_book(self._roster.book)(reply[0])
             return reply
 
     def _submit(self, write: Write) -> None:

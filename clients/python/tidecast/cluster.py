@@ -56,7 +56,7 @@ class Cluster:
     def vouch_for(self, connection: Connection) -> None:
         """Roster.bind(), for when nothing is unanswered. A node that was still joining may have had no id, or
         another."""
-        if not self.roster.id or connection.cluster_id != self.roster.id:
+        if not self.roster.book or connection.cluster_id != self.roster.id:
             self._take_info(connection, connection.require("INFO"))
         self.roster.bind(connection)
 

@@ -7,7 +7,6 @@ import math
 import os
 import struct
 import threading
-import weakref
 from collections.abc import Callable, Iterable, Iterator
 from enum import Enum
 from pathlib import Path
@@ -15,11 +14,11 @@ from typing import Any, Generic, NamedTuple, TypeVar
 
 from .cluster import Cluster
 from .errors import Error
-from .library import Handle, bytes_array, copy_reading, failure, library, slices
+from .library import Handle, ListCursor, bytes_array, copy_reading, failure, library, slices
 from .local import LocalSource
-from .pipeline import Pipeline
 from .process import process_id
 from .replicas import Reading
+from .sequences import NumbersShown, SequenceNumber, of_book
 from .write import Data
 
 Prefixes = Data | Iterable[Data]
@@ -56,13 +55,13 @@ class Update(NamedTuple):
 
 
 class ChangeEvent(NamedTuple):
-    sequence: int
+    sequence: SequenceNumber
     unix_us: int
     changes: list[Change]
 
 
 class UpdateEvent(NamedTuple):
-    sequence: int
+    sequence: SequenceNumber
     unix_us: int
     changes: list[Update]
 
@@ -88,12 +87,6 @@ def _bound(staleness: float) -> int:
     return _milliseconds(staleness)
 
 
-def _show(of_client: weakref.ref[Pipeline], sequence: int) -> None:
-    """Makes the client's later reads no older than that, if it still exists."""
-    if pipeline := of_client():
-        pipeline.raise_sequence(sequence)
-
-
 def _share(clients: dict[int, Handle], ours: bytes) -> bytes | None:
     """A child leaves its parent's client alone, since it may have been forked with that one's lock held."""
     client = clients.get(process_id())
@@ -104,8 +97,8 @@ class Origin:
     """The C library's half of a Client, which all its feeds and mirrors share."""
 
     def __init__(self, cluster: Cluster, user: str, password: str | None, tls_ca: str | None,
-                 timeout: float, pipeline: Pipeline) -> None:
-        self.show = functools.partial(_show, weakref.ref(pipeline))
+                 timeout: float, shown: NumbersShown) -> None:
+        self.show = shown.on_acknowledged
         self._roster, self._times = cluster.roster, (timeout, cluster.silence)
         # The library reads the file for each connection, perhaps after the program has changed its folder.
         authority = tls_ca and Path(tls_ca).absolute()
@@ -134,7 +127,7 @@ class Mirror(LocalSource):
     """
 
     def __init__(self, root: Handle, show: Callable[[int], None], taken: list[int]) -> None:
-        super().__init__(library().tidecast_mirror_read, library().tidecast_mirror_list)
+        super().__init__(library().tidecast_mirror_read2, library().tidecast_mirror_list2)
         self._root, self._show, self._taken = [root], show, taken
 
     @classmethod
@@ -158,7 +151,7 @@ class Mirror(LocalSource):
             raise failure()
         return text.decode(errors="replace")
 
-    def _copy(self, result: Any) -> tuple[Reading, int]:
+    def _copy(self, result: Any) -> tuple[Reading, ListCursor]:
         reading, cursor = copy_reading(result)
         self._show(reading.sequence)
         return reading, cursor
@@ -178,6 +171,7 @@ class Feed(Generic[_Event]):
     def __init__(self, handle: Handle, show: Callable[[int], None]) -> None:
         self._handle, self._show = [handle], show
         self._book, _, number = library().tidecast_feed_cursor(handle).decode().partition(":")
+        self._with_book = of_book(self._book)
         # Its mirror shares this number. The library may be a write further, if a call was interrupted.
         self._taken = [int(number)]
         self._copy = library().tidecast_feed_copy
@@ -203,9 +197,9 @@ class Feed(Generic[_Event]):
         return f"{self._book}:{self._taken[0]}"
 
     @property
-    def sequence(self) -> int:
+    def sequence(self) -> SequenceNumber:
         """The number in that cursor."""
-        return self._taken[0]
+        return self._with_book(self._taken[0])
 
     def next(self, timeout: float | None = None) -> _Event | None:
         """The next write, or None if none comes in time, or if the feed is closed meanwhile.
@@ -235,7 +229,7 @@ class Feed(Generic[_Event]):
                 self._room = ctypes.create_string_buffer(2 * size)
                 continue
             cursor, sequence, unix_us, _ = _HEAD.unpack_from(copy)
-            event = self._parse(sequence, unix_us, copy)
+            event = self._parse(self._with_book(sequence), unix_us, copy)
             self._show(sequence)
             # No handler or other thread runs from this test to the return. One may have taken the write.
             if cursor > self._taken[0]:
@@ -302,7 +296,7 @@ class ValueFeed(Feed[UpdateEvent]):
             with self._turn():
                 self._require_open()
                 held = self._handle[0]  # Until its page is copied.
-                reading, page = copy_reading(library().tidecast_feed_contents(held, page))
+                reading, (page, _) = copy_reading(library().tidecast_feed_contents(held, page))
                 del held
             if reading.sequence != sequence:
                 raise RuntimeError("the feed has moved on")

@@ -10,12 +10,14 @@ from ctypes import POINTER, c_char_p, c_int, c_int64, c_size_t, c_uint64, c_void
 
 from .errors import Error, FeedBroken, Refused, Unavailable
 from .replicas import Reading
+from .sequences import of_book
 from .write import Data, to_bytes
 
 _INVALID = 4
 _MANY_VALUES = 8  # So many are copied sooner all at once.
 _LONGEST_CALL = 0.05  # Python runs signal handlers only between calls.
-ReadingPointer = POINTER(c_uint64 * 7)  # To the fields of a tidecast_reading.
+ReadingPointer = POINTER(c_uint64 * 9)  # To the first fields of a tidecast_reading.
+ListCursor = tuple[int, int]  # With its seal.
 
 
 class _Bytes(ctypes.Structure):
@@ -29,7 +31,8 @@ def library() -> ctypes.CDLL:
     except OSError as error:
         raise Error("local reads, feeds and mirrors need Tidecast's C library, from its Debian package or "
                     f"clients/cpp: {error}")
-    read, page = [c_void_p, c_uint64, c_char_p, c_size_t], [c_void_p, c_char_p, c_size_t, c_uint64]
+    read = [c_void_p, c_uint64, c_uint64, c_char_p, c_size_t]
+    page = [c_void_p, c_char_p, c_size_t, c_uint64, c_uint64]
     prefixes = [c_void_p, c_void_p, c_size_t]
     calls: list[tuple[str, object, Sequence[object]]] = [
         ("error", c_char_p, []),
@@ -37,10 +40,10 @@ def library() -> ctypes.CDLL:
         ("reader_open", c_void_p, [c_char_p]),
         ("reader_close", None, [c_void_p]),
         ("reader_set_patience", None, [c_void_p, c_int64]),
-        ("reader_read", ReadingPointer, read),
-        ("reader_list", ReadingPointer, page),
-        ("reader_find", ReadingPointer,
-         [c_void_p, c_uint64, c_char_p, c_void_p, c_size_t, c_char_p, c_size_t]),
+        ("reader_read2", ReadingPointer, read),
+        ("reader_list2", ReadingPointer, page),
+        ("reader_find2", ReadingPointer,
+         [c_void_p, c_uint64, c_uint64, c_char_p, c_void_p, c_size_t, c_char_p, c_size_t]),
         ("reading_copy", c_size_t, [c_void_p, c_void_p, c_size_t]),
         ("reader_wait", c_int, [c_void_p, c_void_p, c_void_p, c_size_t, c_int64, c_void_p]),
         ("client_open", c_void_p, [*[c_char_p] * 5, c_int64, c_int64]),
@@ -56,8 +59,8 @@ def library() -> ctypes.CDLL:
         ("feed_mirror", c_void_p, [c_void_p]),
         ("mirror_session", c_void_p, [c_void_p]),
         ("mirror_close", None, [c_void_p]),
-        ("mirror_read", ReadingPointer, read),
-        ("mirror_list", ReadingPointer, page),
+        ("mirror_read2", ReadingPointer, read),
+        ("mirror_list2", ReadingPointer, page),
         ("mirror_save_taken", c_int, [c_void_p, c_uint64]),
         ("mirror_trouble", c_char_p, [c_void_p]),
     ]
@@ -102,14 +105,16 @@ def slices(timeout: float | None) -> Iterator[int]:
     yield int(max(left, 0) * 1e6)
 
 
-def copy_reading(result: Sequence[Sequence[int]], may_lack: bool = True) -> tuple[Reading, int]:
+def copy_reading(result: Sequence[Sequence[int]], may_lack: bool = True) -> tuple[Reading, ListCursor]:
     """Also returns a listing's cursor. `may_lack` says whether a value may be missing."""
     if not result:
         raise failure()
-    refusal, sequence, cursor, reason, reason_size, values, count = result[0][:]
+    refusal, number, place, reason, reason_size, values, count, book, seal = result[0][:]
     if refusal:
         word = ctypes.string_at(reason, reason_size).decode()
-        raise ValueError(word) if refusal == _INVALID and word != "bad_cursor" else Refused(word)
+        is_misuse = refusal == _INVALID and word not in ("bad_cursor", "needs_book")
+        raise ValueError(word) if is_misuse else Refused(word)
+    sequence, cursor = of_book(book)(number), (place, seal)
     places = memoryview(ctypes.string_at(values, 16 * count)).cast("Q")
     starts, sizes = places[::2], places[1::2]
     if count < _MANY_VALUES or (may_lack and not all(starts)):
@@ -125,4 +130,4 @@ def copy_reading(result: Sequence[Sequence[int]], may_lack: bool = True) -> tupl
 def _layout_of(sizes: bytes) -> struct.Struct:
     """Of a reading's copy. A book's keys and values have few sizes, so most layouts recur."""
     each = tuple(memoryview(sizes).cast("Q"))
-    return struct.Struct("=40x" + "8x%ds" * len(each) % each)
+    return struct.Struct("=40x" + "8x%ds" * len(each) % each + "16x")

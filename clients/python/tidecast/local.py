@@ -10,8 +10,9 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from .errors import Error, Refused
-from .library import Handle, ReadingPointer, bytes_array, copy_reading, failure, library, slices
+from .library import Handle, ListCursor, ReadingPointer, bytes_array, copy_reading, failure, library, slices
 from .replicas import GroupPage, Reading
+from .sequences import book_of
 from .write import Data, to_bytes
 
 _WHOLE = 2**32 - 1
@@ -61,18 +62,18 @@ class LocalSource:
         for key, (_, offset, length) in zip(keys, ranges):
             packed.append(_RANGE.pack(address, len(key), offset, length))
             address += len(key)
-        return self._call(self._copy, self._read, after, b"".join(packed), len(keys))[0]
+        return self._call(self._copy, self._read, after, book_of(after), b"".join(packed), len(keys))[0]
 
     def keys(self, prefix: Data = b"") -> Iterator[bytes]:
         """Yields the keys that start with `prefix`, as Client.keys() does."""
-        start, cursor = to_bytes(prefix), 0
+        start, cursor = to_bytes(prefix), (0, 0)
         while True:
-            page, cursor = self._call(self._copy, self._page, start, len(start), cursor)
+            page, cursor = self._call(self._copy, self._page, start, len(start), *cursor)
             yield from (key for key in page.values if key is not None)
-            if cursor == 0:
+            if cursor == (0, 0):
                 return
 
-    def _copy(self, result: Any) -> tuple[Reading, int]:
+    def _copy(self, result: Any) -> tuple[Reading, ListCursor]:
         return copy_reading(result)
 
     def _open_another(self) -> Handle:
@@ -99,7 +100,7 @@ class Reader(LocalSource):
     """The local reader. It follows its node through restarts and reloads. Threads may share it."""
 
     def __init__(self, table: str | os.PathLike[str], patience: float | None = None) -> None:
-        super().__init__(library().tidecast_reader_read, library().tidecast_reader_list)
+        super().__init__(library().tidecast_reader_read2, library().tidecast_reader_list2)
         self._table = Path(os.fsdecode(table)).absolute()
         self._patience = patience
         self._idle.append(self._open())
@@ -110,8 +111,9 @@ class Reader(LocalSource):
         text, start = to_bytes(pattern), to_bytes(cursor)
         if b"\0" in text:
             raise ValueError("a pattern cannot hold a zero character")
-        page, has_more = self._call(_copy_page, library().tidecast_reader_find, after, text,
-                                    bytes_array(map(to_bytes, parts)), len(parts), start, len(start))
+        page, (has_more, _) = self._call(_copy_page, library().tidecast_reader_find2, after, book_of(after),
+                                         text, bytes_array(map(to_bytes, parts)), len(parts), start,
+                                         len(start))
         return GroupPage.of_pairs(page.sequence, has_more, page.values)
 
     def wait(self, key: Data, value: Data | None, timeout: float | None = None) -> Reading | None:

@@ -16,6 +16,7 @@ from .claimant import Claimant
 from .cluster import Cluster
 from .connection import Connection, ConnectionLost, ErrorReply, encode_command
 from .errors import Discarded, Error, Fenced, Unavailable
+from .sequences import NumbersShown, SequenceNumber, of_book, text_of, to_send
 from .silence import SilenceLimit
 from .write import Outcome, Status, Write, encode_number, encode_word
 
@@ -61,9 +62,9 @@ def _number(reply: Any) -> int:
     return reply
 
 
-def _to_outcome(request: int, reply: Any) -> Outcome:
+def _to_outcome(request: int, reply: Any, with_book: type[SequenceNumber]) -> Outcome:
     if isinstance(reply, int):
-        return _new_tuple(Outcome, (_APPLIED, request, reply, 0, ""))
+        return _new_tuple(Outcome, (_APPLIED, request, with_book(reply), 0, ""))
     code, *details = reply.split()
     if code == "GUARD":  # The node's index counts the ONCE clause, which fails only for a dropped write.
         return Outcome(Status.GUARD_FAILED, request, clause=max(int(details[0]) - 1, 0), reason=details[1])
@@ -75,7 +76,7 @@ class Pipeline:
     """submit() and next() change only `draft`. They take effect when the caller makes that the `ledger`."""
 
     def __init__(self, cluster: Cluster, name: str, timeout: float) -> None:
-        self.sequence = 0
+        self.shown = NumbersShown()
         self.ledger = self.draft = Ledger()
         self.called_at = 0.0  # Before the present call waited for its turn.
         self._lost_since = 0.0  # When the search for a primary began, until a step succeeds.
@@ -107,10 +108,6 @@ class Pipeline:
     def pending(self) -> int:
         ledger = self.ledger
         return ledger.submitted - ledger.taken
-
-    def raise_sequence(self, number: int) -> None:
-        if number > self.sequence:  # A signal handler could write between max() and its assignment.
-            self.sequence = number
 
     def has_room(self) -> bool:
         """Whether make_room() surely has nothing to do. It may be called out of turn."""
@@ -174,7 +171,8 @@ class Pipeline:
         if not request:
             return None
         reply = self._ask_primary(lambda: encode_command("RECEIPT", self._name, request))
-        return _to_outcome(request, reply if str(reply).startswith("GUARD") else _number(reply))
+        return _to_outcome(request, reply if str(reply).startswith("GUARD") else _number(reply),
+                           of_book(self._cluster.roster.book))
 
     def forget(self) -> None:
         self._require_unfenced()
@@ -216,7 +214,7 @@ class Pipeline:
         if (not claimant.claim or claimant.must_renew) and not claimant.fenced_by:
             claimant.begin("CLAIM")
             self._finish_errand()
-        self.raise_sequence(claimant.claim)  # Reads then see all that earlier holders wrote.
+        self.shown.on_acknowledged(claimant.claim)  # Reads then see all that earlier holders wrote.
         self._claim_words = encode_word("CLAIM") + encode_number(claimant.claim)
         request = _number(self._ask_primary(lambda: encode_command("LASTONCE", self._name)))
         self.ledger = self.draft = self.ledger._replace(request=request)
@@ -288,7 +286,8 @@ class Pipeline:
             return reply
 
         def is_lost(number: int) -> bool:
-            return not number or isinstance(ask("READRANGEAFTER", number), ErrorReply)
+            word = text_of(to_send(number, self._cluster.roster.book))
+            return not number or isinstance(ask("READRANGEAFTER", word), ErrorReply)
 
         last = max(self.last_write, self._claimant.claim)
         if primary.site.moves > self._moves and last and not self._claimant.fenced_by:
@@ -328,13 +327,14 @@ class Pipeline:
         self._cluster.roster.bind(primary)
         if not isinstance(reply, int) and (guard := _GUARD.match(reply)):
             self._last_guard = (entry.request, primary.number(guard["decided_at"] or "0"))
-            self.raise_sequence(self._last_guard[1])
-        entry.answer = _to_outcome(entry.request, reply)
+            self.shown.on_acknowledged(self._last_guard[1])
+        with_book = of_book(self._cluster.roster.book)
+        entry.answer = _to_outcome(entry.request, reply, with_book)
         # Those that came with it cost far less in one step.
         if behind := self._sent - self._settled - 1:
             for index, sequence in enumerate(primary.take_numbers(behind), self._settled + 1):
                 entry = self._entries[index]
-                entry.answer = _to_outcome(entry.request, sequence)
+                entry.answer = _to_outcome(entry.request, sequence, with_book)
 
     def _reply_from(self, primary: Connection) -> int | ErrorReply:
         reply = primary.receive(self._on_silence)
@@ -364,7 +364,7 @@ class Pipeline:
 
     def _conclude(self, index: int, outcome: Outcome) -> Outcome:
         if outcome.status in USES_NUMBER:
-            self.raise_sequence(outcome.sequence)
+            self.shown.on_acknowledged(outcome.sequence)
             self.last_write = max(self.last_write, outcome.sequence)
             return outcome
         is_in_doubt = index < self._abandoned

@@ -7,6 +7,7 @@ import time
 from .cluster import Cluster
 from .connection import Connection, ConnectionLost, encode_command
 from .errors import Discarded, Error
+from .sequences import text_of
 
 _LONGEST_SLICE = 60  # That a node takes.
 
@@ -37,7 +38,7 @@ class RemoteWaits:
             primary.timeout = self._cluster.silence
             most = min(max(deadline - time.monotonic(), 0), self._cluster.silence / 2, _LONGEST_SLICE)
             checkup = self._cluster.checkup(primary)
-            primary.send(checkup + encode_command("WAITREMOTE", sequence, math.ceil(1000 * most)))
+            primary.send(checkup + encode_command("WAITREMOTE", text_of(sequence), math.ceil(1000 * most)))
             if checkup:
                 self._cluster.take_checkup(primary)
             reply = primary.receive()

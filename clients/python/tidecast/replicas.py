@@ -2,6 +2,7 @@
 from __future__ import annotations
 
 import math
+import struct
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -10,6 +11,7 @@ from typing import Any, NamedTuple
 from .cluster import NOT_LIVE, Cluster
 from .connection import Connection, ConnectionLost, ErrorReply
 from .errors import Error, Refused
+from .sequences import SequenceNumber
 
 # A refusal costs a read one patience, and a frozen node costs it a whole read_timeout.
 _SHUN_AFTER_REFUSAL = 0.1
@@ -18,18 +20,18 @@ _SHUN_AFTER_NO_INDEX = 10  # A node gains a pattern, or room for it, only by a r
 
 
 class Reading(NamedTuple):
-    sequence: int
+    sequence: SequenceNumber
     values: list[bytes | None]  # One for each key or range: the state at `sequence`.
 
 
 class GroupPage(NamedTuple):
-    sequence: int
+    sequence: SequenceNumber
     members: dict[bytes, bytes]  # Up to 1,000 keys of a group, in order, with their values at `sequence`.
     cursor: bytes  # For the next page, on any node. Empty after the last.
 
     @classmethod
-    def of_pairs(cls, sequence: int, has_more: int, pairs: Sequence[Any]) -> GroupPage:
-        cursor = pairs[-2] + b"\0page-at" + sequence.to_bytes(8, "little") if has_more else b""
+    def of_pairs(cls, sequence: SequenceNumber, has_more: int, pairs: Sequence[Any]) -> GroupPage:
+        cursor = pairs[-2] + b"\0page-at" + struct.pack("<QQ", sequence, sequence.book) if has_more else b""
         return cls(sequence, dict(zip(pairs[::2], pairs[1::2])), cursor)
 
 
@@ -220,8 +222,10 @@ def _is_sound(replies: list[Any], least: int, keys: int | None, is_group: bool) 
     if isinstance(reply, ErrorReply):
         return True
     if keys is None:
-        is_whole = len(reply) >= 2 and isinstance(reply[1], int) and {*map(type, reply[2:])} <= {bytes}
-        if is_whole and is_group:
+        is_whole = len(reply) >= 2 and {*map(type, reply[2:])} <= {bytes}
+        if is_whole and not isinstance(reply[1], int):  # A listing's cursor is too long for one.
+            is_whole = not is_group and (reply[1] or b"").isdigit() and len(reply[1]) <= 40
+        elif is_whole and is_group:
             is_whole = len(reply) % 2 == 0 and (len(reply) > 2 or reply[1] == 0)
     else:
         is_whole = len(reply) == 1 + keys and int not in map(type, reply[1:])
@@ -239,4 +243,6 @@ def _reason_to_try_another(error: str) -> str:
         return "behind"
     if error.startswith("BADCURSOR"):
         raise Refused("bad_cursor")
+    if error.startswith("NEEDSBOOK"):
+        raise Refused("needs_book")
     raise Error(error)

@@ -114,6 +114,11 @@ class Roster:
         self._adopt(connection.cluster_id, connection.site)
         self.share()
 
+    @property
+    def book(self) -> str:
+        """Empty until it is known."""
+        return self._site.book
+
     def share(self) -> None:
         """Gives this roster and its twin the same cluster and voters."""
         voters = (_spell(self._addresses[each]) for each in self.voters if self.cluster_of(each) == self.id)

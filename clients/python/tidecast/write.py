@@ -7,6 +7,8 @@ import operator
 import struct
 from typing import NamedTuple
 
+from .sequences import SequenceNumber, text_of
+
 Data = bytes | str  # Text is sent as UTF-8.
 
 _INT64 = struct.Struct("<q")
@@ -124,7 +126,7 @@ class Write:
         return self
 
     def unchanged(self, key: Data, sequence: int) -> Write:
-        self.words += _UNCHANGED, encode_word(key), encode_number(sequence)
+        self.words += _UNCHANGED, encode_word(key), encode_word(text_of(sequence))
         return self
 
     def absent(self, key: Data) -> Write:
@@ -147,7 +149,7 @@ class Outcome(NamedTuple):
 
     status: Status
     request: int = 0  # Its number among this client's writes.
-    sequence: int = 0  # When applied.
+    sequence: SequenceNumber = SequenceNumber()  # When applied.
     clause: int = 0  # Which guard failed, counting the Write's clauses from 0.
     reason: str = ""  # For a guard, one word such as "limit" or "missing".
 

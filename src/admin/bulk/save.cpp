@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "base/books.hpp"
 #include "base/cluster_id.hpp"
 #include "bulk/csv.hpp"
 #include "bulk/json_lines.hpp"
@@ -33,8 +34,10 @@ void confirm(const client::Connection& source, const client::Access& access, Seq
   fail("the snapshot ends at write {}, which the cluster has not acknowledged: {}", end.value, error.what());
 }
 
+// That primary is of the cluster that gave `end`.
 void expect_undiscarded(client::Connection& primary, Sequence end) {
-  primary.call({"READRANGEAFTER", std::to_string(end.value)});
+  const std::string book = needs_book(end.value) ? primary.site().book + ":" : "";
+  primary.call({"READRANGEAFTER", book + std::to_string(end.value)});
 }
 
 // For a user who may not send LASTONCE.

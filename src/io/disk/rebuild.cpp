@@ -27,7 +27,9 @@ struct OpeningRecord {
   log::RecordHeader header;
   log::Opening body;
   Sequence first_discarded;
+  ClusterId restored_book;
 };
+static_assert(sizeof(OpeningRecord) == log::kRestoreBytes);
 
 WallTime modified(const std::filesystem::path& file) {
   return std::chrono::file_clock::to_sys(std::filesystem::last_write_time(file));
@@ -41,7 +43,8 @@ Sequence last_sure(StoredLog& old, Sequence backed_up, Sequence end) {
   return std::min(committed, old.doubts(end).last_sure(end));
 }
 
-OpeningRecord make_opening(const log::Point& end, Sequence committed, Seen seen, bool ignores_dates) {
+OpeningRecord make_opening(const log::Point& end, ClusterId book, Sequence committed, Seen seen,
+                           bool ignores_dates) {
   seen.calendar = end.calendar;
   const FreshStart start = plan_fresh_start(seen, std::chrono::system_clock::now(), ignores_dates);
   return {.header = {.size = sizeof(OpeningRecord),
@@ -53,12 +56,13 @@ OpeningRecord make_opening(const log::Point& end, Sequence committed, Seen seen,
                      .committed = end.position,
                      .unix_ns = start.time.time_since_epoch() / 1ns},
           .body = {.tag = unpredictable<std::uint64_t>()},
-          .first_discarded = committed.next()};
+          .first_discarded = committed.next(),
+          .restored_book = book};
 }
 
 // It begins another cluster, as a restore's does, but uses no number.
 OpeningRecord make_seed_opening(const log::Point& end, const Seen& seen) {
-  OpeningRecord opening = make_opening(end, end.sequence, seen, false);
+  OpeningRecord opening = make_opening(end, {}, end.sequence, seen, false);
   opening.header.count = 0;
   const std::int64_t stamp = end.numbered_unix_ns;
   opening.header.unix_ns = log::is_lagging(stamp) ? stamp : log::stamp_after(end.latest_unix_ns, stamp);
@@ -299,7 +303,8 @@ Rebuilt restore(const RestoreOptions& options) {
   seen.time = std::max(seen.time, modified(options.backup));
   const Sequence committed = old ? last_sure(*old, backed_up, point.sequence) : backed_up;
   const OpeningRecord opening = options.warm ? make_seed_opening(point, seen)
-                                             : make_opening(point, committed, seen, options.ignores_dates);
+                                             : make_opening(point, site.book_or(backup.cluster()), committed,
+                                                            seen, options.ignores_dates);
 
   CheckpointWriter checkpoint(folder.unfinished("checkpoint"));
   snapshot::write_still(table, point, [&](Bytes bytes) { checkpoint.append(bytes); });
@@ -328,7 +333,8 @@ Rebuilt recover_accepting_loss(const std::filesystem::path& path, bool ignores_d
   const std::optional<log::RecordHeader> last = last_record(contents.catalog);
   const Seen seen{std::max(end.epoch, contents.promise.epoch), end.sequence,
                   last ? time_of(*last) : WallTime{}};
-  const OpeningRecord opening = make_opening(end, last_committed(contents), seen, ignores_dates);
+  const OpeningRecord opening = make_opening(end, end.site.book_or(contents.promise.cluster),
+                                             last_committed(contents), seen, ignores_dates);
 
   const ClusterId origin = read_survivor(contents).cluster;
   PromiseFile promise = settle(folder, contents);

@@ -9,7 +9,8 @@ namespace {
 bool is_well_formed(const RecordHeader& header) {
   switch (header.kind) {
     case RecordKind::writes: return header.size >= sizeof header && header.size <= kMaxRecordBytes;
-    case RecordKind::opening: return header.size == kOpeningBytes || header.size == kLongOpeningBytes;
+    case RecordKind::opening:
+      return header.size == kOpeningBytes || header.size == kLongOpeningBytes || header.size == kRestoreBytes;
     case RecordKind::mark: return header.size == sizeof header && header.count == 0;
     case RecordKind::joining: return header.size == sizeof header + sizeof(Roster) && header.count == 0;
     case RecordKind::site: return header.size == sizeof header + sizeof(Site);
@@ -44,6 +45,11 @@ Sequence last_discarded(const Record& record) {
 bool is_restore(const Record& record) {
   return record.header.kind == RecordKind::opening && record.header.count > 0 &&
          load<Opening>(record.body.data()).roster == Roster{};
+}
+
+ClusterId restored_book(const Record& record) {
+  if (record.header.kind != RecordKind::opening || record.header.size != kRestoreBytes) return {};
+  return load<ClusterId>(record.body.last(sizeof(ClusterId)).data());
 }
 
 std::optional<Record> take_record(Bytes& bytes) {

@@ -47,6 +47,8 @@ constexpr std::size_t kOpeningBytes = sizeof(RecordHeader) + sizeof(Opening);
 // Those of a restore, and of the elections that found its cluster, end with the first number that they
 // discard.
 constexpr std::size_t kLongOpeningBytes = kOpeningBytes + sizeof(Sequence);
+// From version 6 on, a restore's then names the book that it goes on from.
+constexpr std::size_t kRestoreBytes = kLongOpeningBytes + sizeof(ClusterId);
 constexpr std::size_t kMaxRecordBytes = 1536 * 1024;
 
 // A view of one whole record.
@@ -61,6 +63,8 @@ Sequence first_discarded(const Record& record);
 Sequence last_discarded(const Record& record);
 // Whether it is the opening of a restore or a recovery, which seats no voter.
 bool is_restore(const Record& record);
+// The book that a restore goes on from, if it is one and names it.
+ClusterId restored_book(const Record& record);
 
 // Takes the first record off `bytes`. Empty if it is not all there. Throws if it is malformed.
 std::optional<Record> take_record(Bytes& bytes);

@@ -34,6 +34,8 @@ struct Site {
   std::uint16_t strict = 0;
 
   explicit operator bool() const { return static_cast<bool>(book); }
+  // A cluster that was never one of two sites has founded its book.
+  ClusterId book_or(ClusterId cluster) const { return book ? book : cluster; }
   bool operator==(const Site&) const = default;
 
   bool is_bound() const { return bond == Bond::paired || bond == Bond::held; }

@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "base/books.hpp"
 #include "log/lineage.hpp"
 #include "table/spans.hpp"
 
@@ -66,8 +67,10 @@ std::uint64_t OpeningPace::skip(const log::Point& end, std::optional<log::WallTi
                                 std::int64_t unix_ns) {
   // With an empty log, no opening ever reached all five, so no number was ever seen.
   if (end.position == Position{}) return 0;
-  const Sequence dated = restore ? end.calendar.number_at(log::WallTime(Duration(unix_ns))) : Sequence{};
-  return std::max(dated, end.sequence) - end.sequence + table::kAllFiveNumbers;
+  if (!restore) return table::kAllFiveNumbers;
+  const Sequence dated = end.calendar.number_at(log::WallTime(Duration(unix_ns)));
+  return std::max({dated, Sequence{kFirstRestoredNumber}, end.sequence}) - end.sequence +
+         table::kAllFiveNumbers;
 }
 
 }  // namespace tidecast::replication

@@ -142,7 +142,7 @@ Wait Session::changes(Words words) {
 
   const Reading reading = context_.reader.read_ranges_after(0, {});
   // The primary answers a write before a read can show it.
-  const Sequence newest{std::max(reading.sequence, replies_.last_written())};
+  const Sequence newest{std::max(reading.sequence.value, replies_.last_written())};
   const feed::Consumer::Moment moment{context_.now, reading ? std::optional(newest) : std::nullopt,
                                       reading.reason, reading.age_us};
   switch (consumer_->advance(moment, room_for_changes_)) {
@@ -181,7 +181,7 @@ Wait Session::discards(Words /*words*/) {
     return Wait::memory;
   Encoder out = replies_.next();
   out.array(2);
-  out.integer(reading.sequence);
+  out.integer(reading.sequence.value);
   out.bulk(spans);
   return Wait::turn;
 }

@@ -1,7 +1,9 @@
 // READ, READRANGE, their forms that take a number, READINT, LIST and FIND.
 #include <thread>
 
+#include "base/books.hpp"
 #include "base/integer.hpp"
+#include "groups/page_end.hpp"
 #include "resp/connection.hpp"
 #include "resp/sequence_word.hpp"
 
@@ -57,18 +59,24 @@ std::int64_t to_integer(std::string_view key, std::string_view bytes) {
 }
 
 // The options come first, or a request with too few parts could be taken for one of another, empty group.
-groups::Search parse_search(Words words, const Scope& scope, const feed::Source& source,
-                            groups::PageEnd& from) {
+groups::Search parse_search(Words words, const Scope& scope, groups::PageEnd& from) {
   groups::Search search;
-  for (; words.size() > 2 && (is(words[0], "AFTER") || is(words[0], "FROM")); words = words.subspan(2)) {
+  std::optional<SequenceNumber> page;
+  for (; words.size() > 2; words = words.subspan(2)) {
     if (is(words[0], "AFTER")) {
-      search.after = to_sequence(words[1], source);
-    } else {
+      search.after = to_sequence(words[1]);
+    } else if (is(words[0], "PAGE")) {
+      page = to_sequence(words[1]);
+    } else if (is(words[0], "FROM")) {
       from = groups::PageEnd::of(words[1]);
       check_key(from.key);
       search.cursor = from.key;
+    } else {
+      break;
     }
   }
+  from.sequence = page.value_or(from.sequence);
+  if (needs_book(from.sequence)) fail("{}", kNeedsBookError);
   const groups::Pattern pattern(words[0]);
   const Words parts = words.subspan(1);
   groups::Item start;
@@ -95,10 +103,12 @@ bool is_worth_a_wait(const Reading& refused) {
 
 std::string describe_refusal(const Reading& reading, std::uint64_t wanted) {
   if (reading.refusal == Refusal::discarded)
-    return "ERR DISCARDED that sequence number was discarded by a power cut, a restore or a recovery";
+    return "ERR DISCARDED that sequence number was discarded by a power cut, a restore or a recovery, or "
+           "is another cluster's";
+  if (reading.reason == kNeedsBook.reason) return std::string(kNeedsBookError);
   if (reading.reason == "bad_cursor") {
     return "ERR BADCURSOR numbers may have been discarded since the page before: start again, and pass each "
-           "page's number as AFTER";
+           "page's number as PAGE";
   }
   if (reading.reason == "no_pattern") return "NOINDEX no_pattern this node's find.patterns lack that pattern";
   if (reading.reason == "no_room")
@@ -113,7 +123,7 @@ void encode(const Reading& reading, std::span<const std::uint16_t> parts, Encode
   auto values = reading.values;
   const auto encode_part = [&](std::size_t count) {
     out.array(1 + count);
-    out.integer(reading.sequence);
+    out.integer(reading.sequence.value);
     for (const auto& value : values.first(count)) {
       value ? out.bulk(*value) : out.nil();
       flush();
@@ -127,7 +137,7 @@ void encode(const Reading& reading, std::span<const std::uint16_t> parts, Encode
 
 void encode(const GroupPage& page, Encoder out, auto flush) {
   out.array(2 + 2 * page.keys.size());
-  out.integer(page.sequence);
+  out.integer(page.sequence.value);
   out.integer(page.cursor.empty() ? 0 : 1);
   for (std::size_t at = 0; at < page.keys.size(); ++at) {
     out.bulk(page.keys[at]);
@@ -154,7 +164,7 @@ std::size_t encoded_size(const GroupPage& page) {
 // A read that is made, and encoded a value at a time, on a thread of its own.
 struct LargeRead {
   Services& services;
-  std::uint64_t after;
+  SequenceNumber after;
   Duration patience;
   bool resp3;
   std::vector<std::uint16_t> parts;
@@ -162,7 +172,6 @@ struct LargeRead {
   std::vector<std::string> keys;         // Of the ranges, whose own views do not outlive the request.
   std::optional<groups::Search> search;  // In place of ranges.
   std::size_t most_bytes = 0;            // Of its page, which may have grown since it was measured.
-  groups::Bookmark* bookmark = nullptr;  // Of the session, which runs no command meanwhile.
   Habits habits;
 
   // No failure here is the request's fault, so another node may serve it. The file is missing while the node
@@ -204,12 +213,10 @@ struct LargeRead {
       const std::vector<std::string_view> names(search->parts.begin(), search->parts.end());
       // `after` is the number at which the cursor was checked, so the reader checks it from there on.
       GroupPage page = read_patiently(reader, stop, [&, &asked = *search] {
-        return reader.find(asked.pattern, names, asked.cursor, after);
+        return reader.find(asked.pattern, names, groups::PageEnd{asked.cursor, after}.to_cursor(), after);
       });
       if (encoded_size(page) > most_bytes) refuse(table::Viewer::kBusy);
       check_page(page, habits);
-      page.cursor = groups::PageEnd::of(page.cursor).key;
-      bookmark->keep(page, search->cursor, search->after);
       encode(page, {encoded, resp3}, flush);
     } else {
       const Reading reading =
@@ -226,8 +233,7 @@ struct LargeRead {
 Wait Session::read(Words words) { return read_or_queue(0, whole_values(words.subspan(1), context_.ranges)); }
 
 Wait Session::read_after(Words words) {
-  return read_or_queue(to_sequence(words[1], context_.source()),
-                       whole_values(words.subspan(2), context_.ranges));
+  return read_or_queue(to_sequence(words[1]), whole_values(words.subspan(2), context_.ranges));
 }
 
 Wait Session::read_range(Words words) {
@@ -235,8 +241,7 @@ Wait Session::read_range(Words words) {
 }
 
 Wait Session::read_range_after(Words words) {
-  return read_or_queue(to_sequence(words[1], context_.source()),
-                       parse_ranges(words.subspan(2), context_.ranges));
+  return read_or_queue(to_sequence(words[1]), parse_ranges(words.subspan(2), context_.ranges));
 }
 
 void Session::check_scope(Reader::Ranges ranges) const {
@@ -244,7 +249,7 @@ void Session::check_scope(Reader::Ranges ranges) const {
   for (const Range& range : ranges) scope_.check_read(range.key);
 }
 
-Wait Session::read_or_queue(std::uint64_t after, Reader::Ranges ranges) {
+Wait Session::read_or_queue(SequenceNumber after, Reader::Ranges ranges) {
   check_scope(ranges);
   if (!transaction_) return serve_read(after, ranges, {});
   if (ranges.empty()) fail("ERR a read inside MULTI needs a key");
@@ -255,14 +260,14 @@ Wait Session::read_or_queue(std::uint64_t after, Reader::Ranges ranges) {
 }
 
 // Each range is first cut to its share of a turn. If that may have cut a value short, the read is large.
-Wait Session::serve_read(std::uint64_t after, Reader::Ranges ranges, std::span<const std::uint16_t> parts) {
+Wait Session::serve_read(SequenceNumber after, Reader::Ranges ranges, std::span<const std::uint16_t> parts) {
   if (replies_.awaited() > 0) return Wait::answers;
   const std::uint32_t share = kMostBytesInTurn / std::max<std::size_t>(ranges.size(), 1);
   std::vector<Range>& cut = context_.cut_ranges;
   cut.assign(ranges.begin(), ranges.end());
   for (Range& range : cut) range.size = std::min(range.size, share);
   const Reading reading = read_table(after, cut);
-  const std::uint64_t wanted = std::max(after, replies_.last_written());
+  const std::uint64_t wanted = std::max(after.value, replies_.last_written());
   if (!reading || reading.sequence < wanted) return refuse_read(reading, wanted);
 
   std::size_t size = Encoder::kMostFraming * (ranges.size() + 2 * parts.size() + 2);
@@ -285,7 +290,7 @@ Wait Session::serve_read(std::uint64_t after, Reader::Ranges ranges, std::span<c
   return size < kLongReply ? Wait::nothing : Wait::turn;
 }
 
-Wait Session::start_large_read(std::uint64_t after, Reader::Ranges ranges,
+Wait Session::start_large_read(SequenceNumber after, Reader::Ranges ranges,
                                std::span<const std::uint16_t> parts, std::size_t most_bytes) {
   LargeRead job{context_.services,
                 after,
@@ -304,8 +309,8 @@ Wait Session::start_large_read(std::uint64_t after, Reader::Ranges ranges,
 // Each number is asked about, since a lower one may have been discarded though the highest was not.
 Wait Session::serve_queued_reads() {
   if (replies_.awaited() > 0) return Wait::answers;
-  std::uint64_t highest = 0;
-  for (const std::uint64_t after : transaction_->afters()) {
+  SequenceNumber highest;
+  for (const SequenceNumber after : transaction_->afters()) {
     if (const Reading reading = context_.reader.read_after(after, Words{}); !reading)
       return refuse_read(reading, after);
     highest = std::max(highest, after);
@@ -333,7 +338,7 @@ auto Session::try_or_park(Try attempt) {
   return result;
 }
 
-Reading Session::read_table(std::uint64_t after, Reader::Ranges ranges) {
+Reading Session::read_table(SequenceNumber after, Reader::Ranges ranges) {
   // A read may wait for its number through many tries, so those copy nothing.
   if (after != 0 && after > context_.table.header().applied) [[unlikely]] {
     if (const Reading early = context_.reader.read_after(after, Words{}); !early) return early;
@@ -361,7 +366,7 @@ Wait Session::refuse_read(const Reading& reading, std::uint64_t wanted) {
     if (patience_.lasts(Clock::now(), awaits_write ? table::Viewer::ride_out(context_.table) : Duration{}))
       return Wait::progress;
   }
-  if (reading.refusal != Refusal::discarded && reading.refusal != Refusal::no_index) ++context_.reads_refused;
+  if (reading.refusal <= Refusal::behind) ++context_.reads_refused;
   replies_.next().error(describe_refusal(reading, wanted));
   return after_read(context_);
 }
@@ -369,14 +374,14 @@ Wait Session::refuse_read(const Reading& reading, std::uint64_t wanted) {
 Wait Session::read_integers(Words words) { return serve_integers(0, words.subspan(1)); }
 
 Wait Session::read_integers_after(Words words) {
-  return serve_integers(to_sequence(words[1], context_.source()), words.subspan(2));
+  return serve_integers(to_sequence(words[1]), words.subspan(2));
 }
 
-Wait Session::serve_integers(std::uint64_t after, Words fields) {
+Wait Session::serve_integers(SequenceNumber after, Words fields) {
   const Reader::Ranges ranges = parse_ranges(fields, context_.ranges, sizeof(std::int64_t));
   check_scope(ranges);
   const Reading reading = read_table(after, ranges);
-  const std::uint64_t wanted = std::max(after, replies_.last_written());
+  const std::uint64_t wanted = std::max(after.value, replies_.last_written());
   if (!reading || reading.sequence < wanted) return refuse_read(reading, wanted);
 
   // Checked first, since an error must be the whole reply.
@@ -386,7 +391,7 @@ Wait Session::serve_integers(std::uint64_t after, Words fields) {
   }
   Encoder out = replies_.next();
   out.array(1 + ranges.size());
-  out.integer(reading.sequence);
+  out.integer(reading.sequence.value);
   for (std::size_t at = 0; at < ranges.size(); ++at)
     reading.values[at] ? out.integer(numbers[at]) : out.nil();
   ++context_.reads_served;
@@ -396,10 +401,12 @@ Wait Session::serve_integers(std::uint64_t after, Words fields) {
 Wait Session::list(Words words) {
   check_key(words[1]);
   scope_.check_read_under(words[1]);
-  const std::uint64_t cursor = to_number(words[2], "a cursor", 0, kMaxSequence);
-  const std::uint64_t after = words.size() > 3 ? to_sequence(words[3], context_.source()) : 0;
+  const std::optional<ListCursor> parsed = parse_list_cursor(words[2]);
+  if (!parsed) fail("ERR a cursor must be 0, or what the last page gave, not {}", quote(words[2]));
+  const ListCursor cursor = *parsed;
+  const SequenceNumber after = words.size() > 3 ? to_sequence(words[3]) : SequenceNumber();
   // Before the page, all of which is then no older.
-  const std::uint64_t wanted = std::max(after, replies_.last_written());
+  const std::uint64_t wanted = std::max(after.value, replies_.last_written());
   if (const Reading now = context_.reader.read_after(after, Words{}); !now || now.sequence < wanted)
     return refuse_read(now, wanted);
   const Listing page = !waiting_read_ && context_.table.header().decided == 0
@@ -413,14 +420,14 @@ Wait Session::list(Words words) {
   if (!page) return refuse_read(page, wanted);
   patience_.stop();
   habits_.check_reply(page.values);
-  std::size_t size = 3 * Encoder::kMostFraming;
+  std::size_t size = 6 * Encoder::kMostFraming;  // With the cursor's digits.
   for (const auto& key : page.values) size += Encoder::kMostFraming + key.value_or("").size();
   if (!writer_.connection->has_memory_for_reply(size)) return Wait::memory;
 
   Encoder out = replies_.next();
   out.array(2 + page.values.size());
-  out.integer(page.sequence);
-  out.integer(page.cursor);
+  out.integer(page.sequence.value);
+  page.cursor ? out.bulk(to_word(page.cursor)) : out.integer(0);
   for (const auto& key : page.values) out.bulk(key.value_or(""));
   ++context_.reads_served;
   return Wait::turn;
@@ -428,18 +435,18 @@ Wait Session::list(Words words) {
 
 Wait Session::find(Words words) {
   groups::PageEnd from;
-  groups::Search search = parse_search(words.subspan(1), scope_, context_.source(), from);
-  const std::uint64_t wanted = std::max({search.after, from.sequence.value_or(0), replies_.last_written()});
+  groups::Search search = parse_search(words.subspan(1), scope_, from);
+  const std::uint64_t wanted = std::max({search.after.value, from.sequence.value, replies_.last_written()});
   std::size_t left_out = 0;
   GroupPage page = try_or_park([&](WaitingRead& read, bool has_waited) {
     const GroupPage found = read.find(Clock::now(), has_waited, search);
     left_out = read.finder().bytes_left_out();
     return found;
   });
+  if (const auto refusal = page ? from.refusal(page, context_.table.header()) : std::nullopt)
+    return refuse_read(*refusal, wanted);
   if (!page || page.sequence < wanted) return refuse_read(page, wanted);
   patience_.stop();
-  if (const auto refusal = bookmark_.refusal(from, search.after, context_.table.header()))
-    fail("{}", describe_refusal(*refusal, wanted));
   std::size_t size = encoded_size(page);
   if (left_out > 0) size += std::min(2 * left_out, groups::Finder::kMostBytes) + kLargeReadOverhead;
   if (!writer_.connection->has_memory_for_reply(size)) return Wait::memory;
@@ -450,14 +457,12 @@ Wait Session::find(Words words) {
                      .resp3 = replies_.resp3,
                      .search = std::move(search),
                      .most_bytes = size,
-                     .bookmark = &bookmark_,
                      .habits = habits_},
            BackgroundCommand::Output::encoded);
     context_.memory.charge(large_read_bytes_ = size);
     return Wait::turn;
   }
   check_page(page, habits_);
-  bookmark_.keep(page, from.key, search.after);
   replies_.ready().reserve(size);
   encode(page, replies_.next(), [] {});
   ++context_.reads_served;

@@ -2,9 +2,7 @@
 // writes.
 #pragma once
 
-#include <cstdint>
-#include <optional>
-#include <string_view>
+#include "tidecast/reader.hpp"
 
 namespace tidecast::feed {
 class Source;
@@ -12,10 +10,21 @@ class Source;
 
 namespace tidecast::resp {
 
-// Empty if it is of another book than the node's. Throws an Error for the client if it is malformed, or if
-// there is no `source` or it has yet to learn its book.
-std::optional<std::uint64_t> to_own_sequence(std::string_view word, const feed::Source* source);
-// Throws for another book's too.
-std::uint64_t to_sequence(std::string_view word, const feed::Source& source);
+constexpr std::string_view kNeedsBookError =
+    "ERR NEEDSBOOK two restored clusters may both have used that number: pass it as book:number, with the "
+    "book_id in the INFO of the node that gave it, or upgrade the library";
+
+// Throws an Error for the client if it is malformed.
+SequenceNumber to_sequence(std::string_view word);
+
+// Tells whose a number in a write is. The log has no room for its book.
+struct BookCheck {
+  // Empty unless the node's book has given or inherited it. Throws an Error for the client if it is
+  // malformed or needs a book, or if the node has yet to learn its own.
+  std::optional<std::uint64_t> to_own(std::string_view word) const;
+
+  const feed::Source* source = nullptr;
+  Reader* reader = nullptr;
+};
 
 }  // namespace tidecast::resp

@@ -86,7 +86,7 @@ const Session::Command* Session::find_command(std::string_view verb) {
       {"PATCHINT", &Session::write_clause, Role::write, Command::anywhere, 4, 4, " key offset n"},
       {"LIST", &Session::list, Role::read, Command::after_all, 3, 4, " prefix cursor [seq]"},
       {"FIND", &Session::find, Role::read, Command::after_all, 2, kAny,
-       " [AFTER seq] [FROM key] pattern [part ...]"},
+       " [AFTER seq] [FROM key PAGE seq] pattern [part ...]"},
       {"READINT", &Session::read_integers, Role::read, Command::after_all, 3, kAny,
        " key offset [key offset ...]"},
       {"READINTAFTER", &Session::read_integers_after, Role::read, Command::after_all, 4, kAny,

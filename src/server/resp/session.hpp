@@ -2,7 +2,6 @@
 
 #include <optional>
 
-#include "groups/bookmark.hpp"
 #include "resp/arrival.hpp"
 #include "resp/background_command.hpp"
 #include "resp/context.hpp"
@@ -117,13 +116,13 @@ class Session {
   Wait room_to_queue(std::size_t bytes);
   void submit_write(Words clauses, std::span<const std::uint16_t> parts);
   Wait submit_for_name(const writes::Clause& clause);
-  Wait read_or_queue(std::uint64_t after, Reader::Ranges ranges);
-  Wait serve_read(std::uint64_t after, Reader::Ranges ranges, std::span<const std::uint16_t> parts);
-  Wait start_large_read(std::uint64_t after, Reader::Ranges ranges, std::span<const std::uint16_t> parts,
+  Wait read_or_queue(SequenceNumber after, Reader::Ranges ranges);
+  Wait serve_read(SequenceNumber after, Reader::Ranges ranges, std::span<const std::uint16_t> parts);
+  Wait start_large_read(SequenceNumber after, Reader::Ranges ranges, std::span<const std::uint16_t> parts,
                         std::size_t most_bytes);
-  Wait serve_integers(std::uint64_t after, Words fields);
+  Wait serve_integers(SequenceNumber after, Words fields);
   Wait serve_queued_reads();
-  Reading read_table(std::uint64_t after, Reader::Ranges ranges);
+  Reading read_table(SequenceNumber after, Reader::Ranges ranges);
   template <class Try>
   auto try_or_park(Try attempt);
   void end_waiting_read();
@@ -152,7 +151,6 @@ class Session {
   const Address peer_;
   std::optional<Instant> state_wanted_;
   Patience patience_;
-  groups::Bookmark bookmark_;
   Grant grant_;
   std::optional<Guesses::Attempt> login_;      // While it waits for its turn.
   bool is_logged_ = false;                     // The request that is to be offered again.

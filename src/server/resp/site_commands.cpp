@@ -52,9 +52,10 @@ Wait Session::answer_site(std::string_view question) {
 }
 
 Wait Session::wait_remote(Words words) {
-  const std::uint64_t named = to_sequence(words[1], context_.source());
+  const SequenceNumber named = to_sequence(words[1]);
   const Duration most = to_number(words[2], "a wait in milliseconds", 0, kLongestWait / 1ms) * 1ms;
-  const std::uint64_t wanted = named == 0 ? replies_.last_written() : named;
+  const SequenceNumber wanted =
+      named == 0 ? SequenceNumber(replies_.last_written(), context_.table.header().book) : named;
   if (wanted == 0) fail("ERR this connection has made no write, so give the write's number");
   const Instant began = std::exchange(remote_wanted_, std::nullopt).value_or(context_.now);
   const auto park = [&](Wait wait) {
@@ -70,7 +71,8 @@ Wait Session::wait_remote(Words words) {
   // The partner also acknowledges the records that skip numbers, and only the table tells those apart.
   const Reading reading = context_.reader.read_ranges_after(wanted, {});
   if (reading.refusal == Refusal::discarded)
-    fail("DISCARDED the number {} was given up, so its write may be lost", wanted);
+    fail("DISCARDED the number {} was given up, so its write may be lost", wanted.value);
+  if (reading.refusal == Refusal::invalid) fail("{}", kNeedsBookError);
   if (confirmed && confirmed->value >= wanted && reading) {
     replies_.next().integer(confirmed->value);
     return Wait::nothing;
@@ -82,7 +84,7 @@ Wait Session::wait_remote(Words words) {
   }
   if (!is_over) return park(Wait::changes);
   fail("BEHIND {} the other site is not known to have write {}", confirmed.value_or(Sequence{}).value,
-       wanted);
+       wanted.value);
 }
 
 }  // namespace tidecast::resp

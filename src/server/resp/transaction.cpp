@@ -29,7 +29,7 @@ void Transaction::queue_select() {
   parts_.push_back(0);
 }
 
-void Transaction::queue_read(std::uint64_t after, Reader::Ranges ranges) {
+void Transaction::queue_read(SequenceNumber after, Reader::Ranges ranges) {
   if (has_writes()) reject_mixture();
   if (keys_ + ranges.size() > kMaxReadKeys) {
     fail("ERR too many keys: the limit is {} in a MULTI; pipeline without a transaction", kMaxReadKeys);

@@ -15,7 +15,7 @@ class Transaction {
   explicit Transaction(Memory& memory) : words_(memory) {}
 
   void queue_write(Words clauses, WriteBuilder& builder, const Scope& scope);
-  void queue_read(std::uint64_t after, Reader::Ranges ranges);
+  void queue_read(SequenceNumber after, Reader::Ranges ranges);
   void queue_select();
   // What queueing them adds to size().
   static std::size_t size_of(Words words);
@@ -30,7 +30,7 @@ class Transaction {
   // For each queued command: a read's number of keys, 1 for a write, and 0 for SELECT.
   std::span<const std::uint16_t> parts() const { return parts_; }
   // The numbers that the reads name, but for 0.
-  std::span<const std::uint64_t> afters() const { return afters_; }
+  std::span<const SequenceNumber> afters() const { return afters_; }
 
   std::size_t size() const { return words_.size(); }
   std::size_t capacity() const { return words_.capacity(); }
@@ -45,7 +45,7 @@ class Transaction {
   WriteBuilder::Tally tally_;
   std::vector<std::uint16_t> parts_;
   std::size_t keys_ = 0;
-  std::vector<std::uint64_t> afters_;
+  std::vector<SequenceNumber> afters_;
 };
 
 }  // namespace tidecast::resp

@@ -19,7 +19,7 @@ class WaitingRead {
   explicit WaitingRead(const table::View& table) : table_(table), viewer_(table) {}
 
   // Each result is valid until the next call.
-  Reading begin(Instant now, std::uint64_t after, Reader::Ranges ranges) {
+  Reading begin(Instant now, SequenceNumber after, Reader::Ranges ranges) {
     keys_.clear();
     for (const Range& range : ranges) keys_ += range.key;
     ranges_.assign(ranges.begin(), ranges.end());
@@ -30,7 +30,7 @@ class WaitingRead {
   }
   Reading retry(Instant now) { return viewer_.retry(now); }
   // The same for a page of keys, whose request names it again each time.
-  Listing list(Instant now, bool has_waited, std::string_view prefix, std::uint64_t cursor) {
+  Listing list(Instant now, bool has_waited, std::string_view prefix, ListCursor cursor) {
     has_listed_ = true;
     return has_waited ? lister_.retry(table_, now, prefix, cursor)
                       : lister_.list(table_, now, prefix, cursor);

@@ -124,7 +124,7 @@ struct Build {
   Words words;
   WriteBuilder::Tally& tally;
   const Scope& scope;
-  const feed::Source* source;
+  const BookCheck& books;
   writes::WriteEncoder encoder;
 
   // Each kind of clause gets its own code, with only the checks that apply to it.
@@ -145,8 +145,7 @@ struct Build {
     writes::Clause clause;
     fill(clause, grammar.verb, words);
     // Another book's fails as a guard, so that the resend of a write which was kept still gets its outcome.
-    if (grammar.verb == Verb::unchanged)
-      clause.number = to_own_sequence(words[2], source).value_or(kMaxSequence);
+    if (grammar.verb == Verb::unchanged) clause.number = books.to_own(words[2]).value_or(kMaxSequence);
     const std::int64_t number =
         grammar.is_number ? to_number(clause.bytes, "an int64", -kMaxInteger, kMaxInteger) : 0;
     if (grammar.is_number) clause.bytes = to_text(bytes_of(number));
@@ -176,11 +175,11 @@ constexpr std::size_t kRoomBytes =
 
 }  // namespace
 
-WriteBuilder::WriteBuilder(const feed::Source* source)
-    : source_(source), room_(std::make_unique_for_overwrite<std::byte[]>(kRoomBytes)) {}
+WriteBuilder::WriteBuilder(BookCheck books)
+    : books_(books), room_(std::make_unique_for_overwrite<std::byte[]>(kRoomBytes)) {}
 
 Bytes WriteBuilder::encode(Words words, Tally& tally, const Scope& scope) {
-  Build build{words, tally, scope, source_, writes::WriteEncoder(room_.get())};
+  Build build{words, tally, scope, books_, writes::WriteEncoder(room_.get())};
   while (!build.words.empty()) {
     if (!build.take_any(std::make_index_sequence<kClauses.size()>()))
       fail("ERR unknown clause {} at index {}", quote(build.words[0]), tally.clauses);

@@ -20,14 +20,13 @@ class WriteBuilder {
     std::optional<writes::ClientId> once;  // Not the name, whose words may be gone.
   };
 
-  // `source` knows the node's book.
-  explicit WriteBuilder(const feed::Source* source = nullptr);
+  explicit WriteBuilder(BookCheck books = {});
 
   // Returns the write as the sequencer takes it, valid until the next call. Throws an Error for the client.
   Bytes encode(Words words, Tally& tally, const Scope& scope);
 
  private:
-  const feed::Source* source_;
+  BookCheck books_;
   std::unique_ptr<std::byte[]> room_;  // For the largest write. Only what writes reach is ever touched.
 };
 

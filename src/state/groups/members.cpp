@@ -1,5 +1,6 @@
 #include "groups/members.hpp"
 
+#include "base/books.hpp"
 #include "groups/groups.hpp"
 #include "table/shadow.hpp"
 #include "table/viewer.hpp"
@@ -19,7 +20,7 @@ static_assert(Region::size_for(1) <= table::kTailBytes);
 }  // namespace
 
 void Search::assign(std::string_view of_pattern, Pattern::Parts with_parts, std::string_view from_cursor,
-                    std::uint64_t after_number) {
+                    SequenceNumber after_number) {
   pattern = of_pattern;
   parts.assign(with_parts.begin(), with_parts.end());
   cursor = from_cursor;
@@ -34,7 +35,9 @@ Reading Members::gather(const table::View& view, const Search& search, std::size
 
   // A find may wait for its number through many tries, so those copy nothing.
   const std::uint64_t applied = view.header().applied;
-  if (applied < search.after) return {.refusal = Refusal::behind, .reason = "behind", .sequence = applied};
+  // Another book's number is never reached. The read of the values says so.
+  if (applied < search.after && is_of_book(search.after, view.header().book))
+    return {.refusal = Refusal::behind, .reason = "behind", .sequence = applied};
 
   const std::uint64_t whole = std::max(applied, view.header().decided.load());
   if (late_mark() == Marks::kInArrears) return kBusy;

@@ -11,12 +11,12 @@ class Groups;
 // The arguments of Reader::find().
 struct Search {
   void assign(std::string_view of_pattern, Pattern::Parts with_parts, std::string_view from_cursor,
-              std::uint64_t after_number);
+              SequenceNumber after_number);
 
   std::string pattern;
   std::vector<std::string> parts;
   std::string cursor;
-  std::uint64_t after = 0;
+  SequenceNumber after{};
 };
 
 // One page of a group's keys, copied from its tree while the writer runs. It remembers the leaves that they

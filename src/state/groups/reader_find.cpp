@@ -1,5 +1,5 @@
-#include "groups/bookmark.hpp"
 #include "groups/finder.hpp"
+#include "groups/page_end.hpp"
 #include "table/reader_state.hpp"
 
 namespace tidecast {
@@ -19,10 +19,9 @@ struct Reader::State::Finding {
   groups::Finder finder;
   groups::Search search;  // A copy, since the caller's may lie in the last page.
   std::string cursor;     // Likewise.
-  groups::Bookmark bookmark;
 };
 
-GroupPage Reader::find(std::string_view pattern, Keys parts, std::string_view cursor, std::uint64_t after) {
+GroupPage Reader::find(std::string_view pattern, Keys parts, std::string_view cursor, SequenceNumber after) {
   State::Waiting waiting{Clock::now()};
   table::BusGuard::admit_thread();
   if (!state_->finding) state_->finding = std::make_shared<State::Finding>(*state_);
@@ -34,15 +33,14 @@ GroupPage Reader::find(std::string_view pattern, Keys parts, std::string_view cu
     groups::Finder& finder = finding.finder_in(*state_);
     const GroupPage found = may_keep ? finder.retry(now, finding.search) : finder.find(now, finding.search);
     may_keep = !found;
-    if (!found || found.sequence >= from.sequence) return found;
-    return {{.refusal = Refusal::behind, .reason = "behind", .sequence = found.sequence}};
+    const std::optional<Reading> refusal =
+        found ? from.refusal(found, state_->view().header()) : std::nullopt;
+    return refusal ? GroupPage{*refusal} : found;
   };
   GroupPage page = attempt(waiting.start);
   state_->persist(page, waiting, attempt);
   if (!page) return {page, {}, finding.cursor};
-  if (const auto refusal = finding.bookmark.refusal(from, after, state_->view().header()))
-    return {*refusal, {}, finding.cursor};
-  finding.bookmark.keep(page, from.key, after);
+  page.cursor = finding.cursor = groups::PageEnd{page.cursor, page.sequence}.to_cursor();
   return page;
 }
 

@@ -150,7 +150,7 @@ TEST_F(TableFileTest, AListingHasEachKeyThatStaysExactlyOnce) {
     Reader& reader = readers[round % 2];
     reader.set_patience(60s);
     std::vector<int> counts(kKeys);
-    std::uint64_t cursor = 0;
+    ListCursor cursor = 0;
     do {
       const Listing page = reader.list("stays", cursor);
       ASSERT_TRUE(page);

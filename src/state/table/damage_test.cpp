@@ -428,7 +428,7 @@ TEST(DamagedHeader, MakesNoCursorABadOne) {
   table.publish({kAllFiveNumbers + 1});
   serve(table);
   Lister lister;
-  const std::uint64_t cursor = lister.list(table.view(), Clock::now(), "", 0).cursor;
+  const ListCursor cursor = lister.list(table.view(), Clock::now(), "", 0).cursor;
   ASSERT_NE(cursor, 0U);
   for (std::size_t byte = 0; byte < sizeof(Mark); ++byte) {
     for (const std::byte bits : {std::byte{4}, std::byte{12}}) {

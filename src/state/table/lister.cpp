@@ -1,28 +1,22 @@
 #include "table/lister.hpp"
 
 #include "table/import_marker.hpp"
-#include "table/spans.hpp"
 #include "table/verify.hpp"
 #include "table/viewer.hpp"
 
 namespace tidecast::table {
 namespace {
 
-// A cursor is kept to what a double holds exactly, as sequence numbers are. It is the half of the hashes in
-// which its listing began, the top of a hash, and a code that ties those to the secret and to the discarded
-// numbers. A listing goes once round from there.
+// A cursor's place is the half of the hashes in which its listing began, and the top of a hash. A listing
+// goes once round from there.
 constexpr int kPlaceBits = 28;  // Steps of at most 14 slots, in the largest table.
-constexpr int kCodeBits = std::bit_width<std::uint64_t>(kMaxSequence) - kPlaceBits - 1;
 constexpr int kPlaceShift = 64 - kPlaceBits;
 constexpr std::uint64_t kPlaces = 1ULL << kPlaceBits;
 
-// `place` has the half above it.
-std::uint64_t cursor_at(const Header& header, std::uint64_t place, std::uint64_t last_discarded) {
-  // Each power cut raises this, so a code comes again only after 2^50 numbers. Any other discard brings a new
-  // secret.
-  const std::uint64_t era = last_discarded / std::bit_floor(kAllFiveNumbers);
-  const std::uint64_t code = (header.hasher.sign(place, 1) >> (64 - kCodeBits)) + era;
-  return place == 0 ? 0 : place << kCodeBits | code % (1U << kCodeBits);
+// Its seal ties it to the book, to the discarded numbers, and to the secret, of which each site has its own.
+ListCursor cursor_at(const Header& header, std::uint64_t place, std::uint64_t book,
+                     std::uint64_t last_discarded) {
+  return {place, place == 0 ? 0 : header.hasher.sign(place, last_discarded) ^ book};
 }
 
 std::uint64_t newest_whole(const Header& header) {
@@ -43,21 +37,22 @@ constexpr Reading kBadCursor{.refusal = Refusal::invalid, .reason = "bad_cursor"
 
 }  // namespace
 
-Listing Lister::list(const View& view, Instant now, std::string_view prefix, std::uint64_t cursor) {
+Listing Lister::list(const View& view, Instant now, std::string_view prefix, ListCursor cursor) {
   early_.reset();
   if (prefix.size() > kMaxKeyBytes) return {{.refusal = Refusal::invalid, .reason = "key_too_long"}};
-  if (cursor > kMaxSequence) return {kBadCursor};
+  if (cursor.place >= 2 * kPlaces) return {kBadCursor};
   const Header& header = view.header();
   const std::uint64_t generation = header.generation.load(std::memory_order_acquire);
   if (now.time_since_epoch().count() >= header.deadline_ns.load(std::memory_order_acquire))
     return {Viewer::stale(view, now)};
 
   const std::uint64_t last_discarded = header.last_discarded.load(std::memory_order_acquire);
-  const bool is_ours = cursor == cursor_at(header, cursor >> kCodeBits, last_discarded);
+  const std::uint64_t book = header.book.load(std::memory_order_acquire);
+  const bool is_ours = cursor == cursor_at(header, cursor.place, book, last_discarded);
   const std::uint64_t half =
-      cursor != 0 ? cursor >> kCodeBits >> kPlaceBits : header.crowd.load(std::memory_order_relaxed) >> 63;
+      cursor ? cursor.place >> kPlaceBits : header.crowd.load(std::memory_order_relaxed) >> 63;
   const std::uint64_t origin = half * kPlaces / 2;
-  const std::uint64_t place = cursor != 0 ? (cursor >> kCodeBits) % kPlaces : origin;
+  const std::uint64_t place = cursor ? cursor.place % kPlaces : origin;
   const std::uint64_t stop = place < origin ? origin : kPlaces;
   // Before the keys, or the import could end after the page had passed their places.
   const Import loading = import_at(view, newest_whole(header));
@@ -78,15 +73,16 @@ Listing Lister::list(const View& view, Instant now, std::string_view prefix, std
   // Every hash under `next` has its rank before `end`.
   const std::uint64_t next = end > last_rank ? stop : (__uint128_t{end} << kPlaceBits) / view.slots();
   const std::uint64_t sequence = newest_whole(header);
-  const std::uint64_t next_cursor =
-      next % kPlaces == origin ? 0 : cursor_at(header, half << kPlaceBits | next % kPlaces, last_discarded);
+  const ListCursor next_cursor =
+      next % kPlaces == origin ? 0
+                               : cursor_at(header, half << kPlaceBits | next % kPlaces, book, last_discarded);
   fence<std::memory_order_acquire>();
   if (loading == Import::changed || next <= place ||
       header.generation.load(std::memory_order_acquire) != generation ||
       header.last_discarded.load(std::memory_order_acquire) != last_discarded)
     return {Viewer::stale(view, now, Viewer::kBusy)};
   if (loading == Import::damaged || !Mark::is_intact(sequence | last_discarded) ||
-      !header.has_sound_hashing())
+      book == Header::kDamagedBook || !header.has_sound_hashing())
     return {Viewer::stale(view, now, name(Condition::damaged))};
   // The earlier pages may lack a key whose removal was discarded, or have been in another order.
   if (!is_ours) return {kBadCursor};
@@ -96,11 +92,11 @@ Listing Lister::list(const View& view, Instant now, std::string_view prefix, std
     if (key.hash >= least_hash && key.hash >> kPlaceShift < next)
       keys_.emplace_back(std::string_view(text_).substr(key.start, key.size));
   }
-  early_ = Early{{{.sequence = sequence, .values = keys_}, next_cursor}, generation};
+  early_ = Early{{{.sequence = {sequence, book}, .values = keys_}, next_cursor}, generation};
   return retry(view, now, prefix, cursor);
 }
 
-Listing Lister::retry(const View& view, Instant now, std::string_view prefix, std::uint64_t cursor) {
+Listing Lister::retry(const View& view, Instant now, std::string_view prefix, ListCursor cursor) {
   const Header& header = view.header();
   const std::uint64_t applied = header.applied.load(std::memory_order_acquire);
   if (!early_ || header.generation.load(std::memory_order_acquire) != early_->generation)

@@ -14,9 +14,9 @@ namespace tidecast::table {
 class Lister {
  public:
   // One try at a page. `now` was read before this call. The result is valid until the next one.
-  Listing list(const View& view, Instant now, std::string_view prefix, std::uint64_t cursor);
+  Listing list(const View& view, Instant now, std::string_view prefix, ListCursor cursor);
   // Another try at the same page of the same table. On a primary, that may only have to be published.
-  Listing retry(const View& view, Instant now, std::string_view prefix, std::uint64_t cursor);
+  Listing retry(const View& view, Instant now, std::string_view prefix, ListCursor cursor);
   // The next retry() is in another table. The last result stays valid.
   void leave_table() { early_.reset(); }
 

@@ -27,7 +27,7 @@ void table::OwnReader::limit_spinning(Reader& reader, std::uint64_t work) {
   reader.state_->most_spun_work = work;
 }
 
-Reading Reader::read_after(std::uint64_t sequence, Keys keys) {
+Reading Reader::read_after(SequenceNumber sequence, Keys keys) {
   State::Waiting waiting{Clock::now()};
   table::Viewer& viewer = state_->next_viewer();
   Reading reading = viewer.read(waiting.start, sequence, keys);
@@ -36,7 +36,7 @@ Reading Reader::read_after(std::uint64_t sequence, Keys keys) {
   return reading;
 }
 
-Reading Reader::read_ranges_after(std::uint64_t sequence, Ranges ranges) {
+Reading Reader::read_ranges_after(SequenceNumber sequence, Ranges ranges) {
   const Query query{ranges, sequence};
   return read_batch({&query, 1}).front();
 }
@@ -55,7 +55,7 @@ std::span<const Reading> Reader::read_batch(std::span<const Query> queries) {
   return readings;
 }
 
-Listing Reader::list(std::string_view prefix, std::uint64_t cursor) {
+Listing Reader::list(std::string_view prefix, ListCursor cursor) {
   State::Waiting waiting{Clock::now()};
   table::BusGuard::admit_thread();
   prefix = state_->prefix.assign(prefix.substr(0, kMaxKeyBytes + 1));

@@ -155,7 +155,7 @@ TEST_F(ReaderTest, AListingGoesOnInATableOfAnotherSize) {
 
   std::vector<std::string> listed;
   std::size_t pages = 0;
-  for (std::uint64_t cursor = 0; pages == 0 || cursor != 0; ++pages) {
+  for (ListCursor cursor = 0; pages == 0 || cursor != 0; ++pages) {
     const Listing page = readers[pages % 2].list("1:", cursor);
     ASSERT_TRUE(page);
     for (const auto& key : page.values) listed.emplace_back(key.value());

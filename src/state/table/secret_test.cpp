@@ -57,7 +57,7 @@ TEST(Secret, ARunThatFillsAPageDoesNotStopAListing) {
   serve(table);
   Lister lister;
   std::size_t listed = 0;
-  std::uint64_t cursor = 0;
+  ListCursor cursor = 0;
   do {
     const Listing page = lister.list(table.view(), Clock::now(), "", cursor);
     ASSERT_TRUE(page) << page.reason;
@@ -89,7 +89,7 @@ TEST(Secret, AWriterThatCanListBuildsNoLongRun) {
 std::vector<std::string> first_listed(const Table& table, std::size_t most) {
   std::vector<std::string> keys;
   Lister lister;
-  std::uint64_t cursor = 0;
+  ListCursor cursor = 0;
   do {
     const Listing page = lister.list(table.view(), Clock::now(), "", cursor);
     EXPECT_TRUE(page) << page.reason;
@@ -196,9 +196,9 @@ TEST_F(SecretFile, ACursorHoldsOnlyUnderItsOwn) {
   fill(table);
   const SlotSecret own = table.secret();
   Reader reader = Reader::open(file);
-  const std::uint64_t cursor = reader.list("", 0).cursor;
+  const ListCursor cursor = reader.list("", 0).cursor;
   ASSERT_NE(cursor, 0U);
-  EXPECT_EQ(reader.list("", cursor ^ 1).reason, "bad_cursor");
+  EXPECT_EQ(reader.list("", {cursor.place ^ 1, cursor.seal}).reason, "bad_cursor");
 
   table.set_secret({1, 2});
   serve(table);
@@ -212,7 +212,7 @@ TEST_F(SecretFile, AListingDoesNotGoOnAfterNumbersAreDiscarded) {
   Table table(file, kCapacity);
   fill(table);
   Reader reader = Reader::open(file);
-  const std::uint64_t cursor = reader.list("", 0).cursor;
+  const ListCursor cursor = reader.list("", 0).cursor;
   table.discard({2}, {kAllFiveNumbers});
   table.publish({kAllFiveNumbers + 1});
   EXPECT_EQ(reader.list("", cursor).reason, "bad_cursor");
@@ -234,7 +234,7 @@ TEST(Cursor, NoTwoPowerCutsGiveItTheSameCode) {
     table.discard(table.applied().next(), last - 1);
     table.publish(last);
     const Listing page = lister.list(table.view(), Clock::now(), "", 0);
-    ASSERT_TRUE(page && page.cursor != 0 && cursors.insert(page.cursor).second) << cuts;
+    ASSERT_TRUE(page && page.cursor != 0 && cursors.insert(page.cursor.seal).second) << cuts;
   }
 }
 

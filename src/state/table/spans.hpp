@@ -1,11 +1,14 @@
-// Discarded sequence numbers are the value of one entry, so that hashes and snapshots cover them.
+// Discarded sequence numbers, and those that were inherited from other books, are the value of one entry. So
+// hashes and snapshots cover them.
 #pragma once
 
+#include "base/books.hpp"
 #include "table/key.hpp"
 
 namespace tidecast::table {
 
-// In Space::system. Its value is an array of Span, oldest first, and it is written by the newest `last`.
+// In Space::system. Its value is an array of Span: the ancestors, and then the rest, oldest first. It is
+// written by the newest `last`.
 constexpr std::string_view kSpansKey{"\0discarded", 10};
 // As many as a value holds. Before version 4 it was fewer, and an older log must replay to its own hashes.
 constexpr std::size_t kMaxSpans = 16384, kMaxOldSpans = 1024;
@@ -14,6 +17,9 @@ constexpr std::size_t kMaxSpans = 16384, kMaxOldSpans = 1024;
 // one fewer, so the spans of an older log form no runs, and it replays to the hashes that it recorded.
 constexpr std::uint64_t kAllFiveNumbers = (std::uint64_t{1} << 26) + 2;
 
+// A book that a restore or a recovery went on from, and the last number that it took over.
+using Ancestor = Cursor;
+
 // A run stands for several such openings with no write between them, and leaves out the last number of each.
 struct Span {
   static constexpr std::uint64_t kRun = std::uint64_t{1} << 63;
@@ -21,12 +27,19 @@ struct Span {
   Sequence marked_first;  // With kRun, for a run.
   Sequence last;
 
+  // An ancestor is stored as a span that holds no number: its book, and its number with this bit.
+  static constexpr std::uint64_t kAncestor = std::uint64_t{1} << 63;
+  static Span of(Ancestor ancestor) { return {{ancestor.book.value}, ancestor.sequence + kAncestor}; }
+  bool is_ancestor() const { return last.value >= kAncestor; }
+
   Sequence first() const { return {marked_first.value & ~kRun}; }
   bool is_run() const { return (marked_first.value & kRun) != 0; }
-  bool is_of_all_five() const { return is_run() || last - first() + 2 == kAllFiveNumbers; }
+  bool is_of_all_five() const {
+    return !is_ancestor() && (is_run() || last - first() + 2 == kAllFiveNumbers);
+  }
 
   bool holds(Span numbers) const {
-    if (numbers.first() < first() || last < numbers.last) return false;
+    if (is_ancestor() || numbers.first() < first() || last < numbers.last) return false;
     const std::uint64_t place = (numbers.first() - first()) % kAllFiveNumbers;
     return !is_run() || place + (numbers.last - numbers.first()) < kAllFiveNumbers - 1;
   }
@@ -58,6 +71,19 @@ inline bool covers(Bytes spans, Span numbers) {
 inline bool is_discarded(Bytes spans, Sequence number) {
   return number != Sequence{} && spans.size() >= sizeof(Span) &&
          number <= load<Span>(spans.last(sizeof(Span)).data()).last && covers(spans, {number, number});
+}
+
+// The last number that was taken over from that book, if it is an ancestor.
+inline std::optional<Sequence> inherited_from(Bytes spans, ClusterId book) {
+  for (auto span = take<Span>(spans); span && span->is_ancestor(); span = take<Span>(spans))
+    if (span->marked_first.value == book.value) return span->last - Span::kAncestor;
+  return std::nullopt;
+}
+
+// Whether a client's number names no state of `book`, which has these spans.
+inline bool is_lost(Bytes spans, SequenceNumber number, std::uint64_t book) {
+  return is_discarded(spans, {number}) ||
+         !(is_of_book(number, book) || Sequence{number} <= inherited_from(spans, {number.book}));
 }
 
 }  // namespace tidecast::table

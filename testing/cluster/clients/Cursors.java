@@ -2,15 +2,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import tidecast.Client;
+import tidecast.ListCursor;
 import tidecast.Reader;
 import tidecast.Reading;
 
-/** usage: Cursors SERVER TABLE CURSOR. Goes on with a listing, over RESP and locally, and prints each fate. */
+/** usage: Cursors SERVER TABLE PLACE SEAL. Goes on with a listing, over RESP and locally, and prints each fate. */
 public final class Cursors {
   private Cursors() {}
 
   public static void main(String[] arguments) {
-    long cursor = Long.parseUnsignedLong(arguments[2]);
+    ListCursor cursor = new ListCursor(Long.parseLong(arguments[2]), Long.parseUnsignedLong(arguments[3]));
     try (Client client = new Client(List.of(arguments[0]), "java");
         Reader reader = new Reader(Path.of(arguments[1]))) {
       reader.setPatience(Duration.ofSeconds(10));

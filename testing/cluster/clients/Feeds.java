@@ -52,7 +52,7 @@ public final class Feeds {
       }
       try (Mirror mirror = client.mirror(options.withStaleness(LONG))) {
         System.out.println(text(mirror.readAfter(number, Range.of("k:1", 1, 9)).values()[0]) + " "
-            + mirror.list("", 0).values().length);
+            + mirror.list("", null).values().length);
       }
 
       assert endOf(changes::next, Thread::interrupt) instanceof InterruptedException;

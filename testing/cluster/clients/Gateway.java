@@ -2,6 +2,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.TreeSet;
 import tidecast.Client;
+import tidecast.ListCursor;
 import tidecast.Outcome;
 import tidecast.Range;
 import tidecast.Reader;
@@ -52,12 +53,12 @@ public final class Gateway {
         }
       }
       TreeSet<Integer> sizes = new TreeSet<>();
-      long cursor = 0;
+      ListCursor cursor = null;
       do {
         Reading page = reader.list("exposure:", cursor);
         List.of(page.values()).forEach(key -> sizes.add(key.length));
         cursor = page.cursor();
-      } while (cursor != 0);
+      } while (cursor != null);
       System.out.println(sizes);
 
       time(client, reader, write, Integer.parseInt(arguments[2]));

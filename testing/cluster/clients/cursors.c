@@ -1,4 +1,5 @@
-/* usage: cursors SERVER TABLE CURSOR. Goes on with a listing, over RESP and locally, and prints each fate. */
+/* usage: cursors SERVER TABLE PLACE SEAL. Goes on with a listing, over RESP and locally, and prints each
+ * fate. */
 #include <stdio.h>
 #include <stdlib.h>
 #include <tidecast/tidecast.h>
@@ -10,16 +11,16 @@ static void print(const tidecast_reading* page) {
 }
 
 int main(int argc, char** argv) {
-  if (argc != 4) return 2;
-  const uint64_t cursor = strtoull(argv[3], NULL, 10);
+  if (argc != 5) return 2;
+  const uint64_t cursor = strtoull(argv[3], NULL, 10), seal = strtoull(argv[4], NULL, 10);
   tidecast_client* client = tidecast_client_open(argv[1], "c", NULL, NULL, NULL, 0, 0);
   tidecast_reader* reader = tidecast_reader_open(argv[2]);
   tidecast_reader_set_patience(reader, 10000000);
   const tidecast_reading* page = NULL;
-  do page = tidecast_client_list(client, "position:", 9, cursor);
+  do page = tidecast_client_list2(client, "position:", 9, cursor, seal);
   while (page->refusal == TIDECAST_STALE);
   print(page);
-  print(tidecast_reader_list(reader, "position:", 9, cursor));
+  print(tidecast_reader_list2(reader, "position:", 9, cursor, seal));
   tidecast_reader_close(reader);
   tidecast_client_close(client);
 }

@@ -54,7 +54,7 @@ int main(int argc, char** argv) {
   tidecast_client_close(client);
   const tidecast_range range = {key, 1, TIDECAST_WHOLE};
   show(tidecast_mirror_read(mirror, number, &range, 1)->values[0], " ");
-  printf("%zu\n", tidecast_mirror_list(mirror, "", 0, 0)->count);
+  printf("%zu\n", tidecast_mirror_list2(mirror, "", 0, 0, 0)->count);
   tidecast_mirror_close(mirror);
   tidecast_feed_close(values);
   tidecast_feed_close(changes);

@@ -26,6 +26,7 @@ static void report(tidecast_client* client, tidecast_reader* reader) {
              memcmp(from.data, key, from.size) == 0);
       assert(page->values[at + 1].size == 4 && memcmp(page->values[at + 1].data, key + 4, 4) == 0);
     }
+    from = page->next;
     pages++;
   } while (page->cursor != 0);
   page = find(client, reader, "order:*:?", (tidecast_bytes){NULL, 0});

@@ -17,7 +17,7 @@ static int turned_away(int failed) { return failed && strstr(tidecast_error(), "
 
 static int count_turned_away(tidecast_client* client, const tidecast_write* write) {
   int count = turned_away(!tidecast_client_read(client, 0, &key, 1));
-  count += turned_away(!tidecast_client_list(client, "", 0, 0));
+  count += turned_away(!tidecast_client_list2(client, "", 0, 0, 0));
   count += turned_away(!tidecast_client_poll(client));
   count += turned_away(!tidecast_client_next(client));
   count += turned_away(!tidecast_client_write(client, write));

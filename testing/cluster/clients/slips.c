@@ -18,7 +18,7 @@ static char room[64];
 static void with_no_object(void) {
   REFUSED(!tidecast_reader_open(NULL));
   REFUSED(!tidecast_reader_read(NULL, 0, &kRange, 1));
-  REFUSED(!tidecast_reader_list(NULL, "", 0, 0));
+  REFUSED(!tidecast_reader_list2(NULL, "", 0, 0, 0));
   REFUSED(!tidecast_reader_find(NULL, 0, "k*", NULL, 0, NULL, 0));
   REFUSED(tidecast_reader_wait(NULL, &kKey, &kKey, 1, 0, &reading) < 0);
   REFUSED(tidecast_write_clause(NULL, TIDECAST_REMOVE, "k", 1, 0, 0, NULL, 0) < 0);
@@ -33,7 +33,7 @@ static void with_no_object(void) {
   REFUSED(tidecast_client_forget(NULL) < 0);
   REFUSED(tidecast_client_wait_remote(NULL, 1, 0) < 0);
   REFUSED(!tidecast_client_read(NULL, 0, &kRange, 1));
-  REFUSED(!tidecast_client_list(NULL, "", 0, 0));
+  REFUSED(!tidecast_client_list2(NULL, "", 0, 0, 0));
   REFUSED(!tidecast_client_find(NULL, 0, "k*", NULL, 0, NULL, 0));
   REFUSED(!tidecast_client_changes(NULL, NULL, 0, NULL));
   REFUSED(!tidecast_client_follow(NULL, NULL, 0, NULL, NULL, 0));
@@ -45,7 +45,7 @@ static void with_no_object(void) {
   REFUSED(!tidecast_feed_mirror(NULL));
   REFUSED(!tidecast_mirror_session(NULL));
   REFUSED(!tidecast_mirror_read(NULL, 0, &kRange, 1));
-  REFUSED(!tidecast_mirror_list(NULL, "", 0, 0));
+  REFUSED(!tidecast_mirror_list2(NULL, "", 0, 0, 0));
   REFUSED(tidecast_mirror_save(NULL) < 0);
   REFUSED(!tidecast_mirror_trouble(NULL));
   REFUSED(!tidecast_reading_copy(NULL, room, sizeof room));
@@ -67,7 +67,7 @@ int main(int argc, char** argv) {
   REFUSED(tidecast_int64_at(room, 8, 0, NULL) < 0);
   REFUSED(!tidecast_reader_read(reader, 0, NULL, 1));
   REFUSED(!tidecast_client_read(client, 0, &kNoRange, 1));
-  REFUSED(!tidecast_reader_list(reader, NULL, 1, 0));
+  REFUSED(!tidecast_reader_list2(reader, NULL, 1, 0, 0));
   REFUSED(!tidecast_client_find(client, 0, "k?*", &kNoKey, 1, NULL, 0));
   REFUSED(tidecast_reader_wait(reader, &kKey, NULL, 1, 0, &reading) < 0);
   REFUSED(tidecast_reader_wait(reader, &kKey, &kKey, 1, 0, NULL) < 0);

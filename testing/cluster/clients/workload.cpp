@@ -99,7 +99,7 @@ class Workload {
 
   std::uint64_t list(const std::string& prefix) {
     std::vector<std::string> listed;
-    std::uint64_t cursor = 0;
+    tidecast::ListCursor cursor = 0;
     do {
       const tidecast::Listing page = until_served([&] { return client_.list(prefix, cursor); });
       for (const auto& key : page.values) listed.emplace_back(key.value_or(""));
