@@ -16,17 +16,20 @@ Each name keeps the outcomes of its last 8,192 requests, which take about 112 Ki
 
 ## Fix
 
-It is fixed in part. Every table has a margin beyond its capacity, of 4 MiB and a 256th, which a load has not needed since [K46](K46-checkpoint-does-not-fit.md). The records of names in use may now grow into it. So 32 more such names fit from a capacity of 4 MiB, and one more for each 30 MiB: about 500 in all in a table of 13 GB, where it was about 70. `restore` takes a book that is that full.
+It is fixed in part. Every table has a margin beyond its capacity, of 5 MiB and a 256th, which a load has not needed since [K46](K46-checkpoint-does-not-fit.md). The records of names in use may now grow into it. So 32 more such names fit from a capacity of 4 MiB, and one more for each 38 MiB: about 400 in all in a table of 13 GB, where it was about 70. `restore` takes a book that is that full.
 
-No complete fix exists. A table may hold a name for each 1.3 KiB, each name may ask again for its last 8,192 outcomes, and an outcome takes 12 bytes that nothing can derive. So the names of a full table can come to need 80 times its size, whatever room is kept. One of three promises must then give way: that such names are admitted, that they get their outcomes, or that an overwrite fits. `FULL` gives up the only one whose loss gives no wrong answer and turns no working program away.
+A write may now say `SEEN`: its client has all its earlier outcomes. If there is no room for its page, the record drops its other pages. The libraries say so whenever nothing is unanswered. So a kill switch that is sent alone fits however many names there are, and so does a refused write that is sent again alone.
+The one exception is a record of an earlier release with at most 64 requests, which needs 240 bytes more, once.
+
+What remains is a write behind unanswered ones, or from a client that does not say `SEEN`. No complete fix exists for those. A table may hold a name for each 1.3 KiB, each name may ask again for its last 8,192 outcomes, and an outcome takes 12 bytes that nothing can derive. So the names of a full table can come to need 80 times its size, whatever room is kept. One of three promises must then give way: that such names are admitted, that they get their outcomes, or that an overwrite fits. `FULL` gives up the only one whose loss gives no wrong answer and turns no working program away.
 
 ## Test
 
-`Room.EvenASmallTableTakesOverwritesFrom32NamesInUse` goes on to 64 names, which is expected to fail. `test_a_full_table_takes_numbered_overwrites_past_its_capacity_and_loads_again` failed before.
+`Room.ATableTakesOverwritesFromAnyNumberOfNamesThatHaveSeenTheirOutcomes` and `test_a_kill_switch_is_taken_though_other_names_have_used_all_the_room` cover `SEEN`. Without it, `Room.EvenASmallTableTakesOverwritesFrom32NamesInUse` goes on to 64 names, which is expected to fail. `test_a_full_table_takes_numbered_overwrites_past_its_capacity_and_loads_again` failed before.
 
 ## Cost
 
-`memory_used` can pass `memory_capacity` by that margin. No node takes more memory.
+`memory_used` can pass `memory_capacity` by that margin. On a table with no room left, `RECEIPT` no longer gives the outcomes from before a `SEEN`, and nor does a replaced holder learn its own: it gets `unknown`.
 
 ## Tries and wrong guesses
 

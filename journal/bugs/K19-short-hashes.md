@@ -1,6 +1,6 @@
 # K19: a body's hash and a cursor's code are short
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -16,22 +16,22 @@ A receipt kept 28 bits of the body's hash. A cursor must fit the 53 bits that ev
 
 ## Fix
 
-A receipt now keeps 42 bits, which is all that its 12 bytes have beside a 53-bit number. So it costs what it did, and every older table's contents still fit. An older receipt is compared by its 28 bits.
+A receipt now has 16 bytes, and keeps all 64 bits of the hash. A client that reused a number 1.5 million times a second would pass once in 390,000 years.
+The new receipts lie in pages of their own. An upgraded record's narrow pages still answer, and each is dropped once a new page has replaced it. The log says when, so replay remains a matter of puts and removals, and old logs replay to the same state.
 
-A cursor's code now counts the last discarded number in steps of 2^26, and each power cut takes at least one step. So no power cut within 2^50 numbers brings a code back.
-
-What remains cannot be removed, only made rarer. There are more bodies than receipts of any size short of the body itself, so some two share one: now one pair in four trillion. Keeping the bodies would take up to 8 GiB for each name.
-Likewise there are more secrets than cursors, so a cursor of another cluster, or from before a restore or a recovery, still passes once in 17 million times.
+A cursor now [names its book](../a-number-and-its-book.md) in full, so no other cluster takes it.
 
 ## Test
 
-`Once.AnotherBodyUnderOneNumberIsRefusedThoughItsHashHasTheSameStem` and `Cursor.NoTwoPowerCutsGiveItTheSameCode` both failed before. `Once.AReceiptOfAnEarlierReleaseStillAnswersItsCopy` covers the upgrade.
-`Once.AnotherBodyUnderOneNumberIsRefusedWhateverItsHash` has two bodies that share all 42 bits, and is expected to fail.
+`Once.AnotherBodyUnderOneNumberIsRefusedThoughItsNarrowHashIsTheSame` was the marked test. `Once.TheReceiptsOfAnEarlierReleaseAnswerTheirCopiesUntilNewOnesReplaceThem` covers the upgrade. For cursors, `Cursor.HoldsOnlyInItsOwnBook` and `test_books.py`.
 
 ## Cost
 
-Each write with `ONCE` takes two more bytes of the log.
+Each write with `ONCE` takes three more bytes of the log. A full record takes 143 KiB in place of 112, and an upgraded one keeps up to two narrow pages until it is forgotten.
+To hold the 32 records that the manual promises, every table's margin grew from 4 MiB to 5. A full table of 13 GB has room for 400 full records in place of 500. A forget looks up about four times as many keys.
 
 ## Tries and wrong guesses
 
-Receipts of 16 bytes would hold 74 bits. But records would cost a third more, so the room that a full table of 0.5.1 has kept for them would no longer hold the names that it promises.
+The first fix kept 42 bits, which is all that 12 bytes hold, and counted power cuts in the cursor's code. It called the rest impossible to remove, since there are more bodies than receipts. But a search of 2.5 million bodies found two that passed for each other.
+
+Widening a page in place was rejected on paper. That reads the page, and a snapshot's log is replayed over pages that may be missing or newer.

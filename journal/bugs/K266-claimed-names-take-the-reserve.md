@@ -1,6 +1,6 @@
-# K266: names that claim first and write later use up the room of names in use (open, as a part of K172)
+# K266: names that claim first and write later use up the room of names in use
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -16,15 +16,15 @@ A name that has a claim is in use, so its first page of receipts may take the ro
 
 ## Fix
 
-None. The table cannot tell the 32 names that will be busy from thousands that are at the same request and will stop there. It must give each the page that it asks for, or refuse one of the 32. So any reserve can be spent by enough names, whichever page is chosen as the test of being in use. This is [K172](K172-receipts-fill-a-full-table.md).
+A new name's claim adds its first page. So the limit on new names counts that page, and a name that was admitted always has room for its first 64 writes. Names that go on beyond those are [K172](K172-receipts-fill-a-full-table.md).
 
 ## Test
 
-`Room.ManyNamesThatHaveOnlyClaimedLeaveTheRoomOfNamesInUse` is expected to fail.
+`Room.ManyNamesThatHaveOnlyClaimedLeaveTheRoomOfNamesInUse` was the marked test.
 
 ## Cost
 
-None.
+A name that is claimed and never writes takes 1.1 KiB more.
 
 ## Tries and wrong guesses
 

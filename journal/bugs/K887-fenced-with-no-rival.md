@@ -16,16 +16,20 @@ The [recent forgets](../recent-forgets.md) are in memory only. After a restart t
 
 ## Fix
 
-None yet, for lack of time. The fix to try is to keep the number of the last forget in the table, perhaps one for each of some hundreds of hashes of names, and to start `Forgets` from those.
+It is fixed in part. Each forget now puts one of 256 marks in the table, chosen by the name. A claim is in doubt only if both the memory and the mark allow a forget after its `since`. So the case that showed is gone.
+
+What remains also needs another name with the same mark to be forgotten while the claim is unanswered. To rule that out, a cluster must tell any set of forgotten names from any other, which no bounded table can, and `FORGET` exists to bound it.
 
 ## Test
 
-`test_a_lost_claim_fences_nobody_through_a_restart_of_all_voters` is expected to fail.
+`test_a_lost_claim_fences_nobody_through_a_restart_of_all_voters` was the marked test. `Forgets.NoNameIsTakenForAnotherOnceTheMemoryIsLost` shows what remains, and is expected to fail.
 
 ## Cost
 
-None.
+Up to 49 KiB of the table. A forget by an earlier release left no mark, so a claim that stays unanswered through the upgrade itself can take a name that its replacement has released.
 
 ## Tries and wrong guesses
 
 By reading, rebuilding the forgets during replay is not enough, since a voter that keeps its table or has a new checkpoint replays nothing.
+
+Claiming a free name in two steps, of which the first may be repeated freely, seemed to need no memory. But to a user it only drops the promise that a replaced client stays out.

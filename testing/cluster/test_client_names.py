@@ -104,10 +104,24 @@ def test_a_full_table_takes_a_kill_switch_and_its_dead_names_can_be_found(start_
     bare.call("WRITE", "FORGET", "dead-0")
     after = lab.info(0)
     assert int(before["once_names"]) - 1 == int(after["once_names"]) == len(dead)
-    assert 1200 < int(before["once_bytes"]) - int(after["once_bytes"]) < 1500
+    assert 1100 < int(before["once_bytes"]) - int(after["once_bytes"]) < 1500
     for index in range(len(dead)):
         bare.call("WRITE", "FORGET", f"dead-{index}")
     bare.call(*lab.client().once("new", 1), "PUT", "halt", "0")
+
+
+def test_a_kill_switch_is_taken_though_other_names_have_used_all_the_room(start_lab):
+    lab = start_lab(4, memory="1MiB")
+    bare, keeper = lab.client(), Client([lab.address(0)], name="keeper", timeout=60)
+    assert all(keeper.write_all(Write().put("halt", "0") for _ in range(128)))
+    hogs = [Client([lab.address(0)], name=f"hog-{index}", timeout=60) for index in range(10)]
+    assert [hog.last_request() for hog in hogs] == [0] * 10
+    for size in (10_000, 0):
+        assert bare.pipeline(("PUT", f"{size}:{index}", bytes(size)) for index in range(300))[-1].code == "FULL"
+    assert not all(all(hog.write_all(Write() for _ in range(8192))) for hog in hogs)
+    assert lab.read(4, "halt", after=keeper.write(Write().put("halt", "1")))[1] == b"1"
+    with pytest.raises(ReplyError, match="SEEN"):
+        bare.call("RECEIPT", "keeper", 128)
 
 
 def test_a_request_that_may_have_been_applied_is_never_called_unapplied(lab):

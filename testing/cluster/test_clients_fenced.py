@@ -1,7 +1,7 @@
 """A client is fenced if it has been replaced, and only then."""
 import pytest
 
-from harness import NEEDS_ROOT, open_bug
+from harness import NEEDS_ROOT
 from relay import Relay
 from test_clients_sites import ADD, connect, sites  # noqa: F401
 from test_sites import site, start_sites  # noqa: F401
@@ -40,5 +40,4 @@ def test_a_lost_claim_fences_nobody_through_a_restart_of_all_voters(lab):
         relay.on_request = lose_first_claim
         [outcome] = client.write_all([ADD])
     assert lost
-    with open_bug("K887"):
-        assert outcome
+    assert outcome

@@ -47,12 +47,10 @@ class Holders {
   std::set<std::string, std::less<>> passed_;
 };
 
-// Its name, its number and the hash of its clauses.
-using Request = std::tuple<std::string, std::uint64_t, std::string>;
+// Its name and its number.
+using Request = std::pair<std::string, std::uint64_t>;
 
-Request request_of(const writes::Once& once) {
-  return {std::string(once.client), once.request, std::string(to_text(bytes_of(once.body_hash)))};
-}
+Request request_of(const writes::Once& once) { return {std::string(once.client), once.request}; }
 
 bool is_promotion(const log::Record& record, Sequence kept) {
   return record.header.kind == log::RecordKind::site && record.header.previous == kept &&
@@ -65,6 +63,7 @@ Resends::Resends(const ChangesOptions& old, const ChangesOptions& promoted, Sequ
   struct Original {
     Sequence sequence;
     bool has_name_passed;
+    writes::BodyHash body_hash;
   };
   std::multimap<Request, Original> originals;
   Holders before, after;
@@ -72,7 +71,8 @@ Resends::Resends(const ChangesOptions& old, const ChangesOptions& promoted, Sequ
     writes::for_each_write(record, [&](const writes::Write& write) {
       before.take(write);
       if (write.once)
-        originals.insert({request_of(*write.once), {write.sequence, before.has_passed(write.once->client)}});
+        originals.insert({request_of(*write.once),
+                          {write.sequence, before.has_passed(write.once->client), write.once->body_hash}});
     });
   });
 
@@ -83,6 +83,7 @@ Resends::Resends(const ChangesOptions& old, const ChangesOptions& promoted, Sequ
       after.take(write);
       if (!write.once) return;
       for (auto [each, end] = originals.equal_range(request_of(*write.once)); each != end; ++each) {
+        if (!each->second.body_hash.matches(write.once->body_hash)) continue;
         // A client that has resumed uses the same numbers again, perhaps for another write that looks the
         // same.
         const bool is_sure = !each->second.has_name_passed && !after.has_passed(write.once->client);

@@ -41,7 +41,12 @@ OwnedRecord random_record(Random& random, Sequence previous, std::size_t writes)
       const bool is_same = random.chance(0.95);
       if (!is_same) client = random.below(requests.size());
       const std::uint64_t request = ++requests[client];
-      log.once({.client = client == 0 ? "gateway" : "auditor", .request = request, .body_hash = hash},
+      log.once({.client = client == 0 ? "gateway" : "auditor",
+                .request = request,
+                .body_hash = hash,
+                .paging = !OnceRecord::starts_page(request) ? Paging::none
+                          : request % 5 == 0                ? Paging::replace_all
+                                                            : Paging::add},
                is_same && request > 1);
     }
     log.end_write();

@@ -10,6 +10,11 @@
 
 namespace tidecast::writes {
 
+[[gnu::always_inline]] inline BodyHash join_hash(std::uint64_t stem, const std::byte* rest) {
+  return {stem << BodyHash::kRestBits | std::to_integer<std::uint64_t>(rest[4]) << 32 |
+          load<std::uint32_t>(rest)};
+}
+
 // Reads fields off the front of a body. Too few bytes, or a failed check, make ok() false for good.
 class ItemReader {
  public:
@@ -67,13 +72,15 @@ class ItemReader {
     } else {
       change = {.key = key(word), .is_displaced = is_displaced(word)};
       const std::uint32_t pages = kPages.get(word ^ kDisplaced.with(change.is_displaced));
-      if (pages >= kClaimWithToken) {
+      if (pages >= (kClaimWithToken ^ kClaimAddsPage)) {
         change.kind = ChangeKind::claim;
-        length = pages == kClaim ? sizeof(Predecessor) : sizeof(Tenure);
+        change.adds_entry = (pages & kClaimAddsPage) == 0;
+        length = (pages | kClaimAddsPage) == kClaim ? sizeof(Predecessor) : sizeof(Tenure);
       } else {
         change.kind = ChangeKind::forget;
-        change.offset = pages;
-        check(pages <= OnceRecord::kMostPages);
+        change.adds_entry = (pages & kForgetLeavesMark) != 0;
+        change.offset = pages & ~kForgetLeavesMark;
+        check(change.offset <= OnceRecord::kMostPages);
       }
     }
     change.bytes = bytes(length);
@@ -88,7 +95,9 @@ class ItemReader {
       check(once.request != 0);
       once = {.client = once.client,
               .request = once.request + 1,
-              .body_hash = body_hash(kBodyHash.get(word), once.body_hash.is_extended()),
+              .body_hash = once.body_hash.is_narrow
+                               ? narrow_hash(kBodyHash.get(word), once.body_hash.is_extended())
+                               : wide_hash(kBodyHash.get(word)),
               .is_displaced = once.is_displaced};
     } else {
       once = {.client = key(word),
@@ -97,17 +106,24 @@ class ItemReader {
               .clause = static_cast<std::uint16_t>(kClause.get(word)),
               .is_displaced = is_displaced(word)};
       const auto stem = number<std::uint32_t>();
-      check(stem < 2 * kExtended && once.reason <= GuardReason::dropped);
-      once.body_hash = body_hash(stem % kExtended, stem >= kExtended);
+      const bool is_wide = (stem & (kWide | kExtended)) == kWide;
+      check((is_wide || stem < kWide) && once.reason <= GuardReason::dropped);
+      once.body_hash =
+          is_wide ? wide_hash(stem % kExtended) : narrow_hash(stem % kExtended, stem >= kExtended);
+      once.paging = static_cast<Paging>(kPaging.get(stem));
     }
     check(once.request != 0);
   }
 
  private:
-  BodyHash body_hash(std::uint32_t stem, bool is_extended) {
+  BodyHash wide_hash(std::uint32_t stem) {
+    const Bytes rest = bytes(format::kHashRestBytes);
+    return rest.empty() ? BodyHash{} : join_hash(stem, rest.data());
+  }
+  BodyHash narrow_hash(std::uint32_t stem, bool is_extended) {
     const std::uint16_t extension = is_extended ? number<std::uint16_t>() : 0;
     check(!is_extended || BodyHash::is_extension(extension));
-    return BodyHash::from(stem, extension);
+    return BodyHash::narrow(stem, extension);
   }
 
   Bytes rest_;
@@ -161,9 +177,8 @@ class ChangeDecoder {
     using namespace format;
     const std::byte* at = body_.data() + position_;
     const std::byte* last = nullptr;
-    onces = std::min(onces, UINT64_MAX - once_.request);
+    onces = once_.body_hash.is_narrow ? 0 : std::min(onces, UINT64_MAX - once_.request);
     const std::uint64_t last_request = once_.request + onces;
-    const bool is_extended = once_.body_hash.is_extended();
     for (std::ptrdiff_t left = std::min(limit, body_.size()) - position_; (left -= kWordBytes) >= 0;) {
       const auto word = load<std::uint32_t>(at);
       const std::byte* const key = at + kWordBytes;
@@ -181,12 +196,10 @@ class ChangeDecoder {
             kEndsWrite.get(word));
         last = std::exchange(at, key + key_size + length);
       } else if (is(Item::next_once, word)) {
-        if (!kEndsWrite.get(word) || onces == 0) break;
-        const std::uint16_t extension = is_extended && fits(sizeof extension) ? load<std::uint16_t>(key) : 0;
-        if (is_extended && !BodyHash::is_extension(extension)) break;
+        if (!kEndsWrite.get(word) || onces == 0 || !fits(kHashRestBytes)) break;
         --onces;
-        handler.on_next_once(BodyHash::from(kBodyHash.get(word), extension));
-        last = std::exchange(at, key + (is_extended ? sizeof extension : 0));
+        handler.on_next_once(join_hash(kBodyHash.get(word), key));
+        last = std::exchange(at, key + kHashRestBytes);
       } else {
         // Puts and removals alternate at random, so one path takes both.
         const std::size_t key_size = kKeySize.get(word);

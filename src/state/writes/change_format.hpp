@@ -1,6 +1,7 @@
 // The bits of the items in a `writes` record. See docs/reference/formats/changes.md.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 
 namespace tidecast::writes::format {
@@ -31,8 +32,10 @@ constexpr Field kKeySize{4, 11};
 
 // An item of kind `nothing` that has a key names the user of this write, and of the later ones in its record.
 
-constexpr Field kPages{15, 17};  // forget. The two highest values make the item a claim.
+constexpr Field kPages{15, 17};  // forget. The four highest values make the item a claim.
 constexpr std::uint32_t kClaim = kPages.most(), kClaimWithToken = kClaim - 1;
+// From version 6, the first is flipped in a new name's claim, and the second in every forget.
+constexpr std::uint32_t kClaimAddsPage = 2, kForgetLeavesMark = 256;
 
 constexpr Field kClause{15, 11};  // once.
 constexpr Field kReason{26, 6};
@@ -44,5 +47,9 @@ constexpr bool is_displaced(std::uint32_t word) { return kDisplaced.get(word ^ w
 constexpr Field kBodyHash{4, 28};  // next_once: the hash's stem.
 // Above the stem in a once. Its hash's extension then follows it, and each next_once after it.
 constexpr std::uint32_t kExtended = 1 << 28;
+// In place of that, from version 6. All the rest of the hash then follows.
+constexpr std::uint32_t kWide = 1 << 29;
+constexpr std::size_t kHashRestBytes = 5;
+constexpr Field kPaging{30, 2};  // Above kWide.
 
 }  // namespace tidecast::writes::format

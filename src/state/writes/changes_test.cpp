@@ -80,9 +80,9 @@ TEST(Changes, TheFormatPagesExampleHolds) {
   primary.sequence({requests});
   EXPECT_EQ(fmt::format("{:02x}", fmt::join(primary.pending.back().body, "")),
             "42080800616363746869"
-            "1d00000063010000000000000088464e11841f"
+            "1d00000063010000000000000088464e61845f677803"
             "42202000616363740500000000000000"
-            "2fb532337413");
+            "2fb532337493278704");
 }
 
 TEST(Changes, ACutRecordIsThePrefixOfItsWrites) {
@@ -214,9 +214,9 @@ TEST(Applier, TheReceiptOfAMisfitSaysThatItWasDropped) {
   ASSERT_TRUE(copy.applier.apply(log::take_record(rest).value()));
   const OnceRecord record("c", false);
   for (Primary* node : {&sound, &copy}) {
-    EXPECT_EQ(record.receipt(node->table, 1).outcome(), done(2));
-    EXPECT_EQ(record.receipt(node->table, 2).outcome(), guard(0, GuardReason::dropped));
-    EXPECT_EQ(record.receipt(node->table, 3).outcome(), done(4));
+    EXPECT_EQ(record.receipt(node->table, 1).value().outcome, done(2));
+    EXPECT_EQ(record.receipt(node->table, 2).value().outcome, guard(0, GuardReason::dropped));
+    EXPECT_EQ(record.receipt(node->table, 3).value().outcome, done(4));
   }
   ASSERT_TRUE(list_as_left_out(copy.table, {Sequence{3}}));
   EXPECT_EQ(copy.table.hash(), sound.table.hash());

@@ -51,7 +51,7 @@ TEST(Claim, ALateWriteIsRefusedAfterItsNameIsReleased) {
   EXPECT_EQ(primary.write(late), fenced_in_doubt(4));
   primary.write({forget("c"), remove("k")});
   primary.apply_all();
-  EXPECT_EQ(primary.table.used(), 0);
+  EXPECT_EQ(primary.table.used(), kMarkCost);
 }
 
 TEST(Claim, ACopyWithTheHoldersTokenGetsItsClaimAndChangesNothing) {
@@ -89,7 +89,7 @@ TEST(Claim, ALateCopyOfAFirstOneDoesNotMakeItsRecordAgain) {
     for (const std::uint64_t since : {0, 3}) EXPECT_EQ(primary.write(first(since)), outdated(last));
     EXPECT_EQ(primary.write(first(99)), (Outcome{.status = Status::outdated, .number = last}));
     primary.apply_all();
-    EXPECT_EQ(primary.table.used(), 0);
+    EXPECT_EQ(primary.table.used(), 2 * kMarkCost);
     primary.fail_over(1);
   }
   EXPECT_EQ(primary.write(first(6)), done(7));
@@ -115,7 +115,7 @@ TEST(Claim, ARenewalFencesTheHoldersOwnLateWritesAndKeepsItsPredecessor) {
   primary.write({release("c", 5)});
   primary.write({remove("k")});
   primary.apply_all();
-  EXPECT_EQ(primary.table.used(), 0);
+  EXPECT_EQ(primary.table.used(), kMarkCost);
 }
 
 }  // namespace

@@ -70,6 +70,7 @@ NameState ClientNames::recall(std::string_view name) {
   known.claim = state.claim;
   known.is_displaced = state.is_displaced;
   known.name = name;
+  known.pages.reset();
   known.record = OnceRecord::Open({known.name, state.is_displaced});
   return state;
 }
@@ -81,7 +82,7 @@ void ClientNames::admit(const EncodedClause& once, Attempt& attempt) {
     return attempt.answer(once.claim() == state.claim ? find_receipt(once, state)
                                                       : answer_fenced(once, state_of(once.key())));
   sender_ = {.client = once.key(), .request = state.last_request + 1, .is_displaced = state.is_displaced};
-  admitted_ = sender_.request;
+  page_end_ = admitted_ = sender_.request;
   attempt.differs |= state.is_displaced;
 }
 
@@ -94,9 +95,15 @@ bool ClientNames::decide(const EncodedClause& clause, Attempt& attempt) {
   }
   if (clause.verb() == Verb::claim)
     return grow_record(attempt, name, state,
-                       {state.last_request, attempt.by.value, tenure_after(clause, state)});
+                       {state.last_request, attempt.by.value, tenure_after(clause, state)},
+                       state.is_known() ? 0 : static_cast<std::int64_t>(OnceRecord::page_cost()));
   if (!state.is_known()) return false;
-  attempt.growth -= static_cast<std::int64_t>(OnceRecord::cost(name, state));
+  const OnceRecord record(name, state.is_displaced);
+  const std::uint64_t mark =
+      record.marked_at(table_) == Sequence{} ? table::Table::cost(record.mark_name().size, 0) : 0;
+  attempt.growth -=
+      static_cast<std::int64_t>(OnceRecord::bare_cost(name, state) +
+                                record.cost_of_pages(table_, OnceRecord::pages(state.last_request)) - mark);
   forgetting_.push_back(name);
   return true;
 }
@@ -109,17 +116,21 @@ void ClientNames::change(const EncodedClause& clause, Sequence by, ChangeEncoder
   if (table_.is_damaged()) return;
   require(!has_sender() || sender_.client != name, "no write forgets its own client");
   const OnceRecord record(name, state.is_displaced);
+  Change change;
   if (clause.verb() == Verb::claim) {
     const Tenure tenure = tenure_after(clause, state);
-    log.claim(name, tenure, state.is_displaced);
+    change = log.claim(name, tenure, state.is_displaced, !state.is_known());
     is_sound_ &= record.claim(table_, tenure, by);
   } else {
     const std::uint32_t pages = OnceRecord::pages(state.last_request);
-    log.forget(name, pages, state.is_displaced);
+    change = log.forget(name, pages, state.is_displaced);
     forgets_.add(name, by, state.claim);
     forgotten_bytes_ += OnceRecord::cost(name, state);
     record.forget(table_, pages, by);
   }
+  if (!change.adds_entry) return;
+  const auto [entry, value] = record.added_by(change.kind);
+  is_sound_ &= table_.put(entry.key(), value, by);
 }
 
 // Nothing if the clause goes on to change the record.
@@ -148,7 +159,10 @@ std::optional<Outcome> ClientNames::answer_claim(const EncodedClause& clause, co
   if (state.claim != 0 || clause.since() == kAnyTime) return std::nullopt;
   const Sequence since{clause.since()};
   if (since > last) return Outcome{.status = Status::outdated, .number = last.value};
-  if (!forgets_.may_be_forgotten_after(clause.key(), since)) return std::nullopt;
+  // The first knows each name but only for a while, and the second lasts but is shared.
+  if (!forgets_.may_be_forgotten_after(clause.key(), since) ||
+      OnceRecord(clause.key(), false).marked_at(table_) <= since)
+    return std::nullopt;
   return Outcome{.status = Status::outdated_in_doubt, .number = last.value};
 }
 
@@ -176,32 +190,57 @@ Outcome ClientNames::find_receipt(const EncodedClause& clause, const NameState& 
   const auto request = static_cast<std::uint64_t>(clause.number());
   if (request == 0 || request > last) return {.status = Status::out_of_order, .number = last + 1};
   if (last - request >= kOnceWindow) return {.status = Status::too_old};
-  const Receipt receipt = OnceRecord(clause.key(), state.is_displaced).receipt(table_, request);
-  const bool is_same = clause.verb() == Verb::receipt || BodyHash{clause.hash()}.matches(receipt.body_hash());
+  const std::optional receipt = OnceRecord(clause.key(), state.is_displaced).receipt(table_, request);
+  if (!receipt) return {.status = Status::too_old};
+  const bool is_same = clause.verb() == Verb::receipt || BodyHash{clause.hash()}.matches(receipt->body_hash);
   if (!is_same) return {.status = Status::different_body};
-  Outcome outcome = receipt.outcome();
+  Outcome outcome = receipt->outcome;
   // A recovery has kept the write, but its number may name a lost one too.
   if (outcome.status == Status::done && table_.is_discarded({outcome.number})) outcome.number = 0;
   return outcome;
 }
 
 bool ClientNames::grow_record(Attempt& attempt, std::string_view name, const NameState& from,
-                              const NameState& to) const {
-  const auto bytes = static_cast<std::int64_t>(OnceRecord::cost(name, to) - OnceRecord::cost(name, from));
+                              const NameState& to, std::int64_t for_pages) const {
+  const auto bytes =
+      static_cast<std::int64_t>(OnceRecord::bare_cost(name, to) - OnceRecord::bare_cost(name, from)) +
+      for_pages;
   if (from.is_known() || attempt.growth + bytes <= 0) return attempt.grow(bytes, room_.known_names);
   return attempt.grow(bytes, attempt.growth < 0 ? room_.removing_names : room_.new_names);
 }
 
-Once ClientNames::log_request(BodyHash body_hash, const Outcome& outcome, ChangeEncoder& log) const {
-  const Once once{sender_.client, sender_.request, body_hash,
-                  outcome.reason, outcome.clause,  sender_.is_displaced};
+Once ClientNames::log_request(BodyHash body_hash, const Outcome& outcome, Paging paging,
+                              ChangeEncoder& log) const {
+  const Once once{sender_.client, sender_.request,      body_hash, outcome.reason,
+                  outcome.clause, sender_.is_displaced, paging};
   log.once(once, once.request != admitted_);
   return once;
 }
 
-bool ClientNames::find_room_for_page(Attempt& attempt) {
+bool ClientNames::find_page() {
+  auto is_there = callers_name_->pages[OnceRecord::page_of(sender_.request)];
+  if (!is_there) [[unlikely]] {
+    catch_up_();
+    is_there = OnceRecord(sender_).has_page(table_, sender_.request);
+  }
+  if (is_there) page_end_ = sender_.request + OnceRecord::left_in_page(sender_.request);
+  return is_there;
+}
+
+Paging ClientNames::find_room_for_page(const EncodedClause& once, Attempt& attempt) {
   const NameState state = state_of(sender_.client);
-  return grow_record(attempt, sender_.client, state, {sender_.request, state.claim, state.tenure});
+  const OnceRecord record(sender_);
+  const auto fits_in_place_of = [&, outcome = attempt.outcome](std::uint64_t freed) {
+    attempt.outcome = outcome;
+    return grow_record(attempt, sender_.client, state, {sender_.request, state.claim, state.tenure},
+                       static_cast<std::int64_t>(OnceRecord::page_cost() - freed));
+  };
+  const bool frees_narrow = record.has_outlived_narrow_page(table_, state.last_request);
+  if (fits_in_place_of(frees_narrow ? OnceRecord::page_cost(sizeof(NarrowReceipt)) : 0))
+    return frees_narrow ? Paging::replace_narrow : Paging::add;
+  const bool fits_alone = once.has_seen_all() &&
+                          fits_in_place_of(record.cost_of_pages(table_, OnceRecord::pages(sender_.request)));
+  return fits_alone ? Paging::replace_all : Paging::none;
 }
 
 void ClientNames::dismiss_sender() {
@@ -228,7 +267,11 @@ void ClientNames::try_store_receipts() {
 }
 
 void ClientNames::add_page(const Once& once, Sequence by) {
-  is_sound_ &= OnceRecord(once).add_page(table_, once.request, by);
+  is_sound_ &= OnceRecord(once).add_page(table_, once, by);
+  if (once.paging == Paging::replace_all) {
+    ++changes_;
+    callers_name_->pages.reset();
+  }
   add_receipt(once, by);
   store_receipts();
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <bitset>
+
 #include "writes/attempt.hpp"
 #include "writes/change_encoder.hpp"
 #include "writes/forgets.hpp"
@@ -43,10 +45,10 @@ class ClientNames {
   bool has_sender() const { return sender_.request != 0; }
   void dismiss_sender();
   // The rest is for the sender's present request.
-  Once log_request(BodyHash body_hash, const Outcome& outcome, ChangeEncoder& log) const;
-  bool receipt_adds_page() const { return OnceRecord::adds_page(sender_.request); }
-  // It may use the room that the write's changes free. False if the attempt is refused.
-  [[nodiscard]] bool find_room_for_page(Attempt& attempt);
+  Once log_request(BodyHash body_hash, const Outcome& outcome, Paging paging, ChangeEncoder& log) const;
+  bool receipt_adds_page() { return sender_.request >= page_end_ && !find_page(); }
+  // It may use the room that the write's changes free. None if the attempt is refused.
+  Paging find_room_for_page(const EncodedClause& once, Attempt& attempt);
   [[gnu::always_inline]] void add_receipt(const Once& once, Sequence by) {
     writes_[added_] = by;
     std::construct_at(&receipts_[added_++], once, by);
@@ -62,13 +64,15 @@ class ClientNames {
   static constexpr std::size_t kSliceBytes = 1 << 20;
   static constexpr std::size_t kKnownNames = 256;
 
-  // What a connection's last sender had in its record, that only a claim or a forget changes.
+  // What a connection's last sender had in its record, that only a claim, a forget or a drop of pages
+  // changes.
   struct Known {
     std::uint64_t changes = 0;  // It holds while `changes_` is this.
     std::uint64_t claim = 0;
     bool is_displaced = false;
     std::string name;
     OnceRecord::Open record{{name, false}};
+    std::bitset<OnceRecord::kMostPages> pages;  // That it has been seen to have.
   };
 
   NameState recall(std::string_view name);
@@ -79,7 +83,9 @@ class ClientNames {
                                       Sequence last) const;
   Outcome answer_fenced(const EncodedClause& clause, const NameState& state) const;
   Outcome find_receipt(const EncodedClause& clause, const NameState& state) const;
-  bool grow_record(Attempt& attempt, std::string_view name, const NameState& from, const NameState& to) const;
+  bool grow_record(Attempt& attempt, std::string_view name, const NameState& from, const NameState& to,
+                   std::int64_t for_pages) const;
+  bool find_page();
 
   table::Table& table_;
   const Room& room_;
@@ -96,6 +102,7 @@ class ClientNames {
 
   Once sender_;                 // With its next request, which is 0 if there is no sender.
   std::uint64_t admitted_ = 0;  // Its first request as the sender.
+  std::uint64_t page_end_ = 0;  // Those before this have their page.
   // The batch's receipts, and their writes. The first `stored_` are in the table.
   std::vector<Receipt> receipts_;
   std::vector<Sequence> writes_;

@@ -7,7 +7,7 @@
 
 namespace tidecast::writes {
 
-// The names that were forgotten lately. They leave nothing in the table, so only this tells a late copy of a
+// The names that were forgotten lately. In the table they share marks, so this best tells a late copy of a
 // claim from a new one. It is in memory only, and belongs to whichever thread changes the table.
 //
 // Invariant: it holds every forget after `reach_`. Any name may have been forgotten up to there.

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "base/test_open_bug.hpp"
 #include "writes/test_primary.hpp"
 
 namespace tidecast::writes::test {
@@ -60,6 +61,36 @@ TEST(Forgets, AnyNameMayHaveBeenForgottenPastTheirReach) {
   EXPECT_TRUE(forgets.may_be_forgotten_after("desk", {0}));
   EXPECT_EQ(forgets.last_claim("1"), 0);
   EXPECT_EQ(forgets.last_claim("2"), 2);
+}
+
+void restart(Primary& primary) {
+  primary.fail_over(1);
+  for (Deciding* each : {&primary.own, &primary.one_by_one}) {
+    EXPECT_TRUE(each->applier.rewind());
+    each->sequencer.forgets().resume_at({});
+    each->sequencer.start();
+  }
+}
+
+TEST(Forgets, TheTableTellsWhichNamesWereNotForgottenOnceTheMemoryIsLost) {
+  Primary primary;
+  primary.write_all({{put("k", "v")}, {claim("desk")}, {forget("desk")}});
+  primary.apply_all();
+  restart(primary);
+  EXPECT_EQ(primary.write({{.verb = Verb::claim, .key = "desk", .since = 1}}).status,
+            Status::outdated_in_doubt);
+  EXPECT_EQ(primary.write({{.verb = Verb::claim, .key = "other", .since = 1}}), done(5));
+}
+
+TEST(Forgets, NoNameIsTakenForAnotherOnceTheMemoryIsLost) {
+  Primary primary;
+  for (int job = 0; OnceRecord("desk", false).marked_at(primary.table) == Sequence{}; ++job) {
+    primary.write_all({{claim(std::to_string(job))}, {forget(std::to_string(job))}});
+    primary.apply_all();
+  }
+  restart(primary);
+  const Outcome outcome = primary.write({{.verb = Verb::claim, .key = "desk", .since = 1}});
+  expect_open_bug("K887", [&] { EXPECT_EQ(outcome.status, Status::done); });
 }
 
 TEST(Claim, OneThatNamesAForgottenHolderIsUnappliedOnlyIfThatWasTheLast) {

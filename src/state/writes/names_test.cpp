@@ -1,7 +1,6 @@
 // What a client's record can tell apart: names, bodies and copies.
 #include <map>
 
-#include "base/test_open_bug.hpp"
 #include "writes/test_primary.hpp"
 
 namespace tidecast::writes::test {
@@ -32,7 +31,9 @@ TEST(Twins, ANameCannotReadUseClaimOrForgetAnothersRecord) {
   EXPECT_EQ(primary.write({once(other, 1), absent("paid")}), guard(1, GuardReason::exists));
   EXPECT_EQ(primary.write({claim(other)}), done(3));
   primary.write({forget(other)});
-  EXPECT_EQ(primary.own.table.store().totals(), before);
+  table::Table only_the_mark(1 << 20);
+  ASSERT_TRUE(only_the_mark.put(OnceRecord(other, false).mark_name().key(), {}, {4}));
+  EXPECT_EQ(primary.own.table.store().totals(), before + only_the_mark.store().totals());
   EXPECT_EQ(primary.write(payment), done(1));
   primary.apply_all();
 }
@@ -60,7 +61,7 @@ TEST(Twins, OneThatCameFirstDoesNotBlockTheOther) {
   EXPECT_EQ(primary.write({once(name, 101, 2), forget(third)}), done(105));
   EXPECT_EQ(primary.write({release(name, 2)}), done(106));
   primary.apply_all();
-  EXPECT_EQ(primary.table.used(), 0);
+  EXPECT_EQ(primary.table.used(), kMarkCost);
 }
 
 TEST(Twins, ARequestDoesNotContinueItsTwinsRun) {
@@ -93,25 +94,50 @@ TEST(Once, AnotherBodyUnderOneNumberIsRefusedThoughItsHashHasTheSameStem) {
   EXPECT_EQ(primary.write(body(first)), done(1));
 }
 
-// The first two of these bodies that share all 42 bits.
-TEST(Once, AnotherBodyUnderOneNumberIsRefusedWhateverItsHash) {
+// The first two of these bodies whose narrow hashes are equal.
+TEST(Once, AnotherBodyUnderOneNumberIsRefusedThoughItsNarrowHashIsTheSame) {
   Primary primary;
   ASSERT_EQ(primary.write(body("548492")), done(1));
-  expect_open_bug("K19", [&] { EXPECT_EQ(primary.write(body("2525790")).status, Status::different_body); });
+  ASSERT_EQ(hash_of(body("548492")).narrowed().bits, hash_of(body("2525790")).narrowed().bits);
+  EXPECT_EQ(primary.write(body("2525790")).status, Status::different_body);
 }
 
-TEST(Once, AReceiptOfAnEarlierReleaseStillAnswersItsCopy) {
-  Deciding primary(1 << 20, true);
-  ASSERT_TRUE(primary.table.rewind());
-  const Once old{.client = "desk", .request = 1, .body_hash = {hash_of(body("old")).stem()}};
-  ASSERT_TRUE(add_receipt(primary.table, old, {1}));
-  primary.table.publish({1});
-  primary.sequencer.start();
-  Buffer requests, changes;
-  for (const char* value : {"old", "new"}) encode_write(body(value), requests);
-  std::vector<Outcome> outcomes;
-  primary.run({requests}, changes, outcomes);
-  EXPECT_EQ(outcomes, (std::vector{done(1), Outcome{.status = Status::different_body}}));
+Clauses numbered(std::uint64_t request, std::string_view value = "v") {
+  return {once("desk", static_cast<std::int64_t>(request)), put("key", value)};
+}
+
+// Its log has that many requests, as an earlier release wrote them.
+void upgrade(Primary& primary, std::uint64_t requests, bool is_extended) {
+  const BodyHash hash = hash_of(numbered(1)).narrowed();
+  Buffer items(32 * requests);
+  ChangeEncoder log(items.data());
+  for (std::uint64_t request = 1; request <= requests; ++request) {
+    log.once({"desk", request, is_extended ? hash : BodyHash::narrow(hash.stem(), 0)}, request > 1);
+    log.end_write();
+  }
+  items.resize(log.end() - items.data());
+  const OwnedRecord record = make_record(log::RecordKind::writes, {}, requests, items);
+  ASSERT_TRUE(primary.applier.apply(record.view()));
+  for (Deciding* each : {&primary.own, &primary.one_by_one}) {
+    ASSERT_TRUE(each->applier.rewind() && each->applier.apply(record.view()));
+    each->sequencer.start();
+  }
+}
+
+TEST(Once, TheReceiptsOfAnEarlierReleaseAnswerTheirCopiesUntilNewOnesReplaceThem) {
+  for (const std::uint64_t old : {std::uint64_t{1}, std::uint64_t{128}, kOnceWindow + 100}) {
+    Primary primary;
+    upgrade(primary, old, old > 1);
+    for (std::uint64_t last = old + 1; last <= old + kOnceWindow + 200; ++last) {
+      ASSERT_EQ(primary.write(numbered(last)), done(last));
+      const std::uint64_t oldest = last - std::min(last, kOnceWindow) + 1, edge = std::max(old, oldest);
+      ASSERT_EQ(primary.write_all({numbered(oldest), numbered(edge), numbered(edge, "other")}),
+                (std::vector{done(oldest), done(edge), Outcome{.status = Status::different_body}}));
+      primary.apply_all();
+    }
+    EXPECT_LE(primary.table.totals().once_bytes,
+              OnceRecord::cost("desk", {kOnceWindow}) + 2 * OnceRecord::page_cost(sizeof(NarrowReceipt)));
+  }
 }
 
 }  // namespace

@@ -18,8 +18,8 @@ constexpr std::size_t kPieceBytes = 2048;
 // A word, and the shortest usual key.
 constexpr std::size_t kLeastUsualBytes = 4 + 8;
 
-// An item may end one run of receipts, begin a name, and end another run for a publish.
-constexpr std::size_t kMostItemSteps = 3 + 1 + 3 + 1;
+// An item may end one run of receipts, begin a name, drop pages, and end another run for a publish.
+constexpr std::size_t kMostItemSteps = 4 + 2 + 4 + 1;
 
 static_assert(static_cast<Action>(ChangeKind::put) == Action::put &&
               static_cast<Action>(ChangeKind::patch) == Action::patch &&
@@ -57,8 +57,9 @@ struct Cursor {
     add(action, Space::user, change.key, change.offset, change.bytes);
     by.value += ends_write;
   }
+  template <class AnyReceipt = Receipt>
   [[gnu::always_inline]] void add_receipt(const Once& once) {
-    store_at(std::exchange(receipt, receipt + sizeof(Receipt)), Receipt(once, by));
+    store_at(std::exchange(receipt, receipt + sizeof(AnyReceipt)), AnyReceipt(once, by));
   }
   [[gnu::always_inline]] void on_next_once(BodyHash body_hash) {
     add_receipt({.body_hash = body_hash});
@@ -88,6 +89,16 @@ struct Cursor {
     kept += is_own | is_common;
   }
   return kept;
+}
+
+template <class AnyReceipt>
+void fail_among(const Plan::Step& receipts, Sequence write, GuardReason reason) {
+  for (std::size_t at = 0; at < receipts.size; at += sizeof(AnyReceipt)) {
+    std::byte* const place = const_cast<std::byte*>(receipts.bytes) + at;  // In the plan's arena.
+    const auto receipt = load<AnyReceipt>(place);
+    if (receipt.outcome() == Outcome{.status = Status::done, .number = write.value})
+      store_at(place, AnyReceipt({.body_hash = receipt.body_hash(), .reason = reason}, write));
+  }
 }
 
 }  // namespace
@@ -120,6 +131,7 @@ class Plan::Builder {
   void on_change(const Change& change) {
     if (change.names_client()) [[unlikely]] {
       add_common(change.kind == ChangeKind::forget ? Action::forget : Action::claim, change);
+      if (change.adds_entry) add_entry(change);
       publish_at_ = 0;  // A few bytes may stand for many removals.
       return;
     }
@@ -132,7 +144,7 @@ class Plan::Builder {
   // A name that was not sent again is at the same address, and then the request is the next.
   void on_once(const Once& once) {
     if (run_room() == 0 || once.client.data() != run_.first.client.data()) begin_run(once);
-    next_.add_receipt(once);
+    once.body_hash.is_narrow ? next_.add_receipt<NarrowReceipt>(once) : next_.add_receipt(once);
     run_.last_write = next_.by;
   }
 
@@ -189,19 +201,32 @@ class Plan::Builder {
     if (action == Action::claim || action == Action::begin_name) next_.most_growth += 2 * kMostOnceCost;
   }
 
+  [[gnu::noinline]] void add_entry(const Change& change) {
+    const auto [name, value] = OnceRecord(change).added_by(change.kind);
+    next_.add(Action::put, Space::system, keep(name).key().bytes, 0, value);
+  }
+
+  std::size_t receipt_bytes() const {
+    return run_.first.body_hash.is_narrow ? sizeof(NarrowReceipt) : sizeof(Receipt);
+  }
   std::size_t run_room() const {
-    return (std::to_address(run_.room.end()) - next_.receipt) / sizeof(Receipt);
+    return (std::to_address(run_.room.end()) - next_.receipt) / receipt_bytes();
   }
 
   void begin_run(const Once& once) {
     end_run();
     if (once.request == 1)
       add_common(Action::begin_name, {.key = once.client, .is_displaced = once.is_displaced});
+    if (once.paging == Paging::replace_all) {
+      add_common(
+          Action::drop_pages,
+          {.offset = OnceRecord::pages(once.request), .key = once.client, .is_displaced = once.is_displaced});
+    }
+    run_.first = once;
     const std::size_t later_writes = record_.header.last() - next_.by;
     const std::size_t bytes =
         (1 + std::min<std::size_t>(OnceRecord::left_in_page(once.request) - 1, later_writes)) *
-        sizeof(Receipt);
-    run_.first = once;
+        receipt_bytes();
     run_.room = {next_.receipt = plan_.newer_.take(bytes), bytes};
   }
 
@@ -211,13 +236,18 @@ class Plan::Builder {
     const Bytes receipts(run_.room.data(), next_.receipt);
     const std::uint64_t first = run_.first.request;
     const OnceRecord record(run_.first);
-    const std::string_view page = keep(record.page_name(first)).key().bytes;
+    const std::string_view page = keep(record.page_name(first, run_.first.body_hash.is_narrow)).key().bytes;
     const std::string_view head = keep(record.head_name()).key().bytes;
-    const std::uint64_t last = first + receipts.size() / sizeof(Receipt) - 1;
+    const std::uint64_t last = first + receipts.size() / receipt_bytes() - 1;
 
     const Sequence by = std::exchange(next_.by, run_.last_write);
-    if (OnceRecord::adds_page(first)) next_.add(Action::put, Space::system, page, 0, OnceRecord::kEmptyPage);
-    next_.add(Action::patch, Space::system, page, OnceRecord::offset_of(first), receipts);
+    if (run_.first.paging == Paging::replace_narrow)
+      next_.add(Action::remove, Space::system, keep(record.page_name(first - 1, true)).key().bytes, 0, {});
+    if (OnceRecord::adds_page(run_.first)) {
+      next_.add(Action::put, Space::system, page, 0,
+                Bytes(OnceRecord::kEmptyPage).first(OnceRecord::kPageReceipts * receipt_bytes()));
+    }
+    next_.add(Action::patch, Space::system, page, OnceRecord::offset_of(first, receipt_bytes()), receipts);
     next_.add(Action::usual_patch, Space::system, head, 0,
               keep(std::bit_cast<std::array<std::byte, 8>>(last)));
     next_.by = by;
@@ -247,12 +277,9 @@ class Plan::Builder {
 void Plan::fail_receipt(Sequence write, GuardReason reason) {
   for (const Step& step : steps()) {
     if (step.space != Space::system || step.action != Action::patch) continue;
-    for (std::size_t at = 0; at < step.size; at += sizeof(Receipt)) {
-      std::byte* const place = const_cast<std::byte*>(step.bytes) + at;  // In this plan's arena.
-      const auto receipt = load<Receipt>(place);
-      if (receipt.outcome() == Outcome{.status = Status::done, .number = write.value})
-        store_at(place, Receipt({.body_hash = receipt.body_hash(), .reason = reason}, write));
-    }
+    const bool is_narrow =
+        step.key_size == OnceRecord::kKeyBytes || step.key_size == OnceRecord::kMostKeyBytes;
+    (is_narrow ? fail_among<NarrowReceipt> : fail_among<Receipt>)(step, write, reason);
   }
 }
 

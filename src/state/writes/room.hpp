@@ -10,12 +10,12 @@
 namespace tidecast::writes {
 
 struct Room {
-  // Each half holds the whole windows of 32 names, or 3,000 names that write little.
+  // It holds the whole windows of 32 names, or 3,000 new names that write little.
   static constexpr std::uint64_t kMostKept = 8 << 20;
 
   explicit Room(std::uint64_t capacity)
       : values(capacity - std::min(capacity / 16, kMostKept)),
-        new_names((values + capacity) / 2),
+        new_names(values + (capacity - values) * 5 / 8),
         removing_names(capacity),
         known_names(capacity + (table::Table::limit(capacity) - capacity) * 15 / 16) {}
 

@@ -95,7 +95,10 @@ class Model {
       std::uint64_t sum = 0;
       for (const auto& [key, value] : values) sum += table::Table::cost(key.size(), value.bytes.size());
       for (const auto& [client, state] : clients) sum += OnceRecord::cost(client, state);
-      return sum;
+      std::set<std::string> marks;
+      for (const auto& [client, claim] : last_claims)
+        marks.emplace(OnceRecord(client, false).mark_name().key().bytes);
+      return sum + marks.size() * kMarkCost;
     }
   };
   struct Answer {

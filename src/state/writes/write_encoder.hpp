@@ -33,7 +33,7 @@ class WriteEncoder {
     if (end_ == start_) add({.verb = kNoClauses});
     store_at<std::uint8_t>(last_ + offsetof(ClauseHead, ends_request), 1);
     if (const EncodedClause first(start_); first.verb() == Verb::once)
-      store_at(start_, BodyHash::of(Bytes(first.end(), end_ - first.end())));
+      store_at(start_, BodyHash::of(Bytes(first.end(), end_ - first.end())).bits);
     return {start_, end_};
   }
 
