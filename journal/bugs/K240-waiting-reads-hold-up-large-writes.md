@@ -18,11 +18,11 @@ The fix of K232 spared every connection that waits for the node. Such a read kee
 
 When the memory has been full for 2 s, and closing the stalled clients does not free half, the largest waiting reads are refused as if their patience had ended. Their connections stay open. The write now waits under 2 s.
 
-A write still waits for the line ahead of it. Behind 300 such readers in 16 MiB, that took 12 and 15 s on a busy host, which the README lists under K32.
+A write then still waited 40 ms for each reader in the line ahead of it, which behind 300 took 12 and 15 s. Once hoarders have been found, a read that would wait with a grant is now refused at once. What remains is the 2 s before that, which is [K32](K32-client-memory-deadlocks.md).
 
 ## Test
 
-`SmallBudget.WaitingReadsAreRefusedBeforeTheyHoldUpAWriteForLong` fails without the fix, and `WaitingReadsAreRefusedThoughSomeRequestsGetThrough` with the first one.
+`SmallBudget.WaitingReadsAreRefusedBeforeTheyHoldUpAWriteForLong` fails without the fix, and `WaitingReadsAreRefusedThoughSomeRequestsGetThrough` with the first one. `AReadWaitsWithAGrantOnlyUntilHoardersAreFound` covers the line.
 
 ## Cost
 

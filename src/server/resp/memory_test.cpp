@@ -138,6 +138,35 @@ TEST_F(SmallBudget, WaitingReadsAreRefusedBeforeTheyHoldUpAWriteForLong) {
   EXPECT_EQ(evicted(), 0);
 }
 
+TEST_F(SmallBudget, AReadWaitsWithAGrantOnlyUntilHoardersAreFound) {
+  connect().expect("PING\n", "+PONG\r\n");
+  Services services{config, *node, Replaceable(std::make_shared<const Credentials>(config.clients)),
+                    Ration(1)};
+  Context context(services, 1);
+  context.memory.charge(11 << 20);  // That leaves room for one grant.
+  std::vector<std::string> words{"READAFTER", "1"};
+  words.resize(11, std::string(1000, 'k'));
+  const std::string sent = "PATIENCE 60000000\n" + request(words);
+  std::vector<Fd> clients;
+  std::list<Connection> readers;
+  const auto settle = [](Connection& reader) {
+    Wait wait = Wait::turn;
+    while (wait == Wait::turn) wait = reader.advance();
+    return wait;
+  };
+  for (const Wait expected : {Wait::progress, Wait::progress, Wait::memory}) {  // The second has the pass.
+    std::array<int, 2> ends{};
+    ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends.data()), 0);
+    ASSERT_EQ(send(clients.emplace_back(ends[0]).get(), sent.data(), sent.size(), 0), sent.size());
+    readers.emplace_back(context, Arrival{nullptr, Socket(Fd(ends[1]), nullptr), {Role::write}});
+    ASSERT_EQ(settle(readers.back()), expected);
+  }
+  EXPECT_EQ(settle(readers.front()), Wait::progress);
+  context.grants.suspect_line();
+  EXPECT_EQ(settle(readers.front()), Wait::input);
+  EXPECT_TRUE(context.grants.has_room_for_next());
+}
+
 TEST_F(SmallBudget, WaitingReadsAreRefusedThoughSomeRequestsGetThrough) {
   config.clients.buffer_memory = 32 << 20;
   node->time_per_batch = 2ms;

@@ -360,6 +360,8 @@ void Session::end_waiting_read() {
 }
 
 Wait Session::refuse_read(const Reading& reading, std::uint64_t wanted) {
+  // Hoarders have kept the line waiting, and each such read in it would add its own wait.
+  if (grant_.size() > 0 && context_.grants.has_suspects()) patience_.end();
   if (is_worth_a_wait(reading)) {
     const bool awaits_write =
         reading.reason == table::Viewer::kBusy && (waiting_read_ || context_.table.header().decided != 0);
