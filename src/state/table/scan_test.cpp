@@ -159,7 +159,7 @@ TEST(Scan, TakesNoValueForAnEntryWhenAPageChangesClass) {
               other.view().at(forged.offset), forged.shape.entry_size());
 
   // It holds that value only once it has no small cells.
-  Table table(Table::cost(1, value.size()) / 2 + 10);
+  Table table(Table::cost(1, value.size()) * 4 / 9 + 10);
   for (const char* key : {"a", "aa", "b", "c"}) ASSERT_TRUE(table.put(user(key), {}, {1}));
   const std::uint64_t page = table.view().locate(user("a")).offset - first;
   std::vector<std::string> seen;
