@@ -1,6 +1,6 @@
 # K895: a misfit on a full table stops every voter
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -16,16 +16,17 @@ A misfit is left out whole, removals included, so the later writes do not fit.
 
 ## Fix
 
-None yet. The fix left to try is to leave out each write that would take the table past the limit of the cluster's capacity. Every node must decide that alike, so the live appliers need that limit too, in place of the one that their own `memory` gives.
+The primary no longer makes such a log. It counts the room that unsettled writes have freed as still in use, and a batch waits while the most that it can take would pass the table's limit.
+A lone batch is always let through. It is either one write, which is left out whole, or 8 KiB of requests, for which the last sixteenth of the margin is enough from a capacity of 4 MiB.
 
 ## Test
 
-`Applier.GetsPastTheWritesThatUsedTheRoomOfAMisfit` is marked as expected to fail.
+`Sequencing.NoWriteUsesTheRoomOfAMisfit` replaces the marked test. It has the same writes, sent through the primary's admission, and replays each.
 
 ## Cost
 
-None.
+On a nearly full table, writes wait for an acknowledgement once about 5 MiB has been freed since the last. That is counted as a wait for the table. A log that an earlier release left in this state still needs more `memory` to replay.
 
 ## Tries and wrong guesses
 
-No fix was built. Leaving out whatever does not fit the node's own table was rejected on paper: nodes with different `memory` would then hold different states, and a lowered setting would drop acknowledged writes in silence.
+Leaving out whatever does not fit the node's own table was rejected on paper: nodes with different `memory` would then hold different states, and a lowered setting would drop acknowledged writes in silence.

@@ -4,7 +4,6 @@
 
 #include "base/error.hpp"
 #include "base/random.hpp"
-#include "base/test_open_bug.hpp"
 #include "writes/misfits.hpp"
 #include "writes/test_primary.hpp"
 
@@ -173,29 +172,6 @@ TEST(Applier, LeavesOutAllOfAMisfitAndOfTheWritesThatRestOnIt) {
   table::Table only_the_list(1 << 20);
   ASSERT_TRUE(list_as_left_out(only_the_list, left_out_of(sound.table)));
   EXPECT_EQ(hash_of_left_out(sound.table), only_the_list.hash());
-}
-
-TEST(Applier, GetsPastTheWritesThatUsedTheRoomOfAMisfit) {
-  constexpr std::uint64_t kCapacity = 16 << 20;
-  constexpr int kValues = 200;
-  const std::string value(64'000, 'x');
-  Primary primary(kCapacity);
-  primary.write({put("ghost", "value")});
-  std::deque<std::string> keys;
-  Clauses misfit{patch("ghost", 0, "x")};
-  for (int i = 0; i < kValues; i++) {
-    primary.write({put(keys.emplace_back("old" + std::to_string(i)), value)});
-    misfit.push_back(remove(keys.back()));
-  }
-  primary.write(misfit);
-  for (int i = 0; i < kValues; i++) primary.write({put("new" + std::to_string(i), value)});
-  ASSERT_EQ(primary.pending.size(), 2 * kValues + 2);
-  table::Table sound(kCapacity);
-  Applier applier(sound, Applier::Misfits::leave_out);
-  for (int i = 1; i < kValues + 2; i++) ASSERT_TRUE(applier.apply(primary.pending[i].view()));
-  expect_open_bug("K895", [&] {
-    for (int i = kValues + 2; i < 2 * kValues + 2; i++) ASSERT_TRUE(applier.apply(primary.pending[i].view()));
-  });
 }
 
 TEST(Applier, TheReceiptOfAMisfitSaysThatItWasDropped) {

@@ -126,6 +126,7 @@ void ClientNames::change(const EncodedClause& clause, Sequence by, ChangeEncoder
     change = log.forget(name, pages, state.is_displaced);
     forgets_.add(name, by, state.claim);
     forgotten_bytes_ += OnceRecord::cost(name, state);
+    freed_ += OnceRecord::cost(name, state);
     record.forget(table_, pages, by);
   }
   if (!change.adds_entry) return;

@@ -32,6 +32,9 @@ class ClientNames {
     return forgotten_bytes_ >= kSliceBytes && std::exchange(forgotten_bytes_, 0) > 0;
   }
 
+  // The same as the evaluator's, for forgets.
+  std::uint64_t take_freed() { return std::exchange(freed_, 0); }
+
   void begin_batch(std::uint64_t origin, std::size_t writes);
 
   // Answers the attempt, or makes its client the sender.
@@ -92,6 +95,7 @@ class ClientNames {
   const std::function<void()> catch_up_;
   Forgets forgets_;
   std::size_t forgotten_bytes_ = 0;
+  std::uint64_t freed_ = 0;
   bool is_sound_ = true;
 
   std::uint64_t changes_ = 1;

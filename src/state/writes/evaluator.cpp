@@ -93,6 +93,7 @@ void Evaluator::replace(Index index, std::int32_t old_size, const std::byte* byt
                : static_cast<std::int64_t>(table::Table::cost(key_size, value_size));
   };
   most_growth_ += cost(size);
+  freed_ += std::max<std::int64_t>(cost(old_size) - cost(size), 0);
   if (attempt.grow(cost(size) - cost(old_size), room_)) note_effect(index, attempt.by, bytes, size);
 }
 
