@@ -117,7 +117,7 @@ def test_a_kill_switch_is_taken_though_other_names_have_used_all_the_room(start_
     hogs = [Client([lab.address(0)], name=f"hog-{index}", timeout=60) for index in range(10)]
     assert [hog.last_request() for hog in hogs] == [0] * 10
     for size in (10_000, 0):
-        assert bare.pipeline(("PUT", f"{size}:{index}", bytes(size)) for index in range(300))[-1].code == "FULL"
+        assert bare.pipeline(("PUT", f"{size}:{key}", bytes(size)) for key in range(300))[-1].code == "FULL"
     assert not all(all(hog.write_all(Write() for _ in range(8192))) for hog in hogs)
     assert lab.read(4, "halt", after=keeper.write(Write().put("halt", "1")))[1] == b"1"
     with pytest.raises(ReplyError, match="SEEN"):
