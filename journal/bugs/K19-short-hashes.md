@@ -19,7 +19,7 @@ A receipt kept 28 bits of the body's hash. A cursor must fit the 53 bits that ev
 A receipt now has 16 bytes, and keeps all 64 bits of the hash. A client that reused a number 1.5 million times a second would pass once in 390,000 years.
 The new receipts lie in pages of their own. An upgraded record's narrow pages still answer, and each is dropped once a new page has replaced it. The log says when, so replay remains a matter of puts and removals, and old logs replay to the same state.
 
-A cursor now [names its book](../a-number-and-its-book.md) in full, so no other cluster takes it.
+A cursor now carries a 64-bit seal of its place, the last discard and [its book](../a-number-and-its-book.md). Callers of `list` in C, C++ and Java change its type.
 
 ## Test
 

@@ -27,7 +27,7 @@ What remains is a client that names nothing, or a redis-py that was told to repl
 
 ## Cost
 
-A program that already asks such a library for bytes must add `+bytes` to its name. Each read pays one branch.
+A program that already asks such a library for bytes must add `+bytes` to its name. Each read pays one branch. With this and the other fixes of its time, a read of ranges takes 2,431 instructions in a batch, where the budget was 2,398.
 
 ## Tries and wrong guesses
 
