@@ -51,3 +51,4 @@ Hashes, snapshots and `DISCARDS` already covered that entry, so replicas and mir
 
 A program that passes bare numbers is refused after its cluster's first restore. That is every program of a stock client, of C and of Java until it is edited, and those of C++ and Python that store a number as an integer.
 A C++ `Reading`, `Query` and `Outcome` are 8 bytes larger. A restore's record has 8 more bytes, and takes one more of the table's 16,384 spans.
+A check through the local reader now runs 3,046 instructions alone and 2,435 in a batch of 24. That was over the budgets of 3,018 and 2,398, which were raised. The share of this change was not counted apart from others since those budgets, nor timed on a cluster.

@@ -4,7 +4,7 @@ Status: fixed.
 
 ## Found by
 
-A model, by reading the client.
+A model, by reading the client. A tester, also a model, then showed it on real nodes, as K1050.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 import pickle
 import shutil
 
-from harness import eventually, run, tidecast
+from harness import eventually, open_bug, run, tidecast
 from resp_client import ReplyError
 from test_bindings import WITH_LIBRARY, build_c, build_java
 from test_find import HOLDERS, PATTERNS, Client, Refused, local_reader
@@ -71,8 +71,13 @@ def test_two_restores_that_share_their_numbers(start_lab, tmp_path):
 
     # That option puts the numbers ahead of the date, as if the voters' clocks were four minutes behind.
     restore(lab, tmp_path / "second", tmp_path / "2", "--ignore-dates")
+    others_claim = lab.client().call("CLAIM", "stock")
     other = write(lab, "other")
     restore(lab, tmp_path / "second", tmp_path / "3", "--ignore-dates")
+    claim = lab.client().call("CLAIM", "stock")
+    reply, = lab.client().pipeline([("WRITE", "ONCE", "stock", 1, "CLAIM", others_claim, "PUT", "k", "v")])
+    with open_bug("K1001", shows=claim == others_claim):
+        assert isinstance(reply, ReplyError)
     own = write(lab, "own")
     # One more election in either founding would have kept them apart by chance.
     other = SequenceNumber.parse(f"{other.book:016x}:{own}")

@@ -48,6 +48,7 @@ class Turns : public table::TableFileTest, public testing::WithParamInterface<st
   Turns() {
     config.table = file;
     config.clients.threads = 1;
+    config.clients.trust_local_users = true;
     for (std::size_t member = 0; member < kGroupKeys; ++member) {
       put(key_of("long", member), std::string(1000, '\0'), 1);
       put(key_of("empty", member), "", 1);
