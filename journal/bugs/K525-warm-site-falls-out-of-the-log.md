@@ -24,6 +24,8 @@ Over nine hand-overs with a round trip of 20 ms and a light load, run side by si
 
 Only that benchmark shows the elections. A marked test that paused the warm site for longer than a short log lasts was dropped, since no fix of this bug would pass it. The simulator cannot show the bug either: it charges nothing for deciding or copying writes, and its live site keeps its whole log. `Feed.AsksNoNodeForTheVotersUnlessItMustFindThem` covers the search. `test_sites.py` checks that a stranded copy says so, and can still be promoted.
 
+`test_a_copy_that_fell_out_of_the_log_catches_up_by_itself` is expected to fail. It stands for what is left to try: a stranded copy could fetch a snapshot of the live site. Its five voters would have to replace their state as one step of their own log, and keep the old state until then. That has not been built.
+
 ## Cost
 
 None.

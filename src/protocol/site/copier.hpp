@@ -12,6 +12,8 @@ class Copier {
 
   // Whether the writes from this record on may not fit. The copy then waits for a larger capacity.
   bool lacks_capacity(const log::Record& record);
+  // The same for a rise whose record may lie before the copy's end.
+  void need(std::uint64_t capacity) { needed_ = std::max(needed_, capacity); }
   // Zero unless it is waiting so.
   std::uint64_t needed_capacity() const { return needed_ > end_.capacity ? needed_ : 0; }
   // The kind, count and body to log in that record's place, if any. Valid until the next call. Throws an

@@ -32,6 +32,22 @@ std::string describe(const client::FeedBroken& broken, const Cursor& cursor) {
   }
 }
 
+// A node that is current has applied every rise that was acknowledged.
+std::uint64_t ask_capacity(client::Cluster& cluster, const std::vector<std::string>& servers,
+                           const std::stop_token& stop) {
+  std::string trouble = "none of its voters is current";
+  for (const std::string& server : servers) {
+    if (stop.stop_requested()) break;
+    try {
+      const client::Fields info = cluster.connect(server).info();
+      if (info.number("current") != 0) return info.number("memory_capacity");
+    } catch (const Error& error) {
+      trouble = error.what();
+    }
+  }
+  throw Error(trouble);
+}
+
 }  // namespace
 
 Copier::Copier(const config::Config& config, Doorbell& news)
@@ -40,8 +56,8 @@ Copier::Copier(const config::Config& config, Doorbell& news)
       thread_(start_thread("site-copier", settings_.cores.empty() ? config.background_cores : settings_.cores,
                            [this](const std::stop_token& stop) { work(stop); })) {}
 
-void Copier::restart(std::optional<Cursor> cursor) {
-  job_.set(std::make_shared<const Job>(Job{jobs_ + 1, cursor}));
+void Copier::restart(std::optional<Cursor> cursor, bool asks_capacity) {
+  job_.set(std::make_shared<const Job>(Job{jobs_ + 1, cursor, asks_capacity}));
   ++jobs_;
   bell_.ring();
 }
@@ -75,6 +91,7 @@ void Copier::work(const std::stop_token& stop) {
 void Copier::fetch(Job& job, const std::stop_token& stop) {
   const client::Access access = access_of(settings_);
   client::Cluster cluster(settings_.partner, access, kConnectTimeout);
+  if (job.asks_capacity) capacity_ = ask_capacity(cluster, settings_.partner, stop);
   client::Feed feed(
       cluster, to_string(job.cursor.value()),
       {.raw = true, .in_flight = kInFlight, .most_patience = kConnectTimeout, .finds_voters = false});

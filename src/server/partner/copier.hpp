@@ -18,7 +18,9 @@ class Copier {
   // These three are for the node's thread.
 
   // Drops all that it has fetched, and starts again after `cursor`, if there is one.
-  void restart(std::optional<Cursor> cursor);
+  void restart(std::optional<Cursor> cursor, bool asks_capacity = false);
+  // The other site's, from before the first of the fetched records, if it was asked for.
+  std::uint64_t capacity() const { return capacity_; }
   // Whole records, in order. Valid until the next call of any of the three.
   Bytes fetched();
   void consume(std::size_t bytes) { consumed_ += bytes; }
@@ -34,6 +36,7 @@ class Copier {
   struct Job {
     std::uint64_t number = 0;
     std::optional<Cursor> cursor;
+    bool asks_capacity = false;
   };
   struct Piece {
     std::uint64_t job = 0;
@@ -56,6 +59,7 @@ class Copier {
   std::size_t consumed_ = 0;  // Of the first piece.
   Complaint complaint_;
   Instant complained_;
+  std::atomic<std::uint64_t> capacity_{0};
   std::atomic<bool> is_stranded_{false};
   std::atomic<std::uint64_t> bytes_fetched_{0};
   std::jthread thread_;

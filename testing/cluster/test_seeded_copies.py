@@ -1,0 +1,59 @@
+"""Warm copies that lack a part of the live site's log."""
+import json
+import os
+import subprocess
+
+from cluster import SMALL_LOG, STEADY, VOTERS
+from harness import NEEDS_ROOT, comes_true, eventually, open_bug, tidecast
+from test_sites import put_at_both, start_sites, warns  # noqa: F401
+from test_sites_runbook import await_all, operator, primary  # noqa: F401
+
+pytestmark = NEEDS_ROOT
+
+
+def test_a_seed_that_was_rolled_past_a_rise_waits_for_the_capacity(operator, tmp_path):  # noqa: F811
+    east, west = operator.sites.values()
+    common = tmp_path / "common.toml"
+    small = common.read_text()
+    common.write_text(small.replace("8MiB", "32MiB"))
+    operator.follow("Set it up")
+    east.copy_files(5, "*")
+    operator.on_host(east, 5, "systemctl restart tidecast")
+    await_all(east, serving=1)
+    common.write_text(small)
+    operator.shell("tidecast configure west.hosts --out west --memory 8MiB --settings common.toml")
+
+    with subprocess.Popen(east.as_operator("archive", tmp_path / "archive", "--report-every", "50ms"),
+                          stdout=subprocess.PIPE) as archiver:
+        try:
+            primary(east).call("PUT", "k", 1)
+            east.command("backup", tmp_path / "seed")
+            eventually(lambda: east.command("capacity", "32MiB", check=False).returncode == 0)
+            last = primary(east).call("PUT", "k", 2)
+            eventually(lambda: json.loads(archiver.stdout.readline())["archived_seq"] >= last)
+        finally:
+            archiver.kill()
+    primary(east).call("PUT", "k", 3)
+    tidecast("restore", tmp_path / "seed", "--warm", "--data", west.data(0), "--log", tmp_path / "archive")
+    for voter in VOTERS:
+        if voter:
+            tidecast("init", "--data", west.data(voter))
+        west.copy_files(voter, "*")
+        west.start(voter)
+    eventually(lambda: west.warns("Copying waits"))
+    assert west.info(0)["applied_seq"] == last
+
+
+def test_a_copy_that_fell_out_of_the_log_catches_up_by_itself(start_sites):  # noqa: F811
+    def is_trimmed():
+        client.pipeline([("PUT", "filler", os.urandom(100_000)) for _ in range(40)])
+        return all(live.info(voter)["oldest_logged_seq"] > kept + 200 for voter in VOTERS)
+
+    live, warm, link = start_sites(settings={**STEADY, **SMALL_LOG, "storage.largest_share": 0})
+    kept, client = put_at_both(live, "k"), live.client()
+    link("cut")
+    eventually(is_trimmed, 120)
+    link("heal")
+    eventually(lambda: warns(warm, "This copy cannot go on") or warm.info(0)["applied_seq"] > kept + 200)
+    with open_bug("K525"):
+        assert comes_true(lambda: warm.info(0)["applied_seq"] > kept + 200, 3)
